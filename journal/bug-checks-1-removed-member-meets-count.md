@@ -7,4 +7,5 @@
   And that site's late answer verified the message, so the removed member's receipt counted from then on. Such an answer now leaves the site unverified for good.
 - **Cost:** a count that needs the receipts of a site without a quorum waits for its ledger. The answer does not date a removal, so the message also fails with `roster_outdated` if a member confirmed and was then removed before the answer. Verified sites can still meet a count alone.
 - **Regression:** a model tester of the fix showed that a mere enrollment in the silent site then failed a count that was met. A further member no longer contradicts a count (`TestEnrollmentInASilentSiteDoesNotFailACountThatIsMet`).
+- **Still open:** that failure also hits a count which the site's other members meet, as in random seed 7200578. Leaving out only the removed member's receipt was not tried. `TestRemovalInASilentSiteDoesNotFailACountThatTheOthersMeet` is the expected failure.
 - **Tests:** `TestReceiptOfAMemberRemovedBeforeThePublishMeetsNoCount`, `TestReceiptOfARemovedMemberMeetsNoPartialThreshold`.

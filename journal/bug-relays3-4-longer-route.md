@@ -49,6 +49,12 @@ Three relays that probe at different times keep a mean queue of 13 ms on one rad
 | Behind a normal message of 4 MB | 22 to 25 s | 5.1 s | 4.8 s |
 | Behind 10 normal messages of 50 KB per second | 22 to 25 s | 0.8 and 1.3 s | 0.4 s |
 
+## A regression, and what remains
+
+`TestFaultScenariosPass` then failed: in `return-in-overload.yaml`, 2 of 4 seeds delayed a returned robot by over 2 s, against at most 1.1 s before. Variants showed that the patches' raised bases caused it, and not the pauses.
+A patch to a leaf now keeps the link's base while its relay sends safety data, and five seeds have at most 0.9 s.
+Such a patch therefore still stalls after its route becomes longer, unless a closure waits for it. `TestBulkDataKeepsItsRateOnALongerRouteBesideClosures` is the expected failure.
+
 ## Cost
 
 On a full path, promoted and bulk data, and normal data between sites, pause for up to 110 ms every 4 s. They do so every second for up to 2 minutes after a route has become longer.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/receipt"
@@ -174,4 +175,17 @@ func TestEnrollmentInASilentSiteDoesNotFailACountThatIsMet(t *testing.T) {
 		f.answerLastMessage(SiteTargets{Site: "s01", Targets: current, Required: current}, isArchived)
 		expectEqual(t, "after the answer", "complete [s01] ", f.describeAwaitedSites(id))
 	}
+}
+
+func TestRemovalInASilentSiteDoesNotFailACountThatTheOthersMeet(t *testing.T) {
+	f := newMultiSiteFixture(t, 2)
+	id := f.mustPublish(newPublish("site=s01,class=robot", func(p *Publish) { p.Threshold = Threshold{Count: 1} }))
+	f.mergeFacts("s01", newFact(id, receipt.Delivered, 1, allRobots...))
+	remaining := memberset.Of(allRobots...).Difference(memberset.Of(robot0))
+	f.answerLastMessage(SiteTargets{Site: "s01", Targets: remaining, Required: remaining}, false)
+	var symptom error
+	if state := f.describeAwaitedSites(id); state == "failed [s01] roster_outdated" {
+		symptom = fmt.Errorf("the message is %s, although %d members have it", state, remaining.Len())
+	}
+	knownbug.ExpectFailure(t, "checks-1", symptom)
 }

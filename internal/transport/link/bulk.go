@@ -123,6 +123,8 @@ func (b *bulkPacing) adjustDelayWindow(now monotonic.Time, sample time.Duration,
 			limits.patchQueueDelay += (queueDelay - limits.patchQueueDelay) / 16
 		}
 	}
+	// On a full radio a probe can take the queue for the route, and closures and backlogs would wait in it.
+	b.sender.delayWindow.MustYield = b.connection.hasLeaf() && urgency.ExtraQueueDelay == 0 && now < limits.limitedUntil
 	previousSize := b.sender.delayWindow.Size()
 	b.sender.delayWindow.Adjust(now, sample, &b.sender.rtt, ackedBytes, urgency)
 	if b.connection.hasLeaf() && urgency.ExtraQueueDelay == 0 {

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/knownbug"
+	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/transport/credit"
 	"github.com/kernwick/kernwick/internal/transport/health"
 )
@@ -24,9 +26,12 @@ func newNearbyRobots(t *testing.T, robotCount int, radio *bottleneck) (n *networ
 }
 
 // findStallOnLongerRoute returns an error if a transfer takes 2 s more than twice the link's time after the routes have become 15 ms longer.
-func findStallOnLongerRoute(t *testing.T, class Class, robotCount int) error {
+func findStallOnLongerRoute(t *testing.T, class Class, robotCount int, preparations ...func(gateway *node)) error {
 	const size = 4 << 20
 	n, gateway, robots := newNearbyRobots(t, robotCount, &bottleneck{bytesPerSecond: 200 * megabit})
+	for _, prepare := range preparations {
+		prepare(gateway)
+	}
 	for _, robot := range robots {
 		robot.latency += 15 * time.Millisecond
 		gateway.startTransfer(robot, class, size)
@@ -58,6 +63,10 @@ func TestBulkDataKeepsItsRateOnALongerRoute(t *testing.T) {
 	if err := findStallOnLongerRoute(t, Bulk, 1); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestBulkDataKeepsItsRateOnALongerRouteBesideClosures(t *testing.T) {
+	knownbug.ExpectFailure(t, "relays3-4", findStallOnLongerRoute(t, Bulk, 1, func(gateway *node) { gateway.endpoint.bulk.limitedUntil = monotonic.Never }))
 }
 
 func TestNormalDataBetweenSitesKeepsItsRateOnLongerRoutes(t *testing.T) {

@@ -74,6 +74,9 @@ func (r *routeEstimate) getBase(linkBase time.Duration) time.Duration { return m
 func (w *DelayWindow) AddRouteSample(now, sentAt monotonic.Time, sample time.Duration, rtt *RTT) {
 	r, target := &w.route, w.getTarget(rtt, MaxJitterAllowance)
 	r.base, r.minSample = min(r.base, sample), min(r.minSample, sample)
+	if w.MustYield {
+		r.base = 0
+	}
 	updateStart := func(since *monotonic.Time, minDelay time.Duration) {
 		if sample-rtt.Base() < minDelay {
 			*since = 0
@@ -96,7 +99,7 @@ func (w *DelayWindow) AddRouteSample(now, sentAt monotonic.Time, sample time.Dur
 		isLonger := base >= max(r.getBase(rtt.Base())+targetQueueDelay/2, rtt.Base()+target/2)
 		// A queue that has shrunk for most of the pause may not be empty yet.
 		isDrained := probe.initialRTT-probe.minSample <= probe.dueAt.Sub(probe.pausesAt)/2
-		if isLonger && isDrained && hasLasted(r.smallDelaySince, probe.dueAt, routeChangeTimeout) {
+		if !w.MustYield && isLonger && isDrained && hasLasted(r.smallDelaySince, probe.dueAt, routeChangeTimeout) {
 			r.base, w.isSlowStart, w.round = base, true, delayRound{startedAt: now}
 		}
 		if probe.minSample != 0 && base < rtt.Base()+target/2 {

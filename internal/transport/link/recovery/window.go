@@ -23,6 +23,9 @@ const (
 // One fast sample proves that the queue is short, so the window grows on single
 // samples and shrinks only on the minimum of a round, which filters out jitter.
 type DelayWindow struct {
+	// MustYield means that a lasting delay counts as a queue, and never as a longer route.
+	MustYield bool
+
 	datagramBytes, initialBytes int64
 	// transmissionTime is what a full datagram adds to the base, which small ones measure.
 	transmissionTime    time.Duration
