@@ -8,7 +8,7 @@ const (
 	minWindowBytes     = 16 << 10
 	// queueDelayDivisor divides the failover delay into the queueing delay that a Publisher may cause.
 	queueDelayDivisor = 4
-	// pathHoldTime is how long after congestion, or after a new path, a change of gateway does not count as a new path.
+	// pathHoldTime is how long after congestion, or after a new path, a change of gateway alone does not count as a new path.
 	pathHoldTime = 5 * time.Second
 )
 
@@ -27,21 +27,31 @@ type byteWindow struct {
 	// gatewayIndex is that of the last answer.
 	gatewayIndex  int
 	pathHeldUntil time.Time
+	lastLatency   time.Duration
 }
 
 // recordAnswer is recordLatency for an answer of any gateway. After a failure on an uncongested path,
 // a longer round trip is not a queue, and needs a larger window for the same rate.
 func (w *byteWindow) recordAnswer(gatewayIndex, payloadBytes int, latency time.Duration) (isCongested bool) {
-	isNewPath := gatewayIndex != w.gatewayIndex && w.baseLatency != 0 && time.Now().After(w.pathHeldUntil)
+	isNewPath := gatewayIndex != w.gatewayIndex && w.baseLatency != 0 && (time.Now().After(w.pathHeldUntil) || w.exceedsSharedQueue(payloadBytes, latency))
 	if isNewPath {
 		scaledBytes := min(int64(w.limitBytes)*int64(latency/w.baseLatency), maxInFlightBytes)
 		w.limitBytes, w.baseLatency = max(w.limitBytes, int(scaledBytes)), max(latency, 1)
 	}
 	w.gatewayIndex, isCongested = gatewayIndex, w.recordLatency(payloadBytes, latency)
+	w.lastLatency = latency
 	if isNewPath || isCongested {
 		w.pathHeldUntil = time.Now().Add(pathHoldTime)
 	}
 	return isCongested
+}
+
+// exceedsSharedQueue reports whether the uplink's queue cannot explain latency: in it, a message waits at most its own upload longer than the one before.
+// That holds only roughly for several connections, so an uplink that has never been fast does not qualify.
+func (w *byteWindow) exceedsSharedQueue(payloadBytes int, latency time.Duration) bool {
+	uploadTime := time.Duration(max(payloadBytes, maxMultiplexedBytes)) * time.Second / minUploadBytesPerSecond
+	isUplinkFast := w.baseLatency <= time.Duration(payloadBytes)*w.maxQueueDelay/initialWindowBytes
+	return isUplinkFast && time.Since(w.reducedAt) >= latency && latency > w.lastLatency+uploadTime
 }
 
 func (w *byteWindow) includeMessages() {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -120,6 +121,44 @@ func TestBurstKeepsItsRateAfterAFailoverToADistantGateway(t *testing.T) {
 		time.Sleep(time.Second)
 		if duration := publishBurst(t, publisher, 2_000_000, payloadBytes); duration > 2*time.Second {
 			t.Errorf("the burst took %s, expected at most 2s", duration)
+		}
+	})
+}
+
+func TestSteadyRateSurvivesAStallAndAFailoverToADistantGateway(t *testing.T) {
+	const bytesPerSecond, stallDuration = 1_000_000, 150 * time.Millisecond
+	runForEachPayloadSize(t, func(t *testing.T, payloadBytes int) {
+		resumedAt := time.Now().Add(time.Second + stallDuration)
+		publisher := startDelayingGateways(t, func(request *http.Request) time.Duration {
+			switch untilResumed := time.Until(resumedAt); {
+			case request.Host != firstGateway:
+				return 300 * time.Millisecond
+			case untilResumed < -2*time.Second:
+				return time.Hour
+			case untilResumed > 0 && untilResumed <= stallDuration:
+				return untilResumed
+			}
+			return time.Millisecond
+		}).NewPublisher("s00/a", 0)
+		latencies, startedAt := make([]time.Duration, 12*bytesPerSecond/payloadBytes), time.Now()
+		var waiters sync.WaitGroup
+		for index := range latencies {
+			dueAt := startedAt.Add(time.Duration(index*payloadBytes) * time.Second / bytesPerSecond)
+			time.Sleep(time.Until(dueAt))
+			pending, err := publisher.Submit(t.Context(), Publication{Payload: make([]byte, payloadBytes)})
+			if err != nil {
+				t.Fatal(err)
+			}
+			waiters.Go(func() {
+				if _, err := pending.Wait(t.Context()); err != nil {
+					t.Error(err)
+				}
+				latencies[index] = time.Since(dueAt)
+			})
+		}
+		waiters.Wait()
+		if maxLatency := slices.Max(latencies); maxLatency > 2*time.Second {
+			t.Errorf("a message took %s, expected at most 2s", maxLatency)
 		}
 	})
 }

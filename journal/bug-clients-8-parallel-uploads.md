@@ -7,4 +7,4 @@ A model tester of the clients found it with 4 MB over 2 Mbit/s.
 - **Cost:** One upload stays on a gateway that takes it slowly; the next starts at another. A Publisher sends messages above 512 KiB one at a time.
 - **Still open:** On other systems, or behind a proxy with a large buffer on the near side of the link, progress is hidden and copies can still start.
   Bursts of bodies that fit the buffers have [a separate fix](bug-devices4-7-burst-on-slow-uplink.md).
-- **Tests:** `TestUploadIsCopiedOnlyOnceItHasStalled`, `TestPublisherBoundsItsBytesInFlight`
+- **Tests:** `TestUploadIsCopiedOnlyOnceItHasStalled`, `TestPublisherBoundsItsBytesInFlight`, and the expected failure `TestUploadBehindALargeBufferIsNotCopiedToEveryGateway`
