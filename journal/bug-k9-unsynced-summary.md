@@ -4,24 +4,34 @@ This was [known](hardening.md), from reading. Receipts for another site's `safet
 
 **Fix.** A relay reports such a receipt only as far as its durable summary names the message. Offers do not wait. The checker now requires of a ready node each retained `safety` message of another site that it has confirmed.
 
-**Cost.** A receipt waits for up to two syncs of its relay, which overlap the device's own. It waits [at most 1 s](bug-relayfixes-3-hung-summary-write.md) for one write.
+**Cost.** A receipt waits for up to two syncs of its relay, which overlap the device's own.
 
-**Failed attempt, and what remains.** Holding the receipts also while the write fails broke `TestOnlyGatewayOfASiteForwardsPayloadsWithAFullDisk`: such a site confirmed nothing of other sites.
-They are released then, so the bug remains if the disks of all relays of a site fail or hang. `TestWipedRobotIsNotReadyWithoutAConfirmedMessageThatNoRelayCouldStore` is an expected failure.
+**Failed attempt.** Holding the receipts also while the write fails broke `TestOnlyGatewayOfASiteForwardsPayloadsWithAFullDisk`: such a site confirmed nothing of other sites.
+They were therefore released after an error or [1 s](bug-relayfixes-3-hung-summary-write.md), and the bug remained if the disks of all relays of a site failed. Fallback gateways stored no summary at all.
 
-**No fix keeps both promises.** Take two runs that end with a WAN cut, a power loss and a wiped robot. In one, no relay could write while the message arrived; in the other, it was never published.
-The site's disks and inputs are then equal, so the robot is ready in both or in neither. Neither stops every site that restarts without its WAN.
-The only other choice is the failed attempt: to confirm nothing of other sites while all disks fail.
-By the same argument, a site whose relays are all down could confirm nothing of other sites through fallback gateways, which store no summary for it. That trigger is from reading.
+## Copies of the summary
 
-Test: `TestReceiptOfARemoteSafetyMessageWaitsForItsSummary`.
+A model review pointed out that other disks still work in those cases. No receipt now leaves a relay without a durable summary:
 
-## Model review
+- A relay whose write fails or hangs sends the summary to its neighbors in the site and to the voters of the site's ledger. The first confirmation releases the receipts.
+  A robot cannot become ready without that ledger, and a cold start needs all voters, so a borrowed voter is as good a place as the site itself.
+- A fallback gateway stores the summary of the site that it serves, and copies it to the gateways of its own site, since the other site may link only to their leader.
+- A relay asks every gateway for its site's summaries when their link opens. A copy keeps its remaining retention, so [K20 and K36](bug-k36-cut-off-origin-stops-robots.md) stay fixed.
 
-A model review that did not write the argument ran nothing for it, so its proposals are untested.
+**Cost.** While the disks of a relay, of its neighbors and of its site's voters all fail, its devices get remote `safety` messages but stay `pending`. Such a site's own ledger accepts nothing either.
+The same holds for one failed disk while all of those others run an earlier release. A receipt through a fallback gateway waits for a sync.
 
-**Not proved.** The two runs are equal only if no other reachable device, and no application's cursor, has the message. These fixes are left to try:
+**Tests.** `TestReceiptOfARemoteSafetyMessageWaitsForItsSummary`, `TestWipedRobotIsNotReadyWithoutAConfirmedMessageThatNoRelayCouldStore`, `TestRemoteReceiptIsReportedWhenOneDiskOfItsSiteRecovers`,
+`TestBorrowedVotersStoreTheSummaryOfAGatewayWithAFailingDisk`, `TestFallbackGatewaysStoreTheSummaryOfASiteWithoutRelays`.
 
-- **Devices as witnesses.** An Attach names a device's position. One beyond a relay's summary shows that the summary is outdated, so the relay can report a wiped robot as not current.
-- **A narrower refusal.** Only a wiped robot must wait, and only at a relay that has not heard the origin since its start. That stops no site and delays no delivery. Cost: that robot stands until the WAN returns.
-- **Fallback gateways** have working disks, so they can store a summary for the site that they serve. That helps while they are reachable.
+## What no fix can cover
+
+All relays of a site are off, and a robot uses a fallback gateway. In one run it confirms a message that targets only itself; in the other, nothing is published. Then the whole WAN is cut, the robot is wiped, and the relays start.
+Every disk and packet in the site is equal in both runs. Withholding the receipt lets dead relays stall a healthy robot's confirmation, and withholding readiness lets a cut-off site stop a healthy robot without a bound, which was K20. P5 forbids both.
+
+Other robots cannot serve as witnesses, as the review proposed: a position names neither the priority, the targets nor the retention of a message, so it would stop robots that lack nothing until the WAN returns.
+`TestWipedRobotOfAnIsolatedSiteIsNotReadyWithoutAMessageFromAFallback` is the expected failure.
+
+## Status
+
+Fixed for failing disks, and for fallback gateways whose site is reachable. Proved for the rest. Fixes left to try: none known.

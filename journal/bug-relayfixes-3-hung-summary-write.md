@@ -7,6 +7,6 @@ A model tester of the relay fixes froze the disk of one gateway. Its robot had a
 **Fix.** A write that has run for 1 s counts as failed until it ends. The site's other relays store the summary when the message reaches them.
 Moving the devices to another relay was not built: it helps no site with one relay or with all disks slow, and would stop that site's robots.
 
-**Cost.** The first such receipt is 1 s late. What remains of K9 now also applies if every relay of a site takes over 1 s for that write.
+**Cost.** The first such receipt is 1 s late. At first the receipt was then released without any stored summary. It now waits for [another relay's copy](bug-k9-unsynced-summary.md).
 
 Test: `TestRelayWithAHungDiskDelaysARemoteReceiptOnlyBriefly`.

@@ -2,15 +2,17 @@ package relay
 
 import (
 	"maps"
+	"slices"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/model/wire"
 )
 
-// A receipt for another site's safety message leaves the relay only when its stored summary names that message.
+// A receipt for another site's safety message leaves the relay only when a stored summary names that message, its own or a copy.
 // After a power loss, the site could otherwise report a wiped device as ready without a message that it has confirmed.
 
 // startSummaryWrite records what the caller is about to store.
@@ -30,15 +32,32 @@ func (s *Server) FinishSummaryWrite(now monotonic.Time) {
 	s.reportHeldClaims(now)
 }
 
-// SetSummaryWriteFailed makes claims stop waiting while the disk fails. A site's only relay must still confirm.
-func (s *Server) SetSummaryWriteFailed(now monotonic.Time, isFailed bool) {
-	if s.summaries.isWriteFailed != isFailed {
-		s.summaries.isWriteFailed = isFailed
+// ListAwaitedSummaries is ListSummaries for those whose write delays a claim.
+func (s *Server) ListAwaitedSummaries() (summaries []*wire.SafetySummary) {
+	for _, awaited := range s.summaries.awaited {
+		summaries = append(summaries, awaited.refreshSummary(s.summaries.feedEnds))
+	}
+	return summaries
+}
+
+// FindSummary returns the element of ListSummaries for originSite, or nil.
+func (s *Server) FindSummary(originSite string) *wire.SafetySummary {
+	if summary := s.summaries.byOrigin[originSite]; summary != nil {
+		return summary.refreshSummary(s.summaries.feedEnds)
+	}
+	return nil
+}
+
+// ConfirmSummaryCopy states that another relay has stored the summary of originSite with stored, and reports the claims that waited for it.
+func (s *Server) ConfirmSummaryCopy(now monotonic.Time, originSite string, stored feed.LastSerials) {
+	if slices.Contains(s.summaries.awaited, s.summaries.byOrigin[originSite]) {
+		s.summaries.durable[originSite] = stored
 		s.reportHeldClaims(now)
 	}
 }
 
 func (s *Server) reportHeldClaims(now monotonic.Time) {
+	s.summaries.awaited = nil
 	for _, session := range s.sessions {
 		held := session.heldClaims
 		session.heldClaims = nil
@@ -51,7 +70,8 @@ func (s *Server) reportHeldClaims(now monotonic.Time) {
 // reportDurableClaim reports the part of claim that needs no further summary write, and returns whether that is all of it.
 func (s *Server) reportDurableClaim(now monotonic.Time, claim *receipt.Claim, member memberset.Index, incarnation receipt.Incarnation, isUrgent bool) (isWhole bool) {
 	var named, durable message.Serial
-	if summary := s.summaries.byOrigin[claim.Sender.Site()]; summary != nil && s.config.StoresSummaries && !s.summaries.isWriteFailed {
+	summary := s.summaries.byOrigin[claim.Sender.Site()]
+	if summary != nil && s.config.StoresSummaries {
 		named, durable = summary.LastSerials.Find(claim.Sender, member), s.summaries.durable[summary.Key.Origin].Find(claim.Sender, member)
 	}
 	if !named.After(durable) || !claim.End().After(durable) {
@@ -62,6 +82,7 @@ func (s *Server) reportDurableClaim(now monotonic.Time, claim *receipt.Claim, me
 		part.Last = durable.Sequence
 		s.config.Upstream.ReportClaim(now, &part, member, incarnation, isUrgent)
 	}
+	s.summaries.awaited = appendDistinct(s.summaries.awaited, summary)
 	return false
 }
 

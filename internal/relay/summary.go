@@ -20,9 +20,10 @@ type safetySummaries struct {
 	// changed has the summaries that changed since TakeChangedSummaries.
 	changed []*safetySummary
 	// writing has the results of TakeChangedSummaries since FinishSummaryWrite, and durable the earlier ones by origin.
-	writing       []wire.SafetySummary
-	durable       map[string]feed.LastSerials
-	isWriteFailed bool
+	writing []wire.SafetySummary
+	durable map[string]feed.LastSerials
+	// awaited has the summaries for which a claim is held.
+	awaited []*safetySummary
 	// feedEnds covers the records of other sites' feeds. agedAt is the last check of markAgedSummaries.
 	feedEnds retentionEnds
 	agedAt   monotonic.Time

@@ -28,6 +28,7 @@ var messageTypeNames = map[wire.Type]string{
 	wire.TypeDigest: "Digest", wire.TypeFacts: "Facts", wire.TypeResend: "Resend", wire.TypeFeedPoll: "FeedPoll",
 	wire.TypeFeedStatus: "FeedStatus", wire.TypePull: "Pull", wire.TypeSafetySummary: "SafetySummary", wire.TypeRoute: "Route",
 	wire.TypeResetPart: "ResetPart", wire.TypeFeedRoster: "FeedRoster", wire.TypeClaimCopy: "ClaimCopy",
+	wire.TypeStoreSummary: "StoreSummary", wire.TypeSummaryStored: "SummaryStored",
 	wire.TypeLeadership: "Leadership", wire.TypeRaft: "Raft", wire.TypeCall: "Call", wire.TypeReply: "Reply", wire.TypeCancel: "Cancel",
 	wire.TypeStage: "Stage", wire.TypeStaged: "Staged", wire.TypePresence: "Presence", wire.TypeFeedLoad: "FeedLoad",
 	wire.TypePoll: "Poll", wire.TypeStatus: "Status",

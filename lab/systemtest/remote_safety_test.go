@@ -58,8 +58,82 @@ func TestWipedRobotIsNotReadyWithoutAConfirmedMessageThatNoRelayCouldStore(t *te
 	f.cutPower(f.listNodes("s00")...)()
 	f.injectFault(scenario.ActionWipe, robot1)()
 	f.Run(2 * settleTimeout)
-	var symptom error
 	if isConfirmed && f.GetHealth(robot1).Ready {
+		t.Error("the robot is ready without a retained safety message that it has confirmed")
+	}
+}
+
+func TestRemoteReceiptIsReportedWhenOneDiskOfItsSiteRecovers(t *testing.T) {
+	t.Parallel()
+	for _, recovered := range []string{"s00-gateway-0000", "s00-gateway-0001", "s00-gateway-0002"} {
+		t.Run(recovered, func(t *testing.T) {
+			t.Parallel()
+			f := startFleet(t, fleetOptions{sites: []string{defaultSite, "{gateway: 3}"}})
+			for _, gateway := range f.listNodes("s00-gateway") {
+				f.GetDisk(gateway).SetSyncError(syscall.EIO)
+			}
+			id := f.publishMessage(ledger.Publish{Sender: "s01/orders"})
+			f.Run(settleTimeout)
+			if count := f.getStatus(id).Targets.Delivered; count > 0 {
+				t.Fatalf("%d targets are delivered, although no relay has stored the summary", count)
+			}
+			f.GetDisk(recovered).SetSyncError(nil)
+			f.waitUntilComplete(isolationLimit, id)
+		})
+	}
+}
+
+// requireWipedRobotWaitsForOrigin restarts s00 without a path to s02, which has sent one safety message to robot1.
+func (f *testFleet) requireWipedRobotWaitsForOrigin(t *testing.T, startGateways func()) {
+	t.Helper()
+	f.cutPaths(append(f.listNodes("s00"), f.listNodes("s01")...), f.listNodes("s02"))
+	startRobots := f.injectFault(scenario.ActionWipe, f.listNodes("s00-robot")...)
+	f.cutPower(f.listNodes("s01")...)()
+	startGateways()
+	f.Run(2 * settleTimeout)
+	startRobots()
+	f.waitUntilReady(robot2)
+	f.Run(settleTimeout)
+	if f.GetHealth(robot1).Ready {
+		t.Fatal("the robot is ready without a retained safety message that it has confirmed")
+	}
+	f.Run(time.Minute)
+	f.waitUntilReady(robot1)
+}
+
+func TestBorrowedVotersStoreTheSummaryOfAGatewayWithAFailingDisk(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 2, robot: 3}", "{gateway: 3}", "{gateway: 3}"}, manualApplications: []string{robot1}})
+	for _, gateway := range f.listNodes("s00-gateway") {
+		f.GetDisk(gateway).SetSyncError(syscall.EIO)
+	}
+	f.requireConfirmedWithin(isolationLimit, ledger.Publish{Sender: "s02/orders", To: "name=" + robot1, Retention: time.Minute})
+	f.requireWipedRobotWaitsForOrigin(t, f.cutPower(f.listNodes("s00-gateway")...))
+}
+
+func TestFallbackGatewaysStoreTheSummaryOfASiteWithoutRelays(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{sites: []string{defaultSite, "{gateway: 3}", "{gateway: 3}"}, manualApplications: []string{robot1}})
+	f.cutPaths(f.listNodes("s00"), f.listNodes("s02"))
+	startGateways := f.cutPower(f.listNodes("s00-gateway")...)
+	f.Run(settleTimeout)
+	id := f.publishMessage(ledger.Publish{Sender: "s02/orders", To: "name=" + robot1, Retention: time.Minute})
+	f.waitUntilDelivered(settleTimeout, id, robot1)
+	f.requireWipedRobotWaitsForOrigin(t, startGateways)
+}
+
+func TestWipedRobotOfAnIsolatedSiteIsNotReadyWithoutAMessageFromAFallback(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{sites: []string{defaultSite, "{gateway: 3}"}, manualApplications: []string{robot1}})
+	startGateways := f.cutPower(f.listNodes("s00-gateway")...)
+	f.Run(settleTimeout)
+	f.waitUntilDelivered(settleTimeout, f.publishMessage(ledger.Publish{Sender: "s01/orders", To: "name=" + robot1}), robot1)
+	f.cutPaths(f.listNodes("s00"), f.listNodes("s01"))
+	f.injectFault(scenario.ActionWipe, robot1)()
+	startGateways()
+	f.Run(2 * settleTimeout)
+	var symptom error
+	if f.GetHealth(robot1).Ready {
 		symptom = errors.New("the robot is ready without a retained safety message that it has confirmed")
 	}
 	knownbug.ExpectFailure(t, "K9", symptom)

@@ -27,6 +27,10 @@ const (
 	TypeFeedRoster
 	// TypeClaimCopy precedes one content of relay.ClaimFiles.
 	TypeClaimCopy
+	// TypeStoreSummary precedes the fields of a SafetySummary. The receiver answers with
+	// TypeSummaryStored and the FeedKey once that summary, or a later one, is durable.
+	TypeStoreSummary
+	TypeSummaryStored
 )
 
 // maxBatchLength bounds the elements of a Records or a Facts. A few bytes of each can decode to a set of 8 KiB.
@@ -134,8 +138,11 @@ type SafetySummary struct {
 }
 
 // Append appends the message.
-func (s *SafetySummary) Append(buffer []byte) []byte {
-	return s.Retentions.appendTo(s.LastSerials.Append(s.Watermark.appendTo(s.Key.AppendAs(buffer, TypeSafetySummary))))
+func (s *SafetySummary) Append(buffer []byte) []byte { return s.AppendAs(buffer, TypeSafetySummary) }
+
+// AppendAs appends messageType and the fields.
+func (s *SafetySummary) AppendAs(buffer []byte, messageType Type) []byte {
+	return s.Retentions.appendTo(s.LastSerials.Append(s.Watermark.appendTo(s.Key.AppendAs(buffer, messageType))))
 }
 
 // ReadSafetySummary parses a SafetySummary.

@@ -59,6 +59,10 @@ type Replicator struct {
 	reporting []*feedReplica
 	// uncopiedFeeds has the feeds of hosted ledgers whose copy continues in the next Advance.
 	uncopiedFeeds []wire.FeedKey
+	// summaryCopies has the summaries that this gateway stores for other sites.
+	summaryCopies []summaryCopies
+	// queuedStoreRequests wait for the next write of the summaries, and writingStoreRequests for the running one.
+	queuedStoreRequests, writingStoreRequests []storeRequest
 
 	needsUpstreams           bool
 	overlayGeneration        uint64
@@ -100,6 +104,8 @@ type peer struct {
 	summarySites map[string]bool
 	// summaryWatermarks has the watermark of the last summary of each feed that was sent to the relay.
 	summaryWatermarks map[wire.FeedKey]wire.Watermark
+	// unconfirmedCopies has the summaries that the relay was asked to store, and has not confirmed.
+	unconfirmedCopies map[wire.FeedKey]wire.SafetySummary
 }
 
 // mayReplicate reports whether the relay is permitted to hold the feeds for site.
@@ -124,12 +130,12 @@ func (r *Replicator) ReceiptFrameCount() uint64 { return r.receiptFrameCount }
 func (r *Replicator) HandleUp(peerLink *link.Link) {
 	r.byLink[peerLink] = &peer{
 		link: peerLink, uploads: r.config.Payloads.NewUploads(peerLink), subscriptions: map[wire.FeedKey]*subscription{}, summarySites: map[string]bool{},
-		summaryWatermarks: map[wire.FeedKey]wire.Watermark{}, polls: map[string]*sitePolls{},
+		summaryWatermarks: map[wire.FeedKey]wire.Watermark{}, polls: map[string]*sitePolls{}, unconfirmedCopies: map[wire.FeedKey]wire.SafetySummary{},
 		sentFingerprints: map[fingerprintKey]sentFingerprints{}, receivedFingerprints: map[string]*receivedFingerprints{},
 		sentPrefixes: map[string]wire.FingerprintPrefix{}, receivedPrefixes: map[string]wire.FingerprintPrefix{},
 	}
 	r.peers = append(r.peers, r.byLink[peerLink])
-	if site := r.config.Self.Site; peerLink.Peer().Site == site {
+	if site := r.config.Self.Site; peerLink.Peer().Site == site || peerLink.Peer().Role == identity.Gateway {
 		requestSummaries(peerLink, site)
 	}
 }
@@ -185,6 +191,13 @@ func (r *Replicator) HandleMessage(now monotonic.Time, from *link.Link, data []b
 		return r.handleClaimCopy(from, data)
 	case wire.TypeSafetySummary:
 		return wire.Handle(data, wire.ReadSafetySummary, func(summary wire.SafetySummary) error { return r.handleSummary(now, sender, summary) })
+	case wire.TypeStoreSummary:
+		return wire.Handle(data, wire.ReadSafetySummary, func(summary wire.SafetySummary) error { return r.handleStoreSummary(now, sender, summary) })
+	case wire.TypeSummaryStored:
+		return wire.Handle(data, wire.ReadFeedKey, func(key wire.FeedKey) error {
+			r.handleSummaryStored(now, sender, key)
+			return nil
+		})
 	case wire.TypeResend:
 		return wire.Handle(data, wire.ReadFeedKey, func(key wire.FeedKey) error {
 			if key.IsRouteRequest() {

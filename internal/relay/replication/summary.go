@@ -13,16 +13,17 @@ import (
 // Feeds are kept in memory, so a site whose relays all restart without the WAN has none from other sites.
 // Each relay therefore stores a wire.SafetySummary of each such feed, and asks its neighbors for theirs.
 
-// summaryWriteTimeout is the duration from which a write counts as failed. The site's other relays store the summary meanwhile.
+// summaryWriteTimeout is the duration from which a write counts as failed. Other relays are then asked to store a copy.
 const summaryWriteTimeout = time.Second
 
-// AdoptStoredSummary passes one content of Config.SummaryFiles or Config.RetentionFiles to the server of the relay's own site.
+// AdoptStoredSummary passes one content of Config.SummaryFiles or Config.RetentionFiles to the server that stores it.
 func (r *Replicator) AdoptStoredSummary(data []byte) error {
 	now := r.findView(r.config.Self.Site).createdAt
 	return wire.Handle(data, wire.ReadSafetySummary, func(summary wire.SafetySummary) error {
-		r.OwnServer().AdoptSummary(now, summary)
-		r.OwnServer().TakeChangedSummaries() // It is on the disk already.
-		r.OwnServer().FinishSummaryWrite(now)
+		server := r.ensureSummaryStore(now, summary.Key.Site)
+		server.AdoptSummary(now, summary)
+		server.TakeChangedSummaries() // It is on the disk already.
+		server.FinishSummaryWrite(now)
 		return nil
 	})
 }
@@ -31,7 +32,12 @@ func (r *Replicator) AdoptStoredSummary(data []byte) error {
 func (r *Replicator) storeSummaries(now monotonic.Time) monotonic.Time {
 	files, retentionFiles := r.config.SummaryFiles, r.config.RetentionFiles
 	isOverdue := r.isWritingSummaries() && now >= r.summaryWriteDeadline
-	r.OwnServer().SetSummaryWriteFailed(now, files.Err() != nil || retentionFiles.Err() != nil || isOverdue)
+	if files.Err() != nil || retentionFiles.Err() != nil || isOverdue {
+		r.requestAwaitedCopies()
+	}
+	for _, copies := range r.summaryCopies {
+		copies.server.Advance(now)
+	}
 	if !r.isWritingSummaries() {
 		r.summaryWriteDeadline = now.Add(summaryWriteTimeout)
 		r.OwnServer().FinishSummaryWrite(now)
@@ -42,6 +48,7 @@ func (r *Replicator) storeSummaries(now monotonic.Time) monotonic.Time {
 			}
 			r.announceSummary(summary)
 		}
+		r.storeSummaryCopies(now)
 	}
 	if r.isWritingSummaries() && !isOverdue {
 		return min(files.Advance(now), retentionFiles.Advance(now), r.summaryWriteDeadline)
@@ -68,6 +75,11 @@ func (r *Replicator) sendSummaries(subscriber *peer, site string) {
 	subscriber.summarySites[site] = true
 	for _, summary := range r.listSummaries(site) {
 		r.sendSummary(subscriber, summary)
+	}
+	if subscriber.acceptsRetentions {
+		for _, summary := range r.listSummaryCopies(site) {
+			subscriber.link.Send(feedClass, summary.Append(nil))
+		}
 	}
 }
 

@@ -78,10 +78,13 @@ func (r *Replicator) AcquireServer(now monotonic.Time, site string) *relay.Serve
 			getRoster = func() *roster.Roster { return r.config.Directory.Get(site) }
 		}
 		view.server = relay.NewServer(relay.Config{
-			Site: site, Payloads: r.config.Payloads, Upstream: view, MaxPrefetchBytes: maxPrefetchBytes, StoresSummaries: site == r.config.Self.Site,
+			Site: site, Payloads: r.config.Payloads, Upstream: view, MaxPrefetchBytes: maxPrefetchBytes, StoresSummaries: true,
 			IsDuplicate: func(member memberset.Index) bool { return r.config.Directory.Get(site).Duplicates.Contains(member) },
 			GetRoster:   getRoster, GetFingerprint: view.getFingerprint, IsStartProven: view.isStartProven, GetProvenIncarnation: view.getProvenIncarnation,
 		})
+		for _, summary := range r.listSummaryCopies(site) {
+			view.server.AdoptSummary(now, summary)
+		}
 		r.views = append(r.views, view)
 		r.needsUpstreams = true
 	}
