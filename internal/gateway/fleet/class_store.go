@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"sync"
 	"time"
 
 	"go.yaml.in/yaml/v3"
@@ -33,6 +34,10 @@ type StoredClasses struct {
 	missingPath string
 	// originalMembers is set with missingPath, to the members that a fleet file described or may have described.
 	originalMembers []roster.Member
+	// describedSites is set if the fleet's classes file is a copy of a fleet file, to the sites in it.
+	describedSites []string
+	// conflicts has, for each class that is omitted because the site's first nodes contradict it, the reason.
+	conflicts map[string]error
 }
 
 // getClassesPath returns the classes file of an added site or, if site is empty, of the fleet.
@@ -61,6 +66,9 @@ func LoadClasses(directory, site string, rosters []*roster.Roster) (*StoredClass
 		return nil, err
 	}
 	if stored, err := readClassesFile(directory, site); !errors.Is(err, fs.ErrNotExist) {
+		if own := roster.FindSite(site, rosters); err == nil && own != nil && len(stored.describedSites) > 0 {
+			stored.omitConflicts(directory, own, rosters)
+		}
 		return stored, err
 	}
 	classes := inferClasses(directory, rosters)
@@ -76,6 +84,28 @@ func LoadClasses(directory, site string, rosters []*roster.Roster) (*StoredClass
 		stored.originalMembers = append(stored.originalMembers, members...)
 	}
 	return stored, nil
+}
+
+// omitConflicts omits each class that own may have got from another fleet file, of which the first release kept no record.
+// A difference is an edit only if the file describes own, and all sites without a classes file agree.
+func (s *StoredClasses) omitConflicts(directory string, own *roster.Roster, rosters []*roster.Roster) {
+	inferShared := sync.OnceValue(func() Classes {
+		return inferClasses(directory, slices.DeleteFunc(slices.Clone(rosters), func(other *roster.Roster) bool {
+			_, err := os.Stat(getClassesPath(directory, other.Site))
+			return err == nil
+		}))
+	})
+	s.conflicts = map[string]error{}
+	for name, first := range inferClasses(directory, []*roster.Roster{own}) {
+		if first.acceptsSameMessages(s.Classes[name]) {
+			continue
+		}
+		if _, isShared := inferShared()[name]; !isShared || !slices.Contains(s.describedSites, own.Site) {
+			delete(s.Classes, name)
+			s.conflicts[name] = fmt.Errorf("the settings of class %q in site %s are unknown, because its first nodes have other formats, content types or decoders than %s: write the site's classes to %s",
+				name, own.Site, ClassesFileName, getClassesPath(directory, own.Site))
+		}
+	}
 }
 
 // checkSiteKnown fails if directory predates the addition of site, whose classes file it may therefore lack.
@@ -117,15 +147,19 @@ func readNodeRosters(directory, name string) []*roster.Roster {
 // readClassesFile returns fs.ErrNotExist if neither site nor the fleet has a classes file.
 func readClassesFile(directory, site string) (*StoredClasses, error) {
 	var file fleetFile
+	var describedSites []string
 	root, err := yamlfile.Load(getClassesPath(directory, site), &file)
 	if errors.Is(err, fs.ErrNotExist) {
 		root, err = yamlfile.Load(getClassesPath(directory, ""), &file)
+		for i := range file.Sites {
+			describedSites = append(describedSites, file.Sites[i].Name)
+		}
 	}
 	if err != nil {
 		return nil, err
 	}
 	classes, err := builtinClasses.mergeDeclared(file.Classes, root.Key("classes"))
-	return &StoredClasses{Classes: classes, CertificateLifetime: file.CertificateLifetime}, cmp.Or(err, file.checkCertificateLifetime(root))
+	return &StoredClasses{Classes: classes, CertificateLifetime: file.CertificateLifetime, describedSites: describedSites}, cmp.Or(err, file.checkCertificateLifetime(root))
 }
 
 // LoadCertificateLifetime returns the validity of new certificates in site or, if it is empty, in a new site.
@@ -141,6 +175,9 @@ func LoadCertificateLifetime(directory, site string) (time.Duration, error) {
 
 // CheckKnown fails if the fleet file may have stated settings for the named class that s lacks.
 func (s *StoredClasses) CheckKnown(name string) error {
+	if err := s.conflicts[name]; err != nil {
+		return err
+	}
 	isOriginal := IsBuiltinClass(name) || slices.ContainsFunc(s.originalMembers, func(member roster.Member) bool { return member.Class == name })
 	if _, isKnown := s.Classes[name]; isKnown || !isOriginal || s.missingPath == "" {
 		return nil

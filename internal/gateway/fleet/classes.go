@@ -59,6 +59,15 @@ func describeClass(role identity.Role, capabilities *identity.Capabilities, sock
 	return Class{Capabilities: config.DescribeCapabilities(capabilities), Relay: role == identity.Relay, SocketDecoders: socketDecoders}
 }
 
+// acceptsSameMessages compares the settings that decide whether a message is usable.
+func (c Class) acceptsSameMessages(other Class) bool {
+	return haveSameElements(c.Formats, other.Formats) && haveSameElements(c.ContentTypes, other.ContentTypes) && haveSameElements(c.SocketDecoders, other.SocketDecoders)
+}
+
+func haveSameElements[T cmp.Ordered](first, second []T) bool {
+	return slices.Equal(slices.Sorted(slices.Values(first)), slices.Sorted(slices.Values(second)))
+}
+
 // ListNames returns the sorted names.
 func (c Classes) ListNames() []string { return slices.Sorted(maps.Keys(c)) }
 
