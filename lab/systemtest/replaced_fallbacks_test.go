@@ -26,3 +26,20 @@ func TestRobotLearnsThatItsFallbackGatewaysWereRemoved(t *testing.T) {
 		})
 	}
 }
+
+func TestRestartedRelayKnowsTheGatewaysThatReplacedItsFallbacks(t *testing.T) {
+	t.Parallel()
+	const relay = "s00-relay-0000"
+	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 1, relay: 1}", "{gateway: 6}"}})
+	remoteGateways := f.listNodes("s01-gateway")
+	for _, site := range []string{"s00", "s01"} {
+		f.changeVoters(settleTimeout, site, remoteGateways[3:]...)
+	}
+	for _, name := range remoteGateways[:3] {
+		f.tryCall(remoteGateways[3], "s01", ledger.Request{Operation: &ledger.Remove{Name: name}}, settleTimeout)
+	}
+	f.Run(settleTimeout)
+	f.injectFault(scenario.ActionKill, append(f.listNodes("s00-gateway"), remoteGateways[:3]...)...)
+	f.cutPower(relay)()
+	f.waitUntilReady(relay)
+}

@@ -7,7 +7,7 @@
 
 enum { ROLE_LEAF = 0 };
 
-// Copies the first PEM block of `type` to `output`, and returns its length.
+// Copies the last PEM block of `type` to `output`, and returns its length. A transfer appends a certificate.
 static size_t load_block(const char *path, const char *type, uint8_t *output, size_t min_length, size_t max_length) {
     FILE *file = fopen(path, "r");
     check_system_call(file ? 0 : -1, "open", path);
@@ -15,7 +15,7 @@ static size_t load_block(const char *path, const char *type, uint8_t *output, si
     uint8_t *data;
     long length;
     size_t found_length = 0;
-    while (found_length == 0 && PEM_read(file, &block_type, &headers, &data, &length)) {
+    while (PEM_read(file, &block_type, &headers, &data, &length)) {
         if (strcmp(block_type, type) == 0 && (size_t)length >= min_length && (size_t)length <= max_length) {
             found_length = (size_t)length;
             memcpy(output, data, found_length);

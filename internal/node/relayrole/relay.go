@@ -50,6 +50,7 @@ type relayRole struct {
 	summaryFiles   *namedlog.Log
 	claimFiles     *namedlog.Log
 	retentionFiles *namedlog.Log
+	fallbackFiles  *namedlog.Log
 	feedPages      *replication.Pages
 	// unlisted has the links that carry only rosters. No other component sees them.
 	unlisted *directory.UnlistedGateways
@@ -94,8 +95,12 @@ func openRelayRole(now monotonic.Time, host engine.Host) (*relayRole, error) {
 	if err != nil {
 		return nil, errors.Join(err, payloadStore.Close(), role.directory.Close())
 	}
-	if err := role.openReplicator(now, pool); err != nil {
+	var fallbacks []wire.RelayAddress
+	if role.fallbackFiles, fallbacks, err = openFallbacks(host.GetStoreConfig(), config.Relays); err != nil {
 		return nil, errors.Join(err, role.router.Close(), payloadStore.Close(), role.directory.Close())
+	}
+	if err := role.openReplicator(now, pool, fallbacks); err != nil {
+		return nil, errors.Join(err, role.fallbackFiles.Close(), role.router.Close(), payloadStore.Close(), role.directory.Close())
 	}
 	role.devices = newDeviceLinks(self, role.replicator, role.directory, newRelayLists(now))
 	role.devices.clocks = role.deviceClocks
@@ -114,7 +119,7 @@ func (r *relayRole) delayFirstBoots(now monotonic.Time) {
 	}
 }
 
-func (r *relayRole) openReplicator(now monotonic.Time, pool *dial.Pool) error {
+func (r *relayRole) openReplicator(now monotonic.Time, pool *dial.Pool, fallbacks []wire.RelayAddress) error {
 	config, storeConfig := r.host.Config(), r.host.GetStoreConfig()
 	storeConfig.Name = "safety"
 	files, stored, err := namedlog.Open(storeConfig)
@@ -139,7 +144,7 @@ func (r *relayRole) openReplicator(now monotonic.Time, pool *dial.Pool) error {
 	}
 	r.retentionFiles = retentionFiles
 	self, ledgers, random := &config.Credentials.Certificate, ledgerAdapter{r.router, r.deviceClocks}, rand.New(config.Random)
-	r.overlay = overlay.New(now, overlay.Config{Self: self, Pool: pool, Directory: r.directory, Leaders: ledgers, Random: random, Fallbacks: config.Relays})
+	r.overlay = overlay.New(now, overlay.Config{Self: self, Pool: pool, Directory: r.directory, Leaders: ledgers, Random: random, Fallbacks: fallbacks})
 	r.replicator = replication.New(now, replication.Config{
 		Self: self, Overlay: r.overlay, Directory: r.directory, Ledgers: ledgers, Payloads: r.payloads, Random: random, SummaryFiles: files, Pages: r.feedPages,
 		MaxPushedPayloadBytes: ledger.MaxInlinePayload, MaxRemoteFeedBytes: config.Limits.WithDefaults().MaxMessageMemoryBytes, ClaimFiles: claimFiles,
@@ -174,11 +179,14 @@ func (r *relayRole) Advance(now monotonic.Time) monotonic.Time {
 	}
 	deadline = min(deadline, r.devices.relayLists.deadline, r.overlay.Advance(now), r.replicator.Advance(now), r.loopback.advance(now))
 	r.payloads.StartBackgroundPulls(now)
-	return min(deadline, r.payloads.Store().Advance(now))
+	return min(deadline, r.payloads.Store().Advance(now), r.fallbackFiles.Advance(now))
 }
 
 // applyRosters ends the links of removed members and tells devices about changed relays.
 func (r *relayRole) applyRosters(now monotonic.Time) {
+	if r.fallbackVersion != r.overlay.GetReceivedFallbackVersion() {
+		r.fallbackFiles.Put(fallbacksName, r.overlay.GetFallbacks(r.host.Config().Credentials.Certificate.Site).Append(nil))
+	}
 	r.directoryGeneration, r.fallbackVersion = r.directory.Generation(), r.overlay.GetReceivedFallbackVersion()
 	r.devices.relayLists.updateLists(now, r.directory.Rosters(), r.overlay.GetFallbacks)
 	for _, peer := range r.links {
@@ -216,7 +224,7 @@ func (r *relayRole) GetCounters(linkCounters link.Counters) engine.Counters {
 
 func (r *relayRole) Close() error {
 	r.replicator.OwnServer().SyncClaimFiles(r.claimFiles)
-	return errors.Join(r.router.Close(), r.payloads.Store().Close(), r.directory.Close(), r.summaryFiles.Close(), r.retentionFiles.Close(), r.claimFiles.Close(), r.feedPages.Close())
+	return errors.Join(r.router.Close(), r.payloads.Store().Close(), r.directory.Close(), r.summaryFiles.Close(), r.retentionFiles.Close(), r.claimFiles.Close(), r.feedPages.Close(), r.fallbackFiles.Close())
 }
 
 func isDevice(peer *link.Link) bool { return peer.Peer().Role == identity.Leaf }
