@@ -36,8 +36,8 @@ func isCallTooOld(err error) bool {
 	return found && problem.Status == http.StatusGone && problem.Parameter == CallIDHeader
 }
 
-// maxCallTimeRetryCount bounds the repetitions of a call that other changes keep overtaking.
-const maxCallTimeRetryCount = 256
+// maxCallTimeRetryCount bounds the repetitions of a call that other changes keep overtaking. Each reading of the ledger's time counts as one.
+const maxCallTimeRetryCount = 512
 
 // fetchChange is fetchBody for a change. isUnresolved means that a copy may yet take effect. If no copy has taken effect because
 // of the time in its ID, this machine's clock is behind or another change has overtaken it, and it is repeated with the ledger's time.
@@ -47,11 +47,18 @@ func (c *Client) fetchChange(ctx context.Context, change *request) (body []byte,
 		body, isUnresolved, err = c.fetchBody(ctx, change)
 		problem, isProblem := errors.AsType[*Problem](err)
 		switch {
+		case requiresLedgerTimes(err) && retryCount < maxCallTimeRetryCount:
+			// The call ID stays, because a gateway of an earlier release may execute a copy.
+			change.ledgerTimes = fmt.Sprintf("%s;%dns", problem.LedgerTimes, c.readClock().Sub(change.startedAt))
+			continue
 		case isCallTooOld(err) && len(change.unknownCopies) > 0:
 			return nil, false, change.wrapUnknownOutcome(err)
 		case !isProblem || problem.CallTime == 0 || isUnresolved || hasEarlierCall || retryCount == maxCallTimeRetryCount:
 			return body, isUnresolved, err
 		}
 		change.callID, change.unknownCopies = newCallIDAt(problem.CallTime), nil
+		if change.ledgerTimes != "" {
+			change.ledgerTimes = NoLedgerTimes
+		}
 	}
 }

@@ -88,7 +88,7 @@ func (f *failover) waitForAnswer(ctx context.Context) (*reply, error) {
 			timer.Reset(min(f.startNextAttempt(ctx), time.Until(f.deadline)))
 		case answer := <-f.replies:
 			f.cancels[answer.gatewayIndex] = nil
-			if isFinal(answer.err) || isGatewayRejection(answer.err) && !f.request.isChange() {
+			if isFinal(answer.err) || requiresLedgerTimes(answer.err) || isGatewayRejection(answer.err) && !f.request.isChange() {
 				f.call.RecordAnswer(answer.gatewayIndex, f.client.readClock().Sub(answer.sentAt))
 			}
 			if answer.err == nil {
@@ -99,7 +99,7 @@ func (f *failover) waitForAnswer(ctx context.Context) (*reply, error) {
 				return answer, nil
 			}
 			answer.closeStream()
-			if isFinal(answer.err) {
+			if isFinal(answer.err) || requiresLedgerTimes(answer.err) {
 				return nil, answer.err
 			}
 			f.recordFailure(answer)

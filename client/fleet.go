@@ -22,7 +22,11 @@ func (c *Client) ReportPositions(ctx context.Context, site string, positions Pos
 			return nil, err
 		}
 	}
-	return mutateResource[PositionsResult](ctx, c, newJSONRequest(http.MethodPut, positions, "sites", site, "positions"))
+	request := newJSONRequest(http.MethodPut, positions, "sites", site, "positions")
+	if positions.TTL != nil && *positions.TTL == NoTTL {
+		return mutateInOrder[PositionsResult](ctx, c, request)
+	}
+	return mutateResource[PositionsResult](ctx, c, request)
 }
 
 // ListMembers returns the members that match selector, or all if it is empty.
@@ -47,24 +51,24 @@ func (c *Client) GetMember(ctx context.Context, name string) (*Member, error) {
 
 // PatchMember merges user labels.
 func (c *Client) PatchMember(ctx context.Context, name string, patch MemberPatch) (*Member, error) {
-	return mutateResource[Member](ctx, c, newJSONRequest(http.MethodPatch, patch, "members", name))
+	return mutateInOrder[Member](ctx, c, newJSONRequest(http.MethodPatch, patch, "members", name))
 }
 
 // RemoveMember removes a member permanently. Its pending messages become refused.
 func (c *Client) RemoveMember(ctx context.Context, name string) (*Member, error) {
-	return mutateResource[Member](ctx, c, newRequest(http.MethodDelete, nil, "members", name))
+	return mutateInOrder[Member](ctx, c, newRequest(http.MethodDelete, nil, "members", name))
 }
 
 // RemoveMemberOffSite removes a member, unless it is removed already, and declares that it has left its site. It then blocks no zone.
 func (c *Client) RemoveMemberOffSite(ctx context.Context, name string) (*Member, error) {
-	return mutateResource[Member](ctx, c, newRequest(http.MethodDelete, query{}.setFlag("off_site", true), "members", name))
+	return mutateInOrder[Member](ctx, c, newRequest(http.MethodDelete, query{}.setFlag("off_site", true), "members", name))
 }
 
 // EnrollMember adds a member to site. Repeating it with the same name and key returns the same member.
 func (c *Client) EnrollMember(ctx context.Context, site string, enrollment Enrollment) (*Member, error) {
 	request := newJSONRequest(http.MethodPost, enrollment, "sites", site, "members")
 	request.duration = fanOutDuration
-	return mutateResource[Member](ctx, c, request)
+	return mutateInOrder[Member](ctx, c, request)
 }
 
 // EnrollMembers adds all of enrollments to site, or none, and returns the members in the same order. It can be repeated like EnrollMember.
@@ -72,7 +76,7 @@ func (c *Client) EnrollMember(ctx context.Context, site string, enrollment Enrol
 func (c *Client) EnrollMembers(ctx context.Context, site string, enrollments []Enrollment) (*MemberList, error) {
 	request := newJSONRequest(http.MethodPost, EnrollmentList{Members: enrollments}, "sites", site, "members", "batch")
 	request.duration = fanOutDuration
-	return mutateResource[MemberList](ctx, c, request)
+	return mutateInOrder[MemberList](ctx, c, request)
 }
 
 // TransferMember declares that a leaf has left its site, and enrolls it in another with the same key, class and labels.
@@ -80,12 +84,16 @@ func (c *Client) EnrollMembers(ctx context.Context, site string, enrollments []E
 func (c *Client) TransferMember(ctx context.Context, name string, transfer Transfer) (*Member, error) {
 	request := newJSONRequest(http.MethodPost, transfer, "members", name, "transfer")
 	request.duration = fanOutDuration
-	return mutateResource[Member](ctx, c, request)
+	return mutateInOrder[Member](ctx, c, request)
 }
 
 // ImmobilizeMember states, or withdraws the statement, that a robot cannot move.
 func (c *Client) ImmobilizeMember(ctx context.Context, name string, immobilization Immobilization) (*Member, error) {
-	return mutateResource[Member](ctx, c, newJSONRequest(http.MethodPut, immobilization, "members", name, "immobilization"))
+	request := newJSONRequest(http.MethodPut, immobilization, "members", name, "immobilization")
+	if immobilization.Duration == 0 { // A withdrawal clears no zone.
+		return mutateResource[Member](ctx, c, request)
+	}
+	return mutateInOrder[Member](ctx, c, request)
 }
 
 // ListSites returns the health of every site that the token covers.
@@ -112,7 +120,7 @@ func (c *Client) DeclareZones(ctx context.Context, site string, zones []string) 
 
 // SetVoters replaces the voters of the ledger of site.
 func (c *Client) SetVoters(ctx context.Context, site string, voters []string) error {
-	_, err := mutateResource[struct{}](ctx, c, newJSONRequest(http.MethodPut, VoterList{Voters: voters}, "sites", site, "voters"))
+	_, err := mutateInOrder[struct{}](ctx, c, newJSONRequest(http.MethodPut, VoterList{Voters: voters}, "sites", site, "voters"))
 	return err
 }
 

@@ -144,6 +144,10 @@ func (c *Client) resolveMutation(ctx context.Context, scope *mutationScope, earl
 	if isCancellationUnsupported(err) {
 		_, isOutcomeUnknown, err = c.fetchBody(ctx, earlier)
 	}
+	if requiresLedgerTimes(err) { // A new reading would date the call anew.
+		earlier.ledgerTimes = ""
+		_, isOutcomeUnknown, err = c.fetchBody(ctx, earlier)
+	}
 	if isOutcomeUnknown {
 		return err
 	}

@@ -36,6 +36,8 @@ type Problem struct {
 	Final bool `json:"final,omitempty" doc:"Every copy of the request with the same call ID gets this rejection. Otherwise another copy may take effect."`
 	// CallTime is set if the time in the call ID is too old. It is the time for the ID of a repetition, in Unix milliseconds.
 	CallTime uint64 `json:"call_time,omitempty" doc:"Set if the time in the call ID is too old: the time for the ID of a repetition, in Unix milliseconds."`
+	// LedgerTimes is set with status 428. See LedgerTimesHeader.
+	LedgerTimes string `json:"ledger_times,omitempty" doc:"Set with status 428: the readings for the header Kernwick-Ledger-Times of the repetition."`
 }
 
 func (p *Problem) Error() string { return fmt.Sprintf("%s (%d %s)", p.Detail, p.Status, p.Title) }

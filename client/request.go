@@ -26,6 +26,9 @@ type request struct {
 	idempotencyKey string
 	// callID is set for a mutation.
 	callID string
+	// ledgerTimes is the value of LedgerTimesHeader. If it is set, startedAt is the start of the call.
+	ledgerTimes string
+	startedAt   monotonic.Time
 	// publisherID is set for a message of a Publisher.
 	publisherID string
 	// resumeToken is set for a sender stream that is resumed.
@@ -150,6 +153,9 @@ func (c *Client) sendAttempt(ctx context.Context, answer *reply, request *reques
 	}
 	if request.callID != "" {
 		httpRequest.Header.Set(CallIDHeader, request.callID)
+	}
+	if request.ledgerTimes != "" {
+		httpRequest.Header.Set(LedgerTimesHeader, request.ledgerTimes)
 	}
 	if request.publisherID != "" {
 		httpRequest.Header.Set(PublisherIDHeader, request.publisherID)

@@ -40,5 +40,5 @@ func (c *Client) GetSettings(ctx context.Context, site string) (*Settings, error
 
 // SetSettings replaces the settings of site, and returns the current ones.
 func (c *Client) SetSettings(ctx context.Context, site string, settings Settings) (*Settings, error) {
-	return mutateResource[Settings](ctx, c, newJSONRequest(http.MethodPut, settings, "sites", site, "settings"))
+	return mutateInOrder[Settings](ctx, c, newJSONRequest(http.MethodPut, settings, "sites", site, "settings"))
 }

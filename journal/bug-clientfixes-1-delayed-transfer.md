@@ -15,12 +15,19 @@ A model tester of the fixes of the client found it. A delayed enrollment also re
   A start or move raises a minimum that is ahead, so that it also refuses a delayed repetition of an immobilization. Such a client pays two commits for each change.
 - **A regression of the third fix:** A model tester showed a false clearance. The new 412 preceded the check of an immobilization's arrival, so a client whose clock was ahead repeated one that a move had overtaken.
   That check now comes first. It [missed a failover](bug-order-1-immobilization-after-failover.md) and [refused new calls](bug-order-2-immobilization-refused.md), so immobilizations now have their own rules.
-- **Still open:** a call ID without a time that is delayed before the gateway ([REVIEW-2](bug-review-2-delayed-member-change.md)); a clock whose lead exceeds the time from its call to the later change,
-  but not the call's delay plus 1 s. On arrival that call equals a new one from a correct clock. Only a client that reads the minimum before every call could exclude it.
 - **Tests:** `internal/ledger/call_order_test.go`, `internal/gateway/api/delayed_enrollment_test.go`
 
-## Model review
+## Fourth fix: the ledger's time instead of wall clocks
 
-A model review that did not write the argument ran nothing for it, so its proposals are untested.
+Those fixes left a clock whose lead exceeds the time from its call to the later change, but not the call's delay plus 1 s. A model review proposed dating the call by the ledger.
 
-**The argument holds for the ledger, and not for the Go client.** That already reads the ledger's time [for positions](bug-k12-delayed-position-report.md). Dating its other changes the same way is left to try.
+- **Fix:** The Go client first sends `Kernwick-Ledger-Times: none`, which an upgraded gateway never executes. The 428 has a reading of each site that the call changes.
+  The ledger refuses a repetition whose reading precedes the last change. A caller that has a later reading still waited after that change, so either order is right.
+- **Why no separate read:** only the gateway knows the site of a member, and a token with only `immobilize` can read nothing. A gateway of an earlier release ignores the header, so the call ID stays the same.
+- **Cost:** one more round trip to the leader, and a second upload of the body, for each change of members, settings or voters. A wrong clock no longer costs a second commit.
+- **Tests:** `internal/ledger/call_reading_test.go`, and `ledger_times_test.go` in `client` and `internal/gateway/api`. `TestDelayedCallWithoutLedgerTimesUndoesNoLaterChange` is the expected failure.
+
+## Status
+
+Fixed for the Go client, the command line and every client that sends the header, once the gateways and voters are upgraded. Other clients keep [REVIEW-2](bug-review-2-delayed-member-change.md).
+Fixes left to try: those of REVIEW-2.

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/cmd/internal/cli"
 	"github.com/kernwick/kernwick/internal/gateway/api/apitest"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
@@ -25,7 +26,7 @@ func (o operator) runWithDelayedRequest(commandLine string, expectedTexts ...str
 	o.requireNoError(err)
 	proxy, delayed := httputil.NewSingleHostReverseProxy(target), make(chan *http.Request, 1)
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.Method != http.MethodPost {
+		if request.Method != http.MethodPost || request.Header.Get(client.LedgerTimesHeader) == client.NoLedgerTimes {
 			proxy.ServeHTTP(writer, request)
 			return
 		}

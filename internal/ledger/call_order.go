@@ -13,6 +13,14 @@ func (w wallTime) toCallTime() uint64 { return uint64(max(w, 0)) / uint64(time.M
 // maxCallTimeLead is how far a call time may be ahead of the leader's wall clock.
 const maxCallTimeLead = time.Second
 
+// precedesOnWallClock reports whether callTime precedes eventAt on the present leader's wall clock.
+// The wall time that was recorded with the event is too low if the clock of that time was behind.
+func (s *state) precedesOnWallClock(callTime uint64, eventAt upperTime) bool {
+	return eventAt != 0 && callTime < (s.Stamp.Wall-wallTime(s.Stamp.Upper-eventAt)-wallTime(issueTimeTolerance)).toCallTime()
+}
+
+func (r *Request) hasCallReading() bool { return r.CallReading != Time{} }
+
 // changeTimes points to the times of the last change of one member or setting.
 type changeTimes struct {
 	minCallTime *uint64
@@ -74,7 +82,7 @@ func (s *state) listPrecedingChanges(operation Operation) []changeTimes {
 // checkArrivalOrder refuses a request without a CallTime that reached its gateway before the last change of what it changes.
 // The error is not final, because a client that still waits is concurrent with that change.
 func (s *state) checkArrivalOrder(request *Request) *Error {
-	if request.CallTime != 0 || request.ArrivedAt == (Time{}) {
+	if request.CallTime != 0 || request.hasCallReading() || request.ArrivedAt == (Time{}) {
 		return nil
 	}
 	arrivedAt := s.convertTime(request.ArrivedAt)
@@ -97,16 +105,19 @@ func (s *state) checkArrivalOrder(request *Request) *Error {
 // The error has no CallTime, because only a person who has checked the robot again may repeat the call.
 func (s *state) checkImmobilizationOrder(request *Request) *Error {
 	member := s.findImmobilizedMember(request.Operation)
-	if member == nil || request.CallTime == 0 || !s.hasRevisedRules() {
+	if member == nil || request.CallTime == 0 && !request.hasCallReading() || !s.hasRevisedRules() {
 		return nil
 	}
+	activeAt, hasReading := max(member.RegisteredAt, member.MovedAt), request.hasCallReading()
 	switch name := request.Operation.(*Immobilize).Name; {
-	case request.CallTime < member.ActiveAt.toCallTime():
+	case hasReading && s.getIssueTime(request) >= activeAt:
+	case request.CallTime != 0 && request.CallTime < member.ActiveAt.toCallTime():
 		return errorf(Conflict, "name", "%q started or changed zone at %d, after the time %d in %s; check the robot and the caller's clock, then repeat the request",
 			name, member.ActiveAt.toCallTime(), request.CallTime, callIDParameter)
-	case isOvertaken(s.getIssueTime(request), max(member.RegisteredAt, member.MovedAt)):
+	case isOvertaken(s.getIssueTime(request), activeAt), hasReading && s.convertTime(request.CallReading) < activeAt,
+		!hasReading && s.precedesOnWallClock(request.CallTime, activeAt):
 		return errorf(Conflict, "name", "%q may have started or changed zone since the call; check the robot and the caller's clock, then repeat the request", name)
-	case request.CallTime > (s.Stamp.Wall + wallTime(maxCallTimeLead)).toCallTime():
+	case !hasReading && request.CallTime > (s.Stamp.Wall+wallTime(maxCallTimeLead)).toCallTime():
 		return errorf(Conflict, callIDParameter, "%s has the time %d, over %v ahead of the time %d of site %s; synchronize the clocks, check %q, then repeat the request",
 			callIDParameter, request.CallTime, maxCallTimeLead, s.Stamp.Wall.toCallTime(), s.siteName, name)
 	}
@@ -136,9 +147,12 @@ func (s *state) checkCallOrder(request *Request, forgottenTime uint64) *Error {
 	if err := s.checkImmobilizationOrder(request); err != nil {
 		return err
 	}
-	changes, minCallTime := s.listPrecedingChanges(request.Operation), uint64(0)
+	if request.hasCallReading() {
+		return s.checkReadingOrder(request)
+	}
+	changes, minCallTime, precedesChange := s.listPrecedingChanges(request.Operation), uint64(0), false
 	for _, last := range changes {
-		minCallTime = max(minCallTime, *last.minCallTime)
+		minCallTime, precedesChange = max(minCallTime, *last.minCallTime), precedesChange || s.precedesOnWallClock(request.CallTime, *last.changedAt)
 	}
 	if len(changes) > 0 && request.CallTime > max(minCallTime, forgottenTime+1, (s.Stamp.Wall+wallTime(maxCallTimeLead)).toCallTime()) {
 		// The leader's clock may be the wrong one, so the repetition must still follow the earlier calls of correct clocks.
@@ -148,7 +162,7 @@ func (s *state) checkCallOrder(request *Request, forgottenTime uint64) *Error {
 		err.CallTime = *changes[0].minCallTime
 		return err
 	}
-	if request.CallTime == 0 || request.CallTime >= minCallTime {
+	if request.CallTime == 0 || request.CallTime >= minCallTime && !precedesChange {
 		return nil
 	}
 	err := errorf(PreconditionFailed, callIDParameter, "%s has the time %d, and site %s has a later change of the same member or setting at %d",
@@ -167,6 +181,19 @@ func (s *state) checkCallOrder(request *Request, forgottenTime uint64) *Error {
 		err.CallTime = member.Exemption.CallTime
 	}
 	return err
+}
+
+// checkReadingOrder refuses a request whose CallReading precedes the last change of what it changes.
+// Its caller still waited after every earlier change, and so is concurrent with it or later.
+func (s *state) checkReadingOrder(request *Request) *Error {
+	for _, last := range s.listPrecedingChanges(request.Operation) {
+		if s.convertTime(request.CallReading) < *last.changedAt {
+			err := errorf(PreconditionFailed, callIDParameter, "site %s may have changed the same member or setting since the ledger time %s of the call", s.siteName, request.CallReading)
+			err.CallTime = max(s.Stamp.Wall.toCallTime(), 1)
+			return err
+		}
+	}
+	return nil
 }
 
 // raiseMinCallTimes follows the success of request. The leader's clock covers a client whose clock is behind,

@@ -57,7 +57,7 @@ func ComputeNonce(callID string, request *Request) uint64 {
 	content := *request
 	content.TokenID = ""
 	content.Nonce, content.IssuedAt, content.ArrivedAt = 0, Time{}, Time{}
-	content.ArrivalSpan, content.CallTime = 0, 0
+	content.ArrivalSpan, content.CallTime, content.CallReading = 0, 0, Time{}
 	if content.AsPublish() != nil {
 		publish := *content.AsPublish()
 		publish.ResendAnswers = nil

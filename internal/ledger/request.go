@@ -33,6 +33,8 @@ type Request struct {
 	ArrivalSpan time.Duration `cbor:"44,keyasint,omitempty"`
 	// CallTime is the time in the call's ID, in Unix milliseconds on the client's clock, or zero.
 	CallTime uint64 `cbor:"47,keyasint,omitempty"`
+	// CallReading, unless zero, is a time that the caller has received during this call. It orders the call in place of CallTime.
+	CallReading Time `cbor:"48,keyasint,omitzero"`
 	// TokenID, if set, is that of the API token. The ledger refuses the request if it knows of a revocation. No log stores it.
 	TokenID string `cbor:"91,keyasint,omitempty"`
 	// IsCallerBacklogged, if set, reports whether earlier responses still wait for transmission. The watch of a sender then pauses.

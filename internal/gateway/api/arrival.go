@@ -70,6 +70,14 @@ func (m *stallMonitor) findRecentStall(now monotonic.Time) monotonic.Time {
 // callLedgerAsOfArrival is callLedger for a statement whose validity must count from its arrival at the latest, however
 // long it waits in this gateway or on its way to the leader. It first reads the ledger's time.
 func (x *exchange) callLedgerAsOfArrival(site string, request *ledger.Request) (*ledger.Response, error) {
+	times, err := x.requireLedgerTimes(site)
+	if err != nil {
+		return nil, err
+	}
+	request.CallReading = times.bySite[site]
+	if _, isImmobilization := request.Operation.(*ledger.Immobilize); isImmobilization {
+		request.IssuedAt = request.CallReading.Add(-times.callAge)
+	}
 	response, err := x.callLedger(site, &ledger.Request{Operation: &ledger.Ping{}}, ledgerTimeout)
 	if err != nil {
 		return nil, err

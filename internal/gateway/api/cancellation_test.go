@@ -64,7 +64,8 @@ type lossyClient struct {
 func startLossyClient(t *testing.T, fleet *apitest.Fleet) *lossyClient {
 	lossy := &lossyClient{}
 	lossy.Client = startProxiedClient(t, fleet, func(writer http.ResponseWriter, request *http.Request, gateway http.Handler) {
-		if handle := lossy.handleLost.Load(); handle != nil && request.Header.Get(client.CallIDHeader) != "" {
+		isExecutable := request.Header.Get(client.CallIDHeader) != "" && request.Header.Get(client.LedgerTimesHeader) != client.NoLedgerTimes
+		if handle := lossy.handleLost.Load(); handle != nil && isExecutable {
 			(*handle)(request, gateway)
 			writer.WriteHeader(http.StatusBadGateway)
 			return

@@ -45,6 +45,9 @@ func (x *exchange) transferMember() error {
 	if err := cmp.Or(x.checkDestination(member, &enrollment, destination), checkDeparture(member, transfer)); err != nil {
 		return err
 	}
+	if _, err := x.requireLedgerTimes(member.Site, destination.Site); err != nil {
+		return err
+	}
 	// The removal of a member that is off site changes nothing, but its site refuses it if the call is older than the member's last change.
 	if _, err := x.callLedgerAsOfArrival(member.Site, removal); err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 	"reflect"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -194,6 +195,10 @@ func describeRoute(t *testing.T, schemas huma.Registry, route *route) *huma.Oper
 	if route.method != http.MethodGet {
 		result.Parameters = append(result.Parameters, &huma.Param{Name: client.CallIDHeader, In: "header",
 			Schema: describeText("Random for each call, and equal in its copies. All copies get the ledger's first answer, a rejection included.")})
+	}
+	if slices.Contains(strings.Fields("patchMember removeMember transferMember immobilizeMember enrollMember enrollMembers setSettings setVoters setPositions"), documented.id) {
+		result.Parameters = append(result.Parameters, &huma.Param{Name: client.LedgerTimesHeader, In: "header",
+			Schema: describeText("none gets a 428 with ledger_times. Repeat the request with those, a semicolon, and the duration from the start of the call until that answer.")})
 	}
 	if slices.Contains(route.parameters, "wait") {
 		result.Responses["409"] = &huma.Response{Description: "Not complete, or not clear", Content: success.Content}
