@@ -329,3 +329,7 @@ Another model that wrote none of these changes read every change to an existing 
 | `TestCopyOfAFirstPublishIsNoReplay` is deleted, and `TestDelayedCopyOfAPurgedPublishIsRefused` expects a replay again † | Weaker, as is the product, whose fix was undone. The new client test covers only a publish without a key. |
 | The throttle of the bug check's proxy † | It drops and delays nothing until a script sets it. |
 | The CBOR schema †; the promise check keeps the counts of sites † | Only new fields |
+
+## Not yet reviewed
+
+- The proxies of `lossyClient` and `runWithDelayedRequest` let the request that only [reads the ledger's time](bug-clientfixes-1-delayed-transfer.md) pass. They delay or lose the one that can take effect, as before.
