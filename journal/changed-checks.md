@@ -332,4 +332,4 @@ Another model that wrote none of these changes read every change to an existing 
 
 ## Not yet reviewed
 
-- The proxies of `lossyClient` and `runWithDelayedRequest` let the request that only [reads the ledger's time](bug-clientfixes-1-delayed-transfer.md) pass. They delay or lose the one that can take effect, as before.
+- The proxies of `lossyClient` and `runWithDelayedRequest` let the request that only [reads the ledger's time](bug-clientfixes-1-delayed-transfer.md) pass when they delay a call or lose its answer. They thus hold the request that can take effect, as before.

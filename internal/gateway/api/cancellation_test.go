@@ -59,13 +59,15 @@ func TestCancellationOfAPublishTakesParametersFromItsBody(t *testing.T) {
 type lossyClient struct {
 	*client.Client
 	handleLost atomic.Pointer[func(*http.Request, http.Handler)]
+	// losesReadings also passes the request for the ledger's time, which cannot take effect, to handleLost.
+	losesReadings atomic.Bool
 }
 
 func startLossyClient(t *testing.T, fleet *apitest.Fleet) *lossyClient {
 	lossy := &lossyClient{}
 	lossy.Client = startProxiedClient(t, fleet, func(writer http.ResponseWriter, request *http.Request, gateway http.Handler) {
-		isExecutable := request.Header.Get(client.CallIDHeader) != "" && request.Header.Get(client.LedgerTimesHeader) != client.NoLedgerTimes
-		if handle := lossy.handleLost.Load(); handle != nil && isExecutable {
+		isExempt := request.Header.Get(client.LedgerTimesHeader) == client.NoLedgerTimes && !lossy.losesReadings.Load()
+		if handle := lossy.handleLost.Load(); handle != nil && request.Header.Get(client.CallIDHeader) != "" && !isExempt {
 			(*handle)(request, gateway)
 			writer.WriteHeader(http.StatusBadGateway)
 			return
@@ -87,6 +89,7 @@ func (c *lossyClient) loseAnswer(t *testing.T, isForwarded bool, call func(conte
 		cancel()
 	}
 	c.handleLost.Store(&handle)
+	c.losesReadings.Store(!isForwarded)
 	if err := call(ctx); !errors.Is(err, client.ErrOutcomeUnknown) {
 		t.Fatalf("error is %v, expected ErrOutcomeUnknown", err)
 	}
