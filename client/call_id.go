@@ -10,12 +10,30 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
 )
 
 const callTimePrefix = "unixms."
 
 // newCallID includes the time, by which a ledger refuses a copy that is delayed beyond its memory of results, or beyond a later change.
-func newCallID() string { return newCallIDAt(uint64(max(time.Now().UnixMilli(), 0))) }
+func (c *Client) newCallID() string {
+	callTime := uint64(max(time.Now().UnixMilli(), 0))
+	if correction := c.clockCorrection.Load(); correction != nil {
+		elapsed := c.readClock().Sub(correction.receivedAt)
+		callTime = max(callTime, correction.callTime+uint64((elapsed-elapsed/maxClockDriftDivisor).Milliseconds()))
+	}
+	return newCallIDAt(callTime)
+}
+
+// clockCorrection is the Problem.CallTime of a call that was too old, by which a client whose wall clock is behind dates its later calls.
+type clockCorrection struct {
+	callTime   uint64
+	receivedAt monotonic.Time
+}
+
+// maxClockDriftDivisor allows for a clock that runs 0.1% faster than the leader's.
+const maxClockDriftDivisor = 1000
 
 func newCallIDAt(callTime uint64) string {
 	return fmt.Sprintf("%s%d.%s", callTimePrefix, callTime, rand.Text())
@@ -46,6 +64,9 @@ func (c *Client) fetchChange(ctx context.Context, change *request) (body []byte,
 	for retryCount := 0; ; retryCount++ {
 		body, isUnresolved, err = c.fetchBody(ctx, change)
 		problem, isProblem := errors.AsType[*Problem](err)
+		if isCallTooOld(err) && problem.CallTime != 0 && !hasEarlierCall {
+			c.clockCorrection.Store(&clockCorrection{callTime: problem.CallTime, receivedAt: c.readClock()})
+		}
 		switch {
 		case requiresLedgerTimes(err) && retryCount < maxCallTimeRetryCount:
 			// The call ID stays, because a gateway of an earlier release may execute a copy.

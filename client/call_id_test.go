@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -45,7 +46,29 @@ func TestTooOldCallIsRepeatedWithTheLedgersTimeUnlessItMayHaveTakenEffect(t *tes
 	if _, err := client.Publish(t.Context(), Publication{Sender: "s00/a"}); GetStatusCode(err) != http.StatusNotFound {
 		t.Errorf("error of a new call is %v, expected the 404 of its repetition", err)
 	}
-	if _, err := client.Publish(t.Context(), Publication{Sender: "s00/a", CallID: newCallID()}); !errors.Is(err, ErrOutcomeUnknown) {
+	if _, err := client.Publish(t.Context(), Publication{Sender: "s00/a", CallID: newCallIDAt(1)}); !errors.Is(err, ErrOutcomeUnknown) {
 		t.Errorf("error of an earlier call is %v, expected ErrOutcomeUnknown", err)
 	}
+}
+
+func TestClientWhoseClockIsBehindIsRefusedOnlyOnceDespiteASecondCopy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var refusalCount atomic.Int64
+		client := startVirtualGateways(t, func(writer http.ResponseWriter, request *http.Request) {
+			if ParseCallTime(request.Header.Get(CallIDHeader)) >= 9e12 {
+				respondWith(http.StatusAccepted, `{}`)(writer, request)
+				return
+			}
+			refusalCount.Add(1)
+			time.Sleep(600 * time.Millisecond)
+			respondWith(http.StatusGone, `{"detail": "too old", "parameter": "Kernwick-Call-Id", "final": true, "call_time": 9000000000000}`)(writer, request)
+		})
+		for index := range 2 {
+			_, err := client.Publish(t.Context(), Publication{Sender: "s00/a"})
+			if count := refusalCount.Swap(0); err != nil || index == 0 && count < 2 || index == 1 && count > 0 {
+				t.Errorf("publish %d has the error %v after %d refused copies", index, err, count)
+			}
+		}
+		time.Sleep(time.Second)
+	})
 }

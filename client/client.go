@@ -68,6 +68,7 @@ type Client struct {
 	readClock func() monotonic.Time
 	// clockRoundTrips maps a site's name to the time.Duration of the last reading of its ledger's time.
 	clockRoundTrips sync.Map
+	clockCorrection atomic.Pointer[clockCorrection]
 
 	mutex  sync.Mutex
 	scopes map[string]*mutationScope

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptrace"
+	"slices"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/hedge"
@@ -99,6 +100,9 @@ func (f *failover) waitForAnswer(ctx context.Context) (*reply, error) {
 				return answer, nil
 			}
 			answer.closeStream()
+			if isCallTooOld(answer.err) && f.call.HasActiveAttempt() {
+				f.collectActiveReplies(ctx)
+			}
 			if isFinal(answer.err) || requiresLedgerTimes(answer.err) {
 				return nil, answer.err
 			}
@@ -155,6 +159,22 @@ func (f *failover) leaveSilentGateways(cause error) {
 func (f *failover) leaveSlowUpload(gatewayIndex int) {
 	if len(f.attempts) == 1 && f.progress.hasReadAfter(f.attempts[0].startedAt.Add(f.client.failoverDelay+f.request.duration)) {
 		f.client.policy.RecordBrokenStream(gatewayIndex)
+	}
+}
+
+// collectActiveReplies waits for the other copies of a call that is too old. Only their own answers show that they took no effect.
+func (f *failover) collectActiveReplies(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, rejectionWaitFactor*f.client.failoverDelay)
+	defer cancel()
+	for slices.ContainsFunc(f.cancels, func(active context.CancelFunc) bool { return active != nil }) {
+		select {
+		case <-ctx.Done():
+			return
+		case answer := <-f.replies:
+			f.cancels[answer.gatewayIndex] = nil
+			answer.closeStream()
+			f.request.recordCopy(answer)
+		}
 	}
 }
 

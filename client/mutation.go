@@ -24,7 +24,7 @@ func sendMutation[T any](ctx context.Context, client *Client, scopeName string, 
 	if err := mutation.checkHeaderSize(); err != nil {
 		return nil, err
 	}
-	callID := newCallID() // Its time must precede the wait for earlier changes.
+	callID := client.newCallID() // Its time must precede the wait for earlier changes.
 	scope := client.acquireScope(scopeName)
 	defer client.releaseScope(scope)
 	if client.adoptUnresolved(scope, mutation) || mutation.callID != "" {
@@ -86,7 +86,7 @@ func (r *request) checkHeaderSize() error {
 
 // createResource sends a change that needs no order among others, because no later change can undo it.
 func createResource[T any](ctx context.Context, client *Client, creation *request) (*T, error) {
-	creation.callID = newCallID()
+	creation.callID = client.newCallID()
 	body, isOutcomeUnknown, err := client.fetchChange(ctx, creation)
 	if isOutcomeUnknown {
 		return nil, creation.wrapUnknownOutcome(err)

@@ -81,3 +81,20 @@ func TestDelayedCommandWithoutACallTimeChangesNothing(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "REVIEW-2", symptom)
 }
+
+func TestEvictedCallOfAClockThatIsAheadRefusesNoCurrentCall(t *testing.T) {
+	for _, lead := range []time.Duration{3 * time.Second, time.Hour} {
+		f, _ := newUpgradedFixture(t)
+		evicted := &Request{Nonce: 1, CallTime: (f.Stamp.Wall + wallTime(lead)).toCallTime(), Operation: &SetPositions{}}
+		f.mustSubmit(evicted)
+		f.restoreFromSnapshot()
+		f.elapsed += 10 * time.Second
+		for number := range uint64(maxNonceCount) {
+			f.mustSubmit(&Request{Nonce: 10 + number, Operation: &SetPositions{}})
+		}
+		f.mustSubmit(&Request{Nonce: 2, CallTime: (f.Stamp.Wall - wallTime(4*time.Second)).toCallTime(), Operation: &SetPositions{}})
+		if lead < time.Hour {
+			expectError(t, f.submitRequest(evicted).err, Gone, callIDParameter)
+		}
+	}
+}

@@ -1,6 +1,9 @@
 package ledger
 
-import "maps"
+import (
+	"maps"
+	"time"
+)
 
 // The table of nonces is bounded, so an unknown call may be the delayed copy of an evicted one. The state keeps the
 // highest call time that has been evicted, and refuses an unknown call that is not newer.
@@ -11,6 +14,18 @@ type callDetails struct {
 	CallTime uint64
 	// ClosureSalt is set for a CloseZone.
 	ClosureSalt uint64
+	// Lead is the milliseconds by which CallTime was ahead of the leader's clock.
+	Lead uint64
+}
+
+// maxEvictionMargin exceeds the latency of a call.
+const maxEvictionMargin = time.Minute
+
+// computeEvictedTime returns the call time through which unknown calls are refused once d is evicted at now.
+// That of a clock which is ahead stays before now by half of the result's age, or every current call would be too old.
+func (d callDetails) computeEvictedTime(now uint64) uint64 {
+	age := now - min(d.CallTime-d.Lead, now)
+	return min(d.CallTime, now-min(age/2, uint64(maxEvictionMargin.Milliseconds())))
 }
 
 // computeClosureSalt returns a value that differs between two executions of one call.
@@ -31,8 +46,7 @@ func (s *state) recordCallResult(request *Request, err *Error) {
 	}
 	class := s.getNonceClass(request)
 	if queue := s.nonces.queues[class]; len(queue) == maxNonceCount {
-		// A client whose clock is far ahead must not make the calls of the others too old.
-		callTime := min(s.nonces.details[queue[0].Nonce].CallTime, s.Stamp.Wall.toCallTime())
+		callTime := s.nonces.details[queue[0].Nonce].computeEvictedTime(s.Stamp.Wall.toCallTime())
 		if callTime > s.EvictedCallTimes[class] {
 			times := map[nonceClass]uint64{}
 			maps.Copy(times, s.EvictedCallTimes)
@@ -40,7 +54,7 @@ func (s *state) recordCallResult(request *Request, err *Error) {
 		}
 	}
 	s.nonces.addResult(nonceResult{Nonce: request.Nonce, Class: class, Err: err})
-	details := callDetails{CallTime: request.CallTime}
+	details := callDetails{CallTime: request.CallTime, Lead: request.CallTime - min(request.CallTime, s.Stamp.Wall.toCallTime())}
 	if _, isClose := request.Operation.(*CloseZone); isClose {
 		details.ClosureSalt = s.computeClosureSalt()
 	}
