@@ -108,3 +108,25 @@ func TestSenderWatchWithoutAMarkRewindsUntilTheFirstReusedSequenceIsPurged(t *te
 	f.advanceTime(time.Hour)
 	expectStart("after the purge", 3)
 }
+
+func TestOpenSenderWatchWithoutAMarkRewindsWhenALossIsDetected(t *testing.T) {
+	c := newTestCluster(t, Limits{})
+	lost := c.restartFromDisks(createEmptyDisk)
+	reused := c.mustCall(&Request{Operation: newPublish("class=robot")}).Status.ID
+	watch := c.callLeader(newSenderWatch(lost.lastID.Serial.Sequence+1, HistoryMark{}))
+	c.mustCall(&Request{Operation: &lost.feed})
+	c.runFor(time.Second)
+	expectEqual(t, "responses", 2, len(watch.responses))
+	expectEqual(t, "rewound", true, watch.getLast().Sender.IsRewound)
+	expectEqual(t, "sequences", []uint64{reused.Serial.Sequence}, listSequences(watch.getLast().Sender))
+}
+
+func TestSenderWatchFromTheFirstSequenceOfALostHistoryIsRewound(t *testing.T) {
+	c := newTestCluster(t, Limits{})
+	c.mustCall(&Request{Operation: newPublish("class=robot")})
+	page := c.mustCall(newSenderWatch(1, HistoryMark{})).Sender
+	resumed := newSenderWatch(page.ResumeSequence, page.Mark)
+	expectEqual(t, "rewound in the same history", false, c.mustCall(resumed).Sender.IsRewound)
+	c.restartFromDisks(createEmptyDisk)
+	expectEqual(t, "rewound after the loss", true, c.mustCall(resumed).Sender.IsRewound)
+}

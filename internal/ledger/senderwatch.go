@@ -21,6 +21,9 @@ type senderWatches struct {
 	bySender map[message.Sender][]*senderWatch
 	changed  []*senderWatch
 	count    int
+	// state is nil before the first watch. The watches account for the loss in lossEpoch.
+	state     *state
+	lossEpoch message.Epoch
 }
 
 type senderWatch struct {
@@ -30,13 +33,15 @@ type senderWatch struct {
 	// isCallerBacklogged may be nil.
 	isCallerBacklogged func() bool
 	// nextSequence is the first that is not reported, and resumeSequence the first whose outcome is not.
-	nextSequence, resumeSequence uint64
+	firstSequence, nextSequence, resumeSequence uint64
 	// undecided has the sequences that were last reported as pending. The value is true once the message is in decided.
 	undecided map[uint64]bool
 	decided   []*entry
 
 	isChanged, hasReported bool
-	nextPageAt             monotonic.Time
+	// isRewound means that the next page may use reported sequences for other messages.
+	isRewound  bool
+	nextPageAt monotonic.Time
 }
 
 func (r *Replica) watchSender(query *SenderQuery, isCallerBacklogged func() bool, c *call) {
@@ -51,8 +56,10 @@ func (r *Replica) watchSender(query *SenderQuery, isCallerBacklogged func() bool
 	first := r.state.findWatchStart(query)
 	watch := &senderWatch{
 		call: c, state: r.state, query: *query, isCallerBacklogged: isCallerBacklogged,
-		nextSequence: first, resumeSequence: first, undecided: map[uint64]bool{}, isChanged: true,
+		firstSequence: first, nextSequence: first, resumeSequence: first, undecided: map[uint64]bool{}, isChanged: true,
+		isRewound: first < query.FirstSequence || query.Mark != HistoryMark{} && !r.state.containsMark(query.Mark),
 	}
+	all.state = r.state
 	all.bySender[name], all.changed, all.count = append(all.bySender[name], watch), append(all.changed, watch), all.count+1
 	c.release = func() {
 		all.bySender[name] = slices.DeleteFunc(all.bySender[name], func(other *senderWatch) bool { return other == watch })
@@ -84,8 +91,30 @@ func (s *senderWatches) markChanged(e *entry) {
 	}
 }
 
+// rewindAfterLoss takes back the watches that began without a mark before the ledger detected a loss.
+func (s *senderWatches) rewindAfterLoss() {
+	if s.state == nil || s.lossEpoch == s.state.History.LossEpoch {
+		return
+	}
+	s.lossEpoch = s.state.History.LossEpoch
+	for _, name := range slices.Sorted(maps.Keys(s.bySender)) {
+		for _, watch := range s.bySender[name] {
+			first := s.state.findWatchStart(&watch.query)
+			if first >= watch.firstSequence {
+				continue
+			}
+			watch.firstSequence, watch.nextSequence, watch.resumeSequence = first, first, first
+			watch.undecided, watch.decided, watch.isRewound = map[uint64]bool{}, nil, true
+			if !watch.isChanged {
+				watch.isChanged, s.changed = true, append(s.changed, watch)
+			}
+		}
+	}
+}
+
 // notifyChanged sends one page to each watch that is due, and returns when the next will be.
 func (s *senderWatches) notifyChanged(now monotonic.Time) monotonic.Time {
+	s.rewindAfterLoss()
 	deadline, changed := monotonic.Never, s.changed
 	s.changed = nil
 	// The watches that have sent go last, so that those of one backlogged caller take turns.
@@ -123,7 +152,7 @@ func (w *senderWatch) isDecided(e *entry) bool {
 
 func (w *senderWatch) sendPage(now monotonic.Time) {
 	page := &SenderEvents{
-		IsInitial: !w.hasReported, IsRewound: !w.hasReported && w.nextSequence < w.query.FirstSequence,
+		IsInitial: !w.hasReported, IsRewound: w.isRewound,
 		Mark: HistoryMark{Epoch: w.state.getMessageEpoch(), LastNumber: w.state.LastNumber},
 	}
 	for ; len(w.decided) > 0 && len(page.Messages) < senderPageLength; w.decided = w.decided[1:] {
@@ -150,8 +179,8 @@ func (w *senderWatch) sendPage(now monotonic.Time) {
 	if w.isChanged {
 		w.nextPageAt = now.Add(senderPageInterval)
 	}
-	page.ResumeSequence, w.hasReported = w.resumeSequence, true
-	if page.IsInitial || len(page.Messages)+len(page.Purged) > 0 {
+	page.ResumeSequence, w.hasReported, w.isRewound = w.resumeSequence, true, false
+	if page.IsInitial || page.IsRewound || len(page.Messages)+len(page.Purged) > 0 {
 		w.call.sendResponse(&Response{Sender: page, More: true})
 	}
 }

@@ -40,7 +40,7 @@ func (x *exchange) streamSender() error {
 			if isReissued {
 				return false
 			}
-			if response.Sender.IsInitial && (response.Sender.IsRewound || response.Sender.Mark.Epoch != query.Mark.Epoch || query.Mark.Epoch == 0) {
+			if response.Sender.IsRewound || response.Sender.IsInitial && (response.Sender.Mark.Epoch != query.Mark.Epoch || query.Mark.Epoch == 0) {
 				reported = reportedStatuses{}
 			}
 			query.FirstSequence, query.Mark = response.Sender.ResumeSequence, response.Sender.Mark
