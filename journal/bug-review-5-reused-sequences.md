@@ -8,13 +8,21 @@ A model review of the design found it: a recovery lost 20 messages, and the stre
 - **Second fix:** That left out a watcher that returned later or after a further cold start. The ledger now keeps each sender's last sequence before a loss, across resumptions,
   and takes the watcher back until the next message is purged. A `first_sequence` beyond the sender's next sequence comes from no watch of this history, so that stream starts over even if no loss is detected.
 - **Cost:** Statuses repeat after lost history, and after two cold starts during one absence. A watch that deliberately starts beyond the next sequence gets the earlier statuses too.
-- **Still open:** A watcher without a token, once the sender has reached its sequence again, if the loss is undetected or the first reused sequence is purged.
-  After an undetected loss, the request and the ledger's state equal those of a correct resumption in a history without a loss. Only ignoring `first_sequence` would cover it.
+- **Third fix:** A watch that began before the ledger detected the loss was never taken back. The leader now rewinds its open watches at the detection.
+- **Still open:** A watcher without a token, once the sender has reached its sequence again, if the first reused sequence is purged, or the loss is not detected before that watch ends or its leader changes.
 - **Tests:** `internal/ledger/senderresume_test.go`, and the expected failure `TestSenderWatchWithoutAMarkReportsSequencesOfAnUndetectedLoss`
 
-## Model review
+## Failed attempt: ignore `first_sequence` without a token
 
-A model review that did not write the argument ran nothing for it, so its proposals are untested.
+A model review proposed it, since it only repeats statuses. With that change, `TestSenderStreamReportsEveryOutcomeThroughAFailover` failed on a fleet without any loss:
+a stream from sequence 11 reported sequence 1. A released client would also read every retained status after each reconnection.
 
-**The histories are equal after an undetected loss, but starting over in both breaks no promise.** It only repeats statuses.
-Ignoring `first_sequence` without a token is therefore left to try. A released client would then read every retained status again after each reconnection.
+## Why the rest cannot be fixed
+
+Take a new site whose sender has 40 messages, and a site that was wiped without a witness and whose sender has 40 again. Each gets a request with `first_sequence=21` and no token.
+States and requests are equal. The second release promises the first stream the messages "from firstSequence on", and the second that it "misses nothing", which needs 1 to 20.
+Refusing both would end every stream of a released client at its first reconnection. A restored backup and an intact cold start form the same pair. Only the token separates them.
+
+## Status
+
+Fixed with a token, and for a detected loss. Proved for an undetected loss without a token. Fixes left to try: the gateway could keep a stream's first request across a change of leader, which covers a later detection.
