@@ -65,6 +65,8 @@ type Member struct {
 	OffSite bool `json:"off_site,omitempty"`
 	// Duplicate reports that several devices use the member's credentials.
 	Duplicate bool `json:"duplicate,omitempty"`
+	// RefusedMachineIDs lists the other machines that have used a robot's credentials since its latest start.
+	RefusedMachineIDs []string `json:"refused_machine_ids,omitempty" doc:"The other machines that have used a robot's credentials since its latest start."`
 }
 
 // MemberList is the members that match a selector.
@@ -172,6 +174,8 @@ type PositionsResult struct {
 	LedgerTime string `json:"ledger_time,omitempty"`
 	// Lapsed lists the source's members that must be reported again.
 	Lapsed []string `json:"lapsed,omitempty"`
+	// AsOfMissing reports that the update has made no position valid, because it lacks the AsOf that its source has sent before.
+	AsOfMissing bool `json:"as_of_missing,omitempty" doc:"The update has made no position valid, because it lacks the as_of that its source has sent before."`
 }
 
 // Voter is one gateway that votes in a site's ledger.

@@ -20,4 +20,20 @@ would block every zone of a site until each of its feeds is rewritten. It was un
 A model review that did not write the argument ran nothing for it, so its proposals are untested.
 
 **The histories are equal, and the failed attempt shows that refusing both stalls the sites of released feeds.** That does not cover a site whose feeds all send `as_of`.
-Requiring it from each source that has once sent it, or in each new fleet, is left to try.
+It proposed to require the field from each source that has once sent it, or in each new fleet.
+
+## A source that has sent `as_of`
+
+A feed that echoes the last `ledger_time` has none for its first report. If that report was delayed past later ones, it replaced their positions, and the feed's heartbeats renewed the wrong ones.
+
+- **Fix:** under the revised rules, a source's request without `as_of` counts as arbitrarily old once that source has sent a `ledger_time`. It renews nothing, and lapses each position that it changes. The answer has `as_of_missing`.
+- **Rejected:** a 422, since such a feed would never get its first `ledger_time`; ending the requirement after some seconds of reports without the field, since a restarted feed behind a slow proxy sends just those;
+  counting the Go client's estimates, since that client never omits the field, and one `members move` would change the rules for its token.
+- **Cost:** after a feed's restart, the robots that have moved block until its second report. A feed that stops sending `as_of` needs another `source`.
+- **Tests:** `TestDelayedFirstReportOfAFeedWithAsOfClearsNoZone`, `TestReportWithoutAsOfRenewsNothingOfAFeedThatHasSentIt`, `TestSourceThatHasSentAsOfGetsNoValidPositionWithoutIt`.
+
+Requiring it in each new fleet is the failed attempt above: `tools/zone-check` creates a new fleet, and runs feeds that follow the released manuals.
+
+## Status
+
+Fixed for a source that has sent `as_of`, while the ledger remembers it. Proved for one that never has. Fixes left to try: none known.

@@ -8,7 +8,7 @@
 - **Two gaps of that fix,** found by a model review and then reproduced in unit tests:
   - The clearance of a message lacked the wait. It has it now, and a single read waits for its end if that is at most 3.5 s away.
   - A start from the address of a predecessor that the leader had not heard for 5 s was exempt, to keep a test's limit of 1 s. A relay can serve a robot while its reports are lost, so the exemption is gone.
-- **Still open:** the copy's confirmation and receipts count while the original is silent. Before the detection, only the receipts that are exempt below do.
+- **Still open:** without a [machine ID](#the-machine-id), the copy's confirmation and receipts count while the original is silent. Before the detection, only the receipts that are exempt below do.
 
 ## Receipts before the detection
 
@@ -18,9 +18,11 @@ The answer to a registration says whether it is. The answer to a relay's report 
 | Exempt | Reason |
 |---|---|
 | Refusals of the own site's messages | They [block a clearance](bug-t-zones-5-duplicate-hides-refusal.md). |
-| Zone states and closure payloads | Their clearance already waits for the detection. |
-| A relay's own inbox | **Failed attempt.** It has no address, so it waited after every restart. `TestRandomRunsPass` and `TestRandomRunsWithAFailedMajorityPass` then missed P5 in 4 runs, with confirmations after 2.4 to 4.3 s. |
+| A registered start's zone states and closure payloads | Their clearance already waits for the detection. |
 | A registered start at a relay that has had no answer of that site's ledger, 0.5 s after it began to serve the site | Otherwise the devices of a site whose gateways are dead could not confirm through another site. |
+
+**A relay's own inbox** was first exempt too. A first attempt made it wait after every restart, and `TestRandomRunsPass` and `TestRandomRunsWithAFailedMajorityPass` missed P5 in 4 runs, with confirmations after 2.4 to 4.3 s.
+It now waits for its registration, and for the detection only if the next node sees it at neither its enrolled nor its previous address. That needs the revised rules. A gateway that registers as the leader does not wait.
 
 A withheld claim that may show lost history is forwarded as a skipped range. Relays and leaders of earlier releases withhold nothing.
 
@@ -35,40 +37,46 @@ Every node receives the same datagrams in both, for as long as the cut lasts, wh
 Refusing in both would report `expired` for messages that a rebooted robot holds, and stall its zone. The brief requires receipts through crashes and restarts.
 An operator's approval of each start from a new address would narrow the case, but stalls zones at each such reboot, and misses a copy at the same address.
 
-A machine fingerprint in the nonce was not built. The brief's robots cannot be upgraded and send a random nonce, so both histories stay equal for them.
-For an upgraded leaf it leaves another equal pair: a robot's disk moves to a replacement board, or an image of it starts on that board while the robot is cut off.
-Only a new key could end a refusal of both, and that turns the messages which wait for the repaired robot into `removed`. It would still catch most copies of such leaves, for a new key after each change of hardware.
+The brief's robots cannot be upgraded, so both histories stay equal for them.
 
-## Design of the fingerprint
+## The machine ID
 
-None of this is built or tested.
+An upgraded node hashes its firmware's serial number with its key. Under the revised rules, a robot's first registration with that ID binds the key, and the ledger refuses the registration of another machine.
+The first design put 16 bits into the nonce, and registered the copy as a permanent duplicate. Each of its obstacles changed the design:
 
-| Part | Design |
+| Obstacle | Design |
 |---|---|
-| Source | The firmware's serial number, from the device tree or DMI, hashed with the member's key. A leaf that can read none sends a random nonce. An image includes `/etc/machine-id`, and a container's MAC address changes. |
-| Nonce | A marker of 16 bits, a fingerprint of 16, and 32 random bits |
-| Ledger | Under the revised rules, a robot's first marked registration stores the fingerprint. A start with another one is registered, so that detection still works, but is never proven and blocks as `duplicate`. |
-| Replacement | A new disk in the same computer needs no step. A new computer needs a new key: remove the member and enroll it again. |
+| The nonce would get weaker, and one in 65,536 random nonces would look like an ID. | The ID ends the handshake request, where both releases ignore further bytes. |
+| The verdict would need a roster format, since a receipt can register a start after lost history. | A refused machine gets no incarnation. It is never ready, and every relay already withholds such claims. |
+| A start without an ID may be a downgrade or a copy. | It is accepted from the previous start's IP address, and is otherwise refused. |
+| A new computer would need a new key. | An operator [confirms](bug-k24-blocked-for-good.md) the refused machine, and its waiting messages are delivered. |
 
-What blocks it:
+A device repeats a rejected registration at once, so its relay delays each refusal by up to 0.5 s. Only the first is committed.
 
-- **The verdict must be in the roster.** After a loss of history, a receipt registers its start again, and has no nonce (`isRegistrationLost`). A relay that has never reached the ledger forwards a registered start's claims.
-  The fingerprint therefore needs a roster format and a merge rule. `observeStart` also ends a listed duplicate once the machine that last ran alone is heard, which a copy becomes after 3.5 s.
-- **An unmarked nonce is ambiguous.** If it is accepted, a copy that cannot read its serial number passes, and DMI's is readable only by root. If not, a downgrade or a change of user blocks a real robot's zones until it has a new key.
-- **The nonce gets weaker.** The ledger takes an equal nonce for a repeated request, and keeps the previous start's confirmations. That would happen once in 2^32 restarts instead of 2^64.
-- **Verification.** Earlier changes to these rules had false clears that took thousands of random simulations to find, and there was no time for those.
+**Cost.** A replaced computer, or a downgraded robot at a new address, stands still and stays `pending` until `members confirm`. A relay that restarts while its ledger is down stays `pending` for other sites.
+
+**Not covered:**
+
+- a robot without an ID: one of an earlier release, the C leaf, or one that can read no serial number, such as the packaged service on a PC without `machine_id_file`;
+- a copy on the same machine, as in the original find, or one without an ID at the robot's IP address;
+- a robot that has not started since the revised rules, or since a loss of history that included its binding;
+- a registration through a relay of an earlier release;
+- other classes than robots, which may move between hosts.
+
+The test machine has neither firmware file, so only `machine_id_file` ran on real processes. There the zone stayed blocked for the 7 s of the wait, and was clear after `members confirm`.
 
 ## Tests
 
 - `TestCopyBesideItsOriginalConfirmsNothingBeforeItIsDetected`, `TestRobotThatRestartsWithoutItsLedgerConfirmsOnceThatReturns`,
   `TestCopyAtTheAddressOfARunningRobotWaitsUntilThatHasNoValidState`, `TestCopyAtTheAddressOfAnUnreportedRobotWaitsUntilThatHasNoValidState`,
-  `TestCopyAtTheAddressOfARobotDoesNotClearByAMessageWhileThatMayBeFresh`; `TestCopyOfASilentRobotConfirmsNothing` is an expected failure.
+  `TestCopyAtTheAddressOfARobotDoesNotClearByAMessageWhileThatMayBeFresh`; `TestCopyOfARelayConfirmsNothingBeforeItIsDetected`.
+- `TestCopyOnAnotherMachineConfirmsNothingUntilAnOperatorConfirmsIt`, `TestCopyOnAnotherMachineIsReportedOnlyWhileItRuns`, `TestOnlyTheBoundMachineRegisters`, `TestDowngradedRobotRegistersFromItsAddressOrAfterAConfirmation`.
+- `TestCopyOfASilentRobotConfirmsNothing`, without an ID, is an expected failure.
 
 ## Model review
 
-A model review that did not write the argument ran nothing for it, so its proposals are untested.
+A model review that did not write the argument found that it holds for a robot without an ID whose original is silent. It proposed the ID and the relay's address, which were built afterwards.
 
-**The argument holds for a robot with a random nonce whose original is silent.** It does not cover:
+## Status
 
-- **An upgraded leaf.** Refusing a moved disk breaks no promise, since `removed` is a permitted state, and a repair has an operator. The fingerprint is left to try.
-- **A relay's own inbox while the original is reachable.** Those histories differ within 3 s. The failed attempt delayed every restart because that inbox has no address. Registering the relay's address would delay only a start from a new one.
+Fixed for a robot with a bound machine ID, and for a relay's own inbox. Proved for a robot without an ID. Fixes left to try: keeping the binding in the roster, so that it survives a loss of history.

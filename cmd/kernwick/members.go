@@ -18,7 +18,7 @@ import (
 func newMembersCommand() *cobra.Command {
 	return newCommandGroup("members", "List and change the members of the fleet",
 		newMembersListCommand(), newMembersEnrollCommand(), newMembersImportCommand(), newMembersKeygenCommand(), newMembersRenewCommand(), newMembersMoveCommand(),
-		newMembersLabelCommand(), newMembersTransferCommand(), newMembersRemoveCommand(), newMembersImmobilizeCommand())
+		newMembersLabelCommand(), newMembersTransferCommand(), newMembersRemoveCommand(), newMembersImmobilizeCommand(), newMembersConfirmCommand())
 }
 
 func newMembersListCommand() *cobra.Command {
@@ -59,6 +59,9 @@ func describeMemberState(member *client.Member) string {
 		if isSet {
 			flags = append(flags, name)
 		}
+	}
+	for _, id := range member.RefusedMachineIDs {
+		flags = append(flags, "refused_machine="+id)
 	}
 	slices.Sort(flags)
 	state := string(member.Connection)
@@ -176,5 +179,24 @@ func newMembersImmobilizeCommand() *cobra.Command {
 			return printSentence(&api.printer, member, member.Name+" does not count as immobilized")
 		}
 		return printSentence(&api.printer, member, describeOverride(member.Immobilized))
+	})
+}
+
+func newMembersConfirmCommand() *cobra.Command {
+	var original client.Original
+	command := &cobra.Command{
+		Use: "confirm NAME {--machine ID | --incarnation N}", Short: "State which of the machines with a member's key is the real device",
+		Args: cobra.ExactArgs(1),
+	}
+	command.Flags().StringVar(&original.MachineID, "machine", "", "the refused_machine that members list shows for a replaced computer")
+	command.Flags().Uint32Var(&original.Incarnation, "incarnation", 0, "the member's incarnation, if the real device has started last")
+	command.MarkFlagsOneRequired("machine", "incarnation")
+	command.MarkFlagsMutuallyExclusive("machine", "incarnation")
+	return addAPIAction(command, func(api *connection, arguments []string) error {
+		member, err := api.ConfirmOriginal(command.Context(), arguments[0], original)
+		if err != nil {
+			return err
+		}
+		return printSentence(&api.printer, member, "That machine now counts as "+member.Name)
 	})
 }

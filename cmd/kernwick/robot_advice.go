@@ -19,7 +19,7 @@ func listRobotAdvice(site *client.Site) (lines []string) {
 	addLine(site.RemovedRobots > 0, fmt.Sprintf("%d removed robots are not declared off site, which blocks every zone", site.RemovedRobots))
 	addLine(site.Immobilized > 0, fmt.Sprintf("%d robots are declared immobilized, so clearance does not wait for them", site.Immobilized))
 	for _, name := range site.DuplicateIdentities {
-		addLine(true, fmt.Sprintf("several devices use the credentials of %s. Stop the copy; if the original is gone, remove the member and enroll it again", name))
+		addLine(true, fmt.Sprintf("several devices use the credentials of %s. Stop the copy; if the original is gone, name its replacement with `kernwick members confirm`", name))
 	}
 	if site.UpgradePending {
 		lines = append(lines, site.Name+": no zone is clear until every voter is upgraded and running. See `kernwick gateways`.\n")

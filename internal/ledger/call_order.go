@@ -45,6 +45,8 @@ func (s *state) listMinCallTimes(operation Operation) (times []changeTimes) {
 		if !change.IsWithdrawal { // A withdrawal is part of its enrollment's call.
 			addMember(change.Name)
 		}
+	case *ConfirmOriginal:
+		addMember(change.Name)
 	case *SetLabels:
 		addMember(change.Name)
 	case *Immobilize:

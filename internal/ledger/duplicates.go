@@ -157,6 +157,9 @@ func (s *state) applyDuplicateChange(change *duplicateChange) *Error {
 			s.setIncarnation(index, incarnation, 0)
 			s.withdrawGuaranteeOfCopy(index)
 			member.Address = member.Original.Address
+			if incarnation < member.Machine.FirstIncarnation {
+				member.Machine = machineBinding{} // It may be the copy's.
+			}
 		}
 	}
 	s.clearanceVersion++

@@ -1,16 +1,13 @@
 package ledger
 
 import (
-	"errors"
 	"net/netip"
 	"testing"
 
-	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 )
 
 // Time alone must not end this duplicate, as TestNeitherOfTwoMachinesThatRanAloneEndsTheDuplicate shows.
-// A fix needs an operation by which an operator names the real start, and this test must then call it.
 func TestRobotThatRanAloneLikeItsCopyCanKeepItsKey(t *testing.T) {
 	c, latest := newTestCluster(t, Limits{}), receipt.Incarnation(1)
 	query := c.publishConfirmedClosure()
@@ -20,10 +17,13 @@ func TestRobotThatRanAloneLikeItsCopyCanKeepItsKey(t *testing.T) {
 	}
 	c.runStarts(query, duplicateTimeout, latest, latest-1)
 	c.runStarts(query, 4*duplicateTimeout, latest)
-	var symptom error
-	if !c.mustCall(&Request{Operation: query}).Clearance.Clear {
-		c.expectClearance(query, "robot-0:duplicate")
-		symptom = errors.New("robot-0 blocks its zone long after its copy has stopped")
+	c.expectClearance(query, "robot-0:duplicate")
+	if err := c.callLeader(&Request{Operation: &ConfirmOriginal{Name: "s00-robot-0", Incarnation: latest - 1}}).getLast().Err; err == nil || err.Code != Conflict {
+		t.Fatalf("the confirmation of an earlier start gives %v, expected a conflict", err)
 	}
-	knownbug.ExpectFailure(t, "K24", symptom)
+	c.mustCall(&Request{Operation: &ConfirmOriginal{Name: "s00-robot-0", Incarnation: latest}})
+	c.runStarts(query, duplicateTimeout*3/2, latest-1)
+	c.expectClearance(query, "robot-0:duplicate")
+	c.runStarts(query, duplicateTimeout*3/2, latest)
+	c.expectClearance(query, "clear")
 }

@@ -14,6 +14,8 @@ import (
 type sightingRun struct {
 	incarnation     receipt.Incarnation
 	firstAt, lastAt upperTime
+	// machineRefusedAt is when another machine last asked to register as the member, or 0.
+	machineRefusedAt monotonic.Time
 }
 
 // observeStarts handles a relay's report. It returns the time by which the relay dates later sightings,

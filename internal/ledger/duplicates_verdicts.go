@@ -4,6 +4,7 @@ import (
 	"hash/fnv"
 
 	"github.com/kernwick/kernwick/internal/model/codec"
+	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 )
@@ -19,9 +20,12 @@ type StartVerdicts struct {
 }
 
 // getProvenIncarnation returns the start whose claims count at now, or 0.
-func (m *memberState) getProvenIncarnation(now upperTime) receipt.Incarnation {
+func (s *memberRegistry) getProvenIncarnation(index memberset.Index, now upperTime) receipt.Incarnation {
+	m := &s.members.states[index]
+	// The earlier rules store no address of a relay, so each of its restarts would wait.
+	isExempt := m.IsAtKnownRelayAddress || !s.hasRevisedRules() && s.own.getRoster().Members[index].Role != identity.Leaf
 	switch {
-	case m.mayHaveUndetectedDuplicate(now):
+	case m.mayHaveUndetectedDuplicate(now) && !isExempt:
 		return 0
 	case m.Duplicate != nil:
 		return m.Original.Incarnation // The roster withholds its claims until the duplicate ends.
@@ -30,13 +34,21 @@ func (m *memberState) getProvenIncarnation(now upperTime) receipt.Incarnation {
 	}
 }
 
+// isKnownRelayAddress precedes the registration. A gateway that is itself the leader has no RelayAddress.
+func (s *memberRegistry) isKnownRelayAddress(request *Register) bool {
+	enrolled, member := &s.own.getRoster().Members[request.Member], &s.members.states[request.Member]
+	isPreviousProven := s.getProvenIncarnation(request.Member, s.Stamp.Upper) == member.Incarnation
+	return enrolled.Role != identity.Leaf && !request.Address.IsValid() &&
+		(!request.RelayAddress.IsValid() || request.RelayAddress == enrolled.Address || request.RelayAddress == member.Address && isPreviousProven)
+}
+
 // judgeRegistration returns nil under the first release's rules, which detect no duplicate.
 func (s *state) judgeRegistration(index memberset.Index) *StartVerdicts {
 	if !s.isUpgraded() {
 		return nil
 	}
 	member := &s.members.states[index]
-	return &StartVerdicts{IsProven: member.getProvenIncarnation(s.Stamp.Upper) == member.Incarnation}
+	return &StartVerdicts{IsProven: s.getProvenIncarnation(index, s.Stamp.Upper) == member.Incarnation}
 }
 
 // judgeStarts returns nil under the first release's rules, and for a relay that asks for no verdicts.
@@ -52,7 +64,7 @@ func (r *Replica) judgeStarts(report *StartReport) *StartVerdicts {
 	members, confirmedUpper := r.state.members.states, r.clock.getUpper(confirmedAt)
 	incarnations := make([]receipt.Incarnation, len(members))
 	for index := range members {
-		incarnations[index] = members[index].getProvenIncarnation(confirmedUpper)
+		incarnations[index] = r.state.getProvenIncarnation(memberset.Index(index), confirmedUpper)
 	}
 	for _, period := range report.Periods {
 		for _, start := range period.Starts {

@@ -16,8 +16,13 @@ func (s *state) registerIncarnation(request *Register) result {
 	}
 	member := &s.members.states[request.Member]
 	isAccepted := member.Incarnation != 0 && member.Nonce != 0 && member.Nonce == request.Nonce
+	if !isAccepted && s.isOtherMachine(request) {
+		s.recordRefusedMachine(request)
+		return result{err: s.newOtherMachineError(request)}
+	}
 	if !isAccepted && request.Expected == member.Incarnation {
 		incarnation := max(member.getHighestIncarnation()+1, 1)
+		member.IsAtKnownRelayAddress = s.hasRevisedRules() && s.isKnownRelayAddress(request)
 		if s.hasRevisedRules() && request.RelayAddress.IsValid() {
 			member.HasRoamed = true // The sightings of a relay's own start have no address, so it may have changed.
 			s.trackOriginal(member, incarnation, request.RelayAddress)
@@ -27,6 +32,7 @@ func (s *state) registerIncarnation(request *Register) result {
 		s.setIncarnation(request.Member, incarnation, request.Nonce)
 		member.Capabilities, member.RegisteredEpoch = &request.Capabilities, s.Epoch
 		s.registerGuarantee(request.Member)
+		s.bindMachine(request)
 		isAccepted = true
 	}
 	return result{registered: &wire.Registered{Accepted: isAccepted, Incarnation: member.Incarnation}}

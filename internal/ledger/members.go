@@ -110,7 +110,7 @@ func (s *memberRegistry) describeMember(index memberset.Index, now upperTime) Me
 		Zones:   current.Zones, Incarnation: current.Incarnation, Capabilities: current.Capabilities,
 		PositionSource: current.Report.Source,
 		PositionLapsed: s.findPositionCause(index, now) == CausePositionsStale && slices.Contains(s.getSettings().RobotClasses, enrolled.Class),
-		Duplicate:      current.Duplicate != nil, OffSite: current.IsOffSite,
+		Duplicate:      current.Duplicate != nil, OffSite: current.IsOffSite, RefusedMachineIDs: current.Machine.RefusedIDs,
 	}
 	if current.Immobilization.isActive(now) {
 		member.Immobilized = new(current.Immobilization.describeOverride(enrolled.Name))

@@ -17,6 +17,8 @@ type memberTable struct {
 	// byZone and positioned index memberState.Zones.
 	byZone     map[string]memberset.Set
 	positioned memberset.Set
+	// disputed has the members with DisputedZones.
+	disputed memberset.Set
 }
 
 // memberState's slices and pointers are replaced, never modified.
@@ -49,11 +51,17 @@ type memberState struct {
 	WithdrawnName string `cbor:"60,keyasint,omitempty"`
 	// ContradictedAt, unless zero, is the latest arrival of a report that differs from Zones. One that is issued later ends the contradiction.
 	ContradictedAt upperTime `cbor:"22,keyasint,omitempty"`
+	// DisputedZones has the zones that only some of the reports of a contradicted position list.
+	DisputedZones []string `cbor:"70,keyasint,omitempty"`
 	// Address is the one from which the start Incarnation registered, if that is known.
 	Address  netip.AddrPort `cbor:"16,keyasint,omitzero"`
 	Original original       `cbor:"17,keyasint,omitzero"`
 	// FormerOriginal is the machine that ran alone before Original did.
 	FormerOriginal original `cbor:"18,keyasint,omitzero"`
+	// IsAtKnownRelayAddress means that the start Incarnation is of a relay at its enrolled or previous address. Its receipts do not wait for UnprovenUntil.
+	IsAtKnownRelayAddress bool `cbor:"72,keyasint,omitempty"`
+	// Machine is zero unless the member is a robot that has registered with a machine ID.
+	Machine machineBinding `cbor:"71,keyasint,omitzero"`
 	// Withdrawals has the entry numbers of the closures that the start Incarnation has refused. It is immutable.
 	Withdrawals []uint64 `cbor:"19,keyasint,omitempty"`
 	// HasRoamed means that the start Incarnation was heard from another address than Address, which a copy may then have.
@@ -80,6 +88,7 @@ func (t *memberTable) setZones(index memberset.Index, zones []string) {
 		t.byZone[zone] = members
 	}
 	t.positioned.Remove(index)
+	t.setDisputedZones(index, nil)
 	t.states[index].IsPositionInherited = false
 	t.states[index].Zones = slices.Compact(slices.Sorted(slices.Values(zones)))
 	for _, zone := range zones {

@@ -57,6 +57,7 @@ var operations = map[uint64]Operation{
 	70: (*EnrollBatch)(nil),
 	71: (*SetSoftwareVersion)(nil),
 	72: (*RecordConnections)(nil),
+	75: (*ConfirmOriginal)(nil),
 	90: (*CancelCall)(nil),
 }
 

@@ -13,7 +13,14 @@ import (
 func (*Register) validate(string, *Limits) *Error { return nil }
 
 func (r *Register) submit(s submission) *Error {
+	if s.state.isOtherMachine(r) && s.state.members.states[r.Member].Machine.hasRefused(r.Capabilities.MachineID) {
+		s.leadership.noteRefusedMachine(s.now, r.Member)
+		return s.state.newOtherMachineError(r)
+	}
 	registration := *r
+	if !s.state.hasRevisedRules() {
+		registration.Capabilities.MachineID = 0 // A voter of an earlier release would not store it.
+	}
 	s.noteWipedMember(r)
 	for _, id := range r.Resolved {
 		s.checkWitnessedMessage(s.now, id, s.state.own, memberset.Of(r.Member))

@@ -80,6 +80,7 @@ func (p *SetPositions) submit(s submission) *Error {
 	}
 	return s.proposeRequest(func(now monotonic.Time, response *Response) {
 		response.Time, response.Lapsed = s.readTime(now), s.state.listLapsedRobots(s.clock.getUpper(now))
+		response.IsAsOfMissing = s.state.lacksRequiredAsOf(s.request, p)
 	})
 }
 

@@ -116,7 +116,7 @@ func (s *state) setPositions(request *Request, batch *SetPositions) *Error {
 	if !s.isUpgraded() {
 		return s.setPositionsBeforeUpgrade(batch, request.Caller)
 	}
-	sourceName := cmp.Or(batch.Source, request.Caller, unnamedSource)
+	sourceName := batch.getSourceName(request.Caller)
 	source, isKnown := s.PositionSources[sourceName]
 	if !isKnown {
 		source.Sequence = s.PositionFeed.EvictedSequence
@@ -126,6 +126,10 @@ func (s *state) setPositions(request *Request, batch *SetPositions) *Error {
 		return err
 	}
 	issuedAt := s.getIssueTime(request)
+	if s.lacksRequiredAsOf(request, batch) {
+		issuedAt = unknownPast
+	}
+	source.RequiresAsOf = source.RequiresAsOf || s.hasRevisedRules() && request.hasAsOf() && !request.IssuedAt.Upper.isEstimate()
 	report := positionReport{Source: sourceName, IssuedAt: issuedAt, Deadline: issuedAt + upperTime(source.chooseTTL(batch))}
 	report.ArrivalDelay = s.convertTime(cmp.Or(request.ArrivedAt, request.IssuedAt)) - issuedAt
 	incoming := incomingReport{positionReport: report, arrivalSpan: upperTime(request.ArrivalSpan)}
@@ -226,6 +230,7 @@ func (s *memberRegistry) renewPositions(members memberset.Set, renewal incomingR
 // reportPosition sets one position. If a delayed report contradicts a newer one, neither is reliable, so the position lapses.
 func (s *memberRegistry) reportPosition(index memberset.Index, zones []string, report incomingReport, caller string) {
 	member := &s.members.states[index]
+	previousZones, disputedZones := member.Zones, member.DisputedZones
 	hasMoved := s.moveMember(index, zones, caller)
 	lastArrival := max(member.Report.IssuedAt+member.Report.ArrivalDelay, member.Report.NamedAt)
 	switch isCurrent := s.mergeReport(&member.Report, report); {
@@ -236,6 +241,9 @@ func (s *memberRegistry) reportPosition(index memberset.Index, zones []string, r
 		if s.hasRevisedRules() {
 			member.ContradictedAt = lastArrival
 		}
+	}
+	if member.IsPositionContradicted && s.hasRevisedRules() {
+		s.members.setDisputedZones(index, mergeDisputedZones(disputedZones, previousZones, member.Zones))
 	}
 	if hasMoved {
 		member.MovedAt = s.Stamp.Upper

@@ -19,6 +19,23 @@ type positionSource struct {
 	// TTLStatedAt, unless zero, is the latest arrival of a batch with a ttl, and TTLIssuedAt the latest issue time.
 	TTLStatedAt upperTime `cbor:"4,keyasint,omitempty"`
 	TTLIssuedAt upperTime `cbor:"5,keyasint,omitempty"`
+	// RequiresAsOf means that the source has sent a ledger_time as its as_of. The Go client's estimates do not
+	// count, because that client never omits as_of, and a person may use its token with other programs.
+	RequiresAsOf bool `cbor:"6,keyasint,omitempty"`
+}
+
+func (p *SetPositions) getSourceName(caller string) string {
+	return cmp.Or(p.Source, caller, unnamedSource)
+}
+
+// hasAsOf reports whether IssuedAt is the caller's. Otherwise a gateway has derived it from ArrivedAt.
+func (r *Request) hasAsOf() bool {
+	return r.ArrivedAt != Time{} && r.IssuedAt != r.ArrivedAt && r.IssuedAt != r.ArrivedAt.AsEstimate()
+}
+
+// lacksRequiredAsOf reports whether batch counts as arbitrarily old. It is not refused, because a restarted feed needs the ledger_time of the answer.
+func (s *siteTable) lacksRequiredAsOf(request *Request, batch *SetPositions) bool {
+	return s.PositionSources[batch.getSourceName(request.Caller)].RequiresAsOf && !request.hasAsOf()
 }
 
 // mergeTTL returns the ttl that report states, or the shorter of that and p.TTL if either may be the last.

@@ -46,7 +46,7 @@ func (r *Replica) getHealth(now monotonic.Time, query *HealthQuery) *Health {
 		if member.Immobilization.isActive(r.clock.getUpper(now)) {
 			health.ImmobilizedCount++
 		}
-		if member.Duplicate != nil && live.Contains(memberset.Index(i)) {
+		if index := memberset.Index(i); (member.Duplicate != nil || r.leadership != nil && r.leadership.isRefusingMachine(now, index)) && live.Contains(index) {
 			health.Duplicates = append(health.Duplicates, r.Roster().Members[i].Name)
 		}
 	}

@@ -45,6 +45,8 @@ type Response struct {
 	Starts *StartVerdicts `cbor:"54,keyasint,omitempty"`
 	// Lapsed names the robots of the site whose position must be reported again.
 	Lapsed []string `cbor:"51,keyasint,omitempty"`
+	// IsAsOfMissing means that a SetPositions has made no position valid, because its source requires as_of.
+	IsAsOfMissing bool `cbor:"70,keyasint,omitempty"`
 	// Unresolved accompanies Events.
 	Unresolved UnresolvedSites `cbor:"60,keyasint,omitzero"`
 	Sender     *SenderEvents   `cbor:"61,keyasint,omitempty"`
@@ -340,6 +342,8 @@ type Member struct {
 	// Duplicate means that several machines use the member's identity.
 	Duplicate bool `cbor:"22,keyasint,omitempty"`
 	OffSite   bool `cbor:"23,keyasint,omitempty"`
+	// RefusedMachineIDs has the other machines that have asked to register since the member's latest start.
+	RefusedMachineIDs []uint64 `cbor:"70,keyasint,omitempty"`
 }
 
 // MemberList is one page of members.

@@ -112,6 +112,7 @@ func restoreState(source io.Reader, config stateConfig, pages pageReader, replac
 	r.state.members.states = header.Members
 	for i, member := range header.Members {
 		r.state.members.setZones(memberset.Index(i), member.Zones)
+		r.state.members.setDisputedZones(memberset.Index(i), member.DisputedZones)
 		r.state.members.states[i].IsPositionInherited = member.IsPositionInherited
 	}
 	for _, known := range header.Nonces {

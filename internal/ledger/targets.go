@@ -162,7 +162,7 @@ func (s *memberRegistry) selectTargets(request *Publish) ([]SiteTargets, *Error)
 		var inSite SiteTargets
 		switch {
 		case target == s.own:
-			inSite = selectors.selectSiteTargets(target, s.members.byZone)
+			inSite = s.selectOwnTargets(selectors)
 			inSite.canRequire = s.mayRequireInMissingSite(request, selectors)
 		case s.hasRevisedRules():
 			inSite = remote.selectRemoteTargets(target, request.Threshold)
@@ -230,7 +230,7 @@ func (s *memberRegistry) resolveTargets(request *Resolve) (*SiteTargets, *Error)
 	if err != nil {
 		return nil, err
 	}
-	answer := selectors.selectSiteTargets(s.own, s.members.byZone)
+	answer := s.selectOwnTargets(selectors)
 	answer.SiteCount, answer.RequiredKeySum = len(s.sites), sumFingerprints(s.own.getRoster(), answer.Required)
 	answer.NamedMembers = selectors.selectNamedMembers(s.own)
 	return &answer, nil

@@ -49,6 +49,7 @@ func TestCopyAtTheAddressOfARunningRobotWaitsUntilThatHasNoValidState(t *testing
 	c.expectClearance(zoneQuery, "clear")
 }
 
+// The robot and its copy have no machine ID.
 func TestCopyOfASilentRobotConfirmsNothing(t *testing.T) {
 	c := newZoneCluster(t, stateReader)
 	c.closeZone("door", "")

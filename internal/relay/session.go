@@ -402,6 +402,7 @@ func (s *Session) handleRegister(now monotonic.Time, request wire.Register) {
 		}
 	}
 	registration := Registration{Register: request, Member: s.member, Capabilities: s.connection.Capabilities(), Address: s.connection.Address(), Resolved: resolved}
+	registration.OnMachineRefused = func() { s.server.starts.forgetRegistrationRequest(s.member) }
 	s.cancelRegistration = s.server.config.Upstream.Register(now, registration,
 		func(result wire.Registered) {
 			s.isRegistering = false

@@ -48,6 +48,14 @@ func (h *heardStarts) noteRegistrationRequest(now monotonic.Time, member members
 	}
 }
 
+// forgetRegistrationRequest follows the ledger's refusal of another machine, which is therefore no successor.
+func (h *heardStarts) forgetRegistrationRequest(member memberset.Index) {
+	if latest, isKnown := h.latest[member]; isKnown {
+		latest.replacedAt = 0
+		h.latest[member] = latest
+	}
+}
+
 // takeOverlap reports once that start still runs, longer after a successor's request than a packet can be delayed.
 func (h *heardStarts) takeOverlap(now monotonic.Time, start receipt.Start) bool {
 	latest := h.latest[start.Member]
@@ -90,4 +98,6 @@ type Registration struct {
 	Address      netip.AddrPort
 	// Resolved has the device's last message from each sender of the site.
 	Resolved []message.ID
+	// OnMachineRefused is called as soon as the ledger has refused the device's machine. The response follows later.
+	OnMachineRefused func()
 }

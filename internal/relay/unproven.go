@@ -13,9 +13,8 @@ import (
 const maxReleasedClaimCount = 128
 
 // isStartProven keeps a positive result: the roster withholds the claims of a later duplicate.
-// The relay's own inbox, which has no address, is exempt: it would wait after every restart.
 func (s *Session) isStartProven() bool {
-	return s.isProven || s.server.config.IsStartProven == nil || !s.connection.Address().IsValid()
+	return s.isProven || s.server.config.IsStartProven == nil
 }
 
 // ReleaseProvenClaims reports the withheld claims of each session whose start has become proven.
@@ -68,8 +67,8 @@ func (s *Session) withholdUnprovenClaim(now monotonic.Time, claim *receipt.Claim
 	if s.isStartProven() {
 		return false
 	}
-	// A refusal must block a clearance at once, and the ledger itself delays the clearance of a zone.
-	if claim.Sender.Site() == s.server.config.Site && (claim.Outcome == receipt.Refused || zonestate.IsReserved(claim.Sender)) {
+	// A refusal must block a clearance at once, and the ledger itself delays the clearance of a zone by a registered start.
+	if claim.Sender.Site() == s.server.config.Site && (claim.Outcome == receipt.Refused || zonestate.IsReserved(claim.Sender) && s.incarnation != 0) {
 		return false
 	}
 	loaded := s.server.origins[claim.Sender.Site()]

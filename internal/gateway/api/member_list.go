@@ -135,6 +135,9 @@ func convertMember(member *ledger.Member) client.Member {
 	if member.Address.IsValid() {
 		result.Address = member.Address.String()
 	}
+	for _, id := range member.RefusedMachineIDs {
+		result.RefusedMachineIDs = append(result.RefusedMachineIDs, ledger.FormatMachineID(id))
+	}
 	if member.Immobilized != nil {
 		result.Immobilized = new(convertOverride(*member.Immobilized))
 	}

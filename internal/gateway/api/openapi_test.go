@@ -56,6 +56,7 @@ var operations = map[string]operation{
 	"PATCH /v1/members/{name}":               {"patchMember", "Merge user labels. A null value deletes a label.", reflect.TypeFor[client.MemberPatch](), memberType, ""},
 	"DELETE /v1/members/{name}":              {"removeMember", "Remove a member permanently.", nil, memberType, ""},
 	"PUT /v1/members/{name}/immobilization":  {"immobilizeMember", "State that a robot cannot move.", reflect.TypeFor[client.Immobilization](), memberType, ""},
+	"PUT /v1/members/{name}/original":        {"confirmOriginal", "State which machine is the real device.", reflect.TypeFor[client.Original](), memberType, ""},
 	"GET /v1/sites":                          {"listSites", "List the health of each site.", nil, reflect.TypeFor[client.SiteList](), ""},
 	"POST /v1/sites":                         {"addSite", "Add a site.", reflect.TypeFor[client.NewSite](), emptyType, ""},
 	"GET /v1/sites/{site}":                   {"getSite", "Read the health of one site.", nil, reflect.TypeFor[client.Site](), ""},

@@ -66,3 +66,16 @@ func TestLateAnswerWithTheLedgersTimeDoesNotReorderReports(t *testing.T) {
 	requireNoError(t, err)
 	checkEqual(t, "position has lapsed", slices.Contains(result.Lapsed, robot0), false)
 }
+
+func TestSourceThatHasSentAsOfGetsNoValidPositionWithoutIt(t *testing.T) {
+	_, gateway := startFleet(t)
+	sendReport := func(query, zone string) client.PositionsResult {
+		body := `{"ttl": "1h", "positions": {"` + robot0 + `": ["` + zone + `"]}}`
+		return decodeResponse[client.PositionsResult](gateway.sendRequest(putPositions+query, body).requireStatus(http.StatusOK))
+	}
+	sendReport("?as_of="+sendReport("", "z01").LedgerTime, "z01")
+	result := sendReport("", "z02")
+	checkEqual(t, "position has lapsed without as_of", result.AsOfMissing && slices.Contains(result.Lapsed, robot0), true)
+	result = sendReport("?as_of="+result.LedgerTime, "z02")
+	checkEqual(t, "position has lapsed with as_of", result.AsOfMissing || slices.Contains(result.Lapsed, robot0), false)
+}

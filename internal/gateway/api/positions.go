@@ -52,7 +52,9 @@ func (x *exchange) setPositions() error {
 	if err != nil {
 		return err
 	}
-	return writeJSON(x, http.StatusOK, client.PositionsResult{Updated: len(body.Positions), LedgerTime: response.Time.AsReading().String(), Lapsed: response.Lapsed})
+	return writeJSON(x, http.StatusOK, client.PositionsResult{
+		Updated: len(body.Positions), LedgerTime: response.Time.AsReading().String(), Lapsed: response.Lapsed, AsOfMissing: response.IsAsOfMissing,
+	})
 }
 
 // readPositions accepts each option in the body or in the query.

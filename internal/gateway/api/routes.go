@@ -61,6 +61,7 @@ func listRoutes() []route {
 		{http.MethodDelete, "/v1/members/{name}", admin, strings.Fields("off_site cancel"), (*exchange).removeMember},
 		{http.MethodPost, "/v1/members/{name}/transfer", admin, strings.Fields("cancel"), (*exchange).transferMember},
 		{http.MethodPut, "/v1/members/{name}/immobilization", immobilize, strings.Fields("cancel"), (*exchange).immobilizeMember},
+		{http.MethodPut, "/v1/members/{name}/original", admin, strings.Fields("cancel"), (*exchange).confirmOriginal},
 
 		{http.MethodGet, "/v1/sites", read, nil, (*exchange).listSites},
 		{http.MethodPost, "/v1/sites", admin, nil, (*exchange).addSite},

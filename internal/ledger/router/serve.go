@@ -62,11 +62,13 @@ func (r *Router) handleCall(now monotonic.Time, caller *peer, envelope wire.Enve
 		r.sendEnvelope(caller.link, class, wire.TypeReply, wire.Envelope{Call: id, Body: body})
 	}
 	var cancel func()
-	switch certificate := caller.link.Peer(); {
+	certificate := caller.link.Peer()
+	if registration, isRegistration := request.Operation.(*ledger.Register); isRegistration &&
+		envelope.Site == certificate.Site && registration.Member == certificate.Index && !registration.Address.IsValid() {
+		registration.RelayAddress = caller.link.Address()
+	}
+	switch {
 	case r.isForwarded(certificate, envelope.Site, request.Operation):
-		if registration, isRegistration := request.Operation.(*ledger.Register); isRegistration && registration.Member == certificate.Index && !registration.Address.IsValid() {
-			registration.RelayAddress = caller.link.Address()
-		}
 		cancel = r.Call(now, envelope.Site, &ledger.Request{Operation: request.Operation, TokenID: request.TokenID}, respond)
 	case certificate.Role == identity.Gateway:
 		cancel = r.serveRequest(now, envelope.Site, request, caller.link, respond)

@@ -29,7 +29,12 @@ type Capabilities struct {
 	ContentTypes []string
 	// SoftwareVersion is for display only. It is empty for a node of the first release, and is not part of Append.
 	SoftwareVersion string `cbor:",omitempty"`
+	// MachineID is a hash of the hardware's serial number, or zero. It is not part of Append.
+	MachineID uint64 `cbor:",omitempty"`
 }
+
+// NoMachineID replaces a zero Capabilities.MachineID in a registration, where zero means that a relay of an earlier release has dropped it.
+const NoMachineID = 1
 
 // AcceptsContentType reports whether the application accepts contentType.
 // Parameters such as charset, and letter case, are ignored.
@@ -77,9 +82,9 @@ func ReadCapabilities(reader *codec.Reader) Capabilities {
 	return capabilities
 }
 
-// AppendSoftwareVersion appends the optional last field of a handshake request, which the first release ignores.
+// AppendSoftwareVersion appends the first optional field of a handshake request, which the first release ignores.
 func (c *Capabilities) AppendSoftwareVersion(buffer []byte) []byte {
-	if c.SoftwareVersion == "" {
+	if c.SoftwareVersion == "" && c.MachineID == 0 {
 		return buffer
 	}
 	return codec.AppendBytes(buffer, c.SoftwareVersion[:min(len(c.SoftwareVersion), maxSoftwareVersionLength)])
@@ -96,4 +101,19 @@ func (c *Capabilities) ReadSoftwareVersion(reader *codec.Reader) {
 		}
 		return character
 	}, reader.Text(maxSoftwareVersionLength))
+}
+
+// AppendMachineID appends the optional field that follows the software version.
+func (c *Capabilities) AppendMachineID(buffer []byte) []byte {
+	if c.MachineID == 0 {
+		return buffer
+	}
+	return codec.AppendUint(buffer, c.MachineID)
+}
+
+// ReadMachineID parses what AppendMachineID wrote.
+func (c *Capabilities) ReadMachineID(reader *codec.Reader) {
+	if reader.Len() > 0 {
+		c.MachineID = reader.Uint()
+	}
 }

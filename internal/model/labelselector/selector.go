@@ -114,9 +114,19 @@ func checkName(requirement *labels.Requirement, name string, fleet, scope, allow
 // Select returns the members among candidates that match. zones maps each zone
 // to the members in it. The result may be candidates itself.
 func (s *Selector) Select(index *roster.LabelIndex, zones map[string]memberset.Set, candidates memberset.Set) memberset.Set {
+	return s.SelectPossible(index, zones, zones, candidates)
+}
+
+// SelectPossible returns the members among candidates that may match. possibleZones maps
+// each zone to the members that may be in it, and certainZones to those that are.
+func (s *Selector) SelectPossible(index *roster.LabelIndex, possibleZones, certainZones map[string]memberset.Set, candidates memberset.Set) memberset.Set {
 	candidates = s.SelectIgnoringZone(index, candidates)
 	for i := range s.requirements {
 		if requirement := &s.requirements[i]; requirement.Key() == roster.ZoneKey {
+			zones := possibleZones
+			if isNegative(requirement) {
+				zones = certainZones
+			}
 			candidates = filterMembers(requirement, candidates, collectMembers(requirement, zones, (*memberset.Set).AddAll))
 		}
 	}
@@ -162,8 +172,13 @@ func collectMembers[T memberset.Set | memberset.Index](
 	return collected
 }
 
+func isNegative(requirement *labels.Requirement) bool {
+	operator := requirement.Operator()
+	return operator == selection.NotIn || operator == selection.NotEquals || operator == selection.DoesNotExist
+}
+
 func filterMembers(requirement *labels.Requirement, candidates, members memberset.Set) memberset.Set {
-	if operator := requirement.Operator(); operator == selection.NotIn || operator == selection.NotEquals || operator == selection.DoesNotExist {
+	if isNegative(requirement) {
 		return candidates.Difference(members)
 	}
 	return candidates.Intersection(members)

@@ -36,6 +36,8 @@ type Node struct {
 	Socket string
 	// SocketDecoders lists the content types, as patterns, that a program must accept through Socket before the receipt.
 	SocketDecoders []string
+	// MachineIDPath, if set, is the file whose content identifies the hardware, instead of the firmware's serial number.
+	MachineIDPath string
 	// API is set on gateways only.
 	API          API
 	Credentials  identity.Credentials

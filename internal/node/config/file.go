@@ -55,6 +55,7 @@ type nodeFile struct {
 	DataDirectory  string       `yaml:"data_directory"`
 	Socket         string       `yaml:"socket"`
 	SocketDecoders []string     `yaml:"socket_decoders,omitempty,flow"`
+	MachineIDFile  string       `yaml:"machine_id_file,omitempty"`
 	Capabilities   Capabilities `yaml:"capabilities"`
 	API            apiFile      `yaml:"api,omitempty"`
 	Limits         Limits       `yaml:"limits,omitempty"`
@@ -123,6 +124,7 @@ func (l *loader) loadSettings() (err error) {
 	l.node.Listen = netip.AddrPort(l.file.Listen)
 	l.node.DataDirectory = l.resolvePath(cmp.Or(l.file.DataDirectory, DataDirectoryName))
 	l.node.Socket = l.resolvePath(cmp.Or(l.file.Socket, SocketName))
+	l.node.MachineIDPath = l.resolvePath(l.file.MachineIDFile)
 	l.node.SocketDecoders = l.file.SocketDecoders
 	if err := ValidateContentTypes(l.node.SocketDecoders, l.root.Key("socket_decoders")); err != nil {
 		return err
@@ -228,6 +230,7 @@ func (l *loader) loadRosters() (err error) {
 func Write(directory string, node *Node) error {
 	file := nodeFile{
 		Listen: Address(node.Listen), Credentials: CredentialsFileName, DataDirectory: node.DataDirectory, Socket: node.Socket,
+		MachineIDFile:  node.MachineIDPath,
 		SocketDecoders: node.SocketDecoders,
 		Capabilities:   DescribeCapabilities(&node.Capabilities), Limits: describeLimits(&node.Limits),
 		API: apiFile{Listen: Address(node.API.Listen), TLSCertificate: node.API.TLSCertificate, TLSKey: node.API.TLSKey},

@@ -176,7 +176,11 @@ func Start(node *config.Node, options Options) (*Daemon, error) {
 // openTransport returns the capabilities, with a buffer that the kernel can really hold.
 func (d *Daemon) openTransport(node *config.Node, wrap func(Transport) Transport) (identity.Capabilities, error) {
 	capabilities := node.Capabilities
-	capabilities.SoftwareVersion = buildinfo.GetVersion()
+	machineID, err := readMachineID(d.Certificate().PublicKey, node.MachineIDPath, serialNumberPaths)
+	if err != nil {
+		return capabilities, err
+	}
+	capabilities.SoftwareVersion, capabilities.MachineID = buildinfo.GetVersion(), machineID
 	socket, err := listenOnStablePort(d.Certificate().PublicKey, udp.Config{
 		Address: node.Listen, BufferBytes: capabilities.BufferBytes, DatagramBytes: capabilities.DatagramBytes,
 		MaxQuietDelay: getMaxQuietDelay(d.Certificate().Role),

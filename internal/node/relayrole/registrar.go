@@ -1,11 +1,13 @@
 package relayrole
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/relay"
@@ -27,6 +29,8 @@ type registrar struct {
 	// cancelReport is set while a report waits for its response.
 	cancelReport func()
 	clocks       deviceClocks
+	// delayedRejections answer refused machines in the next period, because a device repeats its request at once.
+	delayedRejections []func()
 	provenStarts
 }
 
@@ -35,7 +39,9 @@ func (r *registrar) Register(now monotonic.Time, registration relay.Registration
 		Member: registration.Member, Nonce: registration.Nonce, Expected: registration.Expected,
 		Capabilities: *registration.Capabilities, Address: registration.Address, Resolved: registration.Resolved,
 	}
-	return r.callLedger(now, r.site, &ledger.Request{Operation: operation}, func(response *ledger.Response) {
+	operation.Capabilities.MachineID = cmp.Or(operation.Capabilities.MachineID, identity.NoMachineID)
+	isCancelled := false
+	cancelCall := r.callLedger(now, r.site, &ledger.Request{Operation: operation}, func(response *ledger.Response) {
 		if response.Registered != nil {
 			if response.Registered.Accepted {
 				r.recordRegistration(registration.Member, response.Registered.Incarnation, response.Starts)
@@ -44,8 +50,19 @@ func (r *registrar) Register(now monotonic.Time, registration relay.Registration
 		} else if err := response.Err; err != nil && (err.Code == ledger.Unavailable || err.Code == ledger.Overloaded) {
 			// A rejection makes the device repeat its request.
 			respond(wire.Registered{Incarnation: registration.Expected})
+		} else if err != nil && err.Parameter == ledger.MachineIDParameter {
+			registration.OnMachineRefused()
+			r.delayedRejections = append(r.delayedRejections, func() {
+				if !isCancelled {
+					respond(wire.Registered{Incarnation: registration.Expected})
+				}
+			})
 		}
 	})
+	return func() {
+		isCancelled = true
+		cancelCall()
+	}
 }
 
 func (r *registrar) ReportStarts(now monotonic.Time, takeStarts func() []receipt.Start) {
@@ -54,6 +71,11 @@ func (r *registrar) ReportStarts(now monotonic.Time, takeStarts func() []receipt
 		r.beginPeriod(r.nextSince, takeStarts())
 		r.nextSince, r.isReportDue = r.nextSince.Add(minLedgerTimePerPeriod), true
 		r.countPeriod()
+		rejections := r.delayedRejections
+		r.delayedRejections = nil
+		for _, reject := range rejections {
+			reject()
+		}
 	}
 	if r.cancelReport != nil || !r.isReportDue {
 		return

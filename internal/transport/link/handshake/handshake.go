@@ -115,7 +115,7 @@ type Attempt struct {
 
 // Initiate starts a handshake whose reply and packets will carry id.
 func (l *Local) Initiate(id ConnectionID) (*Attempt, error) {
-	attempt := &Attempt{local: l, payload: l.Capabilities.AppendSoftwareVersion(l.appendHello(nil, id))}
+	attempt := &Attempt{local: l, payload: l.Capabilities.AppendMachineID(l.Capabilities.AppendSoftwareVersion(l.appendHello(nil, id)))}
 	if _, err := io.ReadFull(l.Random, attempt.ephemeralKey[:]); err != nil {
 		return nil, err
 	}
@@ -196,6 +196,7 @@ func (l *Local) ReadRequest(request []byte) (*Request, error) {
 	reader := codec.NewReader(payload)
 	remoteID, peer := readHello(&reader)
 	peer.Capabilities.ReadSoftwareVersion(&reader)
+	peer.Capabilities.ReadMachineID(&reader)
 	return &Request{Peer: peer, remoteID: remoteID, local: l, state: state}, reader.Err()
 }
 

@@ -1,0 +1,162 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger/audit"
+	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/receipt"
+)
+
+// A robot's key belongs to the first machine that registers with an ID. Another machine gets
+// no incarnation, so it never becomes ready and relays withhold its claims. See journal/bug-k2-copied-key.md.
+
+// MachineIDParameter is the Error.Parameter of a registration from another machine.
+const MachineIDParameter = "machine_id"
+
+const maxRefusedMachineCount = 4
+
+type machineBinding struct {
+	ID uint64 `cbor:"1,keyasint,omitempty"`
+	// FirstIncarnation is the first start of that machine. It is zero between a ConfirmOriginal and that start.
+	FirstIncarnation receipt.Incarnation `cbor:"2,keyasint,omitempty"`
+	// RefusedIDs has the last machines that were refused since the latest start.
+	RefusedIDs []uint64 `cbor:"3,keyasint,omitempty"`
+}
+
+func (b *machineBinding) hasRefused(id uint64) bool { return slices.Contains(b.RefusedIDs, id) }
+
+// FormatMachineID returns the text of id in the API and the audit log.
+func FormatMachineID(id uint64) string {
+	if id == identity.NoMachineID {
+		return "none"
+	}
+	return fmt.Sprintf("%016x", id)
+}
+
+func (s *memberRegistry) isLiveRobot(index memberset.Index) bool {
+	enrolled := s.own.getRoster().GetMember(index)
+	return enrolled != nil && !enrolled.Removed && slices.Contains(s.getSettings().RobotClasses, enrolled.Class)
+}
+
+// isOtherMachine takes a start without an ID for the same machine if it has the previous IP address, so that a downgrade stops no robot.
+func (s *memberRegistry) isOtherMachine(request *Register) bool {
+	id := request.Capabilities.MachineID
+	if id == 0 || !s.isLiveRobot(request.Member) {
+		return false
+	}
+	member, address := &s.members.states[request.Member], cmp.Or(request.Address, request.RelayAddress)
+	return member.Machine.ID != 0 && member.Machine.ID != id && (id != identity.NoMachineID || address.Addr() != member.Address.Addr())
+}
+
+func (s *memberRegistry) newOtherMachineError(request *Register) *Error {
+	return errorf(Conflict, MachineIDParameter, "the key of %q belongs to another machine than %s",
+		s.own.getRoster().Members[request.Member].Name, FormatMachineID(request.Capabilities.MachineID))
+}
+
+func (s *state) recordRefusedMachine(request *Register) {
+	binding, id := &s.members.states[request.Member].Machine, request.Capabilities.MachineID
+	if binding.hasRefused(id) {
+		return
+	}
+	binding.RefusedIDs = append(slices.Clip(binding.RefusedIDs[max(len(binding.RefusedIDs)+1-maxRefusedMachineCount, 0):]), id)
+	s.recordEvent(audit.Event{
+		Kind: audit.KindDuplicate, Members: memberset.Of(request.Member), State: "refused",
+		Detail: fmt.Sprintf("machine %s at %s", FormatMachineID(id), cmp.Or(request.Address, request.RelayAddress)),
+	})
+}
+
+// bindMachine follows an accepted registration.
+func (s *memberRegistry) bindMachine(request *Register) {
+	member, id := &s.members.states[request.Member], request.Capabilities.MachineID
+	if id == 0 || !s.hasRevisedRules() {
+		return
+	}
+	binding := &member.Machine
+	if binding.RefusedIDs = nil; binding.ID == id && binding.FirstIncarnation == 0 {
+		member.confirmCurrentStart()
+		*binding = machineBinding{}
+	}
+	if !s.isLiveRobot(request.Member) {
+		*binding = machineBinding{}
+	} else if binding.ID == 0 && id != identity.NoMachineID {
+		*binding = machineBinding{ID: id, FirstIncarnation: member.Incarnation}
+	}
+}
+
+// confirmCurrentStart makes the current start the only original. A duplicate still lasts until that start has been heard alone.
+func (m *memberState) confirmCurrentStart() {
+	m.Original, m.FormerOriginal = original{Address: m.Address, Incarnation: m.Incarnation}, original{}
+	if m.Duplicate != nil {
+		m.Duplicate = &duplicate{IsProven: m.Duplicate.IsProven}
+	}
+}
+
+func (l *leadership) noteRefusedMachine(now monotonic.Time, member memberset.Index) {
+	run := l.sightings[member]
+	run.machineRefusedAt = now
+	l.sightings[member] = run
+}
+
+// isRefusingMachine reports whether another machine still asks to register as member.
+func (l *leadership) isRefusingMachine(now monotonic.Time, member memberset.Index) bool {
+	refusedAt := l.sightings[member].machineRefusedAt
+	return refusedAt != 0 && now.Sub(refusedAt) < duplicateTimeout
+}
+
+// ConfirmOriginal is an operator's statement of which machine is the real device. It is answered with Member.
+type ConfirmOriginal struct {
+	Name string
+	// Exactly one is set: Incarnation to the latest registered start, or MachineID to a refused machine.
+	Incarnation receipt.Incarnation `cbor:",omitempty"`
+	MachineID   uint64              `cbor:",omitempty"`
+}
+
+func (o *ConfirmOriginal) validate(string, *Limits) *Error {
+	if (o.Incarnation == 0) == (o.MachineID == 0) {
+		return errorf(Invalid, "incarnation", "exactly one of incarnation and machine_id is required to confirm %q", o.Name)
+	}
+	return nil
+}
+
+func (o *ConfirmOriginal) submit(s submission) *Error {
+	if !s.state.hasRevisedRules() {
+		return s.state.newUpgradeConflict("the confirmation of a machine")
+	}
+	return s.proposeMemberChange(o.Name)
+}
+
+func (o *ConfirmOriginal) apply(s *state, c *command) result {
+	event := audit.Event{Kind: audit.KindDuplicate, State: "confirmed", Detail: fmt.Sprintf("incarnation %d", o.Incarnation)}
+	if o.MachineID != 0 {
+		event.Detail = "machine " + FormatMachineID(o.MachineID)
+	}
+	return s.recordMemberChange(c, s.confirmOriginal(o), o.Name, event)
+}
+
+func (s *memberRegistry) confirmOriginal(request *ConfirmOriginal) *Error {
+	index, err := s.findMember("name", request.Name)
+	if err != nil {
+		return err
+	}
+	switch member := &s.members.states[index]; {
+	case s.own.index.Removed().Contains(index):
+		return errorf(NotFound, "name", "member %q is removed", request.Name)
+	case request.MachineID == 0 && request.Incarnation != member.Incarnation:
+		return errorf(Conflict, "incarnation", "incarnation %d is not the latest start of %q, which is %d", request.Incarnation, request.Name, member.Incarnation)
+	case request.MachineID == 0:
+		member.confirmCurrentStart()
+		if member.Capabilities != nil && member.Capabilities.MachineID != member.Machine.ID {
+			member.Machine = machineBinding{} // It may be the copy's.
+		}
+	case member.Machine.hasRefused(request.MachineID):
+		member.Machine = machineBinding{ID: request.MachineID}
+	case request.MachineID != member.Machine.ID:
+		return errorf(Conflict, MachineIDParameter, "machine_id %s is not among the refused machines of %q", FormatMachineID(request.MachineID), request.Name)
+	}
+	return nil
+}
