@@ -18,6 +18,20 @@ Each simulation ran a ring for 10 s after a full cut, and then sent one message 
 
 **Cost.** Whoever can forge a gateway's source address can make another one pass 50 datagrams a second to gateways. A forwarder of an earlier release counts the datagram as malformed. A cut-off gateway dials one further peer.
 
-**Open.** A ring of four or more sites needs several forwarders for a reply, and tunnels between sites that have no link. That was not attempted.
-
 **Tests.** `TestRingOfOneWayLinksCarriesMessagesAfterAnIdleStart`, `TestRepliesAreForwardedOnlyBetweenGatewaysAndAtALimitedRate`, and the expected failure `TestLongRingOfOneWayLinksIsAPartition`.
+
+## Four sites
+
+A forwarder now also passes the reply to a gateway of a fourth site, and a reply that its request's tunnel cannot carry is forwarded too.
+A gateway that has no link to the target of an envelope adds a forwarder. It does so only if the envelope came over a one-way link, or each dial to a dead gateway would spread through the fleet.
+
+In 8 of 8 simulations, the messages of all four sites then reached every robot within 10 s, and in 5 of them within 2 s. The test is `TestRingOfFourOneWayLinksCarriesMessages`.
+
+**Cost.** A forged source address can now cause 100 datagrams a second from one gateway.
+
+**Failed attempt for five sites.** With a third forwarder for replies, no remote robot was confirmed after 30 s in any of 4 simulations, so that was removed.
+The likely cause is that each hop guesses the next site, while all links of the ring must come up before the first falls silent. From six sites on, a tunnel would also exceed the route length that released gateways parse.
+
+## Status
+
+Fixed for three and four sites. The attempt failed for five. Fixes left to try: gateways flood which sites they hear, and route replies and tunnels by that, with a longer envelope.

@@ -88,14 +88,26 @@ func TestMessagesAndReceiptsUseAThirdSite(t *testing.T) {
 	}
 }
 
+func TestRingOfFourOneWayLinksCarriesMessages(t *testing.T) {
+	t.Parallel()
+	if err := publishInRing(t, 4); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestLongRingOfOneWayLinksIsAPartition(t *testing.T) {
 	t.Parallel()
-	f := startFleet(t, fleetOptions{sites: slices.Repeat([]string{defaultSite}, 4)})
-	// A reply passes only one forwarder, so no handshake can succeed.
+	// A reply passes only two forwarders, so no handshake can succeed.
+	knownbug.ExpectFailure(t, "K35", publishInRing(t, 5))
+}
+
+// publishInRing returns an error if a ring of one-way links among siteCount sites leaves a message pending.
+func publishInRing(t *testing.T, siteCount int) error {
+	f := startFleet(t, fleetOptions{sites: slices.Repeat([]string{defaultSite}, siteCount)})
 	f.SetFilter(func(from, to *scenario.Node, _ []byte) bool { return to.SiteIndex == from.SiteIndex })
 	f.Run(settleTimeout)
 	f.SetFilter(func(from, to *scenario.Node, _ []byte) bool {
-		return to.SiteIndex == from.SiteIndex || to.SiteIndex == (from.SiteIndex+1)%4
+		return to.SiteIndex == from.SiteIndex || to.SiteIndex == (from.SiteIndex+1)%siteCount
 	})
 	f.Run(settleTimeout)
 	remote := f.publishMessage(ledger.Publish{Sender: "s02/orders"})
@@ -112,7 +124,7 @@ func TestLongRingOfOneWayLinksIsAPartition(t *testing.T) {
 	f.SetFilter(nil)
 	f.waitUntilComplete(settleTimeout, remote)
 	f.requireLog(formatIDs(closure, remote), robot1, robot2, robot3)
-	knownbug.ExpectFailure(t, "K35", symptom)
+	return symptom
 }
 
 func isAlongRing(from, to *scenario.Node, _ []byte) bool {

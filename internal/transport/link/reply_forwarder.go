@@ -10,6 +10,7 @@ import (
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/transport/credit"
+	"github.com/kernwick/kernwick/internal/transport/link/frame"
 	"github.com/kernwick/kernwick/internal/transport/link/handshake"
 	"github.com/kernwick/kernwick/internal/transport/link/recovery"
 )
@@ -20,6 +21,8 @@ import (
 const (
 	forwardedRepliesPerSecond = 50
 	forwardedReplyBurst       = 20
+	// furtherHopMarker precedes a forwarded reply that a second forwarder may get too.
+	furtherHopMarker = 0
 )
 
 // Gateway is a current gateway of the fleet.
@@ -35,6 +38,7 @@ type replyForwarding interface {
 	forwardReply(now monotonic.Time, source path, data []byte)
 	isForwarded(source path, responder string) bool
 	dialThirdSite(now monotonic.Time, target string)
+	continueAlongRing(envelope *frame.Envelope)
 }
 
 type replyForwarder struct {
@@ -59,6 +63,7 @@ func (e *Endpoint) repeatLostReply(now monotonic.Time, source path, initiator *i
 		e.replyForwarder.sendThroughThirdSite(now, initiator, reply)
 	case !e.Find(source.via[0]).canCarryEnvelopes():
 		e.replyForwarder.sendDirectly(initiator.Name, reply)
+		e.replyForwarder.sendThroughThirdSite(now, initiator, reply)
 	}
 }
 
@@ -79,21 +84,23 @@ func (f *replyForwarder) sendThroughThirdSite(now monotonic.Time, initiator *ide
 	}
 	f.sendTokens.Take(now, 1)
 	forwarder := candidates[e.random.IntN(len(candidates))]
+	reply = append([]byte{furtherHopMarker}, reply...)
 	e.sendReply(forwarder.Name, path{address: forwarder.Address}, append(codec.AppendBytes([]byte{handshake.TypeForwardedReply}, initiator.Name), reply...))
 }
 
 func (f *replyForwarder) forwardReply(now monotonic.Time, source path, data []byte) {
 	e, reader := f.endpoint, codec.NewReader(data[1:])
 	name := reader.Text(message.MaxNameLength)
-	reply := data[len(data)-reader.Len():]
+	reply, hasFurtherHop := bytes.CutPrefix(data[len(data)-reader.Len():], []byte{furtherHopMarker})
 	if reader.Err() != nil || len(reply) == 0 || len(reply) > recovery.V1DatagramBytes || reply[0] != handshake.TypeReply {
 		e.countDrop(DropMalformed)
 		return
 	}
 	gateways := f.listGateways()
 	index := slices.IndexFunc(gateways, func(other Gateway) bool { return other.Name == name })
+	sourceIndex := slices.IndexFunc(gateways, func(other Gateway) bool { return other.Address == source.address })
 	switch {
-	case index < 0 || name == e.self.Name || !slices.ContainsFunc(gateways, func(other Gateway) bool { return other.Address == source.address }):
+	case index < 0 || name == e.self.Name || sourceIndex < 0:
 		e.countDrop(DropUnroutable)
 	case f.forwardTokens.Level(now) < 1:
 		e.countDrop(DropOverloaded)
@@ -101,6 +108,18 @@ func (f *replyForwarder) forwardReply(now monotonic.Time, source path, data []by
 		f.forwardTokens.Take(now, 1)
 		e.counters.ForwardedDatagrams++
 		e.sendReply(name, path{address: gateways[index].Address}, bytes.Clone(reply))
+		if hasFurtherHop {
+			f.sendToFourthSite(gateways[sourceIndex].Site, gateways[index], reply)
+		}
+	}
+}
+
+// sendToFourthSite passes a reply to a second forwarder, in case this one cannot reach the initiator either.
+func (f *replyForwarder) sendToFourthSite(responderSite string, initiator Gateway, reply []byte) {
+	candidates := slices.DeleteFunc(f.listThirdSiteGateways(initiator.Site), func(other Gateway) bool { return other.Site == responderSite })
+	if e := f.endpoint; len(candidates) > 0 {
+		next := candidates[e.random.IntN(len(candidates))]
+		e.sendReply(next.Name, path{address: next.Address}, append(codec.AppendBytes([]byte{handshake.TypeForwardedReply}, initiator.Name), reply...))
 	}
 }
 
@@ -125,5 +144,19 @@ func (f *replyForwarder) dialThirdSite(now monotonic.Time, target string) {
 		forwarder := e.ensurePeer(chosen.Name)
 		forwarder.address, forwarder.isDialedAsForwarder, forwarder.transitUntil = chosen.Address, true, now.Add(outageDuration)
 		forwarder.reconcileState(now)
+	}
+}
+
+// continueAlongRing adds a forwarder to an envelope whose target has no link here, if the envelope arrived over a one-way link.
+// Without that condition, each dial to a dead gateway would make further gateways dial it.
+func (f *replyForwarder) continueAlongRing(envelope *frame.Envelope) {
+	e := f.endpoint
+	if e.Find(envelope.Route[envelope.Hop-1]).canCarryEnvelopes() {
+		return
+	}
+	if next := e.pickForwarder(envelope.Route[envelope.Hop], true); next != "" {
+		if extendRoute(envelope, []string{next}); envelope.Route[envelope.Hop] == next {
+			e.sendEnvelope(e.Find(next), envelope.Append(nil))
+		}
 	}
 }

@@ -115,6 +115,9 @@ func (e *Endpoint) forwardEnvelope(now monotonic.Time, envelope *frame.Envelope)
 		target := e.requestTransit(now, envelope)
 		if target != nil && target.link == nil {
 			target.heldEnvelope = envelope.Append(nil)
+			if e.replyForwarder != nil {
+				e.replyForwarder.continueAlongRing(envelope)
+			}
 			return
 		}
 		if target != nil {
