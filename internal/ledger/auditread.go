@@ -54,7 +54,7 @@ func (r *Replica) readAuditLog(request *AuditQuery, c *call) {
 	if respond := c.respond; request.IncludeReplacements {
 		c.respond = func(response *Response) {
 			if response.Err == nil {
-				response.Health = &Health{Replacements: r.listReplacements()}
+				response.Health = &Health{Replacements: r.listReplacementsWithoutQuorum()}
 			}
 			respond(response)
 		}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"math"
 	"slices"
 
@@ -158,7 +159,38 @@ func (s *stateCore) splitAtReplacements(target *site, fact *receipt.Fact) (later
 }
 
 // listReplacements includes those that the import of the gossiped rosters will make, because a gateway names members by these already.
-func (r *Replica) listReplacements() []Replacement {
+func (r *Replica) listReplacements() []Replacement { return r.listReplacementsThrough(auditEnd) }
+
+// auditEnd follows every audit event.
+var auditEnd = audit.Position{Epoch: math.MaxUint64}
+
+// listReplacementsWithoutQuorum is for an export, which can have events that this replica has not applied. A member
+// of another site that its state lacks may have been lost since such an event, so it gets no name but SITE#INDEX there.
+func (r *Replica) listReplacementsWithoutQuorum() []Replacement {
+	replacements := slices.Clip(r.listReplacementsThrough(r.state.AuditHead))
+	for _, offered := range r.offeredRosters {
+		if offered.Site == r.config.Site || offered.IsGenesis() {
+			continue
+		}
+		target := r.state.findSite(offered.Site)
+		unverified := Replacement{Site: offered.Site, AuditHead: auditEnd, Names: map[memberset.Index]string{}}
+		for index := range offered.Members {
+			if target != nil {
+				if known, found := r.state.findFingerprint(target, index); found && known == offered.Members[index].GetFingerprint() {
+					continue
+				}
+			}
+			unverified.Names[memberset.Index(index)] = fmt.Sprintf("%s#%d", offered.Site, index)
+		}
+		if len(unverified.Names) > 0 {
+			replacements = append(replacements, unverified)
+		}
+	}
+	return replacements
+}
+
+// listReplacementsThrough gives head to the replacements that are not yet imported.
+func (r *Replica) listReplacementsThrough(head audit.Position) []Replacement {
 	if r.state.own == nil {
 		return nil
 	}
@@ -168,7 +200,7 @@ func (r *Replica) listReplacements() []Replacement {
 		if target == nil || target == r.state.own || !r.state.isNewerRoster(offered) {
 			continue
 		}
-		pending := Replacement{Site: target.name, AuditHead: audit.Position{Epoch: math.MaxUint64}, Names: map[memberset.Index]string{}}
+		pending := Replacement{Site: target.name, AuditHead: head, Names: map[memberset.Index]string{}}
 		for index := range r.state.selectReplaced(target, offered).All() {
 			pending.Names[index] = target.getMemberName(index)
 		}

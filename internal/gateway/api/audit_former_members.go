@@ -34,6 +34,7 @@ func addFormerMembers(filter *audit.Filter, replacements []ledger.Replacement) {
 }
 
 // omitOtherMembers removes from events the indexes that then had another member than name, unless name is empty.
+// It keeps an index whose member of that time is unknown.
 func omitOtherMembers(events []audit.Event, name string, replacements []ledger.Replacement, rosters []*roster.Roster) []audit.Event {
 	if name == "" || len(replacements) == 0 {
 		return events
@@ -41,7 +42,11 @@ func omitOtherMembers(events []audit.Event, name string, replacements []ledger.R
 	for i := range events {
 		event := &events[i]
 		for index := range event.Members.Clone().All() {
-			if event.Site != "" && cmp.Or(findFormerName(replacements, event, index), getMemberName(event.Site, roster.FindSite(event.Site, rosters), index)) != name {
+			if event.Site == "" {
+				continue
+			}
+			actual := cmp.Or(findFormerName(replacements, event, index), getMemberName(event.Site, roster.FindSite(event.Site, rosters), index))
+			if actual != name && actual != getMemberName(event.Site, nil, index) {
 				event.Members.Remove(index)
 			}
 		}

@@ -53,6 +53,39 @@ type source struct {
 	retryAt         monotonic.Time
 	// retryDelay follows the duration of its answers during one copy, because each repetition makes it queue another page.
 	retryDelay time.Duration
+	// mediaFailureCount is the number of its answers with a mediaFailure during one copy.
+	mediaFailureCount int
+	// unreadable is nil, or the first query whose mediaFailure was accepted. It is repeated at rereadAt.
+	unreadable *hole
+	rereadAt   monotonic.Time
+}
+
+// acceptsReadFailure reports whether the copy continues behind the events that the source could not read.
+// A damaged disk must not block its own replacement.
+func (s *source) acceptsReadFailure(failure ReadFailure) bool {
+	if failure != mediaFailure {
+		return failure == 0
+	}
+	if s.mediaFailureCount++; s.mediaFailureCount < silentQueryCount {
+		return false
+	}
+	if s.unreadable == nil {
+		s.unreadable = new(s.queried)
+	}
+	return true
+}
+
+func (s *source) rewindForUnreadable(now monotonic.Time) {
+	switch {
+	case s.unreadable == nil:
+	case s.rereadAt == 0:
+		s.rereadAt = now.Add(maxRetryDelay)
+	case now >= s.rereadAt:
+		if s.examinedThrough.After(s.unreadable.after) {
+			s.examinedThrough = s.unreadable.after
+		}
+		s.unreadable, s.rereadAt = nil, 0
+	}
 }
 
 func (s *source) isSilent() bool { return s.unansweredCount >= silentQueryCount }
@@ -167,8 +200,12 @@ func (c *copier) settleHoles(now monotonic.Time, holes []hole) {
 
 func (c *copier) sendNextQuery(now monotonic.Time, holes []hole) {
 	for _, s := range c.sources {
+		s.rewindForUnreadable(now)
 		if part, found := s.findUnexamined(holes); !found {
 			s.retryDelay = answerTimeout
+			if s.unreadable == nil {
+				s.mediaFailureCount = 0
+			}
 		} else if now >= s.retryAt {
 			s.queried, s.unansweredCount = part, s.unansweredCount+1
 			s.retryAt = now.Add(s.retryDelay)
@@ -196,7 +233,7 @@ func (l *Log) HandlePage(voter string, id uint64, page *Page) {
 	s.unansweredCount, s.retryAt = 0, 0
 	end := s.queried.before
 	switch {
-	case page == nil || c.nextQueryAt == monotonic.Never:
+	case page == nil || c.nextQueryAt == monotonic.Never || !s.acceptsReadFailure(page.ReadFailure):
 	case page.Range.isEmpty():
 		s.examinedThrough, c.nextQueryAt = end, 0
 	default:

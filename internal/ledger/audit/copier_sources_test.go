@@ -1,10 +1,12 @@
 package audit
 
 import (
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/storage/store"
 	"github.com/kernwick/kernwick/internal/storage/store/storetest"
 )
 
@@ -58,4 +60,34 @@ func TestRepeatedQueriesDoNotFillASlowLink(t *testing.T) {
 		}
 	}
 	c.expectMissingAfter(0, 0)
+}
+
+// failingFS fails each Open with err, unless that is nil.
+type failingFS struct {
+	store.FS
+	err error
+}
+
+func (f *failingFS) Open(name string) (store.File, error) {
+	if f.err != nil {
+		return nil, f.err
+	}
+	return f.FS.Open(name)
+}
+
+func TestCopierAsksASourceAgainThatCouldNotReadItsFiles(t *testing.T) {
+	for err, missingCount := range map[error]uint64{syscall.EMFILE: 30, syscall.EIO: 0} {
+		t.Run(err.Error(), func(t *testing.T) {
+			source := startVoter(t).appendRange(1, 30)
+			files := &failingFS{FS: source.disk, err: err}
+			source.archive.config.FS = files
+			c := startVoter(t).startCopier(30, source)
+			c.expectMissingAfter(2*time.Second, 30)
+			// A damaged disk must not block its own replacement.
+			c.expectMissingAfter(10*time.Minute, missingCount)
+			files.err = nil
+			c.expectMissingAfter(2*time.Minute, 0)
+			expectMerge(t, "1-30", 30, Filter{}, c.voter)
+		})
+	}
 }

@@ -1,10 +1,14 @@
 package audit
 
 import (
+	"errors"
+	"io"
+	"io/fs"
 	"maps"
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
 // A page ends after the block that reaches one of these, which bounds its size and the duration of its job.
@@ -78,6 +82,40 @@ type Page struct {
 	Events []byte
 	// IsTruncated is the voter's Usage.IsTruncated.
 	IsTruncated bool
+	// ReadFailure is not 0 if an I/O error made the voter skip events between Query.After and Range.
+	ReadFailure ReadFailure `cbor:",omitempty"`
+}
+
+// ReadFailure classifies an I/O error.
+type ReadFailure uint8
+
+const (
+	// mediaFailure may be permanent.
+	mediaFailure ReadFailure = iota + 1
+	// accessFailure, such as a lack of file descriptors, leaves the events intact.
+	accessFailure
+)
+
+func (p *pageBuilder) recordReadError(err error) {
+	switch {
+	case err == nil || errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || !p.examined.isEmpty():
+	case store.IsMediaError(err):
+		p.readFailure = max(p.readFailure, mediaFailure)
+	default:
+		p.readFailure = accessFailure
+	}
+}
+
+// scannedFile reports its read errors to page.
+type scannedFile struct {
+	store.File
+	page *pageBuilder
+}
+
+func (f scannedFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	count, err := f.File.ReadAt(buffer, offset)
+	f.page.recordReadError(err)
+	return count, err
 }
 
 type pageBuilder struct {
@@ -85,6 +123,7 @@ type pageBuilder struct {
 	examined     Range
 	encoded      []byte
 	scannedCount int
+	readFailure  ReadFailure
 }
 
 // acceptsRange reports whether next continues the page, and the page has room.
@@ -121,13 +160,14 @@ func (a *archive) readPage(query Query) *Page {
 	if !page.examined.isEmpty() && skipped.After(page.examined.Previous) {
 		page.examined.Previous = skipped
 	}
-	return &Page{Range: page.examined, Events: compressEvents(page.encoded), IsTruncated: a.isTruncated}
+	return &Page{Range: page.examined, Events: compressEvents(page.encoded), IsTruncated: a.isTruncated, ReadFailure: page.readFailure}
 }
 
 func (a *archive) scanFile(auditFile *logFile, page *pageBuilder) {
 	file, err := a.config.FS.Open(auditFile.name)
 	if err != nil {
 		a.config.Logger.Error("cannot open an audit file", "file", auditFile.name, "error", err)
+		page.recordReadError(err)
 		return
 	}
 	defer file.Close()
@@ -138,7 +178,7 @@ func (a *archive) scanFile(auditFile *logFile, page *pageBuilder) {
 			return
 		}
 	}
-	for next := range auditFile.readBlocks(file) {
+	for next := range auditFile.readBlocks(scannedFile{file, page}) {
 		if !next.Range.Last.After(page.After) {
 			continue
 		}
