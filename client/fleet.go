@@ -139,11 +139,15 @@ func (c *Client) GetRosters(ctx context.Context) ([]byte, error) {
 
 // RevokeToken revokes the token with id. If expiresAt is not zero, the fleet
 // forgets the revocation after that time, so it must not precede the token's expiry.
+// It returns an [UnconfirmedRevocationError] if a site may still accept the token.
 func (c *Client) RevokeToken(ctx context.Context, id string, expiresAt time.Time) error {
 	parameters := query{}
 	if !expiresAt.IsZero() {
 		parameters.setText("expires_at", expiresAt.UTC().Format(time.RFC3339))
 	}
-	_, err := callAPI[struct{}](ctx, c, newRequest(http.MethodDelete, parameters, "tokens", id))
+	result, err := callAPI[Revocation](ctx, c, newRequest(http.MethodDelete, parameters, "tokens", id))
+	if err == nil && len(result.UnconfirmedSites) > 0 {
+		return &UnconfirmedRevocationError{TokenID: id, Sites: result.UnconfirmedSites}
+	}
 	return err
 }

@@ -199,7 +199,7 @@ func (o *operator) checkTokens() {
 	// The stream is open on another gateway than the one that takes the revocation.
 	o.startCommand("watch", "env KERNWICK_TOKEN=$VIEWER kernwick clearance "+id+" --zone storage --watch --api "+o.plainURL)
 	o.waitUntilLogged("watch", "clear: none")
-	o.runCommandLine("kernwick tokens revoke $VIEWER")
+	o.runExpecting(exitCodePending, "kernwick tokens revoke $VIEWER", "may still accept it", "s00")
 	if exitCode := o.waitForExit("watch"); exitCode != exitCodeError || !containsAll(o.readLog("watch"), []string{"NOT clear", "is revoked"}) {
 		o.Fatalf("the watch exited with code %d, expected it to end as not clear and revoked:\n%s", exitCode, o.readLog("watch"))
 	}

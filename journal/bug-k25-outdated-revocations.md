@@ -32,3 +32,16 @@ A model tester between sites found that every revocation took the whole 1.2 s in
 - **Cause:** The gateway of the other site dropped the token's ID when it forwarded the probe to its leader. The test had a mock gateway.
 - **Fix:** It forwards the ID. Under the revised rules, a repeated revocation writes no event.
 - **Tests:** `TestResolveOfAnotherSiteIsRefusedForARevokedToken`, `TestRepeatedRevocationWritesNoAuditEvent`
+
+## The revocation looked finished
+
+The gateway answered 200 and the command printed "revoked", although they knew that a site had not confirmed. Any error of the probe also ended the wait.
+
+- **Fix:** The answer is then a 202 with `unconfirmed_sites`. Released clients and `curl --fail` still take it for a success, which the undone attempt did not allow. The Go client returns a typed error, and the command names the sites and exits with 3, as for a pending message.
+- **Cost:** A site that is not yet deployed, or runs an earlier release, is named at every revocation. It cannot be told from one that is cut off.
+- **Test:** `TestRevocationIsAnsweredOnceEveryReachableLedgerHasIt`
+
+## Status
+
+The answer is fixed. That a cut-off site accepts the token for publishes and closures is proved: it gets the same packets with and without the revocation, and refusing in both breaks P5.
+Fixes left to try: refusing only administration there. It was not built, because [the same refusal for enrollments](bug-k35-one-name-in-two-sites.md) was worse than its bug.

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/cmd/internal/cli"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/gateway/token"
@@ -136,7 +138,7 @@ func formatScope[T ~string](values []T) string {
 func newTokensRevokeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "revoke ID|TOKEN", Short: "Make every gateway reject a token", Args: cobra.ExactArgs(1),
-		Long: "Make every gateway reject a token. The revocation spreads by gossip, so a site that is cut off\naccepts the token until it reconnects.",
+		Long: "Make every gateway reject a token. The revocation spreads by gossip, so a site that is cut off\naccepts the token until it reconnects. The command then names that site and exits with 3.",
 	}
 	return addAPIAction(command, func(api *connection, arguments []string) error {
 		claims, expiresAt := &token.Claims{ID: strings.TrimSpace(arguments[0])}, time.Time{}
@@ -151,7 +153,10 @@ func newTokensRevokeCommand() *cobra.Command {
 		} else if !token.IsValidID(claims.ID) {
 			return fmt.Errorf("%q is neither a token nor a token's ID, which has %s", claims.ID, token.IDFormat)
 		}
-		if err := api.RevokeToken(command.Context(), claims.ID, expiresAt); err != nil {
+		err := api.RevokeToken(command.Context(), claims.ID, expiresAt)
+		if _, isUnconfirmed := errors.AsType[*client.UnconfirmedRevocationError](err); isUnconfirmed {
+			return cli.ExitError{Code: exitCodePending, Err: err}
+		} else if err != nil {
 			return err
 		}
 		return printSentence(&api.printer, map[string]string{"id": claims.ID}, "revoked the token with ID "+claims.ID)

@@ -20,7 +20,8 @@ def check_revocation(directory, is_control):
             result = fleet.run_command("tokens", "revoke", token, gateways=fleet.select_nodes("a", "gateway"))
             time.sleep(5)
             status_code = get_status_code()
-        return result.returncode == 0 and status_code == 200, f"tokens revoke exited with {result.returncode}, and 5 s later site b answers {status_code}"
+        assert result.returncode == (0 if is_control else 3), f"tokens revoke exited with {result.returncode}: {result.stderr}"
+        return status_code == 200, f"tokens revoke exited with {result.returncode}, and 5 s later site b answers {status_code}"
 
 
 run_scenario(check_revocation)

@@ -8,7 +8,7 @@ from model import group_events
 
 MAX_REGISTRATION_TIME = 10.0
 DEFINITE_CODES = {"expire": (200,), "remove": (200,), "positions": (200,), "stale_positions": (409,),
-                  "publish": (202, 412), "immobilize": (200,), "revoke": (200, 204)}
+                  "publish": (202, 412), "immobilize": (200,), "revoke": (200, 202, 204)}
 
 
 def may_have_started_or_moved(record, request):

@@ -2,12 +2,14 @@ package api
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/gateway/token"
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/model/labelselector"
@@ -175,21 +177,29 @@ func (x *exchange) revokeToken() error {
 		return err
 	}
 	rosters := x.waitForRosters(func(rosters []*roster.Roster) bool { return isTokenRevoked(revocation.ID, rosters) })
-	fanOut(rosters, func(site *roster.Roster) (struct{}, error) {
-		if site.Site != x.site {
-			x.waitForRevocation(site.Site, revocation.ID)
-		}
-		return struct{}{}, nil
-	})
-	return writeJSON(x, http.StatusOK, struct{}{})
-}
-
-// waitForRevocation returns once the ledger of site refuses the token with id, or after fanOutTimeout.
-func (x *exchange) waitForRevocation(site, id string) {
-	for deadline := time.Now().Add(fanOutTimeout); time.Now().Before(deadline); time.Sleep(rosterPollInterval) {
-		probe := &ledger.Request{Operation: &ledger.Resolve{To: ledger.EmptySelector}, TokenID: id}
-		if x.watchLedger(x.request.Context(), site, probe, time.Until(deadline), func(*ledger.Response) bool { return false }) != nil {
-			return
+	result := client.Revocation{}
+	for i, confirmation := range fanOut(rosters, func(site *roster.Roster) (bool, error) {
+		return site.Site == x.site || x.waitForRevocation(site.Site, revocation.ID), nil
+	}) {
+		if !confirmation.value {
+			result.UnconfirmedSites = append(result.UnconfirmedSites, rosters[i].Site)
 		}
 	}
+	if len(result.UnconfirmedSites) > 0 {
+		return writeJSON(x, http.StatusAccepted, result)
+	}
+	return writeJSON(x, http.StatusOK, result)
+}
+
+// waitForRevocation reports whether the ledger of site refuses the token with id within fanOutTimeout.
+func (x *exchange) waitForRevocation(site, id string) bool {
+	for deadline := time.Now().Add(fanOutTimeout); time.Now().Before(deadline); time.Sleep(rosterPollInterval) {
+		probe := &ledger.Request{Operation: &ledger.Resolve{To: ledger.EmptySelector}, TokenID: id}
+		err := x.watchLedger(x.request.Context(), site, probe, time.Until(deadline), func(*ledger.Response) bool { return false })
+		if err != nil {
+			problem, isProblem := errors.AsType[*client.Problem](err)
+			return isProblem && problem.Parameter == ledger.TokenParameter
+		}
+	}
+	return false
 }

@@ -71,7 +71,7 @@ var operations = map[string]operation{
 	"POST /v1/sites/{site}/recover":          {"recoverSite", "Continue a ledger that has lost its quorum with the voters that this gateway can reach.", nil, reflect.TypeFor[client.Recovery](), ""},
 	"GET /v1/audit":                          {"exportAudit", "Export the audit log, one AuditEvent on each line. The last has the kind end.", nil, nil, jsonLinesContentType},
 	"GET /v1/rosters":                        {"getRosters", "Download the rosters file for a new node.", nil, nil, defaultContentType},
-	"DELETE /v1/tokens/{token_id}":           {"revokeToken", "Revoke a token.", nil, emptyType, ""},
+	"DELETE /v1/tokens/{token_id}":           {"revokeToken", "Revoke a token. 202 if a site has not confirmed it.", nil, reflect.TypeFor[client.Revocation](), ""},
 	"GET /healthz":                           {"getLiveness", "200 while the process runs.", nil, nil, "text/plain"},
 	"GET /readyz":                            {"getReadiness", "200 once the gateway has joined its site; 503 if it is removed, or stale for more than 5 s.", nil, nil, "text/plain"},
 	"GET /metrics":                           {"getMetrics", "Prometheus metrics.", nil, nil, "text/plain"},
@@ -209,7 +209,7 @@ func describeRoute(t *testing.T, schemas huma.Registry, route *route) *huma.Oper
 	} else if slices.Contains([]string{"publishMessage", "closeZone", "releaseZone"}, documented.id) {
 		result.RequestBody = &huma.RequestBody{Content: map[string]*huma.MediaType{"*/*": {Schema: &huma.Schema{Type: huma.TypeString, Format: "binary"}}}}
 	}
-	if route.method != http.MethodGet && slices.Contains(route.parameters, "wait") {
+	if route.method != http.MethodGet && slices.Contains(route.parameters, "wait") || documented.id == "revokeToken" {
 		result.Responses["202"] = &huma.Response{Description: "Accepted", Content: success.Content}
 	}
 	if documented.id == "streamSender" {

@@ -2,6 +2,8 @@ package api
 
 import (
 	"context"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -44,6 +46,10 @@ func TestRevocationIsAnsweredOnceEveryReachableLedgerHasIt(t *testing.T) {
 		x.request.SetPathValue("token_id", gateway.tokenID)
 		if err := x.revokeToken(); err != nil || gateway.remainingCallCount != 0 {
 			t.Errorf("the revocation ended with %v, %d calls before site s01 had it", err, gateway.remainingCallCount)
+		}
+		const expectedBody = `{"unconfirmed_sites":["s02"]}`
+		if answer := x.writer.(*httptest.ResponseRecorder); answer.Code != http.StatusAccepted || strings.TrimSpace(answer.Body.String()) != expectedBody {
+			t.Errorf("the answer is %d %s, expected 202 %s", answer.Code, answer.Body, expectedBody)
 		}
 	})
 }
