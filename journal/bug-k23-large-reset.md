@@ -17,3 +17,11 @@ The `Expire` records that would free the memory wait in the same position. What 
 A limit at the origin was not built: it would refuse fleet-wide publishes because of one dead site, which P5 forbids, and the origins cannot see each other's backlogs.
 
 **Tests.** `TestResetAboveTheMessageLimitArrivesWhole`, and the expected failure `TestFeedToACutOffSiteStaysWithinThatSitesMemory`.
+
+**No limit can fix it.** Take two runs in which site a is cut off, and origin b publishes more than its equal share of a's memory, but less than half. In one, the other origins are idle; in the other, they are cut off from b too, and do the same.
+Site b gets the same packets in both. Accepting in both exceeds the limit. Refusing in both lets a cut-off site block messages to healthy ones that a connected site would have allowed, which P5 forbids.
+Once they are accepted, a relay that postpones or drops some delays healthy devices, as in the failed attempt. So only a relay that needs no memory for each message can keep both promises.
+
+## Status
+
+The attempt failed. Fixes left to try: keep the relay's index (48 B for each message) and the payload store's (140 B) in pages on disk. That redesigns both, and was not attempted.

@@ -21,4 +21,17 @@ A model review that did not write the argument ran nothing for it, so its propos
 
 **Not proved against the brief.** The histories are equal, but refusing an enrollment breaks only the released manuals. The bug stays open because of the failed attempt.
 
-Left to try: a name that starts with a site's name, as default names do, belongs to that site. A cut-off site could still enroll those, gateways included, and only other names would need every site. That needs an upgrade step.
+Its proposal: a name that starts with a site's name, as default names do, belongs to that site. A cut-off site could still enroll those, gateways included, and only other names would need every site. That needs an upgrade step.
+
+## Second failed attempt
+
+That proposal was built for single enrollments, and discarded. On real processes, the two enrollments got 409 and 409. But the same uses broke as before, because operators choose names such as `spare`:
+
+- The reproduction of HISTORY-8 could not enroll its robot in the cut-off site.
+- `TestOperateAFleetWithTheInstalledBinary` could not enroll `renewed` in a healthy site, because other sites were not yet deployed.
+
+Asking only a majority of sites would refuse both too.
+
+## Status
+
+Attempts failed. Every fix must refuse an enrollment that both releases document. Fixes left to try: none known that keeps it.
