@@ -21,7 +21,7 @@ Without that file, as on machines that are reinstalled from the fleet directory,
 **Cost.** After such a loss, a faulty device can fail the messages of a fleet with one site that list no site or name, until it is removed. The log names it. An Attach grows by about 40 B.
 
 **What no fix can cover.** If no reachable node of the site remembers site b, every file and packet equals that of a fleet without b, whose messages must complete.
-The same effect remains if only C leaves or devices of earlier releases remember it, or if the loss goes undetected (K6).
+The same effect remains if only devices of earlier releases remember it, or if the loss goes undetected (K6).
 
 **Tests.** `TestWipedSiteLearnsASiteThatItsRostersFileLacks`, `TestGatewayReinstalledFromTheFleetDirectoryKnowsAnAddedSite`, `TestWipedSiteDoesNotCompleteWithoutAnUnreachableAddedSite`,
 `TestFallbackOfADeviceFailsNoMessageOfTheOnlySite`, and the expected failure `TestSiteWithoutAWitnessDoesNotCompleteWithoutAnAddedSite`.
@@ -31,12 +31,28 @@ The same effect remains if only C leaves or devices of earlier releases remember
 A model review that did not write the argument ran nothing for it, so its proposals are untested.
 
 **The argument holds if no reachable node remembers site b.** Waiting in both would complete no message to the whole of a fleet with one site.
-It does not cover a C leaf, which could name a fallback gateway too, or a witness that arrives after the 3 s. The inputs differ there, so both are left to try.
+It does not cover a C leaf, which could name a fallback gateway too, or a witness that arrives after the 3 s. Both are treated below.
 
 ## Late witnesses
 
 A model tester between sites got `complete` on real processes by publishing before any device had attached.
 
 - **Fixed:** gateways forgot their witnesses at a restart. They now store them beside the rosters, in a record that earlier releases ignore. The test is `TestSiteWitnessesSurviveARestartOfAllGateways`.
-- **Open:** a message that is accepted before the first witness attaches still completes. At its acceptance, the site equals a new fleet. A fix must keep with every message of a single site whether its selectors allow another,
-  and commit the witness before its receipts. That was not attempted. `TestMessageThatPrecedesTheFirstWitnessDoesNotComplete` is an expected failure.
+- **Fixed:** a message that was accepted before the first witness attached still completed. At its acceptance, the site equals a new fleet, so nothing can be decided then.
+  The ledger of a single site now keeps one bit with each message: whether another site could have a required target. While the leader believes a witness, it says so in each entry with receipts.
+  Such a message then fails with `roster_outdated` when its known targets meet the threshold. That needs no pass over the archive, and changes nothing visible in a fleet with one site.
+- **Fixed, of the same kind:** the WAN returned before any witness, and the pending message completed. Only the first site can add the second, so a ledger that learns of it by gossip has lost that addition, and acts as for a witness.
+- **Fixed:** a witness was not believed over 3 s after an undetected loss, as when the robot has restarted and has no message. The version of its stored relay list shows whether a relay has announced the fallbacks.
+  The Attach now says so, and such a witness is always believed. A faulty device can claim that too, which fails these messages as its silence could stall them.
+- **The C leaf** names its last relay in each Attach, so it is a witness if that is a fallback gateway.
+
+The tests are `TestMessageThatPrecedesTheFirstWitnessDoesNotComplete` and `TestMissingSiteFailsOnlyTheUndecidedMessagesThatItCanAffect`. All of it depends on the revised rules.
+
+**Cost.** After a restore, a pending message that really preceded the addition fails too. The audit log has no event for this failure.
+
+**A fallback that is only configured** is still not believed over 3 s after an undetected loss. It sends the same packets as a device with a mistyped fallback in an intact fleet with one site.
+Failing in both lets one faulty peer fail the messages of all healthy ones. Likewise, a message that is complete before any witness is reachable is the case that no fix can cover.
+
+## Status
+
+Fixed if a witness or the added site is reached before the message completes. Proved for the rest. Fixes left to try: none known.

@@ -19,6 +19,16 @@ promise check with commit `77f2f04`. Changes of paths, names and signatures are 
 | Checker: a robot that restarts beside its clone | Unhealthy until the end of the run | **Too wide.** Now until 75 s after its next restart, since the ledger may wait 1 min. |
 | Checker: expiry after a change of voters | Excused a clear answer after the expiry for good | **Too wide.** Now only during the change, or a fault of a new voter. |
 
+## Not yet reviewed
+
+| Check | Change |
+|---|---|
+| `TestMessageThatPrecedesTheFirstWitnessDoesNotComplete` | Its robot had not stored a relay list, so it was no witness, and the test repeated `TestSiteWithoutAWitnessDoesNotCompleteWithoutAnAddedSite`. It now runs until the list is stored, and requires `roster_outdated`. |
+| `checkTokens` of `e2e` | The revocation must exit with 3 and name an offline site, in place of 0 |
+| `k25_revoked_token_accepted.py` | It requires exit code 3, and its symptom is only that the cut-off site accepts the token |
+| `TestLongRingOfOneWayLinksIsAPartition` | It has five sites. Its workload with four is now an ordinary test. |
+| The promise check | It accepts 202 for a revocation, which was a 200 before. Its check of revoked tokens is unchanged. |
+
 ## A robot that restarts beside its clone
 
 One random run left such a robot unconfirmed for 16 s after the clone had stopped. The excuse is right. The ledger sees an

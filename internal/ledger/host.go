@@ -48,7 +48,8 @@ type ReplicaConfig struct {
 	// GetPayloadHoldings says which of the retained payloads are durable. Nil means all.
 	GetPayloadHoldings func() consensus.Holdings
 	// HasSiteWitness, unless it is nil, reports whether a member knew of a second site before this node did.
-	HasSiteWitness func() bool
+	// With mustBeAnnounced, knowledge from the member's configuration does not count.
+	HasSiteWitness func(mustBeAnnounced bool) bool
 }
 
 // Presence is what one relay sees of the site's members. Each relay reports about once a second.

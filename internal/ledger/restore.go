@@ -53,6 +53,7 @@ type restoredState struct {
 func (r *restoredState) finishRestore() *state {
 	for i, target := range r.state.sites {
 		target.index, target.feed = r.sites[i].index, r.sites[i].feed
+		target.missingSiteNumber = r.state.MissingSiteNumber
 	}
 	for _, view := range r.entries {
 		view.entry.progress = view.progress
@@ -251,7 +252,7 @@ func (r *restorer) readNewEntry(reader *codec.Reader, header *message.Header, nu
 	var key idempotencyKey
 	copy(key[:], reader.Fixed(len(key)))
 	fingerprint, acceptedAt, retention := reader.Uint(), wallTime(reader.Uint()), time.Duration(reader.Uint())
-	clearableUntil, thresholdCount := upperTime(reader.Uint()), int32(reader.Uint())
+	clearableUntil, threshold := upperTime(reader.Uint()), reader.Uint()
 	expiresAt, completedAt, expiredAt := lowerTime(reader.Uint()), wallTime(reader.Uint()), wallTime(reader.Uint())
 	isExpired, isSuperseded, siteCount := reader.Bool(), reader.Bool(), int(reader.Bounded(uint64(len(r.state.sites)+1)))
 	if siteCount == 0 || len(r.state.sites) == 0 {
@@ -259,7 +260,8 @@ func (r *restorer) readNewEntry(reader *codec.Reader, header *message.Header, nu
 		return entryView{}
 	}
 	builder := r.state.newEntryBuilder(header, siteCount)
-	builder.terms.retention, builder.terms.thresholdCount = retention, thresholdCount
+	builder.terms.retention = retention
+	builder.terms.decodeThreshold(threshold)
 	firstExpirePosition := r.readDelivery(reader, &builder)
 	for range siteCount - 1 {
 		r.readDelivery(reader, &builder)

@@ -40,6 +40,8 @@ func (s *state) importRoster(newRoster *roster.Roster) {
 	if known := s.findSite(newRoster.Site); known != nil && s.hasRevisedRules() {
 		s.replaceMembers(known, newRoster)
 		defer s.keepRevocations(known.getRoster(), newRoster)
+	} else if known == nil {
+		s.recordMissingSite() // Only the first site's ledger can add the second, so it has lost that addition.
 	}
 	isGenesis := s.own == nil
 	s.installRoster(s.observer.shareRoster(newRoster))

@@ -150,6 +150,8 @@ type scalars struct {
 	InheritedSequences map[message.Sender]uint64 `cbor:",omitempty"`
 	// EarlierLoss is nil unless a loss was detected before that resumption.
 	EarlierLoss *sequenceReuse `cbor:",omitempty"`
+	// MissingSiteNumber is the last message before the ledger learned that it is not that of the only site.
+	MissingSiteNumber uint64 `cbor:",omitempty"`
 	// Losses is replaced, never modified.
 	Losses []audit.Loss `cbor:",omitempty"`
 	// AnsweredMembers is by site. It is replaced, never modified.
@@ -163,6 +165,8 @@ type site struct {
 	name  string
 	index *roster.LabelIndex
 	feed  *feed.Feed
+	// missingSiteNumber is scalars.MissingSiteNumber in the own site, through which an entry reads it.
+	missingSiteNumber uint64
 }
 
 func (s *site) getRoster() *roster.Roster { return s.index.Roster() }

@@ -50,6 +50,8 @@ func (e *entry) summarizeStatus(visitSite func(SiteStatus)) Status {
 	}
 	if r := current.getResolution(); r != nil {
 		status.Unresolved, status.Cause = r.describeSites(), e.findSelectionFailure(status.Required.Total)
+	} else if e.lacksSite(e.number, current.completedAt) && status.Required.Delivered >= thresholdCount {
+		status.Cause = FailureRosterOutdated
 	}
 	return status
 }

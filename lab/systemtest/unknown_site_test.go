@@ -124,17 +124,26 @@ func TestSiteWitnessesSurviveARestartOfAllGateways(t *testing.T) {
 
 func TestMessageThatPrecedesTheFirstWitnessDoesNotComplete(t *testing.T) {
 	t.Parallel()
-	f := startFleetWithAddedSite(t, "{gateway: 3, robot: 1}", defaultSite)
-	f.cutPaths(f.listNodes("s00"), f.listNodes("s01"))
-	startRobots := f.cutPower(f.listNodes("s00-robot")...)
-	f.injectFault(scenario.ActionWipe, f.listNodes("s00-gateway")...)()
-	f.Run(settleTimeout)
-	id := f.publishMessage(ledger.Publish{To: "class=robot"})
-	startRobots()
-	f.Run(settleTimeout)
-	var symptom error
-	if status := f.getStatus(id); status.Outcome == ledger.OutcomeComplete {
-		symptom = fmt.Errorf("message %s is complete with %d of 4 robots", id, status.Targets.Total)
+	for name, isWANRestored := range map[string]bool{"device": false, "roster of the added site": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := startFleetWithAddedSite(t, "{gateway: 3, robot: 1}", defaultSite)
+			f.Run(2 * settleTimeout) // The robot stores a relay list with fallbacks.
+			f.cutPaths(f.listNodes("s00"), f.listNodes("s01"))
+			startRobots := f.cutPower(f.listNodes("s00-robot")...)
+			f.injectFault(scenario.ActionWipe, f.listNodes("s00-gateway")...)()
+			f.Run(settleTimeout)
+			id, localID := f.publishMessage(ledger.Publish{To: "class=robot"}), f.publishMessage(ledger.Publish{To: "site=s00,class=robot"})
+			if isWANRestored {
+				f.SetFilter(nil)
+				f.Run(2 * settleTimeout)
+			}
+			startRobots()
+			f.Run(settleTimeout)
+			if status := f.getStatus(id); status.Outcome != ledger.OutcomeFailed || status.Cause != ledger.FailureRosterOutdated {
+				t.Errorf("message %s is %s with cause %q and %d of 4 robots, expected roster_outdated", id, status.Outcome, status.Cause, status.Targets.Total)
+			}
+			f.waitUntilComplete(isolationLimit, localID)
+		})
 	}
-	knownbug.ExpectFailure(t, "operations2-1", symptom)
 }

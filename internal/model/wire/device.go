@@ -48,6 +48,17 @@ func (a *Attach) MarkPartial() { a.Resolved = append(a.Resolved, message.ID{}) }
 // fallbackSenderSuffix follows the name of a fallback gateway in the sender of an Attach's first ID.
 const fallbackSenderSuffix = "/kernwick.fallback"
 
+// AnnouncedFallback replaces the name of a fallback if a relay has announced it, so that it cannot be a mistake in the configuration.
+const AnnouncedFallback = "kernwick-announced-fallback"
+
+// FallbackVersionBits is the low part of a RelayList's version. It is 0 unless the fleet has a gateway in another site.
+const FallbackVersionBits = 20
+
+// AnnouncesFallback reports whether the list is from a relay that knew another site. The version of a released relay has no such low part.
+func (l RelayList) AnnouncesFallback() bool {
+	return l.Version>>FallbackVersionBits != 0 && l.Version%(1<<FallbackVersionBits) != 0 && len(l.Relays) > 0 && l.Relays[len(l.Relays)-1].Weight == 0
+}
+
 // NameFallback must precede all other IDs. To a relay of an earlier release, it is the position (0, 0) of an unknown sender.
 func (a *Attach) NameFallback(name string) {
 	a.Resolved = append(a.Resolved, message.ID{Sender: message.Sender(name + fallbackSenderSuffix)})

@@ -95,6 +95,9 @@ func (l *leafRole) handlePrimaryChange(now monotonic.Time, previous, next *link.
 			l.engine.inbox.SetFallback(relay.Name)
 		}
 	}
+	if l.relays.AnnouncesFallback() {
+		l.engine.inbox.SetFallback(wire.AnnouncedFallback)
+	}
 	l.engine.inbox.SetBacklogCounter(func() int { return next.CountBacklogBytes(link.Control) })
 	l.engine.inbox.Attach(now, func(data []byte, isUrgent bool) {
 		next.Send(getReceiptClass(isUrgent), data)

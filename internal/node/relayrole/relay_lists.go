@@ -11,7 +11,7 @@ import (
 
 const (
 	// fallbackVersionBits is the low part of a relay list's version, which holds that of its fallbacks. The rest holds that of the site's roster.
-	fallbackVersionBits = 20
+	fallbackVersionBits = wire.FallbackVersionBits
 	// relayRemovalDelay lets a removed relay become stale, and its devices leave it, before a list omits it.
 	// A device of the first two releases can crash if a list omits its primary while that is fresh.
 	relayRemovalDelay = 5 * time.Second

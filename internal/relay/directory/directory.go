@@ -12,7 +12,6 @@ import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/codec"
 	"github.com/kernwick/kernwick/internal/model/identity"
-	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/storage/namedlog"
@@ -44,7 +43,8 @@ type Directory struct {
 	digestCount int
 	// announcedVersions has the highest version of each kept roster that a neighbor has announced.
 	announcedVersions map[string]uint64
-	siteWitnesses     memberset.Set
+	// siteWitnesses has indexes of members, possibly with announcedWitnessFlag.
+	siteWitnesses []uint64
 
 	// lost and checksums are by site. exported caches the result of ExportRosters.
 	lost      map[string]*roster.Roster
@@ -66,7 +66,7 @@ func Open(self *identity.Certificate, genesis []*roster.Roster, config store.Con
 	for _, initial := range genesis {
 		directory.adoptRoster(initial)
 	}
-	var witnesses memberset.Set
+	var witnesses []uint64
 	for _, data := range stored {
 		reader := codec.NewReader(data)
 		parsed := roster.Read(&reader)
@@ -74,7 +74,7 @@ func Open(self *identity.Certificate, genesis []*roster.Roster, config store.Con
 			return nil, fmt.Errorf("stored roster: %w", err)
 		}
 		if isSiteWitnessRecord(parsed) {
-			witnesses.Add(parsed.Voters[0].Index)
+			witnesses = append(witnesses, readSiteWitness(parsed))
 		} else if !directory.adoptRoster(parsed) && directory.keepsRosterOf(parsed.Site) {
 			directory.keepIfLost(parsed)
 		}
@@ -82,8 +82,8 @@ func Open(self *identity.Certificate, genesis []*roster.Roster, config store.Con
 	if directory.Get(self.Site) == nil {
 		return nil, fmt.Errorf("relay %s has no roster of its site %q", self.Name, self.Site)
 	}
-	for index := range witnesses.All() {
-		directory.addSiteWitness(uint64(index))
+	for _, witness := range witnesses {
+		directory.addSiteWitness(witness)
 	}
 	directory.changed = nil
 	return directory, nil

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/roster"
@@ -13,13 +14,17 @@ import (
 // member that knows better. It cannot supply a roster, which would let it grant itself any permission.
 // A site that knows a second one needs none, because its messages wait for that site's own count of sites.
 
-// maxSiteWitnessCount bounds the witnesses that relays keep and exchange.
+// maxSiteWitnessCount bounds the witnesses that relays keep and exchange. As many again may have announcedWitnessFlag.
 const maxSiteWitnessCount = 16
 
+// announcedWitnessFlag marks a witness whose knowledge is from a relay list, and not from its configuration.
+const announcedWitnessFlag = 1 << 32
+
 // HasSiteWitness reports whether a current member knew of a second site before this node did.
-func (d *Directory) HasSiteWitness() bool {
-	for index := range d.siteWitnesses.All() {
-		if member := d.Get(d.self.Site).GetMember(index); member != nil && !member.Removed {
+func (d *Directory) HasSiteWitness(mustBeAnnounced bool) bool {
+	for _, witness := range d.siteWitnesses {
+		member := d.Get(d.self.Site).GetMember(memberset.Index(witness &^ announcedWitnessFlag))
+		if member != nil && !member.Removed && (!mustBeAnnounced || witness&announcedWitnessFlag != 0) {
 			return true
 		}
 	}
@@ -31,7 +36,9 @@ func (d *Directory) KnowsOnlyOwnSite() bool { return len(d.sites) == 1 }
 
 // NoteFallback records that device has the fallback gateway with that name.
 func (d *Directory) NoteFallback(device memberset.Index, name string) {
-	if _, isMember := d.Get(d.self.Site).FindLatest(name); !isMember {
+	if name == wire.AnnouncedFallback {
+		d.addSiteWitness(uint64(device) | announcedWitnessFlag)
+	} else if _, isMember := d.Get(d.self.Site).FindLatest(name); !isMember {
 		d.addSiteWitness(uint64(device))
 	}
 }
@@ -44,13 +51,17 @@ func (d *Directory) noteAnnouncedSites(peer Neighbor, versions wire.RosterVersio
 	}
 }
 
-func (d *Directory) addSiteWitness(index uint64) {
+func (d *Directory) addSiteWitness(witness uint64) {
+	index, maxCount := witness&^announcedWitnessFlag, maxSiteWitnessCount
+	if index != witness {
+		maxCount *= 2
+	}
 	if !d.KnowsOnlyOwnSite() || index >= uint64(len(d.Get(d.self.Site).Members)) ||
-		d.siteWitnesses.Contains(memberset.Index(index)) || d.siteWitnesses.Len() >= maxSiteWitnessCount {
+		slices.Contains(d.siteWitnesses, witness) || len(d.siteWitnesses) >= maxCount {
 		return
 	}
-	d.siteWitnesses.Add(memberset.Index(index))
-	d.storeSiteWitness(memberset.Index(index))
+	d.siteWitnesses = append(d.siteWitnesses, witness)
+	d.storeSiteWitness(memberset.Index(index), index != witness)
 	d.logger.Warn("a member knows of a site whose roster this node lacks", "member", d.Get(d.self.Site).Members[index].Name)
 	for _, peer := range d.peers {
 		d.sendSiteWitnesses(peer)
@@ -58,20 +69,31 @@ func (d *Directory) addSiteWitness(index uint64) {
 }
 
 // storeSiteWitness writes index as the voter of a roster with version 0 and no members, which earlier releases ignore.
-func (d *Directory) storeSiteWitness(index memberset.Index) {
+// A second voter stands for isAnnounced.
+func (d *Directory) storeSiteWitness(index memberset.Index, isAnnounced bool) {
 	record := roster.Roster{Site: d.self.Site, Voters: []roster.Voter{{Site: d.self.Site, Index: index}}}
-	d.files.Put(fmt.Sprintf("/witness/%d", index), record.Append(nil))
+	if isAnnounced {
+		record.Voters = append(record.Voters, roster.Voter{Site: d.self.Site, Index: index ^ 1})
+	}
+	d.files.Put(fmt.Sprintf("/witness/%d/%t", index, isAnnounced), record.Append(nil))
 }
 
 func isSiteWitnessRecord(stored *roster.Roster) bool {
-	return stored.Version == 0 && len(stored.Members) == 0 && len(stored.Voters) == 1
+	return stored.Version == 0 && len(stored.Members) == 0 && len(stored.Voters) > 0
+}
+
+func readSiteWitness(record *roster.Roster) uint64 {
+	if len(record.Voters) > 1 {
+		return uint64(record.Voters[0].Index) | announcedWitnessFlag
+	}
+	return uint64(record.Voters[0].Index)
 }
 
 // sendSiteWitnesses sends each index as the Version of a RosterRequest without a site, which earlier releases ignore.
 func (d *Directory) sendSiteWitnesses(peer Neighbor) {
 	var witnesses wire.RosterVersions
-	for index := range d.siteWitnesses.All() {
-		witnesses = append(witnesses, wire.RosterVersion{Version: uint64(index)})
+	for _, witness := range d.siteWitnesses {
+		witnesses = append(witnesses, wire.RosterVersion{Version: witness})
 	}
 	if len(witnesses) > 0 && d.KnowsOnlyOwnSite() {
 		peer.Send(link.Control, witnesses.AppendAs(nil, wire.TypeRosterRequest))

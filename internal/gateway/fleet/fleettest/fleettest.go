@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -36,6 +37,8 @@ type Fleet struct {
 	t         *testing.T
 	directory string
 	Gateway   *relaydaemon.Daemon
+	// GatewayLog has the lines that Gateway has logged.
+	GatewayLog *Output
 	// DeviceConfig is the path of the device's node.yaml.
 	DeviceConfig string
 	// Context ends when the test has taken too long.
@@ -75,12 +78,13 @@ func startFleet(t *testing.T, className, deviceClass string) *Fleet {
 	RequireSuccess(t, err)
 	configuration, err := config.Load(fleet.GetConfigPath(directory, "gateway"))
 	RequireSuccess(t, err)
-	gateway, err := relaydaemon.Start(configuration, daemon.Options{Logger: NewLogger(t)})
+	gatewayLog := &Output{}
+	gateway, err := relaydaemon.Start(configuration, daemon.Options{Logger: slog.New(slog.NewTextHandler(io.MultiWriter(t.Output(), gatewayLog), nil))})
 	RequireSuccess(t, err)
 	t.Cleanup(func() { RequireSuccess(t, gateway.Close()) })
 	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	t.Cleanup(cancel)
-	return &Fleet{t: t, Gateway: gateway, DeviceConfig: fleet.GetConfigPath(directory, "device"), Context: ctx, directory: directory}
+	return &Fleet{t: t, Gateway: gateway, GatewayLog: gatewayLog, DeviceConfig: fleet.GetConfigPath(directory, "device"), Context: ctx, directory: directory}
 }
 
 // FindFreeAddress returns a loopback address that is reserved for the test.
