@@ -44,8 +44,8 @@ func (in *Inbox) NoteEpochEnds(ends []message.ID) {
 		if index > 0 && ends[index-1].Sender == end.Sender {
 			bypassed.previous = ends[index-1].Serial
 		}
-		hasRefusal = in.withdrawUnread(s, bypassed) || hasRefusal
 		hasNewRange = in.bypassed.addRange(s, bypassed) || hasNewRange
+		hasRefusal = in.withdrawUnread(s, bypassed) || hasRefusal
 	}
 	if hasRefusal {
 		releaseRecords(in.log, in.missed.appendRecord(in.log))
@@ -55,10 +55,13 @@ func (in *Inbox) NoteEpochEnds(ends []message.ID) {
 	}
 }
 
-// addRange adds the part of added that is not confirmed yet.
+// addRange adds the part of added that follows all entries which this disk may have handed over.
 func (b *bypassedRanges) addRange(s *stream, added serialRange) (isAdded bool) {
-	if confirmed := s.getConfirmed(); confirmed.After(added.previous) {
-		added.previous = confirmed
+	if readable := s.findLastReadable(added.last); readable.After(added.previous) {
+		added.previous = readable
+	}
+	if s.getConfirmed().After(added.last) && countThrough(s.backlog, added.previous) >= countThrough(s.backlog, added.last) {
+		return false // The range has no entry, and can get none.
 	}
 	isCovering := func(known serialRange) bool {
 		return !known.previous.After(added.previous) && !added.last.After(known.last)
@@ -85,6 +88,9 @@ func (s *stream) isBypassed(serial message.Serial) bool {
 // position lies between next and its predecessor, and so in a lost history. It has the epoch of next, to follow that position.
 func (s *stream) findBypassedGap(next *entry) *GapNotice {
 	tail := next.previous
+	if next.gap != nil {
+		tail = next.gap.Previous
+	}
 	if tail.Epoch >= s.position.Epoch || s.position.Epoch >= next.serial.Epoch || tail.Sequence >= next.serial.Sequence {
 		return nil
 	}

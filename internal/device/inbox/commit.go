@@ -67,7 +67,7 @@ func (in *Inbox) RequestCommit(now monotonic.Time, done func(now monotonic.Time,
 		in.commits.waiters = append(in.commits.waiters, done)
 	}
 	in.commits.hasUnwrittenCommit = true
-	in.uplink.replay.cursorWait.endWait()
+	in.uplink.noteApplicationCursor()
 	in.commits.requestCheckpoint(now)
 }
 
@@ -192,7 +192,7 @@ func (in *Inbox) appendCheckpoint() []checkpointPosition {
 	}
 	supersededRanges := in.missed.appendRecord(in.log)
 	in.commits.checkpoints.appendCommit(in.log, in.streams.list, in.commits.state)
-	if in.subscriber.isSubscribed {
+	if in.subscriber.isApplication {
 		in.subscriber.marker.storeState(in.log, true)
 	}
 	in.adoption.appendRecord(in.log)

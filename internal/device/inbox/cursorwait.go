@@ -5,14 +5,16 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/codec"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/model/zonestate"
+	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
 // cursorTimeout bounds a cursorWait, because a node must confirm even if no application runs.
 const cursorTimeout = 5 * time.Second
 
-// cursorWait delays the Delivered claims of a disk that may be wiped. Only the application's cursor shows which of its messages were gaps.
+// cursorWait delays the Delivered claims of a disk that may be wiped or rolled back. Only the application's cursor shows which of its messages were gaps.
 type cursorWait struct {
 	// endsAt is 0 unless the wait is in progress.
 	endsAt monotonic.Time
@@ -24,13 +26,28 @@ type cursorWait struct {
 
 // beginCursorWait precedes each Attach.
 func (u *uplink) beginCursorWait(now monotonic.Time) {
-	if !u.replay.cursorWait.isDecided && len(u.streams.list) == 0 && u.config.Site != "" {
+	if !u.replay.cursorWait.isDecided && u.config.Site != "" {
 		u.replay.cursorWait.endsAt = now.Add(cursorTimeout)
 	}
 	u.replay.cursorWait.isDecided = true
 }
 
 func (w *cursorWait) endWait() { w.endsAt, w.isDecided = 0, true }
+
+func (w *cursorWait) checkTimeout(now monotonic.Time) {
+	if now >= w.endsAt {
+		w.endsAt = 0
+	}
+}
+
+// isOver reports whether this start may have sent a Delivered claim.
+func (w *cursorWait) isOver() bool { return w.isDecided && w.endsAt == 0 }
+
+// noteApplicationCursor follows the presentation of a cursor.
+func (u *uplink) noteApplicationCursor() {
+	u.replay.cursorWait.endWait()
+	u.starts.current.flags |= startHasApplication
+}
 
 // getReplayDeadline returns when the withheld claims are due, or Never.
 func (w *cursorWait) getReplayDeadline() monotonic.Time {
@@ -52,4 +69,64 @@ func (w *cursorWait) withholdDeliveries(claims []receipt.Claim) []receipt.Claim 
 		}
 	}
 	return claims
+}
+
+// Bits of startState.flags.
+const (
+	// startHasApplication means that an application has presented a cursor to this disk, in any start.
+	startHasApplication byte = 1 << iota
+	// startIsClosed means that the inbox was closed after its cursorWait.
+	startIsClosed
+)
+
+// startState is the body of a kindStart record.
+type startState struct {
+	// incarnation is that of the last registered start that finished its cursorWait, or 0.
+	incarnation receipt.Incarnation
+	flags       byte
+}
+
+// isContinuedBy reports whether no application can have got an entry between this state and the start with incarnation.
+// A copy of a running node's disk equals that of a crashed one.
+func (s startState) isContinuedBy(incarnation receipt.Incarnation) bool {
+	return incarnation == s.incarnation+1 && (s.flags&startHasApplication == 0 || s.flags&startIsClosed != 0)
+}
+
+// startMarker lets the next start decide whether its disk may be rolled back.
+type startMarker struct {
+	// recovered is the state that Open found, and stored is that of record, which may be nil.
+	recovered, stored, current startState
+	record                     *store.Record
+}
+
+// storeStartState appends a kindStart record if the state has changed. It requests no sync.
+func (in *Inbox) storeStartState() {
+	marker := &in.uplink.starts
+	if in.uplink.replay.cursorWait.isOver() {
+		if in.uplink.incarnation != 0 {
+			marker.current.incarnation = in.uplink.incarnation
+		}
+		if in.writer.isClosed {
+			marker.current.flags |= startIsClosed
+		}
+	}
+	if state := marker.current; state != marker.stored && in.config.Site != "" && in.log.Err() == nil {
+		superseded := marker.record
+		marker.record, marker.stored = in.log.Append(kindStart, codec.AppendUint([]byte{state.flags}, state.incarnation)), state
+		releaseRecords(in.log, superseded)
+	}
+}
+
+func (r *recovery) recoverStart(record *store.Record, body []byte) (isUsed bool, err error) {
+	marker, reader := &r.uplink.starts, codec.NewReader(body)
+	state := startState{flags: reader.Byte(), incarnation: receipt.Incarnation(reader.Uint32())}
+	if err := reader.Err(); err != nil {
+		return false, err
+	}
+	if marker.record != nil {
+		r.superseded = append(r.superseded, marker.record)
+	}
+	*marker = startMarker{recovered: state, stored: state, current: state, record: record}
+	marker.current.flags &^= startIsClosed
+	return true, nil
 }

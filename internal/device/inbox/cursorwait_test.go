@@ -14,7 +14,8 @@ import (
 func fetchOnEmptyDisk(t *testing.T, incarnation receipt.Incarnation) *fixture {
 	f := openInbox(t, store.NewMemFS())
 	config := f.inbox.config
-	config.FS, config.Site = store.NewMemFS(), "s00"
+	f.fs = store.NewMemFS()
+	config.FS, config.Site = f.fs, "s00"
 	var err error
 	f.inbox, err = Open(f.Now, config)
 	storetest.Require(t, err)
@@ -44,4 +45,97 @@ func TestWipedNodeWithoutAnApplicationConfirmsAfterTheTimeout(t *testing.T) {
 
 func TestFirstStartDoesNotWaitForACursor(t *testing.T) {
 	fetchOnEmptyDisk(t, 1).expectClaims("delivered 1-3")
+}
+
+// restartOn starts the node on fs as `kernwick node` does, before a program connects.
+func (f *fixture) restartOn(fs *store.MemFS, incarnation receipt.Incarnation) {
+	config := f.inbox.config
+	config.FS, f.fs = fs, fs
+	var err error
+	f.inbox, err = Open(f.Now, config)
+	storetest.Require(f.t, err)
+	f.Advance = f.inbox.Advance
+	f.inbox.TrackEntriesAfter(nil)
+	f.claims = nil
+	f.inbox.Attach(f.Now, f.receiveMessage)
+	f.sendMessage(wire.Registered{Accepted: true, Incarnation: incarnation}.Append(nil))
+	f.RunFor(0)
+}
+
+const (
+	// The node repeats its claims after the Attach, and after the registration.
+	claimsOfAWaitingStart    = "skipped 1-3, skipped 1-3"
+	claimsOfAConfirmingStart = "skipped 1-3, delivered 1-3"
+)
+
+func TestRestartDoesNotEndTheCursorWait(t *testing.T) {
+	for _, isOrderly := range []bool{false, true} {
+		f := fetchOnEmptyDisk(t, 2)
+		f.RunFor(3 * time.Second)
+		if isOrderly {
+			storetest.Require(t, f.inbox.Close())
+		}
+		f.restartOn(f.fs.Crash(nil), 3)
+		f.expectClaims(claimsOfAWaitingStart)
+		f.RunFor(cursorTimeout)
+		f.expectClaims("delivered 1-3")
+	}
+}
+
+func TestStartWaitsForACursorIfItsDiskMayBeRolledBack(t *testing.T) {
+	for name, test := range map[string]struct {
+		hasApplication, isOrderly bool
+		incarnation               receipt.Incarnation
+		expected                  string
+	}{
+		"orderly restart":              {true, true, 2, claimsOfAConfirmingStart},
+		"copy of a stopped node":       {true, true, 3, claimsOfAWaitingStart},
+		"copy of a running node":       {true, false, 2, claimsOfAWaitingStart},
+		"crash without an application": {false, false, 2, claimsOfAConfirmingStart},
+		"copy before the application":  {false, false, 3, claimsOfAWaitingStart},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := fetchOnEmptyDisk(t, 1)
+			if test.hasApplication {
+				f.inbox.Subscribe(nil)
+			}
+			f.RunFor(2 * time.Second)
+			if test.isOrderly {
+				storetest.Require(t, f.inbox.Close())
+			}
+			f.restartOn(f.fs.Crash(nil), test.incarnation)
+			f.expectClaims(test.expected)
+		})
+	}
+}
+
+func TestBareIDWithinTheCursorWaitConfirmsNoUnreadMessage(t *testing.T) {
+	f := fetchOnEmptyDisk(t, 2)
+	f.claims = nil
+	f.commitBareID(2)
+	f.expectClaims("skipped 1-2, delivered 3-3")
+}
+
+func TestBareIDWithinTheCursorWaitOutlastsARestartWithoutACommit(t *testing.T) {
+	f := fetchOnEmptyDisk(t, 2)
+	f.inbox.NoteUnverified(Cursor{closures: newSerial(2)})
+	f.RunFor(2 * time.Second)
+	openInbox(t, f.fs.Crash(nil)).expectClaims("skipped 1-2, delivered 3-3")
+}
+
+func TestLostCursorWithinTheCursorWaitDoesNotConfirmTheRecoveredTail(t *testing.T) {
+	f := fetchOnEmptyDisk(t, 2)
+	f.claims = nil
+	f.commitLostCursor()
+	f.expectClaims("delivered 1-1, skipped 2-3, applied 1-1")
+}
+
+func TestTrackedEntriesStayUnreadAcrossRestarts(t *testing.T) {
+	f := fetchOnEmptyDisk(t, 2)
+	f.restartOn(f.fs.Crash(nil), 3)
+	f.RunFor(2 * cursorTimeout)
+	f.restartOn(f.fs.Crash(nil), 4)
+	f.claims = nil
+	f.commitBareID(2)
+	f.expectClaims("")
 }

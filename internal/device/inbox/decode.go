@@ -135,7 +135,7 @@ func (w *entryWriter) storeMessage(complete *entry, header *message.Header, inli
 	if complete.blob != nil {
 		offer.Encoding = wire.Absent
 	}
-	if !w.subscriber.isSubscribed {
+	if !w.subscriber.isApplication {
 		w.subscriber.marker.storeState(w.log, false)
 	}
 	w.scratch = offer.AppendPrefix(w.scratch[:0])

@@ -163,6 +163,8 @@ func (in *Inbox) Advance(now monotonic.Time) monotonic.Time {
 	in.reclaimForSafety(now)
 	in.resumeIfRecovered(now)
 	refetchRetryAt := in.refetches.retryRefetches(now)
+	in.uplink.replay.cursorWait.checkTimeout(now)
+	in.storeStartState()
 	if now >= min(in.syncs.dueAt, in.commits.dueAt) {
 		in.syncs.dueAt = monotonic.Never
 		in.writeCheckpoint(now)
@@ -219,6 +221,7 @@ func (in *Inbox) Close() error {
 	if in.commits.isDirty && in.log.Err() == nil {
 		in.appendCheckpoint()
 	}
+	in.storeStartState()
 	err := in.log.Close()
 	if c := &in.commits; c.hasUnwrittenCommit || c.lastCommit != nil && !in.log.IsDurable(c.lastCommit) {
 		return errors.Join(ErrCommitLost, cmp.Or(err, in.log.Err()))

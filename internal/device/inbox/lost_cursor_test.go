@@ -104,3 +104,30 @@ func TestRecoveredTailIsAGapOnlyIfTheCursorShowsThatItIsUnread(t *testing.T) {
 		})
 	}
 }
+
+func TestRecoveredTailGetsAGapNoticeBeforeTheNextEntry(t *testing.T) {
+	const recoveredEpoch = 1 << 20
+	for name, test := range map[string]struct{ isCursorLate, isNextAGap bool }{
+		"committed tail": {}, "cursor after the tail": {isCursorLate: true}, "gap after the tail": {isNextAGap: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, offer, gap := openWithoutSubscriber(t, store.NewMemFS()), newOffer(closures, 3, 4, 1), newGap(3, 4, 4)
+			offer.Header.ID.Serial.Epoch, gap.Epoch = recoveredEpoch, recoveredEpoch
+			if !test.isCursorLate {
+				f.commitLostCursor()
+			}
+			f.sendOffers(newChain(closures, 1, 3)...)
+			f.RunFor(4 * commitDelay)
+			if test.isNextAGap {
+				f.sendGap(gap)
+			} else {
+				f.sendOffers(offer)
+			}
+			f.commitLostCursor()
+			f.inbox.Subscribe(Cursor{closures: lostPosition})
+			if entries := f.readEntries(); len(entries) != 2 || entries[0] != "expired:2-3" {
+				t.Errorf("entries = %q, expected the gap 2-3 and sequence 4", entries)
+			}
+		})
+	}
+}

@@ -37,6 +37,8 @@ const (
 	kindRunUpdate
 	// kindCompleteUpdate is a kindRunUpdate that omits no sender, so it needs its kindCheckpoint only for the earlier runs.
 	kindCompleteUpdate
+	// kindStart has the flags and the incarnation of a startState. The last one replaces all others.
+	kindStart
 )
 
 // checkpoint holds the application's commit, and all that remains of deleted entries.

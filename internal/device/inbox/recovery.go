@@ -42,6 +42,7 @@ func (r *recovery) recoverRecords(now monotonic.Time, records []*store.Record) {
 			record.Kind() == kindAdoption && !r.recoverRecord(record, r.recoverAdoption) ||
 			record.Kind() == kindBypassed && !r.recoverRecord(record, r.recoverBypassed) ||
 			record.Kind() == kindClosedZones && !r.recoverRecord(record, r.recoverClosedZones) ||
+			record.Kind() == kindStart && !r.recoverRecord(record, r.recoverStart) ||
 			record.Kind() == kindGap && !r.recoverRecord(record, r.recoverGap) {
 			unused = append(unused, record)
 		}

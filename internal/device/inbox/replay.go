@@ -46,6 +46,9 @@ func (u *uplink) startReplay(now monotonic.Time) {
 		return
 	}
 	u.replay.waiting = u.streams.rankStreams()
+	if u.replay.cursorWait.isOver() {
+		u.replay.cursorWait.hasWithheldClaims = false
+	}
 	if len(u.replay.waiting) == 0 && u.registeredAt != 0 {
 		// The relay learns from receipts which start a link belongs to.
 		u.sendMessage(wire.Receipt{Incarnation: u.incarnation}.Append(u.scratch[:0]), false)
@@ -61,8 +64,6 @@ func (u *uplink) advanceReplay(now monotonic.Time) {
 	if now >= u.replay.cursorWait.getReplayDeadline() {
 		u.replay.cursorWait = cursorWait{isDecided: true}
 		u.startReplay(now)
-	} else if now >= u.replay.cursorWait.endsAt {
-		u.replay.cursorWait.endsAt = 0
 	}
 	if now >= u.replay.getDeadline() {
 		u.continueReplay(now, u.config.scaleWithRate(replayDivisor, minReplayBytes, firstReplayBytes))

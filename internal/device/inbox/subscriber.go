@@ -6,8 +6,9 @@ import (
 
 // subscriber tracks which streams have entries for the application, and the memory of cached messages.
 type subscriber struct {
-	isSubscribed bool
-	marker       subscriptionMarker
+	// isApplication is false while the node only tracks unread entries.
+	isSubscribed, isApplication bool
+	marker                      subscriptionMarker
 	// ready lists the streams that may have an unread entry.
 	ready []*stream
 	// critical lists the streams whose lastCritical may be uncommitted.

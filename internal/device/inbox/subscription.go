@@ -56,16 +56,17 @@ func (e Entry) ID() message.ID {
 
 // Subscribe makes Next start after cursor. It replaces the earlier subscription.
 func (in *Inbox) Subscribe(cursor Cursor) {
-	in.uplink.replay.cursorWait.endWait()
+	in.uplink.noteApplicationCursor()
+	in.subscriber.isApplication = true
+	if in.subscriber.marker.isUnsubscribed {
+		in.commits.isDirty, in.commits.dueAt = true, 0
+	}
 	in.TrackEntriesAfter(cursor)
 }
 
 // TrackEntriesAfter is Subscribe for a cursor that is not the application's, so it says nothing about gaps.
 func (in *Inbox) TrackEntriesAfter(cursor Cursor) {
 	in.subscriber.isSubscribed = true
-	if in.subscriber.marker.isUnsubscribed {
-		in.commits.isDirty, in.commits.dueAt = true, 0
-	}
 	for _, s := range in.streams.list {
 		s.position = message.Serial{}
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/receipt"
+	"github.com/kernwick/kernwick/internal/model/zonestate"
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
@@ -13,7 +14,7 @@ const unreadDetail = "the application's cursor passed this message unread, and d
 
 // NoteUnverified precedes each use of a cursor that does not show, through the given positions, which messages the
 // application has handled. It may have got those that this disk has not handed over as gap notices. They are
-// claimed as Skipped, or if they are already confirmed, never as Applied. A confirmed safety message is refused.
+// claimed as Skipped, or if this start has sent their confirmation, never as Applied. A confirmed safety message is refused.
 func (in *Inbox) NoteUnverified(positions Cursor) {
 	if in.streams.validateCursor(positions) != nil {
 		return // Commit reports it.
@@ -21,13 +22,28 @@ func (in *Inbox) NoteUnverified(positions Cursor) {
 	isChanged := false
 	in.streams.applyCursor(positions, func(s *stream, serial message.Serial) {
 		if serial.After(s.committed) {
-			isChanged = in.withdrawUnread(s, serialRange{last: serial}) || isChanged
-			isChanged = in.missed.addUnverifiedRange(s, serial) || isChanged
+			passed, previous := serialRange{last: serial}, s.getConfirmed()
+			if !in.uplink.replay.cursorWait.isOver() {
+				previous = s.findLastReadable(serial)
+			}
+			isChanged = in.missed.addUnverifiedRange(s, previous, serial) || isChanged
+			isChanged = in.withdrawUnread(s, passed) || isChanged
 		}
 	})
 	if isChanged {
 		releaseRecords(in.log, in.missed.appendRecord(in.log))
 	}
+}
+
+// findLastReadable returns the serial after which no confirmed entry through end is committed, released or perhaps handed over.
+func (s *stream) findLastReadable(end message.Serial) message.Serial {
+	count := countThrough(s.backlog[:s.confirmedCount], end)
+	for ; count > 0; count-- {
+		if last := s.backlog[count-1]; last.isRead || last.wasReadable || !last.serial.After(s.committed) || !last.serial.After(s.released) {
+			break
+		}
+	}
+	return s.getSerialBefore(count)
 }
 
 // withdrawUnread handles the confirmed, uncommitted messages in passed that no subscriber has got from this disk.
@@ -38,8 +54,14 @@ func (in *Inbox) withdrawUnread(s *stream, passed serialRange) (hasRefusal bool)
 		if candidate.gap != nil || candidate.isRead || candidate.wasReadable {
 			continue
 		}
-		if _, isMissed := s.findRefusal(candidate); isMissed {
-			continue
+		if claim, isMissed := s.findRefusal(candidate); isMissed {
+			if run := s.findRun(candidate.serial); run == nil || run.Outcome != receipt.Delivered || claim.Outcome == receipt.Refused {
+				continue
+			}
+			if !in.uplink.replay.cursorWait.isOver() && !zonestate.IsReserved(s.sender) {
+				s.replaceOutcome(claim) // This start has not sent the confirmation.
+				continue
+			}
 		}
 		serial := candidate.serial
 		if serial.After(s.released) {
@@ -54,9 +76,8 @@ func (in *Inbox) withdrawUnread(s *stream, passed serialRange) (hasRefusal bool)
 	return hasRefusal
 }
 
-// addUnverifiedRange makes the messages through end, which are neither confirmed nor committed, count as skipped.
-func (m *missedRanges) addUnverifiedRange(s *stream, end message.Serial) (isAdded bool) {
-	previous := s.getConfirmed()
+// addUnverifiedRange makes the uncommitted messages in (previous, end] count as skipped.
+func (m *missedRanges) addUnverifiedRange(s *stream, previous, end message.Serial) (isAdded bool) {
 	if s.committed.After(previous) {
 		previous = s.committed
 	}

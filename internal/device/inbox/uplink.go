@@ -31,6 +31,7 @@ type uplink struct {
 	nonce                 uint64
 	expected, incarnation receipt.Incarnation
 	registeredAt          monotonic.Time
+	starts                startMarker
 
 	// claims wait for the next receipt.
 	claims []receipt.Claim
@@ -92,7 +93,7 @@ func (u *uplink) handleRegistered(now monotonic.Time, answer wire.Registered) {
 	case u.registeredAt != 0:
 	case answer.Accepted:
 		u.incarnation, u.registeredAt = answer.Incarnation, now
-		if answer.Incarnation == 1 {
+		if u.starts.recovered.isContinuedBy(answer.Incarnation) {
 			u.replay.cursorWait.endWait()
 		}
 		u.startReplay(now)
