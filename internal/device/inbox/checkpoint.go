@@ -15,18 +15,23 @@ const minBaseBytes = 16 << 10
 // minBaseRunCount is the number of a sender's runs in a checkpoint from which later commits store only its new runs.
 const minBaseRunCount = 2 * minKeptRunCount
 
+// paddingBytes is the distance between the two copies of a checkpoint, so that no page of the disk has parts of both.
+const paddingBytes = 4 << 10
+
 // checkpointStore writes commits, most of which omit the idle senders and the old runs.
 type checkpointStore struct {
 	// base is the last kindCheckpoint record, and update the last update record after it. Each may be nil.
 	base, update *store.Record
 	baseChecksum uint32
+	// baseCopy repeats base after padding. Both are nil unless the updates of base omit senders, and so are useless without it.
+	padding, baseCopy *store.Record
 	// hasBaseRuns means that the updates of base refer to its runs, and listsAllSenders that they omit no sender.
 	hasBaseRuns, listsAllSenders bool
 	// baseElements has each stream in base as an update would encode it, by index. It is nil if the next record must be a checkpoint.
 	baseElements []string
 	// updateBudget is the bytes of senders that updates may take before a checkpoint is cheaper.
 	updateBudget int
-	// lastBytes is the size of the last record's senders and state.
+	// lastBytes is the size of the last commit's senders and state, including a copy.
 	lastBytes int
 	scratch   []byte
 }
@@ -36,7 +41,7 @@ func (c *checkpointStore) appendCommit(log *store.Log, streams []*stream, state 
 	if c.updateBudget <= 0 {
 		c.baseElements = nil
 	}
-	superseded := [...]*store.Record{c.update, nil}
+	superseded := [...]*store.Record{c.update, nil, nil, nil}
 	if c.baseElements != nil {
 		elements, ends := c.encodeChangedStreams(streams)
 		kind := kindUpdate
@@ -48,14 +53,14 @@ func (c *checkpointStore) appendCommit(log *store.Log, streams []*stream, state 
 		c.update = log.Append(kind, codec.AppendUint(codec.AppendUint(nil, c.baseChecksum), len(ends)), elements, state)
 		c.lastBytes, c.updateBudget = len(elements)+len(state), c.updateBudget-len(elements)
 	} else {
-		superseded[1] = c.base
+		superseded[1], superseded[2], superseded[3] = c.base, c.padding, c.baseCopy
 		c.appendBase(log, streams, state)
 	}
 	releaseRecords(log, superseded[:]...)
 }
 
 func (c *checkpointStore) appendBase(log *store.Log, streams []*stream, state []byte) {
-	c.hasBaseRuns = false
+	c.hasBaseRuns, c.padding, c.baseCopy = false, nil, nil
 	elements, ends := c.encodeChangedStreams(streams)
 	count := codec.AppendUint(nil, len(ends))
 	c.base, c.update, c.lastBytes = log.Append(kindCheckpoint, count, elements, state), nil, len(elements)+len(state)
@@ -67,8 +72,12 @@ func (c *checkpointStore) appendBase(log *store.Log, streams []*stream, state []
 	}
 	if len(elements) >= minBaseBytes || c.hasBaseRuns {
 		c.baseChecksum, c.updateBudget, c.scratch = computeChecksum(count, elements, state), len(elements), nil
-		elements, ends = c.encodeChangedStreams(streams)
-		c.baseElements, c.listsAllSenders = splitAt(string(elements), ends), c.hasBaseRuns && len(elements) < minBaseBytes
+		updateElements, updateEnds := c.encodeChangedStreams(streams)
+		c.baseElements, c.listsAllSenders = splitAt(string(updateElements), updateEnds), c.hasBaseRuns && len(updateElements) < minBaseBytes
+		if !c.listsAllSenders {
+			c.padding = log.Append(kindPadding, make([]byte, paddingBytes))
+			c.baseCopy, c.lastBytes = log.Append(kindCheckpoint, count, elements, state), 2*c.lastBytes+paddingBytes
+		}
 	}
 }
 

@@ -1,13 +1,12 @@
 package inbox
 
 import (
-	"fmt"
+	"bytes"
 	"maps"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/storage/store/storetest"
 )
@@ -56,11 +55,38 @@ func TestCommitSurvivesADamagedEarlierCheckpoint(t *testing.T) {
 }
 
 func TestCommitOfManySendersSurvivesADamagedEarlierCheckpoint(t *testing.T) {
-	f, _ := openInboxWithSenders(t, 1000)
+	f, expected := openInboxWithSenders(t, 1000)
 	f.commitAlternatingRuns(damagedPairCount)
-	var symptom error
-	if _, state := f.commitAfterDamagedCheckpoint().inbox.GetCommitted(); string(state) != laterState {
-		symptom = fmt.Errorf("state = %q, expected %q", state, laterState)
+	expected[closures] = newSerial(2*damagedPairCount + 1)
+	if cursor, state := f.commitAfterDamagedCheckpoint().inbox.GetCommitted(); !maps.Equal(cursor, expected) || string(state) != laterState {
+		t.Errorf("cursor of %d senders and state %q, expected %d and %q", len(cursor), state, len(expected), laterState)
 	}
-	knownbug.ExpectFailure(t, "batch8-3", symptom)
+}
+
+func TestCommitOfManySendersSurvivesTheLossOfAnyEarlierPage(t *testing.T) {
+	const pageBytes = 4096
+	f, expected := openInboxWithSenders(t, 300)
+	f.inbox.commits.checkpoints.updateBudget = 0
+	f.inbox.Commit(f.Now, nil, []byte("state of the checkpoint"), nil)
+	f.RunFor(commitDelay)
+	f.inbox.Commit(f.Now, nil, []byte(laterState), nil)
+	f.RunFor(commitDelay)
+	update := f.inbox.commits.checkpoints.update
+	if update == nil || update.Kind() != kindUpdate {
+		t.Fatal("the last commit is not a kindUpdate")
+	}
+	names, err := f.fs.List()
+	storetest.Require(t, err)
+	name := names[slices.IndexFunc(names, func(name string) bool { return bytes.Contains(storetest.ReadFile(t, f.fs, name), []byte(laterState)) })]
+	content := storetest.ReadFile(t, f.fs, name)
+	const frameHeaderBytes = 25
+	updateOffset := bytes.Index(content, []byte(laterState)) + len(laterState) - update.Size() - frameHeaderBytes
+	for offset := 0; offset+pageBytes <= updateOffset; offset += pageBytes {
+		fs, damaged := f.fs.Crash(nil), slices.Clone(content)
+		clear(damaged[offset : offset+pageBytes])
+		storetest.WriteFile(t, fs, name, damaged)
+		if cursor, state := openInbox(t, fs).inbox.GetCommitted(); !maps.Equal(cursor, expected) || string(state) != laterState {
+			t.Errorf("without the page at offset %d, the cursor has %d senders and the state is %q", offset, len(cursor), state)
+		}
+	}
 }

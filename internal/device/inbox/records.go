@@ -39,6 +39,8 @@ const (
 	kindCompleteUpdate
 	// kindStart has the flags and the incarnation of a startState. The last one replaces all others.
 	kindStart
+	// kindPadding separates the two copies of a kindCheckpoint. Its body has no meaning.
+	kindPadding
 )
 
 // checkpoint holds the application's commit, and all that remains of deleted entries.

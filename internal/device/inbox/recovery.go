@@ -93,7 +93,7 @@ func (r *recovery) recoverCommit(records []*store.Record) (unused []*store.Recor
 		switch isUpdate := kind == kindUpdate || kind == kindRunUpdate || kind == kindCompleteUpdate; {
 		case isUpdate && stored.base == nil:
 			updates = append(updates, record)
-		case isUpdate, kind == kindCheckpoint && (stored.base != nil || !r.recoverRecord(record, r.recoverCheckpoint)):
+		case isUpdate, kind == kindPadding, kind == kindCheckpoint && (stored.base != nil || !r.recoverRecord(record, r.recoverCheckpoint)):
 			unused = append(unused, record)
 		}
 	}
