@@ -36,6 +36,10 @@ type session struct {
 	// statusEchoes has a value once the broker has returned the bridge's own status.
 	statusEchoes chan struct{}
 	gaps         gapHistory
+	// fleet is that of the node.
+	fleet string
+	// isHistoryFailing means that the last write of a historyFile failed.
+	isHistoryFailing bool
 }
 
 // Run forwards entries until ctx ends or another program subscribes to the node. It outlasts restarts of the node and the broker.
@@ -83,6 +87,7 @@ func (s *session) runUntilFailure(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	s.fleet = health.Fleet
 	if s.topics, err = newTopics(s.config.TopicTemplate, s.config.PrefixTemplate, health.Name, health.Site); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package mqttbridge
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -29,6 +30,8 @@ type fixture struct {
 	config               Config
 	node                 *kernwick.Node
 	stopNode, killBroker func()
+	// bridgeUsername replaces config.Username for the bridge only.
+	bridgeUsername string
 }
 
 func newConfig(socketPath, brokerAddress string, mode CommitMode) Config {
@@ -79,6 +82,7 @@ func (f *fixture) startBroker(settings string) {
 
 func (f *fixture) startBridge() (stop func()) {
 	config := f.config
+	config.Username = cmp.Or(f.bridgeUsername, config.Username)
 	return f.RunInBackground(func(ctx context.Context) error { return Run(ctx, config) })
 }
 

@@ -50,7 +50,11 @@ func (s *session) forwardEntries(ctx context.Context) error {
 				s.config.Logger.Warn("the commits before a gap notice are not durable, so a crash can leave their messages unapplied", "id", entry.ID, "error", err)
 			}
 			publication.Properties.User.Add(gapsProperty, s.gaps.recordGap(entry.ID))
+			s.gaps.setPositionedNotice(entry.ID.Sender, publication.Payload)
 		}
+		s.gaps.recordEpochChange(cursor, entry.ID)
+		cursor.Advance(entry.ID)
+		s.storeHistoryFile(entry.ID.Sender)
 		if err := s.publishUntilAccepted(ctx, entry.ID, publication); err != nil {
 			return err
 		}

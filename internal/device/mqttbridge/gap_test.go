@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/kernwick/kernwick"
@@ -94,8 +95,50 @@ func TestMessageInAPublishedGapIsNotAppliedAfterAWipe(t *testing.T) {
 
 func TestMessageInAPublishedGapIsNotAppliedAfterAWipeOfNodeAndBroker(t *testing.T) {
 	f := startFixture(t, CommitOnAck)
+	f.config.HistoryDirectory = t.TempDir()
 	ids := f.acknowledgeGapsAndWipe()
 	f.killBroker()
+	f.startBroker("allow_anonymous true")
+	f.acknowledgeRepeatedMessages(ids...)
+	if f.GetPeer(ids[0]).Applied || f.GetPeer(ids[2]).Applied {
+		t.Error("a message is applied that the consumer skips because of its gap notice")
+	}
+}
+
+// denyReadingGaps restarts the broker with an ACL that lets the bridge read its status, but not its gap notices.
+func (f *fixture) denyReadingGaps() {
+	path := filepath.Join(f.t.TempDir(), "acl")
+	const rules = "topic readwrite #\nuser bridge\ntopic write #\ntopic read kernwick/device/ack\ntopic read kernwick/device/status\n"
+	fleettest.RequireSuccess(f.t, os.WriteFile(path, []byte(rules), 0o600))
+	f.killBroker()
+	f.startBroker("allow_anonymous true\nacl_file " + path)
+	f.bridgeUsername = "bridge"
+}
+
+func TestMessageInAPublishedGapIsNotAppliedIfTheBridgeCannotReadGaps(t *testing.T) {
+	f := startFixture(t, CommitOnAck)
+	f.config.HistoryDirectory = t.TempDir()
+	f.denyReadingGaps()
+	ids := f.acknowledgeGapsAndWipe()
+	f.acknowledgeRepeatedMessages(ids...)
+	if f.GetPeer(ids[0]).Applied || f.GetPeer(ids[2]).Applied {
+		t.Error("a message is applied that the consumer skips because of its gap notice")
+	}
+}
+
+func TestMessageBeforeARetainedPositionIsNotAppliedIfTheBridgeCannotReadGaps(t *testing.T) {
+	f := startRejectingFixture(t, CommitOnBroker)
+	f.config.HistoryDirectory = t.TempDir()
+	f.denyReadingGaps()
+	f.checkMessageBeforeARetainedPosition()
+}
+
+func TestMessageInAPublishedGapIsNotAppliedAfterTheLossOfEveryHistory(t *testing.T) {
+	f := startFixture(t, CommitOnAck)
+	f.config.HistoryDirectory = t.TempDir()
+	ids := f.acknowledgeGapsAndWipe()
+	f.killBroker()
+	fleettest.RequireSuccess(t, os.RemoveAll(f.config.HistoryDirectory))
 	f.startBroker("allow_anonymous true")
 	f.acknowledgeRepeatedMessages(ids...)
 	var symptom error
@@ -103,6 +146,79 @@ func TestMessageInAPublishedGapIsNotAppliedAfterAWipeOfNodeAndBroker(t *testing.
 		symptom = errors.New("a message is applied that the consumer skips because of its gap notice")
 	}
 	knownbug.ExpectFailure(t, "devices4-4", symptom)
+}
+
+func TestBridgeForwardsWithAnUnusableHistoryDirectory(t *testing.T) {
+	f := startFixture(t, CommitOnAck)
+	f.config.HistoryDirectory = filepath.Join(f.DeviceConfig, "history")
+	f.acknowledgeGapsAndWipe()
+}
+
+func TestRecoveredMessageBeforeAForwardedEpochIsNotAppliedAfterAWipe(t *testing.T) {
+	f := startFixture(t, CommitOnAck)
+	f.config.HistoryDirectory = t.TempDir()
+	f.stopAndWipeNode()
+	recovered, former := f.Publish(ledger.Publish{}, nil), &session{config: &f.config}
+	lost := kernwick.ID{Sender: string(recovered.Sender), Epoch: uint64(recovered.Serial.Epoch) + 1, Sequence: recovered.Serial.Sequence}
+	former.gaps.recordEpochChange(kernwick.Cursor{}, lost)
+	former.storeHistoryFile(lost.Sender)
+	robot := f.connectConsumer("#")
+	f.startNode()
+	f.startBridge()
+	robot.acknowledgeEntries(recovered)
+	var cursor kernwick.Cursor
+	f.WaitUntil("the node has freed the message", func() bool {
+		cursor, _ = f.node.Committed()
+		return len(cursor.IDs()) > 0
+	})
+	fleettest.RequireSuccess(t, f.node.Commit(cursor)) // The node adds its releases to cursor.
+	if !strings.Contains(cursor.String(), recovered.String()+":released") {
+		t.Errorf("cursor = %s, expected the release of %s", cursor, recovered)
+	}
+}
+
+func TestStoredHistoryContainsOnlyTheMessagesBetweenForwardedEpochs(t *testing.T) {
+	config := &Config{HistoryDirectory: t.TempDir(), Logger: fleettest.NewLogger(t)}
+	newID := func(epoch, sequence uint64) kernwick.ID {
+		return kernwick.ID{Sender: "s/a", Epoch: epoch, Sequence: sequence}
+	}
+	forwarded, first := []kernwick.ID{newID(2, 3), newID(2, 4), newID(3, 5), newID(6, 6)}, &session{config: config, fleet: "a"}
+	var cursor kernwick.Cursor
+	for _, id := range forwarded {
+		first.gaps.recordEpochChange(cursor, id)
+		cursor.Advance(id)
+		first.storeHistoryFile(id.Sender)
+	}
+	restarted, foreign := &session{config: config, fleet: "a"}, &session{config: config, fleet: "b"}
+	restarted.loadHistoryFiles()
+	foreign.loadHistoryFiles()
+	for _, id := range []kernwick.ID{newID(1, 3), newID(2, 5), newID(3, 6), newID(5, 1)} {
+		if !restarted.gaps.containsMessage(id) || foreign.gaps.containsMessage(id) {
+			t.Errorf("expected %s in the history of its own fleet only", id)
+		}
+	}
+	for _, id := range append(forwarded, newID(6, 7), newID(7, 1)) {
+		if restarted.gaps.containsMessage(id) {
+			t.Errorf("the history contains %s, which the consumer does not skip unhandled", id)
+		}
+	}
+}
+
+func TestGapHistoryMergesOnlyItsOldestEpochRanges(t *testing.T) {
+	const epochCount = maxGapRangeCount + 3
+	var history gapHistory
+	var cursor kernwick.Cursor
+	for epoch := uint64(1); epoch <= epochCount; epoch++ {
+		id := kernwick.ID{Sender: "s/a", Epoch: epoch, Sequence: epoch}
+		history.recordEpochChange(cursor, id)
+		cursor.Advance(id)
+	}
+	for epoch := uint64(1); epoch < epochCount; epoch++ {
+		hasForwarded := history.containsMessage(kernwick.ID{Sender: "s/a", Epoch: epoch, Sequence: epoch})
+		if hasTail := history.containsMessage(kernwick.ID{Sender: "s/a", Epoch: epoch, Sequence: epoch + 1}); !hasTail || hasForwarded != (epoch <= 3) {
+			t.Errorf("epoch %d: hasForwarded = %t and hasTail = %t", epoch, hasForwarded, hasTail)
+		}
+	}
 }
 
 func TestAcknowledgedGapNoticeDoesNotAdvanceANewConsumer(t *testing.T) {
@@ -117,7 +233,10 @@ func TestAcknowledgedGapNoticeDoesNotAdvanceANewConsumer(t *testing.T) {
 }
 
 func TestMessageBeforeARetainedPositionIsNotAppliedAfterAWipe(t *testing.T) {
-	f := startRejectingFixture(t, CommitOnBroker)
+	startRejectingFixture(t, CommitOnBroker).checkMessageBeforeARetainedPosition()
+}
+
+func (f *fixture) checkMessageBeforeARetainedPosition() {
 	earlier, rejected, robot := f.Publish(ledger.Publish{}, nil), f.publishRejected(), f.connectConsumer("#")
 	stopBridge := f.startBridge()
 	robot.acknowledgeEntries(earlier, rejected)
@@ -127,7 +246,7 @@ func TestMessageBeforeARetainedPositionIsNotAppliedAfterAWipe(t *testing.T) {
 	f.startBridge()
 	f.acknowledgeRepeatedMessages(earlier, rejected)
 	if f.GetPeer(earlier).Applied {
-		t.Error("a message is applied that a new consumer skips because of the retained notice")
+		f.t.Error("a message is applied that a new consumer skips because of the retained notice")
 	}
 }
 

@@ -38,11 +38,13 @@ func getSerial(id kernwick.ID) message.Serial {
 }
 
 // gapHistory has the ranges that a consumer's position may have passed through a gap notice. The consumer acknowledges their
-// messages without handling them, if a wiped node fetches them again. The retained notices store it, so it outlasts the node's disk.
+// messages without handling them, if a wiped node fetches them again. It is stored in historyFiles, and its gaps also in the retained notices.
 type gapHistory struct {
 	mutex sync.Mutex
 	// ranges is by sender, in order of last.
 	ranges map[string][]gapRange
+	// files is by sender.
+	files map[string]*historyFile
 	// committed is the node's cursor at the start of the session.
 	committed kernwick.Cursor
 	// positionedNotices has the retained notices whose position must be cleared.
@@ -87,12 +89,22 @@ func (h *gapHistory) formatRanges(sender string) string {
 	return strings.Join(texts, ",")
 }
 
+// parseRanges adds the result of formatRanges. It requires the mutex.
+func (h *gapHistory) parseRanges(sender, ranges string) {
+	for text := range strings.SplitSeq(ranges, ",") {
+		var gap gapRange
+		if _, err := fmt.Sscanf(text, gapRangeFormat, &gap.last.Epoch, &gap.firstSequence, &gap.last.Sequence); err == nil {
+			h.addRange(sender, gap)
+		}
+	}
+}
+
 func (h *gapHistory) containsMessage(id kernwick.ID) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	return slices.ContainsFunc(h.ranges[id.Sender], func(gap gapRange) bool {
 		return id.Sequence >= gap.firstSequence && !getSerial(id).After(gap.last)
-	})
+	}) || slices.ContainsFunc(h.getFile(id.Sender).EpochRanges, func(passed epochRange) bool { return passed.containsMessage(id) })
 }
 
 // loadNotice adds the ranges of a retained gap notice, which may be from an earlier release.
@@ -104,12 +116,7 @@ func (h *gapHistory) loadNotice(notice *paho.Publish, mode CommitMode) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	id := description.ID
-	for text := range strings.SplitSeq(notice.Properties.User.Get(gapsProperty), ",") {
-		var gap gapRange
-		if _, err := fmt.Sscanf(text, gapRangeFormat, &gap.last.Epoch, &gap.firstSequence, &gap.last.Sequence); err == nil {
-			h.addRange(id.Sender, gap)
-		}
-	}
+	h.parseRanges(id.Sender, notice.Properties.User.Get(gapsProperty))
 	h.addRange(id.Sender, gapRange{firstSequence: description.FirstSequence, last: getSerial(id)})
 	isCommitted := h.committed.Covers(id)
 	if notice.Properties.User.Get("sequence") == "0" || isCommitted && mode == CommitOnBroker {
@@ -146,14 +153,18 @@ func (s *session) clearRetainedPosition(ctx context.Context, notice *paho.Publis
 	if _, err := s.publishEntry(ctx, replaceProperty(replaceProperty(notice, "epoch", "0"), "sequence", "0")); err != nil {
 		return fmt.Errorf("publish to %s: %w", notice.Topic, err)
 	}
+	sender := strings.TrimPrefix(notice.Topic, s.topics.gapsPrefix)
+	s.gaps.setPositionedNotice(sender, nil)
+	s.storeHistoryFile(sender)
 	return nil
 }
 
-// loadGapHistory reads the retained gap notices. The bridge's own status follows them, and so marks their end.
+// loadGapHistory reads the history files and the retained gap notices. The bridge's own status follows them, and so marks their end.
 func (s *session) loadGapHistory(ctx context.Context, committed kernwick.Cursor) error {
 	s.gaps.mutex.Lock()
 	s.gaps.committed = committed
 	s.gaps.mutex.Unlock()
+	storedNotices := s.loadHistoryFiles()
 	gapsFilter := s.topics.gapsPrefix + "+/+"
 	for _, options := range []paho.SubscribeOptions{{Topic: gapsFilter, NoLocal: true}, {Topic: s.topics.status}} {
 		// A refusal has an answer, and leads to the warning below.
@@ -167,10 +178,13 @@ func (s *session) loadGapHistory(ctx context.Context, committed kernwick.Cursor)
 	select {
 	case <-s.statusEchoes:
 	case <-time.After(retainedTimeout):
-		s.config.Logger.Warn("the bridge cannot read its own topics, so a message that a consumer skips after a wipe of the node can be reported as applied",
+		s.config.Logger.Warn("the bridge cannot read its own topics, so a message that a consumer skips after a wipe of the node and of --history-directory can be reported as applied",
 			"gaps_topic", gapsFilter, "status_topic", s.topics.status)
 	case <-ctx.Done():
 		return ctx.Err()
+	}
+	for _, notice := range storedNotices {
+		s.gaps.loadNotice(notice, s.config.CommitMode)
 	}
 	for _, notice := range s.gaps.takePositionedNotices() {
 		if err := s.clearRetainedPosition(ctx, notice); err != nil {

@@ -22,11 +22,16 @@ const (
 	maxPayloadBytes = 255 << 20
 )
 
+func buildProperties(id kernwick.ID, topics *topics) *paho.PublishProperties {
+	properties := &paho.PublishProperties{ResponseTopic: topics.ack}
+	properties.User.Add("id", id.String()).Add("sender", id.Sender).
+		Add("epoch", strconv.FormatUint(id.Epoch, 10)).Add("sequence", strconv.FormatUint(id.Sequence, 10))
+	return properties
+}
+
 // buildPublication reads the payload of entry, and returns its MQTT message.
 func buildPublication(entry kernwick.Entry, topics *topics) (publication *paho.Publish, err error) {
-	properties := &paho.PublishProperties{ResponseTopic: topics.ack}
-	properties.User.Add("id", entry.ID.String()).Add("sender", entry.ID.Sender).
-		Add("epoch", strconv.FormatUint(entry.ID.Epoch, 10)).Add("sequence", strconv.FormatUint(entry.ID.Sequence, 10))
+	properties := buildProperties(entry.ID, topics)
 	publication = &paho.Publish{QoS: 1, Properties: properties}
 	message := entry.Message
 	if message == nil {
