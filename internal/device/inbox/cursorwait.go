@@ -1,11 +1,11 @@
 package inbox
 
 import (
-	"slices"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/codec"
+	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/model/zonestate"
 	"github.com/kernwick/kernwick/internal/storage/store"
@@ -40,7 +40,6 @@ func (w *cursorWait) checkTimeout(now monotonic.Time) {
 	}
 }
 
-// isOver reports whether this start may have sent a Delivered claim.
 func (w *cursorWait) isOver() bool { return w.isDecided && w.endsAt == 0 }
 
 // noteApplicationCursor follows the presentation of a cursor.
@@ -57,18 +56,38 @@ func (w *cursorWait) getReplayDeadline() monotonic.Time {
 	return w.endsAt
 }
 
-// withholdDeliveries returns claims with Skipped for Delivered, so that the relay still continues.
-func (w *cursorWait) withholdDeliveries(claims []receipt.Claim) []receipt.Claim {
-	if w.endsAt == 0 {
+// withholdDeliveries returns claims with Skipped for Delivered after stream.claimableThrough, so that the relay still continues.
+// The relay needs the earlier claims to find where the device has left the ledger's history.
+func (u *uplink) withholdDeliveries(claims []receipt.Claim) (result []receipt.Claim) {
+	if u.replay.cursorWait.endsAt == 0 {
 		return claims
 	}
-	claims = slices.Clone(claims)
-	for index := range claims {
-		if claim := &claims[index]; claim.Outcome == receipt.Delivered && !zonestate.IsReserved(claim.Sender) {
-			claim.Outcome, w.hasWithheldClaims = receipt.Skipped, true
+	for index, claim := range claims {
+		if claim.Outcome == receipt.Delivered && !zonestate.IsReserved(claim.Sender) {
+			if end := u.streams.bySender[claim.Sender].claimableThrough; claim.End().After(end) {
+				result = trimRuns(result, claims[index:index+1], end)
+				claim.First, claim.Outcome = getFirstSequenceAfter(end, claim.Epoch, claim.First), receipt.Skipped
+				u.replay.cursorWait.hasWithheldClaims = true
+			}
 		}
+		result = append(result, claim)
 	}
-	return claims
+	return result
+}
+
+// getLastClaimable returns the serial after which no start can have sent a Delivered claim of s.
+func (u *uplink) getLastClaimable(s *stream) message.Serial {
+	if u.replay.cursorWait.isOver() || zonestate.IsReserved(s.sender) || s.claimableThrough.After(s.getConfirmed()) {
+		return s.getConfirmed()
+	}
+	return s.claimableThrough
+}
+
+// markClaimable exempts the resolved entries from the cursorWait.
+func (t *streamTable) markClaimable() {
+	for _, s := range t.list {
+		s.claimableThrough = s.getResolved()
+	}
 }
 
 // Bits of startState.flags.
@@ -77,6 +96,8 @@ const (
 	startHasApplication byte = 1 << iota
 	// startIsClosed means that the inbox was closed after its cursorWait.
 	startIsClosed
+	// startIsWaiting means that the messages after the record are subject to a cursorWait that has not ended.
+	startIsWaiting
 )
 
 // startState is the body of a kindStart record.
@@ -103,6 +124,7 @@ type startMarker struct {
 func (in *Inbox) storeStartState() {
 	marker := &in.uplink.starts
 	if in.uplink.replay.cursorWait.isOver() {
+		marker.current.flags &^= startIsWaiting
 		if in.uplink.incarnation != 0 {
 			marker.current.incarnation = in.uplink.incarnation
 		}
@@ -128,5 +150,14 @@ func (r *recovery) recoverStart(record *store.Record, body []byte) (isUsed bool,
 	}
 	*marker = startMarker{recovered: state, stored: state, current: state, record: record}
 	marker.current.flags &^= startIsClosed
+	r.streams.markClaimable()
 	return true, nil
+}
+
+// beginStart follows the recovery of the entries.
+func (r *recovery) beginStart() {
+	if marker := &r.uplink.starts; marker.recovered.flags&startIsWaiting == 0 {
+		marker.current.flags |= startIsWaiting
+		r.streams.markClaimable()
+	}
 }

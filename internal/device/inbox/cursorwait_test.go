@@ -63,9 +63,8 @@ func (f *fixture) restartOn(fs *store.MemFS, incarnation receipt.Incarnation) {
 }
 
 const (
-	// The node repeats its claims after the Attach, and after the registration.
-	claimsOfAWaitingStart    = "skipped 1-3, skipped 1-3"
-	claimsOfAConfirmingStart = "skipped 1-3, delivered 1-3"
+	claimsOfAWaitingStart    = "delivered 1-3, skipped 4-4"
+	claimsOfAConfirmingStart = "delivered 1-4"
 )
 
 func TestRestartDoesNotEndTheCursorWait(t *testing.T) {
@@ -76,7 +75,9 @@ func TestRestartDoesNotEndTheCursorWait(t *testing.T) {
 			storetest.Require(t, f.inbox.Close())
 		}
 		f.restartOn(f.fs.Crash(nil), 3)
-		f.expectClaims(claimsOfAWaitingStart)
+		f.RunFor(3 * time.Second)
+		f.restartOn(f.fs.Crash(nil), 4)
+		f.expectClaims("skipped 1-3, skipped 1-3") // After the Attach, and after the registration.
 		f.RunFor(cursorTimeout)
 		f.expectClaims("delivered 1-3")
 	}
@@ -104,7 +105,11 @@ func TestStartWaitsForACursorIfItsDiskMayBeRolledBack(t *testing.T) {
 				storetest.Require(t, f.inbox.Close())
 			}
 			f.restartOn(f.fs.Crash(nil), test.incarnation)
+			f.expectClaims("delivered 1-3, delivered 1-3")
+			f.sendOffers(newChain(closures, 4, 4)...)
 			f.expectClaims(test.expected)
+			f.restartOn(f.fs.Crash(nil), test.incarnation+1)
+			f.expectClaims(test.expected + ", " + test.expected)
 		})
 	}
 }

@@ -47,6 +47,7 @@ func (r *recovery) recoverRecords(now monotonic.Time, records []*store.Record) {
 			unused = append(unused, record)
 		}
 	}
+	r.beginStart()
 	r.confirmDurableEntries(now)
 	recoverRefetch := func(record *store.Record, body []byte) (bool, error) { return r.recoverRefetch(now, record, body) }
 	for _, record := range records {

@@ -57,6 +57,8 @@ type stream struct {
 	unsentThrough message.Serial
 	// position is the last entry that the subscriber got.
 	position message.Serial
+	// claimableThrough is the last entry that was stored before the end of an earlier cursorWait.
+	claimableThrough message.Serial
 	// lastSafety is the last confirmed safety message.
 	lastSafety message.Serial
 	// lostThrough is the highest serial that was confirmed before a rewind.

@@ -5,7 +5,6 @@ import (
 
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/receipt"
-	"github.com/kernwick/kernwick/internal/model/zonestate"
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
@@ -14,7 +13,7 @@ const unreadDetail = "the application's cursor passed this message unread, and d
 
 // NoteUnverified precedes each use of a cursor that does not show, through the given positions, which messages the
 // application has handled. It may have got those that this disk has not handed over as gap notices. They are
-// claimed as Skipped, or if this start has sent their confirmation, never as Applied. A confirmed safety message is refused.
+// claimed as Skipped, or if their confirmation may have been sent, never as Applied. A confirmed safety message is refused.
 func (in *Inbox) NoteUnverified(positions Cursor) {
 	if in.streams.validateCursor(positions) != nil {
 		return // Commit reports it.
@@ -22,9 +21,9 @@ func (in *Inbox) NoteUnverified(positions Cursor) {
 	isChanged := false
 	in.streams.applyCursor(positions, func(s *stream, serial message.Serial) {
 		if serial.After(s.committed) {
-			passed, previous := serialRange{last: serial}, s.getConfirmed()
-			if !in.uplink.replay.cursorWait.isOver() {
-				previous = s.findLastReadable(serial)
+			passed, previous := serialRange{last: serial}, in.uplink.getLastClaimable(s)
+			if readable := s.findLastReadable(serial); readable.After(previous) {
+				previous = readable
 			}
 			isChanged = in.missed.addUnverifiedRange(s, previous, serial) || isChanged
 			isChanged = in.withdrawUnread(s, passed) || isChanged
@@ -58,8 +57,8 @@ func (in *Inbox) withdrawUnread(s *stream, passed serialRange) (hasRefusal bool)
 			if run := s.findRun(candidate.serial); run == nil || run.Outcome != receipt.Delivered || claim.Outcome == receipt.Refused {
 				continue
 			}
-			if !in.uplink.replay.cursorWait.isOver() && !zonestate.IsReserved(s.sender) {
-				s.replaceOutcome(claim) // This start has not sent the confirmation.
+			if candidate.serial.After(in.uplink.getLastClaimable(s)) {
+				s.replaceOutcome(claim)
 				continue
 			}
 		}

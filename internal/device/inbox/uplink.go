@@ -50,6 +50,7 @@ func (in *Inbox) Attach(now monotonic.Time, send func(data []byte, urgent bool))
 	in.admission.isStalled, in.admission.resumeCost = false, 0
 	in.admission.hasDroppedSafety, in.admission.hasReclaimed = false, false
 	in.uplink.attachRelay(now, send)
+	in.storeStartState()
 }
 
 func (u *uplink) attachRelay(now monotonic.Time, send func(data []byte, urgent bool)) {
@@ -119,7 +120,7 @@ func (u *uplink) sendClaims(isUrgent bool) {
 }
 
 func (u *uplink) sendReceipts(claims []receipt.Claim, isUrgent bool) {
-	for part := range slices.Chunk(u.replay.cursorWait.withholdDeliveries(claims), maxClaimsPerReceipt) {
+	for part := range slices.Chunk(u.withholdDeliveries(claims), maxClaimsPerReceipt) {
 		u.sendMessage(wire.Receipt{Incarnation: u.incarnation, Claims: part}.Append(u.scratch[:0]), isUrgent)
 	}
 }
