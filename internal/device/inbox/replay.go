@@ -22,6 +22,8 @@ const (
 	claimOverheadBytes = 16
 	// runsPerTurn is what one sender repeats before the next one's turn.
 	runsPerTurn = 64
+	// maxEpochEndCount bounds the claims of appendEpochEnds.
+	maxEpochEndCount = 32
 	// maxAppliedRunCount bounds the Applied claims of one sender that follow a commit at once. The replay has the rest.
 	maxAppliedRunCount = 1024
 )
@@ -95,6 +97,7 @@ func (s *stream) appendNextRuns(claims []receipt.Claim) []receipt.Claim {
 	end := countRunsThrough(s.runs, s.unsentThrough)
 	if s.needsReplay {
 		end, s.needsReplay, s.reportedApplied = len(s.runs), false, s.applied
+		claims = s.appendEpochEnds(claims)
 	} else if end < len(s.runs) && containsSerial(&s.runs[end], s.unsentThrough) {
 		end++
 	}
@@ -104,6 +107,23 @@ func (s *stream) appendNextRuns(claims []receipt.Claim) []receipt.Claim {
 		s.unsentThrough = s.runs[start-1].End()
 	}
 	return s.appendAppliedParts(append(claims, s.runs[start:end]...), s.runs[start:end])
+}
+
+// appendEpochEnds appends the last run of each recent epoch, newest first, unless one turn has all runs. A relay finds
+// the end of the common history from a sender's first claims, and the ledger may have lost the epochs of a whole turn.
+func (s *stream) appendEpochEnds(claims []receipt.Claim) []receipt.Claim {
+	runs, maxCount := s.runs, len(claims)+maxEpochEndCount
+	if len(runs) <= runsPerTurn || runs[0].Epoch == runs[len(runs)-1].Epoch {
+		return claims
+	}
+	for len(runs) > 0 && len(claims) < maxCount {
+		if last := runs[len(runs)-1]; last.Outcome == receipt.Skipped { // A relay does not keep it.
+			runs = runs[:len(runs)-1]
+		} else {
+			claims, runs = append(claims, last), runs[:countRunsThrough(runs, message.Serial{Epoch: last.Epoch})]
+		}
+	}
+	return claims
 }
 
 // repeatClaim answers an offer or gap that ends with a confirmed serial. The Attach may have

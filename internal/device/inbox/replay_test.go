@@ -1,6 +1,7 @@
 package inbox
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -40,4 +41,22 @@ func TestManyRunsOfOneSenderAreSentInBoundedParts(t *testing.T) {
 	expectEachClaim(receipt.Applied)
 	f = openInbox(t, f.fs.Crash(nil))
 	expectEachClaim(receipt.Delivered, receipt.Applied, receipt.Skipped)
+}
+
+func TestFirstReceiptHasTheLastRunOfEachRecentEpoch(t *testing.T) {
+	f := openInbox(t, store.NewMemFS())
+	f.sendOffers(newChain(closures, 1, 2)...)
+	previous := newSerial(2)
+	for sequence := uint64(3); sequence < 4*runsPerTurn; sequence += 2 {
+		offer, gap := newOffer(closures, 0, sequence, 1), newGap(0, sequence+1, sequence+1)
+		offer.Previous, offer.Header.ID.Serial.Epoch = previous, 2
+		gap.Previous, gap.Epoch = offer.Header.ID.Serial, 2
+		previous = getGapEnd(gap)
+		f.sendOffers(offer)
+		f.sendGap(gap)
+	}
+	expected := receipt.Claim{Sender: closures, Epoch: 1, First: 1, Last: 2}
+	if index := slices.Index(openInbox(t, f.fs.Crash(nil)).claims, expected); index < 0 || index >= maxClaimsPerReceipt {
+		t.Errorf("the claim of epoch 1 has index %d, expected it in the first receipt", index)
+	}
 }
