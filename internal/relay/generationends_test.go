@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/kernwick/kernwick/internal/base/knownbug"
+	"github.com/kernwick/kernwick/internal/model/feed"
+	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/wire"
 )
@@ -98,4 +100,24 @@ func TestGapAfterALostEpochCoversTheReusedSequences(t *testing.T) {
 	f.attachAt(2, 3)
 	f.confirm(1, 2)
 	f.expectSent("bulk expired 3-4 after 3")
+}
+
+func TestGapAfterManyColdStartsCoversNoHandledMessage(t *testing.T) {
+	const lastSequence = 42
+	f, targets := newFixture(t), memberset.Of(testMember)
+	f.publishClosures(testMember, testMember)
+	f.expire(1, 2)
+	for sequence := uint64(3); sequence <= lastSequence; sequence++ {
+		header := message.Header{ID: newID(sequence), Priority: message.Safety, Digest: message.ComputeDigest(nil)}
+		header.ID.Serial.Epoch = message.Epoch(sequence * coldStartEpoch)
+		f.positions = append(f.positions, f.feed.Head()+1)
+		f.appendRecord(&feed.Record{Header: feed.NewHeader(&header), Audience: &feed.Audience{Targets: targets, Required: targets}}, nil)
+		f.expire(int(sequence))
+		f.purge()
+	}
+	f.attachAt(1, 2)
+	f.confirm(1, 2)
+	if sent := f.takeSent(); len(sent) != 17 || sent[0] != "bulk expired 3-26 after 2" {
+		t.Errorf("sent %q, expected a gap from sequence 3, and one for each of the last 16 generations", sent)
+	}
 }

@@ -79,7 +79,7 @@ func (d *divergence) hasGap(c *cursor) bool {
 // A gap ends there, because a device cannot tell whether a later generation continues the sequences of its application's cursor.
 func (c *cursor) findGenerationEnd(last message.Serial) message.Serial {
 	end := last
-	for _, tombstone := range c.stream.origin.feed.Base.Tombstones[c.sender] {
+	for _, tombstone := range c.stream.origin.feed.Base.ListRecentTombstones(c.sender) {
 		serial := tombstone.Serial
 		if !serial.After(c.sent) || serial.After(last) || last.Epoch.Continues(serial.Epoch) {
 			continue
@@ -108,7 +108,7 @@ func (c *cursor) findCommonSequence() (common uint64) {
 				common = max(common, min(known.Sequence, reached.Sequence))
 			}
 		}
-		for _, tombstone := range c.stream.origin.feed.Base.Tombstones[c.sender] {
+		for _, tombstone := range c.stream.origin.feed.Base.ListTombstones(c.sender) {
 			addKnown(tombstone.Serial)
 		}
 		if count, _ := c.stream.searchSerial(message.Serial{Epoch: reached.Epoch + 1}); count > 0 {

@@ -30,7 +30,7 @@ func ReadRecord(reader *codec.Reader) *Record {
 
 // Append appends the base.
 func (b *Base) Append(buffer []byte) []byte {
-	return b.Tombstones.Append(codec.AppendUint(codec.AppendUint(buffer, b.Epoch), b.PurgedThrough))
+	return b.mergeTombstones().Append(codec.AppendUint(codec.AppendUint(buffer, b.Epoch), b.PurgedThrough))
 }
 
 // ReadBase parses what Base.Append wrote.

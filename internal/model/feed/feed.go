@@ -48,11 +48,13 @@ type Base struct {
 	PurgedThrough Position
 	// Tombstones has the last purged message of each sender for each member, and the generation ends.
 	Tombstones LastSerials
+	// earlierEnds has the generation ends that a purge has moved out of Tombstones. The encoding does not distinguish them.
+	earlierEnds LastSerials
 }
 
 // Clone returns a copy that later purges do not change.
 func (b Base) Clone() Base {
-	b.Tombstones = maps.Clone(b.Tombstones)
+	b.Tombstones, b.earlierEnds = maps.Clone(b.Tombstones), maps.Clone(b.earlierEnds)
 	return b
 }
 

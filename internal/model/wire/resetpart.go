@@ -33,10 +33,10 @@ func (r *Reset) EncodeMessages(maxBytes int) (messages [][]byte) {
 		return [][]byte{whole}
 	}
 	for _, sender := range slices.Sorted(maps.Keys(r.Base.Tombstones)) {
-		part := ResetPart{Key: r.Key, Tombstones: feed.LastSerials{sender: r.Base.Tombstones[sender]}}
+		part := ResetPart{Key: r.Key, Tombstones: feed.LastSerials{sender: r.Base.ListTombstones(sender)}}
 		messages = append(messages, part.Append(nil))
 	}
 	last := *r
-	last.Base.Tombstones = nil
+	last.Base = feed.Base{Epoch: r.Base.Epoch, PurgedThrough: r.Base.PurgedThrough}
 	return append(messages, last.Append(nil))
 }
