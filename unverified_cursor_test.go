@@ -109,6 +109,22 @@ func TestReleaseAfterTheLastStoredCursorOutlastsAWipe(t *testing.T) {
 	knownbug.ExpectFailure(t, "connectors2-4", symptom)
 }
 
+// The wiped node and the ledger have the same input as in TestReleaseAfterTheLastStoredCursorOutlastsAWipe.
+func TestHandledMessageIsAppliedAfterAWipeBeforeItsCommit(t *testing.T) {
+	t.Parallel()
+	fleet := fleettest.Start(t, "{}")
+	handled, node := fleet.Publish(ledger.Publish{}, nil), openNode(t, fleet)
+	var cursor kernwick.Cursor
+	cursor.Advance(readEntry(t, fleet, subscribe(t, node, cursor), handled).ID)
+	closeAndWipe(t, fleet, node)
+	node, later := openNode(t, fleet), fleet.Publish(ledger.Publish{}, nil)
+	cursor = parseCursor(t, cursor.String())
+	cursor.Advance(readEntry(t, fleet, subscribe(t, node, cursor), later).ID)
+	fleettest.RequireSuccess(t, node.Commit(cursor))
+	fleet.WaitUntilApplied(later)
+	fleet.WaitUntilApplied(handled)
+}
+
 func TestCursorKeepsTheEndsOfItsLatestEpochs(t *testing.T) {
 	var cursor kernwick.Cursor
 	var expected []string
