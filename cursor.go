@@ -145,11 +145,18 @@ func (p *position) advanceEpoch(serial message.Serial) (isChanged bool) {
 		return isChanged
 	}
 	ends := append(slices.Clone(p.epochEnds), p.serial, serial)
-	slices.SortFunc(ends, func(a, b message.Serial) int { return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), b.Compare(a)) })
+	sortLastElement(ends, func(a, b message.Serial) int { return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), b.Compare(a)) })
 	ends = slices.CompactFunc(ends, func(a, b message.Serial) bool { return a.Epoch == b.Epoch })
 	last := len(ends) - 1
 	p.epochEnds, p.serial = ends[max(0, last-maxEpochEndsPerSender):last], ends[last]
 	return true
+}
+
+// sortLastElement sorts a slice whose other elements are in order. slices.SortFunc would add 10 KB to a robot's program for each type.
+func sortLastElement[T any](elements []T, compare func(a, b T) int) {
+	for index := len(elements) - 1; index > 0 && compare(elements[index-1], elements[index]) > 0; index-- {
+		elements[index-1], elements[index] = elements[index], elements[index-1]
+	}
 }
 
 // Advance records that the entry with id, and every earlier one of its sender, is handled. It never moves back.
@@ -189,7 +196,7 @@ func (id ID) isGap() bool { return id.GapStart > 0 && id.GapStart <= id.Sequence
 // addGap returns a new array with gaps and id. It exceeds maxGapsPerSender if no gap is expired.
 func addGap(gaps []ID, id ID) []ID {
 	sorted := append(slices.Clone(gaps), id)
-	slices.SortFunc(sorted, func(a, b ID) int { return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.GapStart, b.GapStart)) })
+	sortLastElement(sorted, func(a, b ID) int { return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.GapStart, b.GapStart)) })
 	merged := sorted[:1]
 	for _, gap := range sorted[1:] {
 		if last := &merged[len(merged)-1]; last.Epoch == gap.Epoch && gap.GapStart-1 <= last.Sequence {
