@@ -30,6 +30,8 @@ type commits struct {
 	isDirty bool
 	dueAt   monotonic.Time
 	waiters []func(monotonic.Time, error)
+	// isUrgent means that the next checkpoint follows a running one at once.
+	isUrgent bool
 	// isSyncing limits the buffer to one checkpoint, however slow the disk is.
 	isSyncing bool
 	// lastCommit is the first record with the application's last commit, unless hasUnwrittenCommit. It may be nil.
@@ -39,7 +41,7 @@ type commits struct {
 
 // Commit stores cursor and state in one record, and then deletes the messages
 // through cursor. It copies both. A sender that cursor omits keeps its position;
-// a nil state keeps the stored one.
+// a nil state keeps the stored one. A commit of neither writes the earlier ones at once.
 //
 // done may be nil. It runs when the record is durable, which takes up to 500 ms,
 // or with an error. An invalid argument is reported before Commit returns.
@@ -59,6 +61,9 @@ func (in *Inbox) Commit(now monotonic.Time, cursor Cursor, state []byte, done fu
 		in.commits.state = append(in.commits.state[:0], state...)
 	}
 	in.RequestCommit(now, done)
+	if len(cursor) == 0 && state == nil {
+		in.commits.dueAt, in.commits.isUrgent = now, true
+	}
 }
 
 // RequestCommit stores the current cursor and state. done is as for Commit.
@@ -157,7 +162,7 @@ func (in *Inbox) writeCheckpoint(now monotonic.Time) {
 		return
 	}
 	waiters := in.commits.waiters
-	in.commits.waiters, in.commits.dueAt = nil, monotonic.Never
+	in.commits.waiters, in.commits.dueAt, in.commits.isUrgent = nil, monotonic.Never, false
 	notify := func(now monotonic.Time, err error) {
 		for _, done := range waiters {
 			done(now, err)
@@ -176,6 +181,9 @@ func (in *Inbox) writeCheckpoint(now monotonic.Time) {
 			in.commits.requestCheckpoint(now)
 		} else {
 			in.finishCheckpoint(now, positions)
+			if in.commits.isUrgent {
+				in.commits.dueAt = now
+			}
 		}
 		notify(now, err)
 	})

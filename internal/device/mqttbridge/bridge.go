@@ -38,6 +38,8 @@ type session struct {
 	gaps         gapHistory
 	// fleet is that of the node.
 	fleet string
+	// historyWriteMutex guards isHistoryFailing and historyFile.storedContent. It is locked before gaps.mutex.
+	historyWriteMutex sync.Mutex
 	// isHistoryFailing means that the last write of a historyFile failed.
 	isHistoryFailing bool
 }
@@ -100,6 +102,7 @@ func (s *session) runUntilFailure(ctx context.Context) error {
 	group.Go(func() { cancel(s.forwardEntries(ctx)) })
 	group.Go(func() { cancel(s.publishZones(ctx)) })
 	group.Go(func() { cancel(s.forwardZoneAcks(ctx)) })
+	group.Go(func() { s.flushHistoryFiles(ctx) })
 	group.Wait()
 	return context.Cause(ctx)
 }

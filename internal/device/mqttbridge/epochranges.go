@@ -25,13 +25,13 @@ func (r epochRange) containsMessage(id kernwick.ID) bool {
 }
 
 // recordEpochChange adds the range between the position in forwarded and id, if id is in a later epoch.
-func (h *gapHistory) recordEpochChange(forwarded kernwick.Cursor, id kernwick.ID) {
+func (h *gapHistory) recordEpochChange(forwarded kernwick.Cursor, id kernwick.ID) (isLater bool) {
 	added := epochRange{NextEpoch: id.Epoch}
 	if ids := forwarded.Select(id.Sender).IDs(); len(ids) > 0 {
 		added.PreviousEpoch, added.PreviousSequence = ids[0].Epoch, ids[0].Sequence
 	}
 	if added.PreviousEpoch >= id.Epoch {
-		return
+		return false
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -53,4 +53,5 @@ func (h *gapHistory) recordEpochChange(forwarded kernwick.Cursor, id kernwick.ID
 		merged = slices.Delete(merged, 1, 2)
 	}
 	file.EpochRanges = merged
+	return true
 }

@@ -52,9 +52,10 @@ func (s *session) forwardEntries(ctx context.Context) error {
 			publication.Properties.User.Add(gapsProperty, s.gaps.recordGap(entry.ID))
 			s.gaps.setPositionedNotice(entry.ID.Sender, publication.Payload)
 		}
-		s.gaps.recordEpochChange(cursor, entry.ID)
+		if s.gaps.recordEpochChange(cursor, entry.ID) || entry.Gap != nil {
+			s.storeHistoryFile(entry.ID.Sender)
+		}
 		cursor.Advance(entry.ID)
-		s.storeHistoryFile(entry.ID.Sender)
 		if err := s.publishUntilAccepted(ctx, entry.ID, publication); err != nil {
 			return err
 		}

@@ -153,9 +153,7 @@ func (s *session) clearRetainedPosition(ctx context.Context, notice *paho.Publis
 	if _, err := s.publishEntry(ctx, replaceProperty(replaceProperty(notice, "epoch", "0"), "sequence", "0")); err != nil {
 		return fmt.Errorf("publish to %s: %w", notice.Topic, err)
 	}
-	sender := strings.TrimPrefix(notice.Topic, s.topics.gapsPrefix)
-	s.gaps.setPositionedNotice(sender, nil)
-	s.storeHistoryFile(sender)
+	s.gaps.setPositionedNotice(strings.TrimPrefix(notice.Topic, s.topics.gapsPrefix), nil)
 	return nil
 }
 

@@ -2,12 +2,14 @@ package mqttbridge
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/eclipse/paho.golang/paho"
 
@@ -15,7 +17,11 @@ import (
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
-const historyFileExtension = ".json"
+const (
+	historyFileExtension = ".json"
+	// historyFlushInterval is the delay of the changes that no publication waits for, and of the repetition of a failed write.
+	historyFlushInterval = time.Second
+)
 
 // historyFile is one sender's part of a gapHistory, in Config.HistoryDirectory.
 type historyFile struct {
@@ -30,6 +36,7 @@ type historyFile struct {
 
 	// storedContent is the encoding that is on the disk.
 	storedContent []byte
+	isDirty       bool
 }
 
 // getFile requires the mutex.
@@ -46,7 +53,8 @@ func (h *gapHistory) getFile(sender string) *historyFile {
 func (h *gapHistory) setPositionedNotice(sender string, payload []byte) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.getFile(sender).PositionedNotice = payload
+	file := h.getFile(sender)
+	file.PositionedNotice, file.isDirty = payload, true
 }
 
 // loadHistoryFiles adds the stored ranges, and returns the notices that the broker may retain with their position.
@@ -91,11 +99,13 @@ func readHistoryFile(path string) (file historyFile, err error) {
 }
 
 // storeHistoryFile makes the history of sender durable, if it has changed. A failure must not
-// withhold a closure from the consumer, so the write is only repeated at that sender's next entry.
+// withhold a closure from the consumer, so flushHistoryFiles repeats the write.
 func (s *session) storeHistoryFile(sender string) {
+	s.historyWriteMutex.Lock()
+	defer s.historyWriteMutex.Unlock()
 	s.gaps.mutex.Lock()
 	file := s.gaps.getFile(sender)
-	file.Fleet, file.Gaps = s.fleet, s.gaps.formatRanges(sender)
+	file.Fleet, file.Gaps, file.isDirty = s.fleet, s.gaps.formatRanges(sender), false
 	content, err := json.Marshal(file)
 	s.gaps.mutex.Unlock()
 	if s.config.HistoryDirectory == "" || bytes.Equal(content, file.storedContent) {
@@ -114,6 +124,34 @@ func (s *session) storeHistoryFile(sender string) {
 		s.logHistoryError(err)
 	}
 	s.isHistoryFailing = err != nil
+	s.gaps.mutex.Lock()
+	defer s.gaps.mutex.Unlock()
+	file.isDirty = file.isDirty || err != nil
+}
+
+func (h *gapHistory) listDirtySenders() (senders []string) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for sender, file := range h.files {
+		if file.isDirty {
+			senders = append(senders, sender)
+		}
+	}
+	return senders
+}
+
+// flushHistoryFiles stores the changed files periodically, and when ctx ends.
+func (s *session) flushHistoryFiles(ctx context.Context) {
+	for isLast := false; !isLast; {
+		select {
+		case <-time.After(historyFlushInterval):
+		case <-ctx.Done():
+			isLast = true
+		}
+		for _, sender := range s.gaps.listDirtySenders() {
+			s.storeHistoryFile(sender)
+		}
+	}
 }
 
 func (s *session) logHistoryError(err error) {
