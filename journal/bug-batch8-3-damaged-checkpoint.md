@@ -11,7 +11,14 @@ The node then claims only the runs in the update. It takes none from an earlier 
 
 **Cost.** Such a commit writes the idle senders again, up to 16 KiB. The lost runs are not repeated, so a receipt in them that no relay or ledger holds stays missing.
 
-**Still open.** From 16 KiB of senders, updates omit idle ones, as they did before the regression, and a damaged checkpoint voids them. Accepting them would hand over the idle senders' messages again
-to a state that already has them. A second copy of the checkpoint could fix that; there was no time to try it.
+**From 16 KiB of senders,** updates omit idle ones. Accepting them without their checkpoint would hand over the idle senders' messages again, to a state that already has them.
+Such a checkpoint is now written twice, and recovery takes the last readable one, as earlier releases do. With adjacent copies, one page of the disk had parts of both, and the test lost the commit. So 4 KiB separate them.
+That doubles the writes of those checkpoints. Updates are unchanged.
 
-**Tests.** `TestCommitSurvivesADamagedEarlierCheckpoint` fails without the fix. `TestCommitOfManySendersSurvivesADamagedEarlierCheckpoint` is the expected failure.
+**Tests.** `TestCommitSurvivesADamagedEarlierCheckpoint`, `TestCommitOfManySendersSurvivesADamagedEarlierCheckpoint` and `TestCommitOfManySendersSurvivesTheLossOfAnyEarlierPage` fail without their fixes.
+
+## Status
+
+Fixed. Damage to the record of the last commit itself, or to both copies, still loses commits, as any damage to all copies of a record does.
+
+Fixes left to try: none known.

@@ -27,3 +27,16 @@ A model review that did not write the argument ran nothing for it, so its propos
 **Not proved.** The node's input is the same, but the ledger's is not: it has `applied` only for the committed entry, unless that claim was lost with the disk.
 Left to try: a cursor that is ahead of the disk only restores an `applied` that the ledger already had. Such claims need a mark, and so a new device message.
 Unlike the failed attempt, that costs `applied` only for commits that were not reported before the wipe.
+
+## Failed attempt: restore only what the ledger had
+
+The prototype was the device's half of that proposal: a cursor ahead of the disk claimed no `applied`. The marked claim was not built, since by design it changes nothing for a receipt that the ledger lacks.
+The expected failure then passed, and `TestHandledMessageIsAppliedAfterAWipeBeforeItsCommit` failed: a program that follows the manual had handled a message, which never became `applied`. It was undone.
+
+## Status
+
+Proved, and two attempts failed. Two programs store the same cursor with their effects, and the disk fails before their next call. One would have committed the entry, and the other released it.
+No node, relay or ledger has seen a difference, and both programs then commit that cursor. Withholding `applied` in both leaves a handled message without its receipt for good, and stalls its zone at `level=applied`.
+Only the program can record the difference, with `Cursor.Release` or `ID:released`. One that only ever releases is not affected.
+
+Fixes left to try: none known.

@@ -10,5 +10,24 @@
   - A retained notice that still has a position, as one of an earlier release does, adds all uncommitted messages before it to that list.
   - A model tester of the fix showed that a crash of the node then left a handled closure unapplied. The bridge now syncs its commits before each gap notice (`TestCommitsAreDurableBeforeAGapNoticeIsPublished`).
 - **Cost:** one more publication for each gap. A released message needs a new closure at `level=applied`, even if a reset consumer did handle it. A bridge that may not read its status waits 1 s at each connection, and warns.
-- **Still open:** if the broker loses its retained notices, or denies the bridge read access, and the node is wiped, only the consumer knows of the gap, and its acknowledgement is the same in both cases. A file of the bridge's own was not tried.
-- **Tests:** `internal/device/mqttbridge/gap_test.go`. `TestMessageInAPublishedGapIsNotAppliedAfterAWipeOfNodeAndBroker` is an expected failure.
+- **Tests:** `internal/device/mqttbridge/gap_test.go`.
+
+## A broker that loses or withholds the notices
+
+The bug returned if the broker had no persistence, or denied the bridge read access. A lead proved true too: an ACL that allows the status topic but not the gaps caused it, and the echo of the status suppressed the warning.
+
+The bridge now also stores the ranges, and any notice that still has its position, in files of its own. They are outside the node's data directory, and `--history-directory` can put them on the consumer's disk.
+A failed write is logged and repeated, and does not stop the forwarding, because a full disk must not withhold closures from the robot.
+
+**Cost.** Two syncs before each gap notice.
+
+**Tests.** `TestMessageInAPublishedGapIsNotAppliedAfterAWipeOfNodeAndBroker`, and two named `IfTheBridgeCannotReadGaps`, fail without the files.
+
+## Status
+
+Fixed, unless the node's data, the bridge's files and the retained notices are all lost while the consumer keeps its positions. `TestMessageInAPublishedGapIsNotAppliedAfterTheLossOfEveryHistory` is that expected failure.
+
+That remainder is proved. The bridge then has the same input as on a replaced device whose new consumer handles every message, since both consumers send the same acknowledgement.
+Withholding `applied` in both would stall each replaced robot's zones at `level=applied`.
+
+Fixes left to try: none known for an unchanged consumer.

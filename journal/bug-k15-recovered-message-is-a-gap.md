@@ -39,3 +39,10 @@ A model review that did not write the arguments tried to refute them.
 
 **The second look holds too.** The survivor has the same log whether or not its successor committed B. Dropping B can lose it silently, offering it breaks the order,
 and waiting for absent devices lets a cut-off peer delay healthy ones. `pending` and then `expired` is an answer that the brief permits. No fix is left to try.
+
+## Status
+
+The early expiry is fixed. The gap is proved, and an attempt failed. In one history the lost voters committed B and confirmed it to its sender, and in the other they replaced it with C. The survivor has the same log in both.
+Dropping B loses an accepted message in the first, offering it after C breaks the order in the second, and waiting for every device lets a cut-off one delay the others.
+
+Fixes left to try: none known.

@@ -17,7 +17,7 @@ A withdrawn message is `refused` if the ledger got no earlier receipt for it.
 **A late cursor.** A node with an empty inbox claims its messages as skipped until it gets a cursor, learns that this is its first start, or has been attached for 5 s.
 Zone states and closure payloads are exempt. So a wiped node without an application confirms 5 s later. Tests: `internal/device/inbox/cursorwait_test.go`.
 
-**What remains.** A cursor that comes after those 5 s, after a restart within them, or to a rolled-back disk, finds the message `delivered`, which is final.
+**What remains.** A cursor that comes after those 5 s finds the message `delivered`, which is final.
 In one history the program presents a cursor with a gap at time T. In the other it never starts. The node has the same disk and input until T, however late T is.
 Waiting in both lets a message that is stored and decoded on a healthy peer end as `expired`, and blocks its zone, as the failed attempt below shows.
 
@@ -53,8 +53,7 @@ nor are those at the end of an epoch for which the program skipped `Advance`.
 **The gap notice.** The tail at first stayed `pending` without a notice. Each message names its predecessor, so a subscriber whose position lies between the two is in a lost history.
 If that predecessor is in a stored range, the subscriber now gets a notice before the message, in the message's epoch. Once it commits the notice, the node refuses the part of the tail that it still has or fetches.
 
-**What remains.** The tail stays `pending` without a notice until its sender's next message. There is also none if the next entry is itself a gap, if the cursor has a bare ID at or after the tail,
-or if the node has settled the tail and dropped its range before the subscriber reads on.
+**What remains.** The tail stays `pending` without a notice until its sender's next entry. There is none if the cursor has a bare ID at or after the tail.
 
 Tests: `TestWipedRobotWithACursorOfALostHistoryDoesNotConfirmTheRecoveredTail`, `TestPositionDoesNotApplyAnEarlierEpochAfterAWipe`, and `internal/device/inbox/lost_cursor_test.go`.
 `TestWipedRobotWithACursorOfALostHistoryGetsAGapNotice` covers the notice.
@@ -67,3 +66,33 @@ A model review that did not write the argument ran nothing for it, so its propos
 
 - **A restart within the 5 s.** The node can store that its wait has not ended, and wait again.
 - **A rolled-back disk.** A node that stores its last incarnation can see that the ledger's is further ahead, if it has restarted since that copy. It can then wait as a wiped node does.
+
+## Restarts and rolled-back disks
+
+Both proposals were built. A record has the last incarnation that finished its wait, whether a wait is in progress, whether an application has used the disk, and whether the node was stopped in order.
+The incarnation alone misses a copy of a running node, which equals the disk after a crash. So a node with an application also waits after a crash.
+
+The first version withheld every claim of such a start. A relay needs the earlier ones to find where a lost history ends, and a rebooted robot would have confirmed its stored closures late.
+Only the messages that follow the record in the log now wait.
+
+The new tests showed four more holes, which are closed:
+
+- A bare ID or a cursor of a lost history that came within the wait, but after its messages, left them `delivered`.
+- `kernwick node` recorded its own tracking of unread entries as a subscription. After a restart, a bare ID therefore made unread messages `applied`.
+- A cursor of a lost history got no gap notice if it came after the tail,
+- or if the next entry was a gap. The third case that this entry used to list, a tail that is committed first, did not show in its test.
+
+**Cost.** After a crash, and at the first start of this release, the receipts of new messages wait until the application subscribes, or for 5 s. After any other start they wait for the registration, also for at most 5 s.
+Each start writes up to four records of about 30 B.
+
+**Tests.** `TestRestartDoesNotEndTheCursorWait`, `TestStartWaitsForACursorIfItsDiskMayBeRolledBack`, `TestTrackedEntriesStayUnreadAcrossRestarts`, `TestRecoveredTailGetsAGapNoticeBeforeTheNextEntry`, and three named `WithinTheCursorWait`.
+The tester's script holds without the fix too, because a node now delays a quick restart. With the cursor 2.3 s later, it shows `delivered` before the fix and `refused` after it.
+
+## Status
+
+Fixed for restarts, rolled-back disks and timely cursors. Proved for a cursor that follows the wait: its message is `delivered`, which is true by the brief, and never `applied`.
+
+Two rollbacks still get no wait: to a copy from the same start, before the disk's first application, and across starts that never registered.
+They equal the restart of a node without an application, and an orderly restart. Waiting there too would delay those nodes by 5 s at every start; that was not run to its end.
+
+Fixes left to try: none known for a receipt. For the delayed gap notice, a relay could tell a device that its cursor's epoch is lost, which needs a new device message.
