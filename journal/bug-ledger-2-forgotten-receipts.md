@@ -64,4 +64,24 @@ With 65 and with 200 runs, everything that they sent from their first Attach on 
 
 The prototype wrote the claim files on each tick, and kept a sender's unresolved offers plus unwritten runs below 52. In the simulator, a backlog of 2,000 runs took 11.45 s with and without it.
 But while the relay's disk hung for a minute, a closure behind 100 runs took 58.9 s instead of 0.4 s, on a robot that forgets nothing. One fault would thus stall a zone, to save receipts that only several faults lose.
-A timeout on that wait was not built. It would cover a crash with a working disk, and not the loss of both disks.
+
+## Failed attempt: the same with a timeout
+
+A second prototype counted only the gaps that the relay sends, so that other senders paid nothing. It withheld offers at 52 runs that were not on the disk, wrote on each tick, and had a timeout of 1 s.
+A returning robot got a closure behind alternating usable and unusable messages. Each figure is one run in the simulator, with healthy disks.
+
+| Robot and backlog | No limit | 52 runs, pipelined | 52 runs, one batch at a time | 4 runs, pipelined, as the C leaf needs |
+|---|---|---|---|---|
+| 10 Mbit/s, 100 runs | 0.37 s | 0.42 s | 0.51 s | 3.1 s |
+| 10 Mbit/s, 2,000 runs | 3.3 s | 8.0 s | 6.9 s | 57 s |
+| 1 Mbit/s, 2,000 runs | 11.5 s | 13.1 s | not run | 74 s |
+
+A relay cannot tell the second release from this one, so every such robot would pay that at each return, without any fault. The timeout does not help, since no single wait reaches it.
+The gain would be missing receipts, never wrong ones, of a relay that crashes within that second while the ledger is unreachable. A decoder's refusals would stay uncovered, because the relay cannot foresee them. It was undone.
+
+## Status
+
+Fixed for robots of this release. For released ones it is proved for a commit while detached and for the loss of both relays' copies, and two attempts failed for a crash before the write.
+No fix was tried for a link that closes just after a start.
+
+Fixes left to try: withholding that resumes at the end of each write instead of on a tick. It would cost less, and cover only the crash.

@@ -36,6 +36,8 @@ type session struct {
 	// statusEchoes has a value once the broker has returned the bridge's own status.
 	statusEchoes chan struct{}
 	gaps         gapHistory
+	// uncommittedNotices has, by sender, the retained notices that keep their position until that sender's next entry.
+	uncommittedNotices map[string]*paho.Publish
 	// fleet is that of the node.
 	fleet string
 	// historyWriteMutex guards isHistoryFailing and historyFile.storedContent. It is locked before gaps.mutex.

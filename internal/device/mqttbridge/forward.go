@@ -56,6 +56,9 @@ func (s *session) forwardEntries(ctx context.Context) error {
 			s.storeHistoryFile(entry.ID.Sender)
 		}
 		cursor.Advance(entry.ID)
+		if err := s.prepareEntry(ctx, entry); err != nil {
+			return err
+		}
 		if err := s.publishUntilAccepted(ctx, entry.ID, publication); err != nil {
 			return err
 		}

@@ -292,3 +292,18 @@ func TestCommitsAreDurableBeforeAGapNoticeIsPublished(t *testing.T) {
 		t.Errorf("the commit of %s was not durable before the gap notice, so the bridge would release it", handled)
 	}
 }
+
+func TestRestartedBridgePublishesNoCopyOfAWaitingNoticeWithoutItsPosition(t *testing.T) {
+	f := startRejectingFixture(t, CommitOnAck)
+	gap, robot := f.publishRejected(), f.connectConsumer("#")
+	stopBridge := f.startBridge()
+	robot.receiveEntry(gap)
+	stopBridge()
+	robot = f.connectConsumer("#")
+	f.startBridge()
+	for range 4 { // The first is the retained notice.
+		if robot.receiveEntry(gap).Properties.User.Get("sequence") == "0" {
+			t.Fatal("the consumer got a copy that it skips, and whose acknowledgement commits the notice")
+		}
+	}
+}

@@ -157,11 +157,25 @@ func (s *session) clearRetainedPosition(ctx context.Context, notice *paho.Publis
 	return nil
 }
 
+// prepareEntry keeps the acknowledgement of a notice without a position, which a consumer skips, from committing the notice itself.
+func (s *session) prepareEntry(ctx context.Context, entry kernwick.Entry) error {
+	notice := s.uncommittedNotices[entry.ID.Sender]
+	delete(s.uncommittedNotices, entry.ID.Sender)
+	if entry.Gap == nil && notice != nil {
+		return s.clearRetainedPosition(ctx, notice)
+	}
+	for entry.Gap != nil && len(s.entryAcks) > 0 {
+		<-s.entryAcks
+	}
+	return nil
+}
+
 // loadGapHistory reads the history files and the retained gap notices. The bridge's own status follows them, and so marks their end.
 func (s *session) loadGapHistory(ctx context.Context, committed kernwick.Cursor) error {
 	s.gaps.mutex.Lock()
 	s.gaps.committed = committed
 	s.gaps.mutex.Unlock()
+	s.uncommittedNotices = map[string]*paho.Publish{}
 	storedNotices := s.loadHistoryFiles()
 	gapsFilter := s.topics.gapsPrefix + "+/+"
 	for _, options := range []paho.SubscribeOptions{{Topic: gapsFilter, NoLocal: true}, {Topic: s.topics.status}} {
@@ -185,7 +199,10 @@ func (s *session) loadGapHistory(ctx context.Context, committed kernwick.Cursor)
 		s.gaps.loadNotice(notice, s.config.CommitMode)
 	}
 	for _, notice := range s.gaps.takePositionedNotices() {
-		if err := s.clearRetainedPosition(ctx, notice); err != nil {
+		id, _ := kernwick.ParseID(notice.Properties.User.Get("id")) // A cursor covers the zero ID.
+		if s.config.CommitMode == CommitOnAck && !committed.Covers(id) {
+			s.uncommittedNotices[id.Sender] = notice
+		} else if err := s.clearRetainedPosition(ctx, notice); err != nil {
 			return err
 		}
 	}
