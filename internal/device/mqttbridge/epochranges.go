@@ -55,3 +55,51 @@ func (h *gapHistory) recordEpochChange(forwarded kernwick.Cursor, id kernwick.ID
 	file.EpochRanges = merged
 	return true
 }
+
+// recoveredTail has the sequences that the consumer has skipped because its position is in LostEpoch, and for which it has no gap notice yet.
+type recoveredTail struct {
+	FirstSequence uint64 `json:"first_sequence"`
+	LastSequence  uint64 `json:"last_sequence"`
+	LostEpoch     uint64 `json:"lost_epoch"`
+}
+
+// recordRecoveredMessage adds the message with id to the recoveredTail, if an epochRange shows that it was never forwarded.
+// That holds only for the epoch of its previous entry, since a range can precede this history, or be merged.
+func (h *gapHistory) recordRecoveredMessage(id kernwick.ID) (isRecovered bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	file := h.getFile(id.Sender)
+	for _, passed := range file.EpochRanges {
+		if passed.PreviousEpoch == id.Epoch && passed.containsMessage(id) {
+			tail := &file.RecoveredTail
+			*tail = recoveredTail{min(cmp.Or(tail.FirstSequence, id.Sequence), id.Sequence), max(tail.LastSequence, id.Sequence), passed.NextEpoch}
+			return true
+		}
+	}
+	return false
+}
+
+// findRecoveredGap returns the notice that precedes next. It has the epoch of next, to be above the consumer's position.
+func (h *gapHistory) findRecoveredGap(next kernwick.ID) (notice kernwick.Entry, isDue bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	tail := h.getFile(next.Sender).RecoveredTail
+	if tail.LostEpoch == 0 || next.Epoch <= tail.LostEpoch || next.Sequence <= tail.LastSequence {
+		return notice, false
+	}
+	return kernwick.Entry{
+		ID: kernwick.ID{Sender: next.Sender, Epoch: next.Epoch, Sequence: tail.LastSequence, GapStart: tail.FirstSequence, GapExpired: true},
+		Gap: &kernwick.Gap{
+			Sender: next.Sender, Epoch: next.Epoch, FirstSequence: tail.FirstSequence, LastSequence: tail.LastSequence, Reason: kernwick.GapExpired,
+		},
+	}, true
+}
+
+// clearRecoveredTail follows the notice of findRecoveredGap.
+func (h *gapHistory) clearRecoveredTail(next kernwick.ID) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if file := h.getFile(next.Sender); file.RecoveredTail.LostEpoch != 0 && next.Epoch > file.RecoveredTail.LostEpoch {
+		file.RecoveredTail, file.isDirty = recoveredTail{}, true
+	}
+}

@@ -36,36 +36,48 @@ func (s *session) forwardEntries(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		publication, err := buildPublication(entry, &s.topics)
-		if errors.Is(err, errRefused) {
-			s.config.Logger.Warn("an entry cannot be published, which blocks all later ones", "error", err)
-			<-ctx.Done()
-		}
-		if err != nil {
-			return err
-		}
-		if entry.Gap != nil {
-			// After a crash, loadNotice takes the uncommitted messages before a retained notice for skipped ones.
-			if err := s.node.Sync(ctx); err != nil {
-				s.config.Logger.Warn("the commits before a gap notice are not durable, so a crash can leave their messages unapplied", "id", entry.ID, "error", err)
+		if notice, isDue := s.gaps.findRecoveredGap(entry.ID); isDue && !cursor.Covers(notice.ID) {
+			if err := s.forwardEntry(ctx, &cursor, notice); err != nil {
+				return err
 			}
-			publication.Properties.User.Add(gapsProperty, s.gaps.recordGap(entry.ID))
-			s.gaps.setPositionedNotice(entry.ID.Sender, publication.Payload)
 		}
-		if s.gaps.recordEpochChange(cursor, entry.ID) || entry.Gap != nil {
-			s.storeHistoryFile(entry.ID.Sender)
-		}
-		cursor.Advance(entry.ID)
-		if err := s.prepareEntry(ctx, entry); err != nil {
-			return err
-		}
-		if err := s.publishUntilAccepted(ctx, entry.ID, publication); err != nil {
-			return err
-		}
-		if err := s.commitEntry(ctx, entry, publication); err != nil {
+		s.gaps.clearRecoveredTail(entry.ID)
+		if err := s.forwardEntry(ctx, &cursor, entry); err != nil {
 			return err
 		}
 	}
+}
+
+// forwardEntry publishes and commits entry, and advances cursor.
+func (s *session) forwardEntry(ctx context.Context, cursor *kernwick.Cursor, entry kernwick.Entry) error {
+	publication, err := buildPublication(entry, &s.topics)
+	if errors.Is(err, errRefused) {
+		s.config.Logger.Warn("an entry cannot be published, which blocks all later ones", "error", err)
+		<-ctx.Done()
+	}
+	if err != nil {
+		return err
+	}
+	if entry.Gap != nil {
+		// After a crash, loadNotice takes the uncommitted messages before a retained notice for skipped ones.
+		if err := s.node.Sync(ctx); err != nil {
+			s.config.Logger.Warn("the commits before a gap notice are not durable, so a crash can leave their messages unapplied", "id", entry.ID, "error", err)
+		}
+		publication.Properties.User.Add(gapsProperty, s.gaps.recordGap(entry.ID))
+		s.gaps.setPositionedNotice(entry.ID.Sender, publication.Payload)
+	}
+	isRecovered := entry.Gap == nil && s.gaps.recordRecoveredMessage(entry.ID)
+	if s.gaps.recordEpochChange(*cursor, entry.ID) || isRecovered || entry.Gap != nil {
+		s.storeHistoryFile(entry.ID.Sender)
+	}
+	cursor.Advance(entry.ID)
+	if err := s.prepareEntry(ctx, entry); err != nil {
+		return err
+	}
+	if err := s.publishUntilAccepted(ctx, entry.ID, publication); err != nil {
+		return err
+	}
+	return s.commitEntry(ctx, entry, publication)
 }
 
 // commitEntry frees an accepted entry. It is applied only if the consumer's acknowledgement shows that it is handled.

@@ -307,3 +307,45 @@ func TestRestartedBridgePublishesNoCopyOfAWaitingNoticeWithoutItsPosition(t *tes
 		}
 	}
 }
+
+func TestSkippedTailGetsOneGapNoticeInTheRecoveredEpoch(t *testing.T) {
+	config := &Config{HistoryDirectory: t.TempDir(), Logger: fleettest.NewLogger(t)}
+	newID := func(epoch, sequence uint64) kernwick.ID {
+		return kernwick.ID{Sender: "s/a", Epoch: epoch, Sequence: sequence}
+	}
+	first, restarted := &session{config: config}, &session{config: config}
+	first.gaps.recordEpochChange(kernwick.NewCursor(newID(1, 1)), newID(2, 2))
+	for sequence := uint64(1); sequence <= 3; sequence++ {
+		first.gaps.recordRecoveredMessage(newID(1, sequence))
+	}
+	first.storeHistoryFile("s/a")
+	restarted.loadHistoryFiles()
+	expected := kernwick.ID{Sender: "s/a", Epoch: 9, Sequence: 3, GapStart: 2, GapExpired: true}
+	if notice, isDue := restarted.gaps.findRecoveredGap(newID(9, 4)); !isDue || notice.ID != expected {
+		t.Errorf("notice = %#v, expected %#v", notice.ID, expected)
+	}
+	restarted.gaps.clearRecoveredTail(newID(9, 4))
+	if _, isDue := restarted.gaps.findRecoveredGap(newID(10, 5)); isDue {
+		t.Error("the notice is due again in a later epoch")
+	}
+}
+
+func TestGapNoticeOfASkippedTailPrecedesTheNextMessage(t *testing.T) {
+	f := startFixture(t, CommitOnAck)
+	f.config.HistoryDirectory = t.TempDir()
+	skipped, robot, stopBridge := f.Publish(ledger.Publish{}, nil), f.connectConsumer("#"), f.startBridge()
+	robot.acknowledgeEntries(skipped)
+	f.WaitUntilApplied(skipped)
+	stopBridge()
+	former, sequence := &session{config: &f.config}, skipped.Serial.Sequence
+	former.gaps.getFile(string(skipped.Sender)).RecoveredTail = recoveredTail{sequence, sequence, uint64(skipped.Serial.Epoch) - 1}
+	former.storeHistoryFile(string(skipped.Sender))
+	next, robot := f.Publish(ledger.Publish{}, []byte("payload")), f.connectConsumer("#")
+	f.startBridge()
+	if topic := robot.receiveEntry(skipped).Topic; topic != "kernwick/device/gaps/s00/test" {
+		t.Fatalf("the notice has the topic %s", topic)
+	}
+	robot.sendAck(skipped.String())
+	robot.acknowledgeEntries(next)
+	f.WaitUntilApplied(next)
+}

@@ -29,8 +29,9 @@ type historyFile struct {
 	Fleet  string `json:"fleet"`
 	Sender string `json:"sender"`
 	// Gaps has the format of gapsProperty.
-	Gaps        string       `json:"gaps,omitempty"`
-	EpochRanges []epochRange `json:"epoch_ranges,omitempty"`
+	Gaps          string        `json:"gaps,omitempty"`
+	EpochRanges   []epochRange  `json:"epoch_ranges,omitempty"`
+	RecoveredTail recoveredTail `json:"recovered_tail,omitzero"`
 	// PositionedNotice is the payload of a gap notice that the broker may retain with its position.
 	PositionedNotice json.RawMessage `json:"positioned_notice,omitempty"`
 
