@@ -35,15 +35,12 @@ func (r *recovery) recoverRecords(now monotonic.Time, records []*store.Record) {
 		}
 		return r.recoverMessage(record, &offer), nil
 	}
+	loaders := map[byte]func(*store.Record, []byte) (bool, error){
+		kindMessage: recoverMessage, kindGap: r.recoverGap, kindMissed: r.recoverMissed, kindSubscription: r.recoverSubscription,
+		kindAdoption: r.recoverAdoption, kindBypassed: r.recoverBypassed, kindClosedZones: r.recoverClosedZones, kindStart: r.recoverStart,
+	}
 	for _, record := range records {
-		if record.Kind() == kindMessage && !r.recoverRecord(record, recoverMessage) ||
-			record.Kind() == kindMissed && !r.recoverRecord(record, r.recoverMissed) ||
-			record.Kind() == kindSubscription && !r.recoverRecord(record, r.recoverSubscription) ||
-			record.Kind() == kindAdoption && !r.recoverRecord(record, r.recoverAdoption) ||
-			record.Kind() == kindBypassed && !r.recoverRecord(record, r.recoverBypassed) ||
-			record.Kind() == kindClosedZones && !r.recoverRecord(record, r.recoverClosedZones) ||
-			record.Kind() == kindStart && !r.recoverRecord(record, r.recoverStart) ||
-			record.Kind() == kindGap && !r.recoverRecord(record, r.recoverGap) {
+		if load := loaders[record.Kind()]; load != nil && !r.recoverRecord(record, load) {
 			unused = append(unused, record)
 		}
 	}

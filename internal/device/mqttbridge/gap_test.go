@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/kernwick/kernwick"
+	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
 	"github.com/kernwick/kernwick/internal/ledger"
@@ -333,10 +334,12 @@ func TestSkippedTailGetsOneGapNoticeInTheRecoveredEpoch(t *testing.T) {
 func TestGapNoticeOfASkippedTailPrecedesTheNextMessage(t *testing.T) {
 	f := startFixture(t, CommitOnAck)
 	f.config.HistoryDirectory = t.TempDir()
-	skipped, robot, stopBridge := f.Publish(ledger.Publish{}, nil), f.connectConsumer("#"), f.startBridge()
-	robot.acknowledgeEntries(skipped)
-	f.WaitUntilApplied(skipped)
-	stopBridge()
+	gateways, _ := f.ServeAPI()
+	// The node has no entry with this sequence.
+	published, err := gateways.Publish(f.Context, client.Publication{Sender: string(fleettest.Sender), To: "name=gateway"})
+	fleettest.RequireSuccess(t, err)
+	skipped, err := message.ParseID(published.ID)
+	fleettest.RequireSuccess(t, err)
 	former, sequence := &session{config: &f.config}, skipped.Serial.Sequence
 	former.gaps.getFile(string(skipped.Sender)).RecoveredTail = recoveredTail{sequence, sequence, uint64(skipped.Serial.Epoch) - 1}
 	former.storeHistoryFile(string(skipped.Sender))
