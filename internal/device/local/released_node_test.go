@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/kernwick/kernwick"
@@ -17,9 +18,11 @@ func TestClientCommitsAtANodeThatParsesOnlyBareIDs(t *testing.T) {
 	fleettest.RequireSuccess(t, err)
 	server := &httptest.Server{Listener: listener, Config: &http.Server{Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		var body struct{ Cursor string }
-		if request.Method == http.MethodGet {
+		if request.URL.Path == zonesPath {
+			writer.WriteHeader(http.StatusNotFound)
+		} else if request.Method == http.MethodGet {
 			writeJSON(writer, http.StatusOK, Health{Name: "robot", Site: "s"})
-		} else if json.NewDecoder(request.Body).Decode(&body) != nil || body.Cursor != id.String() {
+		} else if json.NewDecoder(request.Body).Decode(&body) != nil || strings.Contains(body.Cursor, ":") || !strings.HasSuffix(body.Cursor, id.String()) {
 			writer.WriteHeader(http.StatusBadRequest)
 		}
 	})}}
@@ -29,5 +32,7 @@ func TestClientCommitsAtANodeThatParsesOnlyBareIDs(t *testing.T) {
 	defer client.Close()
 	var cursor kernwick.Cursor
 	cursor.Advance(id)
+	fleettest.RequireSuccess(t, client.Commit(t.Context(), cursor))
+	cursor.Advance(kernwick.ID{Sender: id.Sender, Epoch: 1, Sequence: 1, GapStart: 1, GapExpired: true})
 	fleettest.RequireSuccess(t, client.Commit(t.Context(), cursor))
 }
