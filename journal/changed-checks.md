@@ -343,3 +343,6 @@ Another model that wrote none of these changes read every change to an existing 
 ## Not yet reviewed
 
 - The proxies of `lossyClient` and `runWithDelayedRequest` let the request that only [reads the ledger's time](bug-clientfixes-1-delayed-transfer.md) pass when they delay a call or lose its answer. They thus hold the request that can take effect, as before.
+- `TestEncodedBaseHasTheLatestGenerationEnds` is replaced by `TestEncodedBaseHasEveryGenerationEnd`. It required that the oldest ends are dropped, which was [K11](bug-k11-gap-covers-handled.md).
+- `batch7_mqtt_skips_recovered_message.py` is deleted, since its bug is [fixed](bug-batch7-5-mqtt-recovered-tail.md). The Go tests that replace it write the bridge's history instead of causing a forced recovery.
+- `TestMessageInAPublishedGapIsNotAppliedAfterAWipeOfNodeAndBroker` is a regular test whose bridge has a history directory, as the command has by default. A new expected failure deletes that too.
