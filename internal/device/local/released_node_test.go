@@ -18,11 +18,12 @@ func TestClientCommitsAtANodeThatParsesOnlyBareIDs(t *testing.T) {
 	fleettest.RequireSuccess(t, err)
 	server := &httptest.Server{Listener: listener, Config: &http.Server{Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		var body struct{ Cursor string }
-		if request.URL.Path == zonesPath {
+		switch {
+		case request.URL.Path == zonesPath:
 			writer.WriteHeader(http.StatusNotFound)
-		} else if request.Method == http.MethodGet {
+		case request.Method == http.MethodGet:
 			writeJSON(writer, http.StatusOK, Health{Name: "robot", Site: "s"})
-		} else if json.NewDecoder(request.Body).Decode(&body) != nil || strings.Contains(body.Cursor, ":") || !strings.HasSuffix(body.Cursor, id.String()) {
+		case json.NewDecoder(request.Body).Decode(&body) != nil || strings.Contains(body.Cursor, ":") || !strings.HasSuffix(body.Cursor, id.String()):
 			writer.WriteHeader(http.StatusBadRequest)
 		}
 	})}}
