@@ -172,7 +172,7 @@ func (s *sender) findArchivedReceipts(m *archivedMessage, d *destination) *recei
 // computeArchivedOutcome returns the outcome of m, which was pending before some of its targets confirmed or were refused.
 // It stops at the first site that rules out the only outcome to which that change can lead.
 func (s *sender) computeArchivedOutcome(m *archivedMessage, isRefusal bool) Outcome {
-	if m.resolution != nil && isRefusal || m.resolution.hasCountThreshold() {
+	if m.resolution != nil && isRefusal || m.resolution.hasFinalThreshold() {
 		return s.unpackMessage(m).getOutcome(LevelDelivered)
 	} else if m.resolution.canRequire() {
 		return OutcomePending

@@ -77,13 +77,9 @@ func (s *messageStore) verifyArchived(origin *sender, m *archivedMessage, target
 	current, _ := m.resolution.withNamedMembersOf(target, answer)
 	m.setResolution(current)
 	slot := current.unresolved[current.searchSite(target)].slot
-	frozen := s.omitReplaced(target, m.destinations[slot].rosterVersion, m.destinations[slot].Required)
-	updated := current.withoutSite(target)
-	if s.revealsTarget(target, answer, m.destinations[slot].rosterVersion, m.destinations[slot].Targets) {
-		updated = current.withVerifiedRequired(target)
-	}
+	updated := s.compareAnswer(current, m.destinations[slot], answer, origin.findArchivedReceipts(m, &m.destinations[slot]))
 	switch {
-	case current.revealsSite(answer) || !current.matchesAnswer(target, answer, frozen, origin.findArchivedReceipts(m, &m.destinations[slot])):
+	case current.revealsSite(answer) || updated == nil:
 		s.endArchivedResolution(origin, m, FailureRosterOutdated)
 	case updated.hasOnlyOutdatedSites():
 		m.setResolution(updated)

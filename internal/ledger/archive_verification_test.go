@@ -82,7 +82,7 @@ func TestUnverifiedMessagesAreArchivedAndKeepTheirAnswers(t *testing.T) {
 }
 
 func TestReceiptOfAFormerMatchCannotMeetAPartialThreshold(t *testing.T) {
-	for threshold, expected := range map[Threshold]string{{Count: 1}: "failed [s01] roster_outdated", {}: "pending [] "} {
+	for threshold, expected := range map[Threshold]string{{Count: 1}: "pending [s01] ", {Count: 2}: "failed [s01] roster_outdated", {}: "pending [] "} {
 		f := newMultiSiteFixture(t, 2)
 		id := f.mustPublish(newPublish("site=s01,class=robot", func(p *Publish) { p.Threshold = threshold }))
 		f.mergeFacts("s01", newFact(id, receipt.Delivered, 1, robot0))

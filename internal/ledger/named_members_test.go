@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/receipt"
@@ -158,7 +157,9 @@ func TestReceiptOfARemovedMemberMeetsNoPartialThreshold(t *testing.T) {
 					next.Members[robot0].Removed = true
 					f.stampAndApply(&command{Roster: next})
 					f.answerLastMessage(SiteTargets{Site: "s01", Targets: remaining, Required: remaining}, isArchived)
-					expectEqual(t, "after the answer", "failed [s01] roster_outdated", f.describeAwaitedSites(id))
+					expectEqual(t, "after the answer", "pending [s01] ", f.describeAwaitedSites(id))
+					f.mustSubmit(&Request{Operation: &Expire{ID: id}})
+					expectEqual(t, "after the expiry", "failed [s01] roster_outdated", f.describeAwaitedSites(id))
 				})
 			}
 		}
@@ -177,15 +178,41 @@ func TestEnrollmentInASilentSiteDoesNotFailACountThatIsMet(t *testing.T) {
 	}
 }
 
-func TestRemovalInASilentSiteDoesNotFailACountThatTheOthersMeet(t *testing.T) {
-	f := newMultiSiteFixture(t, 2)
-	id := f.mustPublish(newPublish("site=s01,class=robot", func(p *Publish) { p.Threshold = Threshold{Count: 1} }))
-	f.mergeFacts("s01", newFact(id, receipt.Delivered, 1, allRobots...))
-	remaining := memberset.Of(allRobots...).Difference(memberset.Of(robot0))
-	f.answerLastMessage(SiteTargets{Site: "s01", Targets: remaining, Required: remaining}, false)
-	var symptom error
-	if state := f.describeAwaitedSites(id); state == "failed [s01] roster_outdated" {
-		symptom = fmt.Errorf("the message is %s, although %d members have it", state, remaining.Len())
+func TestRemovalInASilentSiteDoesNotFailAThresholdThatTheOthersMeet(t *testing.T) {
+	for _, threshold := range []Threshold{{Count: 1}, {PartsPerMillion: partsPerMillion / 4}} {
+		for _, isArchived := range []bool{false, true} {
+			for _, confirmsFirst := range []bool{false, true} {
+				t.Run(fmt.Sprintf("%v/archived=%t/confirmsFirst=%t", threshold, isArchived, confirmsFirst), func(t *testing.T) {
+					f := newMultiSiteFixture(t, 2)
+					id := f.mustPublish(newPublish("site=s01,class=robot", func(p *Publish) { p.Threshold = threshold }))
+					f.mergeFacts("s01", newFact(id, receipt.Applied, 1, robot0))
+					if confirmsFirst {
+						f.mergeFacts("s01", newFact(id, receipt.Delivered, 1, robot1))
+					}
+					remaining := memberset.Of(allRobots...).Difference(memberset.Of(robot0))
+					f.answerLastMessage(SiteTargets{Site: "s01", Targets: remaining, Required: remaining}, isArchived)
+					f.reloadSnapshot()
+					if !confirmsFirst {
+						f.mergeFacts("s01", newFact(id, receipt.Delivered, 1, robot1))
+					}
+					expectEqual(t, "state", "complete [] ", f.describeAwaitedSites(id))
+					expectEqual(t, "has completed_at", true, !f.mustGetStatus(id).CompletedAt.IsZero())
+					expectEqual(t, "applied only by the removed member", OutcomePending, f.mustGetStatus(id).AppliedOutcome)
+					f.mergeFacts("s01", newFact(id, receipt.Applied, 1, robot1))
+					expectEqual(t, "applied by another", OutcomeComplete, f.mustGetStatus(id).AppliedOutcome)
+				})
+			}
+		}
 	}
-	knownbug.ExpectFailure(t, "checks-1", symptom)
+}
+
+func TestRemovalInOneSilentSiteDoesNotEndTheWaitForAnother(t *testing.T) {
+	f, all := newMultiSiteFixture(t, 3), memberset.Of(allRobots...)
+	id := f.mustPublish(newPublish("site in (s01,s02),class=robot", func(p *Publish) { p.Threshold = Threshold{PartsPerMillion: partsPerMillion / 4} }))
+	f.mergeFacts("s01", newFact(id, receipt.Delivered, 1, allRobots...))
+	remaining := all.Difference(memberset.Of(robot0))
+	f.answerLastMessage(SiteTargets{Site: "s01", Targets: remaining, Required: remaining}, false)
+	expectEqual(t, "after the first answer", "pending [s01 s02] ", f.describeAwaitedSites(id))
+	f.answerLastMessage(SiteTargets{Site: "s02", Targets: all, Required: all}, false)
+	expectEqual(t, "after the second answer", "complete [] ", f.describeAwaitedSites(id))
 }

@@ -1,6 +1,9 @@
 package ledger
 
-import "cmp"
+import (
+	"cmp"
+	"slices"
+)
 
 // countRequired returns the states of the required targets that are frozen, and how many of them must confirm.
 func (e *entry) countRequired() (required Counts, thresholdCount int) {
@@ -37,18 +40,23 @@ func (r *resolution) hasCountThreshold() bool {
 	return r != nil && r.hasRevisedRules && r.threshold.Count > 0
 }
 
+// hasFinalThreshold reports whether no answer of a site can raise the number of receipts that the message needs.
+func (r *resolution) hasFinalThreshold() bool {
+	return r.hasCountThreshold() || r.canRequire() && !slices.ContainsFunc(r.unresolved, func(u unresolvedSite) bool { return u.canRequire && !u.isOutdated })
+}
+
 // countVerifiedRequired returns the states of the required targets that are known to match. isSufficient
-// means that a site has not answered, and that these targets alone can meet a threshold that is a count.
+// means that a site has not confirmed all of its own, and that these targets alone can meet a final threshold.
 func (e *entry) countVerifiedRequired() (verified Counts, isSufficient bool) {
 	r := e.progress.getResolution()
-	if !r.hasCountThreshold() || !r.canRequire() {
+	if !r.hasFinalThreshold() || !r.canRequire() {
 		return verified, false
 	}
 	verified, thresholdCount := e.countRequired()
 	for _, u := range r.unresolved {
 		if u.canRequire && r.mayHaveExcess {
 			d := e.getView().getDelivery(u.slot)
-			verified.addCounts(d.receipts.countStates(d.record.Required), -1)
+			verified.addCounts(d.receipts.countStates(d.record.Required.Difference(u.confirmed)), -1)
 		}
 	}
 	return verified, verified.Total-verified.Refused >= thresholdCount

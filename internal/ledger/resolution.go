@@ -6,6 +6,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/ledger/audit"
 	"github.com/kernwick/kernwick/internal/model/feed"
+	"github.com/kernwick/kernwick/internal/model/memberset"
 )
 
 // resolution belongs to a message that was accepted before some sites had evaluated
@@ -49,12 +50,15 @@ type unresolvedSite struct {
 	slot int
 	// canRequire means that the site may have a required target that the message lacks.
 	canRequire bool
-	// isOutdated means that the site has answered with a further optional target. It stays unverified, and is not asked again.
+	// isOutdated means that the site has answered with other targets. It stays unverified, and is not asked again.
 	isOutdated bool
-	transfer   transferCheck
+	// If both are set, only the receipts of confirmed count, and hasEveryTarget means that the answer has no further target.
+	confirmed      memberset.Set
+	hasEveryTarget bool
+	transfer       transferCheck
 }
 
-// outdatedSiteState encodes isOutdated in a snapshot, in the byte that otherwise has canRequire as 0 or 1.
+// outdatedSiteState encodes isOutdated in a snapshot, in the byte whose lowest bit is canRequire.
 const outdatedSiteState = 2
 
 // transferCheckFlag is set in that byte if a transferCheck follows.

@@ -291,10 +291,13 @@ func readResolution(reader *codec.Reader, slotCount int, getSite func(slot int) 
 			parsed.mayHaveExcess = reader.Bool()
 			continue
 		}
-		siteState := reader.Bounded(outdatedSiteState | transferCheckFlag)
+		siteState := reader.Bounded(1 | outdatedSiteState | transferCheckFlag)
 		u := unresolvedSite{site: getSite(slot), slot: slot, canRequire: siteState&1 != 0, isOutdated: siteState&outdatedSiteState != 0}
 		if siteState&transferCheckFlag != 0 {
 			u.transfer = readTransferCheck(reader)
+		}
+		if u.isOutdated && u.canRequire {
+			u.confirmed, u.hasEveryTarget = memberset.Read(reader), reader.Bool()
 		}
 		parsed.unresolved = append(parsed.unresolved, u)
 	}

@@ -43,6 +43,7 @@ func (s *state) applyRevision(stage revisionStage) {
 // migrateToRevisedRules runs once, on every voter at the same entry.
 func (s *state) migrateToRevisedRules() {
 	s.weakenGuarantees()
+	s.markUncheckedGuarantees()
 	s.recordLatestRefusals()
 	s.endUncheckedImmobilizations()
 	s.Losses = s.listLosses()

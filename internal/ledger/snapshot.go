@@ -202,13 +202,17 @@ func (r *resolution) appendTo(buffer []byte) []byte {
 		siteState := 0
 		if u.isOutdated {
 			siteState = outdatedSiteState
-		} else if u.canRequire {
-			siteState = 1
+		}
+		if u.canRequire {
+			siteState |= 1
 		}
 		if buffer = codec.AppendUint(buffer, u.slot); u.transfer.isZero() {
 			buffer = codec.AppendUint(buffer, siteState)
 		} else {
 			buffer = u.transfer.appendTo(codec.AppendUint(buffer, siteState|transferCheckFlag))
+		}
+		if u.isOutdated && u.canRequire {
+			buffer = codec.AppendBool(u.confirmed.Append(buffer), u.hasEveryTarget)
 		}
 	}
 	return buffer

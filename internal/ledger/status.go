@@ -50,6 +50,11 @@ func (e *entry) summarizeStatus(visitSite func(SiteStatus)) Status {
 	}
 	if r := current.getResolution(); r != nil {
 		status.Unresolved, status.Cause = r.describeSites(), e.findSelectionFailure(status.Required.Total)
+		for _, u := range r.unresolved {
+			if u.hasEveryTarget && status.Outcome == OutcomeComplete { // The receipts that do not count no longer explain anything.
+				status.Unresolved.Unverified = slices.DeleteFunc(status.Unresolved.Unverified, func(name string) bool { return name == u.site.name })
+			}
+		}
 	} else if e.lacksSite(e.number, current.completedAt) && status.Required.Delivered >= thresholdCount {
 		status.Cause = FailureRosterOutdated
 	}

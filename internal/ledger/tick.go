@@ -11,11 +11,21 @@ const (
 	tickDelay = 25 * time.Millisecond
 	// idleTickInterval bounds the ledger time that a cold start loses while messages exist.
 	idleTickInterval = 30 * time.Second
+	// After a cold start, the interval is the uptime divided by idleTickDivisor, so that the losses of frequent ones stay small.
+	idleTickDivisor     = 16
+	minIdleTickInterval = time.Second
 	// maxPurgeDelay bounds the batching of purges. At 150 messages a second to 60 sites, each occupies the core for about a millisecond.
 	maxPurgeDelay = 250 * time.Millisecond
 	// maxPurgedPeriod bounds the period of expiries that one command purges.
 	maxPurgedPeriod = 2 * time.Second
 )
+
+func (s *stateCore) getIdleTickInterval() lowerTime {
+	if s.History.InheritedNumber == 0 {
+		return lowerTime(idleTickInterval)
+	}
+	return min(max((s.Stamp.Lower-s.History.ResumedAt)/idleTickDivisor, lowerTime(minIdleTickInterval)), lowerTime(idleTickInterval))
+}
 
 // proposeTick commits ledger time when retention has to start or end, history to be purged, or inherited deadlines to change.
 func (r *Replica) proposeTick(now monotonic.Time) monotonic.Time {
@@ -25,7 +35,7 @@ func (r *Replica) proposeTick(now monotonic.Time) monotonic.Time {
 		return monotonic.Never
 	}
 	history := lowerTime(r.state.getSettings().GetHistory())
-	due, purgeBefore := r.state.Stamp.Lower+lowerTime(idleTickInterval), lowerTime(0)
+	due, purgeBefore := r.state.Stamp.Lower+r.state.getIdleTickInterval(), lowerTime(0)
 	if r.state.StartedThrough < r.state.LastNumber {
 		due = r.state.Stamp.Lower + lowerTime(tickDelay)
 	}

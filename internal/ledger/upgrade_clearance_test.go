@@ -68,3 +68,18 @@ func TestImmobilizationOfTheFirstReleaseDoesNotSurviveTheSecond(t *testing.T) {
 	c.runFor(2 * time.Second)
 	c.expectClearance(query, "robot-0:pending")
 }
+
+func TestGuaranteeThatTheSecondReleaseDeclaredAgainNeedsAStartAfterTheUpgrade(t *testing.T) {
+	c := newZoneCluster(t, newGuaranteedClass(time.Second))
+	c.revertToSecondRelease()
+	c.declareRobotClass(stateReader)
+	c.declareRobotClass(newGuaranteedClass(time.Second))
+	c.waitForLeader().replica.leadership.isRevisionInFlight = false
+	c.runFor(2 * time.Second)
+	c.restartRobot(robot2)
+	c.runFor(time.Minute)
+	c.closeZone("door", "")
+	c.runFor(5 * time.Second)
+	c.confirmLatestMessage(stateSender, 1, robot1, robot3)
+	c.expectClearance(zoneQuery, "robot-0:pending")
+}

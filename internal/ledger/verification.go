@@ -182,6 +182,24 @@ func (s *messageStore) revealsTarget(target *site, answer SiteTargets, rosterVer
 	return !answer.withoutRemoved(target).Targets.IsSubsetOf(s.omitReplaced(target, rosterVersion, frozen))
 }
 
+// compareAnswer returns current after the answer of the site of d, or nil if that shows a further required target which the threshold depends on.
+func (s *messageStore) compareAnswer(current *resolution, d destination, answer SiteTargets, states *receipts) *resolution {
+	frozen, hasEveryTarget := s.omitReplaced(d.site, d.rosterVersion, d.Required), !s.revealsTarget(d.site, answer, d.rosterVersion, d.Targets)
+	switch isMatch := current.matchesAnswer(d.site, answer, frozen, states); {
+	case isMatch && hasEveryTarget:
+		return current.withoutSite(d.site)
+	case isMatch:
+		return current.withVerifiedRequired(d.site)
+	case !current.mayHaveExcess || !current.hasCountThreshold() && !answer.withoutRemoved(d.site).Required.IsSubsetOf(frozen):
+		return nil
+	}
+	updated := current.withVerifiedRequired(d.site)
+	answered := &updated.unresolved[current.searchSite(d.site)]
+	answered.canRequire, answered.confirmed, answered.hasEveryTarget = true, frozen.Intersection(answer.Required), hasEveryTarget
+	answered.transfer = transferCheck{}
+	return updated
+}
+
 // isRedundant reports whether the verification of e has succeeded in every site.
 func (r *resolution) isRedundant(e *entry) bool {
 	return len(r.unresolved) == 0 && e.findSelectionFailure(int(e.requiredCount)) == ""
@@ -192,17 +210,14 @@ func (s *messageStore) verifyTargets(e *entry, target *site, answer SiteTargets)
 	current := e.progress.getResolution()
 	slot := current.unresolved[current.searchSite(target)].slot
 	d := e.getView().getDelivery(slot)
-	if !current.matchesAnswer(target, answer, s.omitReplaced(target, d.rosterVersion, d.record.Required), d.receipts) {
+	updated := s.compareAnswer(current, destination{site: target, Audience: d.record.Audience, rosterVersion: d.rosterVersion}, answer, d.receipts)
+	if updated == nil {
 		s.endResolution(e, FailureRosterOutdated)
 		return
 	}
 	s.unverified.removeEntry(e, target)
 	others := s.editProgress(e).otherSites
-	if s.revealsTarget(target, answer, d.rosterVersion, d.record.Targets) {
-		others.resolution = current.withVerifiedRequired(target)
-	} else {
-		others.resolution = current.withoutSite(target)
-	}
+	others.resolution = updated
 	if others.resolution.hasOnlyOutdatedSites() {
 		s.endResolution(e, FailureRosterOutdated)
 	} else if !others.resolution.isOpen() {

@@ -26,6 +26,9 @@ func (s *zoneRegistry) getDeclaredGuarantee(index memberset.Index) *roster.StopG
 // registerGuarantee fixes the limits of the start that a member has just registered.
 func (s *zoneRegistry) registerGuarantee(index memberset.Index) {
 	registered, declared := s.zones.getRobot(index).Guarantee, s.getDeclaredGuarantee(index)
+	if s.zones.getRobot(index).IsGuaranteeUnchecked {
+		s.zones.editRobot(index).IsGuaranteeUnchecked, registered = false, nil
+	}
 	if s.hasRevisedRules() && declared != nil && (registered == nil || *registered != *declared) {
 		s.zones.editRobot(index).GuaranteeIncarnation = s.members.states[index].Incarnation
 	}
@@ -61,6 +64,15 @@ func (s *zoneRegistry) weakenGuarantees() {
 	}
 }
 
+// markUncheckedGuarantees ends each guarantee that the second release may have withdrawn and declared again, which takes two roster versions.
+func (s *zoneRegistry) markUncheckedGuarantees() {
+	for i, robot := range s.zones.Robots {
+		if robot.Guarantee != nil && s.own.getRoster().Version >= roster.GenesisVersion+2 {
+			s.zones.editRobot(memberset.Index(i)).IsGuaranteeUnchecked = true
+		}
+	}
+}
+
 // assumeLostLimit follows a loss of history, which may have given any robot a state with a limit of up to stopTime.
 func (s *zoneRegistry) assumeLostLimit(stopTime time.Duration) {
 	if stopTime == 0 || !s.hasRevisedRules() {
@@ -88,7 +100,7 @@ func (s *zoneRegistry) setGuarantee(index memberset.Index, declared *roster.Stop
 // stands still, or Never if the robot has no guarantee. journal/zones.md has the argument.
 func (s *zoneRegistry) computeStopTime(z *zone, index memberset.Index) monotonic.Time {
 	robot, declared := s.zones.getRobot(index), s.getDeclaredGuarantee(index)
-	if robot.Guarantee == nil || declared == nil || robot.IsGuaranteeSuspended {
+	if robot.Guarantee == nil || declared == nil || robot.IsGuaranteeSuspended || robot.IsGuaranteeUnchecked {
 		return monotonic.Never
 	}
 	return s.computeValidityEnd(z.closedAt, index, max(robot.Guarantee.BrakingTime, declared.BrakingTime))

@@ -46,7 +46,7 @@ func (x *exchange) serveRoute(route *route) error {
 			return err
 		}
 		x.connections.markAuthorized(x.request.Context())
-		queryErr = cmp.Or(queryErr, x.parseCancellation())
+		queryErr = cmp.Or(queryErr, x.parseCancellation(), x.checkCallTime())
 		if route.isPublish() && !x.isCancellation {
 			if err := x.admitPublish(); err != nil {
 				return err

@@ -59,3 +59,13 @@ func (x *exchange) requireLedgerTimes(sites ...string) (ledgerTimes, error) {
 	problem.LedgerTimes = readings.Encode()
 	return times, problem
 }
+
+// maxCallTime is in the year 5138. A ledger returns a leading time to other clients, whose JSON numbers may have only 53 bits.
+const maxCallTime uint64 = 1e14
+
+func (x *exchange) checkCallTime() error {
+	if callID := x.request.Header.Get(client.CallIDHeader); client.ParseCallTime(callID) > maxCallTime {
+		return newProblem(http.StatusBadRequest, client.CallIDHeader, callID, "must have a time in Unix milliseconds, at most %d", maxCallTime)
+	}
+	return nil
+}

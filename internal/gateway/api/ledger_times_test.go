@@ -134,3 +134,10 @@ func TestDelayedCallWithoutLedgerTimesUndoesNoLaterChange(t *testing.T) {
 		t.Run(id, func(t *testing.T) { knownbug.ExpectFailure(t, id, symptom) })
 	}
 }
+
+func TestCallTimeInAnotherUnitIsRefused(t *testing.T) {
+	_, gateway := startFleet(t)
+	for _, callTime := range []int64{time.Now().UnixMicro(), time.Now().UnixNano()} {
+		gateway.sendRequest("DELETE /v1/members/"+robot0, "", client.CallIDHeader, fmt.Sprintf("unixms.%d.a", callTime)).checkProblem(http.StatusBadRequest, client.CallIDHeader)
+	}
+}
