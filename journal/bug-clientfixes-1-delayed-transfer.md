@@ -27,6 +27,11 @@ Those fixes left a clock whose lead exceeds the time from its call to the later 
 - **Cost:** one more round trip to the leader, and a second upload of the body, for each change of members, settings or voters. A wrong clock no longer costs a second commit.
 - **Tests:** `internal/ledger/call_reading_test.go`, and `ledger_times_test.go` in `client` and `internal/gateway/api`. `TestDelayedCallWithoutLedgerTimesUndoesNoLaterChange` is the expected failure.
 
+## A time in another unit
+
+A model tester noted that one refused call with nanoseconds in its ID raised a minimum above 2^53 for good, which a JavaScript client cannot repeat.
+The gateway now answers 400 above 10^14. `TestCallTimeInAnotherUnitIsRefused` shows it.
+
 ## Status
 
 Fixed for the Go client, the command line and every client that sends the header, once the gateways and voters are upgraded. Other clients keep [REVIEW-2](bug-review-2-delayed-member-change.md).

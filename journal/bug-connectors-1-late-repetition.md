@@ -9,3 +9,7 @@ A model tester of the connectors found it twice: a publish was delivered again a
 - **Cost:** A publish with an unknown outcome is no longer completed by the sender's next one. A new ledger operation.
 - **Still open:** Until the gateways and all voters of the site are upgraded, the client repeats as before. Refusing instead would stop senders and feeds during an upgrade.
 - **Tests:** `TestCancelledCallNeverTakesEffect`, `TestUnresolvedCallIsNeitherExecutedLaterNorBlocksItsScope`, `TestRetryOfAnUnresolvedReleaseSucceeds`, `TestOnlyAFinalRejectionHoldsForACallOfAnotherProcess`
+
+## Status
+
+Fixed once the gateways and voters are upgraded. Before that, an earlier release offers no cancellation: the client can only repeat the call, let it overtake later ones, or stop the sender. Fixes left to try: none known.

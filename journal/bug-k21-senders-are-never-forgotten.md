@@ -50,3 +50,8 @@ A model review that did not write the arguments tried to refute them.
 
 **The argument about the purge holds.** A device that has applied nothing needs a notice for each name. The 507 precedes acceptance, so it breaks no promise of the brief.
 It does not cover names whose messages every target has applied, as stated above.
+
+## Status
+
+Two attempts failed, and it is proved for names whose messages a target has not applied, as in the expected failure.
+Fixes left to try: freeing the names whose messages every target has applied. That needs a new device message, and would not make the expected failure pass.

@@ -20,11 +20,19 @@ A ledger of bounded size has the same state after two long enough histories, of 
 Without any ID, as from `curl`, one earlier command suffices. Refusing in both would refuse every command of such a client from then on, closures included, so no closure of it could be confirmed.
 Only unbounded memory, or a time in the request, separates the two.
 
-## Model review
+## Proposals of a model review
 
-A model review that did not write the argument ran nothing for it, so its proposals are untested.
+A model review noted that closures and publishes need not be refused, but only commands that can clear a zone or revive a key. A developer weighed these options, and built only the first.
 
-**The histories are equal without an ID, but the conclusion is not proved.** Closures and publishes need not be refused. These fixes are left to try:
+| Option | Result |
+|---|---|
+| Date calls by the ledger | [Built](bug-clientfixes-1-delayed-transfer.md#fourth-fix-the-ledgers-time-instead-of-wall-clocks). It covers every client that sends the header. |
+| Require that header for those commands | It is the only complete fix, because a delayed first copy equals a new call. But no released client could then immobilize a robot or remove a stolen key, so a silent robot would stall its zone. |
+| Refuse them only soon after a contrary change | A longer delay still passes. A robot has usually just moved when it fails, so its immobilization would be refused when it is needed. |
+| Answer the first such call with 503, and accept its repetition | A client that retries has left a copy for each gateway, and the second delayed copy would pass. One that does not retry is protected, but fails in plain use. |
+| Keep their IDs for good | It covers only a second copy that is delayed past 16,384 commands, and not a first one. The record has no bound, since a script may renew immobilizations, and a bound would end in refusing them. |
 
-- Require a call time only for commands that can clear a zone or revive a key: an immobilization, a removal as off site, and the enrollment of a removed key. That breaks no promise of the brief, but needs an upgrade step for scripts.
-- Keep the IDs of those commands on disk. They are rare, and no promise bounds that record. This covers a second copy, and not a delayed first one.
+## Status
+
+Fixed for clients that send `Kernwick-Ledger-Times`. For others, proved that no complete fix keeps released clients working.
+Fixes left to try: requiring the header, with an upgrade step for every client; the last two options, which only narrow the trigger.
