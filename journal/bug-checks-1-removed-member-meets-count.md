@@ -10,6 +10,7 @@
 - **Second fix:** that failure also hit a count which the site's other members met, as in random seed 7200578. The answer now leaves out only the receipts of the members that it lacks, at both levels.
   A percentage keeps the number that the frozen targets need, which is never too low unless the answer has a further required member. That still fails it.
   Such a message now stays `pending` while the others can meet it, and lists the site as unverified until they have. The seed had two violations before, and has none.
+- **Changed checks:** `TestReceiptOfARemovedMemberMeetsNoPartialThreshold` and `TestReceiptOfAFormerMatchCannotMeetAPartialThreshold` expect `pending` while the others can meet the threshold, and `failed` once they cannot.
 - **Tests:** `TestReceiptOfAMemberRemovedBeforeThePublishMeetsNoCount`, `TestReceiptOfARemovedMemberMeetsNoPartialThreshold`, `TestRemovalInASilentSiteDoesNotFailAThresholdThatTheOthersMeet`, `TestRemovalInOneSilentSiteDoesNotEndTheWaitForAnother`.
 
 ## Status
