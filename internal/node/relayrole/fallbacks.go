@@ -1,6 +1,7 @@
 package relayrole
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
@@ -12,20 +13,33 @@ import (
 // fallbacksName names the log, and its only value, in which a relay keeps the last fallback gateways that it has received.
 const fallbacksName = "fallbacks"
 
-// openFallbacks returns the stored fallback gateways, or configured if there are none.
+// encodeFallbacks includes configured, so that a later edit of the configuration takes precedence over received.
+func encodeFallbacks(configured []wire.RelayAddress, received wire.RelayList) []byte {
+	return received.Append(wire.RelayList{Relays: configured}.Append(nil))
+}
+
+func decodeFallbacks(configured []wire.RelayAddress, data []byte) (fallbacks []wire.RelayAddress, err error) {
+	if received, isUnedited := bytes.CutPrefix(data, wire.RelayList{Relays: configured}.Append(nil)); isUnedited {
+		err = wire.Handle(received, wire.ReadRelayList, func(list wire.RelayList) error {
+			fallbacks = list.Relays
+			return nil
+		})
+	}
+	if len(fallbacks) == 0 {
+		return configured, err
+	}
+	return fallbacks, err
+}
+
+// openFallbacks returns the stored fallback gateways, or configured if none apply.
 func openFallbacks(config store.Config, configured []wire.RelayAddress) (*namedlog.Log, []wire.RelayAddress, error) {
 	config.Name = fallbacksName
 	log, stored, err := namedlog.Open(config)
 	if err != nil || len(stored) == 0 {
 		return log, configured, err
 	}
-	fallbacks := configured
-	if err := wire.Handle(stored[len(stored)-1], wire.ReadRelayList, func(list wire.RelayList) error {
-		if len(list.Relays) > 0 {
-			fallbacks = list.Relays
-		}
-		return nil
-	}); err != nil {
+	fallbacks, err := decodeFallbacks(configured, stored[len(stored)-1])
+	if err != nil {
 		return nil, nil, errors.Join(fmt.Errorf("stored fallback gateways: %w", err), log.Close())
 	}
 	return log, fallbacks, nil
