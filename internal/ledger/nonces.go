@@ -3,6 +3,8 @@ package ledger
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"reflect"
+	"slices"
 
 	"github.com/kernwick/kernwick/internal/model/codec"
 )
@@ -51,19 +53,26 @@ func (s *siteTable) getNonceClass(request *Request) nonceClass {
 	}
 }
 
+// nonceFields is the part of a Request that the second release hashes, whose encoding includes both zero times.
+// It must never change, or the copies of a call would get different nonces during an upgrade.
+type nonceFields struct {
+	Caller    string `cbor:"2,keyasint,omitempty"`
+	ArrivedAt Time   `cbor:"43,keyasint"`
+	IssuedAt  Time   `cbor:"51,keyasint"`
+}
+
 // ComputeNonce returns the Request.Nonce that all copies of one call of a client share,
 // whichever gateway they pass. The same callID with another request is another call.
 func ComputeNonce(callID string, request *Request) uint64 {
-	content := *request
-	content.TokenID = ""
-	content.Nonce, content.IssuedAt, content.ArrivedAt = 0, Time{}, Time{}
-	content.ArrivalSpan, content.CallTime, content.CallReading = 0, 0, Time{}
-	if content.AsPublish() != nil {
-		publish := *content.AsPublish()
+	operation := request.Operation
+	if request.AsPublish() != nil {
+		publish := *request.AsPublish()
 		publish.ResendAnswers = nil
-		publish.Payload, publish.Resolved, publish.PublisherID, content.Operation = nil, nil, 0, &publish
+		publish.Payload, publish.Resolved, publish.PublisherID, operation = nil, nil, 0, &publish
 	}
-	digest := sha256.Sum256(append(codec.AppendBytes(nil, callID), encodeCBOR(&content)...))
+	content := encodeCBOR(&nonceFields{Caller: request.Caller})
+	content[0]++ // The count of pairs includes the operation, as in Request.MarshalCBOR.
+	digest := sha256.Sum256(slices.Concat(codec.AppendBytes(nil, callID), content, encodedKeys[reflect.TypeOf(operation)], encodeCBOR(&operation)))
 	return max(binary.LittleEndian.Uint64(digest[:]), 1)
 }
 
