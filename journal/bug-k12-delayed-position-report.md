@@ -29,6 +29,8 @@ A feed that echoes the last `ledger_time` has none for its first report. If that
 - **Fix:** under the revised rules, a source's request without `as_of` counts as arbitrarily old once that source has sent a `ledger_time`. It renews nothing, and lapses each position that it changes. The answer has `as_of_missing`.
 - **Rejected:** a 422, since such a feed would never get its first `ledger_time`; ending the requirement after some seconds of reports without the field, since a restarted feed behind a slow proxy sends just those;
   counting the Go client's estimates, since that client never omits the field, and one `members move` would change the rules for its token.
+- **Regression:** the first version dated such a request in the unknown past, so a delayed earlier report with `as_of` replaced it and cleared a zone. A rerun of a model tester's script showed that.
+  The request now keeps its time for the order (`TestDelayedReportWithAsOfCannotUndoANewerOneWithout`).
 - **Cost:** after a feed's restart, the robots that have moved block until its second report. A feed that stops sending `as_of` needs another `source`.
 - **Tests:** `TestDelayedFirstReportOfAFeedWithAsOfClearsNoZone`, `TestReportWithoutAsOfRenewsNothingOfAFeedThatHasSentIt`, `TestSourceThatHasSentAsOfGetsNoValidPositionWithoutIt`.
 

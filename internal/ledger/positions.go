@@ -36,6 +36,8 @@ type incomingReport struct {
 	// isSequenced means that the source_sequence exceeds every earlier one of the source.
 	isSequenced bool
 	isRenewal   bool
+	// lacksAsOf means that the report may be arbitrarily older than IssuedAt. It may also be as new, so it still overtakes earlier reports.
+	lacksAsOf bool
 }
 
 func (r *incomingReport) getLatestArrival() upperTime {
@@ -46,7 +48,7 @@ func (r *incomingReport) getLatestArrival() upperTime {
 // The order of arrival does not tell, because a proxy can delay either. The as_of of one source never decreases, unless it is an estimate.
 func (r *incomingReport) mayPrecede(isSameSource bool, issuedAt, arrivedAt upperTime) bool {
 	isOrderedBySource := isSameSource && (r.isSequenced || r.IssuedAt > issuedAt && !r.IssuedAt.isEstimate() && !issuedAt.isEstimate())
-	return arrivedAt != 0 && isOvertaken(r.IssuedAt, arrivedAt) && !isOrderedBySource
+	return arrivedAt != 0 && (r.lacksAsOf || isOvertaken(r.IssuedAt, arrivedAt) && !isOrderedBySource)
 }
 
 // mergeReport gives stored the source and the deadline of incoming, unless that may be older, and reports whether it did.
@@ -55,7 +57,7 @@ func (s *siteTable) mergeReport(stored *positionReport, incoming incomingReport)
 	issuedAt := max(stored.IssuedAt, incoming.IssuedAt)
 	lastArrival, namedAt := stored.IssuedAt+stored.ArrivalDelay, stored.NamedAt
 	isLastToName := !incoming.mayPrecede(incoming.Source == stored.Source && stored.ContestedAt == 0, stored.IssuedAt, namedAt)
-	isCurrent = !incoming.precedes(stored) && (incoming.isRenewal || isLastToName)
+	isCurrent = !incoming.lacksAsOf && !incoming.precedes(stored) && (incoming.isRenewal || isLastToName)
 	switch {
 	case isCurrent:
 		*stored = incoming.positionReport
@@ -64,6 +66,8 @@ func (s *siteTable) mergeReport(stored *positionReport, incoming incomingReport)
 		stored.Source, stored.ContestedAt, stored.Deadline = incoming.Source, 0, incoming.Deadline
 	case incoming.Source != stored.Source:
 		stored.Source, stored.ContestedAt, stored.Deadline = incoming.Source, lastArrival, min(stored.Deadline, incoming.Deadline)
+	case incoming.lacksAsOf:
+		stored.Deadline = min(stored.Deadline, incoming.Deadline)
 	case stored.ContestedAt != 0 && incoming.IssuedAt > stored.ContestedAt:
 		stored.ContestedAt, stored.Deadline = 0, min(incoming.Deadline, incoming.IssuedAt+incoming.sourceTTL)
 	case incoming.getLatestArrival() >= stored.IssuedAt:
@@ -126,13 +130,10 @@ func (s *state) setPositions(request *Request, batch *SetPositions) *Error {
 		return err
 	}
 	issuedAt := s.getIssueTime(request)
-	if s.lacksRequiredAsOf(request, batch) {
-		issuedAt = unknownPast
-	}
 	source.RequiresAsOf = source.RequiresAsOf || s.hasRevisedRules() && request.hasAsOf() && !request.IssuedAt.Upper.isEstimate()
 	report := positionReport{Source: sourceName, IssuedAt: issuedAt, Deadline: issuedAt + upperTime(source.chooseTTL(batch))}
 	report.ArrivalDelay = s.convertTime(cmp.Or(request.ArrivedAt, request.IssuedAt)) - issuedAt
-	incoming := incomingReport{positionReport: report, arrivalSpan: upperTime(request.ArrivalSpan)}
+	incoming := incomingReport{positionReport: report, arrivalSpan: upperTime(request.ArrivalSpan), lacksAsOf: s.lacksRequiredAsOf(request, batch)}
 	incoming.isSequenced = batch.SourceSequence != nil && *batch.SourceSequence > source.Sequence
 	updated := source.withBatch(batch, s.Stamp.Upper)
 	if batch.TTL != nil && s.hasRevisedRules() {
@@ -234,7 +235,7 @@ func (s *memberRegistry) reportPosition(index memberset.Index, zones []string, r
 	hasMoved := s.moveMember(index, zones, caller)
 	lastArrival := max(member.Report.IssuedAt+member.Report.ArrivalDelay, member.Report.NamedAt)
 	switch isCurrent := s.mergeReport(&member.Report, report); {
-	case isCurrent, !hasMoved && member.ContradictedAt != 0 && report.IssuedAt > member.ContradictedAt:
+	case isCurrent, !hasMoved && !report.lacksAsOf && member.ContradictedAt != 0 && report.IssuedAt > member.ContradictedAt:
 		member.IsPositionContradicted, member.ContradictedAt = false, 0
 	case hasMoved:
 		member.IsPositionContradicted = true

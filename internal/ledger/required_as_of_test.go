@@ -43,3 +43,15 @@ func TestAsOfOfTheGoClientOrOfAnotherSourceIsNotRequired(t *testing.T) {
 	f.submitRobot1Report("feed", "z1", Time{})
 	f.expectClearance(query, "clear")
 }
+
+func TestDelayedReportWithAsOfCannotUndoANewerOneWithout(t *testing.T) {
+	f, query := newUpgradedFixture(t)
+	f.elapsed += time.Second
+	f.submitRobot1Report("feed", "z1", f.readTime().AsReading())
+	asOf := f.readTime().AsReading()
+	f.submitRobot1Report("feed", "z0", Time{})
+	f.submitRobot1Report("feed", "z1", asOf)
+	f.expectClearance(query, "positions_stale robot-1:positions_stale")
+	f.submitRobot1Report("feed", "z1", Time{})
+	f.expectClearance(query, "positions_stale robot-1:positions_stale")
+}
