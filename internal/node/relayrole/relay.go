@@ -185,7 +185,8 @@ func (r *relayRole) Advance(now monotonic.Time) monotonic.Time {
 // applyRosters ends the links of removed members and tells devices about changed relays.
 func (r *relayRole) applyRosters(now monotonic.Time) {
 	if r.fallbackVersion != r.overlay.GetReceivedFallbackVersion() {
-		r.fallbackFiles.Put(fallbacksName, r.overlay.GetFallbacks(r.host.Config().Credentials.Certificate.Site).Append(nil))
+		config := r.host.Config()
+		r.fallbackFiles.Put(fallbacksName, encodeFallbacks(config.Relays, r.overlay.GetFallbacks(config.Credentials.Certificate.Site)))
 	}
 	r.directoryGeneration, r.fallbackVersion = r.directory.Generation(), r.overlay.GetReceivedFallbackVersion()
 	r.devices.relayLists.updateLists(now, r.directory.Rosters(), r.overlay.GetFallbacks)
