@@ -11,8 +11,8 @@ import (
 
 // linkState is all that the choice of the primary knows of a link. It is zero without one.
 type linkState struct {
-	isResponsive, isBusy   bool
-	latestRTT, smoothedRTT time.Duration
+	isResponsive, isBusy, isLossy bool
+	latestRTT, smoothedRTT        time.Duration
 }
 
 // candidate is a relay that the node may use.
@@ -24,6 +24,19 @@ type candidate struct {
 	monitor Monitor
 	// missingSince is when the dialed candidate became or was first seen unresponsive, or 0.
 	missingSince monotonic.Time
+	dialHistory
+}
+
+// dialHistory is the part of a candidate that remains while it is not dialed.
+type dialHistory struct {
+	// rank is the index in the result of Rank.
+	rank int
+	// hasTimedOut excludes the candidate from dialing until every other one has been dialed too.
+	hasTimedOut bool
+	// nextProbeAt is the earliest time of the next probe, or 0 if there was none since the primary was fresh.
+	nextProbeAt monotonic.Time
+	// demotedUntil ranks the candidate after the other relays of its site.
+	demotedUntil monotonic.Time
 	// suspendedUntil excludes the candidate from dialing after a dial has timed out.
 	suspendedUntil monotonic.Time
 	// rotatedUntil excludes a former primary that was stale, as long as another relay is responsive and the primary is not fresh.
@@ -36,7 +49,7 @@ func (c *candidate) observeLink(current *link.Link) {
 		c.link, c.linkState, c.monitor = current, linkState{}, Monitor{}
 	}
 	if current != nil {
-		c.linkState = linkState{isResponsive: current.IsResponsive(), isBusy: current.IsBusy(), latestRTT: current.LatestRTT(), smoothedRTT: current.RTT()}
+		c.linkState = linkState{isResponsive: current.IsResponsive(), isBusy: current.IsBusy(), isLossy: current.IsLossy(), latestRTT: current.LatestRTT(), smoothedRTT: current.RTT()}
 	}
 }
 

@@ -63,7 +63,7 @@ func (c *choice) choosePrimary(now monotonic.Time, timeoutExtension time.Duratio
 	switch successor := c.selectSuccessor(now, timeoutExtension); {
 	case successor != nil:
 		return successor
-	case shouldReturn:
+	case shouldReturn, fresh != nil && c.primary.isLossierThan(now, fresh) && !fresh.isSlowerThan(now, c.primary):
 		return fresh
 	case c.isProvisional && standby != nil && !standby.isFallback() && !standby.isSlowerThan(now, c.primary):
 		// After a power cut of the site, a fallback has yet to copy the whole feed from these relays.

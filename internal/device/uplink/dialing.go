@@ -33,10 +33,18 @@ func (c dialCounts) allowsDial(next *candidate) bool {
 	return c.usable+c.pending < connectedRelayCount+c.overdue && c.pending+c.overdue < maxParallelDials
 }
 
+// needsCreditOf reports whether next is demoted, and holds the credit for which the dial to its replacement waits.
+func (c dialCounts) needsCreditOf(now monotonic.Time, next *candidate, hasCredit bool) bool {
+	return !hasCredit && c.pending > 0 && now < next.demotedUntil
+}
+
 // updateDialed dials the primary, and relays in order of preference until two
 // are usable. It returns when the decision must be made again.
 func (s *Selector) updateDialed(now monotonic.Time) monotonic.Time {
 	s.cancelRotations(now)
+	if s.isDialPassComplete(now) {
+		s.restartDialPass()
+	}
 	deadline := monotonic.Never
 	var counts dialCounts
 	// A primary of low rank counts too: a third link would take a share of its window.
@@ -50,11 +58,14 @@ func (s *Selector) updateDialed(now monotonic.Time) monotonic.Time {
 		if isNeeded && next.missingSince == 0 && !next.isResponsive {
 			isNeeded = counts.allowsDial(next)
 		}
-		if !isNeeded && next != s.primary {
+		if counts.needsCreditOf(now, next, hasCredit) {
+			isNeeded = false
+		}
+		if !isNeeded && !s.isPrimaryOrProbed(next) {
 			if dialableAt := next.getDialableTime(); counts.usable < connectedRelayCount && dialableAt > now {
 				deadline = min(deadline, dialableAt)
 			}
-			*next = candidate{relay: next.relay, suspendedUntil: next.suspendedUntil, rotatedUntil: next.rotatedUntil}
+			*next = candidate{relay: next.relay, dialHistory: next.dialHistory}
 			continue
 		}
 		s.dialed = append(s.dialed, next)
@@ -81,7 +92,9 @@ func (s *Selector) updateDialed(now monotonic.Time) monotonic.Time {
 		}
 	}
 	s.config.Pool.Update(now, &s.dialSet, s.targets)
-	if counts.usable < connectedRelayCount && counts.pending+counts.overdue >= maxParallelDials && s.hasUndialed(now) {
+	if counts.usable >= connectedRelayCount {
+		s.restartDialPass()
+	} else if counts.pending+counts.overdue >= maxParallelDials && s.hasUndialed(now) {
 		s.suspendOverdueDials(now)
 		deadline = min(deadline, now.Add(dialGrace))
 	}
@@ -93,7 +106,26 @@ func (s *Selector) isDialable(now monotonic.Time, next *candidate) bool {
 	if primary := s.primary; next.isFallback() && primary != nil && primary.isFallback() && primary.isResponsive && primary.isBusy {
 		return false
 	}
-	return now >= next.getDialableTime()
+	return now >= next.getDialableTime() && !next.hasTimedOut
+}
+
+func (s *Selector) isPrimaryOrProbed(c *candidate) bool { return c == s.primary || c == s.probed }
+
+func (s *Selector) isDialPassComplete(now monotonic.Time) bool {
+	return !slices.ContainsFunc(s.candidates, func(c *candidate) bool { return c.isUndialed() && s.isDialable(now, c) })
+}
+
+func (s *Selector) restartDialPass() {
+	for _, other := range s.candidates {
+		other.hasTimedOut = false
+	}
+}
+
+func (c *candidate) isUndialed() bool { return c.link == nil && c.missingSince == 0 }
+
+// getDialDuration returns for how long a dial that began at startedAt has lasted, without its wait for this node's rate limit.
+func (s *Selector) getDialDuration(now, startedAt monotonic.Time, dialed *candidate) time.Duration {
+	return now.Sub(max(startedAt, s.config.Pool.GetFirstRequestTime(now, dialed.relay.Name)))
 }
 
 func (c *candidate) getDialableTime() monotonic.Time { return max(c.suspendedUntil, c.rotatedUntil) }
@@ -110,13 +142,14 @@ func (s *Selector) cancelRotations(now monotonic.Time) {
 
 func (s *Selector) hasUndialed(now monotonic.Time) bool {
 	return slices.ContainsFunc(s.candidates, func(c *candidate) bool {
-		return now >= c.getDialableTime() && c.link == nil && c.missingSince == 0
+		return now >= c.getDialableTime() && c.isUndialed()
 	})
 }
 
 func (s *Selector) suspendOverdueDials(now monotonic.Time) {
 	for _, dialed := range s.dialed {
-		if dialed.missingSince != 0 && now.Sub(dialed.missingSince) >= dialTimeout {
+		if dialed.missingSince != 0 && s.getDialDuration(now, dialed.missingSince, dialed) >= dialTimeout {
+			dialed.hasTimedOut = true
 			// Jitter is not needed: nodes rank relays differently and start at different times.
 			dialed.suspendedUntil = now.Add(min(dialCoolDown, time.Duration(len(s.candidates))*dialTimeout/maxParallelDials))
 		}

@@ -29,6 +29,8 @@ type Monitor struct {
 	answeredPollAt monotonic.Time
 	age, usualAge  time.Duration
 	peerCurrentAt  monotonic.Time
+	// requiredCurrentAt is 0, or a time at which the relay must have been current to be fresh.
+	requiredCurrentAt monotonic.Time
 }
 
 // GetNextPollTime returns when the next poll is due. The answer to a deferred
@@ -90,8 +92,15 @@ func (m *Monitor) PeerCurrentAt() monotonic.Time { return m.peerCurrentAt }
 // IsFresh reports whether the relay answers promptly and follows the ledger as closely as it usually does.
 func (m *Monitor) IsFresh(now monotonic.Time) bool {
 	isLate := m.unansweredSince != 0 && now.Sub(m.unansweredSince) > staleMargin
-	return m.answeredPollAt != 0 && !isLate && m.age <= m.usualAge+staleMargin
+	return m.answeredPollAt != 0 && !isLate && !m.isBehind()
 }
+
+// isBehind reports whether the last answer shows that the relay does not follow the ledger.
+func (m *Monitor) isBehind() bool {
+	return m.age > m.usualAge+staleMargin || m.requiredCurrentAt != 0 && m.getRelayCurrentAt() < m.requiredCurrentAt
+}
+
+func (m *Monitor) getRelayCurrentAt() monotonic.Time { return m.answeredPollAt.Add(-m.age) }
 
 // getUnansweredTime returns the age of the oldest poll since the last answer, or 0.
 func (m *Monitor) getUnansweredTime(now monotonic.Time) time.Duration {

@@ -22,7 +22,7 @@ type Config struct {
 	Name         string
 	Pool         *dial.Pool
 	PollInterval time.Duration
-	// AcceptsAlerts is set on a leaf. See link.Link.AlertedAt.
+	// AcceptsAlerts is set on a leaf. See link.Link.AlertedAt. It also enables the prober, for which a relay has gossip.
 	AcceptsAlerts bool
 	SendPoll      func(relay *link.Link, token uint64)
 	// HandlePrimaryChange reports a new primary. Either link may be nil, and previous may be closed.
@@ -33,6 +33,7 @@ type Config struct {
 type Selector struct {
 	config Config
 	choice
+	prober
 	// candidates is in order of preference.
 	candidates          []*candidate
 	dialSet             dial.Set
@@ -58,13 +59,13 @@ func (s *Selector) SetRelays(relays []wire.RelayAddress) {
 		if s.candidates[i] == nil {
 			s.candidates[i] = &candidate{}
 		}
-		s.candidates[i].relay = relay
+		s.candidates[i].relay, s.candidates[i].rank = relay, i
 	}
 	s.dialed = slices.DeleteFunc(s.dialed, func(dialed *candidate) bool { return !slices.Contains(s.candidates, dialed) })
 	if !slices.Contains(s.candidates, s.primary) {
 		s.primary = nil
 	}
-	s.deadline = 0
+	s.probed, s.deadline = nil, 0
 }
 
 // Primary returns the link to the primary relay, or nil.
@@ -80,6 +81,10 @@ func (s *Selector) HandleLinkChange() { s.deadline = 0 }
 func (s *Selector) HandleStatus(now monotonic.Time, relay *link.Link, status wire.Status) {
 	for _, dialed := range s.dialed {
 		if dialed.link == relay {
+			// A first answer sets the usual age, so a relay that was cut off together with the primary would count as fresh.
+			if dialed.monitor.answeredPollAt == 0 && s.primary != nil && s.primary.monitor.isBehind() {
+				dialed.monitor.requiredCurrentAt = s.primary.monitor.getRelayCurrentAt().Add(staleMargin)
+			}
 			dialed.monitor.HandleStatus(now, status)
 			s.currentAt, s.deadline = max(s.currentAt, dialed.monitor.PeerCurrentAt()), 0
 		}
@@ -102,8 +107,17 @@ func (s *Selector) Advance(now monotonic.Time) monotonic.Time {
 		return s.deadline
 	}
 	s.refreshLinks()
-	s.setPrimary(now, s.choosePrimary(now, s.config.Pool.LocalLag().GetTimeoutExtension(now)))
+	timeoutExtension := s.config.Pool.LocalLag().GetTimeoutExtension(now)
+	s.demoteLossyRelays(now)
+	s.setPrimary(now, s.choosePrimary(now, timeoutExtension))
+	s.sortCandidates(now)
+	if s.config.AcceptsAlerts {
+		s.updateProbe(now, timeoutExtension)
+	}
 	s.deadline = s.updateDialed(now)
+	if s.probed != nil {
+		s.deadline = min(s.deadline, now.Add(health.SearchPollInterval))
+	}
 	s.refreshLinks()
 	s.sendPolls(now)
 	return s.deadline

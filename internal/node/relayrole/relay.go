@@ -60,6 +60,7 @@ type relayRole struct {
 	fallbackVersion     uint64
 	tickInterval        time.Duration
 	tickTimer           monotonic.PeriodicTimer
+	partition           partitionState
 }
 
 func openRelayRole(now monotonic.Time, host engine.Host) (*relayRole, error) {
@@ -68,6 +69,7 @@ func openRelayRole(now monotonic.Time, host engine.Host) (*relayRole, error) {
 	role := &relayRole{host: host, tickInterval: relayTickInterval, deviceClocks: map[string]*deviceClocks{}}
 	endpoint := host.OpenEndpoint(now, role)
 	endpoint.AcceptLinks()
+	role.partition.endpoint = endpoint
 	pool := dial.NewPool(endpoint)
 	var err error
 	if role.directory, err = directory.Open(self, config.Rosters, host.GetStoreConfig()); err != nil {
@@ -171,6 +173,7 @@ func (r *relayRole) Advance(now monotonic.Time) monotonic.Time {
 		r.router.Tick(now)
 		r.replicator.Tick(now)
 		r.payloads.Tick(now)
+		r.updatePartition(now)
 	}
 	r.replicator.ForwardReceipts(now)
 	deadline := min(r.tickTimer.Deadline(), r.router.Advance(now), r.unlisted.Advance(now), r.directory.Advance(now))

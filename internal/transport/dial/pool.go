@@ -46,6 +46,11 @@ func (p *Pool) FindUsable(name string) *link.Link {
 // HasLinkCredit reports whether a dial can succeed now. See link.Endpoint.HasLinkCredit.
 func (p *Pool) HasLinkCredit() bool { return p.endpoint.HasLinkCredit() }
 
+// GetFirstRequestTime is link.Endpoint.GetFirstRequestTime.
+func (p *Pool) GetFirstRequestTime(now monotonic.Time, name string) monotonic.Time {
+	return p.endpoint.GetFirstRequestTime(now, name)
+}
+
 // LocalLag returns the score of this node's own lateness.
 func (p *Pool) LocalLag() *health.LocalLag { return p.endpoint.LocalLag() }
 

@@ -52,6 +52,9 @@ func (a *answeredInitiators) add(now monotonic.Time, added initiator) bool {
 // AcceptLinks makes a relay answer handshake requests. It is a separate call so that a device does not link the responder.
 func (e *Endpoint) AcceptLinks() { e.answerRequest = e.handleRequest }
 
+// IgnoreLeafRequests sets whether the handshake requests of leaves go unanswered.
+func (e *Endpoint) IgnoreLeafRequests(isIgnored bool) { e.ignoresLeafRequests = isIgnored }
+
 func (e *Endpoint) handleRequest(now monotonic.Time, source path, data []byte) {
 	if e.self.Role == identity.Leaf || e.isClosed {
 		e.countDrop(DropRejected)
@@ -77,6 +80,10 @@ func (e *Endpoint) handleRequest(now monotonic.Time, source path, data []byte) {
 		requiredLevel += gatewayReplyReserve
 	}
 	isLeaf := request.Peer.Certificate.Role == identity.Leaf
+	if isLeaf && e.ignoresLeafRequests {
+		e.countDrop(DropRejected)
+		return
+	}
 	if isLeaf && e.quota.HandshakeCount <= 0 || e.handshakeTokens.Level(now) < requiredLevel ||
 		!e.answered.add(now, initiator{request.Peer.Certificate.Name, source.address}) {
 		e.countDrop(DropOverloaded)

@@ -43,6 +43,8 @@ type dialer struct {
 	backoff time.Duration
 	// waitingSince is when a shared limit first postponed the next request, or 0.
 	waitingSince monotonic.Time
+	// firstRequestAt is when the first request since the reset of backoff was sent.
+	firstRequestAt monotonic.Time
 
 	attempt   *handshake.Attempt
 	id        handshake.ConnectionID
@@ -53,6 +55,20 @@ type dialer struct {
 
 func (d *dialer) canRepeatRequest(now monotonic.Time) bool {
 	return d.attempt != nil && now.Sub(d.createdAt) <= requestRepeatPeriod
+}
+
+func (d *dialer) isFirstRequest() bool { return d.backoff <= minDialInterval }
+
+// GetFirstRequestTime returns when the dial to name sent its first request, now while a rate limit postpones that, or 0.
+func (e *Endpoint) GetFirstRequestTime(now monotonic.Time, name string) monotonic.Time {
+	p := e.peers[name]
+	switch {
+	case p == nil:
+		return 0
+	case p.dialer.startedAt != 0 && p.dialer.waitingSince != 0 && p.dialer.isFirstRequest():
+		return now
+	}
+	return p.dialer.firstRequestAt
 }
 
 func (p *peer) startDialing(now monotonic.Time) {
@@ -101,6 +117,9 @@ func (p *peer) sendRequest(now monotonic.Time) {
 	if !p.waitForOutageTurn(now) || !p.takeRequestToken(now) {
 		return
 	}
+	if d.isFirstRequest() {
+		d.firstRequestAt = now
+	}
 	p.scheduleRequest(now)
 	if !d.canRepeatRequest(now) {
 		p.discardAttempt()
@@ -145,7 +164,7 @@ func (p *peer) takeRequestToken(now monotonic.Time) bool {
 		return true
 	}
 	requiredLevel := int64(1)
-	if p.dialer.backoff > minDialInterval {
+	if !p.dialer.isFirstRequest() {
 		requiredLevel += leafRequestBurst / 2
 	}
 	if e.handshakeTokens.Level(now) < requiredLevel {

@@ -51,6 +51,7 @@ type flight struct {
 	// bytesSinceOutage sums the cost of the packets that were acknowledged after the last outage, if hadOutage.
 	bytesSinceOutage int64
 	hadOutage        bool
+	lossScore        lossScore
 }
 
 func (f *flight) getNextNumber() uint32 { return f.firstNumber + uint32(f.packets.Len()) }
@@ -150,6 +151,8 @@ func (l *Link) detectLosses(now monotonic.Time, ackDelay time.Duration) {
 			f.overtaken.addPacket(f.firstNumber, packet)
 			l.handleLostPacket(now, packet)
 			l.traceSentPacket("overtaken packet", f.firstNumber, packet)
+		} else {
+			f.lossScore.addPackets(0, 1)
 		}
 		f.packets.Drop(1)
 		f.firstNumber++

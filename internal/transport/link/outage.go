@@ -24,6 +24,8 @@ func (f *flight) recordLoss(number uint32) {
 	f.lossRunLength++
 	if f.lossRunLength >= outageRunLength {
 		f.hadOutage, f.bytesSinceOutage = true, 0
+	} else {
+		f.lossScore.addPackets(1, 0)
 	}
 }
 

@@ -1,0 +1,72 @@
+package uplink
+
+import (
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+)
+
+const (
+	// A probe's handshake may take dialGrace and probeRoundTripCount of the primary's round trips.
+	probeRoundTripCount = 3
+	// probeBackoffGain is the least time between two probes, as a multiple of that between two polls of a search.
+	probeBackoffGain = 8
+)
+
+// prober looks for a current relay while the primary and the standby answer but are behind the ledger. It dials
+// one further relay of the site at a time. Both links stay, because the ledger itself may be down.
+type prober struct {
+	// probed is the relay that is dialed for the probe, or nil.
+	probed         *candidate
+	probeStartedAt monotonic.Time
+	probeTimer     monotonic.HoldTimer
+}
+
+// updateProbe ends a probe that has failed and starts the next. A fresh relay stays dialed for selectSuccessor.
+func (s *Selector) updateProbe(now monotonic.Time, timeoutExtension time.Duration) {
+	isBehind := s.primary != nil && s.primary.isResponsive && s.primary.monitor.isBehind()
+	// After a start, the whole site may be starting, and its relays have no handshakes to spare.
+	if !s.probeTimer.Update(now, isBehind && s.rotationTimeout != initialRotationTimeout, staleHold+timeoutExtension) {
+		s.probed, s.probeStartedAt = nil, now
+		if s.primary != nil && s.primary.isFresh(now) {
+			for _, other := range s.candidates {
+				other.nextProbeAt = 0
+			}
+		}
+		return
+	}
+	nextProbeAt := now.Add(max(dialCoolDown, s.rotationTimeout))
+	for _, dialed := range s.dialed {
+		if dialed == s.probed || dialed.monitor.isBehind() {
+			dialed.nextProbeAt = nextProbeAt
+		}
+	}
+	if probed := s.probed; probed != nil && !probed.monitor.isBehind() {
+		if probed.link == nil && !s.config.Pool.HasLinkCredit() {
+			s.probeStartedAt = now
+		}
+		timeout := dialGrace + probeRoundTripCount*s.primary.smoothedRTT + timeoutExtension
+		if probed.isResponsive || s.getDialDuration(now, s.probeStartedAt, probed) < timeout {
+			return
+		}
+	}
+	s.probed = nil
+	// Relays that answer slowly may be behind because they are overloaded.
+	if now.Sub(s.probeStartedAt) >= probeBackoffGain*s.computeSearchBackoff(now) {
+		s.probed, s.probeStartedAt = s.selectProbe(now), now
+	}
+}
+
+// selectProbe returns the relay whose probe has been due for longest, or nil.
+func (s *Selector) selectProbe(now monotonic.Time) (next *candidate) {
+	hasStandby := s.findDialed(func(other *candidate) bool { return other.isResponsive && other != s.primary }) != nil
+	if !hasStandby || s.findDialed(func(other *candidate) bool { return other.isFresh(now) }) != nil {
+		return nil
+	}
+	for _, other := range s.candidates {
+		if other.isUndialed() && !other.isFallback() && now >= other.nextProbeAt && (next == nil || other.nextProbeAt < next.nextProbeAt) {
+			next = other
+		}
+	}
+	return next
+}
