@@ -124,11 +124,13 @@ func TestTwoWindowsLeaveAConnectionForPolls(t *testing.T) {
 			handle(writer, request)
 		}
 	}
-	gateway := &mockGateway{}
+	type lifetime struct{ openedAt, closedAt time.Time }
+	gateway, peerStreams := &mockGateway{}, make(chan lifetime, 1000)
 	b := openMockWith(t, "#site=s00&message="+mockID, map[string]http.HandlerFunc{
 		"/v1/sites/{site}/zones/events":      countStream(gateway.streamZones),
 		"/v1/messages/{id}/clearance/events": countStream(gateway.streamClearance),
 		"/v1/messages/{id}/events": countStream(func(writer http.ResponseWriter, request *http.Request) {
+			defer func(openedAt time.Time) { peerStreams <- lifetime{openedAt, time.Now()} }(time.Now())
 			for request.Context().Err() == nil {
 				sendEvent(writer, client.EventProgress, client.Progress{Pending: 1})
 				select {
@@ -139,16 +141,24 @@ func TestTwoWindowsLeaveAConnectionForPolls(t *testing.T) {
 		}),
 	})
 	b.waitForVerdict("clear")
-	// A stream that is closed after its first state holds its connection for a moment.
-	const sampleCount = 100
-	exhaustedCount := 0
-	for range sampleCount {
-		time.Sleep(50 * time.Millisecond)
-		if streamCount.Load()*windowCount >= connectionLimit {
-			exhaustedCount++
+	// A browser that is short of CPU lengthens a stream, so only the shortest one shows what the page does.
+	const cycleCount, minPeriod = 10, 500 * time.Millisecond
+	minDuration, minStreamCount, timeout := time.Hour, int64(connectionLimit), time.After(time.Minute)
+	var previous lifetime
+	for range cycleCount {
+		select {
+		case stream := <-peerStreams:
+			if period := stream.openedAt.Sub(previous.openedAt); period < minPeriod {
+				t.Errorf("the peer stream was opened again after %s, expected at least %s", period, minPeriod)
+			}
+			previous, minDuration = stream, min(minDuration, stream.closedAt.Sub(stream.openedAt))
+		case <-timeout:
+			t.Fatal("the peer stream keeps its connection")
 		}
+		time.Sleep(minPeriod / 10)
+		minStreamCount = min(minStreamCount, streamCount.Load())
 	}
-	if exhaustedCount > sampleCount/4 {
-		t.Errorf("the streams of %d windows use all %d connections in %d of %d samples", windowCount, connectionLimit, exhaustedCount, sampleCount)
+	if minDuration > minPeriod/3 || minStreamCount*windowCount >= connectionLimit {
+		t.Errorf("the peer stream lasts at least %s, and %d streams stay open", minDuration, minStreamCount)
 	}
 }
