@@ -9,6 +9,7 @@ import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
 // reopenInterval is the least time between two attempts to reopen a replica.
@@ -24,6 +25,7 @@ type reopening struct {
 	// hasStarted means that this run has been current.
 	hasStarted bool
 	retryAt    monotonic.Time
+	attempts   store.RecoveryAttempts
 	// jobCount is the number of unfinished jobs. Those of the failed run must not write beside the next.
 	jobCount int
 	// heldPayloads has the references of failed runs. They last until the replica is current again.
@@ -60,12 +62,26 @@ func (r *Replica) advanceReopening(now monotonic.Time) monotonic.Time {
 		return r.reopening.retryAt
 	}
 	r.reopening.retryAt = now.Add(reopenInterval)
-	if err := r.openState(now); err != nil {
+	if err := r.reopenState(now); err != nil {
 		r.config.Logger.Error("cannot reopen the ledger", "error", err)
 		return r.reopening.retryAt
 	}
 	r.reopening.isPending, r.reopening.readErr = false, nil
 	return now
+}
+
+// reopenState is openState, but fails while the disk does. The error that ended the run would otherwise make every file count as damaged.
+func (r *Replica) reopenState(now monotonic.Time) (err error) {
+	files := r.config.FS
+	diskErr := r.reopening.attempts.RunAttempt(now, files, func(guarded store.FS) {
+		r.config.FS = guarded
+		err = r.openState(now)
+	})
+	r.config.FS = files
+	if err == nil && diskErr != nil {
+		return errors.Join(diskErr, r.Close())
+	}
+	return err
 }
 
 func (r *Replica) endFailedRun() {

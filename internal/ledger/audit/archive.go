@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
@@ -47,6 +48,9 @@ type archive struct {
 	// hasUnknownFile means that a file has a later format version.
 	hasUnknownFile bool
 	meter          ageMeter
+	// isRecovered means that the files are loaded and durable.
+	isRecovered bool
+	attempts    store.RecoveryAttempts
 }
 
 // openFile is a file that takes further blocks. The zero value is none.
@@ -55,7 +59,25 @@ type openFile struct {
 	index fileIndex
 }
 
-func (a *archive) loadFiles() error {
+// recoverFiles loads the files and seals those of an earlier process. A file whose read fails would be sealed without its events, so that fails the attempt.
+func (a *archive) recoverFiles(now monotonic.Time) (err error) {
+	if a.isRecovered {
+		return nil
+	}
+	diskErr := a.attempts.RunAttempt(now, a.config.FS, func(files store.FS) {
+		err = a.loadFiles(files)
+		for i := 0; i < len(a.files) && err == nil; i++ {
+			err = a.files[i].ensureDurable(files)
+		}
+	})
+	if diskErr != nil {
+		a.files, a.isLoaded, a.isTruncated, a.isBoundRaised, a.prunedThrough, err = nil, false, false, false, Position{}, diskErr
+	}
+	a.isRecovered = err == nil
+	return err
+}
+
+func (a *archive) loadFiles(files store.FS) error {
 	if a.isLoaded {
 		return nil
 	}
@@ -71,7 +93,7 @@ func (a *archive) loadFiles() error {
 		if !strings.HasPrefix(name, filePrefix) || !strings.HasSuffix(name, fileSuffix) {
 			continue
 		}
-		switch loaded, err := loadFile(a.config.FS, name); {
+		switch loaded, err := loadFile(files, name); {
 		case errors.Is(err, errVersion) || store.IsMediaError(err):
 			a.config.Logger.Error("ignoring an audit file", "file", name, "error", err)
 			a.hasUnknownFile = a.hasUnknownFile || errors.Is(err, errVersion)
@@ -97,14 +119,9 @@ func (a *archive) getLastFile() *logFile {
 }
 
 // writeEvents stores events, except those that it already has because the ledger replays its log after a restart.
-func (a *archive) writeEvents(events []Event) error {
-	if err := a.loadFiles(); err != nil {
+func (a *archive) writeEvents(now monotonic.Time, events []Event) error {
+	if err := a.recoverFiles(now); err != nil {
 		return err
-	}
-	for i := range a.files {
-		if err := a.files[i].ensureDurable(a.config.FS); err != nil {
-			return err
-		}
 	}
 	return a.writeBlocks(&a.live, events, func(at Position) bool { return at.After(a.getLastFile().Last) })
 }

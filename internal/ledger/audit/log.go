@@ -153,7 +153,7 @@ func (l *Log) startJob(startedAt monotonic.Time) {
 		holes []hole
 	)
 	run := func() {
-		if err = l.archive.writeEvents(events); err == nil && copied != nil {
+		if err = l.archive.writeEvents(startedAt, events); err == nil && copied != nil {
 			err = l.archive.fillHoles(copied.page, head)
 		}
 		l.archive.measureAges(startedAt)

@@ -351,7 +351,7 @@ func BenchmarkWrite(b *testing.B) {
 			}
 		}
 		b.StartTimer()
-		storetest.Require(b, v.archive.writeEvents(events))
+		storetest.Require(b, v.archive.writeEvents(v.driver.Now, events))
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(number), "ns/event")
 	b.ReportMetric(float64(v.disk.Size())/float64(number), "bytes/event")

@@ -116,6 +116,7 @@ type Daemon struct {
 	zoneWatch     zoneWatch
 	knownRosters  knownRosters
 	ledgerMarks   ledgerMarks
+	readGuard     *store.ReadGuard
 	// saveRelayFiles is nil without Options.LoadRelayFiles.
 	saveRelayFiles func(monotonic.Time)
 }
@@ -142,6 +143,8 @@ func Start(node *config.Node, options Options) (*Daemon, error) {
 	if options.WrapFS != nil {
 		d.fs = options.WrapFS(d.fs)
 	}
+	d.readGuard = newStartGuard(d.fs, d.logger)
+	d.fs = d.readGuard
 	time.Sleep(getStartDelay(node.DataDirectory, time.Now()))
 	capabilities, err := d.openTransport(node, options.WrapTransport)
 	if err != nil {
@@ -158,6 +161,12 @@ func Start(node *config.Node, options Options) (*Daemon, error) {
 		options.LoadRelayFiles(d, &engineConfig)
 	}
 	d.engine, err = engine.New(readClock(), engineConfig)
+	if diskErr := d.readGuard.Release(); diskErr != nil {
+		if err == nil {
+			d.engine.Close(readClock())
+		}
+		err = diskErr
+	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("start with data_directory %s: %w", node.DataDirectory, err), d.transport.Close(), d.fs.Close())
 	}
@@ -171,6 +180,23 @@ func Start(node *config.Node, options Options) (*Daemon, error) {
 	d.checkCertificates()
 	go d.runReceiver()
 	return d, nil
+}
+
+// newStartGuard returns a guard that repeats the failed reads of a start, until store.UnreadableTimeout after the first.
+func newStartGuard(files store.FS, logger *slog.Logger) *store.ReadGuard {
+	const retryInterval = 100 * time.Millisecond
+	var deadline monotonic.Time
+	return &store.ReadGuard{FS: files, WaitForRetry: func() bool {
+		if deadline == 0 {
+			logger.Warn("repeating a failed read of stored data", "timeout", store.UnreadableTimeout)
+			deadline = readClock().Add(store.UnreadableTimeout)
+		}
+		if readClock() >= deadline {
+			return false
+		}
+		time.Sleep(retryInterval)
+		return true
+	}}
 }
 
 // openTransport returns the capabilities, with a buffer that the kernel can really hold.

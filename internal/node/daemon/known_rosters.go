@@ -46,7 +46,11 @@ func (d *Daemon) loadKnownRosters() []*roster.Roster {
 		return rosters
 	}
 	d.knownRosters.path = filepath.Join(filepath.Dir(d.config.RenewalPath), config.KnownRostersFileName)
-	saved, err := config.ReadRosters(d.knownRosters.path)
+	var saved []*roster.Roster
+	err := d.readGuard.RunRead(func() (err error) {
+		saved, err = config.ReadRosters(d.knownRosters.path)
+		return err
+	})
 	if err == nil && !hasMember(saved, self) {
 		err = fmt.Errorf("%s has no member %s with this node's key", d.knownRosters.path, self.Name)
 	}

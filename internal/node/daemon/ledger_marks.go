@@ -42,7 +42,11 @@ func (d *Daemon) loadLedgerMarks() []byte {
 	}
 	state := &d.ledgerMarks
 	state.path = filepath.Join(filepath.Dir(d.config.RenewalPath), config.LedgerMarksFileName)
-	content, err := os.ReadFile(state.path)
+	var content []byte
+	err := d.readGuard.RunRead(func() (err error) {
+		content, err = os.ReadFile(state.path)
+		return err
+	})
 	marks := content[min(len(message.Digest{}), len(content)):]
 	if err == nil && !bytes.HasPrefix(content, d.computeMarksDigest(marks)) {
 		err = errors.New("the file is damaged, or belongs to another node")

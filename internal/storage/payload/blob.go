@@ -36,6 +36,8 @@ type assembly struct {
 	// extents are disjoint and ordered by start. open lists those without a record, oldest first.
 	extents []*extent
 	open    []*extent
+	// unreadable has the extents that count as missing because a read failed. They may overlap others.
+	unreadable []*extent
 	// hash covers the bytes before hashedBytes. It is nil before the first byte and after the last.
 	hash hash.Hash
 	// proof is nil unless the blob is complete, and in a Store.
@@ -46,6 +48,8 @@ type assembly struct {
 	// isUnflushed means that the blob is in Table.unflushed.
 	isUnflushed           bool
 	isComplete, isDeleted bool
+	// isRereadScheduled means that the blob is in Table.rereads.
+	isRereadScheduled bool
 }
 
 func (b *Blob) isCompact() bool { return b.assembly == nil }
@@ -143,6 +147,7 @@ func (b *Blob) WriteVerified(data []byte) {
 
 func (b *Blob) markComplete() {
 	b.isComplete = true
+	b.releaseUnreadable(b.table.log.Release)
 	if b.table.handleCompletion != nil {
 		b.table.handleCompletion(b)
 	}

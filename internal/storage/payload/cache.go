@@ -66,15 +66,15 @@ func (t *Table) retainBuffer(owner *Blob, closed *extent) {
 	closed.data = nil
 }
 
-// loadExtent reads the bytes of a closed extent from the log. It returns nil if they are corrupt.
-func (t *Table) loadExtent(owner *Blob, stored *extent) []byte {
+// loadExtent reads the bytes of a closed extent from the log.
+func (t *Table) loadExtent(owner *Blob, stored *extent) ([]byte, error) {
 	if t.buffers.bodyExtent == stored {
-		return stored.trimPrefix(t.buffers.body)
+		return stored.trimPrefix(t.buffers.body), nil
 	}
 	t.buffers.bodyExtent = nil
 	body, err := t.log.Read(stored.record, t.buffers.body)
 	if err != nil {
-		return nil
+		return nil, err
 	}
 	data := stored.trimPrefix(body)
 	if t.cache.limitBytes > 0 {
@@ -83,5 +83,5 @@ func (t *Table) loadExtent(owner *Blob, stored *extent) []byte {
 	} else {
 		t.buffers.body, t.buffers.bodyExtent = body, stored
 	}
-	return data
+	return data, nil
 }

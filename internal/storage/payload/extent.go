@@ -83,18 +83,18 @@ func (b *Blob) dropExtents(release func(*store.Record)) {
 	b.resetVerification()
 }
 
-// dropCorruptExtent makes the bytes of one closed extent missing.
-func (b *Blob) dropCorruptExtent(corrupt *extent) {
+// removeExtent makes the bytes of one closed extent missing, and reports whether the blob had it. The caller then owns its record.
+func (b *Blob) removeExtent(corrupt *extent) bool {
 	b.expandIfCompact()
 	index := slices.IndexFunc(b.extents, func(stored *extent) bool { return stored.record == corrupt.record })
 	if index < 0 {
-		return
+		return false
 	}
-	b.table.log.Discard(corrupt.record)
 	b.extents = slices.Delete(b.extents, index, index+1)
 	b.storedBytes -= corrupt.end - corrupt.start
 	b.lossCount++
 	b.resetVerification()
+	return true
 }
 
 func (b *Blob) resetVerification() {

@@ -64,10 +64,10 @@ func (l *storeLoader) finishLoading() {
 	l.proofs = nil
 }
 
-func (l *storeLoader) HandleDamage(record *store.Record, summary []byte) {
+func (l *storeLoader) HandleDamage(record *store.Record, summary []byte, err error) {
 	prefix, damaged, isValid := parseSummary(record, summary)
 	if blob := l.store.Find(prefix.digest); isValid && blob != nil {
-		blob.dropCorruptExtent(&damaged)
+		blob.handleReadError(&damaged, err)
 		l.store.damaged = append(l.store.damaged, blob)
 	}
 }

@@ -18,9 +18,9 @@ func (b *Blob) readExtent(offset uint32) []byte {
 	found := b.extents[index]
 	data := found.data
 	if data == nil {
-		data = b.table.loadExtent(b, found)
-		if data == nil {
-			b.dropCorruptExtent(found)
+		var err error
+		if data, err = b.table.loadExtent(b, found); err != nil {
+			b.handleReadError(found, err)
 			return nil
 		}
 	}
@@ -90,6 +90,9 @@ func (b *Blob) NewReader() *Reader {
 // Read implements io.Reader. It may run outside the core, on one goroutine at a time.
 func (r *Reader) Read(buffer []byte) (int, error) {
 	if len(r.unread) == 0 {
+		if r.err != nil { // A later success must not hide the failure from Close.
+			return 0, r.err
+		}
 		if r.nextIndex == len(r.extents) {
 			return 0, io.EOF
 		}
@@ -110,7 +113,7 @@ func (r *Reader) Close() error {
 	defer r.blob.compactIfIdle()
 	if r.err != nil {
 		r.blob.table.logger.Error("stored payload is corrupt", "digest", r.blob.digest, "error", r.err)
-		r.blob.dropCorruptExtent(r.extents[r.nextIndex])
+		r.blob.handleReadError(r.extents[r.nextIndex], r.err)
 	}
 	return r.err
 }

@@ -48,6 +48,7 @@ type Table struct {
 	// unflushed has the blobs that may have open extents. flushAt is 0 until Advance has seen one.
 	unflushed []*Blob
 	flushAt   monotonic.Time
+	rereads   rereadQueue
 	cache     cache
 	buffers   buffers
 	prefix    []byte
@@ -197,6 +198,7 @@ func (t *Table) Delete(digest message.Digest) {
 
 func (t *Table) deleteBlob(blob *Blob, release func(*store.Record)) {
 	blob.dropExtents(release)
+	blob.releaseUnreadable(release)
 	blob.isDeleted = true
 	t.blobs.Delete(blob.digest)
 }
@@ -206,9 +208,10 @@ func (t *Table) scheduleExpiry(now monotonic.Time, blob *Blob) {
 	t.expiries = append(t.expiries, expiry{blob, now.Add(t.gracePeriod)})
 }
 
-// Advance moves old open extents to the log, deletes the blobs whose grace period has ended, and returns when to call it again.
+// Advance moves old open extents to the log, deletes the blobs whose grace period has ended,
+// reads unreadable extents again, and returns when to call it again.
 func (t *Table) Advance(now monotonic.Time) monotonic.Time {
-	return min(t.flushExtents(now), t.deleteExpiredBlobs(now))
+	return min(t.flushExtents(now), t.deleteExpiredBlobs(now), t.advanceRereads(now))
 }
 
 // DeleteUnreferenced ends the grace period of every unreferenced blob.

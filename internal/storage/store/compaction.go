@@ -12,7 +12,7 @@ import (
 // collectGarbage starts a job that deletes the dead segments, or else one that
 // copies records out of a mostly dead segment. Inactive segments therefore take
 // at most twice their live bytes plus two segments.
-func (l *Log) collectGarbage() {
+func (l *Log) collectGarbage(now monotonic.Time) {
 	l.mayHaveGarbage = false
 	var dead []*segment
 	l.segments = slices.DeleteFunc(l.segments, func(candidate *segment) bool {
@@ -24,16 +24,16 @@ func (l *Log) collectGarbage() {
 	})
 	if len(dead) > 0 {
 		l.deleteSegments(dead)
-	} else if source := l.findCompactionSource(); source != nil {
+	} else if source := l.findCompactionSource(now); source != nil {
 		l.copyRecords(source)
 	}
 }
 
-func (l *Log) submitCompaction(run, finish func()) {
+func (l *Log) submitCompaction(run func(), finish func(monotonic.Time)) {
 	l.isCompactionRunning = true
-	l.config.Submit(job.Job{Run: run, Finish: func(monotonic.Time) {
+	l.config.Submit(job.Job{Run: run, Finish: func(now monotonic.Time) {
 		l.isCompactionRunning, l.mayHaveGarbage = false, true
-		finish()
+		finish(now)
 	}})
 }
 
@@ -51,7 +51,7 @@ func (l *Log) deleteSegments(dead []*segment) {
 			}
 			failure = errors.Join(failure, segment.closeFile(), removeIfExists(l.config.FS, segment.name))
 		}
-	}, func() {
+	}, func(monotonic.Time) {
 		if failure != nil {
 			l.config.Logger.Warn("cannot delete a segment before the next start", "log", l.config.Name, "error", failure)
 		}
@@ -66,14 +66,14 @@ func removeIfExists(files FS, name string) error {
 }
 
 // findCompactionSource returns the segment with the lowest share of live bytes, if there is too much garbage.
-func (l *Log) findCompactionSource() (source *segment) {
+func (l *Log) findCompactionSource(now monotonic.Time) (source *segment) {
 	if l.err != nil {
 		return nil
 	}
 	var totalBytes, liveBytes int64
 	lowestShare := 0.5
 	for _, candidate := range l.segments {
-		if candidate == l.active {
+		if candidate == l.active || now < candidate.compactableAt {
 			continue
 		}
 		// The lower bound accounts for the zero fill of a segment that ended early.
@@ -104,13 +104,16 @@ func (l *Log) copyRecords(source *segment) {
 		for index := range records {
 			bodies[index], failures[index] = snapshot.Read(index, nil)
 		}
-	}, func() {
+	}, func(now monotonic.Time) {
 		snapshot.Close()
 		for index, record := range records {
-			if failures[index] != nil {
+			switch {
+			case errors.Is(failures[index], ErrUnreadable): // The record stays until its owner releases it.
+				source.compactableAt = now.Add(UnreadableTimeout)
+			case failures[index] != nil:
 				l.reportCorruption(failures[index])
 				record.detachFromSegment()
-			} else if !record.isReclaimed {
+			case !record.isReclaimed:
 				l.pending.addCopy(record, bodies[index])
 			}
 		}

@@ -24,8 +24,8 @@ type Indexer interface {
 	// LoadRecord receives each stored record, the newest first, and reports whether it is needed. It must not retain summary.
 	// It may also receive the original of a record that compaction has copied.
 	LoadRecord(record *Record, summary []byte) bool
-	// HandleDamage reports that the body of a loaded record has turned out to be corrupt.
-	HandleDamage(record *Record, summary []byte)
+	// HandleDamage reports that the body of a loaded record is corrupt or unreadable, as err says.
+	HandleDamage(record *Record, summary []byte, err error)
 }
 
 // segmentIndexes is an interface, so that a program without OpenIndexed does not link indexFiles.
@@ -176,6 +176,7 @@ func (x *indexFiles) writeIndex(source *segment) {
 
 func (x *indexFiles) verifySegment(source *segment) {
 	var damaged []*Record
+	var failures []error
 	var failure error
 	summaries := map[uint64][]byte{}
 	x.runOnRecords(source, func(records []*Record, snapshot *Snapshot) {
@@ -184,7 +185,7 @@ func (x *indexFiles) verifySegment(source *segment) {
 			if body, err := snapshot.Read(i, buffer); err == nil {
 				buffer = body
 			} else {
-				damaged, failure = append(damaged, record), err
+				damaged, failures, failure = append(damaged, record), append(failures, err), err
 			}
 		}
 		if failure != nil {
@@ -197,8 +198,8 @@ func (x *indexFiles) verifySegment(source *segment) {
 		if failure != nil {
 			x.log.reportCorruption(failure)
 		}
-		for _, record := range damaged {
-			x.indexer.HandleDamage(record, summaries[record.sequence])
+		for i, record := range damaged {
+			x.indexer.HandleDamage(record, summaries[record.sequence], failures[i])
 		}
 	})
 }

@@ -152,7 +152,7 @@ func (l *Log) Advance(now monotonic.Time) monotonic.Time {
 		return monotonic.Never
 	}
 	if l.mayHaveGarbage && !l.isCompactionRunning {
-		l.collectGarbage()
+		l.collectGarbage(now)
 	}
 	if l.indexes != nil {
 		return min(l.advanceWrites(now), l.indexes.advanceIndexes(now))

@@ -31,6 +31,7 @@ type MemFS struct {
 	// changes are the directory changes since the last SyncDirectory.
 	changes           []directoryChange
 	writeErr, syncErr error
+	readErr           error
 	isReadOnly        bool
 	hook              func(Operation, string)
 }
@@ -68,6 +69,13 @@ func (m *MemFS) SetSyncError(err error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.syncErr = err
+}
+
+// SetReadError makes every ReadAt fail with err until it is called with nil.
+func (m *MemFS) SetReadError(err error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.readErr = err
 }
 
 // SetReadOnly makes every call that changes a file or the directory fail with syscall.EROFS.
@@ -256,6 +264,9 @@ func (f *memFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	defer f.fs.mutex.Unlock()
 	if f.isClosed {
 		return 0, newPathError("read", f.name, fs.ErrClosed)
+	}
+	if f.fs.readErr != nil {
+		return 0, newPathError("read", f.name, f.fs.readErr)
 	}
 	if slices.ContainsFunc(f.inode.unreadable, span{int(offset), int(offset) + len(buffer)}.sharesSector) {
 		return 0, newPathError("read", f.name, syscall.EIO)

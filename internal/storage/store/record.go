@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 )
 
@@ -64,6 +65,9 @@ func (l location) readBody(buffer []byte) ([]byte, error) {
 	}
 	body := slices.Grow(buffer[:0], int(l.size))[:l.size]
 	if count, err := l.segment.file.ReadAt(body, l.offset); count < len(body) {
+		if !errors.Is(err, io.EOF) {
+			err = fmt.Errorf("%w: %w", ErrUnreadable, err)
+		}
 		return nil, fmt.Errorf("%w: read %d bytes at offset %d of %s: %w", ErrCorrupt, l.size, l.offset, l.segment.name, err)
 	}
 	if computeChecksum(body) != l.checksum {

@@ -1,5 +1,7 @@
 package store
 
+import "github.com/kernwick/kernwick/internal/base/monotonic"
+
 // Zero filling ahead of small writes lets most syncs skip the file system's
 // metadata (journal/storage.md). Large writes amortize that cost themselves.
 const (
@@ -35,6 +37,8 @@ type segment struct {
 	records []*Record
 	// pinCount is the number of readers and unfinished copies that need the file.
 	pinCount int
+	// compactableAt postpones compaction after a failed read.
+	compactableAt monotonic.Time
 }
 
 // attachRecord makes the frame whose body is at offset the location of record.

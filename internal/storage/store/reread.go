@@ -1,0 +1,54 @@
+package store
+
+import (
+	"errors"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/job"
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+)
+
+const (
+	// UnreadableTimeout is the least time for which reads of data must fail before it counts as lost.
+	UnreadableTimeout = 10 * time.Second
+	probeFileName     = "probe" + TemporarySuffix
+)
+
+// ErrUnreadable is wrapped, besides ErrCorrupt, if the read itself failed. The record may be intact.
+var ErrUnreadable = errors.New("read failed")
+
+// Reread reads records in a job. For each one, finish gets its body or its error. It is not called after Close.
+func (l *Log) Reread(records []*Record, finish func(now monotonic.Time, bodies [][]byte, failures []error)) {
+	snapshot := l.NewSnapshot(records)
+	bodies, failures := make([][]byte, len(records)), make([]error, len(records))
+	l.config.Submit(job.Job{
+		Run: func() {
+			for index := range bodies {
+				bodies[index], failures[index] = snapshot.Read(index, nil)
+			}
+		},
+		Finish: func(now monotonic.Time) {
+			snapshot.Close()
+			if !l.isClosed {
+				finish(now, bodies, failures)
+			}
+		},
+	})
+}
+
+// IsDiskFailing reports whether writing, syncing and reading a new file has a media error.
+// A failed read then says nothing about the sector. It blocks.
+func IsDiskFailing(files FS) bool {
+	file, err := files.Create(probeFileName)
+	if err != nil {
+		return IsMediaError(err)
+	}
+	content := []byte{1}
+	if _, err = file.WriteAt(content, 0); err == nil {
+		err = file.Sync()
+	}
+	if err == nil {
+		_, err = file.ReadAt(content, 0)
+	}
+	return IsMediaError(errors.Join(err, file.Close(), files.Remove(probeFileName)))
+}
