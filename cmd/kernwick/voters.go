@@ -63,7 +63,7 @@ func describeVoter(voter client.Voter, hasQuorum bool) string {
 	case voter.Leaving:
 		return "leaves once the others have caught up"
 	case !voter.Reachable && hasQuorum:
-		return "is unreachable. Start it, or see `kernwick gateways replace --help`"
+		return "is unreachable. Start it, upgrade it if it runs an earlier release, or see `kernwick gateways replace --help`"
 	case !voter.Reachable:
 		return "is unreachable"
 	case voter.StorageFailed:

@@ -109,7 +109,7 @@ func (n *testNode) submitJob(submittedJob job.Job) {
 func (n *testNode) cutPower() { n.replica, n.disk = nil, n.disk.Crash(nil) }
 
 func (n *testNode) SendToVoter(name string, _ bool, data []byte) {
-	if n.dropsAnnouncements && data[0] == announcementMessage {
+	if n.dropsAnnouncements && data[0] == announcementMessage || n.isEarlierRelease && data[0] == revisionSupportMessage {
 		return
 	}
 	for _, peer := range n.cluster.nodes {

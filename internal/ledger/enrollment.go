@@ -37,15 +37,33 @@ func (b *EnrollBatch) submit(s submission) *Error {
 		return err
 	}
 	return s.proposeRequest(func(now monotonic.Time, response *Response) {
-		response.Members = &MemberList{RosterVersion: s.Roster().Version, Members: make([]Member, 0, len(b.Members))}
-		for i := range b.Members {
-			if index, found := s.state.own.index.FindLatest(b.Members[i].Name); found {
-				member := s.state.describeMember(index, s.clock.getUpper(now))
-				s.addPresence(now, &member)
-				response.Members.Members = append(response.Members.Members, member)
-			}
-		}
+		response.Members = &MemberList{RosterVersion: s.Roster().Version, Members: s.describeEnrolledMembers(now, b.Members)}
 	})
+}
+
+// describeEnrolledMembers returns the members that successful enrollments have created, without the withdrawn ones.
+// By the time of a copy of the call, a member may be removed, and its name may belong to another.
+func (s submission) describeEnrolledMembers(now monotonic.Time, enrollments []Enroll) []Member {
+	remaining, indexes := make(map[string]*Enroll, len(enrollments)), make(map[string]memberset.Index, len(enrollments))
+	for i := range enrollments {
+		remaining[enrollments[i].Name] = &enrollments[i]
+	}
+	stored := s.state.own.getRoster().Members
+	for index := len(stored) - 1; index >= 0 && len(remaining) > 0; index-- {
+		delete(remaining, s.state.members.states[index].WithdrawnName)
+		if request := remaining[stored[index].Name]; request != nil && request.IsRepetitionOf(&stored[index]) {
+			indexes[request.Name] = memberset.Index(index)
+			delete(remaining, request.Name)
+		}
+	}
+	members := make([]Member, 0, len(indexes))
+	for i := range enrollments {
+		if index, found := indexes[enrollments[i].Name]; found {
+			members = append(members, s.state.describeMember(index, s.clock.getUpper(now)))
+			s.addPresence(now, &members[len(members)-1])
+		}
+	}
+	return members
 }
 
 func (b *EnrollBatch) apply(s *state, c *command) result {

@@ -36,7 +36,15 @@ func (e *Enroll) validate(string, *Limits) *Error {
 	return newError(Invalid, "member", new(e.toMember()).Validate())
 }
 
-func (e *Enroll) submit(s submission) *Error { return s.proposeMemberChange(e.Name) }
+func (e *Enroll) submit(s submission) *Error {
+	return s.proposeRequest(func(now monotonic.Time, response *Response) {
+		if members := s.describeEnrolledMembers(now, []Enroll{*e}); len(members) > 0 {
+			response.Member = &members[0]
+		} else {
+			response.Err = errorf(Conflict, "name", "name %q was enrolled in another site at the same time", e.Name)
+		}
+	})
+}
 
 func (e *Enroll) apply(s *state, c *command) result {
 	err := s.enrollMember(e, s.getIssueTime(c.Request))

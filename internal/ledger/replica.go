@@ -111,7 +111,7 @@ func OpenReplica(now monotonic.Time, config ReplicaConfig) (*Replica, error) {
 	r := &Replica{config: config, servedVoters: map[string]bool{}}
 	r.config.Submit = r.reopening.countJobs(config.Submit)
 	r.upgrade.announcements = map[string]announcement{}
-	r.revision = revisionProgress{supportedAt: map[string]monotonic.Time{}, contactedVoters: map[string]bool{}}
+	r.revision = revisionProgress{supportedAt: map[string]monotonic.Time{}, contactedVoters: map[string]bool{}, unrevisedSince: map[string]monotonic.Time{}}
 	r.rivals = rivalTracker{openedAt: now, ignoredNodes: map[string]bool{}}
 	r.openAuditLog()
 	r.provenance = readProvenance(config.FS)
@@ -176,6 +176,7 @@ func (r *Replica) HandleMessage(now monotonic.Time, from string, data []byte) er
 		return r.handlePageResponse(now, from, &reader)
 	case kind == consensusMessage || kind == upgradedConsensusMessage || kind == revisedConsensusMessage:
 		r.announceRevisionOnContact(from)
+		r.revision.recordConsensusKind(now, from, kind)
 		if r.rivals.ignoredNodes[from] {
 			delete(r.rivals.ignoredNodes, from)
 			return nil

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
@@ -24,6 +25,28 @@ type revisionProgress struct {
 	// contactedVoters has the nodes from which a message has arrived.
 	contactedVoters map[string]bool
 	timer           monotonic.PeriodicTimer
+	// unrevisedSince has, for each node whose last consensus message was of an earlier kind, the time of the first such message.
+	unrevisedSince map[string]monotonic.Time
+}
+
+func (p *revisionProgress) recordConsensusKind(now monotonic.Time, from string, kind byte) {
+	if kind == revisedConsensusMessage {
+		delete(p.unrevisedSince, from)
+	} else if _, found := p.unrevisedSince[from]; !found {
+		p.unrevisedSince[from] = now
+	}
+}
+
+// markEarlierReleasesDown reports a voter that ignores this ledger's consensus messages as unreachable, although its own arrive.
+// A voter of this release that has not caught up also sends an earlier kind, but announces its support.
+func (r *Replica) markEarlierReleasesDown(now monotonic.Time, voters []VoterHealth) []VoterHealth {
+	for i := range voters {
+		since, isUnrevised := r.revision.unrevisedSince[voters[i].Name]
+		if r.state.Revision != 0 && isUnrevised && now.Sub(max(since, r.revision.supportedAt[voters[i].Name])) >= announcementTimeout {
+			voters[i].Reachable = false
+		}
+	}
+	return voters
 }
 
 // hasRevisedRules reports whether the revised rules apply. Until then a command must have
@@ -65,7 +88,10 @@ func (r *Replica) announceRevision(now monotonic.Time) monotonic.Time {
 		return monotonic.Never
 	}
 	if r.revision.timer.IsDue(now, announcementInterval) {
-		for _, name := range r.Voters() {
+		// The voters of an outdated log may not include the leader.
+		names := slices.AppendSeq(slices.Clone(r.Voters()), maps.Keys(r.revision.contactedVoters))
+		slices.Sort(names)
+		for _, name := range slices.Compact(names) {
 			if name != r.config.Self {
 				r.config.Host.SendToVoter(name, false, []byte{revisionSupportMessage})
 			}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/roster"
@@ -32,6 +33,16 @@ func (x *exchange) confirmUniqueNames(memberSite string, members []ledger.Member
 		}
 	}
 	for i := range members {
+		if members[i].Removed {
+			continue // This is a copy of the call, and the name has been free since the removal.
+		}
+		if withdrawn.Contains(members[i].Index) {
+			if isRemoved, err := x.isRemovedWithName(memberSite, &members[i]); err != nil {
+				return err
+			} else if isRemoved {
+				continue
+			}
+		}
 		if name := members[i].Name; otherSites[name] != "" {
 			withdrawal := &ledger.Request{Operation: &ledger.Remove{Name: name, IsWithdrawal: true}}
 			if _, err := x.callLedger(memberSite, withdrawal, ledgerTimeout); isUnavailable(err) {
@@ -43,6 +54,32 @@ func (x *exchange) confirmUniqueNames(memberSite string, members []ledger.Member
 		}
 	}
 	return conflict
+}
+
+// isRemovedWithName tells the removal of a member that is no longer listed from its withdrawal, which erases the name.
+func (x *exchange) isRemovedWithName(site string, member *ledger.Member) (bool, error) {
+	namesakes, err := x.fetchMembers(site, ledger.MembersQuery{Selector: "name=" + member.Name, IncludeRemoved: true}, ledgerTimeout)
+	return slices.ContainsFunc(namesakes, func(other ledger.Member) bool { return other.Index == member.Index }), err
+}
+
+// mayBeEnrollmentCopy reports whether an earlier copy of this call may have created the members of enrollments in site.
+// Only the ledger knows, so the present owners of their names are then no reason for this gateway to refuse the call.
+func (x *exchange) mayBeEnrollmentCopy(site string, enrollments []ledger.Enroll) bool {
+	if x.request.Header.Get(client.CallIDHeader) == "" {
+		return false
+	}
+	remaining := make(map[string]*ledger.Enroll, len(enrollments))
+	for i := range enrollments {
+		remaining[enrollments[i].Name] = &enrollments[i]
+	}
+	if siteRoster := roster.FindSite(site, x.gateway.GetRosters()); siteRoster != nil {
+		for i := range siteRoster.Members {
+			if member := &siteRoster.Members[i]; remaining[member.Name] != nil && remaining[member.Name].IsRepetitionOf(member) {
+				delete(remaining, member.Name)
+			}
+		}
+	}
+	return len(remaining) == 0
 }
 
 func collectIndexes(members []ledger.Member) (indexes memberset.Set) {

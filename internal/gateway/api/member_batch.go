@@ -33,12 +33,16 @@ func (x *exchange) enrollMembers() error {
 			return err
 		}
 	}
-	batch, err := parseBatch(list.Members, site, x.rosters)
-	if err != nil && !x.isCancellation {
-		return err
+	batch, parseErr := parseBatch(list.Members, site, x.rosters)
+	if parseErr != nil && !x.isCancellation {
+		if _, err := parseBatch(list.Members, site, nil); err != nil || !x.mayBeEnrollmentCopy(site.Site, batch.Members) {
+			return parseErr
+		}
 	}
 	enrolled, err := x.commitBatch(site, batch)
-	if err != nil {
+	if parseErr != nil && !x.isCancellation && client.GetStatusCode(err) == http.StatusConflict {
+		return parseErr
+	} else if err != nil {
 		return err
 	}
 	result := client.MemberList{Members: make([]client.Member, len(enrolled))}
