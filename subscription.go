@@ -13,8 +13,8 @@ import (
 var (
 	// ErrReplaced ends a subscription when a later one starts.
 	ErrReplaced = daemon.ErrReplaced
-	// ErrCorrupt is wrapped by a read of a payload that the disk has damaged. Do not advance the
-	// cursor: the node fetches the message again, and [Subscription.Next] then repeats it.
+	// ErrCorrupt is wrapped by a read of a payload that the disk has damaged or cannot read. Do not advance the
+	// cursor: the node reads or fetches the message again, and [Subscription.Next] then repeats it.
 	ErrCorrupt = store.ErrCorrupt
 )
 

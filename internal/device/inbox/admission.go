@@ -117,6 +117,6 @@ func (in *Inbox) IsCongested() bool {
 
 // IsStorageFailed reports whether the disk is full or failing, or the application's backlog is at its bound.
 func (in *Inbox) IsStorageFailed() bool {
-	return in.log.Err() != nil || in.admission.hasTooManySenders ||
+	return in.log.Err() != nil || in.reader.failures.isDiskFailing || in.admission.hasTooManySenders ||
 		in.admission.backlogCost >= in.config.MaxBacklog || in.admission.resumeCost > 0
 }

@@ -221,7 +221,7 @@ func (v *resolver) rewindStream(s *stream, index int) {
 	s.unretainedSafety, v.uplink.mustReattach = message.Serial{}, true
 }
 
-// HasLostSafety reports whether the application cannot read a safety message that was confirmed, because of a rewind.
+// HasLostSafety reports whether the application cannot read a safety message that was confirmed, because of a rewind or a failed read.
 func (in *Inbox) HasLostSafety() bool {
 	v := &in.resolver
 	v.rewound = slices.DeleteFunc(v.rewound, func(s *stream) bool {
@@ -231,7 +231,7 @@ func (in *Inbox) HasLostSafety() bool {
 		}
 		return isHeld
 	})
-	return len(v.rewound) > 0
+	return len(v.rewound) > 0 || in.reader.failures.withholdsSafety()
 }
 
 func (v *resolver) resolveMessages(s *stream) {

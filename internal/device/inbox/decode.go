@@ -72,7 +72,7 @@ func (w *entryWriter) completeMessage(s *stream, complete *entry, header *messag
 	}
 	task := &decoding{writer: w, stream: s, entry: complete, header: header, decoder: decoder, inline: slices.Clone(inline), syncAt: syncAt}
 	if complete.blob != nil {
-		task.blobReader = complete.blob.NewReader()
+		task.blobReader, task.wasComplete = complete.blob.NewReader(), complete.blob.IsComplete()
 	}
 	s.decoderCount++
 	w.config.Submit(job.Job{Run: task.runDecoder, Finish: task.finishDecoding})
@@ -131,6 +131,14 @@ func (in *Inbox) retryDecoders(now monotonic.Time) {
 }
 
 func (w *entryWriter) storeMessage(complete *entry, header *message.Header, inline []byte, syncAt monotonic.Time) {
+	if header.ID.Sender == w.zones.payloadSender && header.Size <= zonestate.MaxPayloadBytes {
+		data := complete.readPayload(inline)
+		if complete.blob != nil && !complete.blob.IsComplete() {
+			w.transfers.refetchPayload(complete)
+			return
+		}
+		w.zones.addPayload(header, data)
+	}
 	offer := wire.Offer{Previous: complete.previous, Header: header, Encoding: wire.Plain}
 	if complete.blob != nil {
 		offer.Encoding = wire.Absent
@@ -141,9 +149,6 @@ func (w *entryWriter) storeMessage(complete *entry, header *message.Header, inli
 	w.scratch = offer.AppendPrefix(w.scratch[:0])
 	complete.record, complete.arrival = w.log.Append(kindMessage, w.scratch[1:], inline), nil
 	w.subscriber.cacheMessage(complete, header, inline)
-	if header.ID.Sender == w.zones.payloadSender && header.Size <= zonestate.MaxPayloadBytes {
-		w.zones.addPayload(header, complete.readPayload(inline))
-	}
 	w.syncs.requestSync(syncAt)
 }
 
@@ -159,6 +164,8 @@ type decoding struct {
 	blobReader *payload.Reader
 	syncAt     monotonic.Time
 	err        error
+	// wasComplete is false if blobReader lacks bytes, which a reread may restore while the decoder runs.
+	wasComplete bool
 }
 
 func (d *decoding) runDecoder() {
@@ -178,7 +185,7 @@ func (d *decoding) runDecoder() {
 
 func (d *decoding) finishDecoding(now monotonic.Time) {
 	w, s := d.writer, d.stream
-	isIntact := d.blobReader == nil || d.blobReader.Close() == nil && d.entry.blob.IsComplete()
+	isIntact := d.blobReader == nil || d.blobReader.Close() == nil && d.wasComplete && d.entry.blob.IsComplete()
 	if w.isClosed {
 		return
 	}

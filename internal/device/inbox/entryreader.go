@@ -10,6 +10,7 @@ type entryReader struct {
 	log        *store.Log
 	subscriber *subscriber
 	resolver   *resolver
+	failures   readFailures
 }
 
 func (r *entryReader) readNextEntry(s *stream) (_ Entry, isIntact bool) {
@@ -45,7 +46,7 @@ func (r *entryReader) readMessage(s *stream, index int) (offer wire.Offer, err e
 		offer, err = parseMessage(body)
 	}
 	if err != nil {
-		r.resolver.rewindStream(s, index)
+		r.handleReadError(s, index, err)
 	} else if offer.Encoding == wire.Absent {
 		offer.Payload = nil
 	}
@@ -60,7 +61,11 @@ func (r *entryReader) copyPayload(s *stream, index int, offset int64, buffer []b
 	}
 	count := blob.CopyTo(buffer, uint32(min(offset, int64(blob.Size()))))
 	if !blob.IsComplete() {
-		r.resolver.rewindStream(s, index)
+		cause := store.ErrCorrupt
+		if len(blob.ListUnreadableRecords()) > 0 {
+			cause = store.ErrUnreadable
+		}
+		r.handleReadError(s, index, cause)
 		return 0, store.ErrCorrupt
 	}
 	return count, nil

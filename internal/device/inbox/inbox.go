@@ -161,6 +161,7 @@ func (in *Inbox) Advance(now monotonic.Time) monotonic.Time {
 		in.retryDecoders(now)
 	}
 	in.reclaimForSafety(now)
+	rereadAt := in.advanceRereads(now)
 	in.resumeIfRecovered(now)
 	refetchRetryAt := in.refetches.retryRefetches(now)
 	in.uplink.replay.cursorWait.checkTimeout(now)
@@ -176,7 +177,7 @@ func (in *Inbox) Advance(now monotonic.Time) monotonic.Time {
 	if now >= in.uplink.appliedAt {
 		in.uplink.sendClaims(false)
 	}
-	return min(deadline, in.syncs.dueAt, in.commits.dueAt, in.uplink.appliedAt, in.writer.decoderRetryAt, refetchRetryAt, in.uplink.replay.getDeadline())
+	return min(deadline, rereadAt, in.syncs.dueAt, in.commits.dueAt, in.uplink.appliedAt, in.writer.decoderRetryAt, refetchRetryAt, in.uplink.replay.getDeadline())
 }
 
 // IsWaitingForSync reports whether a sync is running and no transfer is open.

@@ -63,6 +63,8 @@ type stream struct {
 	lastSafety message.Serial
 	// lostThrough is the highest serial that was confirmed before a rewind.
 	lostThrough message.Serial
+	// readFailure is nil unless a message waits to be read again.
+	readFailure *readFailure
 	// lostGaps has the gaps that a rewind has dropped, and one for each corrupt safety message.
 	lostGaps []wire.Gap
 	// unretainedSafety is the end of the last Gap with wire.UnretainedDetail since the last rewind.

@@ -16,7 +16,9 @@ type subscriber struct {
 	cachedBytes int
 }
 
-func (s *stream) hasEntry() bool { return s.getConfirmed().After(s.position) }
+func (s *stream) hasEntry() bool {
+	return s.getConfirmed().After(s.position) && !s.isAtUnreadableEntry()
+}
 
 func (sub *subscriber) markReady(s *stream) {
 	if !s.isReady && s.hasEntry() && !s.isZoneState {

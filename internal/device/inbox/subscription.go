@@ -123,7 +123,7 @@ func (s *stream) newGapNotice(first uint64, end message.Serial, reason GapReason
 
 // ReadPayload reads the payload of an uncommitted message, like io.ReaderAt.
 //
-// If the error wraps store.ErrCorrupt, the inbox fetches the message again, and
+// If the error wraps store.ErrCorrupt, the inbox reads or fetches the message again, and
 // Next returns it and the sender's later entries again.
 func (in *Inbox) ReadPayload(id message.ID, offset int64, buffer []byte) (int, error) {
 	s := in.streams.bySender[id.Sender]
@@ -139,10 +139,10 @@ func (in *Inbox) ReadPayload(id message.ID, offset int64, buffer []byte) (int, e
 	}
 	count, err := in.reader.copyPayload(s, index, offset, buffer)
 	if err != nil {
-		if resolved := s.getResolved(); s.position.After(resolved) {
-			s.position = resolved
+		if previous := s.getSerialBefore(index); s.position.After(previous) {
+			s.position = previous
 		}
-		return 0, fmt.Errorf("payload of %s will be fetched again: %w", id, err)
+		return 0, fmt.Errorf("payload of %s will be read or fetched again: %w", id, err)
 	}
 	if count < len(buffer) {
 		return count, io.EOF
