@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"net/http"
 	"slices"
 	"sync"
@@ -62,21 +63,43 @@ func (x *exchange) isRemovedWithName(site string, member *ledger.Member) (bool, 
 	return slices.ContainsFunc(namesakes, func(other ledger.Member) bool { return other.Index == member.Index }), err
 }
 
-// mayBeEnrollmentCopy reports whether an earlier copy of this call may have created the members of enrollments in site.
-// Only the ledger knows, so the present owners of their names are then no reason for this gateway to refuse the call.
-func (x *exchange) mayBeEnrollmentCopy(site string, enrollments []ledger.Enroll) bool {
-	if x.request.Header.Get(client.CallIDHeader) == "" {
-		return false
+// isEnrollmentCopy reports whether an earlier copy of this call has succeeded with operation, which enrolls enrollments in site.
+// The present owners of their names are then no reason to refuse it. Otherwise the caller must refuse the call, which may be cancelled now.
+func (x *exchange) isEnrollmentCopy(site string, operation ledger.Operation, enrollments []ledger.Enroll) (bool, error) {
+	callID := x.request.Header.Get(client.CallIDHeader)
+	if callID == "" || !hasEnrolledAll(roster.FindSite(site, x.gateway.GetRosters()), enrollments) {
+		return false, nil
 	}
+	// A cancellation returns the result of a known call. Unlike operation, it enrolls nobody in a ledger whose rosters are behind.
+	cancellation := &ledger.Request{
+		Nonce:    ledger.ComputeNonce(callID, &ledger.Request{Caller: x.claims.Name, Operation: operation}),
+		CallTime: client.ParseCallTime(callID), Caller: x.claims.Name, Operation: &ledger.CancelCall{},
+	}
+	ctx, cancel := context.WithTimeout(x.request.Context(), ledgerTimeout)
+	defer cancel()
+	var response *ledger.Response
+	err := x.gateway.Call(ctx, site, cancellation, func(first *ledger.Response) bool {
+		response = first
+		return false
+	})
+	switch {
+	case response == nil:
+		return false, newProblem(http.StatusServiceUnavailable, "site", site, "did not report whether an earlier copy of this call has succeeded: %v", err)
+	case response.Err != nil && response.Err.Code == ledger.Unavailable:
+		return false, x.convertLedgerError(response.Err)
+	}
+	return response.Err == nil, nil
+}
+
+// hasEnrolledAll reports whether site has a member, removed or not, for each of enrollments.
+func hasEnrolledAll(site *roster.Roster, enrollments []ledger.Enroll) bool {
 	remaining := make(map[string]*ledger.Enroll, len(enrollments))
 	for i := range enrollments {
 		remaining[enrollments[i].Name] = &enrollments[i]
 	}
-	if siteRoster := roster.FindSite(site, x.gateway.GetRosters()); siteRoster != nil {
-		for i := range siteRoster.Members {
-			if member := &siteRoster.Members[i]; remaining[member.Name] != nil && remaining[member.Name].IsRepetitionOf(member) {
-				delete(remaining, member.Name)
-			}
+	for i := 0; site != nil && i < len(site.Members); i++ {
+		if member := &site.Members[i]; remaining[member.Name] != nil && remaining[member.Name].IsRepetitionOf(member) {
+			delete(remaining, member.Name)
 		}
 	}
 	return len(remaining) == 0

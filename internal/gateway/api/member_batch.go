@@ -35,14 +35,15 @@ func (x *exchange) enrollMembers() error {
 	}
 	batch, parseErr := parseBatch(list.Members, site, x.rosters)
 	if parseErr != nil && !x.isCancellation {
-		if _, err := parseBatch(list.Members, site, nil); err != nil || !x.mayBeEnrollmentCopy(site.Site, batch.Members) {
-			return parseErr
+		if _, err := parseBatch(list.Members, site, nil); err != nil {
+			return parseErr // It is invalid whoever has the names.
+		}
+		if isCopy, err := x.isEnrollmentCopy(site.Site, batch, batch.Members); !isCopy {
+			return cmp.Or(err, parseErr)
 		}
 	}
 	enrolled, err := x.commitBatch(site, batch)
-	if parseErr != nil && !x.isCancellation && client.GetStatusCode(err) == http.StatusConflict {
-		return parseErr
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	result := client.MemberList{Members: make([]client.Member, len(enrolled))}
