@@ -103,7 +103,12 @@ func (x *exchange) enrollMember() error {
 		return err
 	}
 	member, err := x.parseEnrollment(site.Site, enrollment)
-	if err != nil {
+	if client.GetStatusCode(err) == http.StatusConflict {
+		operation := buildEnrollOperation(&member)
+		if isCopy, queryErr := x.isEnrollmentCopy(site.Site, operation, []ledger.Enroll{*operation}); !isCopy {
+			return cmp.Or(queryErr, err)
+		}
+	} else if err != nil {
 		return err
 	}
 	response, err := x.callLedgerAsOfArrival(site.Site, &ledger.Request{Operation: buildEnrollOperation(&member)})
