@@ -2,7 +2,7 @@ package config
 
 import (
 	"cmp"
-	"mime"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -68,12 +68,13 @@ func (c *Capabilities) validate(position yamlfile.Position) error {
 	return ValidateContentTypes(c.ContentTypes, position.Key("content_types"))
 }
 
+// mediaTypePattern matches two tokens of RFC 2045. Package mime would exceed the size limit of a robot's program.
+var mediaTypePattern = regexp.MustCompile("^[-\\w!#$%&'*+.^`{|}~]+/[-\\w!#$%&'*+.^`{|}~]+$")
+
 // ValidateContentTypes checks that each pattern of the list at position has the form "type/subtype" or "type/*".
 func ValidateContentTypes(patterns []string, position yamlfile.Position) error {
 	for index, pattern := range patterns {
-		mediaType, _, err := mime.ParseMediaType(pattern)
-		if err != nil || !strings.EqualFold(mediaType, pattern) || !strings.Contains(pattern, "/") ||
-			strings.HasPrefix(pattern, "*") || len(pattern) > message.MaxContentTypeLength {
+		if !mediaTypePattern.MatchString(pattern) || strings.HasPrefix(pattern, "*") || len(pattern) > message.MaxContentTypeLength {
 			return position.Index(index).Errorf("content type %q must have the form type/subtype or type/*", pattern)
 		}
 	}
