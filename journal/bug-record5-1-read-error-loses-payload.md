@@ -1,0 +1,24 @@
+# record5-1: a second of failed reads destroyed intact data
+
+- **Found by:** a model tester that checked a record of requests against the promises.
+- **Symptom:** reads on all voters returned `EIO` for 1 s while a device pulled a patch. The patch was never delivered, and a `safety` message stayed blocked behind it.
+- **Cause:** the store reported a failed read like a checksum mismatch, so each voter discarded its copy.
+
+| Reader | The same mistake | Fix |
+|---|---|---|
+| Extents: uploads, decoders, verification of indexed segments | Discarded the record | The bytes count as missing, but the record stays and a job reads it again |
+| Compaction | Dropped live records of any log | Skips the segment for 10 s |
+| Start: all logs, the snapshot, `owner`, provenance, ledger marks, saved rosters | Took each file for damaged, and deleted segments without a readable record | `ReadGuard` repeats reads for 10 s, and fails the start if a probe file fails too |
+| A ledger's pages | One failed read reopened the replica at once, which ran that scan during the same outage | The reopening fails until the disk works |
+| Audit files | Ignored at the first load, or sealed without their events | The load fails and is repeated |
+| Index files, feed pages, audit queries, audit ages | None: they delete no last copy | |
+
+- **Options:** a timeout alone only moves the loss to longer outages. Reading another stored record proves nothing, because the page cache may answer. The probe therefore syncs a new file. The failed read is repeated after it, since the outage may have ended between them.
+- **Cost:** an unreadable sector delays a start, a reopening or the audit log's load by 10 s. A node no longer starts on a disk that fails both reads and the probe. With record5-2, `examples/robot` grew by 37 KB. Validating content types without package `mime` saved as much.
+- **Tests:** `TestExtentSurvivesReadErrors`, `TestUnreadableSectorIsMissingAndRarelyReadUntilItIsReplaced`, `TestCompactionKeepsRecordsWhoseReadFails`, `TestRecoveryAcceptsAMediaErrorOnlyAfterTheTimeoutOnAWorkingDisk`, `TestStartKeepsMessagesWhoseFirstReadsFail`, `TestReadErrorsOnEveryVoterLoseNoMessage`, `TestReadErrorsAfterAStartLoseNoEvent`.
+
+## Status
+
+Fixed. A recovery still gives up a sector that fails for 10 s while the probe has no media error, even if it becomes readable later: until then it looks like a dead one, and waiting for that would stop the node for good.
+`missing_bytes` was not changed, so it may omit bytes that became unreadable after the voter had them.
+Fixes left to try: count those bytes in `missing_bytes`; guard a ledger that first opens after the node's start.
