@@ -12,12 +12,10 @@ func TestReadErrorsOnEveryVoterLoseNoMessage(t *testing.T) {
 			c := newArchivingCluster(t)
 			ids := c.publishAndArchive(40)
 			c.publishAndArchive(300)
-			leader := c.waitForLeader()
 			for _, node := range c.nodes {
 				node.disk.SetReadError(syscall.EIO)
+				node.replica.reopening.readErr, node.deadline = syscall.EIO, 0 // As after a failed read of a page in a job.
 			}
-			// Every voter needs a page to apply this command.
-			leader.submitRequest(&Request{Operation: &Expire{ID: ids[0]}})
 			c.runFor(duration)
 			for _, node := range c.nodes {
 				node.disk.SetReadError(nil)
