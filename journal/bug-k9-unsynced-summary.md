@@ -19,7 +19,9 @@ A model review pointed out that other disks still work in those cases. No receip
 - A relay asks every gateway for its site's summaries when their link opens. A copy keeps its remaining retention, so [K20 and K36](bug-k36-cut-off-origin-stops-robots.md) stay fixed.
 
 **Cost.** While the disks of a relay, of its neighbors and of its site's voters all fail, its devices get remote `safety` messages but stay `pending`. Such a site's own ledger accepts nothing either.
-The same holds for one failed disk while all of those others run an earlier release. A receipt through a fallback gateway waits for a sync.
+A receipt through a fallback gateway waits for a sync.
+
+**Regressions.** Receipts [waited for earlier releases](bug-batch10-3-receipts-wait-for-earlier-releases.md), and copies [kept expired messages](bug-batch10-6-stale-summary-copy.md).
 
 **Tests.** `TestReceiptOfARemoteSafetyMessageWaitsForItsSummary`, `TestWipedRobotIsNotReadyWithoutAConfirmedMessageThatNoRelayCouldStore`, `TestRemoteReceiptIsReportedWhenOneDiskOfItsSiteRecovers`,
 `TestBorrowedVotersStoreTheSummaryOfAGatewayWithAFailingDisk`, `TestFallbackGatewaysStoreTheSummaryOfASiteWithoutRelays`.
@@ -34,4 +36,4 @@ Other robots cannot serve as witnesses, as the review proposed: a position names
 
 ## Status
 
-Fixed for failing disks, and for fallback gateways whose site is reachable. Proved for the rest. Fixes left to try: none known.
+Fixed for failing disks with an upgraded neighbor or voter, and for fallback gateways whose site is reachable. Proved for the rest. Fixes left to try: none known.

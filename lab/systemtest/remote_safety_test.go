@@ -138,3 +138,26 @@ func TestWipedRobotOfAnIsolatedSiteIsNotReadyWithoutAMessageFromAFallback(t *tes
 	}
 	knownbug.ExpectFailure(t, "K9", symptom)
 }
+
+func TestSummaryCopyOfAFormerFallbackOmitsAnExpiredMessage(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 1, robot: 3}", "{gateway: 3}", "{gateway: 3}"}, manualApplications: []string{robot1}})
+	f.mustCall("s00", ledger.Request{Operation: &ledger.SetVoters{Names: []string{"s00-gateway-0000", "s01-gateway-0001", "s01-gateway-0002"}}})
+	f.Run(settleTimeout)
+	startGateway := f.cutPower(f.listNodes("s00-gateway")...)
+	f.Run(settleTimeout)
+	id := f.publishMessage(ledger.Publish{Sender: "s02/orders", To: "name=" + robot1, Retention: time.Hour})
+	f.waitUntilDelivered(settleTimeout, id, robot1)
+	startGateway()
+	f.Run(90 * time.Second)
+	f.cutPower(f.listNodes("s01")...)()
+	f.Run(2 * settleTimeout)
+	f.mustCall("s02", ledger.Request{Operation: &ledger.Expire{ID: id}})
+	f.Run(settleTimeout)
+	f.cutPaths(append(f.listNodes("s00"), f.listNodes("s01")...), f.listNodes("s02"))
+	startRobot := f.injectFault(scenario.ActionWipe, robot1)
+	f.injectFault(scenario.ActionWipe, f.listNodes("s00-gateway")...)()
+	f.Run(2 * settleTimeout)
+	startRobot()
+	f.waitUntilReady(robot1)
+}

@@ -106,6 +106,8 @@ type peer struct {
 	summaryWatermarks map[wire.FeedKey]wire.Watermark
 	// unconfirmedCopies has the summaries that the relay was asked to store, and has not confirmed.
 	unconfirmedCopies map[wire.FeedKey]wire.SafetySummary
+	// copyUpdateSites has the sites whose summaries the relay was asked for by syncSummaryCopies.
+	copyUpdateSites []string
 }
 
 // mayReplicate reports whether the relay is permitted to hold the feeds for site.
@@ -137,6 +139,9 @@ func (r *Replicator) HandleUp(peerLink *link.Link) {
 	r.peers = append(r.peers, r.byLink[peerLink])
 	if site := r.config.Self.Site; peerLink.Peer().Site == site || peerLink.Peer().Role == identity.Gateway {
 		requestSummaries(peerLink, site)
+	} else {
+		// One of the two requests opens each link, which isEarlierRelease depends on.
+		r.requestRetentions(peerLink, wire.FeedKey{Site: peerLink.Peer().Site, Origin: site})
 	}
 }
 
@@ -271,6 +276,7 @@ func (r *Replicator) Tick(now monotonic.Time) {
 		r.collectPages(now)
 		r.reportFeedLoads(now)
 		r.reportSummaryEpochs(now)
+		r.syncSummaryCopies()
 		if !r.config.ClaimFiles.IsWriting() {
 			r.OwnServer().SyncClaimFiles(r.config.ClaimFiles)
 		}

@@ -33,7 +33,7 @@ func (r *Replicator) storeSummaries(now monotonic.Time) monotonic.Time {
 	files, retentionFiles := r.config.SummaryFiles, r.config.RetentionFiles
 	isOverdue := r.isWritingSummaries() && now >= r.summaryWriteDeadline
 	if files.Err() != nil || retentionFiles.Err() != nil || isOverdue {
-		r.requestAwaitedCopies()
+		r.requestAwaitedCopies(now)
 	}
 	for _, copies := range r.summaryCopies {
 		copies.server.Advance(now)
@@ -122,6 +122,7 @@ func (r *Replicator) handleSummary(now monotonic.Time, sender *peer, summary wir
 	if !sender.mayReplicate(summary.Key.Site) {
 		return fmt.Errorf("relay %s may not summarize a feed for site %s", sender.link.Peer().Name, summary.Key.Site)
 	}
+	r.updateSummaryCopy(now, sender, summary)
 	if view := r.findView(summary.Key.Site); view == nil || !view.server.AdoptSummary(now, summary) {
 		return nil
 	}

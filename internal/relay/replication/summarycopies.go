@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/identity"
@@ -19,6 +20,9 @@ import (
 
 // maxRelayCopyCount bounds the relays other than gateways that are asked to store one summary.
 const maxRelayCopyCount = 4
+
+// retentionRequestTimeout is the age from which a responsive link without a request for retentions leads to an earlier release.
+const retentionRequestTimeout = 3 * time.Second
 
 // summaryCopies keeps the summaries of site in a server without feeds and sessions.
 type summaryCopies struct {
@@ -117,19 +121,27 @@ func (r *Replicator) answerStoreRequests() {
 }
 
 // requestAwaitedCopies sends each summary that delays a claim to the relays of its site and to the voters of that site's ledger.
-func (r *Replicator) requestAwaitedCopies() {
+// If all of them run an earlier release, no confirmation can arrive, and the claims are reported without one, as those relays do.
+func (r *Replicator) requestAwaitedCopies(now monotonic.Time) {
 	for _, view := range r.views {
 		awaited := view.server.ListAwaitedSummaries()
 		if len(awaited) == 0 {
 			continue
 		}
 		voters, relayCount := r.config.Ledgers.ListVoterLinks(view.site), 0
+		var earlierReleasePeers []*peer
+		hasUpgradedPeer := false
 		for _, neighbor := range r.peers {
 			certificate := neighbor.link.Peer()
 			isEligible := certificate.Site == view.site || r.isOwnGateway(neighbor) || slices.Contains(voters, neighbor.link)
 			if !isEligible || !neighbor.link.IsResponsive() {
 				continue
 			}
+			if neighbor.isEarlierRelease(now) {
+				earlierReleasePeers = append(earlierReleasePeers, neighbor)
+				continue
+			}
+			hasUpgradedPeer = true
 			if certificate.Role != identity.Gateway {
 				if relayCount++; relayCount > maxRelayCopyCount {
 					continue
@@ -139,6 +151,81 @@ func (r *Replicator) requestAwaitedCopies() {
 				neighbor.requestCopy(view.server, summary)
 			}
 		}
+		if !hasUpgradedPeer && len(earlierReleasePeers) > 0 {
+			r.reportClaimsWithoutCopy(now, view, earlierReleasePeers)
+		}
+	}
+}
+
+func (p *peer) isEarlierRelease(now monotonic.Time) bool {
+	return !p.acceptsRetentions && now.Sub(p.link.CreatedAt()) >= retentionRequestTimeout
+}
+
+// reportClaimsWithoutCopy first sends the awaited summaries to those of peers that have asked for them. Release 0865a17 stores them, but does not confirm it.
+func (r *Replicator) reportClaimsWithoutCopy(now monotonic.Time, view *siteView, peers []*peer) {
+	for _, summary := range view.server.ListAwaitedSummaries() {
+		for _, neighbor := range peers {
+			if neighbor.summarySites[view.site] && summary.Watermark.After(neighbor.summaryWatermarks[summary.Key]) {
+				r.sendSummary(neighbor, summary)
+			}
+		}
+		view.server.ConfirmSummaryCopy(now, summary.Key.Origin, maps.Clone(summary.LastSerials))
+	}
+}
+
+// hasSummaryTargets reports whether summary, which may be nil, names a message for some member.
+func hasSummaryTargets(summary *wire.SafetySummary) bool {
+	if summary == nil {
+		return false
+	}
+	for _, serials := range summary.LastSerials {
+		for _, last := range serials {
+			if !last.Members.IsEmpty() {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// syncSummaryCopies requests and sends updates of the copies, which have no feed and would otherwise miss the expiry of a message.
+// Updates pass from the gateways of the summarized site to those that they link to, and from there to the other gateways of that site.
+func (r *Replicator) syncSummaryCopies() {
+	for _, neighbor := range r.peers {
+		certificate := neighbor.link.Peer()
+		if certificate.Role != identity.Gateway || !neighbor.acceptsRetentions {
+			continue
+		}
+		isOwnGateway := r.isOwnGateway(neighbor)
+		if !isOwnGateway && neighbor.summarySites[r.config.Self.Site] {
+			for _, summary := range r.OwnServer().ListSummaries() {
+				r.updateSummary(neighbor, summary)
+			}
+		}
+		for _, copies := range r.summaryCopies {
+			if !isOwnGateway && certificate.Site != copies.site {
+				continue
+			}
+			summaries := copies.server.ListSummaries()
+			if !slices.Contains(neighbor.copyUpdateSites, copies.site) && slices.ContainsFunc(summaries, hasSummaryTargets) {
+				neighbor.copyUpdateSites = append(neighbor.copyUpdateSites, copies.site)
+				requestSummaries(neighbor.link, copies.site)
+			}
+			for _, summary := range summaries {
+				if isOwnGateway && neighbor.summarySites[copies.site] && summary.Watermark.After(neighbor.summaryWatermarks[summary.Key]) {
+					neighbor.summaryWatermarks[summary.Key] = summary.Watermark
+					neighbor.link.Send(feedClass, copies.server.AddRetentions(summary).Append(nil))
+				}
+			}
+		}
+	}
+}
+
+// updateSummaryCopy replaces an older copy of summary, unless that names no message. A summary from an earlier release would remove its retentions.
+func (r *Replicator) updateSummaryCopy(now monotonic.Time, sender *peer, summary wire.SafetySummary) {
+	if server := r.findSummaryCopies(summary.Key.Site); server != nil && sender.acceptsRetentions && hasSummaryTargets(server.FindSummary(summary.Key.Origin)) {
+		summary.LastSerials = maps.Clone(summary.LastSerials)
+		server.AdoptSummary(now, summary)
 	}
 }
 

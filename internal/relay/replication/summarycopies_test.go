@@ -1,0 +1,74 @@
+package replication
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/receipt"
+	"github.com/kernwick/kernwick/internal/model/wire"
+	"github.com/kernwick/kernwick/internal/relay"
+	"github.com/kernwick/kernwick/internal/storage/store/storetest"
+	"github.com/kernwick/kernwick/internal/transport/link"
+)
+
+func (*copyFixture) ListVoterLinks(string) []*link.Link { return nil }
+
+// stubRegistrar treats each start as proven.
+type stubRegistrar struct{ Registrar }
+
+func (stubRegistrar) IsStartProven(memberset.Index, receipt.Incarnation) bool  { return true }
+func (stubRegistrar) GetProvenIncarnation(memberset.Index) receipt.Incarnation { return 1 }
+
+// stubConnection discards the messages to a device.
+type stubConnection struct{ relay.Connection }
+
+func (stubConnection) Send(link.Class, ...[]byte)           {}
+func (stubConnection) Wake(link.Class)                      {}
+func (stubConnection) Address() netip.AddrPort              { return netip.AddrPort{} }
+func (stubConnection) Capabilities() *identity.Capabilities { return &identity.Capabilities{} }
+func (stubConnection) Format() message.Format               { return message.FormatV1 }
+
+func TestClaimWaitsForASummaryCopyOnlyIfANeighborCanConfirmIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		linkAge                      time.Duration
+		isUpgraded, isReportExpected bool
+	}{
+		"earlier release": {retentionRequestTimeout, false, true},
+		"unknown release": {retentionRequestTimeout / 2, false, false},
+		"upgraded":        {retentionRequestTimeout, true, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			pair := newLinkedPair(t)
+			replicator, neighbor := pair.nodes[0].replicator, pair.nodes[0].neighbor
+			pair.runFor(neighbor.link.CreatedAt().Add(test.linkAge).Sub(pair.now))
+			neighbor.acceptsRetentions, neighbor.summarySites = test.isUpgraded, map[string]bool{"s00": true}
+			neighbor.summaryWatermarks, neighbor.unconfirmedCopies = map[wire.FeedKey]wire.Watermark{}, map[wire.FeedKey]wire.SafetySummary{}
+			view := replicator.views[0]
+			replicator.peers, view.Registrar, view.replicas["s01"] = []*peer{neighbor}, stubRegistrar{}, newReplica(view, "s01")
+
+			claim := receipt.Claim{Sender: "s01/orders", Epoch: 1, First: 1, Last: 1}
+			summary := wire.SafetySummary{Key: wire.FeedKey{Site: "s00", Origin: "s01"}, Watermark: wire.Watermark{Epoch: 1, Head: 1}}
+			summary.LastSerials.Add(message.ID{Sender: claim.Sender, Serial: claim.End()}, memberset.Of(1))
+			view.server.AdoptSummary(pair.now, summary)
+			session := view.server.Open(stubConnection{}, 1)
+			storetest.Require(t, session.HandleMessage(pair.now, wire.Attach{}.Append(nil)))
+			storetest.Require(t, session.HandleMessage(pair.now, wire.Receipt{Incarnation: 1, Claims: []receipt.Claim{claim}}.Append(nil)))
+			if len(replicator.reporting) > 0 {
+				t.Fatal("the claim was reported before requestAwaitedCopies")
+			}
+
+			replicator.requestAwaitedCopies(pair.now)
+			if isReported := len(replicator.reporting) > 0; isReported != test.isReportExpected {
+				t.Errorf("isReported = %t, expected %t", isReported, test.isReportExpected)
+			}
+			pair.runFor(100 * time.Millisecond)
+			if test.linkAge >= retentionRequestTimeout && pair.nodes[1].replicator.OwnServer().FindSummary("s01") == nil {
+				t.Error("the neighbor has no summary of s01")
+			}
+		})
+	}
+}

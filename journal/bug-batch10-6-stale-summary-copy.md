@@ -1,0 +1,19 @@
+# A copy of a summary kept a robot unready for expired messages
+
+A model tester of recent fixes showed this regression of [K9](bug-k9-unsynced-summary.md) on real processes. Fallback gateways had once served a site, and an operator later expired those `safety` messages.
+The site's only gateway and a robot were then wiped while the origin was cut off. The robot stayed unready until the origin returned.
+
+**Cause.** A copy has no feed, so it missed the expiry. The wiped gateway adopted it.
+
+**Fix.** A gateway whose copy names a message asks the linked gateways of that site and of its own for their summaries. They send changed ones once a second.
+This also covers a borrowed voter's copy, and a holder that has restarted.
+
+**Cost.** At most one summary a second for each origin on such a link, until it closes. The holder writes each, until its copy names no message.
+
+**Limit.** A holder that is cut off from that site misses an expiry, as a cut-off relay does. So does one whose only path is a gateway without a copy. Such a copy counts until the end of its retention, or until a newer summary arrives.
+
+**Test.** `TestSummaryCopyOfAFormerFallbackOmitsAnExpiredMessage`. The tester's script passes.
+
+## Status
+
+Fixed. Fixes left to try: forwarding updates through a gateway that has no copy.
