@@ -10,10 +10,17 @@
 - **Failed attempt, for the first answers:** a clear answer that rested on a position's `ttl` or an immobilization waited until most sampled devices had a sample dated after the request.
   The expected failure then passed with seeds 1 to 8. But every such answer took 1.25 to 2.0 s, with or without a pause, and 9 of 100 random simulations (seeds from 7100000) missed P5, against none.
   `TestRandomRunsPass` failed. So did `TestImmobilizationEndsOnTimeWhileTheLeadersClockStopsTooBrieflyForAnElection`, because the immobilization ended during the wait, which also rules out waiting only for immobilizations. It was undone.
-  **Not tried:** a ping of a device's link for each answer, which would take one radio round trip instead of two reports.
+- **Third fix:** a device closes its link when the lease lapses on its own clock, so an acknowledgement on a link that is 3 s old rules out a longer pause. A clear answer that rests on a deadline waits for one of a packet sent since the request, or else 2.5 s for the reports.
+  The leader pings three leaves beside its linearizable read. A stream needs only one such proof, since a client deducts a later pause by `elapsed_ms`.
+  Its cost: three pings for each request, a radio round trip for a single read, and up to 2.5 s in the 4 s after all of the leader's leaves have fallen silent. The effect on closure latency at scale was not measured.
 - **Cost:** up to about 150 bytes for each report. The count omits about 4 s, for a poll's delay, and 2% of the pause. A majority of sampled devices whose clocks jump can lapse positions early.
 - **Still open:**
-  - The answers between the resumption and the next such report, a change of leader in that time, and a site with fewer than two devices.
+  - A leader without a link to a leaf, until the next report; a change of leader before that report; a site with fewer than two devices.
   - A device's own clock. It sees the same instructions with and without the pause until a packet arrives, so only its hardware can help.
-- **Tests:** `TestRelayRevealsThatTheClocksOfAllVotersHaveStopped`, `TestImmobilizationEndsWhileTheClocksOfAllRelaysStop`, `TestOnlyAMajorityOfDeviceClocksRevealsLostTime`;
-  `TestFirstAnswerAfterStoppedClocksCountsNoEndedImmobilization` is an expected failure.
+    The node already uses what the systems offer: `CLOCK_BOOTTIME` and the count of suspends on Linux, and the wall clock's lead elsewhere.
+- **Tests:** `TestRelayRevealsThatTheClocksOfAllVotersHaveStopped`, `TestImmobilizationEndsWhileTheClocksOfAllRelaysStop`, `TestOnlyAMajorityOfDeviceClocksRevealsLostTime`,
+  `TestFirstAnswerAfterStoppedClocksCountsNoEndedImmobilization`. `TestOneDeviceRevealsThatTheClocksOfAllVotersHaveStopped` is an expected failure.
+
+## Status
+
+Fixed for the first answers of a leader with leaves. Proved for a device's own clock. Fixes left to try: believing the only device of a site, and pinging through a relay.

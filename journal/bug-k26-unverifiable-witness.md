@@ -20,3 +20,14 @@ A model review that did not write the argument read the code, and ran nothing.
 
 The review also proposed a checksum in the epoch, which was not built. Both releases drew any value for the 16 random bits, under a wall clock that may be wrong, so a ledger on empty disks
 must believe an epoch without the checksum. And those bits are all that separates two histories that begin in the same second, so using some of them would make a false receipt likelier.
+
+## The two histories
+
+In one, the voters accept a closure, one robot gets it, and all other machines are rolled back to images from just before. In the other, the site loses power at the moment of those images, and that robot invents the next sequence.
+Every disk but the robot's, and every datagram, is the same in both. A signature of the ledger would tell them apart, but a v1 claim cannot carry one, and a faulty device can always speak v1.
+
+Ignoring the claim in both opens a closed zone in the first. Waiting for an operator in both is what `recovery` does. The false claim therefore costs availability, and causes no false clear.
+
+## Status
+
+Proved for a claim that a lost history could have produced, and for a relay that lies about a v1 device. Fixes left to try: none known.

@@ -10,8 +10,17 @@
 - **Second fix:** a node stores every zone that a state has closed, before its receipt, and starts from that list. Storing the latest state instead would cost a further write for each change.
   The C leaf has constant memory, so it reports no valid state while the state has `recovering`.
 - **Its cost:** one record at the first closure of each zone. After a restart, an undeclared zone is closed even if it had been released. A robot with the C leaf stands still until the last release of `recovery`.
-- **Also rejected:** `max_staleness_ms` of 0 while `recovery` stands. That reaches earlier releases and lets zones be clear, but one forgotten release would stop a whole site at its upgrade.
-- **Open:** until the zone is declared again, it is open for a robot of an earlier release, and for one with an empty disk. Neither they nor the ledger have its name.
+- **Failed attempt:** a node had no valid state with `recovering` until its disk had had one without. In the simulator a wiped robot was valid all the same, probably because it first got a superseded state.
+- **Failed attempt:** a `max_staleness_ms` of 0 for every robot while `recovery` stands. Four system tests require a robot to be current then, among them `TestZoneStateFromALostHistoryIsNotCurrent`. That one also refuted the 0 for each robot whose registration is lost.
+- **Third fix:** that 0 goes only to a robot of the second release, and one that has registered without any zone state since the resumption.
+  It applies once a loss is declared under the revised rules, so a forgotten release stops no site at its upgrade. Go's `AllowsMotion` also refuses each zone that a state with `recovering` does not list as open.
+- **Its cost:** those robots stand still until the last release of `recovery`, also in a zone that is already released.
+- **Open:** until the zone is declared again, it is open for a robot that missed its closure and reads only the list `closed`, for one of the second release whose every registration is lost, and for the released C leaf, which reports no version. A further cold start forgets which disks were empty.
   If nobody declares it again, it opens with the last release of `recovery`.
-- **Tests:** `TestZoneThatIsDeclaredDuringARecoveryIsClosed`, `TestUndeclaredZoneStaysClosedDuringARecovery`, `TestUndeclaredZoneStaysClosedAcrossARestart`, `TestLeaf/HasNoValidZoneStateInARecovery`.
-  `TestUndeclaredZoneStaysClosedOnAnEmptyDisk` is an expected failure.
+- **Tests:** `TestZoneThatIsDeclaredDuringARecoveryIsClosed`, `TestUndeclaredZoneStaysClosedDuringARecovery`, `TestUndeclaredZoneStaysClosedAcrossARestart`, `TestLeaf/HasNoValidZoneStateInARecovery`,
+  `TestWipedRobotHasNoValidStateUntilTheRecoveryIsReleased`, `TestRobotOfTheSecondReleaseHasNoValidStateDuringARecovery`, `TestUndeclaredZoneAllowsNoMotionDuringARecovery`.
+  `TestUndeclaredZoneStaysClosedOnARobotThatMissedItsClosure` is an expected failure.
+
+## Status
+
+Fixed for registered robots of the second release, and for empty disks. The attempt that covered every robot failed. Fixes left to try: a list of the open zones on the socket, which programs would have to read.

@@ -17,6 +17,8 @@ type clearanceWatches struct {
 	version uint64
 	// heartbeatAt is when every watch is next reported. changeAt is when a result may change by itself.
 	heartbeatAt, changeAt monotonic.Time
+	// awaitedProofAt is the earliest requestedAt for which awaitClockProof withholds a result, or 0. It pings again at pingAt.
+	awaitedProofAt, pingAt monotonic.Time
 }
 
 // clearanceWatch is a stream, or a single read until it is answered.
@@ -27,6 +29,8 @@ type clearanceWatch struct {
 	isList    bool
 	caller    string
 	startedAt monotonic.Time
+	// requestedAt precedes the first linearizable read.
+	requestedAt monotonic.Time
 	// reported has the clearances of the last response, which other watches may share.
 	reported []*Clearance
 	// awaitedZones has the zones for which the last result is withheld, until the start of their clear period is committed.
@@ -75,6 +79,9 @@ func (r *Replica) advanceClearanceWatches(now monotonic.Time, lead *leadership) 
 	all := &lead.clearance
 	if all.count == 0 || all.isReading {
 		return monotonic.Never
+	}
+	if all.awaitedProofAt != 0 && r.computeClockProofDeadline(all.awaitedProofAt) == 0 {
+		all.awaitedProofAt, all.changeAt = 0, now
 	}
 	if dueAt := min(all.heartbeatAt, all.changeAt); now < dueAt && all.version == r.state.clearanceVersion {
 		return dueAt
@@ -162,6 +169,9 @@ func (r *Replica) admitResult(round *clearanceRound, watch *clearanceWatch, clea
 	// A single read waits for a cause that ends by itself, so that a first boot does not look like a stale feed.
 	if !watch.isList && !watch.query.Watch &&
 		(clearances[0].isProvisional || clearances[0].Cause == CausePositionsStale && r.isResumptionRecent(round.now)) {
+		return false
+	}
+	if r.awaitClockProof(round.now, watch, clearances) {
 		return false
 	}
 	if !watch.query.isOfZone() {

@@ -4,8 +4,10 @@ import (
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/model/wire"
+	"github.com/kernwick/kernwick/internal/model/zonestate"
 )
 
 // Each start of a member registers an incarnation. Clearance counts only the claims of the registered one.
@@ -33,6 +35,9 @@ func (s *state) registerIncarnation(request *Register) result {
 		member.Capabilities, member.RegisteredEpoch = &request.Capabilities, s.Epoch
 		s.registerGuarantee(request.Member)
 		s.bindMachine(request)
+		if request.LacksZoneState {
+			member.EmptyStartEpoch = s.Epoch
+		}
 		isAccepted = true
 	}
 	return result{registered: &wire.Registered{Accepted: isAccepted, Incarnation: member.Incarnation}}
@@ -94,4 +99,8 @@ func (s *state) adoptLostIncarnations(fact *receipt.Fact) {
 	for i, member := range slices.Collect(adopted.All()) {
 		s.setIncarnation(member, incarnations[i], 0)
 	}
+}
+
+func (r *Register) hasZoneState(site string) bool {
+	return slices.ContainsFunc(r.Resolved, func(id message.ID) bool { return id.Sender == zonestate.GetStateSender(site) && id.Serial.Epoch != 0 })
 }

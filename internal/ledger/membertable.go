@@ -60,6 +60,8 @@ type memberState struct {
 	FormerOriginal original `cbor:"18,keyasint,omitzero"`
 	// IsAtKnownRelayAddress means that the start Incarnation is of a relay at its enrolled or previous address. Its receipts do not wait for UnprovenUntil.
 	IsAtKnownRelayAddress bool `cbor:"72,keyasint,omitempty"`
+	// EmptyStartEpoch is the epoch of the last registration without any zone state on the disk.
+	EmptyStartEpoch message.Epoch `cbor:"73,keyasint,omitempty"`
 	// Machine is zero unless the member is a robot that has registered with a machine ID.
 	Machine machineBinding `cbor:"71,keyasint,omitzero"`
 	// Withdrawals has the entry numbers of the closures that the start Incarnation has refused. It is immutable.

@@ -18,8 +18,10 @@ func (r *Register) submit(s submission) *Error {
 		return s.state.newOtherMachineError(r)
 	}
 	registration := *r
+	registration.LacksZoneState = !r.hasZoneState(s.config.Site)
 	if !s.state.hasRevisedRules() {
-		registration.Capabilities.MachineID = 0 // A voter of an earlier release would not store it.
+		// A voter of an earlier release would not store these.
+		registration.Capabilities.MachineID, registration.Capabilities.KeepsLostZonesClosed, registration.LacksZoneState = 0, false, false
 	}
 	s.noteWipedMember(r)
 	for _, id := range r.Resolved {

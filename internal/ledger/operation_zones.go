@@ -45,6 +45,7 @@ func (s submission) proposeZoneChange(complete responseWriter) *Error {
 }
 
 func (q *ClearanceQuery) submit(s submission) *Error {
+	s.requestClockProof(s.now)
 	return s.readState(func(now monotonic.Time) { s.watchClearance(now, s.now, s.newClearanceWatch(now, *q, false)) })
 }
 
@@ -54,7 +55,7 @@ func (q *ZonesQuery) submit(s submission) *Error {
 }
 
 func (s submission) newClearanceWatch(now monotonic.Time, query ClearanceQuery, isList bool) *clearanceWatch {
-	return &clearanceWatch{call: s.call, caller: s.request.Caller, startedAt: now, query: query, isList: isList}
+	return &clearanceWatch{call: s.call, caller: s.request.Caller, startedAt: now, requestedAt: s.now, query: query, isList: isList}
 }
 
 func (z *DeclareZones) validate(string, *Limits) *Error {

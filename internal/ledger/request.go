@@ -115,6 +115,8 @@ type Register struct {
 	Address netip.AddrPort `cbor:",omitzero"`
 	// RelayAddress replaces Address for a relay's own inbox. It is the relay's, as the next node sees it.
 	RelayAddress netip.AddrPort `cbor:",omitzero"`
+	// LacksZoneState is set by the leader if Resolved has no zone state.
+	LacksZoneState bool `cbor:",omitempty"`
 }
 
 // FeedWitness states that a relay had the ledger's feed for Site through Head, in an epoch that may be lost.

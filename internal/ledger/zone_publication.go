@@ -151,6 +151,9 @@ func (s *zoneRegistry) publishState(targets memberset.Set) {
 	groups := map[int64]memberset.Set{}
 	for index := range targets.All() {
 		limit := s.zones.getRobot(index).getMaxStaleness().Milliseconds()
+		if content.IsRecovering && s.mayEnterLostZone(index) {
+			limit = 0
+		}
 		group := groups[limit]
 		group.Add(index)
 		groups[limit] = group
@@ -160,6 +163,15 @@ func (s *zoneRegistry) publishState(targets memberset.Set) {
 		request.Digest = message.ComputeDigest(request.Payload)
 		s.publishContent(&s.zones.State, request, groups[content.MaxStalenessMS])
 	}
+}
+
+// mayEnterLostZone reports whether a member would take a closed zone for open if its declaration was lost.
+// DeclaredAt is zero for a loss under the earlier rules, so that a forgotten release stops no robot at an upgrade.
+func (s *zoneRegistry) mayEnterLostZone(index memberset.Index) bool {
+	member := &s.members.states[index]
+	// The first release has no version, and reads no state.
+	isOfSecondRelease := member.Capabilities != nil && member.Capabilities.SoftwareVersion != "" && !member.Capabilities.KeepsLostZonesClosed
+	return s.History.DeclaredAt != 0 && (isOfSecondRelease || member.EmptyStartEpoch > s.History.PreviousEpoch)
 }
 
 // publishContent makes content the latest message of targets in p.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
@@ -34,4 +35,24 @@ func TestZoneThatIsDeclaredDuringARecoveryIsClosed(t *testing.T) {
 	releaseZones(1, 2, 3)
 	c.mustCall(&Request{Operation: &DeclareZones{Zones: []string{"z9"}}})
 	expectState(`"closed":[]`)
+}
+
+func TestRobotOfTheSecondReleaseHasNoValidStateDuringARecovery(t *testing.T) {
+	c := newZoneCluster(t, stateReader)
+	c.closeZone("door", "")
+	lost := c.findLatestMessage(stateSender, robot0).getID()
+	c.restartFromDisks(func(*testNode) *store.MemFS { return store.NewMemFS() })
+	c.runFor(time.Second)
+	c.mergeFact(newFact(lost, receipt.Delivered, 1, robot0))
+	for _, registration := range []*Register{
+		{Member: robot1, Capabilities: identity.Capabilities{SoftwareVersion: "v2"}},
+		{Member: robot2, Capabilities: identity.Capabilities{SoftwareVersion: "v3", KeepsLostZonesClosed: true}},
+	} {
+		registration.Resolved = append(registration.Resolved, lost)
+		c.mustCall(&Request{Operation: registration})
+	}
+	c.runFor(5 * time.Second)
+	const fields = `,"closed":["empty","z0","z1"],"recovering":true}`
+	c.expectLatestMessage(stateSender, robot1, `{"max_staleness_ms":0`+fields)
+	c.expectLatestMessage(stateSender, robot2, `{"max_staleness_ms":2000`+fields)
 }

@@ -36,8 +36,17 @@ func TestImmobilizationEndsWhileTheClocksOfAllRelaysStop(t *testing.T) {
 
 func TestFirstAnswerAfterStoppedClocksCountsNoEndedImmobilization(t *testing.T) {
 	t.Parallel()
+	for delay := time.Duration(0); delay < 5*time.Second; delay += 700 * time.Millisecond {
+		if isClearAfterStoppedVoterClocks(t, "{gateway: 3, robot: 4}", delay) {
+			t.Errorf("%v after the clocks have resumed, the zone is clear by an immobilization that has ended", delay)
+		}
+	}
+}
+
+func TestOneDeviceRevealsThatTheClocksOfAllVotersHaveStopped(t *testing.T) {
+	t.Parallel()
 	var symptom error
-	if isClearAfterStoppedVoterClocks(t, "{gateway: 3, robot: 4}", 0) {
+	if isClearAfterStoppedVoterClocks(t, "{gateway: 3, robot: 1}", 5*time.Second) {
 		symptom = errors.New("the zone is clear 30 s after the end of the immobilization")
 	}
 	knownbug.ExpectFailure(t, "K13", symptom)

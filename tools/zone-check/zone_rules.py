@@ -93,8 +93,10 @@ def check_stop_guarantee(history):
             periods[release["zone"]].append((start, release["received"]))
     for answer in history.events["clearance"]:
         for robot in list_stopped_robots(answer):
+            revived_periods = [(close["sent"], answer["received"]) for holder in answer["body"].get("holders", [])
+                               for close in history.list_revived_closes(answer, holder)]
             is_due = any(start + MAX_STALENESS + BRAKING_TIME <= answer["received"] and answer["sent"] <= end
-                         for start, end in merge_periods(periods[answer["zone"]]))
+                         for start, end in merge_periods(periods[answer["zone"]] + revived_periods))
             yield is_due and history.robots[robot]["reads_state"], answer
 
 

@@ -55,12 +55,11 @@ func TestUndeclaredZoneStaysClosedAcrossARestart(t *testing.T) {
 	}
 }
 
-func TestUndeclaredZoneStaysClosedOnAnEmptyDisk(t *testing.T) {
+func TestUndeclaredZoneStaysClosedOnARobotThatMissedItsClosure(t *testing.T) {
 	f := openInbox(t, store.NewMemFS(), withSite)
-	f.sendOffers(newStateOffer(1, "z"))
-	f = openInbox(t, store.NewMemFS(), withSite)
-	f.sendGap(&wire.Gap{Sender: stateSender, Epoch: 1, First: 1, Last: 1})
-	f.sendOffers(newRecoveringOffer(2, []string{"a"}))
+	f.sendOffers(newStateOffer(1))
+	f.sendGap(&wire.Gap{Previous: newSerial(1), Sender: stateSender, Epoch: 1, First: 2, Last: 2})
+	f.sendOffers(newRecoveringOffer(3, []string{"a"}))
 	var symptom error
 	if !slices.Contains(f.inbox.GetZones().State.Closed, "z") {
 		symptom = errors.New("zone z is open, although only the loss of its declaration ended its closure")

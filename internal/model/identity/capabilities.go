@@ -27,10 +27,12 @@ type Capabilities struct {
 	// ContentTypes lists the media types that the application accepts, each
 	// "type/subtype" or "type/*". An empty list accepts every type.
 	ContentTypes []string
-	// SoftwareVersion is for display only. It is empty for a node of the first release, and is not part of Append.
+	// SoftwareVersion is empty for a node of the first release, and is not part of Append.
 	SoftwareVersion string `cbor:",omitempty"`
 	// MachineID is a hash of the hardware's serial number, or zero. It is not part of Append.
 	MachineID uint64 `cbor:",omitempty"`
+	// KeepsLostZonesClosed means that the handshake had a MachineID, even a zero one. No node of an earlier release sends that field.
+	KeepsLostZonesClosed bool `cbor:",omitempty"`
 }
 
 // NoMachineID replaces a zero Capabilities.MachineID in a registration, where zero means that a relay of an earlier release has dropped it.
@@ -105,7 +107,7 @@ func (c *Capabilities) ReadSoftwareVersion(reader *codec.Reader) {
 
 // AppendMachineID appends the optional field that follows the software version.
 func (c *Capabilities) AppendMachineID(buffer []byte) []byte {
-	if c.MachineID == 0 {
+	if c.MachineID == 0 && c.SoftwareVersion == "" {
 		return buffer
 	}
 	return codec.AppendUint(buffer, c.MachineID)
@@ -114,6 +116,6 @@ func (c *Capabilities) AppendMachineID(buffer []byte) []byte {
 // ReadMachineID parses what AppendMachineID wrote.
 func (c *Capabilities) ReadMachineID(reader *codec.Reader) {
 	if reader.Len() > 0 {
-		c.MachineID = reader.Uint()
+		c.MachineID, c.KeepsLostZonesClosed = reader.Uint(), true
 	}
 }

@@ -1,0 +1,67 @@
+package ledger
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+)
+
+// After the clocks of all voters have stood still, the devices' clocks reveal that only with their next reports.
+// A clear answer that rests on a deadline therefore waits for a leaf's proof that there was no such pause, or else for those reports.
+const (
+	// pauseRevealTime covers a device's new link and two reports.
+	pauseRevealTime = 2500 * time.Millisecond
+	// maxLeafProofAge adds the longest time between two acknowledgements of an idle link. A leader without a newer proof has no leaf to ask.
+	maxLeafProofAge = pauseRevealTime + 1500*time.Millisecond
+	// leafPingCount leaves are pinged for a request, and again after each leafPingInterval.
+	leafPingCount    = 3
+	leafPingInterval = 50 * time.Millisecond
+)
+
+// LeafLinks is implemented by a Host that has links to leaves.
+type LeafLinks interface {
+	// GetLeafProofTime returns the latest time up to which a leaf has proven that this node's clock ran, or 0.
+	GetLeafProofTime() monotonic.Time
+	// RequestLeafProof pings up to maxCount leaves.
+	RequestLeafProof(now monotonic.Time, maxCount int)
+}
+
+// computeClockProofDeadline returns until when a request from requestedAt waits for a proof, or 0.
+func (r *Replica) computeClockProofDeadline(requestedAt monotonic.Time) monotonic.Time {
+	leaves, hasLeaves := r.config.Host.(LeafLinks)
+	if !hasLeaves {
+		return 0
+	}
+	provenAt := leaves.GetLeafProofTime()
+	if provenAt == 0 || provenAt >= requestedAt {
+		return 0
+	}
+	return min(requestedAt.Add(pauseRevealTime), provenAt.Add(maxLeafProofAge))
+}
+
+// requestClockProof runs beside the linearizable read, and beside the delivery of a closure.
+func (r *Replica) requestClockProof(now monotonic.Time) {
+	if now < r.computeClockProofDeadline(now) && !r.state.getSettings().PositionsNeverLapse {
+		r.config.Host.(LeafLinks).RequestLeafProof(now, leafPingCount)
+	}
+}
+
+// awaitClockProof reports whether clearances must wait, and then schedules another round.
+func (r *Replica) awaitClockProof(now monotonic.Time, watch *clearanceWatch, clearances []*Clearance) bool {
+	if now >= r.computeClockProofDeadline(watch.requestedAt) || !slices.ContainsFunc(clearances, func(c *Clearance) bool {
+		return c.Clear && (len(c.Overrides) > 0 || !r.state.getSettings().PositionsNeverLapse)
+	}) {
+		return false
+	}
+	all := &r.leadership.clearance
+	if now >= all.pingAt {
+		all.pingAt = now.Add(leafPingInterval)
+		r.config.Host.(LeafLinks).RequestLeafProof(now, leafPingCount)
+	}
+	all.changeAt = min(all.changeAt, all.pingAt)
+	if all.awaitedProofAt == 0 || watch.requestedAt < all.awaitedProofAt {
+		all.awaitedProofAt = watch.requestedAt
+	}
+	return true
+}

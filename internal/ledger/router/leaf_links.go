@@ -1,0 +1,16 @@
+package router
+
+import (
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger"
+)
+
+var _ ledger.LeafLinks = (*hostedLedger)(nil)
+
+func (h *hostedLedger) GetLeafProofTime() monotonic.Time {
+	return h.router.config.Pool.GetLeafProofTime()
+}
+
+func (h *hostedLedger) RequestLeafProof(now monotonic.Time, maxCount int) {
+	h.router.config.Pool.RequestLeafProof(now, maxCount)
+}
