@@ -86,6 +86,8 @@ type Session struct {
 	hasPersistedClaims bool
 	// isProven is set once Config.IsStartProven has accepted incarnation.
 	isProven bool
+	// isMachineRefused is set once the ledger has refused this machine. hasWithheldRefusal is set while a refusal waits for the registration.
+	isMachineRefused, hasWithheldRefusal bool
 	// isRegistering limits a device to one request in the ledger at a time.
 	isRegistering bool
 	// parts holds the arguments of Connection.Send, which would otherwise be allocated for each offer.
@@ -402,7 +404,10 @@ func (s *Session) handleRegister(now monotonic.Time, request wire.Register) {
 		}
 	}
 	registration := Registration{Register: request, Member: s.member, Capabilities: s.connection.Capabilities(), Address: s.connection.Address(), Resolved: resolved}
-	registration.OnMachineRefused = func() { s.server.starts.forgetRegistrationRequest(s.member) }
+	registration.OnMachineRefused = func() {
+		s.isMachineRefused = true
+		s.server.starts.forgetRegistrationRequest(s.member)
+	}
 	s.cancelRegistration = s.server.config.Upstream.Register(now, registration,
 		func(result wire.Registered) {
 			s.isRegistering = false

@@ -25,6 +25,10 @@ func (s *Server) ReleaseProvenClaims(now monotonic.Time) {
 }
 
 func (s *Session) releaseClaimsIfProven(now monotonic.Time) {
+	if s.hasWithheldRefusal && s.incarnation != 0 {
+		s.hasWithheldRefusal = false
+		s.replayClaims(now, "")
+	}
 	if s.isStartProven() || s.incarnation == 0 || !s.server.config.IsStartProven(s.member, s.incarnation) {
 		s.persistUnprovenClaims()
 		return
@@ -67,8 +71,11 @@ func (s *Session) withholdUnprovenClaim(now monotonic.Time, claim *receipt.Claim
 	if s.isStartProven() {
 		return false
 	}
-	// A refusal must block a clearance at once, and the ledger itself delays the clearance of a zone by a registered start.
-	if claim.Sender.Site() == s.server.config.Site && (claim.Outcome == receipt.Refused || zonestate.IsReserved(claim.Sender) && s.incarnation != 0) {
+	// The ledger may refuse this machine, which then does not speak for the member.
+	if claim.Outcome == receipt.Refused && s.incarnation == 0 && (s.isMachineRefused || s.connection.Capabilities().MachineID != 0) {
+		s.hasWithheldRefusal = true
+	} else if claim.Sender.Site() == s.server.config.Site && (claim.Outcome == receipt.Refused || zonestate.IsReserved(claim.Sender) && s.incarnation != 0) {
+		// A refusal must block a clearance at once, and the ledger itself delays the clearance of a zone by a registered start.
 		return false
 	}
 	loaded := s.server.origins[claim.Sender.Site()]

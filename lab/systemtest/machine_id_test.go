@@ -93,3 +93,25 @@ func (f *testFleet) waitUntilCopyHasMessage(cloneName string) {
 	f.t.Helper()
 	f.waitUntil(settleTimeout, "the copy has a message", func() bool { return len(f.ListHandoffs(cloneName))+len(f.listDurableMessages(cloneName)) > 0 })
 }
+
+func TestCopyOnAnotherMachineRefusesNothing(t *testing.T) {
+	t.Parallel()
+	isCopy := false
+	f := startFleet(t, fleetOptions{
+		manualApplications: []string{robot1},
+		configure: func(config *engine.Config, _ *fleet.Authority) {
+			if config.Capabilities.MachineID = originalMachineID; isCopy {
+				config.Capabilities.MachineID, config.Capabilities.ContentTypes = otherMachineID, []string{"image/png"}
+			}
+		},
+	})
+	f.Run(5 * time.Second)
+	resume := f.injectFault(scenario.ActionPause, robot1)
+	isCopy = true
+	f.StartClone(robot1)
+	id := f.publishMessage(ledger.Publish{})
+	f.Run(settleTimeout)
+	f.requirePeerState(id, robot1, ledger.PeerPending, ledger.ReasonNone)
+	resume()
+	f.waitUntilDelivered(settleTimeout, id, robot1)
+}
