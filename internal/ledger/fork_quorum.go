@@ -23,7 +23,7 @@ const (
 	maxListedRobotCount = 20
 )
 
-// CausePossibleFork concerns the whole clearance: a voter and every robot are silent, so they may continue another history.
+// CausePossibleFork concerns the whole clearance: a voter and robots are silent, and no connected robot rules out that they continue another history.
 const CausePossibleFork Cause = "possible_fork"
 
 // computeForkTimeout returns for how long after now no recovery of a silent voter can have opened a zone.
@@ -33,27 +33,39 @@ func (r *Replica) computeForkTimeout(now monotonic.Time) time.Duration {
 	if timeout >= MaxClearanceValidity {
 		return timeout
 	}
-	upper, immobilizedFor := r.clock.getUpper(now), MaxClearanceValidity
+	upper, contactAt := r.clock.getUpper(now), r.updateVoterContact(now)
+	// Every robot is immobilized for immobilizedFor, and connected or immobilized for accountedFor.
+	immobilizedFor, accountedFor := MaxClearanceValidity, MaxClearanceValidity
+	var witnessedFor time.Duration
 	robots := r.state.selectRobots()
 	readers := robots.Intersection(r.state.selectStateReaders())
 	for index := range robots.All() {
-		// A robot that returns from a recovered ledger reveals it only by its last zone state.
-		known := r.presence.getMember(index)
-		isWitness := readers.IsEmpty() || readers.Contains(index) && (known.wipedAt == 0 || now.Sub(known.wipedAt) > silence)
-		if isWitness && known.seenAt != 0 {
-			timeout = max(timeout, presenceTimeout-now.Sub(known.seenAt))
+		known, member := r.presence.getMember(index), &r.state.members.states[index]
+		var connectedFor, statedFor time.Duration
+		if known.seenAt != 0 {
+			connectedFor = presenceTimeout - now.Sub(known.seenAt)
 		}
-		if statement := r.state.members.states[index].Immobilization; statement.isActive(upper) {
-			immobilizedFor = min(immobilizedFor, time.Duration(statement.Deadline-upper))
-		} else {
-			immobilizedFor = 0
+		if member.Immobilization.isActive(upper) {
+			statedFor = time.Duration(member.Immobilization.Deadline - upper)
+		}
+		immobilizedFor, accountedFor = min(immobilizedFor, statedFor), min(accountedFor, max(connectedFor, statedFor))
+		// A robot that returns from a recovered ledger reveals it only by its last zone state.
+		switch {
+		case readers.IsEmpty():
+			timeout = max(timeout, connectedFor)
+		case !readers.Contains(index), known.wipedAt != 0 && now.Sub(known.wipedAt) <= silence:
+		case member.RegisteredAt > contactAt, known.restartedAt != 0 && now.Sub(known.restartedAt) <= silence:
+			// Its disk may be a backup from before that state, so it counts only while no other robot can be on that ledger.
+			witnessedFor = max(witnessedFor, connectedFor)
+		default:
+			timeout = max(timeout, connectedFor)
 		}
 	}
-	return max(timeout, immobilizedFor)
+	return max(timeout, immobilizedFor, min(witnessedFor, accountedFor))
 }
 
-// noteWipedMember records that a member which has run before starts without any zone state.
-func (s submission) noteWipedMember(request *Register) {
+// noteRestartedMember records, ahead of the commit, that a member which has run before starts again, and whether it has no zone state.
+func (s submission) noteRestartedMember(request *Register) {
 	if int(request.Member) >= len(s.state.members.states) {
 		return
 	}
@@ -61,13 +73,17 @@ func (s submission) noteWipedMember(request *Register) {
 	hasState := slices.ContainsFunc(request.Resolved, func(id message.ID) bool {
 		return id.Sender == zonestate.GetStateSender(s.config.Site) && id.Serial.Epoch != 0
 	})
-	if hasState || member.Incarnation == 0 || member.Nonce == request.Nonce {
+	if member.Incarnation == 0 || member.Nonce == request.Nonce {
 		return
 	}
 	for int(request.Member) >= len(s.presence.members) {
 		s.presence.members = append(s.presence.members, memberPresence{})
 	}
-	s.presence.members[request.Member].wipedAt = s.now
+	known := &s.presence.members[request.Member]
+	known.restartedAt = s.now
+	if !hasState {
+		known.wipedAt = s.now
+	}
 }
 
 // selectUnconfirmedRobots returns the robots that may still follow a lost history, while RecoveryHolder holds a zone.

@@ -182,6 +182,7 @@ func (r *Replica) advanceLeadership(now monotonic.Time) monotonic.Time {
 		r.proposeRosters(now)
 		r.proposeRevision(now)
 		if r.state.hasEpoch() {
+			r.announceVoterContact(now)
 			r.finishVoterChange(now)
 			deadline = min(deadline, r.advanceClearPeriods(now), r.advanceFacts(now), r.advanceResolvers(now), r.proposeTick(now))
 		} else {

@@ -23,7 +23,7 @@ func (r *Register) submit(s submission) *Error {
 		// A voter of an earlier release would not store these.
 		registration.Capabilities.MachineID, registration.Capabilities.KeepsLostZonesClosed, registration.LacksZoneState = 0, false, false
 	}
-	s.noteWipedMember(r)
+	s.noteRestartedMember(r)
 	for _, id := range r.Resolved {
 		s.checkWitnessedMessage(s.now, id, s.state.own, memberset.Of(r.Member))
 	}

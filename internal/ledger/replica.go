@@ -34,6 +34,7 @@ const (
 	recoveryCallerMessage
 	copiedFilesMessage
 	rivalMessage
+	voterContactMessage
 )
 
 // pageLogName is the name of the log of a replica's pages.
@@ -83,6 +84,7 @@ type Replica struct {
 	provenance   provenance
 	forks        forkTracker
 	rivals       rivalTracker
+	contact      voterContact
 
 	auditLog *audit.Log
 	// forwardedReads has the audit queries that wait for another voter, by a random ID.
@@ -184,6 +186,8 @@ func (r *Replica) HandleMessage(now monotonic.Time, from string, data []byte) er
 		return r.handleConsensusMessage(now, from, reader.Rest())
 	case kind == rivalMessage:
 		return r.handleRivalMessage(now, from, &reader)
+	case kind == voterContactMessage:
+		r.handleVoterContact(&reader)
 	case kind == revisionSupportMessage:
 		r.revision.supportedAt[from] = now
 	case kind == recoveryCallerMessage:

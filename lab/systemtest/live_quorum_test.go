@@ -124,6 +124,54 @@ func TestOldMajorityClearsNoZoneOnceItsOwnRobotsAreDeclaredImmobilized(t *testin
 	knownbug.ExpectFailure(t, "K8", symptom)
 }
 
+func TestRestoredOrWipedRobotDoesNotLetTheOldMajorityClearAZone(t *testing.T) {
+	t.Parallel()
+	for _, isWiped := range []bool{false, true} {
+		f := startFleet(t, fleetOptions{sites: []string{"{gateway: 5, robot: 2}"}, zoneCount: 2, hasZoneState: true})
+		gateways, robots := f.listNodes("s00-gateway"), f.listNodes("s00-robot")
+		f.Run(settleTimeout)
+		backup, majority := f.GetDisk(robots[1]).Clone(), gateways[1:]
+		f.cutPaths(append(gateways[:1:1], robots...), majority)
+		f.recoverAndRelease(gateways[0])
+		var restart func()
+		if isWiped {
+			restart = f.injectFault(scenario.ActionWipe, robots[1])
+		} else {
+			restart = f.injectFault(scenario.ActionKill, robots[1])
+			f.SetDisk(robots[1], backup)
+		}
+		f.cutPaths([]string{gateways[0], robots[0]}, append(robots[1:], majority...))
+		restart()
+		f.mustCallGateway(majority[0], &ledger.CloseZone{Zone: "z00", Holder: "door"})
+		for _, step := range []string{"first", "second"} {
+			f.mustCallGateway(majority[0], &ledger.SetPositions{Positions: map[string][]string{robots[0]: {"z01"}, robots[1]: {"z01"}}, TTL: new(time.Minute)})
+			f.Run(2 * settleTimeout)
+			if clearance := f.mustCallGateway(majority[0], &ledger.ClearanceQuery{Zone: "z00"}).Clearance; clearance.Cause != ledger.CausePossibleFork {
+				t.Errorf("wiped=%t: the %s leader answers %+v, expected the cause %s", isWiped, step, clearance, ledger.CausePossibleFork)
+			}
+			leader := f.mustCallGateway(majority[0], &ledger.HealthQuery{}).Health.Leader
+			f.injectFault(scenario.ActionKill, leader)
+			majority = excludeNames(majority, leader)
+		}
+	}
+}
+
+func TestRobotThatKeptRunningPermitsAClearanceAfterTwoVotersFailTogether(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 5, robot: 2}"}, zoneCount: 2, hasZoneState: true})
+	leader, robots := f.findLeader("s00"), f.listNodes("s00-robot")
+	followers := excludeNames(f.listNodes("s00-gateway"), leader)
+	f.injectFault(scenario.ActionKill, robots[0])
+	f.Run(settleTimeout)
+	f.injectFault(scenario.ActionKill, leader, followers[1])
+	f.mustCallGateway(followers[0], &ledger.CloseZone{Zone: "z00", Holder: "door"})
+	f.mustCallGateway(followers[0], &ledger.SetPositions{Positions: map[string][]string{robots[0]: {"z01"}, robots[1]: {"z01"}}, TTL: new(time.Minute)})
+	f.Run(2 * settleTimeout)
+	if clearance := f.mustCallGateway(followers[0], &ledger.ClearanceQuery{Zone: "z00"}).Clearance; !clearance.Clear {
+		t.Errorf("the clearance is %+v, expected clear", clearance)
+	}
+}
+
 func TestRemovedVotersOfTheOldMajorityLearnOfTheirRemoval(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3}"}})

@@ -58,6 +58,17 @@ func (g *Group) GetLongestVoterSilence(now monotonic.Time) (silence time.Duratio
 	return silence
 }
 
+// GetOldestVoterContact returns the last time since which this run has heard every other voter, or 0.
+func (g *Group) GetOldestVoterContact(now monotonic.Time) monotonic.Time {
+	heardAt := now
+	for _, candidate := range g.replica.getMembers() {
+		if candidate.Name != g.replica.self {
+			heardAt = min(heardAt, g.peers.getPeer(candidate.Name).heardAt)
+		}
+	}
+	return heardAt
+}
+
 // GetHealth returns the state of each voter, learner and desired voter.
 func (g *Group) GetHealth(now monotonic.Time) []VoterHealth {
 	var result []VoterHealth
