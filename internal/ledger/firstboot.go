@@ -10,6 +10,12 @@ import (
 // DelayFirstBoot keeps this replica from resuming a history alone, or from mostly empty disks, before earliest.
 func (r *Replica) DelayFirstBoot(earliest monotonic.Time) { r.group.DelayFirstBoot(earliest) }
 
+// RequireRosterVoters keeps this replica, while the roster lacks it, out of a cold start without every voter of the roster.
+func (r *Replica) RequireRosterVoters() {
+	r.needsRosterVoters = true
+	r.group.RequireRosterVoters()
+}
+
 // updateGenesisVoters gives a group without a leader the voters of the newest roster, because its log and ReplicaConfig.Rosters can be of any age.
 func (r *Replica) updateGenesisVoters(now monotonic.Time) {
 	if leader, _ := r.group.Leader(); leader != "" {

@@ -40,6 +40,9 @@ type leadership struct {
 	inheritsUnprovenStart bool
 	// voterChangesInFlight counts the commands with SetVoters that are proposed and not yet applied.
 	voterChangesInFlight int
+	// exclusions has the voters that ExcludeVoter has named, and removalsInFlight the name in each Remove that is proposed and not yet applied.
+	exclusions       []*voterExclusion
+	removalsInFlight []string
 	// finishedRosterVersion is the last roster for which finishVoterChange has made its proposal.
 	finishedRosterVersion uint64
 	// lostEpoch is not 0 while evidence of a lost history is proposed and not yet applied.
@@ -113,6 +116,7 @@ func (r *Replica) stepDown() {
 		failWatches(pending.watches, err)
 	}
 	failWatches(ended.deferredWatches.takeAll(), err)
+	r.endExclusions(ended, err)
 	ended.order.endAll(err)
 	ended.admission.endAll(err)
 	ended.watches.endAll(err)
@@ -183,6 +187,7 @@ func (r *Replica) advanceLeadership(now monotonic.Time) monotonic.Time {
 		r.proposeRevision(now)
 		if r.state.hasEpoch() {
 			r.announceVoterContact(now)
+			r.advanceExclusions(now)
 			r.finishVoterChange(now)
 			deadline = min(deadline, r.advanceClearPeriods(now), r.advanceFacts(now), r.advanceResolvers(now), r.proposeTick(now))
 		} else {

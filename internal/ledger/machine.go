@@ -159,7 +159,5 @@ func (m machine) handleRosterChange() {
 		return
 	}
 	m.desiredVoters = voters
-	if err := m.group.SetDesiredVoters(voters); err != nil {
-		m.config.Logger.Error("cannot change the voters", "error", err)
-	}
+	m.updateDesiredVoters()
 }

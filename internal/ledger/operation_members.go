@@ -71,7 +71,15 @@ func (r *Remove) submit(s submission) *Error {
 	if err != nil {
 		return err
 	}
-	return s.proposeMemberChange(r.Name)
+	lead, respond := s.leadership, s.makeResultHandler(s.makeMemberWriter(r.Name))
+	err = s.proposeCommand(s.now, &command{Request: s.request}, func(now monotonic.Time, outcome result) {
+		lead.removalsInFlight = lead.removalsInFlight[1:]
+		respond(now, outcome)
+	})
+	if err == nil {
+		lead.removalsInFlight = append(lead.removalsInFlight, r.Name)
+	}
+	return err
 }
 
 func (r *Remove) apply(s *state, c *command) result {
@@ -89,12 +97,16 @@ func (r *Remove) apply(s *state, c *command) result {
 
 // proposeMemberChange answers with the latest member of that name.
 func (s submission) proposeMemberChange(name string) *Error {
-	return s.proposeRequest(func(now monotonic.Time, response *Response) {
+	return s.proposeRequest(s.makeMemberWriter(name))
+}
+
+func (s submission) makeMemberWriter(name string) responseWriter {
+	return func(now monotonic.Time, response *Response) {
 		if index, found := s.state.own.index.FindLatest(name); found {
 			response.Member = new(s.state.describeMember(index, s.clock.getUpper(now)))
 			s.addPresence(now, response.Member)
 		}
-	})
+	}
 }
 
 func (q *MembersQuery) submit(s submission) *Error {

@@ -12,14 +12,21 @@ import (
 
 // checkWorkingQuorumWithout complements state.checkQuorumsWithout with what only the leader knows.
 func (r *Replica) checkWorkingQuorumWithout(now monotonic.Time, name string) *Error {
+	if _, isEnrolled := r.Roster().Find(name); !isEnrolled {
+		return nil
+	}
+	return r.checkWorkingQuorum(now, name)
+}
+
+// checkWorkingQuorum requires a working majority of the group without name, which may be borrowed, and without other voters that are being removed.
+func (r *Replica) checkWorkingQuorum(now monotonic.Time, name string) *Error {
 	voters := slices.DeleteFunc(r.group.GetHealth(now), func(voter consensus.VoterHealth) bool { return voter.IsLearner })
-	_, isEnrolled := r.Roster().Find(name)
-	if !isEnrolled || !slices.ContainsFunc(voters, func(voter consensus.VoterHealth) bool { return voter.Name == name }) {
+	if !slices.ContainsFunc(voters, func(voter consensus.VoterHealth) bool { return voter.Name == name }) {
 		return nil
 	}
 	workingCount := 0
 	for _, voter := range voters {
-		if voter.Name != name && (voter.IsLeader || voter.IsReachable) && !voter.IsRecovering && !voter.IsStorageFailed {
+		if voter.Name != name && (voter.IsLeader || voter.IsReachable) && !voter.IsRecovering && !voter.IsStorageFailed && !r.isBeingRemoved(voter.Name) {
 			workingCount++
 		}
 	}

@@ -85,6 +85,8 @@ type Replica struct {
 	forks        forkTracker
 	rivals       rivalTracker
 	contact      voterContact
+	// needsRosterVoters is set by RequireRosterVoters.
+	needsRosterVoters bool
 
 	auditLog *audit.Log
 	// forwardedReads has the audit queries that wait for another voter, by a random ID.
@@ -161,6 +163,9 @@ func (r *Replica) openState(now monotonic.Time) error {
 		return errors.Join(err, pages.Close())
 	}
 	r.group, r.isOpening = group, false
+	if r.needsRosterVoters {
+		group.RequireRosterVoters()
+	}
 	r.startForkTracker()
 	return nil
 }

@@ -106,7 +106,7 @@ func (r *Replica) proposeVoterChange(now monotonic.Time, change *command, finish
 // finishVoterChange proposes the second command. Behind the first command of a later change, it would undo that one.
 func (r *Replica) finishVoterChange(now monotonic.Time) {
 	lead := r.leadership
-	if len(r.state.LeavingVoters) == 0 || lead.voterChangesInFlight > 0 ||
+	if len(r.state.LeavingVoters) == 0 || lead.voterChangesInFlight > 0 || len(lead.exclusions) > 0 ||
 		lead.finishedRosterVersion == r.Roster().Version || !r.group.IsVoterChangeComplete(now) {
 		return
 	}

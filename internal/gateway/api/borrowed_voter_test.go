@@ -3,9 +3,11 @@ package api
 import (
 	"context"
 	"crypto/ed25519"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 
 	"github.com/kernwick/kernwick/internal/gateway/token"
@@ -61,6 +63,50 @@ func TestBorrowedVoterStaysWhileAnotherSiteNeedsItsPayloads(t *testing.T) {
 		newServer(gateway, &config.Node{Credentials: credentials}, slog.Default()).buildHandler().ServeHTTP(recorder, request)
 		if recorder.Code != test.expectedStatus || gateway.isRemoved != (test.expectedStatus == http.StatusOK) {
 			t.Errorf("%s: status is %d and isRemoved %t, expected status %d: %s", name, recorder.Code, gateway.isRemoved, test.expectedStatus, recorder.Body)
+		}
+	}
+}
+
+// excludingGateway is a lendingGateway whose member also votes in s00. It answers ExcludeVoter with exclusionError.
+type excludingGateway struct {
+	lendingGateway
+	exclusionError *ledger.Error
+	calls          []string
+}
+
+func (g *excludingGateway) GetRosters() []*roster.Roster {
+	rosters := g.lendingGateway.GetRosters()
+	rosters[0].Voters = rosters[1].Voters
+	return rosters
+}
+
+func (g *excludingGateway) Call(_ context.Context, site string, request *ledger.Request, handle func(*ledger.Response) bool) error {
+	g.calls = append(g.calls, fmt.Sprintf("%s %T", site, request.Operation))
+	response := &ledger.Response{Member: &ledger.Member{}, Health: &ledger.Health{}}
+	if _, isExclusion := request.Operation.(*ledger.ExcludeVoter); isExclusion {
+		response.Err = g.exclusionError
+	}
+	handle(response)
+	return nil
+}
+
+func TestEveryLedgerExcludesAVoterBeforeItsRemoval(t *testing.T) {
+	calls := []string{"s01 *ledger.HealthQuery", "s00 *ledger.ExcludeVoter", "s01 *ledger.ExcludeVoter", "s00 *ledger.Ping", "s00 *ledger.Remove"}
+	for name, test := range map[string]struct {
+		err           *ledger.Error
+		expectedCalls []string
+	}{
+		"success":         {nil, calls},
+		"earlier release": {&ledger.Error{Code: ledger.Invalid}, calls},
+		"refusal":         {&ledger.Error{Code: ledger.Conflict}, calls[:2]},
+	} {
+		authority, gateway := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), &excludingGateway{exclusionError: test.err}
+		credentials := identity.Credentials{Authority: authority.Public().(ed25519.PublicKey), Certificate: identity.Certificate{Site: "s00"}}
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodDelete, "/v1/members/lent", nil)
+		request.Header.Set("Authorization", "Bearer "+token.Issue(authority, token.Claims{ID: "1", Name: "test", Actions: []token.Action{token.Admin}}))
+		newServer(gateway, &config.Node{Credentials: credentials}, slog.Default()).buildHandler().ServeHTTP(httptest.NewRecorder(), request)
+		if !slices.Equal(gateway.calls, test.expectedCalls) {
+			t.Errorf("%s: the calls are %v, expected %v", name, gateway.calls, test.expectedCalls)
 		}
 	}
 }

@@ -36,7 +36,11 @@ func (x *exchange) removeMember() error {
 	if x.query.err != nil {
 		return x.query.err
 	}
-	if err := x.checkBorrowingSites(removal.Name); err != nil {
+	sites, err := x.checkBorrowingSites(removal.Name)
+	if err == nil {
+		err = x.excludeVoter(removal.Name, sites)
+	}
+	if err != nil {
 		return err
 	}
 	return x.changeMember(&ledger.Request{Operation: removal})
@@ -44,27 +48,52 @@ func (x *exchange) removeMember() error {
 
 // checkBorrowingSites refuses the removal of a gateway on which another site's quorum or messages depend, which only that site's leader knows.
 // A site that does not answer prevents nothing, because a stolen gateway must be removable during an outage.
-func (x *exchange) checkBorrowingSites(name string) error {
+// It returns the borrowing sites that have answered.
+func (x *exchange) checkBorrowingSites(name string) (sites []string, err error) {
 	siteRoster, index, err := x.resolveMember()
 	if err != nil || x.isCancellation {
-		return err
+		return nil, err
 	}
 	for _, site := range x.gateway.GetRosters() {
 		if site.Site == siteRoster || !slices.Contains(site.Voters, roster.Voter{Site: siteRoster, Index: index}) {
 			continue
 		}
 		if !x.claims.AllowsSite(site.Site) {
-			return newTokenProblem(http.StatusForbidden, "token %q is limited to the sites %v, and %s also votes in site %s", x.claims.Name, x.claims.Sites, name, site.Site)
+			return nil, newTokenProblem(http.StatusForbidden, "token %q is limited to the sites %v, and %s also votes in site %s", x.claims.Name, x.claims.Sites, name, site.Site)
 		}
 		response, err := x.callLedger(site.Site, &ledger.Request{Operation: &ledger.HealthQuery{}}, ledgerTimeout)
 		if isUnavailable(err) {
 			continue
 		} else if err != nil {
-			return err
+			return nil, err
 		}
 		voters := response.Health.Voters
 		if refusal := cmp.Or(ledger.CheckVoterRemoval(site.Site, voters, name), ledger.CheckBorrowedQuorum(site.Site, voters, name)); refusal != nil {
-			return x.convertLedgerError(refusal)
+			return nil, x.convertLedgerError(refusal)
+		}
+		sites = append(sites, site.Site)
+	}
+	return sites, nil
+}
+
+// excludeVoter has the gateway's own ledger, and then those of borrowingSites, drop its vote while it still has links.
+// A leader of an earlier release rejects that as unsupported, which prevents nothing.
+func (x *exchange) excludeVoter(name string, borrowingSites []string) error {
+	home, index, err := x.resolveMember()
+	if err != nil || x.isCancellation {
+		return err
+	}
+	excludeIn := func(site string) (*ledger.Response, error) {
+		return x.callLedger(site, &ledger.Request{Operation: &ledger.ExcludeVoter{Name: name}}, ledgerTimeout)
+	}
+	if own := roster.FindSite(home, x.gateway.GetRosters()); own != nil && slices.Contains(own.Voters, roster.Voter{Site: home, Index: index}) {
+		if _, err := excludeIn(home); isUnavailable(err) || client.GetStatusCode(err) == http.StatusConflict {
+			return err
+		}
+	}
+	for _, result := range fanOut(borrowingSites, excludeIn) {
+		if client.GetStatusCode(result.err) == http.StatusConflict {
+			return result.err
 		}
 	}
 	return nil

@@ -53,6 +53,8 @@ type coldStart struct {
 	delayedUntil monotonic.Time
 	// rosterVoters is the latest voter set that is known from outside the log, or nil.
 	rosterVoters []Voter
+	// needsRosterVoters is set by RequireRosterVoters.
+	needsRosterVoters bool
 	// isRosterNewer means that the applied state lacks the roster of rosterVoters.
 	isRosterNewer bool
 	// isCopy means that the files of a voter may be a backup from before a change of voters.

@@ -34,3 +34,18 @@ func (g *Group) SetRosterNewer(isNewer bool) { g.coldStart.isRosterNewer = isNew
 
 // SetCopied states whether the files of a voter are a copy. A cold start then waits as for mostly empty logs, and a sole voter needs a forced recovery.
 func (g *Group) SetCopied(isCopy bool) { g.coldStart.isCopy = isCopy }
+
+// RequireRosterVoters keeps a node that the roster lacks out of each cold start that a voter of the roster could contradict.
+// Former voters and one voter with an old disk would otherwise resume an outdated history.
+func (g *Group) RequireRosterVoters() { g.coldStart.needsRosterVoters = true }
+
+// isPermittedByRoster applies RequireRosterVoters to a cold start from a log that ends at last.
+func (r *resumer) isPermittedByRoster(now monotonic.Time, last position) bool {
+	voters := r.coldStart.rosterVoters
+	if !r.coldStart.needsRosterVoters || r.forced.isActive(now) || containsVoter(voters, r.replica.self) {
+		return true
+	}
+	witnesses := r.statuses.listParticipants(now, voters)
+	return len(voters) > 0 && len(witnesses) == len(voters) &&
+		!slices.ContainsFunc(witnesses, func(witness participant) bool { return witness.last.compare(last) > 0 })
+}

@@ -42,6 +42,9 @@ func (g *Group) SetDataStorageFailed(now monotonic.Time, isFailed bool) {
 	}
 }
 
+// AvoidLeadership keeps a remote leader from handing over to this node for a while.
+func (g *Group) AvoidLeadership(now monotonic.Time) { g.campaigner.election.penalty.startPeriod(now) }
+
 func (h *handover) beginTerm(now monotonic.Time) {
 	h.electedAt, h.transferDeadline, h.mustResign, h.handoverAt = now, 0, false, 0
 	h.slownessDetector = slownessDetector{usualLatency: h.usualLatency}

@@ -85,7 +85,8 @@ func (r *resumer) reviewColdStart(now monotonic.Time, isTick bool) {
 	view := coldStartView{
 		self: r.replica.self, quorum: quorum, participants: r.statuses.listParticipants(now, quorum.listVoters()),
 		witnesses: r.statuses.listParticipants(now, r.coldStart.rosterVoters),
-		last:      r.storage.getLast(), term: r.storage.term, lineage: r.replica.identity.lineage, canJoin: r.canJoinColdStart(now),
+		last:      r.storage.getLast(), term: r.storage.term, lineage: r.replica.identity.lineage,
+		canJoin: r.canJoinColdStart(now) && r.isPermittedByRoster(now, r.storage.getLast()),
 	}
 	switch r.coldStart.decideStep(now, &view) {
 	case stepPrepare:
@@ -109,7 +110,7 @@ func (r *resumer) joinColdStart(now monotonic.Time, term uint64, isCoordinating 
 }
 
 func (r *resumer) handlePrepare(now monotonic.Time, coordinator *peer, term uint64, last position) {
-	if term > r.storage.term && r.storage.getLast().compare(last) <= 0 && r.canJoinColdStart(now) {
+	if term > r.storage.term && r.storage.getLast().compare(last) <= 0 && r.canJoinColdStart(now) && r.isPermittedByRoster(now, last) {
 		r.joinColdStart(now, term, false)
 	}
 	r.coordinator = coordinator

@@ -43,14 +43,14 @@ type hostedLedger struct {
 	isReportingFork    bool
 }
 
-// openLedgers opens a replica for each site whose roster names this node as a voter.
+// openLedgers opens a replica for each site whose roster names this node as a voter, and for requestedSites.
 func (r *Router) openLedgers(now monotonic.Time) error {
 	config := r.config
-	r.directoryGeneration = config.Directory.Generation()
+	r.directoryGeneration, r.hasNewRequest = config.Directory.Generation(), false
 	// A payload that one ledger has pinned is no longer unreferenced.
 	listStoredPayloads := sync.OnceValue(config.Payloads.Store().ListUnreferenced)
 	for _, site := range config.Directory.Rosters() {
-		if !slices.Contains(site.Voters, r.getOwnVoter()) || r.findHosted(site.Site) != nil {
+		if !slices.Contains(site.Voters, r.getOwnVoter()) && !slices.Contains(r.requestedSites, site.Site) || r.findHosted(site.Site) != nil {
 			continue
 		}
 		hosted := &hostedLedger{router: r, site: site.Site, announced: wire.Leadership{Site: site.Site}}
@@ -65,10 +65,25 @@ func (r *Router) openLedgers(now monotonic.Time) error {
 		if err != nil {
 			return fmt.Errorf("open the ledger of site %s: %w", site.Site, err)
 		}
+		if !slices.Contains(site.Voters, r.getOwnVoter()) {
+			hosted.replica.RequireRosterVoters()
+		}
 		hosted.pinStoredPayloads(now, listStoredPayloads())
 		r.hosted = append(r.hosted, hosted)
 	}
 	return nil
+}
+
+// noteLedgerRequest has this node open a ledger without a leader whose voter still addresses it. The first release
+// dropped a voter from the roster before the group did, and a cold start needs every voter of the group.
+func (r *Router) noteLedgerRequest(from *link.Link, site string) {
+	if r.findHosted(site) != nil || slices.Contains(r.requestedSites, site) || r.chooseLeader(site).Term != 0 {
+		return
+	}
+	sender := roster.Voter{Site: from.Peer().Site, Index: from.Peer().Index}
+	if known := r.config.Directory.Get(site); known != nil && slices.Contains(known.Voters, sender) {
+		r.requestedSites, r.hasNewRequest = append(r.requestedSites, site), true
+	}
 }
 
 func (r *Router) getOwnVoter() roster.Voter {
@@ -124,7 +139,12 @@ func (h *hostedLedger) advanceReplica(now monotonic.Time) monotonic.Time {
 
 func (h *hostedLedger) syncVotersAndRosters(now monotonic.Time) {
 	directory := h.router.config.Directory
-	h.router.config.Pool.Update(now, &h.voterSet, directory.ListGateways(h.replica.Voters()))
+	voters := h.replica.Voters()
+	if slices.Contains(h.router.requestedSites, h.site) {
+		voters = append(voters, directory.Get(h.site).ListVoterNames(directory.Rosters())...)
+		voters = slices.Compact(slices.Sorted(slices.Values(voters)))
+	}
+	h.router.config.Pool.Update(now, &h.voterSet, directory.ListGateways(voters))
 	if !h.importTimer.IsDue(now, importInterval) {
 		return
 	}

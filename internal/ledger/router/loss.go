@@ -35,6 +35,8 @@ type lossReview struct {
 	remainder                    lossSample
 	lossyCount                   int
 	hasLossyLocal, hasCleanLocal bool
+	// losslessLocalCount counts the gateways of this site toward which under one packet in 2*lossDivisor is lost.
+	losslessLocalCount int
 }
 
 func (r *lossReview) addGateway(sample lossSample, isLocal bool) {
@@ -45,13 +47,16 @@ func (r *lossReview) addGateway(sample lossSample, isLocal bool) {
 		r.remainder = lossSample{sent: r.remainder.sent - sample.sent, lost: r.remainder.lost - sample.lost}
 	case isLocal:
 		r.hasCleanLocal = true
+		if sample.lost*2*lossDivisor < sample.sent {
+			r.losslessLocalCount++
+		}
 	}
 }
 
 // isLocalLoss is false if the WAN, which all gateways of a site share, or the lossy peers themselves explain the loss.
 func (r *lossReview) isLocalLoss() bool {
 	isRemainderClean := r.remainder.sent >= minSampledPacketCount && r.remainder.lost*2*lossDivisor < r.remainder.sent
-	return r.lossyCount >= 2 && (r.hasLossyLocal || !r.hasCleanLocal) && !isRemainderClean
+	return r.lossyCount >= 2 && (r.hasLossyLocal || !r.hasCleanLocal) && !isRemainderClean && r.losslessLocalCount < 2
 }
 
 // detectLocalLoss is true at most once in each lossInterval. It needs two lossy ones, since a single burst or outage can fill one.

@@ -15,6 +15,7 @@ func TestOnlyLossOnTheOwnLinkIsLocal(t *testing.T) {
 		"shared WAN":             {local: []lossSample{clean, clean}, remote: []lossSample{lossy, lossy}, devices: lossy},
 		"one peer":               {local: []lossSample{lossy, clean}},
 		"both peers":             {local: []lossSample{lossy, lossy}, devices: radio},
+		"two of four peers":      {local: []lossSample{lossy, lossy, clean, clean}, devices: lossy},
 		"few packets":            {local: []lossSample{{sent: 10, lost: 3}, {sent: 10, lost: 3}}},
 	} {
 		review := lossReview{remainder: test.devices}

@@ -54,6 +54,10 @@ type Router struct {
 	// confirmedAt has, by site, the last time at which a neighbor has stated that the leader had a quorum.
 	confirmedAt map[string]monotonic.Time
 
+	// requestedSites is set by noteLedgerRequest. hasNewRequest means that openLedgers has not seen the last one.
+	requestedSites []string
+	hasNewRequest  bool
+
 	marks     markTable
 	lossTimer monotonic.PeriodicTimer
 	isLossy   bool
@@ -176,6 +180,7 @@ func (r *Router) handleGatewayMessage(now monotonic.Time, sender *peer, data []b
 	switch wire.GetType(data) {
 	case wire.TypeRaft:
 		return wire.Handle(data, wire.ReadEnvelope, func(envelope wire.Envelope) error {
+			r.noteLedgerRequest(sender.link, envelope.Site)
 			if hosted := r.findHosted(envelope.Site); hosted != nil {
 				return hosted.handleRaftMessage(now, sender.link, envelope.Body)
 			}
@@ -248,7 +253,7 @@ func (r *Router) Advance(now monotonic.Time) monotonic.Time {
 // Tick does the periodic work: retries, timeouts and roster imports.
 func (r *Router) Tick(now monotonic.Time) {
 	r.now = now
-	if r.directoryGeneration != r.config.Directory.Generation() {
+	if r.directoryGeneration != r.config.Directory.Generation() || r.hasNewRequest {
 		if err := r.openLedgers(now); err != nil {
 			r.config.Logger.Error("cannot open a ledger that this gateway votes in", "error", err)
 		}

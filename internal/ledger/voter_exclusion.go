@@ -1,0 +1,125 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger/consensus"
+	"github.com/kernwick/kernwick/internal/model/roster"
+)
+
+// A removal closes a gateway's links at once, and a cold start needs every voter of the group.
+// So the group drops the voter first. See journal/bug-admin-10-cold-start-needs-removed-voter.md.
+const (
+	// exclusionTimeout bounds the delay of a removal, which may concern a stolen gateway.
+	exclusionTimeout = 3 * time.Second
+	// exclusionLifetime is the time after which a voter that was not removed is added again.
+	exclusionLifetime = 15 * time.Second
+)
+
+// ExcludeVoter precedes the Remove of a gateway. It is answered once the consensus group
+// has dropped that voter, or after exclusionTimeout. It changes neither the state nor the roster.
+type ExcludeVoter struct{ Name string }
+
+// voterExclusion lasts until the roster lacks the voter, for at most exclusionLifetime and one period of leadership.
+type voterExclusion struct {
+	name      string
+	startedAt monotonic.Time
+	// calls wait for the group.
+	calls []*call
+}
+
+func (l *leadership) findExclusion(name string) *voterExclusion {
+	if index := slices.IndexFunc(l.exclusions, func(exclusion *voterExclusion) bool { return exclusion.name == name }); index >= 0 {
+		return l.exclusions[index]
+	}
+	return nil
+}
+
+func (r *Replica) isRosterVoter(name string) bool {
+	return slices.Contains(listVoterNames(r.desiredVoters), name) || slices.Contains(listVoterNames(listDesiredVoters(r.Roster(), r.Rosters())), name)
+}
+
+// isBeingRemoved reports whether a voter of the group is about to lose its vote or its links.
+func (r *Replica) isBeingRemoved(name string) bool {
+	return r.leadership.findExclusion(name) != nil || slices.Contains(r.leadership.removalsInFlight, name) || !r.isRosterVoter(name)
+}
+
+func (e *ExcludeVoter) submit(s submission) *Error {
+	home, index := roster.FindMember(e.Name, s.Rosters())
+	if home == nil || !s.isRosterVoter(e.Name) {
+		s.call.sendResponse(&Response{})
+		return nil
+	}
+	err := cmp.Or(s.checkWorkingQuorum(s.now, e.Name), s.checkVoterRemoval(s.now, e.Name),
+		s.state.checkQuorumsWithout(roster.Voter{Site: home.Site, Index: index}, e.Name))
+	if err != nil {
+		return err
+	}
+	exclusion := s.leadership.findExclusion(e.Name)
+	if exclusion == nil {
+		exclusion = &voterExclusion{name: e.Name, startedAt: s.now}
+		s.leadership.exclusions = append(s.leadership.exclusions, exclusion)
+		s.updateDesiredVoters()
+		if e.Name == s.config.Self {
+			s.group.AvoidLeadership(s.now)
+		}
+	}
+	exclusion.calls, s.hasNewWork = append(exclusion.calls, s.call), true
+	return nil
+}
+
+// updateDesiredVoters passes desiredVoters to the group. During an exclusion, the other voters of the group stay as they are.
+func (r *Replica) updateDesiredVoters() {
+	voters := r.desiredVoters
+	if r.leadership != nil && len(r.leadership.exclusions) > 0 {
+		voters = slices.DeleteFunc(r.group.Voters(), func(voter consensus.Voter) bool {
+			return r.leadership.findExclusion(voter.Name) != nil || !r.isRosterVoter(voter.Name)
+		})
+	}
+	if err := r.group.SetDesiredVoters(voters); err != nil {
+		r.config.Logger.Error("cannot change the voters", "error", err)
+	}
+}
+
+// advanceExclusions needs no deadline, because heartbeats wake the leader.
+func (r *Replica) advanceExclusions(now monotonic.Time) {
+	lead := r.leadership
+	for _, exclusion := range slices.Clone(lead.exclusions) {
+		age := now.Sub(exclusion.startedAt)
+		if len(exclusion.calls) > 0 && (age >= exclusionTimeout || !slices.Contains(r.QuorumVoters(), exclusion.name)) {
+			r.answerExclusion(now, exclusion)
+		}
+		if len(exclusion.calls) == 0 && (age >= exclusionLifetime || !r.isRosterVoter(exclusion.name)) {
+			lead.exclusions = slices.DeleteFunc(lead.exclusions, func(other *voterExclusion) bool { return other == exclusion })
+			r.updateDesiredVoters()
+		}
+	}
+}
+
+// answerExclusion waits for one more entry, with which the remaining voters store that the change is committed.
+func (r *Replica) answerExclusion(now monotonic.Time, exclusion *voterExclusion) {
+	calls := exclusion.calls
+	err := r.proposeCommand(now, &command{}, func(_ monotonic.Time, outcome result) {
+		for _, waiting := range calls {
+			waiting.sendResponse(&Response{Err: outcome.err})
+		}
+	})
+	if err == nil {
+		exclusion.calls = nil
+	}
+}
+
+// endExclusions follows the end of a period of leadership.
+func (r *Replica) endExclusions(ended *leadership, err *Error) {
+	if len(ended.exclusions) > 0 {
+		r.updateDesiredVoters()
+	}
+	for _, exclusion := range ended.exclusions {
+		for _, waiting := range exclusion.calls {
+			waiting.sendError(err)
+		}
+	}
+}
