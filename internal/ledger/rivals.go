@@ -19,6 +19,8 @@ const (
 	minEstablishedUptime = time.Minute
 	// runningTimeout is how long a history counts as running without a leader. It covers a forced recovery.
 	runningTimeout = 10 * time.Second
+	// minRecoveryInterval allows for the delay of a rivalMessage, which makes the sender's recovery look later.
+	minRecoveryInterval = 2 * time.Second
 	// rivalTimeout is how long one rivalMessage of a prevailing history delays a cold start.
 	rivalTimeout = 2 * time.Second
 )
@@ -56,11 +58,25 @@ type historySummary struct {
 	isRunning, isEstablished bool
 }
 
-// prevailsOver reports whether other is a rival that has stopped, and either did so before
-// the recovery of h, in which the operator accepted its loss, or returns long after the start of h.
+// prevailsOver reports whether other is a rival that must end. An established history prevails over a stopped one.
+// Otherwise the later recovery does, in which the operator accepted the loss of the other history, unless that has long outlasted it.
 func (h *historySummary) prevailsOver(other *historySummary) bool {
-	return h.hasRecoveryBeyond(other) && other.hasRecoveryBeyond(h) && !other.isRunning &&
-		(h.isEstablished || other.commandAge > h.recoveryAge)
+	switch {
+	case !h.hasRecoveryBeyond(other) || !other.hasRecoveryBeyond(h):
+		return false
+	case !other.isRunning && (h.isEstablished || other.commandAge > h.recoveryAge):
+		return true
+	case !h.isRunning && (other.isEstablished || h.commandAge-other.commandAge >= minEstablishedUptime):
+		return false
+	default:
+		return other.recoveryAge-h.recoveryAge > minRecoveryInterval
+	}
+}
+
+func (h *historySummary) wouldYieldAfterRestart(other *historySummary) bool {
+	restarted := *h
+	restarted.isRunning, restarted.isEstablished = false, false
+	return other.prevailsOver(&restarted)
 }
 
 func (h *historySummary) hasRecoveryBeyond(other *historySummary) bool {
@@ -116,7 +132,12 @@ func (r *Replica) handleRivalMessage(now monotonic.Time, from string, reader *co
 	switch own := r.summarizeHistory(now); {
 	case other.prevailsOver(own):
 		r.group.DelayColdStart(now.Add(rivalTimeout))
-	case own.prevailsOver(other) && r.group.WouldYieldTo(other.lastTerm):
+		if leader, _ := r.group.Leader(); leader != "" && other.isRunning && !r.group.WouldYieldTo(other.lastTerm) {
+			// The other history cannot supersede this one while it lacks a voter.
+			r.config.Logger.Error("stopping this history, because that of a later forced recovery runs", "voter", from)
+			r.group.EndRun(now)
+		}
+	case own.prevailsOver(other) && (r.group.WouldYieldTo(other.lastTerm) || own.wouldYieldAfterRestart(other)):
 		r.rivals.ignoredNodes[from] = true
 		if r.group.SupersedeTerm(now, other.lastTerm) {
 			r.config.Logger.Error("the survivor of a separate forced recovery has returned; recovering this history again so that it continues", "survivor", from)

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/node/engine"
@@ -288,20 +287,83 @@ func TestEarlierSurvivorContinuesOnlyIfItHasRunForAMinute(t *testing.T) {
 
 func TestSurvivorThatStartsCutOffDoesNotReplaceTheRunningLedger(t *testing.T) {
 	t.Parallel()
-	f, startFirst := startRivalHistories(t, [2]int{2, 1})
+	for _, recoveryCounts := range [][2]int{{1, 1}, {2, 1}, {3, 1}, {1, 2}} {
+		for _, voterCount := range []int{1, 3} {
+			for _, fault := range []string{"none", "restart", "failed voter"} {
+				t.Run(fmt.Sprintf("recoveries=%v voters=%d fault=%s", recoveryCounts, voterCount, fault), func(t *testing.T) {
+					t.Parallel()
+					f, startFirst := startRivalHistories(t, recoveryCounts)
+					gateways := f.listNodes("s00-gateway")
+					f.mustCallGateway(gateways[1], &ledger.SetVoters{Names: []string{gateways[1], gateways[3], gateways[4]}[:voterCount]})
+					f.Run(settleTimeout)
+					f.cutPaths(gateways[:1], gateways[1:])
+					startFirst()
+					f.Run(settleTimeout)
+					f.SetFilter(nil)
+					switch fault {
+					case "restart":
+						f.injectFault(scenario.ActionPowerLoss, excludeNames(gateways, gateways[2])...)()
+					case "failed voter":
+						startVoter := f.injectFault(scenario.ActionKill, gateways[4])
+						f.Run(3 * settleTimeout)
+						response := f.tryCall(gateways[0], "s00", ledger.Request{Operation: &ledger.ZonesQuery{}}, time.Second)
+						if response != nil && response.Err == nil && f.getClosureIDs(gateways[0])[gateways[1]] == "" {
+							t.Error("the earlier history still answers")
+						}
+						startVoter()
+					}
+					f.requireHistoryOf(gateways[1])
+					if closures := f.getClosureIDs(gateways[1]); closures[ledger.RecoveryHolder] == "" {
+						t.Errorf("z00 has only %v, expected a declared loss too", closures)
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestLaterRecoveryThatHasLongStoppedDoesNotReturnAtARestart(t *testing.T) {
+	t.Parallel()
+	for _, hasMet := range []bool{false, true} {
+		t.Run(fmt.Sprintf("met=%t", hasMet), func(t *testing.T) {
+			t.Parallel()
+			f, startFirst := startRivalHistories(t, [2]int{2, 1})
+			gateways := f.listNodes("s00-gateway")
+			f.injectFault(scenario.ActionKill, gateways[3:]...)
+			startSecond := f.injectFault(scenario.ActionKill, gateways[1])
+			startFirst()
+			f.Run(2 * time.Minute)
+			if hasMet {
+				startSecond()
+				f.Run(settleTimeout)
+				startSecond = func() {}
+			} else {
+				f.mustCallGateway(gateways[0], &ledger.CloseZone{Zone: "z00", Holder: "door"})
+			}
+			f.injectFault(scenario.ActionKill, gateways[0])()
+			startSecond()
+			f.requireHistoryOf(gateways[0])
+		})
+	}
+}
+
+func TestVotersOfAnEarlierRecoveryThatReturnTogetherDoNotReplaceTheRunningLedger(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 5}"}})
 	gateways := f.listNodes("s00-gateway")
-	f.cutPaths(gateways[:1], gateways[1:])
+	startLast := f.injectFault(scenario.ActionKill, gateways[4])
+	for _, lost := range gateways[2:4] {
+		f.injectFault(scenario.ActionKill, lost)
+		f.injectFault(scenario.ActionKill, gateways[:2]...)()
+		f.recoverAndRelease(gateways[0])
+	}
+	startFirst := f.injectFault(scenario.ActionKill, gateways[:2]...)
+	startLast()
+	f.recoverAndRelease(gateways[4])
+	f.mustCallGateway(gateways[4], &ledger.CloseZone{Zone: "z00", Holder: gateways[4]})
+	f.cutPaths(gateways[:2], gateways[2:])
 	startFirst()
-	f.Run(settleTimeout)
+	f.Run(time.Second)
 	f.SetFilter(nil)
-	f.Run(3 * settleTimeout)
-	closures := f.getClosureIDs(gateways[1])
-	if len(closures) == 1 && closures[gateways[0]] != "" {
-		t.Fatal("the closure is lost, and no loss is declared")
-	}
-	var symptom error
-	if closures[gateways[1]] == "" {
-		symptom = fmt.Errorf("the closure of the running ledger is lost, and z00 has only %v", closures)
-	}
-	knownbug.ExpectFailure(t, "ledgerfixes-1", symptom)
+	f.requireHistoryOf(gateways[4])
 }

@@ -38,3 +38,6 @@ func (g *Group) SupersedeTerm(now monotonic.Time, term uint64) bool {
 	})
 	return true
 }
+
+// EndRun is like a restart of this node: it counts again only after an admission or a cold start.
+func (g *Group) EndRun(now monotonic.Time) { g.renewIdentity(now) }
