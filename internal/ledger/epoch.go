@@ -79,6 +79,9 @@ func (s *state) beginEpoch(proposed message.Epoch, recoveryCaller string) {
 	if s.hasRevisedRules() {
 		// A voter that kept running has measured the outage, but may lack the entry that ended a statement.
 		s.lapseDeadlines()
+	}
+	if s.Revision == rulesRevised {
+		// A ledger of the first release gets its settings only after the epoch.
 		s.History.InheritedChangeCount = s.countChanges()
 	}
 	if last := s.getMessageEpoch(); s.isUpgraded() && last != 0 && proposed < last+skippedEpochCount {

@@ -293,7 +293,7 @@ func (l *leadership) corroborateEpoch(epoch message.Epoch, site string, members 
 
 // checkWitnessedFeed answers once any evidence is committed, so that it survives a change of leader.
 func (r *Replica) checkWitnessedFeed(now monotonic.Time, witness *FeedWitness, c *call) {
-	if !r.state.lacksRecord(witness) {
+	if !r.state.lacksRecord(witness) && !r.lacksMarkedChange(witness) {
 		c.sendResponse(&Response{})
 		return
 	}

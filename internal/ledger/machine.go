@@ -26,7 +26,11 @@ func (m machine) Apply(now monotonic.Time, index uint64, data []byte) {
 	} else {
 		m.clock.observeStamp(now, &m.state.Stamp, &applied.Stamp)
 		m.state.appliedAt = now
+		hadEpoch := m.state.hasEpoch()
 		outcome = m.state.applyCommand(applied)
+		if !hadEpoch && m.state.hasEpoch() {
+			m.epochStart = epochStart{epoch: m.state.Epoch, changeCount: m.state.countChanges()}
+		}
 		if request := applied.Request; outcome.err != nil && request != nil && request.AsPublish() != nil {
 			m.rejected.recordOutcome(now, computeKey(request), request.AsPublish(), outcome.err)
 		}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
@@ -155,5 +156,36 @@ func TestColdStartFromCopiedFilesWaitsForANewerRoster(t *testing.T) {
 		expectEqual(t, "a voter leads after 1 s", birthTime == 1, leader != "")
 		c.runFor(10 * time.Second)
 		c.waitForLeader()
+	}
+}
+
+func TestMarkRevealsARestoredLedgerWithoutSettings(t *testing.T) {
+	for _, isUpgradedAtStart := range []bool{true, false} {
+		for _, isRestored := range []bool{true, false} {
+			c := startTestCluster(t, Limits{}, roster.Settings{})
+			backups := map[*testNode]*store.MemFS{}
+			for _, n := range c.nodes {
+				backups[n] = n.disk.Clone()
+			}
+			c.mustCall(&Request{Operation: &RevokeToken{ID: "leaked"}})
+			leader := c.waitForLeader()
+			mark, _ := leader.replica.GetMark(leader.getTime())
+			for _, n := range c.nodes {
+				n.cutPower()
+				if isRestored {
+					n.disk = backups[n]
+				}
+				n.dropsAnnouncements = !isUpgradedAtStart
+				n.startReplica()
+			}
+			c.mustCall(&Request{Operation: &mark})
+			for _, n := range c.nodes {
+				n.dropsAnnouncements = false
+			}
+			c.runFor(2 * time.Second)
+			if actual := c.waitForLeader().replica.state.zones.findClosure("z1", RecoveryHolder) != nil; actual != isRestored {
+				t.Errorf("with upgraded=%t and restored=%t, the closure of recovery is %t", isUpgradedAtStart, isRestored, actual)
+			}
+		}
 	}
 }

@@ -85,6 +85,7 @@ type Replica struct {
 	forks        forkTracker
 	rivals       rivalTracker
 	contact      voterContact
+	epochStart   epochStart
 	// needsRosterVoters is set by RequireRosterVoters.
 	needsRosterVoters bool
 
