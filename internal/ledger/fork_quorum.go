@@ -9,6 +9,7 @@ import (
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/zonestate"
+	"github.com/kernwick/kernwick/internal/transport/health"
 )
 
 // Two histories of one site that cannot reach each other share only the robots, which therefore serve as their quorum.
@@ -19,6 +20,8 @@ const (
 	silentVoterTimeout = 3 * time.Second
 	// followerTimeout is how long running robots may need to confirm a recovered history, or to be reported to a new leader.
 	followerTimeout = 5 * time.Second
+	// departureTimeout is how long another history may count a robot that has left it: until its relay notices, and the last report ends.
+	departureTimeout = health.MaxSilenceTimeout + presenceTimeout + time.Second
 	// maxListedRobotCount bounds the names in one error.
 	maxListedRobotCount = 20
 )
@@ -99,6 +102,35 @@ func (s *zoneRegistry) selectUnconfirmedRobots() (unconfirmed memberset.Set) {
 	return unconfirmed
 }
 
+// selectMissingRobots is selectUnconfirmedRobots without the connected robots that have no zone_state, and so get nothing to confirm.
+func (r *Replica) selectMissingRobots(now monotonic.Time) (missing memberset.Set) {
+	readers := r.state.selectStateReaders()
+	for index := range r.state.selectUnconfirmedRobots().All() {
+		if readers.Contains(index) || !isRecent(now, r.presence.getMember(index).seenAt) {
+			missing.Add(index)
+		}
+	}
+	return missing
+}
+
+// robotArrivals has the robots that one leader has seen following a forced recovery, and when it added the last of them.
+type robotArrivals struct {
+	robots memberset.Set
+	lastAt monotonic.Time
+	timer  monotonic.PeriodicTimer
+}
+
+func (r *Replica) trackRobotArrivals(now monotonic.Time) {
+	if !slices.Contains(r.state.History.Recoveries.Epochs, r.state.Epoch) || !r.state.isRecovering() {
+		return
+	}
+	arrivals := &r.leadership.arrivals
+	if added := r.state.selectRobots().Difference(r.selectMissingRobots(now)).Difference(arrivals.robots); !added.IsEmpty() {
+		arrivals.robots.AddAll(added)
+		arrivals.lastAt = now
+	}
+}
+
 // checkRecoveryRelease refuses to release RecoveryHolder while a robot that can move may be attached to another history.
 func (s submission) checkRecoveryRelease(request *ReleaseZone) *Error {
 	closure := s.state.zones.findClosure(request.Zone, request.Holder)
@@ -106,15 +138,17 @@ func (s submission) checkRecoveryRelease(request *ReleaseZone) *Error {
 		return nil
 	}
 	var names []string
-	readers := s.state.selectStateReaders()
-	for index := range s.state.selectUnconfirmedRobots().All() {
-		// A robot without zone_state gets nothing to confirm.
-		isFollowing := !readers.Contains(index) && isRecent(s.now, s.presence.getMember(index).seenAt)
-		if !isFollowing && !s.state.members.states[index].Immobilization.isActive(s.clock.getUpper(s.now)) {
+	for index := range s.selectMissingRobots(s.now).All() {
+		if !s.state.members.states[index].Immobilization.isActive(s.clock.getUpper(s.now)) {
 			names = append(names, s.Roster().Members[index].Name)
 		}
 	}
 	if len(names) == 0 {
+		s.trackRobotArrivals(s.now)
+		if arrivedAt := s.leadership.arrivals.lastAt; arrivedAt != 0 && s.now.Sub(arrivedAt) < departureTimeout {
+			return errorf(Unavailable, "zone", "holder %q cannot be released within %s after a robot has joined this history, "+
+				"because the lost one may still count it; try again", RecoveryHolder, departureTimeout)
+		}
 		return nil
 	}
 	code := Conflict

@@ -70,6 +70,8 @@ func TestReleaseOfRecoveryNeedsRobotsWithoutZoneStateConnected(t *testing.T) {
 	expectError(t, c.callLeader(release).getLast().Err, Conflict, "zone")
 	c.connected.Add(robot3)
 	c.runFor(time.Second)
+	expectError(t, c.callLeader(release).getLast().Err, Unavailable, "zone")
+	c.runFor(departureTimeout)
 	c.releaseRecovery()
 }
 

@@ -43,6 +43,7 @@ type leadership struct {
 	// exclusions has the voters that ExcludeVoter has named, and removalsInFlight the name in each Remove that is proposed and not yet applied.
 	exclusions       []*voterExclusion
 	removalsInFlight []string
+	arrivals         robotArrivals
 	// finishedRosterVersion is the last roster for which finishVoterChange has made its proposal.
 	finishedRosterVersion uint64
 	// lostEpoch is not 0 while evidence of a lost history is proposed and not yet applied.
@@ -187,6 +188,9 @@ func (r *Replica) advanceLeadership(now monotonic.Time) monotonic.Time {
 		r.proposeRevision(now)
 		if r.state.hasEpoch() {
 			r.announceVoterContact(now)
+			if lead.arrivals.timer.IsDue(now, health.HeartbeatInterval) {
+				r.trackRobotArrivals(now)
+			}
 			r.advanceExclusions(now)
 			r.finishVoterChange(now)
 			deadline = min(deadline, r.advanceClearPeriods(now), r.advanceFacts(now), r.advanceResolvers(now), r.proposeTick(now))

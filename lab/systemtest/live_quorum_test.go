@@ -191,3 +191,17 @@ func TestRemovedVotersOfTheOldMajorityLearnOfTheirRemoval(t *testing.T) {
 		}
 	}
 }
+
+func TestRecoveryIsReleasedOnlyAfterTheOldMajorityHasMissedItsLastRobot(t *testing.T) {
+	t.Parallel()
+	f, release := startForkWithSplitRobots(t)
+	gateways, robots := f.listNodes("s00-gateway"), f.listNodes("s00-robot")
+	f.cutPaths(append(robots, gateways[0]), gateways[1:])
+	f.injectFault(scenario.ActionKill, robots[1])()
+	f.waitUntil(2*settleTimeout, "recovery is released", func() bool {
+		return f.tryCall(gateways[0], "s00", ledger.Request{Operation: release}, settleTimeout).Err == nil
+	})
+	if clearance := f.mustCallGateway(gateways[1], &ledger.ClearanceQuery{Zone: "z00"}).Clearance; clearance.Clear {
+		t.Errorf("after the release the old majority answers %+v", clearance)
+	}
+}
