@@ -189,3 +189,17 @@ func TestMarkRevealsARestoredLedgerWithoutSettings(t *testing.T) {
 		}
 	}
 }
+
+func TestRecoveryBeforeTheUpgradeSwitchesLapsingOn(t *testing.T) {
+	c := startTestCluster(t, Limits{}, roster.Settings{})
+	c.mustCall(&Request{Operation: &SetPositions{TTL: new(time.Duration(0))}})
+	c.runFor(time.Second)
+	c.nodes[0].cutPower()
+	c.nodes[1].cutPower()
+	c.runFor(5 * time.Second)
+	c.nodes[2].submitRequest(&Request{Operation: &Recover{}})
+	c.runFor(5 * time.Second)
+	if settings := c.waitForLeader().replica.Roster().Settings; settings.IsZero() || settings.PositionsNeverLapse {
+		t.Errorf("the settings are %+v, expected that positions lapse", settings)
+	}
+}

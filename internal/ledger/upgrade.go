@@ -113,6 +113,10 @@ func (s *state) applyUpgrade(settings roster.Settings) *Error {
 	}
 	shared := s.PositionFeed
 	settings.PositionsNeverLapse = settings.PositionsNeverLapse && shared.TTL == 0
+	if s.Revision == rulesRevised && s.History.LossEpoch != 0 {
+		// The lost history may have switched lapsing on.
+		settings.PositionsNeverLapse = false
+	}
 	if err := s.installSettings(settings); err != nil {
 		return err
 	}

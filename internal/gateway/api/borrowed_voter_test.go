@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/kernwick/kernwick/internal/gateway/token"
@@ -108,5 +109,36 @@ func TestEveryLedgerExcludesAVoterBeforeItsRemoval(t *testing.T) {
 		if !slices.Equal(gateway.calls, test.expectedCalls) {
 			t.Errorf("%s: the calls are %v, expected %v", name, gateway.calls, test.expectedCalls)
 		}
+	}
+}
+
+// disconnectedGateway loses its links as soon as its Remove is committed, and so gets no response to it.
+type disconnectedGateway struct {
+	lendingGateway
+	isRejected atomic.Bool
+}
+
+func (g *disconnectedGateway) GetHealth() engine.Health {
+	return engine.Health{Removed: g.isRejected.Load()}
+}
+
+func (g *disconnectedGateway) Call(ctx context.Context, _ string, request *ledger.Request, handle func(*ledger.Response) bool) error {
+	if _, isRemoval := request.Operation.(*ledger.Remove); isRemoval {
+		g.isRejected.Store(true)
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	handle(&ledger.Response{Health: &ledger.Health{}, Members: &ledger.MemberList{Members: []ledger.Member{{Site: "s00", Name: "lent"}}}})
+	return nil
+}
+
+func TestGatewayConfirmsItsOwnRemoval(t *testing.T) {
+	authority := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	credentials := identity.Credentials{Authority: authority.Public().(ed25519.PublicKey), Certificate: identity.Certificate{Site: "s00", Name: "lent"}}
+	request, recorder := httptest.NewRequestWithContext(t.Context(), http.MethodDelete, "/v1/members/lent", nil), httptest.NewRecorder()
+	request.Header.Set("Authorization", "Bearer "+token.Issue(authority, token.Claims{ID: "1", Name: "test", Actions: []token.Action{token.Admin}}))
+	newServer(&disconnectedGateway{}, &config.Node{Credentials: credentials}, slog.Default()).buildHandler().ServeHTTP(recorder, request)
+	if recorder.Code != http.StatusOK {
+		t.Errorf("the status is %d, expected 200: %s", recorder.Code, recorder.Body)
 	}
 }

@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"encoding/base64"
 	"maps"
 	"net/http"
@@ -43,7 +44,40 @@ func (x *exchange) removeMember() error {
 	if err != nil {
 		return err
 	}
+	if removal.Name == x.name && !x.isCancellation {
+		return x.removeOwnGateway(&ledger.Request{Operation: removal})
+	}
 	return x.changeMember(&ledger.Request{Operation: removal})
+}
+
+// removeOwnGateway also takes the rejection of this gateway's links as success, because the leader closes them before it sends its response.
+func (x *exchange) removeOwnGateway(request *ledger.Request) error {
+	member, err := x.fetchNamedMember()
+	if err != nil {
+		return err
+	}
+	isRemoved := func() bool { return member.Site == x.site && x.gateway.GetHealth().Removed }
+	ctx, cancel := context.WithCancel(x.request.Context())
+	defer cancel()
+	go func() {
+		for ctx.Err() == nil && !isRemoved() {
+			time.Sleep(rosterPollInterval)
+		}
+		cancel()
+	}()
+	original := x.request
+	x.request = original.WithContext(ctx)
+	response, err := x.callLedgerAsOfArrival(member.Site, request)
+	x.request = original
+	switch {
+	case err == nil:
+		member = response.Member
+	case isUnavailable(err) && isRemoved():
+		member.Removed = true
+	default:
+		return err
+	}
+	return writeJSON(x, http.StatusOK, convertMember(member))
 }
 
 // checkBorrowingSites refuses the removal of a gateway on which another site's quorum or messages depend, which only that site's leader knows.

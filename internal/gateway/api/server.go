@@ -43,6 +43,7 @@ type Gateway interface {
 
 // server holds what all requests share.
 type server struct {
+	name    string
 	gateway Gateway
 	// site is the gateway's own site.
 	site           string
@@ -146,6 +147,7 @@ func newServer(gateway Gateway, node *config.Node, logger *slog.Logger) *server 
 	return &server{
 		gateway:       gateway,
 		site:          node.Credentials.Certificate.Site,
+		name:          node.Credentials.Certificate.Name,
 		dataDirectory: node.DataDirectory,
 		limits:        node.Limits.WithDefaults(),
 		tls:           source,
