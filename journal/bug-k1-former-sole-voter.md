@@ -31,3 +31,13 @@ Also `TestSoleVoterWithoutARosterYieldsHoweverLongItsLogIs` and `TestGatewayWith
 | A snapshot of the whole machine | It equals a power cut of a fleet with one gateway, and waiting would stop deliveries after each of those. |
 
 A second history that does reach a robot learns of the loss from it. It still cleared zones for the silent robots of the real ledger, which [now block](bug-k8-forced-recovery-forks.md#the-robots-as-a-quorum).
+
+## Proof for the rest
+
+In one history, the gateways of a fleet start for the first time, or after a power cut, and are its only voters. In the other, the votes have since moved, these gateways' node directories are new or rolled back to that same moment, and they reach nobody.
+Their files and packets are equal for as long as the partition lasts, so no longer wait separates the two. A marker for the first boot would be in the new directory too.
+Refusing in both cases means that a site whose voters all run delivers nothing, against P5.
+
+## Status
+
+Fixed where a file or a peer shows the change, and proved otherwise. Fixes left to try: none known.

@@ -36,3 +36,21 @@ In a second attempt, a run sends its position only to the voter that it heard la
 It passed 1,000 random seeds, and a model tester's 221 orderly restarts on real processes. But step 2 overlooks a forced recovery, which does not need the recipient.
 With that, the tester made one hung voter revive the ended history and lose a confirmed closure. The resumption also expelled the third voter's running process,
 so that two voters that never restarted had no quorum. The change was undone. A further attempt needs a position that expires before a recovery can finish, and must keep the third voter.
+
+## Proof
+
+Take the voters A, B and C. A has restarted, B has kept running, and C is silent. The logs of A and B end at entry n.
+
+1. C failed at entry n, and A then crashed and started on its own disk.
+2. B was cut off at entry n. A and C committed a closure as entry n+1. C was then cut off, and A started on a snapshot of its volume from entry n.
+
+A reads the same files in both, and B has received the same packets. In the second history only one machine has lost data, so P6 requires that the closure survives, and only C has it.
+If A and B resume, they lose it and answer that the zone is open. If they wait, they break P5 in the first history. No protocol keeps both promises while any start may be from an old disk, and a wrong answer is the worse failure.
+The same two histories, with B restarting too, cover a cold start without one voter.
+
+The proof does not cover an orderly stop, whose last message tells the two apart. Both attempts above were for that case. A third was not built: its position must expire before a forced recovery can finish,
+which takes 3 s, while P3 requires a node to stay down for 3 s. It would also rest the safety of the log on a clock, which may stop.
+
+## Status
+
+Proved for crashes and cold starts. Two attempts failed for orderly restarts. Fixes left to try: none known.

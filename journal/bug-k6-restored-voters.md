@@ -9,7 +9,7 @@ declares its history lost. A voter that catches up with a live ledger marks its 
 
 **Cost.** If the voter with the best log resumes from a directory that was merely moved to another file system, the holder `recovery` closes every zone.
 
-**Open.** Snapshots of whole machines, and node directories that are new or overwritten in place, are bit for bit an ordinary cold start or a first boot. They still need a witness.
+**Open.** Snapshots of whole machines, and node directories that are new, are bit for bit an ordinary cold start or a first boot. They still need a witness.
 
 **Tests.** `TestColdStartFromCopiedFilesCountsAsLostHistory`. `TestRestoredVolumesWithoutAWitnessCountAsLostHistory` is an expected failure.
 
@@ -21,3 +21,21 @@ Tests: `TestEmptiedDataDirectoryWithoutAWitnessClosesEveryZone`, `TestMarkReveal
 
 **Whole machines stay open.** A build that closes every zone at each cold start was tried. It fails `TestClosureStandsUntilItIsReleased`: after a plain restart of the site,
 zones that nobody closed stay closed until an administrator releases each. Not kept.
+
+## Node directories that are overwritten in place
+
+`cp -a` into an existing directory keeps each file's birth time, and overwrites `ledger-marks.bin` too. The file that reveals a copy had the same content in every backup.
+A voter now replaces it by a new file, at most once a second while the log grows. The content from a backup then names another birth time.
+Comparing the change time was rejected, because a `chown` would count as a restore.
+
+**Cost.** One synced file a second for each ledger. **Test.** `TestProvenanceRevealsABackupThatIsRestoredInPlace`.
+
+## Proof for the rest
+
+In one history, the power fails at some moment. In the other, snapshots of the volumes are taken at that moment, a zone is closed, and the snapshots are restored, while no node that saw the closure is reachable.
+Every byte that the voters read is the same, and so is the wall clock if the outage was as long. New node directories likewise equal a first boot.
+Waiting for every other node lets one switched-off device stall the site, against P5. Declaring a loss in both cases is the build above.
+
+## Status
+
+Fixed for copied, emptied and overwritten files, and proved otherwise. Fixes left to try: none known.

@@ -57,4 +57,34 @@ although they run there. Without that exception, one destroyed robot would keep 
 ## A restored robot
 
 A model tester of the fix returned a robot to the old majority from a backup that predates the recovery. It counted against `possible_fork`, and a zone was wrongly clear.
-No fix was tried. Discounting every robot that restarts while a voter is silent would cover it, but a site with one dead gateway would then lose its witnesses one by one.
+So was it after a wiped robot had returned and the leader had changed, because only the leader knew of the wipe.
+
+**Fix.** A restored disk looks like a plain restart. A robot that has registered since the leader last heard every voter therefore counts only while no other robot is silent.
+The time of a registration is replicated, and the leader sends its followers the time of that contact once a second. Without that message, a new leader discounted every robot when two of five voters failed together.
+
+**Cost.** If a voter is silent, every connected robot has restarted since, and another robot is silent, no zone is clear until the voter is replaced or that robot is declared immobilized.
+
+**Tests.** `TestRestoredOrWipedRobotDoesNotLetTheOldMajorityClearAZone`, `TestRobotThatKeptRunningPermitsAClearanceAfterTwoVotersFailTogether`. On real processes, 155 wrong answers in 20 s became none.
+
+## The last robot
+
+The old side counts a robot for up to 4.1 s after it has left, and the recovered side could release `recovery` in that time. It now answers 503 for 4.5 s after the last robot has joined, or after a change of leader.
+Test: `TestRecoveryIsReleasedOnlyAfterTheOldMajorityHasMissedItsLastRobot`.
+
+## What remains, and why
+
+The old side receives the same packets in two histories. In one, a gateway has failed and a robot is switched off. In the other, both run beyond a partition, where an operator has recovered the gateway.
+The recovered side likewise cannot tell destroyed voters and robots from those that continue. One of the sides would have to refuse in its harmless history too. Both were built:
+
+| Build | Result |
+|---|---|
+| While a voter is silent, every silent robot blocks | The wrong clearance ends. But one failed gateway and one switched-off robot block every zone of the site, also those whose robots have all confirmed. `TestRobotThatKeptRunningPermitsAClearanceAfterTwoVotersFailTogether` fails. |
+| A recovered ledger makes no device fresh while a robot is missing, which would stop robots without `zone_state` | The wrong clearance ends for those robots. But one switched-off robot keeps every healthy one from becoming ready. `TestSwitchedOffRobotKeepsNoOtherStaleAfterARecovery` fails. |
+
+Either lets a cut-off peer stall healthy ones without a bound, against P5. An old side that has replaced the voter equals a site that has replaced a dead gateway, and a robot from a snapshot of its memory equals one that was paused.
+
+`TestOldMajorityClearsNoZoneForARobotWithoutZoneStateOfTheRecoveredLedger` is a second expected failure.
+
+## Status
+
+Fixed for restored and wiped robots and for the last robot. Attempts failed for [the other cases](../docs/internals/ledger.md#two-histories). Fixes left to try: none known.

@@ -35,8 +35,27 @@ which gives it the higher generation and roster.
 
 **Cost.** One more sync at each recovery, and at each start after one. The site stops for an election, and `recovery` closes every zone, as it did before.
 
-**Open.** A survivor that reaches no gateway in its first 2 s resumes, and so does a history of several voters that return together, at once. Both histories then run, and the one with more recoveries wins.
-The two never meet if one has removed the other's gateways.
-
 **Tests.** `TestHistoryWhoseLossWasAcceptedNeverReturns` (7 of its 18 cases fail without the fix), `TestEarlierSurvivorContinuesOnlyIfItHasRunForAMinute`.
-`TestSurvivorThatStartsCutOffDoesNotReplaceTheRunningLedger` is an expected failure.
+
+## Both histories run
+
+A survivor that reached no gateway in its first 2 s resumed, and then won if it had more recoveries. It must resume, since it cannot tell this from a power cut. The choice of the winner was wrong.
+
+**Fix.** The later recovery prevails, since it is the operator's latest statement. The loser's voters end their runs at once, because the winner cannot supersede them while it lacks a voter.
+
+A first version let the later recovery win even after it had long been off, whenever the other history restarted. It now loses that right once the other has had a command 1 min after its last one, and a
+history that prevails only by its uptime records that with a recovery. `TestLaterRecoveryThatHasLongStoppedDoesNotReturnAtARestart` failed with the first version.
+
+**Cost.** That recovery closes every zone.
+
+**Tests.** `TestSurvivorThatStartsCutOffDoesNotReplaceTheRunningLedger` (18 of its 24 cases fail without the fix), `TestVotersOfAnEarlierRecoveryThatReturnTogetherDoNotReplaceTheRunningLedger`.
+
+## What remains, and why
+
+A cut-off survivor has the same files and hears the same silence whether or not another voter was recovered meanwhile. Refusing in both cases would leave every recovered site down after its next restart.
+So both histories can accept messages under the same sequences of a sender, and keeping both would break P4's order. The loser's messages are lost, and the loss is declared.
+The loser can be the one in use, if the earlier survivor was put back into service and the later one then starts cut off. Histories that have removed each other's gateways never meet, since a removed key must have no access.
+
+## Status
+
+Fixed for the survivor of an earlier recovery. Proved for the loss of one of two running histories. Fixes left to try: none known.

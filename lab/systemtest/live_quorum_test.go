@@ -205,3 +205,35 @@ func TestRecoveryIsReleasedOnlyAfterTheOldMajorityHasMissedItsLastRobot(t *testi
 		t.Errorf("after the release the old majority answers %+v", clearance)
 	}
 }
+
+func TestSwitchedOffRobotKeepsNoOtherStaleAfterARecovery(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3, robot: 2}"}})
+	gateways, robots := f.listNodes("s00-gateway"), f.listNodes("s00-robot")
+	f.injectFault(scenario.ActionKill, gateways[1], gateways[2], robots[1])
+	f.injectFault(scenario.ActionKill, gateways[0], robots[0])()
+	f.Run(settleTimeout)
+	f.mustCallGateway(gateways[0], &ledger.Recover{})
+	f.Run(settleTimeout)
+	if health := f.GetHealth(robots[0]); !health.Ready || health.Staleness > time.Second {
+		t.Errorf("the running robot has the health %+v, expected that it is ready and fresh", health)
+	}
+	f.requireConfirmedWithin(settleTimeout, ledger.Publish{To: "name=" + robots[0]})
+}
+
+func TestOldMajorityClearsNoZoneForARobotWithoutZoneStateOfTheRecoveredLedger(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3, robot: 2}"}, zoneCount: 2})
+	gateways, robots := f.listNodes("s00-gateway"), f.listNodes("s00-robot")
+	f.cutPaths([]string{gateways[0], robots[0]}, []string{gateways[1], gateways[2], robots[1]})
+	f.Run(settleTimeout)
+	f.mustCallGateway(gateways[0], &ledger.Recover{})
+	f.mustCallGateway(gateways[1], &ledger.SetPositions{Positions: map[string][]string{robots[0]: {"z01"}, robots[1]: {"z01"}}, TTL: new(time.Minute)})
+	id := f.mustCallGateway(gateways[1], f.buildPublish(ledger.Publish{Subject: "z00"})).Status.ID
+	f.Run(settleTimeout)
+	var symptom error
+	if clearance := f.mustCallGateway(gateways[1], &ledger.ClearanceQuery{ID: id, Zone: "z00"}).Clearance; clearance.Clear && f.GetHealth(robots[0]).Staleness < time.Second {
+		symptom = errors.New("the old majority clears z00, while a robot outside it is fresh without the closure")
+	}
+	knownbug.ExpectFailure(t, "K8", symptom)
+}

@@ -39,13 +39,20 @@ func (f *testFleet) recoverAndRelease(gateway string) {
 	f.Run(settleTimeout)
 	f.mustCallGateway(gateway, &ledger.Recover{})
 	f.Run(settleTimeout)
-	for _, name := range f.listNodes("") {
-		if strings.HasPrefix(name, "s00-robot") && f.GetHealth(name).Primary != gateway {
-			f.mustCallGateway(gateway, &ledger.Immobilize{Name: name, Duration: time.Second, Reason: "cut off"})
+	f.waitUntil(settleTimeout, "recovery is released", func() bool {
+		for _, name := range f.listNodes("") {
+			if strings.HasPrefix(name, "s00-robot") && f.GetHealth(name).Primary != gateway {
+				f.mustCallGateway(gateway, &ledger.Immobilize{Name: name, Duration: time.Second, Reason: "cut off"})
+			}
 		}
-	}
-	id := f.getClosureIDs(gateway)[ledger.RecoveryHolder]
-	f.mustCallGateway(gateway, &ledger.ReleaseZone{Zone: "z00", Holder: ledger.RecoveryHolder, ClosureID: id, IsAdministrator: true})
+		id := f.getClosureIDs(gateway)[ledger.RecoveryHolder]
+		release := &ledger.ReleaseZone{Zone: "z00", Holder: ledger.RecoveryHolder, ClosureID: id, IsAdministrator: true}
+		response := f.tryCall(gateway, "s00", ledger.Request{Operation: release}, settleTimeout)
+		if response == nil || response.Err != nil && response.Err.Code != ledger.Unavailable {
+			f.t.Fatalf("%s answers the release with %+v", gateway, response)
+		}
+		return response.Err == nil
+	})
 }
 
 func TestSurvivorOfAnEarlierRecoveryDoesNotReplaceTheRunningLedger(t *testing.T) {

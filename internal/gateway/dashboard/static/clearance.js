@@ -15,7 +15,7 @@ const finalCauses = {
 const messageCauses = {
   ...finalCauses,
   positions_stale: "Positions are stale. Check the position feed.",
-  possible_fork: "A voter and every robot of the site are silent. Reconnect one of them.",
+  possible_fork: "A voter and robots of the site are silent. Reconnect or replace the voter.",
 };
 const robotCauses = {
   pending: "has not confirmed",
