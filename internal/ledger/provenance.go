@@ -72,19 +72,24 @@ func (r *Replica) advanceProvenance(now monotonic.Time) {
 	}})
 }
 
+// writeProvenance replaces the file by one with a new birth time.
 func writeProvenance(files store.FS) error {
-	file, err := files.Create(provenanceFileName)
+	const temporaryName = provenanceFileName + ".new"
+	file, err := files.Create(temporaryName)
 	if err != nil {
 		return err
 	}
-	birthTime, err := store.GetBirthTime(files, provenanceFileName)
+	birthTime, err := store.GetBirthTime(files, temporaryName)
 	if err == nil {
 		_, err = file.WriteAt(codec.AppendUint(nil, birthTime), 0)
 	}
-	return errors.Join(err, file.Sync(), file.Close(), files.SyncDirectory())
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return errors.Join(err, files.Remove(temporaryName))
+	}
+	return errors.Join(files.Rename(temporaryName, provenanceFileName), files.SyncDirectory())
 }
 
-// touchProvenance changes the file along with the log, since a tool such as rsync restores only the files that have changed.
+// touchProvenance replaces the file along with the log, since rsync restores only the files that have changed, and cp keeps the birth time of one that it overwrites.
 func (r *Replica) touchProvenance(now monotonic.Time) {
 	p, files := &r.provenance, r.config.FS
 	if !p.hasBirthTime || p.isWriting || p.touchedIndex == r.group.AppliedIndex() || !p.touchTimer.IsDue(now, provenanceTouchInterval) {
@@ -92,20 +97,7 @@ func (r *Replica) touchProvenance(now monotonic.Time) {
 	}
 	p.touchedIndex, p.isWriting = r.group.AppliedIndex(), true
 	// The log reports a failing disk.
-	r.config.Submit(job.Job{Run: func() { _ = rewriteInPlace(files, provenanceFileName) }, Finish: func(monotonic.Time) { p.isWriting = false }})
-}
-
-func rewriteInPlace(files store.FS, name string) error {
-	content, err := store.ReadFile(files, name)
-	if err != nil {
-		return err
-	}
-	file, err := files.Open(name)
-	if err != nil {
-		return err
-	}
-	_, err = file.WriteAt(content, 0)
-	return errors.Join(err, file.Close())
+	r.config.Submit(job.Job{Run: func() { _ = writeProvenance(files) }, Finish: func(monotonic.Time) { p.isWriting = false }})
 }
 
 // announceCopiedFiles precedes each consensus message, so the coordinator of a cold start knows of every copy.

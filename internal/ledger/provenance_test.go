@@ -203,3 +203,44 @@ func TestRecoveryBeforeTheUpgradeSwitchesLapsingOn(t *testing.T) {
 		t.Errorf("the settings are %+v, expected that positions lapse", settings)
 	}
 }
+
+// inodeFS gives each new file a later birth time, which a rename keeps.
+type inodeFS struct {
+	store.FS
+	birthTimes    map[string]int64
+	lastBirthTime int64
+}
+
+func (f *inodeFS) Create(name string) (store.File, error) {
+	if f.birthTimes[name] == 0 {
+		f.lastBirthTime++
+		f.birthTimes[name] = f.lastBirthTime
+	}
+	return f.FS.Create(name)
+}
+
+func (f *inodeFS) Rename(oldName, newName string) error {
+	f.birthTimes[newName], f.birthTimes[oldName] = f.birthTimes[oldName], 0
+	return f.FS.Rename(oldName, newName)
+}
+
+func (f *inodeFS) GetBirthTime(name string) (int64, error) { return f.birthTimes[name], nil }
+
+func TestProvenanceRevealsABackupThatIsRestoredInPlace(t *testing.T) {
+	c, files := newTestCluster(t, Limits{}), &inodeFS{FS: store.NewMemFS(), birthTimes: map[string]int64{}}
+	writeErr := writeProvenance(files)
+	backup, readErr := store.ReadFile(files, provenanceFileName)
+	replica := c.waitForLeader().replica
+	replica.config.FS, replica.provenance.hasBirthTime = files, true
+	c.mustCall(&Request{Operation: newPublish("site=s00")})
+	c.runFor(2 * provenanceTouchInterval)
+	expectEqual(t, "isCopy before the restore", false, readProvenance(files).isCopy)
+	file, err := files.Create(provenanceFileName)
+	if err == nil {
+		_, err = file.WriteAt(backup, 0)
+	}
+	if err = errors.Join(writeErr, readErr, err); err != nil {
+		t.Fatal(err)
+	}
+	expectEqual(t, "isCopy after the restore", true, readProvenance(files).isCopy)
+}

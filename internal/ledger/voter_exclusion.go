@@ -8,6 +8,7 @@ import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/consensus"
 	"github.com/kernwick/kernwick/internal/model/roster"
+	"github.com/kernwick/kernwick/internal/transport/health"
 )
 
 // A removal closes a gateway's links at once, and a cold start needs every voter of the group.
@@ -55,7 +56,10 @@ func (e *ExcludeVoter) submit(s submission) *Error {
 	}
 	err := cmp.Or(s.checkWorkingQuorum(s.now, e.Name), s.checkVoterRemoval(s.now, e.Name),
 		s.state.checkQuorumsWithout(roster.Voter{Site: home.Site, Index: index}, e.Name))
-	if err != nil {
+	if err != nil && s.now.Sub(s.leadership.startedAt) < health.MaxSilenceTimeout {
+		// The successor of an excluded leader may not have heard every voter yet. The router repeats the call.
+		return s.newNotLeaderError()
+	} else if err != nil {
 		return err
 	}
 	exclusion := s.leadership.findExclusion(e.Name)
