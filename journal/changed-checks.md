@@ -21,6 +21,7 @@ promise check with commit `77f2f04`. Changes of paths, names and signatures are 
 
 ## Not yet reviewed
 
+- `TestReceiptOfARemovedMemberMeetsNoPartialThreshold` and `TestReceiptOfAFormerMatchCannotMeetAPartialThreshold` expect `pending` while [the other members can meet the threshold](bug-checks-1-removed-member-meets-count.md), and `failed` once they cannot.
 - `TestOnlyARobotThatWouldRevealARecoveryPermitsAClearance` expected a clearance with a restarted robot beside silent ones, which is [K8](bug-k8-forced-recovery-forks.md#a-restored-robot). It now expects `possible_fork`, and a clearance once those are immobilized.
 - `TestReleaseOfRecoveryNeedsRobotsWithoutZoneStateConnected` requires the new 503 after [the last robot](bug-k8-forced-recovery-forks.md#the-last-robot) has joined, and then the release. `recoverAndRelease` repeats the release on a 503, and fails on any other error.
 - `TestSurvivorThatStartsCutOffDoesNotReplaceTheRunningLedger` is a regular test with 24 cases, and `TestVoterThatOnlyTheRosterHasDroppedJoinsAColdStart` replaces the script of admin-9.

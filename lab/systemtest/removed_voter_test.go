@@ -76,12 +76,12 @@ func TestColdStartDoesNotNeedAVoterThatWasExcludedBeforeItsRemoval(t *testing.T)
 	t.Parallel()
 	for _, site := range []string{"{gateway: 3}", "{gateway: 5}", "{gateway: 2}"} {
 		f := startFleet(t, fleetOptions{sites: []string{site, "{gateway: 3}"}})
-		home, removed := "s00", f.findLeader("s00")
+		removed := f.findLeader("s00")
 		remaining := excludeNames(f.listNodes("s00-gateway"), removed)
 		for _, voter := range f.mustCallGateway(remaining[0], &ledger.HealthQuery{}).Health.Voters {
 			if strings.HasPrefix(voter.Name, "s01") {
-				home, removed = "s01", voter.Name
-				f.mustCall(home, ledger.Request{Operation: &ledger.ExcludeVoter{Name: removed}})
+				removed = voter.Name
+				f.mustCall("s01", ledger.Request{Operation: &ledger.ExcludeVoter{Name: removed}})
 			}
 		}
 		f.mustCallGateway(remaining[0], &ledger.CloseZone{Zone: "z00", Holder: "door"})
