@@ -15,5 +15,5 @@ type Original struct {
 
 // ConfirmOriginal states which machine is the real device.
 func (c *Client) ConfirmOriginal(ctx context.Context, name string, original Original) (*Member, error) {
-	return mutateResource[Member](ctx, c, newJSONRequest(http.MethodPut, original, "members", name, "original"))
+	return mutateInOrder[Member](ctx, c, newJSONRequest(http.MethodPut, original, "members", name, "original"))
 }

@@ -26,7 +26,13 @@ func TestDelayedCallOfAGoClientWhoseClockLeadsUndoesNoLaterChange(t *testing.T) 
 	fleet, gateway := startFleet(t)
 	enrollment := client.Enrollment{Name: "stolen", Class: "display", PublicKey: []byte(strings.Repeat("k", 32))}
 	type change func(context.Context, *client.Client) (*client.Member, error)
+	original, err := fleet.Client.GetMember(t.Context(), robot0)
+	requireNoError(t, err)
+	confirmOriginal := func(ctx context.Context, c *client.Client) (*client.Member, error) {
+		return c.ConfirmOriginal(ctx, robot0, client.Original{Incarnation: uint32(original.Incarnation)})
+	}
 	for title, test := range map[string]struct{ delayed, later change }{
+		"confirmation": {confirmOriginal, confirmOriginal},
 		"enrollment": {
 			func(ctx context.Context, c *client.Client) (*client.Member, error) {
 				return c.EnrollMember(ctx, "s00", enrollment)
