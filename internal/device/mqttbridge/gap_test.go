@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/eclipse/paho.golang/paho"
+
 	"github.com/kernwick/kernwick"
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/base/knownbug"
@@ -351,4 +353,49 @@ func TestGapNoticeOfASkippedTailPrecedesTheNextMessage(t *testing.T) {
 	robot.sendAck(skipped.String())
 	robot.acknowledgeEntries(next)
 	f.WaitUntilApplied(next)
+}
+
+func TestLateAcknowledgementOfASkippedCopyCommitsNoRepeatedNotice(t *testing.T) {
+	const repetitionCount = 20
+	f := startFixture(t, CommitOnAck)
+	gap, later := f.publishRejected(), f.Publish(ledger.Publish{}, nil)
+	f.WaitUntilResolved(later)
+	f.stopAndWipeNode()
+	f.startRejectingNode()
+	robot := f.connectConsumer("#")
+	stopBridge := f.startBridge()
+	robot.acknowledgeEntries(gap, later)
+	f.WaitUntilApplied(later)
+	stopBridge()
+	f.stopAndWipeNode()
+
+	robot = f.connectConsumer("#")
+	if sequence := robot.receiveEntry(gap).Properties.User.Get("sequence"); sequence != "0" {
+		t.Fatalf("the retained copy has the sequence %s, expected 0", sequence)
+	}
+	_, err := robot.client.Unsubscribe(f.Context, &paho.Unsubscribe{Topics: []string{"#"}})
+	fleettest.RequireSuccess(t, err)
+	observer := f.connectConsumer("#")
+	observer.receiveEntry(gap)
+	f.startRejectingNode()
+	f.startBridge()
+	for sequence := "0"; sequence == "0"; {
+		sequence = observer.receiveEntry(gap).Properties.User.Get("sequence")
+	}
+	robot.sendAck(gap.String())
+	var symptom error
+	for range len(observer.entries) + repetitionCount {
+		select {
+		case received := <-observer.entries:
+			if received.Properties.User.Get("id") == later.String() {
+				symptom = errors.New("the acknowledgement of the skipped copy committed a notice that the consumer did not receive")
+			}
+		case <-f.Context.Done():
+			t.Fatalf("timeout while waiting for %s or %s", gap, later)
+		}
+		if symptom != nil {
+			break
+		}
+	}
+	knownbug.ExpectFailure(t, "clients5-5", symptom)
 }
