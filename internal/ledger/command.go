@@ -100,6 +100,7 @@ func (s *state) applyCommand(c *command) (outcome result) {
 	}
 	s.startRetention(c.Stamp.LastNumber)
 	voidNumber := s.History.VoidNumber
+	c = s.resolveNonce(c)
 	switch {
 	case c.Roster != nil:
 		s.importRoster(c.Roster)

@@ -26,6 +26,9 @@ const (
 	cancelledCalls
 	// publisherSteps are no results, but the keys that each Publish.PublisherID has replayed.
 	publisherSteps
+	// Only its result stops the copy of a call without a time, so other commands must not evict one that can clear a zone or revive a key.
+	undatedImmobilizations
+	undatedMembershipChanges
 	nonceClassCount
 )
 
@@ -39,7 +42,8 @@ func (s *siteTable) getNonceClass(request *Request) nonceClass {
 	case !s.hasRevisedRules():
 		return otherMutations
 	}
-	switch request.Operation.(type) {
+	isUndated := request.CallTime == 0 && !request.hasCallReading()
+	switch operation := request.Operation.(type) {
 	case *SetPositions:
 		return unsequencedPositions
 	case *CloseZone, *ReleaseZone:
@@ -48,9 +52,16 @@ func (s *siteTable) getNonceClass(request *Request) nonceClass {
 		return cancelledCalls
 	case *SetSoftwareVersion, *RecordConnections:
 		return nodeReports
-	default:
-		return otherMutations
+	case *Immobilize:
+		if isUndated && operation.Duration != 0 {
+			return undatedImmobilizations
+		}
+	case *Enroll, *EnrollBatch, *Remove, *ConfirmOriginal:
+		if isUndated {
+			return undatedMembershipChanges
+		}
 	}
+	return otherMutations
 }
 
 // nonceFields is the part of a Request that the second release hashes, whose encoding includes both zero times.
@@ -64,15 +75,22 @@ type nonceFields struct {
 // ComputeNonce returns the Request.Nonce that all copies of one call of a client share,
 // whichever gateway they pass. The same callID with another request is another call.
 func ComputeNonce(callID string, request *Request) uint64 {
+	return hashCall(callID, encodeCBOR(&nonceFields{Caller: request.Caller}), encodeHashedOperation(request))
+}
+
+func encodeHashedOperation(request *Request) []byte {
 	operation := request.Operation
 	if request.AsPublish() != nil {
 		publish := *request.AsPublish()
 		publish.ResendAnswers = nil
 		publish.Payload, publish.Resolved, publish.PublisherID, operation = nil, nil, 0, &publish
 	}
-	content := encodeCBOR(&nonceFields{Caller: request.Caller})
-	content[0]++ // The count of pairs includes the operation, as in Request.MarshalCBOR.
-	digest := sha256.Sum256(slices.Concat(codec.AppendBytes(nil, callID), content, encodedKeys[reflect.TypeOf(operation)], encodeCBOR(&operation)))
+	return slices.Concat(encodedKeys[reflect.TypeOf(operation)], encodeCBOR(&operation))
+}
+
+func hashCall(callID string, fields, operation []byte) uint64 {
+	mapHeader := []byte{fields[0] + 1} // The count of pairs includes the operation, as in Request.MarshalCBOR.
+	digest := sha256.Sum256(slices.Concat(codec.AppendBytes(nil, callID), mapHeader, fields[1:], operation))
 	return max(binary.LittleEndian.Uint64(digest[:]), 1)
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/knownbug"
+	"github.com/kernwick/kernwick/internal/model/identity"
 )
 
 func TestPositionUpdatesEvictNoResultOfACommand(t *testing.T) {
@@ -75,6 +76,49 @@ func TestDelayedCommandWithoutACallTimeChangesNothing(t *testing.T) {
 	for number := range uint64(maxNonceCount) {
 		f.mustSubmit(&Request{Nonce: 10 + number, Operation: &Immobilize{Name: "s00-robot-0"}})
 	}
+	f.submitRequest(statement)
+	expectEqual(t, "immobilization", nil, f.members.states[robot0].Immobilization)
+}
+
+func TestOtherCommandsEvictNoResultOfAnUndatedEnrollmentOrRemoval(t *testing.T) {
+	f, _ := newUpgradedFixture(t)
+	newEnrollment := func(key byte) *Request {
+		return &Request{Nonce: uint64(key), Operation: &Enroll{Name: "spare", Class: "robot", Role: identity.Leaf, PublicKey: identity.PublicKey{key, 1, 2, 3}}}
+	}
+	removal := &Request{Nonce: 3, Operation: &Remove{Name: "spare", IsOffSite: true}}
+	for _, request := range []*Request{newEnrollment(1), removal, newEnrollment(2)} {
+		f.mustSubmit(request)
+	}
+	for number := range uint64(maxNonceCount) {
+		f.submitRequest(&Request{Nonce: 10 + 2*number, Operation: &SetLabels{Name: "unknown"}})
+		f.mustSubmit(&Request{Nonce: 11 + 2*number, Operation: &Immobilize{Name: "s00-robot-0", Reason: "parked", Duration: time.Hour}})
+	}
+	f.restoreFromSnapshot()
+	version := f.own.getRoster().Version
+	for _, delayed := range []*Request{removal, newEnrollment(1)} {
+		f.mustSubmit(delayed)
+		expectEqual(t, "roster version", version, f.own.getRoster().Version)
+	}
+}
+
+func TestSnapshotWithEveryNonceClassFullIsRestored(t *testing.T) {
+	f, _ := newUpgradedFixture(t)
+	const resultCount = int(nonceClassCount) * maxNonceCount
+	for index := range resultCount {
+		f.nonces.addResult(nonceResult{Nonce: uint64(index + 1), Class: nonceClass(index / maxNonceCount)})
+	}
+	f.restoreFromSnapshot()
+	expectEqual(t, "result count", resultCount, len(f.nonces.results))
+}
+
+func TestUndatedImmobilizationsEvictNoResultOfAWithdrawnOne(t *testing.T) {
+	f, _ := newUpgradedFixture(t)
+	statement := &Request{Nonce: 1, Operation: &Immobilize{Name: "s00-robot-0", Reason: "battery removed", Duration: time.Hour}}
+	f.mustSubmit(statement)
+	for number := range uint64(maxNonceCount) {
+		f.mustSubmit(&Request{Nonce: 10 + number, Operation: statement.Operation})
+	}
+	f.mustSubmit(&Request{Nonce: 2, Operation: &Immobilize{Name: "s00-robot-0"}})
 	var symptom error
 	if f.submitRequest(statement); f.members.states[robot0].Immobilization != nil {
 		symptom = errors.New("the delayed copy restored a withdrawn immobilization")

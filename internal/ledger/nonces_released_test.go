@@ -1,7 +1,7 @@
 package ledger
 
 import (
-	"fmt"
+	"errors"
 	"testing"
 	"time"
 
@@ -41,11 +41,90 @@ func TestNoncesEqualThoseOfTheSecondRelease(t *testing.T) {
 	}
 }
 
-func TestNonceEqualsThatOfTheFirstRelease(t *testing.T) {
-	const expected uint64 = 0xf88b17b91aed3714 // The code of 77f2f04 has computed it.
+// The code of 77f2f04 has computed these nonces.
+func TestNoncesForASiteWithoutSettingsEqualThoseOfTheFirstRelease(t *testing.T) {
+	for expected, operation := range map[uint64]Operation{
+		0xf88b17b91aed3714: &Publish{Sender: "s00/a", To: "class=robot", Size: 1, Payload: []byte("x")},
+		0xece3f949c8f85f40: &Publish{Sender: "s00/a", Require: "a=b", Threshold: Threshold{Count: 2}, Retention: time.Hour, Subject: "s", IfLatest: "none", IdempotencyKey: "k"},
+		0x2f1e14394209c15e: &Expire{},
+		0xb6df349ed054474a: &SetPositions{Positions: map[string][]string{"r": {"z"}}},
+		0xaf01a8732c234b8e: &Immobilize{Name: "r", Reason: "parked", Duration: time.Hour},
+		0xa501568858285c0b: &SetLabels{Name: "r", Delete: []string{"c"}},
+		0xf300a10ded191d51: &Enroll{Name: "r", Class: "robot"},
+		0x9758e72a083e0cb2: &Remove{Name: "r"},
+		0x1faa858c007ceffd: &DeclareZones{},
+		0x39b1bcdcc0c4bcdb: &SetVoters{Names: []string{"g"}},
+		0x6c8605adc5d4910a: &RevokeToken{ID: "t"},
+		0x046dece6b2404675: &AddSite{Roster: &roster.Roster{Site: "s01", Version: 1, Members: []roster.Member{{Name: "g", Class: "gateway"}}}},
+	} {
+		before, after := newCallCopy(operation, "s00"), newCallCopy(operation, "s01")
+		if before.Nonce != expected || after.AlternateNonce != expected {
+			t.Errorf("the nonces of %T are %#x and %#x, expected %#x", operation, before.Nonce, after.AlternateNonce, expected)
+		}
+		expectEqual(t, "nonce with settings", ComputeNonce("call", after), after.Nonce)
+		expectEqual(t, "alternate nonce without settings", after.Nonce, before.AlternateNonce)
+	}
+}
+
+// newCallCopy returns the request to s00 of an upgraded gateway in whose rosters only siteWithoutSettings lacks settings.
+func newCallCopy(operation Operation, siteWithoutSettings string) *Request {
+	request, rosters := &Request{Caller: "token", Operation: operation}, []*roster.Roster{{Site: "s00"}, {Site: "s01"}}
+	for _, site := range rosters {
+		if site.Site != siteWithoutSettings {
+			site.Settings.RobotClasses = []string{"robot"}
+		}
+	}
+	request.SetNonces("call", "s00", rosters)
+	return request
+}
+
+func newFirstReleaseCopy(operation Operation) *Request {
+	return &Request{Nonce: newCallCopy(operation, "s00").Nonce, Caller: "token", Operation: operation}
+}
+
+func TestCopiesOfAPublishThroughDifferentReleasesAreOneMessage(t *testing.T) {
+	publish := newPublish("class=robot")
+	copies := []*Request{newFirstReleaseCopy(publish), newCallCopy(publish, "s00"), newCallCopy(publish, "s01")}
+	cancellation := newCallCopy(publish, "")
+	cancellation.Operation = &CancelCall{}
+	for _, first := range copies {
+		for _, second := range append(copies, newCallCopy(publish, "")) {
+			f, _ := newUpgradedFixture(t)
+			id := f.mustSubmit(first).entry.getID()
+			f.restoreFromSnapshot()
+			expectEqual(t, "ID", id, f.mustSubmit(second).entry.getID())
+			f.submitRequest(cancellation)
+			expectEqual(t, "ID after a cancellation", id, f.mustSubmit(second).entry.getID())
+		}
+	}
+}
+
+func TestAlternateNonceCountsOnlyUnderTheRevisedRules(t *testing.T) {
+	f, publish := newFixture(t), newPublish("class=robot")
+	id := f.mustSubmit(newCallCopy(publish, "s00")).entry.getID()
+	first := f.mustSubmit(&Request{Nonce: 1, Operation: publish}).entry.getID()
+	if f.mustSubmit(&Request{Nonce: 2, AlternateNonce: 1, Operation: publish}).entry.getID() == first || len(f.nonceAliases.queue) > 0 {
+		t.Error("the ledger used AlternateNonce, which a voter of an earlier release ignores")
+	}
+	f.stampAndApply(&command{Upgrade: &roster.Settings{RobotClasses: []string{"robot"}}})
+	expectEqual(t, "ID after the switch", id, f.mustSubmit(newCallCopy(publish, "")).entry.getID())
+}
+
+func TestCopyThroughTheFirstReleaseRestoresNoImmobilization(t *testing.T) {
+	f, _ := newUpgradedFixture(t)
+	statement := &Immobilize{Name: "s00-robot-0", Reason: "parked", Duration: time.Hour}
+	f.mustSubmit(newCallCopy(statement, ""))
+	f.mustSubmit(&Request{Operation: &Immobilize{Name: statement.Name}})
+	f.mustSubmit(newFirstReleaseCopy(statement))
+	expectEqual(t, "immobilization", nil, f.members.states[robot0].Immobilization)
+}
+
+func TestCopyThroughTheSecondReleaseToASiteWithoutSettingsIsOneMessage(t *testing.T) {
+	f, first := newFixture(t), newCallCopy(newPublish("class=robot"), "s00")
+	second := &Request{Nonce: ComputeNonce("call", first), Operation: first.Operation}
 	var symptom error
-	if actual := ComputeNonce("call", &Request{Caller: "token", Operation: &Publish{Sender: "s00/a", To: "class=robot", Size: 1, Payload: []byte("x")}}); actual != expected {
-		symptom = fmt.Errorf("the copies of one call have the nonces %#x and %#x, so both are executed", actual, expected)
+	if f.mustSubmit(first).entry.getID() != f.mustSubmit(second).entry.getID() {
+		symptom = errors.New("both copies of one call are executed")
 	}
 	knownbug.ExpectFailure(t, "batch10-4", symptom)
 }

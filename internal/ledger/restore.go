@@ -116,8 +116,11 @@ func restoreState(source io.Reader, config stateConfig, pages pageReader, replac
 		r.state.members.setDisputedZones(memberset.Index(i), member.DisputedZones)
 		r.state.members.states[i].IsPositionInherited = member.IsPositionInherited
 	}
-	for _, known := range header.Nonces {
+	for _, known := range slices.Concat(header.Nonces, header.UndatedNonces) {
 		r.state.nonces.addResult(known)
+	}
+	for _, alias := range header.NonceAliases {
+		r.state.nonceAliases.addAlias(alias)
 	}
 	r.state.nonces.details = header.CallDetails
 	r.rebuildExpiries()

@@ -31,6 +31,9 @@ type snapshotHeader struct {
 	SiteCount, EntryCount, SenderCount int
 	Zones                              zoneTable              `cbor:",omitzero"`
 	CallDetails                        map[uint64]callDetails `cbor:",omitempty"`
+	// UndatedNonces is separate because the classes in Nonces can have maxElementCount results.
+	UndatedNonces []nonceResult `cbor:",omitempty"`
+	NonceAliases  []nonceAlias  `cbor:",omitempty"`
 }
 
 func (h *snapshotHeader) isPaged() bool { return h.Scalars.PageLength > 0 }
@@ -71,9 +74,10 @@ func (s *recentMessages) captureEntries() *snapshotView {
 func (s *state) captureSnapshot() *snapshotView {
 	view := s.captureEntries()
 	view.header = snapshotHeader{
-		Version: unpagedSnapshotVersion, Scalars: s.scalars, Members: slices.Clone(s.members.states), Nonces: slices.Concat(s.nonces.queues[:]...),
+		Version: unpagedSnapshotVersion, Scalars: s.scalars, Members: slices.Clone(s.members.states), Nonces: slices.Concat(s.nonces.queues[:undatedImmobilizations]...),
 		SiteCount: len(s.sites), EntryCount: len(s.entries), SenderCount: len(s.senders), Zones: s.zones.cloneTable(),
-		CallDetails: maps.Clone(s.nonces.details),
+		CallDetails: maps.Clone(s.nonces.details), UndatedNonces: slices.Concat(s.nonces.queues[undatedImmobilizations:]...),
+		NonceAliases: slices.Clone(s.nonceAliases.queue),
 	}
 	view.expired = slices.Clone(s.recent.expired)
 	if s.PageLength > 0 {

@@ -42,7 +42,8 @@ type observer interface {
 // The methods of state itself change several parts.
 type state struct {
 	*zoneRegistry
-	nonces nonceTable
+	nonces       nonceTable
+	nonceAliases nonceAliasTable
 }
 
 // zoneRegistry has the closures of zones, publishes them as messages, and decides their clearance.

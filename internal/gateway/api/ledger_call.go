@@ -47,7 +47,8 @@ func (x *exchange) watchLedger(
 	defer timer.Stop()
 	request.Caller = x.claims.Name
 	if callID := x.request.Header.Get(client.CallIDHeader); callID != "" {
-		request.Nonce, request.CallTime = ledger.ComputeNonce(callID, request), client.ParseCallTime(callID)
+		request.SetNonces(callID, site, x.rosters)
+		request.CallTime = client.ParseCallTime(callID)
 	}
 	if x.isCancellation && request.IsMutation() {
 		return x.cancelCall(ctx, site, request)
