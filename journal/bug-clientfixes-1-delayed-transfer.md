@@ -27,6 +27,8 @@ Those fixes left a clock whose lead exceeds the time from its call to the later 
 - **Cost:** one more round trip to the leader, and a second upload of the body, for each change of members, settings or voters. A wrong clock no longer costs a second commit.
 - **Tests:** `internal/ledger/call_reading_test.go`, and `ledger_times_test.go` in `client` and `internal/gateway/api`. `TestDelayedCallWithoutLedgerTimesUndoesNoLaterChange` is the expected failure.
 
+`ConfirmOriginal` at first lacked the header, so a delayed confirmation could undo a later one. `TestDelayedCallOfAGoClientWhoseClockLeadsUndoesNoLaterChange` now covers it.
+
 ## A time in another unit
 
 A model tester noted that one refused call with nanoseconds in its ID raised a minimum above 2^53 for good, which a JavaScript client cannot repeat.

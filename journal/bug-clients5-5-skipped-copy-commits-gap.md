@@ -9,6 +9,7 @@
 
 ## Status
 
-Fixed. By the code, one case remains after a reset of both node and consumer: the new consumer acknowledges the retained copy of an earlier notice just after the bridge has repeated that notice, and disconnects before reading it.
+Fixed. One case remains after a reset of both node and consumer: the new consumer acknowledges the retained copy of an earlier notice just after the bridge has repeated that notice, and disconnects before reading it.
+`TestLateAcknowledgementOfASkippedCopyCommitsNoRepeatedNotice` shows it with Mosquitto, as an expected failure. Both acknowledgements have the same bytes, so the bridge cannot tell them apart.
 
 Fixes left to try: another ID in the copy, which a consumer that remembers IDs would handle as a second notice.

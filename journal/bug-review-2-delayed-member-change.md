@@ -3,8 +3,8 @@
 - **Found by:** a model review of the design.
 - **Symptom:** after 17,000 position updates, an old copy of `members immobilize` restored a withdrawn immobilization, and one of `members remove --off-site` removed the replacement robot.
 - **Cause:** that of [ZONES-1](bug-zones-1-delayed-close.md).
-- **Fix:** the same. It covers every command, rejected publishes and cancellations. A call ID without a time stays unprotected after 16,384 further commands.
-- **Tests:** `TestPositionUpdatesEvictNoResultOfACommand`, `TestDelayedCopyOfAnEvictedCallIsRefused`; `TestDelayedCommandWithoutACallTimeChangesNothing` is an expected failure.
+- **Fix:** the same. It covers every command, rejected publishes and cancellations. A call ID without a time is protected only until its result is evicted.
+- **Tests:** `TestPositionUpdatesEvictNoResultOfACommand`, `TestDelayedCopyOfAnEvictedCallIsRefused`.
 
 The Go client used to repeat a call without a time if its clock was behind. It now takes the `call_time` of the 410, so each of its calls has a time.
 
@@ -22,7 +22,7 @@ Only unbounded memory, or a time in the request, separates the two.
 
 ## Proposals of a model review
 
-A model review noted that closures and publishes need not be refused, but only commands that can clear a zone or revive a key. A developer weighed these options, and built only the first.
+A model review noted that closures and publishes need not be refused, but only commands that can clear a zone or revive a key. A developer weighed these options, and built the first and a bounded form of the last.
 
 | Option | Result |
 |---|---|
@@ -32,7 +32,15 @@ A model review noted that closures and publishes need not be refused, but only c
 | Answer the first such call with 503, and accept its repetition | A client that retries has left a copy for each gateway, and the second delayed copy would pass. One that does not retry is protected, but fails in plain use. |
 | Keep their IDs for good | It covers only a second copy that is delayed past 16,384 commands, and not a first one. The record has no bound, since a script may renew immobilizations, and a bound would end in refusing them. |
 
+## Keeping the results of undated calls
+
+- **Fix:** under the revised rules, undated immobilizations have their own 16,384 results, and so have undated enrollments, removals and confirmations. No other command evicts them.
+- **Cost:** up to 32,768 more results. They have their own array in the snapshot, because the other classes can fill the decoder's limit.
+- **Tests:** `TestDelayedCommandWithoutACallTimeChangesNothing`, which was the expected failure, and `TestOtherCommandsEvictNoResultOfAnUndatedEnrollmentOrRemoval`.
+- **Failed attempt:** evicting none, and refusing undated calls once their class is full. That stops every second copy. But the 16,384th renewal in `TestUndatedImmobilizationsEvictNoResultOfAWithdrawnOne` was refused,
+  as every later undated immobilization would be. A released client that renews one each minute would get there in 12 days, and a silent robot would then stall its zone. That test is the expected failure.
+
 ## Status
 
-Fixed for clients that send `Kernwick-Ledger-Times`. For others, proved that no complete fix keeps released clients working.
-Fixes left to try: requiring the header, with an upgrade step for every client; the last two options, which only narrow the trigger.
+Fixed for clients that send `Kernwick-Ledger-Times`. For others, a second copy needs 16,384 further undated calls of its own class. For that and for a delayed first copy, proved that no complete fix keeps released clients working.
+Fixes left to try: requiring the header, with an upgrade step for every client; the 503, which only narrows the trigger.

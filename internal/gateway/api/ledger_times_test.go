@@ -130,7 +130,13 @@ func TestDelayedCallWithoutLedgerTimesUndoesNoLaterChange(t *testing.T) {
 		applyChange func() error
 	}{"clientfixes-1": {robot0, withdrawStatement}, "order-1": {robot1, moveRobot}} {
 		requireNoError(t, test.applyChange())
-		gateway.sendRequest("PUT /v1/members/"+test.name+"/immobilization", `{"duration": "1h", "reason": "parked"}`, client.CallIDHeader, formatLeadingCallID())
+		// A stalled gateway may date the arrival before the change, so a refusal is followed by a call with a longer delay and lead.
+		for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+			answer := gateway.sendRequest("PUT /v1/members/"+test.name+"/immobilization", `{"duration": "1h", "reason": "parked"}`, client.CallIDHeader, formatLeadingCallID())
+			if answer.statusCode == http.StatusOK {
+				break
+			}
+		}
 		member, err := fleet.Client.GetMember(t.Context(), test.name)
 		requireNoError(t, err)
 		var symptom error
