@@ -12,7 +12,13 @@ import (
 var respondWithLedgerTimes = respondWith(http.StatusPreconditionRequired, `{"detail": "repeat", "ledger_times": "s00=T"}`)
 
 func TestReadingOfTheLedgersTimeResolvesNoCopyAtAnotherGateway(t *testing.T) {
-	client := startGateways(t, staySilent, func(writer http.ResponseWriter, request *http.Request) {
+	firstCopy, markArrived := context.WithCancel(t.Context())
+	defer markArrived()
+	client := startGateways(t, func(writer http.ResponseWriter, request *http.Request) {
+		markArrived()
+		staySilent(writer, request)
+	}, func(writer http.ResponseWriter, request *http.Request) {
+		<-firstCopy.Done()
 		if request.Header.Get(LedgerTimesHeader) == NoLedgerTimes {
 			respondWithLedgerTimes(writer, request)
 		} else {

@@ -350,3 +350,6 @@ Another model that wrote none of these changes read every change to an existing 
 - `TestEncodedBaseHasTheLatestGenerationEnds` is replaced by `TestEncodedBaseHasEveryGenerationEnd`. It required that the oldest ends are dropped, which was [K11](bug-k11-gap-covers-handled.md).
 - `batch7_mqtt_skips_recovered_message.py` is deleted, since its bug is [fixed](bug-batch7-5-mqtt-recovered-tail.md). The Go tests that replace it write the bridge's history instead of causing a forced recovery.
 - `TestMessageInAPublishedGapIsNotAppliedAfterAWipeOfNodeAndBroker` is a regular test whose bridge has a history directory, as the command has by default. A new expected failure deletes that too.
+- `TestNonceEqualsThatOfTheFirstRelease` is replaced by a regular test of 12 such nonces. `TestDelayedCommandWithoutACallTimeChangesNothing` is a regular test. Each has a narrower expected failure.
+- The expected failure `TestDelayedCallWithoutLedgerTimesUndoesNoLaterChange` repeats a refused call for up to 1 minute, because its symptom was absent once under load.
+- In `TestReadingOfTheLedgersTimeResolvesNoCopyAtAnotherGateway`, the second gateway waits until the first has its copy. The test failed once under load, probably because no such copy had been sent.
