@@ -353,3 +353,4 @@ Another model that wrote none of these changes read every change to an existing 
 - `TestNonceEqualsThatOfTheFirstRelease` is replaced by a regular test of 12 such nonces. `TestDelayedCommandWithoutACallTimeChangesNothing` is a regular test. Each has a narrower expected failure.
 - The expected failure `TestDelayedCallWithoutLedgerTimesUndoesNoLaterChange` repeats a refused call for up to 1 minute, because its symptom was absent once under load.
 - In `TestReadingOfTheLedgersTimeResolvesNoCopyAtAnotherGateway`, the second gateway waits until the first has its copy. The test failed once under load, probably because no such copy had been sent.
+- `TestStoredSnapshotKeepsSettingsSourcesAndDuplicates` expects no `HasUnrevisedStart` either, which its snapshot predates.

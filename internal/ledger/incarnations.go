@@ -32,7 +32,7 @@ func (s *state) registerIncarnation(request *Register) result {
 			s.trackOriginal(member, incarnation, request.Address)
 		}
 		s.setIncarnation(request.Member, incarnation, request.Nonce)
-		member.Capabilities, member.RegisteredEpoch = &request.Capabilities, s.Epoch
+		member.Capabilities, member.RegisteredEpoch, member.HasUnrevisedStart = &request.Capabilities, s.Epoch, false
 		s.registerGuarantee(request.Member)
 		s.bindMachine(request)
 		if request.LacksZoneState {

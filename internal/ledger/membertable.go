@@ -62,6 +62,8 @@ type memberState struct {
 	IsAtKnownRelayAddress bool `cbor:"72,keyasint,omitempty"`
 	// EmptyStartEpoch is the epoch of the last registration without any zone state on the disk.
 	EmptyStartEpoch message.Epoch `cbor:"73,keyasint,omitempty"`
+	// HasUnrevisedStart means that the last registration precedes the revised rules. Voters can then differ in Capabilities.SoftwareVersion.
+	HasUnrevisedStart bool `cbor:"74,keyasint,omitempty"`
 	// Machine is zero unless the member is a robot that has registered with a machine ID.
 	Machine machineBinding `cbor:"71,keyasint,omitzero"`
 	// Withdrawals has the entry numbers of the closures that the start Incarnation has refused. It is immutable.

@@ -69,6 +69,9 @@ func (s *state) migrateToRevisedRules() {
 	s.markUncheckedGuarantees()
 	s.recordLatestRefusals()
 	s.endUncheckedImmobilizations()
+	for index := range s.members.states {
+		s.members.states[index].HasUnrevisedStart = s.members.states[index].Capabilities != nil
+	}
 	s.Losses = s.listLosses()
 	s.zones.urgent = nil
 	s.clearanceVersion++

@@ -110,7 +110,7 @@ func TestStoredSnapshotKeepsSettingsSourcesAndDuplicates(t *testing.T) {
 	expectEqual(t, "sources", expected.PositionSources, restored.PositionSources)
 	for _, robot := range allRobots {
 		member := &expected.members.states[robot]
-		member.ActiveAt, member.MinCallTime, member.ChangedAt, member.Report.NamedAt = 0, 0, 0, 0 // The snapshot predates these fields.
+		member.ActiveAt, member.MinCallTime, member.ChangedAt, member.Report.NamedAt, member.HasUnrevisedStart = 0, 0, 0, 0, false // The snapshot predates these fields.
 		expectEqual(t, fmt.Sprint("member ", robot), expected.members.states[robot], restored.members.states[robot])
 	}
 }

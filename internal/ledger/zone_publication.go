@@ -170,7 +170,7 @@ func (s *zoneRegistry) publishState(targets memberset.Set) {
 func (s *zoneRegistry) mayEnterLostZone(index memberset.Index) bool {
 	member := &s.members.states[index]
 	// The first release has no version, and reads no state.
-	isOfSecondRelease := member.Capabilities != nil && member.Capabilities.SoftwareVersion != "" && !member.Capabilities.KeepsLostZonesClosed
+	isOfSecondRelease := member.Capabilities != nil && (member.HasUnrevisedStart || member.Capabilities.SoftwareVersion != "") && !member.Capabilities.KeepsLostZonesClosed
 	return s.History.DeclaredAt != 0 && (isOfSecondRelease || member.EmptyStartEpoch > s.History.PreviousEpoch)
 }
 
