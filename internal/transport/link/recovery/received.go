@@ -62,7 +62,7 @@ func (r *Received) Add(now monotonic.Time, number, nextOwnNumber uint32) bool {
 		start--
 		merged.First = r.ranges[start].First
 	}
-	r.ranges, r.lastChange = slices.Replace(r.ranges, start, end, merged), nextOwnNumber
+	r.ranges, r.lastChange = slices.Insert(slices.Delete(r.ranges, start, end), start, merged), nextOwnNumber // Less machine code than slices.Replace.
 	if len(r.ranges) > maxReceivedRangeCount {
 		r.floor = r.ranges[0].Last + 1
 		r.ranges = slices.Delete(r.ranges, 0, 1)

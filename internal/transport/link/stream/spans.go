@@ -29,7 +29,7 @@ func (s *spanSet) add(start, end uint64) uint64 {
 		start, end = min(start, s.spans[last].start), max(end, s.spans[last].end)
 		s.size -= s.spans[last].end - s.spans[last].start
 	}
-	s.spans = slices.Replace(s.spans, first, last, span{start, end})
+	s.spans = slices.Insert(slices.Delete(s.spans, first, last), first, span{start, end}) // Less machine code than slices.Replace.
 	s.size += end - start
 	return s.size - oldSize
 }
