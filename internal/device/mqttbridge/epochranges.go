@@ -63,7 +63,7 @@ type recoveredTail struct {
 	LostEpoch     uint64 `json:"lost_epoch"`
 }
 
-// recordRecoveredMessage adds the message with id to the recoveredTail, if an epochRange shows that it was never forwarded.
+// recordRecoveredMessage adds the message or gap with id to the recoveredTail, if an epochRange shows that it was never forwarded.
 // That holds only for the epoch of its previous entry, since a range can precede this history, or be merged.
 func (h *gapHistory) recordRecoveredMessage(id kernwick.ID) (isRecovered bool) {
 	h.mutex.Lock()
@@ -71,8 +71,8 @@ func (h *gapHistory) recordRecoveredMessage(id kernwick.ID) (isRecovered bool) {
 	file := h.getFile(id.Sender)
 	for _, passed := range file.EpochRanges {
 		if passed.PreviousEpoch == id.Epoch && passed.containsMessage(id) {
-			tail := &file.RecoveredTail
-			*tail = recoveredTail{min(cmp.Or(tail.FirstSequence, id.Sequence), id.Sequence), max(tail.LastSequence, id.Sequence), passed.NextEpoch}
+			tail, first := &file.RecoveredTail, max(cmp.Or(id.GapStart, id.Sequence), passed.PreviousSequence+1)
+			*tail = recoveredTail{min(cmp.Or(tail.FirstSequence, first), first), max(tail.LastSequence, id.Sequence), passed.NextEpoch}
 			return true
 		}
 	}

@@ -66,7 +66,7 @@ func (s *session) forwardEntry(ctx context.Context, cursor *kernwick.Cursor, ent
 		publication.Properties.User.Add(gapsProperty, s.gaps.recordGap(entry.ID))
 		s.gaps.setPositionedNotice(entry.ID.Sender, publication.Payload)
 	}
-	isRecovered := entry.Gap == nil && s.gaps.recordRecoveredMessage(entry.ID)
+	isRecovered := s.gaps.recordRecoveredMessage(entry.ID)
 	if s.gaps.recordEpochChange(*cursor, entry.ID) || isRecovered || entry.Gap != nil {
 		s.storeHistoryFile(entry.ID.Sender)
 	}
