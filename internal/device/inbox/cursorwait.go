@@ -22,6 +22,22 @@ type cursorWait struct {
 	isDecided bool
 	// hasWithheldClaims means that a replay must follow the wait.
 	hasWithheldClaims bool
+	// isReady means that each further safety message is newer than this start, so no cursor has it as a gap.
+	isReady bool
+}
+
+// IsWaitingAfterCrash reports whether NoteReady is needed: a cursorWait is in progress, although the disk has the previous start.
+// Readiness can miss a message of an unreachable site, so a disk that lacks a start keeps the whole wait.
+func (in *Inbox) IsWaitingAfterCrash() bool {
+	u := &in.uplink
+	return u.replay.cursorWait.endsAt != 0 && !u.replay.cursorWait.isReady && u.incarnation == u.starts.recovered.incarnation+1
+}
+
+// NoteReady records that this start has held every retained safety message. Later ones are exempt from the cursorWait.
+func (in *Inbox) NoteReady() { in.uplink.replay.cursorWait.isReady = true }
+
+func (s *stream) isNewerThanStart(serial message.Serial) bool {
+	return s.firstAfterReady.Sequence != 0 && !s.firstAfterReady.After(serial)
 }
 
 // beginCursorWait precedes each Attach.
@@ -56,7 +72,7 @@ func (w *cursorWait) getReplayDeadline() monotonic.Time {
 	return w.endsAt
 }
 
-// withholdDeliveries returns claims with Skipped for Delivered after stream.claimableThrough, so that the relay still continues.
+// withholdDeliveries returns claims with Skipped for Delivered between stream.claimableThrough and firstAfterReady, so that the relay still continues.
 // The relay needs the earlier claims to find where the device has left the ledger's history.
 func (u *uplink) withholdDeliveries(claims []receipt.Claim) (result []receipt.Claim) {
 	if u.replay.cursorWait.endsAt == 0 {
@@ -64,10 +80,19 @@ func (u *uplink) withholdDeliveries(claims []receipt.Claim) (result []receipt.Cl
 	}
 	for index, claim := range claims {
 		if claim.Outcome == receipt.Delivered && !zonestate.IsReserved(claim.Sender) {
-			if end := u.streams.bySender[claim.Sender].claimableThrough; claim.End().After(end) {
+			s, delivered := u.streams.bySender[claim.Sender], claim
+			if end := s.claimableThrough; claim.End().After(end) {
 				result = trimRuns(result, claims[index:index+1], end)
 				claim.First, claim.Outcome = getFirstSequenceAfter(end, claim.Epoch, claim.First), receipt.Skipped
 				u.replay.cursorWait.hasWithheldClaims = true
+				if s.isNewerThanStart(claim.End()) {
+					delivered.First = claim.First
+					if first := s.firstAfterReady; first.Epoch == claim.Epoch && first.Sequence > claim.First {
+						claim.Last, delivered.First = first.Sequence-1, first.Sequence
+						result = append(result, claim)
+					}
+					claim = delivered
+				}
 			}
 		}
 		result = append(result, claim)
@@ -75,7 +100,7 @@ func (u *uplink) withholdDeliveries(claims []receipt.Claim) (result []receipt.Cl
 	return result
 }
 
-// getLastClaimable returns the serial after which no start can have sent a Delivered claim of s.
+// getLastClaimable returns the serial after which no start can have sent a Delivered claim of s, except for a message that was newer than that start.
 func (u *uplink) getLastClaimable(s *stream) message.Serial {
 	if u.replay.cursorWait.isOver() || zonestate.IsReserved(s.sender) || s.claimableThrough.After(s.getConfirmed()) {
 		return s.getConfirmed()

@@ -1,9 +1,12 @@
 package inbox
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/knownbug"
+	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/storage/store"
@@ -143,4 +146,50 @@ func TestTrackedEntriesStayUnreadAcrossRestarts(t *testing.T) {
 	f.claims = nil
 	f.commitBareID(2)
 	f.expectClaims("")
+}
+
+// restartReadyAfterCrash returns a ready node whose application has yet to subscribe. Safety message 4 has preceded its readiness.
+func restartReadyAfterCrash(t *testing.T) *fixture {
+	f := fetchOnEmptyDisk(t, 1)
+	f.inbox.Subscribe(nil)
+	f.RunFor(2 * time.Second)
+	f.restartOn(f.fs.Crash(nil), 2)
+	f.claims = nil
+	f.sendSafetyOffer(4)
+	f.expectClaims(claimsOfAWaitingStart)
+	if f.inbox.IsWaitingAfterCrash() {
+		f.inbox.NoteReady()
+	}
+	return f
+}
+
+func (f *fixture) sendSafetyOffer(sequence uint64) {
+	offer := newOffer(closures, sequence-1, sequence, 100)
+	offer.Header.Priority = message.Safety
+	f.sendOffers(offer)
+}
+
+func TestSafetyMessageAfterReadinessDoesNotWaitForACursor(t *testing.T) {
+	f := restartReadyAfterCrash(t)
+	f.sendOffers(newChain(closures, 5, 5)...)
+	f.expectClaims("delivered 1-3, skipped 4-5")
+	f.sendSafetyOffer(6)
+	f.expectClaims("delivered 1-3, skipped 4-5, delivered 6-6")
+	f.RunFor(cursorTimeout)
+	f.expectClaims("delivered 1-6")
+	if fetchOnEmptyDisk(t, 2).inbox.IsWaitingAfterCrash() {
+		t.Error("a wiped disk counts as that of a crash")
+	}
+}
+
+func TestNormalMessageAfterACrashIsConfirmedWithinAShortRetention(t *testing.T) {
+	f := restartReadyAfterCrash(t)
+	f.sendOffers(newChain(closures, 5, 5)...)
+	f.RunFor(2 * time.Second)
+	last := f.claims[len(f.claims)-1]
+	var symptom error
+	if last.Last == 5 && last.Outcome == receipt.Skipped {
+		symptom = errors.New("message 5 is stored and unconfirmed after 2 s")
+	}
+	knownbug.ExpectFailure(t, "batch12-1", symptom)
 }

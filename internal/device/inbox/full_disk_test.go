@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/storage/store"
+	"github.com/kernwick/kernwick/internal/storage/store/storetest"
 )
 
 func TestCloseReportsACommitThatItCannotStore(t *testing.T) {
@@ -19,4 +20,37 @@ func TestCloseReportsACommitThatItCannotStore(t *testing.T) {
 			t.Errorf("Close %s after the commit returned %v", delay, err)
 		}
 	}
+}
+
+// fullFS has free inodes, but no free data block.
+type fullFS struct{ *store.MemFS }
+
+func (f fullFS) Create(name string) (store.File, error) {
+	f.SetWriteError(nil)
+	defer f.SetWriteError(syscall.ENOSPC)
+	return f.MemFS.Create(name)
+}
+
+func TestBareIDAppliesOnlyWhatWasHandedOverOnAFullDisk(t *testing.T) {
+	f := openWithoutSubscriber(t, store.NewMemFS())
+	f.sendOffers(newChain(closures, 1, 2)...)
+	storetest.Require(t, f.inbox.Close())
+	config := f.inbox.config
+	config.FS = fullFS{f.fs}
+	f.fs.SetWriteError(syscall.ENOSPC)
+	var err error
+	f.inbox, err = Open(f.Now, config)
+	storetest.Require(t, err)
+	f.Advance = f.inbox.Advance
+	f.inbox.Subscribe(nil)
+	f.RunFor(0)
+	f.expectEntries("1 2")
+	f = openWithoutSubscriber(t, f.fs.Crash(nil))
+	f.sendSafetyOffer(3)
+	f = openWithoutSubscriber(t, f.fs.Crash(nil))
+	f.claims = nil
+	f.commitBareID(2)
+	f.expectClaims("applied 1-2")
+	f.commitBareID(3)
+	f.expectClaims("refused 3-3 " + unreadDetail)
 }

@@ -147,7 +147,11 @@ func Open(now monotonic.Time, config Config) (*Inbox, error) {
 		log: log, syncs: &in.syncs, commits: &in.commits, transfers: &in.transfers, uplink: &in.uplink, resolver: &in.resolver, writer: &in.writer,
 	}
 	in.onSync = in.finishSync
+	if in.subscriber.marker.fileNames, err = config.FS.List(); err != nil {
+		return nil, errors.Join(err, log.Close())
+	}
 	(&recovery{Inbox: in}).recoverRecords(now, records)
+	in.removeSubscriptionFiles()
 	in.zones.zones = Zones{}
 	return in, nil
 }
@@ -166,6 +170,7 @@ func (in *Inbox) Advance(now monotonic.Time) monotonic.Time {
 	refetchRetryAt := in.refetches.retryRefetches(now)
 	in.uplink.replay.cursorWait.checkTimeout(now)
 	in.storeStartState()
+	in.storeSubscriptionFile()
 	if now >= min(in.syncs.dueAt, in.commits.dueAt) {
 		in.syncs.dueAt = monotonic.Never
 		in.writeCheckpoint(now)

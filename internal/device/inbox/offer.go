@@ -75,6 +75,9 @@ func (in *Inbox) acceptOffer(now monotonic.Time, s *stream, offer *wire.Offer, s
 		return nil
 	}
 	added := &entry{serial: header.ID.Serial, previous: offer.Previous, isSafety: header.Priority == message.Safety}
+	if added.isSafety && in.uplink.replay.cursorWait.isReady && !s.isNewerThanStart(added.serial) && added.serial.After(s.getResolved()) && added.serial.After(s.lostThrough) {
+		s.firstAfterReady = added.serial
+	}
 	if inline, isPresent := in.offers.extractPayload(offer); isPresent {
 		in.counters.DistinctPayloadBytes += uint64(len(inline))
 		in.resolver.addPending(s, added)

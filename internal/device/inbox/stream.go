@@ -59,6 +59,8 @@ type stream struct {
 	position message.Serial
 	// claimableThrough is the last entry that was stored before the end of an earlier cursorWait.
 	claimableThrough message.Serial
+	// firstAfterReady is the lowest safety message that was first offered after NoteReady, or zero.
+	firstAfterReady message.Serial
 	// lastSafety is the last confirmed safety message.
 	lastSafety message.Serial
 	// lostThrough is the highest serial that was confirmed before a rewind.

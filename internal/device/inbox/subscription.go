@@ -57,10 +57,10 @@ func (e Entry) ID() message.ID {
 // Subscribe makes Next start after cursor. It replaces the earlier subscription.
 func (in *Inbox) Subscribe(cursor Cursor) {
 	in.uplink.noteApplicationCursor()
-	in.subscriber.isApplication = true
-	if in.subscriber.marker.isUnsubscribed {
-		in.commits.isDirty, in.commits.dueAt = true, 0
+	if marker := &in.subscriber.marker; marker.isUnsubscribed {
+		in.commits.isDirty, in.commits.dueAt, marker.outdated = true, 0, marker.record
 	}
+	in.subscriber.isApplication = true
 	in.TrackEntriesAfter(cursor)
 }
 

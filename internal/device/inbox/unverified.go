@@ -57,7 +57,7 @@ func (in *Inbox) withdrawUnread(s *stream, passed serialRange) (hasRefusal bool)
 			if run := s.findRun(candidate.serial); run == nil || run.Outcome != receipt.Delivered || claim.Outcome == receipt.Refused {
 				continue
 			}
-			if candidate.serial.After(in.uplink.getLastClaimable(s)) {
+			if candidate.serial.After(in.uplink.getLastClaimable(s)) && !s.isNewerThanStart(candidate.serial) {
 				s.replaceOutcome(claim)
 				continue
 			}
@@ -99,6 +99,10 @@ type subscriptionMarker struct {
 	// record is the last kindSubscription record, or nil. isUnsubscribed means that its body is markerUnsubscribed.
 	record         *store.Record
 	isUnsubscribed bool
+	// outdated is the markerUnsubscribed record that a subscription has made false, until the disk shows that. It may be nil.
+	outdated *store.Record
+	// fileNames lists the data directory during Open.
+	fileNames []string
 }
 
 // storeState appends a record unless the last one has that state.
@@ -120,7 +124,7 @@ func (r *recovery) recoverSubscription(record *store.Record, body []byte) (isUse
 	if marker.record != nil {
 		r.superseded = append(r.superseded, marker.record)
 	}
-	marker.record, marker.isUnsubscribed = record, slices.Equal(body, []byte{markerUnsubscribed})
+	marker.record, marker.isUnsubscribed = record, slices.Equal(body, []byte{markerUnsubscribed}) && !slices.Contains(marker.fileNames, formatSubscriptionFileName(record))
 	r.streams.visitEntries(func(recovered *entry) { recovered.wasReadable = true })
 	return true, nil
 }
