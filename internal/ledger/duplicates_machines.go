@@ -26,6 +26,22 @@ type machineBinding struct {
 	FirstIncarnation receipt.Incarnation `cbor:"2,keyasint,omitempty"`
 	// RefusedIDs has the last machines that were refused since the latest start.
 	RefusedIDs []uint64 `cbor:"3,keyasint,omitempty"`
+	// PreviousID and PreviousFirstIncarnation are the replaced binding while FirstIncarnation is zero.
+	PreviousID               uint64              `cbor:"4,keyasint,omitempty"`
+	PreviousFirstIncarnation receipt.Incarnation `cbor:"5,keyasint,omitempty"`
+}
+
+// beginTransfer admits the machine id instead of the bound one. Its registration completes the transfer.
+func (b *machineBinding) beginTransfer(id uint64) {
+	b.cancelTransfer()
+	*b = machineBinding{ID: id, PreviousID: b.ID, PreviousFirstIncarnation: b.FirstIncarnation}
+}
+
+// cancelTransfer restores the binding under which the latest start was accepted.
+func (b *machineBinding) cancelTransfer() {
+	if b.FirstIncarnation == 0 {
+		*b = machineBinding{ID: b.PreviousID, FirstIncarnation: b.PreviousFirstIncarnation}
+	}
 }
 
 func (b *machineBinding) hasRefused(id uint64) bool { return slices.Contains(b.RefusedIDs, id) }
@@ -150,11 +166,9 @@ func (s *memberRegistry) confirmOriginal(request *ConfirmOriginal) *Error {
 		return errorf(Conflict, "incarnation", "incarnation %d is not the latest start of %q, which is %d", request.Incarnation, request.Name, member.Incarnation)
 	case request.MachineID == 0:
 		member.confirmCurrentStart()
-		if member.Capabilities != nil && member.Capabilities.MachineID != member.Machine.ID {
-			member.Machine = machineBinding{} // It may be the copy's.
-		}
+		member.Machine.cancelTransfer()
 	case member.Machine.hasRefused(request.MachineID):
-		member.Machine = machineBinding{ID: request.MachineID}
+		member.Machine.beginTransfer(request.MachineID)
 	case request.MachineID != member.Machine.ID:
 		return errorf(Conflict, MachineIDParameter, "machine_id %s is not among the refused machines of %q", FormatMachineID(request.MachineID), request.Name)
 	}

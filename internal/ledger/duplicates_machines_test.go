@@ -54,3 +54,31 @@ func TestCopyDoesNotKeepTheKeyOfARobotWithoutAMachineID(t *testing.T) {
 	c.runStarts(query, 2*duplicateTimeout, 1)
 	c.expectRegistration(identity.NoMachineID, firstAddress, true)
 }
+
+func (c *testCluster) confirmLatestStart() {
+	c.t.Helper()
+	c.mustCall(&Request{Operation: &ConfirmOriginal{Name: "s00-robot-0", Incarnation: c.waitForLeader().replica.state.members.states[robot0].Incarnation}})
+}
+
+func TestConfirmationOfAStartWithoutAnIDKeepsTheBinding(t *testing.T) {
+	c := newTestCluster(t, Limits{})
+	c.expectRegistration(10, firstAddress, true)
+	c.expectRegistration(identity.NoMachineID, firstAddress, true)
+	c.expectRegistration(20, secondAddress, false)
+	c.confirmLatestStart()
+	c.expectRegistration(20, secondAddress, false)
+	c.expectRegistration(10, firstAddress, true)
+}
+
+func TestConfirmationOfAStartCancelsThatOfAMachineThatHasNotRegistered(t *testing.T) {
+	c := newTestCluster(t, Limits{})
+	c.expectRegistration(10, firstAddress, true)
+	for _, machineID := range []uint64{20, 30} {
+		c.expectRegistration(machineID, secondAddress, false)
+		c.mustCall(&Request{Operation: &ConfirmOriginal{Name: "s00-robot-0", MachineID: machineID}})
+	}
+	c.confirmLatestStart()
+	c.expectRegistration(20, secondAddress, false)
+	c.expectRegistration(30, secondAddress, false)
+	c.expectRegistration(10, firstAddress, true)
+}
