@@ -18,6 +18,11 @@ A stolen gateway must be removable during an outage, so the removal goes ahead i
 After a restart, a voter whose log lacks the removal may then be lagging, or have an old disk and have committed more with the removed voter. Resuming would lose those entries, as in [K22](bug-k22-interrupted-forced-recovery.md#proof).
 `TestColdStartOmitsARemovedLeaderWhoseFollowerLags`, which omits the exclusion, is the expected failure.
 
+## Model review
+
+**The argument holds as far as K22's does:** for restarted machines, and not for a restart of the processes alone.
+The reviewing model did not write the argument, and ran nothing for it.
+
 ## Status
 
-Fixed, and proved for a removal without the exclusion. Fixes left to try: none known.
+Fixed, and proved for a removal without the exclusion if the machines restart. Fixes left to try: that of K22.

@@ -33,10 +33,15 @@ Unlike the failed attempt, that costs `applied` only for commits that were not r
 The prototype was the device's half of that proposal: a cursor ahead of the disk claimed no `applied`. The marked claim was not built, since by design it changes nothing for a receipt that the ledger lacks.
 The expected failure then passed, and `TestHandledMessageIsAppliedAfterAWipeBeforeItsCommit` failed: a program that follows the manual had handled a message, which never became `applied`. It was undone.
 
+## Model review of the final argument
+
+**The proof below covers less than the bug.** In its histories the disk fails before the release. In the expected failure the node has executed the release, so an attached node could have reported it before the wipe.
+The reviewing model did not write the argument, and ran nothing for it.
+
 ## Status
 
-Proved, and two attempts failed. Two programs store the same cursor with their effects, and the disk fails before their next call. One would have committed the entry, and the other released it.
+Proved only for a release that no relay could have learned of, and two attempts failed. Two programs store the same cursor with their effects, and the disk fails before their next call. One would have committed the entry, and the other released it.
 No node, relay or ledger has seen a difference, and both programs then commit that cursor. Withholding `applied` in both leaves a handled message without its receipt for good, and stalls its zone at `level=applied`.
 Only the program can record the difference, with `Cursor.Release` or `ID:released`. One that only ever releases is not affected.
 
-Fixes left to try: none known.
+Fixes left to try: reporting each release to the ledger, which then ignores an `applied` that rests only on a cursor. That needs a new device message, and costs a program without releases no receipt.

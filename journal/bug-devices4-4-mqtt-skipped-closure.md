@@ -23,6 +23,11 @@ A failed write is logged and repeated, and does not stop the forwarding, because
 
 **Tests.** `TestMessageInAPublishedGapIsNotAppliedAfterAWipeOfNodeAndBroker`, and two named `IfTheBridgeCannotReadGaps`, fail without the files.
 
+## Model review
+
+**The proof below holds for an unchanged consumer.** A refusal that had reached the ledger is final, so only a gap of which every record is lost remains. A consumer that marked its skips in the acknowledgement would separate the cases.
+The reviewing model did not write the argument, and ran nothing for it.
+
 ## Status
 
 Fixed, unless the node's data, the bridge's files and the retained notices are all lost while the consumer keeps its positions. `TestMessageInAPublishedGapIsNotAppliedAfterTheLossOfEveryHistory` is that expected failure.

@@ -38,6 +38,11 @@ In one history, the gateways of a fleet start for the first time, or after a pow
 Their files and packets are equal for as long as the partition lasts, so no longer wait separates the two. A marker for the first boot would be in the new directory too.
 Refusing in both cases means that a site whose voters all run delivers nothing, against P5.
 
+## Model review
+
+**The proof holds for a snapshot, as far as files and packets go.** For a new directory it does not: a command at the first boot breaks the released installation steps, and no promise of the brief. That case rests on the failed attempt.
+The reviewing model did not write the argument, and ran nothing for it.
+
 ## Status
 
-Fixed where a file or a peer shows the change, and proved otherwise. Fixes left to try: none known.
+Fixed where a file or a peer shows the change. Proved for snapshots, and an attempt failed for new directories. Fixes left to try: a command at the first boot as an option of a fleet; a counter outside the disk, such as a TPM's, where there is one.

@@ -46,10 +46,15 @@ The encoding is unchanged, and a test checks that it does not depend on when a v
 
 Tests: `TestGapAfterManyColdStartsCoversNoHandledMessage` and `TestFirstReceiptHasTheLastRunOfEachRecentEpoch` fail without the fixes. `TestGenerationEndsDoNotDependOnWhenTheBaseWasDecoded` guards the voters. Neither case was run on real processes.
 
+## Model review of the final argument
+
+**The proof holds where the ledger has lost or purged every epoch that the device names.** The old cursor and the 1,024 elections are limits of the design, and are not proved.
+The reviewing model did not write the argument, and ran nothing for it.
+
 ## Status
 
 Fixed for over 16 cold starts, and for a device that still has a claim of an epoch which the feed names. Proved where the ledger has lost all of those epochs, or purged them before the revised rules.
 
 By the code, the wider gap also remains for a wiped device whose cursor is over 16 cold starts old, and for a position that is over 1,024 elections old. It loses and repeats no message.
 
-Fixes left to try: none known for lost epochs. The other two cases would need a notice for every generation on each wiped device, and a record of elections.
+Fixes left to try: none known for lost epochs. For the other two cases: a notice for every generation on each wiped device, and a record of elections.

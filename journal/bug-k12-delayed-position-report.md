@@ -36,6 +36,11 @@ A feed that echoes the last `ledger_time` has none for its first report. If that
 
 Requiring it in each new fleet is the failed attempt above: `tools/zone-check` creates a new fleet, and runs feeds that follow the released manuals.
 
+## Model review of the final argument
+
+**The proof holds for a request without any time.** Refusing it breaks the released feeds, as the attempt shows, and no promise of the brief. Operators who know that all their feeds send `as_of` could accept that.
+The reviewing model did not write the argument, and ran nothing for it.
+
 ## Status
 
-Fixed for a source that has sent `as_of`, while the ledger remembers it. Proved for one that never has. Fixes left to try: none known.
+Fixed for a source that has sent `as_of`, while the ledger remembers it. Proved for one that never has. Fixes left to try: a setting that requires the field of every source, which would also cover a new source's first report.

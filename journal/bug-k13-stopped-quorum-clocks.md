@@ -21,6 +21,11 @@
 - **Tests:** `TestRelayRevealsThatTheClocksOfAllVotersHaveStopped`, `TestImmobilizationEndsWhileTheClocksOfAllRelaysStop`, `TestOnlyAMajorityOfDeviceClocksRevealsLostTime`,
   `TestFirstAnswerAfterStoppedClocksCountsNoEndedImmobilization`. `TestOneDeviceRevealsThatTheClocksOfAllVotersHaveStopped` is an expected failure.
 
+## Model review
+
+**The proof for a device's own clock holds.** A round trip before each answer would only move the pause to after that round trip. The other open cases are not proved.
+The reviewing model did not write the argument, and ran nothing for it.
+
 ## Status
 
 Fixed for the first answers of a leader with leaves. Proved for a device's own clock. Fixes left to try: believing the only device of a site, and pinging through a relay.

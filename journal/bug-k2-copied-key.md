@@ -77,6 +77,11 @@ The test machine has neither firmware file, so only `machine_id_file` ran on rea
 
 A model review that did not write the argument found that it holds for a robot without an ID whose original is silent. It proposed the ID and the relay's address, which were built afterwards.
 
+## Model review of the final argument
+
+**The proof still holds for a robot without an ID, and for a copy on the same machine.** It does not cover a lost binding, a relay of an earlier release or other classes, where the machines do differ.
+The reviewing model did not write the argument, and ran nothing for it.
+
 ## Status
 
-Fixed for a robot with a bound machine ID, and for a relay's own inbox. Proved for a robot without an ID. Fixes left to try: keeping the binding in the roster, so that it survives a loss of history.
+Fixed for a robot with a bound machine ID, and for a relay's own inbox. Proved for a robot without an ID. Fixes left to try: keeping the binding in the roster, so that it survives a loss of history; an ID for the C leaf and for other classes.

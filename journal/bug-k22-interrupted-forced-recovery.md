@@ -51,6 +51,11 @@ The same two histories, with B restarting too, cover a cold start without one vo
 The proof does not cover an orderly stop, whose last message tells the two apart. Both attempts above were for that case. A third was not built: its position must expire before a forced recovery can finish,
 which takes 3 s, while P3 requires a node to stay down for 3 s. It would also rest the safety of the log on a clock, which may stop.
 
+## Model review
+
+**The proof holds if A's machine has restarted.** It assumes that only the volume outlasts the process. After a crash or an orderly stop of the process alone, a last position in shared memory would be n in the first history and n+1 in the second.
+The reviewing model did not write the argument, and ran nothing for it.
+
 ## Status
 
-Proved for crashes and cold starts. Two attempts failed for orderly restarts. Fixes left to try: none known.
+Proved for restarts of machines. Not proved for a restart of the process alone, and two attempts failed for orderly ones. Fixes left to try: keeping a run's term, vote and last position in shared memory, which must also pass the cases that refuted both attempts.

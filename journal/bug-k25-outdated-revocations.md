@@ -41,6 +41,11 @@ The gateway answered 200 and the command printed "revoked", although they knew t
 - **Cost:** A site that is not yet deployed, or runs an earlier release, is named at every revocation. It cannot be told from one that is cut off.
 - **Test:** `TestRevocationIsAnsweredOnceEveryReachableLedgerHasIt`
 
+## Model review of the final argument
+
+**The proof for publishes and closures holds.** Tokens with a short life would only move the refusal to their expiry. Administration is neither proved nor attempted, apart from enrollments.
+The reviewing model did not write the argument, and ran nothing for it.
+
 ## Status
 
 The answer is fixed. That a cut-off site accepts the token for publishes and closures is proved: it gets the same packets with and without the revocation, and refusing in both breaks P5.

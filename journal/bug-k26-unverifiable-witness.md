@@ -28,6 +28,11 @@ Every disk but the robot's, and every datagram, is the same in both. A signature
 
 Ignoring the claim in both opens a closed zone in the first. Waiting for an operator in both is what `recovery` does. The false claim therefore costs availability, and causes no false clear.
 
+## Model review of the final argument
+
+**The two histories hold.** A ledger on empty disks cannot know that a device ever spoke a later format, so requiring a signature of those would not help.
+The reviewing model did not write the argument, and ran nothing for it.
+
 ## Status
 
 Proved for a claim that a lost history could have produced, and for a relay that lies about a v1 device. Fixes left to try: none known.

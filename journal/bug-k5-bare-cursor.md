@@ -88,6 +88,11 @@ Each start writes up to four records of about 30 B.
 **Tests.** `TestRestartDoesNotEndTheCursorWait`, `TestStartWaitsForACursorIfItsDiskMayBeRolledBack`, `TestTrackedEntriesStayUnreadAcrossRestarts`, `TestRecoveredTailGetsAGapNoticeBeforeTheNextEntry`, and three named `WithinTheCursorWait`.
 The tester's script holds without the fix too, because a node now delays a quick restart. With the cursor 2.3 s later, it shows `delivered` before the fix and `refused` after it.
 
+## Model review of the final argument
+
+**The proof for a cursor that follows the wait holds.** The two remaining rollbacks are not proved: a wait at every start is bounded, and no finished run shows that it breaks a promise.
+The reviewing model did not write the argument, and ran nothing for it.
+
 ## Status
 
 Fixed for restarts, rolled-back disks and timely cursors. Proved for a cursor that follows the wait: its message is `delivered`, which is true by the brief, and never `applied`.
@@ -95,4 +100,4 @@ Fixed for restarts, rolled-back disks and timely cursors. Proved for a cursor th
 Two rollbacks still get no wait: to a copy from the same start, before the disk's first application, and across starts that never registered.
 They equal the restart of a node without an application, and an orderly restart. Waiting there too would delay those nodes by 5 s at every start; that was not run to its end.
 
-Fixes left to try: none known for a receipt. For the delayed gap notice, a relay could tell a device that its cursor's epoch is lost, which needs a new device message.
+Fixes left to try: that wait at every start. For the delayed gap notice, a relay could tell a device that its cursor's epoch is lost, which needs a new device message.

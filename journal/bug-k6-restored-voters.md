@@ -36,6 +36,11 @@ In one history, the power fails at some moment. In the other, snapshots of the v
 Every byte that the voters read is the same, and so is the wall clock if the outage was as long. New node directories likewise equal a first boot.
 Waiting for every other node lets one switched-off device stall the site, against P5. Declaring a loss in both cases is the build above.
 
+## Model review
+
+**The histories are equal, but the second half is a failed attempt and no proof.** Closing every zone at each cold start stalls a site until an administrator acts, yet delays no delivery. State outside the restored volumes would also separate them.
+The reviewing model did not write the argument, and ran nothing for it.
+
 ## Status
 
-Fixed for copied, emptied and overwritten files, and proved otherwise. Fixes left to try: none known.
+Fixed for copied, emptied and overwritten files. Otherwise no file or packet reveals the loss, and the attempt to assume one failed. Fixes left to try: that build as an option of a site; a counter outside the disk, such as a TPM's, where there is one.

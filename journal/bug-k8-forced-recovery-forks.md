@@ -85,6 +85,11 @@ Either lets a cut-off peer stall healthy ones without a bound, against P5. An ol
 
 `TestOldMajorityClearsNoZoneForARobotWithoutZoneStateOfTheRecoveredLedger` is a second expected failure.
 
+## Model review
+
+**The histories are equal, so one side must refuse in a harmless case.** The first build blocks clearances and delays no delivery, so it does not break P5 as the brief words it. It is a failed attempt, as the status says, and no proof.
+The reviewing model did not write the argument, and ran nothing for it.
+
 ## Status
 
-Fixed for restored and wiped robots and for the last robot. Attempts failed for [the other cases](../docs/internals/ledger.md#two-histories). Fixes left to try: none known.
+Fixed for restored and wiped robots and for the last robot. Attempts failed for [the other cases](../docs/internals/ledger.md#two-histories). Fixes left to try: the first build as an option, for a site that prefers the stall.

@@ -34,6 +34,11 @@ Every disk and packet in the site is equal in both runs. Withholding the receipt
 Other robots cannot serve as witnesses, as the review proposed: a position names neither the priority, the targets nor the retention of a message, so it would stop robots that lack nothing until the WAN returns.
 `TestWipedRobotOfAnIsolatedSiteIsNotReadyWithoutAMessageFromAFallback` is the expected failure.
 
+## Model review
+
+**The proof holds for a lone robot of a site that is then cut off.** It does not cover failing disks beside earlier releases, which ends with the upgrade. Its objection to other robots as witnesses applies to positions, and not to a stored summary.
+The reviewing model did not write the argument, and ran nothing for it.
+
 ## Status
 
-Fixed for failing disks with an upgraded neighbor or voter, and for fallback gateways whose site is reachable. Proved for the rest. Fixes left to try: none known.
+Fixed for failing disks with an upgraded neighbor or voter, and for fallback gateways whose site is reachable. Proved for an isolated site of which no other device used a fallback. Fixes left to try: storing the summary on other upgraded devices, which needs a new device message.

@@ -79,6 +79,11 @@ A returning robot got a closure behind alternating usable and unusable messages.
 A relay cannot tell the second release from this one, so every such robot would pay that at each return, without any fault. The timeout does not help, since no single wait reaches it.
 The gain would be missing receipts, never wrong ones, of a relay that crashes within that second while the ledger is unreachable. A decoder's refusals would stay uncovered, because the relay cannot foresee them. It was undone.
 
+## Model review of the final argument
+
+**The proof for a commit while detached holds,** since the released robot sends the same bytes in both histories. The crash before the write and the link that closes after a start are not proved.
+The reviewing model did not write the argument, and ran nothing for it.
+
 ## Status
 
 Fixed for robots of this release. For released ones it is proved for a commit while detached and for the loss of both relays' copies, and two attempts failed for a crash before the write.

@@ -56,6 +56,11 @@ A cut-off survivor has the same files and hears the same silence whether or not 
 So both histories can accept messages under the same sequences of a sender, and keeping both would break P4's order. The loser's messages are lost, and the loss is declared.
 The loser can be the one in use, if the earlier survivor was put back into service and the later one then starts cut off. Histories that have removed each other's gateways never meet, since a removed key must have no access.
 
+## Model review
+
+**The proof holds.** A survivor that is cut off must resume as after a power cut, and two messages with one sequence cannot both keep their order.
+The reviewing model did not write the argument, and ran nothing for it.
+
 ## Status
 
 Fixed for the survivor of an earlier recovery. Proved for the loss of one of two running histories. Fixes left to try: none known.

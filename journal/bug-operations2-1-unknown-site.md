@@ -53,6 +53,11 @@ The tests are `TestMessageThatPrecedesTheFirstWitnessDoesNotComplete` and `TestM
 **A fallback that is only configured** is still not believed over 3 s after an undetected loss. It sends the same packets as a device with a mistyped fallback in an intact fleet with one site.
 Failing in both lets one faulty peer fail the messages of all healthy ones. Likewise, a message that is complete before any witness is reachable is the case that no fix can cover.
 
+## Model review of the final argument
+
+**The proof holds without a reachable witness.** For a fallback that is only configured it is a choice: a faulty device can already fail these messages by claiming an announcement. A fallback that the fleet's tools wrote could also be told from a mistyped one.
+The reviewing model did not write the argument, and ran nothing for it.
+
 ## Status
 
-Fixed if a witness or the added site is reached before the message completes. Proved for the rest. Fixes left to try: none known.
+Fixed if a witness or the added site is reached before the message completes. Proved without a reachable witness. Fixes left to try: believing a configured fallback that the fleet's tools have marked as theirs.

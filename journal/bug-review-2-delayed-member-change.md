@@ -40,6 +40,11 @@ A model review noted that closures and publishes need not be refused, but only c
 - **Failed attempt:** evicting none, and refusing undated calls once their class is full. That stops every second copy. But the 16,384th renewal in `TestUndatedImmobilizationsEvictNoResultOfAWithdrawnOne` was refused,
   as every later undated immobilization would be. A released client that renews one each minute would get there in 12 days, and a silent robot would then stall its zone. That test is the expected failure.
 
+## Model review
+
+**The proof holds for a delayed first copy,** which equals a new call. For a second copy it needs the bound on the ledger's size. Refusing both breaks released clients, and no promise of the brief.
+The reviewing model did not write the argument, and ran nothing for it.
+
 ## Status
 
 Fixed for clients that send `Kernwick-Ledger-Times`. For others, a second copy needs 16,384 further undated calls of its own class. For that and for a delayed first copy, proved that no complete fix keeps released clients working.

@@ -23,6 +23,11 @@ Take a new site whose sender has 40 messages, and a site that was wiped without 
 States and requests are equal. The second release promises the first stream the messages "from firstSequence on", and the second that it "misses nothing", which needs 1 to 20.
 Refusing both would end every stream of a released client at its first reconnection. A restored backup and an intact cold start form the same pair. Only the token separates them.
 
+## Model review
+
+**The proof holds against the second release's documents.** The brief alone would permit the repeated statuses of the failed attempt. It does not cover a loss that is detected after a change of leader.
+The reviewing model did not write the argument, and ran nothing for it.
+
 ## Status
 
 Fixed with a token, and for a detected loss. Proved for an undetected loss without a token. Fixes left to try: the gateway could keep a stream's first request across a change of leader, which covers a later detection.

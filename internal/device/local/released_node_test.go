@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/kernwick/kernwick"
@@ -16,6 +17,7 @@ func TestClientCommitsAtANodeThatParsesOnlyBareIDs(t *testing.T) {
 	path, id := filepath.Join(t.TempDir(), "socket"), kernwick.ID{Sender: "s/a", Epoch: 1, Sequence: 2}
 	listener, err := Listen(path)
 	fleettest.RequireSuccess(t, err)
+	var committedCursor atomic.Value
 	server := &httptest.Server{Listener: listener, Config: &http.Server{Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		var body struct{ Cursor string }
 		switch {
@@ -25,6 +27,8 @@ func TestClientCommitsAtANodeThatParsesOnlyBareIDs(t *testing.T) {
 			writeJSON(writer, http.StatusOK, Health{Name: "robot", Site: "s"})
 		case json.NewDecoder(request.Body).Decode(&body) != nil || strings.Contains(body.Cursor, ":") || !strings.HasSuffix(body.Cursor, id.String()):
 			writer.WriteHeader(http.StatusBadRequest)
+		default:
+			committedCursor.Store(body.Cursor)
 		}
 	})}}
 	server.Start()
@@ -34,6 +38,9 @@ func TestClientCommitsAtANodeThatParsesOnlyBareIDs(t *testing.T) {
 	var cursor kernwick.Cursor
 	cursor.Advance(id)
 	fleettest.RequireSuccess(t, client.Commit(t.Context(), cursor))
+	if actual := committedCursor.Load(); actual != id.String() {
+		t.Errorf("cursor = %v, expected %s", actual, id)
+	}
 	cursor.Advance(kernwick.ID{Sender: id.Sender, Epoch: 1, Sequence: 1, GapStart: 1, GapExpired: true})
 	fleettest.RequireSuccess(t, client.Commit(t.Context(), cursor))
 }

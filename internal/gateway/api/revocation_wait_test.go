@@ -38,6 +38,26 @@ func (g *laggingLedgerGateway) Call(ctx context.Context, site string, request *l
 	return nil
 }
 
+// connectedGateway is a laggingLedgerGateway without the silent site.
+type connectedGateway struct{ laggingLedgerGateway }
+
+func (g *connectedGateway) GetRosters() []*roster.Roster {
+	return g.laggingLedgerGateway.GetRosters()[:2]
+}
+
+func TestRevocationThatEverySiteConfirmsIsAnsweredWith200(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gateway := &connectedGateway{laggingLedgerGateway{tokenID: strings.Repeat("a", 16), remainingCallCount: 3}}
+		x := newTestExchange(&server{gateway: gateway, site: "s00"}, nil, 0)
+		x.rosters = gateway.GetRosters()
+		x.request.SetPathValue("token_id", gateway.tokenID)
+		err := x.revokeToken()
+		if answer := x.writer.(*httptest.ResponseRecorder); err != nil || answer.Code != http.StatusOK {
+			t.Errorf("the answer is %d %s with error %v, expected 200", answer.Code, answer.Body, err)
+		}
+	})
+}
+
 func TestRevocationIsAnsweredOnceEveryReachableLedgerHasIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gateway := &laggingLedgerGateway{tokenID: strings.Repeat("a", 16), remainingCallCount: 3}
