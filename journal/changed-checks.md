@@ -19,20 +19,6 @@ promise check with commit `77f2f04`. Changes of paths, names and signatures are 
 | Checker: a robot that restarts beside its clone | Unhealthy until the end of the run | **Too wide.** Now until 75 s after its next restart, since the ledger may wait 1 min. |
 | Checker: expiry after a change of voters | Excused a clear answer after the expiry for good | **Too wide.** Now only during the change, or a fault of a new voter. |
 
-## Not yet reviewed
-
-- `TestReceiptOfARemovedMemberMeetsNoPartialThreshold` and `TestReceiptOfAFormerMatchCannotMeetAPartialThreshold` expect `pending` while [the other members can meet the threshold](bug-checks-1-removed-member-meets-count.md), and `failed` once they cannot.
-- `TestOnlyARobotThatWouldRevealARecoveryPermitsAClearance` expected a clearance with a restarted robot beside silent ones, which is [K8](bug-k8-forced-recovery-forks.md#a-restored-robot). It now expects `possible_fork`, and a clearance once those are immobilized.
-- `TestReleaseOfRecoveryNeedsRobotsWithoutZoneStateConnected` requires the new 503 after [the last robot](bug-k8-forced-recovery-forks.md#the-last-robot) has joined, and then the release. `recoverAndRelease` repeats the release on a 503, and fails on any other error.
-- `TestSurvivorThatStartsCutOffDoesNotReplaceTheRunningLedger` is a regular test with 24 cases, and `TestVoterThatOnlyTheRosterHasDroppedJoinsAColdStart` replaces the script of admin-9.
-| Check | Change |
-|---|---|
-| `TestMessageThatPrecedesTheFirstWitnessDoesNotComplete` | Its robot had not stored a relay list, so it was no witness, and the test repeated `TestSiteWithoutAWitnessDoesNotCompleteWithoutAnAddedSite`. It now runs until the list is stored, and requires `roster_outdated`. |
-| `checkTokens` of `e2e` | The revocation must exit with 3 and name an offline site, in place of 0 |
-| `k25_revoked_token_accepted.py` | It requires exit code 3, and its symptom is only that the cut-off site accepts the token |
-| `TestLongRingOfOneWayLinksIsAPartition` | It has five sites. Its workload with four is now an ordinary test. |
-| The promise check | It accepts 202 for a revocation, which was a 200 before. Its check of revoked tokens is unchanged. |
-
 ## A robot that restarts beside its clone
 
 One random run left such a robot unconfirmed for 16 s after the clone had stopped. The excuse is right. The ledger sees an
@@ -344,13 +330,43 @@ Another model that wrote none of these changes read every change to an existing 
 | The throttle of the bug check's proxy † | It drops and delays nothing until a script sets it. |
 | The CBOR schema †; the promise check keeps the counts of sites † | Only new fields |
 
-## Not yet reviewed
+## Eleventh model review: since `2f08566`
 
-- The proxies of `lossyClient` and `runWithDelayedRequest` let the request that only [reads the ledger's time](bug-clientfixes-1-delayed-transfer.md) pass when they delay a call or lose its answer. They thus hold the request that can take effect, as before.
-- `TestEncodedBaseHasTheLatestGenerationEnds` is replaced by `TestEncodedBaseHasEveryGenerationEnd`. It required that the oldest ends are dropped, which was [K11](bug-k11-gap-covers-handled.md).
-- `batch7_mqtt_skips_recovered_message.py` is deleted, since its bug is [fixed](bug-batch7-5-mqtt-recovered-tail.md). The Go tests that replace it write the bridge's history instead of causing a forced recovery.
-- `TestMessageInAPublishedGapIsNotAppliedAfterAWipeOfNodeAndBroker` is a regular test whose bridge has a history directory, as the command has by default. A new expected failure deletes that too.
-- `TestNonceEqualsThatOfTheFirstRelease` is replaced by a regular test of 12 such nonces. `TestDelayedCommandWithoutACallTimeChangesNothing` is a regular test. Each has a narrower expected failure.
-- The expected failure `TestDelayedCallWithoutLedgerTimesUndoesNoLaterChange` repeats a refused call for up to 1 minute, because its symptom was absent once under load.
-- In `TestReadingOfTheLedgersTimeResolvesNoCopyAtAnotherGateway`, the second gateway waits until the first has its copy. The test failed once under load, probably because no such copy had been sent.
-- `TestStoredSnapshotKeepsSettingsSourcesAndDuplicates` expects no `HasUnrevisedStart` either, which its snapshot predates.
+Another model that wrote none of these changes read the changes to existing tests, checkers and tools, up to `0ab1db2`. It ran only the checks that it restored, and `stop_guarantee`. † marks a change that its author had not listed.
+
+### Weaker, and restored
+
+| Check | What passed | Now |
+|---|---|---|
+| `TestClientCommitsAtANodeThatParsesOnlyBareIDs` † | Any cursor that ends with the ID | The first commit is exact again. |
+| The promise check accepts 202 for a revocation, and `checkTokens` requires it | A 202 although every other site has confirmed | `TestRevocationThatEverySiteConfirmsIsAnsweredWith200` excludes that. |
+
+### Weaker, and not restored
+
+| Check | What it would miss |
+|---|---|
+| `TestTwoWindowsLeaveAConnectionForPolls` judges the shortest of 10 cycles † | A page that holds its stream too long in only some cycles. One that always does still fails, and so does a quick reopening. The former samples measured the browser's CPU too: 38 of 100 on a starved machine. An exact test needs the page's own order of events. |
+| Go tests replace the script of batch7-5 | A defect between a real forced recovery and the bridge's history, which the tests write themselves |
+| A system test replaces the script of admin-9 | A difference between the simulated change of voters and that of the released binary |
+
+### Weaker, and accepted
+
+| Check | Reason |
+|---|---|
+| `stop_guarantee` of `tools/zone-check` counts a revived closure | Its period began at the same close before. Only the end moves, and only for an answer that lists the holder. In a synthetic record, both versions report an answer 1.3 s after the close. Both also count the time of a lost close. |
+| `TestReceiptOfARemovedMemberMeetsNoPartialThreshold`, `TestReceiptOfAFormerMatchCannotMeetAPartialThreshold` | Exactly `pending` while others can meet the count, and `failed` once they cannot. Both still exclude `complete`. |
+| `TestMessageInAPublishedGapIsNotAppliedAfterAWipeOfNodeAndBroker` has a history directory | An expected failure keeps the loss of every record. |
+| `TestMessageThatPrecedesTheFirstWitnessDoesNotComplete` first lets its robot store a relay list | Without that it was no witness, for which an expected failure remains. The outcome is now exact. |
+| `recoverAndRelease` repeats a release after a 503, and two tests of `fork_quorum_test.go` expect further refusals | Weaker for availability, as is the product, and stricter for a false clear |
+
+### As strict or stricter
+
+| Check | Verdict |
+|---|---|
+| Expected failures that became ordinary tests: batch8-3 †, batch10-4, K9 †, K13, K35's ring of four, ledgerfixes-1, REVIEW-2 | The former symptom now fails them. |
+| `TestRobotThatRanAloneLikeItsCopyCanKeepItsKey` | It calls the operation that its comment asked for, and requires the block until then. |
+| `TestUndeclaredZoneStaysClosedOnAnEmptyDisk` is replaced | The system test requires that the wiped robot has no valid state. |
+| `TestEncodedBaseHasEveryGenerationEnd`; the script of K25; further assertions in the tests of a bridge † and a revocation † | Stricter |
+| The expected failure `TestDelayedCallWithoutLedgerTimesUndoesNoLaterChange` repeats its call | The same symptom, and a fix must refuse every repetition. |
+| Proxies that pass a reading of the ledger's time; two ordered mock gateways; an older call ID †; test fixtures † | Only the setup changed |
+| The stored snapshot, the CBOR schema †, the OpenAPI test † | Only new fields and operations |
