@@ -22,5 +22,5 @@ On real processes with 15 of 23 relays cut, in two rounds each, the slowest of 4
 
 ## Status
 
-Fixed, except in two cases. With very many stale relays, the handshake rate of [record5-5](bug-record5-5-relay-search.md) still exceeds 2 s. Released robots still rotate slowly among cut-off *gateways*.
+[batch13-1](bug-batch13-1-probe-omits-fallbacks.md) and [batch13-2](bug-batch13-2-no-probe-after-restart.md) were gaps in this fix. Otherwise fixed, except in two cases. With very many stale relays, the handshake rate of [record5-5](bug-record5-5-relay-search.md) still exceeds 2 s. Released robots still rotate slowly among cut-off *gateways*.
 Fixes left to try: the same refusal on a gateway that has no link to another. It was not built.

@@ -7,7 +7,10 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/knownbug"
+	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/node/engine"
+	"github.com/kernwick/kernwick/internal/node/relayrole"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
@@ -52,6 +55,67 @@ func TestRobotsFindACurrentRelayAmongManyThatAreCutOff(t *testing.T) {
 				t.Errorf("the delay is %v, expected at most %v", delay, test.maxDelay)
 			}
 		})
+	}
+}
+
+// startFleetAndCutOffRelays cuts the relays of s00, but not its robots, from s01, which has the majority of the voters of s00.
+func startFleetAndCutOffRelays(t *testing.T, wanLatency time.Duration) *testFleet {
+	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 1, relay: 4, robot: 12}", "{gateway: 3}"}, robotClass: fastRobotClass, wanLatency: wanLatency})
+	f.Run(10 * time.Second)
+	remoteGateways := f.listNodes("s01-gateway")
+	f.cutPaths(slices.Concat(f.listNodes("s00-gateway"), f.listNodes("s00-relay")), remoteGateways)
+	return f
+}
+
+func TestRobotsFindAFallbackWithinTwoSecondsOfAnElection(t *testing.T) {
+	t.Parallel()
+	const gateway = "s01-gateway-0000"
+	f := startFleetAndCutOffRelays(t, 20*time.Millisecond)
+	isAccepted := false
+	publish := f.buildPublish(ledger.Publish{})
+	f.Enter(gateway, func(now monotonic.Time, target *engine.Engine) {
+		relayrole.Engine{Engine: target}.Call(now, "s00", &ledger.Request{Operation: publish}, func(response *ledger.Response) { isAccepted = response.Err == nil })
+	})
+	f.waitUntil(settleTimeout, "the publish is accepted", func() bool { return isAccepted })
+	var symptom error
+	if delay := f.waitUntil(time.Minute, "every robot has the message", func() bool {
+		return !slices.ContainsFunc(f.listNodes("s00-robot"), func(name string) bool { return f.GetCounters(name).DistinctPayloadBytes == 0 })
+	}); delay > isolationLimit {
+		symptom = fmt.Errorf("the delay is %v", delay)
+	}
+	knownbug.ExpectFailure(t, "batch13-1", symptom)
+}
+
+func TestRobotsFindAFallbackWhenEveryRelayOfTheirSiteIsCutOff(t *testing.T) {
+	t.Parallel()
+	for _, wanLatency := range []time.Duration{20 * time.Millisecond, 100 * time.Millisecond} {
+		t.Run(wanLatency.String(), func(t *testing.T) {
+			t.Parallel()
+			f := startFleetAndCutOffRelays(t, wanLatency)
+			robots := f.listNodes("s00-robot")
+			delay := f.waitUntil(time.Minute, "every robot uses a fallback", func() bool { return len(f.listFallbackUsers(robots)) == len(robots) })
+			t.Logf("failover: %v", delay)
+			// A probe can precede the election among the borrowed voters, and is repeated after 5 s.
+			if maxDelay := 5*time.Second + 2*isolationLimit; delay > maxDelay {
+				t.Errorf("the failover took %v, expected at most %v", delay, maxDelay)
+			}
+			if delay := f.measureDeliveryDelay("s01-gateway-0000"); delay > isolationLimit {
+				t.Errorf("the delay is %v, expected at most %v", delay, isolationLimit)
+			}
+		})
+	}
+}
+
+func TestRestartedRobotsFindACurrentRelayAmongManyThatAreCutOff(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3, relay: 8, robot: 12}"}, robotClass: fastRobotClass})
+	f.Run(10 * time.Second)
+	f.cutPaths(f.listNodes("s00-relay"), f.listNodes("s00-gateway"))
+	restart := f.injectFault(scenario.ActionKill, f.listNodes("s00-robot")...)
+	f.Run(10 * time.Second)
+	restart()
+	if delay := f.measureDeliveryDelay(f.findLeader("s00")); delay > isolationLimit {
+		t.Errorf("the delay is %v, expected at most %v", delay, isolationLimit)
 	}
 }
 

@@ -4,17 +4,20 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/wire"
 )
 
 const (
 	// A probe's handshake may take dialGrace and probeRoundTripCount of the primary's round trips.
 	probeRoundTripCount = 3
+	// fallbackProbeExtension is added for a fallback, whose round-trip time is unknown.
+	fallbackProbeExtension = dialTimeout
 	// probeBackoffGain is the least time between two probes, as a multiple of that between two polls of a search.
 	probeBackoffGain = 8
 )
 
 // prober looks for a current relay while the primary and the standby answer but are behind the ledger. It dials
-// one further relay of the site at a time. Both links stay, because the ledger itself may be down.
+// one further relay at a time, the fallbacks last. Both links stay, because the ledger itself may be down.
 type prober struct {
 	// probed is the relay that is dialed for the probe, or nil.
 	probed         *candidate
@@ -25,8 +28,9 @@ type prober struct {
 // updateProbe ends a probe that has failed and starts the next. A fresh relay stays dialed for selectSuccessor.
 func (s *Selector) updateProbe(now monotonic.Time, timeoutExtension time.Duration) {
 	isBehind := s.primary != nil && s.primary.isResponsive && s.primary.monitor.isBehind()
-	// After a start, the whole site may be starting, and its relays have no handshakes to spare.
-	if !s.probeTimer.Update(now, isBehind && s.rotationTimeout != initialRotationTimeout, staleHold+timeoutExtension) {
+	// After a start, the whole site may be starting, and its relays have no handshakes to spare. Such a relay was never current.
+	isSiteStarting := isBehind && s.rotationTimeout == initialRotationTimeout && s.primary.monitor.age >= wire.UnknownAge
+	if !s.probeTimer.Update(now, isBehind && !isSiteStarting, staleHold+timeoutExtension) {
 		s.probed, s.probeStartedAt = nil, now
 		if s.primary != nil && s.primary.isFresh(now) {
 			for _, other := range s.candidates {
@@ -46,6 +50,9 @@ func (s *Selector) updateProbe(now monotonic.Time, timeoutExtension time.Duratio
 			s.probeStartedAt = now
 		}
 		timeout := dialGrace + probeRoundTripCount*s.primary.smoothedRTT + timeoutExtension
+		if probed.isFallback() {
+			timeout += fallbackProbeExtension
+		}
 		if probed.isResponsive || s.getDialDuration(now, s.probeStartedAt, probed) < timeout {
 			return
 		}
@@ -64,7 +71,7 @@ func (s *Selector) selectProbe(now monotonic.Time) (next *candidate) {
 		return nil
 	}
 	for _, other := range s.candidates {
-		if other.isUndialed() && !other.isFallback() && now >= other.nextProbeAt && (next == nil || other.nextProbeAt < next.nextProbeAt) {
+		if other.isUndialed() && now >= other.nextProbeAt && (next == nil || other.nextProbeAt < next.nextProbeAt) {
 			next = other
 		}
 	}
