@@ -19,6 +19,6 @@
 
 ## Status
 
-Fixed. A recovery still gives up a sector that fails for 10 s while the probe has no media error, even if it becomes readable later: until then it looks like a dead one, and waiting for that would stop the node for good.
+Fixed. A recovery still gives up a sector that fails for 10 s while the probe succeeds or the disk is full or read-only, even if it becomes readable later: until then it looks like a dead one, and waiting for that would stop the node for good.
 `missing_bytes` was not changed, so it may omit bytes that became unreadable after the voter had them.
 Fixes left to try: count those bytes in `missing_bytes`; guard a ledger that first opens after the node's start.

@@ -22,7 +22,11 @@ const (
 
 // ExcludeVoter precedes the Remove of a gateway. It is answered once the consensus group
 // has dropped that voter, or after exclusionTimeout. It changes neither the state nor the roster.
-type ExcludeVoter struct{ Name string }
+type ExcludeVoter struct {
+	Name string
+	// RemovalNonce is that of the Remove, if a removed member had Name. The home site refuses with PreconditionFailed if that call may have meant the earlier member.
+	RemovalNonce uint64 `cbor:",omitempty"`
+}
 
 // voterExclusion lasts until the roster lacks the voter, for at most exclusionLifetime and one period of leadership.
 type voterExclusion struct {
@@ -49,6 +53,13 @@ func (r *Replica) isBeingRemoved(name string) bool {
 }
 
 func (e *ExcludeVoter) submit(s submission) *Error {
+	if e.RemovalNonce != 0 {
+		_, isExecuted := s.state.nonces.findResult(e.RemovalNonce)
+		isLater := func(last changeTimes) bool { return s.request.CallTime != 0 && s.request.CallTime < *last.minCallTime }
+		if isExecuted || slices.ContainsFunc(s.state.listPrecedingChanges(&Remove{Name: e.Name}), isLater) {
+			return errorf(PreconditionFailed, callIDParameter, "the removal of %q was executed, or precedes a change of that member", e.Name)
+		}
+	}
 	home, index := roster.FindMember(e.Name, s.Rosters())
 	if home == nil || !s.isRosterVoter(e.Name) {
 		s.call.sendResponse(&Response{})

@@ -39,7 +39,7 @@ func (x *exchange) removeMember() error {
 	}
 	sites, err := x.checkBorrowingSites(removal.Name)
 	if err == nil {
-		err = x.excludeVoter(removal.Name, sites)
+		err = x.excludeVoter(removal, sites)
 	}
 	if err != nil {
 		return err
@@ -112,17 +112,24 @@ func (x *exchange) checkBorrowingSites(name string) (sites []string, err error) 
 
 // excludeVoter has the gateway's own ledger, and then those of borrowingSites, drop its vote while it still has links.
 // A leader of an earlier release rejects that as unsupported, which prevents nothing.
-func (x *exchange) excludeVoter(name string, borrowingSites []string) error {
+func (x *exchange) excludeVoter(removal *ledger.Remove, borrowingSites []string) error {
 	home, index, err := x.resolveMember()
 	if err != nil || x.isCancellation {
 		return err
 	}
-	excludeIn := func(site string) (*ledger.Response, error) {
-		return x.callLedger(site, &ledger.Request{Operation: &ledger.ExcludeVoter{Name: name}}, ledgerTimeout)
+	own, exclusion := roster.FindSite(home, x.gateway.GetRosters()), &ledger.ExcludeVoter{Name: removal.Name}
+	isPredecessor := func(member roster.Member) bool { return member.Removed && member.Name == removal.Name }
+	if callID := x.request.Header.Get(client.CallIDHeader); callID != "" && own != nil && slices.ContainsFunc(own.Members, isPredecessor) {
+		exclusion.RemovalNonce = ledger.ComputeNonce(callID, &ledger.Request{Caller: x.claims.Name, Operation: removal})
 	}
-	if own := roster.FindSite(home, x.gateway.GetRosters()); own != nil && slices.Contains(own.Voters, roster.Voter{Site: home, Index: index}) {
+	excludeIn := func(site string) (*ledger.Response, error) {
+		return x.callLedger(site, &ledger.Request{Operation: exclusion}, ledgerTimeout)
+	}
+	if exclusion.RemovalNonce != 0 || own != nil && slices.Contains(own.Voters, roster.Voter{Site: home, Index: index}) {
 		if _, err := excludeIn(home); isUnavailable(err) || client.GetStatusCode(err) == http.StatusConflict {
 			return err
+		} else if client.GetStatusCode(err) == http.StatusPreconditionFailed {
+			return nil // The Remove gets the call's answer.
 		}
 	}
 	for _, result := range fanOut(borrowingSites, excludeIn) {

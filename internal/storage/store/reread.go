@@ -2,6 +2,8 @@ package store
 
 import (
 	"errors"
+	"io/fs"
+	"syscall"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/job"
@@ -36,12 +38,12 @@ func (l *Log) Reread(records []*Record, finish func(now monotonic.Time, bodies [
 	})
 }
 
-// IsDiskFailing reports whether writing, syncing and reading a new file has a media error.
+// IsDiskFailing reports whether writing, syncing and reading a new file fails, other than by a full or read-only disk.
 // A failed read then says nothing about the sector. It blocks.
 func IsDiskFailing(files FS) bool {
 	file, err := files.Create(probeFileName)
 	if err != nil {
-		return IsMediaError(err)
+		return isProbeFailure(err)
 	}
 	content := []byte{1}
 	if _, err = file.WriteAt(content, 0); err == nil {
@@ -50,5 +52,10 @@ func IsDiskFailing(files FS) bool {
 	if err == nil {
 		_, err = file.ReadAt(content, 0)
 	}
-	return IsMediaError(errors.Join(err, file.Close(), files.Remove(probeFileName)))
+	return isProbeFailure(errors.Join(err, file.Close(), files.Remove(probeFileName)))
+}
+
+func isProbeFailure(err error) bool {
+	isRefusal := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EROFS) || errors.Is(err, fs.ErrPermission)
+	return IsMediaError(err) || err != nil && !isRefusal
 }
