@@ -95,8 +95,7 @@ func (s *Selector) updateDialed(now monotonic.Time) monotonic.Time {
 	if counts.usable >= connectedRelayCount {
 		s.restartDialPass()
 	} else if counts.pending+counts.overdue >= maxParallelDials && s.hasUndialed(now) {
-		s.suspendOverdueDials(now)
-		deadline = min(deadline, now.Add(dialGrace))
+		deadline = min(deadline, now.Add(s.suspendOverdueDials(now)))
 	}
 	return deadline
 }
@@ -146,12 +145,22 @@ func (s *Selector) hasUndialed(now monotonic.Time) bool {
 	})
 }
 
-func (s *Selector) suspendOverdueDials(now monotonic.Time) {
+// suspendOverdueDials returns the time until another relay may be dialed.
+func (s *Selector) suspendOverdueDials(now monotonic.Time) time.Duration {
+	delay := dialGrace
 	for _, dialed := range s.dialed {
-		if dialed.missingSince != 0 && s.getDialDuration(now, dialed.missingSince, dialed) >= dialTimeout {
+		if dialed.missingSince == 0 {
+			continue
+		}
+		remaining := dialTimeout - s.getDialDuration(now, dialed.missingSince, dialed)
+		if now >= dialed.suspendedUntil {
+			delay = min(delay, max(remaining, time.Millisecond))
+		}
+		if remaining <= 0 {
 			dialed.hasTimedOut = true
 			// Jitter is not needed: nodes rank relays differently and start at different times.
 			dialed.suspendedUntil = now.Add(min(dialCoolDown, time.Duration(len(s.candidates))*dialTimeout/maxParallelDials))
 		}
 	}
+	return delay
 }
