@@ -15,7 +15,7 @@
 - **Third fix:** that 0 goes only to a robot of the second release, and one that has registered without any zone state since the resumption.
   It applies once a loss is declared under the revised rules, so a forgotten release stops no site at its upgrade. Go's `AllowsMotion` also refuses each zone that a state with `recovering` does not list as open.
 - **Its cost:** those robots stand still until the last release of `recovery`, also in a zone that is already released.
-- **Open:** until the zone is declared again, it is open for a robot that missed its closure and reads only the list `closed`, for one of the second release whose every registration is lost, and for the released C leaf, which reports no version. A further cold start forgets which disks were empty.
+- **Open:** until the zone is declared again, it is open for a robot that missed its closure and reads only the list `closed`, for one of the second release whose every registration is lost, and for the released C leaf, which reports no version. A node [remembers an empty disk](bug-batch15-2-robot-wiped-during-outage.md) itself.
   If nobody declares it again, it opens with the last release of `recovery`.
 - **Tests:** `TestZoneThatIsDeclaredDuringARecoveryIsClosed`, `TestUndeclaredZoneStaysClosedDuringARecovery`, `TestUndeclaredZoneStaysClosedAcrossARestart`, `TestLeaf/HasNoValidZoneStateInARecovery`,
   `TestWipedRobotHasNoValidStateUntilTheRecoveryIsReleased`, `TestRobotOfTheSecondReleaseHasNoValidStateDuringARecovery`, `TestUndeclaredZoneAllowsNoMotionDuringARecovery`.

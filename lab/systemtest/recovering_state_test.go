@@ -12,6 +12,16 @@ import (
 
 func TestWipedRobotHasNoValidStateUntilTheRecoveryIsReleased(t *testing.T) {
 	t.Parallel()
+	checkWipedRobotInRecovery(t, false)
+}
+
+// Such a robot gets a retained state of the lost epoch before it registers.
+func TestRobotThatIsWipedDuringTheOutageHasNoValidStateUntilTheRecoveryIsReleased(t *testing.T) {
+	t.Parallel()
+	checkWipedRobotInRecovery(t, true)
+}
+
+func checkWipedRobotInRecovery(t *testing.T, isWipedDuringOutage bool) {
 	f := startFleet(t, fleetOptions{hasZoneState: true, zoneCount: 2})
 	getZones := func(name string) (zones engine.Zones) {
 		f.Enter(name, func(now monotonic.Time, target *engine.Engine) { zones = target.GetZones(now) })
@@ -20,8 +30,16 @@ func TestWipedRobotHasNoValidStateUntilTheRecoveryIsReleased(t *testing.T) {
 	f.waitUntil(settleTimeout, "a robot has a valid state", func() bool { return getZones(robot2).ValidFor > 0 })
 	f.injectFault(scenario.ActionWipe, f.listNodes("s00-gateway")[1:]...)
 	f.Run(settleTimeout)
+	if isWipedDuringOutage {
+		f.injectFault(scenario.ActionWipe, robot1)()
+		f.Run(settleTimeout)
+		f.injectFault(scenario.ActionKill, robot1)()
+		f.Run(settleTimeout)
+	}
 	f.mustCall("s00", ledger.Request{Operation: &ledger.Recover{}})
-	f.injectFault(scenario.ActionWipe, robot1)()
+	if !isWipedDuringOutage {
+		f.injectFault(scenario.ActionWipe, robot1)()
+	}
 	f.Run(settleTimeout)
 	releaseRecovery := func(zone string) {
 		holder := f.mustCall("s00", ledger.Request{Operation: &ledger.ClearanceQuery{Zone: zone}}).Clearance.Holders[0]

@@ -123,6 +123,8 @@ const (
 	startIsClosed
 	// startIsWaiting means that the messages after the record are subject to a cursorWait that has not ended.
 	startIsWaiting
+	// startLacksZoneHistory means that the disk began without a zone state, and has not been current outside a recovery since.
+	startLacksZoneHistory
 )
 
 // startState is the body of a kindStart record.

@@ -50,6 +50,9 @@ func (in *Inbox) Attach(now monotonic.Time, send func(data []byte, urgent bool))
 	in.admission.isStalled, in.admission.resumeCost = false, 0
 	in.admission.hasDroppedSafety, in.admission.hasReclaimed = false, false
 	in.uplink.attachRelay(now, send)
+	if in.streams.bySender[in.zones.stateSender] == nil {
+		in.uplink.starts.current.flags |= startLacksZoneHistory
+	}
 	in.storeStartState()
 }
 

@@ -119,6 +119,20 @@ func (in *Inbox) GetZones() Zones {
 	return zones
 }
 
+// LacksZoneHistory reports whether a zone may have been closed since before the first current state of this disk.
+func (in *Inbox) LacksZoneHistory() bool {
+	return in.uplink.starts.current.flags&startLacksZoneHistory != 0
+}
+
+// UpdateZoneHistory ends LacksZoneHistory if the node is ready with a state that lists every closed zone.
+// A state alone is insufficient, because a relay that lags serves superseded ones.
+func (in *Inbox) UpdateZoneHistory(getCurrentAt func() monotonic.Time) {
+	state, registeredAt := in.zones.zones.State, in.uplink.registeredAt
+	if in.LacksZoneHistory() && state != nil && !state.IsRecovering && registeredAt != 0 && getCurrentAt() >= registeredAt {
+		in.uplink.starts.current.flags &^= startLacksZoneHistory
+	}
+}
+
 // AcknowledgeZones claims the state with id, and the delivered ones right before it, as applied.
 func (in *Inbox) AcknowledgeZones(id message.ID) error {
 	z := &in.zones

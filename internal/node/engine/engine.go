@@ -187,6 +187,7 @@ func (e *Engine) Advance(now monotonic.Time) Output {
 	if e.inbox.IsWaitingAfterCrash() && e.GetHealth(now).Ready {
 		e.inbox.NoteReady()
 	}
+	e.inbox.UpdateZoneHistory(e.role.GetCurrentAt)
 	e.hasLinkEvent = false
 	datagrams, linkDeadline := e.endpoint.Flush(now)
 	if e.hasLinkEvent {

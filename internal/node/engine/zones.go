@@ -29,7 +29,7 @@ func (e *Engine) GetZones(now monotonic.Time) Zones {
 		zones.Problem = "the site has sent no zone state; it does so only if the device is a robot whose class has zone_state"
 	case zones.State == nil:
 		zones.Problem = "the latest zone state was skipped or refused"
-	case zones.State.IsRecovering && zones.State.MaxStalenessMS == 0:
+	case zones.State.IsRecovering && (zones.State.MaxStalenessMS == 0 || e.inbox.LacksZoneHistory()):
 		zones.Problem = "the site has lost history, and the holder recovery still closes a zone"
 	case health.Staleness >= zones.State.GetMaxStaleness():
 		zones.Problem = cmp.Or(health.Problem, "the staleness has reached max_staleness")
