@@ -107,6 +107,8 @@ type duplicateChange struct {
 	Evidence *duplicate `cbor:"3,keyasint,omitempty"`
 	// HasRoamed makes the change set only memberState.HasRoamed.
 	HasRoamed bool `cbor:"4,keyasint,omitempty"`
+	// IsRegistrationLost makes the change set only memberState.LostIncarnation. It is proposed only under the revised rules.
+	IsRegistrationLost bool `cbor:"5,keyasint,omitempty"`
 }
 
 func (m *memberState) getHighestIncarnation() receipt.Incarnation {
@@ -132,6 +134,10 @@ func (s *state) applyDuplicateChange(change *duplicateChange) *Error {
 		return errorf(Conflict, "member", "member %d has registered again", index)
 	}
 	member := &s.members.states[index]
+	if change.IsRegistrationLost && s.hasRevisedRules() {
+		member.LostIncarnation = max(member.LostIncarnation, incarnation)
+		return nil
+	}
 	if change.HasRoamed {
 		member.HasRoamed = true
 		return nil

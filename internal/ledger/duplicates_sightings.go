@@ -59,10 +59,7 @@ func (r *Replica) observeStart(now monotonic.Time, start receipt.Start, since up
 		return false
 	}
 	if r.state.isRegistrationLost(member, start.Incarnation) {
-		// An earlier epoch voids the inheritance without a raise.
-		if r.state.isUnaccounted(r.state.Epoch - 1) {
-			r.reportLostEpoch(now, r.state.Epoch-1)
-		}
+		r.reportLostRegistration(now, start)
 		if !isListed {
 			return false // Its next receipt makes it the current start.
 		}
@@ -87,6 +84,21 @@ func (r *Replica) observeStart(now monotonic.Time, start receipt.Start, since up
 	return true
 }
 
+// reportLostRegistration declares a loss, and then records start so that it is no evidence in later epochs.
+func (r *Replica) reportLostRegistration(now monotonic.Time, start receipt.Start) {
+	member := &r.state.members.states[start.Member]
+	if start.Incarnation == member.LostIncarnation {
+		return
+	}
+	// An earlier epoch voids the inheritance without a raise.
+	if r.state.isUnaccounted(r.state.Epoch - 1) {
+		r.reportLostEpoch(now, r.state.Epoch-1)
+	} else if r.state.hasRevisedRules() && start.Incarnation > member.LostIncarnation {
+		change := &duplicateChange{Start: start, RegisteredAt: member.RegisteredAt, IsRegistrationLost: true}
+		_ = r.proposeCommand(now, &command{Duplicate: change}, func(monotonic.Time, result) {}) // The next report repeats it.
+	}
+}
+
 // computeCopyValidity returns how long after the date of its last sighting a machine that was cut off may have a valid state.
 func (s *zoneRegistry) computeCopyValidity(index memberset.Index) time.Duration {
 	return maxSightingGap + addClockMargin(max(s.getLongestMaxStaleness(index), s.zones.getRobot(index).EarlierMaxStaleness))
@@ -94,8 +106,9 @@ func (s *zoneRegistry) computeCopyValidity(index memberset.Index) time.Duration 
 
 // isOriginal also accepts a start from the original's address whose registration the ledger has lost.
 func (m *memberState) isOriginal(start receipt.Start) bool {
+	isUnregistered := start.Incarnation > m.getHighestIncarnation() || start.Incarnation == m.LostIncarnation && m.LostIncarnation > m.Original.Incarnation
 	return start.Incarnation == m.Original.Incarnation ||
-		start.Incarnation > m.getHighestIncarnation() && start.Address.IsValid() && start.Address == cmp.Or(m.Original.Address, m.Address)
+		isUnregistered && start.Address.IsValid() && start.Address == cmp.Or(m.Original.Address, m.Address)
 }
 
 // addEvidence returns the member's evidence of a duplicate, extended by a sighting of start after since.

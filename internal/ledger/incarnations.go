@@ -23,7 +23,7 @@ func (s *state) registerIncarnation(request *Register) result {
 		return result{err: s.newOtherMachineError(request)}
 	}
 	if !isAccepted && request.Expected == member.Incarnation {
-		incarnation := max(member.getHighestIncarnation()+1, 1)
+		incarnation := max(member.getHighestIncarnation()+1, member.LostIncarnation+1, 1)
 		member.IsAtKnownRelayAddress = s.hasRevisedRules() && s.isKnownRelayAddress(request)
 		if s.hasRevisedRules() && request.RelayAddress.IsValid() {
 			member.HasRoamed = true // The sightings of a relay's own start have no address, so it may have changed.

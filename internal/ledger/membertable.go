@@ -43,6 +43,8 @@ type memberState struct {
 	Duplicate *duplicate `cbor:"12,keyasint,omitempty"`
 	// HighestIncarnation is set while Incarnation is an earlier one, which has outlived a duplicate.
 	HighestIncarnation receipt.Incarnation `cbor:"13,keyasint,omitempty"`
+	// LostIncarnation is the highest start whose missing registration a declared loss accounts for. Later registrations exceed it.
+	LostIncarnation receipt.Incarnation `cbor:"80,keyasint,omitempty"`
 	// UnprovenUntil, unless zero, is when a previous start that still runs will have been detected.
 	UnprovenUntil upperTime `cbor:"14,keyasint,omitempty"`
 	// IsPositionContradicted means that Zones is from a delayed report that differs from a newer one, or had lapsed when lapsing was switched off.
