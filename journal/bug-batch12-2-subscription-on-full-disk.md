@@ -11,4 +11,6 @@
 
 Fixed for a full disk that can create an empty file. The refusal remains on one that cannot, such as a read-only one, and after a crash before the subscription's first sync. It is never a false confirmation, and a whole cursor avoids it.
 
+`TestBareIDAppliesWhatWasHandedOverOnADiskThatCreatesNoFile` is the expected failure.
+
 Fixes left to try: renaming a file that was created in advance, which needs no free inode; handing over entries only after the first attempt to store the marker.

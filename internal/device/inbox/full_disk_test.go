@@ -2,10 +2,13 @@ package inbox
 
 import (
 	"errors"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/knownbug"
+	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/storage/store"
 	"github.com/kernwick/kernwick/internal/storage/store/storetest"
 )
@@ -53,4 +56,23 @@ func TestBareIDAppliesOnlyWhatWasHandedOverOnAFullDisk(t *testing.T) {
 	f.expectClaims("applied 1-2")
 	f.commitBareID(3)
 	f.expectClaims("refused 3-3 " + unreadDetail)
+}
+
+func TestBareIDAppliesWhatWasHandedOverOnADiskThatCreatesNoFile(t *testing.T) {
+	f := openWithoutSubscriber(t, store.NewMemFS())
+	f.sendSafetyOffer(1)
+	f.sendSafetyOffer(2)
+	storetest.Require(t, f.inbox.Close())
+	f.fs.SetWriteError(syscall.ENOSPC)
+	f = openWithoutSubscriber(t, f.fs)
+	f.inbox.Subscribe(nil)
+	f.RunFor(0)
+	f.expectEntries("1 2")
+	f = openWithoutSubscriber(t, f.fs.Crash(nil))
+	f.commitBareID(2)
+	var symptom error
+	if slices.ContainsFunc(f.claims, func(claim receipt.Claim) bool { return claim.Outcome == receipt.Refused }) {
+		symptom = errors.New("a handled closure is refused")
+	}
+	knownbug.ExpectFailure(t, "batch12-2", symptom)
 }
