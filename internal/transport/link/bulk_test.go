@@ -13,6 +13,20 @@ func TestLatePatchGetsTheFullRateBesideClosures(t *testing.T) {
 	checkAtMost(t, "unused share of the rate", 1-float64(robot.distinctChunkBytes)/5/float64(10*megabit), 0.25)
 }
 
+func TestLatePatchDoesNotStarveNormalData(t *testing.T) {
+	distant := robotProfile
+	distant.latency, distant.jitter, distant.loss = 25*time.Millisecond, 0, 0
+	n, gateway, robot := newAttachedPair(t, 1, distant)
+	gateway.findLink(robot).SetPatchLate(true)
+	gateway.startTransfer(robot, Bulk, 1<<30)
+	measureClosures(gateway, robot, 20, 100*time.Millisecond)
+	for range 100 {
+		gateway.sendMessage(robot, Normal, testPayload[:closureBytes])
+	}
+	n.runFor(safetyMemory / 2)
+	checkEqual(t, "unsent bytes of normal messages", gateway.findLink(robot).QueuedBytes(Normal), 0)
+}
+
 func TestPatchLeavesCreditForThreeClosures(t *testing.T) {
 	distant := robotProfile
 	distant.latency, distant.jitter, distant.loss = 50*time.Millisecond, 0, 0
