@@ -167,6 +167,10 @@ func (s *memberRegistry) confirmOriginal(request *ConfirmOriginal) *Error {
 	case request.MachineID == 0:
 		member.confirmCurrentStart()
 		member.Machine.cancelTransfer()
+		if member.Machine.ID != 0 && member.Capabilities != nil && member.Capabilities.MachineID == 0 {
+			// A start of an earlier release is never compared with the binding, which may therefore be the copy's.
+			member.Machine = machineBinding{ID: identity.NoMachineID, FirstIncarnation: member.Incarnation}
+		}
 	case member.Machine.hasRefused(request.MachineID):
 		member.Machine.beginTransfer(request.MachineID)
 	case request.MachineID != member.Machine.ID:

@@ -82,3 +82,14 @@ func TestConfirmationOfAStartCancelsThatOfAMachineThatHasNotRegistered(t *testin
 	c.expectRegistration(30, secondAddress, false)
 	c.expectRegistration(10, firstAddress, true)
 }
+
+func TestConfirmationOfAnEarlierReleaseLeavesTheKeyToNoMachine(t *testing.T) {
+	c := newTestCluster(t, Limits{})
+	c.expectRegistration(20, secondAddress, true)
+	c.expectRegistration(0, firstAddress, true)
+	c.confirmLatestStart()
+	c.expectRegistration(20, secondAddress, false)
+	c.expectRegistration(10, firstAddress, false)
+	c.mustCall(&Request{Operation: &ConfirmOriginal{Name: "s00-robot-0", MachineID: 10}})
+	c.expectRegistration(10, firstAddress, true)
+}
