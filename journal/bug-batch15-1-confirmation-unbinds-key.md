@@ -9,4 +9,4 @@
 
 ## Status
 
-Fixed. Fixes left to try: none known.
+Fixed; [batch18-1](bug-batch18-1-copy-keeps-binding.md) changed the rule for a start without an ID. Fixes left to try: none known.

@@ -370,3 +370,7 @@ Another model that wrote none of these changes read the changes to existing test
 | The expected failure `TestDelayedCallWithoutLedgerTimesUndoesNoLaterChange` repeats its call | The same symptom, and a fix must refuse every repetition. |
 | Proxies that pass a reading of the ledger's time; two ordered mock gateways; an older call ID †; test fixtures † | Only the setup changed |
 | The stored snapshot, the CBOR schema †, the OpenAPI test † | Only new fields and operations |
+
+## Not yet reviewed
+
+- `TestConfirmationOfAStartWithoutAnIDKeepsTheBinding` still requires the copy's refusal, but no longer accepts the formerly bound machine, which was [batch18-1](bug-batch18-1-copy-keeps-binding.md).

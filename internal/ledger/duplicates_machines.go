@@ -167,8 +167,8 @@ func (s *memberRegistry) confirmOriginal(request *ConfirmOriginal) *Error {
 	case request.MachineID == 0:
 		member.confirmCurrentStart()
 		member.Machine.cancelTransfer()
-		if member.Machine.ID != 0 && member.Capabilities != nil && member.Capabilities.MachineID == 0 {
-			// A start of an earlier release is never compared with the binding, which may therefore be the copy's.
+		if member.Machine.ID != 0 && member.Capabilities != nil && member.Capabilities.MachineID <= identity.NoMachineID {
+			// A start without an ID does not show whether the binding is its own or the copy's.
 			member.Machine = machineBinding{ID: identity.NoMachineID, FirstIncarnation: member.Incarnation}
 		}
 	case member.Machine.hasRefused(request.MachineID):

@@ -67,7 +67,7 @@ func TestConfirmationOfAStartWithoutAnIDKeepsTheBinding(t *testing.T) {
 	c.expectRegistration(20, secondAddress, false)
 	c.confirmLatestStart()
 	c.expectRegistration(20, secondAddress, false)
-	c.expectRegistration(10, firstAddress, true)
+	c.expectRegistration(identity.NoMachineID, firstAddress, true)
 }
 
 func TestConfirmationOfAStartCancelsThatOfAMachineThatHasNotRegistered(t *testing.T) {
@@ -85,8 +85,8 @@ func TestConfirmationOfAStartCancelsThatOfAMachineThatHasNotRegistered(t *testin
 
 func TestConfirmationOfAnEarlierReleaseLeavesTheKeyToNoMachine(t *testing.T) {
 	c := newTestCluster(t, Limits{})
-	c.expectRegistration(20, secondAddress, true)
-	c.expectRegistration(0, firstAddress, true)
+	c.expectRegistration(20, firstAddress, true)
+	c.expectRegistration(identity.NoMachineID, firstAddress, true)
 	c.confirmLatestStart()
 	c.expectRegistration(20, secondAddress, false)
 	c.expectRegistration(10, firstAddress, false)
