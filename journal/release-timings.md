@@ -321,3 +321,17 @@ The same comparison with seeds 91, 92 and 93, at `d8cf3dc`, whose code is that o
 
 On 5 cores, beside other such runs, `peer-saturation.yaml` confirmed everything with a p99 of 17 s at `c4f6e53`, 24 s at `c8a6ebd`, and 25 s at that without `0ac44f0` (one run each).
 Discarding overdue datagrams is thus not the cause of the lag, but the later code may be worse when CPU is short.
+
+## 6b16851d against the second release
+
+The commits alternated on a virtual machine with 32 AMD EPYC cores, with seed 2 and no warm-up run. Each ran its own lab. No run had a violation, and each met its `expect` block.
+
+| | `0865a17` | `6b16851d` |
+|---|---|---|
+| `site.yaml`, closure p50, ms | 56.0, 55.0, 55.1 | 55.0, 57.1, 54.9 |
+| p99, ms | 95.6, 81.3, 82.1 | 79.5, 90.9, 86.4 |
+| Deliveries per CPU-second | 1,814; 1,950; 1,957 | 1,832; 1,624; 1,866 |
+| Gateways' CPU, s | 159, 149, 149 | 167, 187, 163 |
+| `site-zones.yaml`, clearance p50, ms | 68.3, 66.0, 65.6 | 1,367; 1,331; 1,350 |
+| p99, ms | 3,072; 3,071; 3,073 | 3,089; 3,089; 3,087 |
+| Gateways' CPU, s | 204, 194, 205 | 233, 239, 226 |
