@@ -91,3 +91,9 @@ The cost is that a refused sender gets a 429 for all its `safety` publishes, als
 `TestSaturatedGatewayCausesRefusalsBelowTheMinimumRate`. For `safety`: `TestSiteRecoversFromAFloodOfSafetyPublishes` (real processes), `TestSiteRecoversWithinFiveSecondsOfAFloodOfClosures`,
 `TestFloodOfClosuresRefusesNoOtherSender`, `TestFailedTargetsCauseNoRefusalOfClosures`, `TestSafetySaturationCountsOnlyTheWaitForTheProcessor`.
 `TestSiteRecoversFromAFloodOfClosuresThatNoGatewayReports` is an expected failure.
+
+## Long runs on a shared machine
+
+- `soak.yaml` was stopped twice, after 16 and 19 minutes, with an election every few seconds. The second run was stable for 3 minutes, until the host took about 40% of the CPU time. Whether a site recovers from that state once it has its CPU again is not known.
+- `BenchmarkHistory` ran for 150 minutes at `a55c36e`, with its data in memory. The term did not change and the voters used about 475 MiB, but 75,692 requests failed, the first with a 429.
+  The rate of accepted messages first fell in the minute in which the host began to take the CPU.
