@@ -12,4 +12,6 @@
 ## Status
 
 The stall is fixed, but not for released robots. The attempt on the remaining delay failed.
+`tools/bug-check/run.py batch13-1` is the expected failure for robots and relaying scanners of `0865a17`: a robot lacked the message after 12 s in 4 of 4 runs.
+With the same robots and upgraded scanners, it arrived 2.9 to 4.9 s after its acceptance in 5 runs, probably because those scanners refuse to be a standby.
 Fixes left to try: keep a stale fallback connected as the standby while the site's relays are stale too.

@@ -21,4 +21,5 @@ In three faults on real processes, no robot used a lossy primary for more than 0
 ## Status
 
 The alternation is fixed on upgraded devices. The failover itself can exceed 2 s while lost packets hold credit, as in [K28](bug-k28-lost-packets-hold-credit.md).
+For robots of `0865a17`, `tools/bug-check/run.py record5-3` is the expected failure: one lacked 400 KB after 7 s in 6 of 6 runs, where upgraded robots needed at most 2.0 s.
 Fixes left to try: use `Link.IsLossy` in the choice of the WAN subscriber and of a pull's source; let a gateway whose links to all other gateways are lossy shed its released robots.

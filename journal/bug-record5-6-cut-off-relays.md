@@ -23,4 +23,5 @@ On real processes with 15 of 23 relays cut, in two rounds each, the slowest of 4
 ## Status
 
 [batch13-1](bug-batch13-1-probe-omits-fallbacks.md) and [batch13-2](bug-batch13-2-no-probe-after-restart.md) were gaps in this fix. Otherwise fixed, except in two cases. With very many stale relays, the handshake rate of [record5-5](bug-record5-5-relay-search.md) still exceeds 2 s. Released robots still rotate slowly among cut-off *gateways*.
+`TestRobotsLeaveManyCutOffRelaysWithinTwoSeconds` and `tools/bug-check/run.py record5-6` are the expected failures. With 4 of 9 gateways cut off, a robot of `0865a17` waited over 4 s in 4 of 4 runs, and upgraded ones at most 0.8 s.
 Fixes left to try: the same refusal on a gateway that has no link to another. It was not built.
