@@ -11,4 +11,8 @@
 ## Status
 
 Partly fixed: the search is bounded, but exceeds 2 s. A leaf cannot know which relays will reply, and P3 needs room for every reply. The link protocol therefore allows 8 requests at once and 6 a second, which is over 4 s for 33 relays.
-Fixes left to try: a leaf without links could lend its idle buffer to handshakes. That changes the protocol's limit, and the load of a crowd of devices on a restarted relay.
+
+**Failed attempt:** with a burst of 64 requests, 40 parallel dials and 10 ms between the requests of an outage, the search takes 1.3 s, but P3 breaks. When 33 relays resumed from a pause of 2.5 s, their replies
+exceeded the limit of a robot with 8 KiB and 64 Kbit/s by 3,684 bytes. The present code passes that simulation. A robot whose own link failed for 2 s also sent 82 datagrams instead of 45.
+
+Fixes left to try: charge the further replies to the leaf's spare credit. With 64 KiB that is at most 14 KB, or fewer than 40 replies, and the link to the relay that answers needs part of it. It would move the bound and not remove it.
