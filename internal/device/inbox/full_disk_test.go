@@ -76,3 +76,33 @@ func TestBareIDAppliesWhatWasHandedOverOnADiskThatCreatesNoFile(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "batch12-2", symptom)
 }
+
+func TestDeliveredMessageIsReadableAfterACrashOnAFullDisk(t *testing.T) {
+	for name, crash := range map[string]func(*store.MemFS) *store.MemFS{
+		"killed process": (*store.MemFS).Clone,
+		"power loss":     func(fs *store.MemFS) *store.MemFS { return fs.Crash(nil) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := openInbox(t, store.NewMemFS())
+			f.sendSafetyOffer(1)
+			f.expectClaims("delivered 1-1")
+			fs := crash(f.fs)
+			fs.SetWriteError(syscall.ENOSPC)
+			f = openInbox(t, fs)
+			f.expectEntries("1")
+			f.expectClaims("delivered 1-1")
+		})
+	}
+}
+
+func TestMessageOfAFailedSyncIsNotConfirmedAfterACrashOnAFullDisk(t *testing.T) {
+	f := openInbox(t, store.NewMemFS())
+	f.sendSafetyOffer(1)
+	f.fs.SetSyncError(syscall.EIO)
+	f.sendSafetyOffer(2)
+	fs := f.fs.Clone()
+	fs.SetWriteError(syscall.ENOSPC)
+	f = openInbox(t, fs)
+	f.expectEntries("1")
+	f.expectClaims("delivered 1-1")
+}

@@ -19,6 +19,9 @@ type FS interface {
 	Remove(name string) error
 	// List returns the names of the regular files, sorted.
 	List() ([]string, error)
+	// ReadUncached returns the first size bytes of a file from the device instead of the page cache.
+	// The error is errors.ErrUnsupported if the file system cannot do that.
+	ReadUncached(name string, size int) ([]byte, error)
 	// SyncDirectory makes earlier Create, Rename and Remove calls durable.
 	SyncDirectory() error
 	// Close releases the directory for another process. It does not close files.

@@ -238,6 +238,17 @@ func (m *MemFS) List() ([]string, error) {
 	return slices.Sorted(maps.Keys(m.entries)), nil
 }
 
+// ReadUncached implements FS. It returns the synced content.
+func (m *MemFS) ReadUncached(name string, size int) ([]byte, error) {
+	file, err := m.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	opened, buffer := file.(*memFile), make([]byte, size)
+	_, err = opened.readContent(&opened.inode.durable, buffer, 0)
+	return buffer, err
+}
+
 // SyncDirectory implements FS.
 func (m *MemFS) SyncDirectory() error {
 	m.lockFor(OperationSyncDirectory, ".")
@@ -260,6 +271,10 @@ type memFile struct {
 }
 
 func (f *memFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	return f.readContent(&f.inode.data, buffer, offset)
+}
+
+func (f *memFile) readContent(content *memContent, buffer []byte, offset int64) (int, error) {
 	f.fs.mutex.Lock()
 	defer f.fs.mutex.Unlock()
 	if f.isClosed {
@@ -271,7 +286,7 @@ func (f *memFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	if slices.ContainsFunc(f.inode.unreadable, span{int(offset), int(offset) + len(buffer)}.sharesSector) {
 		return 0, newPathError("read", f.name, syscall.EIO)
 	}
-	count := f.inode.data.read(buffer, int(min(offset, int64(f.inode.data.size))))
+	count := content.read(buffer, int(min(offset, int64(content.size))))
 	if count < len(buffer) {
 		return count, io.EOF
 	}

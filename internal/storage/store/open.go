@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -13,8 +14,8 @@ import (
 // of the appended records that includes all synced ones, without those that are
 // corrupt and without some of the released ones. The caller releases what it does not need.
 //
-// The records are durable, unless Err is not nil: then Open could not copy those
-// without proof of a sync, and they are durable after the first successful Sync.
+// The records are durable, unless Err is not nil: then Open could not copy those without proof
+// of a sync. If it could not find them on the device either, they are durable after the first successful Sync.
 func Open(config Config) (*Log, []*Record, error) {
 	state, err := recoverLog(config, nil, func(*Record, []byte) {})
 	if err != nil {
@@ -59,8 +60,15 @@ type recovery struct {
 	records map[uint64]*Record
 	// unprovenBodies has the records for which no later frame of their segment proves a successful sync.
 	unprovenBodies map[*Record][]byte
+	unprovenTails  []unprovenTail
 	content        []byte
 	visitScanned   func(record *Record, body []byte)
+}
+
+// unprovenTail is the scanned content of a segment from its proven length to its syncedBytes.
+type unprovenTail struct {
+	segment *segment
+	content []byte
 }
 
 func (r *recovery) loadSegments() error {
@@ -102,6 +110,7 @@ func (r *recovery) loadSegment(logSegment *segment) error {
 	for _, damage := range found.corrupt {
 		r.log.reportCorruption(fmt.Errorf("%w: bytes %d to %d of %s are unreadable or have a checksum mismatch", ErrCorrupt, damage.start, damage.end, logSegment.name))
 	}
+	hasUnprovenRecord := false
 	for _, frame := range slices.Backward(found.frames) {
 		logSegment.syncedBytes = max(logSegment.syncedBytes, frame.getEnd())
 		record := r.addRecord(logSegment, frame, frame.offset < found.syncedBytes)
@@ -110,6 +119,10 @@ func (r *recovery) loadSegment(logSegment *segment) error {
 		}
 		r.records[record.sequence] = record
 		r.visitScanned(record, r.content[record.offset:frame.getEnd()])
+		hasUnprovenRecord = hasUnprovenRecord || !record.isDurable
+	}
+	if hasUnprovenRecord {
+		r.unprovenTails = append(r.unprovenTails, unprovenTail{logSegment, slices.Clone(r.content[found.syncedBytes:logSegment.syncedBytes])})
 	}
 	return nil
 }
@@ -140,5 +153,28 @@ func (r *recovery) copyUnprovenRecords() {
 	for _, record := range slices.SortedFunc(maps.Keys(r.unprovenBodies), compareSequences) {
 		r.log.pending.addCopy(record, r.unprovenBodies[record])
 	}
-	_ = r.log.writePending() // Err reports a failure, and Advance repeats the write.
+	// Err reports a failure, and Advance repeats the write.
+	if r.log.writePending() != nil && r.verifyUnprovenTails() {
+		for _, record := range r.log.writing.records {
+			record.isDurable = true
+		}
+	}
+}
+
+// verifyUnprovenTails reports whether the device has every unproven record. It needs no free space.
+// An earlier process may have confirmed them, since only the next write records a successful sync.
+func (r *recovery) verifyUnprovenTails() bool {
+	files := r.log.config.FS
+	if _, isView := files.(readOnlyFS); isView {
+		return false
+	}
+	for _, tail := range r.unprovenTails {
+		if tail.segment.file.Sync() != nil {
+			return false
+		}
+		if stored, err := files.ReadUncached(tail.segment.name, int(tail.segment.syncedBytes)); err != nil || !bytes.HasSuffix(stored, tail.content) {
+			return false
+		}
+	}
+	return true
 }

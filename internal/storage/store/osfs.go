@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"github.com/kernwick/kernwick/internal/storage/aio"
@@ -159,13 +160,19 @@ func (f *OSFS) Remove(name string) error {
 
 // List implements FS.
 func (f *OSFS) List() ([]string, error) {
-	entries, err := os.ReadDir(f.path)
+	directory, err := os.Open(f.path)
+	if err != nil {
+		return nil, err
+	}
+	defer directory.Close()
+	entries, err := directory.ReadDir(-1) // The sort in os.ReadDir would add 10 KB to a robot's program.
 	var names []string
 	for _, entry := range entries {
 		if entry.Type().IsRegular() {
 			names = append(names, entry.Name())
 		}
 	}
+	slices.Sort(names)
 	return names, err
 }
 

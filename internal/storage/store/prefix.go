@@ -32,6 +32,10 @@ func (p prefixFS) List() ([]string, error) {
 	return names, err
 }
 
+func (p prefixFS) ReadUncached(name string, size int) ([]byte, error) {
+	return p.files.ReadUncached(p.prefix+name, size)
+}
+
 func (p prefixFS) SyncDirectory() error { return p.files.SyncDirectory() }
 
 func (p prefixFS) Close() error { return nil }
