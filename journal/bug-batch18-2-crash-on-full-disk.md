@@ -1,6 +1,15 @@
-# batch18-2: a delivered closure is unreadable after a crash on a full disk (open)
+# batch18-2: a delivered closure was unreadable after a crash on a full disk
 
 - **Found by:** a model tester of the inbox. The second release has it too.
-- **Symptom:** after SIGKILL and a start on a full disk, the closure is unreadable until space is freed. The robot is not ready, and blocks its zone.
-- **Cause:** not traced. Probably the last batch, which has no proof of its sync, is handed over only once it has been copied.
-- **Fix and test:** none yet.
+- **Symptom:** after SIGKILL and a start on a full disk, the closure was unreadable until space was freed.
+- **Cause:** only the next write records that a batch was synced. A start therefore copies the last batch before it trusts it, since a failed sync leaves it in the page cache. A full disk refused that copy.
+- **Fix:** if the copy fails, the start syncs the old segment and reads it with `O_DIRECT`. If the device has the same bytes, the records count as durable. The copy still follows once there is space.
+- **Rejected:** a proof after each sync, which costs a write for each batch and does not survive a power loss. Trusting a second `fsync`, which succeeds on ext4 for data that it has dropped.
+- **Cost:** one sync and one uncached read of a segment for each log, only at a start that cannot write. `OSFS.List` sorts the names itself, which saves `examples/robot` more than the fix adds.
+- **Tests:** `TestDeliveredMessageIsReadableAfterACrashOnAFullDisk`, `TestMessageOfAFailedSyncIsNotConfirmedAfterACrashOnAFullDisk`, `TestReadUncachedReturnsAPrefixOfAnySize`. A real node on a full tmpfs shows the bug before the fix. After it, the closure is readable on tmpfs and on ext4.
+
+## Status
+
+Fixed. The report also said that the robot is not ready. That is equally so after an orderly stop, and intended: each start needs a new zone state, which a full disk cannot confirm.
+
+The batch still waits for its copy where nothing can prove it durable: if the sync fails too, or without direct I/O, as outside Linux or on ext4 with `data=journal` or software encryption.

@@ -29,7 +29,7 @@ func TestReadUncachedReturnsAPrefixOfAnySize(t *testing.T) {
 			t.Errorf("ReadUncached(%d) returned other bytes, with error %v", size, err)
 		}
 	}
-	if _, err := files.ReadUncached("data", len(content) + 1); err == nil {
+	if _, err := files.ReadUncached("data", len(content)+1); err == nil {
 		t.Error("ReadUncached succeeded past the end of the file")
 	}
 }
