@@ -371,6 +371,15 @@ Another model that wrote none of these changes read the changes to existing test
 | Proxies that pass a reading of the ledger's time; two ordered mock gateways; an older call ID †; test fixtures † | Only the setup changed |
 | The stored snapshot, the CBOR schema †, the OpenAPI test † | Only new fields and operations |
 
+## Model review of the checks for batch18-1
+
+The reviewing model wrote neither the checks nor [the fix](bug-batch18-1-copy-keeps-binding.md).
+
+| Check | Change | Verdict |
+|---|---|---|
+| `TestConfirmationOfAStartWithoutAnIDKeepsTheBinding` | It accepts a start without an ID in place of the formerly bound machine. | The old assertion was the bug, and the next test requires its opposite. **Not as strict:** it no longer showed that the address rule survives, and [that had ended](bug-confirm-1-copy-without-id.md). A new test requires it. |
+| `TestConfirmationOfAnEarlierReleaseLeavesTheKeyToNoMachine` | `NoMachineID` replaced the ID 0, which a relay of an earlier release sends. | **Narrower.** It now runs with both. |
+
 ## Not yet reviewed
 
-- `TestConfirmationOfAStartWithoutAnIDKeepsTheBinding` still requires the copy's refusal, but no longer accepts the formerly bound machine, which was [batch18-1](bug-batch18-1-copy-keeps-binding.md).
+- `TestDowngradedRobotRegistersFromItsAddressOrAfterAConfirmation` accepted every machine after `--machine none`, which was [t-clients-1](bug-t-clients-1-confirmation-unbinds-key.md). It now requires their refusal, and the former machine's registration after its confirmation.

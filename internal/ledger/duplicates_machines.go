@@ -31,6 +31,12 @@ type machineBinding struct {
 	PreviousFirstIncarnation receipt.Incarnation `cbor:"5,keyasint,omitempty"`
 }
 
+// identifiedStart is a start that has presented a machine ID.
+type identifiedStart struct {
+	Incarnation receipt.Incarnation `cbor:"1,keyasint"`
+	MachineID   uint64              `cbor:"2,keyasint"`
+}
+
 // beginTransfer admits the machine id instead of the bound one. Its registration completes the transfer.
 func (b *machineBinding) beginTransfer(id uint64) {
 	b.cancelTransfer()
@@ -66,7 +72,11 @@ func (s *memberRegistry) isOtherMachine(request *Register) bool {
 		return false
 	}
 	member, address := &s.members.states[request.Member], cmp.Or(request.Address, request.RelayAddress)
-	return member.Machine.ID != 0 && member.Machine.ID != id && (id != identity.NoMachineID || address.Addr() != member.Address.Addr())
+	if id == identity.NoMachineID {
+		isConfirmed := member.Machine.ID == id && member.Machine.FirstIncarnation == 0
+		return member.Machine.ID != 0 && !isConfirmed && address.Addr() != member.Address.Addr()
+	}
+	return member.Machine.ID != 0 && member.Machine.ID != id
 }
 
 func (s *memberRegistry) newOtherMachineError(request *Register) *Error {
@@ -95,7 +105,10 @@ func (s *memberRegistry) bindMachine(request *Register) {
 	binding := &member.Machine
 	if binding.RefusedIDs = nil; binding.ID == id && binding.FirstIncarnation == 0 {
 		member.confirmCurrentStart()
-		*binding = machineBinding{}
+		*binding = machineBinding{ID: id, FirstIncarnation: member.Incarnation}
+	}
+	if id != identity.NoMachineID {
+		member.Identified = identifiedStart{Incarnation: member.Incarnation, MachineID: id}
 	}
 	if !s.isLiveRobot(request.Member) {
 		*binding = machineBinding{}
@@ -167,8 +180,8 @@ func (s *memberRegistry) confirmOriginal(request *ConfirmOriginal) *Error {
 	case request.MachineID == 0:
 		member.confirmCurrentStart()
 		member.Machine.cancelTransfer()
-		if member.Machine.ID != 0 && member.Capabilities != nil && member.Capabilities.MachineID <= identity.NoMachineID {
-			// A start without an ID does not show whether the binding is its own or the copy's.
+		if member.Machine.ID != 0 && member.Identified != (identifiedStart{Incarnation: member.Incarnation, MachineID: member.Machine.ID}) {
+			// The binding may be the copy's. NoMachineID admits no start that the former ID refused.
 			member.Machine = machineBinding{ID: identity.NoMachineID, FirstIncarnation: member.Incarnation}
 		}
 	case member.Machine.hasRefused(request.MachineID):

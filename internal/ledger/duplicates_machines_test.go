@@ -42,7 +42,10 @@ func TestDowngradedRobotRegistersFromItsAddressOrAfterAConfirmation(t *testing.T
 	c.expectRegistration(identity.NoMachineID, secondAddress, false)
 	c.mustCall(&Request{Operation: &ConfirmOriginal{Name: "s00-robot-0", MachineID: identity.NoMachineID}})
 	c.expectRegistration(identity.NoMachineID, secondAddress, true)
-	c.expectRegistration(identity.NoMachineID, firstAddress, true)
+	c.expectRegistration(identity.NoMachineID, secondAddress, true)
+	c.expectRegistration(identity.NoMachineID, firstAddress, false)
+	c.expectRegistration(10, firstAddress, false)
+	c.mustCall(&Request{Operation: &ConfirmOriginal{Name: "s00-robot-0", MachineID: 10}})
 	c.expectRegistration(10, firstAddress, true)
 }
 
@@ -84,12 +87,38 @@ func TestConfirmationOfAStartCancelsThatOfAMachineThatHasNotRegistered(t *testin
 }
 
 func TestConfirmationOfAnEarlierReleaseLeavesTheKeyToNoMachine(t *testing.T) {
+	// A relay of an earlier release drops the ID, and the others replace a missing one.
+	for _, machineID := range []uint64{0, identity.NoMachineID} {
+		c := newTestCluster(t, Limits{})
+		c.expectRegistration(20, firstAddress, true)
+		c.expectRegistration(machineID, firstAddress, true)
+		c.confirmLatestStart()
+		c.expectRegistration(20, secondAddress, false)
+		c.expectRegistration(10, firstAddress, false)
+		c.mustCall(&Request{Operation: &ConfirmOriginal{Name: "s00-robot-0", MachineID: 10}})
+		c.expectRegistration(10, firstAddress, true)
+	}
+}
+
+func TestConfirmationOfAStartWithoutAnIDAdmitsNoCopyWithoutAnID(t *testing.T) {
 	c := newTestCluster(t, Limits{})
-	c.expectRegistration(20, firstAddress, true)
-	c.expectRegistration(identity.NoMachineID, firstAddress, true)
-	c.confirmLatestStart()
-	c.expectRegistration(20, secondAddress, false)
-	c.expectRegistration(10, firstAddress, false)
-	c.mustCall(&Request{Operation: &ConfirmOriginal{Name: "s00-robot-0", MachineID: 10}})
 	c.expectRegistration(10, firstAddress, true)
+	c.expectRegistration(identity.NoMachineID, firstAddress, true)
+	c.expectRegistration(identity.NoMachineID, secondAddress, false)
+	c.confirmLatestStart()
+	c.expectRegistration(identity.NoMachineID, secondAddress, false)
+	c.expectRegistration(identity.NoMachineID, firstAddress, true)
+	c.expectRegistration(identity.NoMachineID, secondAddress, false)
+	c.mustCall(&Request{Operation: &ConfirmOriginal{Name: "s00-robot-0", MachineID: identity.NoMachineID}})
+	c.expectRegistration(identity.NoMachineID, secondAddress, true)
+}
+
+func TestSnapshotKeepsABindingThatIsBeingTransferred(t *testing.T) {
+	f := newFixture(t)
+	expected := machineBinding{ID: 10, FirstIncarnation: 1}
+	f.members.states[robot0].Machine = expected
+	f.members.states[robot0].Machine.beginTransfer(20)
+	f.restoreFromSnapshot()
+	f.members.states[robot0].Machine.cancelTransfer()
+	expectEqual(t, "binding", expected, f.members.states[robot0].Machine)
 }

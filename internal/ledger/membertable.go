@@ -68,6 +68,8 @@ type memberState struct {
 	HasUnrevisedStart bool `cbor:"74,keyasint,omitempty"`
 	// Machine is zero unless the member is a robot that has registered with a machine ID.
 	Machine machineBinding `cbor:"71,keyasint,omitzero"`
+	// Identified is the last start with a machine ID. Capabilities can belong to another start than Incarnation, such as an ended copy.
+	Identified identifiedStart `cbor:"81,keyasint,omitzero"`
 	// Withdrawals has the entry numbers of the closures that the start Incarnation has refused. It is immutable.
 	Withdrawals []uint64 `cbor:"19,keyasint,omitempty"`
 	// HasRoamed means that the start Incarnation was heard from another address than Address, which a copy may then have.
