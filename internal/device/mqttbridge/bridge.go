@@ -98,6 +98,9 @@ func (s *session) runUntilFailure(ctx context.Context) error {
 	if err := s.connectToBroker(ctx, "kernwick-"+health.Name, cancel); err != nil {
 		return fmt.Errorf("broker %s: %w", s.config.BrokerAddress, err)
 	}
+	if s.config.CommitMode == CommitOnAck {
+		s.resumeZoneAcks(ctx, "kernwick-"+health.Name+"/zones", cancel)
+	}
 	s.config.Logger.Info("the bridge is connected", "broker", s.config.BrokerAddress, "status_topic", s.topics.status, "commit", s.config.CommitMode)
 	var group sync.WaitGroup
 	group.Go(func() { cancel(s.publishStatuses(ctx)) })
@@ -109,35 +112,48 @@ func (s *session) runUntilFailure(ctx context.Context) error {
 	return context.Cause(ctx)
 }
 
-// connectToBroker opens a connection that lasts until ctx ends. It ends without a DISCONNECT, so the broker always publishes the will.
-func (s *session) connectToBroker(ctx context.Context, clientID string, fail func(error)) error {
+// connectToBroker opens the session's main connection. It ends without a DISCONNECT, so the broker always publishes the will.
+func (s *session) connectToBroker(ctx context.Context, clientID string, fail func(error)) (err error) {
+	var answer *paho.Connack
+	s.broker, answer, err = s.dialBroker(ctx, &paho.Connect{
+		ClientID: clientID, CleanStart: true,
+		WillMessage: &paho.WillMessage{Topic: s.topics.status, QoS: 1, Retain: true, Payload: disconnectedStatus},
+	}, s.handlePublication, fail)
+	if err == nil && answer.Properties != nil && answer.Properties.MaximumPacketSize != nil {
+		s.maxPacketBytes = int64(*answer.Properties.MaximumPacketSize)
+	}
+	if err == nil && s.config.CommitMode == CommitOnAck {
+		err = s.subscribeToAcks(ctx, s.broker)
+	}
+	return err
+}
+
+// dialBroker adds the credentials and the keep-alive to request, and opens a connection that lasts until ctx ends.
+func (s *session) dialBroker(ctx context.Context, request *paho.Connect, handle func(paho.PublishReceived) (bool, error), fail func(error)) (*paho.Client, *paho.Connack, error) {
 	connection, err := new(net.Dialer).DialContext(ctx, "tcp", s.config.BrokerAddress)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	context.AfterFunc(ctx, func() { _ = connection.Close() })
-	s.broker = paho.NewClient(paho.ClientConfig{
+	broker := paho.NewClient(paho.ClientConfig{
 		Conn:              packets.NewThreadSafeConn(connection),
-		OnPublishReceived: []func(paho.PublishReceived) (bool, error){s.handlePublication},
+		OnPublishReceived: []func(paho.PublishReceived) (bool, error){handle},
 		OnClientError:     func(err error) { fail(fmt.Errorf("broker %s: %w", s.config.BrokerAddress, err)) },
 		OnServerDisconnect: func(disconnect *paho.Disconnect) {
 			fail(fmt.Errorf("broker %s disconnected with reason code %#x", s.config.BrokerAddress, disconnect.ReasonCode))
 		},
 	})
-	answer, err := s.broker.Connect(ctx, &paho.Connect{
-		ClientID: clientID, CleanStart: true, KeepAlive: keepAliveSeconds,
-		WillMessage: &paho.WillMessage{Topic: s.topics.status, QoS: 1, Retain: true, Payload: disconnectedStatus},
-		Username:    s.config.Username, UsernameFlag: s.config.Username != "",
-		Password: []byte(s.config.Password), PasswordFlag: s.config.Password != "",
-	})
+	request.KeepAlive = keepAliveSeconds
+	request.Username, request.UsernameFlag = s.config.Username, s.config.Username != ""
+	request.Password, request.PasswordFlag = []byte(s.config.Password), s.config.Password != ""
+	answer, err := broker.Connect(ctx, request)
 	if err != nil && answer != nil {
-		return fmt.Errorf("connection refused: %s", (&packets.Connack{ReasonCode: answer.ReasonCode}).Reason())
+		err = fmt.Errorf("connection refused: %s", (&packets.Connack{ReasonCode: answer.ReasonCode}).Reason())
 	}
-	if err == nil && answer.Properties != nil && answer.Properties.MaximumPacketSize != nil {
-		s.maxPacketBytes = int64(*answer.Properties.MaximumPacketSize)
-	}
-	if err == nil && s.config.CommitMode == CommitOnAck {
-		_, err = s.broker.Subscribe(ctx, &paho.Subscribe{Subscriptions: []paho.SubscribeOptions{{Topic: s.topics.ack, QoS: 1, NoLocal: true}}})
-	}
+	return broker, answer, err
+}
+
+func (s *session) subscribeToAcks(ctx context.Context, broker *paho.Client) error {
+	_, err := broker.Subscribe(ctx, &paho.Subscribe{Subscriptions: []paho.SubscribeOptions{{Topic: s.topics.ack, QoS: 1, NoLocal: true}}})
 	return err
 }

@@ -157,8 +157,12 @@ func (s *session) waitForAck(ctx context.Context, expected kernwick.ID) (isAckno
 	}
 }
 
+func parseAck(delivery paho.PublishReceived) (kernwick.ID, error) {
+	return kernwick.ParseID(strings.TrimSpace(string(delivery.Packet.Payload)))
+}
+
 func (s *session) handleAck(delivery paho.PublishReceived) (isHandled bool, err error) {
-	id, err := kernwick.ParseID(strings.TrimSpace(string(delivery.Packet.Payload)))
+	id, err := parseAck(delivery)
 	if err != nil {
 		s.config.Logger.Warn("the payload of an acknowledgement must be an entry's id", "topic", s.topics.ack, "payload_bytes", len(delivery.Packet.Payload))
 		return true, nil

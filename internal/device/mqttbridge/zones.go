@@ -3,7 +3,11 @@ package mqttbridge
 import (
 	"context"
 	"encoding/json"
+	"math"
+	"sync/atomic"
 	"time"
+
+	"github.com/eclipse/paho.golang/paho"
 
 	"github.com/kernwick/kernwick"
 	"github.com/kernwick/kernwick/internal/device/local"
@@ -66,9 +70,41 @@ func (s *session) forwardZoneAcks(ctx context.Context) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		case id := <-s.zoneAcks:
-			if err := s.node.AcknowledgeZones(ctx, id); err != nil && ctx.Err() == nil {
-				s.config.Logger.Warn("the node did not accept the acknowledgement of a zone state", "id", id, "error", err)
-			}
+			s.forwardZoneAck(ctx, id)
 		}
+	}
+}
+
+func (s *session) forwardZoneAck(ctx context.Context, id kernwick.ID) {
+	if err := s.node.AcknowledgeZones(ctx, id); err != nil && ctx.Err() == nil {
+		s.config.Logger.Warn("the node did not accept the acknowledgement of a zone state", "id", id, "error", err)
+	}
+}
+
+// resumeZoneAcks opens a second connection, whose MQTT session outlasts it. A consumer acknowledges a zone state only once,
+// so the broker must queue that while the bridge is away. The main connection starts clean: an acknowledgement of an entry
+// is valid only for the publication that it answers. The node rejects that of a state from before its start.
+// A broker that refuses the connection costs only the queue.
+func (s *session) resumeZoneAcks(ctx context.Context, clientID string, fail func(error)) {
+	// The client acknowledges a delivery to the broker after this function has returned.
+	forward := func(delivery paho.PublishReceived) (bool, error) {
+		if id, err := parseAck(delivery); err == nil && delivery.Packet.Topic == s.topics.ack && isZoneState(id) {
+			s.forwardZoneAck(ctx, id)
+		}
+		return true, nil
+	}
+	var isSubscribed atomic.Bool
+	request := &paho.Connect{ClientID: clientID, Properties: &paho.ConnectProperties{SessionExpiryInterval: new(uint32(math.MaxUint32))}}
+	broker, _, err := s.dialBroker(ctx, request, forward, func(err error) {
+		if isSubscribed.Load() {
+			fail(err)
+		}
+	})
+	if err == nil {
+		err = s.subscribeToAcks(ctx, broker)
+	}
+	isSubscribed.Store(err == nil)
+	if err != nil && ctx.Err() == nil {
+		s.config.Logger.Warn("the broker will not queue acknowledgements of zone states while the bridge is away", "client_id", clientID, "error", err)
 	}
 }

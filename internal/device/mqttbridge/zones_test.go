@@ -58,3 +58,22 @@ func TestRebootedRobotLearnsAndAcknowledgesAStandingClosure(t *testing.T) {
 	f.stopNode()
 	f.WaitUntil("the zone state has lapsed", func() bool { return !robot.latestZones.Load().isValid(t) })
 }
+
+func TestZoneStateThatIsAcknowledgedWhileTheBridgeIsAwayIsApplied(t *testing.T) {
+	t.Parallel()
+	f := startDevice(t, fleettest.StartRobotWith(t, "{zone_state: true}"), CommitOnAck)
+	gateways, _ := f.ServeAPI()
+	robot, stopBridge := f.connectConsumer("kernwick/device/zones"), f.startBridge()
+	robot.waitForZones()
+	_, err := gateways.CloseZone(f.Context, client.Closure{Site: "s00", Zone: fleettest.Zone, Holder: "door"})
+	fleettest.RequireSuccess(t, err)
+	closedState := robot.waitForZones(fleettest.Zone).ID
+	stopBridge()
+	robot.sendAck(closedState.String())
+	f.startBridge()
+	f.WaitUntil("the closure is applied", func() bool {
+		clearance, err := gateways.GetZoneClearance(f.Context, "s00", fleettest.Zone, client.LevelApplied)
+		fleettest.RequireSuccess(t, err)
+		return clearance.Clear
+	})
+}
