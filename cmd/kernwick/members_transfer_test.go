@@ -72,6 +72,22 @@ func TestTransferKeepsTheSettingsOfADeviceWithItsOwnKey(t *testing.T) {
 	}
 }
 
+func TestTransferKeepsTheMachineIDFile(t *testing.T) {
+	const name, machineIDPath = "s00-robot-0001", "/sys/class/net/eth0/address"
+	o := startOperator(t)
+	o.StopNode(name)
+	configPath := fleet.GetConfigPath(o.Directory, name)
+	text, err := os.ReadFile(configPath)
+	o.requireNoError(err)
+	o.requireNoError(os.WriteFile(configPath, append(text, "machine_id_file: "+machineIDPath+"\n"...), 0o600))
+	o.runCommand("members transfer "+name+" --site s01 --off-site --dir "+o.Directory, 0)
+	after, err := config.LoadSettings(configPath)
+	o.requireNoError(err)
+	if after.MachineIDPath != machineIDPath {
+		t.Errorf("machine_id_file is %q, expected %q", after.MachineIDPath, machineIDPath)
+	}
+}
+
 func TestRetiredRobotBlocksNoZoneAndIsTransferredOnlyByItsQualifiedName(t *testing.T) {
 	const name = "s00-robot-0001"
 	o := startOperator(t)

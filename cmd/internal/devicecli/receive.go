@@ -153,15 +153,15 @@ func (r *receiver) writeEntries(ctx context.Context, owner string, committedCurs
 	return cmp.Or(directory.CopyEntries(ctx, source, r.options), directory.Close(), errCountReached)
 }
 
-func (r *receiver) printEntry(entry kernwick.Entry, path string) (err error) {
-	switch gap := entry.Gap; {
+func (r *receiver) printEntry(entry local.Description, path string) (err error) {
+	switch {
 	case r.isJSON:
 		err = json.NewEncoder(r.output).Encode(struct {
 			local.Description
 			Path string `json:"path"`
-		}{local.Describe(entry), path})
-	case gap != nil:
-		_, err = fmt.Fprintf(r.output, "%s: gap: messages %d to %d of %s will not arrive (%s)\n", path, gap.FirstSequence, gap.LastSequence, gap.Sender, gap.Reason)
+		}{entry, path})
+	case entry.Gap:
+		_, err = fmt.Fprintf(r.output, "%s: gap: messages %d to %d of %s will not arrive (%s)\n", path, entry.FirstSequence, entry.LastSequence, entry.Sender, entry.Reason)
 	default:
 		_, err = fmt.Fprintln(r.output, path)
 	}

@@ -1,14 +1,17 @@
 package spool
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
 
 	"github.com/kernwick/kernwick"
+	"github.com/kernwick/kernwick/internal/device/local"
 )
 
 // maxBatchLength bounds the entries of one batch, and those that wait for the next. Each has an open file.
+// It must fit the byte with which reportsFileName counts.
 const maxBatchLength = 128
 
 // Source is an inbox, in this process or behind a socket.
@@ -25,8 +28,8 @@ type CopyOptions struct {
 	// An entry waits until Interval has passed since the last batch. A safety message or a gap notice waits only for SafetyInterval.
 	// That is 0 by default, because it delays closures. One second halves the flash writes of a robot that can afford it (journal/file-batches.md).
 	Interval, SafetyInterval time.Duration
-	// ReportFile is called for each visible file. The payload of entry has been read.
-	ReportFile func(entry kernwick.Entry, path string) error
+	// ReportFile is called for each visible file. The next run makes a call that failed or that a crash prevented.
+	ReportFile func(entry local.Description, path string) error
 }
 
 func (o *CopyOptions) getInterval(entry kernwick.Entry) time.Duration {
@@ -39,6 +42,9 @@ func (o *CopyOptions) getInterval(entry kernwick.Entry) time.Duration {
 // CopyEntries writes the entries of source, and commits them there. It returns nil after
 // options.MaxCount entries. After an error, the Spool must be opened again.
 func (s *Spool) CopyEntries(ctx context.Context, source Source, options CopyOptions) error {
+	if err := s.resumeReports(&options); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	next, err := source.Subscribe(ctx, s.Cursor())
@@ -89,13 +95,13 @@ func (s *Spool) commitBatches(stagedEntries <-chan stagedEntry, source Source, o
 			return nil
 		}
 		lastBatchAt = time.Now()
+		// A full disk that takes no reports must not keep back files that it has taken.
+		reports, storeErr := s.storeReports(batch)
 		if err := s.commitBatch(batch); err != nil {
 			return err
 		}
-		for _, written := range batch {
-			if err := options.ReportFile(written.Entry, s.getVisiblePath(written.name)); err != nil {
-				return err
-			}
+		if err := cmp.Or(s.reportFiles(reports, 0, options), storeErr); err != nil {
+			return err
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick"
+	"github.com/kernwick/kernwick/internal/device/local"
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
 )
 
@@ -65,13 +66,13 @@ func TestCopyResumesAfterAnErrorWithEachFileOnce(t *testing.T) {
 		},
 	}
 	spool := openSpool(t, directory)
-	err := spool.CopyEntries(t.Context(), source, CopyOptions{ReportFile: func(kernwick.Entry, string) error { return errReport }})
+	err := spool.CopyEntries(t.Context(), source, CopyOptions{ReportFile: func(local.Description, string) error { return errReport }})
 	if !errors.Is(err, errReport) {
 		t.Fatalf("CopyEntries returned %v, expected %v", err, errReport)
 	}
 	fleettest.RequireSuccess(t, spool.Close())
 
-	options := CopyOptions{MaxCount: uint(entryCount - countFiles()), Interval: time.Hour, ReportFile: func(kernwick.Entry, string) error { return nil }}
+	options := CopyOptions{MaxCount: uint(entryCount - countFiles()), Interval: time.Hour, ReportFile: func(local.Description, string) error { return nil }}
 	fleettest.RequireSuccess(t, openSpool(t, directory).CopyEntries(t.Context(), source, options))
 	if committedCount != entryCount {
 		t.Errorf("%d entries are committed, expected %d", committedCount, entryCount)

@@ -127,6 +127,7 @@ func (i *Issuer) Configure(member *Member) *config.Node {
 		DataDirectory:  cmp.Or(member.DataDirectory, config.DataDirectoryName),
 		Socket:         cmp.Or(member.Socket, config.SocketName),
 		SocketDecoders: member.SocketDecoders,
+		MachineIDPath:  member.MachineIDPath,
 		Capabilities:   member.Capabilities,
 		Credentials: identity.Credentials{
 			Certificate: i.Authority.SignCertificate(site, member.Index, i.GetNotAfter(member.Site)),

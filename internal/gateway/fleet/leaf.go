@@ -36,6 +36,7 @@ func LoadLeaf(directory string, leaf roster.LocatedMember, rosters []*roster.Ros
 	member.Capabilities, member.SocketDecoders, member.Listen = settings.Capabilities, settings.SocketDecoders, settings.Listen
 	nodeDirectory, err := filepath.Abs(GetNodeDirectory(directory, leaf.Name))
 	member.DataDirectory, member.Socket = makeRelative(nodeDirectory, settings.DataDirectory), makeRelative(nodeDirectory, settings.Socket)
+	member.MachineIDPath = makeRelative(nodeDirectory, settings.MachineIDPath)
 	return member, err
 }
 

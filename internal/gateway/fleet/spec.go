@@ -65,6 +65,8 @@ type Node struct {
 	APIHosts []string
 	// SocketDecoders is config.Node.SocketDecoders.
 	SocketDecoders []string
+	// MachineIDPath is config.Node.MachineIDPath.
+	MachineIDPath string
 	// DataDirectory is "data" by default. A relative path starts at the node's directory.
 	DataDirectory string
 	// Socket is config.SocketName by default.

@@ -1,0 +1,10 @@
+# t-clients-3: a restart of the MQTT bridge lost the acknowledgement of a zone state
+
+- **Found by:** a model tester of the connectors. The second release has it too.
+- **Symptom:** the consumer acknowledged a closure once, as the guide says, while the bridge restarted. The zone stayed `not_applied` until some zone changed.
+- **Cause:** the bridge starts a clean MQTT session, so the broker dropped the acknowledgement. An entry is repeated until it is acknowledged, but a repeated state asks for nothing.
+- **Fix:** a second connection with a persistent session takes the acknowledgements of zone states, and confirms one to the broker only after the node has it. The node rejects one for a state from before its start.
+- **Rejected:** making the main session persistent, which would deliver old acknowledgements of gap notices; a field that asks for a repetition, which no existing consumer reads.
+- **Cost:** one more connection to the broker. It queues the acknowledgements of entries too while the bridge is away, and the bridge ignores those.
+- **Limit:** a broker that itself loses an acknowledgement looks like a consumer that sent none. The consumer sees that broker's restart, and the guide tells it to repeat.
+- **Test:** `TestZoneStateThatIsAcknowledgedWhileTheBridgeIsAwayIsApplied`. The tester's script passes.
