@@ -4,17 +4,24 @@ import (
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/model/feed"
+	"github.com/kernwick/kernwick/internal/model/memberset"
 )
 
 // expireDueArchived expires whole pages until it has exceeded maxExpiriesPerCommand.
-func (s *messageStore) expireDueArchived() {
+func (s *messageStore) expireDueArchived(restarted memberset.Set) {
 	if s.archive.nextExpiry > s.Stamp.Lower {
 		return
 	}
 	count := 0
 	for _, page := range s.archive.pages {
 		if page.nextExpiry <= s.Stamp.Lower && count < maxExpiriesPerCommand {
-			count += s.expireInPage(page, func(m *archivedMessage) bool { return m.expiresAt <= s.Stamp.Lower })
+			s.expireInPage(page, func(m *archivedMessage) bool {
+				if m.expiresAt > s.Stamp.Lower {
+					return false
+				}
+				count++
+				return !s.postponeArchivedExpiry(m, restarted)
+			})
 		}
 	}
 	s.archive.updateDeadlines()
@@ -25,16 +32,14 @@ func (s *messageStore) expireArchivedNumber(number uint64) {
 	s.archive.updateDeadlines()
 }
 
-func (s *messageStore) expireInPage(page *archivePage, isSelected func(*archivedMessage) bool) (count int) {
+func (s *messageStore) expireInPage(page *archivePage, isSelected func(*archivedMessage) bool) {
 	messages := s.archive.loadPage(page)
 	for _, m := range messages {
 		if !m.isExpired && isSelected(m) {
 			s.expireArchived(s.senders[m.header.Sender], m)
-			count++
 		}
 	}
 	s.archive.storePage(page, messages)
-	return count
 }
 
 // expireArchived is expireMessage for an archived message. The runs of retained messages keep their range, which no longer describes it.

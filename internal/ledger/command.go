@@ -140,8 +140,11 @@ func (s *state) applyCommand(c *command) (outcome result) {
 		s.endLostResolutions()
 	}
 	s.publishZones()
-	s.expireDueArchived()
-	s.expireDueMessages()
+	if s.getNextExpiry() <= s.Stamp.Lower {
+		restarted := s.selectRestartedMembers()
+		s.expireDueArchived(restarted)
+		s.expireDueMessages(restarted)
+	}
 	s.purgeMessages(c.PurgeBefore)
 	return outcome
 }

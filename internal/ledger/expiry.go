@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/model/feed"
+	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
@@ -64,12 +65,16 @@ func (s *recentMessages) startRetention(number uint64) {
 	s.StartedThrough = min(number, s.LastNumber)
 }
 
-func (s *messageStore) expireDueMessages() {
+func (s *messageStore) expireDueMessages(restarted memberset.Set) {
 	for range maxExpiriesPerCommand {
 		if len(s.recent.expiries) == 0 || s.recent.expiries[0].progress.expiresAt > s.Stamp.Lower {
 			return
 		}
-		s.expireMessage(s.recent.expiries[0])
+		if due := s.recent.expiries[0]; s.postponeExpiry(due, restarted) {
+			heap.Fix(&s.recent.expiries, 0)
+		} else {
+			s.expireMessage(due)
+		}
 	}
 }
 
