@@ -2,6 +2,7 @@ package relay
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -102,22 +103,52 @@ func TestGapAfterALostEpochCoversTheReusedSequences(t *testing.T) {
 	f.expectSent("bulk expired 3-4 after 3")
 }
 
-func TestGapAfterManyColdStartsCoversNoHandledMessage(t *testing.T) {
-	const lastSequence = 42
+// newPurgedEpochsFixture has purged sequences 1 and 2 of epoch 1, and each further one through lastSequence in an epoch of its own.
+func newPurgedEpochsFixture(t *testing.T, lastSequence, epochDistance uint64) *fixture {
 	f, targets := newFixture(t), memberset.Of(testMember)
 	f.publishClosures(testMember, testMember)
 	f.expire(1, 2)
 	for sequence := uint64(3); sequence <= lastSequence; sequence++ {
 		header := message.Header{ID: newID(sequence), Priority: message.Safety, Digest: message.ComputeDigest(nil)}
-		header.ID.Serial.Epoch = message.Epoch(sequence * coldStartEpoch)
+		header.ID.Serial.Epoch = message.Epoch(sequence * epochDistance)
 		f.positions = append(f.positions, f.feed.Head()+1)
 		f.appendRecord(&feed.Record{Header: feed.NewHeader(&header), Audience: &feed.Audience{Targets: targets, Required: targets}}, nil)
 		f.expire(int(sequence))
 		f.purge()
 	}
+	return f
+}
+
+func listSingleGaps(first, last int) (gaps []string) {
+	for sequence := first; sequence <= last; sequence++ {
+		gaps = append(gaps, fmt.Sprintf("bulk expired %d-%d after %d", sequence, sequence, sequence-1))
+	}
+	return gaps
+}
+
+func TestGapAfterManyColdStartsCoversNoHandledMessage(t *testing.T) {
+	f := newPurgedEpochsFixture(t, 42, coldStartEpoch)
 	f.attachAt(1, 2)
 	f.confirm(1, 2)
-	if sent := f.takeSent(); len(sent) != 17 || sent[0] != "bulk expired 3-26 after 2" {
-		t.Errorf("sent %q, expected a gap from sequence 3, and one for each of the last 16 generations", sent)
-	}
+	f.expectSent(listSingleGaps(3, 42)...)
+}
+
+// The device trims only a gap that ends in an epoch which continues that of its application's cursor.
+func TestGapOfAWipedDeviceIsSplitAtEveryColdStart(t *testing.T) {
+	f := newPurgedEpochsFixture(t, 42, coldStartEpoch)
+	f.attach(0)
+	f.expectSent(append([]string{"bulk expired 1-2 after 0"}, listSingleGaps(3, 42)...)...)
+}
+
+func TestGapAfterManyElectionsCoversNoHandledMessage(t *testing.T) {
+	f := newPurgedEpochsFixture(t, 30, 100)
+	f.attachAt(1, 2)
+	f.confirm(1, 2)
+	f.expectSent("bulk expired 3-10 after 2", "bulk expired 11-20 after 10", "bulk expired 21-30 after 20")
+}
+
+func TestGapOfAWipedDeviceIsSplitAtEachBlockOfElections(t *testing.T) {
+	f := newPurgedEpochsFixture(t, 30, 100)
+	f.attach(0)
+	f.expectSent("bulk expired 1-10 after 0", "bulk expired 11-20 after 10", "bulk expired 21-30 after 20")
 }

@@ -75,16 +75,16 @@ func (d *divergence) hasGap(c *cursor) bool {
 	return found
 }
 
-// findGenerationEnd returns the last purged message of the first generation in (sent, last], or last if that is its own.
-// A gap ends there, because a device cannot tell whether a later generation continues the sequences of its application's cursor.
+// findGenerationEnd returns the last purged message of the first block of epochs in (sent, last], or last if that is its own.
+// A gap ends there, because a device cannot tell whether a later block continues the sequences of its application's cursor.
 func (c *cursor) findGenerationEnd(last message.Serial) message.Serial {
 	end := last
-	for _, tombstone := range c.stream.origin.feed.Base.ListRecentTombstones(c.sender) {
+	for _, tombstone := range c.stream.origin.feed.Base.ListTombstones(c.sender) {
 		serial := tombstone.Serial
-		if !serial.After(c.sent) || serial.After(last) || last.Epoch.Continues(serial.Epoch) {
+		if !serial.After(c.sent) || serial.After(last) || last.Epoch.IsInBlockOf(serial.Epoch) {
 			continue
 		}
-		if isSameGeneration := serial.Epoch.Continues(end.Epoch) || end.Epoch.Continues(serial.Epoch); isSameGeneration == serial.After(end) {
+		if serial.Epoch.IsInBlockOf(end.Epoch) == serial.After(end) {
 			end = serial
 		}
 	}

@@ -11,6 +11,7 @@ import (
 // A generation is a range of epochs that only elections separate. A tombstone without members is a generation end:
 // the last purged message of a sender in a generation, after later messages have replaced its tombstones.
 // It distinguishes a device whose position was purged from one whose position the ledger has lost.
+// Epoch.Continues has a limited reach, so a generation has one end for each block of epochs.
 
 // maxGenerationEndCount bounds the generation ends of one sender that each purge copies. Base.earlierEnds has the others.
 const maxGenerationEndCount = 16
@@ -18,6 +19,15 @@ const maxGenerationEndCount = 16
 // isInHistoryOf reports whether serial is at or before later, in the same generation.
 func isInHistoryOf(serial, later message.Serial) bool {
 	return later.Epoch.Continues(serial.Epoch) && serial.Sequence <= later.Sequence
+}
+
+// subsumesSerial reports whether later proves the history of every position that serial proves.
+func subsumesSerial(later, serial message.Serial) bool {
+	return isInHistoryOf(serial, later) && later.Epoch.IsInBlockOf(serial.Epoch)
+}
+
+func hasSubsumingTombstone(tombstones []LastSerial, serial message.Serial) bool {
+	return slices.ContainsFunc(tombstones, func(tombstone LastSerial) bool { return subsumesSerial(tombstone.Serial, serial) })
 }
 
 func isGenerationEnd(tombstone LastSerial) bool { return tombstone.Members.IsEmpty() }
@@ -34,15 +44,6 @@ func includesSerial(tombstones []LastSerial, serial message.Serial) bool {
 // ListTombstones returns the tombstones of sender, and then all its generation ends in descending order.
 func (b *Base) ListTombstones(sender message.Sender) []LastSerial {
 	return append(slices.Clip(b.Tombstones[sender]), b.earlierEnds[sender]...)
-}
-
-// ListRecentTombstones is ListTombstones with at most maxGenerationEndCount generation ends.
-func (b *Base) ListRecentTombstones(sender message.Sender) []LastSerial {
-	tombstones := b.Tombstones[sender]
-	if first := slices.IndexFunc(tombstones, isGenerationEnd); first >= 0 {
-		return tombstones[:min(len(tombstones), first+maxGenerationEndCount)]
-	}
-	return tombstones
 }
 
 // mergeTombstones returns ListTombstones of each sender.
@@ -72,7 +73,7 @@ func (b *Base) addTombstone(id message.ID, targets memberset.Set) {
 	}
 	serials := []message.Serial{id.Serial}
 	for _, tombstone := range b.Tombstones[id.Sender] {
-		if tombstone.Members.IsSubsetOf(targets) && !isInHistoryOf(tombstone.Serial, id.Serial) {
+		if tombstone.Members.IsSubsetOf(targets) && !subsumesSerial(id.Serial, tombstone.Serial) {
 			serials = append(serials, tombstone.Serial)
 		}
 	}
@@ -81,7 +82,7 @@ func (b *Base) addTombstone(id message.ID, targets memberset.Set) {
 	slices.SortFunc(serials, message.Serial.Compare)
 	var ends []LastSerial
 	for _, serial := range slices.Backward(serials) {
-		if !includesSerial(b.Tombstones[id.Sender], serial) && !includesSerial(ends[max(0, len(ends)-1):], serial) {
+		if !hasSubsumingTombstone(b.Tombstones[id.Sender], serial) && !hasSubsumingTombstone(ends[max(0, len(ends)-1):], serial) {
 			ends = append(ends, LastSerial{Serial: serial})
 		}
 	}

@@ -56,8 +56,27 @@ func TestGenerationEndsDoNotDependOnWhenTheBaseWasDecoded(t *testing.T) {
 			reader := codec.NewReader(encoded)
 			decoded = ReadBase(&reader)
 		}
-		if electionCount == 1 && slices.ContainsFunc(purged, func(serial message.Serial) bool { return !continuous.IsInHistory(sender, serial) }) {
+		if slices.ContainsFunc(purged, func(serial message.Serial) bool { return !continuous.IsInHistory(sender, serial) }) {
 			t.Errorf("seed %d: a purged serial is not in the history", seed)
 		}
+	}
+}
+
+func TestEveryPurgedSerialStaysInTheHistoryOfALongGeneration(t *testing.T) {
+	const sender, firstEpoch, electionCount = "s00/closures", 1<<17 + 500, 5000
+	getSerial := func(election uint64) message.Serial {
+		return message.Serial{Epoch: message.Epoch(firstEpoch + election), Sequence: election + 1}
+	}
+	var base Base
+	for election := range uint64(electionCount) {
+		base.addTombstone(message.ID{Sender: sender, Serial: getSerial(election)}, memberset.Of(1))
+	}
+	for election := range uint64(electionCount) {
+		if serial := getSerial(election); !base.IsInHistory(sender, serial) {
+			t.Fatalf("IsInHistory(%v) = false", serial)
+		}
+	}
+	if count := len(base.ListTombstones(sender)); count != 6 {
+		t.Errorf("the base has %d tombstones, expected one for each of the 6 blocks of epochs", count)
 	}
 }
