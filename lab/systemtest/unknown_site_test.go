@@ -90,6 +90,29 @@ func TestFallbackOfADeviceFailsNoMessageOfTheOnlySite(t *testing.T) {
 	}
 }
 
+// The robot has no stored relay list, and attaches long after a loss that nothing has revealed.
+func TestIssuedFallbackOfALateDeviceRevealsAnAddedSite(t *testing.T) {
+	t.Parallel()
+	hasOldRosters := false
+	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3, robot: 1}", defaultSite}, configure: func(config *engine.Config, _ *fleet.Authority) {
+		config.HasIssuedFallback = len(config.Relays) > 0
+		if hasOldRosters {
+			config.Rosters = slices.DeleteFunc(slices.Clone(config.Rosters), func(site *roster.Roster) bool { return site.Site != "s00" })
+		}
+	}})
+	hasOldRosters = true
+	f.cutPaths(f.listNodes("s00"), f.listNodes("s01"))
+	startRobot := f.injectFault(scenario.ActionWipe, robot1)
+	f.injectFault(scenario.ActionWipe, f.listNodes("s00-gateway")...)()
+	f.Run(settleTimeout)
+	id := f.publishMessage(ledger.Publish{To: "class=robot"})
+	startRobot()
+	f.Run(settleTimeout)
+	if status := f.getStatus(id); status.Cause != ledger.FailureRosterOutdated {
+		t.Errorf("message %s is %s with cause %q, expected roster_outdated", id, status.Outcome, status.Cause)
+	}
+}
+
 func TestSiteWithoutAWitnessDoesNotCompleteWithoutAnAddedSite(t *testing.T) {
 	t.Parallel()
 	f := startFleetWithAddedSite(t, defaultSite, defaultSite)

@@ -52,6 +52,30 @@ func TestMinimalFileTakesDefaults(t *testing.T) {
 	}
 }
 
+func TestOnlyAFallbackFromWriteCountsAsIssued(t *testing.T) {
+	source, err := Load(writeNode(t, identity.Leaf, strings.Replace(leafText, "}]", "}, {name: remote, address: 127.0.0.1:7401, weight: 0}]", 1)))
+	if err != nil || source.HasIssuedFallback {
+		t.Fatalf("a file without the comment gives %+v, %v", source, err)
+	}
+	directory := t.TempDir()
+	if err := Write(directory, source); err != nil {
+		t.Fatal(err)
+	}
+	text, err := os.ReadFile(filepath.Join(directory, FileName))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, test := range []struct {
+		original, replacement string
+		isIssued              bool
+	}{{"", "", true}, {"name: remote", "name: mistyped", false}, {"weight: 0", "weight: 1", false}, {"issued n ", "issued other ", false}} {
+		node, err := Load(writeNode(t, identity.Leaf, strings.Replace(string(text), test.original, test.replacement, 1)))
+		if err != nil || node.HasIssuedFallback != test.isIssued {
+			t.Errorf("with %q for %q, Load gives %+v, %v", test.replacement, test.original, node, err)
+		}
+	}
+}
+
 func TestErrorsNameTheLineAndTheValue(t *testing.T) {
 	for _, test := range []struct {
 		role           identity.Role

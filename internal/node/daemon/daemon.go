@@ -155,7 +155,7 @@ func Start(node *config.Node, options Options) (*Daemon, error) {
 	engineConfig := engine.Config{
 		Credentials: &node.Credentials, Capabilities: capabilities, Rosters: slices.Clone(node.Rosters), Relays: node.Relays, Limits: node.Limits,
 		FS: d.fs, Random: rand.NewChaCha8(seed), WallTime: d.wallTime, Logger: d.logger, FindDecoder: options.findDecoder,
-		RelayProvider: options.RelayProvider,
+		RelayProvider: options.RelayProvider, HasIssuedFallback: node.HasIssuedFallback,
 	}
 	if options.LoadRelayFiles != nil {
 		options.LoadRelayFiles(d, &engineConfig)

@@ -95,7 +95,7 @@ func (l *leafRole) handlePrimaryChange(now monotonic.Time, previous, next *link.
 			l.engine.inbox.SetFallback(relay.Name)
 		}
 	}
-	if l.relays.AnnouncesFallback() {
+	if l.relays.AnnouncesFallback() || l.engine.config.HasIssuedFallback {
 		l.engine.inbox.SetFallback(wire.AnnouncedFallback)
 	}
 	l.engine.inbox.SetBacklogCounter(func() int { return next.CountBacklogBytes(link.Control) })
