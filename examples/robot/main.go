@@ -65,6 +65,8 @@ func controlMotors(ctx context.Context, node *kernwick.Node, zone string) error 
 			fmt.Println("stop: zone", zone, "is closed")
 		case !zones.Current:
 			fmt.Println("stop: not current:", zones.Problem)
+		case !zones.AllowsMotion(zone):
+			fmt.Println("stop: zone", zone, "is not known to be open")
 		default:
 			fmt.Println("move until", (time.Duration(askedAt.Nano()) + zones.ValidFor).Milliseconds())
 		}
