@@ -54,7 +54,9 @@ func (v *resolver) addPending(s *stream, e *entry) {
 		s.pending[index] = e
 		return
 	}
-	s.pending = slices.Insert(s.pending, index, e)
+	s.pending = append(s.pending, nil) // Less machine code than slices.Insert.
+	copy(s.pending[index+1:], s.pending[index:])
+	s.pending[index] = e
 }
 
 // releaseEntry frees what an entry holds. The caller removes it from its list.

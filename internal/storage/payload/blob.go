@@ -5,7 +5,6 @@ package payload
 import (
 	"crypto/sha256"
 	"hash"
-	"slices"
 	"sort"
 
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -190,7 +189,7 @@ func (b *Blob) fillHole(index int, offset uint32, data []byte) uint32 {
 		index--
 	} else {
 		created := &extent{start: offset, end: offset, data: b.table.allocateBuffer(limit - offset)}
-		b.extents, b.open = slices.Insert(b.extents, index, created), append(b.open, created)
+		b.extents, b.open = insertExtent(b.extents, index, created), append(b.open, created)
 	}
 	target := b.extents[index]
 	count := min(uint32(len(data)), limit-offset)
@@ -230,4 +229,12 @@ func (b *Blob) verifyDigest(offset uint32, data []byte, isStored bool) {
 		b.dropExtents(b.table.log.Discard)
 		b.lossCount++
 	}
+}
+
+// insertExtent is slices.Insert with less machine code.
+func insertExtent(extents []*extent, index int, added *extent) []*extent {
+	extents = append(extents, nil)
+	copy(extents[index+1:], extents[index:])
+	extents[index] = added
+	return extents
 }

@@ -133,7 +133,7 @@ func (t *Table) loadExtentRecord(now monotonic.Time, prefix *extentPrefix, loade
 	if blob.size != prefix.size || index < len(blob.extents) && blob.extents[index].start < loaded.end {
 		return false
 	}
-	blob.extents, blob.storedBytes = slices.Insert(blob.extents, index, new(loaded)), blob.storedBytes+loaded.end-loaded.start
+	blob.extents, blob.storedBytes = insertExtent(blob.extents, index, new(loaded)), blob.storedBytes+loaded.end-loaded.start
 	return true
 }
 

@@ -62,7 +62,9 @@ func (r *Received) Add(now monotonic.Time, number, nextOwnNumber uint32) bool {
 		start--
 		merged.First = r.ranges[start].First
 	}
-	r.ranges, r.lastChange = slices.Insert(slices.Delete(r.ranges, start, end), start, merged), nextOwnNumber // Less machine code than slices.Replace.
+	r.ranges = append(slices.Delete(r.ranges, start, end), merged) // Less machine code than slices.Replace or slices.Insert.
+	copy(r.ranges[start+1:], r.ranges[start:])
+	r.ranges[start], r.lastChange = merged, nextOwnNumber
 	if len(r.ranges) > maxReceivedRangeCount {
 		r.floor = r.ranges[0].Last + 1
 		r.ranges = slices.Delete(r.ranges, 0, 1)

@@ -29,7 +29,9 @@ func (s *spanSet) add(start, end uint64) uint64 {
 		start, end = min(start, s.spans[last].start), max(end, s.spans[last].end)
 		s.size -= s.spans[last].end - s.spans[last].start
 	}
-	s.spans = slices.Insert(slices.Delete(s.spans, first, last), first, span{start, end}) // Less machine code than slices.Replace.
+	s.spans = append(slices.Delete(s.spans, first, last), span{}) // Less machine code than slices.Replace or slices.Insert.
+	copy(s.spans[first+1:], s.spans[first:])
+	s.spans[first] = span{start, end}
 	s.size += end - start
 	return s.size - oldSize
 }
