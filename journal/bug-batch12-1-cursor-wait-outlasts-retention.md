@@ -8,9 +8,18 @@
 - **Cost:** If readiness misses such a message on a restored copy of the previous start, and it arrives before the cursor with its gap, it is `delivered`, as with a late cursor. That case was not run.
 - **Test:** `TestSafetyMessageAfterReadinessDoesNotWaitForACursor`. The tester's script fails before the fix and holds after it. Its matrix of restores still holds.
 
+## The ledger postpones the expiry
+
+An offer carries neither its retention nor its time of publication, so the node could not exempt the other messages. Under the [revised rules](revised-rules.md), a due retention now runs on in steps of 0.5 s
+while a pending target of the own site has registered a restart in the last 7 s: the 5 s of the wait and the 2 s of a failover. That ends 14 s after the retention, however often the node restarts.
+The bound uses the message's `clearableUntil`, so it needs no new state and covers archived messages. `expire` still ends the retention at once, and a closure message clears no zone after its own retention.
+
+**Cost.** The other targets of such a message are `expired` that much later too, and one that returns meanwhile still gets it.
+
+**Tests.** `TestWipedRobotConfirmsAMessageWithAShortRetention` and `internal/ledger/expiry_postponement_test.go`. The first replaces the inbox's expected failure, since the node still withholds that claim.
+
 ## Status
 
-Partly fixed. A retention that ends within the wait still expires a message of another priority, one that arrives before readiness, and any after a wipe, a detected restore or a restart within the wait.
-`TestNormalMessageAfterACrashIsConfirmedWithinAShortRetention` is the expected failure. An offer carries neither its retention nor its time of publication.
+Fixed for targets in the sender's site. A ledger sees no registration of another site: `TestWipedRobotOfAnotherSiteConfirmsAMessageWithAShortRetention` is the expected failure.
 
-Fixes left to try: the ledger could postpone an expiry by up to 5 s while a pending target has just registered. That changes a replicated rule, and was not built for lack of time.
+Fixes left to try: relays could forward the withheld claims to the sender's ledger.

@@ -38,10 +38,22 @@ The expected failure then passed, and `TestHandledMessageIsAppliedAfterAWipeBefo
 **The proof below covers less than the bug.** In its histories the disk fails before the release. In the expected failure the node has executed the release, so an attached node could have reported it before the wipe.
 The reviewing model did not write the argument, and ran nothing for it.
 
+## Failed attempt: report the release
+
+**What a relay sees already.** A release sends nothing. An `Applied` claim that starts inside a delivered run shows an earlier release, but only after a later commit on the same disk, by which time the node has added the release to the cursor.
+
+**The prototype** needed no new message type. The device repeated a released range as `Skipped`, which released relays do not forward. A relay took that after a `Delivered` claim of the same session for a release, and cut the range from every later `Applied` claim.
+With 3 s between the release and the wipe, the message was no longer `applied`. Two runs refuted it:
+
+- A program that read the message again after the wipe, handled it and committed it never got `applied`, as it does today. Its claim equals one that rests only on a cursor, and a claim of wire format v1 has no field that could tell them apart.
+- The expected failure still showed, because its node closes before the report. A detached node reports nothing either.
+
+It was undone. Storing the releases in the ledger would change neither result, and robots of the released versions would send no report.
+
 ## Status
 
-Proved only for a release that no relay could have learned of, and two attempts failed. Two programs store the same cursor with their effects, and the disk fails before their next call. One would have committed the entry, and the other released it.
+Open after three failed attempts, and proved for a release that no relay could have learned of. Two programs store the same cursor with their effects, and the disk fails before their next call. One would have committed the entry, and the other released it.
 No node, relay or ledger has seen a difference, and both programs then commit that cursor. Withholding `applied` in both leaves a handled message without its receipt for good, and stalls its zone at `level=applied`.
 Only the program can record the difference, with `Cursor.Release` or `ID:released`. One that only ever releases is not affected.
 
-Fixes left to try: reporting each release to the ledger, which then ignores an `applied` that rests only on a cursor. That needs a new device message, and costs a program without releases no receipt.
+Fixes left to try: none known within wire format v1. Narrowing the bug needs two new kinds of claim, a release and an `Applied` that rests on a cursor.

@@ -51,10 +51,19 @@ Tests: `TestGapAfterManyColdStartsCoversNoHandledMessage` and `TestFirstReceiptH
 **The proof holds where the ledger has lost or purged every epoch that the device names.** The old cursor and the 1,024 elections are limits of the design, and are not proved.
 The reviewing model did not write the argument, and ran nothing for it.
 
+## Old cursors and many elections
+
+**A wiped device whose cursor is over 16 cold starts old.** A node trims a gap to its application's cursor only if the gap ends in the cursor's generation. A relay now splits a gap at every generation end, and not only at the last 16.
+
+**A position over 1,024 elections old.** `Epoch.Continues` reaches no further, and each purge replaced the tombstone that proved such a position. A feed now keeps an end for each aligned block of 1,024 epochs, and a gap is split at each.
+Every purged message then has an end within that reach. The encoding is unchanged, and a ledger keeps these ends only under the revised rules.
+
+**Cost.** A wiped device gets one notice for each cold start after which the sender published to its site. One election in 1,024 costs a further end and a further notice.
+
+Tests: `TestGapOfAWipedDeviceIsSplitAtEveryColdStart`, `TestGapAfterManyElectionsCoversNoHandledMessage`, `TestGapOfAWipedDeviceIsSplitAtEachBlockOfElections` and `TestEveryPurgedSerialStaysInTheHistoryOfALongGeneration`. Neither case was run on real processes.
+
 ## Status
 
-Fixed for over 16 cold starts, and for a device that still has a claim of an epoch which the feed names. Proved where the ledger has lost all of those epochs, or purged them before the revised rules.
+Fixed for any number of cold starts and elections, and for a device that still has a claim of an epoch which the feed names. Proved where the ledger has lost all of those epochs, or purged them before the revised rules. The wider gap loses and repeats no message.
 
-By the code, the wider gap also remains for a wiped device whose cursor is over 16 cold starts old, and for a position that is over 1,024 elections old. It loses and repeats no message.
-
-Fixes left to try: none known for lost epochs. For the other two cases: a notice for every generation on each wiped device, and a record of elections.
+Fixes left to try: none known.

@@ -39,6 +39,15 @@ Other robots cannot serve as witnesses, as the review proposed: a position names
 **The proof holds for a lone robot of a site that is then cut off.** It does not cover failing disks beside earlier releases, which ends with the upgrade. Its objection to other robots as witnesses applies to positions, and not to a stored summary.
 The reviewing model did not write the argument, and ran nothing for it.
 
+## Other devices as a store
+
+This is an argument, and nothing was built for it. A summary names a sender's messages with their targets and remaining retention. Another robot could carry one from the fallback gateway to its own relay only in device messages:
+
+- **Toward the device,** no message of wire format v1 has an audience or a retention. As the payload of an offer, a summary would reach the application of each released robot as an entry that nobody sent to it.
+- **Toward the relay,** a device sends only its own positions and claims. In the expected failure the message targets one robot, so the others have neither. Where they have one, it names no targets and no retention, and so would stop robots that lack nothing until the WAN returns.
+
+So it needs a new device message in each direction. Even then a receipt could not wait for another robot's sync, which P5 forbids, so the bug would only become rarer.
+
 ## Status
 
-Fixed for failing disks with an upgraded neighbor or voter, and for fallback gateways whose site is reachable. Proved for an isolated site of which no other device used a fallback. Fixes left to try: storing the summary on other upgraded devices, which needs a new device message.
+Fixed for failing disks with an upgraded neighbor or voter, and for fallback gateways whose site is reachable. Proved for an isolated site of which no other device used a fallback. Fixes left to try: none known within wire format v1.

@@ -58,6 +58,17 @@ Failing in both lets one faulty peer fail the messages of all healthy ones. Like
 **The proof holds without a reachable witness.** For a fallback that is only configured it is a choice: a faulty device can already fail these messages by claiming an announcement. A fallback that the fleet's tools wrote could also be told from a mistyped one.
 The reviewing model did not write the argument, and ran nothing for it.
 
+## A fallback that the tools wrote
+
+The tools now end a leaf's `node.yaml` with a comment that names the node and its last fallback. A key would make earlier releases reject the file. If the comment matches, the node reports that fallback as an announced one, which is always believed.
+An edited fallback, a file that was copied from another node, and one of an earlier release count as merely configured.
+
+**Reach.** The tools write that file only at an enrollment, and old gateway files reject a member that was first enrolled after the addition. So this covers a device whose enrollment was repeated with the same key, and that has no stored relay list.
+
+**Cost.** One line in the file, and none in a fleet with one site.
+
+**Tests.** `TestOnlyAFallbackFromWriteCountsAsIssued` and `TestIssuedFallbackOfALateDeviceRevealsAnAddedSite`.
+
 ## Status
 
-Fixed if a witness or the added site is reached before the message completes. Proved without a reachable witness. Fixes left to try: believing a configured fallback that the fleet's tools have marked as theirs.
+Fixed if a witness or the added site is reached before the message completes. Proved without a reachable witness. A fallback that was typed by hand is still believed only after a detected loss, or for 3 s. Fixes left to try: none known.

@@ -15,12 +15,22 @@
 - **Third fix:** that 0 goes only to a robot of the second release, and one that has registered without any zone state since the resumption.
   It applies once a loss is declared under the revised rules, so a forgotten release stops no site at its upgrade. Go's `AllowsMotion` also refuses each zone that a state with `recovering` does not list as open.
 - **Its cost:** those robots stand still until the last release of `recovery`, also in a zone that is already released.
-- **Open:** until the zone is declared again, it is open for a robot that missed its closure and reads only the list `closed`, for one of the second release whose every registration is lost, and for the released C leaf, which reports no version. A node [remembers an empty disk](bug-batch15-2-robot-wiped-during-outage.md) itself.
+- **Open:** until the zone is declared again, it is open for a Go program that missed its closure and reads only `Closed`, for one of the second release whose every registration is lost, and for the released C leaf, which reports no version. A node [remembers an empty disk](bug-batch15-2-robot-wiped-during-outage.md) itself.
   If nobody declares it again, it opens with the last release of `recovery`.
 - **Tests:** `TestZoneThatIsDeclaredDuringARecoveryIsClosed`, `TestUndeclaredZoneStaysClosedDuringARecovery`, `TestUndeclaredZoneStaysClosedAcrossARestart`, `TestLeaf/HasNoValidZoneStateInARecovery`,
   `TestWipedRobotHasNoValidStateUntilTheRecoveryIsReleased`, `TestRobotOfTheSecondReleaseHasNoValidStateDuringARecovery`, `TestUndeclaredZoneAllowsNoMotionDuringARecovery`.
   `TestUndeclaredZoneStaysClosedOnARobotThatMissedItsClosure` is an expected failure.
 
+## Programs that have only the list of closed zones
+
+A robot that was cut off before the closure has the same input as one whose ledger failed at that moment, and the recovered ledger is the same too. Neither can name the zone. A program must therefore read the open zones, or stand still.
+A list of them on the socket would be a new feature, and would protect no existing program.
+
+- **Fourth fix:** the socket, and with it the MQTT bridge, reports no current state while the state has `recovering`, as the C leaf does. `examples/robot` read only `Closed`, and now asks `AllowsMotion` too.
+- **Its cost:** robots on the socket or on MQTT stand still until the last release of `recovery`, also after a forgotten release. One that acknowledges only current states blocks a clearance at `level=applied` until then.
+- **Test:** `TestSocketHasNoCurrentStateDuringARecovery`.
+
 ## Status
 
-Fixed for registered robots of the second release, and for empty disks. The attempt that covered every robot failed. Fixes left to try: a list of the open zones on the socket, which programs would have to read.
+Fixed for upgraded robots on the socket, on MQTT and with `AllowsMotion`, for registered robots of the second release, and for empty disks.
+It remains for a Go program that reads only `Closed`, for a robot of the second release whose every registration is lost, and for the released C leaf. The attempt that covered every robot failed. Fixes left to try: none known.

@@ -1,11 +1,9 @@
 package inbox
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/model/wire"
@@ -180,16 +178,4 @@ func TestSafetyMessageAfterReadinessDoesNotWaitForACursor(t *testing.T) {
 	if fetchOnEmptyDisk(t, 2).inbox.IsWaitingAfterCrash() {
 		t.Error("a wiped disk counts as that of a crash")
 	}
-}
-
-func TestNormalMessageAfterACrashIsConfirmedWithinAShortRetention(t *testing.T) {
-	f := restartReadyAfterCrash(t)
-	f.sendOffers(newChain(closures, 5, 5)...)
-	f.RunFor(2 * time.Second)
-	last := f.claims[len(f.claims)-1]
-	var symptom error
-	if last.Last == 5 && last.Outcome == receipt.Skipped {
-		symptom = errors.New("message 5 is stored and unconfirmed after 2 s")
-	}
-	knownbug.ExpectFailure(t, "batch12-1", symptom)
 }
