@@ -43,7 +43,7 @@ The reviewing model did not write the argument, and ran nothing for it.
 
 This is an argument, and nothing was built for it. A summary names a sender's messages with their targets and remaining retention. Another robot could carry one from the fallback gateway to its own relay only in device messages:
 
-- **Toward the device,** no message of wire format v1 has an audience or a retention. As the payload of an offer, a summary would reach the application of each released robot as an entry that nobody sent to it.
+- **Toward the device,** no message of wire format v1 has an audience or a retention. An offer could carry a summary only under a new reserved sender, which released robots would hand to their application.
 - **Toward the relay,** a device sends only its own positions and claims. In the expected failure the message targets one robot, so the others have neither. Where they have one, it names no targets and no retention, and so would stop robots that lack nothing until the WAN returns.
 
 So it needs a new device message in each direction. Even then a receipt could not wait for another robot's sync, which P5 forbids, so the bug would only become rarer.
