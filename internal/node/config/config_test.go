@@ -58,6 +58,7 @@ func TestOnlyAFallbackFromWriteCountsAsIssued(t *testing.T) {
 		t.Fatalf("a file without the comment gives %+v, %v", source, err)
 	}
 	directory := t.TempDir()
+	source.HasIssuedFallback = true
 	if err := Write(directory, source); err != nil {
 		t.Fatal(err)
 	}

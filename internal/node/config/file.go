@@ -271,6 +271,8 @@ func Write(directory string, node *Node) error {
 	}
 	certificate := &node.Credentials.Certificate
 	title := fmt.Appendf(nil, "# Kernwick %s %s of site %s. Paths are relative to this file.\n", certificate.Role, certificate.Name, certificate.Site)
-	text = append(text, formatFallbackComment(node)...)
+	if node.HasIssuedFallback {
+		text = append(text, formatFallbackComment(node)...)
+	}
 	return os.WriteFile(filepath.Join(directory, FileName), append(title, text...), 0o644)
 }
