@@ -44,3 +44,14 @@ Patches on a full radio slow down for at most 250 ms per second while links are 
 | K33 | `return-to-broadcasts.yaml`, with 20 robots | 0 of 24 | 1.97 s, of which the link forces at least 1.25 s |
 
 `TestReturningRobotsAndTwoPausedGatewaysAddAtMostTwoSeconds` runs both. Neither the soak nor a full site at K33's rate was run again on real processes.
+
+## No expected failure, because no simulation shows them
+
+| Simulated at `6ac1ff5` | Runs with a violation | Longest healthy delay |
+|---|---|---|
+| `return-from-throttle.yaml`, seeds 101 to 112 | 0 of 12 | 1.63 s |
+| `return-to-broadcasts.yaml`, seeds 101 to 124 | 0 of 24 | 1.91 s |
+| One whole site of `kestrel-saturation.yaml`, 634 nodes, for 40 s with `--tick 1ms` | 0 of 1 | 1.75 s |
+
+On real processes at `76a812e`, both small scenarios missed P5 in one run each, by 1.6 s and by at least 3.5 s. Other jobs had saturated the machine, and its host withheld 25 to 28% of the CPU time.
+P5 does not hold there, so those runs neither show the bugs nor rule them out.

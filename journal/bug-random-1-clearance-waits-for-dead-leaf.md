@@ -1,0 +1,14 @@
+# random-1: a clearance waits for the leader's last device
+
+- **Found by:** a random simulation, seed 7200339 at `6ac1ff5`.
+- **Symptom:** two scanners were killed in a site whose one robot used other gateways than the leader. The robot confirmed a closure after 30 ms, and the zone was reported clear after 2.6 s.
+- **Cause:** the third fix of [K13](bug-k13-stopped-quorum-clocks.md). A clear answer that rests on a position's `ttl` or an immobilization waits until a leaf of the leader proves that the leader's clock ran, or else for 2.5 s.
+  It needs a leader whose leaves have all failed within the last 4 s, and so in practice a site with few devices.
+- **Test:** `TestFailureOfTheOnlyLeafOfTheLeaderAddsAtMostTwoSecondsToAClearance` is the expected failure: 2.5 s against 0.05 s, with 4 of 4 seeds.
+
+## Status
+
+Open, and no fix was tried. A shorter wait could clear a zone wrongly, since the devices' reports need that time to reveal stopped clocks.
+Fixes left to try: let the leader ask the other gateways for a proof from their leaves.
+
+Seed 7200006 was also reported as a miss of P5. It passes at `1637f90` and at `6ac1ff5`.
