@@ -7,9 +7,17 @@
 - **Cost:** one entry for each such start, and one more field in the snapshot.
 - **Tests:** `TestLostRegistrationDeclaresNoLossAtLaterColdStarts` failed without the fix. `TestSecondLostRegistrationOfAMemberDeclaresALoss` checks that a real second loss is declared.
 
+## The first receipt
+
+- **Symptom:** the first receipt of such a start registers it again, and that declared another loss, also after `recovery` was released.
+- **Fix:** under the revised rules it declares none if the epoch has a declared loss, or if the start is the recorded one.
+  It still does if an earlier start of that member has confirmed a zone state since the declaration, because a history that runs beside this one may have registered it.
+- **Cost:** a start that such a history registers for any other member no longer closes the zones. The voters of that history [report its end](bug-ledgerfixes-1-two-recoveries.md), as before.
+- **Tests:** `TestReceiptOfALostRegistrationDeclaresOnlyTheFirstLossOfAnEpoch` and `TestReceiptOfARecordedLostRegistrationDeclaresNoLoss` failed without the fix. `TestStartFromAForkDeclaresAnotherLoss` checks the exception.
+
 ## Status
 
-Fixed for repeated cold starts. By reading, such a start can still declare one needless loss in each of two ways, both of which close zones:
-if the voters restart before it is first heard, and when its first receipt registers it again.
+Fixed, unless the voters restart between the declaration and the first sighting. That closes every zone once more, and `TestLostRegistrationThatIsFirstHeardAfterAColdStartDeclaresNoLoss` is an expected failure.
+The ledger's state and the sighting are then the same as if that restart had lost the registration, in which case the declaration is needed.
 
-Fixes left to try: let `adoptLostIncarnations` skip the declaration for the recorded incarnation.
+Fixes left to try: let every registration after a declared loss skip a range of incarnations, so that the number tells the two apart. It was not built, because a wrong bound would hide a real loss.
