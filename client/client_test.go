@@ -57,6 +57,23 @@ func sendThenStaySilent(events string) http.HandlerFunc {
 	}
 }
 
+func TestPublishIsRepeatedAfterAnAnswerThatEndsWithItsConnection(t *testing.T) {
+	client := startGateways(t,
+		func(writer http.ResponseWriter, request *http.Request) {
+			_, _ = io.Copy(io.Discard, request.Body)
+			if connection, _, err := http.NewResponseController(writer).Hijack(); err == nil {
+				fmt.Fprint(connection, "HTTP/1.1 202 Accepted\r\nContent-Type: application/json\r\nConnection: close\r\n\r\n{\"id\":")
+				_ = connection.Close()
+			} else {
+				t.Error(err)
+			}
+		},
+		respondWith(http.StatusAccepted, `{"id": "m1"}`))
+	if status, err := client.Publish(t.Context(), Publication{Sender: "s00/a"}); err != nil || status.ID != "m1" {
+		t.Errorf("Publish returned %+v and %v, expected the answer of the second gateway", status, err)
+	}
+}
+
 func TestPublishFailsOverWithOneKeyAndRemembersTheGateway(t *testing.T) {
 	keys := make(chan string, 100)
 	client := startGateways(t,

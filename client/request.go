@@ -185,6 +185,11 @@ func (c *Client) sendAttempt(ctx context.Context, answer *reply, request *reques
 		return readProblem(response)
 	}
 	answer.body, err = io.ReadAll(response.Body)
+	// Only its syntax shows that a body which ends with the connection is cut off. The change may have been made.
+	endsWithConnection := response.ProtoMajor == 1 && response.ContentLength < 0 && len(response.TransferEncoding) == 0
+	if err == nil && endsWithConnection && request.method != http.MethodGet && !json.Valid(answer.body) {
+		return fmt.Errorf("%s: answer of %d bytes: %w", c.baseURLs[gatewayIndex], len(answer.body), io.ErrUnexpectedEOF)
+	}
 	return err
 }
 

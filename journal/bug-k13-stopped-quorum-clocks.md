@@ -13,6 +13,9 @@
 - **Third fix:** a device closes its link when the lease lapses on its own clock, so an acknowledgement on a link that is 3 s old rules out a longer pause. A clear answer that rests on a deadline waits for one of a packet sent since the request, or else 2.5 s for the reports.
   The leader pings three leaves beside its linearizable read. A stream needs only one such proof, since a client deducts a later pause by `elapsed_ms`.
   Its cost: three pings for each request, a radio round trip for a single read, and up to 2.5 s in the 4 s after all of the leader's leaves have fallen silent. The effect on closure latency at scale was not measured.
+- **Fourth fix (t-history-1):** a model tester of stopped clocks paused all voters during a request with `wait`. It returned clear 16 s after the end of an immobilization, because one proof covered the whole watch, and a single answer has no `elapsed_ms`.
+  A wait now confirms a clear result by a single read, and a single read that has waited for a provisional cause needs a new proof. That costs a wait one more read and radio round trip, and a message's clearance one more audit event.
+  Tests: `TestClearanceWaitIsClearOnlyByASingleRead`, `TestReadThatWaitsAcrossStoppedClocksCountsNoEndedImmobilization`.
 - **Cost:** up to about 150 bytes for each report. The count omits about 4 s, for a poll's delay, and 2% of the pause. A majority of sampled devices whose clocks jump can lapse positions early.
 - **Still open:**
   - A leader without a link to a leaf, until the next report; a change of leader before that report; a site with fewer than two devices.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"net/http"
 	"slices"
 	"strconv"
 	"strings"
@@ -59,6 +60,9 @@ func newAuditExplainCommand() *cobra.Command {
 			return fmt.Errorf("the audit log has no gaps, and no message %s", arguments[0])
 		}
 		result := explainClosure(events, time.Time(at))
+		if err := api.omitReceiptsOfPredecessors(result); err != nil {
+			return err
+		}
 		if err := printResult(&api.printer, result, result.printText); err != nil || len(result.Gaps) == 0 {
 			return err
 		}
@@ -74,6 +78,27 @@ func (c *connection) fetchAuditEvents(filter client.AuditFilter) (events []*clie
 		events = append(events, event)
 	}
 	return events, nil
+}
+
+// omitReceiptsOfPredecessors clears the times of each robot that was enrolled between the publish and the decision.
+// It is no target, so the receipts under its name are those of a removed member.
+func (c *connection) omitReceiptsOfPredecessors(result *explanation) error {
+	if result.Publish == nil || result.Selected == nil {
+		return nil
+	}
+	enrollments, err := c.fetchAuditEvents(client.AuditFilter{
+		Site: result.Selected.Site, Since: result.Publish.Time, Until: result.Selected.Time, Kinds: []string{"enroll"},
+	})
+	// A token that is limited to some senders may read only the events of their messages.
+	if err != nil && client.GetStatusCode(err) != http.StatusForbidden {
+		return err
+	}
+	for i, robot := range result.Robots {
+		if slices.ContainsFunc(enrollments, func(event *client.AuditEvent) bool { return slices.Contains(event.Members, robot.Name) }) {
+			result.Robots[i] = robotEvidence{Name: robot.Name, Status: robot.Status}
+		}
+	}
+	return nil
 }
 
 // explainClosure takes the events of one message, in order.

@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/csv"
 	"encoding/json"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -63,6 +64,21 @@ func TestAuditExplainsAClearanceAfterTheLeaderIsLost(t *testing.T) {
 	}
 	if output := o.runCommand("audit export --until 1h", 0); output != "" {
 		t.Errorf("export before the first event is %q", output)
+	}
+}
+
+func TestAuditExplainCreditsNoReceiptToTheSuccessorOfAName(t *testing.T) {
+	const name = "s00-robot-0001"
+	o := startOperator(t)
+	id := o.publishMessage(publishClosureCommand, 0).ID
+	o.StopNode(name)
+	o.runCommand("members remove "+name+" --off-site", 0)
+	o.runCommand("members enroll "+name+" --site s00 --class robot --zone z01 --dir "+o.Directory+" --output-directory "+filepath.Join(t.TempDir(), name), 0)
+	o.runCommand("members immobilize "+name+" --for 1h --reason crated", 0)
+	o.runCommand("clearance "+id+" --zone z01 --wait 30s", 0)
+	robots := o.explainDecision(id).Robots
+	if len(robots) != 2 || robots[0].ConfirmedAt.IsZero() || robots[1].Name != name || !robots[1].ConfirmedAt.IsZero() {
+		t.Errorf("robots are %+v, expected a receipt of the first and none of %s", robots, name)
 	}
 }
 

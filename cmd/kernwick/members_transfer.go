@@ -54,7 +54,7 @@ func (o *issuerOptions) transferMember(api *connection, name string, transfer cl
 	if staging.IsUnfinished(origin.Site, origin.Member) {
 		return fmt.Errorf("%s has no credentials yet: repeat its import first", origin.Name)
 	}
-	member, err := fleet.LoadLeaf(o.fleetDirectory, origin, issuer.Rosters)
+	member, err := fleet.LoadLeaf(o.fleetDirectory, origin)
 	if err != nil {
 		return err
 	}

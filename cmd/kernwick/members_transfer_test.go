@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -69,6 +70,23 @@ func TestTransferKeepsTheSettingsOfADeviceWithItsOwnKey(t *testing.T) {
 	o.requireNoError(err)
 	if !slices.Equal(after.SocketDecoders, []string{"application/json"}) || after.Capabilities.DatagramBytes != before.Capabilities.DatagramBytes {
 		t.Errorf("the settings are %+v, expected %+v", after, before)
+	}
+}
+
+func TestTransferNeedsTheSettingsOfTheDevice(t *testing.T) {
+	o, deviceDirectory := startOperator(t), filepath.Join(t.TempDir(), "r9")
+	o.runCommand("members enroll r9 --site s00 --class robot --socket-decoder application/json --dir "+o.Directory+" --output-directory "+deviceDirectory, 0)
+	transfer, configPath := "members transfer r9 --site s01 --dir "+o.Directory, fleet.GetConfigPath(o.Directory, "r9")
+	o.runCommand(transfer, cli.ExitCodeError, "copy the device's node.yaml to "+configPath)
+	o.checkMemberCount("site=s00,name=r9", 1)
+
+	text, err := os.ReadFile(filepath.Join(deviceDirectory, config.FileName))
+	o.requireNoError(errors.Join(err, os.MkdirAll(filepath.Dir(configPath), 0o700), os.WriteFile(configPath, text, 0o600)))
+	o.runCommand(transfer, 0, "append transfer.pem")
+	after, err := config.LoadSettings(configPath)
+	o.requireNoError(err)
+	if !slices.Equal(after.SocketDecoders, []string{"application/json"}) {
+		t.Errorf("socket_decoders is %v, expected application/json", after.SocketDecoders)
 	}
 }
 

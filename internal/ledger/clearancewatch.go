@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
@@ -29,7 +30,7 @@ type clearanceWatch struct {
 	isList    bool
 	caller    string
 	startedAt monotonic.Time
-	// requestedAt precedes the first linearizable read.
+	// requestedAt precedes the first linearizable read whose result may be sent. It is 0 while a single read waits for a cause to end.
 	requestedAt monotonic.Time
 	// reported has the clearances of the last response, which other watches may share.
 	reported []*Clearance
@@ -169,8 +170,10 @@ func (r *Replica) admitResult(round *clearanceRound, watch *clearanceWatch, clea
 	// A single read waits for a cause that ends by itself, so that a first boot does not look like a stale feed.
 	if !watch.isList && !watch.query.Watch &&
 		(clearances[0].isProvisional || clearances[0].Cause == CausePositionsStale && r.isResumptionRecent(round.now)) {
+		watch.requestedAt = 0
 		return false
 	}
+	watch.requestedAt = cmp.Or(watch.requestedAt, round.currentAt)
 	if r.awaitClockProof(round.now, watch, clearances) {
 		return false
 	}

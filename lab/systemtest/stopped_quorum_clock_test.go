@@ -6,6 +6,10 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/knownbug"
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/node/engine"
+	"github.com/kernwick/kernwick/internal/node/relayrole"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
@@ -40,6 +44,37 @@ func TestFirstAnswerAfterStoppedClocksCountsNoEndedImmobilization(t *testing.T) 
 		if isClearAfterStoppedVoterClocks(t, "{gateway: 3, robot: 4}", delay) {
 			t.Errorf("%v after the clocks have resumed, the zone is clear by an immobilization that has ended", delay)
 		}
+	}
+}
+
+func TestReadThatWaitsAcrossStoppedClocksCountsNoEndedImmobilization(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3, robot: 8}"}})
+	f.clearByImmobilization(30 * time.Second)
+	leader := f.findLeader("s00")
+	f.mustCall("s00", ledger.Request{Operation: &ledger.DeclareZones{Zones: []string{"z01"}}})
+	f.mustCall("s00", ledger.Request{Operation: &ledger.SetPositions{Positions: map[string][]string{robot2: {"z01"}}}})
+	f.injectFault(scenario.ActionKill, robot2)
+	id := f.publishMessage(ledger.Publish{Subject: "z00"})
+	var response *ledger.Response
+	f.waitUntil(settleTimeout, "a read waits for the robot outside the zone to stop", func() bool {
+		response = nil
+		f.Enter(leader, func(now monotonic.Time, target *engine.Engine) {
+			request := &ledger.Request{Operation: &ledger.ClearanceQuery{ID: id, Zone: "z00"}}
+			relayrole.Engine{Engine: target}.Call(now, "s00", request, func(answer *ledger.Response) { response = answer })
+		})
+		f.Run(300 * time.Millisecond)
+		return response == nil
+	})
+	if f.Run(time.Second); response != nil {
+		t.Fatal("the read is answered before the clocks stop")
+	}
+	resume := f.injectFault(scenario.ActionStopClock, f.listNodes("s00-gateway")...)
+	f.Run(time.Minute)
+	resume()
+	f.waitUntil(settleTimeout, "the read is answered", func() bool { return response != nil })
+	if response.Err == nil && response.Clearance.Clear {
+		t.Error("the zone is clear 30 s after the end of the immobilization")
 	}
 }
 

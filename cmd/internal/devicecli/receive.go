@@ -54,8 +54,11 @@ If the node of --config is running, receive uses its socket. Otherwise it runs t
 			logger, flushLog := startLogger(command.ErrOrStderr(), newTextHandler)
 			defer flushLog()
 			err := r.receiveEntries(command.Context(), logger)
-			if errors.Is(err, errCountReached) || command.Context().Err() != nil {
+			switch isInterrupted := command.Context().Err() != nil; {
+			case errors.Is(err, errCountReached), isInterrupted && r.options.MaxCount == 0:
 				return nil
+			case isInterrupted:
+				return fmt.Errorf("interrupted before --count %d files were written", r.options.MaxCount)
 			}
 			return err
 		},

@@ -1,6 +1,7 @@
 package devicecli
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"io"
@@ -29,6 +30,23 @@ func TestReceiveWritesFilesWhileItsLogIsNotRead(t *testing.T) {
 	go func() { result <- command.ExecuteContext(fleet.Context) }()
 	fleet.WaitUntilApplied(fleet.Publish(ledger.Publish{}, nil))
 	fleettest.RequireSuccess(t, <-result)
+}
+
+func TestInterruptedReceiveFailsOnlyWithACount(t *testing.T) {
+	fleet, outputDirectory := fleettest.Start(t, "{}"), t.TempDir()
+	for count, isErrorExpected := range map[string]bool{"0": false, "2": true} {
+		ctx, interrupt := context.WithCancel(fleet.Context)
+		command, result := newReceiveCommand(nil), make(chan error, 1)
+		command.SetArgs([]string{"--config", fleet.DeviceConfig, "--output-directory", outputDirectory, "--count", count})
+		command.SetOut(io.Discard)
+		command.SetErr(io.Discard)
+		go func() { result <- command.ExecuteContext(ctx) }()
+		fleet.WaitUntilApplied(fleet.Publish(ledger.Publish{}, nil))
+		interrupt()
+		if err := <-result; (err != nil) != isErrorExpected {
+			t.Errorf("with --count %s, the error after one file is %v", count, err)
+		}
+	}
 }
 
 func TestReceiveResumesInItsDirectoryAfterATransferToAnotherSite(t *testing.T) {

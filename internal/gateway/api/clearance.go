@@ -72,10 +72,13 @@ func (x *exchange) waitForClearance(ctx context.Context, query ledger.ClearanceQ
 	answeredAt := time.Now()
 	for {
 		err := x.watchClearance(ctx, query, func(clearance *ledger.Clearance) bool {
-			if clearance.Cause == causeLedgerDistant {
-				// A single read claims no period of validity, so it works at any distance.
+			// A single read claims no period of validity, so it works at any distance. It also proves that no clock has stopped
+			// since the watch began, which the client of a stream would deduct itself.
+			if isClear := x.convertOwnClearance(clearance).Clear; isClear || clearance.Cause == causeLedgerDistant {
 				if response, err := x.callLedger(x.getClearanceSite(query), &ledger.Request{Operation: &query}, ledgerTimeout); err == nil {
 					clearance = response.Clearance
+				} else if isClear {
+					return true
 				}
 			}
 			latest, answeredAt = x.convertOwnClearance(clearance), time.Now()

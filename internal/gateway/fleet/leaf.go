@@ -1,21 +1,18 @@
 package fleet
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 
-	"github.com/kernwick/kernwick/internal/base/yamlfile"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/node/config"
 )
 
-// LoadLeaf returns the settings and the private key of an enrolled leaf from a fleet directory. Without
-// a node.yaml there, it has the settings of its class. The key is zero if only the device has it.
-func LoadLeaf(directory string, leaf roster.LocatedMember, rosters []*roster.Roster) (*Member, error) {
+// LoadLeaf returns the settings and the private key of an enrolled leaf from a fleet directory. The key is zero if only the device has it.
+func LoadLeaf(directory string, leaf roster.LocatedMember) (*Member, error) {
 	member := &Member{Node: Node{Name: leaf.Name, Class: leaf.Class, Labels: leaf.Labels}, Site: leaf.Site, Index: leaf.Index}
 	credentialsPath := filepath.Join(GetNodeDirectory(directory, leaf.Name), config.CredentialsFileName)
 	credentials, err := os.ReadFile(credentialsPath)
@@ -29,7 +26,8 @@ func LoadLeaf(directory string, leaf roster.LocatedMember, rosters []*roster.Ros
 	}
 	settings, err := config.LoadSettings(GetConfigPath(directory, leaf.Name))
 	if errors.Is(err, fs.ErrNotExist) {
-		return member, member.applyStoredClass(directory, rosters)
+		// The settings of its class could lack a decoder of the leaf, which would then confirm messages that it cannot use.
+		return nil, fmt.Errorf("the settings of %s are unknown: copy the device's %s to %s", leaf.Name, config.FileName, GetConfigPath(directory, leaf.Name))
 	} else if err != nil {
 		return nil, err
 	}
@@ -46,17 +44,4 @@ func makeRelative(directory, path string) string {
 		return relative
 	}
 	return path
-}
-
-func (m *Member) applyStoredClass(directory string, rosters []*roster.Roster) error {
-	stored, err := LoadClasses(directory, m.Site, rosters)
-	if err != nil {
-		return err
-	}
-	class, isKnown := stored.Classes[m.Class]
-	if !isKnown {
-		return cmp.Or(stored.CheckKnown(m.Class), fmt.Errorf("%s has no class %q: copy the device's %s to %s", ClassesFileName, m.Class, config.FileName, GetConfigPath(directory, m.Name)))
-	}
-	class.Relay = false
-	return class.ConfigureNode(&m.Node, yamlfile.Position{})
 }
