@@ -8,7 +8,7 @@
 - **Second fix:** the API first sends `ExcludeVoter` to each ledger in which the gateway votes. The leader hands over if necessary, drops the vote and commits one more entry. No entry changes its effect.
   Voters that are being excluded or removed do not count toward the quorum that another removal needs.
 - **A regression on the way:** a leader that removed itself answered 503, because its successor closes the link before it responds. A gateway now takes the rejection of its links as the confirmation.
-- **Cost:** a removal took 0.25 to 0.35 s instead of 0.04 s. If it then fails, the ledger has one voter less for 15 s.
+- **Cost:** a removal took 0.25 to 0.35 s instead of 0.04 s. If it then fails, the ledger has one voter less for 15 s, unless [a borrowing site refuses it](bug-limits-1-refused-removal-keeps-exclusion.md).
 - **Tests:** `TestColdStartOmitsARemovedVoter`, `TestColdStartWithAnOldDiskNeedsARemovedVoter`, `TestColdStartDoesNotNeedAVoterThatWasExcludedBeforeItsRemoval`, `TestExcludedVoterReturnsUnlessItIsRemoved`,
   `TestEveryLedgerExcludesAVoterBeforeItsRemoval`, `TestGatewayConfirmsItsOwnRemoval`.
 

@@ -26,12 +26,20 @@ type ExcludeVoter struct {
 	Name string
 	// RemovalNonce is that of the Remove, if a removed member had Name. The home site refuses with PreconditionFailed if that call may have meant the earlier member.
 	RemovalNonce uint64 `cbor:",omitempty"`
+	// AlternateRemovalNonce is the Request.AlternateNonce of that Remove.
+	AlternateRemovalNonce uint64 `cbor:",omitempty"`
+	// AttemptID is random for each attempt at the removal. The copies of one call are separate attempts.
+	AttemptID uint64 `cbor:",omitempty"`
+	// IsAborted means that the attempt will send no Remove. The voter is added again once every attempt is aborted.
+	IsAborted bool `cbor:",omitempty"`
 }
 
-// voterExclusion lasts until the roster lacks the voter, for at most exclusionLifetime and one period of leadership.
+// voterExclusion lasts until the roster lacks the voter or every attempt is aborted, for at most exclusionLifetime and one period of leadership.
 type voterExclusion struct {
 	name      string
 	startedAt monotonic.Time
+	// attemptIDs has the attempts that are not aborted.
+	attemptIDs []uint64
 	// calls wait for the group.
 	calls []*call
 }
@@ -53,10 +61,18 @@ func (r *Replica) isBeingRemoved(name string) bool {
 }
 
 func (e *ExcludeVoter) submit(s submission) *Error {
+	if e.IsAborted {
+		if exclusion := s.leadership.findExclusion(e.Name); exclusion != nil {
+			exclusion.attemptIDs, s.hasNewWork = slices.DeleteFunc(exclusion.attemptIDs, func(id uint64) bool { return id == e.AttemptID }), true
+		}
+		s.call.sendResponse(&Response{})
+		return nil
+	}
 	if e.RemovalNonce != 0 {
-		_, isExecuted := s.state.nonces.findResult(e.RemovalNonce)
+		_, hasResult := s.state.nonces.findResult(e.RemovalNonce)
+		_, hasAlternateResult := s.state.nonces.findResult(e.AlternateRemovalNonce)
 		isLater := func(last changeTimes) bool { return s.request.CallTime != 0 && s.request.CallTime < *last.minCallTime }
-		if isExecuted || slices.ContainsFunc(s.state.listPrecedingChanges(&Remove{Name: e.Name}), isLater) {
+		if hasResult || hasAlternateResult || slices.ContainsFunc(s.state.listPrecedingChanges(&Remove{Name: e.Name}), isLater) {
 			return errorf(PreconditionFailed, callIDParameter, "the removal of %q was executed, or precedes a change of that member", e.Name)
 		}
 	}
@@ -82,6 +98,7 @@ func (e *ExcludeVoter) submit(s submission) *Error {
 			s.group.AvoidLeadership(s.now)
 		}
 	}
+	exclusion.attemptIDs = append(exclusion.attemptIDs, e.AttemptID)
 	exclusion.calls, s.hasNewWork = append(exclusion.calls, s.call), true
 	return nil
 }
@@ -107,7 +124,7 @@ func (r *Replica) advanceExclusions(now monotonic.Time) {
 		if len(exclusion.calls) > 0 && (age >= exclusionTimeout || !slices.Contains(r.QuorumVoters(), exclusion.name)) {
 			r.answerExclusion(now, exclusion)
 		}
-		if len(exclusion.calls) == 0 && (age >= exclusionLifetime || !r.isRosterVoter(exclusion.name)) {
+		if len(exclusion.calls) == 0 && (age >= exclusionLifetime || len(exclusion.attemptIDs) == 0 || !r.isRosterVoter(exclusion.name)) {
 			lead.exclusions = slices.DeleteFunc(lead.exclusions, func(other *voterExclusion) bool { return other == exclusion })
 			r.updateDesiredVoters()
 		}

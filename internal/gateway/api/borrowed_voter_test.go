@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -140,5 +141,39 @@ func TestGatewayConfirmsItsOwnRemoval(t *testing.T) {
 	newServer(&disconnectedGateway{}, &config.Node{Credentials: credentials}, slog.Default()).buildHandler().ServeHTTP(recorder, request)
 	if recorder.Code != http.StatusOK {
 		t.Errorf("the status is %d, expected 200: %s", recorder.Code, recorder.Body)
+	}
+}
+
+// abortRecordingGateway is an excludingGateway whose borrowing site refuses the exclusion.
+type abortRecordingGateway struct {
+	excludingGateway
+	mutex      sync.Mutex
+	exclusions map[string][]ledger.ExcludeVoter
+}
+
+func (g *abortRecordingGateway) Call(_ context.Context, site string, request *ledger.Request, handle func(*ledger.Response) bool) error {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	response := &ledger.Response{Health: &ledger.Health{}}
+	if exclusion, isExclusion := request.Operation.(*ledger.ExcludeVoter); isExclusion {
+		g.exclusions[site] = append(g.exclusions[site], *exclusion)
+		if site == "s01" && !exclusion.IsAborted {
+			response.Err = &ledger.Error{Code: ledger.Conflict}
+		}
+	}
+	handle(response)
+	return nil
+}
+
+func TestRefusalOfABorrowingSiteAbortsTheExclusion(t *testing.T) {
+	authority, gateway := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), &abortRecordingGateway{exclusions: map[string][]ledger.ExcludeVoter{}}
+	credentials := identity.Credentials{Authority: authority.Public().(ed25519.PublicKey), Certificate: identity.Certificate{Site: "s00"}}
+	request, recorder := httptest.NewRequestWithContext(t.Context(), http.MethodDelete, "/v1/members/lent", nil), httptest.NewRecorder()
+	request.Header.Set("Authorization", "Bearer "+token.Issue(authority, token.Claims{ID: "1", Name: "test", Actions: []token.Action{token.Admin}}))
+	newServer(gateway, &config.Node{Credentials: credentials}, slog.Default()).buildHandler().ServeHTTP(recorder, request)
+	actual := gateway.exclusions["s00"]
+	expected := []ledger.ExcludeVoter{{Name: "lent", AttemptID: actual[0].AttemptID}, {Name: "lent", AttemptID: actual[0].AttemptID, IsAborted: true}}
+	if recorder.Code != http.StatusConflict || !slices.Equal(actual, expected) {
+		t.Errorf("the status is %d and s00 has received %+v, expected 409 and %+v", recorder.Code, actual, expected)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/base64"
 	"maps"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"time"
@@ -117,10 +118,12 @@ func (x *exchange) excludeVoter(removal *ledger.Remove, borrowingSites []string)
 	if err != nil || x.isCancellation {
 		return err
 	}
-	own, exclusion := roster.FindSite(home, x.gateway.GetRosters()), &ledger.ExcludeVoter{Name: removal.Name}
+	own, exclusion := roster.FindSite(home, x.gateway.GetRosters()), &ledger.ExcludeVoter{Name: removal.Name, AttemptID: rand.Uint64()}
 	isPredecessor := func(member roster.Member) bool { return member.Removed && member.Name == removal.Name }
 	if callID := x.request.Header.Get(client.CallIDHeader); callID != "" && own != nil && slices.ContainsFunc(own.Members, isPredecessor) {
-		exclusion.RemovalNonce = ledger.ComputeNonce(callID, &ledger.Request{Caller: x.claims.Name, Operation: removal})
+		call := &ledger.Request{Caller: x.claims.Name, Operation: removal}
+		call.SetNonces(callID, home, x.rosters)
+		exclusion.RemovalNonce, exclusion.AlternateRemovalNonce = call.Nonce, call.AlternateNonce
 	}
 	excludeIn := func(site string) (*ledger.Response, error) {
 		return x.callLedger(site, &ledger.Request{Operation: exclusion}, ledgerTimeout)
@@ -134,10 +137,19 @@ func (x *exchange) excludeVoter(removal *ledger.Remove, borrowingSites []string)
 	}
 	for _, result := range fanOut(borrowingSites, excludeIn) {
 		if client.GetStatusCode(result.err) == http.StatusConflict {
+			x.abortExclusion(exclusion, append(borrowingSites, home))
 			return result.err
 		}
 	}
 	return nil
+}
+
+// abortExclusion has the ledgers of sites add the voter again. One that misses the request does so at the end of the exclusion's lifetime.
+func (x *exchange) abortExclusion(exclusion *ledger.ExcludeVoter, sites []string) {
+	aborted := &ledger.ExcludeVoter{Name: exclusion.Name, AttemptID: exclusion.AttemptID, IsAborted: true}
+	fanOut(sites, func(site string) (*ledger.Response, error) {
+		return x.callLedger(site, &ledger.Request{Operation: aborted}, fanOutTimeout)
+	})
 }
 
 func (x *exchange) immobilizeMember() error {
