@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/model/roster"
@@ -94,4 +95,14 @@ func (s *state) rankNonce(request *Request, nonce uint64) int {
 		return 1
 	}
 	return 0
+}
+
+// mayBeReplay is true if the publish in request has a message under a nonce that resolveNonce considers, and almost never otherwise.
+func (s *state) mayBeReplay(request *Request) bool {
+	if s.mayHaveKey(computeKey(request)) {
+		return true
+	}
+	otherNonce := cmp.Or(request.AlternateNonce, s.nonceAliases.nonces[request.Nonce])
+	return otherNonce != 0 && s.hasRevisedRules() && request.AsPublish().IdempotencyKey == "" &&
+		s.mayHaveKey(computeKey(&Request{Nonce: otherNonce, Operation: request.Operation}))
 }

@@ -71,10 +71,9 @@ func (x *exchange) isEnrollmentCopy(site string, operation ledger.Operation, enr
 		return false, nil
 	}
 	// A cancellation returns the result of a known call. Unlike operation, it enrolls nobody in a ledger whose rosters are behind.
-	cancellation := &ledger.Request{
-		Nonce:    ledger.ComputeNonce(callID, &ledger.Request{Caller: x.claims.Name, Operation: operation}),
-		CallTime: client.ParseCallTime(callID), Caller: x.claims.Name, Operation: &ledger.CancelCall{},
-	}
+	cancellation := &ledger.Request{CallTime: client.ParseCallTime(callID), Caller: x.claims.Name, Operation: operation}
+	cancellation.SetNonces(callID, site, x.rosters)
+	cancellation.Operation = &ledger.CancelCall{}
 	ctx, cancel := context.WithTimeout(x.request.Context(), ledgerTimeout)
 	defer cancel()
 	var response *ledger.Response
