@@ -43,3 +43,24 @@ func TestRestartedRelayKnowsTheGatewaysThatReplacedItsFallbacks(t *testing.T) {
 	f.cutPower(relay)()
 	f.waitUntilReady(relay)
 }
+
+func TestRestartedRelayPassesItsStoredFallbacksToAWipedRobot(t *testing.T) {
+	t.Parallel()
+	const relay, robot = "s00-relay-0000", "s00-robot-0000"
+	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 1, relay: 1, robot: 1}", "{gateway: 6}"}})
+	remoteGateways := f.listNodes("s01-gateway")
+	for _, site := range []string{"s00", "s01"} {
+		f.changeVoters(settleTimeout, site, remoteGateways[3:]...)
+	}
+	for _, name := range remoteGateways[:3] {
+		f.tryCall(remoteGateways[3], "s01", ledger.Request{Operation: &ledger.Remove{Name: name}}, settleTimeout)
+	}
+	f.Run(settleTimeout)
+	f.injectFault(scenario.ActionKill, append(f.listNodes("s00-gateway"), remoteGateways[:3]...)...)
+	f.cutPower(relay)()
+	f.injectFault(scenario.ActionWipe, robot)()
+	f.waitUntilReady(relay, robot)
+	f.Run(settleTimeout)
+	f.injectFault(scenario.ActionKill, relay)
+	f.waitUntil(3*settleTimeout, "the robot uses a remaining gateway", func() bool { return len(f.listFallbackUsers([]string{robot})) > 0 })
+}

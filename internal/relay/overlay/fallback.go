@@ -18,11 +18,10 @@ func (o *Overlay) IsFallback(certificate *identity.Certificate) bool {
 		slices.ContainsFunc(o.config.Fallbacks, func(relay wire.RelayAddress) bool { return relay.Name == certificate.Name })
 }
 
-// sendFallbacks keeps the list of a relay of this gateway's site current.
+// sendFallbacks keeps the list of a relay of this gateway's site current, and lets a relay of another site verify its own.
 func (o *Overlay) sendFallbacks(to *link.Link) {
-	self := o.config.Self
-	if self.Role == identity.Gateway && to.Peer().Role == identity.Relay && to.Peer().Site == self.Site {
-		to.Send(link.Normal, o.GetFallbacks(self.Site).Append(nil))
+	if o.config.Self.Role == identity.Gateway && to.Peer().Role == identity.Relay {
+		to.Send(link.Normal, o.GetFallbacks(to.Peer().Site).Append(nil))
 	}
 }
 
@@ -41,7 +40,10 @@ func (o *Overlay) GetReceivedFallbackVersion() uint64 { return o.receivedFallbac
 
 func (o *Overlay) handleFallbacks(now monotonic.Time, from *link.Link, list wire.RelayList) {
 	isFromOwnGateway := from.Peer().Role == identity.Gateway && from.Peer().Site == o.config.Self.Site
-	if o.config.Self.Role != identity.Relay || !isFromOwnGateway {
+	// The stored or configured list may be outdated, so devices get it only if a fallback gateway has the same one.
+	// A different one is ignored, because the configuration may name a gateway that replaces failed ones.
+	isConfirmation := o.receivedFallbacks.Version == 0 && o.IsFallback(from.Peer()) && slices.Equal(list.Relays, o.config.Fallbacks)
+	if o.config.Self.Role != identity.Relay || !isFromOwnGateway && !isConfirmation {
 		return
 	}
 	o.receivedFallbacks = list
