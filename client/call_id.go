@@ -55,6 +55,7 @@ func isCallTooOld(err error) bool {
 }
 
 // maxCallTimeRetryCount bounds the repetitions of a call that other changes keep overtaking. Each reading of the ledger's time counts as one.
+// A reading at the limit is still used, so that the caller gets the ledger's refusal.
 const maxCallTimeRetryCount = 512
 
 // fetchChange is fetchBody for a change. isUnresolved means that a copy may yet take effect. If no copy has taken effect because
@@ -68,13 +69,13 @@ func (c *Client) fetchChange(ctx context.Context, change *request) (body []byte,
 			c.clockCorrection.Store(&clockCorrection{callTime: problem.CallTime, receivedAt: c.readClock()})
 		}
 		switch {
-		case requiresLedgerTimes(err) && retryCount < maxCallTimeRetryCount:
+		case requiresLedgerTimes(err) && retryCount <= maxCallTimeRetryCount:
 			// The call ID stays, because a gateway of an earlier release may execute a copy.
 			change.ledgerTimes = fmt.Sprintf("%s;%dns", problem.LedgerTimes, c.readClock().Sub(change.startedAt))
 			continue
 		case isCallTooOld(err) && len(change.unknownCopies) > 0:
 			return nil, false, change.wrapUnknownOutcome(err)
-		case !isProblem || problem.CallTime == 0 || isUnresolved || hasEarlierCall || retryCount == maxCallTimeRetryCount:
+		case !isProblem || problem.CallTime == 0 || isUnresolved || hasEarlierCall || retryCount >= maxCallTimeRetryCount:
 			return body, isUnresolved, err
 		}
 		change.callID, change.unknownCopies = newCallIDAt(problem.CallTime), nil

@@ -54,3 +54,18 @@ func TestUnresolvedCallWithoutAReadingDoesNotBlockItsScopeDuringAnUpgrade(t *tes
 		}
 	})
 }
+
+func TestChangeThatIsAlwaysOvertakenEndsWithTheLedgersRefusal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := startVirtualGateways(t, func(writer http.ResponseWriter, request *http.Request) {
+			if request.Header.Get(LedgerTimesHeader) == NoLedgerTimes {
+				respondWithLedgerTimes(writer, request)
+			} else {
+				respondWith(http.StatusPreconditionFailed, `{"detail": "overtaken", "final": true, "call_time": 1}`)(writer, request)
+			}
+		})
+		if _, err := client.RemoveMember(t.Context(), "r0"); GetStatusCode(err) != http.StatusPreconditionFailed || errors.Is(err, ErrOutcomeUnknown) {
+			t.Errorf("error is %v, expected a definite one with status 412", err)
+		}
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
@@ -80,4 +81,19 @@ func TestChangeUnderALeaderWhoseClockWasBehindRefusesAnEarlierCall(t *testing.T)
 		}
 		f.mustSubmit(&Request{Nonce: 2, CallTime: f.Stamp.Wall.toCallTime(), Operation: statement})
 	}
+}
+
+func TestLabelChangeIsNotOvertakenByAChangeOfAnotherLabel(t *testing.T) {
+	const name = "s00-robot-0"
+	f, _ := newUpgradedFixture(t)
+	f.advanceTime(time.Second)
+	remote := &Request{Nonce: 1, CallReading: f.readTime(), Operation: &SetLabels{Name: name, Set: map[string]string{"owner": "a"}}}
+	f.elapsed += time.Millisecond
+	f.mustSubmit(&Request{Operation: &SetLabels{Name: name, Set: map[string]string{"battery": "low"}}})
+	var symptom error
+	if err := f.submitRequest(remote).err; err != nil {
+		expectError(t, err, PreconditionFailed, callIDParameter)
+		symptom = err
+	}
+	knownbug.ExpectFailure(t, "limits-4", symptom)
 }
