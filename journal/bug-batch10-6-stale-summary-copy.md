@@ -12,6 +12,9 @@ This also covers a borrowed voter's copy, and a holder that has restarted.
 
 **Limit.** A holder that is cut off from that site misses an expiry, as a cut-off relay does. So does one whose only path is a gateway without a copy. Such a copy counts until the end of its retention, or until a newer summary arrives.
 
+In the expected failure, no node that the robot can reach has seen the expiry or kept it. They are in the same state as if the message had not expired, and a ready robot would then be K9 again.
+So no safe fix exists for that case. This is a model's argument, and no run. Forwarding would help only a holder that has a path, and was not built.
+
 **Test.** `TestSummaryCopyOfAFormerFallbackOmitsAnExpiredMessage`. The tester's script passes.
 
 ## Status
