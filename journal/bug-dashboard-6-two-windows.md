@@ -6,4 +6,4 @@
 - **Fix:** Over HTTP/1.1 the page closes the peer stream after its first state, and reopens it 500 ms later. The two other streams stay open, since each request for a clearance is an audit event.
 - **Cost:** Two requests a second for a pending message, whose grid is up to 500 ms older.
 - **Limit:** Three visible windows with a zone message still need HTTPS, which brings HTTP/2.
-- **Test:** `TestTwoWindowsLeaveAConnectionForPolls` counts the streams of one window.
+- **Test:** `TestTwoWindowsLeaveAConnectionForPolls` counts the streams of one window, in the page's own order of events.

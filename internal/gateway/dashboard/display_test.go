@@ -12,11 +12,12 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/gateway/api/apitest"
 	"github.com/kernwick/kernwick/internal/gateway/dashboard"
 )
 
-// openMockWith opens fragment on a mock gateway whose routes are replaced by those of overrides, and signs in.
-func openMockWith(t *testing.T, fragment string, overrides map[string]http.HandlerFunc) *browser {
+// openMockWith opens fragment on a mock gateway whose routes are replaced by those of overrides, evaluates scripts, and signs in.
+func openMockWith(t *testing.T, fragment string, overrides map[string]http.HandlerFunc, scripts ...string) *browser {
 	b, original, mux := startBrowser(t), (&mockGateway{}).newHandler(), http.NewServeMux()
 	mux.Handle("/", original)
 	for path, handle := range overrides {
@@ -25,6 +26,9 @@ func openMockWith(t *testing.T, fragment string, overrides map[string]http.Handl
 	server := httptest.NewServer(mux)
 	t.Cleanup(func() { server.CloseClientConnections(); server.Close() })
 	b.openPage(server.URL + dashboard.Path + fragment)
+	for _, script := range scripts {
+		b.runActions(chromedp.Evaluate[chromedp.Void](script))
+	}
 	b.signIn("token")
 	return b
 }
@@ -113,9 +117,39 @@ func TestRemovedRobotAndDuplicateMarkTheirSite(t *testing.T) {
 	b.waitForText("#site-problems", "s02: several devices use the credentials of s02-robot-0001")
 }
 
+// recordPeerStreamsScript appends a peerStreamCycle to window.cycles for each peer stream. It passes the response to the page together
+// with the first state, so the page needs only microtasks to handle both. Those precede the timer, however slow the browser is.
+const recordPeerStreamsScript = `{
+	const originalFetch = fetch, streamSignals = [];
+	let previousStateAt = 0;
+	window.cycles = [];
+	window.fetch = async (url, options) => {
+		if (url.includes("/events")) streamSignals.push(options.signal);
+		if (!/messages\/[^/]+\/events/.test(url)) return originalFetch(url, options);
+		const pauseMillis = performance.now() - previousStateAt;
+		const response = await originalFetch(url, options), reader = response.body.getReader(), chunks = [];
+		for (let text = ""; !text.includes("\n\n"); text += new TextDecoder().decode(chunks.at(-1))) chunks.push((await reader.read()).value);
+		previousStateAt = performance.now();
+		setTimeout(() => cycles.push({ pauseMillis, isClosed: options.signal.aborted, streamCount: streamSignals.filter((signal) => !signal.aborted).length }));
+		return new Response(new ReadableStream({
+			start: (controller) => chunks.forEach((chunk) => controller.enqueue(chunk)),
+			pull: async (controller) => controller.enqueue((await reader.read()).value),
+		}), response);
+	};
+}`
+
+// peerStreamCycle describes the page at the end of the task in which a peer stream has delivered its first state.
+type peerStreamCycle struct {
+	// PauseMillis is the time from the previous stream's first state to this stream's request.
+	PauseMillis float64 `json:"pauseMillis"`
+	IsClosed    bool    `json:"isClosed"`
+	StreamCount int     `json:"streamCount"`
+}
+
 // Over HTTP/1.1 a browser opens at most six connections to a gateway, for all its windows.
 func TestTwoWindowsLeaveAConnectionForPolls(t *testing.T) {
-	const connectionLimit, windowCount = 6, 2
+	// The page's clock is coarse, so a pause of 500 ms can read slightly less.
+	const connectionLimit, windowCount, cycleCount, minPauseMillis = 6, 2, 10, 499
 	var streamCount atomic.Int64
 	countStream := func(handle http.HandlerFunc) http.HandlerFunc {
 		return func(writer http.ResponseWriter, request *http.Request) {
@@ -124,13 +158,11 @@ func TestTwoWindowsLeaveAConnectionForPolls(t *testing.T) {
 			handle(writer, request)
 		}
 	}
-	type lifetime struct{ openedAt, closedAt time.Time }
-	gateway, peerStreams := &mockGateway{}, make(chan lifetime, 1000)
+	gateway := &mockGateway{}
 	b := openMockWith(t, "#site=s00&message="+mockID, map[string]http.HandlerFunc{
 		"/v1/sites/{site}/zones/events":      countStream(gateway.streamZones),
 		"/v1/messages/{id}/clearance/events": countStream(gateway.streamClearance),
 		"/v1/messages/{id}/events": countStream(func(writer http.ResponseWriter, request *http.Request) {
-			defer func(openedAt time.Time) { peerStreams <- lifetime{openedAt, time.Now()} }(time.Now())
 			for request.Context().Err() == nil {
 				sendEvent(writer, client.EventProgress, client.Progress{Pending: 1})
 				select {
@@ -139,26 +171,14 @@ func TestTwoWindowsLeaveAConnectionForPolls(t *testing.T) {
 				}
 			}
 		}),
-	})
+	}, recordPeerStreamsScript)
 	b.waitForVerdict("clear")
-	// A browser that is short of CPU lengthens a stream, so only the shortest one shows what the page does.
-	const cycleCount, minPeriod = 10, 500 * time.Millisecond
-	minDuration, minStreamCount, timeout := time.Hour, int64(connectionLimit), time.After(time.Minute)
-	var previous lifetime
-	for range cycleCount {
-		select {
-		case stream := <-peerStreams:
-			if period := stream.openedAt.Sub(previous.openedAt); period < minPeriod {
-				t.Errorf("the peer stream was opened again after %s, expected at least %s", period, minPeriod)
-			}
-			previous, minDuration = stream, min(minDuration, stream.closedAt.Sub(stream.openedAt))
-		case <-timeout:
-			t.Fatal("the peer stream keeps its connection")
+	for index, lastIndex := 0, evaluateExpression[int](b, "cycles.length")+cycleCount; index < lastIndex; index++ {
+		b.waitUntil(fmt.Sprintf("cycles[%d]", index))
+		cycle := evaluateExpression[peerStreamCycle](b, fmt.Sprintf("cycles[%d]", index))
+		if !cycle.IsClosed || cycle.StreamCount*windowCount >= connectionLimit || index > 0 && cycle.PauseMillis < minPauseMillis {
+			t.Fatalf("cycle %d is %+v, expected a closed peer stream, at most 2 other streams and a pause of 500 ms", index, cycle)
 		}
-		time.Sleep(minPeriod / 10)
-		minStreamCount = min(minStreamCount, streamCount.Load())
 	}
-	if minDuration > minPeriod/3 || minStreamCount*windowCount >= connectionLimit {
-		t.Errorf("the peer stream lasts at least %s, and %d streams stay open", minDuration, minStreamCount)
-	}
+	apitest.WaitUntil(t, "the gateway has a free connection", func() bool { return streamCount.Load()*windowCount < connectionLimit })
 }
