@@ -65,7 +65,7 @@ func describeVoter(voter client.Voter, hasQuorum bool) string {
 	case !voter.Reachable && hasQuorum:
 		return "is unreachable. Start it, upgrade it if it runs an earlier release, or see `kernwick gateways replace --help`"
 	case !voter.Reachable:
-		return "is unreachable"
+		return "is unreachable, or runs a release that is too old for this ledger"
 	case voter.StorageFailed:
 		return "has a failing disk"
 	case !hasQuorum:

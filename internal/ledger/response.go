@@ -414,4 +414,6 @@ type VoterHealth struct {
 	Leaving bool `cbor:",omitempty"`
 	// LastTerm and LastIndex identify the voter's last log entry. Only a survey sets them.
 	LastTerm, LastIndex uint64 `cbor:",omitempty"`
+	// Release is the voter's own, and MinRelease the earliest that accepts its consensus messages. Only a survey sets them.
+	Release, MinRelease Release `cbor:",omitempty"`
 }

@@ -47,7 +47,10 @@ func (r *Router) Call(now monotonic.Time, site string, request *ledger.Request, 
 		return r.startRecovery(now, site, *request, respond)
 	}
 	if request.IsSurvey() {
-		return r.startSurvey(now, site, surveyTimeout, func(_ monotonic.Time, health *ledger.Health) { respond(&ledger.Response{Health: health}) })
+		return r.startSurvey(now, site, surveyTimeout, func(_ monotonic.Time, health *ledger.Health) {
+			ledger.MarkIncompatibleVoters(r.config.Directory.Get(site), health.Voters)
+			respond(&ledger.Response{Health: health})
+		})
 	}
 	respond = r.addObservedAddresses(site, request, respond)
 	// An audit query needs no leader, so a voter can export while the ledger has no quorum.
