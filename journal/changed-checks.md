@@ -345,7 +345,7 @@ Another model that wrote none of these changes read the changes to existing test
 
 | Check | What it would miss |
 |---|---|
-| `TestTwoWindowsLeaveAConnectionForPolls` judges the shortest of 10 cycles † | A page that holds its stream too long in only some cycles. One that always does still fails, and so does a quick reopening. The former samples measured the browser's CPU too: 38 of 100 on a starved machine. An exact test needs the page's own order of events. |
+| `TestTwoWindowsLeaveAConnectionForPolls` judges the shortest of 10 cycles † | A page that holds its stream too long in only some cycles. One that always does still fails, and so does a quick reopening. The former samples measured the browser's CPU too: 38 of 100 on a starved machine. An exact test needs the page's own order of events. [Replaced](#not-yet-reviewed) by one; not yet reviewed. |
 | Go tests replace the script of batch7-5 | A defect between a real forced recovery and the bridge's history, which the tests write themselves |
 | A system test replaces the script of admin-9 | A difference between the simulated change of voters and that of the released binary |
 
@@ -383,3 +383,6 @@ The reviewing model wrote neither the checks nor [the fix](bug-batch18-1-copy-ke
 ## Not yet reviewed
 
 - `TestDowngradedRobotRegistersFromItsAddressOrAfterAConfirmation` accepted every machine after `--machine none`, which was [t-clients-1](bug-t-clients-1-confirmation-unbinds-key.md). It now requires their refusal, and the former machine's registration after its confirmation.
+- `TestTwoWindowsLeaveAConnectionForPolls` now judges every one of at least 10 cycles, inside the page. The peer stream must be closed in the task that delivers its first state, at most two other streams may be open, and 500 ms must pass before the next.
+  It failed without its fix, with a reopening after 20 ms, and with a page that holds every seventh stream for 100 ms. It passed 12 of 12 runs at a load average of over 140.
+- `TestCopyOfAnExecutedRemovalExcludesNoVoter` also sends the alternate nonce. `TestSurveyOfAnUpgradedSiteReportsAVoterOnAnEarlierReleaseAsUnreachable` is no longer an expected failure.
