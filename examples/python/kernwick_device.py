@@ -60,10 +60,15 @@ class Device:
         connection = http.client.HTTPConnection("localhost")
         connection.sock = socket.socket(socket.AF_UNIX)
         connection.sock.settimeout(self._timeout_seconds if has_timeout else None)
-        connection.sock.connect(self._socket_path)
         headers = {"Content-Type": "application/json", "Connection": "close"}
-        connection.request(method, path, None if body is None else json.dumps(body), headers)
-        response = connection.getresponse()
+        try:
+            connection.sock.connect(self._socket_path)
+            connection.request(method, path, None if body is None else json.dumps(body), headers)
+            response = connection.getresponse()
+        except BaseException:
+            # The node drops a commit whose connection is closed, which could otherwise follow a later request.
+            connection.close()
+            raise
         if response.status >= 300:
             with response:
                 raise NodeError(f"{method} {path}: {response.status} {response.read().decode()}")

@@ -28,6 +28,9 @@ type Server struct {
 	node         *kernwick.Node
 	decoders     *Decoders
 	handoffCount atomic.Uint64
+	// commitMutex makes a commit and the check of its client one step. A commit that a client has given up
+	// thus takes effect before that client's next request, or never.
+	commitMutex sync.Mutex
 }
 
 // NewServer returns a server of node. The options of decoders must have been passed to kernwick.Open.
@@ -53,7 +56,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	mux.HandleFunc("PUT /v1/verdicts/{id}", s.decoders.handleVerdict)
 	server := &http.Server{
 		Handler: rejectQuery(mux), ReadHeaderTimeout: readHeaderTimeout,
-		BaseContext: func(net.Listener) context.Context { return ctx },
+		BaseContext: func(net.Listener) context.Context { return ctx }, ConnContext: attachConnection,
 	}
 	defer server.Close()
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
@@ -92,7 +95,7 @@ func (s *Server) handleSubscribe(writer http.ResponseWriter, request *http.Reque
 		return
 	}
 	if body.Cursor == nil {
-		committed, _ := s.node.Committed()
+		committed, _ := s.getCommitted()
 		body.Cursor = &committed
 	}
 	subscription, err := s.node.Subscribe(*body.Cursor)
@@ -119,7 +122,7 @@ func (s *Server) handleSubscribe(writer http.ResponseWriter, request *http.Reque
 }
 
 func (s *Server) handleGetCommit(writer http.ResponseWriter, _ *http.Request) {
-	cursor, state := s.node.Committed()
+	cursor, state := s.getCommitted()
 	writeJSON(writer, http.StatusOK, commitBody{Cursor: &cursor, State: state})
 }
 
@@ -136,12 +139,7 @@ func (s *Server) handlePutCommit(writer http.ResponseWriter, request *http.Reque
 			fmt.Errorf("state of %d bytes exceeds the limit of %d", len(body.State), kernwick.MaxStateBytes))
 		return
 	}
-	var err error
-	if body.State == nil {
-		err = s.node.Commit(*body.Cursor)
-	} else {
-		err = s.node.CommitState(*body.Cursor, body.State)
-	}
+	err := s.executeCommit(request, &body)
 	if err == nil && body.Sync {
 		err = s.node.Sync(request.Context())
 	}
@@ -150,6 +148,25 @@ func (s *Server) handlePutCommit(writer http.ResponseWriter, request *http.Reque
 		return
 	}
 	writer.WriteHeader(http.StatusNoContent)
+}
+
+func (s *Server) getCommitted() (kernwick.Cursor, []byte) {
+	s.commitMutex.Lock()
+	defer s.commitMutex.Unlock()
+	return s.node.Committed()
+}
+
+func (s *Server) executeCommit(request *http.Request, body *commitBody) error {
+	s.commitMutex.Lock()
+	defer s.commitMutex.Unlock()
+	switch {
+	case isAbandoned(request):
+		return errAbandoned
+	case body.State == nil:
+		return s.node.Commit(*body.Cursor)
+	default:
+		return s.node.CommitState(*body.Cursor, body.State)
+	}
 }
 
 func (s *Server) handleRelease(writer http.ResponseWriter, request *http.Request) {
