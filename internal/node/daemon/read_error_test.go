@@ -53,3 +53,28 @@ func TestStartKeepsMessagesWhoseFirstReadsFail(t *testing.T) {
 		t.Error("the inbox has lost its uncommitted message")
 	}
 }
+
+// failingListFS fails its first listings.
+type failingListFS struct {
+	store.FS
+	listCount atomic.Int32
+}
+
+func (f *failingListFS) List() ([]string, error) {
+	if f.listCount.Add(1) <= 3 {
+		return nil, syscall.EIO
+	}
+	return f.FS.List()
+}
+
+func TestStartRepeatsAFailedListingOfTheDataDirectory(t *testing.T) {
+	t.Parallel()
+	files := &failingListFS{}
+	startDevice(t, fleettest.Start(t, "{}"), daemon.Options{WrapFS: func(inner store.FS) store.FS {
+		files.FS = inner
+		return files
+	}})
+	if listCount := files.listCount.Load(); listCount <= 3 {
+		t.Errorf("the node started after %d listings, all of which failed", listCount)
+	}
+}

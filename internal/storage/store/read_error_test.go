@@ -58,3 +58,35 @@ func TestRecoveryAcceptsAMediaErrorOnlyAfterTheTimeoutOnAWorkingDisk(t *testing.
 	}
 	storetest.Require(t, attempts.RunAttempt(deadline, fs, func(files store.FS) { openLog(t, files).expectRecovered(slices.Delete(bodies, 1, 2), 1) }))
 }
+
+// cachedOnlyFS fails every read that the page cache does not answer.
+type cachedOnlyFS struct{ store.FS }
+
+func (cachedOnlyFS) ReadUncached(string, int) ([]byte, error) { return nil, syscall.EIO }
+
+func TestProbeIsNotAnsweredByThePageCache(t *testing.T) {
+	if !store.IsDiskFailing(cachedOnlyFS{store.NewMemFS()}) {
+		t.Error("a disk whose uncached reads fail counts as working")
+	}
+}
+
+func TestProbeReadsExistingFilesOnAFullOrReadOnlyDisk(t *testing.T) {
+	for name, refuseWrites := range map[string]func(*store.MemFS){
+		"full":      func(fs *store.MemFS) { fs.SetWriteError(syscall.ENOSPC) },
+		"read-only": func(fs *store.MemFS) { fs.SetReadOnly(true) },
+	} {
+		fs := store.NewMemFS()
+		for fileName, content := range map[string]string{"a": "", "b": "unreadable", "c": "intact"} {
+			storetest.Require(t, store.ReplaceFile(fs, fileName, []byte(content)))
+		}
+		fs.SetUnreadable("b", 0)
+		refuseWrites(fs)
+		if store.IsDiskFailing(fs) {
+			t.Errorf("a %s disk with one unreadable sector counts as failing", name)
+		}
+		fs.SetReadError(syscall.EIO)
+		if !store.IsDiskFailing(fs) {
+			t.Errorf("a %s disk whose reads all fail counts as working", name)
+		}
+	}
+}

@@ -65,6 +65,15 @@ func (g *ReadGuard) Open(name string) (File, error) {
 	return g.wrapFile(file, err)
 }
 
+// List implements FS.
+func (g *ReadGuard) List() (names []string, err error) {
+	err = g.RunRead(func() (err error) {
+		names, err = g.FS.List()
+		return err
+	})
+	return names, err
+}
+
 // Remove implements FS.
 func (g *ReadGuard) Remove(name string) error {
 	if g.err != nil {
