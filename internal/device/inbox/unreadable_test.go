@@ -2,11 +2,13 @@ package inbox
 
 import (
 	"errors"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
@@ -74,4 +76,53 @@ func TestMessageInAnUnreadableSectorIsFetchedAgain(t *testing.T) {
 		t.Errorf("the relay sent %d bytes again, expected %d", sentBytes, blockBytes)
 	}
 	f.expectEntries("1 2")
+}
+
+// completeTransferWhileReadsFail stores the first half of the payload of offer on the disk, and the rest while all reads fail. It runs no job after that.
+func (f *fixture) completeTransferWhileReadsFail(offer *wire.Offer) {
+	data := offer.Payload
+	offer.Encoding, offer.Payload = wire.Absent, nil
+	f.sendOffers(offer)
+	transfer, half := f.wants[len(f.wants)-1].Transfer, len(data)/2
+	f.inbox.HandleChunk(f.Now, transfer, 0, data[:half])
+	f.RunFor(5 * time.Second)
+	f.fs.SetReadError(syscall.EIO)
+	f.claims = nil
+	f.inbox.HandleChunk(f.Now, transfer, uint64(half), data[half:])
+}
+
+func TestZonePayloadWhoseReadFailsIsConfirmedOnlyWithItsData(t *testing.T) {
+	f := openInbox(t, store.NewMemFS(), withSite)
+	f.sendOffers(newStateOffer(1, "aisle"))
+	offer := newSafetyOffer(payloadSender, 1, []byte("aisle"))
+	f.completeTransferWhileReadsFail(offer)
+	f.RunFor(time.Second)
+	if slices.ContainsFunc(f.claims, func(claim receipt.Claim) bool { return claim.Sender == payloadSender }) {
+		t.Fatalf("claims = %v, although the payload is unreadable", f.claims)
+	}
+	f.fs.SetReadError(nil)
+	f.RunFor(5 * time.Second)
+	f.claims = nil
+	f.sendOffers(offer)
+	f.expectClaims("delivered 1-1")
+	f.expectZones("aisle=aisle")
+}
+
+func TestZoneStateIsNotRefusedIfARereadOvertakesItsDecoder(t *testing.T) {
+	f, offer := openInbox(t, store.NewMemFS(), withSite), newStateOffer(1, "a")
+	f.completeTransferWhileReadsFail(offer)
+	decoderJobs := f.Jobs
+	if len(decoderJobs) != 1 {
+		t.Fatalf("%d jobs, expected the decoder that rejects the unreadable state", len(decoderJobs))
+	}
+	f.Jobs = nil
+	f.fs.SetReadError(nil)
+	f.RunFor(time.Second)
+	f.Jobs = decoderJobs
+	f.RunFor(0)
+	f.sendOffers(offer)
+	if slices.ContainsFunc(f.claims, func(claim receipt.Claim) bool { return claim.Outcome != receipt.Delivered }) {
+		t.Errorf("claims = %v, expected only deliveries", f.claims)
+	}
+	f.expectZones("a=")
 }
