@@ -58,23 +58,50 @@ func TestBareIDAppliesOnlyWhatWasHandedOverOnAFullDisk(t *testing.T) {
 	f.expectClaims("refused 3-3 " + unreadDetail)
 }
 
-func TestBareIDAppliesWhatWasHandedOverOnADiskThatCreatesNoFile(t *testing.T) {
+// checkBareIDAfterAFault returns an error if a bare ID refuses closures that the application handled on a disk with that fault.
+func checkBareIDAfterAFault(t *testing.T, injectFault func(*store.MemFS)) error {
 	f := openWithoutSubscriber(t, store.NewMemFS())
 	f.sendSafetyOffer(1)
 	f.sendSafetyOffer(2)
 	storetest.Require(t, f.inbox.Close())
-	f.fs.SetWriteError(syscall.ENOSPC)
+	injectFault(f.fs)
 	f = openWithoutSubscriber(t, f.fs)
 	f.inbox.Subscribe(nil)
-	f.RunFor(0)
+	for f.inbox.Advance(f.Now); f.inbox.IsStoringSubscription(); f.inbox.Advance(f.Now) {
+		f.RunJob(0)
+	}
 	f.expectEntries("1 2")
 	f = openWithoutSubscriber(t, f.fs.Crash(nil))
 	f.commitBareID(2)
-	var symptom error
 	if slices.ContainsFunc(f.claims, func(claim receipt.Claim) bool { return claim.Outcome == receipt.Refused }) {
-		symptom = errors.New("a handled closure is refused")
+		return errors.New("a handled closure is refused")
 	}
-	knownbug.ExpectFailure(t, "batch12-2", symptom)
+	return nil
+}
+
+func TestBareIDAppliesWhatWasHandedOverJustBeforeACrash(t *testing.T) {
+	storetest.Require(t, checkBareIDAfterAFault(t, func(*store.MemFS) {}))
+}
+
+func TestBareIDAppliesWhatWasHandedOverOnADiskThatCreatesNoFile(t *testing.T) {
+	storetest.Require(t, checkBareIDAfterAFault(t, func(fs *store.MemFS) { fs.SetWriteError(syscall.ENOSPC) }))
+}
+
+func TestBareIDAppliesWhatWasHandedOverOnAReadOnlyDisk(t *testing.T) {
+	knownbug.ExpectFailure(t, "batch12-2", checkBareIDAfterAFault(t, func(fs *store.MemFS) { fs.SetReadOnly(true) }))
+}
+
+func TestHangingDiskDelaysTheFirstEntryOnlyUntilTheTimeout(t *testing.T) {
+	f := openWithoutSubscriber(t, store.NewMemFS())
+	f.sendSafetyOffer(1)
+	f.inbox.Subscribe(nil)
+	timeoutAt := f.Now.Add(subscriptionTimeout)
+	if deadline := f.inbox.Advance(f.Now); deadline > timeoutAt || !f.inbox.IsStoringSubscription() {
+		t.Fatalf("deadline = %v, expected a wait that ends by %v", deadline, timeoutAt)
+	}
+	if f.inbox.Advance(timeoutAt); f.inbox.IsStoringSubscription() {
+		t.Error("the wait outlasts its timeout")
+	}
 }
 
 func TestDeliveredMessageIsReadableAfterACrashOnAFullDisk(t *testing.T) {

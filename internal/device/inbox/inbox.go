@@ -177,7 +177,7 @@ func (in *Inbox) Advance(now monotonic.Time) monotonic.Time {
 		in.syncs.runningCount++
 		in.log.Sync(in.onSync)
 	}
-	deadline := min(in.payloads.Advance(now), in.log.Advance(now))
+	deadline := min(in.payloads.Advance(now), in.log.Advance(now), in.checkSubscriptionTimeout(now))
 	in.uplink.advanceReplay(now)
 	if now >= in.uplink.appliedAt {
 		in.uplink.sendClaims(false)

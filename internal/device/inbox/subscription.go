@@ -58,7 +58,7 @@ func (e Entry) ID() message.ID {
 func (in *Inbox) Subscribe(cursor Cursor) {
 	in.uplink.noteApplicationCursor()
 	if marker := &in.subscriber.marker; marker.isUnsubscribed {
-		in.commits.isDirty, in.commits.dueAt, marker.outdated = true, 0, marker.record
+		in.commits.isDirty, in.commits.isUrgent, in.commits.dueAt, marker.outdated = true, true, 0, marker.record
 	}
 	in.subscriber.isApplication = true
 	in.TrackEntriesAfter(cursor)

@@ -3,6 +3,7 @@ package inbox
 import (
 	"slices"
 
+	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/storage/store"
@@ -101,6 +102,9 @@ type subscriptionMarker struct {
 	isUnsubscribed bool
 	// outdated is the markerUnsubscribed record that a subscription has made false, until the disk shows that. It may be nil.
 	outdated *store.Record
+	// overdueAt is 0 until the application first waits for the disk to show its subscription. isOverdue means that it has passed.
+	overdueAt                 monotonic.Time
+	isOverdue, isCreatingFile bool
 	// fileNames lists the data directory during Open.
 	fileNames []string
 }

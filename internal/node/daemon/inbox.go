@@ -68,7 +68,7 @@ func (s *Subscription) takeEntry() (entry inbox.Entry, found bool, err error) {
 		return entry, false, d.err
 	case d.subscription != s:
 		return entry, false, ErrReplaced
-	case d.engine.Inbox().HasEntries():
+	case d.canHandOverEntry():
 		entry, found = d.engine.Inbox().Next()
 		if !found {
 			d.transport.Wake() // The record was corrupt, and the next turn requests it again.
@@ -76,6 +76,10 @@ func (s *Subscription) takeEntry() (entry inbox.Entry, found bool, err error) {
 	}
 	s.isWaiting = !found
 	return entry, found, nil
+}
+
+func (d *Daemon) canHandOverEntry() bool {
+	return d.engine.Inbox().HasEntries() && !d.engine.Inbox().IsStoringSubscription()
 }
 
 // TrackUnreadEntries makes HasEntries report uncommitted entries. It must precede every Subscribe.
