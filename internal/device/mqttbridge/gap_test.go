@@ -356,6 +356,15 @@ func TestGapNoticeOfASkippedTailPrecedesTheNextMessage(t *testing.T) {
 }
 
 func TestLateAcknowledgementOfASkippedCopyCommitsNoRepeatedNotice(t *testing.T) {
+	fleettest.RequireSuccess(t, checkLateAcknowledgement(t, func(skipped *paho.Publish) string { return skipped.Properties.User.Get("id") }))
+}
+
+func TestLateAcknowledgementWithTheIDOfASkippedPayloadCommitsNoRepeatedNotice(t *testing.T) {
+	knownbug.ExpectFailure(t, "clients5-5", checkLateAcknowledgement(t, readPayloadID))
+}
+
+// checkLateAcknowledgement returns an error if the acknowledgement of a skipped copy, with the result of readID, commits the repeated notice.
+func checkLateAcknowledgement(t *testing.T, readID func(*paho.Publish) string) error {
 	const repetitionCount = 20
 	f := startFixture(t, CommitOnAck)
 	gap, later := f.publishRejected(), f.Publish(ledger.Publish{}, nil)
@@ -370,7 +379,8 @@ func TestLateAcknowledgementOfASkippedCopyCommitsNoRepeatedNotice(t *testing.T) 
 	f.stopAndWipeNode()
 
 	robot = f.connectConsumer("#")
-	if sequence := robot.receiveEntry(gap).Properties.User.Get("sequence"); sequence != "0" {
+	skipped := robot.receiveEntry(gap)
+	if sequence := skipped.Properties.User.Get("sequence"); sequence != "0" {
 		t.Fatalf("the retained copy has the sequence %s, expected 0", sequence)
 	}
 	_, err := robot.client.Unsubscribe(f.Context, &paho.Unsubscribe{Topics: []string{"#"}})
@@ -382,20 +392,16 @@ func TestLateAcknowledgementOfASkippedCopyCommitsNoRepeatedNotice(t *testing.T) 
 	for sequence := "0"; sequence == "0"; {
 		sequence = observer.receiveEntry(gap).Properties.User.Get("sequence")
 	}
-	robot.sendAck(gap.String())
-	var symptom error
+	robot.sendAck(readID(skipped))
 	for range len(observer.entries) + repetitionCount {
 		select {
 		case received := <-observer.entries:
 			if received.Properties.User.Get("id") == later.String() {
-				symptom = errors.New("the acknowledgement of the skipped copy committed a notice that the consumer did not receive")
+				return errors.New("the acknowledgement of the skipped copy committed a notice that the consumer did not receive")
 			}
 		case <-f.Context.Done():
 			t.Fatalf("timeout while waiting for %s or %s", gap, later)
 		}
-		if symptom != nil {
-			break
-		}
 	}
-	knownbug.ExpectFailure(t, "clients5-5", symptom)
+	return nil
 }

@@ -149,11 +149,14 @@ func replaceProperty(notice *paho.Publish, key, value string) *paho.Publish {
 }
 
 // clearRetainedPosition replaces a retained gap notice with one that advances no consumer's position.
+// Its property id has no position either, so the acknowledgement of a consumer that skips it commits no entry.
 func (s *session) clearRetainedPosition(ctx context.Context, notice *paho.Publish) error {
-	if _, err := s.publishEntry(ctx, replaceProperty(replaceProperty(notice, "epoch", "0"), "sequence", "0")); err != nil {
+	sender := strings.TrimPrefix(notice.Topic, s.topics.gapsPrefix)
+	cleared := replaceProperty(replaceProperty(notice, "epoch", "0"), "sequence", "0")
+	if _, err := s.publishEntry(ctx, replaceProperty(cleared, "id", kernwick.ID{Sender: sender}.String())); err != nil {
 		return fmt.Errorf("publish to %s: %w", notice.Topic, err)
 	}
-	s.gaps.setPositionedNotice(strings.TrimPrefix(notice.Topic, s.topics.gapsPrefix), nil)
+	s.gaps.setPositionedNotice(sender, nil)
 	return nil
 }
 
