@@ -1,6 +1,7 @@
 package systemtest
 
 import (
+	"syscall"
 	"testing"
 	"time"
 
@@ -98,4 +99,28 @@ func TestDamagedBlocksAreRepairedWithoutAStallForEach(t *testing.T) {
 	}
 	template.To = "site=s00,class=scanner"
 	f.requireConfirmedWithin(2*isolationLimit, template)
+}
+
+func TestVoterReportsPayloadBytesThatBecomeUnreadable(t *testing.T) {
+	t.Parallel()
+	const gateway = "s00-gateway-0000"
+	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 1, scanner: 1}"}})
+	startScanner := f.injectFault(scenario.ActionKill, "s00-scanner-0000")
+	ids := f.publishMany(1, ledger.Publish{To: "class=scanner", Priority: message.Normal, Size: 1 << 20})
+	f.Run(2 * time.Second)
+	f.injectFault(scenario.ActionKill, gateway)() // That empties its cache.
+	f.Run(5 * time.Second)
+	f.waitUntilRedundant(settleTimeout)
+	f.GetDisk(gateway).SetReadError(syscall.EIO)
+	startScanner()
+	f.Run(5 * time.Second)
+	if voter := f.listVoterHealth()[0]; voter.MissingBytes == 0 || !voter.Recovering {
+		t.Errorf("voter = %+v, expected that it lacks the unreadable bytes", voter)
+	}
+	f.GetDisk(gateway).SetReadError(nil)
+	f.waitUntilComplete(settleTimeout, ids...)
+	f.waitUntilRedundant(settleTimeout)
+	if missingBytes := f.listVoterHealth()[0].MissingBytes; missingBytes != 0 {
+		t.Errorf("the voter lacks %d bytes after the reads have recovered", missingBytes)
+	}
 }

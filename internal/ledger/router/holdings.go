@@ -1,9 +1,13 @@
 package router
 
 import (
+	"encoding/binary"
+	"slices"
+
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/base/queue"
 	"github.com/kernwick/kernwick/internal/ledger/consensus"
+	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/storage/payload"
 )
 
@@ -13,7 +17,11 @@ const maxCheckedPayloadCount = 512
 // holdingsTracker follows which of the payloads that one replica retains are durable.
 type holdingsTracker struct {
 	store *payload.Store
-	// missing has the payloads that were incomplete when the replica retained them, in log order. missingBytes is their sum.
+	// referenceCounts has the replica's references by the first bytes of the digest. A collision only makes the replica repair another payload too.
+	referenceCounts map[uint32]uint32
+	// lost has the retained payloads that have become incomplete since the last update.
+	lost []*payload.Blob
+	// missing has the earlier lost payloads, then those that were incomplete when the replica retained them, in log order. missingBytes is their sum.
 	missing      queue.Queue[missingPayload]
 	missingBytes uint64
 	appliedIndex uint64
@@ -43,6 +51,54 @@ func (t *holdingsTracker) addPayload(blob *payload.Blob) {
 	t.missingBytes += uint64(blob.Size())
 }
 
+func getDigestPrefix(digest message.Digest) uint32 { return binary.LittleEndian.Uint32(digest[:]) }
+
+func (t *holdingsTracker) addReference(digest message.Digest) {
+	if t.referenceCounts == nil {
+		t.referenceCounts = map[uint32]uint32{}
+	}
+	t.referenceCounts[getDigestPrefix(digest)]++
+}
+
+func (t *holdingsTracker) removeReference(digest message.Digest) {
+	if prefix := getDigestPrefix(digest); t.referenceCounts[prefix] > 1 {
+		t.referenceCounts[prefix]--
+	} else {
+		delete(t.referenceCounts, prefix)
+	}
+}
+
+// addLostPayload records that blob is no longer complete, if the replica retains it.
+func (t *holdingsTracker) addLostPayload(blob *payload.Blob) {
+	if t.referenceCounts[getDigestPrefix(blob.Digest())] > 0 {
+		t.lost, t.completeIndex = append(t.lost, blob), 0
+	}
+}
+
+// moveLostPayloads puts them first in missing, because the index of their entries is unknown.
+func (t *holdingsTracker) moveLostPayloads() {
+	if len(t.lost) == 0 {
+		return
+	}
+	later, isLost := slices.Clone(t.missing.Items()), map[*payload.Blob]bool{}
+	t.missing.Drop(len(later))
+	for _, blob := range t.lost {
+		if !isLost[blob] {
+			isLost[blob] = true
+			t.missing.Push(missingPayload{blob: blob, missingBytes: blob.MissingBytes()})
+			t.missingBytes += uint64(blob.MissingBytes())
+		}
+	}
+	for _, item := range later {
+		if isLost[item.blob] {
+			t.missingBytes -= uint64(item.missingBytes)
+		} else {
+			t.missing.Push(item)
+		}
+	}
+	t.lost = nil
+}
+
 // setAppliedIndex must follow each Advance of the replica. A lower index begins another history.
 func (t *holdingsTracker) setAppliedIndex(index uint64) {
 	if index < t.appliedIndex {
@@ -56,6 +112,7 @@ func (t *holdingsTracker) setAppliedIndex(index uint64) {
 
 // updateHoldings advances completeIndex, after a sync if one is needed.
 func (t *holdingsTracker) updateHoldings() {
+	t.moveLostPayloads()
 	t.dropCompletePayloads()
 	switch index := t.getStoredIndex(); {
 	case t.isSyncing || t.store.Err() != nil:
@@ -74,6 +131,9 @@ func (t *holdingsTracker) updateHoldings() {
 
 // getStoredIndex returns an index such that the payloads of all entries through it are complete.
 func (t *holdingsTracker) getStoredIndex() uint64 {
+	if len(t.lost) > 0 {
+		return 0
+	}
 	if t.missing.Len() > 0 {
 		return t.missing.Items()[0].previousIndex
 	}

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -12,12 +13,17 @@ import (
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/model/wire"
+	"github.com/kernwick/kernwick/internal/storage/payload"
+	"github.com/kernwick/kernwick/internal/storage/store"
 	"github.com/kernwick/kernwick/internal/transport/dial"
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
 
 // importInterval is the period at which a ledger and the directory exchange the rosters of all sites.
 const importInterval = 100 * time.Millisecond
+
+// openRetryInterval follows an attempt to open a ledger in which a read has failed.
+const openRetryInterval = time.Second
 
 // hostedLedger is this gateway's replica of one site's ledger. It implements ledger.Host.
 type hostedLedger struct {
@@ -46,7 +52,7 @@ type hostedLedger struct {
 // openLedgers opens a replica for each site whose roster names this node as a voter, and for requestedSites.
 func (r *Router) openLedgers(now monotonic.Time) error {
 	config := r.config
-	r.directoryGeneration, r.hasNewRequest = config.Directory.Generation(), false
+	r.directoryGeneration, r.hasNewRequest, r.openRetryAt = config.Directory.Generation(), false, 0
 	// A payload that one ledger has pinned is no longer unreferenced.
 	listStoredPayloads := sync.OnceValue(config.Payloads.Store().ListUnreferenced)
 	for _, site := range config.Directory.Rosters() {
@@ -57,7 +63,7 @@ func (r *Router) openLedgers(now monotonic.Time) error {
 		hosted.holdings, hosted.currentAt = holdingsTracker{store: config.Payloads.Store()}, now
 		files := ledger.SelectFiles(config.FS, site.Site)
 		var err error
-		hosted.replica, err = ledger.OpenReplica(now, ledger.ReplicaConfig{
+		hosted.replica, err = r.openReplica(now, ledger.ReplicaConfig{
 			Site: site.Site, Self: config.Self.Name, Rosters: config.Directory.Rosters(), FS: files, Submit: config.Submit,
 			Random: config.Random, WallTime: config.WallTime, Logger: config.Logger, Limits: config.Limits, Host: hosted,
 			GetPayloadHoldings: hosted.holdings.getHoldings, HasSiteWitness: config.Directory.HasSiteWitness,
@@ -72,6 +78,25 @@ func (r *Router) openLedgers(now monotonic.Time) error {
 		r.hosted = append(r.hosted, hosted)
 	}
 	return nil
+}
+
+// openReplica is ledger.OpenReplica, but fails while the disk does. A failed read would otherwise make the files count as damaged.
+func (r *Router) openReplica(now monotonic.Time, config ledger.ReplicaConfig) (replica *ledger.Replica, err error) {
+	if !r.isRunning {
+		return ledger.OpenReplica(now, config)
+	}
+	diskErr := r.openAttempts.RunAttempt(now, config.FS, func(guarded store.FS) {
+		config.FS = guarded
+		replica, err = ledger.OpenReplica(now, config)
+	})
+	if diskErr == nil {
+		return replica, err
+	}
+	r.openRetryAt = now.Add(openRetryInterval)
+	if err == nil {
+		return nil, errors.Join(diskErr, replica.Close())
+	}
+	return nil, diskErr
 }
 
 // noteLedgerRequest has this node open a ledger without a leader whose voter still addresses it. The first release
@@ -174,6 +199,7 @@ func (h *hostedLedger) SendToVoter(name string, isBulk bool, data []byte) {
 func (h *hostedLedger) RetainPayload(digest message.Digest, size uint32, inline []byte) {
 	payloads := h.router.config.Payloads
 	blob := payloads.Store().Retain(digest, size)
+	h.holdings.addReference(digest)
 	if len(inline) == int(size) {
 		blob.WriteVerified(inline)
 		payloads.NotifyWrite(blob)
@@ -184,7 +210,22 @@ func (h *hostedLedger) RetainPayload(digest message.Digest, size uint32, inline 
 	payloads.Prefetch(blob, wire.FeedKey{Site: h.site, Origin: h.site})
 }
 
+// handlePayloadLoss makes each replica that retains blob report its missing bytes.
+func (r *Router) handlePayloadLoss(blob *payload.Blob) {
+	for _, hosted := range r.hosted {
+		hosted.holdings.addLostPayload(blob)
+	}
+}
+
+// repairLostPayloads must precede updateHoldings.
+func (h *hostedLedger) repairLostPayloads() {
+	for _, blob := range h.holdings.lost {
+		h.router.config.Payloads.Prefetch(blob, wire.FeedKey{Site: h.site, Origin: h.site})
+	}
+}
+
 func (h *hostedLedger) ReleasePayload(digest message.Digest) {
+	h.holdings.removeReference(digest)
 	if h.reclaimer.recordRelease(digest) {
 		h.router.config.Payloads.Release(h.router.now, digest)
 	}

@@ -57,6 +57,10 @@ type Router struct {
 	// requestedSites is set by noteLedgerRequest. hasNewRequest means that openLedgers has not seen the last one.
 	requestedSites []string
 	hasNewRequest  bool
+	// isRunning is false during New, whose caller guards the reads. openRetryAt is 0 unless a read has failed the last openLedgers.
+	isRunning    bool
+	openAttempts store.RecoveryAttempts
+	openRetryAt  monotonic.Time
 
 	marks     markTable
 	lossTimer monotonic.PeriodicTimer
@@ -105,6 +109,8 @@ func New(now monotonic.Time, config Config) (*Router, error) {
 	if err := router.openLedgers(now); err != nil {
 		return nil, errors.Join(err, router.Close())
 	}
+	router.isRunning = true
+	config.Payloads.Store().SetLossHandler(router.handlePayloadLoss)
 	return router, nil
 }
 
@@ -253,7 +259,7 @@ func (r *Router) Advance(now monotonic.Time) monotonic.Time {
 // Tick does the periodic work: retries, timeouts and roster imports.
 func (r *Router) Tick(now monotonic.Time) {
 	r.now = now
-	if r.directoryGeneration != r.config.Directory.Generation() || r.hasNewRequest {
+	if r.directoryGeneration != r.config.Directory.Generation() || r.hasNewRequest || r.openRetryAt != 0 && now >= r.openRetryAt {
 		if err := r.openLedgers(now); err != nil {
 			r.config.Logger.Error("cannot open a ledger that this gateway votes in", "error", err)
 		}
@@ -265,6 +271,7 @@ func (r *Router) Tick(now monotonic.Time) {
 			hosted.replica.HandleCongestion(now)
 		}
 		hosted.syncVotersAndRosters(now)
+		hosted.repairLostPayloads()
 		hosted.holdings.updateHoldings()
 		hosted.releasePins(now)
 		hosted.reclaimPayloads(now)

@@ -93,7 +93,11 @@ func (b *Blob) removeExtent(corrupt *extent) bool {
 	b.extents = slices.Delete(b.extents, index, index+1)
 	b.storedBytes -= corrupt.end - corrupt.start
 	b.lossCount++
+	wasComplete := b.isComplete
 	b.resetVerification()
+	if wasComplete && b.table.handleLoss != nil {
+		b.table.handleLoss(b)
+	}
 	return true
 }
 

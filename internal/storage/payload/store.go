@@ -68,6 +68,9 @@ func OpenStore(now monotonic.Time, config StoreConfig) (*Store, error) {
 	return opened, nil
 }
 
+// SetLossHandler makes handleLoss run whenever a complete blob loses bytes. It must not change the blob.
+func (s *Store) SetLossHandler(handleLoss func(*Blob)) { s.handleLoss = handleLoss }
+
 // Sync calls done, never before it returns, when every blob that is complete now is durable, or with an error.
 func (s *Store) Sync(done func(now monotonic.Time, err error)) { s.log.Sync(done) }
 

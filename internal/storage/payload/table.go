@@ -43,8 +43,8 @@ type Table struct {
 	expiries []expiry
 	// graceEnds has the time of the last element of each blob in expiries, unless that is from the start.
 	graceEnds map[*Blob]monotonic.Time
-	// handleCompletion may be nil.
-	handleCompletion func(*Blob)
+	// handleCompletion and handleLoss may be nil.
+	handleCompletion, handleLoss func(*Blob)
 	// unflushed has the blobs that may have open extents. flushAt is 0 until Advance has seen one.
 	unflushed []*Blob
 	flushAt   monotonic.Time
