@@ -7,10 +7,18 @@
 - **Cost:** One directory listing at each start. To keep `examples/robot` within its size limit, two calls of `slices.Replace` in the transport became `Delete` and `Insert`.
 - **Test:** `TestBareIDAppliesOnlyWhatWasHandedOverOnAFullDisk`. The tester's script, on a full tmpfs, fails before the fix and holds after it.
 
+## A crash before the sync, and a disk without a free inode
+
+The application now gets its first entry only once the marker or that file is durable, or the attempt has failed, and after at most 1 s. Each start keeps an empty spare file, which is renamed if no file can be created.
+
+**Cost.** If messages or zone states were stored before the subscription, its first entry waits for one sync. The spare file changes the random choices of a simulated power loss:
+seed 202 of `lab sim --random` now exceeds the 2 s of P5 by 0.2 s, for a device of another site than the one that loses power.
+
+**Tests.** `TestBareIDAppliesWhatWasHandedOverJustBeforeACrash`, `TestBareIDAppliesWhatWasHandedOverOnADiskThatCreatesNoFile`, `TestHangingDiskDelaysTheFirstEntryOnlyUntilTheTimeout`, `TestFirstEntryFollowsTheSyncOfItsSubscription`.
+
 ## Status
 
-Fixed for a full disk that can create an empty file. The refusal remains on one that cannot, such as a read-only one, and after a crash before the subscription's first sync. It is never a false confirmation, and a whole cursor avoids it.
+Fixed for every disk that can store one change within 1 s. On any other, such as a read-only one, the next start finds the same disk and the same bare ID whether the program handled the closure
+or got it as a gap on an earlier disk. Confirming both would be false for one, and withholding the entries would keep a `delivered` closure from the robot. So the refusal stays. A whole cursor avoids it.
 
-`TestBareIDAppliesWhatWasHandedOverOnADiskThatCreatesNoFile` is the expected failure.
-
-Fixes left to try: renaming a file that was created in advance, which needs no free inode; handing over entries only after the first attempt to store the marker.
+`TestBareIDAppliesWhatWasHandedOverOnAReadOnlyDisk` is the expected failure.

@@ -7,9 +7,14 @@
 - **Cost:** After a wipe of the node, an unacknowledged notice can advance a new consumer until that sender's first entry, instead of until the bridge's start. The messages that it then skips are not `applied`.
 - **Test:** `TestRestartedBridgePublishesNoCopyOfAWaitingNoticeWithoutItsPosition`
 
+## A late acknowledgement of the copy
+
+After a reset of both node and consumer, the new consumer could acknowledge the retained copy just after the bridge had repeated the notice, and disconnect before reading it. Both acknowledgements had the same bytes.
+The copy's property `id` now has epoch and sequence 0, which no entry has. Test: `TestLateAcknowledgementOfASkippedCopyCommitsNoRepeatedNotice`, with Mosquitto.
+
+**Cost.** A consumer that remembers the property `id` instead of positions sees one further notice for each sender.
+
 ## Status
 
-Fixed. One case remains after a reset of both node and consumer: the new consumer acknowledges the retained copy of an earlier notice just after the bridge has repeated that notice, and disconnects before reading it.
-`TestLateAcknowledgementOfASkippedCopyCommitsNoRepeatedNotice` shows it with Mosquitto, as an expected failure. Both acknowledgements have the same bytes, so the bridge cannot tell them apart.
-
-Fixes left to try: another ID in the copy, which a consumer that remembers IDs would handle as a second notice.
+Fixed for a consumer that acknowledges the property `id`, and for one with MQTT 3.1.1, which handles the copy instead of skipping it. The race remains for one that skips by the properties but acknowledges
+the `id` of the payload: `TestLateAcknowledgementWithTheIDOfASkippedPayloadCommitsNoRepeatedNotice` is the expected failure. Another ID in the payload would give every consumer with MQTT 3.1.1 a false second notice.

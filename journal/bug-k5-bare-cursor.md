@@ -93,11 +93,23 @@ The tester's script holds without the fix too, because a node now delays a quick
 **The proof for a cursor that follows the wait holds.** The two remaining rollbacks are not proved: a wait at every start is bounded, and no finished run shows that it breaks a promise.
 The reviewing model did not write the argument, and ran nothing for it.
 
+## Failed attempt: a wait at every start
+
+Only a device's first start ended the wait at its registration. The variant was run on real processes, twice with and twice without it: a robot stopped in order, started, became ready, and had no subscriber yet.
+
+| Message | Without the variant | With it |
+|---|---|---|
+| `normal`, from another site, with a retention of 2 s | `delivered` after 0.1 s | `refused`, and the publish failed |
+| `normal`, from its own site | `delivered` within 0.1 s | `delivered` after 4.3 s |
+
+So it extends [batch12-1](bug-batch12-1-cursor-wait-outlasts-retention.md) from wipes and crashes to every restart. It was not kept. In `lab/systemtest`, only `TestCopyThatStartsAsItsOriginalReturnsClearsNoZone` failed with it,
+and 300 random simulations had no new violation.
+
 ## Status
 
 Fixed for restarts, rolled-back disks and timely cursors. Proved for a cursor that follows the wait: its message is `delivered`, which is true by the brief, and never `applied`.
 
 Two rollbacks still get no wait: to a copy from the same start, before the disk's first application, and across starts that never registered.
-They equal the restart of a node without an application, and an orderly restart. Waiting there too would delay those nodes by 5 s at every start; that was not run to its end.
+They equal the restart of a node without an application, and an orderly restart. Waiting there too turns stored messages into refusals after an ordinary restart.
 
-Fixes left to try: that wait at every start. For the delayed gap notice, a relay could tell a device that its cursor's epoch is lost, which needs a new device message.
+Fixes left to try: that wait, once batch12-1 is fixed for other sites. For the delayed gap notice, a relay could tell a device that its cursor's epoch is lost, which needs a new device message.

@@ -17,8 +17,21 @@
 - **Cost:** an unreadable sector delays a start, a reopening or the audit log's load by 10 s. A node no longer starts on a disk that fails both reads and the probe. With record5-2, `examples/robot` grew by 37 KB. Validating content types without package `mime` saved as much.
 - **Tests:** `TestExtentSurvivesReadErrors`, `TestUnreadableSectorIsMissingAndRarelyReadUntilItIsReplaced`, `TestCompactionKeepsRecordsWhoseReadFails`, `TestRecoveryAcceptsAMediaErrorOnlyAfterTheTimeoutOnAWorkingDisk`, `TestStartKeepsMessagesWhoseFirstReadsFail`, `TestReadErrorsOnEveryVoterLoseNoMessage`, `TestReadErrorsAfterAStartLoseNoEvent`.
 
+## Four further holes
+
+| Hole | Fix | Test |
+|---|---|---|
+| A running gateway opened a new ledger without a guard, and so took its files for damaged | The opening fails and is repeated each second, as a reopening is | `TestRunningGatewayOpensALedgerOnlyOnceItsReadsSucceed` |
+| A voter stayed complete, with `missing_bytes` 0, after a payload became unreadable or corrupt | The store reports the loss. The voter counts the bytes, is `recovering`, and fetches them. | `TestVoterReportsPayloadBytesThatBecomeUnreadable` |
+| The page cache answered the probe's read, and a full or read-only disk passed without any | The probe reads with `O_DIRECT`. If it cannot write, it reads existing files until one succeeds or three have failed. | `TestProbeIsNotAnsweredByThePageCache`, `TestProbeReadsExistingFilesOnAFullOrReadOnlyDisk` |
+| One failed listing of the data directory ended a start | It is repeated like a read | `TestStartRepeatsAFailedListingOfTheDataDirectory` |
+
+They were shown in tests, not on a failing device.
+
+**Cost.** A voter keeps a reference count for each distinct retained payload, an estimated 10 to 20 B that `max_message_memory` does not count. A voter whose lost payload exists nowhere else
+is `recovering` until its retention ends, as after a restart. The payloads that a failed opening has retained stay on the disk until the node restarts.
+
 ## Status
 
-Fixed. A recovery still gives up a sector that fails for 10 s while the probe succeeds or the disk is full or read-only, even if it becomes readable later: until then it looks like a dead one, and waiting for that would stop the node for good.
-`missing_bytes` was not changed, so it may omit bytes that became unreadable after the voter had them.
-Fixes left to try: count those bytes in `missing_bytes`; guard a ledger that first opens after the node's start.
+Fixed. A recovery still gives up a sector that fails for 10 s while the probe succeeds, even if it becomes readable later: until then it looks like a dead one, and waiting for that would stop the node for good.
+`TestRecordSurvivesASectorFailureThatOutlastsTheTimeout` is the expected failure. Without direct I/O, as outside Linux, the probe still passes on a full disk, and where only uncached reads fail.
