@@ -1,6 +1,6 @@
 # random-1: a clearance waits for the leader's last device
 
-- **Found by:** random simulations at `6ac1ff5`. Seeds 7200339 and 7201314 were the only failures of 1,794 runs from 7200000.
+- **Found by:** random simulations at `6ac1ff5`. Seeds 7200339 and 7201314 were the only failures of 1,794 runs from 7200000. Seed 171 shows it too, and passes without the proof.
 - **Symptom:** two scanners were killed in a site whose one robot used other gateways than the leader. The robot confirmed a closure after 30 ms, and the zone was reported clear after 2.6 s.
   In the second seed nothing in the site had just failed: the leader's only leaves were robots of another site, which closed their links to that fallback.
 - **Cause:** the third fix of [K13](bug-k13-stopped-quorum-clocks.md). A clear answer that rests on a position's `ttl` or an immobilization waits until a leaf of the leader proves that the leader's clock ran, or else for 2.5 s.

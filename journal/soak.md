@@ -86,3 +86,10 @@ The simulator reproduces the second: `catch-up.yaml` for 70 s, with `{at: 3s, fo
 Seed 3 gives 2.8 s. The worst of seeds 1 to 6 at 9afd4ea is 1.5 s, so it is probably a regression from the failover on a long round trip.
 In the trace, the robot leaves its primary 0.7 s after the throttle ends. That relay still has about 20 KB of stream data to repair, at the standby's rate of 9.8 KB/s, and cannot confirm its
 smaller window until then. The successor therefore has at most 10.7 KB for 3.2 s. Not built: a larger rate for a former primary until it confirms, or closing its link after about 1 s.
+
+At `6ac1ff5` the run reached its end on 16 cores, with the data in memory, and **failed**. The hypervisor withheld 23% of the processors on average, and up to 45% in the last minutes.
+
+- 12,821 deliveries of 16.7 million missed P5, by up to 44 s for other messages than patches. The site recovered after each period of steal, accepted every publish, and left nothing pending.
+- Memory and disk grew by a factor of at most 1.12. The checker found no false receipt, loss or disorder.
+- Two closures required a robot that had left their zone 2 to 4 s earlier, just after three elections. The audit log shows that both moves were committed.
+  A contradicted position has that effect, so this is probably [t-history-5](bug-t-history-5-sequence-ignored.md); the log does not record contradictions.

@@ -49,6 +49,13 @@ groups:
         annotations:
           summary: A voter is unreachable, catching up or without a disk. Another failure may stop the site.
           runbook: docs/operate/operations.md#replace-a-gateway
+      - alert: KernwickTooFewVoters
+        expr: max by (site) ((kernwick_ledger_voters < 3) * on (instance) group_left (site) instance:kernwick_site:info)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The ledger has fewer than 3 voters, so one failure stops the site.
+          runbook: docs/operate/operations.md#replace-a-gateway
       - alert: KernwickFrequentElections
         expr: max by (site) ((changes(kernwick_ledger_term[15m]) > 3) * on (instance) group_left (site) instance:kernwick_site:info)
         labels: {severity: warning}

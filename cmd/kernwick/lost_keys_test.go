@@ -119,6 +119,18 @@ func TestSiteAdditionWithUnknownOutcomeIsRepeatable(t *testing.T) {
 	}
 }
 
+func TestSiteAdditionThatIsKilledBeforeItsRequestIsRepeatable(t *testing.T) {
+	o := startOperator(t)
+	const text = "sites: [{name: s02, zones: [z01], gateways: [{address: ADDRESS}], devices: [{class: robot, zone: z01}]}]"
+	commandLine := "sites add s02 " + apitest.WriteFleetFile(t, text) + " --dir " + o.Directory
+	o.runWithDelayedRequest(commandLine, "repeat the command")
+	// This is the state after a kill between the creation and the write of the last credentials.
+	o.requireNoError(os.Rename(fleet.GetPendingSitePath(o.Directory, "s02"), filepath.Join(o.Directory, "unsent.s02.bin")))
+	o.requireNoError(os.Truncate(o.getNodePath("s02-robot-0000", config.CredentialsFileName), 0))
+	o.runCommand(commandLine, 0, "added site s02")
+	o.startReadyNodes("s02-gateway-0000", "s02-robot-0000")
+}
+
 func TestImportReplacesADirectoryWithoutCredentials(t *testing.T) {
 	const name = "s00-robot-0001"
 	o := startOperator(t)

@@ -48,6 +48,9 @@ func formatSiteRow(site *client.Site) []string {
 // listSiteAdvice returns a line for each condition that needs an operator.
 func listSiteAdvice(site *client.Site) (lines []string) {
 	lines = listVoterAdvice(site)
+	if len(site.Voters) == 2 {
+		lines = append(lines, site.Name+": it has only 2 voters, so the failure of either stops it. Add a third; see `kernwick sites set-voters --help`.\n")
+	}
 	for _, name := range site.DuplicateNames {
 		lines = append(lines, fmt.Sprintf("%s: another site also has a member named %s, so other sites reject it. Remove one with `kernwick members remove SITE/%[2]s`.\n",
 			site.Name, name))

@@ -91,6 +91,9 @@ func (o *issuerOptions) addSite(api *connection, name, specPath string) error {
 
 // writeSite generates site, stores it as pending, and returns its first roster. It precedes the request, because a site whose keys were lost could never start.
 func (o *issuerOptions) writeSite(api *connection, issuer *fleet.Issuer, stored *fleet.StoredClasses, spec *fleet.Spec, site *fleet.Site) (_ *roster.Roster, err error) {
+	if err := fleet.DiscardUnsentSite(o.fleetDirectory, site.Name); err != nil {
+		return nil, err
+	}
 	if issuer.Limits, err = o.loadLimits(issuer.Rosters); err != nil {
 		return nil, err
 	}

@@ -39,6 +39,22 @@ tests:
         eval_time: 2m
         exp_samples: [{labels: '{alertname="KernwickPositionsUnusable", site="a"}', value: 1}]
 
+  - name: a site with two active voters has too few
+    interval: 1m
+    input_series:
+      - {series: 'up{job="kernwick", instance="a1"}', values: 1x20}
+      - {series: 'up{job="kernwick", instance="b1"}', values: 1x20}
+      - {series: 'kernwick_info{job="kernwick", instance="a1", site="a"}', values: 1x20}
+      - {series: 'kernwick_info{job="kernwick", instance="b1", site="b"}', values: 1x20}
+      - {series: 'kernwick_ledger_voters{instance="a1"}', values: 2x20}
+      - {series: 'kernwick_ledger_active_voters{instance="a1"}', values: 2x20}
+      - {series: 'kernwick_ledger_voters{instance="b1"}', values: 3x20}
+      - {series: 'kernwick_ledger_active_voters{instance="b1"}', values: 3x20}
+    promql_expr_test:
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{alertname="KernwickTooFewVoters", site="a"}', value: 1}]
+
   - name: a site stays critical after its last gateway has stopped
     interval: 1m
     input_series:

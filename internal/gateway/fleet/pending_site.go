@@ -20,15 +20,50 @@ func GetPendingSitePath(directory, site string) string {
 	return filepath.Join(directory, "pending."+site+".bin")
 }
 
-// WritePendingSite durably writes the directories of members, and then genesis.
+// getUnsentSitePath returns the file that holds the first roster of site while its nodes are written, before any request.
+func getUnsentSitePath(directory, site string) string {
+	return filepath.Join(directory, "unsent."+site+".bin")
+}
+
+// WritePendingSite durably writes the directories of members, and then makes genesis pending.
 func (i *Issuer) WritePendingSite(directory string, genesis *roster.Roster, members []Member) (err error) {
+	unsentPath := getUnsentSitePath(directory, genesis.Site)
+	if err := store.ReplaceOSFile(unsentPath, config.EncodeRosters([]*roster.Roster{genesis}), 0o644); err != nil {
+		return err
+	}
 	for index := range members {
 		defer prepareRollback(GetNodeDirectory(directory, members[index].Name), &err)()
 	}
 	if err := i.WriteNodes(directory, members); err != nil {
 		return err
 	}
-	return store.ReplaceOSFile(GetPendingSitePath(directory, genesis.Site), config.EncodeRosters([]*roster.Roster{genesis}), 0o644)
+	if err := os.Rename(unsentPath, GetPendingSitePath(directory, genesis.Site)); err != nil {
+		return err
+	}
+	return syncPath(directory)
+}
+
+// DiscardUnsentSite deletes the credentials that an interrupted WritePendingSite has left. No ledger knows their keys.
+func DiscardUnsentSite(directory, site string) error {
+	path := getUnsentSitePath(directory, site)
+	rosters, err := config.ReadRosters(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	for _, genesis := range rosters {
+		for _, member := range genesis.Members {
+			credentialsPath := filepath.Join(GetNodeDirectory(directory, member.Name), config.CredentialsFileName)
+			credentials, err := os.ReadFile(credentialsPath)
+			if key, hasKey := config.DecodePrivateKey(credentials); err == nil && (len(credentials) == 0 || hasKey && config.ComputePublicKey(key) == member.PublicKey) {
+				if err := os.Remove(credentialsPath); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return os.Remove(path)
 }
 
 // LoadPendingSite returns the roster that WritePendingSite wrote for site, if any. It fails if a key of that roster is gone.

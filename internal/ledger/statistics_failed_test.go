@@ -1,0 +1,30 @@
+package ledger
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/kernwick/kernwick/internal/base/knownbug"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/receipt"
+)
+
+func TestStatisticsCountAFailedMessageWithAPendingTarget(t *testing.T) {
+	f, _ := newUpgradedFixture(t)
+	isCounted := func() bool {
+		return slices.ContainsFunc(f.computeMessageStatistics(0), func(statistics MessageStatistics) bool {
+			return statistics.Priority == message.Safety && statistics.PendingCount > 0
+		})
+	}
+	id := f.mustPublish(newClosure("z0"))
+	if !isCounted() {
+		t.Fatal("the pending message is not counted")
+	}
+	f.mergeFacts("s00", newFact(id, receipt.Refused, 0, robot0))
+	var symptom error
+	if !isCounted() {
+		symptom = errors.New("after one refusal, no statistic shows that another required target is pending")
+	}
+	knownbug.ExpectFailure(t, "t-runbooks-7", symptom)
+}

@@ -1,0 +1,7 @@
+# t-runbooks-5: an interrupted `sites add` could not be repeated
+
+- **Found by:** a model tester of the operator's procedures.
+- **Symptom:** SIGHUP ended the command while it wrote the nodes. Each repetition said that a directory "already holds a node".
+- **Cause:** the file that marks an attempt was written after the nodes, so their keys looked like those of live nodes.
+- **Fix:** the roster is first written as `unsent.SITE.bin`, and renamed before the request. A repetition that finds that file deletes the credentials that have its keys or are empty.
+- **Test:** `TestSiteAdditionThatIsKilledBeforeItsRequestIsRepeatable`. The tester's script passes.
