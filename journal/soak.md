@@ -89,7 +89,7 @@ smaller window until then. The successor therefore has at most 10.7 KB for 3.2 s
 
 At `6ac1ff5` the run reached its end on 16 cores, with the data in memory, and **failed**. The hypervisor withheld 23% of the processors on average, and up to 45% in the last minutes.
 
-- 12,821 deliveries of 16.7 million missed P5, by up to 44 s for other messages than patches. The site recovered after each period of steal, accepted every publish, and left nothing pending.
+- The checker counted 12,821 misses of P5 in 16.7 million deliveries. The longest healthy delay was 46 s, and 67 s for a patch. The site recovered after each period of steal, accepted every publish, and left nothing pending.
 - Memory and disk grew by a factor of at most 1.12. The checker found no false receipt, loss or disorder.
 - Two closures required a robot that had left their zone 2 to 4 s earlier, just after three elections. The audit log shows that both moves were committed.
   A contradicted position has that effect, so this is probably [t-history-5](bug-t-history-5-sequence-ignored.md); the log does not record contradictions.
