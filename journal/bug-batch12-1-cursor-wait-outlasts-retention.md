@@ -18,8 +18,17 @@ The bound uses the message's `clearableUntil`, so it needs no new state and cove
 
 **Tests.** `TestWipedRobotConfirmsAMessageWithAShortRetention` and `internal/ledger/expiry_postponement_test.go`. The first replaces the inbox's expected failure, since the node still withholds that claim.
 
+## Targets in other sites
+
+A ledger sees no registration of another site. A waiting node claims its messages as `Skipped`, and its relay now forwards that claim if it ends at a retained message of another site. It repeats the last one for the first 5 s of the session.
+The leader commits those members, at most five times a second, and they postpone an expiry for 7 s as a registration does. Earlier releases pass such a claim on and ignore it.
+
+**Cost.** One small fact for each withheld claim, and a command. A leader of the second release counts the claim as a sign of life, so a restart of half a site's devices can look like congestion to it for 5 s.
+
+**Tests.** `TestWithholdingOfAnotherSitePostponesAnExpiry`, `TestSkippedClaimIsForwardedOnlyForARetainedMessageOfAnotherSite`, and the second case of `TestWipedRobotConfirmsAMessageWithAShortRetention`.
+
 ## Status
 
-Fixed for targets in the sender's site. A ledger sees no registration of another site: `TestWipedRobotOfAnotherSiteConfirmsAMessageWithAShortRetention` is the expected failure.
+Fixed once the sender's site has the revised rules and, for a target in another site, its relay is upgraded. Like a receipt, the registration or the report must reach the ledger before the retention ends.
 
-Fixes left to try: relays could forward the withheld claims to the sender's ledger.
+Fixes left to try: none known.

@@ -77,7 +77,9 @@ type responderTable struct {
 func (t *responderTable) addFacts(target *site, facts []receipt.Fact) {
 	members := t.current[target]
 	for index := range facts {
-		members.AddAll(facts[index].Members)
+		if facts[index].Outcome != receipt.Skipped { // That device withholds its receipts, which is no sign of congestion.
+			members.AddAll(facts[index].Members)
+		}
 	}
 	t.current[target] = members
 }

@@ -4,11 +4,10 @@ import (
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/model/feed"
-	"github.com/kernwick/kernwick/internal/model/memberset"
 )
 
 // expireDueArchived expires whole pages until it has exceeded maxExpiriesPerCommand.
-func (s *messageStore) expireDueArchived(restarted memberset.Set) {
+func (s *messageStore) expireDueArchived(restarted membersBySite) {
 	if s.archive.nextExpiry > s.Stamp.Lower {
 		return
 	}

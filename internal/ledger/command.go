@@ -48,6 +48,8 @@ type command struct {
 	Archival  *archival `cbor:"80,keyasint,omitempty"`
 	// IsSiteMissing accompanies Facts while a member knows of a second site, and the ledger does not.
 	IsSiteMissing bool `cbor:"29,keyasint,omitempty"`
+	// Withholdings lack ReportedAt.
+	Withholdings []withholding `cbor:"97,keyasint,omitempty"`
 	// Revision is the next stage on the way to the revised rules.
 	Revision revisionStage `cbor:"52,keyasint,omitempty"`
 }
@@ -118,6 +120,8 @@ func (s *state) applyCommand(c *command) (outcome result) {
 		outcome.err = s.applyDuplicateChange(c.Duplicate)
 	case c.ZoneDecision != nil:
 		s.applyZoneDecision(c.ZoneDecision)
+	case c.Withholdings != nil:
+		s.applyWithholdings(c.Withholdings)
 	case c.Freeze != nil:
 		s.applyFreeze(c.Freeze)
 	case c.Archival != nil:

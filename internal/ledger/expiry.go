@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/model/feed"
-	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
@@ -65,7 +64,7 @@ func (s *recentMessages) startRetention(number uint64) {
 	s.StartedThrough = min(number, s.LastNumber)
 }
 
-func (s *messageStore) expireDueMessages(restarted memberset.Set) {
+func (s *messageStore) expireDueMessages(restarted membersBySite) {
 	for range maxExpiriesPerCommand {
 		if len(s.recent.expiries) == 0 || s.recent.expiries[0].progress.expiresAt > s.Stamp.Lower {
 			return

@@ -17,17 +17,35 @@ const (
 	expiryRecheckInterval = 500 * time.Millisecond
 )
 
-// selectRestartedMembers returns the members of the own site that may be withholding receipts.
+// membersBySite is by the name of the site.
+type membersBySite map[string]memberset.Set
+
+// mayStillWithhold reports whether a receipt that a node began to withhold at startedAt can still be on its way.
+func (s *stateCore) mayStillWithhold(startedAt upperTime) bool {
+	return s.Stamp.Upper < startedAt+upperTime(withheldReceiptTimeout)
+}
+
+// selectRestartedMembers returns the members that may be withholding receipts.
 // A first start withholds none, but after a loss of history a later one can have incarnation 1.
-func (s *memberRegistry) selectRestartedMembers() (restarted memberset.Set) {
+func (s *memberRegistry) selectRestartedMembers() membersBySite {
 	if !s.hasRevisedRules() {
 		return nil
 	}
+	restarted := membersBySite{}
+	var local memberset.Set
 	for index := range s.members.states {
 		member := &s.members.states[index]
 		isRestart := member.Incarnation > 1 || member.Incarnation == 1 && s.History.LossEpoch != 0
-		if isRestart && member.RegisteredAt != 0 && s.Stamp.Upper < member.RegisteredAt+upperTime(withheldReceiptTimeout) {
-			restarted.Add(memberset.Index(index))
+		if isRestart && member.RegisteredAt != 0 && s.mayStillWithhold(member.RegisteredAt) {
+			local.Add(memberset.Index(index))
+		}
+	}
+	if !local.IsEmpty() {
+		restarted[s.siteName] = local
+	}
+	for _, reported := range s.Withholdings {
+		if s.mayStillWithhold(reported.ReportedAt) {
+			restarted[reported.Site] = restarted[reported.Site].Union(reported.Members)
 		}
 	}
 	return restarted
@@ -38,26 +56,30 @@ func (s *stateCore) canPostponeExpiry(accepted *acceptance) bool {
 }
 
 // postponeExpiry moves the due time of e if one of restarted is pending, and reports whether it did. The caller reorders the heap.
-func (s *messageStore) postponeExpiry(e *entry, restarted memberset.Set) bool {
-	if restarted.IsEmpty() || !s.canPostponeExpiry(&e.acceptance) {
+func (s *messageStore) postponeExpiry(e *entry, restarted membersBySite) bool {
+	if len(restarted) == 0 || !s.canPostponeExpiry(&e.acceptance) {
 		return false
 	}
-	if local, isTargeted := e.findDelivery(s.own); !isTargeted || !local.receipts.getPending().Intersects(restarted) {
-		return false
+	for _, d := range e.allDeliveries {
+		if d.receipts.getPending().Intersects(restarted[d.site.name]) {
+			s.editProgress(e).expiresAt = s.Stamp.Lower + lowerTime(expiryRecheckInterval)
+			return true
+		}
 	}
-	s.editProgress(e).expiresAt = s.Stamp.Lower + lowerTime(expiryRecheckInterval)
-	return true
+	return false
 }
 
 // postponeArchivedExpiry is postponeExpiry for an archived message. The caller stores its page.
-func (s *messageStore) postponeArchivedExpiry(m *archivedMessage, restarted memberset.Set) bool {
-	if restarted.IsEmpty() || !s.canPostponeExpiry(&m.acceptance) {
+func (s *messageStore) postponeArchivedExpiry(m *archivedMessage, restarted membersBySite) bool {
+	if len(restarted) == 0 || !s.canPostponeExpiry(&m.acceptance) {
 		return false
 	}
-	local := m.findDestination(s.own)
-	if local == nil || !s.senders[m.header.Sender].findArchivedReceipts(m, local).restrictTo(local.Targets).getPending().Intersects(restarted) {
-		return false
+	for _, d := range m.destinations {
+		if members := restarted[d.site.name]; d.Targets.Intersects(members) &&
+			s.senders[m.header.Sender].findArchivedReceipts(m, &d).restrictTo(d.Targets).getPending().Intersects(members) {
+			m.expiresAt = s.Stamp.Lower + lowerTime(expiryRecheckInterval)
+			return true
+		}
 	}
-	m.expiresAt = s.Stamp.Lower + lowerTime(expiryRecheckInterval)
-	return true
+	return false
 }

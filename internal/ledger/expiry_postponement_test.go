@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 )
@@ -94,6 +95,35 @@ func TestPostponedClosureClearsNoZoneAfterItsRetention(t *testing.T) {
 	f.advanceTime(shortRetention)
 	expectEqual(t, "state", PeerPending, f.mustGetPeer(id, "s00-robot-0").State)
 	expectEqual(t, "cause", CauseExpired, f.findMessageCause(f.mustFind(id), "z0", f.Stamp.Upper))
+}
+
+func TestWithholdingOfAnotherSitePostponesAnExpiry(t *testing.T) {
+	for _, isArchived := range []bool{false, true} {
+		for _, test := range []struct {
+			member    memberset.Index
+			revision  revisionStage
+			retention time.Duration
+		}{{robot0, rulesRevised, withheldReceiptTimeout}, {scanner, rulesRevised, shortRetention}, {robot0, earlierReleasesExcluded, shortRetention}} {
+			f, _ := newUpgradedFixture(t)
+			id := f.mustPublish(newPublish("class=robot", func(p *Publish) { p.Retention = shortRetention }))
+			if f.advanceTime(0); isArchived {
+				f.archiveAll(4)
+			}
+			f.Revision = test.revision
+			f.stampAndApply(&command{Withholdings: []withholding{{Site: "s01", Members: memberset.Of(test.member)}}})
+			f.reloadSnapshot()
+			expectEqual(t, fmt.Sprintf("retention of %+v", test), test.retention, f.measureTimeUntilExpiry(id, nil))
+		}
+	}
+}
+
+func TestLapsedWithholdingsAreDropped(t *testing.T) {
+	f, _ := newUpgradedFixture(t)
+	for range 20 {
+		f.elapsed += time.Second
+		f.stampAndApply(&command{Withholdings: []withholding{{Site: "s01", Members: memberset.Of(robot0)}}})
+	}
+	expectEqual(t, "withholdings", int(withheldReceiptTimeout/time.Second), len(f.Withholdings))
 }
 
 func TestExpiryIsPostponedOnlyUnderTheRevisedRules(t *testing.T) {

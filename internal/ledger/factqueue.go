@@ -64,6 +64,7 @@ func (r *Replica) MergeFacts(now monotonic.Time, site string, facts []receipt.Fa
 	}
 	r.leadership.admission.responders.addFacts(target, facts)
 	for _, fact := range facts {
+		r.queueWithholding(target, &fact)
 		r.retainIfEarly(site, &fact, isUrgent)
 		r.queueFact(now, target, fact, isUrgent)
 	}

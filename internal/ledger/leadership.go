@@ -60,6 +60,7 @@ type leadership struct {
 	urgentFacts, ordinaryFacts factQueue
 	earlyFacts                 queue.Queue[earlyFact]
 	appliedFacts               appliedFactQueue
+	withholdings               withholdingQueue
 	watches                    messageWatches
 	clearance                  clearanceWatches
 	clearPeriods               clearPeriods
@@ -193,7 +194,7 @@ func (r *Replica) advanceLeadership(now monotonic.Time) monotonic.Time {
 			}
 			r.advanceExclusions(now)
 			r.finishVoterChange(now)
-			deadline = min(deadline, r.advanceClearPeriods(now), r.advanceFacts(now), r.advanceResolvers(now), r.proposeTick(now))
+			deadline = min(deadline, r.advanceClearPeriods(now), r.advanceFacts(now), r.advanceResolvers(now), r.proposeWithholdings(now), r.proposeTick(now))
 		} else {
 			r.proposeEpoch(now)
 		}

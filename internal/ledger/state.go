@@ -157,6 +157,8 @@ type scalars struct {
 	Losses []audit.Loss `cbor:",omitempty"`
 	// AnsweredMembers is by site. It is replaced, never modified.
 	AnsweredMembers map[string]answeredMembers `cbor:",omitempty"`
+	// Withholdings is replaced, never modified.
+	Withholdings []withholding `cbor:",omitempty"`
 	// Replacements is in order of RosterVersion within a site. It is replaced, never modified.
 	Replacements []Replacement `cbor:",omitempty"`
 }

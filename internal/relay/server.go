@@ -116,6 +116,7 @@ func (s *Server) ReplayClaims(now monotonic.Time, originSite string) {
 	s.archiveReplay.clearSources(originSite)
 	for _, session := range s.sessions {
 		session.replayClaims(now, originSite)
+		session.repeatWithheldReceipts(now)
 		if originSite == "" && session.isAttached() && session.connection.IsResponsive() {
 			session.replaceExpiredOffers(now)
 			session.reportEndedRetentions()

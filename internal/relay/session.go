@@ -88,6 +88,8 @@ type Session struct {
 	isProven bool
 	// isMachineRefused is set once the ledger has refused this machine. hasWithheldRefusal is set while a refusal waits for the registration.
 	isMachineRefused, hasWithheldRefusal bool
+	// withheld has, for each origin site, the last message that reportWithheldReceipt has reported.
+	withheld []message.ID
 	// isRegistering limits a device to one request in the ledger at a time.
 	isRegistering bool
 	// parts holds the arguments of Connection.Send, which would otherwise be allocated for each offer.
@@ -381,6 +383,8 @@ func (s *Session) handleReceipt(now monotonic.Time, class link.Class, report wir
 		if claim.Outcome != receipt.Skipped {
 			s.storeClaim(progress, claim)
 			s.reportCheckedClaim(now, claim, isUrgent)
+		} else {
+			s.reportWithheldReceipt(now, progress, claim.End())
 		}
 	}
 	if lateness, isConfirmed := s.timer.stopIfConfirmed(now); isConfirmed {

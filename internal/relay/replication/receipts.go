@@ -118,7 +118,10 @@ func (r *Replicator) scheduleReport(now monotonic.Time, replica *feedReplica, cl
 	if claim.Outcome == receipt.Applied {
 		barrier = &replica.appliedBarrier
 	}
-	dueAt := barrier.addClaim(now, claim, members, isUrgent)
+	dueAt := monotonic.Never
+	if claim.Outcome != receipt.Skipped { // The barrier still awaits the receipt.
+		dueAt = barrier.addClaim(now, claim, members, isUrgent)
+	}
 	if dueAt != monotonic.Never {
 		urgent.dueAt = min(urgent.getDeadline(), max(dueAt, urgent.reportedAt.Add(urgentReportSpacing)))
 		return &urgent.batch

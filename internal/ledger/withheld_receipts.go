@@ -1,0 +1,90 @@
+package ledger
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/receipt"
+)
+
+// A ledger sees no registration of another site. That site's relays instead forward the Skipped
+// claim with which a device withholds its receipt for a retained message. It only postpones an expiry.
+
+const (
+	// withholdingSpacing is the least time between two proposals of withholdings, which bounds scalars.Withholdings.
+	withholdingSpacing = 200 * time.Millisecond
+	// withholdingRenewalAge is the age from which a further claim of a member is proposed again.
+	withholdingRenewalAge = time.Second
+)
+
+// withholding has members of another site that have withheld a receipt. It is immutable.
+type withholding struct {
+	_       struct{} `cbor:",toarray"`
+	Site    string
+	Members memberset.Set
+	// ReportedAt is the time of its command.
+	ReportedAt upperTime
+}
+
+// withholdingQueue has what the leader has yet to propose.
+type withholdingQueue struct {
+	// members is by site.
+	members   map[string]memberset.Set
+	proposeAt monotonic.Time
+}
+
+// queueWithholding ignores a fact that is not Skipped.
+func (r *Replica) queueWithholding(target *site, fact *receipt.Fact) {
+	if fact.Outcome != receipt.Skipped || target == r.state.own || !r.state.hasRevisedRules() {
+		return
+	}
+	queue := &r.leadership.withholdings
+	if queue.members == nil {
+		queue.members = map[string]memberset.Set{}
+	}
+	queue.members[target.name] = queue.members[target.name].Union(fact.Members)
+}
+
+func (r *Replica) proposeWithholdings(now monotonic.Time) monotonic.Time {
+	queue := &r.leadership.withholdings
+	if len(queue.members) == 0 {
+		return monotonic.Never
+	}
+	if now < queue.proposeAt {
+		return queue.proposeAt
+	}
+	var proposed []withholding
+	for _, name := range slices.Sorted(maps.Keys(queue.members)) {
+		members := queue.members[name]
+		for _, known := range r.state.Withholdings {
+			if known.Site == name && r.clock.getUpper(now) < known.ReportedAt+upperTime(withholdingRenewalAge) {
+				members = members.Difference(known.Members)
+			}
+		}
+		if !members.IsEmpty() {
+			proposed = append(proposed, withholding{Site: name, Members: members})
+		}
+	}
+	queue.proposeAt = now.Add(withholdingSpacing)
+	if len(proposed) > 0 && r.proposeCommand(now, &command{Withholdings: proposed}, nil) != nil {
+		return queue.proposeAt
+	}
+	queue.members = nil
+	return monotonic.Never
+}
+
+// applyWithholdings also drops those that no longer count.
+func (s *siteTable) applyWithholdings(added []withholding) {
+	if !s.hasRevisedRules() {
+		return
+	}
+	kept := slices.DeleteFunc(slices.Clone(s.Withholdings), func(known withholding) bool { return !s.mayStillWithhold(known.ReportedAt) })
+	for _, reported := range added {
+		reported.ReportedAt = s.Stamp.Upper
+		kept = append(kept, reported)
+	}
+	s.Withholdings = kept
+}
