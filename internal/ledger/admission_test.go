@@ -244,7 +244,7 @@ func TestMinimumRateCoversTheUsualLoadOfALargeSite(t *testing.T) {
 func TestCopyWithTheOtherNonceIsReplayedDuringAnOverload(t *testing.T) {
 	for name, nonces := range map[string]struct{ first, second Request }{
 		"alternate nonce": {Request{Nonce: 1}, Request{Nonce: 2, AlternateNonce: 1}},
-		"alias":           {Request{Nonce: 2, AlternateNonce: 1, StoresAlternateNonce: true}, Request{Nonce: 1}},
+		"alias":           {Request{Nonce: 2, AlternateNonce: 1}, Request{Nonce: 1}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s, publish := newLoadedSite(t, 0), newPrioritizedRequest(message.Normal, "", "").Operation

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
@@ -16,13 +15,8 @@ type firstNonceFields struct {
 
 // SetNonces identifies r as the call callID to the ledger of siteName. rosters are the gateway's, and may be outdated.
 func (r *Request) SetNonces(callID, siteName string, rosters []*roster.Roster) {
-	lacksSettings := func(site *roster.Roster) bool { return site != nil && site.Settings.IsZero() }
 	switch r.Operation.(type) {
-	case *Publish, *SetPositions:
-		// These are frequent, so they need aliases only while a voter may run the first release.
-		r.StoresAlternateNonce = slices.ContainsFunc(rosters, lacksSettings)
-	case *Expire, *Immobilize, *SetLabels, *Enroll, *Remove, *DeclareZones, *SetVoters, *AddSite, *RevokeToken:
-		r.StoresAlternateNonce = true
+	case *Publish, *SetPositions, *Expire, *Immobilize, *SetLabels, *Enroll, *Remove, *DeclareZones, *SetVoters, *AddSite, *RevokeToken:
 	default:
 		r.Nonce = ComputeNonce(callID, r)
 		return
@@ -30,7 +24,7 @@ func (r *Request) SetNonces(callID, siteName string, rosters []*roster.Roster) {
 	operation := encodeHashedOperation(r)
 	r.Nonce = hashCall(callID, encodeCBOR(&nonceFields{Caller: r.Caller}), operation)
 	r.AlternateNonce = hashCall(callID, encodeCBOR(&firstNonceFields{Caller: r.Caller}), operation)
-	if lacksSettings(roster.FindSite(siteName, rosters)) { // Its voters compare only Nonce.
+	if site := roster.FindSite(siteName, rosters); site != nil && site.Settings.IsZero() { // Its voters compare only Nonce.
 		r.Nonce, r.AlternateNonce = r.AlternateNonce, r.Nonce
 	}
 }
@@ -45,6 +39,30 @@ type nonceAliasTable struct {
 	queue []nonceAlias
 	// nonces is by AlternateNonce.
 	nonces map[uint64]uint64
+}
+
+// nonceAliasTables keeps the frequent operations from evicting the aliases of any other.
+type nonceAliasTables struct{ publishes, positions, others nonceAliasTable }
+
+func (t *nonceAliasTables) selectTable(operation Operation) *nonceAliasTable {
+	switch operation.(type) {
+	case *Publish:
+		return &t.publishes
+	case *SetPositions:
+		return &t.positions
+	}
+	return &t.others
+}
+
+// findNonce returns 0 if alternateNonce has no alias. A cancellation shares its nonces with a call of any operation.
+func (t *nonceAliasTables) findNonce(alternateNonce uint64) uint64 {
+	return cmp.Or(t.publishes.nonces[alternateNonce], t.positions.nonces[alternateNonce], t.others.nonces[alternateNonce])
+}
+
+func (t *nonceAliasTable) addAliases(aliases []nonceAlias) {
+	for _, alias := range aliases {
+		t.addAlias(alias)
+	}
 }
 
 func (t *nonceAliasTable) addAlias(alias nonceAlias) {
@@ -68,7 +86,7 @@ func (s *state) resolveNonce(c *command) *command {
 	}
 	request, otherNonce := c.Request, c.Request.AlternateNonce
 	if otherNonce == 0 {
-		otherNonce = s.nonceAliases.nonces[request.Nonce]
+		otherNonce = s.nonceAliases.findNonce(request.Nonce)
 	}
 	if otherNonce == 0 {
 		return c
@@ -79,8 +97,8 @@ func (s *state) resolveNonce(c *command) *command {
 		resolved.Request.Nonce, resolved.Request.AlternateNonce = otherNonce, request.Nonce
 		c = &resolved
 	}
-	if request.StoresAlternateNonce {
-		s.nonceAliases.addAlias(nonceAlias{AlternateNonce: c.Request.AlternateNonce, Nonce: c.Request.Nonce})
+	if request.AlternateNonce != 0 {
+		s.nonceAliases.selectTable(request.Operation).addAlias(nonceAlias{AlternateNonce: c.Request.AlternateNonce, Nonce: c.Request.Nonce})
 	}
 	return c
 }
@@ -102,7 +120,7 @@ func (s *state) mayBeReplay(request *Request) bool {
 	if s.mayHaveKey(computeKey(request)) {
 		return true
 	}
-	otherNonce := cmp.Or(request.AlternateNonce, s.nonceAliases.nonces[request.Nonce])
+	otherNonce := cmp.Or(request.AlternateNonce, s.nonceAliases.findNonce(request.Nonce))
 	return otherNonce != 0 && s.hasRevisedRules() && request.AsPublish().IdempotencyKey == "" &&
 		s.mayHaveKey(computeKey(&Request{Nonce: otherNonce, Operation: request.Operation}))
 }

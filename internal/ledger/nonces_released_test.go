@@ -84,11 +84,11 @@ func newFirstReleaseCopy(operation Operation) *Request {
 
 func TestCopiesOfAPublishThroughDifferentReleasesAreOneMessage(t *testing.T) {
 	publish := newPublish("class=robot")
-	copies := []*Request{newFirstReleaseCopy(publish), newCallCopy(publish, "s00"), newCallCopy(publish, "s01")}
+	copies := []*Request{newFirstReleaseCopy(publish), newCallCopy(publish, "s00"), newCallCopy(publish, "s01"), newCallCopy(publish, "")}
 	cancellation := newCallCopy(publish, "")
 	cancellation.Operation = &CancelCall{}
 	for _, first := range copies {
-		for _, second := range append(copies, newCallCopy(publish, "")) {
+		for _, second := range copies {
 			f, _ := newUpgradedFixture(t)
 			id := f.mustSubmit(first).entry.getID()
 			f.restoreFromSnapshot()
@@ -103,7 +103,7 @@ func TestAlternateNonceCountsOnlyUnderTheRevisedRules(t *testing.T) {
 	f, publish := newFixture(t), newPublish("class=robot")
 	id := f.mustSubmit(newCallCopy(publish, "s00")).entry.getID()
 	first := f.mustSubmit(&Request{Nonce: 1, Operation: publish}).entry.getID()
-	if f.mustSubmit(&Request{Nonce: 2, AlternateNonce: 1, Operation: publish}).entry.getID() == first || len(f.nonceAliases.queue) > 0 {
+	if f.mustSubmit(&Request{Nonce: 2, AlternateNonce: 1, Operation: publish}).entry.getID() == first || len(f.nonceAliases.publishes.queue) > 0 {
 		t.Error("the ledger used AlternateNonce, which a voter of an earlier release ignores")
 	}
 	f.stampAndApply(&command{Upgrade: &roster.Settings{RobotClasses: []string{"robot"}}})
@@ -117,6 +117,35 @@ func TestCopyThroughTheFirstReleaseRestoresNoImmobilization(t *testing.T) {
 	f.mustSubmit(&Request{Operation: &Immobilize{Name: statement.Name}})
 	f.mustSubmit(newFirstReleaseCopy(statement))
 	expectEqual(t, "immobilization", nil, f.members.states[robot0].Immobilization)
+}
+
+func TestCopyThroughTheFirstReleaseRestoresNoPosition(t *testing.T) {
+	f, _ := newUpgradedFixture(t)
+	report := &SetPositions{Positions: map[string][]string{"s00-robot-0": {"z1"}}}
+	f.mustSubmit(newCallCopy(report, ""))
+	f.restoreFromSnapshot()
+	f.setPosition("s00-robot-0", "z0")
+	f.mustSubmit(newFirstReleaseCopy(report))
+	expectEqual(t, "zones", []string{"z0"}, f.members.states[robot0].Zones)
+}
+
+func TestFrequentCallsEvictNoAliasOfAnotherOperation(t *testing.T) {
+	operations := []Operation{newPublish("class=robot"), &SetPositions{}, &Immobilize{}}
+	for _, frequent := range operations[:2] {
+		f, _ := newUpgradedFixture(t)
+		for _, operation := range operations {
+			f.resolveNonce(&command{Request: newCallCopy(operation, "")})
+		}
+		for count := range uint64(maxNonceCount) {
+			f.resolveNonce(&command{Request: &Request{Nonce: 2*count + 1, AlternateNonce: 2*count + 2, Operation: frequent}})
+		}
+		f.restoreFromSnapshot()
+		for _, operation := range operations {
+			if hasAlias := f.nonceAliases.findNonce(newFirstReleaseCopy(operation).Nonce) != 0; hasAlias != (operation != frequent) {
+				t.Errorf("after many calls of %T, hasAlias of %T is %t", frequent, operation, hasAlias)
+			}
+		}
+	}
 }
 
 func TestCopyThroughTheSecondReleaseToASiteWithoutSettingsIsOneMessage(t *testing.T) {

@@ -22,10 +22,8 @@ import (
 type Request struct {
 	// Nonce deduplicates a mutation that is issued again. Zero disables that.
 	Nonce uint64 `cbor:"1,keyasint,omitempty"`
-	// AlternateNonce, unless zero, is the Nonce that a gateway of another release gives the same call.
+	// AlternateNonce, unless zero, is the Nonce that a gateway of another release gives the same call. The ledger also recognizes a later copy that has only that one.
 	AlternateNonce uint64 `cbor:"92,keyasint,omitempty"`
-	// StoresAlternateNonce makes the ledger also recognize a later copy that has only AlternateNonce.
-	StoresAlternateNonce bool `cbor:"93,keyasint,omitempty"`
 	// Caller names the API token, for the audit log.
 	Caller string `cbor:"2,keyasint,omitempty"`
 	// IssuedAt is no later than the caller's statement in a SetPositions, an Immobilize or an Enroll.

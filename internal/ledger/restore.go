@@ -119,9 +119,9 @@ func restoreState(source io.Reader, config stateConfig, pages pageReader, replac
 	for _, known := range slices.Concat(header.Nonces, header.UndatedNonces) {
 		r.state.nonces.addResult(known)
 	}
-	for _, alias := range header.NonceAliases {
-		r.state.nonceAliases.addAlias(alias)
-	}
+	r.state.nonceAliases.others.addAliases(header.NonceAliases)
+	r.state.nonceAliases.publishes.addAliases(header.PublishAliases)
+	r.state.nonceAliases.positions.addAliases(header.PositionAliases)
 	r.state.nonces.details = header.CallDetails
 	r.rebuildExpiries()
 	return new(r.restoredState), nil

@@ -32,8 +32,10 @@ type snapshotHeader struct {
 	Zones                              zoneTable              `cbor:",omitzero"`
 	CallDetails                        map[uint64]callDetails `cbor:",omitempty"`
 	// UndatedNonces is separate because the classes in Nonces can have maxElementCount results.
-	UndatedNonces []nonceResult `cbor:",omitempty"`
-	NonceAliases  []nonceAlias  `cbor:",omitempty"`
+	UndatedNonces   []nonceResult `cbor:",omitempty"`
+	NonceAliases    []nonceAlias  `cbor:",omitempty"`
+	PublishAliases  []nonceAlias  `cbor:",omitempty"`
+	PositionAliases []nonceAlias  `cbor:",omitempty"`
 }
 
 func (h *snapshotHeader) isPaged() bool { return h.Scalars.PageLength > 0 }
@@ -77,7 +79,8 @@ func (s *state) captureSnapshot() *snapshotView {
 		Version: unpagedSnapshotVersion, Scalars: s.scalars, Members: slices.Clone(s.members.states), Nonces: slices.Concat(s.nonces.queues[:undatedImmobilizations]...),
 		SiteCount: len(s.sites), EntryCount: len(s.entries), SenderCount: len(s.senders), Zones: s.zones.cloneTable(),
 		CallDetails: maps.Clone(s.nonces.details), UndatedNonces: slices.Concat(s.nonces.queues[undatedImmobilizations:]...),
-		NonceAliases: slices.Clone(s.nonceAliases.queue),
+		NonceAliases:   slices.Clone(s.nonceAliases.others.queue),
+		PublishAliases: slices.Clone(s.nonceAliases.publishes.queue), PositionAliases: slices.Clone(s.nonceAliases.positions.queue),
 	}
 	view.expired = slices.Clone(s.recent.expired)
 	if s.PageLength > 0 {

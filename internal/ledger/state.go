@@ -43,7 +43,7 @@ type observer interface {
 type state struct {
 	*zoneRegistry
 	nonces       nonceTable
-	nonceAliases nonceAliasTable
+	nonceAliases nonceAliasTables
 }
 
 // zoneRegistry has the closures of zones, publishes them as messages, and decides their clearance.

@@ -50,7 +50,7 @@ func (x *exchange) cancelCall(ctx context.Context, site string, call *ledger.Req
 	}
 	var response *ledger.Response
 	request := &ledger.Request{Nonce: call.Nonce, CallTime: call.CallTime, Caller: x.claims.Name, Operation: &ledger.CancelCall{}}
-	request.AlternateNonce, request.StoresAlternateNonce = call.AlternateNonce, true
+	request.AlternateNonce = call.AlternateNonce
 	err := x.gateway.Call(ctx, site, request, func(first *ledger.Response) bool {
 		response = first
 		return false
