@@ -386,3 +386,5 @@ The reviewing model wrote neither the checks nor [the fix](bug-batch18-1-copy-ke
 - `TestTwoWindowsLeaveAConnectionForPolls` now judges every one of at least 10 cycles, inside the page. The peer stream must be closed in the task that delivers its first state, at most two other streams may be open, and 500 ms must pass before the next.
   It failed without its fix, with a reopening after 20 ms, and with a page that holds every seventh stream for 100 ms. It passed 12 of 12 runs at a load average of over 140.
 - `TestCopyOfAnExecutedRemovalExcludesNoVoter` also sends the alternate nonce. `TestSurveyOfAnUpgradedSiteReportsAVoterOnAnEarlierReleaseAsUnreachable` is no longer an expected failure.
+- The inbox's expected failure `TestNormalMessageAfterACrashIsConfirmedWithinAShortRetention` is replaced by `TestWipedRobotConfirmsAMessageWithAShortRetention`, since the fix of batch12-1 is in the ledger.
+- `TestGapAfterManyColdStartsCoversNoHandledMessage` requires each of 40 gaps, in place of the first of 17.

@@ -22,8 +22,8 @@ const (
 	Applied
 	// Refused means unusable: no common format or content type, or a decoder error.
 	Refused
-	// Skipped means that the device recorded a gap for expired messages. It
-	// advances a relay's cursor and is not forwarded.
+	// Skipped means that the device recorded a gap for expired messages, or withholds
+	// their receipts. It advances a relay's cursor and confirms nothing.
 	Skipped
 )
 
