@@ -52,6 +52,8 @@ type command struct {
 	Withholdings []withholding `cbor:"97,keyasint,omitempty"`
 	// Revision is the next stage on the way to the revised rules.
 	Revision revisionStage `cbor:"52,keyasint,omitempty"`
+	// Capabilities completes registrations. It is proposed only under the revised rules.
+	Capabilities []StartCapabilities `cbor:"53,keyasint,omitempty"`
 }
 
 // stamp is the leader's view at the instant at which it proposed a command. clock.go explains the two times.
@@ -118,6 +120,8 @@ func (s *state) applyCommand(c *command) (outcome result) {
 		s.applyRevision(c.Revision)
 	case c.Duplicate != nil:
 		outcome.err = s.applyDuplicateChange(c.Duplicate)
+	case c.Capabilities != nil:
+		s.applyCapabilities(c.Capabilities)
 	case c.ZoneDecision != nil:
 		s.applyZoneDecision(c.ZoneDecision)
 	case c.Withholdings != nil:

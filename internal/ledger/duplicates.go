@@ -40,6 +40,8 @@ type StartReport struct {
 	SampledSince Time          `cbor:"2,keyasint,omitzero"`
 	// VerdictDigest asks for StartVerdicts, and is the Digest of those that the relay has.
 	VerdictDigest *uint64 `cbor:"3,keyasint,omitempty"`
+	// Capabilities answers the last StartVerdicts.IncompleteStarts.
+	Capabilities []StartCapabilities `cbor:"4,keyasint,omitempty"`
 }
 
 // SightingPeriod lists starts from which a relay has received data after the time Since.

@@ -96,6 +96,16 @@ func (s *state) recordRefusedMachine(request *Register) {
 	})
 }
 
+// checkFirstBinding delays a registration that would bind a key until the relays have had the time to report
+// the machine that held it in a lost history. A relay has the device repeat it after StartReportInterval.
+func (s submission) checkFirstBinding(request *Register) *Error {
+	if request.Capabilities.MachineID <= identity.NoMachineID || !s.state.isLiveRobot(request.Member) ||
+		s.state.members.states[request.Member].Machine.ID != 0 || !s.isResumptionRecent(s.now) {
+		return nil
+	}
+	return errorf(Conflict, MachineIDParameter, "the ledger of site %s binds no key within %s after it has resumed", s.config.Site, witnessTimeout)
+}
+
 // bindMachine follows an accepted registration.
 func (s *memberRegistry) bindMachine(request *Register) {
 	member, id := &s.members.states[request.Member], request.Capabilities.MachineID
@@ -107,13 +117,21 @@ func (s *memberRegistry) bindMachine(request *Register) {
 		member.confirmCurrentStart()
 		*binding = machineBinding{ID: id, FirstIncarnation: member.Incarnation}
 	}
-	if id != identity.NoMachineID {
-		member.Identified = identifiedStart{Incarnation: member.Incarnation, MachineID: id}
-	}
 	if !s.isLiveRobot(request.Member) {
 		*binding = machineBinding{}
-	} else if binding.ID == 0 && id != identity.NoMachineID {
-		*binding = machineBinding{ID: id, FirstIncarnation: member.Incarnation}
+	}
+	s.identifyStart(request.Member, identifiedStart{Incarnation: member.Incarnation, MachineID: id})
+}
+
+// identifyStart records the ID of an accepted start, and binds a robot's key to it unless that is bound.
+func (s *memberRegistry) identifyStart(index memberset.Index, start identifiedStart) {
+	if start.MachineID <= identity.NoMachineID {
+		return
+	}
+	member := &s.members.states[index]
+	member.Identified = start
+	if member.Machine.ID == 0 && s.isLiveRobot(index) {
+		member.Machine = machineBinding{ID: start.MachineID, FirstIncarnation: start.Incarnation}
 	}
 }
 

@@ -115,6 +115,16 @@ func (b bindingSearch) outliveCopies(m *bindingModel, incarnation receipt.Incarn
 	return true
 }
 
+// repeatCapabilities answers the leader's request for the capabilities of the current start.
+func (b bindingSearch) repeatCapabilities(m *bindingModel) bool {
+	id, isIncomplete := m.starts[m.current].id, b.isStartIncomplete(robot0, m.current)
+	b.applyCapabilities([]StartCapabilities{{Member: robot0, Incarnation: m.current, Capabilities: identity.Capabilities{MachineID: id}}})
+	if m.ownerID == 0 && id != identity.NoMachineID {
+		m.ownerID, m.boundAt = id, m.current
+	}
+	return isIncomplete
+}
+
 func (b bindingSearch) listSteps() (names []string, steps []bindingStep) {
 	add := func(name string, step bindingStep) { names, steps = append(names, name), append(steps, step) }
 	for _, machine := range modelMachines {
@@ -127,6 +137,7 @@ func (b bindingSearch) listSteps() (names []string, steps []bindingStep) {
 		add(fmt.Sprint("hear only incarnation ", incarnation), func(m *bindingModel) bool { return b.outliveCopies(m, incarnation) })
 	}
 	add("confirm the current start", b.confirmStart)
+	add("repeat the capabilities", b.repeatCapabilities)
 	return names, steps
 }
 
@@ -134,11 +145,11 @@ func (b bindingSearch) searchSequences(maxLength int) {
 	names, steps := b.listSteps()
 	var extendSequence func(bindingModel)
 	extendSequence = func(before bindingModel) {
-		member := *b.getMember()
-		for index, step := range steps {
+		member, index := *b.getMember(), b.own.index
+		for position, step := range steps {
 			after := before
-			after.steps = append(slices.Clip(before.steps), names[index])
-			*b.getMember(), b.Stamp.Upper = member, upperTime(b.interval)*upperTime(len(after.steps))
+			after.steps = append(slices.Clip(before.steps), names[position])
+			*b.getMember(), b.own.index, b.Stamp.Upper = member, index, upperTime(b.interval)*upperTime(len(after.steps))
 			if step(&after) && len(after.steps) < maxLength {
 				extendSequence(after)
 			}

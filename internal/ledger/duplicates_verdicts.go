@@ -17,6 +17,8 @@ type StartVerdicts struct {
 	// Incarnations answers a StartReport. It has the proven start of each member, or 0, and is omitted if the report has its Digest.
 	Incarnations []receipt.Incarnation `cbor:"2,keyasint,omitempty"`
 	Digest       uint64                `cbor:"3,keyasint,omitempty"`
+	// IncompleteStarts has starts of the StartReport whose capabilities the ledger lacks.
+	IncompleteStarts []receipt.Start `cbor:"4,keyasint,omitempty"`
 }
 
 // getProvenIncarnation returns the start whose claims count at now, or 0.
@@ -56,7 +58,7 @@ func (r *Replica) judgeStarts(report *StartReport) *StartVerdicts {
 	if report.VerdictDigest == nil || !r.state.isUpgraded() {
 		return nil
 	}
-	verdicts, confirmedAt := &StartVerdicts{Digest: *report.VerdictDigest}, r.group.CurrentAt()
+	verdicts, confirmedAt := &StartVerdicts{Digest: *report.VerdictDigest, IncompleteStarts: r.state.listIncompleteStarts(report)}, r.group.CurrentAt()
 	if confirmedAt == 0 {
 		return verdicts
 	}

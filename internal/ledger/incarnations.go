@@ -33,6 +33,9 @@ func (s *state) registerIncarnation(request *Register) result {
 		}
 		s.setIncarnation(request.Member, incarnation, request.Nonce)
 		member.Capabilities, member.RegisteredEpoch, member.HasUnrevisedStart = &request.Capabilities, s.Epoch, false
+		if member.CompleteIncarnation = 0; s.hasRevisedRules() && request.Capabilities.MachineID != 0 {
+			member.CompleteIncarnation = incarnation
+		}
 		s.registerGuarantee(request.Member)
 		s.bindMachine(request)
 		if request.LacksZoneState {
@@ -55,6 +58,9 @@ func (s *state) setIncarnation(index memberset.Index, incarnation receipt.Incarn
 		}
 	}
 	member.Incarnation, member.Nonce, member.Withdrawals = incarnation, nonce, nil
+	if member.CompleteIncarnation != incarnation {
+		member.CompleteIncarnation = 0
+	}
 	restarted := memberset.Of(index)
 	s.resetZoneRobots(restarted)
 	for _, origin := range s.senders {

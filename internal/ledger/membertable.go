@@ -70,6 +70,8 @@ type memberState struct {
 	Machine machineBinding `cbor:"71,keyasint,omitzero"`
 	// Identified is the last start with a machine ID. Capabilities can belong to another start than Incarnation, such as an ended copy.
 	Identified identifiedStart `cbor:"81,keyasint,omitzero"`
+	// CompleteIncarnation is the start to which Capabilities belongs, or 0 if that is unknown or fields may be missing.
+	CompleteIncarnation receipt.Incarnation `cbor:"82,keyasint,omitempty"`
 	// Withdrawals has the entry numbers of the closures that the start Incarnation has refused. It is immutable.
 	Withdrawals []uint64 `cbor:"19,keyasint,omitempty"`
 	// HasRoamed means that the start Incarnation was heard from another address than Address, which a copy may then have.

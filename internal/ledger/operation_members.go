@@ -27,6 +27,9 @@ func (r *Register) submit(s submission) *Error {
 	for _, id := range r.Resolved {
 		s.checkWitnessedMessage(s.now, id, s.state.own, memberset.Of(r.Member))
 	}
+	if err := s.checkFirstBinding(&registration); err != nil {
+		return err
+	}
 	registration.Resolved = nil
 	s.request.Operation = &registration
 	return s.proposeRequest(func(_ monotonic.Time, response *Response) { response.Starts = s.state.judgeRegistration(r.Member) })

@@ -81,6 +81,7 @@ func (w *FeedWitness) submit(s submission) *Error {
 		return s.checkEndedHistory(w.Ended)
 	}
 	if w.Starts != nil {
+		s.proposeCapabilities(s.now, w.Starts)
 		s.call.sendResponse(&Response{Time: s.observeStarts(s.now, w.Starts), Starts: s.judgeStarts(w.Starts)})
 	} else {
 		s.checkWitnessedFeed(s.now, w, s.call)

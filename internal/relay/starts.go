@@ -90,6 +90,15 @@ func (s *Server) TakeStarts() (starts []receipt.Start) {
 	return starts
 }
 
+// FindCapabilities returns what start has advertised, or nil if it has no session or its inbox may be another member's.
+func (s *Server) FindCapabilities(start receipt.Start) *identity.Capabilities {
+	session := s.findAttached(start.Member)
+	if session == nil || session.incarnation != start.Incarnation || session.hasForeignInbox || session.isReplaced() {
+		return nil
+	}
+	return session.connection.Capabilities()
+}
+
 // Registration is a device's request to register its start, with what its session knows about it.
 type Registration struct {
 	wire.Register

@@ -31,6 +31,9 @@ type registrar struct {
 	clocks       deviceClocks
 	// delayedRejections answer refused machines in the next period, because a device repeats its request at once.
 	delayedRejections []func()
+	// incompleteStarts are from the last answer, until CollectCapabilities has made them the capabilities of the next report.
+	incompleteStarts []receipt.Start
+	capabilities     []ledger.StartCapabilities
 	provenStarts
 }
 
@@ -65,6 +68,15 @@ func (r *registrar) Register(now monotonic.Time, registration relay.Registration
 	}
 }
 
+func (r *registrar) CollectCapabilities(findCapabilities func(receipt.Start) *identity.Capabilities) {
+	for _, start := range r.incompleteStarts {
+		if found := findCapabilities(start); found != nil {
+			r.capabilities = append(r.capabilities, ledger.StartCapabilities{Member: start.Member, Incarnation: start.Incarnation, Capabilities: *found})
+		}
+	}
+	r.incompleteStarts = nil
+}
+
 func (r *registrar) ReportStarts(now monotonic.Time, takeStarts func() []receipt.Start) {
 	if r.timer.IsDue(now, ledger.StartReportInterval) {
 		// After a pause the socket has old packets, so without a response the date stays one period behind.
@@ -81,6 +93,7 @@ func (r *registrar) ReportStarts(now monotonic.Time, takeStarts func() []receipt
 		return
 	}
 	report := &ledger.StartReport{Periods: r.periods, Samples: r.clocks.samples, SampledSince: r.clocks.since, VerdictDigest: new(r.digest)}
+	report.Capabilities, r.capabilities = r.capabilities, nil
 	r.clocks = deviceClocks{since: r.since}
 	r.periods, r.isReportDue = nil, false
 	isAnswered := false
@@ -88,6 +101,9 @@ func (r *registrar) ReportStarts(now monotonic.Time, takeStarts func() []receipt
 		isAnswered, r.cancelReport = true, nil
 		if response.Err == nil {
 			r.recordReport(response.Starts)
+		}
+		if response.Starts != nil {
+			r.incompleteStarts = response.Starts.IncompleteStarts
 		}
 		if response.Time == (ledger.Time{}) {
 			r.periods = slices.Concat(report.Periods, r.periods)

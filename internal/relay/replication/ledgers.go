@@ -5,6 +5,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/feed"
+	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/receipt"
@@ -44,6 +45,8 @@ type HostedLedger interface {
 type Registrar interface {
 	// Register is that of relay.Upstream.
 	Register(now monotonic.Time, registration relay.Registration, respond func(wire.Registered)) (cancel func())
+	// CollectCapabilities adds to the next report the capabilities for which the ledger has asked.
+	CollectCapabilities(findCapabilities func(receipt.Start) *identity.Capabilities)
 	// ReportStarts reports the running starts, if a report is due.
 	ReportStarts(now monotonic.Time, takeStarts func() []receipt.Start)
 	// GetProvenIncarnation is that of relay.Config.

@@ -252,6 +252,7 @@ func (r *Replicator) Tick(now monotonic.Time) {
 	sites := make([]string, len(r.views))
 	for index, view := range r.views {
 		sites[index] = view.site
+		view.CollectCapabilities(view.server.FindCapabilities)
 		view.ReportStarts(now, view.server.TakeStarts)
 		view.replayWithheldClaims(now)
 		for _, replica := range view.replicaList {

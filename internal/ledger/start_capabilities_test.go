@@ -1,0 +1,72 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/model/receipt"
+	"github.com/kernwick/kernwick/internal/model/roster"
+)
+
+var upgradedCapabilities = identity.Capabilities{SoftwareVersion: "third", MachineID: 10, KeepsLostZonesClosed: true}
+
+func TestRobotThatIsUpgradedBeforeTheVotersKeepsItsMaxStalenessInARecovery(t *testing.T) {
+	f := newFixture(t)
+	// This is what a leader under the earlier rules commits for an upgraded robot.
+	f.mustSubmit(&Request{Operation: &Register{Member: robot0, Nonce: 2, Expected: 1, Capabilities: identity.Capabilities{SoftwareVersion: "third"}}})
+	expectEqual(t, "incomplete under the earlier rules", false, f.isStartIncomplete(robot0, 2))
+	f.stampAndApply(&command{Upgrade: &roster.Settings{RobotClasses: []string{"robot"}}})
+	f.History.DeclaredAt = 1
+	for _, incarnation := range []receipt.Incarnation{1, 3, 2} {
+		expectEqual(t, "mayEnterLostZone without the current start's capabilities", true, f.mayEnterLostZone(robot0))
+		f.stampAndApply(&command{Capabilities: []StartCapabilities{{Member: robot0, Incarnation: incarnation, Capabilities: upgradedCapabilities}}})
+	}
+	f.restoreFromSnapshot()
+	expectEqual(t, "mayEnterLostZone", false, f.mayEnterLostZone(robot0))
+	expectEqual(t, "incomplete", false, f.isStartIncomplete(robot0, 2))
+	expectEqual(t, "binding", machineBinding{ID: 10, FirstIncarnation: 2}, f.members.states[robot0].Machine)
+}
+
+// reportCapabilities reports start twice as a relay does, and checks whether the first answer asks for its capabilities.
+func (c *testCluster) reportCapabilities(start receipt.Start, capabilities identity.Capabilities, isIncomplete bool) {
+	c.t.Helper()
+	report := &StartReport{Periods: []SightingPeriod{{Starts: []receipt.Start{start}}}, VerdictDigest: new(uint64)}
+	incomplete := c.mustCall(&Request{Operation: &FeedWitness{Starts: report}}).Starts.IncompleteStarts
+	expectEqual(c.t, "the leader asks for capabilities", isIncomplete, len(incomplete) > 0)
+	report.Capabilities = []StartCapabilities{{Member: start.Member, Incarnation: start.Incarnation, Capabilities: capabilities}}
+	c.mustCall(&Request{Operation: &FeedWitness{Starts: report}})
+	c.runFor(time.Second)
+}
+
+func TestRepeatedCapabilitiesChangeTheZoneStateDuringARecovery(t *testing.T) {
+	c := newZoneCluster(t, stateReader)
+	c.closeZone("door", "")
+	// A relay of the second release has dropped the other fields.
+	c.mustCall(&Request{Operation: &Register{Member: robot0, Nonce: 2, Expected: 1, Capabilities: identity.Capabilities{SoftwareVersion: "third"}}})
+	c.restartAll(time.Second)
+	c.declareLoss()
+	const stopped, moving = `{"max_staleness_ms":0,"closed":["empty","z0","z1"],"recovering":true}`, `{"max_staleness_ms":2000,"closed":["empty","z0","z1"],"recovering":true}`
+	c.expectLatestMessage(stateSender, robot0, stopped)
+	c.expectLatestMessage(stateSender, robot1, moving)
+	for _, isIncomplete := range []bool{true, false} {
+		c.reportCapabilities(receipt.Start{Member: robot0, Incarnation: 2}, upgradedCapabilities, isIncomplete)
+		// This start of the second release has lost its registration.
+		c.reportCapabilities(receipt.Start{Member: robot1, Incarnation: 2}, identity.Capabilities{SoftwareVersion: "second"}, isIncomplete)
+		c.expectLatestMessage(stateSender, robot0, moving)
+		c.expectLatestMessage(stateSender, robot1, stopped)
+	}
+}
+
+func TestOriginalReplacesTheCapabilitiesAndTheBindingOfItsCopy(t *testing.T) {
+	c := newTestCluster(t, Limits{})
+	query, original := c.publishConfirmedClosure(), receipt.Start{Member: robot0, Incarnation: 1}
+	c.reportCapabilities(original, identity.Capabilities{}, true)
+	c.expectRegistration(20, secondAddress, true)
+	c.runStarts(query, duplicateTimeout, 1, 2)
+	c.reportCapabilities(original, upgradedCapabilities, false)
+	c.runStarts(query, 2*duplicateTimeout, 1)
+	c.reportCapabilities(original, upgradedCapabilities, true)
+	expectEqual(t, "capabilities", &upgradedCapabilities, c.waitForLeader().replica.state.members.states[robot0].Capabilities)
+	c.expectRegistration(20, secondAddress, false)
+}
