@@ -59,11 +59,26 @@ A device repeats a rejected registration at once, so its relay delays each refus
 
 - a robot without an ID: one of an earlier release, the C leaf, or one that can read no serial number, such as the packaged service on a PC without `machine_id_file`;
 - a copy on the same machine, as in the original find, or one without an ID at the robot's IP address;
-- a robot that has not started since the revised rules, or since a loss of history that included its binding;
+- a robot that no upgraded relay has heard since the revised rules, or since a [loss of history](#the-binding-after-a-loss-of-history) that included its binding;
 - a registration through a relay of an earlier release;
 - other classes than robots, which may move between hosts.
 
 The test machine has neither firmware file, so only `machine_id_file` ran on real processes. There the zone stayed blocked for the 7 s of the wait, and was clear after `members confirm`.
+
+## The binding after a loss of history
+
+A running robot kept its key only until the voters lost their disks. A copy then registered, and confirmed for the paused robot.
+The ledger now binds the key again when a relay [repeats the capabilities](bug-batch15-3-robot-upgraded-before-voters.md) of the running start. For the 3 s after a resumption it delays each registration that would bind a key, because a refused copy keeps asking and came first.
+
+**Cost.** A robot with an ID and an unbound key registers up to 3.5 s later after a first boot, a cold start or a recovery.
+
+**Measured.** `TestRunningRobotKeepsItsKeyThroughALossOfHistory` failed without the fix, and its case of a running copy also without the delay. On seeds 1 to 30, a copy that started afterwards was always refused.
+One that kept running was refused on 29. On seed 23 it registered and was detected as a duplicate, probably because it had replaced the robot's links during the delay.
+
+**Not covered:** a robot that is off or silent after the loss, a copy without an ID that registers first, and a lost `members confirm`.
+
+**Rejected, not built: the binding in the roster.** Earlier releases would forward it as revoked tokens, so it would break neither. But each first registration would be a new roster version, which every relay receives,
+and the bindings would share the 4,096 entries of the revocations. Two rosters would need a merge rule for opposite confirmations, and a copy could still register before the lost roster arrives.
 
 ## Tests
 
@@ -84,4 +99,4 @@ The reviewing model did not write the argument, and ran nothing for it.
 
 ## Status
 
-Fixed for a robot with a bound machine ID, and for a relay's own inbox. Proved for a robot without an ID. Fixes left to try: keeping the binding in the roster, so that it survives a loss of history; an ID for the C leaf and for other classes.
+Fixed for a robot with a bound machine ID, and for a relay's own inbox. Proved for a robot without an ID. Fixes left to try: keeping the binding in the roster, in batches, for a robot that is silent after a loss of history; an ID for the C leaf and for other classes.

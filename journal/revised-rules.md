@@ -14,3 +14,8 @@ its support, and the leader waits for all of them. A site with a dead voter ther
 the snapshot after each entry. The logs do not fill the tables of nonces, subjects or position sources.
 
 `zoneTable.urgent` is in no snapshot, although it outlives a command while the publication of zones is deferred after a resumption.
+
+## Model review of the last changes
+
+A model that did not write them read the changes to the machine binding, the exclusion of a voter, the lost registrations, the postponed expiry and the generation ends.
+It found no entry that an earlier release, a replay or a restored snapshot applies differently. It saw the test of [divergence-1](bug-divergence-1-software-version.md) fail without its fix, and found [one other bug](bug-confirm-1-copy-without-id.md).
