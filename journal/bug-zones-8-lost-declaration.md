@@ -15,7 +15,7 @@
 - **Third fix:** that 0 goes only to a robot of the second release, and one that has registered without any zone state since the resumption.
   It applies once a loss is declared under the revised rules, so a forgotten release stops no site at its upgrade. Go's `AllowsMotion` also refuses each zone that a state with `recovering` does not list as open.
 - **Its cost:** those robots stand still until the last release of `recovery`, also in a zone that is already released.
-- **Open:** until the zone is declared again, it is open for a Go program that missed its closure and reads only `Closed`, for one of the second release whose every registration is lost, and for the released C leaf, which reports no version. A node [remembers an empty disk](bug-batch15-2-robot-wiped-during-outage.md) itself.
+- **Open:** until the zone is declared again, it is open for a Go program that missed its closure and reads only `Closed`, for one of the second release whose every registration is lost, until an upgraded relay [reports it](bug-batch15-3-robot-upgraded-before-voters.md), and for the released C leaf, which reports no version. A node [remembers an empty disk](bug-batch15-2-robot-wiped-during-outage.md) itself.
   If nobody declares it again, it opens with the last release of `recovery`.
 - **Tests:** `TestZoneThatIsDeclaredDuringARecoveryIsClosed`, `TestUndeclaredZoneStaysClosedDuringARecovery`, `TestUndeclaredZoneStaysClosedAcrossARestart`, `TestLeaf/HasNoValidZoneStateInARecovery`,
   `TestWipedRobotHasNoValidStateUntilTheRecoveryIsReleased`, `TestRobotOfTheSecondReleaseHasNoValidStateDuringARecovery`, `TestUndeclaredZoneAllowsNoMotionDuringARecovery`.
@@ -33,4 +33,4 @@ A list of them on the socket would be a new feature, and would protect no existi
 ## Status
 
 Fixed for upgraded robots on the socket, on MQTT and with `AllowsMotion`, for registered robots of the second release, and for empty disks.
-It remains for a Go program that reads only `Closed`, for a robot of the second release whose every registration is lost, and for the released C leaf. The attempt that covered every robot failed. Fixes left to try: none known.
+It remains for a Go program that reads only `Closed`, for a robot of the second release whose every registration is lost, until an upgraded relay [reports it](bug-batch15-3-robot-upgraded-before-voters.md), and for the released C leaf. The attempt that covered every robot failed. Fixes left to try: none known.
