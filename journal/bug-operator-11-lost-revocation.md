@@ -9,3 +9,9 @@ That left the token valid until the ledger had a leader, and a removal lost. A g
 and honors its revocations and removals until the recovered ledger has merged them.
 
 Tests: `TestRevocationOutlivesTheRecoveryOfItsSite`, `TestLostRemovalsAndRevocationsHoldUntilARosterIncludesThem`.
+
+## A leader whose wall clock is ahead
+
+A model tester of clocks suspected, by reading, that such a leader drops a lost revocation as expired, so that gateways with the right time accept the token again.
+`TestRevocationOutlivesTheRecoveryOfItsSite` showed that, since it expected the drop. Another site now keeps expired revocations too, unless the table had over half of its 4,096 entries and may have been pruned.
+A site that merges a lost roster of a lower version still omits them, so a fleet of one site keeps this case. It was not run on real processes.

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -40,7 +41,18 @@ func TestRevocationOutlivesTheRecoveryOfItsSite(t *testing.T) {
 	recovered := lost.CloneNextVersion()
 	recovered.RevokedTokens = recovered.RevokedTokens[:1]
 	f.stampAndApply(&command{Roster: recovered})
-	expectEqual(t, "revocations of s00", []roster.RevokedToken{{ID: "lost"}}, f.own.getRoster().RevokedTokens)
+	expectEqual(t, "revocations of s00", lost.RevokedTokens[1:3], f.own.getRoster().RevokedTokens)
+
+	full := recovered.CloneNextVersion()
+	for index := range roster.MaxRevokedTokenCount - full.CountTokenEntries() {
+		full.RevokedTokens = append(full.RevokedTokens, roster.RevokedToken{ID: fmt.Sprint("dropped-", index), NotAfter: 1})
+	}
+	pruned := full.CloneNextVersion()
+	pruned.RevokedTokens = pruned.RevokedTokens[:1]
+	f.stampAndApply(&command{Roster: full})
+	expectEqual(t, "revocations of s01", len(full.RevokedTokens), len(f.findSite("s01").getRoster().RevokedTokens))
+	f.stampAndApply(&command{Roster: pruned})
+	expectEqual(t, "revocations of s00 after s01 has dropped expired ones", lost.RevokedTokens[1:3], f.own.getRoster().RevokedTokens)
 }
 
 func TestEndOfAGapBeforeANewEpochIsNoLostMessage(t *testing.T) {

@@ -238,10 +238,15 @@ func (s *state) revokeToken(token roster.RevokedToken) *Error {
 	return s.growRoster(next)
 }
 
-// keepRevocations revokes in this site the unexpired tokens that next lacks, because its ledger has lost the history of previous.
+// keepRevocations revokes in this site the tokens that next lacks, because its ledger has lost the history of previous.
+// The leader's wall clock may be ahead, so it omits expired ones only from a large table, whose site may have dropped them.
 func (s *state) keepRevocations(previous, next *roster.Roster) {
+	mayHaveDropped := previous.CountTokenEntries() > roster.MaxRevokedTokenCount/2
 	for _, token := range previous.RevokedTokens {
-		if !s.isTokenExpired(token) && !next.IsTokenRevoked(token.ID) && !s.own.getRoster().IsTokenRevoked(token.ID) && s.revokeToken(token) == nil {
+		if mayHaveDropped && s.isTokenExpired(token) {
+			continue
+		}
+		if !next.IsTokenRevoked(token.ID) && !s.own.getRoster().IsTokenRevoked(token.ID) && s.revokeToken(token) == nil {
 			s.recordEvent(audit.Event{Kind: audit.KindRevokeToken, Detail: token.ID})
 		}
 	}
