@@ -388,3 +388,4 @@ The reviewing model wrote neither the checks nor [the fix](bug-batch18-1-copy-ke
 - `TestCopyOfAnExecutedRemovalExcludesNoVoter` also sends the alternate nonce. `TestSurveyOfAnUpgradedSiteReportsAVoterOnAnEarlierReleaseAsUnreachable` is no longer an expected failure.
 - The inbox's expected failure `TestNormalMessageAfterACrashIsConfirmedWithinAShortRetention` is replaced by `TestWipedRobotConfirmsAMessageWithAShortRetention`, since the fix of batch12-1 is in the ledger.
 - `TestGapAfterManyColdStartsCoversNoHandledMessage` requires each of 40 gaps, in place of the first of 17.
+- The zone check's `stop_guarantee` dates a closure of `recovery` from the loss before its first sighting, and no longer from the loss before its release. After a refused release and a further loss, it had reported 98 true answers about a closure that was 15 s old. Its corruption is still detected.

@@ -87,9 +87,13 @@ def check_no_motion_when_clear(history):
 def check_stop_guarantee(history):
     """Only a class with a guarantee counts as stopped, and only after max_staleness + braking_time of closure."""
     periods = {zone: [(closure.possible_start, closure.possible_end) for closure in history.closures[zone]] for zone in ZONES}
+    first_seen_at = {holder["closure_id"]: answer["received"]
+                     for answer in reversed(history.events["clearance"]) for holder in answer["body"].get("holders", [])}
     for release in history.events["release"]:
         if release["holder"] == "recovery":
-            start = max((loss["outage_start"] for loss in history.events["history_loss"] if loss["outage_start"] < release["sent"]), default=0)
+            # A further loss can precede the release, as after a refused one.
+            seen_at = min(release["sent"], first_seen_at.get(release["closure_id"], release["sent"]))
+            start = max((loss["outage_start"] for loss in history.events["history_loss"] if loss["outage_start"] < seen_at), default=0)
             periods[release["zone"]].append((start, release["received"]))
     for answer in history.events["clearance"]:
         for robot in list_stopped_robots(answer):
