@@ -80,7 +80,12 @@ func (r *Replica) ReportEndedHistory(leaderTerm uint64) (request *Request, ackno
 
 // checkEndedHistory declares a loss unless the last one was declared after the end of that history.
 func (s submission) checkEndedHistory(ended *EndedHistory) *Error {
-	isAccounted := s.getWallTime()-wallTime(ended.Age) < s.state.History.DeclaredAt
+	endedAt, declaredAt := s.getWallTime()-wallTime(ended.Age), s.state.History.DeclaredAt
+	if s.isClockBehind(declaredAt) {
+		// The order of the two is unknown. The new declaration has a time of this clock.
+		endedAt = declaredAt + 1
+	}
+	isAccounted := endedAt < declaredAt
 	if !s.state.hasRevisedRules() {
 		isAccounted = !s.state.isUnaccounted(ended.Epoch)
 	}
@@ -90,7 +95,7 @@ func (s submission) checkEndedHistory(ended *EndedHistory) *Error {
 		return nil
 	}
 	s.config.Logger.Error("the ledger has lost committed history that continued beside it; send all positions and closures again", "lost_epoch", ended.Epoch)
-	return s.proposeCommand(s.now, &command{LostEpoch: ended.Epoch, ForkEndedAt: s.getWallTime() - wallTime(ended.Age)}, s.makeResultHandler(nil))
+	return s.proposeCommand(s.now, &command{LostEpoch: ended.Epoch, ForkEndedAt: endedAt}, s.makeResultHandler(nil))
 }
 
 // applyForkEnd follows applyLostEpoch, which takes an epoch before the last loss as accounted for.

@@ -23,6 +23,8 @@ const (
 	minRecoveryInterval = 2 * time.Second
 	// rivalTimeout is how long one rivalMessage of a prevailing history delays a cold start.
 	rivalTimeout = 2 * time.Second
+	// maxVoterClockOffset is how far a wall clock may be behind a stamp of another voter before it counts as having gone back.
+	maxVoterClockOffset = 2 * time.Second
 )
 
 // recoveryLog has the last forced recoveries under the revised rules.
@@ -46,6 +48,8 @@ type rivalTracker struct {
 	openedAt, ledAt monotonic.Time
 	// storedRecoveryAt is the last recoveryLog.LastAt that a restart would apply without a leader.
 	storedRecoveryAt wallTime
+	// hasClockGoneBack means that the wall clock was behind a command of the last recovery or a later one, so that it understates their ages.
+	hasClockGoneBack bool
 	// ignoredNodes has the nodes whose next consensus message must be dropped.
 	ignoredNodes map[string]bool
 }
@@ -56,6 +60,30 @@ type historySummary struct {
 	lastTerm                 uint64
 	recoveryAge, commandAge  time.Duration
 	isRunning, isEstablished bool
+	// commandAt is the time of the last command. Only alignAges uses it.
+	commandAt        wallTime
+	hasClockGoneBack bool
+}
+
+// alignAges replaces the ages of both summaries if the clock of either has gone back. The stamps were taken
+// before that, so they still give the order. Either history may be the one with that clock.
+func alignAges(first, second *historySummary) {
+	if !first.hasClockGoneBack && !second.hasClockGoneBack {
+		return
+	}
+	latest := max(first.commandAt, first.getRecoveryTime(), second.commandAt, second.getRecoveryTime())
+	for _, h := range [...]*historySummary{first, second} {
+		h.recoveryAge = time.Duration(latest - h.getRecoveryTime())
+		h.commandAge = min(time.Duration(latest-h.commandAt), h.recoveryAge)
+	}
+}
+
+// getRecoveryTime returns the time in the epoch of the last recovery, or 0. Unlike recoveryLog.LastAt, it increases with each recovery on any clock.
+func (h *historySummary) getRecoveryTime() wallTime {
+	if len(h.recoveryEpochs) == 0 {
+		return 0
+	}
+	return wallTime(min(h.recoveryEpochs[len(h.recoveryEpochs)-1], maxWallClockEpoch)>>epochRandomBits) * wallTime(time.Second)
 }
 
 // prevailsOver reports whether other is a rival that must end. An established history prevails over a stopped one.
@@ -91,7 +119,26 @@ func (r *Replica) summarizeHistory(now monotonic.Time) *historySummary {
 		recoveryEpochs: recoveries.Epochs, lastTerm: r.group.GetProgress(now).LastTerm,
 		recoveryAge: max(time.Duration(wall-recoveries.LastAt), commandAge), commandAge: commandAge,
 		isRunning: isRunning, isEstablished: isRunning && now.Sub(r.rivals.openedAt) >= minEstablishedUptime,
+		commandAt: max(r.forks.getLogEnd().wall, 0), hasClockGoneBack: r.rivals.hasClockGoneBack || r.isClockBehindHistory(),
 	}
+}
+
+// isClockBehindHistory reports whether the wall clock is behind the last recovery or the last command.
+func (r *Replica) isClockBehindHistory() bool {
+	recoveries := &r.state.History.Recoveries
+	if len(recoveries.Epochs) == 0 {
+		return false
+	}
+	latest := max(recoveries.LastAt, r.state.Stamp.Wall)
+	if r.rivals.ledAt == 0 {
+		// Once there has been a leader, the stored command may precede the last recovery.
+		latest = max(latest, r.forks.storedAt)
+	}
+	return r.isClockBehind(latest)
+}
+
+func (r *Replica) isClockBehind(stampedAt wallTime) bool {
+	return r.getWallTime() < stampedAt-wallTime(maxVoterClockOffset)
 }
 
 func (r *Replica) trackRivalState(now monotonic.Time) {
@@ -100,8 +147,10 @@ func (r *Replica) trackRivalState(now monotonic.Time) {
 	}
 	if recoveredAt := r.state.History.Recoveries.LastAt; recoveredAt != r.rivals.storedRecoveryAt {
 		r.rivals.storedRecoveryAt, r.hasNewWork = recoveredAt, true
+		r.rivals.hasClockGoneBack = false
 		r.group.StoreCommitIndex()
 	}
+	r.rivals.hasClockGoneBack = r.rivals.hasClockGoneBack || r.isClockBehindHistory()
 }
 
 // announceHistory precedes each consensus message of a recovered history to a node that is not among its voters.
@@ -111,6 +160,7 @@ func (r *Replica) announceHistory(now monotonic.Time, name string) {
 	}
 	own, data := r.summarizeHistory(now), []byte{rivalMessage}
 	data = codec.AppendUint(codec.AppendUint(codec.AppendUint(data, own.lastTerm), uint64(own.recoveryAge)), uint64(own.commandAge))
+	data = codec.AppendBool(codec.AppendUint(data, uint64(own.commandAt)), own.hasClockGoneBack)
 	data = codec.AppendUint(codec.AppendBool(codec.AppendBool(data, own.isRunning), own.isEstablished), len(own.recoveryEpochs))
 	for _, epoch := range own.recoveryEpochs {
 		data = codec.AppendUint(data, uint64(epoch))
@@ -121,6 +171,7 @@ func (r *Replica) announceHistory(now monotonic.Time, name string) {
 func (r *Replica) handleRivalMessage(now monotonic.Time, from string, reader *codec.Reader) error {
 	other := &historySummary{
 		lastTerm: reader.Uint(), recoveryAge: time.Duration(reader.Bounded(math.MaxInt64)), commandAge: time.Duration(reader.Bounded(math.MaxInt64)),
+		commandAt: wallTime(reader.Bounded(math.MaxInt64)), hasClockGoneBack: reader.Bool(),
 		isRunning: reader.Bool(), isEstablished: reader.Bool(),
 	}
 	for range reader.Bounded(maxRecoveryCount) {
@@ -129,7 +180,9 @@ func (r *Replica) handleRivalMessage(now monotonic.Time, from string, reader *co
 	if err := reader.Finish(); err != nil {
 		return err
 	}
-	switch own := r.summarizeHistory(now); {
+	own := r.summarizeHistory(now)
+	alignAges(own, other)
+	switch {
 	case other.prevailsOver(own):
 		r.group.DelayColdStart(now.Add(rivalTimeout))
 		if leader, _ := r.group.Leader(); leader != "" && other.isRunning && !r.group.WouldYieldTo(other.lastTerm) {
