@@ -83,7 +83,11 @@ func (h *historySummary) getRecoveryTime() wallTime {
 	if len(h.recoveryEpochs) == 0 {
 		return 0
 	}
-	return wallTime(min(h.recoveryEpochs[len(h.recoveryEpochs)-1], maxWallClockEpoch)>>epochRandomBits) * wallTime(time.Second)
+	return getEpochTime(h.recoveryEpochs[len(h.recoveryEpochs)-1])
+}
+
+func getEpochTime(epoch message.Epoch) wallTime {
+	return wallTime(min(epoch, maxWallClockEpoch)>>epochRandomBits) * wallTime(time.Second)
 }
 
 // prevailsOver reports whether other is a rival that must end. An established history prevails over a stopped one.

@@ -138,7 +138,7 @@ func (r *Router) advancePublication(now monotonic.Time, pendingPublish *publicat
 	}
 	r.checkResolveTimeouts(now, pendingPublish)
 	// With a ResolveError the ledger only answers a replay, which needs no payload.
-	if publish.ResolveError != "" || r.stageOnMajority(now, pendingPublish) && len(pendingPublish.unresolvedSites) == 0 {
+	if publish.ResolveError != "" || r.stageOnMajority(now, pendingPublish) && len(pendingPublish.unresolvedSites) == 0 && !replica.IsAwaitingEpochWitnesses(now) {
 		pendingPublish.cancel()
 		pendingPublish.cancels = []func(){replica.Submit(now, &pendingPublish.request, pendingPublish.respond)}
 	}

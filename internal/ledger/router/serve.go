@@ -135,7 +135,7 @@ func (r *Router) serveRequest(now monotonic.Time, site string, request *ledger.R
 			respond = hosted.unaccepted.trackPublish(now, publish, respond)
 		}
 		remoteSites := hosted.replica.ListSitesToResolve(publish)
-		if len(remoteSites) > 0 || publish.Size > ledger.MaxInlinePayload {
+		if len(remoteSites) > 0 || publish.Size > ledger.MaxInlinePayload || hosted.replica.IsAwaitingEpochWitnesses(now) {
 			return r.startPublication(now, hosted, request, remoteSites, caller, respond)
 		}
 	}

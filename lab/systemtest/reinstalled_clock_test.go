@@ -1,0 +1,63 @@
+package systemtest
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/knownbug"
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/lab/scenario"
+)
+
+// reinstallWithSlowClocks starts every gateway of s00 after outage, on an empty disk and with a wall clock that is 1 h behind.
+// It returns the first message that they accept.
+func (f *testFleet) reinstallWithSlowClocks(outage time.Duration) (id message.ID) {
+	f.t.Helper()
+	gateways := f.listNodes("s00-gateway")
+	start := f.injectFault(scenario.ActionWipe, gateways...)
+	f.Run(outage)
+	f.setClockOffset(-time.Hour-outage, gateways...)
+	start()
+	request := ledger.Request{Operation: f.buildPublish(ledger.Publish{To: "class=robot", IdempotencyKey: "first", Retention: time.Hour})}
+	f.waitUntil(settleTimeout, "the publish is accepted", func() bool {
+		response := f.tryCall(gateways[0], "s00", request, settleTimeout)
+		if response != nil && response.Err == nil {
+			id = response.Status.ID
+		}
+		return id.Sender != ""
+	})
+	return id
+}
+
+func TestFirstMessageAfterAReinstallationWithSlowClocksReachesConnectedRobots(t *testing.T) {
+	t.Parallel()
+	for _, outage := range []time.Duration{0, time.Second, 7 * time.Second, time.Minute, 5 * time.Minute} {
+		t.Run(fmt.Sprint("outage=", outage), func(t *testing.T) {
+			t.Parallel()
+			f := startFleet(t, fleetOptions{})
+			f.requireConfirmedWithin(time.Second, ledger.Publish{})
+			f.waitUntilComplete(settleTimeout, f.reinstallWithSlowClocks(outage))
+		})
+	}
+}
+
+func TestFirstMessageAfterAReinstallationWithSlowClocksReachesCutOffRobots(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{})
+	f.requireConfirmedWithin(time.Second, ledger.Publish{})
+	gateways := f.listNodes("s00-gateway")
+	f.cutPaths(gateways, excludeNames(f.listNodes(""), gateways...))
+	id := f.reinstallWithSlowClocks(0)
+	f.SetFilter(nil)
+	f.Run(settleTimeout)
+	f.waitUntilComplete(settleTimeout, f.publishMessage(ledger.Publish{}))
+	var symptom error
+	if log := f.readApplicationLog(robot1); !slices.Contains(log, id.String()) {
+		f.requirePeerState(id, robot1, ledger.PeerPending, ledger.ReasonNone)
+		symptom = fmt.Errorf("%s has %v, expected %s too", robot1, log, id)
+	}
+	knownbug.ExpectFailure(t, "t-history-3", symptom)
+}
