@@ -23,6 +23,8 @@ type historyEnd struct {
 	epoch       message.Epoch
 	wall        wallTime
 	isUncertain bool
+	// localWall is when this replica applied it under a leader, or 0. Unlike wall, it is of the replica's own clock.
+	localWall wallTime
 }
 
 // forkTracker notices that the history of a replica has ended.
@@ -32,11 +34,13 @@ type forkTracker struct {
 	applied, ended, reported historyEnd
 	// storedAt is the time of the last command in the log with which state was opened. Without a leader it is not applied.
 	storedAt wallTime
+	// localDeclaredAt is when this replica, by its own clock, first saw the history.DeclaredAt in declaredAt.
+	declaredAt, localDeclaredAt wallTime
 }
 
 // getLogEnd has the epoch 1, which precedes every real one, if no epoch is applied.
 func (f *forkTracker) getLogEnd() historyEnd {
-	return historyEnd{epoch: max(f.applied.epoch, 1), wall: max(f.applied.wall, f.storedAt)}
+	return historyEnd{epoch: max(f.applied.epoch, 1), wall: max(f.applied.wall, f.storedAt), localWall: f.applied.localWall}
 }
 
 // startForkTracker follows the opening of the state.
@@ -58,7 +62,15 @@ func (r *Replica) trackReplacedHistory() {
 		}
 		forks.state = s
 	}
-	forks.applied = historyEnd{epoch: s.Epoch, wall: s.Stamp.Wall}
+	if s.Epoch != forks.applied.epoch || s.Stamp.Wall != forks.applied.wall {
+		forks.applied = historyEnd{epoch: s.Epoch, wall: s.Stamp.Wall}
+		if leader, _ := r.group.Leader(); leader != "" {
+			forks.applied.localWall = r.getWallTime()
+		}
+	}
+	if s.History.DeclaredAt != forks.declaredAt {
+		forks.declaredAt, forks.localDeclaredAt = s.History.DeclaredAt, r.getWallTime()
+	}
 }
 
 // ReportEndedHistory returns a request for the leader, which has leaderTerm, or nil. Call acknowledge once it has succeeded.
@@ -74,16 +86,16 @@ func (r *Replica) ReportEndedHistory(leaderTerm uint64) (request *Request, ackno
 	if ended == forks.reported || ended.wall == 0 {
 		return nil, nil
 	}
-	report := &EndedHistory{Epoch: ended.epoch, Age: max(time.Duration(r.getWallTime()-ended.wall), 0), IsUncertain: ended.isUncertain}
+	report := &EndedHistory{Epoch: ended.epoch, Age: max(time.Duration(r.getWallTime()-max(ended.wall, ended.localWall)), 0), IsUncertain: ended.isUncertain}
 	return &Request{Operation: &FeedWitness{Ended: report}}, func() { forks.reported = ended }
 }
 
 // checkEndedHistory declares a loss unless the last one was declared after the end of that history.
 func (s submission) checkEndedHistory(ended *EndedHistory) *Error {
 	endedAt, declaredAt := s.getWallTime()-wallTime(ended.Age), s.state.History.DeclaredAt
-	if s.isClockBehind(declaredAt) {
-		// The order of the two is unknown. The new declaration has a time of this clock.
-		endedAt = declaredAt + 1
+	if s.isClockBehind(declaredAt) || s.forks.declaredAt == declaredAt && endedAt > s.forks.localDeclaredAt {
+		// This clock is behind the one that stamped the declaration.
+		endedAt = max(endedAt, declaredAt+1)
 	}
 	isAccounted := endedAt < declaredAt
 	if !s.state.hasRevisedRules() {

@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/knownbug"
+	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/node/engine"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
@@ -109,7 +111,54 @@ func TestClosureOfAForkClosesTheZonesAfterTheWallClockWentBack(t *testing.T) {
 	f.Run(settleTimeout)
 	f.SetFilter(nil)
 	f.Run(settleTimeout)
-	if actual := f.getClosureIDs(gateways[0]); actual[ledger.RecoveryHolder] == "" {
-		t.Errorf("the closures are %v, expected one of %s", actual, ledger.RecoveryHolder)
+	f.requireRecoveryClosure(gateways[0])
+}
+
+func TestClosureOfAForkClosesTheZonesWithAnOffsetBetweenVoters(t *testing.T) {
+	t.Parallel()
+	t.Run("the fork's leader is behind and then lost", func(t *testing.T) {
+		t.Parallel()
+		f := startFleet(t, fleetOptions{})
+		gateways := f.listNodes("s00-gateway")
+		leader := f.findLeader("s00")
+		followers := excludeNames(gateways, leader)
+		f.setClockOffset(-time.Hour, leader)
+		f.cutPaths(followers[:1], []string{leader, followers[1]})
+		f.recoverAndRelease(followers[0])
+		f.mustCallGateway(leader, &ledger.CloseZone{Zone: "z00", Holder: "door"})
+		f.Run(time.Second)
+		f.injectFault(scenario.ActionKill, leader)
+		f.Run(settleTimeout)
+		f.SetFilter(nil)
+		f.Run(settleTimeout)
+		f.requireRecoveryClosure(followers[0])
+	})
+	t.Run("the next leader of the recovered history is behind", func(t *testing.T) {
+		t.Parallel()
+		f := startFleet(t, fleetOptions{sites: []string{"{gateway: 5}"}, configure: func(config *engine.Config, _ *fleet.Authority) {
+			setInitialRoster(config, 1, 5, 0, 1, 2)
+		}})
+		gateways := f.listNodes("s00-gateway")
+		forked, recovered := gateways[1:3], []string{gateways[0], gateways[3], gateways[4]}
+		f.setClockOffset(-2*time.Minute, recovered[1:]...)
+		f.cutPaths(forked, recovered)
+		f.recoverAndRelease(recovered[0])
+		f.mustCallGateway(recovered[0], &ledger.SetVoters{Names: recovered})
+		f.Run(settleTimeout)
+		f.mustCallGateway(forked[0], &ledger.CloseZone{Zone: "z00", Holder: "door"})
+		startFork := f.injectFault(scenario.ActionKill, forked...)
+		f.injectFault(scenario.ActionKill, recovered[0])
+		f.Run(3 * time.Minute)
+		f.SetFilter(nil)
+		startFork()
+		f.Run(settleTimeout)
+		f.requireRecoveryClosure(recovered[1])
+	})
+}
+
+func (f *testFleet) requireRecoveryClosure(gateway string) {
+	f.t.Helper()
+	if actual := f.getClosureIDs(gateway); actual[ledger.RecoveryHolder] == "" {
+		f.t.Fatalf("%s reports the closures %v, expected one of %s", gateway, actual, ledger.RecoveryHolder)
 	}
 }
