@@ -6,5 +6,7 @@
 - **Fix:** a second connection with a persistent session takes the acknowledgements of zone states, and confirms one to the broker only after the node has it. The node rejects one for a state from before its start.
 - **Rejected:** making the main session persistent, which would deliver old acknowledgements of gap notices; a field that asks for a repetition, which no existing consumer reads.
 - **Cost:** one more connection to the broker. It queues the acknowledgements of entries too while the bridge is away, and the bridge ignores those.
+- **Regression (t-b20-1):** a model tester of this fix gave Mosquitto `use_username_as_clientid`. The second connection evicted the main one every second, so nothing was forwarded.
+  The main one now opens last, the loss of the other ends nothing, and a broker that refuses the main one is dialed without the other. Test: `TestBridgeForwardsThroughABrokerThatAllowsItOneConnection`. Such a broker has no queue.
 - **Limit:** a broker that itself loses an acknowledgement looks like a consumer that sent none. The consumer sees that broker's restart, and the guide tells it to repeat.
 - **Test:** `TestZoneStateThatIsAcknowledgedWhileTheBridgeIsAwayIsApplied`. The tester's script passes.

@@ -9,3 +9,8 @@
 - **Cost:** a `poll` for each commit. A program that closes the connection without reading the answer may get those entries again. A release is still executed, so that no later commit reports its messages as applied.
 - **Limit:** a program that gives up and leaves the connection open looks like one that still waits. The earlier Python example closes it only when the exception is freed.
 - **Test:** `TestCommitIsDroppedIfItsClientHasClosedTheConnection`. The tester's script, which had failed in three of three runs, held in two with 150 timeouts each.
+
+## An abandoned subscription (t-b20-2)
+
+A model tester of that fix restarted a program while its node was paused. The dead connection's subscription was executed last, and ended the live one as replaced, so nobody read the inbox.
+The second release has it too. A subscription now has the same check. Test: `TestSubscriptionOfAClosedConnectionReplacesNoOther`.

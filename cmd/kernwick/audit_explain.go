@@ -80,21 +80,26 @@ func (c *connection) fetchAuditEvents(filter client.AuditFilter) (events []*clie
 	return events, nil
 }
 
-// omitReceiptsOfPredecessors clears the times of each robot that was enrolled between the publish and the decision.
-// It is no target, so the receipts under its name are those of a removed member.
+// omitReceiptsOfPredecessors clears the times of each name that was removed and enrolled again between the publish and the decision.
+// Its robot is no target, so the receipts under its name are those of a removed member.
 func (c *connection) omitReceiptsOfPredecessors(result *explanation) error {
 	if result.Publish == nil || result.Selected == nil {
 		return nil
 	}
-	enrollments, err := c.fetchAuditEvents(client.AuditFilter{
-		Site: result.Selected.Site, Since: result.Publish.Time, Until: result.Selected.Time, Kinds: []string{"enroll"},
+	changes, err := c.fetchAuditEvents(client.AuditFilter{
+		Site: result.Selected.Site, Since: result.Publish.Time, Until: result.Selected.Time, Kinds: []string{"remove", "enroll"},
 	})
 	// A token that is limited to some senders may read only the events of their messages.
 	if err != nil && client.GetStatusCode(err) != http.StatusForbidden {
 		return err
 	}
 	for i, robot := range result.Robots {
-		if slices.ContainsFunc(enrollments, func(event *client.AuditEvent) bool { return slices.Contains(event.Members, robot.Name) }) {
+		matchKind := func(kind string) func(*client.AuditEvent) bool {
+			return func(event *client.AuditEvent) bool {
+				return event.Kind == kind && slices.Contains(event.Members, robot.Name)
+			}
+		}
+		if removal := slices.IndexFunc(changes, matchKind("remove")); removal >= 0 && slices.ContainsFunc(changes[removal:], matchKind("enroll")) {
 			result.Robots[i] = robotEvidence{Name: robot.Name, Status: robot.Status}
 		}
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/base64"
 	"encoding/csv"
 	"encoding/json"
 	"path/filepath"
@@ -11,8 +12,10 @@ import (
 
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/cmd/internal/cli"
+	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/gateway/token"
 	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/node/config"
 )
 
 func (o operator) explainDecision(arguments string) (result explanation) {
@@ -71,6 +74,10 @@ func TestAuditExplainCreditsNoReceiptToTheSuccessorOfAName(t *testing.T) {
 	const name = "s00-robot-0001"
 	o := startOperator(t)
 	id := o.publishMessage(publishClosureCommand, 0).ID
+	unchanged, err := config.Load(fleet.GetConfigPath(o.Directory, "s00-robot-0000"))
+	o.requireNoError(err)
+	o.runCommand("members enroll s00-robot-0000 --site s00 --class robot --zone z01 --dir "+o.Directory+
+		" --output-directory "+filepath.Join(t.TempDir(), "repeated")+" --public-key "+base64.StdEncoding.EncodeToString(unchanged.Credentials.Certificate.PublicKey[:]), 0)
 	o.StopNode(name)
 	o.runCommand("members remove "+name+" --off-site", 0)
 	o.runCommand("members enroll "+name+" --site s00 --class robot --zone z01 --dir "+o.Directory+" --output-directory "+filepath.Join(t.TempDir(), name), 0)

@@ -90,6 +90,15 @@ func TestTransferNeedsTheSettingsOfTheDevice(t *testing.T) {
 	}
 }
 
+func TestTransferRefusesTheSettingsOfAPredecessor(t *testing.T) {
+	o := startOperator(t)
+	enroll := "members enroll r9 --site s00 --class robot --dir " + o.Directory
+	o.runCommand(enroll+" --public-key "+o.runCommand("members keygen "+filepath.Join(t.TempDir(), "device.key"), 0), 0)
+	o.runCommand("members remove r9 --off-site", 0)
+	o.runCommand(enroll+" --socket-decoder application/json --output-directory "+filepath.Join(t.TempDir(), "r9"), 0)
+	o.runCommand("members transfer r9 --site s01 --dir "+o.Directory, cli.ExitCodeError, "belongs to another node")
+}
+
 func TestTransferKeepsTheMachineIDFile(t *testing.T) {
 	const name, machineIDPath = "s00-robot-0001", "/sys/class/net/eth0/address"
 	o := startOperator(t)

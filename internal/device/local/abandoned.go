@@ -10,8 +10,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// errAbandoned answers a commit whose client has closed its connection.
-var errAbandoned = errors.New("the client closed the connection before the commit was executed")
+// errAbandoned answers a commit or a subscription whose client has closed its connection.
+var errAbandoned = errors.New("the client closed the connection before the request was executed")
 
 // connectionKey is the context key of a request's net.Conn.
 type connectionKey struct{}

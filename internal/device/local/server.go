@@ -28,7 +28,7 @@ type Server struct {
 	node         *kernwick.Node
 	decoders     *Decoders
 	handoffCount atomic.Uint64
-	// commitMutex makes a commit and the check of its client one step. A commit that a client has given up
+	// commitMutex makes a commit or a subscription one step with the check of its client. One that a client has given up
 	// thus takes effect before that client's next request, or never.
 	commitMutex sync.Mutex
 }
@@ -94,11 +94,7 @@ func (s *Server) handleSubscribe(writer http.ResponseWriter, request *http.Reque
 	if !readJSON(writer, request, &body) {
 		return
 	}
-	if body.Cursor == nil {
-		committed, _ := s.getCommitted()
-		body.Cursor = &committed
-	}
-	subscription, err := s.node.Subscribe(*body.Cursor)
+	subscription, err := s.startSubscription(request, &body)
 	if err != nil {
 		writeProblem(writer, http.StatusServiceUnavailable, err)
 		return
@@ -119,6 +115,20 @@ func (s *Server) handleSubscribe(writer http.ResponseWriter, request *http.Reque
 		}
 		s.handoffCount.Add(1)
 	}
+}
+
+// startSubscription sets the default of body.Cursor.
+func (s *Server) startSubscription(request *http.Request, body *subscribeBody) (*kernwick.Subscription, error) {
+	s.commitMutex.Lock()
+	defer s.commitMutex.Unlock()
+	if isAbandoned(request) {
+		return nil, errAbandoned
+	}
+	if body.Cursor == nil {
+		committed, _ := s.node.Committed()
+		body.Cursor = &committed
+	}
+	return s.node.Subscribe(*body.Cursor)
 }
 
 func (s *Server) handleGetCommit(writer http.ResponseWriter, _ *http.Request) {

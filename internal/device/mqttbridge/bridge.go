@@ -44,7 +44,12 @@ type session struct {
 	historyWriteMutex sync.Mutex
 	// isHistoryFailing means that the last write of a historyFile failed.
 	isHistoryFailing bool
+	// omitsZoneAckQueue means that the last session failed with errSecondConnection.
+	omitsZoneAckQueue bool
 }
+
+// errSecondConnection means that the broker took the connection of resumeZoneAcks, and then not the main one.
+var errSecondConnection = errors.New("second connection")
 
 // Run forwards entries until ctx ends or another program subscribes to the node. It outlasts restarts of the node and the broker.
 func Run(ctx context.Context, config Config) error {
@@ -62,10 +67,10 @@ func Run(ctx context.Context, config Config) error {
 	defer node.Close()
 	for loggedError := ""; ; {
 		current := session{
-			config: &config, bootID: bootID, node: node, statusEchoes: make(chan struct{}, 1),
+			config: &config, bootID: bootID, node: node, statusEchoes: make(chan struct{}, 1), omitsZoneAckQueue: errors.Is(err, errSecondConnection),
 			entryAcks: make(chan kernwick.ID, ackQueueLength), zoneAcks: make(chan kernwick.ID, ackQueueLength),
 		}
-		err := current.runUntilFailure(ctx)
+		err = current.runUntilFailure(ctx)
 		switch {
 		case ctx.Err() != nil:
 			return nil
@@ -95,11 +100,13 @@ func (s *session) runUntilFailure(ctx context.Context) error {
 	if s.topics, err = newTopics(s.config.TopicTemplate, s.config.PrefixTemplate, health.Name, health.Site); err != nil {
 		return err
 	}
+	// The main connection comes last, so that it remains if the broker gives both one client ID.
+	hasZoneAckQueue := s.config.CommitMode == CommitOnAck && !s.omitsZoneAckQueue && s.resumeZoneAcks(ctx, "kernwick-"+health.Name+"/zones")
 	if err := s.connectToBroker(ctx, "kernwick-"+health.Name, cancel); err != nil {
+		if hasZoneAckQueue {
+			err = fmt.Errorf("%w: %w", errSecondConnection, err)
+		}
 		return fmt.Errorf("broker %s: %w", s.config.BrokerAddress, err)
-	}
-	if s.config.CommitMode == CommitOnAck {
-		s.resumeZoneAcks(ctx, "kernwick-"+health.Name+"/zones", cancel)
 	}
 	s.config.Logger.Info("the bridge is connected", "broker", s.config.BrokerAddress, "status_topic", s.topics.status, "commit", s.config.CommitMode)
 	var group sync.WaitGroup

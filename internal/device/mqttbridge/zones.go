@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"math"
-	"sync/atomic"
 	"time"
 
 	"github.com/eclipse/paho.golang/paho"
@@ -81,11 +80,11 @@ func (s *session) forwardZoneAck(ctx context.Context, id kernwick.ID) {
 	}
 }
 
-// resumeZoneAcks opens a second connection, whose MQTT session outlasts it. A consumer acknowledges a zone state only once,
+// resumeZoneAcks opens a further connection, whose MQTT session outlasts it. A consumer acknowledges a zone state only once,
 // so the broker must queue that while the bridge is away. The main connection starts clean: an acknowledgement of an entry
 // is valid only for the publication that it answers. The node rejects that of a state from before its start.
-// A broker that refuses the connection costs only the queue.
-func (s *session) resumeZoneAcks(ctx context.Context, clientID string, fail func(error)) {
+// A broker that refuses or closes the connection costs only the queue.
+func (s *session) resumeZoneAcks(ctx context.Context, clientID string) (isSubscribed bool) {
 	// The client acknowledges a delivery to the broker after this function has returned.
 	forward := func(delivery paho.PublishReceived) (bool, error) {
 		if id, err := parseAck(delivery); err == nil && delivery.Packet.Topic == s.topics.ack && isZoneState(id) {
@@ -93,18 +92,18 @@ func (s *session) resumeZoneAcks(ctx context.Context, clientID string, fail func
 		}
 		return true, nil
 	}
-	var isSubscribed atomic.Bool
-	request := &paho.Connect{ClientID: clientID, Properties: &paho.ConnectProperties{SessionExpiryInterval: new(uint32(math.MaxUint32))}}
-	broker, _, err := s.dialBroker(ctx, request, forward, func(err error) {
-		if isSubscribed.Load() {
-			fail(err)
+	warn := func(err error) {
+		if ctx.Err() == nil {
+			s.config.Logger.Warn("the broker may not queue acknowledgements of zone states while the bridge is away", "client_id", clientID, "error", err)
 		}
-	})
+	}
+	request := &paho.Connect{ClientID: clientID, Properties: &paho.ConnectProperties{SessionExpiryInterval: new(uint32(math.MaxUint32))}}
+	broker, _, err := s.dialBroker(ctx, request, forward, warn)
 	if err == nil {
 		err = s.subscribeToAcks(ctx, broker)
 	}
-	isSubscribed.Store(err == nil)
-	if err != nil && ctx.Err() == nil {
-		s.config.Logger.Warn("the broker will not queue acknowledgements of zone states while the bridge is away", "client_id", clientID, "error", err)
+	if err != nil {
+		warn(err)
 	}
+	return err == nil
 }

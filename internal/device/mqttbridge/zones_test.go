@@ -77,3 +77,20 @@ func TestZoneStateThatIsAcknowledgedWhileTheBridgeIsAwayIsApplied(t *testing.T) 
 		return clearance.Clear
 	})
 }
+
+func TestBridgeForwardsThroughABrokerThatAllowsItOneConnection(t *testing.T) {
+	for name, setting := range map[string]string{"one client ID": "use_username_as_clientid true", "connection limit": "max_connections 2"} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t, CommitOnAck)
+			f.killBroker()
+			f.startBroker("allow_anonymous true\n" + setting)
+			f.config.Username, f.bridgeUsername = "robot", "bridge"
+			robot := f.connectConsumer("kernwick/device/messages/#")
+			f.startBridge()
+			id := f.Publish(ledger.Publish{}, nil)
+			robot.receiveEntry(id)
+			robot.sendAck(id.String())
+			f.WaitUntilApplied(id)
+		})
+	}
+}

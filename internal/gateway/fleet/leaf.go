@@ -24,6 +24,9 @@ func LoadLeaf(directory string, leaf roster.LocatedMember) (*Member, error) {
 	if hasKey && config.ComputePublicKey(member.PrivateKey) != leaf.PublicKey {
 		return nil, fmt.Errorf("%s has the key of another node than %s/%s, and is never overwritten", credentialsPath, leaf.Site, leaf.Name)
 	}
+	if err := checkCertifiedKeys(GetNodeDirectory(directory, leaf.Name), leaf); err != nil && !hasKey {
+		return nil, err
+	}
 	settings, err := config.LoadSettings(GetConfigPath(directory, leaf.Name))
 	if errors.Is(err, fs.ErrNotExist) {
 		// The settings of its class could lack a decoder of the leaf, which would then confirm messages that it cannot use.
@@ -36,6 +39,20 @@ func LoadLeaf(directory string, leaf roster.LocatedMember) (*Member, error) {
 	member.DataDirectory, member.Socket = makeRelative(nodeDirectory, settings.DataDirectory), makeRelative(nodeDirectory, settings.Socket)
 	member.MachineIDPath = makeRelative(nodeDirectory, settings.MachineIDPath)
 	return member, err
+}
+
+// checkCertifiedKeys fails if nodeDirectory belongs to an earlier member with the name of leaf.
+func checkCertifiedKeys(nodeDirectory string, leaf roster.LocatedMember) error {
+	for _, name := range []string{config.CredentialsFileName, TransferFileName} {
+		content, err := os.ReadFile(filepath.Join(nodeDirectory, name))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		if key, found := config.DecodeCertifiedKey(content); found && key != leaf.PublicKey {
+			return fmt.Errorf("%s belongs to another node than %s/%s: move it away, and copy the device's %s there", nodeDirectory, leaf.Site, leaf.Name, config.FileName)
+		}
+	}
+	return nil
 }
 
 // makeRelative returns a path outside of directory unchanged.

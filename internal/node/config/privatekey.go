@@ -9,3 +9,9 @@ func DecodePrivateKey(data []byte) (key identity.PrivateKey, found bool) {
 	}
 	return key, false
 }
+
+// DecodeCertifiedKey returns the public key in the certificate of a credentials file.
+func DecodeCertifiedKey(data []byte) (key identity.PublicKey, found bool) {
+	certificate, err := decodeCertificate(decodeBlocks(data))
+	return certificate.PublicKey, err == nil
+}
