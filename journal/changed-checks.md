@@ -389,3 +389,5 @@ The reviewing model wrote neither the checks nor [the fix](bug-batch18-1-copy-ke
 - The inbox's expected failure `TestNormalMessageAfterACrashIsConfirmedWithinAShortRetention` is replaced by `TestWipedRobotConfirmsAMessageWithAShortRetention`, since the fix of batch12-1 is in the ledger.
 - `TestGapAfterManyColdStartsCoversNoHandledMessage` requires each of 40 gaps, in place of the first of 17.
 - The zone check's `stop_guarantee` dates a closure of `recovery` from the loss before its first sighting, and no longer from the loss before its release. After a refused release and a further loss, it had reported 98 true answers about a closure that was 15 s old. Its corruption is still detected.
+- The API tests' `sendRequest` repeats a request without headers at most twice after the 503 that asks for a repetition. On a loaded machine, a stalled gateway had dated a transfer before the preceding enrollment, which is the documented safe answer.
+- `TestRevocationOutlivesTheRecoveryOfItsSite` now requires that an expired revocation is kept, and that those of a pruned table are not. `TestAuditExplainCreditsNoReceiptToTheSuccessorOfAName` also repeats an enrollment.

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/google/go-cmp/cmp"
 
@@ -41,9 +42,16 @@ func startFleet(t *testing.T) (*apitest.Fleet, endpoint) {
 }
 
 // sendRequest takes a request line such as "GET /healthz", and header names and values in alternation.
+// A gateway that has stalled dates a request without a time before the stall, and asks for a repetition if a change lies between.
 func (e endpoint) sendRequest(requestLine, body string, headers ...string) response {
 	e.Helper()
-	return e.sendReader(requestLine, strings.NewReader(body), headers...)
+	for attempt := 1; ; attempt++ {
+		answer := e.sendReader(requestLine, strings.NewReader(body), headers...)
+		if len(headers) > 0 || attempt == 3 || !strings.Contains(string(answer.body), "has a later change of the same member or setting") {
+			return answer
+		}
+		time.Sleep(500 * time.Millisecond)
+	}
 }
 
 func (e endpoint) sendReader(requestLine string, body io.Reader, headers ...string) response {
