@@ -35,6 +35,12 @@ type machineBinding struct {
 type identifiedStart struct {
 	Incarnation receipt.Incarnation `cbor:"1,keyasint"`
 	MachineID   uint64              `cbor:"2,keyasint"`
+	// PredecessorCount is the number of starts right before Incarnation that have presented MachineID too.
+	PredecessorCount receipt.Incarnation `cbor:"3,keyasint,omitempty"`
+}
+
+func (i identifiedStart) hasPresented(incarnation receipt.Incarnation, id uint64) bool {
+	return i.MachineID == id && i.Incarnation-i.PredecessorCount <= incarnation && incarnation <= i.Incarnation
 }
 
 // beginTransfer admits the machine id instead of the bound one. Its registration completes the transfer.
@@ -74,7 +80,7 @@ func (s *memberRegistry) isOtherMachine(request *Register) bool {
 	member, address := &s.members.states[request.Member], cmp.Or(request.Address, request.RelayAddress)
 	if id == identity.NoMachineID {
 		isConfirmed := member.Machine.ID == id && member.Machine.FirstIncarnation == 0
-		return member.Machine.ID != 0 && !isConfirmed && address.Addr() != member.Address.Addr()
+		return member.Machine.ID != 0 && !isConfirmed && address.Addr() != cmp.Or(member.ReportedAddress, member.Address).Addr()
 	}
 	return member.Machine.ID != 0 && member.Machine.ID != id
 }
@@ -129,7 +135,12 @@ func (s *memberRegistry) identifyStart(index memberset.Index, start identifiedSt
 		return
 	}
 	member := &s.members.states[index]
-	member.Identified = start
+	if last := member.Identified; last.MachineID == start.MachineID && last.Incarnation+1 == start.Incarnation {
+		start.PredecessorCount = last.PredecessorCount + 1
+	}
+	if !member.Identified.hasPresented(start.Incarnation, start.MachineID) {
+		member.Identified = start
+	}
 	if member.Machine.ID == 0 && s.isLiveRobot(index) {
 		member.Machine = machineBinding{ID: start.MachineID, FirstIncarnation: start.Incarnation}
 	}
@@ -198,7 +209,7 @@ func (s *memberRegistry) confirmOriginal(request *ConfirmOriginal) *Error {
 	case request.MachineID == 0:
 		member.confirmCurrentStart()
 		member.Machine.cancelTransfer()
-		if member.Machine.ID != 0 && member.Identified != (identifiedStart{Incarnation: member.Incarnation, MachineID: member.Machine.ID}) {
+		if member.Machine.ID != 0 && !member.Identified.hasPresented(member.Incarnation, member.Machine.ID) {
 			// The binding may be the copy's. NoMachineID admits no start that the former ID refused.
 			member.Machine = machineBinding{ID: identity.NoMachineID, FirstIncarnation: member.Incarnation}
 		}

@@ -38,7 +38,7 @@ type bindingModel struct {
 	boundAt receipt.Incarnation
 	// successorID is a confirmed machine that has not registered since.
 	successorID uint64
-	// mayRefuseOwner is set by the confirmation of a start that a later start with an ID has followed.
+	// mayRefuseOwner is set by the confirmation of a start that another machine has followed, if that or a later start had an ID.
 	mayRefuseOwner bool
 	steps          []string
 }
@@ -93,7 +93,11 @@ func (b bindingSearch) confirmMachine(m *bindingModel, id uint64) bool {
 func (b bindingSearch) confirmStart(m *bindingModel) bool {
 	if m.ownerID != 0 {
 		m.ownerID, m.boundAt, m.successorID = m.starts[m.current].id, 0, 0
-		m.mayRefuseOwner = m.mayRefuseOwner || slices.ContainsFunc(m.starts[m.current+1:], func(later modelMachine) bool { return later.id != identity.NoMachineID })
+		hasOtherMachine := false
+		for _, later := range m.starts[m.current+1:] {
+			hasOtherMachine = hasOtherMachine || later.id != m.ownerID
+			m.mayRefuseOwner = m.mayRefuseOwner || hasOtherMachine && later.id != identity.NoMachineID
+		}
 	}
 	return m.current != 0 && b.confirmOriginal(&ConfirmOriginal{Name: "s00-robot-0", Incarnation: m.current}) == nil
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"net/netip"
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/model/memberset"
@@ -23,7 +24,7 @@ func (s *state) registerIncarnation(request *Register) result {
 		return result{err: s.newOtherMachineError(request)}
 	}
 	if !isAccepted && request.Expected == member.Incarnation {
-		incarnation := max(member.getHighestIncarnation()+1, member.LostIncarnation+1, 1)
+		incarnation := max(member.getHighestIncarnation()+1, member.LostIncarnation+1, s.skipLostIncarnations(member), 1)
 		member.IsAtKnownRelayAddress = s.hasRevisedRules() && s.isKnownRelayAddress(request)
 		if s.hasRevisedRules() && request.RelayAddress.IsValid() {
 			member.HasRoamed = true // The sightings of a relay's own start have no address, so it may have changed.
@@ -33,7 +34,8 @@ func (s *state) registerIncarnation(request *Register) result {
 		}
 		s.setIncarnation(request.Member, incarnation, request.Nonce)
 		member.Capabilities, member.RegisteredEpoch, member.HasUnrevisedStart = &request.Capabilities, s.Epoch, false
-		if member.CompleteIncarnation = 0; s.hasRevisedRules() && request.Capabilities.MachineID != 0 {
+		member.CompleteIncarnation, member.ReportedAddress = 0, netip.AddrPort{}
+		if s.hasRevisedRules() && request.Capabilities.MachineID != 0 {
 			member.CompleteIncarnation = incarnation
 		}
 		s.registerGuarantee(request.Member)
@@ -44,6 +46,17 @@ func (s *state) registerIncarnation(request *Register) result {
 		isAccepted = true
 	}
 	return result{registered: &wire.Registered{Accepted: isAccepted, Incarnation: member.Incarnation}}
+}
+
+// skipLostIncarnations returns the number for the first registration of member after a declared loss, and otherwise 0.
+// A start of the lost history may still run, and two machines with one incarnation are never detected as a duplicate.
+// The epoch's random bits keep two losses from giving the same number.
+func (s *siteTable) skipLostIncarnations(member *memberState) receipt.Incarnation {
+	const minSkippedCount, randomMask = 1 << 10, 1<<16 - 1
+	if !s.hasRevisedRules() || member.RegisteredEpoch >= s.History.LossEpoch {
+		return 0
+	}
+	return member.getHighestIncarnation() + minSkippedCount + receipt.Incarnation(s.History.LossEpoch&randomMask)
 }
 
 // setIncarnation withdraws everything that the member confirmed before, since its disk may be old or empty.
@@ -59,7 +72,7 @@ func (s *state) setIncarnation(index memberset.Index, incarnation receipt.Incarn
 	}
 	member.Incarnation, member.Nonce, member.Withdrawals = incarnation, nonce, nil
 	if member.CompleteIncarnation != incarnation {
-		member.CompleteIncarnation = 0
+		member.CompleteIncarnation, member.ReportedAddress = 0, netip.AddrPort{}
 	}
 	restarted := memberset.Of(index)
 	s.resetZoneRobots(restarted)

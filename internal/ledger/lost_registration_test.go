@@ -126,3 +126,25 @@ func TestLostRegistrationThatIsFirstHeardAfterAColdStartDeclaresNoLoss(t *testin
 	}
 	knownbug.ExpectFailure(t, "batch16-2", symptom)
 }
+
+func TestCopyThatRegistersAfterALossIsADuplicateOfTheRunningStart(t *testing.T) {
+	c := newTestCluster(t, Limits{})
+	running := c.loseRegistration()
+	c.declareLoss()
+	copied := c.registerStart(1)
+	c.reportSightings(running)
+	expectEqual(t, "duplicates", []string{"s00-robot-0"}, c.getHealth().Duplicates)
+	expectEqual(t, "the following incarnation", copied+1, c.registerStart(copied))
+}
+
+func TestCopyThatRegistersBeforeALossIsKnownIsADuplicateOfTheRunningStart(t *testing.T) {
+	c := newTestCluster(t, Limits{})
+	running := c.loseRegistration()
+	c.registerStart(1)
+	c.reportSightings(running)
+	var symptom error
+	if len(c.getHealth().Duplicates) == 0 {
+		symptom = errors.New("the copy has the incarnation of the running start, and is not detected")
+	}
+	knownbug.ExpectFailure(t, "t-b19-3", symptom)
+}

@@ -72,6 +72,8 @@ type memberState struct {
 	Identified identifiedStart `cbor:"81,keyasint,omitzero"`
 	// CompleteIncarnation is the start to which Capabilities belongs, or 0 if that is unknown or fields may be missing.
 	CompleteIncarnation receipt.Incarnation `cbor:"82,keyasint,omitempty"`
+	// ReportedAddress is that of the start CompleteIncarnation, if a relay has repeated its capabilities. Address may then be missing or outdated.
+	ReportedAddress netip.AddrPort `cbor:"83,keyasint,omitzero"`
 	// Withdrawals has the entry numbers of the closures that the start Incarnation has refused. It is immutable.
 	Withdrawals []uint64 `cbor:"19,keyasint,omitempty"`
 	// HasRoamed means that the start Incarnation was heard from another address than Address, which a copy may then have.

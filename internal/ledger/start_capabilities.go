@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"net/netip"
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
@@ -21,6 +22,8 @@ type StartCapabilities struct {
 	Member       memberset.Index       `cbor:"1,keyasint"`
 	Incarnation  receipt.Incarnation   `cbor:"2,keyasint"`
 	Capabilities identity.Capabilities `cbor:"3,keyasint"`
+	// Address is the one from which the relay has heard the start, if that is known.
+	Address netip.AddrPort `cbor:"4,keyasint,omitzero"`
 }
 
 // isStartIncomplete reports whether incarnation is the latest start of a robot or a reader of zone states, and its capabilities are missing.
@@ -37,7 +40,7 @@ func (s *zoneRegistry) isStartIncomplete(index memberset.Index, incarnation rece
 func (s *zoneRegistry) listIncompleteStarts(report *StartReport) (incomplete []receipt.Start) {
 	for _, period := range report.Periods {
 		for _, heard := range period.Starts {
-			start := receipt.Start{Member: heard.Member, Incarnation: heard.Incarnation}
+			start := receipt.Start{Member: heard.Member, Incarnation: heard.Incarnation, Address: heard.Address}
 			isReported := func(other StartCapabilities) bool { return other.Member == start.Member }
 			if len(incomplete) < maxIncompleteStartCount && s.isStartIncomplete(start.Member, start.Incarnation) &&
 				!slices.Contains(incomplete, start) && !slices.ContainsFunc(report.Capabilities, isReported) {
@@ -67,7 +70,7 @@ func (s *zoneRegistry) applyCapabilities(starts []StartCapabilities) {
 			continue
 		}
 		member, wasStopped := &s.members.states[start.Member], s.mayEnterLostZone(start.Member)
-		member.Capabilities, member.CompleteIncarnation = &start.Capabilities, start.Incarnation
+		member.Capabilities, member.CompleteIncarnation, member.ReportedAddress = &start.Capabilities, start.Incarnation, start.Address
 		s.identifyStart(start.Member, identifiedStart{Incarnation: start.Incarnation, MachineID: start.Capabilities.MachineID})
 		if s.isRecovering() && wasStopped != s.mayEnterLostZone(start.Member) {
 			s.zones.State.Sent = s.zones.State.Sent.Difference(memberset.Of(start.Member))

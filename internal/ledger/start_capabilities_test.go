@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
@@ -34,7 +35,7 @@ func (c *testCluster) reportCapabilities(start receipt.Start, capabilities ident
 	report := &StartReport{Periods: []SightingPeriod{{Starts: []receipt.Start{start}}}, VerdictDigest: new(uint64)}
 	incomplete := c.mustCall(&Request{Operation: &FeedWitness{Starts: report}}).Starts.IncompleteStarts
 	expectEqual(c.t, "the leader asks for capabilities", isIncomplete, len(incomplete) > 0)
-	report.Capabilities = []StartCapabilities{{Member: start.Member, Incarnation: start.Incarnation, Capabilities: capabilities}}
+	report.Capabilities = []StartCapabilities{{Member: start.Member, Incarnation: start.Incarnation, Capabilities: capabilities, Address: start.Address}}
 	c.mustCall(&Request{Operation: &FeedWitness{Starts: report}})
 	c.runFor(time.Second)
 }
@@ -69,4 +70,13 @@ func TestOriginalReplacesTheCapabilitiesAndTheBindingOfItsCopy(t *testing.T) {
 	c.reportCapabilities(original, upgradedCapabilities, true)
 	expectEqual(t, "capabilities", &upgradedCapabilities, c.waitForLeader().replica.state.members.states[robot0].Capabilities)
 	c.expectRegistration(20, secondAddress, false)
+}
+
+func TestRobotThatIsBoundByItsRepeatedCapabilitiesCanBeDowngraded(t *testing.T) {
+	c := newTestCluster(t, Limits{})
+	c.reportCapabilities(receipt.Start{Member: robot0, Incarnation: 1, Address: netip.MustParseAddrPort(firstAddress)}, upgradedCapabilities, true)
+	c.expectRegistration(identity.NoMachineID, secondAddress, false)
+	c.expectRegistration(identity.NoMachineID, firstAddress, true)
+	c.expectRegistration(10, secondAddress, true)
+	c.expectRegistration(identity.NoMachineID, firstAddress, false)
 }

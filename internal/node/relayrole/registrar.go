@@ -71,7 +71,7 @@ func (r *registrar) Register(now monotonic.Time, registration relay.Registration
 func (r *registrar) CollectCapabilities(findCapabilities func(receipt.Start) *identity.Capabilities) {
 	for _, start := range r.incompleteStarts {
 		if found := findCapabilities(start); found != nil {
-			r.capabilities = append(r.capabilities, ledger.StartCapabilities{Member: start.Member, Incarnation: start.Incarnation, Capabilities: *found})
+			r.capabilities = append(r.capabilities, ledger.StartCapabilities{Member: start.Member, Incarnation: start.Incarnation, Capabilities: *found, Address: start.Address})
 		}
 	}
 	r.incompleteStarts = nil
