@@ -84,15 +84,23 @@ def check_no_motion_when_clear(history):
                 yield not covers_request(history.motion_periods[robot], answer), {"robot": robot, "answer": answer}
 
 
+def find_first_sighting(history, release):
+    """Returns since when the closure of release is known to have stood. One that was released and returned with a loss starts again."""
+    closure_id = release["closure_id"]
+    released_at = max((earlier["received"] for earlier in history.events["release"]
+                       if earlier["closure_id"] == closure_id and earlier.get("status") == 200 and earlier["received"] < release["sent"]), default=0)
+    return min([release["sent"]] + [
+        answer["received"] for answer in history.events["clearance"]
+        if released_at < answer["sent"] and any(holder["closure_id"] == closure_id for holder in answer["body"].get("holders", []))])
+
+
 def check_stop_guarantee(history):
     """Only a class with a guarantee counts as stopped, and only after max_staleness + braking_time of closure."""
     periods = {zone: [(closure.possible_start, closure.possible_end) for closure in history.closures[zone]] for zone in ZONES}
-    first_seen_at = {holder["closure_id"]: answer["received"]
-                     for answer in reversed(history.events["clearance"]) for holder in answer["body"].get("holders", [])}
     for release in history.events["release"]:
         if release["holder"] == "recovery":
             # A further loss can precede the release, as after a refused one.
-            seen_at = min(release["sent"], first_seen_at.get(release["closure_id"], release["sent"]))
+            seen_at = find_first_sighting(history, release)
             start = max((loss["outage_start"] for loss in history.events["history_loss"] if loss["outage_start"] < seen_at), default=0)
             periods[release["zone"]].append((start, release["received"]))
     for answer in history.events["clearance"]:

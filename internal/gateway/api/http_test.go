@@ -47,11 +47,25 @@ func (e endpoint) sendRequest(requestLine, body string, headers ...string) respo
 	e.Helper()
 	for attempt := 1; ; attempt++ {
 		answer := e.sendReader(requestLine, strings.NewReader(body), headers...)
-		if len(headers) > 0 || attempt == 3 || !strings.Contains(string(answer.body), "has a later change of the same member or setting") {
+		if len(headers) > 0 || attempt == 3 || answer.statusCode != http.StatusServiceUnavailable ||
+			!strings.Contains(string(answer.body), "has a later change of the same member or setting") {
 			return answer
 		}
 		time.Sleep(500 * time.Millisecond)
 	}
+}
+
+// The repetition in sendRequest would hide a gateway that dates requests too early without a stall.
+func TestConsecutiveChangesOfAMemberNeedNoRepetitionWithoutAStall(t *testing.T) {
+	_, gateway := startFleet(t)
+	apitest.WaitUntil(t, "5 consecutive changes succeed at their first attempts", func() bool {
+		for range 5 {
+			if gateway.sendReader("PATCH /v1/members/"+robot0, strings.NewReader(`{"labels": {"team": "red"}}`)).statusCode != http.StatusOK {
+				return false
+			}
+		}
+		return true
+	})
 }
 
 func (e endpoint) sendReader(requestLine string, body io.Reader, headers ...string) response {
