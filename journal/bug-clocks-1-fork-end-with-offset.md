@@ -9,4 +9,6 @@
 
 ## Status
 
-Fixed, unless that replica has restarted since, or joined later: it then has only the stamp. Fixes left to try: store the local times.
+Fixed, unless that replica has restarted since, or joined later: it then has only the stamp. `TestClosureOfAForkClosesTheZonesAfterARestartWithAnOffsetBetweenVoters` is an expected failure.
+
+Fixes left to try: store the local times.

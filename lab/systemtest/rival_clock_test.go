@@ -1,6 +1,7 @@
 package systemtest
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"testing"
@@ -161,4 +162,32 @@ func (f *testFleet) requireRecoveryClosure(gateway string) {
 	if actual := f.getClosureIDs(gateway); actual[ledger.RecoveryHolder] == "" {
 		f.t.Fatalf("%s reports the closures %v, expected one of %s", gateway, actual, ledger.RecoveryHolder)
 	}
+}
+
+func TestClosureOfAForkClosesTheZonesAfterARestartWithAnOffsetBetweenVoters(t *testing.T) {
+	t.Parallel()
+	hasRecoveryClosure := func(offset time.Duration) bool {
+		f := startFleet(t, fleetOptions{})
+		leader := f.findLeader("s00")
+		followers := excludeNames(f.listNodes("s00-gateway"), leader)
+		f.setClockOffset(offset, leader)
+		f.cutPaths(followers[:1], []string{leader, followers[1]})
+		f.recoverAndRelease(followers[0])
+		f.mustCallGateway(leader, &ledger.CloseZone{Zone: "z00", Holder: "door"})
+		f.Run(time.Second)
+		f.injectFault(scenario.ActionKill, leader)
+		f.injectFault(scenario.ActionKill, followers[1])()
+		f.Run(settleTimeout)
+		f.SetFilter(nil)
+		f.Run(settleTimeout)
+		return f.getClosureIDs(followers[0])[ledger.RecoveryHolder] != ""
+	}
+	if !hasRecoveryClosure(0) {
+		t.Fatal("z00 has no closure of recovery although all wall clocks agree")
+	}
+	var symptom error
+	if !hasRecoveryClosure(-time.Hour) {
+		symptom = errors.New("the closure of door is lost, and z00 has no closure of recovery")
+	}
+	knownbug.ExpectFailure(t, "clocks-1", symptom)
 }
