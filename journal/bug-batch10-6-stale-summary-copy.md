@@ -17,6 +17,12 @@ So no safe fix exists for that case. This is a model's argument, and no run. For
 
 **Test.** `TestSummaryCopyOfAFormerFallbackOmitsAnExpiredMessage`. The tester's script passes.
 
+## Model review
+
+**The proof holds for the expected failure.** The holders are off during the expiry, the one gateway that could have seen it is wiped, and the origin is then cut off. Without the expiry the reachable disks would be the same, and the robot would lack a retained message.
+More copies of the newer summary would only need more faults. The proof does not cover a holder that has a path through a gateway without a copy.
+The reviewing model did not write the argument, and ran nothing for it.
+
 ## Status
 
-Fixed. Fixes left to try: forwarding updates through a gateway that has no copy.
+Fixed for a holder that is linked to a gateway with a newer summary. Proved for one that reaches none, and `TestSummaryCopyThatMissedAnExpiryDoesNotKeepARobotUnready` is an expected failure. Fixes left to try: forwarding updates through a gateway that has no copy.

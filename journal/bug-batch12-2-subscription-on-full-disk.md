@@ -16,6 +16,12 @@ seed 202 of `lab sim --random` now exceeds the 2 s of P5 by 0.2 s, for a device 
 
 **Tests.** `TestBareIDAppliesWhatWasHandedOverJustBeforeACrash`, `TestBareIDAppliesWhatWasHandedOverOnADiskThatCreatesNoFile`, `TestHangingDiskDelaysTheFirstEntryOnlyUntilTheTimeout`, `TestFirstEntryFollowsTheSyncOfItsSubscription`.
 
+## Model review
+
+**The argument holds for the node alone, on a disk that stores no change.** It does not cover a disk that only needs more than 1 s: the timeout is a choice against an unbounded wait for a `delivered` closure, and a longer one would narrow the bug.
+Nor is the relay's input necessarily the same. An attached node could report the handover, as was tried for [a release](bug-connectors2-4-released-cursor.md), but its next start could learn of that only from a new device message. The refusal blocks a zone, and never clears one.
+The reviewing model did not write the argument, and ran nothing for it.
+
 ## Status
 
 Fixed for every disk that can store one change within 1 s. On any other, such as a read-only one, the next start finds the same disk and the same bare ID whether the program handled the closure

@@ -9,4 +9,4 @@
 
 ## Status
 
-Fixed. Two leads from reading remain, and belong to record5-1: the page cache can answer the probe's read, and a full disk passes the probe.
+Fixed. Two further leads, a probe that the page cache answers and one that a full disk passes, are [fixed where there is direct I/O](bug-record5-1-read-error-loses-payload.md#four-further-holes).

@@ -50,10 +50,16 @@ With 3 s between the release and the wipe, the message was no longer `applied`. 
 
 It was undone. Storing the releases in the ledger would change neither result, and robots of the released versions would send no report.
 
+## Model review of the third attempt
+
+**The proof holds for a release that no relay could have learned of, as in the expected failure.** The attempt does not show that narrowing needs new kinds of claim. It encoded a release as an order of existing claims,
+and an upgraded device could mark a new handover in the same way, since it knows whether an `Applied` rests on one. That would help only while the relay remembers the release, or once the ledger stores it.
+The reviewing model did not write the argument, and ran nothing for it.
+
 ## Status
 
 Open after three failed attempts, and proved for a release that no relay could have learned of. Two programs store the same cursor with their effects, and the disk fails before their next call. One would have committed the entry, and the other released it.
 No node, relay or ledger has seen a difference, and both programs then commit that cursor. Withholding `applied` in both leaves a handled message without its receipt for good, and stalls its zone at `level=applied`.
 Only the program can record the difference, with `Cursor.Release` or `ID:released`. One that only ever releases is not affected.
 
-Fixes left to try: none known within wire format v1. Narrowing the bug needs two new kinds of claim, a release and an `Applied` that rests on a cursor.
+Fixes left to try: none for that case. Narrowing the bug needs two further signals, a release and an `Applied` that rests on a new handover, as new claims or as the review proposes.

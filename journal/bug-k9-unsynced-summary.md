@@ -48,6 +48,12 @@ This is an argument, and nothing was built for it. A summary names a sender's me
 
 So it needs a new device message in each direction. Even then a receipt could not wait for another robot's sync, which P5 forbids, so the bug would only become rarer.
 
+## Model review of other devices as a store
+
+**The conclusion holds, but two of its reasons do not.** Released robots are no obstacle, since a relay could send a summary only to devices that advertise support. And P5 allows a wait for the first of several robots, if it ends within 2 s.
+A device still has no message in which to return a summary. The bounded wait must also release the receipt when no other robot answers, which leaves the lone robot of the first proof. So this would narrow the bug, and not fix it.
+The reviewing model did not write the argument, and ran nothing for it.
+
 ## Status
 
 Fixed for failing disks with an upgraded neighbor or voter, and for fallback gateways whose site is reachable. Proved for an isolated site of which no other device used a fallback. Fixes left to try: none known within wire format v1.

@@ -17,9 +17,15 @@
 | Offer the message under its ID | A v1 device takes no serial behind its position. |
 | Offer it in the raised epoch | The application gets an ID that no publish returned, as in the failed attempt of [K15](bug-k15-recovered-message-is-a-gap.md), and a device that had the message gets it twice. |
 
+## Model review
+
+**The argument holds for delivery under the returned ID, if the voters reach no witness.** The time of a certificate or a roster bounds the lost epoch only from below, and so cannot choose a higher one.
+It shows neither that 400 ms are enough for every connected witness, nor that restored disks cannot wait. It also does not show that the message must stay `pending`: once a witness has raised the epoch, the ledger could end the earlier epoch's messages for the devices that are past them, so that their senders learn of it before the retention ends.
+The reviewing model did not write the argument, and ran nothing for it.
+
 ## Status
 
 Fixed if a witness reports within that time. Open if none does, and for restored disks whose last epoch is behind both the clock and the lost one, which do not wait.
-`TestFirstMessageAfterAReinstallationWithSlowClocksReachesCutOffRobots` is an expected failure. The argument has had no review.
+`TestFirstMessageAfterAReinstallationWithSlowClocksReachesCutOffRobots` is an expected failure.
 
-Fixes left to try: let publishes wait after every cold start, for restored disks.
+Fixes left to try: let publishes wait after every cold start, for restored disks. End such a message early, as the review proposes.

@@ -27,4 +27,10 @@ of every other robot, because one time of publication holds for the whole site.
 No interval can fix 64 Kbit/s. A state of about 6.7 KB takes 0.95 s at the 7/8 of the rate that a leaf grants. A change that just misses one state waits for its transfer and for that of the next,
 which is 1.9 s of the 2 s, before packet headers and the poll that tells the robot that it is current.
 
-**Status:** open. Only a smaller state would do, such as the changes alone, and robots in the field can read no other format.
+## Model review
+
+**Not proved, except as an estimate at 64 Kbit/s.** At 128 Kbit/s two transfers take about 0.95 s of the 2 s, so the link does not exclude a fix, and the table shows only that one interval for the whole site fails.
+The ledger already omits slow readers from the urgent publications. A time of publication for each of the two groups would let the slow ones wait longer at no cost to the others. A smaller format could also go to upgraded robots alone.
+The reviewing model did not write the argument, and ran nothing for it.
+
+**Status:** open. At 64 Kbit/s only a smaller state would do, such as the changes alone, and robots in the field can read no other format. Left to try for faster links: a separate interval for slow readers.
