@@ -345,7 +345,7 @@ Another model that wrote none of these changes read the changes to existing test
 
 | Check | What it would miss |
 |---|---|
-| `TestTwoWindowsLeaveAConnectionForPolls` judges the shortest of 10 cycles † | A page that holds its stream too long in only some cycles. One that always does still fails, and so does a quick reopening. The former samples measured the browser's CPU too: 38 of 100 on a starved machine. An exact test needs the page's own order of events. [Replaced](#not-yet-reviewed) by one; not yet reviewed. |
+| `TestTwoWindowsLeaveAConnectionForPolls` judges the shortest of 10 cycles † | A page that holds its stream too long in only some cycles. One that always does still fails, and so does a quick reopening. The former samples measured the browser's CPU too: 38 of 100 on a starved machine. An exact test needs the page's own order of events. [Replaced](#twelfth-model-review-since-6ac1ff5) by one. |
 | Go tests replace the script of batch7-5 | A defect between a real forced recovery and the bridge's history, which the tests write themselves |
 | A system test replaces the script of admin-9 | A difference between the simulated change of voters and that of the released binary |
 
@@ -380,14 +380,35 @@ The reviewing model wrote neither the checks nor [the fix](bug-batch18-1-copy-ke
 | `TestConfirmationOfAStartWithoutAnIDKeepsTheBinding` | It accepts a start without an ID in place of the formerly bound machine. | The old assertion was the bug, and the next test requires its opposite. **Not as strict:** it no longer showed that the address rule survives, and [that had ended](bug-confirm-1-copy-without-id.md). A new test requires it. |
 | `TestConfirmationOfAnEarlierReleaseLeavesTheKeyToNoMachine` | `NoMachineID` replaced the ID 0, which a relay of an earlier release sends. | **Narrower.** It now runs with both. |
 
-## Not yet reviewed
+## Twelfth model review: since `6ac1ff5`
 
-- `TestDowngradedRobotRegistersFromItsAddressOrAfterAConfirmation` accepted every machine after `--machine none`, which was [t-clients-1](bug-t-clients-1-confirmation-unbinds-key.md). It now requires their refusal, and the former machine's registration after its confirmation.
-- `TestTwoWindowsLeaveAConnectionForPolls` now judges every one of at least 10 cycles, inside the page. The peer stream must be closed in the task that delivers its first state, at most two other streams may be open, and 500 ms must pass before the next.
-  It failed without its fix, with a reopening after 20 ms, and with a page that holds every seventh stream for 100 ms. It passed 12 of 12 runs at a load average of over 140.
-- `TestCopyOfAnExecutedRemovalExcludesNoVoter` also sends the alternate nonce. `TestSurveyOfAnUpgradedSiteReportsAVoterOnAnEarlierReleaseAsUnreachable` is no longer an expected failure.
-- The inbox's expected failure `TestNormalMessageAfterACrashIsConfirmedWithinAShortRetention` is replaced by `TestWipedRobotConfirmsAMessageWithAShortRetention`, since the fix of batch12-1 is in the ledger.
-- `TestGapAfterManyColdStartsCoversNoHandledMessage` requires each of 40 gaps, in place of the first of 17.
-- The zone check's `stop_guarantee` dates a closure of `recovery` from the loss before its first sighting, and no longer from the loss before its release. After a refused release and a further loss, it had reported 98 true answers about a closure that was 15 s old. Its corruption is still detected.
-- The API tests' `sendRequest` repeats a request without headers at most twice after the 503 that asks for a repetition. On a loaded machine, a stalled gateway had dated a transfer before the preceding enrollment, which is the documented safe answer.
-- `TestRevocationOutlivesTheRecoveryOfItsSite` now requires that an expired revocation is kept, and that those of a pruned table are not. `TestAuditExplainCreditsNoReceiptToTheSuccessorOfAName` also repeats an enrollment.
+Another model that wrote none of these changes read the changes to existing tests, checkers and promises. It ran the ledger's tests and the checks that it restored. † marks a change that its author had not listed.
+No scenario, seed or rule of the lab's checker has changed.
+
+### Weaker, and restored
+
+| Check | What passed | Now |
+|---|---|---|
+| The API tests' `sendRequest` repeats a request without headers at most twice after the 503 that asks for it, which a stalled gateway rightly gives | A gateway that always dates requests too early, and a 412 with the same text | Only a 503 is repeated. `TestConsecutiveChangesOfAMemberNeedNoRepetitionWithoutAStall` fails if requests are dated 300 ms early. A rare needless 503 still passes. |
+| The zone check's `stop_guarantee` dates a closure of `recovery` from the loss before its first sighting. After a refused release and a further loss, it had reported 98 true answers. | An early guarantee for a closure that was released, and returned with a later loss | Only sightings after its last successful release count. |
+
+### Weaker, and accepted
+
+| Check | Reason |
+|---|---|
+| P2 lets expiry wait up to 14 s for a restarted target † | That is the cost of [batch12-1's fix](bug-batch12-1-cursor-wait-outlasts-retention.md). Tests bound it, and require that clearance still ends on time. |
+| `TestWipedRobotConfirmsAMessageWithAShortRetention` replaces the inbox's expected failure of batch12-1 | It requires `delivered` from a whole fleet. Its robot is wiped and not crashed, which the ledger does not distinguish. |
+| The expected failures of batch12-2, batch17-1 and clients5-5 have narrower triggers † | Each former case is now a regular test. That of clients5-5 acknowledges the property `id`, and the payload's remains the expected failure. |
+| P5 lists random-1 and seed 202 † | They are defects, and no conditions. Seed 202 was only in the journal. |
+
+### As strict or stricter
+
+| Check | Verdict |
+|---|---|
+| `TestDowngradedRobotRegistersFromItsAddressOrAfterAConfirmation` | Stricter. Accepting every machine after `--machine none` was [t-clients-1](bug-t-clients-1-confirmation-unbinds-key.md). |
+| `TestTwoWindowsLeaveAConnectionForPolls` judges each of 10 cycles inside the page | Stricter than the shortest cycle, and independent of the browser's CPU. Its author saw it fail without its fix, with a reopening after 20 ms, and with every seventh stream held for 100 ms. |
+| `TestRevocationOutlivesTheRecoveryOfItsSite` | It keeps an expired revocation, which accepts no further token. The former assertion now applies to a pruned table. |
+| `TestGapAfterManyColdStartsCoversNoHandledMessage` | Stricter: each of 40 gaps, in place of the first of 17 |
+| `TestCopyOfAnExecutedRemovalExcludesNoVoter`, `TestAuditExplainCreditsNoReceiptToTheSuccessorOfAName`, `TestCopiesOfAPublishThroughDifferentReleasesAreOneMessage` †, `TestGenerationEndsDoNotDependOnWhenTheBaseWasDecoded` †, `TestEverySequenceOfStartsAndConfirmationsAdmitsOnlyTheOwner` † | Further cases, or fewer exemptions |
+| The expected failures of upgrade5-6 and batch15-3 † | Regular tests with the same assertion |
+| The CBOR schema † | New fields. The one removed key, 93 of a request, was in no release. |

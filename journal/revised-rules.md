@@ -19,3 +19,7 @@ the snapshot after each entry. The logs do not fill the tables of nonces, subjec
 
 A model that did not write them read the changes to the machine binding, the exclusion of a voter, the lost registrations, the postponed expiry and the generation ends.
 It found no entry that an earlier release, a replay or a restored snapshot applies differently. It saw the test of [divergence-1](bug-divergence-1-software-version.md) fail without its fix, and found [one other bug](bug-confirm-1-copy-without-id.md).
+
+A second model review read every change to `internal/ledger` since `6ac1ff5`: the repeated capabilities, the withholdings, the tables of aliases, the skipped incarnations and the kept revocations.
+Each applies only under the revised rules or only in the leader, and it found no divergence. Both releases ignore the `Skipped` facts that relays now forward.
+The random test of snapshots reached little of that state, so `TestReplayAndSnapshotAgreeAfterEveryEntryOfTheRevisedRules` now compares a replay with a voter that loads a snapshot after each entry. It fails if a snapshot loses the withholdings or the aliases of publishes.
