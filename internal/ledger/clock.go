@@ -49,6 +49,7 @@ type clock struct {
 	lostSinceQuery time.Duration
 	peers          peerClocks
 	devices        deviceClocks
+	proofs         voterProofs
 	// probedAt is when the clocks of the other voters were last probed.
 	probedAt     monotonic.Time
 	heldMessages []heldMessage

@@ -88,6 +88,7 @@ func (r *Replica) handleClockReading(now monotonic.Time, from string, kind byte,
 	case kind == clockProbeMessage:
 		r.sendClockReading(now, from, clockEchoMessage, proberID, probedAt)
 		r.sendVoterBound(now, from)
+		r.announceLeaves(now, from)
 	case proberID == r.group.RunID():
 		r.clock.peers.recordRoundTrip(now, probedAt, reading)
 	default:
@@ -99,6 +100,7 @@ func (r *Replica) handleClockReading(now monotonic.Time, from string, kind byte,
 // advanceClock keeps a replica able to continue the upper clock, and returns the next deadline.
 func (r *Replica) advanceClock(now monotonic.Time) monotonic.Time {
 	r.releaseHeldMessages(now)
+	r.answerProofRequests(now)
 	return min(r.probeVoterClocks(now), r.queryLeaderClock(now))
 }
 

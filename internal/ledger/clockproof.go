@@ -12,8 +12,10 @@ import (
 const (
 	// pauseRevealTime covers a device's new link and two reports.
 	pauseRevealTime = 2500 * time.Millisecond
-	// maxLeafProofAge adds the longest time between two acknowledgements of an idle link. A leader without a newer proof has no leaf to ask.
-	maxLeafProofAge = pauseRevealTime + 1500*time.Millisecond
+	// maxLeafProofInterval exceeds the time between two acknowledgements of an idle link, and clockProbeInterval.
+	maxLeafProofInterval = 1500 * time.Millisecond
+	// A leader without a proof or an announcement of leaves within maxLeafProofAge has no leaf to ask.
+	maxLeafProofAge = pauseRevealTime + maxLeafProofInterval
 	// leafPingCount leaves are pinged for a request, and again after each leafPingInterval.
 	leafPingCount    = 3
 	leafPingInterval = 50 * time.Millisecond
@@ -25,6 +27,13 @@ type LeafLinks interface {
 	GetLeafProofTime() monotonic.Time
 	// RequestLeafProof pings up to maxCount leaves.
 	RequestLeafProof(now monotonic.Time, maxCount int)
+	// GetProvingLinkOpenTime returns when the oldest link opened whose leaf has acknowledged a packet sent at or after since, or Never.
+	GetProvingLinkOpenTime(since monotonic.Time) monotonic.Time
+}
+
+func hasRecentProof(now monotonic.Time, leaves LeafLinks) bool {
+	provenAt := leaves.GetLeafProofTime()
+	return provenAt != 0 && now.Sub(provenAt) <= maxLeafProofInterval
 }
 
 // computeClockProofDeadline returns until when a request from requestedAt waits for a proof, or 0.
@@ -33,11 +42,12 @@ func (r *Replica) computeClockProofDeadline(requestedAt monotonic.Time) monotoni
 	if !hasLeaves {
 		return 0
 	}
-	provenAt := leaves.GetLeafProofTime()
-	if provenAt == 0 || provenAt >= requestedAt {
+	provenAt := max(leaves.GetLeafProofTime(), r.clock.proofs.provenAt)
+	leafKnownAt := max(provenAt, r.clock.proofs.announcedAt)
+	if leafKnownAt == 0 || provenAt >= requestedAt {
 		return 0
 	}
-	return min(requestedAt.Add(pauseRevealTime), provenAt.Add(maxLeafProofAge))
+	return min(requestedAt.Add(pauseRevealTime), leafKnownAt.Add(maxLeafProofAge))
 }
 
 // requestClockProof runs beside the linearizable read, and beside the delivery of a closure.
@@ -57,7 +67,11 @@ func (r *Replica) awaitClockProof(now monotonic.Time, watch *clearanceWatch, cle
 	all := &r.leadership.clearance
 	if now >= all.pingAt {
 		all.pingAt = now.Add(leafPingInterval)
-		r.config.Host.(LeafLinks).RequestLeafProof(now, leafPingCount)
+		leaves := r.config.Host.(LeafLinks)
+		leaves.RequestLeafProof(now, leafPingCount)
+		if !hasRecentProof(now, leaves) || now.Sub(watch.requestedAt) >= leafPingInterval {
+			r.requestVoterProofs(now)
+		}
 	}
 	all.changeAt = min(all.changeAt, all.pingAt)
 	if all.awaitedProofAt == 0 || watch.requestedAt < all.awaitedProofAt {

@@ -35,6 +35,9 @@ const (
 	copiedFilesMessage
 	rivalMessage
 	voterContactMessage
+	leafAnnouncementMessage
+	proofRequestMessage
+	proofAnswerMessage
 )
 
 // pageLogName is the name of the log of a replica's pages.
@@ -194,6 +197,12 @@ func (r *Replica) HandleMessage(now monotonic.Time, from string, data []byte) er
 		return r.handleRivalMessage(now, from, &reader)
 	case kind == voterContactMessage:
 		r.handleVoterContact(&reader)
+	case kind == leafAnnouncementMessage:
+		r.handleLeafAnnouncement(now, from)
+	case kind == proofRequestMessage:
+		return r.handleProofRequest(now, from, &reader)
+	case kind == proofAnswerMessage:
+		return r.handleProofAnswer(now, from, &reader)
 	case kind == revisionSupportMessage:
 		r.revision.supportedAt[from] = now
 	case kind == recoveryCallerMessage:

@@ -1,12 +1,10 @@
 package systemtest
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
@@ -24,9 +22,7 @@ func TestFailureOfTheOnlyLeafOfTheLeaderAddsAtMostTwoSecondsToAClearance(t *test
 	closure, _ := f.clearByImmobilization(time.Minute)
 	baseline := f.waitUntilClear(settleTimeout, closure)
 	f.injectFault(scenario.ActionKill, scanners...)
-	var symptom error
 	if delay := f.waitUntilClear(settleTimeout, closure); delay > baseline+isolationLimit {
-		symptom = fmt.Errorf("the read takes %v, and %v while the scanner runs", delay, baseline)
+		t.Errorf("the read takes %v, and %v while the scanner runs", delay, baseline)
 	}
-	knownbug.ExpectFailure(t, "random-1", symptom)
 }

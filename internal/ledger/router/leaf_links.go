@@ -14,3 +14,7 @@ func (h *hostedLedger) GetLeafProofTime() monotonic.Time {
 func (h *hostedLedger) RequestLeafProof(now monotonic.Time, maxCount int) {
 	h.router.config.Pool.RequestLeafProof(now, maxCount)
 }
+
+func (h *hostedLedger) GetProvingLinkOpenTime(since monotonic.Time) monotonic.Time {
+	return h.router.config.Pool.GetProvingLinkOpenTime(since)
+}

@@ -37,3 +37,14 @@ func (e *Endpoint) RequestLeafProof(now monotonic.Time, maxCount int) {
 		l.scheduleFlush()
 	}
 }
+
+// GetProvingLinkOpenTime returns when the oldest link opened whose leaf has acknowledged a packet sent at or after since, or Never.
+func (e *Endpoint) GetProvingLinkOpenTime(since monotonic.Time) monotonic.Time {
+	openedAt := monotonic.Never
+	for _, l := range e.links {
+		if l.state == stateEstablished && l.Peer().Role == identity.Leaf && l.flight.ackedSentAt >= since {
+			openedAt = min(openedAt, l.createdAt)
+		}
+	}
+	return openedAt
+}

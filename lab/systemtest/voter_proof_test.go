@@ -1,0 +1,64 @@
+package systemtest
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kernwick/kernwick/lab/scenario"
+)
+
+// startFleetWithLeaflessLeader returns a fleet in which no device reaches the leader.
+func startFleetWithLeaflessLeader(t *testing.T) (f *testFleet, leader string, followers []string) {
+	f = startFleet(t, fleetOptions{sites: []string{"{gateway: 3, robot: 4}"}})
+	leader = f.findLeader("s00")
+	isCut := func(device, gateway *scenario.Node) bool { return device.IsRobot() && gateway.Name == leader }
+	f.SetFilter(func(from, to *scenario.Node, _ []byte) bool { return !isCut(from, to) && !isCut(to, from) })
+	return f, leader, excludeNames(f.listNodes("s00-gateway"), leader)
+}
+
+func TestLeaderWithoutLeafCountsNoEndedImmobilizationAfterStoppedClocks(t *testing.T) {
+	t.Parallel()
+	for delay := time.Duration(0); delay < 4*time.Second; delay += 700 * time.Millisecond {
+		f, _, _ := startFleetWithLeaflessLeader(t)
+		id, _ := f.clearByImmobilization(30 * time.Second)
+		resume := f.injectFault(scenario.ActionStopClock, f.listNodes("s00-gateway")...)
+		f.Run(time.Minute)
+		resume()
+		if f.Run(delay); f.getClearance(id).Clear {
+			t.Errorf("%v after the clocks have resumed, the zone is clear by an immobilization that has ended", delay)
+		}
+	}
+}
+
+// The follower's clock loses as much as the leader's, and its new links are old enough for a proof when the leader resumes.
+func TestProofOfAVoterThatResumedEarlierIsRejected(t *testing.T) {
+	t.Parallel()
+	const offset = 6 * time.Second
+	f, leader, followers := startFleetWithLeaflessLeader(t)
+	id, _ := f.clearByImmobilization(30 * time.Second)
+	resumeFollower := f.injectFault(scenario.ActionStopClock, followers[0])
+	f.Run(offset)
+	resumeQuorum := f.injectFault(scenario.ActionStopClock, leader, followers[1])
+	f.Run(time.Minute)
+	resumeFollower()
+	f.Run(offset)
+	resumeQuorum()
+	if f.getClearance(id).Clear {
+		t.Error("the zone is clear by an immobilization that has ended")
+	}
+}
+
+func TestLeaderWithoutLeafAnswersClearWithoutWaitingForReports(t *testing.T) {
+	t.Parallel()
+	f, _, followers := startFleetWithLeaflessLeader(t)
+	id, _ := f.clearByImmobilization(time.Minute)
+	for _, killed := range [][]string{nil, followers[:1]} {
+		f.injectFault(scenario.ActionKill, killed...)
+		for range 10 {
+			if delay := f.waitUntilClear(settleTimeout, id); delay > 500*time.Millisecond {
+				t.Errorf("the read takes %v with the gateways %v killed", delay, killed)
+			}
+			f.Run(130 * time.Millisecond)
+		}
+	}
+}
