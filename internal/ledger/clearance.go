@@ -19,7 +19,7 @@ func (r *Replica) evaluateClearance(now monotonic.Time, query *ClearanceQuery) (
 	} else if clearance, changeAt, err = r.state.readClearance(query, now, r.clock.getUpper(now)); err != nil {
 		return nil, monotonic.Never, err
 	}
-	if clearance.Clear && r.isAwaitingWitnesses(now) {
+	if clearance.Clear && (r.isAwaitingWitnesses(now) || r.clock.isGapPending(&r.state.Stamp)) {
 		clearance.deny(CausePositionsStale)
 	}
 	if clearance.Clear && !r.state.isUpgraded() {

@@ -32,8 +32,8 @@ const (
 // from applying commands, since each was stamped earlier. It gets its upper bound
 // by asking the leader, since the answer was read after the question was sent.
 type clock struct {
-	// id is the stamp's ClockID while this replica leads.
-	id                       uint64
+	// id is the stamp's ClockID while this replica leads. previousID is the one that declareGap has replaced in this period, or 0.
+	id, previousID           uint64
 	followsGap               bool
 	lowerOffset, upperOffset int64
 	// observedAt is when the last stamp of another leader was applied.
@@ -63,8 +63,8 @@ func (c *clock) toLocal(t lowerTime) monotonic.Time { return monotonic.Time(int6
 
 // observeStamp accounts for the step from the last applied stamp, previous, to applied.
 func (c *clock) observeStamp(now monotonic.Time, previous, applied *stamp) {
-	if c.id != 0 && applied.ClockID == c.id {
-		c.boundedID = c.id
+	if c.isOwnID(applied.ClockID) {
+		c.boundedID = applied.ClockID
 		return
 	}
 	earlierBound := c.lowerOffset - int64(now.Sub(c.observedAt))/maxDriftDivisor
@@ -139,6 +139,7 @@ func (c *clock) observeLowerBound(now monotonic.Time, bound upperTime) {
 // start, nothing reliable measures the time since last. Its first stamp then ends the deadlines in real time.
 func (c *clock) takeOver(now monotonic.Time, id uint64, last *stamp) {
 	c.adoptVoterBounds(now, last)
+	c.previousID = 0
 	c.id, c.followsGap = id, c.boundedID != last.ClockID || c.boundedID == 0 || !c.peers.isVerified() && !c.peers.isVerifying(now)
 	if c.followsGap {
 		c.upperOffset, c.boundedID = int64(c.computeUpperAtLeast(now, last))-int64(now), 0
@@ -147,7 +148,17 @@ func (c *clock) takeOver(now monotonic.Time, id uint64, last *stamp) {
 }
 
 // isGapOpen reports whether last is from before a gap, so that its deadlines must not be used.
-func (c *clock) isGapOpen(last *stamp) bool { return c.followsGap && last.ClockID != c.id }
+func (c *clock) isGapOpen(last *stamp) bool { return c.followsGap && !c.isOwnID(last.ClockID) }
+
+func (c *clock) isOwnID(id uint64) bool {
+	return c.id != 0 && id != 0 && (id == c.id || id == c.previousID)
+}
+
+// declareGap continues both clocks under id within one period of leadership. The next stamp ends the deadlines in real time.
+func (c *clock) declareGap(id uint64) { c.id, c.previousID = id, c.id }
+
+// isGapPending reports whether last precedes the stamps after declareGap.
+func (c *clock) isGapPending(last *stamp) bool { return c.previousID != 0 && last.ClockID != c.id }
 
 // makeQuery returns a query for the leader if one is due.
 func (c *clock) makeQuery(now monotonic.Time) []byte {

@@ -78,14 +78,20 @@ func (c *deviceClocks) recordSample(now monotonic.Time, since Time, sample Clock
 	device.latest, device.sampledAt = current, now
 }
 
-// findReachedTime returns the latest time that a majority of the recently sampled devices has reached, or unknownPast.
-func (c *deviceClocks) findReachedTime(now monotonic.Time) upperTime {
+// listReachedTimes has one time for each recently sampled device.
+func (c *deviceClocks) listReachedTimes(now monotonic.Time) []upperTime {
 	var times []upperTime
 	for _, device := range c.byMember {
 		if device.consistentCount == minConsistentSampleCount && now.Sub(device.sampledAt) < clockWitnessTimeout {
 			times = append(times, device.reached)
 		}
 	}
+	return times
+}
+
+// findReachedTime returns the latest time that a majority of the recently sampled devices has reached, or unknownPast.
+func (c *deviceClocks) findReachedTime(now monotonic.Time) upperTime {
+	times := c.listReachedTimes(now)
 	witnessCount := max(len(times)/2+1, minClockWitnessCount)
 	if len(times) < witnessCount {
 		return unknownPast
@@ -107,5 +113,20 @@ func (r *Replica) observeDeviceClocks(now monotonic.Time, report *StartReport) {
 	}
 	if hasLead {
 		r.clock.observeLowerBound(now, devices.findReachedTime(now))
+	}
+}
+
+// checkSoleDeviceClock declares a gap if the only witness is ahead of ledger time. Either the voters have lost time or that device's
+// clock has jumped. Adding the lead would then shorten waits such as the detection of duplicates, but a gap is safe in both cases.
+func (r *Replica) checkSoleDeviceClock(now monotonic.Time, report *StartReport) {
+	devices, upper := &r.clock.devices, r.clock.getUpper(now)
+	if devices.timeline != r.state.Timeline || r.clock.isGapPending(&r.state.Stamp) || !slices.ContainsFunc(report.Samples, func(sample ClockSample) bool {
+		return devices.byMember[sample.Member] != nil && devices.byMember[sample.Member].reached > upper
+	}) {
+		return
+	}
+	if times := devices.listReachedTimes(now); len(times) == 1 && times[0] > upper {
+		r.config.Logger.Warn("the clock of the only connected device is ahead of ledger time, so positions and immobilizations end", "lead", time.Duration(times[0]-upper))
+		r.clock.declareGap(r.config.Random.Uint64() | 1)
 	}
 }

@@ -40,6 +40,7 @@ func (r *Replica) observeStarts(now monotonic.Time, report *StartReport) Time {
 			}
 		}
 	}
+	r.checkSoleDeviceClock(now, report)
 	if !isSettled {
 		return Time{}
 	}

@@ -100,7 +100,7 @@ func (r *Replica) takeOver(now monotonic.Time) {
 
 // awaitsFirstCommand reports whether the state has deadlines that this leader's first command will change.
 func (r *Replica) awaitsFirstCommand() bool {
-	return r.clock.isGapOpen(&r.state.Stamp) || r.leadership.inheritsUnprovenStart && r.state.Stamp.ClockID != r.clock.id
+	return r.clock.isGapOpen(&r.state.Stamp) || r.leadership.inheritsUnprovenStart && !r.clock.isOwnID(r.state.Stamp.ClockID)
 }
 
 func (r *Replica) stepDown() {
@@ -145,7 +145,7 @@ func (r *Replica) proposeCommand(now monotonic.Time, c *command, finish func(mon
 	lead := r.leadership
 	c.Stamp = stamp{
 		ClockID: r.clock.id, Lower: r.clock.getLower(now), Upper: r.clock.getUpper(now), Wall: r.getWallTime(),
-		LastNumber: r.state.LastNumber, FollowsGap: r.clock.followsGap,
+		LastNumber: r.state.LastNumber, FollowsGap: r.clock.followsGap || r.clock.previousID != 0,
 	}
 	if age := now.Sub(max(r.group.CurrentAt(), lead.startedAt)); age > health.LeaderLease {
 		c.QuorumAge = age

@@ -35,7 +35,7 @@ func (m machine) Apply(now monotonic.Time, index uint64, data []byte) {
 			m.rejected.recordOutcome(now, computeKey(request), request.AsPublish(), outcome.err)
 		}
 	}
-	if m.leadership != nil && applied.Stamp.ClockID == m.clock.id {
+	if m.leadership != nil && m.clock.isOwnID(applied.Stamp.ClockID) {
 		m.finishProposal(now, applied.Proposal, outcome)
 	}
 }

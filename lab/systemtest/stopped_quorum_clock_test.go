@@ -80,6 +80,16 @@ func TestReadThatWaitsAcrossStoppedClocksCountsNoEndedImmobilization(t *testing.
 
 func TestOneDeviceRevealsThatTheClocksOfAllVotersHaveStopped(t *testing.T) {
 	t.Parallel()
+	// The immobilized robot is off, so one device runs.
+	for delay := time.Duration(0); delay < 6*time.Second; delay += 700 * time.Millisecond {
+		if isClearAfterStoppedVoterClocks(t, "{gateway: 3, robot: 2}", delay) {
+			t.Errorf("%v after the clocks have resumed, the zone is clear by an immobilization that has ended", delay)
+		}
+	}
+}
+
+func TestSiteWithoutRunningDeviceNoticesThatTheClocksOfAllVotersHaveStopped(t *testing.T) {
+	t.Parallel()
 	var symptom error
 	if isClearAfterStoppedVoterClocks(t, "{gateway: 3, robot: 1}", 5*time.Second) {
 		symptom = errors.New("the zone is clear 30 s after the end of the immobilization")
