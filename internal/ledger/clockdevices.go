@@ -31,7 +31,7 @@ type ClockSample struct {
 	Token       uint64
 }
 
-// deviceClocks is soft state of a leader. It reveals a pause in which the clocks of all voters and relays stood still.
+// deviceClocks is soft state of a leader, of which the followers have a part. It reveals a pause in which the clocks of all voters and relays stood still.
 type deviceClocks struct {
 	timeline uint64
 	byMember map[memberset.Index]*deviceClock
@@ -58,6 +58,10 @@ type deviceClock struct {
 	sampledAt monotonic.Time
 }
 
+func (c *deviceClock) isWitness(now monotonic.Time) bool {
+	return c.consistentCount == minConsistentSampleCount && now.Sub(c.sampledAt) < clockWitnessTimeout
+}
+
 func (c *deviceClocks) recordSample(now monotonic.Time, since Time, sample ClockSample) {
 	if c.byMember == nil || c.timeline != since.Timeline {
 		c.timeline, c.byMember = since.Timeline, map[memberset.Index]*deviceClock{}
@@ -82,7 +86,7 @@ func (c *deviceClocks) recordSample(now monotonic.Time, since Time, sample Clock
 func (c *deviceClocks) listReachedTimes(now monotonic.Time) []upperTime {
 	var times []upperTime
 	for _, device := range c.byMember {
-		if device.consistentCount == minConsistentSampleCount && now.Sub(device.sampledAt) < clockWitnessTimeout {
+		if device.isWitness(now) {
 			times = append(times, device.reached)
 		}
 	}

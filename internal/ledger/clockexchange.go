@@ -89,6 +89,7 @@ func (r *Replica) handleClockReading(now monotonic.Time, from string, kind byte,
 		r.sendClockReading(now, from, clockEchoMessage, proberID, probedAt)
 		r.sendVoterBound(now, from)
 		r.announceLeaves(now, from)
+		r.sendDeviceAnchors(now, from)
 	case proberID == r.group.RunID():
 		r.clock.peers.recordRoundTrip(now, probedAt, reading)
 	default:

@@ -38,6 +38,7 @@ const (
 	leafAnnouncementMessage
 	proofRequestMessage
 	proofAnswerMessage
+	deviceAnchorsMessage
 )
 
 // pageLogName is the name of the log of a replica's pages.
@@ -203,6 +204,8 @@ func (r *Replica) HandleMessage(now monotonic.Time, from string, data []byte) er
 		return r.handleProofRequest(now, from, &reader)
 	case kind == proofAnswerMessage:
 		return r.handleProofAnswer(now, from, &reader)
+	case kind == deviceAnchorsMessage:
+		return r.handleDeviceAnchors(now, from, reader.Rest())
 	case kind == revisionSupportMessage:
 		r.revision.supportedAt[from] = now
 	case kind == recoveryCallerMessage:

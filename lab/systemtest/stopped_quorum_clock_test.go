@@ -88,6 +88,24 @@ func TestOneDeviceRevealsThatTheClocksOfAllVotersHaveStopped(t *testing.T) {
 	}
 }
 
+func TestNewLeaderNoticesThatTheClocksOfAllVotersHaveStopped(t *testing.T) {
+	t.Parallel()
+	for _, nodeCounts := range []string{"{gateway: 3, robot: 4}", "{gateway: 3, robot: 2}"} {
+		for delay := time.Duration(0); delay < 6*time.Second; delay += 700 * time.Millisecond {
+			f := startFleet(t, fleetOptions{sites: []string{nodeCounts}})
+			id, _ := f.clearByImmobilization(30 * time.Second)
+			leader := f.findLeader("s00")
+			f.injectFault(scenario.ActionStopClock, leader)
+			resumeFollowers := f.injectFault(scenario.ActionStopClock, excludeNames(f.listNodes("s00-gateway"), leader)...)
+			f.Run(time.Minute)
+			resumeFollowers()
+			if f.Run(delay); f.getClearance(id).Clear {
+				t.Errorf("%s: %v after the followers have resumed, the zone is clear by an immobilization that has ended", nodeCounts, delay)
+			}
+		}
+	}
+}
+
 func TestSiteWithoutRunningDeviceNoticesThatTheClocksOfAllVotersHaveStopped(t *testing.T) {
 	t.Parallel()
 	var symptom error
