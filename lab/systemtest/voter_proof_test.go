@@ -1,9 +1,13 @@
 package systemtest
 
 import (
+	"errors"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
@@ -31,7 +35,7 @@ func TestLeaderWithoutLeafCountsNoEndedImmobilizationAfterStoppedClocks(t *testi
 }
 
 // The follower's clock loses as much as the leader's, and its new links are old enough for a proof when the leader resumes.
-func TestProofOfAVoterThatResumedEarlierIsRejected(t *testing.T) {
+func TestLeaderWithoutLeafCountsNoEndedImmobilizationAfterAFollowerResumedEarlier(t *testing.T) {
 	t.Parallel()
 	const offset = 6 * time.Second
 	f, leader, followers := startFleetWithLeaflessLeader(t)
@@ -61,4 +65,45 @@ func TestLeaderWithoutLeafAnswersClearWithoutWaitingForReports(t *testing.T) {
 			f.Run(130 * time.Millisecond)
 		}
 	}
+}
+
+// startFleetWithRobotsBehindRelays returns a fleet in which no robot reaches a voter.
+func startFleetWithRobotsBehindRelays(t *testing.T, nodeCounts string) *testFleet {
+	f := startFleet(t, fleetOptions{sites: []string{nodeCounts}})
+	gateways, relays := f.listNodes("s00-gateway"), f.listNodes("s00-relay")
+	isCut := func(device, relay *scenario.Node) bool {
+		return device.IsRobot() && slices.Contains(gateways, relay.Name) || device.Name == "s00-scanner-0000" && slices.Contains(relays, relay.Name)
+	}
+	f.SetFilter(func(from, to *scenario.Node, _ []byte) bool { return !isCut(from, to) && !isCut(to, from) })
+	return f
+}
+
+func TestVotersWithoutLeavesCountNoEndedImmobilizationAfterStoppedClocks(t *testing.T) {
+	t.Parallel()
+	f := startFleetWithRobotsBehindRelays(t, "{gateway: 3, relay: 2, robot: 4}")
+	id, _ := f.clearByImmobilization(30 * time.Second)
+	resume := f.injectFault(scenario.ActionStopClock, slices.Concat(f.listNodes("s00-gateway"), f.listNodes("s00-relay"))...)
+	f.Run(time.Minute)
+	resume()
+	var symptom error
+	if f.getClearance(id).Clear {
+		symptom = errors.New("the first answer is clear 30 s after the end of the immobilization")
+	}
+	if f.Run(5 * time.Second); f.getClearance(id).Clear {
+		t.Error("the zone is clear after the relays have reported")
+	}
+	knownbug.ExpectFailure(t, "K13", symptom)
+}
+
+func TestFailureOfTheOnlyLeafOfAllVotersAddsAtMostTwoSecondsToAClearance(t *testing.T) {
+	t.Parallel()
+	f := startFleetWithRobotsBehindRelays(t, "{gateway: 3, relay: 2, robot: 2, scanner: 1}")
+	closure, _ := f.clearByImmobilization(time.Minute)
+	baseline := f.waitUntilClear(settleTimeout, closure)
+	f.injectFault(scenario.ActionKill, f.listNodes("s00-scanner")...)
+	var symptom error
+	if delay := f.waitUntilClear(settleTimeout, closure); delay > baseline+isolationLimit {
+		symptom = fmt.Errorf("the read takes %v, and %v while the scanner runs", delay, baseline)
+	}
+	knownbug.ExpectFailure(t, "random-1", symptom)
 }
