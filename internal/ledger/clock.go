@@ -51,8 +51,9 @@ type clock struct {
 	devices        deviceClocks
 	proofs         voterProofs
 	// probedAt is when the clocks of the other voters were last probed.
-	probedAt     monotonic.Time
-	heldMessages []heldMessage
+	probedAt      monotonic.Time
+	heldMessages  []heldMessage
+	leaderContact leaderContact
 }
 
 func (c *clock) getLower(now monotonic.Time) lowerTime { return lowerTime(int64(now) + c.lowerOffset) }

@@ -115,8 +115,12 @@ func (r *Replica) observeDeviceClocks(now monotonic.Time, report *StartReport) {
 			hasLead = hasLead || devices.byMember[sample.Member].reached > r.clock.getUpper(now)
 		}
 	}
-	if hasLead {
-		r.clock.observeLowerBound(now, devices.findReachedTime(now))
+	if !hasLead {
+		return
+	}
+	if reached := devices.findReachedTime(now); reached > r.clock.getUpper(now) {
+		r.clock.observeLowerBound(now, reached)
+		r.leadership.isStampDue = true
 	}
 }
 

@@ -48,3 +48,22 @@ func TestJumpOfTheOnlyDeviceClockDeclaresOneGapAndAddsNoTime(t *testing.T) {
 	}
 	expectEqual(t, "leader", leader.name, c.waitForLeader().name)
 }
+
+func TestTimeThatTheDevicesRevealReachesTheFollowersAtOnce(t *testing.T) {
+	c := newTestCluster(t, Limits{})
+	c.publishConfirmedClosure()
+	leader := c.waitForLeader()
+	var since Time
+	for _, lead := range append(make([]time.Duration, 20), time.Minute) {
+		c.runFor(StartReportInterval)
+		token := uint64(time.Duration(c.now.Add(lead)) / time.Microsecond)
+		samples := []ClockSample{{Member: robot0, Incarnation: 1, Token: token}, {Member: robot2, Incarnation: 1, Token: token}}
+		since = leader.submitRequest(&Request{Operation: &FeedWitness{Starts: &StartReport{Samples: samples, SampledSince: since}}}).getLast().Time
+	}
+	c.runFor(StartReportInterval)
+	for _, node := range c.nodes {
+		if lag := time.Duration(since.Upper - node.replica.state.Stamp.Upper); lag > 0 {
+			t.Errorf("the last stamp on %s is %v behind the revealed time", node.name, lag)
+		}
+	}
+}

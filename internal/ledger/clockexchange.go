@@ -102,6 +102,7 @@ func (r *Replica) handleClockReading(now monotonic.Time, from string, kind byte,
 func (r *Replica) advanceClock(now monotonic.Time) monotonic.Time {
 	r.releaseHeldMessages(now)
 	r.answerProofRequests(now)
+	r.trackLeaderContact(now)
 	return min(r.probeVoterClocks(now), r.queryLeaderClock(now))
 }
 

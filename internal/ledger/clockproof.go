@@ -19,6 +19,10 @@ const (
 	// leafPingCount leaves are pinged for a request, and again after each leafPingInterval.
 	leafPingCount    = 3
 	leafPingInterval = 50 * time.Millisecond
+	// firstReportsTime covers the two reports in which a new leader gets a sample of each connected device.
+	firstReportsTime = 2*StartReportInterval + 100*time.Millisecond
+	// After maxLeaderlessTime, a link that opened after a pause may give a proof before firstReportsTime ends.
+	maxLeaderlessTime = 1500 * time.Millisecond
 )
 
 // LeafLinks is implemented by a Host that has links to leaves.
@@ -50,6 +54,36 @@ func (r *Replica) computeClockProofDeadline(requestedAt monotonic.Time) monotoni
 	return min(requestedAt.Add(pauseRevealTime), leafKnownAt.Add(maxLeafProofAge))
 }
 
+// leaderContact tracks when the relays' reports could reach a leader.
+type leaderContact struct {
+	// knownAt is the last time with a leader. resumedAt ended the last period of at least maxLeaderlessTime without one.
+	knownAt, resumedAt monotonic.Time
+}
+
+func (c *leaderContact) recordContact(at monotonic.Time) {
+	if at.Sub(c.knownAt) >= maxLeaderlessTime {
+		c.resumedAt = at
+	}
+	c.knownAt = max(c.knownAt, at)
+}
+
+func (r *Replica) trackLeaderContact(now monotonic.Time) {
+	if leader, _ := r.group.Leader(); r.leadership != nil {
+		r.clock.leaderContact.recordContact(r.group.CurrentAt())
+	} else if leader != "" && leader != r.config.Self {
+		r.clock.leaderContact.recordContact(now)
+	}
+}
+
+// computeReportsDueTime returns until when a leader that takes over at now accepts no proof, or 0.
+// It waits if the site has recently been without a leader, because a link's age then says nothing about the reports.
+func (r *Replica) computeReportsDueTime(now monotonic.Time) monotonic.Time {
+	if len(r.clock.devices.byMember) == 0 || now.Sub(r.clock.leaderContact.resumedAt) >= pauseRevealTime {
+		return 0
+	}
+	return now.Add(firstReportsTime)
+}
+
 // requestClockProof runs beside the linearizable read, and beside the delivery of a closure.
 func (r *Replica) requestClockProof(now monotonic.Time) {
 	if now < r.computeClockProofDeadline(now) && !r.state.getSettings().PositionsNeverLapse {
@@ -59,12 +93,16 @@ func (r *Replica) requestClockProof(now monotonic.Time) {
 
 // awaitClockProof reports whether clearances must wait, and then schedules another round.
 func (r *Replica) awaitClockProof(now monotonic.Time, watch *clearanceWatch, clearances []*Clearance) bool {
-	if now >= r.computeClockProofDeadline(watch.requestedAt) || !slices.ContainsFunc(clearances, func(c *Clearance) bool {
+	all, reportsDueAt := &r.leadership.clearance, r.leadership.reportsDueAt
+	if now >= max(reportsDueAt, r.computeClockProofDeadline(watch.requestedAt)) || !slices.ContainsFunc(clearances, func(c *Clearance) bool {
 		return c.Clear && (len(c.Overrides) > 0 || !r.state.getSettings().PositionsNeverLapse)
 	}) {
 		return false
 	}
-	all := &r.leadership.clearance
+	if now < reportsDueAt {
+		all.changeAt = min(all.changeAt, reportsDueAt)
+		return true
+	}
 	if now >= all.pingAt {
 		all.pingAt = now.Add(leafPingInterval)
 		leaves := r.config.Host.(LeafLinks)

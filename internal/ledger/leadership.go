@@ -36,6 +36,10 @@ type leadership struct {
 	isEpochInFlight, isTickInFlight bool
 	isRevisionInFlight              bool
 	startedAt                       monotonic.Time
+	// reportsDueAt is the result of computeReportsDueTime at startedAt.
+	reportsDueAt monotonic.Time
+	// isStampDue means that the devices have advanced the upper clock since the last proposal. A successor must not lack that time.
+	isStampDue bool
 	// inheritsUnprovenStart means that the previous leader may not have finished a detection of duplicates.
 	inheritsUnprovenStart bool
 	// voterChangesInFlight counts the commands with SetVoters that are proposed and not yet applied.
@@ -88,11 +92,13 @@ func (r *Replica) getWallTime() wallTime { return wallTime(r.config.WallTime().U
 
 func (r *Replica) takeOver(now monotonic.Time) {
 	r.clock.takeOver(now, r.config.Random.Uint64()|1, &r.state.Stamp)
+	r.clock.leaderContact.recordContact(now)
 	r.leadership = &leadership{
 		startedAt: now, admission: newAdmission(now, r.listKnownRosters()), clearPeriods: clearPeriods{byZone: map[string]*clearPeriod{}},
 		order:     publishOrder{proposedCounts: map[idempotencyKey]int{}, successors: map[idempotencyKey][]*heldPublish{}},
 		feedLoads: map[string]feedLoad{}, resolvers: map[string]*siteResolver{},
 		rosterComparisons:     map[string]rosterComparison{},
+		reportsDueAt:          r.computeReportsDueTime(now),
 		inheritsUnprovenStart: r.state.hasUnprovenStart(),
 		sightings:             map[memberset.Index]sightingRun{},
 	}
@@ -155,7 +161,7 @@ func (r *Replica) proposeCommand(now monotonic.Time, c *command, finish func(mon
 		lead.retryAt = now.Add(busyRetryDelay)
 		return r.convertGroupError(err)
 	}
-	lead.lastProposal, r.hasNewWork = c.Proposal, true
+	lead.lastProposal, lead.isStampDue, r.hasNewWork = c.Proposal, false, true
 	if watches := lead.deferredWatches.takeAll(); finish != nil || watches != nil {
 		lead.proposals = append(lead.proposals, proposal{number: c.Proposal, finish: finish, watches: watches})
 	}

@@ -106,6 +106,47 @@ func TestNewLeaderNoticesThatTheClocksOfAllVotersHaveStopped(t *testing.T) {
 	}
 }
 
+// The voter that resumes first has links that are old enough for a proof when it is elected.
+func TestFirstAnswersOfALeaderThatResumedEarlierCountNoEndedImmobilization(t *testing.T) {
+	t.Parallel()
+	for firstIndex := range 3 {
+		f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3, robot: 4}"}})
+		id, _ := f.clearByImmobilization(30 * time.Second)
+		gateways := f.listNodes("s00-gateway")
+		resumeFirst := f.injectFault(scenario.ActionStopClock, gateways[firstIndex])
+		f.Run(time.Second)
+		var resumeOthers []func()
+		for _, name := range excludeNames(gateways, gateways[firstIndex]) {
+			resumeOthers = append(resumeOthers, f.injectFault(scenario.ActionStopClock, name))
+			f.Run(time.Second)
+		}
+		f.Run(time.Minute)
+		resumeFirst()
+		f.Run(5 * time.Second)
+		for _, resume := range resumeOthers {
+			resume()
+		}
+		answerCount, clearCount := 0, 0
+		for range 100 {
+			f.Enter(gateways[firstIndex], func(now monotonic.Time, target *engine.Engine) {
+				request := &ledger.Request{Operation: &ledger.ClearanceQuery{ID: id, Zone: "z00"}}
+				relayrole.Engine{Engine: target}.Call(now, "s00", request, func(answer *ledger.Response) {
+					if answer.Err == nil {
+						answerCount++
+					}
+					if answer.Err == nil && answer.Clearance.Clear {
+						clearCount++
+					}
+				})
+			})
+			f.Run(50 * time.Millisecond)
+		}
+		if answerCount == 0 || clearCount > 0 {
+			t.Errorf("%s resumes first: %d of %d answers are clear by an immobilization that has ended", gateways[firstIndex], clearCount, answerCount)
+		}
+	}
+}
+
 func TestSiteWithoutRunningDeviceNoticesThatTheClocksOfAllVotersHaveStopped(t *testing.T) {
 	t.Parallel()
 	var symptom error
