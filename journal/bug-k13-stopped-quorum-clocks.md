@@ -16,13 +16,30 @@
 - **Fourth fix (t-history-1):** a model tester of stopped clocks paused all voters during a request with `wait`. It returned clear 16 s after the end of an immobilization, because one proof covered the whole watch, and a single answer has no `elapsed_ms`.
   A wait now confirms a clear result by a single read, and a single read that has waited for a provisional cause needs a new proof. That costs a wait one more read and radio round trip, and a message's clearance one more audit event.
   Tests: `TestClearanceWaitIsClearOnlyByASingleRead`, `TestReadThatWaitsAcrossStoppedClocksCountsNoEndedImmobilization`.
+- **Fifth fix, a leader without a leaf:** voters tell each other once a second whether they have leaves. A leader without a proof of its own asks them to ping theirs, and otherwise waits the 2.5 s.
+  The answer has the voter's clock and the time at which the link opened. The link must precede a clock probe that is 2.5 s old on the leader's clock.
+  Its age on the voter's clock would not do: a voter that stops 3 s before the leader and resumes 3 s before it has an old link and reveals no loss.
+  Cost: a radio round trip and up to 50 ms for such a leader's clear answers, and [random-1](bug-random-1-clearance-waits-for-dead-leaf.md)'s wait now follows the last leaf of all voters.
+- **Sixth fix, one running device:** a jump of its clock looks exactly like a pause of all others. Adding its lead would shorten the detection of duplicates and the wait for a predecessor, so that was not built.
+  The leader instead stamps its next command with a new `ClockID` and `FollowsGap`, which ends all positions and immobilizations in every release, and is safe in both cases.
+  Cost: that also happens when the clock of the only sampled device jumps forward by over 2 s, in any site. Closure messages keep the pause in their retention, as after a cold start.
+- **Seventh fix, a change of leader:** the leader sends its followers the last samples of 8 devices each second, and commits revealed time at once.
+  Of 72 simulated orders and offsets of stopping and resuming, 34 gave a false clear answer without those samples, and none with them.
+  Requests that were sent directly to the first voter to resume were still clear for up to 0.5 s, since its links were old enough before any report had reached a leader.
+  A voter that is elected within 2.5 s after it has known no leader for 1.5 s, or after its start, therefore withholds such answers for 1.1 s. Then none of 240 combinations gave one, with each of 4 seeds.
+  Counting from the last contact with a leader failed, because the former leader is heard briefly when it resumes.
 - **Cost:** up to about 150 bytes for each report. The count omits about 4 s, for a poll's delay, and 2% of the pause. A majority of sampled devices whose clocks jump can lapse positions early.
 - **Still open:**
-  - A leader without a link to a leaf, until the next report; a change of leader before that report; a site with fewer than two devices.
+  - The first answers, until the next report, if no voter has a leaf on a link that is 3 s old. Voters of the earlier releases give no proof and keep no samples.
+  - A site in which no device runs through the pause. Without a clock that has run, the nodes see the same events with and without it.
   - A device's own clock. It sees the same instructions with and without the pause until a packet arrives, so only its hardware can help.
     The node already uses what the systems offer: `CLOCK_BOOTTIME` and the count of suspends on Linux, and the wall clock's lead elsewhere.
 - **Tests:** `TestRelayRevealsThatTheClocksOfAllVotersHaveStopped`, `TestImmobilizationEndsWhileTheClocksOfAllRelaysStop`, `TestOnlyAMajorityOfDeviceClocksRevealsLostTime`,
-  `TestFirstAnswerAfterStoppedClocksCountsNoEndedImmobilization`. `TestOneDeviceRevealsThatTheClocksOfAllVotersHaveStopped` is an expected failure.
+  `TestFirstAnswerAfterStoppedClocksCountsNoEndedImmobilization`.
+  For the last three fixes: `TestLeaderWithoutLeafCountsNoEndedImmobilizationAfterStoppedClocks`, `TestVoterProofNeedsALinkThatPrecedesAnOldProbe`, `TestOneDeviceRevealsThatTheClocksOfAllVotersHaveStopped`,
+  `TestJumpOfTheOnlyDeviceClockDeclaresOneGapAndAddsNoTime`, `TestNewLeaderNoticesThatTheClocksOfAllVotersHaveStopped`, `TestFirstAnswersOfALeaderThatResumedEarlierCountNoEndedImmobilization`,
+  `TestTimeThatTheDevicesRevealReachesTheFollowersAtOnce`. They ran only in the simulator.
+  `TestVotersWithoutLeavesCountNoEndedImmobilizationAfterStoppedClocks` and `TestSiteWithoutRunningDeviceNoticesThatTheClocksOfAllVotersHaveStopped` are expected failures.
 
 ## Model review
 
@@ -31,4 +48,4 @@ The reviewing model did not write the argument, and ran nothing for it.
 
 ## Status
 
-Fixed for the first answers of a leader with leaves. Proved for a device's own clock. Fixes left to try: believing the only device of a site, and pinging through a relay.
+Fixed where a voter has a leaf and a device of the site runs. Proved for a device's own clock. Fixes left to try: pinging through a relay that is no voter.

@@ -5,11 +5,14 @@
   In the second seed nothing in the site had just failed: the leader's only leaves were robots of another site, which closed their links to that fallback.
 - **Cause:** the third fix of [K13](bug-k13-stopped-quorum-clocks.md). A clear answer that rests on a position's `ttl` or an immobilization waits until a leaf of the leader proves that the leader's clock ran, or else for 2.5 s.
   It needs a leader whose leaves have all failed or left within the last 4 s, and so in practice a site with few devices.
-- **Test:** `TestFailureOfTheOnlyLeafOfTheLeaderAddsAtMostTwoSecondsToAClearance` is the expected failure: 2.5 s against 0.05 s, with 4 of 4 seeds.
+- **Fix, partial:** a leader whose own leaves give no proof within 50 ms asks the other voters for one from theirs (K13's fifth fix). The three seeds pass.
+- **Cost:** a leader now also waits for the leaves of its followers. The failure of the only one, which used to delay nothing, adds the same 2.5 s to the clear answers of up to 5.5 s.
+- **Tests:** `TestFailureOfTheOnlyLeafOfTheLeaderAddsAtMostTwoSecondsToAClearance`, which took 2.5 s against 0.05 s, and `TestLeaderWithoutLeafAnswersClearWithoutWaitingForReports`.
+  `TestFailureOfTheOnlyLeafOfAllVotersAddsAtMostTwoSecondsToAClearance` is the expected failure.
 
 ## Status
 
-Open, and no fix was tried. A shorter wait could clear a zone wrongly, since the devices' reports need that time to reveal stopped clocks.
-Fixes left to try: let the leader ask the other gateways for a proof from their leaves.
+Fixed while any voter has a leaf. Open when the last leaf of all voters fails or leaves. A shorter wait could clear a zone wrongly, since the devices' reports need that time to reveal stopped clocks.
+Fixes left to try: a proof through relays that are no voters.
 
 Seed 7200006 was also reported as a miss of P5. It passes at `1637f90` and at `6ac1ff5`.
