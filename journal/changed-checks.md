@@ -412,3 +412,8 @@ No scenario, seed or rule of the lab's checker has changed.
 | `TestCopyOfAnExecutedRemovalExcludesNoVoter`, `TestAuditExplainCreditsNoReceiptToTheSuccessorOfAName`, `TestCopiesOfAPublishThroughDifferentReleasesAreOneMessage` †, `TestGenerationEndsDoNotDependOnWhenTheBaseWasDecoded` †, `TestEverySequenceOfStartsAndConfirmationsAdmitsOnlyTheOwner` † | Further cases, or fewer exemptions |
 | The expected failures of upgrade5-6 and batch15-3 † | Regular tests with the same assertion |
 | The CBOR schema † | New fields. The one removed key, 93 of a request, was in no release. |
+
+## Not yet reviewed
+
+- `TestOneDeviceRevealsThatTheClocksOfAllVotersHaveStopped` killed its only robot, so no device ran. It now has a second robot and passes. Its former body is the expected failure `TestSiteWithoutRunningDeviceNoticesThatTheClocksOfAllVotersHaveStopped`.
+  `TestFailureOfTheOnlyLeafOfTheLeaderAddsAtMostTwoSecondsToAClearance` is no longer an expected failure.
