@@ -23,23 +23,28 @@
 - **Sixth fix, one running device:** a jump of its clock looks exactly like a pause of all others. Adding its lead would shorten the detection of duplicates and the wait for a predecessor, so that was not built.
   The leader instead stamps its next command with a new `ClockID` and `FollowsGap`, which ends all positions and immobilizations in every release, and is safe in both cases.
   Cost: that also happens when the clock of the only sampled device jumps forward by over 2 s, in any site. Closure messages keep the pause in their retention, as after a cold start.
-- **Seventh fix, a change of leader:** the leader sends its followers the last samples of 8 devices each second, and commits revealed time at once.
+- **Seventh fix, a change of leader:** the leader sends its followers the last samples of 8 devices each second.
   Of 72 simulated orders and offsets of stopping and resuming, 34 gave a false clear answer without those samples, and none with them.
   Requests that were sent directly to the first voter to resume were still clear for up to 0.5 s, since its links were old enough before any report had reached a leader.
   A voter that is elected within 2.5 s after it has known no leader for 1.5 s, or after its start, therefore withholds such answers for 1.1 s. Then none of 240 combinations gave one, with each of 4 seeds.
   Counting from the last contact with a leader failed, because the former leader is heard briefly when it resumes.
+- **Eighth fix (t-b19-2):** a model tester of stopped clocks ended an immobilization in the last 3 s of a pause, and got clear answers for 3.6 s after it, since the devices' count omits that much.
+  A pause that the devices reveal now also declares a gap. Adding the margin instead would shorten the same waits as in the sixth fix. The samples stay valid across that gap, so a second pause is still revealed.
+  Cost: every position and immobilization ends after such a pause, as after a cold start, and may do so again within a second as further devices report.
 - **Cost:** up to about 150 bytes for each report. The count omits about 4 s, for a poll's delay, and 2% of the pause. A majority of sampled devices whose clocks jump can lapse positions early.
 - **Still open:**
+  - A pause of under about 5 s is within that margin, and extends deadlines by its length. In the simulator, one of 4.5 s was missed with 3 of 4 seeds, and one of 4.8 s with none.
+    A pause that only a relay's clock reveals keeps 2% of its length and up to two reports.
   - The first answers, until the next report, if no voter has a leaf on a link that is 3 s old. Voters of the earlier releases give no proof and keep no samples.
   - A site in which no device runs through the pause. Without a clock that has run, the nodes see the same events with and without it.
   - A device's own clock. It sees the same instructions with and without the pause until a packet arrives, so only its hardware can help.
     The node already uses what the systems offer: `CLOCK_BOOTTIME` and the count of suspends on Linux, and the wall clock's lead elsewhere.
 - **Tests:** `TestRelayRevealsThatTheClocksOfAllVotersHaveStopped`, `TestImmobilizationEndsWhileTheClocksOfAllRelaysStop`, `TestOnlyAMajorityOfDeviceClocksRevealsLostTime`,
   `TestFirstAnswerAfterStoppedClocksCountsNoEndedImmobilization`.
-  For the last three fixes: `TestLeaderWithoutLeafCountsNoEndedImmobilizationAfterStoppedClocks`, `TestVoterProofNeedsALinkThatPrecedesAnOldProbe`, `TestOneDeviceRevealsThatTheClocksOfAllVotersHaveStopped`,
+  For the fifth to eighth fixes: `TestLeaderWithoutLeafCountsNoEndedImmobilizationAfterStoppedClocks`, `TestVoterProofNeedsALinkThatPrecedesAnOldProbe`, `TestOneDeviceRevealsThatTheClocksOfAllVotersHaveStopped`,
   `TestJumpOfTheOnlyDeviceClockDeclaresOneGapAndAddsNoTime`, `TestNewLeaderNoticesThatTheClocksOfAllVotersHaveStopped`, `TestFirstAnswersOfALeaderThatResumedEarlierCountNoEndedImmobilization`,
-  `TestTimeThatTheDevicesRevealReachesTheFollowersAtOnce`. They ran only in the simulator.
-  `TestVotersWithoutLeavesCountNoEndedImmobilizationAfterStoppedClocks` and `TestSiteWithoutRunningDeviceNoticesThatTheClocksOfAllVotersHaveStopped` are expected failures.
+  `TestTimeThatTheDevicesRevealReachesTheFollowersAtOnce`, `TestImmobilizationThatEndsLateInAPauseOfAllVotersCountsNoLonger`, `TestSecondPauseOfAllVotersIsRevealedSoonAfterTheFirst`.
+  `TestImmobilizationThatEndsInAShortPauseOfAllVotersCountsNoLonger`, `TestVotersWithoutLeavesCountNoEndedImmobilizationAfterStoppedClocks` and `TestSiteWithoutRunningDeviceNoticesThatTheClocksOfAllVotersHaveStopped` are expected failures.
 
 ## Model review
 
@@ -48,4 +53,4 @@ The reviewing model did not write the argument, and ran nothing for it.
 
 ## Status
 
-Fixed where a voter has a leaf and a device of the site runs. Proved for a device's own clock. Fixes left to try: pinging through a relay that is no voter.
+Fixed for a pause of over about 5 s, where a voter has a leaf and a device of the site runs. Proved for a device's own clock. Fixes left to try: pinging through a relay that is no voter, and a smaller margin for the gap than for adding time.

@@ -33,8 +33,9 @@ type ClockSample struct {
 
 // deviceClocks is soft state of a leader, of which the followers have a part. It reveals a pause in which the clocks of all voters and relays stood still.
 type deviceClocks struct {
-	timeline uint64
-	byMember map[memberset.Index]*deviceClock
+	// nextTimeline, unless 0, follows a gap across which the dates of the samples stay valid.
+	timeline, nextTimeline uint64
+	byMember               map[memberset.Index]*deviceClock
 }
 
 // datedToken is a token that arrived at a relay after since.
@@ -63,8 +64,11 @@ func (c *deviceClock) isWitness(now monotonic.Time) bool {
 }
 
 func (c *deviceClocks) recordSample(now monotonic.Time, since Time, sample ClockSample) {
+	if c.nextTimeline != 0 && c.nextTimeline == since.Timeline {
+		c.timeline = since.Timeline
+	}
 	if c.byMember == nil || c.timeline != since.Timeline {
-		c.timeline, c.byMember = since.Timeline, map[memberset.Index]*deviceClock{}
+		*c = deviceClocks{timeline: since.Timeline, byMember: map[memberset.Index]*deviceClock{}}
 	}
 	device, current := c.byMember[sample.Member], datedToken{token: sample.Token, since: since.Upper}
 	if device == nil || device.incarnation != sample.Incarnation {
@@ -120,7 +124,12 @@ func (r *Replica) observeDeviceClocks(now monotonic.Time, report *StartReport) {
 	}
 	if reached := devices.findReachedTime(now); reached > r.clock.getUpper(now) {
 		r.clock.observeLowerBound(now, reached)
-		r.leadership.isStampDue = true
+		// reached omits up to maxPollDelay and two reports, so a deadline beyond it may have passed too.
+		if !r.clock.isGapPending(&r.state.Stamp) {
+			r.config.Logger.Warn("the clocks of all voters have stood still, so positions and immobilizations end")
+			r.clock.declareGap(r.config.Random.Uint64() | 1)
+			devices.nextTimeline = r.clock.id
+		}
 	}
 }
 

@@ -98,6 +98,20 @@ func (r *Replica) handleClockReading(now monotonic.Time, from string, kind byte,
 	return nil
 }
 
+func (r *Replica) handleDeviceClockMessage(now monotonic.Time, from string, kind byte, reader *codec.Reader) error {
+	switch kind {
+	case proofRequestMessage:
+		return r.handleProofRequest(now, from, reader)
+	case proofAnswerMessage:
+		return r.handleProofAnswer(now, from, reader)
+	case deviceAnchorsMessage:
+		return r.handleDeviceAnchors(now, from, reader.Rest())
+	default:
+		r.handleLeafAnnouncement(now, from)
+		return reader.Finish()
+	}
+}
+
 // advanceClock keeps a replica able to continue the upper clock, and returns the next deadline.
 func (r *Replica) advanceClock(now monotonic.Time) monotonic.Time {
 	r.releaseHeldMessages(now)

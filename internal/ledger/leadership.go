@@ -38,8 +38,6 @@ type leadership struct {
 	startedAt                       monotonic.Time
 	// reportsDueAt is the result of computeReportsDueTime at startedAt.
 	reportsDueAt monotonic.Time
-	// isStampDue means that the devices have advanced the upper clock since the last proposal. A successor must not lack that time.
-	isStampDue bool
 	// inheritsUnprovenStart means that the previous leader may not have finished a detection of duplicates.
 	inheritsUnprovenStart bool
 	// voterChangesInFlight counts the commands with SetVoters that are proposed and not yet applied.
@@ -161,7 +159,7 @@ func (r *Replica) proposeCommand(now monotonic.Time, c *command, finish func(mon
 		lead.retryAt = now.Add(busyRetryDelay)
 		return r.convertGroupError(err)
 	}
-	lead.lastProposal, lead.isStampDue, r.hasNewWork = c.Proposal, false, true
+	lead.lastProposal, r.hasNewWork = c.Proposal, true
 	if watches := lead.deferredWatches.takeAll(); finish != nil || watches != nil {
 		lead.proposals = append(lead.proposals, proposal{number: c.Proposal, finish: finish, watches: watches})
 	}

@@ -198,14 +198,8 @@ func (r *Replica) HandleMessage(now monotonic.Time, from string, data []byte) er
 		return r.handleRivalMessage(now, from, &reader)
 	case kind == voterContactMessage:
 		r.handleVoterContact(&reader)
-	case kind == leafAnnouncementMessage:
-		r.handleLeafAnnouncement(now, from)
-	case kind == proofRequestMessage:
-		return r.handleProofRequest(now, from, &reader)
-	case kind == proofAnswerMessage:
-		return r.handleProofAnswer(now, from, &reader)
-	case kind == deviceAnchorsMessage:
-		return r.handleDeviceAnchors(now, from, reader.Rest())
+	case kind >= leafAnnouncementMessage && kind <= deviceAnchorsMessage:
+		return r.handleDeviceClockMessage(now, from, kind, &reader)
 	case kind == revisionSupportMessage:
 		r.revision.supportedAt[from] = now
 	case kind == recoveryCallerMessage:

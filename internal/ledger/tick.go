@@ -30,7 +30,7 @@ func (s *stateCore) getIdleTickInterval() lowerTime {
 // proposeTick commits ledger time when retention has to start or end, history to be purged, or inherited deadlines to change.
 func (r *Replica) proposeTick(now monotonic.Time) monotonic.Time {
 	lead := r.leadership
-	isUrgent := r.awaitsFirstCommand() || lead.isStampDue || r.clock.isGapPending(&r.state.Stamp)
+	isUrgent := r.awaitsFirstCommand() || r.clock.isGapPending(&r.state.Stamp)
 	if lead.isTickInFlight || r.state.countMessages() == 0 && r.state.zones.Unpublished == nil && !isUrgent {
 		return monotonic.Never
 	}

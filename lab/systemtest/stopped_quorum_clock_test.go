@@ -2,6 +2,7 @@ package systemtest
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -144,6 +145,60 @@ func TestFirstAnswersOfALeaderThatResumedEarlierCountNoEndedImmobilization(t *te
 		if answerCount == 0 || clearCount > 0 {
 			t.Errorf("%s resumes first: %d of %d answers are clear by an immobilization that has ended", gateways[firstIndex], clearCount, answerCount)
 		}
+	}
+}
+
+// findLastClearAnswer stops every gateway's clock for pause, which ends 500 ms after an immobilization.
+// It returns how long after the end of that immobilization the last clear answer was requested, or 0.
+func findLastClearAnswer(t *testing.T, pause time.Duration) (delay time.Duration) {
+	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3, robot: 4}"}})
+	id, endedAt := f.clearByImmobilization(30 * time.Second)
+	f.Run(endedAt + 500*time.Millisecond - pause - f.Now())
+	resume := f.injectFault(scenario.ActionStopClock, f.listNodes("s00-gateway")...)
+	f.Run(pause)
+	resume()
+	for range 50 {
+		if requestedAt := f.Now(); f.getClearance(id).Clear {
+			delay = requestedAt - endedAt
+		}
+		f.Run(100 * time.Millisecond)
+	}
+	return delay
+}
+
+func TestImmobilizationThatEndsLateInAPauseOfAllVotersCountsNoLonger(t *testing.T) {
+	t.Parallel()
+	for _, pause := range []time.Duration{7 * time.Second, 20 * time.Second} {
+		if delay := findLastClearAnswer(t, pause); delay > 0 {
+			t.Errorf("after a pause of %v, the zone is clear %v after the end of the immobilization", pause, delay)
+		}
+	}
+}
+
+func TestImmobilizationThatEndsInAShortPauseOfAllVotersCountsNoLonger(t *testing.T) {
+	t.Parallel()
+	var symptom error
+	if delay := findLastClearAnswer(t, time.Second); delay > 0 {
+		symptom = fmt.Errorf("the zone is clear %v after the end of the immobilization", delay)
+	}
+	knownbug.ExpectFailure(t, "K13", symptom)
+}
+
+func TestSecondPauseOfAllVotersIsRevealedSoonAfterTheFirst(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3, robot: 4}"}})
+	id, _ := f.clearByImmobilization(30 * time.Second)
+	stopClocks := func() {
+		resume := f.injectFault(scenario.ActionStopClock, f.listNodes("s00-gateway")...)
+		f.Run(time.Minute)
+		resume()
+	}
+	stopClocks()
+	f.Run(2500 * time.Millisecond)
+	f.mustCall("s00", ledger.Request{Operation: &ledger.Immobilize{Name: robot1, Reason: "test", Duration: 30 * time.Second}})
+	stopClocks()
+	if f.Run(5 * time.Second); f.getClearance(id).Clear {
+		t.Error("the zone is clear 35 s after the end of the second immobilization")
 	}
 }
 
