@@ -127,6 +127,12 @@ func TestSiteAdditionThatIsKilledBeforeItsRequestIsRepeatable(t *testing.T) {
 	// This is the state after a kill between the creation and the write of the last credentials.
 	o.requireNoError(os.Rename(fleet.GetPendingSitePath(o.Directory, "s02"), filepath.Join(o.Directory, "unsent.s02.bin")))
 	o.requireNoError(os.Truncate(o.getNodePath("s02-robot-0000", config.CredentialsFileName), 0))
+
+	// The attempt may also be slow, and still hold the lock.
+	staging, err := fleet.OpenStaging(o.Directory, nil)
+	o.requireNoError(err)
+	o.runCommand(commandLine, cli.ExitCodeError, "may be changing")
+	o.requireNoError(staging.Close())
 	o.runCommand(commandLine, 0, "added site s02")
 	o.startReadyNodes("s02-gateway-0000", "s02-robot-0000")
 }

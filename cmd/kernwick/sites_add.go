@@ -37,6 +37,12 @@ func (o *issuerOptions) addSite(api *connection, name, specPath string) error {
 	if err := cmp.Or(message.ValidateName("SITE", name), err); err != nil {
 		return err
 	}
+	// Without the lock, a repetition would discard the keys of an attempt that is still running.
+	staging, err := fleet.OpenStaging(o.fleetDirectory, issuer.Rosters)
+	if err != nil {
+		return err
+	}
+	defer staging.Close()
 	genesis, isRepetition, err := fleet.LoadPendingSite(o.fleetDirectory, name)
 	if err != nil {
 		return err

@@ -54,7 +54,7 @@ func OpenStaging(fleetDirectory string, rosters []*roster.Roster) (*Staging, err
 	}
 	s := &Staging{fleetDirectory: fleetDirectory, directory: filepath.Join(fleetDirectory, stagingDirectoryName), lock: lock, removalCounts: map[string]int{}}
 	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		return nil, errors.Join(fmt.Errorf("lock %s, which another import or transfer may be changing: %w", fleetDirectory, err), s.Close())
+		return nil, errors.Join(fmt.Errorf("lock %s, which another import, transfer or `sites add` may be changing: %w", fleetDirectory, err), s.Close())
 	}
 	s.seed, err = os.ReadFile(filepath.Join(s.directory, seedFileName))
 	if errors.Is(err, fs.ErrNotExist) {
