@@ -417,3 +417,5 @@ No scenario, seed or rule of the lab's checker has changed.
 
 - `TestOneDeviceRevealsThatTheClocksOfAllVotersHaveStopped` killed its only robot, so no device ran. It now has a second robot and passes. Its former body is the expected failure `TestSiteWithoutRunningDeviceNoticesThatTheClocksOfAllVotersHaveStopped`.
   `TestFailureOfTheOnlyLeafOfTheLeaderAddsAtMostTwoSecondsToAClearance` is no longer an expected failure.
+- The tester's script for [ZONES-8](bug-zones-8-lost-declaration.md) first waits for a current state on the socket during the recovery, which no longer exists, so it ends with an error of its harness.
+  A copy waits for any state of the recovered ledger, and fails if a current one lacks the zone or a later one does. It holds with and without `--control`.
