@@ -413,9 +413,12 @@ No scenario, seed or rule of the lab's checker has changed.
 | The expected failures of upgrade5-6 and batch15-3 † | Regular tests with the same assertion |
 | The CBOR schema † | New fields. The one removed key, 93 of a request, was in no release. |
 
-## Not yet reviewed
+### Later changes, up to `8248d05`
 
-- `TestOneDeviceRevealsThatTheClocksOfAllVotersHaveStopped` killed its only robot, so no device ran. It now has a second robot and passes. Its former body is the expected failure `TestSiteWithoutRunningDeviceNoticesThatTheClocksOfAllVotersHaveStopped`.
-  `TestFailureOfTheOnlyLeafOfTheLeaderAddsAtMostTwoSecondsToAClearance` is no longer an expected failure.
-- The tester's script for [ZONES-8](bug-zones-8-lost-declaration.md) first waits for a current state on the socket during the recovery, which no longer exists, so it ends with an error of its harness.
-  A copy waits for any state of the recovered ledger, and fails if a current one lacks the zone or a later one does. It holds with and without `--control`.
+The same model read these, and ran nothing for them.
+
+| Check | Verdict |
+|---|---|
+| `TestOneDeviceRevealsThatTheClocksOfAllVotersHaveStopped` has a second robot | As strict. It had killed its only robot, and that case remains as the expected failure `TestSiteWithoutRunningDeviceNoticesThatTheClocksOfAllVotersHaveStopped`. |
+| `TestFailureOfTheOnlyLeafOfTheLeaderAddsAtMostTwoSecondsToAClearance` | A regular test with the same assertion |
+| A copy of the tester's script for [ZONES-8](bug-zones-8-lost-declaration.md) waits for any state of the recovered ledger, since the socket has no current one during a recovery | Accepted: a state that is not current permits no motion. It still fails if a current one lacks the zone, and now also if the state after the new declaration does. |

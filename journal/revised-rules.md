@@ -23,3 +23,4 @@ It found no entry that an earlier release, a replay or a restored snapshot appli
 A second model review read every change to `internal/ledger` since `6ac1ff5`: the repeated capabilities, the withholdings, the tables of aliases, the skipped incarnations and the kept revocations.
 Each applies only under the revised rules or only in the leader, and it found no divergence. Both releases ignore the `Skipped` facts that relays now forward.
 The random test of snapshots reached little of that state, so `TestReplayAndSnapshotAgreeAfterEveryEntryOfTheRevisedRules` now compares a replay with a voter that loads a snapshot after each entry. It fails if a snapshot loses the withholdings or the aliases of publishes.
+The later proofs of the clocks change no entry's effect, by reading. A gap within one term is a stamp that every release applies alike, and both releases ignore the four new messages between voters.
