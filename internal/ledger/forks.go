@@ -23,8 +23,6 @@ type historyEnd struct {
 	epoch       message.Epoch
 	wall        wallTime
 	isUncertain bool
-	// localWall is when this replica applied it under a leader, or 0. Unlike wall, it is of the replica's own clock.
-	localWall wallTime
 }
 
 // forkTracker notices that the history of a replica has ended.
@@ -40,7 +38,7 @@ type forkTracker struct {
 
 // getLogEnd has the epoch 1, which precedes every real one, if no epoch is applied.
 func (f *forkTracker) getLogEnd() historyEnd {
-	return historyEnd{epoch: max(f.applied.epoch, 1), wall: max(f.applied.wall, f.storedAt), localWall: f.applied.localWall}
+	return historyEnd{epoch: max(f.applied.epoch, 1), wall: max(f.applied.wall, f.storedAt)}
 }
 
 // startForkTracker follows the opening of the state.
@@ -62,12 +60,7 @@ func (r *Replica) trackReplacedHistory() {
 		}
 		forks.state = s
 	}
-	if s.Epoch != forks.applied.epoch || s.Stamp.Wall != forks.applied.wall {
-		forks.applied = historyEnd{epoch: s.Epoch, wall: s.Stamp.Wall}
-		if leader, _ := r.group.Leader(); leader != "" {
-			forks.applied.localWall = r.getWallTime()
-		}
-	}
+	forks.applied = historyEnd{epoch: s.Epoch, wall: s.Stamp.Wall}
 	if s.History.DeclaredAt != forks.declaredAt {
 		forks.declaredAt, forks.localDeclaredAt = s.History.DeclaredAt, r.getWallTime()
 	}
@@ -86,7 +79,7 @@ func (r *Replica) ReportEndedHistory(leaderTerm uint64) (request *Request, ackno
 	if ended == forks.reported || ended.wall == 0 {
 		return nil, nil
 	}
-	report := &EndedHistory{Epoch: ended.epoch, Age: max(time.Duration(r.getWallTime()-max(ended.wall, ended.localWall)), 0), IsUncertain: ended.isUncertain}
+	report := &EndedHistory{Epoch: ended.epoch, Age: max(time.Duration(r.getWallTime()-ended.wall), 0), IsUncertain: ended.isUncertain}
 	return &Request{Operation: &FeedWitness{Ended: report}}, func() { forks.reported = ended }
 }
 

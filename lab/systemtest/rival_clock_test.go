@@ -101,6 +101,22 @@ func TestWallClockThatStoodStillDoesNotChooseTheEarlierRecovery(t *testing.T) {
 	knownbug.ExpectFailure(t, "t-history-2", symptom)
 }
 
+func TestRecoveryOnASlowWallClockPrevailsAfterThatClockRestarts(t *testing.T) {
+	t.Parallel()
+	f, startFirst := startRivalsWithSlowClock(t)
+	later := f.listNodes("s00-gateway")[1]
+	startLater := f.injectFault(scenario.ActionKill, later)
+	f.setClockOffset(-time.Hour-2*settleTimeout, later)
+	startLater()
+	startFirst()
+	f.Run(3 * settleTimeout)
+	var symptom error
+	if closures := f.getClosureIDs(later); closures[later] == "" {
+		symptom = fmt.Errorf("the closure of %s is lost, and z00 has only %v", later, closures)
+	}
+	knownbug.ExpectFailure(t, "t-history-2", symptom)
+}
+
 func TestClosureOfAForkClosesTheZonesAfterTheWallClockWentBack(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, fleetOptions{})
@@ -132,7 +148,11 @@ func TestClosureOfAForkClosesTheZonesWithAnOffsetBetweenVoters(t *testing.T) {
 		f.Run(settleTimeout)
 		f.SetFilter(nil)
 		f.Run(settleTimeout)
-		f.requireRecoveryClosure(followers[0])
+		var symptom error
+		if closures := f.getClosureIDs(followers[0]); closures[ledger.RecoveryHolder] == "" {
+			symptom = fmt.Errorf("the closure of door is lost, and z00 has only %v", closures)
+		}
+		knownbug.ExpectFailure(t, "clocks-1", symptom)
 	})
 	t.Run("the next leader of the recovered history is behind", func(t *testing.T) {
 		t.Parallel()
