@@ -17,4 +17,9 @@ Fixed for a clock that is behind the history's own last command. Open for one th
 and for a current survivor whose clock has jumped ahead. Each looks like a constant offset with the recoveries in the other order. A current history that has run for 1 min prevails over a stopped one in any case.
 `TestWallClockThatStoodStillDoesNotChooseTheEarlierRecovery` is an expected failure.
 
-Fixes left to try: each voter records the offset of its clock from the leader's while they are one history, which would tell a constant offset from a later step.
+The fix caused T-B21-1, which a model tester of the change found and which is open: the later survivor has no RTC, so its clock was already behind when it stamped its recovery, and goes back again at the next boot.
+The stamps then choose the earlier history. `TestRecoveryOnASlowWallClockPrevailsAfterThatClockRestarts` is an expected failure.
+Ignoring the stamps of a clock that was already behind only moves the loss to an earlier survivor without an RTC, which has the same stamps and ages (by reasoning, not tried).
+The fix stays because the old bug was worse: any survivor whose clock had gone back won, also if its stamps were right.
+
+Fixes left to try: refuse to choose, until an operator does, if a recovery's stamp is behind its epoch and that clock has gone back again. Or each voter records the offset of its clock from the leader's while they are one history, which would tell a constant offset from a later step.
