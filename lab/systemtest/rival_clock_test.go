@@ -106,9 +106,10 @@ func TestRecoveryOnASlowWallClockPrevailsAfterThatClockRestarts(t *testing.T) {
 	f, startFirst := startRivalsWithSlowClock(t)
 	later := f.listNodes("s00-gateway")[1]
 	startLater := f.injectFault(scenario.ActionKill, later)
-	f.setClockOffset(-time.Hour-2*settleTimeout, later)
-	startLater()
+	f.setClockOffset(-time.Minute, later)
 	startFirst()
+	f.Run(time.Second)
+	startLater()
 	f.Run(3 * settleTimeout)
 	var symptom error
 	if closures := f.getClosureIDs(later); closures[later] == "" {
