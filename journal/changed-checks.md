@@ -422,3 +422,4 @@ The same model read these, and ran nothing for them.
 | `TestOneDeviceRevealsThatTheClocksOfAllVotersHaveStopped` has a second robot | As strict. It had killed its only robot, and that case remains as the expected failure `TestSiteWithoutRunningDeviceNoticesThatTheClocksOfAllVotersHaveStopped`. |
 | `TestFailureOfTheOnlyLeafOfTheLeaderAddsAtMostTwoSecondsToAClearance` | A regular test with the same assertion |
 | A copy of the tester's script for [ZONES-8](bug-zones-8-lost-declaration.md) waits for any state of the recovered ledger, since the socket has no current one during a recovery | Accepted: a state that is not current permits no motion. It still fails if a current one lacks the zone, and now also if the state after the new declaration does. |
+| The first case of `TestClosureOfAForkClosesTheZonesWithAnOffsetBetweenVoters` is an expected failure, since [that half of the fix is reverted](bug-clocks-1-fork-end-with-offset.md) | Not yet reviewed |
