@@ -104,9 +104,18 @@ func (s *state) recordRefusedMachine(request *Register) {
 
 // checkFirstBinding delays a registration that would bind a key until the relays have had the time to report
 // the machine that held it in a lost history. A relay has the device repeat it after StartReportInterval.
+// A later registration without an ID waits for the delayed one, since it would otherwise become the original.
 func (s submission) checkFirstBinding(request *Register) *Error {
-	if request.Capabilities.MachineID <= identity.NoMachineID || !s.state.isLiveRobot(request.Member) ||
-		s.state.members.states[request.Member].Machine.ID != 0 || !s.isResumptionRecent(s.now) {
+	id := request.Capabilities.MachineID
+	if id == 0 || !s.state.isLiveRobot(request.Member) || s.state.members.states[request.Member].Machine.ID != 0 {
+		return nil
+	}
+	run := s.leadership.sightings[request.Member]
+	switch {
+	case id != identity.NoMachineID && s.isResumptionRecent(s.now):
+		run.bindingDelayedAt = s.now
+		s.leadership.sightings[request.Member] = run
+	case id != identity.NoMachineID || run.bindingDelayedAt == 0 || s.now.Sub(run.bindingDelayedAt) >= duplicateTimeout:
 		return nil
 	}
 	return errorf(Conflict, MachineIDParameter, "the ledger of site %s binds no key within %s after it has resumed", s.config.Site, witnessTimeout)
@@ -141,9 +150,16 @@ func (s *memberRegistry) identifyStart(index memberset.Index, start identifiedSt
 	if !member.Identified.hasPresented(start.Incarnation, start.MachineID) {
 		member.Identified = start
 	}
-	if member.Machine.ID == 0 && s.isLiveRobot(index) {
+	if (member.Machine.ID == 0 || member.isOriginalOfLostBinding(start)) && s.isLiveRobot(index) {
 		member.Machine = machineBinding{ID: start.MachineID, FirstIncarnation: start.Incarnation}
 	}
+}
+
+// isOriginalOfLostBinding reports whether start is the current one and the original, has registered only in a lost history,
+// and has another ID than the bound one. Incarnations of two histories have no order, so that binding is an ended copy's.
+func (m *memberState) isOriginalOfLostBinding(start identifiedStart) bool {
+	isUnregistered := m.Nonce == 0 && start.Incarnation == m.Incarnation && start.Incarnation == m.getHighestIncarnation()
+	return isUnregistered && start.Incarnation == m.Original.Incarnation && m.Machine.FirstIncarnation != 0 && m.Machine.ID != start.MachineID
 }
 
 // confirmCurrentStart makes the current start the only original. A duplicate still lasts until that start has been heard alone.

@@ -16,6 +16,8 @@ type sightingRun struct {
 	firstAt, lastAt upperTime
 	// machineRefusedAt is when another machine last asked to register as the member, or 0.
 	machineRefusedAt monotonic.Time
+	// bindingDelayedAt is when checkFirstBinding last delayed a registration with an ID, or 0.
+	bindingDelayedAt monotonic.Time
 }
 
 // observeStarts handles a relay's report. It returns the time by which the relay dates later sightings,

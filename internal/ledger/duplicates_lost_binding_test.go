@@ -1,0 +1,66 @@
+package ledger
+
+import (
+	"errors"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/knownbug"
+	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/model/receipt"
+	"github.com/kernwick/kernwick/internal/model/roster"
+)
+
+func TestStartWithoutAnIDDoesNotOvertakeADelayedBinding(t *testing.T) {
+	for name, isBindingRepeated := range map[string]bool{"the robot repeats its request": true, "the robot is downgraded": false} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, Limits{})
+			c.restartAll(time.Second)
+			leader := c.waitForLeader().replica
+			c.expectRegistration(10, firstAddress, false)
+			c.expectRegistration(identity.NoMachineID, secondAddress, false)
+			c.runFor(witnessTimeout + time.Second)
+			c.expectRegistration(identity.NoMachineID, secondAddress, false)
+			if isBindingRepeated {
+				c.expectRegistration(10, firstAddress, true)
+				expectEqual(t, "bound ID", uint64(10), leader.state.members.states[robot0].Machine.ID)
+			}
+			c.runFor(duplicateTimeout)
+			c.expectRegistration(identity.NoMachineID, secondAddress, !isBindingRepeated)
+		})
+	}
+}
+
+// newFixtureWithBoundCopy returns an empty ledger in which machine 20 has registered robot0 as incarnation.
+func newFixtureWithBoundCopy(t *testing.T, incarnation receipt.Incarnation) *fixture {
+	f := newFixture(t)
+	f.stampAndApply(&command{Upgrade: &roster.Settings{RobotClasses: []string{"robot"}}})
+	f.members.states[robot0] = memberState{LostIncarnation: incarnation - 1}
+	f.registerIncarnation(&Register{Member: robot0, Nonce: 1, Address: netip.MustParseAddrPort(secondAddress), Capabilities: identity.Capabilities{MachineID: 20}})
+	expectEqual(t, "binding of the copy", machineBinding{ID: 20, FirstIncarnation: incarnation}, f.members.states[robot0].Machine)
+	return f
+}
+
+func TestOriginalOfALostHistoryRegainsItsKeyWhateverItsIncarnation(t *testing.T) {
+	for _, incarnation := range []receipt.Incarnation{4, 6, 70000} {
+		f := newFixtureWithBoundCopy(t, 5)
+		member := &f.members.states[robot0]
+		start := receipt.Start{Member: robot0, Incarnation: incarnation, Address: netip.MustParseAddrPort(firstAddress)}
+		for _, evidence := range []*duplicate{{IsProven: true}, nil} {
+			expectEqual(t, "error", nil, f.applyDuplicateChange(&duplicateChange{Start: start, RegisteredAt: member.RegisteredAt, Evidence: evidence}))
+		}
+		f.applyCapabilities([]StartCapabilities{{Member: robot0, Incarnation: incarnation, Capabilities: upgradedCapabilities}})
+		expectEqual(t, "binding", machineBinding{ID: 10, FirstIncarnation: incarnation}, member.Machine)
+	}
+}
+
+func TestRobotThatWasSilentAfterALossIsTheOriginal(t *testing.T) {
+	f := newFixtureWithBoundCopy(t, 5)
+	outcome := f.registerIncarnation(&Register{Member: robot0, Nonce: 2, Expected: 5, Address: netip.MustParseAddrPort(firstAddress), Capabilities: upgradedCapabilities})
+	var symptom error
+	if outcome.err != nil {
+		symptom = errors.New("the copy keeps the key, and the restarted robot is refused")
+	}
+	knownbug.ExpectFailure(t, "t-b22-1", symptom)
+}
