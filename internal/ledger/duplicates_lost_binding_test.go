@@ -64,3 +64,14 @@ func TestRobotThatWasSilentAfterALossIsTheOriginal(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "t-b22-1", symptom)
 }
+
+func TestResumedLedgerRegistersNoStartRightBeforeItsSettings(t *testing.T) {
+	c := startTestCluster(t, Limits{}, roster.Settings{})
+	c.restartAll(time.Second)
+	c.mustCall(&Request{Operation: &MembersQuery{}})
+	request := &Request{Operation: &Register{Member: robot0, Nonce: 2, Expected: 1, Capabilities: identity.Capabilities{MachineID: identity.NoMachineID}}}
+	err := c.callLeader(request).getLast().Err
+	expectEqual(t, "the registration is unavailable", true, err != nil && err.Code == Unavailable)
+	c.runFor(witnessTimeout)
+	expectEqual(t, "accepted without settings after witnessTimeout", true, c.mustCall(request).Registered.Accepted)
+}

@@ -17,6 +17,10 @@ func (r *Register) submit(s submission) *Error {
 		s.leadership.noteRefusedMachine(s.now, r.Member)
 		return s.state.newOtherMachineError(r)
 	}
+	if r.Capabilities.MachineID != 0 && s.state.Revision != 0 && !s.state.isUpgraded() && s.isResumptionRecent(s.now) {
+		// The settings are about to follow. Without them, a copy would get the incarnation of a start from a lost history.
+		return errorf(Unavailable, "", "the ledger of site %s has resumed without settings, and registers no start until it has them or %s have passed", s.config.Site, witnessTimeout)
+	}
 	registration := *r
 	registration.LacksZoneState = !r.hasZoneState(s.config.Site)
 	if !s.state.hasRevisedRules() {
