@@ -1,6 +1,6 @@
-# t-b22-1 to t-b22-3: after lost history, a copy took a robot's key
+# t-b22-1 to t-b22-4: after lost history, a copy took a robot's key
 
-A model tester of the fixes to the [machine binding](bug-k2-copied-key.md) found these on real processes. In each, the gateways lost their disks, and a copy later cleared the zone of the paused robot.
+A model tester of the fixes to the [machine binding](bug-k2-copied-key.md) found these on real processes. In the first three, the gateways lost their disks, and a copy later cleared the zone of the paused robot.
 
 ## t-b22-2: a copy without an ID overtook the robot
 
@@ -21,11 +21,17 @@ A model tester of the fixes to the [machine binding](bug-k2-copied-key.md) found
 - **Cause:** the wiped ledger of a fleet that `77f2f04` created starts without settings, so the revised rules and the [skip of incarnations](bug-t-b19-3-copy-shares-incarnation.md) applied about 0.2 s too late.
 - **Fix:** once every voter is upgraded, a leader without settings answers a registration through an upgraded relay with `unavailable` in the 3 s after a resumption. The bound keeps a missing voter from stopping every start.
 - **Cost:** such a ledger's first registrations wait for its settings, for at most 3 s.
-- **Test:** `TestResumedLedgerRegistersNoStartRightBeforeItsSettings`. The tester's script failed without the fix, and held with it.
+- **Test:** `TestResumedLedgerRegistersNoStartRightBeforeItsSettings` failed without the fix.
+
+## t-b22-4: the only robot is a duplicate after a restore
+
+- **Symptom:** a robot starts after a wipe, and a backup with a higher incarnation is then restored. The robot blocks its zone as a duplicate.
+- **Cause:** `isRegistrationLost` recognizes only higher incarnations.
+- **No fix was tried:** the ledger cannot tell this start from an original whose copy registered before the backup. `TestOnlyRobotIsNoDuplicateAfterARestoreWithAHigherIncarnation` is an expected failure.
 
 ## Status
 
-The three cases are fixed. A copy that asks first while the robot is off or silent after the loss still takes the key, until a duplicate ends for the robot or an operator runs `members confirm`.
+t-b22-4 is open, and the other three cases are fixed. A copy that asks first while the robot is off or silent after the loss still takes the key, until a duplicate ends for the robot or an operator runs `members confirm`.
 `TestRobotThatWasSilentAfterALossIsTheOriginal` is an expected failure. These remain by reading, and were not run:
 
 - A change of leader during the delay forgets which start asked first.

@@ -10,6 +10,7 @@ import (
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/model/roster"
+	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
 func TestStartWithoutAnIDDoesNotOvertakeADelayedBinding(t *testing.T) {
@@ -74,4 +75,27 @@ func TestResumedLedgerRegistersNoStartRightBeforeItsSettings(t *testing.T) {
 	expectEqual(t, "the registration is unavailable", true, err != nil && err.Code == Unavailable)
 	c.runFor(witnessTimeout)
 	expectEqual(t, "accepted without settings after witnessTimeout", true, c.mustCall(request).Registered.Accepted)
+}
+
+func TestOnlyRobotIsNoDuplicateAfterARestoreWithAHigherIncarnation(t *testing.T) {
+	c := newTestCluster(t, Limits{})
+	copyDisks := func() func(*testNode) *store.MemFS {
+		disks := map[*testNode]*store.MemFS{}
+		for _, node := range c.nodes {
+			disks[node] = node.disk.Clone()
+		}
+		return func(node *testNode) *store.MemFS { return disks[node] }
+	}
+	getEarlierDisk := copyDisks()
+	c.registerStart(c.registerStart(1))
+	getLaterDisk := copyDisks()
+	c.restartFromDisks(getEarlierDisk)
+	running := c.registerStart(1)
+	c.restartFromDisks(getLaterDisk)
+	c.reportSightings(running)
+	var symptom error
+	if len(c.getHealth().Duplicates) != 0 {
+		symptom = errors.New("the only running start is listed as a duplicate")
+	}
+	knownbug.ExpectFailure(t, "t-b22-4", symptom)
 }
