@@ -2,6 +2,9 @@
 
 import contextlib
 import json
+import os
+import pathlib
+import re
 import resource
 import shutil
 import signal
@@ -15,6 +18,8 @@ from node_process import SOCKET_TIMEOUT, NodeProcess, UnixConnection
 GATED_CONTENT_TYPE = "application/x-gated"
 GATED_ZONE = "gated"
 SAMPLE_SIZE = 16
+# With -D the node keeps the process ID, and with -I1 a signal detaches the tracer.
+FAILING_SYNC_TRACER = "strace -D -I1 -f -o /dev/null -e trace=fsync,fdatasync,io_submit -e inject=fsync,fdatasync,io_submit:error=EIO".split()
 SEGMENT_HEADER_BYTES = 12
 FRAME_HEADER = struct.Struct("<8xIIQx")  # The body's size, the segment's synced bytes and the sequence: docs/internals/storage.md.
 
@@ -55,8 +60,8 @@ class GatedRobot(NodeProcess):
         self.decoder_thread = None
 
     def start_process(self, is_disk_writable=True):
-        """A file size limit of 0 makes every write fail, and leaves the files readable."""
-        super().start_process([] if is_disk_writable else ["prlimit", "--fsize=0:"])
+        """A file size limit of 0 makes every write fail, and the tracer every sync. The files stay readable."""
+        super().start_process([] if is_disk_writable else [*FAILING_SYNC_TRACER, "prlimit", "--fsize=0:"])
         self.undecided_ids = set()
         self.decoder_thread = threading.Thread(target=self.run_decoder)
         self.decoder_thread.start()
@@ -67,6 +72,8 @@ class GatedRobot(NodeProcess):
 
     def make_disk_writable(self):
         resource.prlimit(self.process.pid, resource.RLIMIT_FSIZE, resource.getrlimit(resource.RLIMIT_FSIZE))
+        status = pathlib.Path(f"/proc/{self.process.pid}/status").read_text()
+        os.kill(int(re.search(r"^TracerPid:\s+([1-9]\d*)$", status, re.MULTILINE)[1]), signal.SIGTERM)
 
     def create_backup(self):
         shutil.rmtree(self.backup_directory, ignore_errors=True)

@@ -75,7 +75,7 @@ class RecoveryRound:
             self.observe_robot()
 
     def restart_with_unwritable_disk(self):
-        """A killed node confirms its last batch only after it has written and synced it again.
+        """A killed node confirms its last batch only after it has synced it again.
 
         A later batch, such as a zone state, proves that the closure was synced. The robot may then confirm it without a write.
         """
