@@ -46,6 +46,13 @@
   `TestTimeThatTheDevicesRevealReachesTheFollowersAtOnce`, `TestImmobilizationThatEndsLateInAPauseOfAllVotersCountsNoLonger`, `TestSecondPauseOfAllVotersIsRevealedSoonAfterTheFirst`.
   `TestImmobilizationThatEndsInAShortPauseOfAllVotersCountsNoLonger`, `TestVotersWithoutLeavesCountNoEndedImmobilizationAfterStoppedClocks` and `TestSiteWithoutRunningDeviceNoticesThatTheClocksOfAllVotersHaveStopped` are expected failures.
 
+## A device that stops with the voters (t-b23-1 and t-b23-2, open)
+
+A model tester of the last fix stopped one leaf together with all voters, as on one paused host. `6ac1ff5` has both cases too, and no fix was tried.
+
+- With one other running device, the two samples disagree and neither is a majority, so the pause is never revealed. `TestRunningDeviceRevealsAPauseOfAllVotersAndAnotherDevice` is the expected failure.
+- With more, the zone is clear for about 1 s after the pause. The stopped leaf's link probably survives, and its acknowledgement counts as a proof. That case has no test.
+
 ## Model review
 
 **The proof for a device's own clock holds.** A round trip before each answer would only move the pause to after that round trip. The other open cases are not proved.
@@ -53,4 +60,4 @@ The reviewing model did not write the argument, and ran nothing for it.
 
 ## Status
 
-Fixed for a pause of over about 5 s, where a voter has a leaf and a device of the site runs. Proved for a device's own clock. Fixes left to try: pinging through a relay that is no voter, and a smaller margin for the gap than for adding time.
+Fixed for a pause of over about 5 s, where a voter has a leaf, a device of the site runs, and none stops with the voters. Proved for a device's own clock. Fixes left to try: declaring the gap when any one device is ahead, pinging through a relay that is no voter, and a smaller margin for the gap than for adding time.

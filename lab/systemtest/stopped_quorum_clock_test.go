@@ -210,3 +210,18 @@ func TestSiteWithoutRunningDeviceNoticesThatTheClocksOfAllVotersHaveStopped(t *t
 	}
 	knownbug.ExpectFailure(t, "K13", symptom)
 }
+
+func TestRunningDeviceRevealsAPauseOfAllVotersAndAnotherDevice(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3, robot: 3}"}})
+	id, _ := f.clearByImmobilization(30 * time.Second)
+	resume := f.injectFault(scenario.ActionStopClock, append(f.listNodes("s00-gateway"), robot2)...)
+	f.Run(time.Minute)
+	resume()
+	f.Run(5 * time.Second)
+	var symptom error
+	if f.getClearance(id).Clear {
+		symptom = errors.New("the zone is clear 35 s after the end of the immobilization")
+	}
+	knownbug.ExpectFailure(t, "K13", symptom)
+}
