@@ -335,3 +335,20 @@ The commits alternated on a virtual machine with 32 AMD EPYC cores, with seed 2 
 | `site-zones.yaml`, clearance p50, ms | 68.3, 66.0, 65.6 | 1,367; 1,331; 1,350 |
 | p99, ms | 3,072; 3,071; 3,073 | 3,089; 3,089; 3,087 |
 | Gateways' CPU, s | 204, 194, 205 | 233, 239, 226 |
+
+## 8248d052 against the second release
+
+The method and the kind of machine were the same. No run had a violation, and each met its `expect` block.
+
+| | `0865a17` | `8248d052` |
+|---|---|---|
+| `site.yaml`, closure p50, ms | 57.3, 55.3, 55.4 | 56.5, 56.3, 55.0 |
+| p99, ms | 101.6, 82.4, 86.3 | 112.7, 84.0, 83.0 |
+| Deliveries per CPU-second | 1,677; 1,912; 1,933 | 1,743; 1,734; 1,851 |
+| Gateways' CPU, s | 172, 152, 151 | 173, 174, 164 |
+| Steal, % | 0.1, 0, 0.1 | 1.0, 0.1, 0 |
+| `site-zones.yaml`, clearance p50, ms | 71.1, 68.5, 67.1 | 1,330; 1,340; 1,320 |
+| p99, ms | 3,073; 3,072; 3,072 | 3,088; 3,087; 3,088 |
+| Deliveries per CPU-second | 826, 891, 905 | 848, 847, 851 |
+| Gateways' CPU, s | 213, 199, 197 | 223, 224, 221 |
+| Steal, % | 0.7, 0.1, 0.1 | 0.1, 0.2, 1.1 |
