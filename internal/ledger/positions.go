@@ -25,6 +25,8 @@ type positionReport struct {
 	// ContestedAt, unless zero, is the latest arrival of a request that may be newer, of another source or before a cold start.
 	// No renewal applies until Source names the member after that time.
 	ContestedAt upperTime `cbor:"6,keyasint,omitempty"`
+	// IsSequenced means that the member was last named by a current report with a new source_sequence, and renewed only by such reports.
+	IsSequenced bool `cbor:"7,keyasint,omitempty"`
 }
 
 type incomingReport struct {
@@ -57,7 +59,9 @@ func (s *siteTable) mergeReport(stored *positionReport, incoming incomingReport)
 	issuedAt := max(stored.IssuedAt, incoming.IssuedAt)
 	lastArrival, namedAt := stored.IssuedAt+stored.ArrivalDelay, stored.NamedAt
 	isLastToName := !incoming.mayPrecede(incoming.Source == stored.Source && stored.ContestedAt == 0, stored.IssuedAt, namedAt)
-	isCurrent = !incoming.lacksAsOf && !incoming.precedes(stored) && (incoming.isRenewal || isLastToName)
+	// A gateway that was paused dates a report too early. The sequence still orders it after all that stored rests on.
+	continuesSequence := stored.IsSequenced && incoming.isSequenced && incoming.Source == stored.Source
+	isCurrent = !incoming.lacksAsOf && (continuesSequence && !incoming.isRenewal || !incoming.precedes(stored) && (incoming.isRenewal || isLastToName))
 	switch {
 	case isCurrent:
 		*stored = incoming.positionReport
@@ -76,8 +80,9 @@ func (s *siteTable) mergeReport(stored *positionReport, incoming incomingReport)
 	}
 	if s.hasRevisedRules() {
 		stored.IssuedAt, stored.ArrivalDelay, stored.NamedAt = issuedAt, max(lastArrival, incoming.getLatestArrival())-issuedAt, namedAt
+		stored.IsSequenced = continuesSequence
 		if !incoming.isRenewal {
-			stored.NamedAt = max(namedAt, incoming.getLatestArrival())
+			stored.NamedAt, stored.IsSequenced = max(namedAt, incoming.getLatestArrival()), isCurrent && incoming.isSequenced
 		}
 	}
 	return isCurrent
