@@ -423,6 +423,3 @@ The same model read these, and ran nothing for them.
 | `TestFailureOfTheOnlyLeafOfTheLeaderAddsAtMostTwoSecondsToAClearance` | A regular test with the same assertion |
 | A copy of the tester's script for [ZONES-8](bug-zones-8-lost-declaration.md) waits for any state of the recovered ledger, since the socket has no current one during a recovery | Accepted: a state that is not current permits no motion. It still fails if a current one lacks the zone, and now also if the state after the new declaration does. |
 | The first case of `TestClosureOfAForkClosesTheZonesWithAnOffsetBetweenVoters` is an expected failure, since [that half of the fix is reverted](bug-clocks-1-fork-end-with-offset.md) | Not yet reviewed |
-
-- The promise check's unwritable disk now also fails every sync. Since [batch18-2's fix](bug-batch18-2-crash-on-full-disk.md), a node that cannot write proves its last batch by a sync, so the unchanged rule reported 16 true clearances. With failing syncs it reports none.
-- `TestHigherSourceSequenceOrdersAReportWithAnEarlierTime` is no longer an expected failure, and has four cases in which the position must still lapse.

@@ -25,8 +25,6 @@ type positionReport struct {
 	// ContestedAt, unless zero, is the latest arrival of a request that may be newer, of another source or before a cold start.
 	// No renewal applies until Source names the member after that time.
 	ContestedAt upperTime `cbor:"6,keyasint,omitempty"`
-	// IsSequenced means that the member was last named by a current report with a new source_sequence, and renewed only by such reports.
-	IsSequenced bool `cbor:"7,keyasint,omitempty"`
 }
 
 type incomingReport struct {
@@ -59,9 +57,7 @@ func (s *siteTable) mergeReport(stored *positionReport, incoming incomingReport)
 	issuedAt := max(stored.IssuedAt, incoming.IssuedAt)
 	lastArrival, namedAt := stored.IssuedAt+stored.ArrivalDelay, stored.NamedAt
 	isLastToName := !incoming.mayPrecede(incoming.Source == stored.Source && stored.ContestedAt == 0, stored.IssuedAt, namedAt)
-	// A gateway that was paused dates a report too early. The sequence still orders it after all that stored rests on.
-	continuesSequence := stored.IsSequenced && incoming.isSequenced && incoming.Source == stored.Source
-	isCurrent = !incoming.lacksAsOf && (continuesSequence && !incoming.isRenewal || !incoming.precedes(stored) && (incoming.isRenewal || isLastToName))
+	isCurrent = !incoming.lacksAsOf && !incoming.precedes(stored) && (incoming.isRenewal || isLastToName)
 	switch {
 	case isCurrent:
 		*stored = incoming.positionReport
@@ -80,9 +76,8 @@ func (s *siteTable) mergeReport(stored *positionReport, incoming incomingReport)
 	}
 	if s.hasRevisedRules() {
 		stored.IssuedAt, stored.ArrivalDelay, stored.NamedAt = issuedAt, max(lastArrival, incoming.getLatestArrival())-issuedAt, namedAt
-		stored.IsSequenced = continuesSequence
 		if !incoming.isRenewal {
-			stored.NamedAt, stored.IsSequenced = max(namedAt, incoming.getLatestArrival()), isCurrent && incoming.isSequenced
+			stored.NamedAt = max(namedAt, incoming.getLatestArrival())
 		}
 	}
 	return isCurrent
