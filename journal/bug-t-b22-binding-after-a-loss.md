@@ -7,6 +7,8 @@ A model tester of the fixes to the [machine binding](bug-k2-copied-key.md) found
 - **Cause:** a regression of `badee431`. The delay of a first binding held back only starts with an ID. A copy without one asked later, registered first, and became the original.
 - **Fix:** while the leader has delayed a member's start with an ID in the last 5 s, it also delays those without one, until the key is bound. No committed entry changes.
 - **Cost:** a robot that is downgraded during that delay registers up to 5.5 s later.
+- **Regression (t-final-2):** a model tester of this fix let a copy with an ID ask first after an ordinary cold start. The robot, which had none, waited behind it and lost its key.
+  A start from the address of the last known one no longer waits. Test: `TestKnownRobotWithoutAnIDDoesNotWaitForADelayedCopy`. Both testers' scripts pass.
 - **Test:** `TestStartWithoutAnIDDoesNotOvertakeADelayedBinding` failed without the fix.
 
 ## t-b22-1: the copy kept the binding after the duplicate had ended
@@ -32,9 +34,13 @@ A model tester of the fixes to the [machine binding](bug-k2-copied-key.md) found
 ## Status
 
 t-b22-4 is open, and the other three cases are fixed. A copy that asks first while the robot is off or silent after the loss still takes the key, until a duplicate ends for the robot or an operator runs `members confirm`.
-`TestRobotThatWasSilentAfterALossIsTheOriginal` is an expected failure. These remain by reading, and were not run:
+`TestRobotThatWasSilentAfterALossIsTheOriginal` is an expected failure.
 
-- A change of leader during the delay forgets which start asked first.
+A model tester showed two more cases, against which no fix was tried. Of two machines with IDs, the first to repeat its request after the delay wins (t-final-1, 4 of 7 runs);
+`TestDelayedBindingGoesToTheMachineThatAskedFirst` is its expected failure. A change of leader during the delay lets a copy without an ID overtake the robot again (t-final-3, 3 of 6 runs, no test).
+
+These remain by reading, and were not run:
+
 - The copy keeps the binding if the ledger adopts the robot's start without a duplicate, or the robot has no ID.
 - A ledger that gets no settings within 3 s, such as one with a missing voter, skips no incarnations.
 - `withdrawGuaranteeOfCopy` and `precedesBinding` still compare incarnations of different histories.

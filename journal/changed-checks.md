@@ -422,4 +422,15 @@ The same model read these, and ran nothing for them.
 | `TestOneDeviceRevealsThatTheClocksOfAllVotersHaveStopped` has a second robot | As strict. It had killed its only robot, and that case remains as the expected failure `TestSiteWithoutRunningDeviceNoticesThatTheClocksOfAllVotersHaveStopped`. |
 | `TestFailureOfTheOnlyLeafOfTheLeaderAddsAtMostTwoSecondsToAClearance` | A regular test with the same assertion |
 | A copy of the tester's script for [ZONES-8](bug-zones-8-lost-declaration.md) waits for any state of the recovered ledger, since the socket has no current one during a recovery | Accepted: a state that is not current permits no motion. It still fails if a current one lacks the zone, and now also if the state after the new declaration does. |
-| The first case of `TestClosureOfAForkClosesTheZonesWithAnOffsetBetweenVoters` is an expected failure, since [that half of the fix is reverted](bug-clocks-1-fork-end-with-offset.md) | Not yet reviewed |
+| The first case of `TestClosureOfAForkClosesTheZonesWithAnOffsetBetweenVoters` is an expected failure, since [that half of the fix is reverted](bug-clocks-1-fork-end-with-offset.md) | See below |
+
+### The last changes
+
+A further model that wrote neither of these read both.
+
+| Check | Verdict |
+|---|---|
+| The fork test above | Weaker, as every expected failure is. Its scenario and condition are unchanged. |
+| The promise check's unwritable disk also fails every sync. Since [batch18-2's fix](bug-batch18-2-crash-on-full-disk.md), a node that cannot write proves its last batch by a sync, so the rule had reported 16 true clearances. | Accepted, with the rule unchanged. It no longer catches a node that trusts a second `fsync`, and never reaches the uncached read. `TestMessageOfAFailedSyncIsNotConfirmedAfterACrashOnAFullDisk` catches that, in memory only. |
+
+Not reviewed: `TestStoredSnapshotKeepsSettingsSourcesAndDuplicates` ignores the new field `LacksSequence`, which its snapshot predates.

@@ -33,6 +33,33 @@ func TestStartWithoutAnIDDoesNotOvertakeADelayedBinding(t *testing.T) {
 	}
 }
 
+func TestKnownRobotWithoutAnIDDoesNotWaitForADelayedCopy(t *testing.T) {
+	c := newTestCluster(t, Limits{})
+	c.expectRegistration(identity.NoMachineID, firstAddress, true)
+	c.restartAll(time.Second)
+	c.waitForLeader()
+	c.expectRegistration(20, secondAddress, false)
+	c.expectRegistration(identity.NoMachineID, firstAddress, true)
+}
+
+func TestDelayedBindingGoesToTheMachineThatAskedFirst(t *testing.T) {
+	c := newTestCluster(t, Limits{})
+	c.restartAll(time.Second)
+	leader := c.waitForLeader().replica
+	c.expectRegistration(10, firstAddress, false)
+	c.expectRegistration(20, secondAddress, false)
+	c.runFor(witnessTimeout + time.Second)
+	c.callLeader(&Request{Operation: &Register{
+		Member: robot0, Nonce: 1 << 20, Expected: leader.state.members.states[robot0].Incarnation,
+		Address: netip.MustParseAddrPort(secondAddress), Capabilities: identity.Capabilities{MachineID: 20},
+	}})
+	var symptom error
+	if leader.state.members.states[robot0].Machine.ID == 20 {
+		symptom = errors.New("the copy, which repeats its request first, binds the key")
+	}
+	knownbug.ExpectFailure(t, "t-b22-1", symptom)
+}
+
 // newFixtureWithBoundCopy returns an empty ledger in which machine 20 has registered robot0 as incarnation.
 func newFixtureWithBoundCopy(t *testing.T, incarnation receipt.Incarnation) *fixture {
 	f := newFixture(t)

@@ -77,12 +77,17 @@ func (s *memberRegistry) isOtherMachine(request *Register) bool {
 	if id == 0 || !s.isLiveRobot(request.Member) {
 		return false
 	}
-	member, address := &s.members.states[request.Member], cmp.Or(request.Address, request.RelayAddress)
+	member := &s.members.states[request.Member]
 	if id == identity.NoMachineID {
 		isConfirmed := member.Machine.ID == id && member.Machine.FirstIncarnation == 0
-		return member.Machine.ID != 0 && !isConfirmed && address.Addr() != cmp.Or(member.ReportedAddress, member.Address).Addr()
+		return member.Machine.ID != 0 && !isConfirmed && !member.hasPreviousAddress(request)
 	}
 	return member.Machine.ID != 0 && member.Machine.ID != id
+}
+
+// hasPreviousAddress reports whether request comes from the IP address of the member's last start.
+func (m *memberState) hasPreviousAddress(request *Register) bool {
+	return cmp.Or(request.Address, request.RelayAddress).Addr() == cmp.Or(m.ReportedAddress, m.Address).Addr()
 }
 
 func (s *memberRegistry) newOtherMachineError(request *Register) *Error {
@@ -104,7 +109,8 @@ func (s *state) recordRefusedMachine(request *Register) {
 
 // checkFirstBinding delays a registration that would bind a key until the relays have had the time to report
 // the machine that held it in a lost history. A relay has the device repeat it after StartReportInterval.
-// A later registration without an ID waits for the delayed one, since it would otherwise become the original.
+// A later registration without an ID waits for the delayed one, since it would otherwise become the original,
+// unless it has the address of the last start that the ledger knows.
 func (s submission) checkFirstBinding(request *Register) *Error {
 	id := request.Capabilities.MachineID
 	if id == 0 || !s.state.isLiveRobot(request.Member) || s.state.members.states[request.Member].Machine.ID != 0 {
@@ -115,7 +121,8 @@ func (s submission) checkFirstBinding(request *Register) *Error {
 	case id != identity.NoMachineID && s.isResumptionRecent(s.now):
 		run.bindingDelayedAt = s.now
 		s.leadership.sightings[request.Member] = run
-	case id != identity.NoMachineID || run.bindingDelayedAt == 0 || s.now.Sub(run.bindingDelayedAt) >= duplicateTimeout:
+	case id != identity.NoMachineID || run.bindingDelayedAt == 0 || s.now.Sub(run.bindingDelayedAt) >= duplicateTimeout,
+		s.state.members.states[request.Member].hasPreviousAddress(request):
 		return nil
 	}
 	return errorf(Conflict, MachineIDParameter, "the ledger of site %s binds no key within %s after it has resumed", s.config.Site, witnessTimeout)

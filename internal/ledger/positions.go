@@ -25,6 +25,8 @@ type positionReport struct {
 	// ContestedAt, unless zero, is the latest arrival of a request that may be newer, of another source or before a cold start.
 	// No renewal applies until Source names the member after that time.
 	ContestedAt upperTime `cbor:"6,keyasint,omitempty"`
+	// LacksSequence means that a report without a source_sequence has named the member since the last current one that had it.
+	LacksSequence bool `cbor:"7,keyasint,omitempty"`
 }
 
 type incomingReport struct {
@@ -56,6 +58,9 @@ func (r *incomingReport) mayPrecede(isSameSource bool, issuedAt, arrivedAt upper
 func (s *siteTable) mergeReport(stored *positionReport, incoming incomingReport) (isCurrent bool) {
 	issuedAt := max(stored.IssuedAt, incoming.IssuedAt)
 	lastArrival, namedAt := stored.IssuedAt+stored.ArrivalDelay, stored.NamedAt
+	// A sequence orders a report only after other reports with a sequence.
+	lacksSequence := stored.LacksSequence
+	incoming.isSequenced = incoming.isSequenced && !lacksSequence
 	isLastToName := !incoming.mayPrecede(incoming.Source == stored.Source && stored.ContestedAt == 0, stored.IssuedAt, namedAt)
 	isCurrent = !incoming.lacksAsOf && !incoming.precedes(stored) && (incoming.isRenewal || isLastToName)
 	switch {
@@ -76,8 +81,10 @@ func (s *siteTable) mergeReport(stored *positionReport, incoming incomingReport)
 	}
 	if s.hasRevisedRules() {
 		stored.IssuedAt, stored.ArrivalDelay, stored.NamedAt = issuedAt, max(lastArrival, incoming.getLatestArrival())-issuedAt, namedAt
+		stored.LacksSequence = lacksSequence
 		if !incoming.isRenewal {
 			stored.NamedAt = max(namedAt, incoming.getLatestArrival())
+			stored.LacksSequence = incoming.LacksSequence || lacksSequence && !isCurrent
 		}
 	}
 	return isCurrent
@@ -135,6 +142,7 @@ func (s *state) setPositions(request *Request, batch *SetPositions) *Error {
 	report.ArrivalDelay = s.convertTime(cmp.Or(request.ArrivedAt, request.IssuedAt)) - issuedAt
 	incoming := incomingReport{positionReport: report, arrivalSpan: upperTime(request.ArrivalSpan), lacksAsOf: s.lacksRequiredAsOf(request, batch)}
 	incoming.isSequenced = batch.SourceSequence != nil && *batch.SourceSequence > source.Sequence
+	incoming.LacksSequence = batch.SourceSequence == nil && s.hasRevisedRules()
 	updated := source.withBatch(batch, s.Stamp.Upper)
 	if batch.TTL != nil && s.hasRevisedRules() {
 		updated.TTL, updated.TTLStatedAt = source.mergeTTL(*batch.TTL, &incoming), max(source.TTLStatedAt, incoming.getLatestArrival())

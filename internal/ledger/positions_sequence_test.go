@@ -26,3 +26,18 @@ func TestHigherSourceSequenceOrdersAReportWithAnEarlierTime(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "t-history-5", symptom)
 }
+
+func TestSourceSequenceOrdersNoReportAfterOneWithoutIt(t *testing.T) {
+	for _, firstSequence := range []*uint64{nil, new(uint64(1))} {
+		f, _ := newUpgradedFixture(t)
+		asOf := f.readTime()
+		f.elapsed += time.Second
+		for index, sequence := range []*uint64{firstSequence, new(uint64(2))} {
+			report := newReport("feed", map[string][]string{"s00-robot-1": {[]string{"z1", "z0"}[index]}})
+			report.Operation.(*SetPositions).SourceSequence, report.IssuedAt, report.ArrivedAt = sequence, asOf, f.readTime()
+			f.mustSubmit(report)
+			f.restoreFromSnapshot()
+		}
+		expectEqual(t, "is contradicted", firstSequence == nil, f.members.states[robot1].IsPositionContradicted)
+	}
+}

@@ -111,6 +111,7 @@ func TestStoredSnapshotKeepsSettingsSourcesAndDuplicates(t *testing.T) {
 	for _, robot := range allRobots {
 		member := &expected.members.states[robot]
 		member.ActiveAt, member.MinCallTime, member.ChangedAt, member.Report.NamedAt, member.HasUnrevisedStart = 0, 0, 0, 0, false // The snapshot predates these fields.
+		member.Report.LacksSequence = false
 		expectEqual(t, fmt.Sprint("member ", robot), expected.members.states[robot], restored.members.states[robot])
 	}
 }
