@@ -8,7 +8,7 @@ A model tester of the fixes to the [machine binding](bug-k2-copied-key.md) found
 - **Fix:** while the leader has delayed a member's start with an ID in the last 5 s, it also delays those without one, until the key is bound. No committed entry changes.
 - **Cost:** a robot that is downgraded during that delay registers up to 5.5 s later.
 - **Regression (t-final-2):** a model tester of this fix let a copy with an ID ask first after an ordinary cold start. The robot, which had none, waited behind it and lost its key.
-  A start from the address of the last known one no longer waits. Test: `TestKnownRobotWithoutAnIDDoesNotWaitForADelayedCopy`. Both testers' scripts pass.
+  A start from the address of the last known one no longer waits. Test: `TestKnownRobotWithoutAnIDDoesNotWaitForADelayedCopy`. The tester's script passes.
 - **Test:** `TestStartWithoutAnIDDoesNotOvertakeADelayedBinding` failed without the fix.
 
 ## t-b22-1: the copy kept the binding after the duplicate had ended
@@ -33,11 +33,12 @@ A model tester of the fixes to the [machine binding](bug-k2-copied-key.md) found
 
 ## Status
 
-t-b22-4 is open, and the other three cases are fixed. A copy that asks first while the robot is off or silent after the loss still takes the key, until a duplicate ends for the robot or an operator runs `members confirm`.
+t-b22-3 is fixed, t-b22-1 and t-b22-2 are partly fixed, and t-b22-4 is open. A copy that asks first while the robot is off or silent after the loss still takes the key, until a duplicate ends for the robot or an operator runs `members confirm`.
 `TestRobotThatWasSilentAfterALossIsTheOriginal` is an expected failure.
 
 A model tester showed two more cases, against which no fix was tried. Of two machines with IDs, the first to repeat its request after the delay wins (t-final-1, 4 of 7 runs);
-`TestDelayedBindingGoesToTheMachineThatAskedFirst` is its expected failure. A change of leader during the delay lets a copy without an ID overtake the robot again (t-final-3, 3 of 6 runs, no test).
+`TestDelayedBindingGoesToTheMachineThatAskedFirst` is its expected failure. A copy without an ID still overtakes the robot in 4 of 12 runs of t-b22-2's case (t-final-3, no test), with or without a change of leader.
+Probably both requests wait for the first leader, which sees them in any order. Without the delay, the first that it sees would win too, so the delay was kept.
 
 These remain by reading, and were not run:
 

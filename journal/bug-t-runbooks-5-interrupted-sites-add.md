@@ -6,3 +6,5 @@
 - **Fix:** the roster is first written as `unsent.SITE.bin`, and renamed before the request. A repetition that finds that file deletes the credentials that have its keys or are empty.
 - **Regression (t-b21-2):** a model tester of the fix repeated the command while the first one still wrote. Each deleted the other's keys, and the site was added without any. The command now holds the fleet directory's lock.
 - **Test:** `TestSiteAdditionThatIsKilledBeforeItsRequestIsRepeatable`. The tester's script passes.
+
+The command reads the rosters before it takes the lock. A model tester saw two overlapping additions leave each new site out of the other's rosters file, with no wrong answer.
