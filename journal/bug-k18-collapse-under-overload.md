@@ -97,3 +97,5 @@ The cost is that a refused sender gets a 429 for all its `safety` publishes, als
 - `soak.yaml` was stopped twice, after 16 and 19 minutes, with an election every few seconds. The second run was stable for 3 minutes, until the host took about 40% of the CPU time. Whether a site recovers from that state once it has its CPU again is not known.
 - `BenchmarkHistory` ran for 150 minutes at `a55c36e`, with its data in memory. The term did not change and the voters used about 475 MiB, but 75,692 requests failed, the first with a 429.
   The rate of accepted messages first fell in the minute in which the host began to take the CPU.
+- A second run, at `6ac1ff5` on 8 cores of a busy machine, also failed: 65,549 requests, the first with a 429. The host withheld about 20 to 40% of the CPU in its first 45 minutes, when the accepted rate was below the offered one.
+  For its last 50 minutes it retained a steady 648,000 messages. The term did not change, and the voters used at most 476 MiB, or 507 MiB after a wipe.
