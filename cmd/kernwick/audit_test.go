@@ -106,8 +106,15 @@ func TestAuditExportChecksScopesAndParameters(t *testing.T) {
 	read := []token.Action{token.Read}
 	o.runCommand("audit export"+formatFlag(token.Claims{Actions: []token.Action{token.Publish}}), cli.ExitCodeError, "[read]")
 	otherSite := formatFlag(token.Claims{Actions: read, Sites: []string{"s01"}})
-	if output := o.runCommand("audit export"+otherSite, 0, `"site":"s01"`); strings.Contains(output, "s00") {
-		t.Error("a token of s01 exported events of s00")
+	for line := range strings.Lines(o.runCommand("audit export"+otherSite, 0, `"site":"s01"`)) {
+		var event client.AuditEvent
+		if err := json.Unmarshal([]byte(line), &event); err != nil {
+			t.Fatal(err)
+		}
+		// The position encodes a time with digits and letters, and can contain "s00".
+		if event.Site != "s01" || strings.Contains(strings.Replace(line, `"position":"`+event.Position+`"`, "", 1), "s00") {
+			t.Errorf("a token of s01 exported %s, expected only events of s01 that do not name s00", line)
+		}
 	}
 	o.runCommand("audit explain "+id+otherSite, cli.ExitCodeError, "outside the sites")
 	oneSender := formatFlag(token.Claims{Actions: read, Senders: []message.Sender{"s00/closures"}})
