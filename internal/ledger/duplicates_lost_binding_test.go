@@ -60,6 +60,74 @@ func TestDelayedBindingGoesToTheMachineThatAskedFirst(t *testing.T) {
 	knownbug.ExpectFailure(t, "t-b22-1", symptom)
 }
 
+// tryRegistration returns the incarnation that the leader assigns to robot0, or 0 if it refuses the machine.
+func (c *testCluster) tryRegistration(machineID uint64, address string) receipt.Incarnation {
+	c.t.Helper()
+	response := c.callLeader(&Request{Operation: &Register{
+		Member: robot0, Nonce: c.random.Uint64(), Expected: c.waitForLeader().replica.state.members.states[robot0].Incarnation,
+		Address: netip.MustParseAddrPort(address), Capabilities: identity.Capabilities{MachineID: machineID},
+	}}).getLast()
+	if response.Err != nil && response.Err.Parameter == MachineIDParameter {
+		return 0
+	}
+	expectEqual(c.t, "the registration is accepted", true, response.Registered != nil && response.Registered.Accepted)
+	return response.Registered.Incarnation
+}
+
+// reportStarts reports sightings of starts for duration, as a relay does.
+func (c *testCluster) reportStarts(duration time.Duration, starts ...receipt.Start) {
+	c.t.Helper()
+	period := SightingPeriod{Starts: starts}
+	for range duration / StartReportInterval {
+		if since := c.mustCall(&Request{Operation: &FeedWitness{Starts: &StartReport{Periods: []SightingPeriod{period}}}}).Time; since != (Time{}) {
+			period.Since = since
+		}
+		c.runFor(StartReportInterval)
+	}
+}
+
+// checkCopyWithoutAnID lets a copy without an ID ask for the robot's key after all voters have lost their disks, once prepare has run.
+// The robot then registers, runs beside the copy, and is paused. It returns an error if the copy then counts as the only machine.
+func checkCopyWithoutAnID(t *testing.T, prepare func(*testCluster)) error {
+	c := newTestCluster(t, Limits{})
+	c.restartFromDisks(createEmptyDisk)
+	prepare(c)
+	copyStart := receipt.Start{Member: robot0, Incarnation: c.tryRegistration(identity.NoMachineID, secondAddress), Address: netip.MustParseAddrPort(secondAddress)}
+	c.expectRegistration(10, firstAddress, false)
+	c.runFor(witnessTimeout)
+	robotStart := receipt.Start{Member: robot0, Incarnation: c.tryRegistration(10, firstAddress), Address: netip.MustParseAddrPort(firstAddress)}
+	expectEqual(t, "the robot is registered", true, robotStart.Incarnation != 0)
+	if copyStart.Incarnation == 0 {
+		c.expectRegistration(identity.NoMachineID, secondAddress, false)
+		return nil
+	}
+	c.reportStarts(2*duplicateTimeout, robotStart, copyStart)
+	expectEqual(t, "duplicate count while both machines run", 1, len(c.getHealth().Duplicates))
+	c.reportStarts(2*duplicateTimeout, copyStart)
+	if len(c.getHealth().Duplicates) == 0 && c.waitForLeader().replica.state.members.states[robot0].Incarnation == copyStart.Incarnation {
+		return errors.New("the duplicate ends for the copy while the robot is paused")
+	}
+	return nil
+}
+
+func TestCopyWithoutAnIDThatStartsWithTheRobotIsNotTheOriginal(t *testing.T) {
+	requestBinding := func(c *testCluster) { c.expectRegistration(10, firstAddress, false) }
+	if err := checkCopyWithoutAnID(t, requestBinding); err != nil {
+		t.Fatalf("although one leader gets the robot's request first: %v", err)
+	}
+	t.Run("the leader gets the copy's request first", func(t *testing.T) {
+		knownbug.ExpectFailure(t, "t-b22-1", checkCopyWithoutAnID(t, func(*testCluster) {}))
+	})
+	t.Run("the leader changes after the robot's request", func(t *testing.T) {
+		knownbug.ExpectFailure(t, "t-b22-1", checkCopyWithoutAnID(t, func(c *testCluster) {
+			requestBinding(c)
+			leader := c.waitForLeader()
+			leader.cutPower()
+			leader.startReplica()
+		}))
+	})
+}
+
 // newFixtureWithBoundCopy returns an empty ledger in which machine 20 has registered robot0 as incarnation.
 func newFixtureWithBoundCopy(t *testing.T, incarnation receipt.Incarnation) *fixture {
 	f := newFixture(t)

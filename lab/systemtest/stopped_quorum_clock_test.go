@@ -225,3 +225,33 @@ func TestRunningDeviceRevealsAPauseOfAllVotersAndAnotherDevice(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "K13", symptom)
 }
+
+func TestFirstAnswerAfterAPauseOfAllVotersAndOneLeafCountsNoEndedImmobilization(t *testing.T) {
+	t.Parallel()
+	// The robots that run reveal the pause with their next reports.
+	countClearAnswers := func(stoppedLeaves ...string) (clearCount int) {
+		f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3, robot: 8}"}})
+		id, _ := f.clearByImmobilization(10 * time.Second)
+		resume := f.injectFault(scenario.ActionStopClock, append(f.listNodes("s00-gateway"), stoppedLeaves...)...)
+		f.Run(20 * time.Second)
+		resume()
+		for range 30 {
+			if f.getClearance(id).Clear {
+				clearCount++
+			}
+			f.Run(100 * time.Millisecond)
+		}
+		if f.Run(5 * time.Second); f.getClearance(id).Clear {
+			t.Fatal("the zone is clear after the running robots have reported")
+		}
+		return clearCount
+	}
+	if clearCount := countClearAnswers(); clearCount > 0 {
+		t.Fatalf("%d answers are clear although the clocks of all leaves ran", clearCount)
+	}
+	var symptom error
+	if clearCount := countClearAnswers(robot2); clearCount > 0 {
+		symptom = fmt.Errorf("%d answers are clear over 10 s after the end of the immobilization", clearCount)
+	}
+	knownbug.ExpectFailure(t, "K13", symptom)
+}

@@ -2,6 +2,7 @@ package inbox
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"syscall"
 	"testing"
@@ -118,6 +119,42 @@ func TestDeliveredMessageIsReadableAfterACrashOnAFullDisk(t *testing.T) {
 			f = openInbox(t, fs)
 			f.expectEntries("1")
 			f.expectClaims("delivered 1-1")
+		})
+	}
+}
+
+// noDirectIOFS is a file system without direct I/O.
+type noDirectIOFS struct{ *store.MemFS }
+
+func (noDirectIOFS) ReadUncached(string, int) ([]byte, error) { return nil, errors.ErrUnsupported }
+
+func TestDeliveredMessageIsReadableAfterACrashOnAFullDiskThatCannotVerifyIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		syncErr     error
+		hasDirectIO bool
+	}{"no direct I/O": {nil, false}, "failing sync": {syscall.ENOSPC, true}} {
+		t.Run(name, func(t *testing.T) {
+			f := openInbox(t, store.NewMemFS())
+			f.sendSafetyOffer(1)
+			f.expectClaims("delivered 1-1")
+			fs := f.fs.Crash(nil)
+			fs.SetWriteError(syscall.ENOSPC)
+			fs.SetSyncError(test.syncErr)
+			f = openInbox(t, fs, func(config *Config) {
+				if !test.hasDirectIO {
+					config.FS = noDirectIOFS{fs}
+				}
+			})
+			f.RunFor(time.Minute)
+			var symptom error
+			if entries := f.readEntries(); !slices.Equal(entries, []string{"1"}) {
+				symptom = fmt.Errorf("entries = %q, expected the delivered message 1", entries)
+				fs.SetWriteError(nil)
+				fs.SetSyncError(nil)
+				f.RunFor(time.Minute)
+				f.expectEntries("1")
+			}
+			knownbug.ExpectFailure(t, "batch18-2", symptom)
 		})
 	}
 }
