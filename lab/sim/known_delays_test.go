@@ -83,3 +83,36 @@ func TestReturningRobotsAndTwoPausedGatewaysAddAtMostTwoSeconds(t *testing.T) {
 		})
 	}
 }
+
+// Only 1 of 1,000 seeds shows random-2, so the test has all that are known. A change of the protocol can make some of them pass.
+func TestCombinedRandomFaultsAddAtMostTwoSeconds(t *testing.T) {
+	t.Parallel()
+	if testing.Short() {
+		t.Skip("simulates several seeds")
+	}
+	var symptom error
+	for _, seed := range []uint64{9606205, 9601880, 9601059, 9607905, 9603213, 8300469, 8501590, 9603068, 9603181, 9605033, 9605869, 9608694, 8500750, 202} {
+		result, err := ExecuteRandom(t.Context(), seed, Options{}, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if result.Passed {
+			continue
+		}
+		if len(result.ViolationsByRule) != 1 || result.ViolationsByRule[checker.RuleHealthyDelay] == 0 {
+			t.Fatalf("seed %d breaks another promise: %q, %q", seed, result.ViolationDetails, result.Failures)
+		}
+		control, err := executeGenerated(t.Context(), newGenerator(seed), Options{}, nil, func(plan *scenario.Plan, _ *noise, _ [][]int) {
+			plan.Faults, plan.VoterChanges = nil, nil
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if !control.Passed {
+			t.Fatalf("seed %d fails without its faults: %q, %q", seed, control.ViolationDetails, control.Failures)
+		}
+		symptom = fmt.Errorf("seed %d: %s", seed, result.ViolationDetails[0])
+		break
+	}
+	knownbug.ExpectFailure(t, "random-2", symptom)
+}
