@@ -13,3 +13,4 @@
 Fixed. The report also said that the robot is not ready. That is equally so after an orderly stop, and intended: each start needs a new zone state, which a full disk cannot confirm.
 
 The batch still waits for its copy where nothing can prove it durable: if the sync fails too, or without direct I/O, as outside Linux or on ext4 with `data=journal` or software encryption.
+`TestDeliveredMessageIsReadableAfterACrashOnAFullDiskThatCannotVerifyIt` has an expected failure for each of the two. Both also require that the message is readable once the disk works.

@@ -6,7 +6,7 @@
 - **Fix:** the leader of the continuing history also notes on its own clock when it applies a declaration. The loss is declared again if either measure says so.
   With right clocks that time is never before the stamp, so it changes nothing. The state machine is unchanged.
 - **Failed attempt (T-B21-3):** the losing side also noted when it applied each command. A model tester of that change found that a voter which catches up replays entries from before a recovery and takes them for new.
-  If it lost the leader meanwhile, it reported the end of a fork, and `recovery` closed every zone with all clocks right (5 of 12 catch-ups). That half is reverted.
+  If it lost the leader meanwhile, it reported the end of a fork, and `recovery` closed every zone with all clocks right (5 of 12 catch-ups). That half is reverted, and `TestInterruptedCatchUpAfterARecoveryDeclaresNoLoss` fails with it.
 - **Test:** the second case of `TestClosureOfAForkClosesTheZonesWithAnOffsetBetweenVoters` fails without the fix.
 
 ## Status

@@ -51,7 +51,8 @@
 A model tester of the last fix stopped one leaf together with all voters, as on one paused host. `6ac1ff5` has both cases too, and no fix was tried.
 
 - With one other running device, the two samples disagree and neither is a majority, so the pause is never revealed. `TestRunningDeviceRevealsAPauseOfAllVotersAndAnotherDevice` is the expected failure.
-- With more, the zone is clear for about 1 s after the pause. The stopped leaf's link probably survives, and its acknowledgement counts as a proof. That case has no test.
+- With more, the zone is clear for about 1 s after the pause. The stopped leaf's link probably survives, and its acknowledgement counts as a proof. `TestFirstAnswerAfterAPauseOfAllVotersAndOneLeafCountsNoEndedImmobilization` is the expected failure.
+  It shows the bug with each of 8 seeds, and has no clear answer if that leaf's clock runs.
 
 ## Model review
 

@@ -37,8 +37,9 @@ t-b22-3 is fixed, t-b22-1 and t-b22-2 are partly fixed, and t-b22-4 is open. A c
 `TestRobotThatWasSilentAfterALossIsTheOriginal` is an expected failure.
 
 A model tester showed two more cases, against which no fix was tried. Of two machines with IDs, the first to repeat its request after the delay wins (t-final-1, 4 of 7 runs);
-`TestDelayedBindingGoesToTheMachineThatAskedFirst` is its expected failure. A copy without an ID still overtakes the robot in 4 of 12 runs of t-b22-2's case (t-final-3, no test), with or without a change of leader.
+`TestDelayedBindingGoesToTheMachineThatAskedFirst` is its expected failure. A copy without an ID still overtakes the robot in 4 of 12 runs of t-b22-2's case (t-final-3), with or without a change of leader.
 Probably both requests wait for the first leader, which sees them in any order. Without the delay, the first that it sees would win too, so the delay was kept.
+`TestCopyWithoutAnIDThatStartsWithTheRobotIsNotTheOriginal` has an expected failure for that order, and one for a change of leader. The copy is refused if one leader gets the robot's request first.
 
 These remain by reading, and were not run:
 

@@ -14,3 +14,4 @@
 ## Status
 
 Fixed through an upgraded gateway. A voter of the second release still counts as reachable if no voter that answers has applied the switch, and the roster has no edit.
+`TestSurveyWithoutAnUpgradedReplicaReportsTheSecondReleaseAsUnreachable` is the expected failure. That voter is unreachable once the upgraded one answers.
