@@ -433,4 +433,11 @@ A further model that wrote neither of these read both.
 | The fork test above | Weaker, as every expected failure is. Its scenario and condition are unchanged. |
 | The promise check's unwritable disk also fails every sync. Since [batch18-2's fix](bug-batch18-2-crash-on-full-disk.md), a node that cannot write proves its last batch by a sync, so the rule had reported 16 true clearances. | Accepted, with the rule unchanged. It no longer catches a node that trusts a second `fsync`, and never reaches the uncached read. `TestMessageOfAFailedSyncIsNotConfirmedAfterACrashOnAFullDisk` catches that, in memory only. |
 
-Not reviewed: `TestStoredSnapshotKeepsSettingsSourcesAndDuplicates` ignores the new field `LacksSequence`, which its snapshot predates.
+### Changes after `8248d05`
+
+A model that wrote neither change read both, and ran each test against altered product code.
+
+| Check | Verdict |
+|---|---|
+| `TestStoredSnapshotKeepsSettingsSourcesAndDuplicates` expects `LacksSequence` to be false, since its snapshot predates that field | As strict. Only the expected value is reset, the stored snapshot is unchanged, and every field is still compared. It fails if a restore sets the field. |
+| `TestAuditExportChecksScopesAndParameters` no longer searches an event's position for `s00` ([ci-1](bug-ci-1-substring-of-epoch.md)) | As strict: a position has only an epoch and a number. Each line must now also be an event of `s01`. It fails if the token's sites are ignored or a detail names `s00`, and passes with `s00` in every position. |

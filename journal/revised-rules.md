@@ -24,3 +24,16 @@ A second model review read every change to `internal/ledger` since `6ac1ff5`: th
 Each applies only under the revised rules or only in the leader, and it found no divergence. Both releases ignore the `Skipped` facts that relays now forward.
 The random test of snapshots reached little of that state, so `TestReplayAndSnapshotAgreeAfterEveryEntryOfTheRevisedRules` now compares a replay with a voter that loads a snapshot after each entry. It fails if a snapshot loses the withholdings or the aliases of publishes.
 The later proofs of the clocks change no entry's effect, by reading. A gap within one term is a stamp that every release applies alike, and both releases ignore the four new messages between voters.
+
+A third model review read the changes to `internal/ledger` from `8248d05` to `cf77366`, and found no divergence.
+
+| Change | Why voters agree |
+|---|---|
+| `positionReport.LacksSequence` | It is set only under the revised rules, so earlier entries and snapshots are unchanged. Without that condition, `TestSecondReleaseLogReplaysUnchanged` fails. It is a value in the snapshot's header, and in no page. |
+| `isOriginalOfLostBinding` | Both callers of `identifyStart` require the revised rules, and it reads only stored fields of the member. |
+| `bindingDelayedAt`, and the refusal of a registration before the settings | The leader decides both before it proposes an entry. |
+| The end of a fork | It changes only the age that a voter reports to the leader. |
+
+20 further logs of 800 entries, which the code of `0865a17` recorded with other seeds, replayed unchanged. The comparison with `77f2f04` is by reading: no changed code applies an entry of a ledger without settings.
+The random test of snapshots passed although a snapshot lost `LacksSequence`. `TestSnapshotKeepsEveryFieldOfPositionsAndBindings` therefore compares the states in memory, after delayed reports and starts of lost histories.
+It fails if a snapshot loses `LacksSequence` or `Original`.
