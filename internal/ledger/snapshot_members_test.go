@@ -18,7 +18,7 @@ func chooseRandomValue[T any](random *rand.Rand, values ...T) T {
 // drawPositionEntry returns a report or a heartbeat that may be delayed before and after its gateway.
 func drawPositionEntry(random *rand.Rand, model *fixture) *command {
 	drawDelay := func() time.Duration {
-		return chooseRandomValue[time.Duration](random, 0, 0, 100, 400, 2000) * time.Millisecond
+		return time.Duration(chooseRandomValue(random, 0, 0, 100, 400, 2000)) * time.Millisecond
 	}
 	source := chooseRandomValue(random, "feed", "feed", "feed", "other")
 	sequence := model.PositionSources[source].Sequence
@@ -64,7 +64,7 @@ func TestSnapshotKeepsEveryFieldOfPositionsAndBindings(t *testing.T) {
 		replayed, _ := newUpgradedFixture(t)
 		restored, _ := newUpgradedFixture(t)
 		for index := range 50 {
-			replayed.elapsed += chooseRandomValue[time.Duration](random, 0, 100, 500, 4000) * time.Millisecond
+			replayed.elapsed += time.Duration(chooseRandomValue(random, 0, 100, 500, 4000)) * time.Millisecond
 			restored.elapsed = replayed.elapsed
 			entry := chooseRandomValue(random, drawPositionEntry, drawStartEntry)(random, replayed)
 			var effects [2][]any
