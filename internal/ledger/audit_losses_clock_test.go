@@ -24,3 +24,56 @@ func TestLossThatASlowClockDeclaresGivesALaterFilterAGap(t *testing.T) {
 	expectEqual(t, "error", nil, merge.Run())
 	knownbug.ExpectFailure(t, "clocks-2", symptom)
 }
+
+// listLossGaps returns the gaps with which the losses end an export from since on.
+func (c *testCluster) listLossGaps(since audit.Time) (gaps []audit.Gap) {
+	losses := c.mustCall(&Request{Operation: &HealthQuery{IncludeReplacements: true}}).Health.Losses
+	merge := audit.Merge{Head: &audit.Position{}, Filter: audit.Filter{Since: since}, Losses: losses, HandleGap: func(gap audit.Gap) error {
+		gaps = append(gaps, gap)
+		return nil
+	}}
+	expectEqual(c.t, "error of the export", nil, merge.Run())
+	return gaps
+}
+
+func TestCorrectedClockExtendsTheLossToItsResumption(t *testing.T) {
+	// A correct clock puts history_lost after the lost event, so the export needs no gap.
+	for wallOffset, expectedGapCount := range map[time.Duration]int{0: 0, -time.Hour: 1} {
+		t.Run(wallOffset.String(), func(t *testing.T) {
+			c := newTestCluster(t, Limits{})
+			c.runFor(5 * time.Second)
+			survivor := c.waitForLeader()
+			getTime := func() audit.Time { return audit.ConvertTime(survivor.replica.getWallTime().toTime()) }
+			survivor.cutPower()
+			c.runFor(5 * time.Second)
+			c.mustCall(&Request{Operation: newPublish("site=s00")})
+			lostAt := audit.ConvertTime(c.waitForLeader().replica.state.Stamp.Wall.toTime())
+			for _, node := range c.nodes {
+				if node != survivor {
+					node.cutPower()
+				}
+			}
+			survivor.wallOffset = wallOffset
+			survivor.startReplica()
+			c.runFor(5 * time.Second)
+			survivor.submitRequest(&Request{Operation: &Recover{}})
+			c.runFor(5 * time.Second)
+			survivor.wallOffset = 0
+			recoveredAt := getTime()
+			expectGaps := func(stage string) {
+				t.Helper()
+				expectEqual(t, "gaps since the lost publish "+stage, expectedGapCount, len(c.listLossGaps(lostAt)))
+				expectEqual(t, "gaps since the recovery "+stage, 0, len(c.listLossGaps(recoveredAt)))
+			}
+			expectGaps("after the correction")
+			c.mustCall(&Request{Operation: newPublish("site=s00")})
+			for range 2 {
+				survivor.cutPower()
+				c.runFor(time.Minute)
+				survivor.startReplica()
+				c.runFor(5 * time.Second)
+				expectGaps("after a cold start")
+			}
+		})
+	}
+}

@@ -237,6 +237,21 @@ func (s *siteTable) listLosses() []audit.Loss {
 	return s.Losses
 }
 
+// lossEndTolerance is the largest difference between the wall clock and the lower clock that correctLossEnd ignores.
+const lossEndTolerance = time.Second
+
+// correctLossEnd returns losses, in which one of the current epoch lasts at least until the last resumption. wall and lower are
+// simultaneous readings, from which it computes the time of that resumption. The lower clock makes that time late rather than early.
+func (s *stateCore) correctLossEnd(losses []audit.Loss, wall wallTime, lower lowerTime) []audit.Loss {
+	last, resumedAt := len(losses)-1, (wall - wallTime(lower-s.History.ResumedAt)).toTime()
+	if last < 0 || !s.hasEpoch() || losses[last].Epoch != s.Epoch || audit.ConvertTime(resumedAt.Add(-lossEndTolerance)) <= losses[last].Until {
+		return losses
+	}
+	corrected := slices.Clone(losses)
+	corrected[last].CorrectedUntil = audit.ConvertTime(resumedAt)
+	return corrected
+}
+
 // recordLoss accompanies a KindHistoryLost. Only the first one after a resumption adds a period.
 func (s *siteTable) recordLoss() {
 	s.observer.handleFeedChange(s.siteName) // findFeedRoster now describes the own site too.

@@ -54,6 +54,7 @@ func (s *stateCore) applyResumption(resumption consensus.Resumption) {
 	if s.Revision == rulesRevised && !s.NeedsEpoch {
 		s.InterruptedAt = s.Stamp.Wall - wallTime(s.History.QuorumAge)
 		s.History.recordInterruption(s.Epoch, s.InterruptedAt)
+		s.Losses = s.correctLossEnd(s.Losses, s.Stamp.Wall, s.Stamp.Lower)
 	}
 	s.NeedsEpoch = true
 	if s.History.LossEpoch == 0 {

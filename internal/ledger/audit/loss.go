@@ -8,10 +8,14 @@ type Loss struct {
 	Since, Until Time
 	// Epoch is the first epoch after the period.
 	Epoch message.Epoch
+	// CorrectedUntil, unless 0, is the end of the period on a later wall clock. It exceeds Until, whose clock was behind.
+	CorrectedUntil Time `cbor:",omitempty"`
 }
+
+func (l Loss) getEnd() Time { return max(l.Until, l.CorrectedUntil) }
 
 // hidesLoss reports whether f may select events of loss, but not the event that marks it.
 func (f *Filter) hidesLoss(loss Loss) bool {
-	return f.overlapsInterval(min(loss.Since, loss.Until), max(loss.Since, loss.Until)) && f.Message.Epoch < loss.Epoch &&
+	return f.overlapsInterval(min(loss.Since, loss.Until), max(loss.Since, loss.getEnd())) && f.Message.Epoch < loss.Epoch &&
 		!f.matchesEvent(&Event{Kind: KindHistoryLost, Time: loss.Until})
 }

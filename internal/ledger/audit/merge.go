@@ -51,7 +51,7 @@ func (m *Merge) Run() error {
 		if !m.Filter.hidesLoss(loss) {
 			continue
 		}
-		if err := m.HandleGap(Gap{Since: loss.Since, Until: loss.Until, IsLost: true}); err != nil {
+		if err := m.HandleGap(Gap{Since: loss.Since, Until: loss.getEnd(), IsLost: true}); err != nil {
 			return err
 		}
 	}
