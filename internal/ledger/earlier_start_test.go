@@ -1,0 +1,23 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/model/receipt"
+)
+
+func TestReceiptOfAnEarlierStartClearsNoZoneAfterAColdStart(t *testing.T) {
+	c := newTestCluster(t, Limits{})
+	query := c.publishConfirmedClosure()
+	earlier := c.registerStart(1)
+	c.registerStart(earlier)
+	c.restartAll(time.Second)
+	c.runFor(2 * witnessTimeout)
+	c.mustCall(&Request{Operation: &SetPositions{TTL: new(time.Duration(0))}})
+	c.expectClearance(query, "robot-0:restarted")
+	leader := c.waitForLeader()
+	leader.replica.MergeFacts(leader.getTime(), "s00", []receipt.Fact{newFact(query.ID, receipt.Delivered, earlier, robot0)}, true)
+	c.runFor(time.Second)
+	c.expectClearance(query, "robot-0:restarted")
+}
