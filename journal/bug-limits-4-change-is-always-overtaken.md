@@ -7,9 +7,11 @@
   The client's limit of 512 requests always ended at a reading.
 - **Partial fix:** the client ends with the ledger's 412, which says that the member has changed. Nothing has taken effect then.
 - **Rejected:** repeating the call without a reading, or accepting an older one. Either lets a delayed call undo a later change.
+- **Failed attempt:** a call that only sets labels which the member lacks passed the check, which needs no new state. The expected failure passed.
+  But in a unit test, a delayed call then restored a label that later calls had set and deleted. Labels select a message's targets, so the attempt was dropped.
 - **Tests:** `TestChangeThatIsAlwaysOvertakenEndsWithTheLedgersRefusal`. `TestLabelChangeIsNotOvertakenByAChangeOfAnotherLabel` is the expected failure.
 
 ## Status
 
 Open. Stop the other writer, or call a gateway of the member's site, whose reading is more recent.
-Fixes left to try: a time of change for each label, which changes the state and the snapshot, and would not help two writers of one label.
+Fixes left to try: a time of change for each label, also for each deleted one. That changes the state and the snapshot, and would not help two writers of one label.

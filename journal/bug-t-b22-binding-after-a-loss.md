@@ -29,7 +29,10 @@ A model tester of the fixes to the [machine binding](bug-k2-copied-key.md) found
 
 - **Symptom:** a robot starts after a wipe, and a backup with a higher incarnation is then restored. The robot blocks its zone as a duplicate.
 - **Cause:** `isRegistrationLost` recognizes only higher incarnations.
-- **No fix was tried:** the ledger cannot tell this start from an original whose copy registered before the backup. `TestOnlyRobotIsNoDuplicateAfterARestoreWithAHigherIncarnation` is an expected failure.
+- **Failed attempt:** `isRegistrationLost` accepted any other incarnation of a member that has not registered since the resumption. The expected failure passed.
+  But after an ordinary cold start, a delayed receipt of an earlier start then declared a loss and voided every position. By reading, it also made that start the current one.
+  The ledger cannot tell the robot's start from such a one, or from an original whose copy registered before the backup.
+- **Tests:** `TestReceiptOfAnEarlierStartClearsNoZoneAfterAColdStart` fails with that attempt. `TestOnlyRobotIsNoDuplicateAfterARestoreWithAHigherIncarnation` is an expected failure.
 
 ## Status
 

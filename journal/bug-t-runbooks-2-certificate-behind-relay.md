@@ -7,4 +7,5 @@
 
 ## Status
 
-Open, and no fix was tried. Fixes left to try: each relay reports the earliest expiry among its peers to the leader.
+Open, and no fix was built. Each relay would have to report the earliest expiry among its peers to the leader, or serve metrics of its own.
+Either is a new feature, and was left out.
