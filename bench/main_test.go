@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kernwick/kernwick/bench/internal/broker"
+	"github.com/kernwick/kernwick/bench/internal/lab"
 	"github.com/kernwick/kernwick/bench/internal/link"
 	"github.com/kernwick/kernwick/bench/internal/result"
 )
@@ -36,6 +38,13 @@ func executeCommand(t *testing.T, arguments ...string) (string, error) {
 func TestSmokeRun(t *testing.T) {
 	if testing.Short() {
 		t.Skip("builds and runs Kernwick and the brokers")
+	}
+	// The runs have deadlines in real time, so the build cache is filled first: a compiler beside them would take all processors.
+	builder := &comparison{scratchDirectory: t.TempDir()}
+	for _, kind := range []broker.Kind{"", broker.NATS} {
+		if _, err := builder.prepareExecutable(t.Context(), kind); err != nil {
+			t.Fatal(err)
+		}
 	}
 	// The lossless workloads have 5 devices: 40 closures to all and a patch to 3, or 100 notices to all.
 	for _, test := range []struct {
@@ -65,6 +74,9 @@ func TestSmokeRun(t *testing.T) {
 				t.Skip(err)
 			}
 			if err != nil || !strings.HasSuffix(output, "\nviolations=0 errors=0\n") {
+				if labReport, err := lab.LoadReport(filepath.Join(directory, test.workload+"-"+test.layout+"-1.json")); err == nil {
+					t.Log(strings.Join(labReport.ViolationDetails, "\n"))
+				}
 				t.Fatalf("error %v, output:\n%s", err, output)
 			}
 			path := filepath.Join(directory, resultsFileName)
