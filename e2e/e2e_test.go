@@ -309,7 +309,7 @@ func (o *operator) renewSite() {
 		o.waitUntilLogged(name, "adopted a renewed certificate")
 	}
 	o.writeFile("old-expiry", before)
-	o.waitUntilPrinted(curl+o.secureURL+expiryCommand+" | grep -cvxFf old-expiry", "2")
+	o.waitUntilPrinted(`echo "changed: $(`+curl+o.secureURL+expiryCommand+` | grep -cvxFf old-expiry)."`, "changed: 2.")
 	id := o.publishMessage(publishClosure+" --wait 0", exitCodePending)
 	o.startNode(robot1)
 	o.runCommandLine("kernwick clearance "+id+" --zone storage --wait 30s", "clear: none")

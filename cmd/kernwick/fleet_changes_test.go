@@ -46,7 +46,7 @@ func TestSiteTokenRemovesNoVoterOfAnotherSite(t *testing.T) {
 	o := connectOperator(t, apitest.StartFleetFrom(t, borrowingFleetText))
 	o.waitForActiveVoters("s00", 3)
 	text := strings.TrimSpace(o.runCommand("tokens create local --action admin --site s00 --dir "+o.Directory, 0))
-	o.runCommand("members remove s00-gateway-0000 --token "+text, cli.ExitCodeError, "403", "votes in site s01")
+	o.runCommand("members remove s00-gateway-0000 --token "+text, cli.ExitCodeError, "(403 Forbidden)", "votes in site s01")
 	o.runCommand("members remove s00-gateway-0002 --token "+text, 0)
 }
 

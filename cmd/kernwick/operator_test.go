@@ -108,7 +108,7 @@ func TestTokenLifecycle(t *testing.T) {
 	text := strings.TrimSpace(o.runCommand("tokens create door --action publish --site s00 --dir "+o.Directory, 0, "has the ID"))
 	o.runCommand("tokens inspect "+text, 0, "door", "publish")
 	o.runCommand(publishClosureCommand+" --token "+text, 0)
-	o.runCommand("members list --token "+text, cli.ExitCodeError, "403")
+	o.runCommand("members list --token "+text, cli.ExitCodeError, "(403 Forbidden)")
 	o.runCommand("tokens revoke "+text+" --api "+o.URLs[1], 0)
 	o.runCommand(publishClosureCommand+" --token "+text+" --api "+o.URLs[1], cli.ExitCodeError, "is revoked")
 }

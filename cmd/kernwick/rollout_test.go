@@ -54,12 +54,12 @@ func TestResendNeverFollowsANewerVersionOrReplacesAClosure(t *testing.T) {
 	id := o.publishMessage(publishPatch+" --attribute version=2", exitCodeFailed).ID
 	apitest.WaitUntil(t, "no target is pending", func() bool { return o.publishMessage("status "+id, exitCodeFailed).Targets.Pending == 0 })
 	o.runCommand(publishPatch+" --resend-of "+id, 0, "delivered to 3 of 3")
-	o.runCommand("messages resend "+id+" -", cli.ExitCodeError, "412", `the latest message on subject "map"`)
+	o.runCommand("messages resend "+id+" -", cli.ExitCodeError, "(412 Precondition Failed)", `the latest message on subject "map"`)
 
 	id = o.publishMessage(publishClosureCommand+" --min-format 2", exitCodeFailed).ID
 	o.runCommand("messages resend "+id+" -", cli.ExitCodeError, "publish it to all again")
 	otherToken := o.runCommand("tokens create maps --action publish --sender s00/maps --dir "+o.Directory, 0)
-	o.runCommand(publishPatch+" --resend-of "+id+" --token "+otherToken, cli.ExitCodeError, "403")
+	o.runCommand(publishPatch+" --resend-of "+id+" --token "+otherToken, cli.ExitCodeError, "(403 Forbidden)")
 }
 
 func (o operator) fetchMetrics(url string) string {

@@ -13,7 +13,7 @@ func TestBareNameOfATransferredRobotIsAmbiguous(t *testing.T) {
 	o.runCommand("members remove "+name, 0)
 	o.runCommand("members enroll "+name+" --site s01 --class robot --dir "+o.Directory+" --output-directory "+t.TempDir(), 0)
 	for _, commandLine := range []string{"move %s --zone z01", "remove %s", "label %s team=red", "immobilize %s --for 1h --reason parked"} {
-		o.runCommand("members "+strings.Replace(commandLine, "%s", name, 1), cli.ExitCodeError, "s00", "s01", "SITE/NAME")
+		o.runCommand("members "+strings.Replace(commandLine, "%s", name, 1), cli.ExitCodeError, "of the sites s00 and s01;", "SITE/NAME")
 	}
 	siteToken := o.runCommand("tokens create feed --action read,position --site s00 --dir "+o.Directory, 0)
 	o.runCommand("members move "+name+" --zone z01 --token "+siteToken, 0, "of site s00")

@@ -23,7 +23,7 @@ func TestZoneCommandsAndTheirExitCodes(t *testing.T) {
 	o.closeZone("s00/z02 --holder door --wait 200ms", exitCodePending, "s00-robot-0002")
 	o.runCommand("zones list", 0, "closed, clear", "closed, NOT clear", "s00-robot-0002 (pending)", "s01/z01", id, "spill")
 	o.runCommand("zones list s00 s09", cli.ExitCodeError, "s00/z01", `"s09"`)
-	o.runCommand("zones release s00/z02 --holder door --closure-id "+id, cli.ExitCodeError, "412")
+	o.runCommand("zones release s00/z02 --holder door --closure-id "+id, cli.ExitCodeError, "(412 Precondition Failed)")
 	o.runCommand("zones release s00/z01 --holder door --closure-id "+id, 0)
 	o.runCommand("zones clearance s00/z01 --json", exitCodePending, `"cause":"open"`)
 	o.runCommand("audit explain s00/z01", 0, "zone_close", "spill", "zone_release", "zone_clear_end", "the zone was clear", "s00-robot-0001")

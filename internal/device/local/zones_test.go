@@ -51,7 +51,7 @@ func TestSocketServesZonesPayloadsAndAcknowledgements(t *testing.T) {
 
 	fleet.ReleaseZone("door", closureID, ledger.ZonePayload{})
 	waitUntil(func() bool { return len(zones.Closed) == 0 })
-	if _, err := client.GetZonePayload(fleet.Context, listed.SHA256); err == nil || !strings.Contains(err.Error(), "404") {
+	if _, err := client.GetZonePayload(fleet.Context, listed.SHA256); err == nil || !strings.Contains(err.Error(), ": 404 Not Found: ") {
 		t.Errorf("the payload of a released closure gave %v", err)
 	}
 }
