@@ -60,6 +60,8 @@ func TestBrokerModeWaitsForASubscriberAndNeverReportsApplied(t *testing.T) {
 	f := startFixture(t, CommitOnBroker)
 	f.config.TopicTemplate = "uagv/v2/acme/{node}/{subject}"
 	released := f.Publish(ledger.Publish{Subject: "instantActions"}, []byte("{}"))
+	// A bridge that has once seen a ready node without entries no longer reports the problem below.
+	f.WaitUntil("the node has the message", func() bool { return f.node.CountUncommitted() == 1 })
 	stop := f.startBridge()
 	observer := f.connectConsumer("kernwick/device/status")
 	observer.waitForStatus("the message waits", func(current *status) bool {
