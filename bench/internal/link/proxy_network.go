@@ -2,6 +2,7 @@ package link
 
 import (
 	"errors"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"time"
@@ -27,8 +28,10 @@ func NewProxyNetwork(spec *scenario.Scenario) Network {
 
 func (*proxyNetwork) Enter(action func() error) error { return action() }
 
+// AllocateAddress draws a loopback IP address, so that no socket of 127.0.0.1 can take the port before the broker binds it.
 func (*proxyNetwork) AllocateAddress() (netip.AddrPort, error) {
-	listener, err := net.ListenTCP("tcp4", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	drawOctet := func() byte { return 1 + rand.N[byte](254) }
+	listener, err := net.ListenTCP("tcp4", &net.TCPAddr{IP: net.IPv4(127, drawOctet(), drawOctet(), drawOctet())})
 	if err != nil {
 		return netip.AddrPort{}, err
 	}
