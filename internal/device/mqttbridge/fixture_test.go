@@ -30,6 +30,8 @@ type fixture struct {
 	config               Config
 	node                 *kernwick.Node
 	stopNode, killBroker func()
+	// stopBridge stops the bridge that was started last.
+	stopBridge func()
 	// bridgeUsername replaces config.Username for the bridge only.
 	bridgeUsername string
 }
@@ -83,7 +85,8 @@ func (f *fixture) startBroker(settings string) {
 func (f *fixture) startBridge() (stop func()) {
 	config := f.config
 	config.Username = cmp.Or(f.bridgeUsername, config.Username)
-	return f.RunInBackground(func(ctx context.Context) error { return Run(ctx, config) })
+	f.stopBridge = f.RunInBackground(func(ctx context.Context) error { return Run(ctx, config) })
+	return f.stopBridge
 }
 
 // consumer is the robot's application.

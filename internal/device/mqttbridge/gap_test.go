@@ -140,9 +140,11 @@ func TestMessageInAPublishedGapIsNotAppliedAfterTheLossOfEveryHistory(t *testing
 	f := startFixture(t, CommitOnAck)
 	f.config.HistoryDirectory = t.TempDir()
 	ids := f.acknowledgeGapsAndWipe()
+	f.stopBridge() // The end of its session writes the history, and would create the directory again.
 	f.killBroker()
 	fleettest.RequireSuccess(t, os.RemoveAll(f.config.HistoryDirectory))
 	f.startBroker("allow_anonymous true")
+	f.startBridge()
 	f.acknowledgeRepeatedMessages(ids...)
 	var symptom error
 	if f.GetPeer(ids[0]).Applied {
