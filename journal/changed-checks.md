@@ -441,3 +441,17 @@ A model that wrote neither change read both, and ran each test against altered p
 |---|---|
 | `TestStoredSnapshotKeepsSettingsSourcesAndDuplicates` expects `LacksSequence` to be false, since its snapshot predates that field | As strict. Only the expected value is reset, the stored snapshot is unchanged, and every field is still compared. It fails if a restore sets the field. |
 | `TestAuditExportChecksScopesAndParameters` no longer searches an event's position for `s00` ([ci-1](bug-ci-1-substring-of-epoch.md)) | As strict: a position has only an epoch and a number. Each line must now also be an event of `s01`. It fails if the token's sites are ignored or a detail names `s00`, and passes with `s00` in every position. |
+
+### Checks that depended on an incidental value
+
+[ci-2](bug-ci-2-incidental-values.md) has the causes, and how each check was made to fail.
+
+| Check | Verdict |
+|---|---|
+| `TestRestartKeepsItsPortAndACopyGetsAnother` draws up to 100 keys, and requires the exact port of one | Not yet reviewed |
+| `TestBrokerModeWaitsForASubscriberAndNeverReportsApplied` starts the bridge once the node has the message | Not yet reviewed |
+| The brokers of the smoke tests of `bench/` listen on a random loopback IP address | Not yet reviewed |
+| `.ci/run` fixes the seed of the property tests, with the same number of cases | Not yet reviewed |
+| `TestSiteTokenRemovesNoVoterOfAnotherSite`, `TestTokenLifecycle`, `TestResendNeverFollowsANewerVersionOrReplacesAClosure`, `TestZoneCommandsAndTheirExitCodes` and `TestSocketServesZonesPayloadsAndAcknowledgements` require a status with its text, in place of its digits | Not yet reviewed |
+| `TestBareNameOfATransferredRobotIsAmbiguous` requires the phrase with both sites | Not yet reviewed |
+| `TestOperateAFleetWithTheInstalledBinary` waits for `changed: 2.`, in place of `2` | Not yet reviewed |
