@@ -112,6 +112,11 @@ func (s *memberRegistry) describeMember(index memberset.Index, now upperTime) Me
 		PositionLapsed: s.findPositionCause(index, now) == CausePositionsStale && slices.Contains(s.getSettings().RobotClasses, enrolled.Class),
 		Duplicate:      current.Duplicate != nil, OffSite: current.IsOffSite, RefusedMachineIDs: current.Machine.RefusedIDs,
 	}
+	if enrolled.Removed && slices.Contains(s.getSettings().RobotClasses, enrolled.Class) {
+		// The first release enrolled a name again without off_site. The earlier robot blocks no zone, and a Remove would hit its successor.
+		latest, found := s.own.index.FindLatest(enrolled.Name)
+		member.OffSite = member.OffSite || found && latest != index
+	}
 	if current.Immobilization.isActive(now) {
 		member.Immobilized = new(current.Immobilization.describeOverride(enrolled.Name))
 	}

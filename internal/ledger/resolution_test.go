@@ -116,6 +116,7 @@ func TestLaterMessagesWaitOnlyInTheUnresolvedSite(t *testing.T) {
 func TestUnresolvedSitePreventsMessageClearance(t *testing.T) {
 	for expected, required := range map[Cause]memberset.Set{"": nil, CauseWrongSite: memberset.Of(robot0)} {
 		f := newMultiSiteFixture(t, 2)
+		f.mustSubmit(newReport("feed", getInitialPositions()))
 		id := f.mustPublish(newPublish("class=robot,zone=z0", func(p *Publish) { p.Priority, p.Subject = message.Safety, "z0" }))
 		f.mergeFacts("s00", newFact(id, receipt.Delivered, 1, allRobots...))
 		clearance, _ := f.readLateClearance(&ClearanceQuery{ID: id, Zone: "z0"}, 0)

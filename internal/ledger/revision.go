@@ -69,6 +69,7 @@ func (s *state) migrateToRevisedRules() {
 	s.markUncheckedGuarantees()
 	s.recordLatestRefusals()
 	s.endUncheckedImmobilizations()
+	s.migratePositions()
 	for index := range s.members.states {
 		s.members.states[index].HasUnrevisedStart = s.members.states[index].Capabilities != nil
 	}

@@ -41,7 +41,7 @@ type positionFeed struct {
 	Deadline upperTime
 	// IsNoneStated means that TTL is zero by request. A snapshot of an earlier release lacks it, so voters can differ.
 	IsNoneStated bool `cbor:",omitempty"`
-	// EvictedSequence is the highest Sequence of a source that has left the table. An unknown source may be that one, so it starts there.
+	// EvictedSequence is the highest Sequence of a source that has left the table, or the last of the first release. An unknown source may be that one, so it starts there.
 	EvictedSequence uint64 `cbor:",omitempty"`
 }
 
@@ -106,7 +106,7 @@ func (s *memberRegistry) setPositionsBeforeUpgrade(batch *SetPositions, caller s
 }
 
 // applyUpgrade gives the ledger its first settings. The source of an earlier position
-// is unknown, so the position lapses at the end of the current ttl unless it is reported again.
+// is unknown, so the position lapses at the end of the current ttl, or in migratePositions, unless it is reported again.
 func (s *state) applyUpgrade(settings roster.Settings) *Error {
 	if s.isUpgraded() {
 		return nil

@@ -18,6 +18,7 @@ func TestLedgerUnderTheFirstReleasesRulesClearsNoZone(t *testing.T) {
 		node.dropsAnnouncements = false
 	}
 	c.runFor(2 * time.Second)
+	c.mustCall(newReport("feed", getInitialPositions()))
 	c.expectClearance(query, "robot-0:pending")
 }
 

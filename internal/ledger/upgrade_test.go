@@ -64,7 +64,7 @@ func TestPositionsFromBeforeTheUpgradeLapse(t *testing.T) {
 	for ttl, statedTTL := range map[time.Duration]*time.Duration{DefaultPositionTTL: nil, time.Second: new(time.Second)} {
 		f, query := newClearFixture(t)
 		f.mustSubmit(&Request{Operation: &SetPositions{TTL: statedTTL}})
-		f.stampAndApply(&command{Upgrade: &roster.Settings{RobotClasses: []string{"robot"}}})
+		f.applyFirstSettings(0) // The revised rules end these positions at once.
 		for range 2 {
 			f.elapsed += ttl - 1
 			f.expectClearance(query, "clear")
