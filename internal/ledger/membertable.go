@@ -49,6 +49,8 @@ type memberState struct {
 	UnprovenUntil upperTime `cbor:"14,keyasint,omitempty"`
 	// IsPositionContradicted means that Zones is from a delayed report that differs from a newer one, or had lapsed when lapsing was switched off.
 	IsPositionContradicted bool `cbor:"15,keyasint,omitempty"`
+	// MayHaveUnrecordedReport means that an earlier release may have applied a report of Zones without keeping its source.
+	MayHaveUnrecordedReport bool `cbor:"90,keyasint,omitempty"`
 	// WithdrawnName is the name that a withdrawn enrollment has erased from the roster. The audit log needs it.
 	WithdrawnName string `cbor:"60,keyasint,omitempty"`
 	// ContradictedAt, unless zero, is the latest arrival of a report that differs from Zones. One that is issued later ends the contradiction.

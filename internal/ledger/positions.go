@@ -199,9 +199,9 @@ func (s *memberRegistry) keepPositionsLapsed() {
 	}
 }
 
-// mayBeReported is false for a position from the fleet file or an enrollment. The first release recorded no source, only the ttl of its feeds.
+// mayBeReported is false for a position that is known to be from the fleet file or an enrollment.
 func (s *memberRegistry) mayBeReported(member *memberState) bool {
-	return member.Report.Source != "" || s.PositionFeed.TTL != 0
+	return member.Report.Source != "" || member.MayHaveUnrecordedReport
 }
 
 // checkRevival refuses to switch lapsing off under the second release's rules, if that would make a lapsed report valid again.
@@ -211,7 +211,7 @@ func (s *memberRegistry) checkRevival(batch *SetPositions, now upperTime) *Error
 	}
 	for index := range s.selectRobots().All() {
 		member, name := &s.members.states[index], s.own.getRoster().Members[index].Name
-		if _, isNamed := batch.Positions[name]; !isNamed && s.findPositionCause(index, now) == CausePositionsStale && (s.mayBeReported(member) || member.MovedAt != 0) {
+		if _, isNamed := batch.Positions[name]; !isNamed && s.findPositionCause(index, now) == CausePositionsStale && (s.mayBeReported(member) || s.mayHaveUnrecordedReport(index)) {
 			return errorf(Conflict, "ttl", "ttl none would make the lapsed position of %s valid; report it again first, or upgrade every voter of site %s", name, s.siteName)
 		}
 	}

@@ -76,6 +76,48 @@ func TestRevisedRulesKeepThePositionsAndSourcesOfTheSecondRelease(t *testing.T) 
 	f.expectClearance(query, allLapsed) // The position of the enrollment is valid.
 }
 
+func TestSwitchingLapsingOffRevivesNoReportFromBeforeAColdStartOfTheSecondRelease(t *testing.T) {
+	for _, isLapsingOff := range []bool{false, true} {
+		f, query := newClearFixture(t)
+		f.applyFirstSettings(0)
+		f.mustSubmit(newReport("feed", getInitialPositions()))
+		if isLapsingOff {
+			f.setPositionTTL(0)
+		}
+		f.lapseDeadlines()
+		if !isLapsingOff {
+			expectError(t, f.checkRevival(&SetPositions{TTL: new(time.Duration(0))}, f.Stamp.Upper), Conflict, "ttl")
+		}
+		f.stampAndApply(&command{Revision: rulesRevised})
+		f.restoreFromSnapshot()
+		if isLapsingOff {
+			f.expectClearance(query, "clear")
+			f.setPositionTTL(time.Second)
+			f.elapsed += time.Second
+		}
+		f.setPositionTTL(0)
+		f.expectClearance(query, allLapsed)
+		f.mustSubmit(newReport("feed", getInitialPositions()))
+		f.expectClearance(query, "clear")
+	}
+}
+
+func TestSwitchingLapsingOffAfterTheFirstReleaseValidatesOnlyTheFleetFile(t *testing.T) {
+	for expected, report := range map[string]*SetPositions{
+		"positions_stale robot-1:positions_stale": {Positions: map[string][]string{"s00-robot-1": {"empty"}}},
+		allLapsed: {Positions: getInitialPositions(), SourceSequence: new(uint64(1))},
+	} {
+		runForBothUpgradeOrders(t, func(f *fixture, query ClearanceQuery, upgradeLedger func()) {
+			f.mustSubmit(&Request{Operation: report})
+			upgradeLedger()
+			f.mustSubmit(newReport("feed", nil))
+			f.elapsed += DefaultPositionTTL
+			f.setPositionTTL(0)
+			f.expectClearance(query, expected)
+		})
+	}
+}
+
 func TestRemovedRobotWhoseNameTheFirstReleaseEnrolledAgainIsListedAsOffSite(t *testing.T) {
 	runForBothUpgradeOrders(t, func(f *fixture, _ ClearanceQuery, upgradeLedger func()) {
 		for _, name := range []string{"s00-robot-1", "s00-robot-3", "s00-scanner"} {
