@@ -455,3 +455,12 @@ A model that wrote neither change read both, and ran each test against altered p
 | `TestSiteTokenRemovesNoVoterOfAnotherSite`, `TestTokenLifecycle`, `TestResendNeverFollowsANewerVersionOrReplacesAClosure`, `TestZoneCommandsAndTheirExitCodes` and `TestSocketServesZonesPayloadsAndAcknowledgements` require a status with its text, in place of its digits | Not yet reviewed |
 | `TestBareNameOfATransferredRobotIsAmbiguous` requires the phrase with both sites | Not yet reviewed |
 | `TestOperateAFleetWithTheInstalledBinary` waits for `changed: 2.`, in place of `2` | Not yet reviewed |
+
+### Positions at the upgrade
+
+Since [t-ops-2](bug-t-ops-2-positions-after-a-cold-upgrade.md), the revised rules end the first release's positions at once.
+
+| Check | Verdict |
+|---|---|
+| `TestPositionsFromBeforeTheUpgradeLapse` runs under the second release's rules, which keep the remaining `ttl`. `TestUpgradeRevivesNoPositionFromBeforeAColdStart` covers the revised ones. | Not yet reviewed |
+| `TestLedgerUnderTheFirstReleasesRulesClearsNoZone` and `TestUnresolvedSitePreventsMessageClearance` report the positions after the upgrade. Their expectations are unchanged. | Not yet reviewed |
