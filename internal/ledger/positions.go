@@ -38,6 +38,8 @@ type incomingReport struct {
 	// isSequenced means that the source_sequence exceeds every earlier one of the source.
 	isSequenced bool
 	isRenewal   bool
+	// isDelayed means that the entry is more than issueTimeTolerance later than IssuedAt.
+	isDelayed bool
 	// lacksAsOf means that the report may be arbitrarily older than IssuedAt. It may also be as new, so it still overtakes earlier reports.
 	lacksAsOf bool
 }
@@ -48,9 +50,13 @@ func (r *incomingReport) getLatestArrival() upperTime {
 
 // mayPrecede reports whether r may be older than a request with these times. arrivedAt is zero if there was none.
 // The order of arrival does not tell, because a proxy can delay either. The as_of of one source never decreases, unless it is an estimate.
+// issueTimeTolerance covers only a report that is neither delayed nor older by its as_of, however close the two requests are.
 func (r *incomingReport) mayPrecede(isSameSource bool, issuedAt, arrivedAt upperTime) bool {
-	isOrderedBySource := isSameSource && (r.isSequenced || r.IssuedAt > issuedAt && !r.IssuedAt.isEstimate() && !issuedAt.isEstimate())
-	return arrivedAt != 0 && (r.lacksAsOf || isOvertaken(r.IssuedAt, arrivedAt) && !isOrderedBySource)
+	hasComparableAsOf := isSameSource && !r.IssuedAt.isEstimate() && !issuedAt.isEstimate()
+	isOrderedBySource := isSameSource && r.isSequenced || hasComparableAsOf && r.IssuedAt > issuedAt
+	requiresExactOrder := r.isDelayed || hasComparableAsOf && r.IssuedAt < issuedAt
+	overlaps := isOvertaken(r.IssuedAt, arrivedAt) || requiresExactOrder && r.IssuedAt < arrivedAt
+	return arrivedAt != 0 && (r.lacksAsOf || overlaps && !isOrderedBySource)
 }
 
 // mergeReport gives stored the source and the deadline of incoming, unless that may be older, and reports whether it did.
@@ -78,6 +84,9 @@ func (s *siteTable) mergeReport(stored *positionReport, incoming incomingReport)
 	case incoming.getLatestArrival() >= stored.IssuedAt:
 		// Whichever of the two is newer was issued after issuedAt, with one of the two ttls.
 		stored.Deadline = issuedAt + min(stored.Deadline-stored.IssuedAt, incoming.Deadline-incoming.IssuedAt)
+	default:
+		// The newer request may have had no ttl, and so have been meant to get the one that incoming states.
+		stored.Deadline = min(stored.Deadline, issuedAt+incoming.sourceTTL)
 	}
 	if s.hasRevisedRules() {
 		stored.IssuedAt, stored.ArrivalDelay, stored.NamedAt = issuedAt, max(lastArrival, incoming.getLatestArrival())-issuedAt, namedAt
@@ -142,10 +151,12 @@ func (s *state) setPositions(request *Request, batch *SetPositions) *Error {
 	report.ArrivalDelay = s.convertTime(cmp.Or(request.ArrivedAt, request.IssuedAt)) - issuedAt
 	incoming := incomingReport{positionReport: report, arrivalSpan: upperTime(request.ArrivalSpan), lacksAsOf: s.lacksRequiredAsOf(request, batch)}
 	incoming.isSequenced = batch.SourceSequence != nil && *batch.SourceSequence > source.Sequence
+	incoming.isDelayed = isOvertaken(issuedAt, s.Stamp.Upper) && s.hasRevisedRules()
 	incoming.LacksSequence = batch.SourceSequence == nil && s.hasRevisedRules()
 	updated := source.withBatch(batch, s.Stamp.Upper)
 	if batch.TTL != nil && s.hasRevisedRules() {
-		updated.TTL, updated.TTLStatedAt = source.mergeTTL(*batch.TTL, &incoming), max(source.TTLStatedAt, incoming.getLatestArrival())
+		updated.TTL, updated.TTLLacksSequence = source.mergeTTL(*batch.TTL, incoming)
+		updated.TTLStatedAt = max(source.TTLStatedAt, incoming.getLatestArrival())
 		updated.TTLIssuedAt, incoming.Deadline = max(source.TTLIssuedAt, issuedAt), min(report.Deadline, issuedAt+upperTime(updated.TTL))
 	}
 	incoming.sourceTTL = upperTime(updated.chooseTTL(&SetPositions{}))

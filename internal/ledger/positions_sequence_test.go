@@ -41,3 +41,22 @@ func TestSourceSequenceOrdersNoReportAfterOneWithoutIt(t *testing.T) {
 		expectEqual(t, "is contradicted", firstSequence == nil, f.members.states[robot1].IsPositionContradicted)
 	}
 }
+
+func TestSourceSequenceOrdersNoTTLAfterOneWithoutIt(t *testing.T) {
+	f, _ := newUpgradedFixture(t)
+	asOf := f.readTime()
+	expectTTL := func(expected time.Duration, sequence *uint64, stated time.Duration) {
+		t.Helper()
+		f.elapsed += time.Second
+		f.mustSubmit(&Request{Caller: "feed", IssuedAt: asOf, ArrivedAt: f.readTime(), Operation: &SetPositions{SourceSequence: sequence, TTL: &stated}})
+		f.restoreFromSnapshot()
+		expectEqual(t, "ttl of the source", expected, f.PositionSources["feed"].TTL)
+	}
+	expectTTL(3*time.Second, nil, 3*time.Second)
+	expectTTL(3*time.Second, new(uint64(1)), time.Minute)
+	expectTTL(3*time.Second, new(uint64(2)), time.Minute)
+	// After a batch that is the last by its times, the sequence decides again.
+	asOf = f.readTime()
+	expectTTL(time.Minute, new(uint64(3)), time.Minute)
+	expectTTL(time.Hour, new(uint64(4)), time.Hour)
+}

@@ -22,6 +22,8 @@ type positionSource struct {
 	// RequiresAsOf means that the source has sent a ledger_time as its as_of. The Go client's estimates do not
 	// count, because that client never omits as_of, and a person may use its token with other programs.
 	RequiresAsOf bool `cbor:"6,keyasint,omitempty"`
+	// TTLLacksSequence means that a batch without a source_sequence has stated a ttl since the last current one that had it.
+	TTLLacksSequence bool `cbor:"7,keyasint,omitempty"`
 }
 
 func (p *SetPositions) getSourceName(caller string) string {
@@ -39,12 +41,15 @@ func (s *siteTable) lacksRequiredAsOf(request *Request, batch *SetPositions) boo
 }
 
 // mergeTTL returns the ttl that report states, or the shorter of that and p.TTL if either may be the last.
-func (p positionSource) mergeTTL(stated time.Duration, report *incomingReport) time.Duration {
+// lacksSequence is the next value of p.TTLLacksSequence.
+func (p positionSource) mergeTTL(stated time.Duration, report incomingReport) (ttl time.Duration, lacksSequence bool) {
+	// A sequence orders a batch only after other batches with a sequence.
+	report.isSequenced = report.isSequenced && !p.TTLLacksSequence
 	hasWaited := p.TTLStatedAt != 0 && !report.isSequenced && isOvertaken(report.IssuedAt+report.ArrivalDelay, p.TTLStatedAt)
 	if hasWaited || report.mayPrecede(true, p.TTLIssuedAt, p.TTLStatedAt) {
-		return min(cmp.Or(p.TTL, DefaultPositionTTL), cmp.Or(stated, DefaultPositionTTL))
+		return min(cmp.Or(p.TTL, DefaultPositionTTL), cmp.Or(stated, DefaultPositionTTL)), report.LacksSequence || p.TTLLacksSequence
 	}
-	return stated
+	return stated, report.LacksSequence
 }
 
 // chooseTTL returns the ttl of batch. One without a ttl never gets more than the source has last stated.
