@@ -54,6 +54,8 @@ func TestDelayedReportOfTheGoClientHasLapsed(t *testing.T) {
 func TestLateAnswerWithTheLedgersTimeDoesNotReorderReports(t *testing.T) {
 	fleet, _ := startFleet(t)
 	requireNoError(t, fleet.Client.SetPositions(t.Context(), "s00", client.Positions{Positions: map[string][]string{robot0: {"z01"}}}))
+	// The estimated as_of of a delayed report must follow the previous report, and is early by up to the round trip of a reading.
+	time.Sleep(250 * time.Millisecond)
 	answerAt := time.Now().Add(2 * time.Second)
 	delayed := startProxiedClient(t, fleet, func(writer http.ResponseWriter, request *http.Request, gateway http.Handler) {
 		answer := httptest.NewRecorder()
