@@ -464,3 +464,4 @@ Since [t-ops-2](bug-t-ops-2-positions-after-a-cold-upgrade.md), the revised rule
 |---|---|
 | `TestPositionsFromBeforeTheUpgradeLapse` runs under the second release's rules, which keep the remaining `ttl`. `TestUpgradeRevivesNoPositionFromBeforeAColdStart` covers the revised ones. | Not yet reviewed |
 | `TestLedgerUnderTheFirstReleasesRulesClearsNoZone` and `TestUnresolvedSitePreventsMessageClearance` report the positions after the upgrade. Their expectations are unchanged. | Not yet reviewed |
+| `TestLateAnswerWithTheLedgersTimeDoesNotReorderReports` waits 250 ms between its reports, the margin that the ledger gave a delayed report before [t-core-1](bug-t-core-1-close-reports.md). It still fails if the client does not repeat a slow reading. | Not yet reviewed |
