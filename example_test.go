@@ -90,7 +90,7 @@ func ExampleNode_Zones() {
 		zones := node.Zones()
 		// The robot is in z01 and heads for z02. Its motors must stop by themselves after zones.ValidFor.
 		log.Print("may move: ", zones.AllowsMotion("z01", "z02"))
-		if zones.Current {
+		if zones.ID != (kernwick.ID{}) {
 			err = node.AcknowledgeZones(zones.ID)
 		}
 		select {

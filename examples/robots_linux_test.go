@@ -50,6 +50,7 @@ func TestRobots(t *testing.T) {
 	}
 	for name, test := range map[string]func(*fixture){
 		"KeepsAClosureAcrossRestartsAndGaps": testStandingClosure,
+		"AcknowledgesAStateDuringARecovery":  testRecovery,
 		"StopsWhileItsNodeIsPaused":          testPausedNode,
 		"StopsWithoutAGateway":               testLostGateway,
 	} {
@@ -150,6 +151,26 @@ func testStandingClosure(f *fixture) {
 	f.WaitUntil("the robot moves", f.isMoving)
 	if f.GetPeer(unhandled).Applied {
 		f.t.Error("a message that the robot did not act on is applied")
+	}
+}
+
+// The robot is wiped, so that the Go robot has no current state during the recovery either.
+func testRecovery(f *fixture) {
+	f.killRobot()
+	fleettest.RequireSuccess(f.t, os.RemoveAll(f.device.DataDirectory))
+	witness := &ledger.Request{Operation: &ledger.FeedWitness{Site: "s00", Epoch: 1}}
+	fleettest.RequireSuccess(f.t, f.Gateway.Call(f.Context, "s00", witness, func(*ledger.Response) bool { return false }))
+	f.WaitUntil("the holder recovery closes the zone", func() bool {
+		clearance, err := f.gateways.GetZoneClearance(f.Context, "s00", fleettest.Zone, client.LevelApplied)
+		return err == nil && len(clearance.Holders) == 1
+	})
+	positions := client.Positions{Positions: map[string][]string{"device": {fleettest.Zone}}, TTL: new(client.NoTTL)}
+	fleettest.RequireSuccess(f.t, f.gateways.SetPositions(f.Context, "s00", positions))
+	f.startRobot()
+	f.waitForCommand(closedCommand)
+	f.waitUntilClear()
+	if lines := f.output.GetLines("move"); len(lines) > 0 {
+		f.t.Fatalf("commands during a recovery = %q", lines)
 	}
 }
 

@@ -42,7 +42,9 @@ def control_motors(device, zone):
         try:
             zones = device.get_zones(zones, RENEWAL_INTERVAL_SECONDS)
             print(choose_command(zones, zone), flush=True)
-            if zones["current"]:  # This is reported as applied, so the motors get their command first.
+            # This is reported as applied, so the motors get their command first.
+            # A robot that stands still also obeys a state that is not current.
+            if "id" in zones:
                 device.acknowledge_zones(zones)
         except NODE_ERRORS as error:
             print(f"stop: the node does not answer: {error}", flush=True)

@@ -70,8 +70,8 @@ func controlMotors(ctx context.Context, node *kernwick.Node, zone string) error 
 		default:
 			fmt.Println("move until", (time.Duration(askedAt.Nano()) + zones.ValidFor).Milliseconds())
 		}
-		// This is reported as applied, so the motors get their command first.
-		if zones.Current {
+		// This is reported as applied, so the motors get their command first. A robot that stands still also obeys a state that is not current.
+		if zones.ID != (kernwick.ID{}) {
 			if err := node.AcknowledgeZones(zones.ID); err != nil {
 				return err
 			}
