@@ -27,7 +27,7 @@ A robot that was cut off before the closure has the same input as one whose ledg
 A list of them on the socket would be a new feature, and would protect no existing program.
 
 - **Fourth fix:** the socket, and with it the MQTT bridge, reports no current state while the state has `recovering`, as the C leaf does. `examples/robot` read only `Closed`, and now asks `AllowsMotion` too.
-- **Its cost:** robots on the socket or on MQTT stand still until the last release of `recovery`, also after a forgotten release. One that acknowledges only current states blocks a clearance at `level=applied` until then.
+- **Its cost:** robots on the socket or on MQTT stand still until the last release of `recovery`, also after a forgotten release. One that acknowledges only current states blocks a clearance at `level=applied` until then, [as the examples did](bug-t-apps-1-door-locked-during-recovery.md).
 - **Test:** `TestSocketHasNoCurrentStateDuringARecovery`.
 
 ## Status

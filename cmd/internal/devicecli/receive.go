@@ -58,7 +58,7 @@ If the node of --config is running, receive uses its socket. Otherwise it runs t
 			case errors.Is(err, errCountReached), isInterrupted && r.options.MaxCount == 0:
 				return nil
 			case isInterrupted:
-				return fmt.Errorf("interrupted before --count %d files were written", r.options.MaxCount)
+				return fmt.Errorf("interrupted before --count %d files were written and committed", r.options.MaxCount)
 			}
 			return err
 		},
