@@ -8,5 +8,5 @@
 - **Cost:** one more connection to the broker. It queues the acknowledgements of entries too while the bridge is away, and the bridge ignores those.
 - **Regression (t-b20-1):** a model tester of this fix gave Mosquitto `use_username_as_clientid`. The second connection evicted the main one every second, so nothing was forwarded.
   The main one now opens last, the loss of the other ends nothing, and a broker that refuses the main one is dialed without the other. Test: `TestBridgeForwardsThroughABrokerThatAllowsItOneConnection`. Such a broker has no queue.
-- **Limit:** a broker that itself loses an acknowledgement looks like a consumer that sent none. The consumer sees that broker's restart, and the guide tells it to repeat.
+- **Limit:** a broker that itself loses an acknowledgement looks like a consumer that sent none. One repetition after a reconnect proved insufficient; see [t-apps-2](bug-t-apps-2-zone-acknowledgement-at-broker-restart.md).
 - **Test:** `TestZoneStateThatIsAcknowledgedWhileTheBridgeIsAwayIsApplied`. The tester's script passes.

@@ -80,7 +80,7 @@ func (s *session) forwardZoneAck(ctx context.Context, id kernwick.ID) {
 	}
 }
 
-// resumeZoneAcks opens a further connection, whose MQTT session outlasts it. A consumer acknowledges a zone state only once,
+// resumeZoneAcks opens a further connection, whose MQTT session outlasts it. A consumer may acknowledge a zone state only once,
 // so the broker must queue that while the bridge is away. The main connection starts clean: an acknowledgement of an entry
 // is valid only for the publication that it answers. The node rejects that of a state from before its start.
 // A broker that refuses or closes the connection costs only the queue.
