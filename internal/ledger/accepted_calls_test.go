@@ -1,9 +1,12 @@
 package ledger
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/kernwick/kernwick/internal/base/knownbug"
 )
 
 func newPublisherStep(publisherID uint64, key, after string) *Request {
@@ -71,4 +74,24 @@ func TestPurgedCallFromTheFutureRefusesNoCurrentCall(t *testing.T) {
 	f.mustSubmit(&Request{Operation: &Expire{ID: id}})
 	f.stampAndApply(&command{PurgeBefore: f.Stamp.Lower + 1})
 	f.mustSubmit(inFlight)
+}
+
+func TestDelayedCopyOfAPurgedPublishIsRefusedByALeaderWithASlowClock(t *testing.T) {
+	f, _ := newUpgradedFixture(t)
+	f.advanceTime(f.limits.History)
+	clockLag := 4 * f.limits.History
+	accepted := newTimedPublish((f.Stamp.Wall + wallTime(clockLag)).toCallTime(), "")
+	id := f.mustSubmit(accepted).entry.getID()
+	f.mustSubmit(&Request{Operation: &Expire{ID: id}})
+	f.advanceTime(f.limits.History + time.Second)
+	_, err := f.findEntry(id)
+	expectEqual(t, "code for the purged message", Gone, err.Code)
+
+	var symptom error
+	if err := f.submitRequest(accepted).err; err == nil {
+		symptom = errors.New("the delayed copy was accepted as a new message")
+	} else {
+		expectError(t, err, Gone, callIDParameter)
+	}
+	knownbug.ExpectFailure(t, "t-core-3", symptom)
 }
