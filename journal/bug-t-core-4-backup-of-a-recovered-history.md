@@ -5,12 +5,12 @@
   The other two, which had a quorum, took its history: an accepted message was 404, a door's closure was gone, and in a load run a device got no gap notice. `recovery` closed every zone, so no zone was falsely clear.
 - **Cause:** a reinstalled ledger starts at generation 0, and `leaveSupersededHistory` lets any higher generation win. The [choice between rivals](bug-ledgerfixes-1-two-recoveries.md) does not apply:
   it needs a recovery on each side, and a voter announces its history only to nodes that are not its voters. So the running quorum looks like the old side of a [fork](bug-k8-forced-recovery-forks.md), which must yield.
-- **Failed attempt:** a voter with a live leader ignored the higher generation of a peer without a leader. The closure was still lost in the simulation. The cause was not traced; `reconfigure.go` also adopts a peer's term.
-  By reading, the rule would also let the old side of a fork continue while the recovered side has no leader. There was time for only this one attempt.
+- **Failed attempt:** a voter with a live leader ignored the higher generation of a peer without a leader, and `checkAdmission` no longer adopted such a term. With both changes, the simulation kept the closure.
+  But that only postponed the loss: when one of the other two voters restarted, the backup's history won again. By reading, the rule also lets the old side of a fork continue while the recovered side has no leader.
 
 ## Status
 
-Open; the product is unchanged. `TestBackupOfARecoveredHistoryDoesNotReplaceAReinstalledLedger` is an expected failure. A voter that starts with empty data instead of the backup does not trigger it.
+Open; the product is unchanged. `TestBackupOfARecoveredHistoryDoesNotReplaceAReinstalledLedger` is an expected failure. The [operations guide](../docs/operate/operations.md#backups) says to start a voter with empty data instead of a backup.
 
 Fixes left to try: treat a start on empty disks as a recovery in `historySummary`, and announce the history to one's own voters until they share a lineage.
 That must not let former voters on empty disks ([K1](../README.md#known-issues)) prevail over a recovered history that is merely stopped.
