@@ -80,7 +80,7 @@ func (c *connection) fetchAuditEvents(filter client.AuditFilter) (events []*clie
 	return events, nil
 }
 
-// omitReceiptsOfPredecessors clears the times of each name that was removed and enrolled again between the publish and the decision.
+// omitReceiptsOfPredecessors clears the times of each name that was removed and enrolled again, or transferred from another site, between the publish and the decision.
 // Its robot is no target, so the receipts under its name are those of a removed member.
 func (c *connection) omitReceiptsOfPredecessors(result *explanation) error {
 	if result.Publish == nil || result.Selected == nil {
@@ -99,7 +99,19 @@ func (c *connection) omitReceiptsOfPredecessors(result *explanation) error {
 				return event.Kind == kind && slices.Contains(event.Members, robot.Name)
 			}
 		}
-		if removal := slices.IndexFunc(changes, matchKind("remove")); removal >= 0 && slices.ContainsFunc(changes[removal:], matchKind("enroll")) {
+		removal := slices.IndexFunc(changes, matchKind("remove"))
+		isSuccessor := removal >= 0 && slices.ContainsFunc(changes[removal:], matchKind("enroll"))
+		if !isSuccessor && slices.ContainsFunc(changes, matchKind("enroll")) {
+			// The enrollment is a repetition or a transfer. Only after a repetition are the receipts those of this site's member.
+			receipts, err := c.fetchAuditEvents(client.AuditFilter{
+				Message: result.Publish.Message, Member: result.Selected.Site + "/" + robot.Name, Kinds: []string{client.AuditReceipt},
+			})
+			if err != nil {
+				return err
+			}
+			isSuccessor = !slices.ContainsFunc(receipts, matchKind(client.AuditReceipt))
+		}
+		if isSuccessor {
 			result.Robots[i] = robotEvidence{Name: robot.Name, Status: robot.Status}
 		}
 	}

@@ -26,6 +26,13 @@ func (o operator) explainDecision(arguments string) (result explanation) {
 	return result
 }
 
+func (o operator) waitForAllPeers(id string) {
+	o.Helper()
+	for _, err := range o.Client.WatchPeers(o.Context(), id, client.WatchOptions{}) {
+		o.requireNoError(err)
+	}
+}
+
 func TestAuditExplainsAClearanceAfterTheLeaderIsLost(t *testing.T) {
 	o := startOperator(t)
 	o.StopNode("s00-robot-0001")
@@ -35,11 +42,7 @@ func TestAuditExplainsAClearanceAfterTheLeaderIsLost(t *testing.T) {
 	o.runCommand("clearance "+id+" --zone z01", 0)
 	o.StartNode("s00-robot-0001")
 	o.runCommand("status "+id+" --wait 0", 0)
-	for _, err := range o.Client.WatchPeers(o.Context(), id, client.WatchOptions{}) {
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
+	o.waitForAllPeers(id)
 	site, err := o.Client.GetSite(o.Context(), "s00")
 	if err != nil {
 		t.Fatal(err)
@@ -85,6 +88,22 @@ func TestAuditExplainCreditsNoReceiptToTheSuccessorOfAName(t *testing.T) {
 	o.runCommand("clearance "+id+" --zone z01 --wait 30s", 0)
 	robots := o.explainDecision(id).Robots
 	if len(robots) != 2 || robots[0].ConfirmedAt.IsZero() || robots[1].Name != name || !robots[1].ConfirmedAt.IsZero() {
+		t.Errorf("robots are %+v, expected a receipt of the first and none of %s", robots, name)
+	}
+}
+
+func TestAuditExplainCreditsNoReceiptFromTheFormerSiteOfARobot(t *testing.T) {
+	const name = "s01-robot-0000"
+	o := startOperator(t)
+	id := o.publishMessage("publish - --sender s00/closures --priority safety --subject z01 --to class=robot --require site=s00", 0).ID
+	o.waitForAllPeers(id)
+	o.runCommand("audit export --kind receipt --site s00 --member "+name, 0, id)
+	o.StopNode(name)
+	o.runCommand("members transfer "+name+" --site s00 --zone z01 --off-site --dir "+o.Directory, 0)
+	o.runCommand("members immobilize s00/"+name+" --for 1h --reason crated", 0)
+	o.runCommand("clearance "+id+" --zone z01 --wait 30s", 0)
+	robots := o.explainDecision(id).Robots
+	if len(robots) != 3 || robots[0].ConfirmedAt.IsZero() || robots[2].Name != name || !robots[2].ConfirmedAt.IsZero() {
 		t.Errorf("robots are %+v, expected a receipt of the first and none of %s", robots, name)
 	}
 }
