@@ -97,8 +97,7 @@ func formatResult(outcome result) string {
 	}
 }
 
-// A difference means that voters diverge during a rolling upgrade. Make the change depend on hasRevisedRules.
-func TestSecondReleaseLogReplaysUnchanged(t *testing.T) {
+func loadReleasedLogs(t *testing.T) [][]recordedEntry {
 	data, err := os.ReadFile(releasedLogsPath)
 	if err != nil {
 		t.Fatal(err)
@@ -112,9 +111,14 @@ func TestSecondReleaseLogReplaysUnchanged(t *testing.T) {
 		t.Fatalf("%s has %d logs: %v", releasedLogsPath, len(logs), err)
 	}
 	if testing.Short() {
-		logs = logs[:2]
+		return logs[:2]
 	}
-	for seed, entries := range logs {
+	return logs
+}
+
+// A difference means that voters diverge during a rolling upgrade. Make the change depend on hasRevisedRules.
+func TestSecondReleaseLogReplaysUnchanged(t *testing.T) {
+	for seed, entries := range loadReleasedLogs(t) {
 		for _, reloadInterval := range []int{len(entries), 7} {
 			t.Run(fmt.Sprintf("seed %d reload interval %d", seed, reloadInterval), func(t *testing.T) {
 				t.Parallel()

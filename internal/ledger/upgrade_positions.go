@@ -30,6 +30,9 @@ func (r *positionReport) hasUnknownOrigin() bool { return r.Source == "" && r.Is
 func (s *memberRegistry) mayHaveUnrecordedReport(index memberset.Index) bool {
 	member := &s.members.states[index]
 	hasFeed := len(s.PositionSources) != 0 || s.PositionFeed.SourceSequence != 0 || s.PositionFeed.TTL != 0
-	initialZones := slices.Compact(slices.Sorted(slices.Values(s.own.getRoster().Members[index].InitialZones)))
+	var initialZones []string
+	if enrolled := s.own.getRoster().GetMember(index); enrolled != nil { // Before the revised rules, a lost roster can drop a member.
+		initialZones = slices.Compact(slices.Sorted(slices.Values(enrolled.InitialZones)))
+	}
 	return member.Report.hasUnknownOrigin() && (hasFeed || !slices.Equal(member.Zones, initialZones))
 }

@@ -19,8 +19,13 @@ func (r zoneRobot) getMaxStaleness() time.Duration {
 	return r.Guarantee.MaxStaleness
 }
 
+// getDeclaredGuarantee returns nil for a member that a lost roster has dropped before the revised rules.
 func (s *zoneRegistry) getDeclaredGuarantee(index memberset.Index) *roster.StopGuarantee {
-	return s.getSettings().Classes[s.own.getRoster().Members[index].Class].StopGuarantee
+	member := s.own.getRoster().GetMember(index)
+	if member == nil {
+		return nil
+	}
+	return s.getSettings().Classes[member.Class].StopGuarantee
 }
 
 // registerGuarantee fixes the limits of the start that a member has just registered.

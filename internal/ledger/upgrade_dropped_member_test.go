@@ -1,0 +1,39 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/model/memberset"
+)
+
+// Before the revised rules, a lost roster with a higher version replaces the own one even if it has fewer members.
+func TestRevisedRulesBeginAfterALostRosterDroppedAMember(t *testing.T) {
+	for name, zones := range map[string][]string{"with a position": {"z0"}, "without a position": nil} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.Revision = 0
+			f.stampAndApply(&command{Upgrade: new(newZoneSettings(newGuaranteedClass(time.Second)))})
+			lost := f.own.getRoster().CloneNextVersion().CloneNextVersion()
+			dropped := memberset.Index(len(lost.Members))
+			f.mustSubmit(&Request{Operation: &Enroll{Name: "s00-new", Class: "robot", Zones: zones}})
+			f.mustSubmit(&Request{Operation: &Register{Member: dropped, Nonce: 1}})
+			f.stampAndApply(&command{Roster: lost})
+			expectEqual(t, "the roster has the member", false, f.own.getRoster().GetMember(dropped) != nil)
+			expectEqual(t, "the member has a position", zones != nil, f.members.positioned.Contains(dropped))
+			expectEqual(t, "the member has a guarantee before the switch", true, f.zones.getRobot(dropped).Guarantee != nil)
+			f.stampAndApply(&command{Revision: rulesRevised})
+			expectEqual(t, "the member has a guarantee after the switch", false, f.zones.getRobot(dropped).Guarantee != nil)
+		})
+	}
+}
+
+func TestRevisedRulesBeginAfterALostRosterDroppedAMemberOfTheFirstRelease(t *testing.T) {
+	runForBothUpgradeOrders(t, func(f *fixture, _ ClearanceQuery, upgradeLedger func()) {
+		lost := f.own.getRoster().CloneNextVersion().CloneNextVersion()
+		f.mustSubmit(&Request{Operation: &Enroll{Name: "s00-new", Class: "robot", Zones: []string{"z0"}}})
+		f.stampAndApply(&command{Roster: lost})
+		upgradeLedger()
+		expectEqual(t, "deadline of the dropped member's position", 0, f.members.states[len(lost.Members)].Report.Deadline)
+	})
+}
