@@ -5,16 +5,23 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/ledger/consensus"
 )
 
 // applySwitch commits the revised rules after the last entry, and the settings if the ledger has none.
+// The wall clock then jumps ahead, so that the resumption that follows corrects the end of a loss of the current epoch.
 func (p *logReplayer) applySwitch(t *testing.T) (effects []entryEffects) {
 	for _, c := range []*command{{Revision: earlierReleasesExcluded}, {Revision: rulesRevised}, {Upgrade: new(newZoneSettings(stateReader))}} {
 		c.Stamp = p.state.Stamp
 		effects = append(effects, p.applyEntry(t, &recordedEntry{Command: encodeCBOR(c)}))
 	}
 	expectEqual(t, "the revised rules apply", true, p.state.hasRevisedRules())
-	return effects
+	corrected := p.state.Stamp
+	corrected.Wall += wallTime(time.Hour)
+	return append(effects,
+		p.applyEntry(t, &recordedEntry{Command: encodeCBOR(&command{Stamp: corrected})}), p.applyEntry(t, &recordedEntry{Resumption: &consensus.Resumption{}}))
 }
 
 // Before the switch, each snapshot has the checksum of the one that the second release wrote.
