@@ -65,12 +65,16 @@ func TestPositionsFromBeforeTheUpgradeLapse(t *testing.T) {
 		f, query := newClearFixture(t)
 		f.mustSubmit(&Request{Operation: &SetPositions{TTL: statedTTL}})
 		f.applyFirstSettings(0) // The revised rules end these positions at once.
-		for range 2 {
+		// In the last round, a new source has the first release's ttl under the revised rules.
+		for round := range 3 {
 			f.elapsed += ttl - 1
 			f.expectClearance(query, "clear")
 			f.elapsed++
 			f.expectClearance(query, allLapsed)
-			f.mustSubmit(newReport("feed", getInitialPositions()))
+			if round == 1 {
+				f.stampAndApply(&command{Revision: rulesRevised})
+			}
+			f.mustSubmit(newReport(fmt.Sprint("feed-", round), getInitialPositions()))
 		}
 	}
 }
