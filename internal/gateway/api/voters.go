@@ -53,6 +53,9 @@ func (x *exchange) setVoters() error {
 	if err != nil {
 		return err
 	}
+	if err := checkVoterOverlap(site, x.gateway.GetRosters(), list.Voters); err != nil && !x.isCancellation {
+		return err
+	}
 	if _, err := x.callLedgerAsOfArrival(site.Site, &ledger.Request{Operation: &ledger.SetVoters{Names: list.Voters}}); err != nil {
 		return err
 	}
@@ -76,6 +79,17 @@ func (x *exchange) setVoters() error {
 				strings.Join(obstacles, ", "), site.Site)
 		}
 	}
+}
+
+// checkVoterOverlap refuses to replace every voter of a site whose leader may run the first release.
+// That release drops the old voters from the roster at once, so the new ones could take their empty disks for a first boot.
+func checkVoterOverlap(site *roster.Roster, rosters []*roster.Roster, names []string) error {
+	isKept := func(name string) bool { return slices.Contains(names, name) }
+	if !site.Settings.IsZero() || slices.ContainsFunc(site.ListVoterNames(rosters), isKept) {
+		return nil
+	}
+	return newProblem(http.StatusConflict, "voters", strings.Join(names, ","),
+		"must keep a current voter until every voter of site %s is upgraded and running, because the first release can lose the ledger otherwise", site.Site)
 }
 
 // listPendingReasons says why names are not the complete and only voters yet, and how many bytes they lack.
