@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
@@ -50,6 +51,38 @@ func TestColdStartFromCopiedFilesCountsAsLostHistory(t *testing.T) {
 	expectEqual(t, "loss after a cold start of voters that had caught up", false, restartVoters(2, c.nodes...))
 	expectEqual(t, "loss after all voters are restored", true, restartVoters(3, c.nodes...))
 	expectEqual(t, "loss after the next cold start", false, restartVoters(3, c.nodes...))
+}
+
+func TestRestoredBackupOfAnEarlierReleaseCountsAsLostHistory(t *testing.T) {
+	restoreBackups := func(hasProvenance bool) (isZoneClosed bool) {
+		c, backups := newTestCluster(t, Limits{}), map[*testNode]*store.MemFS{}
+		for _, n := range c.nodes {
+			n.cutPower()
+			n.birthTime = 1
+			n.startReplica()
+		}
+		c.runFor(10 * time.Second)
+		for _, n := range c.nodes {
+			backups[n] = n.disk.Clone()
+			if !hasProvenance {
+				expectEqual(t, "error of the removal", nil, backups[n].Remove(provenanceFileName))
+			}
+		}
+		c.mustCall(&Request{Operation: &CloseZone{Zone: "z1", Holder: "door"}})
+		for _, n := range c.nodes {
+			n.cutPower()
+			n.disk, n.birthTime = backups[n], 2
+			n.startReplica()
+		}
+		c.runFor(10 * time.Second)
+		return c.waitForLeader().replica.state.zones.findClosure("z1", RecoveryHolder) != nil
+	}
+	expectEqual(t, "closure of recovery after a backup of this release", true, restoreBackups(true))
+	var symptom error
+	if !restoreBackups(false) {
+		symptom = errors.New("the ledger has lost the closure of z1, and the zone is open")
+	}
+	knownbug.ExpectFailure(t, "t-ops-7", symptom)
 }
 
 func TestColdStartBesideAnUntrustedMajorityCountsAsLostHistory(t *testing.T) {
