@@ -37,3 +37,19 @@ A third model review read the changes to `internal/ledger` from `8248d05` to `cf
 20 further logs of 800 entries, which the code of `0865a17` recorded with other seeds, replayed unchanged. The comparison with `77f2f04` is by reading: no changed code applies an entry of a ledger without settings.
 The random test of snapshots passed although a snapshot lost `LacksSequence`. `TestSnapshotKeepsEveryFieldOfPositionsAndBindings` therefore compares the states in memory, after delayed reports and starts of lost histories.
 It fails if a snapshot loses `LacksSequence` or `Original`.
+
+A fourth model review read the changes to `internal/ledger` after `cf77366`. It found no divergence, but a [panic at the switch](bug-switch-1-dropped-member.md).
+
+| Change | Why voters agree |
+|---|---|
+| `migratePositions` | It reads the zones, the reports, the sources, the shared `ttl` and sequence, and the roster's `InitialZones`. Both releases store those that they have. Before the settings, no code fills a report or a source, and the settings reset `IsNoneStated`, in which voters can differ. |
+| `MayHaveUnrecordedReport`, `TTLLacksSequence` | They are set only at or after the switch, and are in the snapshot's header. `checkRevival` computes the former earlier, but only in the leader. |
+| `mayPrecede`, and the last case of `mergeReport` | Before the switch, `NamedAt` is 0, so the former is false, and an earlier case of the latter applies. |
+| `correctLossEnd` | At a resumption it reads the last stamp, `ResumedAt`, the epoch and the losses, all of which are in the snapshot. Both releases store the same `ResumedAt`. A query passes the leader's clocks, and changes only a copy. |
+| `off_site` of a name that was enrolled again | It is part of an answer only. |
+
+`TestSwitchHasOneResultAfterAReplayAndAfterASnapshotOfTheSecondRelease` applies the switch and a resumption at two points of each recorded log, to a replay and to a voter that loads snapshots.
+It fails if a snapshot loses `MayHaveUnrecordedReport`, `CorrectedUntil` or `ResumedAt`. `TestSnapshotKeepsEveryFieldOfPositionsAndBindings` fails if one loses `TTLLacksSequence`.
+
+Once, outside the tests, the code of `77f2f04` applied the parts of those logs that precede the settings, and wrote a snapshot after each entry. In 800 comparisons, with both orders of the settings and the revision,
+a voter that continued from such a snapshot had the positions, sources and losses of a replay. No voter that [had already diverged](bug-t-ops-5-inherited-divergence.md) is repaired by the switch.
