@@ -445,16 +445,17 @@ A model that wrote neither change read both, and ran each test against altered p
 ### Checks that depended on an incidental value
 
 [ci-2](bug-ci-2-incidental-values.md) has the causes, and how each check was made to fail.
+A model that wrote none of the changes in this section and the next two reviewed them, by reading unless a verdict names a failure.
 
 | Check | Verdict |
 |---|---|
-| `TestRestartKeepsItsPortAndACopyGetsAnother` draws up to 100 keys, and requires the exact port of one | Not yet reviewed |
-| `TestBrokerModeWaitsForASubscriberAndNeverReportsApplied` starts the bridge once the node has the message | Not yet reviewed |
-| The brokers of the smoke tests of `bench/` listen on a random loopback IP address | Not yet reviewed |
-| `.ci/run` fixes the seed of the property tests, with the same number of cases | Not yet reviewed |
-| `TestSiteTokenRemovesNoVoterOfAnotherSite`, `TestTokenLifecycle`, `TestResendNeverFollowsANewerVersionOrReplacesAClosure`, `TestZoneCommandsAndTheirExitCodes` and `TestSocketServesZonesPayloadsAndAcknowledgements` require a status with its text, in place of its digits | Not yet reviewed |
-| `TestBareNameOfATransferredRobotIsAmbiguous` requires the phrase with both sites | Not yet reviewed |
-| `TestOperateAFleetWithTheInstalledBinary` waits for `changed: 2.`, in place of `2` | Not yet reviewed |
+| `TestRestartKeepsItsPortAndACopyGetsAnother` draws up to 100 keys, and requires the exact port of one | Stricter: it also requires the exact port. A key whose port is taken says nothing about the product. |
+| `TestBrokerModeWaitsForASubscriberAndNeverReportsApplied` starts the bridge once the node has the message | As strict: every assertion is unchanged, and the test had always assumed that order. |
+| The brokers of the smoke tests of `bench/` listen on a random loopback IP address | As strict: no workload, limit or assertion changed. |
+| `.ci/run` fixes the seed of the property tests, with the same number of cases | Each run is as strict, but repeated runs no longer try new cases. Accepted, because it hides no failure: no property test had failed, the seed was not selected, and all 14 passed 1,000 fresh cases each in this review. A failure must never be answered with another seed. |
+| `TestSiteTokenRemovesNoVoterOfAnotherSite`, `TestTokenLifecycle`, `TestResendNeverFollowsANewerVersionOrReplacesAClosure`, `TestZoneCommandsAndTheirExitCodes` and `TestSocketServesZonesPayloadsAndAcknowledgements` require a status with its text, in place of its digits | Stricter: each new text contains the former one. |
+| `TestBareNameOfATransferredRobotIsAmbiguous` requires the phrase with both sites | Stricter, for the same reason. |
+| `TestOperateAFleetWithTheInstalledBinary` waits for `changed: 2.`, in place of `2` | Stricter: the count must be exactly 2. |
 
 ### Positions at the upgrade
 
@@ -462,6 +463,17 @@ Since [t-ops-2](bug-t-ops-2-positions-after-a-cold-upgrade.md), the revised rule
 
 | Check | Verdict |
 |---|---|
-| `TestPositionsFromBeforeTheUpgradeLapse` runs under the second release's rules, which keep the remaining `ttl`. `TestUpgradeRevivesNoPositionFromBeforeAColdStart` covers the revised ones. | Not yet reviewed |
-| `TestLedgerUnderTheFirstReleasesRulesClearsNoZone` and `TestUnresolvedSitePreventsMessageClearance` report the positions after the upgrade. Their expectations are unchanged. | Not yet reviewed |
-| `TestLateAnswerWithTheLedgersTimeDoesNotReorderReports` waits 250 ms between its reports, the margin that the ledger gave a delayed report before [t-core-1](bug-t-core-1-close-reports.md). It still fails if the client does not repeat a slow reading. | Not yet reviewed |
+| `TestPositionsFromBeforeTheUpgradeLapse` runs under the second release's rules, which keep the remaining `ttl`. `TestUpgradeRevivesNoPositionFromBeforeAColdStart` covers the revised ones. | **Weaker without need.** It had also checked that a later report gets the first release's `ttl` under the revised rules, and the tests of positions and upgrades passed if the switch forgot it. A third round now checks that, and fails then. |
+| `TestLedgerUnderTheFirstReleasesRulesClearsNoZone` and `TestUnresolvedSitePreventsMessageClearance` report the positions after the upgrade. Their expectations are unchanged. | As strict. The first still fails if the immobilization survives the upgrade. |
+| `TestLateAnswerWithTheLedgersTimeDoesNotReorderReports` waits 250 ms between its reports, the margin that the ledger gave a delayed report before [t-core-1](bug-t-core-1-close-reports.md). It still fails if the client does not repeat a slow reading. | Weaker in timing, and needed: such a report can now lapse the position if it directly follows another, which is that fix's recorded cost and clears no zone. The review saw it fail with a single reading. |
+
+### Other changes after `cf77366`
+
+No existing checker, script or promise changed, and `.ci/run` only as above. Added tests are omitted.
+
+| Check | Verdict |
+|---|---|
+| `TestMessageInAPublishedGapIsNotAppliedAfterTheLossOfEveryHistory` stops the bridge before it removes the history ([ci-3](bug-ci-3-tests-in-real-time.md)) | As strict. The history is now certain to be lost, as the name says, and the condition is unchanged. |
+| `TestSmokeRun` of `bench/` builds before its first run, and logs the violations | As strict: it still requires no violation. The compiler's load was no part of the workload. |
+| `TestAuditExplainsAClearanceAfterTheLeaderIsLost` and `TestSecondReleaseLogReplaysUnchanged` share a helper with a new test | As strict: the code only moved. |
+| `ExampleNode_Zones` acknowledges a state that is not current | It is only compiled, and follows the example robots. |
