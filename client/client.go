@@ -68,7 +68,9 @@ type Client struct {
 	readClock func() monotonic.Time
 	// clockRoundTrips maps a site's name to the time.Duration of the last reading of its ledger's time.
 	clockRoundTrips sync.Map
-	clockCorrection atomic.Pointer[clockCorrection]
+	// reportAnswerTimes maps a site's name to the ledgerReading of the latest answer to a position report.
+	reportAnswerTimes sync.Map
+	clockCorrection   atomic.Pointer[clockCorrection]
 
 	mutex  sync.Mutex
 	scopes map[string]*mutationScope

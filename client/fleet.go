@@ -23,10 +23,15 @@ func (c *Client) ReportPositions(ctx context.Context, site string, positions Pos
 		}
 	}
 	request := newJSONRequest(http.MethodPut, positions, "sites", site, "positions")
+	mutate := mutateResource[PositionsResult]
 	if positions.TTL != nil && *positions.TTL == NoTTL {
-		return mutateInOrder[PositionsResult](ctx, c, request)
+		mutate = mutateInOrder[PositionsResult]
 	}
-	return mutateResource[PositionsResult](ctx, c, request)
+	result, err := mutate(ctx, c, request)
+	if err == nil {
+		c.recordReportAnswerTime(site, result.LedgerTime)
+	}
+	return result, err
 }
 
 // ListMembers returns the members that match selector, or all if it is empty.

@@ -18,10 +18,40 @@ const (
 	maxClockReadingCount = 3
 )
 
-// fetchAsOf returns a Positions.AsOf that is no later than the start of this call. It depends on the form of ledger.Time: 8 bytes
-// of timeline, and 8 of nanoseconds, which are odd for an estimate.
+// ledgerReading is a decoded ledger_time. It depends on the form of ledger.Time: 8 bytes of timeline, and 8 of nanoseconds, which are odd for an estimate.
+type ledgerReading struct {
+	timeline    uint64
+	nanoseconds int64
+}
+
+func parseLedgerReading(text string) (ledgerReading, error) {
+	data, err := base64.RawURLEncoding.DecodeString(text)
+	if err != nil || len(data) != 16 {
+		return ledgerReading{}, fmt.Errorf("ledger_time %.100q must be the base64 form of 16 bytes", text)
+	}
+	return ledgerReading{binary.BigEndian.Uint64(data), int64(binary.BigEndian.Uint64(data[8:]))}, nil
+}
+
+// recordReportAnswerTime stores ledgerTime, unless it is invalid or a concurrent call has stored a later time.
+func (c *Client) recordReportAnswerTime(site, ledgerTime string) {
+	reading, err := parseLedgerReading(ledgerTime)
+	if err != nil {
+		return
+	}
+	for {
+		stored, _ := c.reportAnswerTimes.LoadOrStore(site, reading)
+		previous := stored.(ledgerReading)
+		if previous.timeline == reading.timeline && previous.nanoseconds >= reading.nanoseconds || c.reportAnswerTimes.CompareAndSwap(site, stored, reading) {
+			return
+		}
+	}
+}
+
+// fetchAsOf returns a Positions.AsOf that is no later than the start of this call. An estimate is early by the delay of an answer,
+// so the time of a report's answer from before this call is its lower limit. Sequential reports therefore never overlap.
 // It is empty if the gateway or the ledger is of the first release, which has no ledger time.
 func (c *Client) fetchAsOf(ctx context.Context, site string) (string, error) {
+	answerTime, _ := c.reportAnswerTimes.Load(site)
 	startedAt, timeline, best := c.readClock(), uint64(0), int64(math.MinInt64)
 	for readingCount := 1; ; readingCount++ {
 		sentAt := c.readClock()
@@ -34,19 +64,22 @@ func (c *Client) fetchAsOf(ctx context.Context, site string) (string, error) {
 		if err != nil || result.LedgerTime == "" {
 			return "", err
 		}
-		data, err := base64.RawURLEncoding.DecodeString(result.LedgerTime)
-		if err != nil || len(data) != 16 {
-			return "", fmt.Errorf("ledger_time %.100q must be the base64 form of 16 bytes", result.LedgerTime)
+		reading, err := parseLedgerReading(result.LedgerTime)
+		if err != nil {
+			return "", err
 		}
-		if current := binary.BigEndian.Uint64(data); current != timeline {
-			timeline, best = current, math.MinInt64
+		if reading.timeline != timeline {
+			timeline, best = reading.timeline, math.MinInt64
 		}
-		best = max(best, int64(binary.BigEndian.Uint64(data[8:]))-int64(receivedAt.Sub(startedAt)))
+		best = max(best, reading.nanoseconds-int64(receivedAt.Sub(startedAt)))
+		if earlier, isKnown := answerTime.(ledgerReading); isKnown && earlier.timeline == timeline && earlier.nanoseconds <= reading.nanoseconds {
+			best = max(best, earlier.nanoseconds)
+		}
 		roundTrip := receivedAt.Sub(sentAt)
 		stored, _ := c.clockRoundTrips.Swap(site, roundTrip)
 		previousRoundTrip, _ := stored.(time.Duration)
 		if roundTrip-previousRoundTrip <= maxClockRoundTrip || readingCount == maxClockReadingCount {
-			return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint64(data[:8], uint64((best-1)|1))), nil
+			return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, timeline), uint64((best-1)|1))), nil
 		}
 	}
 }
