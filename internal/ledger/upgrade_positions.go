@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/model/memberset"
@@ -14,6 +15,16 @@ func (s *memberRegistry) migratePositions() {
 		if member.Report.hasUnknownOrigin() {
 			// The position may precede a cold start, after which any heartbeat of the first release has renewed it.
 			member.Report.Deadline = 0
+		}
+		if report := &member.Report; report.Source != "" {
+			report.NamedAt = report.IssuedAt + report.ArrivalDelay // The last request of the source may have named the member.
+		}
+	}
+	s.PositionSources = maps.Clone(s.PositionSources)
+	for name, source := range s.PositionSources {
+		if source.TTL != 0 {
+			source.TTLStatedAt, source.TTLIssuedAt = source.UsedAt, source.UsedAt // Its last batch may have stated the ttl.
+			s.PositionSources[name] = source
 		}
 	}
 	if len(s.PositionSources) == 0 {

@@ -132,3 +132,26 @@ func TestRemovedRobotWhoseNameTheFirstReleaseEnrolledAgainIsListedAsOffSite(t *t
 		}
 	})
 }
+
+func TestDelayedReportDoesNotReplaceOneOfTheSecondRelease(t *testing.T) {
+	f, query := newClearFixture(t)
+	f.elapsed += time.Second
+	f.applyFirstSettings(0)
+	f.elapsed += time.Second
+	asOf := f.readTime()
+	f.elapsed += 50 * time.Millisecond
+	positions := getInitialPositions()
+	positions["s00-robot-1"] = []string{"z0"}
+	f.mustSubmit(&Request{Caller: "feed", IssuedAt: f.readTime(), Operation: &SetPositions{Positions: positions, TTL: new(5 * time.Second)}})
+	f.elapsed += time.Second
+	f.stampAndApply(&command{Revision: rulesRevised})
+	f.restoreFromSnapshot()
+	delayed := buildDatedReport(f, "feed", "z1", asOf)
+	delayed.Operation.(*SetPositions).TTL = new(time.Hour)
+	f.mustSubmit(delayed)
+	f.expectClearance(query, "positions_stale robot-1:positions_stale")
+	expectEqual(t, "ttl of the source", 5*time.Second, f.PositionSources["feed"].TTL)
+	f.elapsed += time.Second
+	f.mustSubmit(buildDatedReport(f, "feed", "z1", f.readTime().Add(-time.Millisecond)))
+	f.expectClearance(query, "clear")
+}
