@@ -11,6 +11,7 @@
 - **Cost:** more lapses for reports that take over 250 ms, move a robot, have no `source_sequence` or increasing `as_of`, and overlap the previous report. An estimated time overlaps sooner, by its error.
   Ten feeds at 10 Hz moved a robot in each of 300 reports, through three gateways in turn: with and without `as_of` and `source_sequence`, and the Go client, each sequential and concurrent.
   At a load average of about 90 on 32 cores, 1 of 3,000 answers listed the robot as lapsed, and none before the fix. At about 140, with stalled gateways, 729 did, and 604 before. Each figure is from one run.
+- **Regressions:** [t-b25-1](bug-t-b25-1-slow-feed-lapses.md) and [t-b25-3](bug-t-b25-3-agreeing-sources-lapse.md). The fix also missed [t-b25-2](bug-t-b25-2-delayed-report-across-switch.md).
 - **Changed check:** `TestLateAnswerWithTheLedgersTimeDoesNotReorderReports` relied on the tolerance for the error of the client's estimate, and failed once under load. It now waits those 250 ms between its reports.
 - **Tests:** `TestDelayedReportDoesNotReplaceOneThatFollowedWithinTheTolerance`, `TestDelayedTTLDoesNotReplaceOneThatFollowedWithinTheTolerance`, `TestDelayedShorterTTLLimitsTheHeartbeatThatOvertookIt`.
   `TestOrderedFeedThatMovesARobotInEachReportCausesNoLapse` and `TestLowerAsOfOfAnotherBatchOfTheSourceCausesNoLapse` bound the cost. The tester's script passes in both variants.

@@ -27,6 +27,10 @@ type positionReport struct {
 	ContestedAt upperTime `cbor:"6,keyasint,omitempty"`
 	// LacksSequence means that a report without a source_sequence has named the member since the last current one that had it.
 	LacksSequence bool `cbor:"7,keyasint,omitempty"`
+	// CheckpointAt is zero unless the position is contested. It is the latest arrival of the requests that were applied up to some entry,
+	// and CheckpointDeadline is the earliest deadline of the reports that have been applied since that entry.
+	CheckpointAt       upperTime `cbor:"8,keyasint,omitempty"`
+	CheckpointDeadline upperTime `cbor:"9,keyasint,omitempty"`
 }
 
 type incomingReport struct {
@@ -95,8 +99,27 @@ func (s *siteTable) mergeReport(stored *positionReport, incoming incomingReport)
 			stored.NamedAt = max(namedAt, incoming.getLatestArrival())
 			stored.LacksSequence = incoming.LacksSequence || lacksSequence && !isCurrent
 		}
+		stored.advanceCheckpoint(&incoming)
 	}
 	return isCurrent
+}
+
+// advanceCheckpoint keeps a position valid whose sources overlap for so long that no report is current. r must include the times of incoming.
+// A report that was issued after CheckpointAt is newer than every request before the checkpoint, so their deadlines no longer apply.
+// Any report since the checkpoint may be the newest, so each of their deadlines does.
+func (r *positionReport) advanceCheckpoint(incoming *incomingReport) {
+	switch {
+	case r.ContestedAt == 0:
+		r.CheckpointAt, r.CheckpointDeadline = 0, 0
+		return
+	case r.CheckpointAt == 0:
+	case incoming.lacksAsOf || incoming.IssuedAt <= r.CheckpointAt:
+		r.CheckpointDeadline = min(r.CheckpointDeadline, incoming.Deadline)
+		return
+	default:
+		r.Deadline = max(r.Deadline, min(r.CheckpointDeadline, incoming.Deadline))
+	}
+	r.CheckpointAt, r.CheckpointDeadline = max(r.IssuedAt+r.ArrivalDelay, r.NamedAt), noDeadline
 }
 
 func (r *positionReport) precedes(other *positionReport) bool {
