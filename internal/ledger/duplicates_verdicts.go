@@ -23,9 +23,12 @@ type StartVerdicts struct {
 
 // getProvenIncarnation returns the start whose claims count at now, or 0.
 func (s *memberRegistry) getProvenIncarnation(index memberset.Index, now upperTime) receipt.Incarnation {
-	m := &s.members.states[index]
+	m, enrolled := &s.members.states[index], s.own.getRoster().GetMember(index)
+	if enrolled == nil {
+		return 0
+	}
 	// The earlier rules store no address of a relay, so each of its restarts would wait.
-	isExempt := m.IsAtKnownRelayAddress || !s.hasRevisedRules() && s.own.getRoster().Members[index].Role != identity.Leaf
+	isExempt := m.IsAtKnownRelayAddress || !s.hasRevisedRules() && enrolled.Role != identity.Leaf
 	switch {
 	case m.mayHaveUndetectedDuplicate(now) && !isExempt:
 		return 0

@@ -87,6 +87,21 @@ func (s *state) installRoster(next *roster.Roster) {
 	s.observer.handleRosterChange()
 }
 
+// removeDroppedMembers makes the own roster as long as the member table. The earlier rules adopt a lost roster
+// that has fewer members, and the next member at such an index would inherit its registration and its immobilization.
+func (s *state) removeDroppedMembers() {
+	if len(s.own.getRoster().Members) == len(s.members.states) {
+		return
+	}
+	next := s.own.getRoster().CloneNextVersion()
+	for index := len(next.Members); index < len(s.members.states); index++ {
+		next.Members = append(next.Members, roster.Member{Removed: true})
+		s.members.setZones(memberset.Index(index), nil)
+		s.members.states[index] = memberState{}
+	}
+	s.installRoster(next)
+}
+
 // growRoster installs next, a version of the own roster that may be larger, unless it is too large.
 func (s *state) growRoster(next *roster.Roster) *Error {
 	if err := checkRosterSize(next); err != nil {

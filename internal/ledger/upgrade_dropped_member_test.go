@@ -37,3 +37,38 @@ func TestRevisedRulesBeginAfterALostRosterDroppedAMemberOfTheFirstRelease(t *tes
 		expectEqual(t, "deadline of the dropped member's position", 0, f.members.states[len(lost.Members)].Report.Deadline)
 	})
 }
+
+func TestEnrollmentInheritsNothingFromAMemberThatALostRosterDropped(t *testing.T) {
+	f := newFixture(t)
+	f.Revision = 0
+	f.elapsed += time.Second
+	f.stampAndApply(&command{Upgrade: new(newZoneSettings(stateReader))})
+	lost := f.own.getRoster().CloneNextVersion().CloneNextVersion()
+	dropped := memberset.Index(len(lost.Members))
+	f.mustSubmit(&Request{Operation: &Enroll{Name: "s00-dropped", Class: "robot", Zones: []string{"z0"}}})
+	f.mustSubmit(&Request{Operation: &Register{Member: dropped, Nonce: 1}})
+	f.mustSubmit(&Request{Operation: &Immobilize{Name: "s00-dropped", Reason: "parked", Duration: time.Hour}})
+	f.stampAndApply(&command{Roster: lost})
+	f.stampAndApply(&command{Revision: rulesRevised})
+	f.restoreFromSnapshot()
+	for offset, name := range []string{"s00-new", "s00-later"} {
+		f.mustSubmit(&Request{Operation: &Enroll{Name: name, Class: "robot", Zones: []string{"z0"}}})
+		index, _ := f.own.index.FindLatest(name)
+		member := f.describeMember(index, f.Stamp.Upper)
+		expectEqual(t, "the new robot is immobilized", false, member.Immobilized != nil)
+		expectEqual(t, "incarnation of the new robot", 0, f.members.states[index].Incarnation)
+		expectEqual(t, "index of the new robot", dropped+1+memberset.Index(offset), index)
+		expectEqual(t, "the dropped member can block a zone", false, f.selectRobots().Contains(dropped))
+		f.restoreFromSnapshot()
+	}
+}
+
+func TestStartOfADroppedMemberIsJudgedBeforeTheRevisedRules(t *testing.T) {
+	f := newFixture(t)
+	f.Revision = 0
+	f.stampAndApply(&command{Upgrade: new(newZoneSettings(stateReader))})
+	lost := f.own.getRoster().CloneNextVersion().CloneNextVersion()
+	f.mustSubmit(&Request{Operation: &Enroll{Name: "s00-dropped", Class: "robot"}})
+	f.stampAndApply(&command{Roster: lost})
+	expectEqual(t, "proven start", 0, f.getProvenIncarnation(memberset.Index(len(lost.Members)), f.Stamp.Upper))
+}

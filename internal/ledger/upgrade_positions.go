@@ -41,9 +41,6 @@ func (r *positionReport) hasUnknownOrigin() bool { return r.Source == "" && r.Is
 func (s *memberRegistry) mayHaveUnrecordedReport(index memberset.Index) bool {
 	member := &s.members.states[index]
 	hasFeed := len(s.PositionSources) != 0 || s.PositionFeed.SourceSequence != 0 || s.PositionFeed.TTL != 0
-	var initialZones []string
-	if enrolled := s.own.getRoster().GetMember(index); enrolled != nil { // Before the revised rules, a lost roster can drop a member.
-		initialZones = slices.Compact(slices.Sorted(slices.Values(enrolled.InitialZones)))
-	}
+	initialZones := slices.Compact(slices.Sorted(slices.Values(s.own.getRoster().Members[index].InitialZones)))
 	return member.Report.hasUnknownOrigin() && (hasFeed || !slices.Equal(member.Zones, initialZones))
 }
