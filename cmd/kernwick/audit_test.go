@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"encoding/csv"
 	"encoding/json"
+	"errors"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/cmd/internal/cli"
+	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/gateway/token"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -92,9 +94,9 @@ func TestAuditExplainCreditsNoReceiptToTheSuccessorOfAName(t *testing.T) {
 	}
 }
 
-func TestAuditExplainCreditsNoReceiptFromTheFormerSiteOfARobot(t *testing.T) {
-	const name = "s01-robot-0000"
-	o := startOperator(t)
+// transferConfirmedRobot returns the ID of a closure of s00 that name has confirmed in s01. The zone is clear after its transfer.
+func (o operator) transferConfirmedRobot(name string) string {
+	o.Helper()
 	id := o.publishMessage("publish - --sender s00/closures --priority safety --subject z01 --to class=robot --require site=s00", 0).ID
 	o.waitForAllPeers(id)
 	o.runCommand("audit export --kind receipt --site s00 --member "+name, 0, id)
@@ -102,10 +104,31 @@ func TestAuditExplainCreditsNoReceiptFromTheFormerSiteOfARobot(t *testing.T) {
 	o.runCommand("members transfer "+name+" --site s00 --zone z01 --off-site --dir "+o.Directory, 0)
 	o.runCommand("members immobilize s00/"+name+" --for 1h --reason crated", 0)
 	o.runCommand("clearance "+id+" --zone z01 --wait 30s", 0)
-	robots := o.explainDecision(id).Robots
+	return id
+}
+
+func TestAuditExplainCreditsNoReceiptFromTheFormerSiteOfARobot(t *testing.T) {
+	const name = "s01-robot-0000"
+	o := startOperator(t)
+	robots := o.explainDecision(o.transferConfirmedRobot(name)).Robots
 	if len(robots) != 3 || robots[0].ConfirmedAt.IsZero() || robots[2].Name != name || !robots[2].ConfirmedAt.IsZero() {
 		t.Errorf("robots are %+v, expected a receipt of the first and none of %s", robots, name)
 	}
+}
+
+func TestAuditExplainWithASenderTokenCreditsNoReceiptOfAPredecessor(t *testing.T) {
+	const name = "s01-robot-0000"
+	o := startOperator(t)
+	claims := token.Claims{Actions: []token.Action{token.Read}, Senders: []message.Sender{"s00/closures"}}
+	robots := o.explainDecision(o.transferConfirmedRobot(name) + " --token " + token.Issue(o.Authority.Key, claims)).Robots
+	if len(robots) != 3 || robots[2].Name != name {
+		t.Fatalf("robots are %+v, expected %s as the third", robots, name)
+	}
+	var symptom error
+	if !robots[2].ConfirmedAt.IsZero() {
+		symptom = errors.New("the transferred robot has the time of its receipt in the former site")
+	}
+	knownbug.ExpectFailure(t, "t-b26-4", symptom)
 }
 
 func TestAuditExportWithoutAQuorumReportsAGap(t *testing.T) {

@@ -81,11 +81,12 @@ func describeVoter(voter client.Voter, hasQuorum bool) string {
 // That release can lose the ledger in such a change. Later gateways refuse it themselves.
 func (c *connection) checkVoterOverlap(siteName string, voters []string) error {
 	site, err := c.GetSite(c.command.Context(), siteName)
-	if err != nil || slices.ContainsFunc(site.Voters, func(voter client.Voter) bool { return slices.Contains(voters, voter.Name) }) {
+	isKept := func(voter client.Voter) bool { return isVoterActive(voter) && slices.Contains(voters, voter.Name) }
+	if err != nil || slices.ContainsFunc(site.Voters, isKept) {
 		return err
 	}
 	if _, err := c.GetSettings(c.command.Context(), siteName); client.GetStatusCode(err) == http.StatusNotFound {
-		return fmt.Errorf("voters %v must keep a current voter of site %s, because the gateway runs the first release; upgrade the gateways first", voters, siteName)
+		return fmt.Errorf("voters %v must keep a voter of site %s that is reachable and has caught up, because the gateway runs the first release; upgrade the gateways first", voters, siteName)
 	}
 	return nil
 }

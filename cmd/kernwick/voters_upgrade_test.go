@@ -18,7 +18,9 @@ func TestFirstReleaseGatewayGetsNoChangeOfEveryVoter(t *testing.T) {
 	var isChanged atomic.Bool
 	routes := http.NewServeMux()
 	routes.HandleFunc("GET /v1/sites/s00", func(writer http.ResponseWriter, _ *http.Request) {
-		_ = json.NewEncoder(writer).Encode(client.Site{Name: "s00", Voters: []client.Voter{{Name: "g0"}}})
+		_ = json.NewEncoder(writer).Encode(client.Site{Name: "s00", Voters: []client.Voter{
+			{Name: "g0", Reachable: true}, {Name: "unreachable"}, {Name: "recovering", Reachable: true, Recovering: true},
+		}})
 	})
 	routes.HandleFunc("PUT /v1/sites/s00/voters", func(writer http.ResponseWriter, _ *http.Request) {
 		isChanged.Store(true)
@@ -37,7 +39,7 @@ func TestFirstReleaseGatewayGetsNoChangeOfEveryVoter(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer api.Close()
-	for _, voters := range [][]string{{"n0"}, {"n0", "n1", "g0"}} {
+	for _, voters := range [][]string{{"n0"}, {"n0", "n1", "unreachable"}, {"n0", "n1", "recovering"}, {"n0", "n1", "g0"}} {
 		err := api.changeVoters("s00", voters)
 		if expected := slices.Contains(voters, "g0"); isChanged.Load() != expected || (err == nil) != expected {
 			t.Errorf("changeVoters to %v returns %v; the request was sent: %t", voters, err, isChanged.Load())
