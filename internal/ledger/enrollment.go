@@ -98,6 +98,7 @@ func (s *state) enrollMembers(batch *EnrollBatch, issuedAt upperTime) (added []*
 		return nil, err
 	}
 	next := s.own.getRoster().CloneNextVersion()
+	s.skipDroppedIndexes(next)
 	firstIndex := len(next.Members)
 	minCallTimes, changedAt := make([]uint64, len(added)), make([]upperTime, len(added))
 	for offset, request := range added {

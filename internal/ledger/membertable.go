@@ -12,7 +12,7 @@ import (
 
 // memberTable has what changes too often to be in the roster, for the members of the own site.
 type memberTable struct {
-	// states is as long as the roster's Members. Before the revised rules, a lost roster can have fewer.
+	// states is as long as the roster's Members, or longer if the earlier rules have adopted a lost roster with fewer.
 	states []memberState
 	// byZone and positioned index memberState.Zones.
 	byZone     map[string]memberset.Set

@@ -65,7 +65,7 @@ func (s *state) applyRevision(stage revisionStage) {
 
 // migrateToRevisedRules runs once, on every voter at the same entry.
 func (s *state) migrateToRevisedRules() {
-	s.removeDroppedMembers()
+	s.invalidateDroppedMembers()
 	s.weakenGuarantees()
 	s.markUncheckedGuarantees()
 	s.recordLatestRefusals()

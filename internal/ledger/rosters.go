@@ -87,19 +87,23 @@ func (s *state) installRoster(next *roster.Roster) {
 	s.observer.handleRosterChange()
 }
 
-// removeDroppedMembers makes the own roster as long as the member table. The earlier rules adopt a lost roster
-// that has fewer members, and the next member at such an index would inherit its registration and its immobilization.
-func (s *state) removeDroppedMembers() {
-	if len(s.own.getRoster().Members) == len(s.members.states) {
-		return
+// invalidateDroppedMembers forgets the position and the immobilization of each member that the own roster lacks, because the earlier
+// rules have adopted a shorter lost roster. A merge may restore such a member, and no report of its moves is accepted until then.
+func (s *memberRegistry) invalidateDroppedMembers() {
+	for i := len(s.own.getRoster().Members); i < len(s.members.states); i++ {
+		index := memberset.Index(i)
+		s.moveMember(index, nil, "")
+		s.members.states[index].Report.Deadline = 0
+		s.endImmobilization(index, "a lost roster dropped the robot")
 	}
-	next := s.own.getRoster().CloneNextVersion()
-	for index := len(next.Members); index < len(s.members.states); index++ {
+}
+
+// skipDroppedIndexes keeps an enrollment in next from inheriting the registration and the receipts of a dropped member.
+// No merge restores a member at a removed index, so this must not happen before an enrollment needs it.
+func (s *memberRegistry) skipDroppedIndexes(next *roster.Roster) {
+	for s.hasRevisedRules() && len(next.Members) < len(s.members.states) {
 		next.Members = append(next.Members, roster.Member{Removed: true})
-		s.members.setZones(memberset.Index(index), nil)
-		s.members.states[index] = memberState{}
 	}
-	s.installRoster(next)
 }
 
 // growRoster installs next, a version of the own roster that may be larger, unless it is too large.
