@@ -16,7 +16,9 @@ func (s *memberRegistry) migratePositions() {
 			// The position may precede a cold start, after which any heartbeat of the first release has renewed it.
 			member.Report.Deadline = 0
 		}
-		if report := &member.Report; report.Source != "" {
+	}
+	for index := range s.members.states { // An unknown position can also be from a report.
+		if report := &s.members.states[index].Report; report.Source != "" {
 			report.NamedAt = report.IssuedAt + report.ArrivalDelay // The last request of the source may have named the member.
 		}
 	}

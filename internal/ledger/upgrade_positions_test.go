@@ -155,3 +155,19 @@ func TestDelayedReportDoesNotReplaceOneOfTheSecondRelease(t *testing.T) {
 	f.mustSubmit(buildDatedReport(f, "feed", "z1", f.readTime().Add(-time.Millisecond)))
 	f.expectClearance(query, "clear")
 }
+
+func TestDelayedReportDoesNotReplaceAnUnknownPositionOfTheSecondRelease(t *testing.T) {
+	f, query := newClearFixture(t)
+	f.elapsed += time.Second
+	f.applyFirstSettings(0)
+	f.elapsed += time.Second
+	asOf := f.readTime()
+	f.elapsed += 50 * time.Millisecond
+	positions := getInitialPositions()
+	positions["s00-robot-1"] = []string{}
+	f.mustSubmit(&Request{Caller: "feed", IssuedAt: f.readTime(), Operation: &SetPositions{Positions: positions, TTL: new(5 * time.Second)}})
+	f.elapsed += time.Second
+	f.stampAndApply(&command{Revision: rulesRevised})
+	f.mustSubmit(buildDatedReport(f, "feed", "z1", asOf))
+	f.expectClearance(query, "positions_stale robot-1:positions_stale")
+}
