@@ -7,9 +7,14 @@
 - **First fix, incomplete:** both steps checked the index. A developer who followed the review's lead found two more effects, and so did a model tester of the fix (t-b26-2, t-b26-3).
   In a rolling upgrade from `0865a17`, the first upgraded leader panicked in `getProvenIncarnation`, before the switch, and the site lost its quorum.
   After the switch, the next enrolled robot got the dropped index with its immobilization, which could clear a zone. The tester showed on real processes that it also got the receipt of a closure message, and the zone was clear.
-- **Fix:** the switch first lists each such index as removed, as a forced recovery does with the indexes that it skips, and resets its state. Before the switch, such a member has no proven start.
-  The other code that runs before the switch indexes the roster only with members that it has.
-- **Cost:** one roster version in such a site. An enrollment before the switch still reuses the index, as part of K17.
+- **Second fix, replaced:** the switch listed each such index as removed. A model tester of that fix (review-2) let the dropped robot run. Upgraded gateways keep the roster that had it, and the leader
+  [merges](bug-review-1-forked-rosters.md) its further indexes, but not one that is listed as removed. The robot was thus gone for good, and a closure was clear without it in 4 of 4 upgrades. Without that fix it blocked.
+- **Fix:** the switch ends the position and the immobilization of each dropped member, so a robot that the merge restores blocks until it is reported. Only an enrollment lists the remaining indexes as removed, and takes the next one.
+  A dropped member has no proven start. By reading, the other code indexes the roster only with members that it has.
+- **Cost:** such a site needs one position report after the upgrade.
+- **Limits:** an enrollment before the switch still reuses the index, as part of K17. A robot stays dropped, like any lost enrollment, if no gateway has its roster any more, or if an enrollment precedes the merge.
+  No clearance then waits for it, and a report of its position is refused.
 - **Tests:** `TestRevisedRulesBeginAfterALostRosterDroppedAMember` and `TestRevisedRulesBeginAfterALostRosterDroppedAMemberOfTheFirstRelease`. Each panicked before the first fix.
-  `TestStartOfADroppedMemberIsJudgedBeforeTheRevisedRules` and `TestEnrollmentInheritsNothingFromAMemberThatALostRosterDropped` fail without the second. The upgrades from both releases pass on real processes.
+  `TestStartOfADroppedMemberIsJudgedBeforeTheRevisedRules` and `TestEnrollmentInheritsNothingFromAMemberThatALostRosterDropped` fail with only the first, and `TestDroppedRobotBlocksAgainAfterTheMergeOfItsRoster` with the second.
+  On real processes, cold and rolling upgrades from both releases restore a running robot with confirmed and pending closures, and it blocks while it is paused. The earlier testers' scripts pass.
 - **Status:** fixed, except for an enrollment before the switch.

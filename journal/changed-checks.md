@@ -477,3 +477,13 @@ No existing checker, script or promise changed, and `.ci/run` only as above. Add
 | `TestSmokeRun` of `bench/` builds before its first run, and logs the violations | As strict: it still requires no violation. The compiler's load was no part of the workload. |
 | `TestAuditExplainsAClearanceAfterTheLeaderIsLost` and `TestSecondReleaseLogReplaysUnchanged` share a helper with a new test | As strict: the code only moved. |
 | `ExampleNode_Zones` acknowledges a state that is not current | It is only compiled, and follows the example robots. |
+
+### Changes after `0889624`
+
+A model that did not write them reviewed these. No existing test of `internal/ledger` or `client` changed.
+
+| Check | Verdict |
+|---|---|
+| `cbor-schema.txt` lists two more fields of `positionReport` | As strict: no line changed, and both fields are omitted until the revised rules set them. |
+| `TestReplacingEveryVoterOfAFirstReleaseSiteIsRefused` and `TestFirstReleaseGatewayGetsNoChangeOfEveryVoter` | Stricter: each keeps its cases, and adds an unreachable and a recovering voter. The first no longer counts a health query, which changes nothing, as a call of the ledger. |
+| `TestAuditExplainCreditsNoReceiptFromTheFormerSiteOfARobot` shares a helper with a new test | As strict: the code only moved. |

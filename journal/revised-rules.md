@@ -53,3 +53,13 @@ It fails if a snapshot loses `MayHaveUnrecordedReport`, `CorrectedUntil` or `Res
 
 Once, outside the tests, the code of `77f2f04` applied the parts of those logs that precede the settings, and wrote a snapshot after each entry. In 800 comparisons, with both orders of the settings and the revision,
 a voter that continued from such a snapshot had the positions, sources and losses of a replay. No voter that [had already diverged](bug-t-ops-5-inherited-divergence.md) is repaired by the switch.
+
+A fifth model review read the changes to `internal/ledger` after `0889624`. It found no divergence, but two false clearances: one in the second fix of [switch-1](bug-switch-1-dropped-member.md), and a remainder of [t-b25-2](bug-t-b25-2-delayed-report-across-switch.md).
+It wrote the fixes of both, so their rows are no independent review.
+
+| Change | Why voters agree |
+|---|---|
+| `CheckpointAt`, `CheckpointDeadline` | They are set only under the revised rules, and are omitted while zero. `TestSnapshotKeepsEveryFieldOfPositionsAndBindings` fails if a snapshot loses either. |
+| `NamedAt` and the times of a `ttl` in `migratePositions` | They derive from fields that the second release stores, and that the first never fills. Each source changes independently, in a copy of the map, so the order of iteration has no effect. |
+| `invalidateDroppedMembers`, `skipDroppedIndexes` | Both depend on the length of the member table. By reading, every release only extends it, at the same entries, and stores and restores it whole. `TestDroppedMemberHasOneStateAfterAReplayAndAfterASnapshot` compares both paths, and `TestEnrollmentReusesADroppedIndexBeforeTheRevisedRules` fails if an index is skipped before the switch. |
+| `getProvenIncarnation` of a dropped member | Only the leader's answer to a relay asks for one. A registration of such a member is refused first. |
