@@ -228,7 +228,7 @@ func (s *state) switchLapsing(ttl time.Duration, deadline upperTime, caller stri
 func (s *memberRegistry) keepPositionsLapsed() {
 	for index := range s.members.positioned.All() {
 		if member := &s.members.states[index]; s.mayBeReported(member) && s.Stamp.Upper >= member.Report.Deadline {
-			member.IsPositionContradicted, member.ContradictedAt = true, 0
+			member.IsPositionContradicted, member.ContradictedAt = true, s.Stamp.Upper
 		}
 	}
 }
@@ -276,6 +276,10 @@ func (s *memberRegistry) reportPosition(index memberset.Index, zones []string, r
 	previousZones, disputedZones := member.Zones, member.DisputedZones
 	hasMoved := s.moveMember(index, zones, caller)
 	lastArrival := max(member.Report.IssuedAt+member.Report.ArrivalDelay, member.Report.NamedAt)
+	hasLowerAsOf := report.Source == member.Report.Source && report.IssuedAt < member.Report.IssuedAt && !member.Report.IssuedAt.isEstimate()
+	if hasLowerAsOf && !report.IssuedAt.isEstimate() && member.IsPositionContradicted && member.Report.ContestedAt != 0 {
+		report.isDelayed = true // mayPrecede does not compare the as_of of a contested position, and must not apply its tolerance instead.
+	}
 	switch isCurrent := s.mergeReport(&member.Report, report); {
 	case isCurrent, !hasMoved && !report.lacksAsOf && member.ContradictedAt != 0 && report.IssuedAt > member.ContradictedAt:
 		member.IsPositionContradicted, member.ContradictedAt = false, 0
@@ -283,6 +287,9 @@ func (s *memberRegistry) reportPosition(index memberset.Index, zones []string, r
 		member.IsPositionContradicted = true
 		if s.hasRevisedRules() {
 			member.ContradictedAt = lastArrival
+			if hasLowerAsOf && report.IssuedAt.isEstimate() {
+				member.Report.ContestedAt = member.Report.NamedAt // An as_of above the stored one does not order a report after this estimate.
+			}
 		}
 	}
 	if member.IsPositionContradicted && s.hasRevisedRules() {

@@ -21,11 +21,19 @@ func (s *memberRegistry) migratePositions() {
 		if report := &s.members.states[index].Report; report.Source != "" {
 			report.NamedAt = report.IssuedAt + report.ArrivalDelay // The last request of the source may have named the member.
 		}
+		if member := &s.members.states[index]; member.IsPositionContradicted {
+			// The second release stores neither the source nor the times of the report that contradicted the position.
+			member.ContradictedAt = s.Stamp.Upper
+			if report := &member.Report; report.Source != "" {
+				report.ArrivalDelay, report.NamedAt, report.ContestedAt = s.Stamp.Upper-report.IssuedAt, s.Stamp.Upper, s.Stamp.Upper
+			}
+		}
 	}
 	s.PositionSources = maps.Clone(s.PositionSources)
 	for name, source := range s.PositionSources {
 		if source.TTL != 0 {
 			source.TTLStatedAt, source.TTLIssuedAt = source.UsedAt, source.UsedAt // Its last batch may have stated the ttl.
+			source.TTLLacksSequence = true
 			s.PositionSources[name] = source
 		}
 	}
