@@ -11,4 +11,4 @@
 
 ## Status
 
-Fixed.
+Fixed, except for the cases of [t-b27-1](bug-t-b27-1-unrecorded-order-across-switch.md).
