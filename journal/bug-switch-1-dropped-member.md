@@ -17,4 +17,4 @@
 - **Tests:** `TestRevisedRulesBeginAfterALostRosterDroppedAMember` and `TestRevisedRulesBeginAfterALostRosterDroppedAMemberOfTheFirstRelease`. Each panicked before the first fix.
   `TestStartOfADroppedMemberIsJudgedBeforeTheRevisedRules` and `TestEnrollmentInheritsNothingFromAMemberThatALostRosterDropped` fail with only the first, and `TestDroppedRobotBlocksAgainAfterTheMergeOfItsRoster` with the second.
   On real processes, cold and rolling upgrades from both releases restore a running robot with confirmed and pending closures, and it blocks while it is paused. The earlier testers' scripts pass.
-- **Status:** fixed, except for an enrollment before the switch.
+- **Status:** the panics are fixed. The limits are open, and `TestDroppedRobotBlocksAgainAfterAnEnrollmentAndTheMergeOfItsRoster` is the expected failure.

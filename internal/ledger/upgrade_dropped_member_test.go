@@ -1,11 +1,13 @@
 package ledger
 
 import (
+	"errors"
 	"reflect"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
@@ -105,6 +107,18 @@ func TestDroppedRobotBlocksAgainAfterTheMergeOfItsRoster(t *testing.T) {
 	clearance := f.evaluateRobots("z1", f.Stamp.Upper, nil, func(memberset.Index) (Cause, bool) { return "", false })
 	expected := BlockingRobot{Name: "s00-dropped", Index: dropped, Cause: CauseUnknownPosition}
 	expectEqual(t, "the restored robot blocks every zone", true, slices.Contains(clearance.Blocking, expected))
+}
+
+func TestDroppedRobotBlocksAgainAfterAnEnrollmentAndTheMergeOfItsRoster(t *testing.T) {
+	f, former := newDroppedMemberFixture(t, true)
+	f.mustSubmit(&Request{Operation: &Enroll{Name: "s00-new", Class: "robot", Zones: []string{"z0"}}})
+	f.stampAndApply(&command{Roster: former})
+	clearance := f.evaluateRobots("z0", f.Stamp.Upper, nil, func(memberset.Index) (Cause, bool) { return CauseRestarted, false })
+	var symptom error
+	if !slices.ContainsFunc(clearance.Blocking, func(robot BlockingRobot) bool { return robot.Name == "s00-dropped" }) {
+		symptom = errors.New("the dropped robot does not block the zone that it is in")
+	}
+	knownbug.ExpectFailure(t, "switch-1", symptom)
 }
 
 func TestDroppedMemberHasOneStateAfterAReplayAndAfterASnapshot(t *testing.T) {
