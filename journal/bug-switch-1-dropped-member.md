@@ -14,6 +14,8 @@
 - **Cost:** such a site needs one position report after the upgrade.
 - **Limits:** an enrollment before the switch still reuses the index, as part of K17. A robot stays dropped, like any lost enrollment, if no gateway has its roster any more, or if an enrollment precedes the merge.
   No clearance then waits for it, and a report of its position is refused.
+- **Regression (t-b28-1):** a model tester of the fix had two robots dropped, and enrolled one before the merge. Both stayed dropped, and a zone was clear with the second in it. Before the fix, the merge restored the second,
+  but the new robot took the place and the receipts of the first. Both clear a zone wrongly on the same trigger, so the fix stays. Refusing enrollments until the merge would last for good if no gateway has that roster.
 - **Tests:** `TestRevisedRulesBeginAfterALostRosterDroppedAMember` and `TestRevisedRulesBeginAfterALostRosterDroppedAMemberOfTheFirstRelease`. Each panicked before the first fix.
   `TestStartOfADroppedMemberIsJudgedBeforeTheRevisedRules` and `TestEnrollmentInheritsNothingFromAMemberThatALostRosterDropped` fail with only the first, and `TestDroppedRobotBlocksAgainAfterTheMergeOfItsRoster` with the second.
   On real processes, cold and rolling upgrades from both releases restore a running robot with confirmed and pending closures, and it blocks while it is paused. The earlier testers' scripts pass.

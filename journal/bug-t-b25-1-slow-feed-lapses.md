@@ -17,3 +17,5 @@
 ## Status
 
 Fixed for sequential calls, and open for overlapping ones. Fixes left to try: the Go client could send its own identity and a call number, which needs a new field in the API and in each position.
+
+A later model tester saw a further case in one run: a sequential source that alternates exact `as_of` values with estimates 150 ms older had lapses in 5 of 16 answers, against none before the fix of t-core-1.

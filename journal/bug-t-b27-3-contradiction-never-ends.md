@@ -7,6 +7,14 @@
 - **Cost:** none.
 - **Tests:** `TestOverlappingSourcesEndAContradictionOfTheSecondRelease` and `TestOverlappingSourcesRestoreAPositionThatLapsedBeforeTTLNone`. In the tester's script, the third report restores the position in both cases.
 
+## t-b28-2: the same after a cold upgrade
+
+- **Found by:** a model tester of that fix. It was no regression.
+- **Symptom:** a robot changed zone while the voters of the second release were down for the upgrade. Two overlapping trackers never restored its position.
+- **Cause:** that release's cold start erases the times of a position. The first report had an `as_of` from before it, so it contradicted the position, and copied the erased time of 0.
+- **Fix:** without a stored arrival, `ContradictedAt` is the time of the entry. No cost.
+- **Test:** `TestOverlappingSourcesRestoreAPositionThatChangedDuringAColdUpgrade` fails without it. In the tester's script, the fourth report restores the position.
+
 ## Status
 
 Fixed.

@@ -68,6 +68,20 @@ func TestOverlappingSourcesEndAContradictionOfTheSecondRelease(t *testing.T) {
 	expectEqual(t, "is valid after later reports", true, hasValidPosition(f))
 }
 
+func TestOverlappingSourcesRestoreAPositionThatChangedDuringAColdUpgrade(t *testing.T) {
+	f, _ := newSecondReleaseFixture(t)
+	submitTimedReport(f, "tracker0", "z0", f.readTime(), 0, time.Minute)
+	earlierAsOf := f.readTime()
+	earlierAsOf.Timeline++
+	f.lapseDeadlines()
+	f.stampAndApply(&command{Revision: rulesRevised})
+	submitTimedReport(f, "tracker0", "z1", earlierAsOf, 0, time.Minute)
+	submitOverlappingReports(f, "z1", 1, time.Minute)
+	expectEqual(t, "is valid after a report from before the move", false, hasValidPosition(f))
+	submitOverlappingReports(f, "z1", 6, time.Minute)
+	expectEqual(t, "is valid after later reports", true, hasValidPosition(f))
+}
+
 func TestOverlappingSourcesRestoreAPositionThatLapsedBeforeTTLNone(t *testing.T) {
 	f, _ := newUpgradedFixture(t)
 	f.elapsed += time.Second

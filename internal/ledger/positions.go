@@ -286,7 +286,7 @@ func (s *memberRegistry) reportPosition(index memberset.Index, zones []string, r
 	case hasMoved:
 		member.IsPositionContradicted = true
 		if s.hasRevisedRules() {
-			member.ContradictedAt = lastArrival
+			member.ContradictedAt = cmp.Or(lastArrival, s.Stamp.Upper) // A cold start under the earlier rules erases the times.
 			if hasLowerAsOf && report.IssuedAt.isEstimate() {
 				member.Report.ContestedAt = member.Report.NamedAt // An as_of above the stored one does not order a report after this estimate.
 			}
