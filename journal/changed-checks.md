@@ -476,6 +476,7 @@ No existing checker, script or promise changed, and `.ci/run` only as above. Add
 | `TestMessageInAPublishedGapIsNotAppliedAfterTheLossOfEveryHistory` stops the bridge before it removes the history ([ci-3](bug-ci-3-tests-in-real-time.md)) | As strict. The history is now certain to be lost, as the name says, and the condition is unchanged. |
 | `TestSmokeRun` of `bench/` builds before its first run, and logs the violations | As strict: it still requires no violation. The compiler's load was no part of the workload. |
 | `TestAuditExplainsAClearanceAfterTheLeaderIsLost` and `TestSecondReleaseLogReplaysUnchanged` share a helper with a new test | As strict: the code only moved. |
+| The tests of `internal/gateway/api` take the exclusive lock ([ci-3](bug-ci-3-tests-in-real-time.md)) | As strict, by a model tester's review: no assertion, deadline or workload changed, and they lose only the incidental load of other packages. |
 | `ExampleNode_Zones` acknowledges a state that is not current | It is only compiled, and follows the example robots. |
 
 ### Changes after `0889624`
