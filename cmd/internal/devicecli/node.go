@@ -92,7 +92,15 @@ func runNode(ctx context.Context, support *RelaySupport, flags *nodeFlags, logge
 	for _, contentType := range configuration.SocketDecoders {
 		options = append(options, kernwick.WithDecoder(contentType, decoders.Decode))
 	}
-	node, core, err := support.openNode(flags.configPath, logger, options...)
+	if err := checkDataOwner(configuration.DataDirectory, os.Geteuid()); err != nil {
+		return err
+	}
+	var node *kernwick.Node
+	var core *daemon.Daemon
+	listener, err := openWithHandover(ctx, configuration.Socket, func() (err error) {
+		node, core, err = support.openNode(flags.configPath, logger, options...)
+		return err
+	})
 	if err != nil {
 		return err
 	}
@@ -112,7 +120,12 @@ func runNode(ctx context.Context, support *RelaySupport, flags *nodeFlags, logge
 	if err != nil {
 		return err
 	}
-	waitForListener, err := startListening(func() (net.Listener, error) { return local.Listen(configuration.Socket) }, logger)
+	waitForListener, err := startListening(func() (net.Listener, error) {
+		if listener != nil {
+			return listener, nil
+		}
+		return local.Listen(configuration.Socket)
+	}, logger)
 	if err != nil {
 		return err
 	}

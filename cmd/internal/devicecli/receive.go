@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,6 +20,7 @@ import (
 	"github.com/kernwick/kernwick/internal/node/config"
 	"github.com/kernwick/kernwick/internal/node/daemon"
 	"github.com/kernwick/kernwick/internal/node/engine"
+	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
 // receiver is one run of the receive command.
@@ -30,6 +32,8 @@ type receiver struct {
 	options         spool.CopyOptions
 	isJSON          bool
 	output          io.Writer
+	// printedCount counts the files of this run, over all its sources.
+	printedCount uint
 }
 
 // errCountReached ends the services of an embedded node when --count entries are written.
@@ -46,7 +50,9 @@ Files are named NUMBER-ID.json, .txt or .bin, and sort in the order of delivery.
 NUMBER-ID.gap describes messages that will never arrive. Other programs may move or delete
 the files. The cursor is kept in DIR/.kernwick.
 
-If the node of --config is running, receive uses its socket. Otherwise it runs the node itself.`,
+If 'kernwick node' runs with --config, receive uses its socket, and waits while it restarts.
+Otherwise it runs the node itself until 'kernwick node' starts. It never does that as
+another user than the owner of the node's data.`,
 		Example: "  kernwick receive --config /etc/kernwick/node.yaml --output-directory /var/spool/kernwick",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -81,25 +87,60 @@ func (r *receiver) receiveEntries(ctx context.Context, logger *slog.Logger) erro
 		return r.receiveFromSocket(ctx, r.socketPath)
 	}
 	configuration, err := config.LoadSettings(r.configPath)
-	switch {
-	case err != nil:
+	if err != nil {
 		return fmt.Errorf("--config: %w", err)
-	case local.IsListening(configuration.Socket):
-		return r.receiveFromSocket(ctx, configuration.Socket)
-	case len(configuration.SocketDecoders) > 0:
-		return fmt.Errorf("%s sets socket_decoders, which only `kernwick node` serves: start that first", r.configPath)
 	}
+	socketPath := configuration.Socket
+	if !local.IsListening(socketPath) {
+		if len(configuration.SocketDecoders) > 0 {
+			return fmt.Errorf("%s sets socket_decoders, which only `kernwick node` serves: start that first", r.configPath)
+		}
+		if err := checkOwner(configuration.DataDirectory, os.Geteuid()); err != nil {
+			logger.Warn("waiting for `kernwick node`, because receive cannot run the node", "socket", socketPath, "error", err)
+		} else if err := r.runOwnNode(ctx, socketPath, logger); !errors.Is(err, errNodeRequested) || r.hasPrintedCount() {
+			return err
+		}
+	}
+	for {
+		if err := waitForSocket(ctx, socketPath); err != nil {
+			return err
+		}
+		err := r.receiveFromSocket(ctx, socketPath)
+		if errors.Is(err, errCountReached) || ctx.Err() != nil || r.hasPrintedCount() || local.IsListening(socketPath) {
+			return err
+		}
+		logger.Warn("waiting for `kernwick node` to start again", "socket", socketPath, "error", err)
+	}
+}
+
+func (r *receiver) hasPrintedCount() bool {
+	return r.options.MaxCount > 0 && r.printedCount >= r.options.MaxCount
+}
+
+// runOwnNode returns errNodeRequested, after it has released the data directory, once `kernwick node` listens on socketPath.
+func (r *receiver) runOwnNode(ctx context.Context, socketPath string, logger *slog.Logger) error {
 	node, core, err := r.support.openNode(r.configPath, logger)
+	if errors.Is(err, store.ErrDirectoryInUse) {
+		// `kernwick node` locks the directory before it listens.
+		waitContext, cancel := context.WithTimeout(ctx, handoverTimeout)
+		defer cancel()
+		if waitForSocket(waitContext, socketPath) == nil {
+			return errNodeRequested
+		}
+	}
 	if err != nil {
 		return err
 	}
-	err = r.support.runServices(ctx, core, logger, func(ctx context.Context) error {
-		err := r.receiveFromNode(ctx, node)
-		if errors.Is(err, errCountReached) {
-			return cmp.Or(reportLastCommit(ctx, node, core), err)
-		}
-		return err
-	})
+	logger.Info("running the node in this process, without its socket, until `kernwick node` starts", "config", r.configPath)
+	err = r.support.runServices(ctx, core, logger,
+		func(ctx context.Context) error {
+			err := r.receiveFromNode(ctx, node)
+			if errors.Is(err, errCountReached) {
+				return cmp.Or(reportLastCommit(ctx, node, core), err)
+			}
+			return err
+		},
+		func(ctx context.Context) error { return cmp.Or(waitForSocket(ctx, socketPath), errNodeRequested) })
 	return errors.Join(err, node.Close())
 }
 
@@ -152,11 +193,16 @@ func (r *receiver) writeEntries(ctx context.Context, owner string, committedCurs
 	if err != nil {
 		return fmt.Errorf("--output-directory: %w", err)
 	}
-	r.options.ReportFile = r.printEntry
-	return cmp.Or(directory.CopyEntries(ctx, source, r.options), directory.Close(), errCountReached)
+	options := r.options
+	options.ReportFile = r.printEntry
+	if options.MaxCount > 0 {
+		options.MaxCount -= r.printedCount
+	}
+	return cmp.Or(directory.CopyEntries(ctx, source, options), directory.Close(), errCountReached)
 }
 
 func (r *receiver) printEntry(entry local.Description, path string) (err error) {
+	r.printedCount++
 	switch {
 	case r.isJSON:
 		err = json.NewEncoder(r.output).Encode(struct {

@@ -22,6 +22,9 @@ type OSFS struct {
 	inventory *inventory
 }
 
+// ErrDirectoryInUse means that another OSFS, of any process, holds the directory's lock.
+var ErrDirectoryInUse = errors.New("another node is using it")
+
 // NewOSFS creates the directory if needed and locks it until Close or the end of the process.
 func NewOSFS(directory string) (*OSFS, error) {
 	path, err := filepath.Abs(directory)
@@ -35,7 +38,7 @@ func NewOSFS(directory string) (*OSFS, error) {
 	id, err := aio.GetFileID(file)
 	if err = cmp.Or(err, syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)); err != nil {
 		if errors.Is(err, syscall.EWOULDBLOCK) {
-			err = fmt.Errorf("another node is using it: %w", err)
+			err = fmt.Errorf("%w: %w", ErrDirectoryInUse, err)
 		}
 		return nil, errors.Join(fmt.Errorf("lock data directory %q: %w", directory, err), file.Close())
 	}
