@@ -3,7 +3,6 @@ package main
 import (
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -77,25 +76,8 @@ func describeVoter(voter client.Voter, hasQuorum bool) string {
 	return "is catching up: it " + missing
 }
 
-// checkVoterOverlap refuses to replace every voter through a gateway of the first release, which has no route for settings.
-// That release can lose the ledger in such a change. Later gateways refuse it themselves.
-func (c *connection) checkVoterOverlap(siteName string, voters []string) error {
-	site, err := c.GetSite(c.command.Context(), siteName)
-	isKept := func(voter client.Voter) bool { return isVoterActive(voter) && slices.Contains(voters, voter.Name) }
-	if err != nil || slices.ContainsFunc(site.Voters, isKept) {
-		return err
-	}
-	if _, err := c.GetSettings(c.command.Context(), siteName); client.GetStatusCode(err) == http.StatusNotFound {
-		return fmt.Errorf("voters %v must keep a voter of site %s that is reachable and has caught up, because the gateway runs the first release; upgrade the gateways first", voters, siteName)
-	}
-	return nil
-}
-
 // changeVoters sets the voters of a site, and reports the progress until they have all data, however long they copy it.
 func (c *connection) changeVoters(siteName string, voters []string) error {
-	if err := c.checkVoterOverlap(siteName, voters); err != nil {
-		return err
-	}
 	ctx, result := c.command.Context(), make(chan error, 1)
 	go func() { result <- c.SetVoters(ctx, siteName, voters) }()
 	var requestErr error

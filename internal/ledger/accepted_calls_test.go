@@ -15,7 +15,7 @@ func newPublisherStep(publisherID uint64, key, after string) *Request {
 
 func TestOtherPublishersEvictNoAcceptedPredecessor(t *testing.T) {
 	for _, isArchived := range []bool{false, true} {
-		f, _ := newUpgradedFixture(t)
+		f, _ := newLapsingFixture(t)
 		f.mustSubmit(newPublisherStep(1, "first", ""))
 		if isArchived {
 			f.advanceTime(time.Second)
@@ -36,7 +36,7 @@ func newTimedPublish(callTime uint64, key string) *Request {
 
 func TestDelayedCopyOfAPurgedPublishIsRefused(t *testing.T) {
 	for _, isArchived := range []bool{false, true} {
-		f, _ := newUpgradedFixture(t)
+		f, _ := newLapsingFixture(t)
 		f.mustSubmit(newTimedPublish(900, "retained"))
 		f.advanceTime(5 * time.Minute)
 		accepted, replay := newTimedPublish(1000, "purged"), newTimedPublish(3000, "purged")
@@ -67,7 +67,7 @@ func TestDelayedCopyOfAPurgedPublishIsRefused(t *testing.T) {
 }
 
 func TestPurgedCallFromTheFutureRefusesNoCurrentCall(t *testing.T) {
-	f, _ := newUpgradedFixture(t)
+	f, _ := newLapsingFixture(t)
 	f.advanceTime(2 * time.Hour)
 	id := f.mustSubmit(newTimedPublish(1<<50, "future")).entry.getID()
 	inFlight := newTimedPublish(uint64(f.Stamp.Wall)/uint64(time.Millisecond), "current")
@@ -77,7 +77,7 @@ func TestPurgedCallFromTheFutureRefusesNoCurrentCall(t *testing.T) {
 }
 
 func TestDelayedCopyOfAPurgedPublishIsRefusedByALeaderWithASlowClock(t *testing.T) {
-	f, _ := newUpgradedFixture(t)
+	f, _ := newLapsingFixture(t)
 	f.advanceTime(f.limits.History)
 	clockLag := 4 * f.limits.History
 	accepted := newTimedPublish((f.Stamp.Wall + wallTime(clockLag)).toCallTime(), "")

@@ -100,7 +100,7 @@ func (r *Replica) admitPublish(now monotonic.Time, request *Request, c *call) *E
 	isNext := a.queues[message.Normal].Len()+waiting.Len() == 0
 	switch {
 	// A replay adds no delivery, and its answer ends an unknown outcome.
-	case isExempt || isNext && a.requestStart(now) == now || r.state.mayBeReplay(request):
+	case isExempt || isNext && a.requestStart(now) == now || r.state.mayHaveKey(computeKey(request)):
 		r.startPublish(now, request, c)
 	// The voters' confirmations of a large payload must still hold at its proposal, so it never waits.
 	case publish.Size > MaxInlinePayload && !a.deliveryLimiter.IsCongested(now):

@@ -82,7 +82,7 @@ func (r *Replica) checkSafetyLoad(now monotonic.Time, request *Request) *Error {
 	datagramCount := float64(cmp.Or(a.deliveryCounts[publish.Sender], 1)) * float64(publish.Size/loadDatagramBytes+1)
 	publishRate, datagramRate := sender.publishes.Add(now, 1), sender.datagrams.Add(now, datagramCount)
 	// A replay adds no delivery, and its answer ends an unknown outcome.
-	if !load.isOverloaded(now) || publishRate <= minFloodRate+1 || datagramRate < load.getRefusalThreshold(now) || r.state.mayBeReplay(request) {
+	if !load.isOverloaded(now) || publishRate <= minFloodRate+1 || datagramRate < load.getRefusalThreshold(now) || r.state.mayHaveKey(computeKey(request)) {
 		return nil
 	}
 	return errorf(Overloaded, "priority", "priority %q is refused for sender %s, which publishes faster than site %s delivers; retry later",

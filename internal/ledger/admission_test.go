@@ -240,26 +240,3 @@ func TestMinimumRateCoversTheUsualLoadOfALargeSite(t *testing.T) {
 		limiter.RecordStart(robotCount)
 	}
 }
-
-func TestCopyWithTheOtherNonceIsReplayedDuringAnOverload(t *testing.T) {
-	for name, nonces := range map[string]struct{ first, second Request }{
-		"alternate nonce": {Request{Nonce: 1}, Request{Nonce: 2, AlternateNonce: 1}},
-		"alias":           {Request{Nonce: 2, AlternateNonce: 1}, Request{Nonce: 1}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			s, publish := newLoadedSite(t, 0), newPrioritizedRequest(message.Normal, "", "").Operation
-			nonces.first.Operation, nonces.second.Operation = publish, publish
-			s.waitForLeader()
-			s.runFor(time.Second)
-			id := s.mustCall(&nonces.first).Status.ID
-			for range 5 {
-				s.fillQueue()
-			}
-			replay := s.waitForLeader().submitRequest(&nonces.second)
-			s.runFor(maxUncongestedQueueingDelay + 10*time.Millisecond)
-			if response := replay.getLast(); response.Status == nil || response.Status.ID != id {
-				t.Errorf("response is %+v, expected the replay of %v", response, id)
-			}
-		})
-	}
-}

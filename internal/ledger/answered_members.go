@@ -15,9 +15,9 @@ import (
 // answeredMembers belongs to one other site. It is immutable.
 type answeredMembers struct {
 	// Fingerprints is for the indexes that follow those of the imported roster.
-	Fingerprints []uint32 `cbor:",omitempty"`
+	Fingerprints []uint32 `cbor:"Fingerprints,omitempty"`
 	// ExtensionCount is the number of times that Fingerprints has grown.
-	ExtensionCount uint64
+	ExtensionCount uint64 `cbor:"ExtensionCount"`
 }
 
 // NewResolve returns the request with which site evaluates the selectors of a publish.
@@ -89,7 +89,7 @@ func (s *stateCore) hasOtherMembers(target *site, answer SiteTargets) bool {
 
 // recordAnsweredMembers precedes the announcement of targets from answer, which is not outdated.
 func (s *siteTable) recordAnsweredMembers(target *site, answer SiteTargets) {
-	if len(answer.NewFingerprints) == 0 || !s.hasRevisedRules() {
+	if len(answer.NewFingerprints) == 0 {
 		return
 	}
 	if offset := s.countKnownMembers(target) - answer.FirstNewIndex; offset < len(answer.NewFingerprints) {

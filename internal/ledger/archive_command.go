@@ -38,7 +38,7 @@ type archiver struct {
 // proposeArchival archives the oldest messages while the recent ones take more than Limits.MessageCacheBytes.
 func (r *Replica) proposeArchival(now monotonic.Time) monotonic.Time {
 	search, limits := &r.archiver, &r.config.Limits
-	if search.isInFlight || r.state.recent.memoryBytes <= limits.MessageCacheBytes || !r.IsLeader() || !r.state.isUpgraded() {
+	if search.isInFlight || r.state.recent.memoryBytes <= limits.MessageCacheBytes || !r.IsLeader() {
 		return monotonic.Never
 	}
 	if now < search.searchAt {

@@ -1,14 +1,18 @@
 package ledger
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/binary"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/ledger/consensus"
+	"github.com/kernwick/kernwick/internal/model/codec"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/storage/store"
@@ -251,4 +255,15 @@ func TestSnapshotFollowsTheArchivalOfItsMessages(t *testing.T) {
 	c.runStep()
 	expectEqual(t, "memory of the recent messages in the snapshot", 0, follower.replica.snapshotMemoryBytes)
 	expectEqual(t, "messages", 100, follower.replica.state.countMessages())
+}
+
+func readStoredHeader(t *testing.T, disk store.FS) snapshotHeader {
+	var header snapshotHeader
+	_, err := consensus.ReadStored(disk, func(snapshot io.Reader) error {
+		r := restorer{source: bufio.NewReader(snapshot)}
+		r.readFrames(1, func(reader *codec.Reader) { header = readSnapshotHeader(reader) })
+		return r.err
+	})
+	expectEqual(t, "error", nil, err)
+	return header
 }

@@ -11,7 +11,7 @@ import (
 )
 
 func TestLossThatASlowClockDeclaresGivesALaterFilterAGap(t *testing.T) {
-	f, _ := newUpgradedFixture(t)
+	f, _ := newLapsingFixture(t)
 	f.advanceTime(time.Hour)
 	lostAt := audit.ConvertTime(f.Stamp.Wall.toTime().Add(time.Minute))
 	f.applyResumption(consensus.Resumption{IsForced: true, Voters: []consensus.Voter{{Name: "s00-gateway-0"}}})

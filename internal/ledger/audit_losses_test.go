@@ -10,8 +10,8 @@ import (
 )
 
 func TestLeadersNeverShareAnAuditPosition(t *testing.T) {
-	deposed, _ := newUpgradedFixture(t)
-	successor, _ := newUpgradedFixture(t)
+	deposed, _ := newLapsingFixture(t)
+	successor, _ := newLapsingFixture(t)
 	successor.History.ElectionCount++
 	deposed.mustPublish(newPublish("site=s00"))
 	successor.mustPublish(newPublish("site=s00"))
@@ -34,7 +34,7 @@ func TestRecoveryIsRecordedWithItsCallerIfAnotherSurvivorLeads(t *testing.T) {
 }
 
 func TestFilterThatOmitsTheMarkerOfALossGetsAGap(t *testing.T) {
-	f, _ := newUpgradedFixture(t)
+	f, _ := newLapsingFixture(t)
 	f.advanceTime(time.Hour)
 	lastTime := audit.ConvertTime(f.Stamp.Wall.toTime())
 	f.applyResumption(consensus.Resumption{IsForced: true, Voters: []consensus.Voter{{Name: "s00-gateway-0"}}})
@@ -79,7 +79,7 @@ func TestLossBeginsBeforeTheUncommittedTailOfAPausedLeader(t *testing.T) {
 }
 
 func TestLossBeginsAtTheColdStartThatEndedTheWitnessedEpoch(t *testing.T) {
-	f, _ := newUpgradedFixture(t)
+	f, _ := newLapsingFixture(t)
 	var expected []audit.Time
 	for _, epoch := range []message.Epoch{1 << 30, 2 << 30, 3 << 30} {
 		f.advanceTime(time.Hour)
@@ -109,15 +109,8 @@ func TestExportWithoutTheLedgerEndsWithAGapForAnyPeriod(t *testing.T) {
 	}
 }
 
-func TestLossBeforeTheRevisedRulesHasAPeriod(t *testing.T) {
-	f, _ := newUpgradedFixture(t)
-	f.Revision, f.History.LossEpoch = 0, f.Epoch
-	f.stampAndApply(&command{Revision: rulesRevised})
-	expectEqual(t, "losses", []audit.Loss{{Until: audit.ConvertTime(f.Stamp.Wall.toTime()), Epoch: f.Epoch}}, f.Losses)
-}
-
 func TestWithdrawnEnrollmentKeepsItsNameInTheAuditLog(t *testing.T) {
-	f, _ := newUpgradedFixture(t)
+	f, _ := newLapsingFixture(t)
 	f.members.states[robot0].Incarnation = 0
 	event := f.submitRequest(&Request{Operation: &Remove{Name: "s00-robot-0", IsWithdrawal: true}}).event
 	if event == nil || event.Members.Len() != 1 || event.Detail != "enrollment of s00-robot-0 withdrawn" {

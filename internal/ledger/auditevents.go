@@ -40,11 +40,8 @@ func (s *stateCore) recordEvent(event audit.Event) {
 	if s.Epoch == 0 {
 		return
 	}
-	epoch := s.Epoch
-	if s.Revision == rulesRevised {
-		// A recovery can commit the tail of a deposed leader after its successor has recorded other events.
-		epoch = s.getMessageEpoch()
-	}
+	// A recovery can commit the tail of a deposed leader after its successor has recorded other events.
+	epoch := s.getMessageEpoch()
 	if s.AuditHead.Epoch != epoch {
 		event.Previous, s.AuditHead = s.AuditHead, audit.Position{Epoch: epoch}
 	}
@@ -136,7 +133,7 @@ func mayBeAudited(header *feed.Header, messageTerms *terms) bool {
 // isAudited reports whether the receipts of a message are recorded: it is a safety message, can clear a zone, or is a bulk message with a subject.
 func (s *siteTable) isAudited(header *feed.Header, messageTerms *terms) bool {
 	return mayBeAudited(header, messageTerms) && (header.Priority == message.Safety || slices.Contains(s.own.getRoster().Zones, header.Subject) ||
-		header.Priority == message.Bulk && s.isUpgraded())
+		header.Priority == message.Bulk)
 }
 
 // recordReceipts records how the receipts of targets in one site change.
@@ -229,14 +226,6 @@ func (s *state) listFormerNames() []Replacement {
 	return append(slices.Clip(s.Replacements), withdrawn)
 }
 
-// listLosses returns the periods of lost history. Before the revised rules no period is recorded, so any earlier time may be in one.
-func (s *siteTable) listLosses() []audit.Loss {
-	if len(s.Losses) == 0 && s.History.LossEpoch != 0 {
-		return []audit.Loss{{Until: audit.ConvertTime(s.Stamp.Wall.toTime()), Epoch: s.History.LossEpoch}}
-	}
-	return s.Losses
-}
-
 // lossEndTolerance is the largest difference between the wall clock and the lower clock that correctLossEnd ignores.
 const lossEndTolerance = time.Second
 
@@ -255,7 +244,7 @@ func (s *stateCore) correctLossEnd(losses []audit.Loss, wall wallTime, lower low
 // recordLoss accompanies a KindHistoryLost. Only the first one after a resumption adds a period.
 func (s *siteTable) recordLoss() {
 	s.observer.handleFeedChange(s.siteName) // findFeedRoster now describes the own site too.
-	if s.hasRevisedRules() && s.History.LossEpoch != s.Epoch {
+	if s.History.LossEpoch != s.Epoch {
 		loss := audit.Loss{Since: audit.ConvertTime(s.InterruptedAt.toTime()), Until: audit.ConvertTime(s.Stamp.Wall.toTime()), Epoch: s.Epoch}
 		s.Losses = append(slices.Clip(s.Losses), loss)
 	}

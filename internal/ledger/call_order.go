@@ -65,9 +65,6 @@ func (s *state) listMinCallTimes(operation Operation) (times []changeTimes) {
 
 // listPrecedingChanges returns the changes after which operation must have been issued to take effect.
 func (s *state) listPrecedingChanges(operation Operation) []changeTimes {
-	if !s.hasRevisedRules() {
-		return nil
-	}
 	switch change := operation.(type) {
 	case *SetPositions:
 		if change.TTL == nil || *change.TTL != 0 {
@@ -107,7 +104,7 @@ func (s *state) checkArrivalOrder(request *Request) *Error {
 // The error has no CallTime, because only a person who has checked the robot again may repeat the call.
 func (s *state) checkImmobilizationOrder(request *Request) *Error {
 	member := s.findImmobilizedMember(request.Operation)
-	if member == nil || request.CallTime == 0 && !request.hasCallReading() || !s.hasRevisedRules() {
+	if member == nil || request.CallTime == 0 && !request.hasCallReading() {
 		return nil
 	}
 	activeAt, hasReading := max(member.RegisteredAt, member.MovedAt), request.hasCallReading()
@@ -201,9 +198,6 @@ func (s *state) checkReadingOrder(request *Request) *Error {
 // raiseMinCallTimes follows the success of request. The leader's clock covers a client whose clock is behind,
 // and the time of request an earlier call from a machine whose clock is ahead.
 func (s *state) raiseMinCallTimes(request *Request) {
-	if !s.hasRevisedRules() {
-		return
-	}
 	for _, stored := range s.listMinCallTimes(request.Operation) {
 		*stored.minCallTime = max(min(max(*stored.minCallTime, request.CallTime), math.MaxUint64-1)+1, s.Stamp.Wall.toCallTime())
 		*stored.changedAt = s.Stamp.Upper

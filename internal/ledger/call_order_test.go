@@ -44,7 +44,7 @@ func TestCallFromBeforeALaterChangeIsRefused(t *testing.T) {
 		}
 		for _, clockOffset := range []time.Duration{0, time.Hour} {
 			t.Run(title+"/clock offset "+clockOffset.String(), func(t *testing.T) {
-				f, _ := newUpgradedFixture(t)
+				f, _ := newLapsingFixture(t)
 				err := submitLate(t, f, &Request{Nonce: 1, CallTime: (f.Stamp.Wall + wallTime(clockOffset)).toCallTime(), Operation: test.delayed})
 				if test.delayed == statement && clockOffset > 0 {
 					expectFinalConflict(t, err, callIDParameter)
@@ -55,7 +55,7 @@ func TestCallFromBeforeALaterChangeIsRefused(t *testing.T) {
 			})
 		}
 		t.Run(title+"/no call time", func(t *testing.T) {
-			f, _ := newUpgradedFixture(t)
+			f, _ := newLapsingFixture(t)
 			f.advanceTime(time.Second)
 			expectError(t, submitLate(t, f, &Request{Nonce: 1, ArrivedAt: f.readTime(), Operation: test.delayed}), Unavailable, "")
 			f.mustSubmit(&Request{Nonce: 1, ArrivedAt: f.readTime(), Operation: test.delayed})
@@ -64,7 +64,7 @@ func TestCallFromBeforeALaterChangeIsRefused(t *testing.T) {
 }
 
 func TestChangeOfVotersFromBeforeAForcedRecoveryIsRefused(t *testing.T) {
-	f, _ := newUpgradedFixture(t)
+	f, _ := newLapsingFixture(t)
 	delayed := &Request{Nonce: 1, CallTime: f.Stamp.Wall.toCallTime(), Operation: &SetVoters{Names: []string{"s00-gateway-0", "s00-gateway-1", "s00-gateway-2"}}}
 	f.elapsed += time.Second
 	f.applyResumption(consensus.Resumption{IsForced: true, Voters: []consensus.Voter{{Name: "s00-gateway-0"}}})
@@ -79,7 +79,7 @@ func expectFinalConflict(t *testing.T, err *Error, parameter string) {
 }
 
 func TestImmobilizationOfAClockThatIsAheadGetsNoCallTimeAfterAFailover(t *testing.T) {
-	f, _ := newUpgradedFixture(t)
+	f, _ := newLapsingFixture(t)
 	statement := &Immobilize{Name: "s00-robot-0", Reason: "battery removed", Duration: time.Hour}
 	callTime := (f.Stamp.Wall + wallTime(30*time.Second)).toCallTime()
 	f.elapsed += time.Second
@@ -122,7 +122,7 @@ func TestImmobilizationIsRepeatableAfterAChangeFromAClockThatIsAhead(t *testing.
 		},
 	} {
 		t.Run(title, func(t *testing.T) {
-			f, _ := newUpgradedFixture(t)
+			f, _ := newLapsingFixture(t)
 			f.mustSubmit(&Request{CallTime: (f.Stamp.Wall + wallTime(time.Hour)).toCallTime(), Operation: &Immobilize{Name: name}})
 			f.setPosition(name, "z1")
 			checkRepetition(t, f, requestRepetition(t, f))
@@ -131,7 +131,7 @@ func TestImmobilizationIsRepeatableAfterAChangeFromAClockThatIsAhead(t *testing.
 }
 
 func TestImmobilizationThatArrivedBeforeAMoveGetsNoCallTimeIfItsClockIsAhead(t *testing.T) {
-	f, _ := newUpgradedFixture(t)
+	f, _ := newLapsingFixture(t)
 	statement := &Immobilize{Name: "s00-robot-0", Reason: "battery removed", Duration: time.Hour}
 	f.advanceTime(time.Second)
 	delayed := &Request{Nonce: 1, CallTime: (f.Stamp.Wall + wallTime(time.Hour)).toCallTime(), IssuedAt: f.readTime(), Operation: statement}
@@ -145,7 +145,7 @@ func TestImmobilizationThatArrivedBeforeAMoveGetsNoCallTimeIfItsClockIsAhead(t *
 }
 
 func TestCallsOfAMachineWhoseClockIsAheadKeepTheirOrder(t *testing.T) {
-	f, _ := newUpgradedFixture(t)
+	f, _ := newLapsingFixture(t)
 	callTime, removal := (f.Stamp.Wall + wallTime(time.Hour)).toCallTime(), &Remove{Name: "s00-robot-0", IsOffSite: true}
 	if err := f.submitRequest(&Request{Nonce: 2, CallTime: callTime, Operation: removal}).err; err != nil {
 		f.mustSubmit(&Request{Nonce: 3, CallTime: err.CallTime, Operation: removal})
@@ -162,7 +162,7 @@ func TestImmobilizationFromBeforeAStartOrMoveGetsNoCallTimeForARetry(t *testing.
 		"move":  &SetPositions{Positions: map[string][]string{name: {"z1"}}},
 	} {
 		t.Run(title, func(t *testing.T) {
-			f, _ := newUpgradedFixture(t)
+			f, _ := newLapsingFixture(t)
 			callTime := f.Stamp.Wall.toCallTime()
 			f.elapsed += time.Second
 			f.mustSubmit(&Request{Operation: operation})

@@ -26,7 +26,7 @@ func TestCallWithAReadingIsOrderedWhateverItsWallClock(t *testing.T) {
 	} {
 		for _, clockOffset := range []time.Duration{-time.Minute, delay, time.Hour} {
 			t.Run(fmt.Sprint(title, "/", clockOffset), func(t *testing.T) {
-				f, _ := newUpgradedFixture(t)
+				f, _ := newLapsingFixture(t)
 				f.advanceTime(time.Second)
 				callTime := (f.Stamp.Wall + wallTime(clockOffset)).toCallTime()
 				delayed := &Request{Nonce: 1, CallTime: callTime, CallReading: f.readTime(), IssuedAt: f.readTime(), Operation: test.delayed}
@@ -51,7 +51,7 @@ func TestImmobilizationWithAReadingIsRefusedAfterAMove(t *testing.T) {
 		"move just after the call":    {time.Millisecond, 2 * time.Second, 0},
 	} {
 		t.Run(title, func(t *testing.T) {
-			f, _ := newUpgradedFixture(t)
+			f, _ := newLapsingFixture(t)
 			f.advanceTime(time.Second)
 			delayed := &Request{
 				CallTime: (f.Stamp.Wall + wallTime(test.clockOffset)).toCallTime(), IssuedAt: f.readTime(), CallReading: f.readTime().Add(test.readingDelay), Operation: statement,
@@ -70,7 +70,7 @@ func TestChangeUnderALeaderWhoseClockWasBehindRefusesAnEarlierCall(t *testing.T)
 	for expected, later := range map[Code]Operation{
 		Conflict: &SetPositions{Positions: map[string][]string{name: {"z1"}}}, PreconditionFailed: &Immobilize{Name: name},
 	} {
-		f, _ := newUpgradedFixture(t)
+		f, _ := newLapsingFixture(t)
 		f.advanceTime(time.Second)
 		delayed, laggingStamp := &Request{Nonce: 1, CallTime: f.Stamp.Wall.toCallTime(), Operation: statement}, f.Stamp
 		laggingStamp.Upper, laggingStamp.Wall = f.Stamp.Upper+upperTime(time.Second), f.Stamp.Wall-wallTime(time.Minute)
@@ -85,7 +85,7 @@ func TestChangeUnderALeaderWhoseClockWasBehindRefusesAnEarlierCall(t *testing.T)
 
 func TestLabelChangeIsNotOvertakenByAChangeOfAnotherLabel(t *testing.T) {
 	const name = "s00-robot-0"
-	f, _ := newUpgradedFixture(t)
+	f, _ := newLapsingFixture(t)
 	f.advanceTime(time.Second)
 	remote := &Request{Nonce: 1, CallReading: f.readTime(), Operation: &SetLabels{Name: name, Set: map[string]string{"owner": "a"}}}
 	f.elapsed += time.Millisecond

@@ -33,7 +33,7 @@ func (t *callTimes) countPeriodsThrough(sequence uint64) int {
 }
 
 func (s *recentMessages) recordAcceptedCall(e *entry, callTime uint64) {
-	if callTime == 0 || !s.hasRevisedRules() {
+	if callTime == 0 {
 		return
 	}
 	t := &s.senders[e.header.Sender].callTimes
@@ -52,7 +52,7 @@ func (s *state) recordReplayedCall(e *entry, request *Request) {
 	if count := t.countPeriodsThrough(e.header.Sequence); count > 0 {
 		coveredTime = max(coveredTime, t.periods[count-1].maxCallTime)
 	}
-	if _, isKnown := s.nonces.findResult(request.Nonce); !isKnown && request.CallTime > coveredTime && s.hasRevisedRules() {
+	if _, isKnown := s.nonces.findResult(request.Nonce); !isKnown && request.CallTime > coveredTime {
 		s.recordCallResult(request, s.newForgottenCallError(request))
 	}
 }

@@ -13,11 +13,6 @@ type CancelCall struct{}
 func (*CancelCall) validate(string, *Limits) *Error { return nil }
 
 func (*CancelCall) submit(s submission) *Error {
-	if !s.state.hasRevisedRules() {
-		err := s.state.newUpgradeConflict("the cancellation of a call")
-		err.Parameter = CancelParameter
-		return err
-	}
 	return s.proposeRequest(nil)
 }
 

@@ -22,14 +22,6 @@ func (r *Replica) evaluateClearance(now monotonic.Time, query *ClearanceQuery) (
 	if clearance.Clear && (r.isAwaitingWitnesses(now) || r.clock.isGapPending(&r.state.Stamp)) {
 		clearance.deny(CausePositionsStale)
 	}
-	if clearance.Clear && !r.state.isUpgraded() {
-		// The first release's state has no record of a copied key, of a position's source, or of a start after an immobilization.
-		clearance.deny(CauseUpgradePending)
-	}
-	if clearance.Clear && !r.state.hasRevisedRules() && (len(clearance.Stopped) > 0 || slices.ContainsFunc(clearance.Overrides, r.state.isOverrideUnchecked)) {
-		// The second release's state has no record of a withdrawn guarantee, or of a refused state that is superseded.
-		clearance.deny(CauseUpgradePending)
-	}
 	if clearance.Clear {
 		clearance.ValidFor = min(clearance.ValidFor, r.computeForkTimeout(now))
 		if clearance.ValidFor <= 0 {
@@ -55,7 +47,7 @@ func (s *state) readClearance(query *ClearanceQuery, now monotonic.Time, upper u
 	}
 	evidence, messageCause := s.collectEvidence(e, query.Level), s.findMessageCause(e, query.Zone, upper)
 	var targetsOutside memberset.Set
-	if messageCause == "" && s.isUpgraded() {
+	if messageCause == "" {
 		targetsOutside = evidence.targets.Difference(s.members.byZone[query.Zone])
 	}
 	// As for a zone, a target outside blocks while it may be fresh without e, and for good if it has refused e.

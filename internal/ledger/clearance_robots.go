@@ -35,8 +35,8 @@ func (s *memberRegistry) evaluateRobots(zone string, now upperTime, siteWideRobo
 	for index := range robots.All() {
 		member, name := &s.members.states[index], s.own.getRoster().Members[index].Name
 		cause, isProvisional := s.findPositionCause(index, now), false
-		// A removed robot confirms nothing, wherever it is. Before the upgrade only a move can end its block.
-		isRemoved := s.isUpgraded() && s.own.index.Removed().Contains(index)
+		// A removed robot confirms nothing, wherever it is.
+		isRemoved := s.own.index.Removed().Contains(index)
 		if cause == "" && (inZone.Contains(index) || siteWideRobots.Contains(index) || isRemoved) {
 			cause, isProvisional = s.findCauseInZone(index, now, findCause)
 		}

@@ -74,6 +74,8 @@ func TestClearanceNeedsTheCurrentIncarnation(t *testing.T) {
 		f.expectClearance(query, "robot-0:restarted")
 	}
 	f.mergeFacts("s00", newFact(query.ID, receipt.Delivered, 2, robot0))
+	f.expectClearance(query, "robot-0:restarted")
+	f.elapsed = time.Duration(f.members.states[robot0].UnprovenUntil)
 	f.expectClearance(query, "clear")
 }
 
@@ -96,12 +98,16 @@ func TestClearanceIsBlockedByRemovedRefusedAndUntargetedRobots(t *testing.T) {
 	for _, name := range []string{"s00-robot-0", "s00-robot-1", "s00-new"} {
 		f.setPosition(name, "z1")
 	}
+	f.expectClearance(query, "robot-0:removed robot-1:refused")
+	for _, name := range []string{"s00-robot-0", "s00-robot-1"} {
+		f.mustSubmit(&Request{Operation: &Remove{Name: name, IsOffSite: true}})
+	}
 	f.expectClearance(query, "clear")
 }
 
 func TestEnrollingANameAgainReplacesTheRemovedRobot(t *testing.T) {
 	f, query := newClearFixture(t)
-	f.mustSubmit(&Request{Operation: &Remove{Name: "s00-robot-0"}})
+	f.mustSubmit(&Request{Operation: &Remove{Name: "s00-robot-0", IsOffSite: true}})
 	f.mustSubmit(&Request{Operation: &Enroll{Name: "s00-robot-0", Class: "robot", PublicKey: identity.PublicKey{1}}})
 	f.expectClearance(query, "robot-0:unknown_position")
 	f.setPosition("s00-robot-0", "z1")
@@ -122,21 +128,6 @@ func TestClearanceNeedsTheLatestRetainedMessageOnTheZone(t *testing.T) {
 	expectEqual(t, "expiry is committed", false, f.mustGetStatus(query.ID).Expired)
 	f.mustPublish(newClosure("z0"))
 	f.expectClearance(query, "superseded")
-}
-
-func TestPositionsShareATTLAndASequenceBeforeTheUpgrade(t *testing.T) {
-	f, query := newClearFixture(t)
-	f.mustSubmit(&Request{Operation: &SetPositions{TTL: new(time.Second), SourceSequence: new(uint64(5))}})
-	f.elapsed += time.Second
-	f.expectClearance(query, allLapsed)
-	f.setPosition("s00-robot-1", "z1")
-	expectError(t, f.submitRequest(&Request{Operation: &SetPositions{SourceSequence: new(uint64(4))}}).err, Conflict, "source_sequence")
-	for _, invalid := range []map[string][]string{{"s00-robot-1": {"z0"}, "s00-robot-9": {"z0"}}, {"s00-robot-1": {"z0", "z9"}}} {
-		expectError(t, f.submitRequest(&Request{Operation: &SetPositions{Positions: invalid, TTL: new(time.Hour)}}).err, Invalid, "positions")
-	}
-	f.expectClearance(query, allLapsed)
-	f.mustSubmit(&Request{Operation: &SetPositions{}})
-	f.expectClearance(query, "clear")
 }
 
 func TestImmobilizationIsAuditedAndLimited(t *testing.T) {
@@ -168,9 +159,10 @@ func TestForcedRecoveryInvalidatesPositionsAndSkipsIndexes(t *testing.T) {
 	f.applyResumption(consensus.Resumption{IsForced: true, Voters: []consensus.Voter{{Name: "s00-gateway-1"}}})
 	f.stampAndApply(&command{Epoch: 3})
 	f.expectClearance(query, "history_lost robot-0:unknown_position robot-1:unknown_position robot-2:unknown_position robot-3:unknown_position")
-	expectEqual(t, "feed epoch", 8, f.findSite("s01").feed.Base.Epoch)
+	const epoch = 2*skippedEpochCount + 3
+	expectEqual(t, "feed epoch", epoch, f.findSite("s01").feed.Base.Epoch)
 	expectEqual(t, "voters", []string{"s00-gateway-1"}, f.own.getRoster().ListVoterNames(nil))
-	expectEqual(t, "serial", message.Serial{Epoch: 8, Sequence: 2}, f.mustPublish(newPublish("class=robot")).Serial)
+	expectEqual(t, "serial", message.Serial{Epoch: epoch, Sequence: 2}, f.mustPublish(newPublish("class=robot")).Serial)
 	f.mustSubmit(&Request{Operation: &Enroll{Name: "s00-new", Class: "scanner"}})
 	if index, _ := f.own.getRoster().Find("s00-new"); index != robot3+1+skippedIndexCount || f.own.getRoster().Version <= skippedVersionCount {
 		t.Fatalf("index %d and roster version %d were not skipped ahead", index, f.own.getRoster().Version)

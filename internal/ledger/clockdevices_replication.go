@@ -9,7 +9,7 @@ import (
 )
 
 // Voters that resume at different times elect another leader, which needs samples from before the pause to notice it.
-// The leader therefore sends its anchors with the answer to each clock probe. Earlier releases ignore that message.
+// The leader therefore sends its anchors with the answer to each clock probe.
 
 // maxSharedAnchorCount bounds the message. It has the lowest member indexes, which every relay samples.
 const maxSharedAnchorCount = 8

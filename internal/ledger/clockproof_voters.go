@@ -10,7 +10,7 @@ import (
 
 // A leader whose own leaves give no proof asks the other voters to ping theirs. An acknowledgement proves that the voter's clock
 // has run since that link opened. The leader accepts it if the link precedes a clock probe from at least pauseRevealTime ago:
-// what its own clock has lost since that probe, the reading in the answer reveals. Earlier releases ignore these messages.
+// what its own clock has lost since that probe, the reading in the answer reveals.
 
 // maxPendingProofRequestCount covers the requests of pauseRevealTime.
 const maxPendingProofRequestCount = int(pauseRevealTime / leafPingInterval)

@@ -32,21 +32,18 @@ const stepDuration = time.Millisecond
 // testNode is the Host of one replica. Each node's monotonic clock has another origin.
 type testNode struct {
 	// birthTime, unless 0, is that of every file of disk.
-	birthTime          int64
-	cluster            *testCluster
-	name               string
-	replica            *Replica
-	disk               *store.MemFS
-	origin             time.Duration
-	wallOffset         time.Duration
-	isIsolated         bool
-	isDiskStalled      bool
-	dropsAnnouncements bool
-	// isEarlierRelease drops the received messages of the kinds that the earlier release ignores.
-	isEarlierRelease bool
-	events           []func()
-	deadline         monotonic.Time
-	payloads         map[message.Digest]int
+	birthTime     int64
+	cluster       *testCluster
+	name          string
+	replica       *Replica
+	disk          *store.MemFS
+	origin        time.Duration
+	wallOffset    time.Duration
+	isIsolated    bool
+	isDiskStalled bool
+	events        []func()
+	deadline      monotonic.Time
+	payloads      map[message.Digest]int
 }
 
 // newTestCluster returns a cluster whose positions do not lapse.
@@ -54,7 +51,7 @@ func newTestCluster(t *testing.T, limits Limits) *testCluster {
 	return startTestCluster(t, limits, roster.Settings{RobotClasses: []string{"robot"}, History: limits.History, PositionsNeverLapse: true})
 }
 
-// startTestCluster returns a cluster with genesis settings. If those are zero, its nodes act as those of an earlier release.
+// startTestCluster returns a cluster with genesis settings. If those are zero, the ledger takes them from limits.
 func startTestCluster(t *testing.T, limits Limits, settings roster.Settings) *testCluster {
 	c := &testCluster{
 		t: t, now: 1, random: rand.NewChaCha8([32]byte{}), limits: limits,
@@ -62,7 +59,7 @@ func startTestCluster(t *testing.T, limits Limits, settings roster.Settings) *te
 	}
 	c.rosters[0].Settings = settings
 	for _, name := range c.rosters[0].ListVoterNames(nil) {
-		c.addNode(name).dropsAnnouncements = settings.IsZero()
+		c.addNode(name)
 	}
 	for _, robot := range allRobots {
 		c.mustCall(&Request{Operation: &Register{Member: robot, Nonce: 1}})
@@ -109,11 +106,8 @@ func (n *testNode) submitJob(submittedJob job.Job) {
 func (n *testNode) cutPower() { n.replica, n.disk = nil, n.disk.Crash(nil) }
 
 func (n *testNode) SendToVoter(name string, _ bool, data []byte) {
-	if n.dropsAnnouncements && data[0] == announcementMessage || n.isEarlierRelease && data[0] == revisionSupportMessage {
-		return
-	}
 	for _, peer := range n.cluster.nodes {
-		if peer.name == name && peer.replica != nil && !peer.isIsolated && !n.isIsolated && (!peer.isEarlierRelease || data[0] <= auditMessage) {
+		if peer.name == name && peer.replica != nil && !peer.isIsolated && !n.isIsolated {
 			data = bytes.Clone(data)
 			peer.events = append(peer.events, func() {
 				if err := peer.replica.HandleMessage(peer.getTime(), n.name, data); err != nil {
@@ -211,4 +205,8 @@ func (c *testCluster) mustCall(request *Request) *Response {
 		c.t.Fatalf("request failed: %v", response.Err)
 	}
 	return response
+}
+
+func (c *testCluster) getHealth() *Health {
+	return c.mustCall(&Request{Operation: &HealthQuery{}}).Health
 }

@@ -40,9 +40,9 @@ type command struct {
 	RecoveryCaller string `cbor:"21,keyasint,omitempty"`
 	// WitnessOverlap accompanies an Epoch. It is the part of witnessTimeout that has passed before the resumption.
 	WitnessOverlap time.Duration `cbor:"24,keyasint,omitempty"`
-	// Upgrade has the first settings of a ledger that an earlier release created.
-	Upgrade   *roster.Settings `cbor:"50,keyasint,omitempty"`
-	Duplicate *duplicateChange `cbor:"51,keyasint,omitempty"`
+	// FirstSettings accompanies the first Roster of the own site, if that has no settings.
+	FirstSettings *roster.Settings `cbor:"50,keyasint,omitempty"`
+	Duplicate     *duplicateChange `cbor:"51,keyasint,omitempty"`
 	// Rejection accompanies a publish that exceeds the leader's limits.
 	Rejection *Error    `cbor:"70,keyasint,omitempty"`
 	Archival  *archival `cbor:"80,keyasint,omitempty"`
@@ -50,9 +50,7 @@ type command struct {
 	IsSiteMissing bool `cbor:"29,keyasint,omitempty"`
 	// Withholdings lack ReportedAt.
 	Withholdings []withholding `cbor:"97,keyasint,omitempty"`
-	// Revision is the next stage on the way to the revised rules.
-	Revision revisionStage `cbor:"52,keyasint,omitempty"`
-	// Capabilities completes registrations. It is proposed only under the revised rules.
+	// Capabilities completes registrations.
 	Capabilities []StartCapabilities `cbor:"53,keyasint,omitempty"`
 }
 
@@ -93,9 +91,7 @@ type result struct {
 func (s *state) applyCommand(c *command) (outcome result) {
 	previous := s.Stamp
 	s.Stamp = c.Stamp
-	if s.Revision == rulesRevised {
-		s.History.QuorumAge = c.QuorumAge
-	}
+	s.History.QuorumAge = c.QuorumAge
 	if c.Stamp.ClockID != previous.ClockID {
 		s.restartDuplicateDetection(previous.Upper)
 		if c.Stamp.FollowsGap {
@@ -104,20 +100,16 @@ func (s *state) applyCommand(c *command) (outcome result) {
 	}
 	s.startRetention(c.Stamp.LastNumber)
 	voidNumber := s.History.VoidNumber
-	c = s.resolveNonce(c)
 	switch {
 	case c.Roster != nil:
 		s.importRoster(c.Roster)
+		outcome.err = s.applyFirstSettings(c.FirstSettings)
 	case s.own == nil:
 		outcome.err = errorf(Unavailable, "site", "the ledger of site %s has no roster yet", s.siteName)
 	case c.Epoch != 0:
 		s.applyEpoch(c)
 	case c.Decision != nil:
 		s.recordEvent(*c.Decision)
-	case c.Upgrade != nil:
-		outcome.err = s.applyUpgrade(*c.Upgrade)
-	case c.Revision != 0:
-		s.applyRevision(c.Revision)
 	case c.Duplicate != nil:
 		outcome.err = s.applyDuplicateChange(c.Duplicate)
 	case c.Capabilities != nil:
@@ -163,11 +155,9 @@ func (s *state) applyEpoch(c *command) {
 	}
 	isForced := s.RecoveredVoters != nil
 	s.beginEpoch(c.Epoch, c.RecoveryCaller)
-	if s.hasRevisedRules() {
-		s.History.WitnessOverlap, s.History.StaleSince = c.WitnessOverlap, 0
-		if c.WitnessOverlap > 0 && s.zones.isInUse() {
-			s.History.StaleSince = s.Stamp.Upper - upperTime(c.WitnessOverlap)
-		}
+	s.History.WitnessOverlap, s.History.StaleSince = c.WitnessOverlap, 0
+	if c.WitnessOverlap > 0 && s.zones.isInUse() {
+		s.History.StaleSince = s.Stamp.Upper - upperTime(c.WitnessOverlap)
 	}
 	if isForced {
 		s.recordRecovery()

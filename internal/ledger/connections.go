@@ -49,7 +49,7 @@ func (s *memberRegistry) recordConnection(members memberset.Set, connection Conn
 
 // proposeConnections compares presence with the recorded state of each member that has ever registered.
 func (r *Replica) proposeConnections(now monotonic.Time) {
-	if !r.IsLeader() || !r.state.isUpgraded() || !r.presence.connectionTimer.IsDue(now, connectionCheckInterval) {
+	if !r.IsLeader() || !r.presence.connectionTimer.IsDue(now, connectionCheckInterval) {
 		return
 	}
 	var changes RecordConnections

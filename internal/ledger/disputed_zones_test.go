@@ -21,7 +21,7 @@ func (f *fixture) expectRobot1Required(expected map[string]bool) {
 }
 
 func TestContradictedPositionMatchesTheSelectorsOfEachReport(t *testing.T) {
-	f, _ := newUpgradedFixture(t)
+	f, _ := newLapsingFixture(t)
 	issuedAt := f.readTime()
 	submitDelayedReport := func(zones ...string) {
 		delayed := newReport("feed", map[string][]string{"s00-robot-1": zones})

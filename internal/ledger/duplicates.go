@@ -109,7 +109,7 @@ type duplicateChange struct {
 	Evidence *duplicate `cbor:"3,keyasint,omitempty"`
 	// HasRoamed makes the change set only memberState.HasRoamed.
 	HasRoamed bool `cbor:"4,keyasint,omitempty"`
-	// IsRegistrationLost makes the change set only memberState.LostIncarnation. It is proposed only under the revised rules.
+	// IsRegistrationLost makes the change set only memberState.LostIncarnation.
 	IsRegistrationLost bool `cbor:"5,keyasint,omitempty"`
 }
 
@@ -136,7 +136,7 @@ func (s *state) applyDuplicateChange(change *duplicateChange) *Error {
 		return errorf(Conflict, "member", "member %d has registered again", index)
 	}
 	member := &s.members.states[index]
-	if change.IsRegistrationLost && s.hasRevisedRules() {
+	if change.IsRegistrationLost {
 		member.LostIncarnation = max(member.LostIncarnation, incarnation)
 		return nil
 	}

@@ -9,7 +9,6 @@ import (
 	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/receipt"
-	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
@@ -131,7 +130,7 @@ func TestCopyWithoutAnIDThatStartsWithTheRobotIsNotTheOriginal(t *testing.T) {
 // newFixtureWithBoundCopy returns an empty ledger in which machine 20 has registered robot0 as incarnation.
 func newFixtureWithBoundCopy(t *testing.T, incarnation receipt.Incarnation) *fixture {
 	f := newFixture(t)
-	f.stampAndApply(&command{Upgrade: &roster.Settings{RobotClasses: []string{"robot"}}})
+	f.enableLapsing()
 	f.members.states[robot0] = memberState{LostIncarnation: incarnation - 1}
 	f.registerIncarnation(&Register{Member: robot0, Nonce: 1, Address: netip.MustParseAddrPort(secondAddress), Capabilities: identity.Capabilities{MachineID: 20}})
 	expectEqual(t, "binding of the copy", machineBinding{ID: 20, FirstIncarnation: incarnation}, f.members.states[robot0].Machine)
@@ -159,17 +158,6 @@ func TestRobotThatWasSilentAfterALossIsTheOriginal(t *testing.T) {
 		symptom = errors.New("the copy keeps the key, and the restarted robot is refused")
 	}
 	knownbug.ExpectFailure(t, "t-b22-1", symptom)
-}
-
-func TestResumedLedgerRegistersNoStartRightBeforeItsSettings(t *testing.T) {
-	c := startTestCluster(t, Limits{}, roster.Settings{})
-	c.restartAll(time.Second)
-	c.mustCall(&Request{Operation: &MembersQuery{}})
-	request := &Request{Operation: &Register{Member: robot0, Nonce: 2, Expected: 1, Capabilities: identity.Capabilities{MachineID: identity.NoMachineID}}}
-	err := c.callLeader(request).getLast().Err
-	expectEqual(t, "the registration is unavailable", true, err != nil && err.Code == Unavailable)
-	c.runFor(witnessTimeout)
-	expectEqual(t, "accepted without settings after witnessTimeout", true, c.mustCall(request).Registered.Accepted)
 }
 
 func TestOnlyRobotIsNoDuplicateAfterARestoreWithAHigherIncarnation(t *testing.T) {

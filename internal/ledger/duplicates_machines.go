@@ -131,7 +131,7 @@ func (s submission) checkFirstBinding(request *Register) *Error {
 // bindMachine follows an accepted registration.
 func (s *memberRegistry) bindMachine(request *Register) {
 	member, id := &s.members.states[request.Member], request.Capabilities.MachineID
-	if id == 0 || !s.hasRevisedRules() {
+	if id == 0 {
 		return
 	}
 	binding := &member.Machine
@@ -205,9 +205,6 @@ func (o *ConfirmOriginal) validate(string, *Limits) *Error {
 }
 
 func (o *ConfirmOriginal) submit(s submission) *Error {
-	if !s.state.hasRevisedRules() {
-		return s.state.newUpgradeConflict("the confirmation of a machine")
-	}
 	return s.proposeMemberChange(o.Name)
 }
 

@@ -9,7 +9,6 @@ import (
 
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/receipt"
-	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
 type modelMachine struct {
@@ -167,7 +166,7 @@ func TestEverySequenceOfStartsAndConfirmationsAdmitsOnlyTheOwner(t *testing.T) {
 	t.Parallel()
 	for _, interval := range []time.Duration{time.Millisecond, time.Minute} {
 		f := newFixture(t)
-		f.stampAndApply(&command{Upgrade: &roster.Settings{RobotClasses: []string{"robot"}}})
+		f.enableLapsing()
 		bindingSearch{fixture: f, interval: interval}.searchSequences(6)
 	}
 }

@@ -25,7 +25,7 @@ type sightingRun struct {
 func (r *Replica) observeStarts(now monotonic.Time, report *StartReport) Time {
 	// A leader that has just resumed from a pause may yet read old packets, so it states only a time that a quorum has confirmed.
 	confirmedAt := r.group.CurrentAt()
-	if confirmedAt == 0 || !r.state.isUpgraded() {
+	if confirmedAt == 0 {
 		return Time{}
 	}
 	r.observeDeviceClocks(now, report)
@@ -96,7 +96,7 @@ func (r *Replica) reportLostRegistration(now monotonic.Time, start receipt.Start
 	// An earlier epoch voids the inheritance without a raise.
 	if r.state.isUnaccounted(r.state.Epoch - 1) {
 		r.reportLostEpoch(now, r.state.Epoch-1)
-	} else if r.state.hasRevisedRules() && start.Incarnation > member.LostIncarnation {
+	} else if start.Incarnation > member.LostIncarnation {
 		change := &duplicateChange{Start: start, RegisteredAt: member.RegisteredAt, IsRegistrationLost: true}
 		_ = r.proposeCommand(now, &command{Duplicate: change}, func(monotonic.Time, result) {}) // The next report repeats it.
 	}

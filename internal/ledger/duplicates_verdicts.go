@@ -27,10 +27,8 @@ func (s *memberRegistry) getProvenIncarnation(index memberset.Index, now upperTi
 	if enrolled == nil {
 		return 0
 	}
-	// The earlier rules store no address of a relay, so each of its restarts would wait.
-	isExempt := m.IsAtKnownRelayAddress || !s.hasRevisedRules() && enrolled.Role != identity.Leaf
 	switch {
-	case m.mayHaveUndetectedDuplicate(now) && !isExempt:
+	case m.mayHaveUndetectedDuplicate(now) && !m.IsAtKnownRelayAddress:
 		return 0
 	case m.Duplicate != nil:
 		return m.Original.Incarnation // The roster withholds its claims until the duplicate ends.
@@ -47,18 +45,14 @@ func (s *memberRegistry) isKnownRelayAddress(request *Register) bool {
 		(!request.RelayAddress.IsValid() || request.RelayAddress == enrolled.Address || request.RelayAddress == member.Address && isPreviousProven)
 }
 
-// judgeRegistration returns nil under the first release's rules, which detect no duplicate.
 func (s *state) judgeRegistration(index memberset.Index) *StartVerdicts {
-	if !s.isUpgraded() {
-		return nil
-	}
 	member := &s.members.states[index]
 	return &StartVerdicts{IsProven: s.getProvenIncarnation(index, s.Stamp.Upper) == member.Incarnation}
 }
 
-// judgeStarts returns nil under the first release's rules, and for a relay that asks for no verdicts.
+// judgeStarts returns nil for a relay that asks for no verdicts.
 func (r *Replica) judgeStarts(report *StartReport) *StartVerdicts {
-	if report.VerdictDigest == nil || !r.state.isUpgraded() {
+	if report.VerdictDigest == nil {
 		return nil
 	}
 	verdicts, confirmedAt := &StartVerdicts{Digest: *report.VerdictDigest, IncompleteStarts: r.state.listIncompleteStarts(report)}, r.group.CurrentAt()

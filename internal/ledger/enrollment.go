@@ -33,9 +33,6 @@ func (b *EnrollBatch) validate(siteName string, limits *Limits) *Error {
 }
 
 func (b *EnrollBatch) submit(s submission) *Error {
-	if err := s.state.checkUpgraded("a batch of members or a transfer"); err != nil {
-		return err
-	}
 	return s.proposeRequest(func(now monotonic.Time, response *Response) {
 		response.Members = &MemberList{RosterVersion: s.Roster().Version, Members: s.describeEnrolledMembers(now, b.Members)}
 	})
@@ -98,7 +95,6 @@ func (s *state) enrollMembers(batch *EnrollBatch, issuedAt upperTime) (added []*
 		return nil, err
 	}
 	next := s.own.getRoster().CloneNextVersion()
-	s.skipDroppedIndexes(next)
 	firstIndex := len(next.Members)
 	minCallTimes, changedAt := make([]uint64, len(added)), make([]upperTime, len(added))
 	for offset, request := range added {
@@ -114,9 +110,7 @@ func (s *state) enrollMembers(batch *EnrollBatch, issuedAt upperTime) (added []*
 		index := memberset.Index(firstIndex + offset)
 		s.members.setZones(index, request.Zones)
 		s.members.states[index].MinCallTime, s.members.states[index].ChangedAt = minCallTimes[offset], changedAt[offset]
-		if s.isUpgraded() {
-			s.members.states[index].Report = positionReport{IssuedAt: issuedAt, Deadline: issuedAt + upperTime(DefaultPositionTTL)}
-		}
+		s.members.states[index].Report = positionReport{IssuedAt: issuedAt, Deadline: issuedAt + upperTime(DefaultPositionTTL)}
 	}
 	return added, nil
 }
@@ -142,7 +136,7 @@ func (s *memberRegistry) selectNewMembers(batch *EnrollBatch) (selected []*Enrol
 			continue
 		case s.own.index.Live().Contains(previous):
 			return nil, newNameConflict(request.Name, s.siteName)
-		case s.isUpgraded() && s.selectRobots().Contains(previous):
+		case s.selectRobots().Contains(previous):
 			// The name is the only handle on a removed robot, which may still stand in a zone.
 			return nil, errorf(Conflict, "name", "name %q belongs to a removed robot that still blocks clearance; once its node no longer runs in site %s, repeat its removal with off_site",
 				request.Name, s.siteName)

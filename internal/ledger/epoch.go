@@ -27,7 +27,7 @@ const (
 )
 
 func (m machine) ApplyElection() {
-	if m.state.isUpgraded() && m.state.hasEpoch() {
+	if m.state.hasEpoch() {
 		m.state.History.ElectionCount++
 	}
 }
@@ -43,15 +43,13 @@ func (s *stateCore) isCurrentEpoch(epoch message.Epoch) bool {
 // getEpochAfter returns an epoch above lostEpoch and the message epochs that follow it, with the low bits of random.
 func (s *siteTable) getEpochAfter(lostEpoch, random message.Epoch) message.Epoch {
 	const randomMask = 1<<epochRandomBits - 1
-	if s.isUpgraded() {
-		lostEpoch += skippedEpochCount
-	}
+	lostEpoch += skippedEpochCount
 	return (lostEpoch | randomMask) + 1 + random&randomMask
 }
 
 // applyResumption records that committed entries may be missing, so that the history needs a new epoch.
 func (s *stateCore) applyResumption(resumption consensus.Resumption) {
-	if s.Revision == rulesRevised && !s.NeedsEpoch {
+	if !s.NeedsEpoch {
 		s.InterruptedAt = s.Stamp.Wall - wallTime(s.History.QuorumAge)
 		s.History.recordInterruption(s.Epoch, s.InterruptedAt)
 		s.Losses = s.correctLossEnd(s.Losses, s.Stamp.Wall, s.Stamp.Lower)
@@ -77,15 +75,10 @@ func (s *state) beginEpoch(proposed message.Epoch, recoveryCaller string) {
 	}
 	s.recordInheritedSequences()
 	s.recordInheritance()
-	if s.hasRevisedRules() {
-		// A voter that kept running has measured the outage, but may lack the entry that ended a statement.
-		s.lapseDeadlines()
-	}
-	if s.Revision == rulesRevised {
-		// A ledger of the first release gets its settings only after the epoch.
-		s.History.InheritedChangeCount = s.countChanges()
-	}
-	if last := s.getMessageEpoch(); s.isUpgraded() && last != 0 && proposed < last+skippedEpochCount {
+	// A voter that kept running has measured the outage, but may lack the entry that ended a statement.
+	s.lapseDeadlines()
+	s.History.InheritedChangeCount = s.countChanges()
+	if last := s.getMessageEpoch(); last != 0 && proposed < last+skippedEpochCount {
 		proposed = s.getEpochAfter(last, proposed)
 	}
 	s.setEpoch(max(s.Epoch+1, proposed))
@@ -118,10 +111,8 @@ func (s *state) finishForcedRecovery() {
 	for range min(skippedIndexCount, int(roster.MaxMemberCount)-len(next.Members)) {
 		next.Members = append(next.Members, roster.Member{Removed: true})
 	}
-	if s.hasRevisedRules() {
-		// The lost history may have switched lapsing on.
-		next.Settings.PositionsNeverLapse = false
-	}
+	// The lost history may have switched lapsing on.
+	next.Settings.PositionsNeverLapse = false
 	next.Voters = nil
 	rosters := s.listRosters()
 	for _, name := range s.RecoveredVoters {

@@ -43,13 +43,13 @@ func (c Code) String() string { return formatEnum(c, codeNames) }
 
 // Error is the failure of a Request. Unless Code is NotLeader or Unavailable, the request changed nothing.
 type Error struct {
-	Code Code
+	Code Code `cbor:"Code"`
 	// Parameter is the HTTP API's name of the parameter at fault, or empty.
-	Parameter string
+	Parameter string `cbor:"Parameter"`
 	// Detail is a complete message that names the parameter and its value.
-	Detail string
+	Detail string `cbor:"Detail"`
 	// CallTime, if set, is the Request.CallTime with which a client that still waits can repeat the call.
-	CallTime uint64 `cbor:",omitempty"`
+	CallTime uint64 `cbor:"CallTime,omitempty"`
 }
 
 func (e *Error) Error() string { return e.Detail }

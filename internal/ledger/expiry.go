@@ -183,16 +183,14 @@ func (s *messageStore) purgeMessages(cutoff lowerTime) {
 
 // forgetSubject follows the purge of a message.
 func (s *recentMessages) forgetSubject(origin *sender, header *feed.Header) {
-	if s.hasRevisedRules() && s.subjectCount <= maxKeptSubjectCount {
+	if s.subjectCount <= maxKeptSubjectCount {
 		return
 	}
 	if len(origin.subjects) > maxSubjectCount && origin.subjects[header.Subject] == header.GetSerial() &&
 		!slices.Contains(s.own.getRoster().Zones, header.Subject) {
 		s.subjectCount -= len(origin.subjects)
 		delete(origin.subjects, header.Subject)
-		if s.hasRevisedRules() {
-			origin.subjects[forgottenSubject] = header.GetSerial()
-		}
+		origin.subjects[forgottenSubject] = header.GetSerial()
 		s.subjectCount += len(origin.subjects)
 	}
 }

@@ -28,9 +28,6 @@ func (s *stateCore) mayStillWithhold(startedAt upperTime) bool {
 // selectRestartedMembers returns the members that may be withholding receipts.
 // A first start withholds none, but after a loss of history a later one can have incarnation 1.
 func (s *memberRegistry) selectRestartedMembers() membersBySite {
-	if !s.hasRevisedRules() {
-		return nil
-	}
 	restarted := membersBySite{}
 	var local memberset.Set
 	for index := range s.members.states {

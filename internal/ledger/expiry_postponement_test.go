@@ -21,7 +21,7 @@ func (f *fixture) registerNextStartOfRobot0() {
 func runWithRestartedTarget(t *testing.T, test func(t *testing.T, f *fixture, id message.ID)) {
 	for _, isArchived := range []bool{false, true} {
 		t.Run(fmt.Sprintf("archived=%t", isArchived), func(t *testing.T) {
-			f, _ := newUpgradedFixture(t)
+			f, _ := newLapsingFixture(t)
 			f.registerNextStartOfRobot0()
 			id := f.mustPublish(newPublish("site=s00,class=robot", func(p *Publish) { p.Sender, p.Retention = "s00/short", shortRetention }))
 			if f.advanceTime(0); isArchived {
@@ -87,7 +87,7 @@ func TestRestartPostponesOnlyTheMessagesThatAwaitThatMember(t *testing.T) {
 }
 
 func TestPostponedClosureClearsNoZoneAfterItsRetention(t *testing.T) {
-	f, _ := newUpgradedFixture(t)
+	f, _ := newLapsingFixture(t)
 	f.registerNextStartOfRobot0()
 	closure := newClosure("z0")
 	closure.Retention = shortRetention
@@ -101,15 +101,13 @@ func TestWithholdingOfAnotherSitePostponesAnExpiry(t *testing.T) {
 	for _, isArchived := range []bool{false, true} {
 		for _, test := range []struct {
 			member    memberset.Index
-			revision  revisionStage
 			retention time.Duration
-		}{{robot0, rulesRevised, withheldReceiptTimeout}, {scanner, rulesRevised, shortRetention}, {robot0, earlierReleasesExcluded, shortRetention}} {
-			f, _ := newUpgradedFixture(t)
+		}{{robot0, withheldReceiptTimeout}, {scanner, shortRetention}} {
+			f, _ := newLapsingFixture(t)
 			id := f.mustPublish(newPublish("class=robot", func(p *Publish) { p.Retention = shortRetention }))
 			if f.advanceTime(0); isArchived {
 				f.archiveAll(4)
 			}
-			f.Revision = test.revision
 			f.stampAndApply(&command{Withholdings: []withholding{{Site: "s01", Members: memberset.Of(test.member)}}})
 			f.reloadSnapshot()
 			expectEqual(t, fmt.Sprintf("retention of %+v", test), test.retention, f.measureTimeUntilExpiry(id, nil))
@@ -118,17 +116,10 @@ func TestWithholdingOfAnotherSitePostponesAnExpiry(t *testing.T) {
 }
 
 func TestLapsedWithholdingsAreDropped(t *testing.T) {
-	f, _ := newUpgradedFixture(t)
+	f, _ := newLapsingFixture(t)
 	for range 20 {
 		f.elapsed += time.Second
 		f.stampAndApply(&command{Withholdings: []withholding{{Site: "s01", Members: memberset.Of(robot0)}}})
 	}
 	expectEqual(t, "withholdings", int(withheldReceiptTimeout/time.Second), len(f.Withholdings))
-}
-
-func TestExpiryIsPostponedOnlyUnderTheRevisedRules(t *testing.T) {
-	runWithRestartedTarget(t, func(t *testing.T, f *fixture, id message.ID) {
-		f.Revision = earlierReleasesExcluded
-		expectEqual(t, "retention", shortRetention, f.measureTimeUntilExpiry(id, nil))
-	})
 }

@@ -103,10 +103,6 @@ func (*payloadCounter) hasWatches(message.Sender) bool       { return false }
 func (*payloadCounter) isWatched(message.ID, bool) bool      { return false }
 func (*payloadCounter) handleRosterChange()                  {}
 
-func (*payloadCounter) combineAnnouncements() *roster.Settings {
-	return &roster.Settings{RobotClasses: []string{"robot"}}
-}
-
 func (*payloadCounter) shareRoster(decoded *roster.Roster) *roster.Roster { return decoded }
 
 func (c *payloadCounter) handleAuditEvent(event *audit.Event) {
@@ -124,7 +120,7 @@ type testingT interface {
 	Fatalf(format string, arguments ...any)
 }
 
-// fixture drives the state machine of site s00 without consensus.
+// fixture drives the state machine of site s00 without consensus. Its positions do not lapse until enableLapsing.
 type fixture struct {
 	*state
 	t        testingT
@@ -140,15 +136,28 @@ func newSizedFixture(t testingT, siteCount, robotCount int) *fixture {
 	f := &fixture{t: t, pages: memoryPages{}, limits: Limits{}.WithDefaults()}
 	f.state = newState(f.getStateConfig())
 	for i := range siteCount {
-		f.stampAndApply(&command{Roster: newTestRoster(fmt.Sprintf("s%02d", i), robotCount)})
+		genesis := newTestRoster(fmt.Sprintf("s%02d", i), robotCount)
+		if genesis.Site == f.siteName {
+			genesis.Settings = roster.Settings{RobotClasses: []string{"robot"}, PositionsNeverLapse: true}
+		}
+		f.stampAndApply(&command{Roster: genesis})
 	}
-	// The revised rules apply as soon as a test gives the ledger settings.
-	f.stampAndApply(&command{Revision: rulesRevised})
 	f.stampAndApply(&command{Epoch: 7})
 	for _, robot := range allRobots {
 		f.mustSubmit(&Request{Operation: &Register{Member: robot, Nonce: 1}})
 	}
 	return f
+}
+
+// enableLapsing gives each position the default ttl from now on.
+func (f *fixture) enableLapsing() {
+	f.t.Helper()
+	f.stampAndApply(&command{})
+	next := f.own.getRoster().CloneNextVersion()
+	next.Settings.PositionsNeverLapse = false
+	f.installRoster(next)
+	f.extendPositions(f.computeDeadline(DefaultPositionTTL))
+	f.stampAndApply(&command{})
 }
 
 func (f *fixture) getStateConfig() stateConfig {

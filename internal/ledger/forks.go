@@ -91,9 +91,6 @@ func (s submission) checkEndedHistory(ended *EndedHistory) *Error {
 		endedAt = max(endedAt, declaredAt+1)
 	}
 	isAccounted := endedAt < declaredAt
-	if !s.state.hasRevisedRules() {
-		isAccounted = !s.state.isUnaccounted(ended.Epoch)
-	}
 	isAncestor := ended.IsUncertain && s.state.History.LossEpoch <= ended.Epoch && ended.Epoch <= s.state.History.PreviousEpoch
 	if isAccounted || isAncestor || ended.Epoch == 0 || ended.Epoch == s.state.Epoch {
 		s.call.sendResponse(&Response{})
@@ -105,7 +102,7 @@ func (s submission) checkEndedHistory(ended *EndedHistory) *Error {
 
 // applyForkEnd follows applyLostEpoch, which takes an epoch before the last loss as accounted for.
 func (s *state) applyForkEnd(endedAt wallTime) {
-	if s.hasRevisedRules() && endedAt > s.History.DeclaredAt {
+	if endedAt > s.History.DeclaredAt {
 		s.invalidateInheritedState()
 	}
 }

@@ -2,7 +2,9 @@ package ledger
 
 import (
 	"encoding"
+	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"os"
 	"reflect"
@@ -71,8 +73,9 @@ func (s cborSchema) addValueNames(encoded reflect.Type) {
 	}
 }
 
-// Logs and snapshots of earlier releases have these encodings, and gateways exchange them during a rolling upgrade.
-func TestCBORSchemaKeepsItsReleasedLines(t *testing.T) {
+// Logs and snapshots have these encodings, and gateways of one relay protocol version exchange them.
+// Delete testdata/cbor-schema.txt and run this test to record a new schema.
+func TestCBORSchemaKeepsItsRecordedLines(t *testing.T) {
 	schema := cborSchema{}
 	for _, encoded := range []reflect.Type{
 		reflect.TypeFor[command](), reflect.TypeFor[snapshotHeader](), reflect.TypeFor[Response](), reflect.TypeFor[auditExchange](),
@@ -82,16 +85,21 @@ func TestCBORSchemaKeepsItsReleasedLines(t *testing.T) {
 	for key, operation := range operations {
 		schema[fmt.Sprint("ledger.Request operation ", key, " ", schema.addType(reflect.TypeOf(operation)))] = true
 	}
-	released, err := os.ReadFile("testdata/cbor-schema.txt")
+	const path = "testdata/cbor-schema.txt"
+	actual := slices.Sorted(maps.Keys(schema))
+	recorded, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = errors.Join(err, os.WriteFile(path, []byte(strings.Join(actual, "\n")+"\n"), 0o600))
+	}
 	if err != nil {
 		t.Fatal(err)
 	}
-	if difference := cmp.Diff(strings.Split(strings.TrimSpace(string(released)), "\n"), slices.Sorted(maps.Keys(schema))); difference != "" {
-		t.Errorf("testdata/cbor-schema.txt differs. Add new lines to it; removing a key, type or value breaks an upgrade (-released +actual):\n%s", difference)
+	if difference := cmp.Diff(strings.Split(strings.TrimSpace(string(recorded)), "\n"), actual); difference != "" {
+		t.Errorf("%s differs. After a release, a change needs a new relay protocol version (-recorded +actual):\n%s", path, difference)
 	}
 }
 
-func TestMessagesBetweenVotersKeepTheirReleasedBytes(t *testing.T) {
+func TestMessagesBetweenVotersKeepTheirRecordedBytes(t *testing.T) {
 	var querier clock
 	query := querier.makeQuery(300)
 	reader := codec.NewReader(query[1:])

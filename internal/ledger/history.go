@@ -32,32 +32,33 @@ const (
 // history describes what the state inherited at its last resumption.
 type history struct {
 	// FirstEpoch is the first epoch of the state, and PreviousEpoch the last message epoch before the resumption.
-	FirstEpoch, PreviousEpoch message.Epoch
+	FirstEpoch    message.Epoch `cbor:"FirstEpoch"`
+	PreviousEpoch message.Epoch `cbor:"PreviousEpoch"`
 	// InheritedHeads has the head of each site's feed. It is replaced, never modified.
-	InheritedHeads map[string]feed.Position
+	InheritedHeads map[string]feed.Position `cbor:"InheritedHeads"`
 	// InheritedNumber is the last message before the resumption.
-	InheritedNumber uint64
-	ResumedAt       lowerTime
-	EpochRaiseCount int
+	InheritedNumber uint64    `cbor:"InheritedNumber"`
+	ResumedAt       lowerTime `cbor:"ResumedAt"`
+	EpochRaiseCount int       `cbor:"EpochRaiseCount"`
 	// Everything that was lost before LossEpoch is accounted for. The messages
 	// through VoidNumber cannot clear a zone, because a lost one may supersede them.
-	LossEpoch  message.Epoch
-	VoidNumber uint64
+	LossEpoch  message.Epoch `cbor:"LossEpoch"`
+	VoidNumber uint64        `cbor:"VoidNumber"`
 	// ElectionCount is the number of elections since the epoch began.
-	ElectionCount message.Epoch `cbor:",omitempty"`
-	// InheritedChangeCount is the result of countChanges at the resumption, or 0 if that preceded the revised rules.
-	InheritedChangeCount uint64 `cbor:",omitempty"`
+	ElectionCount message.Epoch `cbor:"ElectionCount,omitempty"`
+	// InheritedChangeCount is the result of countChanges at the resumption.
+	InheritedChangeCount uint64 `cbor:"InheritedChangeCount,omitempty"`
 	// QuorumAge belongs to the last applied command. A loss can begin that much before it.
-	QuorumAge time.Duration `cbor:",omitempty"`
-	// Interruptions has the last resumptions under the revised rules. It is replaced, never modified.
-	Interruptions []interruption `cbor:",omitempty"`
-	// DeclaredAt is the time of the last declaration of a loss under the revised rules.
-	DeclaredAt wallTime `cbor:",omitempty"`
+	QuorumAge time.Duration `cbor:"QuorumAge,omitempty"`
+	// Interruptions has the last resumptions. It is replaced, never modified.
+	Interruptions []interruption `cbor:"Interruptions,omitempty"`
+	// DeclaredAt is the time of the last declaration of a loss.
+	DeclaredAt wallTime `cbor:"DeclaredAt,omitempty"`
 	// StaleSince, unless 0, begins a period of witnessTimeout around the resumption in which no robot became current.
-	StaleSince upperTime `cbor:",omitempty"`
-	// WitnessOverlap is that of the command that began the epoch under the revised rules.
-	WitnessOverlap time.Duration `cbor:",omitempty"`
-	Recoveries     recoveryLog   `cbor:",omitzero"`
+	StaleSince upperTime `cbor:"StaleSince,omitempty"`
+	// WitnessOverlap is that of the command that began the epoch.
+	WitnessOverlap time.Duration `cbor:"WitnessOverlap,omitempty"`
+	Recoveries     recoveryLog   `cbor:"Recoveries,omitzero"`
 }
 
 // maxInterruptionCount bounds history.Interruptions. The period of an earlier loss has no known start.
@@ -165,9 +166,7 @@ func (s *state) applyLostEpoch(epoch message.Epoch) {
 func (s *state) invalidateInheritedState() {
 	s.recordEvent(audit.Event{Kind: audit.KindHistoryLost})
 	s.recordLoss()
-	if s.hasRevisedRules() {
-		s.History.DeclaredAt = s.Stamp.Wall
-	}
+	s.History.DeclaredAt = s.Stamp.Wall
 	s.History.LossEpoch, s.History.VoidNumber = s.Epoch, s.History.InheritedNumber
 	for i := range s.members.states {
 		if s.members.states[i].IsPositionInherited {
@@ -192,11 +191,7 @@ func (s *messageStore) expireLateTargets() {
 		for _, d := range e.allDeliveries {
 			if d.site != s.own && !d.receipts.getPending().IsEmpty() {
 				s.endResolution(e, FailureHistoryLost)
-				if s.hasRevisedRules() {
-					s.markUnconfirmable(e)
-				} else {
-					s.expireMessage(e)
-				}
+				s.markUnconfirmable(e)
 				break
 			}
 		}
@@ -293,7 +288,7 @@ func (l *leadership) corroborateEpoch(epoch message.Epoch, site string, members 
 
 // checkWitnessedFeed answers once any evidence is committed, so that it survives a change of leader.
 func (r *Replica) checkWitnessedFeed(now monotonic.Time, witness *FeedWitness, c *call) {
-	if !r.state.lacksRecord(witness) && !r.lacksMarkedChange(witness) {
+	if !r.state.lacksRecord(witness) {
 		c.sendResponse(&Response{})
 		return
 	}

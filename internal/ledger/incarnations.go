@@ -25,17 +25,17 @@ func (s *state) registerIncarnation(request *Register) result {
 	}
 	if !isAccepted && request.Expected == member.Incarnation {
 		incarnation := max(member.getHighestIncarnation()+1, member.LostIncarnation+1, s.skipLostIncarnations(member), 1)
-		member.IsAtKnownRelayAddress = s.hasRevisedRules() && s.isKnownRelayAddress(request)
-		if s.hasRevisedRules() && request.RelayAddress.IsValid() {
+		member.IsAtKnownRelayAddress = s.isKnownRelayAddress(request)
+		if request.RelayAddress.IsValid() {
 			member.HasRoamed = true // The sightings of a relay's own start have no address, so it may have changed.
 			s.trackOriginal(member, incarnation, request.RelayAddress)
-		} else if s.isUpgraded() {
+		} else {
 			s.trackOriginal(member, incarnation, request.Address)
 		}
 		s.setIncarnation(request.Member, incarnation, request.Nonce)
-		member.Capabilities, member.RegisteredEpoch, member.HasUnrevisedStart = &request.Capabilities, s.Epoch, false
+		member.Capabilities, member.RegisteredEpoch = &request.Capabilities, s.Epoch
 		member.CompleteIncarnation, member.ReportedAddress = 0, netip.AddrPort{}
-		if s.hasRevisedRules() && request.Capabilities.MachineID != 0 {
+		if request.Capabilities.MachineID != 0 {
 			member.CompleteIncarnation = incarnation
 		}
 		s.registerGuarantee(request.Member)
@@ -53,7 +53,7 @@ func (s *state) registerIncarnation(request *Register) result {
 // The epoch's random bits keep two losses from giving the same number.
 func (s *siteTable) skipLostIncarnations(member *memberState) receipt.Incarnation {
 	const minSkippedCount, randomMask = 1 << 10, 1<<16 - 1
-	if !s.hasRevisedRules() || member.RegisteredEpoch >= s.History.LossEpoch {
+	if member.RegisteredEpoch >= s.History.LossEpoch {
 		return 0
 	}
 	return member.getHighestIncarnation() + minSkippedCount + receipt.Incarnation(s.History.LossEpoch&randomMask)
@@ -63,12 +63,10 @@ func (s *siteTable) skipLostIncarnations(member *memberState) receipt.Incarnatio
 func (s *state) setIncarnation(index memberset.Index, incarnation receipt.Incarnation, nonce uint64) {
 	member := &s.members.states[index]
 	s.recordRegistration(index)
-	if s.isUpgraded() {
-		member.HighestIncarnation = member.getHighestIncarnation()
-		if incarnation > member.HighestIncarnation {
-			member.HighestIncarnation, member.RegisteredAt = 0, s.Stamp.Upper
-			s.endImmobilization(index, "the robot started again")
-		}
+	member.HighestIncarnation = member.getHighestIncarnation()
+	if incarnation > member.HighestIncarnation {
+		member.HighestIncarnation, member.RegisteredAt = 0, s.Stamp.Upper
+		s.endImmobilization(index, "the robot started again")
 	}
 	member.Incarnation, member.Nonce, member.Withdrawals = incarnation, nonce, nil
 	if member.CompleteIncarnation != incarnation {
@@ -125,7 +123,7 @@ func (s *state) adoptLostIncarnations(fact *receipt.Fact) {
 // isLossDeclared reports whether a declared loss accounts for the missing registration of incarnation.
 // If an earlier start has confirmed a zone state since that declaration, a history that still runs may have registered it.
 func (s *zoneRegistry) isLossDeclared(index memberset.Index, incarnation receipt.Incarnation) bool {
-	return s.hasRevisedRules() && s.zones.getRobot(index).Confirmed[LevelDelivered] == 0 &&
+	return s.zones.getRobot(index).Confirmed[LevelDelivered] == 0 &&
 		(s.hasEpoch() && s.History.LossEpoch == s.Epoch || incarnation == s.members.states[index].LostIncarnation)
 }
 

@@ -3,8 +3,6 @@ package ledger
 import (
 	"testing"
 	"time"
-
-	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
 func TestSwitchingLapsingOffRevivesNoPosition(t *testing.T) {
@@ -13,7 +11,7 @@ func TestSwitchingLapsingOffRevivesNoPosition(t *testing.T) {
 		"cold start": func(f *fixture) { f.lapseDeadlines() },
 	} {
 		t.Run(name, func(t *testing.T) {
-			f, query := newUpgradedFixture(t)
+			f, query := newLapsingFixture(t)
 			lapsePositions(f)
 			others := getInitialPositions()
 			delete(others, "s00-robot-1")
@@ -29,7 +27,7 @@ func TestSwitchingLapsingOffRevivesNoPosition(t *testing.T) {
 }
 
 func TestRemovedRobotBlocksFromAnyZone(t *testing.T) {
-	f, query := newUpgradedFixture(t)
+	f, query := newLapsingFixture(t)
 	f.mustSubmit(&Request{Operation: &Remove{Name: "s00-robot-1"}})
 	f.expectClearance(query, "robot-1:removed")
 	f.mustSubmit(&Request{Operation: &Remove{Name: "s00-robot-1", IsOffSite: true}})
@@ -37,21 +35,12 @@ func TestRemovedRobotBlocksFromAnyZone(t *testing.T) {
 }
 
 func TestColdStartWithLapsingOffKeepsTheSourceOfAPosition(t *testing.T) {
-	f, query := newUpgradedFixture(t)
+	f, query := newLapsingFixture(t)
 	setTTL := func(ttl time.Duration) { f.mustSubmit(&Request{Caller: "admin", Operation: &SetPositions{TTL: &ttl}}) }
 	setTTL(0)
 	f.lapseDeadlines()
 	setTTL(time.Second)
 	f.elapsed += DefaultPositionTTL
 	setTTL(0)
-	f.expectClearance(query, allLapsed)
-}
-
-func TestSwitchingLapsingOffRevivesNoPositionOfTheFirstRelease(t *testing.T) {
-	f, query := newClearFixture(t)
-	f.mustSubmit(&Request{Operation: &SetPositions{Positions: getInitialPositions(), TTL: new(2 * time.Second)}})
-	f.stampAndApply(&command{Upgrade: &roster.Settings{RobotClasses: []string{"robot"}}})
-	f.elapsed += 4 * time.Second
-	f.mustSubmit(&Request{Operation: &SetPositions{TTL: new(time.Duration(0))}})
 	f.expectClearance(query, allLapsed)
 }

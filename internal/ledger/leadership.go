@@ -34,7 +34,6 @@ type leadership struct {
 	// rostersInFlight names the sites whose roster is proposed and not yet applied.
 	rostersInFlight                 []string
 	isEpochInFlight, isTickInFlight bool
-	isRevisionInFlight              bool
 	startedAt                       monotonic.Time
 	// reportsDueAt is the result of computeReportsDueTime at startedAt.
 	reportsDueAt monotonic.Time
@@ -190,7 +189,6 @@ func (r *Replica) advanceLeadership(now monotonic.Time) monotonic.Time {
 	}
 	if now >= lead.retryAt {
 		r.proposeRosters(now)
-		r.proposeRevision(now)
 		if r.state.hasEpoch() {
 			r.announceVoterContact(now)
 			if lead.arrivals.timer.IsDue(now, health.HeartbeatInterval) {
@@ -241,7 +239,8 @@ func (r *Replica) proposeRosters(now monotonic.Time) {
 		if slices.Contains(lead.rostersInFlight, offered.Site) {
 			continue
 		}
-		err := r.proposeCommand(now, &command{Roster: offered}, func(monotonic.Time, result) { lead.rostersInFlight = lead.rostersInFlight[1:] })
+		proposal := &command{Roster: offered, FirstSettings: r.chooseFirstSettings(offered)}
+		err := r.proposeCommand(now, proposal, func(monotonic.Time, result) { lead.rostersInFlight = lead.rostersInFlight[1:] })
 		if err != nil {
 			if err.Code == TooLarge {
 				r.config.Logger.Error("cannot import a roster", "site", offered.Site, "version", offered.Version, "error", err)
@@ -254,10 +253,10 @@ func (r *Replica) proposeRosters(now monotonic.Time) {
 }
 
 // proposeEpoch follows the offered rosters, so that the first publish sees every site
-// and a forced recovery continues from the newest roster that gossip has. It also follows a revision that is due.
+// and a forced recovery continues from the newest roster that gossip has.
 func (r *Replica) proposeEpoch(now monotonic.Time) {
 	lead := r.leadership
-	if lead.isEpochInFlight || len(r.offeredRosters) > 0 || r.state.own == nil || r.isRevisionDue(now) {
+	if lead.isEpochInFlight || len(r.offeredRosters) > 0 || r.state.own == nil {
 		return
 	}
 	seconds := uint64(max(r.config.WallTime().Unix(), 1))

@@ -69,7 +69,7 @@ func (s *siteTable) getIssueTime(request *Request) upperTime { return s.convertT
 // convertTime returns a time no later than reading. The zero reading means the time of the current command.
 func (s *siteTable) convertTime(reading Time) upperTime {
 	switch {
-	case reading == Time{} || !s.isUpgraded():
+	case reading == Time{}:
 		return s.Stamp.Upper
 	case reading.Timeline != s.Timeline || reading.Upper > s.Stamp.Upper:
 		return unknownPast
@@ -85,12 +85,10 @@ func (s *stateCore) computeDeadline(duration time.Duration) upperTime {
 
 // lapseDeadlines ends every statement about real time, because an unknown time has passed before the current command.
 func (s *memberRegistry) lapseDeadlines() {
-	s.Timeline, s.PositionFeed.Deadline = s.Stamp.ClockID, math.MinInt64
+	s.Timeline = s.Stamp.ClockID
 	for i := range s.members.states {
-		member, lapsed := &s.members.states[i], positionReport{}
-		if s.hasRevisedRules() {
-			lapsed.Source = member.Report.Source // keepPositionsLapsed needs it.
-		}
+		member := &s.members.states[i]
+		lapsed := positionReport{Source: member.Report.Source} // keepPositionsLapsed needs it.
 		if lapsed.Source != "" {
 			lapsed.NamedAt, lapsed.ContestedAt = s.Stamp.Upper, s.Stamp.Upper
 		}

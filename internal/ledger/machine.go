@@ -26,11 +26,7 @@ func (m machine) Apply(now monotonic.Time, index uint64, data []byte) {
 	} else {
 		m.clock.observeStamp(now, &m.state.Stamp, &applied.Stamp)
 		m.state.appliedAt = now
-		hadEpoch := m.state.hasEpoch()
 		outcome = m.state.applyCommand(applied)
-		if !hadEpoch && m.state.hasEpoch() {
-			m.epochStart = epochStart{epoch: m.state.Epoch, changeCount: m.state.countChanges()}
-		}
 		if request := applied.Request; outcome.err != nil && request != nil && request.AsPublish() != nil {
 			m.rejected.recordOutcome(now, computeKey(request), request.AsPublish(), outcome.err)
 		}
@@ -50,7 +46,7 @@ func (m machine) ApplyResumption(now monotonic.Time, _ uint64, resumption consen
 func (m machine) Snapshot() func(io.Writer) error {
 	view := m.state.captureSnapshot()
 	m.pages.StartGeneration(view.listPages())
-	m.snapshotMemoryBytes, m.isSnapshotRevised = m.state.recent.memoryBytes, m.state.Revision != 0
+	m.snapshotMemoryBytes = m.state.recent.memoryBytes
 	return view.writeTo
 }
 
@@ -68,12 +64,8 @@ func (m machine) PrepareCompaction(done func(monotonic.Time, error)) {
 	})
 }
 
-// HasShrunk is true once a ledger of an earlier release, or a long backlog, has been archived.
-// It also asks for the first snapshot that earlier releases refuse, since they would replay the log differently.
+// HasShrunk is true once a long backlog has been archived.
 func (m machine) HasShrunk() bool {
-	if m.state.Revision != 0 && !m.isSnapshotRevised {
-		return true
-	}
 	cacheBytes := m.config.Limits.MessageCacheBytes
 	return m.state.recent.memoryBytes <= cacheBytes && m.snapshotMemoryBytes > 4*cacheBytes
 }
@@ -100,7 +92,7 @@ func (m machine) installState(now monotonic.Time, decoded *restoredState) {
 	m.stepDown()
 	m.state.transferPayloads(decoded)
 	m.pages.StartGeneration(decoded.pageIDs)
-	m.snapshotMemoryBytes, m.isSnapshotRevised = decoded.state.recent.memoryBytes, decoded.state.Revision != 0
+	m.snapshotMemoryBytes = decoded.state.recent.memoryBytes
 	replaced, restored := m.state, decoded.finishRestore()
 	m.state, m.clock.id = restored, 0
 	restored.zones.setAppliedAt(now)

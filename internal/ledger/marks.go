@@ -2,23 +2,11 @@ package ledger
 
 import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
-	"github.com/kernwick/kernwick/internal/model/message"
 )
 
 // countChanges returns a number that each message, each first closure of a zone and each change of the roster increase.
 func (s *zoneRegistry) countChanges() uint64 {
 	return s.LastNumber + s.zones.LastPeriod + s.own.getRoster().Version
-}
-
-// epochStart is soft state. It stands in for history.InheritedChangeCount if epoch began before the revised rules.
-type epochStart struct {
-	epoch       message.Epoch
-	changeCount uint64
-}
-
-// lacksMarkedChange reports whether mark counts a change that this replica lacked when it applied the start of the epoch.
-func (r *Replica) lacksMarkedChange(mark *FeedWitness) bool {
-	return r.epochStart.epoch == r.state.Epoch && r.state.isUnaccounted(mark.Epoch) && mark.ChangeCount > r.epochStart.changeCount
 }
 
 // GetMark describes how far the history has come. Saved apart from the replica's files, it reveals that those were emptied or restored.

@@ -57,9 +57,7 @@ func (s *state) removeFromRoster(index memberset.Index, request *Remove) *Error 
 	next := s.own.getRoster().CloneNextVersion()
 	if request.IsWithdrawal {
 		next.Members[index] = roster.Member{}
-		if s.hasRevisedRules() {
-			s.members.states[index].WithdrawnName = name
-		}
+		s.members.states[index].WithdrawnName = name
 	}
 	next.Members[index].Removed = true
 	if slices.Contains(next.Voters, asVoter) {

@@ -14,7 +14,7 @@ func TestEnrollKeepsNamesUniqueAndIndexesFresh(t *testing.T) {
 		expectError(t, f.submitRequest(&Request{Operation: &Enroll{Name: name, Class: "robot", PublicKey: identity.PublicKey{1}}}).err, Conflict, "name")
 	}
 	expectError(t, f.submitRequest(&Request{Operation: &Enroll{Name: "relay", Class: "scanner", Role: identity.Relay}}).err, Invalid, "member")
-	f.mustSubmit(&Request{Operation: &Remove{Name: "s00-robot-0"}})
+	f.mustSubmit(&Request{Operation: &Remove{Name: "s00-robot-0", IsOffSite: true}})
 	for range 2 {
 		f.mustSubmit(&Request{Operation: &Enroll{Name: "s00-robot-0", Class: "robot", PublicKey: identity.PublicKey{1}}})
 		index, _ := f.own.getRoster().Find("s00-robot-0")
@@ -29,7 +29,7 @@ func TestLabelsChangeLaterTargetsOnly(t *testing.T) {
 	id := f.mustPublish(newPublish("ring=canary"))
 	f.mustSubmit(&Request{Operation: &SetLabels{Name: "s00-robot-1", Delete: []string{"ring"}}})
 	expectEqual(t, "frozen targets", 1, f.mustGetStatus(id).Targets.Total)
-	expectError(t, f.submitRequest(&Request{Operation: newPublish("ring=canary")}).err, Invalid, "to")
+	expectError(t, f.submitRequest(&Request{Operation: newPublish("site=s00,ring=canary")}).err, Invalid, "to")
 	selected, _ := f.selectMembers(&MembersQuery{Selector: "model=m2,zone=z1"})
 	expectEqual(t, "members", memberset.Of(robot1), selected)
 	expectError(t, f.submitRequest(&Request{Operation: &SetLabels{Name: "s00-robot-1", Set: map[string]string{"zone": "z0"}}}).err, Invalid, "labels")

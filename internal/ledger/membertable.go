@@ -12,7 +12,7 @@ import (
 
 // memberTable has what changes too often to be in the roster, for the members of the own site.
 type memberTable struct {
-	// states is as long as the roster's Members, or longer if the earlier rules have adopted a lost roster with fewer.
+	// states is as long as the roster's Members.
 	states []memberState
 	// byZone and positioned index memberState.Zones.
 	byZone     map[string]memberset.Set
@@ -49,8 +49,6 @@ type memberState struct {
 	UnprovenUntil upperTime `cbor:"14,keyasint,omitempty"`
 	// IsPositionContradicted means that Zones is from a delayed report that differs from a newer one, or had lapsed when lapsing was switched off.
 	IsPositionContradicted bool `cbor:"15,keyasint,omitempty"`
-	// MayHaveUnrecordedReport means that an earlier release may have applied a report of Zones without keeping its source.
-	MayHaveUnrecordedReport bool `cbor:"90,keyasint,omitempty"`
 	// WithdrawnName is the name that a withdrawn enrollment has erased from the roster. The audit log needs it.
 	WithdrawnName string `cbor:"60,keyasint,omitempty"`
 	// ContradictedAt, unless zero, is the latest arrival of a report that differs from Zones. One that is issued later ends the contradiction.
@@ -66,8 +64,6 @@ type memberState struct {
 	IsAtKnownRelayAddress bool `cbor:"72,keyasint,omitempty"`
 	// EmptyStartEpoch is the epoch of the last registration without any zone state on the disk.
 	EmptyStartEpoch message.Epoch `cbor:"73,keyasint,omitempty"`
-	// HasUnrevisedStart means that the last registration precedes the revised rules. Voters can then differ in Capabilities.SoftwareVersion.
-	HasUnrevisedStart bool `cbor:"74,keyasint,omitempty"`
 	// Machine is zero unless the member is a robot that has registered with a machine ID.
 	Machine machineBinding `cbor:"71,keyasint,omitzero"`
 	// Identified is the last start with a machine ID. Capabilities can belong to another start than Incarnation, such as an ended copy.

@@ -10,7 +10,7 @@ import (
 
 // isSiteMissing believes a configured fallback only if the ledger may have lost history, so that a mistyped one cannot fail the messages of an intact ledger.
 func (r *Replica) isSiteMissing(now monotonic.Time) bool {
-	if len(r.state.sites) != 1 || r.config.HasSiteWitness == nil || !r.state.hasRevisedRules() {
+	if len(r.state.sites) != 1 || r.config.HasSiteWitness == nil {
 		return false
 	}
 	return r.config.HasSiteWitness(r.state.History.LossEpoch == 0 && r.leadership.lostEpoch == 0 && !r.isResumptionRecent(now))
@@ -29,7 +29,7 @@ func (r *Replica) withMissingSite(now monotonic.Time, request *Request) *Request
 
 // mayRequireInMissingSite reports whether request is from withMissingSite, and can have a required target in that site.
 func (s *siteTable) mayRequireInMissingSite(request *Publish, selectors selection) bool {
-	if len(s.sites) > 1 || !s.hasRevisedRules() || findAnswer(request.Resolved, s.own) == nil {
+	if len(s.sites) > 1 || findAnswer(request.Resolved, s.own) == nil {
 		return false
 	}
 	remote := s.newRemoteSelection(selectors, nil)
@@ -40,7 +40,7 @@ func (s *siteTable) mayRequireInMissingSite(request *Publish, selectors selectio
 
 // assumesSingleSite requires a request whose selectors are valid. No further target can change a count.
 func (s *siteTable) assumesSingleSite(request *Publish) bool {
-	if len(s.sites) > 1 || !s.hasRevisedRules() || request.ResendOf != "" || request.Threshold.Count > 0 || zonestate.IsReserved(request.Sender) {
+	if len(s.sites) > 1 || request.ResendOf != "" || request.Threshold.Count > 0 || zonestate.IsReserved(request.Sender) {
 		return false
 	}
 	selectors, _ := s.parseSelection(request.To, request.Require)
@@ -50,7 +50,7 @@ func (s *siteTable) assumesSingleSite(request *Publish) bool {
 
 // recordMissingSite keeps each undecided message with assumesSingleSite from completing.
 func (s *siteTable) recordMissingSite() {
-	if len(s.sites) == 1 && s.own != nil && s.hasRevisedRules() {
+	if len(s.sites) == 1 && s.own != nil {
 		s.MissingSiteNumber, s.own.missingSiteNumber = s.LastNumber, s.LastNumber
 	}
 }

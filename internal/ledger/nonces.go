@@ -39,8 +39,6 @@ func (s *siteTable) getNonceClass(request *Request) nonceClass {
 		return rejectedPublishes
 	case isPositions && positions.SourceSequence != nil:
 		return sequencedPositions
-	case !s.hasRevisedRules():
-		return otherMutations
 	}
 	isUndated := request.CallTime == 0 && !request.hasCallReading()
 	switch operation := request.Operation.(type) {
@@ -50,7 +48,7 @@ func (s *siteTable) getNonceClass(request *Request) nonceClass {
 		return zoneChanges
 	case *CancelCall:
 		return cancelledCalls
-	case *SetSoftwareVersion, *RecordConnections:
+	case *RecordConnections:
 		return nodeReports
 	case *Immobilize:
 		if isUndated && operation.Duration != 0 {
@@ -64,18 +62,11 @@ func (s *siteTable) getNonceClass(request *Request) nonceClass {
 	return otherMutations
 }
 
-// nonceFields is the part of a Request that the second release hashes, whose encoding includes both zero times.
-// It must never change, or the copies of a call would get different nonces during an upgrade.
-type nonceFields struct {
-	Caller    string `cbor:"2,keyasint,omitempty"`
-	ArrivedAt Time   `cbor:"43,keyasint"`
-	IssuedAt  Time   `cbor:"51,keyasint"`
-}
-
 // ComputeNonce returns the Request.Nonce that all copies of one call of a client share,
 // whichever gateway they pass. The same callID with another request is another call.
 func ComputeNonce(callID string, request *Request) uint64 {
-	return hashCall(callID, encodeCBOR(&nonceFields{Caller: request.Caller}), encodeHashedOperation(request))
+	digest := sha256.Sum256(append(codec.AppendBytes(codec.AppendBytes(nil, callID), request.Caller), encodeHashedOperation(request)...))
+	return max(binary.LittleEndian.Uint64(digest[:]), 1)
 }
 
 func encodeHashedOperation(request *Request) []byte {
@@ -86,12 +77,6 @@ func encodeHashedOperation(request *Request) []byte {
 		publish.Payload, publish.Resolved, publish.PublisherID, operation = nil, nil, 0, &publish
 	}
 	return slices.Concat(encodedKeys[reflect.TypeOf(operation)], encodeCBOR(&operation))
-}
-
-func hashCall(callID string, fields, operation []byte) uint64 {
-	mapHeader := []byte{fields[0] + 1} // The count of pairs includes the operation, as in Request.MarshalCBOR.
-	digest := sha256.Sum256(slices.Concat(codec.AppendBytes(nil, callID), mapHeader, fields[1:], operation))
-	return max(binary.LittleEndian.Uint64(digest[:]), 1)
 }
 
 // nonceTable remembers the results of recent mutations, so that a delayed copy changes nothing.

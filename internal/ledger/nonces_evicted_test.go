@@ -11,7 +11,7 @@ import (
 )
 
 func TestPositionUpdatesEvictNoResultOfACommand(t *testing.T) {
-	f, _ := newUpgradedFixture(t)
+	f, _ := newLapsingFixture(t)
 	statement := &Request{Nonce: 1, Operation: &Immobilize{Name: "s00-robot-0", Reason: "battery removed", Duration: time.Hour}}
 	f.mustSubmit(statement)
 	f.mustSubmit(&Request{Nonce: 2, Operation: &Immobilize{Name: "s00-robot-0"}})
@@ -39,7 +39,7 @@ func TestDelayedCopyOfAnEvictedCallIsRefused(t *testing.T) {
 		"cancelled call":   {&CancelCall{}, &Remove{Name: "s00-robot-0", IsOffSite: true}, &CancelCall{}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f, _ := newUpgradedFixture(t)
+			f, _ := newLapsingFixture(t)
 			f.submitRequest(&Request{Nonce: 1, CallTime: 1000, Operation: test.original})
 			f.restoreFromSnapshot()
 			for number := range uint64(maxNonceCount) {
@@ -70,7 +70,7 @@ func TestDelayedCloseAndReleaseWithoutACallTimeEndNoNewerClosure(t *testing.T) {
 }
 
 func TestDelayedCommandWithoutACallTimeChangesNothing(t *testing.T) {
-	f, _ := newUpgradedFixture(t)
+	f, _ := newLapsingFixture(t)
 	statement := &Request{Nonce: 1, Operation: &Immobilize{Name: "s00-robot-0", Reason: "battery removed", Duration: time.Hour}}
 	f.mustSubmit(statement)
 	for number := range uint64(maxNonceCount) {
@@ -81,7 +81,7 @@ func TestDelayedCommandWithoutACallTimeChangesNothing(t *testing.T) {
 }
 
 func TestOtherCommandsEvictNoResultOfAnUndatedEnrollmentOrRemoval(t *testing.T) {
-	f, _ := newUpgradedFixture(t)
+	f, _ := newLapsingFixture(t)
 	newEnrollment := func(key byte) *Request {
 		return &Request{Nonce: uint64(key), Operation: &Enroll{Name: "spare", Class: "robot", Role: identity.Leaf, PublicKey: identity.PublicKey{key, 1, 2, 3}}}
 	}
@@ -102,7 +102,7 @@ func TestOtherCommandsEvictNoResultOfAnUndatedEnrollmentOrRemoval(t *testing.T) 
 }
 
 func TestSnapshotWithEveryNonceClassFullIsRestored(t *testing.T) {
-	f, _ := newUpgradedFixture(t)
+	f, _ := newLapsingFixture(t)
 	const resultCount = int(nonceClassCount) * maxNonceCount
 	for index := range resultCount {
 		f.nonces.addResult(nonceResult{Nonce: uint64(index + 1), Class: nonceClass(index / maxNonceCount)})
@@ -112,7 +112,7 @@ func TestSnapshotWithEveryNonceClassFullIsRestored(t *testing.T) {
 }
 
 func TestUndatedImmobilizationsEvictNoResultOfAWithdrawnOne(t *testing.T) {
-	f, _ := newUpgradedFixture(t)
+	f, _ := newLapsingFixture(t)
 	statement := &Request{Nonce: 1, Operation: &Immobilize{Name: "s00-robot-0", Reason: "battery removed", Duration: time.Hour}}
 	f.mustSubmit(statement)
 	for number := range uint64(maxNonceCount) {
@@ -128,7 +128,7 @@ func TestUndatedImmobilizationsEvictNoResultOfAWithdrawnOne(t *testing.T) {
 
 func TestEvictedCallOfAClockThatIsAheadRefusesNoCurrentCall(t *testing.T) {
 	for _, lead := range []time.Duration{3 * time.Second, time.Hour} {
-		f, _ := newUpgradedFixture(t)
+		f, _ := newLapsingFixture(t)
 		evicted := &Request{Nonce: 1, CallTime: (f.Stamp.Wall + wallTime(lead)).toCallTime(), Operation: &SetPositions{}}
 		f.mustSubmit(evicted)
 		f.restoreFromSnapshot()

@@ -30,9 +30,6 @@ func (d callDetails) computeEvictedTime(now uint64) uint64 {
 
 // computeClosureSalt returns a value that differs between two executions of one call.
 func (s *siteTable) computeClosureSalt() uint64 {
-	if !s.hasRevisedRules() {
-		return 0
-	}
 	return s.Stamp.ClockID ^ uint64(s.Stamp.Upper)
 }
 
@@ -58,7 +55,7 @@ func (s *state) recordCallResult(request *Request, err *Error) {
 	if _, isClose := request.Operation.(*CloseZone); isClose {
 		details.ClosureSalt = s.computeClosureSalt()
 	}
-	if s.hasRevisedRules() && details != (callDetails{}) {
+	if details != (callDetails{}) {
 		if s.nonces.details == nil {
 			s.nonces.details = map[uint64]callDetails{}
 		}

@@ -56,7 +56,6 @@ var operations = map[uint64]Operation{
 	42: (*ZonesQuery)(nil),
 	50: (*SetSettings)(nil),
 	70: (*EnrollBatch)(nil),
-	71: (*SetSoftwareVersion)(nil),
 	72: (*RecordConnections)(nil),
 	75: (*ConfirmOriginal)(nil),
 	90: (*CancelCall)(nil),

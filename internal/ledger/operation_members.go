@@ -17,16 +17,8 @@ func (r *Register) submit(s submission) *Error {
 		s.leadership.noteRefusedMachine(s.now, r.Member)
 		return s.state.newOtherMachineError(r)
 	}
-	if r.Capabilities.MachineID != 0 && s.state.Revision != 0 && !s.state.isUpgraded() && s.isResumptionRecent(s.now) {
-		// The settings are about to follow. Without them, a copy would get the incarnation of a start from a lost history.
-		return errorf(Unavailable, "", "the ledger of site %s has resumed without settings, and registers no start until it has them or %s have passed", s.config.Site, witnessTimeout)
-	}
 	registration := *r
 	registration.LacksZoneState = !r.hasZoneState(s.config.Site)
-	if !s.state.hasRevisedRules() {
-		// A voter of an earlier release would not store these.
-		registration.Capabilities.MachineID, registration.Capabilities.KeepsLostZonesClosed, registration.LacksZoneState = 0, false, false
-	}
 	s.noteRestartedMember(r)
 	for _, id := range r.Resolved {
 		s.checkWitnessedMessage(s.now, id, s.state.own, memberset.Of(r.Member))
@@ -71,15 +63,11 @@ func (l *SetLabels) apply(s *state, c *command) result {
 func (*Remove) validate(string, *Limits) *Error { return nil }
 
 func (r *Remove) submit(s submission) *Error {
-	err := cmp.Or(s.checkWorkingQuorumWithout(s.now, r.Name), s.checkVoterRemoval(s.now, r.Name))
-	if err == nil && r.IsOffSite {
-		err = s.state.checkUpgraded("off_site")
-	}
-	if err != nil {
+	if err := cmp.Or(s.checkWorkingQuorumWithout(s.now, r.Name), s.checkVoterRemoval(s.now, r.Name)); err != nil {
 		return err
 	}
 	lead, respond := s.leadership, s.makeResultHandler(s.makeMemberWriter(r.Name))
-	err = s.proposeCommand(s.now, &command{Request: s.request}, func(now monotonic.Time, outcome result) {
+	err := s.proposeCommand(s.now, &command{Request: s.request}, func(now monotonic.Time, outcome result) {
 		lead.removalsInFlight = lead.removalsInFlight[1:]
 		respond(now, outcome)
 	})
@@ -94,7 +82,7 @@ func (r *Remove) apply(s *state, c *command) result {
 	if r.IsOffSite {
 		event.Detail = "off site"
 	}
-	if index, found := s.own.index.FindLatest(r.Name); found && r.IsWithdrawal && s.hasRevisedRules() {
+	if index, found := s.own.index.FindLatest(r.Name); found && r.IsWithdrawal {
 		// A withdrawal erases the name from the roster, so it cannot be looked up afterwards.
 		event.Members, event.Detail = memberset.Of(index), "enrollment of "+r.Name+" withdrawn"
 		return s.recordChange(c, s.removeMember(r), event)

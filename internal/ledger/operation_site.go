@@ -16,9 +16,6 @@ func (o *SetSettings) validate(string, *Limits) *Error {
 }
 
 func (*SetSettings) submit(s submission) *Error {
-	if err := s.state.checkUpgraded("changing the settings"); err != nil {
-		return err
-	}
 	return s.proposeRequest(nil)
 }
 
@@ -66,7 +63,7 @@ func (*RevokeToken) submit(s submission) *Error { return s.proposeRequest(nil) }
 
 func (t *RevokeToken) apply(s *state, c *command) result {
 	// A client repeats the call through further gateways while the first waits for a silent site.
-	if s.hasRevisedRules() && s.own.getRoster().IsTokenRevoked(t.ID) {
+	if s.own.getRoster().IsTokenRevoked(t.ID) {
 		return result{}
 	}
 	return s.recordChange(c, s.revokeToken(roster.RevokedToken(*t)), audit.Event{Kind: audit.KindRevokeToken, Detail: t.ID})

@@ -36,9 +36,6 @@ func (z *ReleaseZone) apply(s *state, c *command) result {
 }
 
 func (s submission) proposeZoneChange(complete responseWriter) *Error {
-	if err := s.state.checkUpgraded("changing a zone"); err != nil {
-		return err
-	}
 	s.request.Nonce = cmp.Or(s.request.Nonce, s.config.Random.Uint64())
 	change := &command{Request: s.request, Capacity: s.state.computeCapacity(&s.config.Limits, message.Safety)}
 	return s.proposeCommand(s.now, change, s.makeResultHandler(complete))
@@ -76,9 +73,6 @@ func (p *SetPositions) validate(string, *Limits) *Error {
 }
 
 func (p *SetPositions) submit(s submission) *Error {
-	if err := s.state.checkRevival(p, s.clock.getUpper(s.now)); err != nil {
-		return err
-	}
 	return s.proposeRequest(func(now monotonic.Time, response *Response) {
 		response.Time, response.Lapsed = s.readTime(now), s.state.listLapsedRobots(s.clock.getUpper(now))
 		response.IsAsOfMissing = s.state.lacksRequiredAsOf(s.request, p)

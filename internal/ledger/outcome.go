@@ -37,7 +37,7 @@ func (e *entry) getOutcome(level Level) Outcome {
 
 // hasCountThreshold reports whether the message needs a number of receipts that no further required target can change.
 func (r *resolution) hasCountThreshold() bool {
-	return r != nil && r.hasRevisedRules && r.threshold.Count > 0
+	return r != nil && r.threshold.Count > 0
 }
 
 // hasFinalThreshold reports whether no answer of a site can raise the number of receipts that the message needs.

@@ -59,7 +59,7 @@ func (r *Replica) RejectBeforeStaging(now monotonic.Time, request *Request, stag
 		return r.Submit(now, request, respond)
 	}
 	rejection := r.checkStagingCapacity(prepared.AsPublish(), stagedBytes)
-	if rejection == nil || !r.state.isUpgraded() {
+	if rejection == nil {
 		return nil
 	}
 	s := submission{Replica: r, now: now, request: prepared, call: &call{respond: respond}}

@@ -31,7 +31,7 @@ func TestDelayedReportDoesNotReplaceOneThatFollowedWithinTheTolerance(t *testing
 		"delay after the gateway":     {newerSource: "feed", newerOffset: interval, isEstimate: true, forwardDelay: longDelay},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f, query := newUpgradedFixture(t)
+			f, query := newLapsingFixture(t)
 			f.elapsed += time.Second
 			issuedAt := f.readTime().AsReading()
 			if test.isEstimate {
@@ -52,7 +52,7 @@ func TestDelayedReportDoesNotReplaceOneThatFollowedWithinTheTolerance(t *testing
 }
 
 func TestDelayedTTLDoesNotReplaceOneThatFollowedWithinTheTolerance(t *testing.T) {
-	f, query := newUpgradedFixture(t)
+	f, query := newLapsingFixture(t)
 	f.elapsed += time.Second
 	delayed := &Request{Caller: "feed", IssuedAt: f.readTime(), Operation: &SetPositions{TTL: new(time.Hour)}}
 	f.elapsed += 100 * time.Millisecond
@@ -77,7 +77,7 @@ func TestOrderedFeedThatMovesARobotInEachReportCausesNoLapse(t *testing.T) {
 		"slow estimates without an overlap":          {interval: time.Second, age: 990 * time.Millisecond, isEstimate: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f, _ := newUpgradedFixture(t)
+			f, _ := newLapsingFixture(t)
 			f.elapsed += 2 * time.Second
 			for index := range uint64(20) {
 				f.elapsed += test.interval
@@ -96,7 +96,7 @@ func TestOrderedFeedThatMovesARobotInEachReportCausesNoLapse(t *testing.T) {
 }
 
 func TestLowerAsOfOfAnotherBatchOfTheSourceCausesNoLapse(t *testing.T) {
-	f, query := newUpgradedFixture(t)
+	f, query := newLapsingFixture(t)
 	f.elapsed += time.Second
 	asOf := f.readTime().AsReading()
 	f.elapsed += 100 * time.Millisecond
@@ -108,7 +108,7 @@ func TestLowerAsOfOfAnotherBatchOfTheSourceCausesNoLapse(t *testing.T) {
 
 func TestDelayedShorterTTLLimitsTheHeartbeatThatOvertookIt(t *testing.T) {
 	for _, interval := range []time.Duration{100 * time.Millisecond, time.Second} {
-		f, query := newUpgradedFixture(t)
+		f, query := newLapsingFixture(t)
 		f.elapsed += time.Second
 		delayed := &Request{Caller: "feed", IssuedAt: f.readTime(), Operation: &SetPositions{Positions: getInitialPositions(), TTL: new(3 * time.Second)}}
 		f.elapsed += time.Millisecond

@@ -7,7 +7,7 @@ import (
 )
 
 func TestReportsThatMayHaveArrivedInEitherOrderLapseThePosition(t *testing.T) {
-	f, query := newUpgradedFixture(t)
+	f, query := newLapsingFixture(t)
 	pausedAt := f.readTime()
 	f.elapsed += time.Second
 	for _, zone := range []string{"z0", "z1"} {
@@ -23,7 +23,7 @@ func TestReportsThatMayHaveArrivedInEitherOrderLapseThePosition(t *testing.T) {
 
 func TestToleranceDoesNotAccumulateOverReorderedReports(t *testing.T) {
 	for _, intermediate := range []map[string][]string{nil, {"s00-robot-1": {"z0"}}} {
-		f, query := newUpgradedFixture(t)
+		f, query := newLapsingFixture(t)
 		f.elapsed += time.Second
 		for i, positions := range []map[string][]string{{"s00-robot-1": {"z0"}}, intermediate, {"s00-robot-1": {"z1"}}} {
 			report := newReport("feed", positions)
@@ -36,7 +36,7 @@ func TestToleranceDoesNotAccumulateOverReorderedReports(t *testing.T) {
 
 func TestSourceSequenceHoldsAfterTheSourceTableWasFull(t *testing.T) {
 	for _, otherSequence := range []*uint64{nil, new(uint64(9))} {
-		f, _ := newUpgradedFixture(t)
+		f, _ := newLapsingFixture(t)
 		f.mustSubmit(&Request{Operation: &SetPositions{Source: "tracker", SourceSequence: new(uint64(2))}})
 		for number := range MaxPositionSourceCount {
 			f.elapsed++
@@ -51,7 +51,7 @@ func TestSourceSequenceHoldsAfterTheSourceTableWasFull(t *testing.T) {
 
 func TestOverlappingReportsKeepAPositionValidUnlessTheyDisagree(t *testing.T) {
 	const interval, uncertainty = 500 * time.Millisecond, 1200 * time.Millisecond
-	f, query := newUpgradedFixture(t)
+	f, query := newLapsingFixture(t)
 	report := func(zone string) {
 		f.elapsed += interval
 		request := newReport("feed", map[string][]string{"s00-robot-1": {zone}})
@@ -75,7 +75,7 @@ func TestOverlappingReportsKeepAPositionValidUnlessTheyDisagree(t *testing.T) {
 func TestReportThatMayBeNewerShortensTheTTL(t *testing.T) {
 	for _, source := range []string{"feed", "other"} {
 		for _, issueDelay := range []time.Duration{0, 100 * time.Millisecond} {
-			f, query := newUpgradedFixture(t)
+			f, query := newLapsingFixture(t)
 			pausedAt := f.readTime()
 			f.elapsed += time.Second
 			positions := getInitialPositions()
@@ -93,7 +93,7 @@ func TestReportThatMayBeNewerShortensTheTTL(t *testing.T) {
 func TestFormerSourceDoesNotRenewAPositionThatAnotherHasReported(t *testing.T) {
 	for _, reportCount := range []int{1, 3} {
 		for _, zone := range []string{"z1", "empty"} {
-			f, query := newUpgradedFixture(t)
+			f, query := newLapsingFixture(t)
 			f.mustSubmit(newReport("feed", map[string][]string{"s00-robot-1": {"z1"}}))
 			for second := range reportCount + int(DefaultPositionTTL/time.Second) {
 				report := newReport("other", map[string][]string{"s00-robot-1": {zone}})
@@ -112,7 +112,7 @@ func TestFormerSourceDoesNotRenewAPositionThatAnotherHasReported(t *testing.T) {
 
 func TestDistantSourceRenewsAPositionOnceItsReportIsCertainlyTheLast(t *testing.T) {
 	const uncertainty = 1500 * time.Millisecond
-	f, query := newUpgradedFixture(t)
+	f, query := newLapsingFixture(t)
 	for second := range 2 * DefaultPositionTTL / time.Second {
 		f.elapsed += time.Second
 		report := newReport("other", nil)
@@ -127,7 +127,7 @@ func TestDistantSourceRenewsAPositionOnceItsReportIsCertainlyTheLast(t *testing.
 
 func TestOnlyASourceSequenceOrdersReportsWithTheSameAsOf(t *testing.T) {
 	for isSequenced, expected := range map[bool]string{false: "positions_stale robot-1:positions_stale", true: "clear"} {
-		f, query := newUpgradedFixture(t)
+		f, query := newLapsingFixture(t)
 		asOf := f.readTime()
 		for i, zone := range []string{"z0", "z1"} {
 			f.elapsed += time.Second
@@ -143,7 +143,7 @@ func TestOnlyASourceSequenceOrdersReportsWithTheSameAsOf(t *testing.T) {
 }
 
 func TestBatchesWithTheSameAsOfMoveDifferentRobots(t *testing.T) {
-	f, query := newUpgradedFixture(t)
+	f, query := newLapsingFixture(t)
 	asOf := f.readTime()
 	for _, name := range []string{"s00-robot-0", "s00-robot-1"} {
 		f.elapsed += time.Second
@@ -155,7 +155,7 @@ func TestBatchesWithTheSameAsOfMoveDifferentRobots(t *testing.T) {
 }
 
 func TestReportFromBeforeAColdStartDoesNotReplaceANewerOne(t *testing.T) {
-	f, query := newUpgradedFixture(t)
+	f, query := newLapsingFixture(t)
 	f.mustSubmit(&Request{Caller: "admin", Operation: &SetPositions{TTL: new(time.Duration(0))}})
 	delayed := newReport("feed", map[string][]string{"s00-robot-1": {"z1"}})
 	delayed.IssuedAt = f.readTime()
@@ -167,7 +167,7 @@ func TestReportFromBeforeAColdStartDoesNotReplaceANewerOne(t *testing.T) {
 }
 
 func TestDelayedBatchDoesNotRaiseTheTTLOfItsSource(t *testing.T) {
-	f, query := newUpgradedFixture(t)
+	f, query := newLapsingFixture(t)
 	delayed := &Request{Caller: "feed", IssuedAt: f.readTime(), Operation: &SetPositions{TTL: new(time.Hour)}}
 	f.elapsed += time.Second
 	f.mustSubmit(&Request{Caller: "feed", Operation: &SetPositions{TTL: new(2 * time.Second)}})
@@ -180,7 +180,7 @@ func TestDelayedBatchDoesNotRaiseTheTTLOfItsSource(t *testing.T) {
 
 func TestDistantSourceRestoresItsPositionsAfterAColdStart(t *testing.T) {
 	const uncertainty = 1500 * time.Millisecond
-	f, query := newUpgradedFixture(t)
+	f, query := newLapsingFixture(t)
 	f.lapseDeadlines()
 	for range 2 {
 		f.elapsed += time.Second
@@ -192,7 +192,7 @@ func TestDistantSourceRestoresItsPositionsAfterAColdStart(t *testing.T) {
 }
 
 func TestIncreasingAsOfOrdersTheReportsOfOneSource(t *testing.T) {
-	f, query := newUpgradedFixture(t)
+	f, query := newLapsingFixture(t)
 	f.elapsed += time.Second
 	for i, zone := range []string{"z0", "z1"} {
 		f.elapsed += 200 * time.Millisecond
@@ -204,7 +204,7 @@ func TestIncreasingAsOfOrdersTheReportsOfOneSource(t *testing.T) {
 }
 
 func TestDelayedHeartbeatRenewsByTheShorterTTL(t *testing.T) {
-	f, query := newUpgradedFixture(t)
+	f, query := newLapsingFixture(t)
 	asOf := f.readTime()
 	for _, ttl := range []time.Duration{3 * time.Second, time.Hour} {
 		f.elapsed += time.Second
@@ -215,7 +215,7 @@ func TestDelayedHeartbeatRenewsByTheShorterTTL(t *testing.T) {
 }
 
 func TestRenewalOfTheFormerSourceDoesNotShortenAReport(t *testing.T) {
-	f, query := newUpgradedFixture(t)
+	f, query := newLapsingFixture(t)
 	f.elapsed += time.Second
 	report := &Request{Caller: "other", IssuedAt: f.readTime(), Operation: &SetPositions{Positions: getInitialPositions(), TTL: new(time.Minute)}}
 	f.elapsed += time.Second
@@ -226,7 +226,7 @@ func TestRenewalOfTheFormerSourceDoesNotShortenAReport(t *testing.T) {
 }
 
 func TestEstimatedAsOfDoesNotOrderReports(t *testing.T) {
-	f, query := newUpgradedFixture(t)
+	f, query := newLapsingFixture(t)
 	startedAt := f.readTime()
 	for i, zone := range []string{"z0", "z1"} {
 		f.elapsed += time.Second

@@ -17,7 +17,7 @@ func TestOverlappingSourcesThatAgreeKeepAPositionValid(t *testing.T) {
 	for _, sourceCount := range []int{2, 3} {
 		for _, period := range []time.Duration{300 * time.Millisecond, 1200 * time.Millisecond, 2400 * time.Millisecond} {
 			t.Run(fmt.Sprint(sourceCount, " sources every ", period), func(t *testing.T) {
-				f, _ := newUpgradedFixture(t)
+				f, _ := newLapsingFixture(t)
 				f.elapsed += 2 * period
 				// submitReports sends the time of each source's previous answer as as_of.
 				submitReports := func(duration, ttl time.Duration) (lapseCount int) {
@@ -57,7 +57,7 @@ func TestOverlappingSourcesNeverOverrideAReportThatMayBeTheNewest(t *testing.T) 
 	validCount := 0
 	for seed := range uint64(100) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		f, _ := newUpgradedFixture(t)
+		f, _ := newLapsingFixture(t)
 		f.elapsed += time.Minute
 		var candidates []*Request
 		var latestIssue upperTime
@@ -88,7 +88,7 @@ func TestOverlappingSourcesNeverOverrideAReportThatMayBeTheNewest(t *testing.T) 
 }
 
 func TestOverlappingSlowReportsWithoutASequenceCauseNoLapse(t *testing.T) {
-	f, _ := newUpgradedFixture(t)
+	f, _ := newLapsingFixture(t)
 	f.elapsed += time.Second
 	for _, zone := range []string{"z0", "z1"} {
 		f.elapsed += 100 * time.Millisecond

@@ -76,7 +76,6 @@ func (s *siteTable) mergeReport(stored *positionReport, incoming incomingReport)
 	switch {
 	case isCurrent:
 		*stored = incoming.positionReport
-	case !s.hasRevisedRules():
 	case incoming.Source != stored.Source && isLastToName && namedAt != 0:
 		stored.Source, stored.ContestedAt, stored.Deadline = incoming.Source, 0, incoming.Deadline
 	case incoming.Source != stored.Source:
@@ -92,15 +91,13 @@ func (s *siteTable) mergeReport(stored *positionReport, incoming incomingReport)
 		// The newer request may have had no ttl, and so have been meant to get the one that incoming states.
 		stored.Deadline = min(stored.Deadline, issuedAt+incoming.sourceTTL)
 	}
-	if s.hasRevisedRules() {
-		stored.IssuedAt, stored.ArrivalDelay, stored.NamedAt = issuedAt, max(lastArrival, incoming.getLatestArrival())-issuedAt, namedAt
-		stored.LacksSequence = lacksSequence
-		if !incoming.isRenewal {
-			stored.NamedAt = max(namedAt, incoming.getLatestArrival())
-			stored.LacksSequence = incoming.LacksSequence || lacksSequence && !isCurrent
-		}
-		stored.advanceCheckpoint(&incoming)
+	stored.IssuedAt, stored.ArrivalDelay, stored.NamedAt = issuedAt, max(lastArrival, incoming.getLatestArrival())-issuedAt, namedAt
+	stored.LacksSequence = lacksSequence
+	if !incoming.isRenewal {
+		stored.NamedAt = max(namedAt, incoming.getLatestArrival())
+		stored.LacksSequence = incoming.LacksSequence || lacksSequence && !isCurrent
 	}
+	stored.advanceCheckpoint(&incoming)
 	return isCurrent
 }
 
@@ -134,8 +131,6 @@ func isOvertaken(issuedAt, eventAt upperTime) bool {
 // getPositionDeadline returns when the position of a member lapses.
 func (s *memberRegistry) getPositionDeadline(index memberset.Index) upperTime {
 	switch {
-	case !s.isUpgraded():
-		return s.PositionFeed.getDeadline()
 	case s.members.states[index].IsPositionContradicted:
 		return unknownPast
 	case s.getSettings().PositionsNeverLapse:
@@ -156,28 +151,24 @@ func (s *memberRegistry) listLapsedRobots(now upperTime) (names []string) {
 }
 
 func (s *state) setPositions(request *Request, batch *SetPositions) *Error {
-	if !s.isUpgraded() {
-		return s.setPositionsBeforeUpgrade(batch, request.Caller)
-	}
 	sourceName := batch.getSourceName(request.Caller)
 	source, isKnown := s.PositionSources[sourceName]
 	if !isKnown {
 		source.Sequence = s.PositionFeed.EvictedSequence
 	}
-	source.TTL = cmp.Or(source.TTL, s.PositionFeed.TTL)
 	if err := cmp.Or(checkSourceSequence(batch, source.Sequence), s.checkPositions(batch)); err != nil {
 		return err
 	}
 	issuedAt := s.getIssueTime(request)
-	source.RequiresAsOf = source.RequiresAsOf || s.hasRevisedRules() && request.hasAsOf() && !request.IssuedAt.Upper.isEstimate()
+	source.RequiresAsOf = source.RequiresAsOf || request.hasAsOf() && !request.IssuedAt.Upper.isEstimate()
 	report := positionReport{Source: sourceName, IssuedAt: issuedAt, Deadline: issuedAt + upperTime(source.chooseTTL(batch))}
 	report.ArrivalDelay = s.convertTime(cmp.Or(request.ArrivedAt, request.IssuedAt)) - issuedAt
 	incoming := incomingReport{positionReport: report, arrivalSpan: upperTime(request.ArrivalSpan), lacksAsOf: s.lacksRequiredAsOf(request, batch)}
 	incoming.isSequenced = batch.SourceSequence != nil && *batch.SourceSequence > source.Sequence
-	incoming.isDelayed = isOvertaken(issuedAt, s.Stamp.Upper) && s.hasRevisedRules()
-	incoming.LacksSequence = batch.SourceSequence == nil && s.hasRevisedRules()
+	incoming.isDelayed = isOvertaken(issuedAt, s.Stamp.Upper)
+	incoming.LacksSequence = batch.SourceSequence == nil
 	updated := source.withBatch(batch, s.Stamp.Upper)
-	if batch.TTL != nil && s.hasRevisedRules() {
+	if batch.TTL != nil {
 		updated.TTL, updated.TTLLacksSequence = source.mergeTTL(*batch.TTL, incoming)
 		updated.TTLStatedAt = max(source.TTLStatedAt, incoming.getLatestArrival())
 		updated.TTLIssuedAt, incoming.Deadline = max(source.TTLIssuedAt, issuedAt), min(report.Deadline, issuedAt+upperTime(updated.TTL))
@@ -193,9 +184,7 @@ func (s *state) setPositions(request *Request, batch *SetPositions) *Error {
 	s.PositionSources, s.PositionFeed.SourceSequence = sources, max(s.PositionFeed.SourceSequence, sources[sourceName].Sequence)
 	s.PositionFeed.EvictedSequence = evictedSequence
 	named, renewed := s.selectNamedMembers(batch), s.members.positioned
-	if s.hasRevisedRules() {
-		renewed = renewed.Difference(named) // A report with an arrivalSpan would precede its own renewal.
-	}
+	renewed = renewed.Difference(named) // A report with an arrivalSpan would precede its own renewal.
 	s.renewPositions(renewed, incoming)
 	for index := range named.All() {
 		s.reportPosition(index, batch.Positions[s.own.getRoster().Members[index].Name], incoming, request.Caller)
@@ -215,10 +204,9 @@ func (s *state) switchLapsing(ttl time.Duration, deadline upperTime, caller stri
 	if err := s.installSettings(settings); err != nil {
 		return err
 	}
-	if ttl == 0 && s.hasRevisedRules() {
+	if ttl == 0 {
 		s.keepPositionsLapsed()
 	}
-	s.PositionFeed.TTL = 0
 	s.extendPositions(deadline)
 	s.recordPositionTTL(ttl, caller)
 	return nil
@@ -227,29 +215,10 @@ func (s *state) switchLapsing(ttl time.Duration, deadline upperTime, caller stri
 // keepPositionsLapsed makes each lapsed position of a source wait for a new report, although lapsing is off.
 func (s *memberRegistry) keepPositionsLapsed() {
 	for index := range s.members.positioned.All() {
-		if member := &s.members.states[index]; s.mayBeReported(member) && s.Stamp.Upper >= member.Report.Deadline {
+		if member := &s.members.states[index]; member.Report.Source != "" && s.Stamp.Upper >= member.Report.Deadline {
 			member.IsPositionContradicted, member.ContradictedAt = true, s.Stamp.Upper
 		}
 	}
-}
-
-// mayBeReported is false for a position that is known to be from the fleet file or an enrollment.
-func (s *memberRegistry) mayBeReported(member *memberState) bool {
-	return member.Report.Source != "" || member.MayHaveUnrecordedReport
-}
-
-// checkRevival refuses to switch lapsing off under the second release's rules, if that would make a lapsed report valid again.
-func (s *memberRegistry) checkRevival(batch *SetPositions, now upperTime) *Error {
-	if batch.TTL == nil || *batch.TTL != 0 || !s.isUpgraded() || s.hasRevisedRules() {
-		return nil
-	}
-	for index := range s.selectRobots().All() {
-		member, name := &s.members.states[index], s.own.getRoster().Members[index].Name
-		if _, isNamed := batch.Positions[name]; !isNamed && s.findPositionCause(index, now) == CausePositionsStale && (s.mayBeReported(member) || s.mayHaveUnrecordedReport(index)) {
-			return errorf(Conflict, "ttl", "ttl none would make the lapsed position of %s valid; report it again first, or upgrade every voter of site %s", name, s.siteName)
-		}
-	}
-	return nil
 }
 
 func (s *memberRegistry) extendPositions(deadline upperTime) {
@@ -285,14 +254,12 @@ func (s *memberRegistry) reportPosition(index memberset.Index, zones []string, r
 		member.IsPositionContradicted, member.ContradictedAt = false, 0
 	case hasMoved:
 		member.IsPositionContradicted = true
-		if s.hasRevisedRules() {
-			member.ContradictedAt = cmp.Or(lastArrival, s.Stamp.Upper) // A cold start under the earlier rules erases the times.
-			if hasLowerAsOf && report.IssuedAt.isEstimate() {
-				member.Report.ContestedAt = member.Report.NamedAt // An as_of above the stored one does not order a report after this estimate.
-			}
+		member.ContradictedAt = cmp.Or(lastArrival, s.Stamp.Upper)
+		if hasLowerAsOf && report.IssuedAt.isEstimate() {
+			member.Report.ContestedAt = member.Report.NamedAt // An as_of above the stored one does not order a report after this estimate.
 		}
 	}
-	if member.IsPositionContradicted && s.hasRevisedRules() {
+	if member.IsPositionContradicted {
 		s.members.setDisputedZones(index, mergeDisputedZones(disputedZones, previousZones, member.Zones))
 	}
 	if hasMoved {

@@ -9,7 +9,7 @@ import (
 )
 
 func TestHigherSourceSequenceOrdersAReportWithAnEarlierTime(t *testing.T) {
-	f, _ := newUpgradedFixture(t)
+	f, _ := newLapsingFixture(t)
 	submitReport := func(sequence uint64, zone string, issuedAt Time) {
 		report := newReport("feed", map[string][]string{"s00-robot-1": {zone}})
 		report.Operation.(*SetPositions).SourceSequence, report.IssuedAt = &sequence, issuedAt
@@ -29,7 +29,7 @@ func TestHigherSourceSequenceOrdersAReportWithAnEarlierTime(t *testing.T) {
 
 func TestSourceSequenceOrdersNoReportAfterOneWithoutIt(t *testing.T) {
 	for _, firstSequence := range []*uint64{nil, new(uint64(1))} {
-		f, _ := newUpgradedFixture(t)
+		f, _ := newLapsingFixture(t)
 		asOf := f.readTime()
 		f.elapsed += time.Second
 		for index, sequence := range []*uint64{firstSequence, new(uint64(2))} {
@@ -43,7 +43,7 @@ func TestSourceSequenceOrdersNoReportAfterOneWithoutIt(t *testing.T) {
 }
 
 func TestSourceSequenceOrdersNoTTLAfterOneWithoutIt(t *testing.T) {
-	f, _ := newUpgradedFixture(t)
+	f, _ := newLapsingFixture(t)
 	asOf := f.readTime()
 	expectTTL := func(expected time.Duration, sequence *uint64, stated time.Duration) {
 		t.Helper()

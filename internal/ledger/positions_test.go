@@ -10,11 +10,11 @@ import (
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
-// newUpgradedFixture is newClearFixture with default settings, in which the source "feed" has just reported every position.
-func newUpgradedFixture(t *testing.T) (*fixture, ClearanceQuery) {
+// newLapsingFixture is newClearFixture with default settings, in which the source "feed" has just reported every position.
+func newLapsingFixture(t *testing.T) (*fixture, ClearanceQuery) {
 	f, query := newClearFixture(t)
 	f.elapsed += time.Second
-	f.stampAndApply(&command{Upgrade: &roster.Settings{RobotClasses: []string{"robot"}}})
+	f.enableLapsing()
 	f.mustSubmit(newReport("feed", getInitialPositions()))
 	return f, query
 }
@@ -37,7 +37,7 @@ func TestInitialPositionsClearNoZone(t *testing.T) {
 }
 
 func TestOnlyItsSourceRenewsAPositionAndOnlyBeforeItLapses(t *testing.T) {
-	f, query := newUpgradedFixture(t)
+	f, query := newLapsingFixture(t)
 	f.mustSubmit(newReport("other", map[string][]string{"s00-robot-3": {"z1"}}))
 	f.elapsed += DefaultPositionTTL - time.Millisecond
 	f.mustSubmit(newReport("feed", nil))
@@ -50,7 +50,7 @@ func TestOnlyItsSourceRenewsAPositionAndOnlyBeforeItLapses(t *testing.T) {
 }
 
 func TestPositionOfAnEnrollmentLapses(t *testing.T) {
-	f, query := newUpgradedFixture(t)
+	f, query := newLapsingFixture(t)
 	f.mustSubmit(&Request{Caller: "feed", Operation: &Enroll{Name: "s00-new", Class: "robot", Zones: []string{"z1"}}})
 	for _, expected := range []string{"clear", "positions_stale new:positions_stale"} {
 		f.elapsed += DefaultPositionTTL / 2
@@ -68,7 +68,7 @@ func TestBatchWithoutATTLGetsNoMoreThanItsSourceStated(t *testing.T) {
 }
 
 func TestSourceSequenceCountsPerSource(t *testing.T) {
-	f, _ := newUpgradedFixture(t)
+	f, _ := newLapsingFixture(t)
 	submit := func(source string, sequence uint64) *Error {
 		return f.submitRequest(&Request{Caller: "feed", Operation: &SetPositions{Source: source, SourceSequence: &sequence}}).err
 	}
@@ -77,7 +77,7 @@ func TestSourceSequenceCountsPerSource(t *testing.T) {
 }
 
 func TestFullSourceTableDropsAnIdleSource(t *testing.T) {
-	f, _ := newUpgradedFixture(t)
+	f, _ := newLapsingFixture(t)
 	for number := range MaxPositionSourceCount {
 		f.elapsed++
 		f.mustSubmit(newReport(fmt.Sprint("idle-", number), nil))
@@ -95,7 +95,7 @@ func TestDelayedReportMakesNoPositionFresh(t *testing.T) {
 		"in the future":       func(now Time) Time { return now.Add(time.Hour) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			f, query := newUpgradedFixture(t)
+			f, query := newLapsingFixture(t)
 			f.elapsed += DefaultPositionTTL
 			delayed := newReport("feed", getInitialPositions())
 			delayed.IssuedAt = getIssueTime(f.readTime())
@@ -106,7 +106,7 @@ func TestDelayedReportMakesNoPositionFresh(t *testing.T) {
 }
 
 func TestDelayedReportCannotUndoANewerOne(t *testing.T) {
-	f, query := newUpgradedFixture(t)
+	f, query := newLapsingFixture(t)
 	delayed := newReport("feed", getInitialPositions())
 	delayed.IssuedAt = f.readTime()
 	f.elapsed += time.Second
@@ -116,7 +116,7 @@ func TestDelayedReportCannotUndoANewerOne(t *testing.T) {
 }
 
 func TestRemovedRobotBlocksUntilItIsOffSite(t *testing.T) {
-	f, query := newUpgradedFixture(t)
+	f, query := newLapsingFixture(t)
 	f.mustSubmit(&Request{Operation: &Remove{Name: "s00-robot-0"}})
 	f.expectClearance(query, "robot-0:removed")
 	f.mustSubmit(&Request{Operation: &Remove{Name: "s00-robot-0", IsOffSite: true}})
@@ -131,7 +131,7 @@ func TestImmobilizationEndsWhenTheRobotStartsOrChangesZone(t *testing.T) {
 		"move":  newReport("feed", map[string][]string{"s00-robot-1": {"z0", "z1"}}),
 	} {
 		t.Run(name, func(t *testing.T) {
-			f, query := newUpgradedFixture(t)
+			f, query := newLapsingFixture(t)
 			f.setPosition("s00-robot-1", "z0")
 			statement := &Request{IssuedAt: f.readTime(), Operation: &Immobilize{Name: "s00-robot-1", Reason: "battery removed", Duration: time.Hour}}
 			f.mustSubmit(statement)
@@ -164,7 +164,7 @@ func TestOnlyASafetyMessageAboutTheOwnSiteClearsAZone(t *testing.T) {
 }
 
 func TestDelayedReportCannotUndoANewerOneWithoutLapsing(t *testing.T) {
-	f, query := newUpgradedFixture(t)
+	f, query := newLapsingFixture(t)
 	f.mustSubmit(&Request{Operation: &SetPositions{TTL: new(time.Duration(0))}})
 	delayed := newReport("feed", getInitialPositions())
 	delayed.IssuedAt = f.readTime()
@@ -186,7 +186,7 @@ func TestFeedIsAskedForUnknownPositions(t *testing.T) {
 }
 
 func TestArrivalOrdersReportsThatEchoTheSameTime(t *testing.T) {
-	f, query := newUpgradedFixture(t)
+	f, query := newLapsingFixture(t)
 	delayed, newer := newReport("feed", getInitialPositions()), newReport("feed", map[string][]string{"s00-robot-1": {"z0"}})
 	delayed.IssuedAt, delayed.ArrivedAt, newer.IssuedAt = f.readTime(), f.readTime(), f.readTime()
 	f.elapsed += time.Second
@@ -197,7 +197,7 @@ func TestArrivalOrdersReportsThatEchoTheSameTime(t *testing.T) {
 }
 
 func TestNameOfARemovedRobotIsNotEnrolledUntilItIsOffSite(t *testing.T) {
-	f, query := newUpgradedFixture(t)
+	f, query := newLapsingFixture(t)
 	f.mustSubmit(&Request{Operation: &Remove{Name: "s00-robot-0"}})
 	replacement := &Request{Operation: &Enroll{Name: "s00-robot-0", Class: "robot", PublicKey: [32]byte{1}, Zones: []string{"z1"}}}
 	expectError(t, f.submitRequest(replacement).err, Conflict, "name")

@@ -101,9 +101,6 @@ func (s *memberRegistry) copySourcesWith(name string, source positionSource) (so
 		return nil, 0, errorf(NoCapacity, "source", "source %q exceeds the limit of %d sources with valid positions in site %s", name, MaxPositionSourceCount, s.siteName)
 	}
 	computeEvictedSequence := func(evicted string) uint64 {
-		if !s.hasRevisedRules() {
-			return 0
-		}
 		return max(s.PositionFeed.EvictedSequence, idle[evicted].Sequence)
 	}
 	evicted := slices.MinFunc(slices.Sorted(maps.Keys(idle)), func(a, b string) int {
@@ -111,4 +108,12 @@ func (s *memberRegistry) copySourcesWith(name string, source positionSource) (so
 	})
 	delete(sources, evicted)
 	return sources, computeEvictedSequence(evicted), nil
+}
+
+// positionFeed has the sequences that concern every source.
+type positionFeed struct {
+	// SourceSequence is the highest sequence of any source.
+	SourceSequence uint64 `cbor:"SourceSequence"`
+	// EvictedSequence is the highest Sequence of a source that has left the table. An unknown source may be that one, so it starts there.
+	EvictedSequence uint64 `cbor:"EvictedSequence,omitempty"`
 }

@@ -65,14 +65,14 @@ func computeStepNonce(request *Publish, key idempotencyKey) uint64 {
 // hasPublisherReached reports whether the publisher of request has succeeded with key and its predecessors. It is true without a publisher.
 // A message that an earlier run left under key does not suffice, because this run's may have other content and be rejected.
 func (s *state) hasPublisherReached(request *Publish, key idempotencyKey) bool {
-	if request.PublisherID == 0 || !s.hasRevisedRules() {
+	if request.PublisherID == 0 {
 		return true
 	}
 	if _, isReplayed := s.nonces.findResult(computeStepNonce(request, key)); isReplayed {
 		return true
 	}
 	e := s.findKey(key)
-	return e != nil && (e.fingerprint^request.PublisherID)&s.getPublisherMask() == 0
+	return e != nil && (e.fingerprint^request.PublisherID)&publisherMask == 0
 }
 
 // recordPublisherStep follows the replay of request, whose key is key.
@@ -86,9 +86,6 @@ func (s *state) recordPublisherStep(request *Publish, key idempotencyKey) {
 func (r *Replica) submitPublish(now monotonic.Time, request *Request, c *call) *Error {
 	order, publish := &r.leadership.order, request.AsPublish()
 	if publish.After != "" {
-		if err := r.state.checkUpgraded("after"); err != nil {
-			return err
-		}
 		predecessor := computePredecessorKey(publish)
 		isExpected := order.proposedCounts[predecessor] == 0 && !r.rejected.containsKey(now, predecessor)
 		isReached := func(key idempotencyKey) bool {

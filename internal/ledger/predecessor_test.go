@@ -2,8 +2,6 @@ package ledger
 
 import (
 	"testing"
-
-	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
 func newChainedRequest(nonce uint64, key, after string) *Request {
@@ -40,9 +38,4 @@ func TestPublishWithoutItsPredecessorIsRejectedForEveryCopy(t *testing.T) {
 	expectError(t, c.callLeader(newChainedRequest(2, "b", "a")).getLast().Err, PreconditionFailed, "after")
 	expectEqual(t, "sequence of the repetition", 2, c.mustCall(newChainedRequest(5, "b", "a")).Status.ID.Serial.Sequence)
 	expectError(t, c.callLeader(newChainedRequest(6, "d", "d")).getLast().Err, Invalid, "after")
-}
-
-func TestAfterRequiresUpgradedVoters(t *testing.T) {
-	c := startTestCluster(t, Limits{}, roster.Settings{})
-	expectError(t, c.callLeader(newChainedRequest(1, "b", "a")).getLast().Err, Conflict, "")
 }

@@ -192,48 +192,28 @@ func TestColdStartFromCopiedFilesWaitsForANewerRoster(t *testing.T) {
 	}
 }
 
-func TestMarkRevealsARestoredLedgerWithoutSettings(t *testing.T) {
-	for _, isUpgradedAtStart := range []bool{true, false} {
-		for _, isRestored := range []bool{true, false} {
-			c := startTestCluster(t, Limits{}, roster.Settings{})
-			backups := map[*testNode]*store.MemFS{}
-			for _, n := range c.nodes {
-				backups[n] = n.disk.Clone()
-			}
-			c.mustCall(&Request{Operation: &RevokeToken{ID: "leaked"}})
-			leader := c.waitForLeader()
-			mark, _ := leader.replica.GetMark(leader.getTime())
-			for _, n := range c.nodes {
-				n.cutPower()
-				if isRestored {
-					n.disk = backups[n]
-				}
-				n.dropsAnnouncements = !isUpgradedAtStart
-				n.startReplica()
-			}
-			c.mustCall(&Request{Operation: &mark})
-			for _, n := range c.nodes {
-				n.dropsAnnouncements = false
-			}
-			c.runFor(2 * time.Second)
-			if actual := c.waitForLeader().replica.state.zones.findClosure("z1", RecoveryHolder) != nil; actual != isRestored {
-				t.Errorf("with upgraded=%t and restored=%t, the closure of recovery is %t", isUpgradedAtStart, isRestored, actual)
-			}
+func TestMarkRevealsARestoredLedgerWithoutGenesisSettings(t *testing.T) {
+	for _, isRestored := range []bool{true, false} {
+		c := startTestCluster(t, Limits{}, roster.Settings{})
+		backups := map[*testNode]*store.MemFS{}
+		for _, n := range c.nodes {
+			backups[n] = n.disk.Clone()
 		}
-	}
-}
-
-func TestRecoveryBeforeTheUpgradeSwitchesLapsingOn(t *testing.T) {
-	c := startTestCluster(t, Limits{}, roster.Settings{})
-	c.mustCall(&Request{Operation: &SetPositions{TTL: new(time.Duration(0))}})
-	c.runFor(time.Second)
-	c.nodes[0].cutPower()
-	c.nodes[1].cutPower()
-	c.runFor(5 * time.Second)
-	c.nodes[2].submitRequest(&Request{Operation: &Recover{}})
-	c.runFor(5 * time.Second)
-	if settings := c.waitForLeader().replica.Roster().Settings; settings.IsZero() || settings.PositionsNeverLapse {
-		t.Errorf("the settings are %+v, expected that positions lapse", settings)
+		c.mustCall(&Request{Operation: &RevokeToken{ID: "leaked"}})
+		leader := c.waitForLeader()
+		mark, _ := leader.replica.GetMark(leader.getTime())
+		for _, n := range c.nodes {
+			n.cutPower()
+			if isRestored {
+				n.disk = backups[n]
+			}
+			n.startReplica()
+		}
+		c.mustCall(&Request{Operation: &mark})
+		c.runFor(2 * time.Second)
+		if actual := c.waitForLeader().replica.state.zones.findClosure("z1", RecoveryHolder) != nil; actual != isRestored {
+			t.Errorf("with restored=%t, the closure of recovery is %t", isRestored, actual)
+		}
 	}
 }
 

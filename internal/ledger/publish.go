@@ -43,24 +43,19 @@ func (s *messageStore) findKey(key idempotencyKey) *entry {
 func computeFingerprint(request *Publish) uint64 {
 	parameters := *request
 	parameters.ResendAnswers = nil
-	parameters.Payload, parameters.Resolved, parameters.ResolveError, parameters.After, parameters.PublisherID = nil, nil, "", "", 0
+	parameters.Payload, parameters.Resolved, parameters.After, parameters.PublisherID = nil, nil, "", 0
 	digest := sha256.Sum256(encodeCBOR(&parameters))
 	return binary.LittleEndian.Uint64(digest[:])
 }
 
-// getPublisherMask returns the bits of entry.fingerprint that come from Publish.PublisherID instead of computeFingerprint.
-func (s *siteTable) getPublisherMask() uint64 {
-	if !s.hasRevisedRules() {
-		return 0
-	}
-	return math.MaxUint32
-}
+// publisherMask has the bits of entry.fingerprint that come from Publish.PublisherID instead of computeFingerprint.
+const publisherMask = math.MaxUint32
 
 func (s *state) publishMessage(envelope *Request, limit capacity, fullSites []string) result {
 	request := envelope.AsPublish()
 	key, fingerprint := computeKey(envelope), computeFingerprint(request)
 	if known := s.findKey(key); known != nil {
-		if (known.fingerprint^fingerprint)&^s.getPublisherMask() != 0 || known.header.Digest != request.Digest {
+		if (known.fingerprint^fingerprint)&^publisherMask != 0 || known.header.Digest != request.Digest {
 			return result{err: errorf(Invalid, "Idempotency-Key", "Idempotency-Key %q belongs to message %s, which has other content or parameters",
 				request.IdempotencyKey, known.getID())}
 		}
@@ -79,7 +74,7 @@ func (s *state) publishMessage(envelope *Request, limit capacity, fullSites []st
 		s.checkCapacity(request, limit), s.checkFullSites(request, targets, fullSites)); err != nil {
 		return result{err: err}
 	}
-	e := s.acceptMessage(request, targets, key, fingerprint&^s.getPublisherMask()|request.PublisherID&s.getPublisherMask())
+	e := s.acceptMessage(request, targets, key, fingerprint&^publisherMask|request.PublisherID&publisherMask)
 	s.recordPublish(e, envelope)
 	s.recordAcceptedCall(e, envelope.CallTime)
 	return result{entry: e}

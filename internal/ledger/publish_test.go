@@ -34,10 +34,10 @@ func TestRejectedPublishConsumesNoSequence(t *testing.T) {
 		change    func(*Publish)
 	}{
 		{"to", Invalid, func(p *Publish) { p.To = " " }},
-		{"to", Invalid, func(p *Publish) { p.To = "class=drone" }},
+		{"to", Invalid, func(p *Publish) { p.To = "site=s00,class=drone" }},
 		{"to", Invalid, func(p *Publish) { p.To = "class in (" }},
-		{"require", Invalid, func(p *Publish) { p.Require = "class=scanner" }},
-		{"threshold", Invalid, func(p *Publish) { p.Threshold.Count = 9 }},
+		{"require", Invalid, func(p *Publish) { p.To, p.Require = "site=s00,class=robot", "class=scanner" }},
+		{"threshold", Invalid, func(p *Publish) { p.To, p.Threshold.Count = "site=s00,class=robot", 5 }},
 		{"sender", Invalid, func(p *Publish) { p.Sender = "s01/closures" }},
 		{"retention", Invalid, func(p *Publish) { p.Retention = 1000 * 24 * time.Hour }},
 		{"subject", Invalid, func(p *Publish) { p.Subject = strings.Repeat("x", 128) }},
@@ -46,7 +46,6 @@ func TestRejectedPublishConsumesNoSequence(t *testing.T) {
 		{"if_latest", PreconditionFailed, func(p *Publish) { p.Subject, p.IfLatest = "z0", "s00~closures~7~1" }},
 		{"body", Invalid, func(p *Publish) { p.Digest[0]++ }},
 		{"body", TooLarge, func(p *Publish) { p.Size = 64<<20 + 1 }},
-		{"to", Unavailable, func(p *Publish) { p.To, p.ResolveError = "zone=z0", "timeout" }},
 	} {
 		f := newFixture(t)
 		expectError(t, f.submitRequest(&Request{Operation: newPublish("class=robot", test.change)}).err, test.code, test.parameter)
@@ -60,7 +59,7 @@ func TestIdempotencyKeyReplaysOnlyTheSameRequest(t *testing.T) {
 	withKey := func(p *Publish) { p.IdempotencyKey, p.Subject, p.IfLatest = "key", "z0", IfLatestNone }
 	first := f.mustPublish(newPublish("class=robot", withKey))
 	f.limits.MaxMessageCount = 1
-	replay := f.mustSubmit(&Request{Operation: newPublish("class=robot", withKey, func(p *Publish) { p.ResolveError = "timeout" })})
+	replay := f.mustSubmit(&Request{Operation: newPublish("class=robot", withKey)})
 	if !replay.isReplay || replay.entry.getID() != first {
 		t.Fatalf("replay returned %+v, expected %s", replay, first)
 	}
@@ -103,15 +102,23 @@ func TestIfLatestRejectsADelayedReopen(t *testing.T) {
 	f.mustPublish(after(second.String()))
 }
 
+// newVerifiedPublish targets the robots of both sites, and has the answer of s01.
+func newVerifiedPublish() *Publish {
+	robots := memberset.Of(allRobots...)
+	return newPublish("class=robot", func(p *Publish) {
+		p.AddAnswer(SiteTargets{Site: "s01", RosterVersion: 1, Targets: robots, Required: robots, SiteCount: 2})
+	})
+}
+
 func TestCapacityKeepsAReserveForSafety(t *testing.T) {
 	for name, limits := range map[string]Limits{"bytes": {MaxRetainedBytes: 70}, "messages": {MaxMessageCount: 10}, "memory": {MaxMessageMemoryBytes: 6200}} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			f.limits = limits.WithDefaults()
 			for range 9 {
-				f.mustPublish(newPublish("class=robot"))
+				f.mustPublish(newVerifiedPublish())
 			}
-			expectError(t, f.submitRequest(&Request{Operation: newPublish("class=robot")}).err, NoCapacity, "retention")
+			expectError(t, f.submitRequest(&Request{Operation: newVerifiedPublish()}).err, NoCapacity, "retention")
 			f.mustPublish(newClosure("z0"))
 			expectError(t, f.submitRequest(&Request{Operation: newClosure("z0")}).err, NoCapacity, "retention")
 			f.advanceTime(time.Minute)
@@ -121,7 +128,7 @@ func TestCapacityKeepsAReserveForSafety(t *testing.T) {
 	}
 }
 
-// A command that an earlier release stored has its limit in units of getWeight, and must have the same result on replay.
+// A stored command has its limit in units of getWeight, and must have the same result on replay.
 func TestStoredPublishIsRefusedAtTheSameWeight(t *testing.T) {
 	f := newFixture(t)
 	publish := func() *Error {
@@ -134,23 +141,22 @@ func TestStoredPublishIsRefusedAtTheSameWeight(t *testing.T) {
 	expectError(t, publish(), NoCapacity, "retention")
 }
 
-func TestOnlySitesWhosePositionsMatterAreResolved(t *testing.T) {
+func TestOnlySitesThatMayHaveTargetsAreResolved(t *testing.T) {
 	f := newFixture(t)
 	for _, test := range []struct {
 		to, require string
 		expected    []string
 	}{
-		{"class=robot", "", nil},
+		{"class=robot", "", []string{"s01"}},
 		{"site=s00,zone=z0", "", nil},
 		{"name=s00-robot-0,zone=z0", "", nil},
-		{"class=robot", "site=s00,zone=z0", nil},
+		{"class=robot", "site=s00,zone=z0", []string{"s01"}},
 		{"zone=z0", "", []string{"s01"}},
 		{"class=robot", "zone!=z0", []string{"s01"}},
 	} {
 		expectEqual(t, test.to+" "+test.require, test.expected, f.listSitesToResolve(&Publish{To: test.to, Require: test.require}))
 	}
 	request := newPublish("class=robot,zone=z0")
-	expectError(t, f.submitRequest(&Request{Operation: request}).err, Unavailable, "to")
 	request.Resolved = []SiteTargets{{Site: "s01", RosterVersion: 9, Targets: memberset.Of(robot3), Required: memberset.Of(robot3)}}
 	status := f.mustGetStatus(f.mustPublish(request))
 	expectEqual(t, "targets and version", []int{3, 9}, []int{status.Targets.Total, int(status.Sites[1].RosterVersion)})

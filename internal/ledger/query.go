@@ -51,7 +51,7 @@ func (r *Replica) getHealth(now monotonic.Time, query *HealthQuery) *Health {
 		}
 	}
 	if query.IncludeReplacements {
-		health.Replacements, health.Losses = r.listReplacements(), current.correctLossEnd(current.listLosses(), r.getWallTime(), r.clock.getLower(now))
+		health.Replacements, health.Losses = r.listReplacements(), current.correctLossEnd(current.Losses, r.getWallTime(), r.clock.getLower(now))
 	}
 	if query.IncludeMessages {
 		health.SoftwareVersions = current.countSoftwareVersions()
@@ -63,6 +63,6 @@ func (r *Replica) getHealth(now monotonic.Time, query *HealthQuery) *Health {
 			health.ConnectedCount++
 		}
 	}
-	health.Voters = r.markEarlierReleasesDown(now, r.listVoterHealth(now))
+	health.Voters = r.listVoterHealth(now)
 	return health
 }

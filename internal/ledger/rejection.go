@@ -9,7 +9,7 @@ import (
 // isRejectedByOwnLimits reports whether an invalid request is valid for a leader with other limits, which could
 // accept a delayed copy or may have accepted an earlier one. Such a rejection must pass through the log.
 func (r *Replica) isRejectedByOwnLimits(request *Request) bool {
-	return request.AsPublish() != nil && r.state.isUpgraded() &&
+	return request.AsPublish() != nil &&
 		checkText("token", request.Caller, maxCallerLength) == nil &&
 		request.AsPublish().validate(r.config.Site, &Limits{MaxPayloadBytes: message.MaxPayloadSize, MaxRetention: math.MaxInt64}) == nil
 }

@@ -14,17 +14,17 @@ import (
 
 // Replacement records that the ledger of another site has lost some members, and may assign their indexes again. It is immutable.
 type Replacement struct {
-	Site string
+	Site string `cbor:"Site"`
 	// The targets that were frozen on a roster through RosterVersion, and the audit events through AuditHead, are the members in Names.
-	RosterVersion uint64
-	AuditHead     audit.Position
-	Names         map[memberset.Index]string
+	RosterVersion uint64                     `cbor:"RosterVersion"`
+	AuditHead     audit.Position             `cbor:"AuditHead"`
+	Names         map[memberset.Index]string `cbor:"Names"`
 	// LastSequences has the last message of each sender that had targets in Site.
-	LastSequences map[message.Sender]uint64
+	LastSequences map[message.Sender]uint64 `cbor:"LastSequences"`
 	// LateSequences has, in order, those of these messages whose targets were frozen on a later roster.
-	LateSequences map[message.Sender][]uint64 `cbor:",omitempty"`
+	LateSequences map[message.Sender][]uint64 `cbor:"LateSequences,omitempty"`
 	// Fingerprints has the same keys as Names.
-	Fingerprints map[memberset.Index]uint32 `cbor:",omitempty"`
+	Fingerprints map[memberset.Index]uint32 `cbor:"Fingerprints,omitempty"`
 }
 
 // replaceMembers precedes the import of next. It refuses the pending messages of the members that next lacks.
@@ -56,7 +56,7 @@ func (s *messageStore) replaceMembers(target *site, next *roster.Roster) {
 // isAnswerOutdated reports whether the indexes of answer may name other members than in the imported roster.
 // A target that this roster has removed either precedes the removal, or has the index of a member of a lost history.
 func (s *siteTable) isAnswerOutdated(answer SiteTargets) bool {
-	if home := s.findSite(answer.Site); home != nil && s.hasRevisedRules() {
+	if home := s.findSite(answer.Site); home != nil {
 		if answer.Targets.Intersects(home.index.Removed()) || s.hasOtherMembers(home, answer) {
 			return true
 		}

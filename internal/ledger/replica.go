@@ -25,12 +25,8 @@ const (
 	clockProbeMessage
 	clockEchoMessage
 	holdingsMessage
-	announcementMessage
-	upgradedConsensusMessage
 	pageRequestMessage
 	pageResponseMessage
-	revisionSupportMessage
-	revisedConsensusMessage
 	recoveryCallerMessage
 	copiedFilesMessage
 	rivalMessage
@@ -59,8 +55,6 @@ type Replica struct {
 	// leadership is nil unless the group's leader is this node.
 	leadership *leadership
 	presence   presenceTable
-	upgrade    upgradeProgress
-	revision   revisionProgress
 	// rejected is kept by followers too, since the successors of a rejected publish may reach the next leader.
 	rejected rejectedKeys
 	// offeredRosters has the genesis and gossiped rosters that are newer than the committed ones, sorted by site.
@@ -76,8 +70,6 @@ type Replica struct {
 	archiver archiver
 	// snapshotMemoryBytes is that of the recent messages in the last snapshot.
 	snapshotMemoryBytes uint64
-	// isSnapshotRevised means that the last snapshot has revisedSnapshotVersion.
-	isSnapshotRevised bool
 	// restore belongs to the last snapshot that was decoded, and fetch is nil unless its pages are being fetched.
 	restore *pageRestore
 	fetch   *pageFetch
@@ -89,7 +81,6 @@ type Replica struct {
 	forks        forkTracker
 	rivals       rivalTracker
 	contact      voterContact
-	epochStart   epochStart
 	// needsRosterVoters is set by RequireRosterVoters.
 	needsRosterVoters bool
 
@@ -119,8 +110,6 @@ func OpenReplica(now monotonic.Time, config ReplicaConfig) (*Replica, error) {
 	config.Logger = config.Logger.With("ledger", config.Site)
 	r := &Replica{config: config, servedVoters: map[string]bool{}}
 	r.config.Submit = r.reopening.countJobs(config.Submit)
-	r.upgrade.announcements = map[string]announcement{}
-	r.revision = revisionProgress{supportedAt: map[string]monotonic.Time{}, contactedVoters: map[string]bool{}, unrevisedSince: map[string]monotonic.Time{}}
 	r.rivals = rivalTracker{openedAt: now, ignoredNodes: map[string]bool{}}
 	r.openAuditLog()
 	r.provenance = readProvenance(config.FS)
@@ -160,7 +149,7 @@ func (r *Replica) openState(now monotonic.Time) error {
 			if _, sentAt, err := consensus.ReadSender(data); err == nil && !isBulk {
 				r.announceHistory(sentAt, name)
 			}
-			r.scratch = append(append(r.scratch[:0], r.getConsensusKind()), data...)
+			r.scratch = append(append(r.scratch[:0], consensusMessage), data...)
 			config.Host.SendToVoter(name, isBulk, r.scratch)
 		},
 	})
@@ -186,9 +175,7 @@ func (r *Replica) HandleMessage(now monotonic.Time, from string, data []byte) er
 		return r.handlePageRequest(from, &reader)
 	case kind == pageResponseMessage:
 		return r.handlePageResponse(now, from, &reader)
-	case kind == consensusMessage || kind == upgradedConsensusMessage || kind == revisedConsensusMessage:
-		r.announceRevisionOnContact(from)
-		r.revision.recordConsensusKind(now, from, kind)
+	case kind == consensusMessage:
 		if r.rivals.ignoredNodes[from] {
 			delete(r.rivals.ignoredNodes, from)
 			return nil
@@ -200,8 +187,6 @@ func (r *Replica) HandleMessage(now monotonic.Time, from string, data []byte) er
 		r.handleVoterContact(&reader)
 	case kind >= leafAnnouncementMessage && kind <= deviceAnchorsMessage:
 		return r.handleDeviceClockMessage(now, from, kind, &reader)
-	case kind == revisionSupportMessage:
-		r.revision.supportedAt[from] = now
 	case kind == recoveryCallerMessage:
 		r.recoveryCaller = string(reader.Rest())
 	case kind == copiedFilesMessage:
@@ -212,8 +197,6 @@ func (r *Replica) HandleMessage(now monotonic.Time, from string, data []byte) er
 		return r.handleClockReading(now, from, kind, &reader)
 	case kind == auditMessage:
 		return r.handleAuditExchange(from, reader.Rest())
-	case kind == announcementMessage:
-		return r.handleAnnouncement(now, from, reader.Rest())
 	case kind == clockQueryMessage:
 		r.config.Host.SendToVoter(from, false, r.clock.answerQuery(now, &reader))
 	case kind == clockAnswerMessage && r.leadership == nil:
@@ -254,8 +237,8 @@ func (r *Replica) advanceRounds(now monotonic.Time) monotonic.Time {
 	for range maxAdvanceRounds {
 		r.hasNewWork = false
 		deadline := r.group.Advance(now)
-		deadline = min(deadline, r.advanceLeadership(now), r.advanceUpgrade(now), r.advanceClock(now), r.auditLog.Advance(now))
-		deadline = min(deadline, r.announceRevision(now), r.proposeArchival(now), r.advanceFetch(now), r.pages.Advance(now))
+		deadline = min(deadline, r.advanceLeadership(now), r.advanceClock(now), r.auditLog.Advance(now))
+		deadline = min(deadline, r.proposeArchival(now), r.advanceFetch(now), r.pages.Advance(now))
 		r.advanceProvenance(now)
 		r.trackReplacedHistory()
 		r.trackRivalState(now)

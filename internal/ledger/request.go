@@ -22,8 +22,6 @@ import (
 type Request struct {
 	// Nonce deduplicates a mutation that is issued again. Zero disables that.
 	Nonce uint64 `cbor:"1,keyasint,omitempty"`
-	// AlternateNonce, unless zero, is the Nonce that a gateway of another release gives the same call. The ledger also recognizes a later copy that has only that one.
-	AlternateNonce uint64 `cbor:"92,keyasint,omitempty"`
 	// Caller names the API token, for the audit log.
 	Caller string `cbor:"2,keyasint,omitempty"`
 	// IssuedAt is no later than the caller's statement in a SetPositions, an Immobilize or an Enroll.
@@ -82,10 +80,8 @@ type Publish struct {
 	// stores it on a majority of voters and clears the field.
 	Payload []byte `cbor:"16,keyasint,omitempty"`
 
-	// Resolved has the answers of the sites in Replica.ListSitesToResolve. A site without one stays
-	// unresolved. Unless Replica.AcceptsUnresolvedSites, the router sets ResolveError instead.
-	Resolved     []SiteTargets `cbor:"17,keyasint,omitempty"`
-	ResolveError string        `cbor:"18,keyasint,omitempty"`
+	// Resolved has the answers of the sites in Replica.ListSitesToResolve. A site without one stays unresolved.
+	Resolved []SiteTargets `cbor:"17,keyasint,omitempty"`
 	// ResendAnswers has those answers instead if ResendOf is set.
 	ResendAnswers []SiteTargets `cbor:"32,keyasint,omitempty"`
 }

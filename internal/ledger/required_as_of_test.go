@@ -16,7 +16,7 @@ func (f *fixture) submitRobot1Report(source, zone string, asOf Time) {
 }
 
 func TestDelayedFirstReportOfAFeedWithAsOfClearsNoZone(t *testing.T) {
-	f, query := newUpgradedFixture(t)
+	f, query := newLapsingFixture(t)
 	f.submitRobot1Report("feed", "z0", f.readTime().AsReading())
 	f.restoreFromSnapshot()
 	f.submitRobot1Report("feed", "z1", Time{})
@@ -26,7 +26,7 @@ func TestDelayedFirstReportOfAFeedWithAsOfClearsNoZone(t *testing.T) {
 }
 
 func TestReportWithoutAsOfRenewsNothingOfAFeedThatHasSentIt(t *testing.T) {
-	f, query := newUpgradedFixture(t)
+	f, query := newLapsingFixture(t)
 	f.submitRobot1Report("feed", "z1", f.readTime().AsReading())
 	f.submitRobot1Report("feed", "z1", Time{})
 	f.expectClearance(query, "clear")
@@ -37,7 +37,7 @@ func TestReportWithoutAsOfRenewsNothingOfAFeedThatHasSentIt(t *testing.T) {
 }
 
 func TestAsOfOfTheGoClientOrOfAnotherSourceIsNotRequired(t *testing.T) {
-	f, query := newUpgradedFixture(t)
+	f, query := newLapsingFixture(t)
 	f.submitRobot1Report("other", "z0", f.readTime().AsReading())
 	f.submitRobot1Report("feed", "z0", f.readTime().AsEstimate())
 	f.submitRobot1Report("feed", "z1", Time{})
@@ -45,7 +45,7 @@ func TestAsOfOfTheGoClientOrOfAnotherSourceIsNotRequired(t *testing.T) {
 }
 
 func TestDelayedReportWithAsOfCannotUndoANewerOneWithout(t *testing.T) {
-	f, query := newUpgradedFixture(t)
+	f, query := newLapsingFixture(t)
 	f.elapsed += time.Second
 	f.submitRobot1Report("feed", "z1", f.readTime().AsReading())
 	asOf := f.readTime().AsReading()

@@ -33,7 +33,7 @@ func (p *Publish) getMissedMembers(target *site) memberset.Set {
 
 // needsResendAnswer reports whether the gossiped roster of target may give the selectors of a resend a wrong result.
 func (s *siteTable) needsResendAnswer(request *Publish, selectors selection, target *site) bool {
-	if !s.hasRevisedRules() || target == s.own || !selectors.to.AllowsSite(target.name) {
+	if target == s.own || !selectors.to.AllowsSite(target.name) {
 		return false
 	}
 	missed := request.getMissedMembers(target).Difference(target.index.Removed())
@@ -42,9 +42,6 @@ func (s *siteTable) needsResendAnswer(request *Publish, selectors selection, tar
 
 // selectMissedTargets is selectTargets for a request with ResendOf.
 func (s *siteTable) selectMissedTargets(request *Publish, selectors selection) (selected []SiteTargets, err *Error) {
-	if err := s.checkUpgraded("resend_of"); err != nil {
-		return nil, err
-	}
 	if selectors.usesZone() {
 		return nil, errorf(Invalid, "resend_of", "resend_of %q cannot be combined with a selector that uses zone", request.ResendOf)
 	}

@@ -23,8 +23,6 @@ type resolution struct {
 	isVerification bool
 	// siteCount is the number of sites that were known on acceptance, or 0 if no further site can have a required target.
 	siteCount int
-	// hasRevisedRules is as of the acceptance.
-	hasRevisedRules bool
 	// mayHaveExcess means that a target in an unverified site may have been removed, or lost a label, before the acceptance.
 	// It is false if the own site is the unverified one.
 	mayHaveExcess bool
@@ -35,10 +33,10 @@ func (s *siteTable) newResolution(request *Publish, unresolved []unresolvedSite,
 	selectors, _ := s.parseSelection(request.To, request.Require)
 	created := &resolution{
 		selectors: Resolve{To: request.To, Require: request.Require}, threshold: request.Threshold,
-		allowEmptyRequire: request.AllowEmptyRequire, unresolved: unresolved, isVerification: isVerification, hasRevisedRules: s.hasRevisedRules(),
+		allowEmptyRequire: request.AllowEmptyRequire, unresolved: unresolved, isVerification: isVerification,
 		mayHaveExcess: isVerification && len(s.sites) > 1,
 	}
-	if remote := s.newRemoteSelection(selectors, request.Resolved); s.hasRevisedRules() && remote.mayRequireInNewSite() {
+	if remote := s.newRemoteSelection(selectors, request.Resolved); remote.mayRequireInNewSite() {
 		created.siteCount = len(s.sites)
 	}
 	return created

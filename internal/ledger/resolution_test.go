@@ -17,10 +17,10 @@ import (
 
 const remoteZone = "site=s01,class=robot,zone=z0"
 
-// newMultiSiteFixture returns an upgraded ledger that knows siteCount sites.
+// newMultiSiteFixture returns a ledger that knows siteCount sites.
 func newMultiSiteFixture(t testingT, siteCount int) *fixture {
 	f := newSizedFixture(t, siteCount, len(allRobots))
-	f.stampAndApply(&command{Upgrade: f.payloads.combineAnnouncements()})
+	f.enableLapsing()
 	return f
 }
 

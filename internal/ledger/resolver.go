@@ -56,15 +56,12 @@ func (l *leadership) cancelResolvers() {
 	}
 }
 
-// AcceptsUnresolvedSites reports whether a publish may lack answers in Publish.Resolved.
-func (r *Replica) AcceptsUnresolvedSites() bool { return r.state.isUpgraded() }
-
 // ListSitesToResolve returns the other sites that must evaluate the selectors of request, except those that are silent. It requires IsLeader.
 func (r *Replica) ListSitesToResolve(request *Publish) []string {
 	return slices.DeleteFunc(r.state.listSitesToResolve(request), r.leadership.isSiteSilent)
 }
 
-// MarkSiteSilent makes publishes skip site until it answers again. It requires IsLeader and AcceptsUnresolvedSites.
+// MarkSiteSilent makes publishes skip site until it answers again. It requires IsLeader.
 func (r *Replica) MarkSiteSilent(site string) { r.leadership.getResolver(site).isSilent = true }
 
 // advanceResolvers starts a round for each unresolved, unverified or silent site that has none in progress. A call has no timeout.

@@ -255,7 +255,6 @@ const (
 	CauseExpired         Cause = "expired"
 	CauseHistoryLost     Cause = "history_lost"
 	CausePositionsStale  Cause = "positions_stale"
-	CauseUpgradePending  Cause = "upgrade_pending"
 )
 
 // Causes that concern one robot. CausePositionsStale is one too.
@@ -363,8 +362,7 @@ type Health struct {
 	Voters        []VoterHealth
 	RosterVersion uint64
 	Zones         []string
-	// Settings is zero until every voter is upgraded.
-	Settings roster.Settings
+	Settings      roster.Settings
 
 	MemberCount, ConnectedCount int
 	// RemovedRobotCount is the number of removed robots that are not declared off site.
@@ -414,6 +412,4 @@ type VoterHealth struct {
 	Leaving bool `cbor:",omitempty"`
 	// LastTerm and LastIndex identify the voter's last log entry. Only a survey sets them.
 	LastTerm, LastIndex uint64 `cbor:",omitempty"`
-	// Release is the voter's own, and MinRelease the earliest that accepts its consensus messages. Only a survey sets them.
-	Release, MinRelease Release `cbor:",omitempty"`
 }

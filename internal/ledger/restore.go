@@ -119,9 +119,6 @@ func restoreState(source io.Reader, config stateConfig, pages pageReader, replac
 	for _, known := range slices.Concat(header.Nonces, header.UndatedNonces) {
 		r.state.nonces.addResult(known)
 	}
-	r.state.nonceAliases.others.addAliases(header.NonceAliases)
-	r.state.nonceAliases.publishes.addAliases(header.PublishAliases)
-	r.state.nonceAliases.positions.addAliases(header.PositionAliases)
 	r.state.nonces.details = header.CallDetails
 	r.rebuildExpiries()
 	return new(r.restoredState), nil
@@ -173,8 +170,8 @@ func readSnapshotHeader(reader *codec.Reader) snapshotHeader {
 		reader.Fail(err.Error())
 		return snapshotHeader{}
 	}
-	if header.Version < unpagedSnapshotVersion || header.Version > revisedSnapshotVersion {
-		reader.Fail(fmt.Sprintf("format version %d is not supported; this release reads versions up to %d", header.Version, revisedSnapshotVersion))
+	if header.Version != snapshotVersion {
+		reader.Fail(fmt.Sprintf("format version %d is not supported; this release reads version %d", header.Version, snapshotVersion))
 	}
 	return *header
 }
@@ -286,14 +283,10 @@ func readResolution(reader *codec.Reader, slotCount int, getSite func(slot int) 
 		selectors:         Resolve{To: reader.Text(roster.MaxSelectorLength), Require: reader.Text(roster.MaxSelectorLength)},
 		threshold:         Threshold{Count: uint32(reader.Uint()), PartsPerMillion: uint32(reader.Uint())},
 		allowEmptyRequire: reader.Bool(), endCause: FailureCause(reader.Text(maxErrorLength)),
+		isVerification: reader.Bool(), siteCount: int(reader.Bounded(MaxSiteCount)), mayHaveExcess: reader.Bool(),
 	}
 	for reader.Len() > 0 && reader.Err() == nil {
 		slot := int(reader.Bounded(uint64(slotCount - 1)))
-		if slot == 0 {
-			parsed.hasRevisedRules, parsed.isVerification, parsed.siteCount = true, reader.Bool(), int(reader.Bounded(MaxSiteCount))
-			parsed.mayHaveExcess = reader.Bool()
-			continue
-		}
 		siteState := reader.Bounded(1 | outdatedSiteState | transferCheckFlag)
 		u := unresolvedSite{site: getSite(slot), slot: slot, canRequire: siteState&1 != 0, isOutdated: siteState&outdatedSiteState != 0}
 		if siteState&transferCheckFlag != 0 {

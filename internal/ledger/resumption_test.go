@@ -12,7 +12,7 @@ import (
 
 func TestResumptionWithoutAClockGapEndsImmobilizationsAndPositions(t *testing.T) {
 	for _, isForced := range []bool{false, true} {
-		f, _ := newUpgradedFixture(t)
+		f, _ := newLapsingFixture(t)
 		f.elapsed += time.Second
 		f.mustSubmit(&Request{Operation: &Immobilize{Name: "s00-robot-0", Reason: "no battery", Duration: time.Hour}})
 		f.applyResumption(consensus.Resumption{IsForced: isForced, Voters: f.listStayingVoters()})
@@ -24,7 +24,7 @@ func TestResumptionWithoutAClockGapEndsImmobilizationsAndPositions(t *testing.T)
 }
 
 func TestForcedRecoveryMakesPositionsLapseAgain(t *testing.T) {
-	f, _ := newUpgradedFixture(t)
+	f, _ := newLapsingFixture(t)
 	f.mustSubmit(&Request{Operation: &SetPositions{TTL: new(time.Duration(0))}})
 	for _, isForced := range []bool{false, true} {
 		f.applyResumption(consensus.Resumption{IsForced: isForced, Voters: f.listStayingVoters()})
@@ -34,7 +34,7 @@ func TestForcedRecoveryMakesPositionsLapseAgain(t *testing.T) {
 }
 
 func TestRevocationOutlivesTheRecoveryOfItsSite(t *testing.T) {
-	f, _ := newUpgradedFixture(t)
+	f, _ := newLapsingFixture(t)
 	lost := f.findSite("s01").getRoster().CloneNextVersion()
 	lost.RevokedTokens = []roster.RevokedToken{{ID: "recovered"}, {ID: "lost"}, {ID: "expired", NotAfter: 1}}
 	f.stampAndApply(&command{Roster: lost})
@@ -56,7 +56,7 @@ func TestRevocationOutlivesTheRecoveryOfItsSite(t *testing.T) {
 }
 
 func TestEndOfAGapBeforeANewEpochIsNoLostMessage(t *testing.T) {
-	f, _ := newUpgradedFixture(t)
+	f, _ := newLapsingFixture(t)
 	var ids []message.ID
 	for range 2 {
 		f.History.ElectionCount++

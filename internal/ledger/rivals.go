@@ -27,19 +27,18 @@ const (
 	maxVoterClockOffset = 2 * time.Second
 )
 
-// recoveryLog has the last forced recoveries under the revised rules.
+// recoveryLog has the last forced recoveries.
 type recoveryLog struct {
 	// Epochs is replaced, never modified.
-	Epochs []message.Epoch
-	LastAt wallTime
+	Epochs []message.Epoch `cbor:"Epochs"`
+	LastAt wallTime        `cbor:"LastAt"`
 }
 
 // recordRecovery follows the start of the epoch of a forced recovery.
 func (s *state) recordRecovery() {
-	if log := &s.History.Recoveries; s.hasRevisedRules() {
-		kept := log.Epochs[max(len(log.Epochs)+1-maxRecoveryCount, 0):]
-		log.Epochs, log.LastAt = append(slices.Clip(kept), s.Epoch), s.Stamp.Wall
-	}
+	log := &s.History.Recoveries
+	kept := log.Epochs[max(len(log.Epochs)+1-maxRecoveryCount, 0):]
+	log.Epochs, log.LastAt = append(slices.Clip(kept), s.Epoch), s.Stamp.Wall
 }
 
 // rivalTracker is soft state.

@@ -13,18 +13,15 @@ import (
 type rosterEdits struct {
 	// Until the first known loss of history a resumption clears Labeled and HasSettings, because a lost roster may then continue them.
 	// Labeled is replaced, never modified.
-	Labeled     memberset.Set `cbor:",omitempty"`
-	HasSettings bool          `cbor:",omitempty"`
+	Labeled     memberset.Set `cbor:"Labeled,omitempty"`
+	HasSettings bool          `cbor:"HasSettings,omitempty"`
 	// LabeledByEpoch has each member under the epoch of its last edit. It is replaced, never modified. Like
 	// SettingsEpoch it is never cleared: a lost roster without an edit in that epoch cannot continue it.
-	LabeledByEpoch map[message.Epoch]memberset.Set `cbor:",omitempty"`
-	SettingsEpoch  message.Epoch                   `cbor:",omitempty"`
+	LabeledByEpoch map[message.Epoch]memberset.Set `cbor:"LabeledByEpoch,omitempty"`
+	SettingsEpoch  message.Epoch                   `cbor:"SettingsEpoch,omitempty"`
 }
 
 func (s *siteTable) recordLabelEdit(next *roster.Roster, index memberset.Index) {
-	if !s.hasRevisedRules() {
-		return
-	}
 	edits, edited := &s.RosterEdits, memberset.Of(index)
 	edits.Labeled = edits.Labeled.Clone()
 	edits.Labeled.Add(index)
@@ -41,15 +38,11 @@ func (s *siteTable) recordLabelEdit(next *roster.Roster, index memberset.Index) 
 }
 
 func (s *siteTable) recordSettingsEdit() {
-	if s.hasRevisedRules() {
-		s.RosterEdits.HasSettings, s.RosterEdits.SettingsEpoch = true, s.Epoch
-	}
+	s.RosterEdits.HasSettings, s.RosterEdits.SettingsEpoch = true, s.Epoch
 }
 
 func (s *siteTable) addEdit(next *roster.Roster) {
-	if s.hasRevisedRules() {
-		next.AddEdits(roster.Edit{Epoch: uint64(s.Epoch), Version: next.Version})
-	}
+	next.AddEdits(roster.Edit{Epoch: uint64(s.Epoch), Version: next.Version})
 }
 
 // selectKeptLabels returns the members whose labels lost must not replace.
@@ -160,7 +153,7 @@ func (s *state) applyLostRoster(lost *roster.Roster) {
 
 // MergeLostRoster makes the leader merge lost, a roster of its own site that the gossiped one does not supersede.
 func (r *Replica) MergeLostRoster(now monotonic.Time, lost *roster.Roster) {
-	if !r.IsLeader() || !r.state.hasRevisedRules() || r.leadership.lostRoster == lost {
+	if !r.IsLeader() || r.leadership.lostRoster == lost {
 		return
 	}
 	if r.state.mergeOwnRoster(lost) == nil || r.proposeCommand(now, &command{Roster: lost}, nil) == nil {

@@ -16,7 +16,7 @@ func (f *fixture) cloneAsLostRoster() *roster.Roster {
 }
 
 func TestLostRosterNeverSwitchesLapsingOff(t *testing.T) {
-	f, _ := newUpgradedFixture(t)
+	f, _ := newLapsingFixture(t)
 	lost := f.cloneAsLostRoster()
 	lost.Settings.PositionsNeverLapse = true
 	expectEqual(t, "PositionsNeverLapse before the merge", false, f.getSettings().PositionsNeverLapse)
@@ -26,7 +26,7 @@ func TestLostRosterNeverSwitchesLapsingOff(t *testing.T) {
 
 func TestLostRosterDoesNotUndoEditsFromBeforeAColdStart(t *testing.T) {
 	for _, isLossDetected := range []bool{true, false} {
-		f, _ := newUpgradedFixture(t)
+		f, _ := newLapsingFixture(t)
 		lost, settings := f.cloneAsLostRoster(), *f.getSettings()
 		if isLossDetected {
 			f.invalidateInheritedState()
@@ -45,8 +45,8 @@ func TestLostRosterDoesNotUndoEditsFromBeforeAColdStart(t *testing.T) {
 }
 
 func TestLostRosterThatContinuesAnEditReplacesIt(t *testing.T) {
-	restored, _ := newUpgradedFixture(t)
-	lost, _ := newUpgradedFixture(t)
+	restored, _ := newLapsingFixture(t)
+	lost, _ := newLapsingFixture(t)
 	for _, f := range []*fixture{restored, lost} {
 		f.mustSubmit(&Request{Operation: &SetLabels{Name: "s00-robot-0", Set: map[string]string{"shift": "old"}}})
 	}
@@ -91,7 +91,7 @@ func TestReceiptOfALostMemberDoesNotCompleteForItsSuccessor(t *testing.T) {
 }
 
 func TestLostRosterOfALaterEpochDoesNotUndoAnEdit(t *testing.T) {
-	f, _ := newUpgradedFixture(t)
+	f, _ := newLapsingFixture(t)
 	lost := f.cloneAsLostRoster()
 	lost.AddEdits(roster.Edit{Epoch: 2 << 30, Version: lost.Version})
 	f.mustSubmit(&Request{Operation: &SetLabels{Name: "s00-robot-0", Set: map[string]string{"shift": "new"}}})
@@ -102,8 +102,8 @@ func TestLostRosterOfALaterEpochDoesNotUndoAnEdit(t *testing.T) {
 }
 
 func TestLostRosterOfALowerVersionKeepsItsRobotClassAndLapsing(t *testing.T) {
-	restored, _ := newUpgradedFixture(t)
-	lost, _ := newUpgradedFixture(t)
+	restored, _ := newLapsingFixture(t)
+	lost, _ := newLapsingFixture(t)
 	for _, f := range []*fixture{restored, lost} {
 		f.mustSubmit(&Request{Operation: &SetPositions{TTL: new(time.Duration(0))}})
 	}

@@ -30,30 +30,26 @@ func (s *siteTable) isNewerRoster(newRoster *roster.Roster) bool {
 
 // importRoster adopts a genesis or gossiped roster if it is newer, and merges one of the own site.
 func (s *state) importRoster(newRoster *roster.Roster) {
-	if newRoster.Site == s.siteName && s.hasRevisedRules() {
+	if newRoster.Site == s.siteName && s.own != nil {
 		s.applyLostRoster(newRoster)
 		return
 	}
 	if !s.isNewerRoster(newRoster) {
 		return
 	}
-	if known := s.findSite(newRoster.Site); known != nil && s.hasRevisedRules() {
+	if known := s.findSite(newRoster.Site); known != nil {
 		s.replaceMembers(known, newRoster)
 		defer s.keepRevocations(known.getRoster(), newRoster)
-	} else if known == nil {
+	} else {
 		s.recordMissingSite() // Only the first site's ledger can add the second, so it has lost that addition.
 	}
-	isGenesis := s.own == nil
 	s.installRoster(s.observer.shareRoster(newRoster))
 	switch {
 	case newRoster.Site != s.siteName:
-	case isGenesis && newRoster.IsGenesis():
+	case newRoster.IsGenesis():
 		for i := range newRoster.Members {
 			s.members.setZones(memberset.Index(i), newRoster.Members[i].InitialZones)
 		}
-	case s.hasEpoch():
-		// Only this ledger writes its roster, so a newer one proves that it has lost state.
-		s.invalidateInheritedState()
 	default:
 		s.IsRosterAhead = true
 	}
@@ -85,25 +81,6 @@ func (s *state) installRoster(next *roster.Roster) {
 		s.refuseRemovedInBacklogs(target, removed)
 	}
 	s.observer.handleRosterChange()
-}
-
-// invalidateDroppedMembers forgets the position and the immobilization of each member that the own roster lacks, because the earlier
-// rules have adopted a shorter lost roster. A merge may restore such a member, and no report of its moves is accepted until then.
-func (s *memberRegistry) invalidateDroppedMembers() {
-	for i := len(s.own.getRoster().Members); i < len(s.members.states); i++ {
-		index := memberset.Index(i)
-		s.moveMember(index, nil, "")
-		s.members.states[index].Report.Deadline = 0
-		s.endImmobilization(index, "a lost roster dropped the robot")
-	}
-}
-
-// skipDroppedIndexes keeps an enrollment in next from inheriting the registration and the receipts of a dropped member.
-// No merge restores a member at a removed index, so this must not happen before an enrollment needs it.
-func (s *memberRegistry) skipDroppedIndexes(next *roster.Roster) {
-	for s.hasRevisedRules() && len(next.Members) < len(s.members.states) {
-		next.Members = append(next.Members, roster.Member{Removed: true})
-	}
 }
 
 // growRoster installs next, a version of the own roster that may be larger, unless it is too large.

@@ -66,8 +66,8 @@ func (s *state) findWatchStart(query *SenderQuery) uint64 {
 
 // sequenceReuse states that a lost history may have used the sequences after LastSequences. It is immutable.
 type sequenceReuse struct {
-	ResumedAt     lowerTime
-	LastSequences map[message.Sender]uint64
+	ResumedAt     lowerTime                 `cbor:"ResumedAt"`
+	LastSequences map[message.Sender]uint64 `cbor:"LastSequences"`
 }
 
 // findLatestLoss returns nil unless a loss was detected since the last resumption.
@@ -94,9 +94,6 @@ func (s *state) isReuseObservable(reuse *sequenceReuse, name message.Sender) boo
 
 // recordInheritedSequences precedes recordInheritance.
 func (s *state) recordInheritedSequences() {
-	if !s.hasRevisedRules() {
-		return
-	}
 	if latest := s.findLatestLoss(); latest != nil {
 		merged := &sequenceReuse{ResumedAt: latest.ResumedAt, LastSequences: map[message.Sender]uint64{}}
 		for _, origin := range s.listSenders() {

@@ -3,12 +3,24 @@ package ledger
 import "github.com/kernwick/kernwick/internal/model/roster"
 
 // getSettings returns the site's settings, which the caller must not modify.
-// Unless isUpgraded, they are not replicated, and only reads may depend on them.
 func (s *siteTable) getSettings() *roster.Settings {
-	if s.isUpgraded() {
-		return &s.own.getRoster().Settings
+	return &s.own.getRoster().Settings
+}
+
+// chooseFirstSettings returns this voter's configured settings if offered would begin the ledger without any, and otherwise nil.
+func (r *Replica) chooseFirstSettings(offered *roster.Roster) *roster.Settings {
+	if offered.Site != r.config.Site || r.state.own != nil || !offered.Settings.IsZero() {
+		return nil
 	}
-	return s.observer.combineAnnouncements()
+	return &roster.Settings{RobotClasses: r.config.Limits.RobotClasses, History: r.config.Limits.History}
+}
+
+// applyFirstSettings is part of the command that installs the own roster, so no other command sees a site without settings.
+func (s *state) applyFirstSettings(settings *roster.Settings) *Error {
+	if settings == nil || s.own == nil || !s.getSettings().IsZero() {
+		return nil
+	}
+	return s.installSettings(*settings)
 }
 
 func (s *state) setSettings(request *SetSettings) *Error {
@@ -24,12 +36,10 @@ func (s *state) setSettings(request *SetSettings) *Error {
 func (s *state) installSettings(settings roster.Settings) *Error {
 	next := s.own.getRoster().CloneNextVersion()
 	s.addEdit(next)
-	if s.hasRevisedRules() {
-		next.FormerStopTime = max(next.FormerStopTime, next.Settings.FindShortenedStopTime(&settings))
-	}
+	next.FormerStopTime = max(next.FormerStopTime, next.Settings.FindShortenedStopTime(&settings))
 	next.Settings = settings
 	err := s.growRoster(next)
-	if err == nil && s.hasRevisedRules() {
+	if err == nil {
 		s.weakenGuarantees()
 	}
 	return err

@@ -16,26 +16,20 @@ import (
 // one frame for each site, one for each recent message, one for each sender, and the order of expiry.
 // Once the state has pages, each site's frame has a feed.Image, an archiveView is the last frame,
 // and a delivery omits its sets if they are those of the previous message to that site.
-const (
-	unpagedSnapshotVersion = 1
-	pagedSnapshotVersion   = 2
-	// revisedSnapshotVersion has either layout. It keeps a release without the revised rules from opening the ledger.
-	revisedSnapshotVersion = 3
-)
+const snapshotVersion = 4
 
 type snapshotHeader struct {
-	Version                            int
-	Scalars                            scalars
-	Members                            []memberState
-	Nonces                             []nonceResult
-	SiteCount, EntryCount, SenderCount int
-	Zones                              zoneTable              `cbor:",omitzero"`
-	CallDetails                        map[uint64]callDetails `cbor:",omitempty"`
+	Version     int                    `cbor:"Version"`
+	Scalars     scalars                `cbor:"Scalars"`
+	Members     []memberState          `cbor:"Members"`
+	Nonces      []nonceResult          `cbor:"Nonces"`
+	SiteCount   int                    `cbor:"SiteCount"`
+	EntryCount  int                    `cbor:"EntryCount"`
+	SenderCount int                    `cbor:"SenderCount"`
+	Zones       zoneTable              `cbor:"Zones,omitzero"`
+	CallDetails map[uint64]callDetails `cbor:"CallDetails,omitempty"`
 	// UndatedNonces is separate because the classes in Nonces can have maxElementCount results.
-	UndatedNonces   []nonceResult `cbor:",omitempty"`
-	NonceAliases    []nonceAlias  `cbor:",omitempty"`
-	PublishAliases  []nonceAlias  `cbor:",omitempty"`
-	PositionAliases []nonceAlias  `cbor:",omitempty"`
+	UndatedNonces []nonceResult `cbor:"UndatedNonces,omitempty"`
 }
 
 func (h *snapshotHeader) isPaged() bool { return h.Scalars.PageLength > 0 }
@@ -76,18 +70,13 @@ func (s *recentMessages) captureEntries() *snapshotView {
 func (s *state) captureSnapshot() *snapshotView {
 	view := s.captureEntries()
 	view.header = snapshotHeader{
-		Version: unpagedSnapshotVersion, Scalars: s.scalars, Members: slices.Clone(s.members.states), Nonces: slices.Concat(s.nonces.queues[:undatedImmobilizations]...),
+		Version: snapshotVersion, Scalars: s.scalars, Members: slices.Clone(s.members.states), Nonces: slices.Concat(s.nonces.queues[:undatedImmobilizations]...),
 		SiteCount: len(s.sites), EntryCount: len(s.entries), SenderCount: len(s.senders), Zones: s.zones.cloneTable(),
 		CallDetails: maps.Clone(s.nonces.details), UndatedNonces: slices.Concat(s.nonces.queues[undatedImmobilizations:]...),
-		NonceAliases:   slices.Clone(s.nonceAliases.others.queue),
-		PublishAliases: slices.Clone(s.nonceAliases.publishes.queue), PositionAliases: slices.Clone(s.nonceAliases.positions.queue),
 	}
 	view.expired = slices.Clone(s.recent.expired)
 	if s.PageLength > 0 {
-		view.header.Version, view.archive, view.feedPager = pagedSnapshotVersion, s.captureArchive(), s.feedPager
-	}
-	if s.Revision != 0 {
-		view.header.Version = revisedSnapshotVersion
+		view.archive, view.feedPager = s.captureArchive(), s.feedPager
 	}
 	for i, target := range s.sites {
 		view.sites[i] = siteView{site: target, roster: target.getRoster(), feed: target.feed.CaptureImage()}
@@ -200,11 +189,7 @@ func (r *resolution) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendBytes(codec.AppendBytes(buffer, r.selectors.To), r.selectors.Require)
 	buffer = codec.AppendUint(codec.AppendUint(buffer, r.threshold.Count), r.threshold.PartsPerMillion)
 	buffer = codec.AppendBytes(codec.AppendBool(buffer, r.allowEmptyRequire), r.endCause)
-	if r.hasRevisedRules {
-		// Slot 0 is never unresolved, so it marks these fields.
-		buffer = codec.AppendUint(codec.AppendBool(codec.AppendUint(buffer, 0), r.isVerification), r.siteCount)
-		buffer = codec.AppendBool(buffer, r.mayHaveExcess)
-	}
+	buffer = codec.AppendBool(codec.AppendUint(codec.AppendBool(buffer, r.isVerification), r.siteCount), r.mayHaveExcess)
 	for _, u := range r.unresolved {
 		siteState := 0
 		if u.isOutdated {

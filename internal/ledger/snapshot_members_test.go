@@ -61,8 +61,8 @@ func drawStartEntry(random *rand.Rand, model *fixture) *command {
 func TestSnapshotKeepsEveryFieldOfPositionsAndBindings(t *testing.T) {
 	for seed := range uint64(40) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		replayed, _ := newUpgradedFixture(t)
-		restored, _ := newUpgradedFixture(t)
+		replayed, _ := newLapsingFixture(t)
+		restored, _ := newLapsingFixture(t)
 		for index := range 50 {
 			replayed.elapsed += time.Duration(chooseRandomValue(random, 0, 100, 500, 4000)) * time.Millisecond
 			restored.elapsed = replayed.elapsed
@@ -79,5 +79,18 @@ func TestSnapshotKeepsEveryFieldOfPositionsAndBindings(t *testing.T) {
 				t.Fatalf("seed %d, entry %d: the restored state has\n%+v, expected\n%+v", seed, index, effects[1], effects[0])
 			}
 		}
+	}
+}
+
+func formatResult(outcome result) string {
+	switch {
+	case outcome.err != nil:
+		return fmt.Sprintln(outcome.err.Code, outcome.err.Parameter, outcome.err.Detail)
+	case outcome.entry != nil:
+		return fmt.Sprintln(outcome.entry.getID(), outcome.isReplay)
+	case outcome.registered != nil:
+		return fmt.Sprintln(outcome.registered.Accepted, outcome.registered.Incarnation)
+	default:
+		return ""
 	}
 }

@@ -40,7 +40,7 @@ func drawStep(t *rapid.T, lastSequence uint64) func(*fixture) {
 	case 13, 14, 15, 16, 17:
 		return drawResolutionStep(t, lastSequence)
 	case 12:
-		return func(f *fixture) { f.stampAndApply(&command{Upgrade: f.payloads.combineAnnouncements()}) }
+		return func(f *fixture) { f.enableLapsing() }
 	default:
 		request.Operation = newPublish("class=robot", func(p *Publish) { p.Retention = duration })
 	}

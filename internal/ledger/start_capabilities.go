@@ -28,7 +28,7 @@ type StartCapabilities struct {
 
 // isStartIncomplete reports whether incarnation is the latest start of a robot or a reader of zone states, and its capabilities are missing.
 func (s *zoneRegistry) isStartIncomplete(index memberset.Index, incarnation receipt.Incarnation) bool {
-	if !s.hasRevisedRules() || !s.own.index.Live().Contains(index) {
+	if !s.own.index.Live().Contains(index) {
 		return false
 	}
 	member := &s.members.states[index]

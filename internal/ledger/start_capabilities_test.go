@@ -7,17 +7,13 @@ import (
 
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/receipt"
-	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
 var upgradedCapabilities = identity.Capabilities{SoftwareVersion: "third", MachineID: 10, KeepsLostZonesClosed: true}
 
-func TestRobotThatIsUpgradedBeforeTheVotersKeepsItsMaxStalenessInARecovery(t *testing.T) {
+func TestRobotWhoseCapabilitiesFollowItsRegistrationKeepsItsMaxStalenessInARecovery(t *testing.T) {
 	f := newFixture(t)
-	// This is what a leader under the earlier rules commits for an upgraded robot.
 	f.mustSubmit(&Request{Operation: &Register{Member: robot0, Nonce: 2, Expected: 1, Capabilities: identity.Capabilities{SoftwareVersion: "third"}}})
-	expectEqual(t, "incomplete under the earlier rules", false, f.isStartIncomplete(robot0, 2))
-	f.stampAndApply(&command{Upgrade: &roster.Settings{RobotClasses: []string{"robot"}}})
 	f.History.DeclaredAt = 1
 	for _, incarnation := range []receipt.Incarnation{1, 3, 2} {
 		expectEqual(t, "mayEnterLostZone without the current start's capabilities", true, f.mayEnterLostZone(robot0))

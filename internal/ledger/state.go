@@ -28,8 +28,6 @@ type observer interface {
 	shareRoster(*roster.Roster) *roster.Roster
 	// handleAuditEvent must not retain the pointer.
 	handleAuditEvent(*audit.Event)
-	// combineAnnouncements returns the settings that apply while the ledger has none.
-	combineAnnouncements() *roster.Settings
 }
 
 // state is the deterministic state machine. Only applyCommand and applyResumption change what a snapshot holds.
@@ -42,8 +40,7 @@ type observer interface {
 // The methods of state itself change several parts.
 type state struct {
 	*zoneRegistry
-	nonces       nonceTable
-	nonceAliases nonceAliasTables
+	nonces nonceTable
 }
 
 // zoneRegistry has the closures of zones, publishes them as messages, and decides their clearance.
@@ -108,59 +105,58 @@ type stateCore struct {
 
 // scalars is the part of the state that a snapshot copies by value.
 type scalars struct {
-	Epoch message.Epoch
+	Epoch message.Epoch `cbor:"Epoch"`
 	// NeedsEpoch is set from a cold start or a forced recovery until the next epoch begins.
-	NeedsEpoch bool
+	NeedsEpoch bool `cbor:"NeedsEpoch"`
 	// RecoveredVoters is the voter set of a forced recovery, until the next epoch begins.
-	RecoveredVoters []string
+	RecoveredVoters []string `cbor:"RecoveredVoters"`
 	// LeavingVoters are the voters of the roster that an unfinished change replaces.
-	LeavingVoters []string `cbor:",omitempty"`
+	LeavingVoters []string `cbor:"LeavingVoters,omitempty"`
 	// Stamp belongs to the last applied command.
-	Stamp stamp
+	Stamp stamp `cbor:"Stamp"`
 	// IsRosterAhead means that a newer own roster arrived before the epoch began.
-	IsRosterAhead bool
-	History       history
+	IsRosterAhead bool    `cbor:"IsRosterAhead"`
+	History       history `cbor:"History"`
 	// LastNumber is the number of the last accepted message. Retention runs for those through StartedThrough.
-	LastNumber, StartedThrough uint64
-	PositionFeed               positionFeed
+	LastNumber     uint64       `cbor:"LastNumber"`
+	StartedThrough uint64       `cbor:"StartedThrough"`
+	PositionFeed   positionFeed `cbor:"PositionFeed"`
 	// PositionSources is replaced, never modified.
-	PositionSources map[string]positionSource `cbor:",omitempty"`
+	PositionSources map[string]positionSource `cbor:"PositionSources,omitempty"`
 	// Timeline is that of each Time that is still comparable with Stamp.
-	Timeline uint64 `cbor:",omitempty"`
+	Timeline uint64 `cbor:"Timeline,omitempty"`
 	// AuditHead is the last audit event.
-	AuditHead audit.Position
+	AuditHead audit.Position `cbor:"AuditHead"`
 	// PageLength is that of the last archival. While it is 0, the state has no pages.
-	PageLength int `cbor:",omitempty"`
+	PageLength int `cbor:"PageLength,omitempty"`
 	// EvictedCallTimes has, by nonceClass, the highest Request.CallTime of the evicted results. It is replaced, never modified.
-	EvictedCallTimes map[nonceClass]uint64 `cbor:",omitempty"`
+	EvictedCallTimes map[nonceClass]uint64 `cbor:"EvictedCallTimes,omitempty"`
 	// MinSettingsCallTime and MinLapsingCallTime are the lowest Request.CallTime with which a call may replace the settings, or switch lapsing off.
-	MinSettingsCallTime uint64 `cbor:",omitempty"`
-	MinLapsingCallTime  uint64 `cbor:",omitempty"`
+	MinSettingsCallTime uint64 `cbor:"MinSettingsCallTime,omitempty"`
+	MinLapsingCallTime  uint64 `cbor:"MinLapsingCallTime,omitempty"`
 	// MinVotersCallTime is the same for a change of voters.
-	MinVotersCallTime uint64 `cbor:",omitempty"`
+	MinVotersCallTime uint64 `cbor:"MinVotersCallTime,omitempty"`
 	// SettingsChangedAt, LapsingChangedAt and VotersChangedAt are when those minimums were last raised.
-	SettingsChangedAt upperTime `cbor:",omitempty"`
-	LapsingChangedAt  upperTime `cbor:",omitempty"`
-	VotersChangedAt   upperTime `cbor:",omitempty"`
-	// Revision decides hasRevisedRules.
-	Revision    revisionStage `cbor:",omitempty"`
-	RosterEdits rosterEdits   `cbor:",omitzero"`
+	SettingsChangedAt upperTime   `cbor:"SettingsChangedAt,omitempty"`
+	LapsingChangedAt  upperTime   `cbor:"LapsingChangedAt,omitempty"`
+	VotersChangedAt   upperTime   `cbor:"VotersChangedAt,omitempty"`
+	RosterEdits       rosterEdits `cbor:"RosterEdits,omitzero"`
 	// InterruptedAt is the time of the last command before the last resumption, or 0.
-	InterruptedAt wallTime `cbor:",omitempty"`
+	InterruptedAt wallTime `cbor:"InterruptedAt,omitempty"`
 	// InheritedSequences has the last sequence of each sender at the last resumption. It is replaced, never modified.
-	InheritedSequences map[message.Sender]uint64 `cbor:",omitempty"`
+	InheritedSequences map[message.Sender]uint64 `cbor:"InheritedSequences,omitempty"`
 	// EarlierLoss is nil unless a loss was detected before that resumption.
-	EarlierLoss *sequenceReuse `cbor:",omitempty"`
+	EarlierLoss *sequenceReuse `cbor:"EarlierLoss,omitempty"`
 	// MissingSiteNumber is the last message before the ledger learned that it is not that of the only site.
-	MissingSiteNumber uint64 `cbor:",omitempty"`
+	MissingSiteNumber uint64 `cbor:"MissingSiteNumber,omitempty"`
 	// Losses is replaced, never modified.
-	Losses []audit.Loss `cbor:",omitempty"`
+	Losses []audit.Loss `cbor:"Losses,omitempty"`
 	// AnsweredMembers is by site. It is replaced, never modified.
-	AnsweredMembers map[string]answeredMembers `cbor:",omitempty"`
+	AnsweredMembers map[string]answeredMembers `cbor:"AnsweredMembers,omitempty"`
 	// Withholdings is replaced, never modified.
-	Withholdings []withholding `cbor:",omitempty"`
+	Withholdings []withholding `cbor:"Withholdings,omitempty"`
 	// Replacements is in order of RosterVersion within a site. It is replaced, never modified.
-	Replacements []Replacement `cbor:",omitempty"`
+	Replacements []Replacement `cbor:"Replacements,omitempty"`
 }
 
 // site is a target site: its roster as this ledger knows it, and its feed.
@@ -295,11 +291,7 @@ func newGoneError(id message.ID) *Error {
 // appendRecord gives record the next position of the feed for target.
 func (s *messageStore) appendRecord(target *site, record *feed.Record) {
 	record.Position = target.feed.Head() + 1
-	for _, removed := range target.feed.Append(record) {
-		if removed.Kind == feed.Publish && !s.hasRevisedRules() {
-			target.feed.Base.RemoveGenerationEnds(removed.Header.Sender)
-		}
-	}
+	target.feed.Append(record)
 	if s.PageLength > 0 {
 		s.sealFeedPage(target)
 	}

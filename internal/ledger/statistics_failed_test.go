@@ -11,7 +11,7 @@ import (
 )
 
 func TestStatisticsCountAFailedMessageWithAPendingTarget(t *testing.T) {
-	f, _ := newUpgradedFixture(t)
+	f, _ := newLapsingFixture(t)
 	isCounted := func() bool {
 		return slices.ContainsFunc(f.computeMessageStatistics(0), func(statistics MessageStatistics) bool {
 			return statistics.Priority == message.Safety && statistics.PendingCount > 0

@@ -151,7 +151,7 @@ func (s *memberRegistry) selectTargets(request *Publish) ([]SiteTargets, *Error)
 		return s.selectMissedTargets(request, selectors)
 	}
 	remote := remoteSelection{selection: selectors}
-	if s.hasRevisedRules() && len(s.sites) > 1 {
+	if len(s.sites) > 1 {
 		remote = s.newRemoteSelection(selectors, request.Resolved)
 		if err := remote.checkSiteCount(len(s.sites)); err != nil {
 			return nil, err
@@ -160,18 +160,11 @@ func (s *memberRegistry) selectTargets(request *Publish) ([]SiteTargets, *Error)
 	var selected []SiteTargets
 	for _, target := range s.listAskedSites(request.To, &remote) {
 		var inSite SiteTargets
-		switch {
-		case target == s.own:
+		if target == s.own {
 			inSite = s.selectOwnTargets(selectors)
 			inSite.canRequire = s.mayRequireInMissingSite(request, selectors)
-		case s.hasRevisedRules():
+		} else {
 			inSite = remote.selectRemoteTargets(target, request.Threshold)
-		case !selectors.dependsOnPositions(target):
-			inSite = selectors.selectSiteTargets(target, nil)
-		default:
-			if inSite, err = s.findResolvedTargets(request, selectors, target); err != nil {
-				return nil, err
-			}
 		}
 		if inSite.awaitsAnswer() || !inSite.Targets.IsEmpty() {
 			selected = append(selected, inSite)
@@ -182,27 +175,13 @@ func (s *memberRegistry) selectTargets(request *Publish) ([]SiteTargets, *Error)
 	return selected, nil
 }
 
-func (s *siteTable) findResolvedTargets(request *Publish, selectors selection, target *site) (SiteTargets, *Error) {
-	answer := findAnswer(request.Resolved, target)
-	switch {
-	case request.ResolveError != "":
-		return SiteTargets{}, errorf(Unavailable, "to", "a selector uses zone, and positions are unavailable: %s", request.ResolveError)
-	case answer != nil:
-		return answer.withoutRemoved(target), nil
-	case s.isUpgraded():
-		return SiteTargets{Site: target.name, isUnresolved: true, canRequire: selectors.canRequire(target)}, nil
-	default:
-		return SiteTargets{}, errorf(Unavailable, "to", "a selector uses zone, and the positions of site %s were not read", target.name)
-	}
-}
-
 func (s *siteTable) listSitesToResolve(request *Publish) []string {
 	selectors, err := s.parseSelection(request.To, request.Require)
 	if err != nil {
 		return nil
 	}
 	var names []string
-	if s.hasRevisedRules() && len(s.sites) > 1 {
+	if len(s.sites) > 1 {
 		if nameErr := selectors.checkNames(s.sites); nameErr != nil {
 			names = s.listSitesThatMayKnowName(nameErr)
 		}
@@ -211,7 +190,7 @@ func (s *siteTable) listSitesToResolve(request *Publish) []string {
 	needsAnswer, remote := selectors.dependsOnPositions, s.newRemoteSelection(selectors, nil)
 	if request.ResendOf != "" {
 		needsAnswer = func(target *site) bool { return s.needsResendAnswer(request, selectors, target) }
-	} else if s.hasRevisedRules() && len(s.sites) > 1 {
+	} else if len(s.sites) > 1 {
 		if len(request.Resolved) > 0 {
 			remote = s.newRemoteSelection(selectors, request.Resolved)
 		}

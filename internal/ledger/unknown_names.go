@@ -35,9 +35,6 @@ func (s *siteTable) listSitesThatMayKnowName(nameErr *selectorNameError) (names 
 func (s *siteTable) convertNameError(request *Publish, nameErr *selectorNameError) *Error {
 	parameter, answers := nameErr.parameter, request.Resolved
 	err := errorf(Invalid, parameter, "%s: %v", parameter, nameErr.cause)
-	if !s.hasRevisedRules() {
-		return err
-	}
 	if request.ResendOf != "" {
 		answers = request.ResendAnswers
 	}

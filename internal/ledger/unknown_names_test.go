@@ -27,8 +27,6 @@ func TestOnlyCurrentRostersProveThatASelectorHasAnUnknownName(t *testing.T) {
 			expectError(t, submitPublish(test.askedSites[1:], 0, 3), Conflict, test.parameter)
 			expectError(t, submitPublish(test.askedSites, 1, 3), Unavailable, test.parameter)
 			expectError(t, submitPublish(test.askedSites, 0, 4), Unavailable, test.parameter)
-			f.Revision = 0
-			expectError(t, submitPublish(nil, 0, 3), Invalid, test.parameter)
 		})
 	}
 }

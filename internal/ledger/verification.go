@@ -136,7 +136,7 @@ func (l *remoteSelection) mayRequireInNewSite() bool {
 
 // listAskedSites includes the sites that the selectors exclude if those may have added a site that they do not.
 func (s *siteTable) listAskedSites(to string, remote *remoteSelection) []*site {
-	if s.hasRevisedRules() && len(s.sites) > 1 && remote.mayRequireInNewSite() {
+	if len(s.sites) > 1 && remote.mayRequireInNewSite() {
 		return s.sites
 	}
 	return s.listAllowedSites(to, remote.selection)

@@ -7,7 +7,7 @@ import "github.com/kernwick/kernwick/internal/model/memberset"
 
 // selectUnconfirmable returns the targets of item, a delivery to target, whose claims do not count.
 func (s *siteTable) selectUnconfirmable(target *site, item streamItem) memberset.Set {
-	if item.entry.number > s.History.VoidNumber || target == s.own || !item.entry.progress.getResolution().freezesLate() || !s.hasRevisedRules() {
+	if item.entry.number > s.History.VoidNumber || target == s.own || !item.entry.progress.getResolution().freezesLate() {
 		return nil
 	}
 	return item.getReceipts().awaited[LevelDelivered]

@@ -26,8 +26,6 @@ type ExcludeVoter struct {
 	Name string
 	// RemovalNonce is that of the Remove, if a removed member had Name. The home site refuses with PreconditionFailed if that call may have meant the earlier member.
 	RemovalNonce uint64 `cbor:",omitempty"`
-	// AlternateRemovalNonce is the Request.AlternateNonce of that Remove.
-	AlternateRemovalNonce uint64 `cbor:",omitempty"`
 	// AttemptID is random for each attempt at the removal. The copies of one call are separate attempts.
 	AttemptID uint64 `cbor:",omitempty"`
 	// IsAborted means that the attempt will send no Remove. The voter is added again once every attempt is aborted.
@@ -70,9 +68,8 @@ func (e *ExcludeVoter) submit(s submission) *Error {
 	}
 	if e.RemovalNonce != 0 {
 		_, hasResult := s.state.nonces.findResult(e.RemovalNonce)
-		_, hasAlternateResult := s.state.nonces.findResult(e.AlternateRemovalNonce)
 		isLater := func(last changeTimes) bool { return s.request.CallTime != 0 && s.request.CallTime < *last.minCallTime }
-		if hasResult || hasAlternateResult || slices.ContainsFunc(s.state.listPrecedingChanges(&Remove{Name: e.Name}), isLater) {
+		if hasResult || slices.ContainsFunc(s.state.listPrecedingChanges(&Remove{Name: e.Name}), isLater) {
 			return errorf(PreconditionFailed, callIDParameter, "the removal of %q was executed, or precedes a change of that member", e.Name)
 		}
 	}

@@ -82,12 +82,7 @@ func (r *Replica) planVoterChange(names []string) (*SetVoters, *Error) {
 		return nil, errorf(Invalid, "voters", "voters has %d names and replaces %d others, which exceeds the limit of %d together; replace fewer at a time",
 			len(names), len(leaving), roster.MaxVoterCount)
 	}
-	plan := &SetVoters{Names: slices.Concat(names, leaving), Leaving: leaving}
-	if !r.state.isUpgraded() && len(leaving) > 0 && len(names) < faultTolerantVoterCount {
-		// The first release counts the leaving voters toward the minimum, so it would decide one of the two commands differently.
-		return nil, cmp.Or(r.state.checkVoterCount(plan), r.state.newUpgradeConflict("replacing a voter of a ledger with fewer than 3"))
-	}
-	return plan, nil
+	return &SetVoters{Names: slices.Concat(names, leaving), Leaving: leaving}, nil
 }
 
 // proposeVoterChange is proposeCommand for a command with SetVoters.

@@ -18,7 +18,7 @@ func isWithdrawal(fact *receipt.Fact) bool {
 // findNewWithdrawals yields each closure in the range of fact, with the members that newly withdraw their confirmation of it.
 func (s *memberRegistry) findNewWithdrawals(origin *sender, target *site, fact *receipt.Fact) iter.Seq2[*entry, memberset.Set] {
 	return func(yield func(*entry, memberset.Set) bool) {
-		if target != s.own || !isWithdrawal(fact) || !s.isUpgraded() {
+		if target != s.own || !isWithdrawal(fact) {
 			return
 		}
 		current, _ := s.selectCurrentMembers(fact)

@@ -15,7 +15,7 @@ func newRefusal(id message.ID, incarnation receipt.Incarnation) receipt.Fact {
 }
 
 func TestRefusalWithdrawsAConfirmationUntilTheNextStart(t *testing.T) {
-	f, query := newUpgradedFixture(t)
+	f, query := newLapsingFixture(t)
 	f.mergeFacts("s00", newRefusal(query.ID, 1))
 	f.expectClearance(query, "robot-0:refused")
 	expectEqual(t, "state", PeerDelivered, f.mustGetPeer(query.ID, "s00-robot-0").State)
@@ -30,7 +30,7 @@ func TestRefusalWithdrawsAConfirmationUntilTheNextStart(t *testing.T) {
 }
 
 func TestWithdrawalConcernsOnlyItsOwnClosure(t *testing.T) {
-	f, query := newUpgradedFixture(t)
+	f, query := newLapsingFixture(t)
 	for range 3 {
 		f.mergeFacts("s00", newRefusal(query.ID, 1))
 		query.ID = f.mustPublish(newClosure("z0"))

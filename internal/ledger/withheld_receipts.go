@@ -38,7 +38,7 @@ type withholdingQueue struct {
 
 // queueWithholding ignores a fact that is not Skipped.
 func (r *Replica) queueWithholding(target *site, fact *receipt.Fact) {
-	if fact.Outcome != receipt.Skipped || target == r.state.own || !r.state.hasRevisedRules() {
+	if fact.Outcome != receipt.Skipped || target == r.state.own {
 		return
 	}
 	queue := &r.leadership.withholdings
@@ -78,9 +78,6 @@ func (r *Replica) proposeWithholdings(now monotonic.Time) monotonic.Time {
 
 // applyWithholdings also drops those that no longer count.
 func (s *siteTable) applyWithholdings(added []withholding) {
-	if !s.hasRevisedRules() {
-		return
-	}
 	kept := slices.DeleteFunc(slices.Clone(s.Withholdings), func(known withholding) bool { return !s.mayStillWithhold(known.ReportedAt) })
 	for _, reported := range added {
 		reported.ReportedAt = s.Stamp.Upper

@@ -69,7 +69,7 @@ func (s *zoneRegistry) closeZone(envelope *Request, request *CloseZone, limit ca
 		addedBytes -= len(replaced.Payload.Data)
 	} else if known := s.zones.findZone(request.Zone); known != nil && len(known.Closures) >= MaxHolderCount {
 		return errorf(NoCapacity, "holder", "holder %q exceeds the limit of %d holders of zone %s", request.Holder, MaxHolderCount, request.Zone)
-	} else if known != nil && !known.isClosed() && s.hasRevisedRules() {
+	} else if known != nil && !known.isClosed() {
 		addedBytes -= len(known.Reopening.Data)
 	}
 	if err := s.checkZoneChange(request.Zone, addedBytes, limit); err != nil {
@@ -121,7 +121,7 @@ func (s *zoneRegistry) releaseZone(envelope *Request, request *ReleaseZone, limi
 		return errorf(PreconditionFailed, "closure_id", "closure_id %q is not the latest of holder %q in zone %s", request.ClosureID, request.Holder, request.Zone)
 	}
 	reopening := request.Payload
-	if s.hasRevisedRules() && len(z.Closures) > 1 {
+	if len(z.Closures) > 1 {
 		reopening = ZonePayload{}
 	}
 	addedBytes := len(reopening.Data) - len(closure.Payload.Data)
@@ -130,9 +130,7 @@ func (s *zoneRegistry) releaseZone(envelope *Request, request *ReleaseZone, limi
 	}
 	s.withdrawPayload(&closure.Payload)
 	z.Closures = slices.DeleteFunc(z.Closures, func(other zoneClosure) bool { return other.Holder == request.Holder })
-	if len(reopening.Data) > 0 || s.hasRevisedRules() {
-		z.Reopening = newPublishedPayload(reopening)
-	}
+	z.Reopening = newPublishedPayload(reopening)
 	s.recordEvent(audit.Event{Kind: audit.KindZoneRelease, Caller: envelope.Caller, Zones: []string{request.Zone}, State: request.Holder})
 	if !z.isClosed() {
 		s.endClearPeriod(z, CauseOpen)
@@ -143,9 +141,6 @@ func (s *zoneRegistry) releaseZone(envelope *Request, request *ReleaseZone, limi
 
 // closeZonesForRecovery follows a loss of history, which may have held closures, releases and registrations.
 func (s *zoneRegistry) closeZonesForRecovery() {
-	if !s.isUpgraded() {
-		return
-	}
 	for i := range s.zones.Robots {
 		s.zones.Robots[i].IsGuaranteeSuspended = true
 	}
@@ -165,9 +160,9 @@ func (s *zoneRegistry) addRecoveryClosure(name string) {
 	})
 }
 
-// isRecovering reports whether RecoveryHolder still holds a zone. It is false before the revised rules.
+// isRecovering reports whether RecoveryHolder still holds a zone.
 func (s *zoneRegistry) isRecovering() bool {
-	return s.hasRevisedRules() && slices.ContainsFunc(s.zones.Zones, func(z zone) bool {
+	return slices.ContainsFunc(s.zones.Zones, func(z zone) bool {
 		_, found := z.searchHolder(RecoveryHolder)
 		return found
 	})

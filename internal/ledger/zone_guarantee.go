@@ -19,7 +19,7 @@ func (r zoneRobot) getMaxStaleness() time.Duration {
 	return r.Guarantee.MaxStaleness
 }
 
-// getDeclaredGuarantee returns nil for a member that a lost roster has dropped before the revised rules.
+// getDeclaredGuarantee returns nil for an index beyond the roster.
 func (s *zoneRegistry) getDeclaredGuarantee(index memberset.Index) *roster.StopGuarantee {
 	member := s.own.getRoster().GetMember(index)
 	if member == nil {
@@ -31,10 +31,7 @@ func (s *zoneRegistry) getDeclaredGuarantee(index memberset.Index) *roster.StopG
 // registerGuarantee fixes the limits of the start that a member has just registered.
 func (s *zoneRegistry) registerGuarantee(index memberset.Index) {
 	registered, declared := s.zones.getRobot(index).Guarantee, s.getDeclaredGuarantee(index)
-	if s.zones.getRobot(index).IsGuaranteeUnchecked {
-		s.zones.editRobot(index).IsGuaranteeUnchecked, registered = false, nil
-	}
-	if s.hasRevisedRules() && declared != nil && (registered == nil || *registered != *declared) {
+	if declared != nil && (registered == nil || *registered != *declared) {
 		s.zones.editRobot(index).GuaranteeIncarnation = s.members.states[index].Incarnation
 	}
 	s.setGuarantee(index, declared)
@@ -69,18 +66,9 @@ func (s *zoneRegistry) weakenGuarantees() {
 	}
 }
 
-// markUncheckedGuarantees ends each guarantee that the second release may have withdrawn and declared again, which takes two roster versions.
-func (s *zoneRegistry) markUncheckedGuarantees() {
-	for i, robot := range s.zones.Robots {
-		if robot.Guarantee != nil && s.own.getRoster().Version >= roster.GenesisVersion+2 {
-			s.zones.editRobot(memberset.Index(i)).IsGuaranteeUnchecked = true
-		}
-	}
-}
-
 // assumeLostLimit follows a loss of history, which may have given any robot a state with a limit of up to stopTime.
 func (s *zoneRegistry) assumeLostLimit(stopTime time.Duration) {
-	if stopTime == 0 || !s.hasRevisedRules() {
+	if stopTime == 0 {
 		return
 	}
 	for index := range s.selectRobots().All() {
@@ -105,7 +93,7 @@ func (s *zoneRegistry) setGuarantee(index memberset.Index, declared *roster.Stop
 // stands still, or Never if the robot has no guarantee. journal/zones.md has the argument.
 func (s *zoneRegistry) computeStopTime(z *zone, index memberset.Index) monotonic.Time {
 	robot, declared := s.zones.getRobot(index), s.getDeclaredGuarantee(index)
-	if robot.Guarantee == nil || declared == nil || robot.IsGuaranteeSuspended || robot.IsGuaranteeUnchecked {
+	if robot.Guarantee == nil || declared == nil || robot.IsGuaranteeSuspended {
 		return monotonic.Never
 	}
 	return s.computeValidityEnd(z.closedAt, index, max(robot.Guarantee.BrakingTime, declared.BrakingTime))

@@ -19,7 +19,7 @@ const (
 // zoneBroadcastInterval, and the interval that they need. They get a change of their own zone only with the broadcast.
 func (s *zoneRegistry) computeStatePacing() (slowReaders memberset.Set, interval time.Duration) {
 	interval = zoneBroadcastInterval
-	if !s.hasRevisedRules() || len(s.zones.State.Messages) == 0 {
+	if len(s.zones.State.Messages) == 0 {
 		return nil, interval
 	}
 	latest := s.findNumberedEntry(s.zones.State.Messages[0].Number)

@@ -68,23 +68,19 @@ func (s *zoneRegistry) requestZoneBroadcast() {
 // publishZones ends each command. The members in a changed zone are sent the change at once, and the others with the next broadcast.
 func (s *zoneRegistry) publishZones() {
 	t := &s.zones
-	if !s.isUpgraded() || !s.hasEpoch() {
+	if !s.hasEpoch() {
 		return
 	}
 	if version := s.own.getRoster().Version; version != t.RosterVersion {
 		subscribers := s.selectStateReaders()
-		if s.hasRevisedRules() {
-			s.repeatPayloads(subscribers.Difference(t.Subscribers))
-		}
+		s.repeatPayloads(subscribers.Difference(t.Subscribers))
 		subscribers.AddAll(t.Subscribers)
 		t.Subscribers, t.RosterVersion = subscribers, version
 		s.closeNewZonesForRecovery()
 		s.requestZoneBroadcast()
 	}
 	if t.Unpublished == nil || s.deferZonePublication() {
-		if s.hasRevisedRules() {
-			t.urgent = nil // Snapshots lack it, so no later command may depend on it.
-		}
+		t.urgent = nil // Snapshots lack it, so no later command may depend on it.
 		return
 	}
 	// A removed member is included, because a relay that lacks the new roster still reports it as current.
@@ -170,8 +166,8 @@ func (s *zoneRegistry) publishState(targets memberset.Set) {
 func (s *zoneRegistry) mayEnterLostZone(index memberset.Index) bool {
 	member := &s.members.states[index]
 	// The first release has no version, and reads no state.
-	isOfSecondRelease := member.Capabilities != nil && (member.HasUnrevisedStart || member.Capabilities.SoftwareVersion != "") && !member.Capabilities.KeepsLostZonesClosed
-	return s.History.DeclaredAt != 0 && (isOfSecondRelease || member.EmptyStartEpoch > s.History.PreviousEpoch)
+	reopensLostZones := member.Capabilities != nil && member.Capabilities.SoftwareVersion != "" && !member.Capabilities.KeepsLostZonesClosed
+	return s.History.DeclaredAt != 0 && (reopensLostZones || member.EmptyStartEpoch > s.History.PreviousEpoch)
 }
 
 // publishContent makes content the latest message of targets in p.

@@ -13,7 +13,6 @@ import (
 // recordZoneRefusals follows the receipts of fact, which is a refusal by members of the own site.
 func (s *zoneRegistry) recordZoneRefusals(fact *receipt.Fact) {
 	switch {
-	case !s.hasRevisedRules():
 	case fact.Sender == zonestate.GetPayloadSender(s.siteName):
 		s.recordLatestRefusals()
 	case fact.Sender == zonestate.GetStateSender(s.siteName):

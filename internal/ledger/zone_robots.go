@@ -28,8 +28,6 @@ type zoneRobot struct {
 	RefusedSequence uint64 `cbor:"10,keyasint,omitempty"`
 	// GuaranteeIncarnation is the last start whose registration changed Guarantee.
 	GuaranteeIncarnation receipt.Incarnation `cbor:"11,keyasint,omitempty"`
-	// IsGuaranteeUnchecked means that Guarantee was registered before the revised rules, which alone record a later withdrawal.
-	IsGuaranteeUnchecked bool `cbor:"40,keyasint,omitempty"`
 
 	// guaranteeChangedAt is when this replica applied that change.
 	guaranteeChangedAt monotonic.Time

@@ -16,7 +16,6 @@ func TestCopyOfAnExecutedRemovalExcludesNoVoter(t *testing.T) {
 	followers := excludeNames(f.listNodes("s00-gateway"), leader)
 	f.mustCall("s00", ledger.Request{Nonce: nonce, Operation: &ledger.Remove{Name: "s00-scanner-0000"}})
 	f.tryCall(leader, "s00", ledger.Request{Operation: &ledger.ExcludeVoter{Name: followers[0], RemovalNonce: nonce}}, settleTimeout)
-	f.tryCall(leader, "s00", ledger.Request{Operation: &ledger.ExcludeVoter{Name: followers[0], RemovalNonce: nonce + 1, AlternateRemovalNonce: nonce}}, settleTimeout)
 	f.Run(time.Second)
 	f.injectFault(scenario.ActionKill, followers[1])
 	f.mustCallGateway(leader, &ledger.CloseZone{Zone: "z00", Holder: "door"})

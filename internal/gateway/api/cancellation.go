@@ -11,7 +11,6 @@ import (
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/model/message"
-	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
 // errCallCancelled ends the handler of a request with the parameter cancel, whose answer is then 200.
@@ -45,12 +44,8 @@ func (x *exchange) readBodyParameters(allowedNames []string) error {
 
 // cancelCall commits the cancellation of call. It returns errCallCancelled on success.
 func (x *exchange) cancelCall(ctx context.Context, site string, call *ledger.Request) error {
-	if err := checkSiteUpgraded(roster.FindSite(site, x.rosters), ledger.CancelParameter, "true"); err != nil {
-		return err
-	}
 	var response *ledger.Response
 	request := &ledger.Request{Nonce: call.Nonce, CallTime: call.CallTime, Caller: x.claims.Name, Operation: &ledger.CancelCall{}}
-	request.AlternateNonce = call.AlternateNonce
 	err := x.gateway.Call(ctx, site, request, func(first *ledger.Response) bool {
 		response = first
 		return false

@@ -72,7 +72,7 @@ func (x *exchange) isEnrollmentCopy(site string, operation ledger.Operation, enr
 	}
 	// A cancellation returns the result of a known call. Unlike operation, it enrolls nobody in a ledger whose rosters are behind.
 	cancellation := &ledger.Request{CallTime: client.ParseCallTime(callID), Caller: x.claims.Name, Operation: operation}
-	cancellation.SetNonces(callID, site, x.rosters)
+	cancellation.Nonce = ledger.ComputeNonce(callID, cancellation)
 	cancellation.Operation = &ledger.CancelCall{}
 	ctx, cancel := context.WithTimeout(x.request.Context(), ledgerTimeout)
 	defer cancel()

@@ -47,7 +47,7 @@ func (x *exchange) watchLedger(
 	defer timer.Stop()
 	request.Caller = x.claims.Name
 	if callID := x.request.Header.Get(client.CallIDHeader); callID != "" {
-		request.SetNonces(callID, site, x.rosters)
+		request.Nonce = ledger.ComputeNonce(callID, request)
 		request.CallTime = client.ParseCallTime(callID)
 	}
 	if x.isCancellation && request.IsMutation() {

@@ -92,9 +92,6 @@ func parseBatch(enrollments []client.Enrollment, site *roster.Roster, rosters []
 
 // commitBatch enrolls batch, whose names no other site has in x.rosters.
 func (x *exchange) commitBatch(site *roster.Roster, batch *ledger.EnrollBatch) ([]ledger.Member, error) {
-	if err := checkSiteUpgraded(site, "site", site.Site); err != nil && !x.isCancellation {
-		return nil, err
-	}
 	response, err := x.callLedgerAsOfArrival(site.Site, &ledger.Request{Operation: batch})
 	if err != nil {
 		return nil, err
@@ -121,12 +118,4 @@ func (x *exchange) commitBatch(site *roster.Roster, batch *ledger.EnrollBatch) (
 		return err != nil || roster.FindSite(site.Site, rosters).Version >= response.Members.RosterVersion
 	})
 	return enrolled, err
-}
-
-// checkSiteUpgraded keeps a request from a leader of the first release, which would close the link or ignore a field.
-func checkSiteUpgraded(site *roster.Roster, parameter, value string) error {
-	if site == nil || !site.Settings.IsZero() {
-		return nil
-	}
-	return newProblem(http.StatusConflict, parameter, value, "requires that every voter of site %s is upgraded and running", site.Site)
 }

@@ -121,9 +121,7 @@ func (x *exchange) excludeVoter(removal *ledger.Remove, borrowingSites []string)
 	own, exclusion := roster.FindSite(home, x.gateway.GetRosters()), &ledger.ExcludeVoter{Name: removal.Name, AttemptID: rand.Uint64()}
 	isPredecessor := func(member roster.Member) bool { return member.Removed && member.Name == removal.Name }
 	if callID := x.request.Header.Get(client.CallIDHeader); callID != "" && own != nil && slices.ContainsFunc(own.Members, isPredecessor) {
-		call := &ledger.Request{Caller: x.claims.Name, Operation: removal}
-		call.SetNonces(callID, home, x.rosters)
-		exclusion.RemovalNonce, exclusion.AlternateRemovalNonce = call.Nonce, call.AlternateNonce
+		exclusion.RemovalNonce = ledger.ComputeNonce(callID, &ledger.Request{Caller: x.claims.Name, Operation: removal})
 	}
 	excludeIn := func(site string) (*ledger.Response, error) {
 		return x.callLedger(site, &ledger.Request{Operation: exclusion}, ledgerTimeout)

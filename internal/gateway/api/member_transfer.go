@@ -76,9 +76,6 @@ func checkDeparture(member *ledger.Member, transfer *client.Transfer) error {
 // checkDestination finds, before the removal, each reason for which destination must not or would not enroll member.
 func (x *exchange) checkDestination(member *ledger.Member, enrollment *ledger.Enroll, destination *roster.Roster) error {
 	origin := roster.FindSite(member.Site, x.rosters)
-	if err := cmp.Or(checkSiteUpgraded(origin, "name", member.Name), checkSiteUpgraded(destination, "site", destination.Site)); err != nil {
-		return err
-	}
 	siteRoster, index := roster.FindMember(member.Name, x.rosters)
 	switch zoneErr := destination.CheckZonesDeclared(enrollment.Zones); {
 	case member.Role != identity.Leaf:

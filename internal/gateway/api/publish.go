@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"encoding/binary"
 	"net/http"
 	"slices"
@@ -101,7 +100,7 @@ func (x *exchange) parsePublish() (*ledger.Publish, error) {
 	if x.isCancellation {
 		return publish, nil
 	}
-	return publish, cmp.Or(x.authorizeTargets(publish.To), x.checkAfterSupported(publish))
+	return publish, x.authorizeTargets(publish.To)
 }
 
 // parseAttributes sorts by key, so that the order of parameters does not affect a replay.

@@ -4,9 +4,7 @@ import (
 	"hash/maphash"
 	"sync"
 
-	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/model/message"
-	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
 // maxChainLinkCount bounds each of the two generations of publishChains.
@@ -81,12 +79,4 @@ func (x *exchange) getAdmissionPriority() message.Priority {
 		return message.Safety
 	}
 	return priority
-}
-
-// checkAfterSupported keeps the parameter after from a leader of an earlier release, which would ignore it.
-func (x *exchange) checkAfterSupported(publish *ledger.Publish) error {
-	if publish.After == "" {
-		return nil
-	}
-	return checkSiteUpgraded(roster.FindSite(publish.Sender.Site(), x.gateway.GetRosters()), "after", publish.After)
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/model/message"
-	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
 const resendParameter = "resend_of"
@@ -28,8 +27,7 @@ func (x *exchange) parseResend(publish *ledger.Publish) error {
 	if x.isCancellation {
 		return nil
 	}
-	if err := cmp.Or(x.authorizeSender(id.Sender, resendParameter, publish.ResendOf, http.StatusNotFound),
-		checkSiteUpgraded(roster.FindSite(publish.Sender.Site(), x.rosters), resendParameter, publish.ResendOf)); err != nil {
+	if err := x.authorizeSender(id.Sender, resendParameter, publish.ResendOf, http.StatusNotFound); err != nil {
 		return err
 	}
 	if publish.Subject != "" && publish.Priority == message.Safety {

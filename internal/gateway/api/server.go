@@ -91,7 +91,7 @@ func ServeListener(ctx context.Context, listener net.Listener, gateway Gateway, 
 	ctx, stopTicks := context.WithCancel(ctx)
 	defer stopTicks()
 	go apiServer.stalls.recordTicks(ctx)
-	go apiServer.checkOwnMember(ctx, node)
+	go apiServer.checkOwnMember(node)
 	httpServer := &http.Server{
 		Handler:           apiServer.buildHandler(),
 		BaseContext:       func(net.Listener) context.Context { return ctx },

@@ -22,8 +22,6 @@ func (x *exchange) getSettings() error {
 	response, err := x.callLedger(site.Site, &ledger.Request{Operation: &ledger.HealthQuery{}}, ledgerTimeout)
 	if err != nil {
 		return err
-	} else if response.Health.Settings.IsZero() {
-		return newProblem(http.StatusConflict, "site", site.Site, "has no settings until all its voters are upgraded and running")
 	}
 	settings := ConvertSettings(&response.Health.Settings)
 	settings.RosterVersion = response.Health.RosterVersion

@@ -53,9 +53,6 @@ func (x *exchange) setVoters() error {
 	if err != nil {
 		return err
 	}
-	if err := x.checkVoterOverlap(site, list.Voters); err != nil {
-		return err
-	}
 	if _, err := x.callLedgerAsOfArrival(site.Site, &ledger.Request{Operation: &ledger.SetVoters{Names: list.Voters}}); err != nil {
 		return err
 	}
@@ -79,24 +76,6 @@ func (x *exchange) setVoters() error {
 				strings.Join(obstacles, ", "), site.Site)
 		}
 	}
-}
-
-// checkVoterOverlap refuses to replace every voter of a site whose leader may run the first release.
-// That release drops the old voters from the roster at once, so the new ones could take their empty disks for a first boot.
-// A voter that is unreachable, recovering or failing may have no log, so it does not count as kept.
-func (x *exchange) checkVoterOverlap(site *roster.Roster, names []string) error {
-	if !site.Settings.IsZero() || x.isCancellation {
-		return nil
-	}
-	response, err := x.callLedger(site.Site, &ledger.Request{Operation: &ledger.HealthQuery{}}, ledgerTimeout)
-	isKept := func(voter ledger.VoterHealth) bool {
-		return voter.Reachable && !voter.Recovering && !voter.StorageFailed && slices.Contains(names, voter.Name)
-	}
-	if err != nil || slices.ContainsFunc(response.Health.Voters, isKept) {
-		return err
-	}
-	return newProblem(http.StatusConflict, "voters", strings.Join(names, ","),
-		"must keep a voter that is reachable and has caught up, until every voter of site %s is upgraded and running, because the first release can lose the ledger otherwise", site.Site)
 }
 
 // listPendingReasons says why names are not the complete and only voters yet, and how many bytes they lack.

@@ -48,7 +48,6 @@ func (r *Router) Call(now monotonic.Time, site string, request *ledger.Request, 
 	}
 	if request.IsSurvey() {
 		return r.startSurvey(now, site, surveyTimeout, func(_ monotonic.Time, health *ledger.Health) {
-			ledger.MarkIncompatibleVoters(r.config.Directory.Get(site), health.Voters)
 			respond(&ledger.Response{Health: health})
 		})
 	}

@@ -1,7 +1,6 @@
 package router
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -18,8 +17,6 @@ const (
 	// stays unresolved. That covers one retransmission, and keeps the sender's next closure below 500 ms.
 	resolveTimeout        = 150 * time.Millisecond
 	resolveRoundTripCount = 2
-	// resolveTimeoutBeforeUpgrade ends in a rejection, so it covers an election in the remote site.
-	resolveTimeoutBeforeUpgrade = 2500 * time.Millisecond
 	// confirmationLifetime is the age at which a voter must confirm a payload again, because its pin ends.
 	confirmationLifetime = 10 * time.Second
 	// stageInterval is the period at which voters that have not confirmed a payload are asked again.
@@ -99,8 +96,6 @@ func (p *publication) handleResolved(site string, response *ledger.Response) {
 			needed := replica.ListSitesToResolve(publish)
 			p.unresolvedSites = slices.DeleteFunc(p.unresolvedSites, func(other string) bool { return !slices.Contains(needed, other) })
 		}
-	} else if !p.hosted.replica.AcceptsUnresolvedSites() {
-		publish.ResolveError = fmt.Sprintf("site %s could not evaluate the zone selector: %v", site, response.Err)
 	}
 }
 
@@ -130,36 +125,31 @@ func (r *Router) advancePublications(now monotonic.Time) {
 }
 
 func (r *Router) advancePublication(now monotonic.Time, pendingPublish *publication) {
-	publish, replica := pendingPublish.request.AsPublish(), pendingPublish.hosted.replica
+	replica := pendingPublish.hosted.replica
 	if !replica.IsLeader() {
 		pendingPublish.cancel()
 		rejectRequest(pendingPublish.respond, ledger.NotLeader, "", "leadership changed before the publish was ordered")
 		return
 	}
 	r.checkResolveTimeouts(now, pendingPublish)
-	// With a ResolveError the ledger only answers a replay, which needs no payload.
-	if publish.ResolveError != "" || r.stageOnMajority(now, pendingPublish) && len(pendingPublish.unresolvedSites) == 0 && !replica.IsAwaitingEpochWitnesses(now) {
+	if r.stageOnMajority(now, pendingPublish) && len(pendingPublish.unresolvedSites) == 0 && !replica.IsAwaitingEpochWitnesses(now) {
 		pendingPublish.cancel()
 		pendingPublish.cancels = []func(){replica.Submit(now, &pendingPublish.request, pendingPublish.respond)}
 	}
 }
 
 func (r *Router) checkResolveTimeouts(now monotonic.Time, pendingPublish *publication) {
-	publish, replica, elapsed := pendingPublish.request.AsPublish(), pendingPublish.hosted.replica, now.Sub(pendingPublish.startedAt)
-	switch {
-	case len(pendingPublish.unresolvedSites) == 0 || elapsed < resolveTimeout:
-	case replica.AcceptsUnresolvedSites():
-		pendingPublish.unresolvedSites = slices.DeleteFunc(pendingPublish.unresolvedSites, func(site string) bool {
-			isSilent := elapsed >= resolveTimeout+resolveRoundTripCount*r.estimateRoundTrip(site)
-			if isSilent {
-				replica.MarkSiteSilent(site)
-			}
-			return isSilent
-		})
-	case elapsed >= resolveTimeoutBeforeUpgrade && publish.ResolveError == "":
-		publish.ResolveError = fmt.Sprintf("the selector uses zone, and site %s did not report its positions within %s",
-			pendingPublish.unresolvedSites[0], resolveTimeoutBeforeUpgrade)
+	replica, elapsed := pendingPublish.hosted.replica, now.Sub(pendingPublish.startedAt)
+	if elapsed < resolveTimeout {
+		return
 	}
+	pendingPublish.unresolvedSites = slices.DeleteFunc(pendingPublish.unresolvedSites, func(site string) bool {
+		isSilent := elapsed >= resolveTimeout+resolveRoundTripCount*r.estimateRoundTrip(site)
+		if isSilent {
+			replica.MarkSiteSilent(site)
+		}
+		return isSilent
+	})
 }
 
 // estimateRoundTrip returns the round-trip time to site without queueing, or 0 if no link to it is responsive.

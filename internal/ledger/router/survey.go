@@ -90,17 +90,17 @@ func (r *Router) askVoters(now monotonic.Time, current *survey) bool {
 }
 
 func (r *Router) describeOwnReplica(now monotonic.Time, site string) ledger.VoterHealth {
-	health := ledger.VoterHealth{Name: r.config.Self.Name, Reachable: true, Recovering: true, Release: ledger.RevisedRelease}
+	health := ledger.VoterHealth{Name: r.config.Self.Name, Reachable: true, Recovering: true}
 	if hosted := r.findHosted(site); hosted != nil {
 		progress := hosted.replica.GetProgress(now)
 		health.LastTerm, health.LastIndex, health.StorageFailed = progress.LastTerm, progress.LastIndex, progress.IsStorageFailed
-		health.MissingBytes, health.MinRelease = hosted.holdings.missingBytes, hosted.replica.GetMinRelease()
+		health.MissingBytes = hosted.holdings.missingBytes
 		health.Recovering = !progress.IsCurrent || health.MissingBytes > 0
 	}
 	return health
 }
 
-// handleSurveyReply takes any reply as proof that the voter runs. A release without surveys does not describe its log.
+// handleSurveyReply takes any reply as proof that the voter runs.
 func (r *Router) handleSurveyReply(from *link.Link, reply wire.Envelope) error {
 	for _, current := range r.surveys {
 		index := slices.Index(current.askedLinks, from)
@@ -117,9 +117,6 @@ func (r *Router) handleSurveyReply(from *link.Link, reply wire.Envelope) error {
 		voter := &current.health.Voters[index]
 		if response.Health != nil && len(response.Health.Voters) == 1 {
 			*voter = response.Health.Voters[0]
-			voter.Release = max(voter.Release, ledger.SecondRelease)
-		} else if response.Err != nil && response.Err.Code == ledger.NotLeader {
-			voter.Release = ledger.FirstRelease
 		}
 		voter.Name, voter.Reachable = from.Peer().Name, true
 	}

@@ -13,9 +13,9 @@ import (
 	"github.com/kernwick/kernwick/internal/model/receipt"
 )
 
-// drawRevisedStep returns a random change of the state that only the revised rules have, or one that affects such state.
+// drawMemberAndZoneStep returns a random change of the state that only the revised rules have, or one that affects such state.
 // It reads model, and can be applied to every equal fixture.
-func drawRevisedStep(t *rapid.T, model *fixture) func(*fixture) {
+func drawMemberAndZoneStep(t *rapid.T, model *fixture) func(*fixture) {
 	robot, machine := rapid.SampledFrom(allRobots[:2]).Draw(t, "robot"), rapid.SampledFrom(modelMachines).Draw(t, "machine")
 	member, name := model.members.states[robot], model.own.getRoster().GetMember(robot).Name
 	incarnation := member.Incarnation + receipt.Incarnation(rapid.IntRange(0, 1).Draw(t, "incarnation lead"))
@@ -24,7 +24,7 @@ func drawRevisedStep(t *rapid.T, model *fixture) func(*fixture) {
 		capabilities.MachineID = machine.id
 	}
 	duration := time.Duration(rapid.IntRange(1, 30).Draw(t, "tenths of a second")) * time.Second / 10
-	request := &Request{Nonce: rapid.Uint64Range(1, 60).Draw(t, "nonce"), AlternateNonce: rapid.Uint64Range(0, 60).Draw(t, "alternate nonce")}
+	request := &Request{Nonce: rapid.Uint64Range(1, 60).Draw(t, "nonce")}
 	var change command
 	switch rapid.IntRange(0, 17).Draw(t, "kind") {
 	case 0, 1:
@@ -62,11 +62,11 @@ func drawRevisedStep(t *rapid.T, model *fixture) func(*fixture) {
 	return func(f *fixture) { f.stampAndApply(new(change)) }
 }
 
-func TestReplayAndSnapshotAgreeAfterEveryEntryOfTheRevisedRules(t *testing.T) {
+func TestReplayAndSnapshotAgreeAfterEveryEntry(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		replayed, restored := newMultiSiteFixture(t, 2), newMultiSiteFixture(t, 2)
 		for range 40 {
-			step := drawRevisedStep(t, replayed)
+			step := drawMemberAndZoneStep(t, replayed)
 			step(replayed)
 			step(restored)
 			if expected, actual := serializeView(t, replayed.captureSnapshot()), serializeView(t, restored.captureSnapshot()); !bytes.Equal(expected, actual) {
