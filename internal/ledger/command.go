@@ -91,6 +91,9 @@ type result struct {
 func (s *state) applyCommand(c *command) (outcome result) {
 	previous := s.Stamp
 	s.Stamp = c.Stamp
+	if s.hasEpoch() {
+		s.Tickets.CountCommand(s.Epoch)
+	}
 	s.History.QuorumAge = c.QuorumAge
 	if c.Stamp.ClockID != previous.ClockID {
 		s.restartDuplicateDetection(previous.Upper)
@@ -146,6 +149,9 @@ func (s *state) applyCommand(c *command) (outcome result) {
 		s.expireDueMessages(restarted)
 	}
 	s.purgeMessages(c.PurgeBefore)
+	if s.hasEpoch() && s.Tickets.Epoch != s.Epoch {
+		s.Tickets.CountCommand(s.Epoch) // The next ticket names the epoch that this command has begun.
+	}
 	return outcome
 }
 
@@ -179,9 +185,13 @@ func (s *state) applyRequestOnce(c *command) result {
 	if err := s.checkCallTime(request); err != nil {
 		return result{err: err}
 	}
+	if err := s.checkTicket(request); err != nil {
+		return result{err: err}
+	}
 	var outcome result
 	if change, isMutation := request.Operation.(mutation); isMutation {
 		outcome = change.apply(s, c)
+		s.recordOrder(change, outcome.err)
 	} else {
 		outcome.err = newUnsupportedError()
 	}

@@ -32,11 +32,13 @@ const (
 	NoCapacity
 	// Overloaded means that too many requests or watches are in progress.
 	Overloaded
+	// TicketRequired means that the request lacks a Ticket. Its Response has one.
+	TicketRequired
 )
 
 var codeNames = []string{
 	"", "not_leader", "unavailable", "invalid", "not_found", "gone", "conflict",
-	"precondition_failed", "too_large", "no_capacity", "overloaded",
+	"precondition_failed", "too_large", "no_capacity", "overloaded", "ticket_required",
 }
 
 func (c Code) String() string { return formatEnum(c, codeNames) }

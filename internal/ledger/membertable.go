@@ -84,6 +84,7 @@ type memberState struct {
 	ActiveAt wallTime `cbor:"41,keyasint,omitempty"`
 	// Exemption has the time for the repetition of an immobilization that MinCallTime has refused. It is replaced, never modified.
 	Exemption *callTimeExemption `cbor:"43,keyasint,omitempty"`
+	Order     memberOrder        `cbor:"44,keyasint,omitzero"`
 	// IsUnreachable is the state in the last connection event of the audit log.
 	IsUnreachable bool `cbor:"30,keyasint,omitempty"`
 }

@@ -54,6 +54,7 @@ var operations = map[uint64]Operation{
 	40: (*CloseZone)(nil),
 	41: (*ReleaseZone)(nil),
 	42: (*ZonesQuery)(nil),
+	45: (*TicketQuery)(nil),
 	50: (*SetSettings)(nil),
 	70: (*EnrollBatch)(nil),
 	72: (*RecordConnections)(nil),

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/ledger/ticket"
 	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/memberset"
@@ -24,6 +25,8 @@ type Request struct {
 	Nonce uint64 `cbor:"1,keyasint,omitempty"`
 	// Caller names the API token, for the audit log.
 	Caller string `cbor:"2,keyasint,omitempty"`
+	// Ticket, unless zero, is one that this ledger issued before the caller decided or measured.
+	Ticket ticket.Ticket `cbor:"46,keyasint,omitzero"`
 	// IssuedAt is no later than the caller's statement in a SetPositions, an Immobilize or an Enroll.
 	// The statement's duration counts from then, or from the proposal if IssuedAt is zero.
 	IssuedAt Time `cbor:"51,keyasint,omitzero"`

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/ledger/audit"
+	"github.com/kernwick/kernwick/internal/ledger/ticket"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -20,6 +21,8 @@ type Response struct {
 	Err *Error `cbor:"1,keyasint,omitempty"`
 	// IsRecorded means that Err is committed under the request's Nonce, so every copy of the request gets it.
 	IsRecorded bool `cbor:"53,keyasint,omitempty"`
+	// Ticket is set in the answer to a committed mutation, also a refused one, and in that to a single read of the state.
+	Ticket ticket.Ticket `cbor:"46,keyasint,omitzero"`
 	// More means that the request is a watch and further responses follow.
 	More bool `cbor:"2,keyasint,omitempty"`
 	// Elapsed is set in watches of clearances and zones: the time on the leader from the start of the watch to this response, from which ValidFor counts.

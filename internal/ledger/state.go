@@ -9,6 +9,7 @@ import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/base/paging"
 	"github.com/kernwick/kernwick/internal/ledger/audit"
+	"github.com/kernwick/kernwick/internal/ledger/ticket"
 	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/roster"
@@ -125,6 +126,9 @@ type scalars struct {
 	PositionSources map[string]positionSource `cbor:"PositionSources,omitempty"`
 	// Timeline is that of each Time that is still comparable with Stamp.
 	Timeline uint64 `cbor:"Timeline,omitempty"`
+	// Tickets numbers the commands, and Order has the indexes with which tickets are compared.
+	Tickets ticket.Log `cbor:"Tickets,omitzero"`
+	Order   siteOrder  `cbor:"Order,omitzero"`
 	// AuditHead is the last audit event.
 	AuditHead audit.Position `cbor:"AuditHead"`
 	// PageLength is that of the last archival. While it is 0, the state has no pages.

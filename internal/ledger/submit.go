@@ -111,7 +111,7 @@ func (s submission) answerQuery(answer responseWriter) *Error {
 }
 
 func (s submission) sendAnswer(now monotonic.Time, answer responseWriter) {
-	response := &Response{}
+	response := &Response{Ticket: s.state.issueTicket(s.clock.getUpper(now))}
 	answer(now, response)
 	s.call.sendResponse(response)
 }
@@ -143,10 +143,15 @@ func (r *Replica) readLinearizably(now monotonic.Time, fail func(*Error), read f
 }
 
 func (r *Replica) describeResult(outcome result) *Response {
-	if outcome.err != nil {
-		return &Response{Err: outcome.err, IsRecorded: outcome.err.Code != NotLeader && outcome.err.Code != Unavailable}
+	if outcome.err != nil && (outcome.err.Code == NotLeader || outcome.err.Code == Unavailable) {
+		return &Response{Err: outcome.err}
 	}
-	response := &Response{Registered: outcome.registered}
+	response := &Response{Ticket: r.state.issueTicket(r.state.Stamp.Upper)}
+	if outcome.err != nil {
+		response.Err, response.IsRecorded = outcome.err, outcome.err.Code != TicketRequired
+		return response
+	}
+	response.Registered = outcome.registered
 	if outcome.entry != nil {
 		response.Status = r.state.getStatus(outcome.entry)
 		response.Status.Replayed = outcome.isReplay
