@@ -1,5 +1,5 @@
 // Package zonestate defines the messages in which a site's ledger tells robots which zones are closed.
-// They are ordinary safety messages of two reserved senders, so wire format v1 carries them.
+// They are ordinary safety messages of reserved senders, so wire format v1 carries them.
 package zonestate
 
 import (
@@ -14,6 +14,8 @@ import (
 const (
 	// ContentType is the content type of an encoded State.
 	ContentType = "application/vnd.kernwick.zones+json"
+	// MarkerContentType is the content type of a marker.
+	MarkerContentType = "application/vnd.kernwick.history"
 	// DefaultMaxStaleness applies to a robot without a stop guarantee.
 	DefaultMaxStaleness = 2 * time.Second
 	// MaxPayloadBytes bounds the payload of one closure or reopening.
@@ -28,14 +30,19 @@ func GetStateSender(site string) message.Sender { return message.Sender(site + "
 // GetPayloadSender returns the sender of the payloads of the site's closures and reopenings. Their subject is the zone.
 func GetPayloadSender(site string) message.Sender { return message.Sender(site + "/kernwick.closures") }
 
+// GetMarkerSender returns the sender of the site's markers. A marker is an empty message for the robots that get no
+// state. Its ID names the site's history, and a robot durably keeps that ID and shows it to every relay.
+func GetMarkerSender(site string) message.Sender { return message.Sender(site + "/kernwick.history") }
+
 // IsReserved reports whether only a ledger may publish as sender.
 func IsReserved(sender message.Sender) bool {
-	return sender == GetStateSender(sender.Site()) || sender == GetPayloadSender(sender.Site())
+	site := sender.Site()
+	return sender == GetStateSender(site) || sender == GetPayloadSender(site) || sender == GetMarkerSender(site)
 }
 
 // State is the whole state of a site's zones. It replaces every earlier one.
 type State struct {
-	// MaxStalenessMS is the staleness at which the receiving robot must stop, in milliseconds.
+	// MaxStalenessMS is the staleness at which the receiving robot must stop, in milliseconds. It is 0 while the site is held.
 	MaxStalenessMS int64 `json:"max_staleness_ms"`
 	// Closed has the closed zones in name order.
 	Closed []string `json:"closed"`
