@@ -44,7 +44,7 @@ func TestRevocationOutlivesTheRecoveryOfItsSite(t *testing.T) {
 	expectEqual(t, "revocations of s00", lost.RevokedTokens[1:3], f.own.getRoster().RevokedTokens)
 
 	full := recovered.CloneNextVersion()
-	for index := range roster.MaxRevokedTokenCount - full.CountTokenEntries() {
+	for index := range roster.MaxRevokedTokenCount - len(full.RevokedTokens) {
 		full.RevokedTokens = append(full.RevokedTokens, roster.RevokedToken{ID: fmt.Sprint("dropped-", index), NotAfter: 1})
 	}
 	pruned := full.CloneNextVersion()

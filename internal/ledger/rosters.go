@@ -97,9 +97,6 @@ func checkRosterSize(candidate *roster.Roster) *Error {
 		return errorf(NoCapacity, "", "the roster of site %s would have %d members in %d bytes; the limits are %d and %d",
 			candidate.Site, len(candidate.Members), size, roster.MaxMemberCount, maxRosterBytes)
 	}
-	if count := candidate.CountTokenEntries(); count > roster.MaxRevokedTokenCount {
-		return errorf(NoCapacity, "", "the settings and revoked tokens of site %s would take %d entries; the limit is %d", candidate.Site, count, roster.MaxRevokedTokenCount)
-	}
 	return nil
 }
 
@@ -224,10 +221,10 @@ func (s *state) revokeToken(token roster.RevokedToken) *Error {
 		return nil
 	}
 	next := s.own.getRoster().CloneNextVersion()
-	if next.CountTokenEntries() >= roster.MaxRevokedTokenCount {
+	if len(next.RevokedTokens) >= roster.MaxRevokedTokenCount {
 		next.RevokedTokens = slices.DeleteFunc(next.RevokedTokens, s.isTokenExpired)
 	}
-	if next.CountTokenEntries() >= roster.MaxRevokedTokenCount {
+	if len(next.RevokedTokens) >= roster.MaxRevokedTokenCount {
 		return errorf(NoCapacity, "id", "token %q exceeds the limit of %d revoked tokens of site %s", token.ID, roster.MaxRevokedTokenCount, s.siteName)
 	}
 	next.RevokedTokens = append(next.RevokedTokens, token)
@@ -237,7 +234,7 @@ func (s *state) revokeToken(token roster.RevokedToken) *Error {
 // keepRevocations revokes in this site the tokens that next lacks, because its ledger has lost the history of previous.
 // The leader's wall clock may be ahead, so it omits expired ones only from a large table, whose site may have dropped them.
 func (s *state) keepRevocations(previous, next *roster.Roster) {
-	mayHaveDropped := previous.CountTokenEntries() > roster.MaxRevokedTokenCount/2
+	mayHaveDropped := len(previous.RevokedTokens) > roster.MaxRevokedTokenCount/2
 	for _, token := range previous.RevokedTokens {
 		if mayHaveDropped && s.isTokenExpired(token) {
 			continue

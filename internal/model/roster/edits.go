@@ -7,7 +7,7 @@ import (
 	"github.com/kernwick/kernwick/internal/model/codec"
 )
 
-// maxEditCount is the number of edits that always fit one entry of the token table.
+// maxEditCount bounds Edits.
 const maxEditCount = 5
 
 // Edit is the last change of labels or settings that a ledger made in Epoch. No two histories continue one epoch.
@@ -29,11 +29,8 @@ func (r *Roster) LacksEditsOf(other *Roster) bool {
 	return slices.ContainsFunc(other.Edits, r.Edits.LacksEdit)
 }
 
-// AddEdits does nothing if the token table has no entry left for them.
+// AddEdits keeps the last edit of each epoch.
 func (r *Roster) AddEdits(added ...Edit) {
-	if len(r.Edits) == 0 && r.CountTokenEntries() >= MaxRevokedTokenCount {
-		return
-	}
 	edits := slices.Concat(r.Edits, added)
 	slices.SortFunc(edits, func(a, b Edit) int { return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(b.Version, a.Version)) })
 	edits = slices.CompactFunc(edits, func(a, b Edit) bool { return a.Epoch == b.Epoch })
@@ -47,10 +44,9 @@ func (e Edits) appendTo(buffer []byte) []byte {
 	return buffer
 }
 
-func decodeEdits(data []byte) (edits Edits, err error) {
-	reader := codec.NewReader(data)
+func readEdits(reader *codec.Reader) (edits Edits) {
 	for reader.Len() > 0 && reader.Err() == nil && len(edits) < maxEditCount {
 		edits = append(edits, Edit{Epoch: reader.Uint(), Version: reader.Uint()})
 	}
-	return edits, reader.Finish()
+	return edits
 }

@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"fmt"
 	"maps"
 	"math"
 	"net/netip"
@@ -12,8 +13,51 @@ import (
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
+// formatMarker begins an encoded roster. The format of the released files begins with the length of the site's name, which is never 0.
+const formatMarker = 0
+
+// endKey follows the last optional field.
+const endKey = 0
+
+// optionalField is a part of a roster that is encoded, after its key and length, only if it is set.
+type optionalField struct {
+	key      uint64
+	isSet    func(*Roster) bool
+	appendTo func(*Roster, []byte) []byte
+	read     func(*Roster, *codec.Reader)
+}
+
+// optionalFields is sorted by key. Stored rosters depend on the keys, so none may be reused.
+var optionalFields = []optionalField{
+	{
+		key:      1,
+		isSet:    func(r *Roster) bool { return !r.Settings.IsZero() },
+		appendTo: func(r *Roster, buffer []byte) []byte { return r.Settings.appendTo(buffer) },
+		read:     func(r *Roster, reader *codec.Reader) { r.Settings = readSettings(reader) },
+	},
+	{
+		key:      2,
+		isSet:    func(r *Roster) bool { return r.FormerStopTime > 0 },
+		appendTo: func(r *Roster, buffer []byte) []byte { return codec.AppendUint(buffer, r.FormerStopTime) },
+		read:     func(r *Roster, reader *codec.Reader) { r.FormerStopTime = min(readDuration(reader), 2*MaxStopDuration) },
+	},
+	{
+		key:      3,
+		isSet:    func(r *Roster) bool { return !r.Duplicates.IsEmpty() },
+		appendTo: func(r *Roster, buffer []byte) []byte { return r.Duplicates.Append(buffer) },
+		read:     func(r *Roster, reader *codec.Reader) { r.Duplicates = memberset.Read(reader) },
+	},
+	{
+		key:      4,
+		isSet:    func(r *Roster) bool { return len(r.Edits) > 0 },
+		appendTo: func(r *Roster, buffer []byte) []byte { return r.Edits.appendTo(buffer) },
+		read:     func(r *Roster, reader *codec.Reader) { r.Edits = readEdits(reader) },
+	},
+}
+
 // Append appends the roster. Equal rosters have equal encodings.
 func (r *Roster) Append(buffer []byte) []byte {
+	buffer = append(buffer, formatMarker)
 	buffer = appendNames(codec.AppendUint(codec.AppendBytes(buffer, r.Site), r.Version), r.Zones)
 	buffer = codec.AppendUint(buffer, len(r.Members))
 	for i := range r.Members {
@@ -23,16 +67,45 @@ func (r *Roster) Append(buffer []byte) []byte {
 	for _, voter := range r.Voters {
 		buffer = codec.AppendUint(codec.AppendBytes(buffer, voter.Site), voter.Index)
 	}
-	entries := slices.Concat(r.RevokedTokens, r.encodeSettingsEntries())
-	buffer = codec.AppendUint(buffer, len(entries))
-	for _, token := range entries {
+	buffer = codec.AppendUint(buffer, len(r.RevokedTokens))
+	for _, token := range r.RevokedTokens {
 		buffer = codec.AppendUint(codec.AppendBytes(buffer, token.ID), token.NotAfter)
 	}
-	return buffer
+	for _, field := range optionalFields {
+		if field.isSet(r) {
+			buffer = codec.AppendBytes(codec.AppendUint(buffer, field.key), field.appendTo(r, nil))
+		}
+	}
+	return codec.AppendUint(buffer, endKey)
 }
 
-// Read parses what Roster.Append wrote. The result does not alias the input.
+// Read parses what Roster.Append wrote, or a roster in the format of the released files. The result does not alias the input.
 func Read(reader *codec.Reader) *Roster {
+	if lookahead := *reader; lookahead.Byte() != formatMarker {
+		return readReleasedFormat(reader)
+	}
+	reader.Byte()
+	r := readRequiredFields(reader)
+	for key := reader.Uint(); key != endKey && reader.Err() == nil; key = reader.Uint() {
+		r.readOptionalField(key, reader)
+	}
+	return r
+}
+
+func (r *Roster) readOptionalField(key uint64, reader *codec.Reader) {
+	index := slices.IndexFunc(optionalFields, func(field optionalField) bool { return field.key == key })
+	if index < 0 {
+		reader.Fail(fmt.Sprintf("the roster of site %s has field %d, which needs a later release", r.Site, key))
+		return
+	}
+	value := codec.NewReader(reader.Bytes())
+	optionalFields[index].read(r, &value)
+	if err := value.Finish(); err != nil {
+		reader.Fail(fmt.Sprintf("field %d of the roster of site %s: %v", key, r.Site, err))
+	}
+}
+
+func readRequiredFields(reader *codec.Reader) *Roster {
 	r := &Roster{Site: readName(reader), Version: reader.Uint(), Zones: readNames(reader)}
 	for count := reader.Bounded(MaxMemberCount); count > 0 && reader.Err() == nil; count-- {
 		r.Members = append(r.Members, readMember(reader))
@@ -40,7 +113,10 @@ func Read(reader *codec.Reader) *Roster {
 	for range reader.Bounded(MaxVoterCount) {
 		r.Voters = append(r.Voters, Voter{Site: readName(reader), Index: memberset.Index(reader.Bounded(uint64(memberset.MaxIndex)))})
 	}
-	r.readTokenTable(reader)
+	for count := reader.Bounded(MaxRevokedTokenCount); count > 0 && reader.Err() == nil; count-- {
+		token := RevokedToken{ID: reader.Text(MaxTokenIDLength), NotAfter: int64(reader.Bounded(math.MaxInt64))}
+		r.RevokedTokens = append(r.RevokedTokens, token)
+	}
 	return r
 }
 

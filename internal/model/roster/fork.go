@@ -55,7 +55,7 @@ func (r *Roster) MergeLost(lost *Roster) (merged *Roster, isChanged bool) {
 		merged.Members = append(merged.Members, member)
 	}
 	merged.Zones = appendMissing(merged.Zones, lost.Zones, MaxZoneCount, func(zone string) string { return zone })
-	merged.RevokedTokens = appendMissing(merged.RevokedTokens, lost.RevokedTokens, MaxRevokedTokenCount-len(r.encodeSettingsEntries()),
+	merged.RevokedTokens = appendMissing(merged.RevokedTokens, lost.RevokedTokens, MaxRevokedTokenCount,
 		func(token RevokedToken) string { return token.ID })
 	return merged, isChanged || len(merged.Members) > len(r.Members) || len(merged.Zones) > len(r.Zones) || len(merged.RevokedTokens) > len(r.RevokedTokens)
 }

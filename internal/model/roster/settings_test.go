@@ -1,7 +1,6 @@
 package roster
 
 import (
-	"encoding/hex"
 	"fmt"
 	"strings"
 	"testing"
@@ -20,15 +19,7 @@ func newGoldenSettings() Settings {
 	}
 }
 
-func TestRosterWithSettingsKeepsItsBytes(t *testing.T) {
-	encoded := &Roster{Site: "s", Version: 2, RevokedTokens: []RevokedToken{{ID: "t"}}, Settings: newGoldenSettings()}
-	const expected = "017302000000020174002c00020361677605726f626f7480b09dc2df01010203616776010005726f626f74010180a8d6b9078094ebdc0300"
-	if actual := hex.EncodeToString(encoded.Append(nil)); actual != expected {
-		t.Errorf("encoding is %s, expected %s", actual, expected)
-	}
-}
-
-func TestSettingsLongerThanOneEntrySurviveARoundTrip(t *testing.T) {
+func TestLargestSettingsSurviveARoundTrip(t *testing.T) {
 	expected := &Roster{Site: "s", RevokedTokens: []RevokedToken{{ID: "t"}}, Settings: newGoldenSettings()}
 	for number := len(expected.Settings.RobotClasses); number < MaxClassCount; number++ {
 		expected.Settings.RobotClasses = append(expected.Settings.RobotClasses, fmt.Sprint("class-", number))
