@@ -89,7 +89,16 @@ func (c *Capabilities) AppendSoftwareVersion(buffer []byte) []byte {
 	if c.SoftwareVersion == "" && c.MachineID == 0 {
 		return buffer
 	}
-	return codec.AppendBytes(buffer, c.SoftwareVersion[:min(len(c.SoftwareVersion), maxSoftwareVersionLength)])
+	return codec.AppendBytes(buffer, c.truncateSoftwareVersion())
+}
+
+func (c *Capabilities) truncateSoftwareVersion() string {
+	return c.SoftwareVersion[:min(len(c.SoftwareVersion), maxSoftwareVersionLength)]
+}
+
+// AppendOptionalFields appends the software version and the machine ID even if both are zero, so that a further field can follow.
+func (c *Capabilities) AppendOptionalFields(buffer []byte) []byte {
+	return codec.AppendUint(codec.AppendBytes(buffer, c.truncateSoftwareVersion()), c.MachineID)
 }
 
 // ReadSoftwareVersion parses what AppendSoftwareVersion wrote. It replaces each character that a metric's label would have to escape.

@@ -32,7 +32,7 @@ import (
 // maxPassCount bounds the rounds of internal work in one Advance, so that sending is never starved.
 const maxPassCount = 4
 
-// minRemovalStaleness keeps one peer's rejection from disabling a node that its own ledger still serves.
+// minRemovalStaleness keeps one peer's rejection from disabling, or counting as the problem of, a node that its own ledger still serves.
 const minRemovalStaleness = time.Second
 
 // Config describes a node.
@@ -224,11 +224,14 @@ func (e *Engine) GetHealth(now monotonic.Time) Health {
 	}
 	health.IsLoadingRosters = e.relay != nil && e.relay.IsLoadingRosters()
 	health.Removed = e.isRemoved(health.Staleness)
+	incompatible := e.endpoint.ListIncompatiblePeers(now)
 	switch certificate := &e.config.Credentials.Certificate; {
 	case health.Removed:
 		health.Problem = roster.FormatRemovalPrefix(certificate.Name) + certificate.Site
 	case e.inbox.IsStorageFailed():
 		health.Problem = "the disk is full or failing, or the application is not committing its messages"
+	case len(incompatible) > 0 && (!health.Ready || health.Staleness > minRemovalStaleness):
+		health.Problem = "cannot connect: " + incompatible[0].Error()
 	case health.Primary == "" && e.endpoint.DialError() != nil:
 		health.Problem = "cannot connect: " + e.endpoint.DialError().Error()
 	case health.Primary == "":

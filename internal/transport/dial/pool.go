@@ -9,6 +9,7 @@ import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/transport/health"
 	"github.com/kernwick/kernwick/internal/transport/link"
+	"github.com/kernwick/kernwick/internal/transport/link/handshake"
 )
 
 // Pool keeps a link to each peer that at least one Set contains.
@@ -49,6 +50,11 @@ func (p *Pool) HasLinkCredit() bool { return p.endpoint.HasLinkCredit() }
 // GetFirstRequestTime is link.Endpoint.GetFirstRequestTime.
 func (p *Pool) GetFirstRequestTime(now monotonic.Time, name string) monotonic.Time {
 	return p.endpoint.GetFirstRequestTime(now, name)
+}
+
+// ListIncompatiblePeers is link.Endpoint.ListIncompatiblePeers.
+func (p *Pool) ListIncompatiblePeers(now monotonic.Time) []*handshake.ProtocolError {
+	return p.endpoint.ListIncompatiblePeers(now)
 }
 
 // LocalLag returns the score of this node's own lateness.

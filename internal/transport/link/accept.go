@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"errors"
 	"net/netip"
 
@@ -113,7 +114,7 @@ func (e *Endpoint) acceptRequest(now monotonic.Time, source path, request *hands
 		return nil, err
 	}
 	certificate := &request.Peer.Certificate
-	if err := e.handler.Authorize(certificate); err != nil {
+	if err := cmp.Or(e.handler.Authorize(certificate), request.CheckProtocol()); err != nil {
 		return nil, err
 	}
 	if p := e.peers[certificate.Name]; p != nil && p.accepting != nil {
@@ -143,8 +144,9 @@ func (e *Endpoint) rejectRequest(now monotonic.Time, request *handshake.Request,
 	} else {
 		e.countDrop(DropRejected)
 	}
+	e.recordIncompatibility(now, cause)
 	e.logRejection(now, request.Peer.Certificate.Name, cause)
-	reply, err := request.Reject(cause.Error())
+	reply, err := request.Reject(cause)
 	if err != nil {
 		return nil
 	}

@@ -202,7 +202,8 @@ func (e *Endpoint) handleReply(now monotonic.Time, source path, data []byte) {
 		e.countDrop(DropUnauthenticated)
 		return
 	}
-	if _, isRejected := errors.AsType[*handshake.RejectionError](err); err == nil || isRejected {
+	isIncompatible := e.recordIncompatibility(now, err)
+	if _, isRejected := errors.AsType[*handshake.RejectionError](err); err == nil || isRejected || isIncompatible {
 		p.discardAttempt()
 	}
 	if err == nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/base/queue"
 	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/transport/credit"
 	"github.com/kernwick/kernwick/internal/transport/datagram"
 	"github.com/kernwick/kernwick/internal/transport/health"
@@ -35,6 +36,8 @@ type Endpoint struct {
 
 	peers     map[string]*peer
 	baselines baselines
+	// incompatiblePeers is by name.
+	incompatiblePeers map[string]incompatiblePeer
 	// links holds half-open and closed links too, until their credit is released.
 	links map[handshake.ConnectionID]*Link
 	dials map[handshake.ConnectionID]*peer
@@ -99,6 +102,7 @@ func NewEndpoint(now monotonic.Time, config Config) *Endpoint {
 		self: &config.Credentials.Certificate,
 		local: handshake.Local{
 			Credentials: config.Credentials, Capabilities: &config.Capabilities, Random: config.Random, WallTime: config.WallTime,
+			Protocol: wire.RelayProtocol,
 		},
 		handler:   config.Handler,
 		logger:    cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
@@ -113,6 +117,7 @@ func NewEndpoint(now monotonic.Time, config Config) *Endpoint {
 		quota:     quotaState{LeafQuota: unlimitedQuota},
 		resets:    resets{links: map[handshake.ConnectionID]*Link{}},
 	}
+	e.incompatiblePeers = map[string]incompatiblePeer{}
 	e.heardAt, e.bulk.slowdown.getWallTime = now, config.WallTime
 	e.bulk.leafProbeClock.GetWallTime, e.bulk.relayProbeClock.GetWallTime = config.WallTime, config.WallTime
 	if e.self.Role == identity.Leaf {

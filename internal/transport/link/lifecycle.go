@@ -91,6 +91,7 @@ func (l *Link) markEstablished(now monotonic.Time) {
 	}
 	e.reportClosedLinks(now)
 	l.state, p.link = stateEstablished, l
+	delete(e.incompatiblePeers, p.name)
 	e.resets.links[l.session.RemoteID()] = l
 	e.baselines.restoreBaseline(&l.connection, &l.rtt)
 	if l.joinsGateways() {

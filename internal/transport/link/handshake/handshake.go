@@ -4,6 +4,7 @@ package handshake
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ecdh"
 	"encoding/binary"
 	"errors"
@@ -16,6 +17,7 @@ import (
 	"github.com/kernwick/kernwick/internal/model/codec"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/transport/credit"
 	"github.com/kernwick/kernwick/internal/transport/link/frame"
 )
@@ -49,6 +51,8 @@ type Local struct {
 	Capabilities *identity.Capabilities
 	Random       io.Reader
 	WallTime     func() time.Time
+	// Protocol has no effect on a leaf.
+	Protocol wire.ProtocolVersion
 	// staticKey is Credentials.PrivateKey, from the first handshake on.
 	staticKey *ecdh.PrivateKey
 }
@@ -57,6 +61,7 @@ type Local struct {
 type Peer struct {
 	Certificate  identity.Certificate
 	Capabilities identity.Capabilities
+	protocol     wire.ProtocolVersion
 }
 
 func (l *Local) newState(isInitiator bool, random io.Reader) (*noise.HandshakeState, error) {
@@ -115,7 +120,7 @@ type Attempt struct {
 
 // Initiate starts a handshake whose reply and packets will carry id.
 func (l *Local) Initiate(id ConnectionID) (*Attempt, error) {
-	attempt := &Attempt{local: l, payload: l.Capabilities.AppendMachineID(l.Capabilities.AppendSoftwareVersion(l.appendHello(nil, id)))}
+	attempt := &Attempt{local: l, payload: l.buildRequestPayload(id)}
 	if _, err := io.ReadFull(l.Random, attempt.ephemeralKey[:]); err != nil {
 		return nil, err
 	}
@@ -137,7 +142,7 @@ type Accepted struct {
 }
 
 // Finish processes a reply of at least HeaderBytes, which must come from the node expectedName.
-// Anyone can cause an error other than a RejectionError, so the Attempt remains usable after it.
+// Anyone can cause an error other than a RejectionError or a ProtocolError, so the Attempt remains usable after it.
 func (a *Attempt) Finish(reply []byte, expectedName string) (*Accepted, error) {
 	if len(reply) < prefixBytes+2*keyBytes+TagBytes {
 		return nil, ErrUnauthenticated
@@ -162,9 +167,18 @@ func (a *Attempt) Finish(reply []byte, expectedName string) (*Accepted, error) {
 		return nil, fmt.Errorf("the address belongs to %s, expected %s", peer.Certificate.Name, expectedName)
 	}
 	if !reader.Bool() {
-		return nil, &RejectionError{Peer: expectedName, Reason: reader.Text(maxReasonBytes)}
+		rejection := &RejectionError{Peer: expectedName, Reason: reader.Text(maxReasonBytes)}
+		if reader.Len() == 0 { // Only a rejection for the protocol has the version.
+			return nil, rejection
+		}
+		a.local.readProtocol(&peer, &reader)
+		return nil, cmp.Or(a.local.checkProtocol(&peer), error(rejection))
 	}
 	grant := frame.ReadGrantFields(&reader)
+	a.local.readProtocol(&peer, &reader)
+	if err := a.local.checkProtocol(&peer); err != nil {
+		return nil, err
+	}
 	return &Accepted{Peer: peer, Session: newSession(remoteID, sending, receiving), Grant: grant}, reader.Err()
 }
 
@@ -197,6 +211,7 @@ func (l *Local) ReadRequest(request []byte) (*Request, error) {
 	remoteID, peer := readHello(&reader)
 	peer.Capabilities.ReadSoftwareVersion(&reader)
 	peer.Capabilities.ReadMachineID(&reader)
+	l.readProtocol(&peer, &reader)
 	return &Request{Peer: peer, remoteID: remoteID, local: l, state: state}, reader.Err()
 }
 
@@ -206,6 +221,9 @@ func (r *Request) Verify() error { return r.local.verifyPeer(&r.Peer, r.state) }
 // Accept returns the reply that opens a link whose packets will carry id.
 func (r *Request) Accept(id ConnectionID, grant credit.Grant) ([]byte, *Session, error) {
 	payload := frame.AppendGrantFields(codec.AppendBool(r.local.appendHello(nil, id), true), grant)
+	if r.local.isRelayLink(&r.Peer) {
+		payload = codec.AppendUint(payload, r.local.Protocol)
+	}
 	reply, receiving, sending, err := r.state.WriteMessage(appendPrefix(nil, TypeReply, r.remoteID), payload)
 	if err != nil {
 		return nil, nil, err
@@ -213,9 +231,17 @@ func (r *Request) Accept(id ConnectionID, grant credit.Grant) ([]byte, *Session,
 	return reply, newSession(r.remoteID, sending, receiving), nil
 }
 
-// Reject returns the reply that tells the initiator the reason.
-func (r *Request) Reject(reason string) ([]byte, error) {
+// Reject returns the reply that tells the initiator the cause.
+func (r *Request) Reject(cause error) ([]byte, error) {
+	reason := cause.Error()
+	mismatch, isMismatch := errors.AsType[*ProtocolError](cause)
+	if isMismatch {
+		reason = mismatch.formatReason()
+	}
 	payload := codec.AppendBytes(codec.AppendBool(r.local.appendHello(nil, 0), false), reason[:min(len(reason), maxReasonBytes)])
+	if isMismatch {
+		payload = codec.AppendUint(payload, r.local.Protocol)
+	}
 	reply, _, _, err := r.state.WriteMessage(appendPrefix(nil, TypeReply, r.remoteID), payload)
 	return reply, err
 }
