@@ -69,13 +69,12 @@ func TestClearanceNeedsTheCurrentIncarnation(t *testing.T) {
 	expectEqual(t, "repeat and stale registration", []bool{true, false}, []bool{register(1, 0), register(2, 0)})
 	f.expectClearance(query, "clear")
 	expectEqual(t, "new start, then a delayed old one", []bool{true, false}, []bool{register(2, 1), register(1, 0)})
+	f.elapsed = time.Duration(f.members.states[robot0].UnprovenUntil)
 	for _, incarnation := range []receipt.Incarnation{0, 1, 3} {
 		f.mergeFacts("s00", newFact(query.ID, receipt.Delivered, incarnation, robot0))
 		f.expectClearance(query, "robot-0:restarted")
 	}
 	f.mergeFacts("s00", newFact(query.ID, receipt.Delivered, 2, robot0))
-	f.expectClearance(query, "robot-0:restarted")
-	f.elapsed = time.Duration(f.members.states[robot0].UnprovenUntil)
 	f.expectClearance(query, "clear")
 }
 

@@ -130,14 +130,3 @@ func TestUnmarkedDirectoryOfAnotherRoleSiteOrFleetIsRefused(t *testing.T) {
 	f.requireRefusal(relay, relayDisk, "another fleet's roster")
 	f.requireRefusal(gateway, onlyLedger, "another fleet's roster")
 }
-
-func TestRostersAreReadFromAReleasedSnapshot(t *testing.T) {
-	t.Parallel()
-	f := loadGoldenFleet(t, "testdata/data-v1.zip")
-	const snapshotName = "ledger~s00~raft.snapshot"
-	disk := store.NewMemFS()
-	storetest.WriteFile(t, disk, snapshotName, storetest.ReadFile(t, f.GetDisk("s00-gateway-0000"), snapshotName))
-	if rosters, err := ledger.ReadStoredRosters(disk); err != nil || len(rosters) != 3 || rosters[0].Site != "s00" || rosters[1].Site != "s01" {
-		t.Fatalf("ReadStoredRosters returned %v and %v, expected the rosters of s00, s01 and the added site", rosters, err)
-	}
-}

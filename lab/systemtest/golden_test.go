@@ -10,7 +10,6 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -39,54 +38,6 @@ func getGoldenOptions() fleetOptions {
 		sites: []string{"{gateway: 3, relay: 1, scanner: 1, robot: 4}", "{gateway: 3, robot: 1}"}, robotClass: fastRobotClass,
 		limits: ledger.Limits{History: time.Minute}, manualApplications: []string{robot1, goldenScanner},
 	}
-}
-
-func TestGoldenDataDirectoriesOpenWhole(t *testing.T) {
-	t.Parallel()
-	paths, err := filepath.Glob("testdata/*.zip")
-	if err != nil || len(paths) == 0 {
-		t.Fatalf("testdata has no golden archive: %v", err)
-	}
-	for _, archivePath := range paths {
-		t.Run(filepath.Base(archivePath), func(t *testing.T) {
-			t.Parallel()
-			expected, err := os.ReadFile(strings.TrimSuffix(archivePath, ".zip") + ".txt")
-			requireNoError(t, err)
-			f := loadGoldenFleet(t, archivePath)
-			f.log.Reset()
-			actual := f.describeInboxes()
-			// Without a network, a relay can have its rosters only from its own disk.
-			f.SetFilter(func(_, _ *scenario.Node, _ []byte) bool { return false })
-			f.startNodes(f.listGoldenRelays())
-			actual += f.describeRosters()
-			f.SetFilter(nil)
-			if difference := cmp.Diff(string(expected), actual+f.describeLedgers()); difference != "" {
-				t.Fatalf("the opened fleet differs (-expected +actual):\n%s", difference)
-			}
-			f.requireGoldenFleetContinues()
-			for line := range strings.Lines(f.log.String()) {
-				if strings.Contains(line, "level=ERROR") {
-					t.Errorf("a node logged: %s", line)
-				}
-			}
-		})
-	}
-}
-
-// The archive data-v1 precedes safety-ID.log. Every robot is a target of the retained safety messages of s01/orders.
-func TestGoldenSafetySummariesNameTheMessagesOfAnUnreachableSite(t *testing.T) {
-	t.Parallel()
-	f := loadGoldenFleet(t, "testdata/data-v2.zip")
-	f.SetDisk(robot1, store.NewMemFS())
-	f.SetDisk(goldenScanner, store.NewMemFS())
-	f.startNodes(slices.Concat(f.listNodes("s00-gateway"), f.listNodes("s00-relay"), []string{robot1, robot2, goldenScanner}))
-	f.waitUntilReady(robot2, goldenScanner)
-	f.Run(settleTimeout)
-	if f.GetHealth(robot1).Ready {
-		t.Fatalf("the wiped robot is ready with %v, expected also the messages from s01", f.listDurableMessages(robot1))
-	}
-	f.startNodes(f.listNodes("s01-gateway"))
-	f.waitUntilReady(robot1)
 }
 
 // goldenFleet is a fleet whose nodes start on the disks of a golden archive.

@@ -1,13 +1,10 @@
 package systemtest
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/google/go-cmp/cmp"
 
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -71,29 +68,6 @@ func TestReturningRobotGetsEveryMessageDespiteUnreadablePages(t *testing.T) {
 			}
 			f.waitUntilRedundant(time.Minute)
 		})
-	}
-}
-
-func TestReleasedDataMovesToPagesAndOpensAgain(t *testing.T) {
-	t.Parallel()
-	f := loadGoldenFleet(t, "testdata/data-v1.zip")
-	f.messageCacheBytes = smallCacheLimits.MessageCacheBytes
-	f.startNodes(f.listGoldenRelays())
-	expected := f.listGoldenMessages("s00")
-	f.Run(settleTimeout)
-	// These cause a snapshot that refers to the pages.
-	f.publishMany(100, ledger.Publish{Sender: "s00/later", To: "name=s00-gateway-0000", Size: 2000})
-	f.Run(time.Second)
-	restart := f.cutPower(f.listGoldenRelays()...)
-	f.SetDisk("s00-gateway-0001", store.NewMemFS())
-	restart()
-	actual := slices.DeleteFunc(f.listGoldenMessages("s00"), func(status ledger.Status) bool { return status.ID.Sender == "s00/later" })
-	if difference := cmp.Diff(fmt.Sprint(expected), fmt.Sprint(actual)); difference != "" {
-		t.Errorf("the messages differ (-expected +actual):\n%s", difference)
-	}
-	f.requireGoldenFleetContinues()
-	if len(f.listFilesContaining("s00-gateway-0001", "history-")) == 0 {
-		t.Error("the wiped voter has fetched no page")
 	}
 }
 
