@@ -5,12 +5,11 @@ package client
 
 import (
 	"cmp"
-	"crypto/tls"
+	"context"
 	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
-	"net/http"
 	"net/netip"
 	"net/url"
 	"strings"
@@ -36,7 +35,7 @@ const (
 
 // Config configures a Client.
 type Config struct {
-	// Addresses are base URLs of gateways, in order of preference. Without a
+	// Addresses are base URLs of gateways, or of load balancers, in order of preference. Without a
 	// scheme, a loopback address means http and any other https.
 	Addresses []string
 	Token     string
@@ -51,16 +50,11 @@ type Config struct {
 
 // Client is safe for concurrent use.
 type Client struct {
-	baseURLs      []string
+	routes        []*route
+	dial          func(ctx context.Context, network, address string) (net.Conn, error)
 	authorization string
 	failoverDelay time.Duration
 	retryTimeout  time.Duration
-	// requestTransport uses HTTP/1.1, so that a large upload never shares a connection with a closure.
-	requestTransport *http.Transport
-	// streamTransport uses HTTP/2, so that leaving a stream does not close a connection.
-	streamTransport *http.Transport
-	// streamConnections has the latest connection of streamTransport to each gateway.
-	streamConnections []atomic.Pointer[streamConnection]
 	// policy selects the gateways. Its times count from createdAt.
 	policy    *hedge.Policy
 	createdAt time.Time
@@ -74,8 +68,6 @@ type Client struct {
 
 	mutex  sync.Mutex
 	scopes map[string]*mutationScope
-	// healthMonitors has the latest monitor of each gateway.
-	healthMonitors []*healthMonitor
 }
 
 // New validates config. It opens no connection.
@@ -84,48 +76,32 @@ func New(config Config) (*Client, error) {
 		return nil, errors.New("no gateway address is configured")
 	}
 	client := &Client{
-		authorization:     "Bearer " + strings.TrimSpace(config.Token),
-		failoverDelay:     cmp.Or(config.FailoverDelay, DefaultFailoverDelay),
-		retryTimeout:      cmp.Or(config.RetryTimeout, DefaultRetryTimeout),
-		requestTransport:  newTransport(config.RootCAs),
-		streamTransport:   newTransport(config.RootCAs),
-		streamConnections: make([]atomic.Pointer[streamConnection], len(config.Addresses)),
-		policy:            hedge.NewPolicy(len(config.Addresses)),
-		createdAt:         time.Now(),
-		readClock:         boottime.Now,
-		scopes:            map[string]*mutationScope{},
-		healthMonitors:    make([]*healthMonitor, len(config.Addresses)),
+		authorization: "Bearer " + strings.TrimSpace(config.Token),
+		failoverDelay: cmp.Or(config.FailoverDelay, DefaultFailoverDelay),
+		retryTimeout:  cmp.Or(config.RetryTimeout, DefaultRetryTimeout),
+		dial:          (&net.Dialer{Control: limitUnsentBytes}).DialContext,
+		createdAt:     time.Now(),
+		readClock:     boottime.Now,
+		scopes:        map[string]*mutationScope{},
 	}
-	client.requestTransport.Protocols.SetHTTP1(true)
-	client.streamTransport.Protocols.SetHTTP2(true)
-	client.streamTransport.Protocols.SetUnencryptedHTTP2(true)
-	client.streamTransport.DialContext = client.dialStreamConnection
-	client.streamTransport.HTTP2 = &http.HTTP2Config{SendPingTimeout: hedge.PingInterval} // streamConnection has the timeout.
+	var baseURLs []string
 	for _, address := range config.Addresses {
 		baseURL, err := parseAddress(address)
 		if err != nil {
 			return nil, err
 		}
-		client.baseURLs = append(client.baseURLs, baseURL)
+		baseURLs = append(baseURLs, baseURL)
 	}
+	client.routes = client.buildRoutes(baseURLs, config.RootCAs)
+	client.policy = hedge.NewPolicy(len(client.routes))
 	return client, nil
 }
 
 // Close closes the idle connections. Requests in progress continue.
 func (c *Client) Close() {
-	c.requestTransport.CloseIdleConnections()
-	c.streamTransport.CloseIdleConnections()
-}
-
-func newTransport(rootCAs *x509.CertPool) *http.Transport {
-	return &http.Transport{
-		Proxy:               http.ProxyFromEnvironment,
-		DialContext:         (&net.Dialer{Control: limitUnsentBytes}).DialContext,
-		Protocols:           new(http.Protocols),
-		TLSClientConfig:     &tls.Config{RootCAs: rootCAs},
-		MaxIdleConnsPerHost: maxIdleConnectionCount,
-		IdleConnTimeout:     idleConnectionTimeout,
-		DisableCompression:  true,
+	for _, route := range c.routes {
+		route.requestTransport.CloseIdleConnections()
+		route.streamTransport.CloseIdleConnections()
 	}
 }
 

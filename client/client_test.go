@@ -21,7 +21,7 @@ func startGateways(t *testing.T, handlers ...http.HandlerFunc) *Client {
 	t.Parallel()
 	config := Config{FailoverDelay: 20 * time.Millisecond}
 	for _, handler := range handlers {
-		server := httptest.NewUnstartedServer(handler)
+		server := httptest.NewUnstartedServer(answerAsGateway(handler))
 		server.Config.Protocols = new(http.Protocols)
 		server.Config.Protocols.SetHTTP1(true)
 		server.Config.Protocols.SetUnencryptedHTTP2(true)
@@ -35,6 +35,14 @@ func startGateways(t *testing.T, handlers ...http.HandlerFunc) *Client {
 	}
 	t.Cleanup(client.Close)
 	return client
+}
+
+// answerAsGateway marks the responses of handler as a gateway does.
+func answerAsGateway(handler http.HandlerFunc) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set(AnswerToHeader, request.Header.Get(RequestIDHeader))
+		handler(writer, request)
+	}
 }
 
 func staySilent(_ http.ResponseWriter, request *http.Request) {
@@ -62,7 +70,8 @@ func TestPublishIsRepeatedAfterAnAnswerThatEndsWithItsConnection(t *testing.T) {
 		func(writer http.ResponseWriter, request *http.Request) {
 			_, _ = io.Copy(io.Discard, request.Body)
 			if connection, _, err := http.NewResponseController(writer).Hijack(); err == nil {
-				fmt.Fprint(connection, "HTTP/1.1 202 Accepted\r\nContent-Type: application/json\r\nConnection: close\r\n\r\n{\"id\":")
+				fmt.Fprintf(connection, "HTTP/1.1 202 Accepted\r\n%s: %s\r\nContent-Type: application/json\r\nConnection: close\r\n\r\n{\"id\":",
+					AnswerToHeader, request.Header.Get(RequestIDHeader))
 				_ = connection.Close()
 			} else {
 				t.Error(err)

@@ -18,6 +18,8 @@ type streamConnection struct {
 	// closeTimer closes the connection after closeTimeout without a byte.
 	closeTimer   *time.Timer
 	closeTimeout time.Duration
+	// checkPreface, if set, gets the first byte that is read.
+	checkPreface func(firstByte byte) error
 
 	mutex    sync.Mutex
 	silence  silence
@@ -38,9 +40,9 @@ func newSilence(timeout time.Duration) silence {
 	return silence{start: start, end: end, timer: time.AfterFunc(timeout, cancelStart), cancelEnd: cancelEnd}
 }
 
-func (c *Client) dialStreamConnection(ctx context.Context, network, address string) (net.Conn, error) {
+func (c *Client) dialStreamConnection(ctx context.Context, network, address string) (*streamConnection, error) {
 	startedAt := time.Now()
-	connection, err := c.requestTransport.DialContext(ctx, network, address)
+	connection, err := c.dial(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}
@@ -64,6 +66,12 @@ func unwrapStreamConnection(connection net.Conn) *streamConnection {
 
 func (c *streamConnection) Read(buffer []byte) (int, error) {
 	byteCount, err := c.Conn.Read(buffer)
+	if check := c.checkPreface; check != nil && byteCount > 0 {
+		c.checkPreface = nil
+		if err = check(buffer[0]); err != nil {
+			byteCount = 0
+		}
+	}
 	c.closeTimer.Reset(c.closeTimeout)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -80,7 +88,11 @@ func (c *streamConnection) Read(buffer []byte) (int, error) {
 	return byteCount, err
 }
 
+// getSilence returns a silence that never starts if c is nil, as for a stream over HTTP/1.1, which has no pings.
 func (c *streamConnection) getSilence() silence {
+	if c == nil {
+		return silence{start: context.Background(), end: context.Background()}
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.silence
@@ -90,9 +102,4 @@ func (c *streamConnection) isSilent() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return !c.isClosed && c.silence.start.Err() != nil
-}
-
-func (c *Client) isGatewaySilent(gatewayIndex int) bool {
-	connection := c.streamConnections[gatewayIndex].Load()
-	return connection != nil && connection.isSilent()
 }

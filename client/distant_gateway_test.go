@@ -25,8 +25,8 @@ func TestStreamSurvivesARoundTripAboveTheFailoverDelay(t *testing.T) {
 			}
 		})
 		pauseFirstGateway(client, roundTrip)
-		dial := client.requestTransport.DialContext
-		client.requestTransport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		dial := client.dial
+		client.dial = func(ctx context.Context, network, address string) (net.Conn, error) {
 			time.Sleep(roundTrip)
 			return dial(ctx, network, address)
 		}

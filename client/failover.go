@@ -26,6 +26,8 @@ type failover struct {
 	cancels []context.CancelFunc
 	// attempts has every attempt, in the order of their starts.
 	attempts []attempt
+	// abortCount counts the attempts that abortNewestAttempt has ended.
+	abortCount int
 	// progress is nil unless the request has a large body.
 	progress     *uploadProgress
 	deadline     time.Time
@@ -43,7 +45,7 @@ func (c *Client) newFailover(request *request) *failover {
 		Class: request.getClass(), FailoverDelay: c.failoverDelay, WorkTime: request.duration, IsSilent: c.isGatewaySilent, DrawDuration: rand.N[time.Duration],
 	})
 	return &failover{
-		client: c, request: request, call: call, replies: make(chan *reply), cancels: make([]context.CancelFunc, len(c.baseURLs)),
+		client: c, request: request, call: call, replies: make(chan *reply), cancels: make([]context.CancelFunc, len(c.routes)),
 		deadline: time.Now().Add(c.retryTimeout + request.duration), progress: newUploadProgress(len(request.body)),
 	}
 }
@@ -56,7 +58,7 @@ func (c *Client) sendWithFailover(ctx context.Context, request *request) (answer
 	}
 	answer, err = c.newFailover(request).waitForAnswer(ctx)
 	if response, found := errors.AsType[*responseError](err); found && ctx.Err() == nil {
-		err = response.Problem
+		err = response.cause
 	}
 	return answer, !isFinal(err) && len(request.unknownCopies) > 0, err
 }
@@ -86,6 +88,7 @@ func (f *failover) waitForAnswer(ctx context.Context) (*reply, error) {
 			if !time.Now().Before(f.deadline) {
 				return nil, f.explainFailure()
 			}
+			f.abortNewestAttempt()
 			timer.Reset(min(f.startNextAttempt(ctx), time.Until(f.deadline)))
 		case answer := <-f.replies:
 			f.cancels[answer.gatewayIndex] = nil
@@ -127,6 +130,21 @@ func (f *failover) startNextAttempt(ctx context.Context) time.Duration {
 	return delay
 }
 
+// abortNewestAttempt frees a route if all routes are silent and share addresses. A load balancer may have sent each
+// attempt to the same paused gateway, and selects again for the next. The older attempts continue, in case they are only slow.
+func (f *failover) abortNewestAttempt() {
+	hasIdleRoute := slices.ContainsFunc(f.cancels, func(cancel context.CancelFunc) bool { return cancel == nil })
+	if hasIdleRoute || !f.client.hasSharedAddresses() {
+		return
+	}
+	// The timeout doubles, so that a gateway that is slow on every route finally gets its time.
+	newest := f.attempts[len(f.attempts)-1]
+	if time.Since(newest.startedAt) >= (f.client.failoverDelay+f.request.duration)<<f.abortCount {
+		f.cancels[newest.gatewayIndex]()
+		f.abortCount++
+	}
+}
+
 func (f *failover) startAttempt(ctx context.Context, gatewayIndex int) {
 	ctx, cancel := context.WithCancel(ctx)
 	f.cancels[gatewayIndex], f.attempts = cancel, append(f.attempts, attempt{gatewayIndex: gatewayIndex, startedAt: time.Now()})
@@ -135,7 +153,7 @@ func (f *failover) startAttempt(ctx context.Context, gatewayIndex int) {
 		trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
 			answer.connection = unwrapStreamConnection(info.Conn)
 			if answer.connection != nil {
-				f.client.streamConnections[gatewayIndex].Store(answer.connection)
+				f.client.routes[gatewayIndex].streamConnection.Store(answer.connection)
 			}
 			answer.sentAt = f.client.readClock()
 			answer.connectionCount++
@@ -196,25 +214,29 @@ func (f *failover) abandonAttempts() {
 func (f *failover) recordFailure(answer *reply) {
 	f.request.recordCopy(answer)
 	failure := hedge.Failure{
-		RetryAfter: getRetryAfter(answer.err), IsOverload: GetStatusCode(answer.err) == http.StatusTooManyRequests,
-		IsSiteWide: isSiteOverloaded(answer.err), IsRejection: !isTransient(answer.err), IsUnreachable: answer.connectionCount == 0,
+		RetryAfter: getRetryAfter(answer.err), IsOverload: isOverload(answer.err),
+		IsSiteWide:  isSiteOverloaded(answer.err) || isOverload(answer.err) && f.client.hasOneAddress(),
+		IsRejection: isRouteRejection(answer.err), IsUnreachable: answer.connectionCount == 0,
 	}
 	f.call.RecordFailure(time.Since(f.client.createdAt), answer.gatewayIndex, failure)
 	f.wasConnected = f.wasConnected || answer.connectionCount > 0
-	if deadline := time.Now().Add(rejectionWaitFactor*f.client.failoverDelay + f.request.duration); failure.IsRejection && deadline.Before(f.deadline) {
+	if deadline := time.Now().Add(rejectionWaitFactor*f.client.failoverDelay + f.request.duration); !isTransient(answer.err) && deadline.Before(f.deadline) {
 		f.deadline = deadline
 	}
-	if rankExplanation(answer.err) >= rankExplanation(f.lastErr) {
+	if !errors.Is(answer.err, context.Canceled) && rankExplanation(answer.err) >= rankExplanation(f.lastErr) {
 		f.lastErr = answer.err
 	}
 }
 
 // rankExplanation is higher for an error that tells the caller more.
 func rankExplanation(err error) int {
+	_, isForeign := errors.AsType[*ForeignAnswerError](err)
 	switch {
 	case isGatewayRejection(err):
-		return 2
+		return 3
 	case GetStatusCode(err) != 0:
+		return 2
+	case isForeign:
 		return 1
 	}
 	return 0

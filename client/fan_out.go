@@ -10,20 +10,20 @@ import (
 func callFanOut[T any](ctx context.Context, client *Client, request *request, isIsolated func(*T) bool) (*T, error) {
 	request.duration = fanOutDuration
 	first, err := callAPI[T](ctx, client, request)
-	if err != nil || len(client.baseURLs) == 1 || !isIsolated(first) {
+	if err != nil || !isIsolated(first) {
 		return first, err
 	}
 	// A gateway that reaches only some sites needs most of fanOutDuration.
 	ctx, cancel := context.WithTimeout(ctx, fanOutDuration)
 	defer cancel()
-	answers := make(chan *T, len(client.baseURLs))
-	for gatewayIndex := range client.baseURLs {
+	answers := make(chan *T, len(client.routes))
+	for gatewayIndex := range client.routes {
 		go func() {
 			answer, _ := callGateway[T](ctx, client, gatewayIndex, request)
 			answers <- answer
 		}()
 	}
-	for range client.baseURLs {
+	for range client.routes {
 		if answer := <-answers; answer != nil && !isIsolated(answer) {
 			return answer, nil
 		}

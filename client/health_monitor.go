@@ -4,6 +4,8 @@ import (
 	"context"
 	"net/http"
 	"time"
+
+	"github.com/kernwick/kernwick/internal/base/hedge"
 )
 
 const healthPath = "/healthz"
@@ -23,12 +25,16 @@ func (c *Client) monitorHealth(stream *streamReader) (stop func()) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	gatewayIndex := stream.reply.gatewayIndex
-	monitor := c.healthMonitors[gatewayIndex]
+	monitor := c.routes[gatewayIndex].healthMonitor
 	if monitor == nil || len(monitor.streams) == 0 {
 		ctx, cancel := context.WithCancel(context.Background())
 		monitor = &healthMonitor{cancel: cancel, streams: map[*streamReader]struct{}{}}
-		c.healthMonitors[gatewayIndex] = monitor
-		go c.pollHealth(ctx, monitor, gatewayIndex, stream.reply.connection.closeTimeout+HeartbeatInterval)
+		c.routes[gatewayIndex].healthMonitor = monitor
+		timeout := hedge.PingInterval + c.failoverDelay
+		if connection := stream.reply.connection; connection != nil {
+			timeout = connection.closeTimeout
+		}
+		go c.pollHealth(ctx, monitor, gatewayIndex, timeout+HeartbeatInterval)
 	}
 	monitor.streams[stream] = struct{}{}
 	return func() {

@@ -22,8 +22,10 @@ func (r *request) recordCopy(answer *reply) {
 	}
 }
 
-func isTransient(err error) bool {
-	switch GetStatusCode(err) {
+func isTransient(err error) bool { return isTransientStatus(GetStatusCode(err)) }
+
+func isTransientStatus(statusCode int) bool {
+	switch statusCode {
 	case 0, http.StatusRequestTimeout, http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
 		return true
 	}
@@ -36,10 +38,22 @@ func isSiteOverloaded(err error) bool {
 	return found && problem.Status == http.StatusTooManyRequests && problem.Parameter == "priority"
 }
 
-// isGatewayRejection excludes the answers of a proxy, and those of an HTTP server to a request that it could not read.
+// isGatewayRejection reports a gateway's response that a further attempt at that gateway would get too.
 func isGatewayRejection(err error) bool {
+	_, found := errors.AsType[*responseError](err)
+	return found && !isTransient(err)
+}
+
+// isRouteRejection reports that a further attempt on the same route would fail in the same way.
+func isRouteRejection(err error) bool {
+	foreign, found := errors.AsType[*ForeignAnswerError](err)
+	return found && !foreign.mayPass() || !isTransient(err)
+}
+
+// isOverload includes the rate limit of a proxy.
+func isOverload(err error) bool {
 	response, found := errors.AsType[*responseError](err)
-	return found && response.isProblemDocument && !isTransient(err)
+	return found && response.statusCode == http.StatusTooManyRequests
 }
 
 // isFinal reports whether every other copy of the request has the same result.

@@ -40,13 +40,13 @@ func startVirtualGateways(t *testing.T, handler http.HandlerFunc) *Client {
 	if err != nil {
 		t.Fatal(err)
 	}
-	listener, server := pipeListener{make(chan net.Conn), t.Context().Done()}, &http.Server{Handler: handler, Protocols: new(http.Protocols)}
+	listener, server := pipeListener{make(chan net.Conn), t.Context().Done()}, &http.Server{Handler: answerAsGateway(handler), Protocols: new(http.Protocols)}
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetUnencryptedHTTP2(true)
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(func() { client.Close(); _ = server.Close() })
 	client.readClock = func() monotonic.Time { return monotonic.Time(time.Since(client.createdAt)) }
-	client.requestTransport.DialContext = func(context.Context, string, string) (net.Conn, error) {
+	client.dial = func(context.Context, string, string) (net.Conn, error) {
 		clientEnd, serverEnd := net.Pipe()
 		select {
 		case listener.connections <- serverEnd:

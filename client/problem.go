@@ -42,7 +42,7 @@ type Problem struct {
 
 func (p *Problem) Error() string { return fmt.Sprintf("%s (%d %s)", p.Detail, p.Status, p.Title) }
 
-// GetStatusCode returns the HTTP status code of the Problem in err's chain, or 0.
+// GetStatusCode returns the HTTP status code of the Problem in err's chain, or 0. A ForeignAnswerError has none.
 func GetStatusCode(err error) int {
 	if problem, found := errors.AsType[*Problem](err); found {
 		return problem.Status
@@ -50,14 +50,15 @@ func GetStatusCode(err error) int {
 	return 0
 }
 
-// responseError is a Problem with what else the response says.
+// responseError is a *Problem or a *ForeignAnswerError, with what the response says about a repetition.
 type responseError struct {
-	*Problem
-	isProblemDocument bool
-	retryAfter        time.Duration
+	cause      error
+	statusCode int
+	retryAfter time.Duration
 }
 
-func (e *responseError) Unwrap() error { return e.Problem }
+func (e *responseError) Error() string { return e.cause.Error() }
+func (e *responseError) Unwrap() error { return e.cause }
 
 func getRetryAfter(err error) time.Duration {
 	if response, found := errors.AsType[*responseError](err); found {
@@ -66,15 +67,18 @@ func getRetryAfter(err error) time.Duration {
 	return 0
 }
 
-// readProblem converts an error response, which may come from a proxy instead of a gateway.
+// readProblem converts the error response of a gateway.
 func readProblem(response *http.Response) error {
 	body, _ := io.ReadAll(io.LimitReader(response.Body, maxProblemBytes))
 	var problem Problem
-	isProblemDocument := json.Unmarshal(body, &problem) == nil && problem.Detail != ""
-	if !isProblemDocument {
+	if json.Unmarshal(body, &problem) != nil || problem.Detail == "" {
 		problem = Problem{Detail: fmt.Sprintf("%s answered %.200q", response.Request.URL.Host, body)}
 	}
 	problem.Status, problem.Title = response.StatusCode, http.StatusText(response.StatusCode)
+	return &responseError{cause: &problem, statusCode: response.StatusCode, retryAfter: parseRetryAfter(response)}
+}
+
+func parseRetryAfter(response *http.Response) time.Duration {
 	seconds, _ := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 16)
-	return &responseError{Problem: &problem, isProblemDocument: isProblemDocument, retryAfter: time.Duration(seconds) * time.Second}
+	return time.Duration(seconds) * time.Second
 }

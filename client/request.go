@@ -3,9 +3,11 @@ package client
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"io"
+	"mime"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -91,7 +93,10 @@ func (r *reply) closeStream() {
 func newRequest(method string, parameters query, segments ...string) *request {
 	var target strings.Builder
 	target.WriteString("/v1")
-	for _, segment := range segments {
+	for index, segment := range segments {
+		if index == 1 && segments[0] == "members" {
+			segment = strings.Replace(segment, "/", ":", 1) // Proxies decode or refuse the %2F of SITE/NAME.
+		}
 		target.WriteString("/" + url.PathEscape(segment))
 	}
 	if len(parameters) > 0 {
@@ -134,17 +139,18 @@ func (q query) setFlag(name string, value bool) query {
 	return q
 }
 
-// sendAttempt sends request to one gateway. It stores in answer the whole body, or a stream that the caller must close. progress may be nil.
-func (c *Client) sendAttempt(ctx context.Context, answer *reply, request *request, progress *uploadProgress) error {
-	gatewayIndex := answer.gatewayIndex
-	httpRequest, err := http.NewRequestWithContext(ctx, request.method, c.baseURLs[gatewayIndex]+request.target, bytes.NewReader(request.body))
+// buildHTTPRequest returns the copy of request for one attempt on route. progress may be nil.
+func (c *Client) buildHTTPRequest(ctx context.Context, route *route, request *request, progress *uploadProgress) (*http.Request, error) {
+	httpRequest, err := http.NewRequestWithContext(ctx, request.method, route.baseURL+request.target, bytes.NewReader(request.body))
 	if err != nil {
-		return &Problem{Status: http.StatusBadRequest, Title: http.StatusText(http.StatusBadRequest), Detail: err.Error()}
+		return nil, &Problem{Status: http.StatusBadRequest, Title: http.StatusText(http.StatusBadRequest), Detail: err.Error()}
 	}
 	if progress != nil {
 		httpRequest.Body = progress.observeBody(httpRequest.Body)
 	}
 	httpRequest.Header.Set("Authorization", c.authorization)
+	httpRequest.Header.Set(RequestIDHeader, rand.Text())
+	httpRequest.Header.Set(RouteHeader, strconv.Itoa(route.number))
 	if request.contentType != "" {
 		httpRequest.Header.Set("Content-Type", request.contentType)
 	}
@@ -163,13 +169,20 @@ func (c *Client) sendAttempt(ctx context.Context, answer *reply, request *reques
 	if request.resumeToken != "" {
 		httpRequest.Header.Set(ResumeTokenHeader, request.resumeToken)
 	}
-	transport := c.requestTransport
-	if request.isStream || request.isMultiplexed {
-		transport = c.streamTransport
-	}
-	response, err := transport.RoundTrip(httpRequest)
+	return httpRequest, nil
+}
+
+// sendAttempt sends request to one gateway. It stores in answer the whole body, or a stream that the caller must close. progress may be nil.
+func (c *Client) sendAttempt(ctx context.Context, answer *reply, request *request, progress *uploadProgress) error {
+	route := c.routes[answer.gatewayIndex]
+	build := func() (*http.Request, error) { return c.buildHTTPRequest(ctx, route, request, progress) }
+	response, err := route.roundTrip(build, request.isStream || request.isMultiplexed)
 	if err != nil {
-		return fmt.Errorf("%s: %w", c.baseURLs[gatewayIndex], err)
+		return fmt.Errorf("%s: %w", route.baseURL, err)
+	}
+	if response.Header.Get(AnswerToHeader) != response.Request.Header.Get(RequestIDHeader) {
+		defer response.Body.Close()
+		return readForeignAnswer(route.baseURL, response)
 	}
 	if request.isStream && response.StatusCode == http.StatusOK {
 		answer.stream, answer.maxSilence = response.Body, MaxHeartbeatInterval
@@ -180,7 +193,7 @@ func (c *Client) sendAttempt(ctx context.Context, answer *reply, request *reques
 	}
 	defer response.Body.Close()
 	isResult := response.StatusCode < http.StatusMultipleChoices ||
-		response.StatusCode == http.StatusConflict && response.Header.Get("Content-Type") == "application/json"
+		response.StatusCode == http.StatusConflict && hasJSONBody(response)
 	if !isResult {
 		return readProblem(response)
 	}
@@ -188,9 +201,15 @@ func (c *Client) sendAttempt(ctx context.Context, answer *reply, request *reques
 	// Only its syntax shows that a body which ends with the connection is cut off. The change may have been made.
 	endsWithConnection := response.ProtoMajor == 1 && response.ContentLength < 0 && len(response.TransferEncoding) == 0
 	if err == nil && endsWithConnection && request.method != http.MethodGet && !json.Valid(answer.body) {
-		return fmt.Errorf("%s: answer of %d bytes: %w", c.baseURLs[gatewayIndex], len(answer.body), io.ErrUnexpectedEOF)
+		return fmt.Errorf("%s: answer of %d bytes: %w", route.baseURL, len(answer.body), io.ErrUnexpectedEOF)
 	}
 	return err
+}
+
+// hasJSONBody ignores a charset, which a proxy may add.
+func hasJSONBody(response *http.Response) bool {
+	mediaType, _, _ := mime.ParseMediaType(response.Header.Get("Content-Type"))
+	return mediaType == "application/json"
 }
 
 // callAPI sends a request that is harmless to repeat, and decodes the answer.

@@ -32,8 +32,8 @@ func (c pausedConnection) Read(buffer []byte) (int, error) {
 
 // pauseFirstGateway pauses that gateway after one second, and returns when the pause starts.
 func pauseFirstGateway(client *Client, duration time.Duration) time.Time {
-	dial, startsAt := client.requestTransport.DialContext, time.Now().Add(time.Second)
-	client.requestTransport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+	dial, startsAt := client.dial, time.Now().Add(time.Second)
+	client.dial = func(ctx context.Context, network, address string) (net.Conn, error) {
 		connection, err := dial(ctx, network, address)
 		if address == firstGateway {
 			connection = pausedConnection{connection, startsAt, startsAt.Add(duration)}

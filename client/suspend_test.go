@@ -13,7 +13,7 @@ import (
 // The validity outlasts the test, so only the clock that counts suspend can end it.
 func TestSuspendEndsAClearanceThatGoTimersWouldKeep(t *testing.T) {
 	client := startGateways(t, sendThenStaySilent("event: clearance\ndata: {\"clear\": true, \"valid_for_ms\": 3600000}\n\n"))
-	client.streamTransport.HTTP2 = nil
+	client.routes[0].streamTransport.HTTP2 = nil
 	if before, now, after := boottime.Now(), client.readClock(), boottime.Now(); now < before || now > after {
 		t.Errorf("the default readClock returned %d, expected %d to %d", now, before, after)
 	}

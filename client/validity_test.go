@@ -12,7 +12,7 @@ import (
 
 func TestClearanceLapsesByTheClockThatCountsSuspendAndIsSilentOnlyLater(t *testing.T) {
 	client := startGateways(t, sendThenStaySilent("event: clearance\ndata: {\"clear\": true, \"valid_for_ms\": 100}\n\n"))
-	client.streamTransport.HTTP2 = nil
+	client.routes[0].streamTransport.HTTP2 = nil
 	var now atomic.Int64
 	client.readClock = func() monotonic.Time { return monotonic.Time(now.Load()) }
 	var causes []string

@@ -39,7 +39,8 @@ func TestNewSiteBorrowsUpgradedAndConnectedGatewaysFirst(t *testing.T) {
 				test.gateways[index].Name = fmt.Sprint("s00-gateway-", index)
 				lender.Members = append(lender.Members, roster.Member{Name: test.gateways[index].Name, Role: identity.Gateway})
 			}
-			server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				writer.Header().Set(client.AnswerToHeader, request.Header.Get(client.RequestIDHeader))
 				_ = json.NewEncoder(writer).Encode(client.MemberList{Members: test.gateways})
 			}))
 			defer server.Close()

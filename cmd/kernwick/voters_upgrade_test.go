@@ -31,7 +31,10 @@ func TestFirstReleaseGatewayGetsNoChangeOfEveryVoter(t *testing.T) {
 		writer.WriteHeader(http.StatusNotFound)
 		_, _ = writer.Write([]byte(`{"title": "Not Found", "status": 404, "detail": "no such route"}`))
 	})
-	server := httptest.NewServer(routes)
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set(client.AnswerToHeader, request.Header.Get(client.RequestIDHeader))
+		routes.ServeHTTP(writer, request)
+	}))
 	defer server.Close()
 	api := &connection{command: &cobra.Command{}, addresses: server.URL, token: "token", timeout: time.Minute}
 	api.command.SetContext(t.Context())

@@ -103,13 +103,14 @@ func (s *server) buildHandler() http.Handler {
 	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
 		writeProblem(writer, newProblem(http.StatusNotFound, "path", request.URL.Path, "is not part of the API; /openapi.json lists the paths"))
 	})
-	return limitUnreadBodies(mux)
+	return identifyAnswers(limitUnreadBodies(mux))
 }
 
 func (s *server) bindRoute(route route) http.HandlerFunc {
 	observe := s.metrics.newRouteObserver(route.method, route.path)
 	return func(writer http.ResponseWriter, request *http.Request) {
 		startedAt := time.Now()
+		normalizeMemberName(request)
 		x := &exchange{server: s, writer: writer, request: request, arrivedAt: s.stalls.getEarliestArrival(request.Context(), boottime.Now())}
 		if err := x.serveRoute(&route); err != nil {
 			problem := s.convertError(err)
