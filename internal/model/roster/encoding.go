@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/model/codec"
+	"github.com/kernwick/kernwick/internal/model/history"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -52,6 +53,12 @@ var optionalFields = []optionalField{
 		isSet:    func(r *Roster) bool { return len(r.Edits) > 0 },
 		appendTo: func(r *Roster, buffer []byte) []byte { return r.Edits.appendTo(buffer) },
 		read:     func(r *Roster, reader *codec.Reader) { r.Edits = readEdits(reader) },
+	},
+	{
+		key:      5,
+		isSet:    func(r *Roster) bool { return r.HistoryID != 0 },
+		appendTo: func(r *Roster, buffer []byte) []byte { return codec.AppendUint(buffer, uint64(r.HistoryID)) },
+		read:     func(r *Roster, reader *codec.Reader) { r.HistoryID = history.ID(reader.Uint()) },
 	},
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/model/history"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 )
@@ -44,9 +45,11 @@ type RevokedToken struct {
 // produces a copy with a higher Version. Positions and incarnations change too
 // often to be gossiped and are kept in the site's ledger instead.
 type Roster struct {
-	Site    string
-	Version uint64
-	Zones   []string
+	Site string
+	// Version begins with the number of the history that wrote it, whose ID is HistoryID.
+	Version   uint64
+	HistoryID history.ID
+	Zones     []string
 	// Members is indexed by memberset.Index. An index that a forced recovery
 	// skipped holds a removed member without a name.
 	Members       []Member
@@ -69,6 +72,11 @@ const GenesisVersion = 1
 
 // IsGenesis reports whether no ledger has changed the roster.
 func (r *Roster) IsGenesis() bool { return r.Version == GenesisVersion }
+
+// History returns the history that wrote the roster. It is zero for a genesis roster, and for one of an earlier release.
+func (r *Roster) History() history.Identity {
+	return history.Identity{Number: history.OfRosterVersion(r.Version), ID: r.HistoryID}
+}
 
 // Find returns the index of the member that has name and is not removed.
 func (r *Roster) Find(name string) (index memberset.Index, found bool) {
@@ -106,6 +114,7 @@ func (r *Roster) CloneNextVersion() *Roster {
 	return &Roster{
 		Site:          r.Site,
 		Version:       r.Version + 1,
+		HistoryID:     r.HistoryID,
 		Zones:         slices.Clone(r.Zones),
 		Members:       slices.Clone(r.Members),
 		Voters:        slices.Clone(r.Voters),

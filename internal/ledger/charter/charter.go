@@ -1,0 +1,143 @@
+// Package charter decides how a history of a site's ledger begins.
+//
+// An operator's command surveys the gateways, passes their reports to Plan, and sends the resulting Charter to its
+// voters. Nothing else creates a history. The package performs no I/O and reads no clock.
+package charter
+
+import (
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/model/history"
+	"github.com/kernwick/kernwick/internal/model/roster"
+)
+
+// Kind is the command that begins a history. The values are stored.
+type Kind uint8
+
+// The kinds.
+const (
+	// Start begins the first history of a site.
+	Start Kind = iota + 1
+	// Recover continues the best log that survives, or none.
+	Recover
+	// Upgrade continues the converted state of an earlier release.
+	Upgrade
+	// Restore continues a backup.
+	Restore
+)
+
+// Continuity says what is known of the committed entries of the history that a charter replaces. The values are stored.
+type Continuity uint8
+
+// The continuities, from the weakest.
+const (
+	// ContinuityUnknown means that entries may be lost, and that excluded voters may still run that history.
+	ContinuityUnknown Continuity = iota
+	// ContinuityMajority means that every voter takes part, a majority with original disks. That history has ended.
+	ContinuityMajority
+	// ContinuityComplete means that every voter takes part with its original disk. No entry is lost.
+	ContinuityComplete
+)
+
+// LogEnd is the last entry of a log.
+type LogEnd struct {
+	History  history.Identity `cbor:"1,keyasint,omitzero"`
+	Position history.Position `cbor:"2,keyasint,omitzero"`
+}
+
+// IsEmpty reports whether the log has no entry.
+func (e LogEnd) IsEmpty() bool { return e.Position.Index == 0 }
+
+// Import names a log that every voter has been given, apart from its own.
+type Import struct {
+	// ID is not 0.
+	ID  uint64           `cbor:"1,keyasint"`
+	End history.Position `cbor:"2,keyasint"`
+}
+
+// Voter is one of the first voters of a history.
+type Voter struct {
+	Name   string       `cbor:"1,keyasint"`
+	Member roster.Voter `cbor:"2,keyasint"`
+	// RunNonce is that of the voter's report, so that a later process refuses a delayed charter.
+	RunNonce uint64 `cbor:"3,keyasint"`
+	// KeepsLog means that the base has every entry that this voter's log has committed. Any other log is moved aside.
+	KeepsLog bool `cbor:"4,keyasint,omitempty"`
+}
+
+// Charter is the operator's decision to begin a history. Each of its voters stores it, and it is that history's first
+// log entry.
+type Charter struct {
+	History history.Identity `cbor:"1,keyasint"`
+	Kind    Kind             `cbor:"2,keyasint"`
+	// Base is the log that the history continues. It is empty if there is none.
+	Base       LogEnd     `cbor:"3,keyasint,omitzero"`
+	Continuity Continuity `cbor:"4,keyasint,omitempty"`
+	// ImportID, unless 0, is the ID of the Import that is the base.
+	ImportID uint64  `cbor:"5,keyasint,omitempty"`
+	Voters   []Voter `cbor:"6,keyasint,omitempty"`
+	// Excluded names the former voters that did not answer or have a failing disk.
+	Excluded []string `cbor:"7,keyasint,omitempty"`
+	// Roster is the newest that the gateways know, and Removals has all that any of them has seen. See BuildRoster.
+	Roster   *roster.Roster  `cbor:"8,keyasint,omitempty"`
+	Removals roster.Removals `cbor:"9,keyasint,omitzero"`
+	// Sites names the sites of the fleet. The ledger serves only once it has the roster of each.
+	Sites []string `cbor:"10,keyasint,omitempty"`
+	// Caller names the operator's token.
+	Caller string `cbor:"11,keyasint,omitempty"`
+}
+
+// FindVoter returns the voter with name, or nil.
+func (c *Charter) FindVoter(name string) *Voter {
+	if index := slices.IndexFunc(c.Voters, func(voter Voter) bool { return voter.Name == name }); index >= 0 {
+		return &c.Voters[index]
+	}
+	return nil
+}
+
+// ListVoterNames returns the names of Voters.
+func (c *Charter) ListVoterNames() (names []string) {
+	for _, voter := range c.Voters {
+		names = append(names, voter.Name)
+	}
+	return names
+}
+
+// skippedIndexCount leaves unused the member indexes that lost entries may have assigned.
+const skippedIndexCount = 256
+
+// BuildRoster returns the first roster of the history. logged is the roster at the end of the base, or nil.
+//
+// The state refers to members by their indexes in logged, so c.Roster replaces it only if it is newer and has the
+// same members at those indexes. Two rosters are never merged, except that removals and revocations always hold.
+func (c *Charter) BuildRoster(logged *roster.Roster) *roster.Roster {
+	previous := c.Roster
+	if logged != nil && (logged.Version >= c.Roster.Version || !logged.SelectReplaced(c.Roster).IsEmpty()) {
+		previous = logged
+	}
+	next := previous.CloneNextVersion()
+	next.Version, next.HistoryID = c.History.Number.BaseRosterVersion(), c.History.ID
+	next.Voters = nil
+	for _, voter := range c.Voters {
+		next.Voters = append(next.Voters, voter.Member)
+	}
+	if c.Kind != Start && c.Continuity != ContinuityComplete {
+		memberCount := max(len(next.Members), len(c.Roster.Members)) + skippedIndexCount
+		for len(next.Members) < min(memberCount, int(roster.MaxMemberCount)) {
+			next.Members = append(next.Members, roster.Member{Removed: true})
+		}
+		// The lost entries may have switched lapsing on.
+		next.Settings.PositionsNeverLapse = false
+	}
+	// A voter that only c.Roster has enrolled needs its own entry, or nobody could reach it.
+	for _, voter := range c.Voters {
+		if index := voter.Member.Index; voter.Member.Site == next.Site && int(index) < len(next.Members) && next.Members[index].Name == "" {
+			next.Members[index] = c.Roster.Members[index]
+		}
+	}
+	next.ApplyRemovals(c.Removals)
+	if logged != nil {
+		next.ApplyRemovals(logged.ListRemovals())
+	}
+	return next
+}
