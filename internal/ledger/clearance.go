@@ -19,6 +19,9 @@ func (r *Replica) evaluateClearance(now monotonic.Time, query *ClearanceQuery) (
 	} else if clearance, changeAt, err = r.state.readClearance(query, now, r.clock.getUpper(now)); err != nil {
 		return nil, monotonic.Never, err
 	}
+	if clearance.Cause == "" || clearance.Cause == CausePositionsStale {
+		clearance.deny(r.getPhase().getCause())
+	}
 	if clearance.Clear && (r.isAwaitingWitnesses(now) || r.clock.isGapPending(&r.state.Stamp)) {
 		clearance.deny(CausePositionsStale)
 	}

@@ -28,6 +28,8 @@ type command struct {
 	LostEpoch message.Epoch `cbor:"9,keyasint,omitempty"`
 	// ForkEndedAt may accompany LostEpoch. It is the time of the last lost command.
 	ForkEndedAt wallTime `cbor:"22,keyasint,omitempty"`
+	// Halt is evidence that the state cannot explain.
+	Halt *evidence `cbor:"25,keyasint,omitempty"`
 	// FullSites accompanies a publish, and names the sites that it must not target.
 	FullSites []string `cbor:"10,keyasint,omitempty"`
 	Freeze    *freeze  `cbor:"11,keyasint,omitempty"`
@@ -125,6 +127,8 @@ func (s *state) applyCommand(c *command) (outcome result) {
 		s.applyFreeze(c.Freeze)
 	case c.Archival != nil:
 		s.applyArchival(c.Archival)
+	case c.Halt != nil:
+		s.applyHalt(*c.Halt)
 	case c.LostEpoch != 0:
 		s.applyLostEpoch(c.LostEpoch)
 		s.applyForkEnd(c.ForkEndedAt)
@@ -142,6 +146,7 @@ func (s *state) applyCommand(c *command) (outcome result) {
 	if s.History.VoidNumber != voidNumber {
 		s.endLostResolutions()
 	}
+	s.advanceHold()
 	s.publishZones()
 	if s.getNextExpiry() <= s.Stamp.Lower {
 		restarted := s.selectRestartedMembers()
@@ -180,6 +185,9 @@ func (s *state) applyRequestOnce(c *command) result {
 	if err, isKnown := s.nonces.findResult(request.Nonce); s.isCancelledReplay(request, err) {
 		return request.AsPublish().apply(s, c)
 	} else if isKnown {
+		return result{err: err}
+	}
+	if err := s.checkPhase(request.Operation); err != nil {
 		return result{err: err}
 	}
 	if err := s.checkCallTime(request); err != nil {

@@ -34,11 +34,13 @@ const (
 	Overloaded
 	// TicketRequired means that the request lacks a Ticket. Its Response has one.
 	TicketRequired
+	// Halted means that the ledger accepts no such change until it is recovered. An earlier copy may have taken effect.
+	Halted
 )
 
 var codeNames = []string{
 	"", "not_leader", "unavailable", "invalid", "not_found", "gone", "conflict",
-	"precondition_failed", "too_large", "no_capacity", "overloaded", "ticket_required",
+	"precondition_failed", "too_large", "no_capacity", "overloaded", "ticket_required", "halted",
 }
 
 func (c Code) String() string { return formatEnum(c, codeNames) }

@@ -79,6 +79,9 @@ func (s *state) applyFact(target *site, fact *receipt.Fact) {
 		s.confirmMessageClosures(origin, fact)
 		s.confirmZones(fact)
 	}
+	if target == s.own {
+		s.recordMarkerReceipts(fact)
+	}
 	if target == s.own && fact.Outcome == receipt.Refused {
 		s.recordZoneRefusals(fact)
 	}

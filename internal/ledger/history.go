@@ -29,8 +29,8 @@ const (
 	maxWallClockEpoch = math.MaxUint32 << epochRandomBits
 )
 
-// history describes what the state inherited at its last resumption.
-type history struct {
+// inheritance describes what the state inherited at its last resumption.
+type inheritance struct {
 	// FirstEpoch is the first epoch of the state, and PreviousEpoch the last message epoch before the resumption.
 	FirstEpoch    message.Epoch `cbor:"FirstEpoch"`
 	PreviousEpoch message.Epoch `cbor:"PreviousEpoch"`
@@ -71,13 +71,13 @@ type interruption struct {
 	At    wallTime
 }
 
-func (h *history) recordInterruption(epoch message.Epoch, at wallTime) {
+func (h *inheritance) recordInterruption(epoch message.Epoch, at wallTime) {
 	kept := h.Interruptions[max(len(h.Interruptions)+1-maxInterruptionCount, 0):]
 	h.Interruptions = append(slices.Clip(kept), interruption{Epoch: epoch, At: at})
 }
 
 // findLossStart returns the time at which this history left the one that had lostEpoch, or 0.
-func (h *history) findLossStart(lostEpoch message.Epoch) (start wallTime) {
+func (h *inheritance) findLossStart(lostEpoch message.Epoch) (start wallTime) {
 	for _, candidate := range h.Interruptions {
 		if candidate.Epoch <= lostEpoch {
 			start = candidate.At
@@ -162,21 +162,18 @@ func (s *state) applyLostEpoch(epoch message.Epoch) {
 	s.invalidateInheritedState()
 }
 
-// invalidateInheritedState forgets what clearance relies on and a lost history may have changed.
+// invalidateInheritedState follows evidence that committed entries are lost.
 func (s *state) invalidateInheritedState() {
+	s.History.DeclaredAt = s.Stamp.Wall
+	s.beginHold(continuityUnknown, "the ledger has lost history")
+}
+
+// voidInheritedMessages keeps the messages from before the last resumption from clearing a zone.
+func (s *state) voidInheritedMessages() {
 	s.recordEvent(audit.Event{Kind: audit.KindHistoryLost})
 	s.recordLoss()
-	s.History.DeclaredAt = s.Stamp.Wall
-	s.History.LossEpoch, s.History.VoidNumber = s.Epoch, s.History.InheritedNumber
-	for i := range s.members.states {
-		if s.members.states[i].IsPositionInherited {
-			s.members.setZones(memberset.Index(i), nil)
-			s.recordPosition(memberset.Index(i), "")
-		}
-	}
+	s.History.VoidNumber = s.History.InheritedNumber
 	s.expireLateTargets()
-	s.closeZonesForRecovery()
-	s.clearanceVersion++
 }
 
 // expireLateTargets expires the void messages whose pending targets may have been frozen after the acceptance. The lost
@@ -298,12 +295,12 @@ func (r *Replica) checkWitnessedFeed(now monotonic.Time, witness *FeedWitness, c
 	}
 }
 
-func (h *history) getWitnessDeadline() lowerTime {
+func (h *inheritance) getWitnessDeadline() lowerTime {
 	return h.ResumedAt + lowerTime(witnessTimeout-h.WitnessOverlap)
 }
 
 // getLastCurrentTime returns the last time, up to limit, at which this history can have made a robot current.
-func (h *history) getLastCurrentTime(limit upperTime) upperTime {
+func (h *inheritance) getLastCurrentTime(limit upperTime) upperTime {
 	if h.StaleSince != 0 && limit < h.StaleSince+upperTime(witnessTimeout) {
 		return min(limit, h.StaleSince)
 	}
@@ -334,7 +331,7 @@ func (r *Replica) isAwaitingWitnesses(now monotonic.Time) bool {
 // lack the closures of a lost history, and a robot that is still current from that history would move on them.
 func (s *zoneRegistry) deferZonePublication() bool {
 	witnessedAt := s.History.getWitnessDeadline()
-	isDeferred := s.Stamp.Lower < witnessedAt && s.History.LossEpoch != s.Epoch
+	isDeferred := s.Stamp.Lower < witnessedAt && s.Phase.isServing()
 	if isDeferred {
 		s.zones.NextBroadcastAt = witnessedAt
 	} else if s.zones.NextBroadcastAt == witnessedAt {

@@ -72,10 +72,12 @@ func TestEvidenceOfLostHistoryVoidsInheritedPositions(t *testing.T) {
 				c.runFor(witnessTimeout / 2)
 				report(c, lost)
 				c.runFor(witnessTimeout)
-				expectEqual(t, "read before the evidence", allPositionsUnknown, describeClearance(read.getLast().Clearance))
+				expectEqual(t, "read before the evidence", "held "+allPositionsUnknown, describeClearance(read.getLast().Clearance))
 				c.mustCall(&Request{Operation: &SetPositions{Positions: map[string][]string{
 					"s00-robot-0": {"z0"}, "s00-robot-1": {"z0"}, "s00-robot-2": {"z0"}, "s00-robot-3": {"z0"},
 				}}})
+				c.resumeSite("s00-robot-0", "s00-robot-1", "s00-robot-2", "s00-robot-3")
+				query = c.publishClosure("empty")
 				// The same evidence voids neither the new positions nor those that the next cold start inherits.
 				c.restartAll(time.Second)
 				report(c, lost)
@@ -96,7 +98,7 @@ func TestRunningRobotRevealsALostRegistration(t *testing.T) {
 	c.expectClearance(query, "positions_stale")
 	c.confirmDelivery(query.ID, robot1)
 	c.runFor(100 * time.Millisecond)
-	c.expectClearance(query, allPositionsUnknown)
+	c.expectClearance(query, "held "+allPositionsUnknown)
 }
 
 func TestEpochIsRaisedAboveALostOneAfterTheWallClockWentBack(t *testing.T) {
@@ -172,5 +174,5 @@ func TestClaimOfAnyLaterEpochVoidsInheritedPositions(t *testing.T) {
 	lost.lastID.Serial.Epoch = maxRaisedEpoch
 	c.confirmDelivery(lost.lastID, robot1, robot2)
 	c.runFor(witnessTimeout)
-	c.expectClearance(query, allPositionsUnknown)
+	c.expectClearance(query, "held "+allPositionsUnknown)
 }

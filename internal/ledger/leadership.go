@@ -44,9 +44,10 @@ type leadership struct {
 	// exclusions has the voters that ExcludeVoter has named, and removalsInFlight the name in each Remove that is proposed and not yet applied.
 	exclusions       []*voterExclusion
 	removalsInFlight []string
-	arrivals         robotArrivals
 	// finishedRosterVersion is the last roster for which finishVoterChange has made its proposal.
 	finishedRosterVersion uint64
+	// isHaltInFlight is set while evidence is proposed and not yet applied.
+	isHaltInFlight bool
 	// lostEpoch is not 0 while evidence of a lost history is proposed and not yet applied.
 	lostEpoch message.Epoch
 	// lostRoster is the last one that MergeLostRoster has handled.
@@ -190,10 +191,6 @@ func (r *Replica) advanceLeadership(now monotonic.Time) monotonic.Time {
 	if now >= lead.retryAt {
 		r.proposeRosters(now)
 		if r.state.hasEpoch() {
-			r.announceVoterContact(now)
-			if lead.arrivals.timer.IsDue(now, health.HeartbeatInterval) {
-				r.trackRobotArrivals(now)
-			}
 			r.advanceExclusions(now)
 			r.finishVoterChange(now)
 			deadline = min(deadline, r.advanceClearPeriods(now), r.advanceFacts(now), r.advanceResolvers(now), r.proposeWithholdings(now), r.proposeTick(now))

@@ -50,6 +50,7 @@ var operations = map[uint64]Operation{
 	24: (*FeedWitness)(nil),
 	25: (*AuditQuery)(nil),
 	26: (*Ping)(nil),
+	27: (*Resume)(nil),
 	30: (*ExcludeVoter)(nil),
 	40: (*CloseZone)(nil),
 	41: (*ReleaseZone)(nil),

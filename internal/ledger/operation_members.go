@@ -19,7 +19,6 @@ func (r *Register) submit(s submission) *Error {
 	}
 	registration := *r
 	registration.LacksZoneState = !r.hasZoneState(s.config.Site)
-	s.noteRestartedMember(r)
 	for _, id := range r.Resolved {
 		s.checkWitnessedMessage(s.now, id, s.state.own, memberset.Of(r.Member))
 	}

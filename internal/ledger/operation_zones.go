@@ -24,12 +24,7 @@ func (z *CloseZone) apply(s *state, c *command) result {
 
 func (z *ReleaseZone) validate(string, *Limits) *Error { return z.Payload.validateFields() }
 
-func (z *ReleaseZone) submit(s submission) *Error {
-	if err := s.checkRecoveryRelease(z); err != nil {
-		return err
-	}
-	return s.proposeZoneChange(nil)
-}
+func (*ReleaseZone) submit(s submission) *Error { return s.proposeZoneChange(nil) }
 
 func (z *ReleaseZone) apply(s *state, c *command) result {
 	return result{err: s.releaseZone(c.Request, z, c.Capacity)}

@@ -23,8 +23,6 @@ type presenceTable struct {
 type memberPresence struct {
 	relay                                   string
 	seenAt, storageFailedAt, transferringAt monotonic.Time
-	// restartedAt and wipedAt are set by noteRestartedMember.
-	restartedAt, wipedAt monotonic.Time
 }
 
 func (t *presenceTable) getMember(index memberset.Index) memberPresence {

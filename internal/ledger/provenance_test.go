@@ -75,7 +75,7 @@ func TestRestoredBackupOfAnEarlierReleaseCountsAsLostHistory(t *testing.T) {
 			n.startReplica()
 		}
 		c.runFor(10 * time.Second)
-		return c.waitForLeader().replica.state.zones.findClosure("z1", RecoveryHolder) != nil
+		return c.waitForLeader().replica.state.Phase.Current == PhaseHeld
 	}
 	expectEqual(t, "closure of recovery after a backup of this release", true, restoreBackups(true))
 	var symptom error
@@ -134,7 +134,7 @@ func TestMarkRevealsALostClosureThatWroteNoFeedRecord(t *testing.T) {
 			n.startReplica()
 		}
 		c.mustCall(&Request{Operation: &mark})
-		expectEqual(t, "closure of recovery", isRestored, c.waitForLeader().replica.state.zones.findClosure("z1", RecoveryHolder) != nil)
+		expectEqual(t, "is held", isRestored, c.waitForLeader().replica.state.Phase.Current == PhaseHeld)
 	}
 }
 
@@ -211,7 +211,7 @@ func TestMarkRevealsARestoredLedgerWithoutGenesisSettings(t *testing.T) {
 		}
 		c.mustCall(&Request{Operation: &mark})
 		c.runFor(2 * time.Second)
-		if actual := c.waitForLeader().replica.state.zones.findClosure("z1", RecoveryHolder) != nil; actual != isRestored {
+		if actual := c.waitForLeader().replica.state.Phase.Current == PhaseHeld; actual != isRestored {
 			t.Errorf("with restored=%t, the closure of recovery is %t", isRestored, actual)
 		}
 	}

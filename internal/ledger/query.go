@@ -63,6 +63,6 @@ func (r *Replica) getHealth(now monotonic.Time, query *HealthQuery) *Health {
 			health.ConnectedCount++
 		}
 	}
-	health.Voters = r.listVoterHealth(now)
+	health.Voters, health.Phase = r.listVoterHealth(now), current.describePhaseAt(r.clock.getLower(now))
 	return health
 }

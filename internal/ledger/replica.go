@@ -30,7 +30,6 @@ const (
 	recoveryCallerMessage
 	copiedFilesMessage
 	rivalMessage
-	voterContactMessage
 	leafAnnouncementMessage
 	proofRequestMessage
 	proofAnswerMessage
@@ -80,7 +79,6 @@ type Replica struct {
 	provenance   provenance
 	forks        forkTracker
 	rivals       rivalTracker
-	contact      voterContact
 	// needsRosterVoters is set by RequireRosterVoters.
 	needsRosterVoters bool
 
@@ -183,8 +181,6 @@ func (r *Replica) HandleMessage(now monotonic.Time, from string, data []byte) er
 		return r.handleConsensusMessage(now, from, reader.Rest())
 	case kind == rivalMessage:
 		return r.handleRivalMessage(now, from, &reader)
-	case kind == voterContactMessage:
-		r.handleVoterContact(&reader)
 	case kind >= leafAnnouncementMessage && kind <= deviceAnchorsMessage:
 		return r.handleDeviceClockMessage(now, from, kind, &reader)
 	case kind == recoveryCallerMessage:

@@ -236,7 +236,7 @@ func TestForcedRecoveryContinuesOnTheSurvivor(t *testing.T) {
 	c.waitUntil("recovery ends", func() bool { return len(recovery.responses) > 0 })
 	expectEqual(t, "error", nil, recovery.getLast().Err)
 	health := c.mustCall(&Request{Operation: &HealthQuery{}}).Health
-	if health.Epoch <= query.ID.Serial.Epoch || len(health.Voters) != 1 || health.UnknownPositionCount != 4 || health.MessageCount != 1 {
+	if health.Epoch <= query.ID.Serial.Epoch || len(health.Voters) != 1 || health.UnknownPositionCount != 4 || health.MessageCount != 2 {
 		t.Fatalf("health after recovery is %+v", health)
 	}
 }

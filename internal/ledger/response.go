@@ -365,6 +365,7 @@ type Health struct {
 	Voters        []VoterHealth
 	RosterVersion uint64
 	Zones         []string
+	Phase         PhaseStatus
 	Settings      roster.Settings
 
 	MemberCount, ConnectedCount int

@@ -69,13 +69,9 @@ func (s *zoneRegistry) applyCapabilities(starts []StartCapabilities) {
 		if !s.isStartIncomplete(start.Member, start.Incarnation) {
 			continue
 		}
-		member, wasStopped := &s.members.states[start.Member], s.mayEnterLostZone(start.Member)
+		member := &s.members.states[start.Member]
 		member.Capabilities, member.CompleteIncarnation, member.ReportedAddress = &start.Capabilities, start.Incarnation, start.Address
 		s.identifyStart(start.Member, identifiedStart{Incarnation: start.Incarnation, MachineID: start.Capabilities.MachineID})
-		if s.isRecovering() && wasStopped != s.mayEnterLostZone(start.Member) {
-			s.zones.State.Sent = s.zones.State.Sent.Difference(memberset.Of(start.Member))
-			s.requestZoneBroadcast()
-		}
 		s.clearanceVersion++
 	}
 }

@@ -16,11 +16,11 @@ func TestRobotWhoseCapabilitiesFollowItsRegistrationKeepsItsMaxStalenessInARecov
 	f.mustSubmit(&Request{Operation: &Register{Member: robot0, Nonce: 2, Expected: 1, Capabilities: identity.Capabilities{SoftwareVersion: "third"}}})
 	f.History.DeclaredAt = 1
 	for _, incarnation := range []receipt.Incarnation{1, 3, 2} {
-		expectEqual(t, "mayEnterLostZone without the current start's capabilities", true, f.mayEnterLostZone(robot0))
+		expectEqual(t, "is the current start incomplete", true, f.isStartIncomplete(robot0, f.members.states[robot0].Incarnation))
 		f.stampAndApply(&command{Capabilities: []StartCapabilities{{Member: robot0, Incarnation: incarnation, Capabilities: upgradedCapabilities}}})
 	}
 	f.restoreFromSnapshot()
-	expectEqual(t, "mayEnterLostZone", false, f.mayEnterLostZone(robot0))
+	expectEqual(t, "machine ID", upgradedCapabilities.MachineID, f.members.states[robot0].Capabilities.MachineID)
 	expectEqual(t, "incomplete", false, f.isStartIncomplete(robot0, 2))
 	expectEqual(t, "binding", machineBinding{ID: 10, FirstIncarnation: 2}, f.members.states[robot0].Machine)
 }
@@ -34,25 +34,6 @@ func (c *testCluster) reportCapabilities(start receipt.Start, capabilities ident
 	report.Capabilities = []StartCapabilities{{Member: start.Member, Incarnation: start.Incarnation, Capabilities: capabilities, Address: start.Address}}
 	c.mustCall(&Request{Operation: &FeedWitness{Starts: report}})
 	c.runFor(time.Second)
-}
-
-func TestRepeatedCapabilitiesChangeTheZoneStateDuringARecovery(t *testing.T) {
-	c := newZoneCluster(t, stateReader)
-	c.closeZone("door", "")
-	// A relay of the second release has dropped the other fields.
-	c.mustCall(&Request{Operation: &Register{Member: robot0, Nonce: 2, Expected: 1, Capabilities: identity.Capabilities{SoftwareVersion: "third"}}})
-	c.restartAll(time.Second)
-	c.declareLoss()
-	const stopped, moving = `{"max_staleness_ms":0,"closed":["empty","z0","z1"],"recovering":true}`, `{"max_staleness_ms":2000,"closed":["empty","z0","z1"],"recovering":true}`
-	c.expectLatestMessage(stateSender, robot0, stopped)
-	c.expectLatestMessage(stateSender, robot1, moving)
-	for _, isIncomplete := range []bool{true, false} {
-		c.reportCapabilities(receipt.Start{Member: robot0, Incarnation: 2}, upgradedCapabilities, isIncomplete)
-		// This start of the second release has lost its registration.
-		c.reportCapabilities(receipt.Start{Member: robot1, Incarnation: 2}, identity.Capabilities{SoftwareVersion: "second"}, isIncomplete)
-		c.expectLatestMessage(stateSender, robot0, moving)
-		c.expectLatestMessage(stateSender, robot1, stopped)
-	}
 }
 
 func TestOriginalReplacesTheCapabilitiesAndTheBindingOfItsCopy(t *testing.T) {

@@ -116,8 +116,9 @@ type scalars struct {
 	// Stamp belongs to the last applied command.
 	Stamp stamp `cbor:"Stamp"`
 	// IsRosterAhead means that a newer own roster arrived before the epoch began.
-	IsRosterAhead bool    `cbor:"IsRosterAhead"`
-	History       history `cbor:"History"`
+	IsRosterAhead bool        `cbor:"IsRosterAhead"`
+	History       inheritance `cbor:"History"`
+	Phase         phaseState  `cbor:"Phase,omitzero"`
 	// LastNumber is the number of the last accepted message. Retention runs for those through StartedThrough.
 	LastNumber     uint64       `cbor:"LastNumber"`
 	StartedThrough uint64       `cbor:"StartedThrough"`

@@ -31,7 +31,7 @@ func (s *stateCore) getIdleTickInterval() lowerTime {
 func (r *Replica) proposeTick(now monotonic.Time) monotonic.Time {
 	lead := r.leadership
 	isUrgent := r.awaitsFirstCommand() || r.clock.isGapPending(&r.state.Stamp)
-	if lead.isTickInFlight || r.state.countMessages() == 0 && r.state.zones.Unpublished == nil && !isUrgent {
+	if lead.isTickInFlight || r.state.countMessages() == 0 && r.state.zones.Unpublished == nil && !r.state.Phase.Hold.IsWaiting && !isUrgent {
 		return monotonic.Never
 	}
 	history := lowerTime(r.state.getSettings().GetHistory())
@@ -41,6 +41,9 @@ func (r *Replica) proposeTick(now monotonic.Time) monotonic.Time {
 	}
 	if r.state.zones.Unpublished != nil {
 		due = min(due, r.state.zones.NextBroadcastAt)
+	}
+	if hold := &r.state.Phase.Hold; hold.IsWaiting {
+		due = min(due, hold.WaitEndsAt)
 	}
 	if expiresAt := r.state.getNextExpiry(); expiresAt != neverDue {
 		due = min(due, expiresAt+lowerTime(tickDelay))

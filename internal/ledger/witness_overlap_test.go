@@ -6,11 +6,11 @@ import (
 )
 
 func TestOnlyARegistrationBeforeTheFirstStateCountsFromTheOutage(t *testing.T) {
-	resumed := history{StaleSince: upperTime(time.Minute)}
+	resumed := inheritance{StaleSince: upperTime(time.Minute)}
 	for registeredAt, expected := range map[time.Duration]time.Duration{
 		time.Second: time.Second, time.Minute + 2*time.Second: time.Minute, time.Minute + witnessTimeout: time.Minute + witnessTimeout,
 	} {
 		expectEqual(t, "last current time", upperTime(expected), resumed.getLastCurrentTime(upperTime(registeredAt)))
 	}
-	expectEqual(t, "without an outage", 5, new(history).getLastCurrentTime(5))
+	expectEqual(t, "without an outage", 5, new(inheritance).getLastCurrentTime(5))
 }

@@ -18,7 +18,6 @@ func (s *zoneRegistry) readZoneClearance(name string, level Level, now monotonic
 	}
 	readers := s.selectStateReaders()
 	siteWideRobots := s.selectRobotsWithoutPayload(z, robots.Intersection(s.own.index.Live()).Difference(readers))
-	siteWideRobots.AddAll(s.selectUnconfirmedRobots())
 	for index := range robots.Difference(s.members.byZone[name]).All() {
 		if deadline := s.computeEntryDeadline(z, index); now < deadline {
 			siteWideRobots.Add(index)

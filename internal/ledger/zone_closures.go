@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/kernwick/kernwick/internal/ledger/audit"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -12,9 +11,6 @@ import (
 )
 
 func (c *CloseZone) validate(string, *Limits) *Error {
-	if strings.EqualFold(c.Holder, RecoveryHolder) {
-		return errorf(Invalid, "holder", "holder %q is reserved", c.Holder)
-	}
 	return cmp.Or(newError(Invalid, "holder", message.ValidateName("holder", c.Holder)),
 		checkText("reason", c.Reason, MaxReasonLength), c.Payload.validateFields())
 }
@@ -51,11 +47,8 @@ func (s *zoneRegistry) checkZoneChange(name string, addedBytes int, limit capaci
 }
 
 func (c *zoneClosure) checkOwner(caller string, isAdministrator bool) *Error {
-	if isAdministrator || c.Caller == caller && c.Holder != RecoveryHolder {
+	if isAdministrator || c.Caller == caller {
 		return nil
-	}
-	if c.Holder == RecoveryHolder {
-		return errorf(Conflict, "holder", "only an administrator can release the closure of holder %q", c.Holder)
 	}
 	return errorf(Conflict, "holder", "the closure of holder %q belongs to token %q; only that token or an administrator can change it", c.Holder, c.Caller)
 }
@@ -137,45 +130,4 @@ func (s *zoneRegistry) releaseZone(envelope *Request, request *ReleaseZone, limi
 	}
 	s.noteZoneChange(request.Zone)
 	return nil
-}
-
-// closeZonesForRecovery follows a loss of history, which may have held closures, releases and registrations.
-func (s *zoneRegistry) closeZonesForRecovery() {
-	for i := range s.zones.Robots {
-		s.zones.Robots[i].IsGuaranteeSuspended = true
-	}
-	s.assumeLostLimit(s.own.getRoster().FormerStopTime)
-	s.resetZoneRobots(s.own.index.Live())
-	for _, name := range s.own.getRoster().Zones {
-		s.addRecoveryClosure(name)
-	}
-}
-
-func (s *zoneRegistry) addRecoveryClosure(name string) {
-	z := s.zones.findOrAddZone(name)
-	s.endClearPeriod(z, CauseHistoryLost)
-	s.startClosedPeriod(z)
-	s.addClosure(name, zoneClosure{
-		Holder: RecoveryHolder, ID: fmt.Sprintf("%x-%d", s.Epoch, z.Period), Reason: "the ledger has lost history, which may have held closures",
-	})
-}
-
-// isRecovering reports whether RecoveryHolder still holds a zone.
-func (s *zoneRegistry) isRecovering() bool {
-	return slices.ContainsFunc(s.zones.Zones, func(z zone) bool {
-		_, found := z.searchHolder(RecoveryHolder)
-		return found
-	})
-}
-
-// closeNewZonesForRecovery follows a change of the roster. The lost history may have declared and closed the zones that it adds.
-func (s *zoneRegistry) closeNewZonesForRecovery() {
-	if !s.isRecovering() {
-		return
-	}
-	for _, name := range s.own.getRoster().Zones {
-		if s.zones.findZone(name) == nil {
-			s.addRecoveryClosure(name)
-		}
-	}
 }

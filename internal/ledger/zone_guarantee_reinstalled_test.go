@@ -21,7 +21,7 @@ func (c *testCluster) closeZoneAfterReinstallation(incarnation receipt.Incarnati
 		c.runFor(time.Second)
 	}
 	c.mustCall(newReport("feed", getInitialPositions()))
-	c.releaseRecovery()
+	c.resumeSite()
 	c.closeZone("door", "")
 	c.runFor(time.Second)
 	c.confirmLatestMessage(stateSender, incarnation, robot1, robot2, robot3)

@@ -71,14 +71,22 @@ func (s *zoneRegistry) publishZones() {
 	if !s.hasEpoch() {
 		return
 	}
+	if s.Phase.Current == PhaseHalted {
+		// Its state may lack closures that the robots have.
+		t.Unpublished, t.urgent = nil, nil
+		return
+	}
 	if version := s.own.getRoster().Version; version != t.RosterVersion {
 		subscribers := s.selectStateReaders()
 		s.repeatPayloads(subscribers.Difference(t.Subscribers))
 		subscribers.AddAll(t.Subscribers)
 		t.Subscribers, t.RosterVersion = subscribers, version
-		s.closeNewZonesForRecovery()
+		if s.History.LossEpoch != 0 {
+			s.requestMarker()
+		}
 		s.requestZoneBroadcast()
 	}
+	s.publishMarker()
 	if t.Unpublished == nil || s.deferZonePublication() {
 		t.urgent = nil // Snapshots lack it, so no later command may depend on it.
 		return
@@ -130,13 +138,11 @@ func (s *zoneRegistry) publishState(targets memberset.Set) {
 	if targets.IsEmpty() {
 		return
 	}
-	content := zonestate.State{IsRecovering: s.isRecovering()}
+	var content zonestate.State
 	for i := range s.zones.Zones {
 		z := &s.zones.Zones[i]
 		if z.isClosed() {
 			content.Closed = append(content.Closed, z.Name)
-		} else if content.IsRecovering {
-			content.Open = append(content.Open, z.Name)
 		}
 		for j := range z.Closures {
 			if closure := &z.Closures[j]; len(closure.Payload.Data) > 0 {
@@ -147,7 +153,8 @@ func (s *zoneRegistry) publishState(targets memberset.Set) {
 	groups := map[int64]memberset.Set{}
 	for index := range targets.All() {
 		limit := s.zones.getRobot(index).getMaxStaleness().Milliseconds()
-		if content.IsRecovering && s.mayEnterLostZone(index) {
+		if !s.Phase.isServing() {
+			// No lease makes this state valid, also none that the robot has from another history.
 			limit = 0
 		}
 		group := groups[limit]
@@ -159,15 +166,6 @@ func (s *zoneRegistry) publishState(targets memberset.Set) {
 		request.Digest = message.ComputeDigest(request.Payload)
 		s.publishContent(&s.zones.State, request, groups[content.MaxStalenessMS])
 	}
-}
-
-// mayEnterLostZone reports whether a member would take a closed zone for open if its declaration was lost.
-// DeclaredAt is zero for a loss under the earlier rules, so that a forgotten release stops no robot at an upgrade.
-func (s *zoneRegistry) mayEnterLostZone(index memberset.Index) bool {
-	member := &s.members.states[index]
-	// The first release has no version, and reads no state.
-	reopensLostZones := member.Capabilities != nil && member.Capabilities.SoftwareVersion != "" && !member.Capabilities.KeepsLostZonesClosed
-	return s.History.DeclaredAt != 0 && (reopensLostZones || member.EmptyStartEpoch > s.History.PreviousEpoch)
 }
 
 // publishContent makes content the latest message of targets in p.
@@ -223,7 +221,7 @@ func (s *zoneRegistry) expireSuperseded() {
 // getZonesPublishedAt returns an instant, at most confirmedAt, such that every member has been sent each change that was committed before it.
 func (r *Replica) getZonesPublishedAt(confirmedAt monotonic.Time) monotonic.Time {
 	switch first := r.state.zones.Unpublished; {
-	case r.state.zones.isInUse() && (r.leadership.lostEpoch != 0 || r.isResumptionRecent(confirmedAt)):
+	case r.leadership.isHaltInFlight || r.state.zones.isInUse() && (r.leadership.lostEpoch != 0 || r.isResumptionRecent(confirmedAt)):
 		// The state may lack the closures of a lost history, and no robot must move on it.
 		return 0
 	case first == nil:

@@ -29,6 +29,9 @@ type zoneTable struct {
 	NextBroadcastAt lowerTime `cbor:"8,keyasint,omitempty"`
 	// RosterVersion is the version of the own roster that the publications account for.
 	RosterVersion uint64 `cbor:"9,keyasint,omitempty"`
+	// Marker is the empty message of marker.go. IsMarkerDue means that a robot may not have been sent it.
+	Marker      publication `cbor:"10,keyasint,omitzero"`
+	IsMarkerDue bool        `cbor:"11,keyasint,omitempty"`
 
 	// urgent has the members in the zones that the command in progress has changed.
 	urgent memberset.Set

@@ -283,26 +283,6 @@ func TestRemovedRobotIsStillSentTheState(t *testing.T) {
 	c.expectLatestMessage(stateSender, robot1, closedState)
 }
 
-func TestLostHistoryClosesEveryZone(t *testing.T) {
-	c := newZoneCluster(t, newGuaranteedClass(2*time.Second))
-	c.closeZone("door", "")
-	lost := c.findLatestMessage(stateSender, robot0).getID()
-	c.restartFromDisks(func(*testNode) *store.MemFS { return store.NewMemFS() })
-	c.runFor(time.Second)
-	expectEqual(t, "current time before any witness", 0, c.waitForLeader().replica.CurrentAt())
-	c.mergeFact(newFact(lost, receipt.Delivered, 1, robot0))
-	c.runFor(2 * zoneBroadcastInterval)
-	c.expectLatestMessage(stateSender, robot1, `{"max_staleness_ms":2000,"closed":["empty","z0","z1"],"recovering":true}`)
-	zones := c.mustCall(&Request{Operation: &ZonesQuery{}}).Zones.Zones
-	release := newRelease(RecoveryHolder, zones[0].Holders[0].ClosureID, "")
-	release.Caller = ""
-	expectError(t, c.callLeader(release).getLast().Err, Conflict, "holder")
-	release.Operation.(*ReleaseZone).IsAdministrator = true
-	c.immobilizeRobots(time.Minute, allRobots...)
-	c.mustCall(release)
-	c.expectClearance(zoneQuery, "open")
-}
-
 func TestNothingIsPublishedWhileWitnessesAreAwaited(t *testing.T) {
 	c := newZoneCluster(t, stateReader)
 	c.runFor(time.Second)

@@ -3,7 +3,7 @@ package ledger
 import "time"
 
 const (
-	// RecoveryHolder closes every zone after a loss of history. Only an administrator releases it.
+	// RecoveryHolder closes no zone any more.
 	RecoveryHolder = "recovery"
 	// MaxHolderCount bounds the closures of one zone.
 	MaxHolderCount = 64

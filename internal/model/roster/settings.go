@@ -15,8 +15,11 @@ import (
 // Bounds and defaults of Settings.
 const (
 	MaxClassCount = 64
+	// MaxValidity bounds the ttl of a position, and the sum of the durations of a StopGuarantee. A resume waits that
+	// long for what a replaced history may have granted.
+	MaxValidity = time.Minute
 	// MaxStopDuration bounds each duration of a StopGuarantee.
-	MaxStopDuration = time.Hour
+	MaxStopDuration = MaxValidity
 	MaxHistory      = 365 * 24 * time.Hour
 	DefaultHistory  = 15 * time.Minute
 )
@@ -106,6 +109,9 @@ func (c ClassSettings) Validate() error {
 		return fmt.Errorf("max_staleness %s must be positive and at most %s", guarantee.MaxStaleness, MaxStopDuration)
 	case guarantee.BrakingTime <= 0 || guarantee.BrakingTime > MaxStopDuration:
 		return fmt.Errorf("braking_time %s must be positive and at most %s", guarantee.BrakingTime, MaxStopDuration)
+	case guarantee.MaxStaleness+guarantee.BrakingTime > MaxValidity:
+		return fmt.Errorf("max_staleness %s and braking_time %s must together be at most %s",
+			guarantee.MaxStaleness, guarantee.BrakingTime, MaxValidity)
 	default:
 		return nil
 	}

@@ -1,0 +1,194 @@
+package ledger
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/ledger/audit"
+	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/roster"
+)
+
+// A hold replaces every attempt to infer what a replaced history had. If that history still runs, two fences remain
+// after the Resume: each robot has a marker, which halts the other ledger on contact, and the position feeds have
+// left it for so long that its positions and leases have ended.
+
+// resumeWait outlasts every position and lease of another history.
+var resumeWait = addClockMargin(roster.MaxValidity)
+
+// maxListedRobotCount bounds the names in one error.
+const maxListedRobotCount = 20
+
+// continuity is what is known of the log from which a history continues.
+type continuity uint8
+
+const (
+	// continuityUnknown allows for lost entries, and for voters of the replaced history that still run.
+	continuityUnknown continuity = iota
+	// continuityMajority means that every voter of the log has left the replaced history, and that a majority had
+	// their original disks. Entries are lost if one of those was rolled back.
+	continuityMajority
+	// continuityComplete means that all had them, so that the log has every committed entry as in a cold start.
+	continuityComplete
+)
+
+// hold tracks the conditions of a Resume.
+type hold struct {
+	// LastNumber is the last message before the hold. Only a later one is a marker.
+	LastNumber uint64 `cbor:"1,keyasint,omitempty"`
+	// Marked has the members that have resolved a marker, and Positioned the robots that have had a position in the hold.
+	Marked     memberset.Set `cbor:"2,keyasint,omitzero"`
+	Positioned memberset.Set `cbor:"3,keyasint,omitzero"`
+	// NeedsWait means that resumeWait must pass after the last robot has joined either set.
+	NeedsWait bool `cbor:"4,keyasint,omitempty"`
+	// IsWaiting is set until the first command at or after WaitEndsAt.
+	IsWaiting  bool      `cbor:"5,keyasint,omitempty"`
+	WaitEndsAt lowerTime `cbor:"6,keyasint,omitempty"`
+	// ReadyIndex is that of the command that began the hold or ended its wait. Until then another history may have let
+	// a person into a zone, so the operator's check, and thus the ticket of the Resume, must follow it.
+	ReadyIndex uint64 `cbor:"7,keyasint,omitempty"`
+}
+
+func (h *hold) restartWait(now lowerTime) {
+	if h.NeedsWait {
+		h.IsWaiting, h.WaitEndsAt = true, now+lowerTime(resumeWait)
+	}
+}
+
+// computeRemainingWait is positive until the end of the wait is committed.
+func (h *hold) computeRemainingWait(now lowerTime) time.Duration {
+	if !h.IsWaiting {
+		return 0
+	}
+	return max(time.Duration(h.WaitEndsAt-now), tickDelay)
+}
+
+// beginHold follows the first epoch of a history that replaces another. reason is for the operator.
+func (s *state) beginHold(known continuity, reason string) {
+	if known != continuityComplete {
+		s.voidInheritedMessages()
+	}
+	s.History.LossEpoch = s.Epoch
+	s.observer.handleFeedChange(s.siteName) // findFeedRoster now describes the own site too.
+	s.enterHold(known == continuityUnknown, reason)
+}
+
+// enterHold forgets what clearance relies on and another history may have changed.
+func (s *state) enterHold(needsWait bool, reason string) {
+	next := phaseState{Current: PhaseHeld, Reason: reason}
+	next.Hold = hold{LastNumber: s.LastNumber, NeedsWait: needsWait, ReadyIndex: s.Tickets.Index}
+	next.Hold.restartWait(s.Stamp.Lower)
+	s.enterPhase(next, audit.Event{})
+	for index := range s.members.positioned.Clone().All() {
+		s.members.setZones(index, nil)
+		s.recordPosition(index, "")
+	}
+	// The other history may have registered a start without a guarantee, and reopened any zone.
+	for i := range s.zones.Robots {
+		s.zones.Robots[i].IsGuaranteeSuspended = true
+	}
+	s.resetZoneRobots(s.own.index.Live())
+	for i := range s.zones.Zones {
+		if z := &s.zones.Zones[i]; z.isClosed() {
+			s.startClosedPeriod(z)
+		}
+	}
+	s.zones.Marker.Sent = nil
+	s.requestMarker()
+}
+
+// advanceHold ends each command.
+func (s *zoneRegistry) advanceHold() {
+	if s.Phase.Current != PhaseHeld {
+		return
+	}
+	h := &s.Phase.Hold
+	h.addProgress(&h.Positioned, s.members.positioned.Intersection(s.selectRobots()), s.Stamp.Lower)
+	if h.IsWaiting && s.Stamp.Lower >= h.WaitEndsAt {
+		h.IsWaiting, h.ReadyIndex = false, s.Tickets.Index
+	}
+}
+
+// addProgress adds members to progress, which is one of the sets of h.
+func (h *hold) addProgress(progress *memberset.Set, members memberset.Set, now lowerTime) {
+	if added := members.Difference(*progress); !added.IsEmpty() {
+		added.AddAll(*progress)
+		*progress = added
+		h.restartWait(now)
+	}
+}
+
+// selectAwaitedRobots returns the robots that lack each condition of a Resume. A removed robot can meet neither, and
+// blocks every zone anyway. A site without zones has no positions.
+func (s *zoneRegistry) selectAwaitedRobots() (unmarked, unpositioned memberset.Set) {
+	robots := s.selectRobots().Intersection(s.own.index.Live())
+	if len(s.own.getRoster().Zones) > 0 {
+		unpositioned = robots.Difference(s.Phase.Hold.Positioned)
+	}
+	return robots.Difference(s.Phase.Hold.Marked), unpositioned
+}
+
+// Resume ends a hold. It changes nothing on a ledger that is serving.
+type Resume struct {
+	// Absent names the robots that the operator knows to be switched off or off site.
+	Absent []string `cbor:"1,keyasint,omitempty"`
+}
+
+func (*Resume) validate(string, *Limits) *Error { return nil }
+
+func (*Resume) describeOrder() callOrder { return callOrder{requiresTicket: true} }
+
+func (o *Resume) apply(s *state, c *command) result {
+	if s.Phase.isServing() {
+		return result{}
+	}
+	var absent memberset.Set
+	for _, name := range o.Absent {
+		index, isMember := s.own.index.FindLatest(name)
+		if !isMember || !s.selectRobots().Contains(index) {
+			return result{err: errorf(Invalid, "absent", "absent %.100q is not a robot of site %s", name, s.siteName)}
+		}
+		absent.Add(index)
+	}
+	if err := s.checkResume(absent); err != nil {
+		return result{err: err}
+	}
+	if c.Request.Ticket.Index < s.Phase.Hold.ReadyIndex {
+		return result{err: errorf(PreconditionFailed, TicketParameter, "the ticket precedes the hold of site %s or the end "+
+			"of its wait; take a new ticket, check that every occupied zone is closed, and repeat the call", s.siteName)}
+	}
+	event := audit.Event{Kind: audit.KindPhase, Caller: c.Request.Caller, Members: absent}
+	s.enterPhase(phaseState{Current: PhaseServing}, event)
+	return result{event: &event}
+}
+
+func (s *zoneRegistry) checkResume(absent memberset.Set) *Error {
+	var reasons []string
+	unmarked, unpositioned := s.selectAwaitedRobots()
+	if names := s.listNames(unmarked.Difference(absent)); names != nil {
+		reasons = append(reasons, describeRobots(names, "not reached this history (reconnect each, or switch it off and name it in absent)"))
+	}
+	if names := s.listNames(unpositioned.Difference(absent)); names != nil {
+		reasons = append(reasons, describeRobots(names, "no position in this history (report each, or name it in absent)"))
+	}
+	if remaining := s.Phase.Hold.computeRemainingWait(s.Stamp.Lower); remaining > 0 {
+		reasons = append(reasons, fmt.Sprintf("positions and leases of the replaced history may be valid for another %s",
+			(remaining+time.Second-1).Truncate(time.Second)))
+	}
+	if reasons == nil {
+		return nil
+	}
+	return errorf(Conflict, "site", "site %s cannot resume yet: %s", s.siteName, strings.Join(reasons, "; "))
+}
+
+func describeRobots(names []string, condition string) string {
+	list := strings.Join(names[:min(len(names), maxListedRobotCount)], ", ")
+	if omittedCount := len(names) - maxListedRobotCount; omittedCount > 0 {
+		list += fmt.Sprintf(" and %d more", omittedCount)
+	}
+	if len(names) == 1 {
+		return "robot " + list + " has " + condition
+	}
+	return "robots " + list + " have " + condition
+}
