@@ -220,8 +220,6 @@ type Site struct {
 	LapsedPositions int `json:"lapsed_positions"`
 	// RemovedRobots is the number of removed robots that are not declared off site. Each blocks every zone.
 	RemovedRobots int `json:"removed_robots"`
-	// UpgradePending means that the ledger follows the rules of the first release, under which no zone is clear.
-	UpgradePending bool `json:"upgrade_pending,omitempty"`
 	// Immobilized is the number of robots that are declared immobilized.
 	Immobilized int `json:"immobilized"`
 	// DuplicateIdentities lists the members whose credentials several devices use.

@@ -25,7 +25,6 @@ var clearanceCauses = map[string]string{
 	"expired":                 "the message's retention has ended",
 	"history_lost":            "the ledger has lost history since this message; publish the closure again",
 	"positions_stale":         "a position is past its ttl or was never reported, or the ledger has just restarted",
-	"upgrade_pending":         "a voter of the site runs the first release or is down; upgrade or replace it",
 	"possible_fork":           "a voter and robots are silent, and may continue a recovered ledger; reconnect or replace the voter, or immobilize those robots",
 	client.CauseLapsed:        "the last answer's validity has ended; waiting for the next",
 	client.CauseSilence:       "no gateway is answering",

@@ -46,7 +46,7 @@ func TestRenewalAcceptsAQualifiedName(t *testing.T) {
 }
 
 func TestSiteWhoseZonesCannotBeClearGetsAdvice(t *testing.T) {
-	for expected, site := range map[string]*client.Site{"off site": {RemovedRobots: 1}, "upgraded": {UpgradePending: true}} {
+	for expected, site := range map[string]*client.Site{"off site": {RemovedRobots: 1}} {
 		if advice := strings.Join(listRobotAdvice(site), ""); !strings.Contains(advice, expected) {
 			t.Errorf("the advice is %q, expected it to contain %q", advice, expected)
 		}

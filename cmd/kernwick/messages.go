@@ -56,11 +56,8 @@ func printMessagePage(output io.Writer, page *client.MessagePage, hasPeer bool) 
 	}
 }
 
-// formatPeerState accepts nil, which a leader of the first release returns.
 func formatPeerState(peer *client.Peer) string {
 	switch {
-	case peer == nil:
-		return ""
 	case peer.LateReceipt:
 		return string(peer.State) + " (confirmed late)"
 	case peer.Applied:

@@ -21,8 +21,5 @@ func listRobotAdvice(site *client.Site) (lines []string) {
 	for _, name := range site.DuplicateIdentities {
 		addLine(true, fmt.Sprintf("several devices use the credentials of %s. Stop the copy; if the original is gone, name its replacement with `kernwick members confirm`", name))
 	}
-	if site.UpgradePending {
-		lines = append(lines, site.Name+": no zone is clear until every voter is upgraded and running. See `kernwick gateways`.\n")
-	}
 	return lines
 }

@@ -66,7 +66,7 @@ func (l selection) selectNamedMembers(home *site) (named memberset.Set) {
 	return named
 }
 
-// listPresentMembers returns members that home had when it gave the answer t. An earlier release sets no NamedMembers.
+// listPresentMembers returns members that home had when it gave the answer t.
 func (t SiteTargets) listPresentMembers(home *site) memberset.Set {
 	present := t.Targets.Union(t.NamedMembers)
 	if t.RosterVersion == home.getRoster().Version {

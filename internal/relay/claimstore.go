@@ -14,7 +14,7 @@ import (
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
-// A device of the first two releases keeps 64 runs of a sender, or 16 on their C leaf, and no relay can request an earlier one.
+// A robot of release 77f2f04 or 0865a17 keeps 64 runs of a sender, or 16 on their C leaf, and no relay can request an earlier one.
 // A relay therefore writes older claims to its disk, repeats them after its own restart, and has a neighbor do the same.
 const (
 	// recentClaimCount is the number of a sender's latest claims that such a device still has. Half of its runs can be skipped ones.

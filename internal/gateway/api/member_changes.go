@@ -112,7 +112,6 @@ func (x *exchange) checkBorrowingSites(name string) (sites []string, err error) 
 }
 
 // excludeVoter has the gateway's own ledger, and then those of borrowingSites, drop its vote while it still has links.
-// A leader of an earlier release rejects that as unsupported, which prevents nothing.
 func (x *exchange) excludeVoter(removal *ledger.Remove, borrowingSites []string) error {
 	home, index, err := x.resolveMember()
 	if err != nil || x.isCancellation {

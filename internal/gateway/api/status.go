@@ -20,9 +20,6 @@ func (x *exchange) getStatus() error {
 		return err
 	}
 	startedAt := time.Now()
-	if key != "" {
-		id.Serial = message.Serial{} // A leader of an earlier release then finds no message.
-	}
 	response, err := x.callLedger(id.Sender.Site(), &ledger.Request{Operation: &ledger.StatusQuery{ID: id, IdempotencyKey: key}}, ledgerTimeout)
 	if err != nil {
 		return err

@@ -40,7 +40,7 @@ func (f *Filter) ForSite(site string) Filter {
 	return adapted
 }
 
-// SelectEvents deletes the events that f does not select, since a voter of the first release ignores Members.
+// SelectEvents deletes the events that f does not select.
 // It also deletes the other members from each event but a decision, whose robots belong together.
 func (f *Filter) SelectEvents(events []Event) []Event {
 	events = slices.DeleteFunc(events, func(event Event) bool { return !f.matchesMembers(&event) })

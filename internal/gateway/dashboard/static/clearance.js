@@ -9,7 +9,6 @@ const finalCauses = {
   wrong_site: "Only a sender of the zone's own site can clear it.",
   superseded: "A later message on this zone supersedes this one.",
   expired: "This message has expired. Publish the closure again.",
-  upgrade_pending: "A voter of the site runs the first release or is down. Upgrade or replace it.",
   history_lost: "The ledger has lost history. Send the positions and publish the closure again.",
 };
 const messageCauses = {
