@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"encoding/base64"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -11,6 +12,7 @@ import (
 	"github.com/kernwick/kernwick/cmd/internal/cli"
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
 	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/node/config"
 )
 
 func runCommand(ctx context.Context, arguments ...string) (code int, output []string) {
@@ -43,5 +45,16 @@ func TestNodeRefusesAGatewayAndNamesItsPackage(t *testing.T) {
 	code, output := runCommand(fleet.Context, "node", "--config", filepath.Dir(fleet.Gateway.Config().DataDirectory))
 	if code != cli.ExitCodeError || !strings.Contains(strings.Join(output, "\n"), "install the package kernwick ") {
 		t.Errorf("node exited with %d: %q", code, output)
+	}
+}
+
+func TestKeygenPrintsThePublicKeyOfTheFileThatItWrites(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "device.key")
+	code, output := runCommand(t.Context(), "members", "keygen", path)
+	content, err := os.ReadFile(path)
+	privateKey, isKey := config.DecodePrivateKey(content)
+	publicKey := config.ComputePublicKey(privateKey)
+	if code != 0 || !isKey || output[0] != base64.StdEncoding.EncodeToString(publicKey[:]) {
+		t.Errorf("keygen exited with %d and printed %q; reading its file returned error %v", code, output, err)
 	}
 }

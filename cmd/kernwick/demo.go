@@ -85,6 +85,7 @@ func runDemo(ctx context.Context, output io.Writer, shouldKeep bool) error {
 type demo struct {
 	output io.Writer
 	api    *client.Client
+	nodes  []cluster.Node
 }
 
 func runDemoSteps(ctx context.Context, output io.Writer, labCluster *cluster.Cluster) error {
@@ -93,7 +94,7 @@ func runDemoSteps(ctx context.Context, output io.Writer, labCluster *cluster.Clu
 		return err
 	}
 	defer api.Close()
-	steps := demo{output: output, api: api}
+	steps := demo{output: output, api: api, nodes: labCluster.Nodes}
 
 	// The demo has no position feed, and its robots do not move.
 	if err := api.SetPositions(ctx, demoSite, client.Positions{TTL: new(client.NoTTL)}); err != nil {
@@ -150,15 +151,32 @@ func (d demo) closeZone(ctx context.Context, zone string, isClearExpected bool) 
 func (d demo) showProgress(ctx context.Context, zone string, timeout time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	startedAt := time.Now()
+	startedAt, lastLine := time.Now(), ""
 	for clearance, err := range d.api.WatchZoneClearance(ctx, demoSite, zone, client.LevelDelivered) {
-		if err == nil && clearance.Cause == "" {
-			fmt.Fprintf(d.output, "  %4d ms: %d of %d robots have confirmed\n", time.Since(startedAt).Milliseconds(), clearance.Total-len(clearance.Blocking), clearance.Total)
+		if err == nil && clearance.Cause == "" && d.describeProgress(zone, clearance) != lastLine {
+			lastLine = d.describeProgress(zone, clearance)
+			fmt.Fprintf(d.output, "  %4d ms: %s\n", time.Since(startedAt).Milliseconds(), lastLine)
 		}
 		if err != nil || clearance.Clear {
 			return
 		}
 	}
+}
+
+// describeProgress counts apart the blockers outside zone, which are not among clearance.Total.
+func (d demo) describeProgress(zone string, clearance *client.Clearance) string {
+	outsideCount := 0
+	for _, blocker := range clearance.Blocking {
+		if !slices.ContainsFunc(d.nodes, func(node cluster.Node) bool { return node.Name == blocker.Name && node.Zone == zone }) {
+			outsideCount++
+		}
+	}
+	confirmedCount := clearance.Total - (len(clearance.Blocking) - outsideCount)
+	text := fmt.Sprintf("%d of %d robots have confirmed", confirmedCount, clearance.Total)
+	if outsideCount > 0 {
+		text += fmt.Sprintf("; also waiting for %d outside the zone", outsideCount)
+	}
+	return text
 }
 
 // showOutcome prints the progress of the closure and then the clearance of zone, which must equal isClearExpected.

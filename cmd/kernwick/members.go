@@ -12,12 +12,14 @@ import (
 
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/cmd/internal/cli"
+	"github.com/kernwick/kernwick/cmd/internal/devicecli"
 	"github.com/kernwick/kernwick/internal/base/boottime"
+	"github.com/kernwick/kernwick/internal/gateway/fleet"
 )
 
 func newMembersCommand() *cobra.Command {
 	return newCommandGroup("members", "List and change the members of the fleet",
-		newMembersListCommand(), newMembersEnrollCommand(), newMembersImportCommand(), newMembersKeygenCommand(), newMembersRenewCommand(), newMembersMoveCommand(),
+		newMembersListCommand(), newMembersEnrollCommand(), newMembersImportCommand(), devicecli.NewKeygenCommand(), newMembersRenewCommand(), newMembersMoveCommand(),
 		newMembersLabelCommand(), newMembersTransferCommand(), newMembersRemoveCommand(), newMembersImmobilizeCommand(), newMembersConfirmCommand())
 }
 
@@ -115,6 +117,27 @@ func newMembersMoveCommand() *cobra.Command {
 	})
 }
 
+// checkLabelSpellings compares the new labels of the member with name, or SITE/NAME, with those of all others that the token covers.
+func (c *connection) checkLabelSpellings(name string, patch client.MemberPatch) error {
+	list, err := c.ListMembers(c.command.Context(), "")
+	if err != nil {
+		return err
+	}
+	var known fleet.LabelSpellings
+	for _, member := range list.Members {
+		if name != member.Name && name != member.Site+"/"+member.Name {
+			known.AddExisting(member.Labels)
+		}
+	}
+	labels := map[string]string{}
+	for key, value := range patch.Labels {
+		if value != nil {
+			labels[key] = *value
+		}
+	}
+	return known.AddNew(labels)
+}
+
 func newMembersLabelCommand() *cobra.Command {
 	command := &cobra.Command{Use: "label NAME KEY=VALUE... KEY-...", Short: "Set labels, or delete those with a trailing -", Args: cobra.MinimumNArgs(2)}
 	return addAPIAction(command, func(api *connection, arguments []string) error {
@@ -127,6 +150,9 @@ func newMembersLabelCommand() *cobra.Command {
 			} else {
 				return cli.ExitError{Code: cli.ExitCodeUsage, Err: fmt.Errorf("label %q must have the form KEY=VALUE or KEY-", argument)}
 			}
+		}
+		if err := api.checkLabelSpellings(arguments[0], patch); err != nil {
+			return err
 		}
 		member, err := api.PatchMember(command.Context(), arguments[0], patch)
 		if err != nil {

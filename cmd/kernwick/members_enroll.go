@@ -2,7 +2,6 @@ package main
 
 import (
 	"cmp"
-	"crypto/rand"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -16,6 +15,8 @@ import (
 
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/cmd/internal/cli"
+	"github.com/kernwick/kernwick/cmd/internal/devicecli"
+	"github.com/kernwick/kernwick/internal/base/durable"
 	"github.com/kernwick/kernwick/internal/base/units"
 	"github.com/kernwick/kernwick/internal/base/yamlfile"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
@@ -113,14 +114,9 @@ func loadOrCreateKey(path string) (key identity.PrivateKey, isNew bool, err erro
 	} else if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return key, false, err
 	}
-	key = generatePrivateKey()
+	key = devicecli.GeneratePrivateKey()
 	// A file without a key was never synced, so no ledger has that key.
-	return key, true, cmp.Or(os.RemoveAll(path), fleet.CreateKeyFile(path, config.EncodePrivateKey(key)))
-}
-
-func generatePrivateKey() (key identity.PrivateKey) {
-	_, _ = rand.Read(key[:]) // It never fails.
-	return key
+	return key, true, cmp.Or(os.RemoveAll(path), durable.CreateKeyFile(path, config.EncodePrivateKey(key)))
 }
 
 func (o *enrollOptions) parseMemberFlags() (err error) {
@@ -190,6 +186,9 @@ func (o *enrollOptions) enrollMember(api *connection, publicKey identity.PublicK
 	} else if err == nil && !o.isNotRobot {
 		err = o.checkRobotClass(o.member.Class, o.member.Site, issuer.Rosters)
 	}
+	if err == nil {
+		err = fleet.CollectLabelSpellings(issuer.Rosters).AddNew(o.member.Labels)
+	}
 	if err != nil {
 		return err
 	}
@@ -213,6 +212,7 @@ func (o *enrollOptions) enrollMember(api *connection, publicKey identity.PublicK
 		_ = os.Remove(nodeDirectory) // It is removed only if it is empty.
 		return err
 	}
+	warnOfUnpositionedRobots(api.command, issuer.Rosters, o.member)
 	o.member.Index = memberset.Index(member.Index)
 	if issuer.Rosters, err = api.fetchRostersWith(o.member); err == nil {
 		err = issuer.WriteNode(nodeDirectory, &o.member)
@@ -241,20 +241,5 @@ func (c *connection) enrollWhenNameIsFree(site string, enrollment client.Enrollm
 		if list, listErr := c.ListMembers(c.command.Context(), "name="+enrollment.Name); listErr != nil || len(list.Members) > 0 {
 			return nil, err
 		}
-	}
-}
-
-func newMembersKeygenCommand() *cobra.Command {
-	return &cobra.Command{
-		Use: "keygen KEY_FILE", Short: "On a device: write a private key, and print its public key for enroll", Args: cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			privateKey := generatePrivateKey()
-			if err := fleet.CreateKeyFile(arguments[0], config.EncodePrivateKey(privateKey)); err != nil {
-				return fmt.Errorf("create the key file: %w", err)
-			}
-			publicKey := config.ComputePublicKey(privateKey)
-			_, err := fmt.Fprintln(command.OutOrStdout(), base64.StdEncoding.EncodeToString(publicKey[:]))
-			return err
-		},
 	}
 }

@@ -79,6 +79,7 @@ func (o *importOptions) importMembers(api *connection, path string) error {
 	if len(list.Errors) > 0 {
 		return fmt.Errorf("nothing is enrolled, because of these errors:\n%w", list.Errors)
 	}
+	warnOfUnpositionedRobots(api.command, issuer.Rosters, list.Members...)
 	text := fmt.Sprintf("%d members are new, and %d exist already", len(report.Enrolled), len(report.Existing))
 	if !o.isDryRun && len(list.Members) > 0 {
 		if err := api.enrollAndInstall(issuer, staging, list.Members); err != nil {

@@ -101,3 +101,21 @@ func TestImportThatExceedsTheRosterLimitNamesIt(t *testing.T) {
 	o.runCommand(o.formatImportCommand(sheet.String())+" --site s00", cli.ExitCodeError, "the roster of site s00 would have 607 members")
 	o.checkMemberCount("key0", 0)
 }
+
+func TestNoCommandAddsASecondSpellingOfALabel(t *testing.T) {
+	const cause = "differs only in letter case"
+	o := startOperator(t)
+	o.runCommand("members label s00-robot-0000 vendor=acme", 0)
+	o.runCommand("members label s00-robot-0001 Vendor=acme", cli.ExitCodeError, cause)
+	o.runCommand("members enroll n1 --site s00 --class scanner --label vendor=ACME --dir "+o.Directory, cli.ExitCodeError, cause)
+	o.runCommand(o.formatImportCommand("name,class,site,label:vendor\nn1,scanner,s00,Acme\n"), cli.ExitCodeError, cause)
+	o.runCommand("members label s00/s00-robot-0000 vendor- Vendor=acme", 0, "[Vendor=acme]")
+}
+
+func TestEnrollmentOfARobotWithoutAZoneWarnsThatDoorsLock(t *testing.T) {
+	const warning = "its doors lock"
+	o := startOperator(t)
+	o.runCommand("members enroll n1 --site s00 --class robot --dir "+o.Directory, 0, warning, "1 have none: s00/n1")
+	o.runCommand(o.formatImportCommand("name,class,zone\nn2,robot,\nn3,robot,z01\nn4,scanner,\n")+" --site s00 --dry-run", 0, warning, "1 have none: s00/n2\n")
+	o.runCommand("members transfer n1 --site s01 --dir "+o.Directory, 0, warning, "s01/n1")
+}

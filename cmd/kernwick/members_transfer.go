@@ -63,6 +63,7 @@ func (o *issuerOptions) transferMember(api *connection, name string, transfer cl
 		return err
 	}
 	member.Site, member.Index = result.Site, memberset.Index(result.Index)
+	warnOfUnpositionedRobots(api.command, issuer.Rosters, fleet.Member{Site: result.Site, Node: fleet.Node{Name: result.Name, Class: result.Class, Zones: result.Zones}})
 	if !member.Listen.Addr().IsUnspecified() {
 		member.Listen = netip.AddrPort{} // The address belongs to the network of the old site.
 	}

@@ -3,6 +3,9 @@ package main
 import (
 	"fmt"
 	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
 
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/model/roster"
@@ -35,4 +38,20 @@ func (o *issuerOptions) checkRobotClass(class, siteName string, rosters []*roste
 	}
 	return fmt.Errorf("clearance would not wait for class %q, because site %s has robot_classes %v: "+
 		"run `kernwick sites settings %[2]s --class %[1]s --robot`, or pass --not-robot if it need not wait", class, siteName, robotClasses)
+}
+
+// warnOfUnpositionedRobots names the robots among the new members that have no zone. Each may be anywhere, and so blocks its whole site.
+func warnOfUnpositionedRobots(command *cobra.Command, rosters []*roster.Roster, members ...fleet.Member) {
+	var names []string
+	for _, member := range members {
+		site := roster.FindSite(member.Site, rosters)
+		if len(member.Zones) == 0 && site != nil && slices.Contains(site.Settings.RobotClasses, member.Class) {
+			names = append(names, member.Site+"/"+member.Name)
+		}
+	}
+	if len(names) > 0 {
+		fmt.Fprintf(command.ErrOrStderr(), "Warning: no zone of a site is clear, and its doors lock, while one of its robots has no position. "+
+			"These %d have none: %.300s\nSet it with `kernwick members move NAME --zone ZONE`, or use `kernwick members immobilize`.\n",
+			len(names), strings.Join(names, ", "))
+	}
 }

@@ -55,7 +55,7 @@ func (o *issuerOptions) addSite(api *connection, name, specPath string) error {
 	if err != nil {
 		return err
 	}
-	spec, err := stored.LoadSpec(specPath)
+	spec, err := stored.LoadSpec(specPath, issuer.Rosters)
 	if err != nil {
 		return err
 	}

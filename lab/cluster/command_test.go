@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"os"
 	"os/exec"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -236,7 +237,13 @@ func TestDemoNamesThePausedRobotAndCleansUp(t *testing.T) {
 		t.Fatalf("the demo failed with %v, %v:\n%s", err, waitErr, output)
 	}
 	rest := string(output)
-	for _, expected := range []string{"Zone z00 is clear", "Zone z01 is NOT clear", "blocked by s00-robot-", "Zone z01 is clear"} {
+	if lineCount, validCount := strings.Count(rest, "have confirmed"), len(regexp.MustCompile(`ms: [0-6] of 6 `).FindAllString(rest, -1)); validCount != lineCount {
+		t.Errorf("%d of %d progress lines have a count from 0 to 6:\n%s", validCount, lineCount, output)
+	}
+	for _, expected := range []string{
+		" 6 of 6 robots have confirmed\nZone z00 is clear", " 5 of 6 robots have confirmed\nZone z01 is NOT clear", "blocked by s00-robot-",
+		" 6 of 6 robots have confirmed\nZone z01 is clear",
+	} {
 		var isFound bool
 		_, rest, isFound = strings.Cut(rest, expected)
 		if !isFound {

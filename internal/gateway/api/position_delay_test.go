@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"errors"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -61,6 +62,7 @@ func TestLateAnswerWithTheLedgersTimeDoesNotReorderReports(t *testing.T) {
 		answer := httptest.NewRecorder()
 		gateway.ServeHTTP(answer, request)
 		time.Sleep(time.Until(answerAt))
+		maps.Copy(writer.Header(), answer.Header())
 		writer.WriteHeader(answer.Code)
 		_, _ = answer.Body.WriteTo(writer)
 	})

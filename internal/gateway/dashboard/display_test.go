@@ -23,7 +23,7 @@ func openMockWith(t *testing.T, fragment string, overrides map[string]http.Handl
 	for path, handle := range overrides {
 		mux.HandleFunc("GET "+path, handle)
 	}
-	server := httptest.NewServer(mux)
+	server := httptest.NewServer(answerAsGateway(mux))
 	t.Cleanup(func() { server.CloseClientConnections(); server.Close() })
 	b.openPage(server.URL + dashboard.Path + fragment)
 	for _, script := range scripts {
@@ -43,6 +43,15 @@ func TestPayloadOfAClosureHasNoClearanceOfItsOwn(t *testing.T) {
 	if evaluateExpression[bool](b, "clearance.checkVisibility()") {
 		t.Error("the message has a clearance, expected only that of its zone")
 	}
+}
+
+func TestAnswerOfAProxyIsNotShownAsTheFleetsState(t *testing.T) {
+	b := openMockWith(t, "#site=s00", map[string]http.HandlerFunc{"/v1/sites": func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Del(client.AnswerToHeader)
+		_ = json.NewEncoder(writer).Encode(buildSites())
+	}})
+	b.waitForText("#connection", "A proxy has answered")
+	b.waitForCount("#sites a", 0)
 }
 
 func TestStreamWhoseRequestWasDelayedIsReplaced(t *testing.T) {

@@ -101,9 +101,16 @@ func (g *mockGateway) newHandler() http.Handler {
 	return requireReadToken(mux)
 }
 
+func answerAsGateway(next http.Handler) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set(client.AnswerToHeader, request.Header.Get(client.RequestIDHeader))
+		next.ServeHTTP(writer, request)
+	}
+}
+
 func startMockGateway(t *testing.T) *mockGateway {
 	gateway := &mockGateway{}
-	server := httptest.NewUnstartedServer(gateway.newHandler())
+	server := httptest.NewUnstartedServer(answerAsGateway(gateway.newHandler()))
 	server.EnableHTTP2 = true
 	server.StartTLS()
 	t.Cleanup(func() { server.CloseClientConnections(); server.Close() })

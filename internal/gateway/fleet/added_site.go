@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/kernwick/kernwick/internal/base/durable"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/node/config"
@@ -59,7 +60,7 @@ func (f sharedFile) addSite(genesis *roster.Roster) error {
 	content := config.EncodeRosters(append(rosters, genesis))
 	for index, path := range f.paths {
 		if temporaryPath := path + ".link"; index > 0 && os.Link(f.paths[0], temporaryPath) == nil {
-			err = cmp.Or(os.Rename(temporaryPath, path), syncPath(filepath.Dir(path)))
+			err = cmp.Or(os.Rename(temporaryPath, path), durable.SyncPath(filepath.Dir(path)))
 		} else {
 			err = store.ReplaceOSFile(path, content, 0o644)
 		}

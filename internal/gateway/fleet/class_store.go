@@ -15,6 +15,7 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
+	"github.com/kernwick/kernwick/internal/base/durable"
 	"github.com/kernwick/kernwick/internal/base/yamlfile"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/roster"
@@ -57,7 +58,7 @@ func writeClasses(path string, classes Classes, certificateLifetime time.Duratio
 		return err
 	}
 	text = append([]byte("# Members that are enrolled later get these settings. An edit changes no existing node.\n"), text...)
-	return cmp.Or(writeDurably(path, text, os.O_TRUNC, 0o644), syncPath(filepath.Dir(path)))
+	return cmp.Or(durable.WriteFile(path, text, os.O_TRUNC, 0o644), durable.SyncPath(filepath.Dir(path)))
 }
 
 // LoadClasses returns the classes that a fleet directory has for site or, if it is empty, for a new site. rosters are those of the running fleet.

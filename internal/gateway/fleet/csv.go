@@ -43,7 +43,12 @@ func (b *specBuilder) addDeviceFile(path string, data []byte) error {
 	titleRows, headerRow := topRows[:len(topRows)-1], topRows[len(topRows)-1]
 	header := normalizeHeader(headerRow)
 	for index, column := range header {
-		header[index] = matchName(column, b.labelColumns)
+		if key, isLabel := strings.CutPrefix(column, labelColumnPrefix); isLabel {
+			if key, err = b.labels.adoptKey(key); err != nil {
+				return yamlfile.AtLine(path, line).Wrap(err)
+			}
+			header[index] = labelColumnPrefix + key
+		}
 	}
 	if err := cmp.Or(b.checkTitleRows(header, titleRows), b.checkQuotes(header, headerRow, reader.Comma), b.checkHeader(path, header)); err != nil {
 		return yamlfile.AtLine(path, line).Wrap(err)

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/kernwick/kernwick/internal/base/durable"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/node/config"
 	"github.com/kernwick/kernwick/internal/storage/store"
@@ -89,13 +90,13 @@ func (f *Fleet) writeAuthority(directory string) error {
 	if err := cmp.Or(keyErr, tlsErr, store.CreateDirectory(directory, 0o700)); err != nil {
 		return err
 	}
-	if err := CreateKeyFile(filepath.Join(directory, AuthorityFileName), key); err != nil {
+	if err := durable.CreateKeyFile(filepath.Join(directory, AuthorityFileName), key); err != nil {
 		return err
 	}
 	return cmp.Or(
-		writeDurably(filepath.Join(directory, AdminTokenFileName), []byte(f.AdminToken+"\n"), os.O_TRUNC, 0o600),
-		writeDurably(filepath.Join(directory, TLSAuthorityFileName), tlsAuthority, os.O_TRUNC, 0o644),
-		syncPath(directory),
+		durable.WriteFile(filepath.Join(directory, AdminTokenFileName), []byte(f.AdminToken+"\n"), os.O_TRUNC, 0o600),
+		durable.WriteFile(filepath.Join(directory, TLSAuthorityFileName), tlsAuthority, os.O_TRUNC, 0o644),
+		durable.SyncPath(directory),
 	)
 }
 
@@ -110,7 +111,7 @@ func (i *Issuer) WriteNodes(directory string, members []Member) error {
 	// Syncing after all the writes lets the file system commit many files at once.
 	errs := make([]error, len(members))
 	runInParallel(len(members), func(index int) { errs[index] = syncFiles(GetNodeDirectory(directory, members[index].Name)) })
-	return cmp.Or(cmp.Or(errs...), syncPath(filepath.Join(directory, NodesDirectoryName)))
+	return cmp.Or(cmp.Or(errs...), durable.SyncPath(filepath.Join(directory, NodesDirectoryName)))
 }
 
 // writeNodeFiles is WriteNodes without the syncs. Nodes with equal rosters files share one through hard links.

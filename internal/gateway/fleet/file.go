@@ -74,25 +74,25 @@ type specBuilder struct {
 	nodeCount  int
 	// defaultSite is the site of a row without one.
 	defaultSite string
-	// labelColumns has the column of each label key that a running fleet uses. A header may differ from it in letter case.
-	labelColumns []string
+	// labels has those of the running fleet, and of the nodes so far.
+	labels *LabelSpellings
 	// selectClasses, if set, makes the classes of a site the current ones. The sites of a running fleet can differ in them.
 	selectClasses func(site string) error
 }
 
 // LoadSpec reads and validates a fleet file, and the device files that it names.
 func LoadSpec(path string) (*Spec, error) {
-	return (&StoredClasses{Classes: builtinClasses}).LoadSpec(path)
+	return (&StoredClasses{Classes: builtinClasses}).LoadSpec(path, nil)
 }
 
-// LoadSpec reads a fleet file whose classes inherit from s.
-func (s *StoredClasses) LoadSpec(path string) (*Spec, error) {
+// LoadSpec reads a fleet file whose classes inherit from s, and whose sites join those of rosters.
+func (s *StoredClasses) LoadSpec(path string, rosters []*roster.Roster) (*Spec, error) {
 	var file fleetFile
 	root, err := yamlfile.Load(path, &file)
 	if err != nil {
 		return nil, err
 	}
-	builder := specBuilder{stored: s, nameCounts: make(map[string]int)}
+	builder := specBuilder{stored: s, nameCounts: make(map[string]int), labels: CollectLabelSpellings(rosters)}
 	if builder.spec.Classes, err = s.Classes.mergeDeclared(file.Classes, root.Key("classes")); err != nil {
 		return nil, err
 	}
@@ -203,6 +203,9 @@ func (b *specBuilder) addSite(file *siteFile, position yamlfile.Position) error 
 		return err
 	}
 	for index, gateway := range file.Gateways {
+		if err := b.labels.AddNew(gateway.Labels); err != nil {
+			return position.Key("gateways").Index(index).Key("labels").Wrap(err)
+		}
 		node := b.buildNode(&site, template, &gateway.memberFile, position.Key("gateways").Index(index))
 		node.API, node.APIHosts = cmp.Or(netip.AddrPort(gateway.API), node.Listen, node.Address), gateway.APIHosts
 		site.Nodes = append(site.Nodes, node)
@@ -233,6 +236,9 @@ func (b *specBuilder) addDevices(site *Site, file *deviceFile, position yamlfile
 		return position.Key("count").Errorf("count %d cannot be combined with name or address, which describe one device", count)
 	case b.nodeCount+count > maxNodeCount:
 		return position.Errorf("the fleet has more than the limit of %d nodes", maxNodeCount)
+	}
+	if err := b.labels.AddNew(file.Labels); err != nil {
+		return position.Key("labels").Wrap(err)
 	}
 	for range count {
 		site.Nodes = append(site.Nodes, b.buildNode(site, template, &file.memberFile, position))

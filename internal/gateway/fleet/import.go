@@ -3,7 +3,6 @@ package fleet
 import (
 	"cmp"
 	"errors"
-	"maps"
 	"net/netip"
 	"slices"
 
@@ -28,7 +27,7 @@ func LoadDeviceList(path, directory, defaultSite string, rosters []*roster.Roste
 		return nil, err
 	}
 	classesBySite := map[string]*StoredClasses{}
-	builder := specBuilder{defaultSite: defaultSite}
+	builder := specBuilder{defaultSite: defaultSite, labels: CollectLabelSpellings(rosters)}
 	builder.selectClasses = func(site string) (err error) {
 		if classesBySite[site] == nil {
 			classesBySite[site], err = LoadClasses(directory, site, rosters)
@@ -39,19 +38,14 @@ func LoadDeviceList(path, directory, defaultSite string, rosters []*roster.Roste
 		return err
 	}
 	checker := uniquenessChecker{names: map[string]bool{}, addresses: map[netip.AddrPort]string{}}
-	labelColumns := map[string]bool{}
 	for _, site := range rosters {
 		builder.spec.Sites = append(builder.spec.Sites, Site{Name: site.Site, Zones: site.Zones})
 		for _, member := range site.Members {
 			if member.Address.IsValid() && !member.Removed {
 				checker.addresses[member.Address] = member.Name
 			}
-			for key := range member.Labels {
-				labelColumns[labelColumnPrefix+key] = true
-			}
 		}
 	}
-	builder.labelColumns = slices.Collect(maps.Keys(labelColumns))
 	if err := builder.selectClasses(defaultSite); err != nil {
 		return nil, err
 	}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/kernwick/kernwick/internal/base/durable"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/node/config"
 	"github.com/kernwick/kernwick/internal/storage/store"
@@ -40,7 +41,7 @@ func (i *Issuer) WritePendingSite(directory string, genesis *roster.Roster, memb
 	if err := os.Rename(unsentPath, GetPendingSitePath(directory, genesis.Site)); err != nil {
 		return err
 	}
-	return syncPath(directory)
+	return durable.SyncPath(directory)
 }
 
 // DiscardUnsentSite deletes the credentials that an interrupted WritePendingSite has left. No ledger knows their keys.
@@ -86,7 +87,7 @@ func LoadPendingSite(directory, site string) (genesis *roster.Roster, found bool
 
 // DiscardPendingSite deletes the roster and the credentials of a site whose only request was rejected.
 func DiscardPendingSite(directory string, genesis *roster.Roster) error {
-	if err := cmp.Or(os.Remove(GetPendingSitePath(directory, genesis.Site)), syncPath(directory)); err != nil {
+	if err := cmp.Or(os.Remove(GetPendingSitePath(directory, genesis.Site)), durable.SyncPath(directory)); err != nil {
 		return err
 	}
 	var err error

@@ -16,6 +16,7 @@ import (
 	"strings"
 	"syscall"
 
+	"github.com/kernwick/kernwick/internal/base/durable"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/node/config"
@@ -168,7 +169,7 @@ func (s *Staging) InstallNodes(issuer *Issuer, members []Member) error {
 			return err
 		}
 	}
-	return cmp.Or(syncPath(nodesDirectory), os.RemoveAll(GetNodeDirectory(s.directory, "")))
+	return cmp.Or(durable.SyncPath(nodesDirectory), os.RemoveAll(GetNodeDirectory(s.directory, "")))
 }
 
 // ReplaceLeaf replaces the configuration and the credentials of a leaf, each atomically, so that its private key is never absent.
@@ -202,10 +203,10 @@ func (s *Staging) moveNodeFiles(name, credentialsName string) error {
 			err = cmp.Or(err, os.Rename(filepath.Join(source, entry.Name()), filepath.Join(target, entry.Name())))
 		}
 	}
-	if err := cmp.Or(err, syncPath(target)); err != nil {
+	if err := cmp.Or(err, durable.SyncPath(target)); err != nil {
 		return err
 	}
-	return cmp.Or(os.Rename(filepath.Join(source, config.CredentialsFileName), filepath.Join(target, credentialsName)), syncPath(target))
+	return cmp.Or(os.Rename(filepath.Join(source, config.CredentialsFileName), filepath.Join(target, credentialsName)), durable.SyncPath(target))
 }
 
 func (s *Staging) stageNodes(issuer *Issuer, members []Member) error {

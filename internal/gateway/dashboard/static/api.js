@@ -21,7 +21,14 @@ class Problem extends Error {}
 const describeError = (error) => (error instanceof Problem ? error.message : "The gateway does not answer.");
 
 async function sendRequest(path, signal) {
-  const response = await fetch(`../v1/${path}`, { signal, cache: "no-store", headers: { Authorization: `Bearer ${getToken()}` } });
+  const requestID = crypto.getRandomValues(new Uint32Array(4)).join("-");
+  const headers = { Authorization: `Bearer ${getToken()}`, "Kernwick-Request-Id": requestID };
+  const response = await fetch(`../v1/${path}`, { signal, cache: "no-store", headers });
+  // Only a gateway repeats the ID, so neither a proxy's page nor its cache can show a zone as clear, or sign the user out.
+  if (response.headers.get("Kernwick-Answer-To") !== requestID) {
+    response.body?.cancel().catch(() => {});
+    throw new Problem(`A proxy has answered in the gateway's place, with status ${response.status}.`);
+  }
   recordGatewayTime(response.headers.get("Date"));
   if (response.ok) return response;
   const { detail } = await response.json();
