@@ -2,7 +2,6 @@ package client
 
 import (
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,7 +12,7 @@ const cancelParameter = "cancel"
 // buildCancellation returns the request after whose success no copy of r can take effect any more.
 func (r *request) buildCancellation() *request {
 	cancellation := *r
-	cancellation.unknownCopies, cancellation.yieldToOverload = slices.Clone(r.unknownCopies), nil
+	cancellation.unknownCopies, cancellation.yieldToOverload, cancellation.ticket = slices.Clone(r.unknownCopies), nil, ""
 	path, parameters, _ := strings.Cut(r.target, "?")
 	cancellation.target = path + "?" + cancelParameter + "=true"
 	if isPublish := r.idempotencyKey != ""; isPublish {
@@ -24,10 +23,4 @@ func (r *request) buildCancellation() *request {
 		cancellation.target += "&" + parameters
 	}
 	return &cancellation
-}
-
-// isCancellationUnsupported reports the answer of a gateway or a ledger that is not upgraded yet.
-func isCancellationUnsupported(err error) bool {
-	problem, found := errors.AsType[*Problem](err)
-	return found && problem.Parameter == cancelParameter
 }

@@ -1,10 +1,13 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 func TestOversizedRequestIsRejectedUnsent(t *testing.T) {
@@ -32,5 +35,37 @@ func TestRequestThatAProxyRefusesDoesNotBlockItsSender(t *testing.T) {
 	})
 	if err != nil {
 		t.Errorf("the next publish failed: %v", err)
+	}
+}
+
+// publishAfterUnknownOutcome returns the error of a publish that follows one without an answer. handler gets the requests from then on.
+func publishAfterUnknownOutcome(t *testing.T, first Publication, handler http.HandlerFunc) (err error) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		client := startVirtualGateways(t, func(writer http.ResponseWriter, request *http.Request) {
+			if ctx.Err() == nil {
+				staySilent(writer, request)
+			} else {
+				handler(writer, request)
+			}
+		})
+		if _, err := client.Publish(ctx, first); !errors.Is(err, ErrOutcomeUnknown) {
+			t.Fatalf("error is %v, expected ErrOutcomeUnknown", err)
+		}
+		_, err = client.Publish(t.Context(), Publication{Sender: first.Sender})
+	})
+	return err
+}
+
+func TestUnresolvedCallIsNotRepeatedIfItsCancellationIsRefused(t *testing.T) {
+	err := publishAfterUnknownOutcome(t, Publication{Sender: "s00/a", IdempotencyKey: "outdated"}, func(writer http.ResponseWriter, request *http.Request) {
+		if !request.URL.Query().Has(cancelParameter) {
+			t.Errorf("the client has sent the publish with key %q", request.Header.Get("Idempotency-Key"))
+		}
+		respondWith(http.StatusConflict, `{"detail": "refused", "parameter": "cancel"}`)(writer, request)
+	})
+	if err == nil || errors.Is(err, ErrOutcomeUnknown) {
+		t.Errorf("error of the next publish is %v, expected a definite one", err)
 	}
 }

@@ -14,7 +14,6 @@ import (
 	"net/url"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/boottime"
@@ -60,11 +59,7 @@ type Client struct {
 	createdAt time.Time
 	// readClock counts suspend.
 	readClock func() monotonic.Time
-	// clockRoundTrips maps a site's name to the time.Duration of the last reading of its ledger's time.
-	clockRoundTrips sync.Map
-	// reportAnswerTimes maps a site's name to the ledgerReading of the latest answer to a position report.
-	reportAnswerTimes sync.Map
-	clockCorrection   atomic.Pointer[clockCorrection]
+	tickets   ticketCache
 
 	mutex  sync.Mutex
 	scopes map[string]*mutationScope

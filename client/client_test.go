@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -14,6 +15,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
 )
 
 // startGateways returns a client of one server per handler.
@@ -34,6 +37,12 @@ func startGateways(t *testing.T, handlers ...http.HandlerFunc) *Client {
 		t.Fatal(err)
 	}
 	t.Cleanup(client.Close)
+	return withLastingTicket(client)
+}
+
+// withLastingTicket spares the gateways of a test the request for a ticket of site s00.
+func withLastingTicket(client *Client) *Client {
+	client.tickets.storeTicket("s00~test", monotonic.Never)
 	return client
 }
 
@@ -125,8 +134,7 @@ func TestClientLeavesAGatewayThatAnswersSlowlyButBeforeTheFailoverDelay(t *testi
 	}
 }
 
-// The gateway is of a release without cancellations.
-func TestAnUnknownPublishIsResolvedBeforeTheSendersNext(t *testing.T) {
+func TestAnUnknownPublishIsCancelledBeforeTheSendersNext(t *testing.T) {
 	var mutex sync.Mutex
 	var accepted []string
 	ctx, cancel := context.WithCancel(t.Context())
@@ -136,11 +144,10 @@ func TestAnUnknownPublishIsResolvedBeforeTheSendersNext(t *testing.T) {
 			staySilent(writer, request)
 			return
 		}
-		if request.URL.Query().Has(cancelParameter) {
-			respondWith(http.StatusBadRequest, `{"detail": "unknown parameter", "parameter": "cancel"}`)(writer, request)
-			return
-		}
 		body, _ := io.ReadAll(request.Body)
+		if request.URL.Query().Has(cancelParameter) && strings.HasSuffix(string(body), fmt.Sprintf("%x", sha256.Sum256([]byte("reopen")))) {
+			body = []byte("cancel reopen")
+		}
 		mutex.Lock()
 		defer mutex.Unlock()
 		accepted = append(accepted, string(body))
@@ -156,7 +163,7 @@ func TestAnUnknownPublishIsResolvedBeforeTheSendersNext(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if expected := []string{"other", "reopen", "close", "last"}; !slices.Equal(accepted, expected) {
+	if expected := []string{"other", "cancel reopen", "close", "last"}; !slices.Equal(accepted, expected) {
 		t.Errorf("order is %q, expected %q", accepted, expected)
 	}
 }
@@ -224,38 +231,6 @@ func TestARefusedTokenDoesNotResolveAnEarlierCopy(t *testing.T) {
 	client := startGateways(t, staySilent, respondWith(http.StatusUnauthorized, `{"detail": "expired"}`))
 	if _, err := client.Publish(t.Context(), Publication{Sender: "s00/a"}); !errors.Is(err, ErrOutcomeUnknown) {
 		t.Errorf("error is %v, expected ErrOutcomeUnknown", err)
-	}
-}
-
-func TestAnUnknownPositionUpdateIsResolvedBeforeTheNext(t *testing.T) {
-	for _, asOf := range []string{"", "time"} {
-		t.Run("AsOf="+asOf, func(t *testing.T) { checkUnknownUpdateIsResolved(t, Positions{Source: "feed", AsOf: asOf}) })
-	}
-}
-
-func checkUnknownUpdateIsResolved(t *testing.T, update Positions) {
-	callIDs := make(chan string, 100)
-	ctx, cancel := context.WithCancel(t.Context())
-	client := startGateways(t, func(writer http.ResponseWriter, request *http.Request) {
-		// Any other request reads the ledger's clock.
-		if body, _ := io.ReadAll(request.Body); strings.Contains(string(body), update.Source) {
-			callIDs <- request.Header.Get(CallIDHeader)
-			if ctx.Err() == nil {
-				cancel()
-				staySilent(writer, request)
-				return
-			}
-		}
-		respondWith(http.StatusOK, `{}`)(writer, request)
-	})
-	if err := client.SetPositions(ctx, "s00", update); !errors.Is(err, ErrOutcomeUnknown) {
-		t.Fatalf("error is %v, expected ErrOutcomeUnknown", err)
-	}
-	if err := client.SetPositions(t.Context(), "s00", update); err != nil {
-		t.Fatal(err)
-	}
-	if first, repeated, next := <-callIDs, <-callIDs, <-callIDs; first != repeated || next == first {
-		t.Errorf("call IDs are %q, %q and %q, expected the first twice and then another", first, repeated, next)
 	}
 }
 

@@ -58,21 +58,17 @@ func Example_sender() {
 	}
 }
 
-// A position feed dates each measurement with the ledger's time in the answer before it.
+// A position feed measures after it has taken a ticket, and reports all its robots in each period.
 func Example_positionFeed() {
 	api := createClient()
-	// The first update only fetches that time. With the feed's own Source, it would renew the positions of an earlier run.
-	update := client.Positions{Source: "clock", Positions: map[string][]string{}}
-	for {
-		result, err := api.ReportPositions(context.Background(), "rotterdam", update)
-		if err != nil {
-			log.Fatal(err)
+	for range time.Tick(time.Second) {
+		if _, err := api.MeasurePositions(context.Background(), "rotterdam", readPositions); err != nil {
+			log.Print(err) // The positions lapse unless a later report succeeds.
 		}
-		time.Sleep(time.Second)
-		update = client.Positions{AsOf: result.LedgerTime, Positions: measurePositions()}
 	}
 }
 
-func measurePositions() map[string][]string {
-	return map[string][]string{"rotterdam-robot-0000": {"storage"}, "rotterdam-robot-0001": {"storage", "packing"}}
+func readPositions(context.Context) (client.Positions, error) {
+	zones := map[string][]string{"rotterdam-robot-0000": {"storage"}, "rotterdam-robot-0001": {"storage", "packing"}}
+	return client.Positions{Positions: zones}, nil
 }

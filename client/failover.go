@@ -92,7 +92,7 @@ func (f *failover) waitForAnswer(ctx context.Context) (*reply, error) {
 			timer.Reset(min(f.startNextAttempt(ctx), time.Until(f.deadline)))
 		case answer := <-f.replies:
 			f.cancels[answer.gatewayIndex] = nil
-			if isFinal(answer.err) || requiresLedgerTimes(answer.err) || isGatewayRejection(answer.err) && !f.request.isChange() {
+			if isFinal(answer.err) || isTicketRequired(answer.err) || isGatewayRejection(answer.err) && !f.request.isChange() {
 				f.call.RecordAnswer(answer.gatewayIndex, f.client.readClock().Sub(answer.sentAt))
 			}
 			if answer.err == nil {
@@ -103,10 +103,7 @@ func (f *failover) waitForAnswer(ctx context.Context) (*reply, error) {
 				return answer, nil
 			}
 			answer.closeStream()
-			if isCallTooOld(answer.err) && f.call.HasActiveAttempt() {
-				f.collectActiveReplies(ctx)
-			}
-			if isFinal(answer.err) || requiresLedgerTimes(answer.err) {
+			if isFinal(answer.err) || isTicketRequired(answer.err) {
 				return nil, answer.err
 			}
 			f.recordFailure(answer)
@@ -177,22 +174,6 @@ func (f *failover) leaveSilentGateways(cause error) {
 func (f *failover) leaveSlowUpload(gatewayIndex int) {
 	if len(f.attempts) == 1 && f.progress.hasReadAfter(f.attempts[0].startedAt.Add(f.client.failoverDelay+f.request.duration)) {
 		f.client.policy.RecordBrokenStream(gatewayIndex)
-	}
-}
-
-// collectActiveReplies waits for the other copies of a call that is too old. Only their own answers show that they took no effect.
-func (f *failover) collectActiveReplies(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, rejectionWaitFactor*f.client.failoverDelay)
-	defer cancel()
-	for slices.ContainsFunc(f.cancels, func(active context.CancelFunc) bool { return active != nil }) {
-		select {
-		case <-ctx.Done():
-			return
-		case answer := <-f.replies:
-			f.cancels[answer.gatewayIndex] = nil
-			answer.closeStream()
-			f.request.recordCopy(answer)
-		}
 	}
 }
 

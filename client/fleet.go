@@ -6,34 +6,6 @@ import (
 	"time"
 )
 
-// SetPositions returns once the positions are committed. After ErrOutcomeUnknown, the next
-// call for site first cancels this one, so that a delayed copy cannot overwrite a later position.
-func (c *Client) SetPositions(ctx context.Context, site string, positions Positions) error {
-	_, err := c.ReportPositions(ctx, site, positions)
-	return err
-}
-
-// ReportPositions is SetPositions with the result, which a feed needs for Positions.AsOf.
-// Without AsOf, both first read the ledger's time, so that the TTL counts from the start of the call.
-func (c *Client) ReportPositions(ctx context.Context, site string, positions Positions) (*PositionsResult, error) {
-	if positions.AsOf == "" {
-		var err error
-		if positions.AsOf, err = c.fetchAsOf(ctx, site); err != nil {
-			return nil, err
-		}
-	}
-	request := newJSONRequest(http.MethodPut, positions, "sites", site, "positions")
-	mutate := mutateResource[PositionsResult]
-	if positions.TTL != nil && *positions.TTL == NoTTL {
-		mutate = mutateInOrder[PositionsResult]
-	}
-	result, err := mutate(ctx, c, request)
-	if err == nil {
-		c.recordReportAnswerTime(site, result.LedgerTime)
-	}
-	return result, err
-}
-
 // ListMembers returns the members that match selector, or all if it is empty.
 func (c *Client) ListMembers(ctx context.Context, selector string) (*MemberList, error) {
 	return c.listMembers(ctx, selector, false)
@@ -92,12 +64,14 @@ func (c *Client) TransferMember(ctx context.Context, name string, transfer Trans
 	return mutateInOrder[Member](ctx, c, request)
 }
 
-// ImmobilizeMember states, or withdraws the statement, that a robot cannot move.
+// ImmobilizeMember states, or withdraws the statement, that a robot cannot move. The duration counts from
+// the ticket that the call takes first. After status 412 or ErrStatementTooOld, check the robot again before a new call.
 func (c *Client) ImmobilizeMember(ctx context.Context, name string, immobilization Immobilization) (*Member, error) {
 	request := newJSONRequest(http.MethodPut, immobilization, "members", name, "immobilization")
 	if immobilization.Duration == 0 { // A withdrawal clears no zone.
-		return mutateResource[Member](ctx, c, request)
+		return sendChange[Member](ctx, c, request)
 	}
+	request.isStatement = true
 	return mutateInOrder[Member](ctx, c, request)
 }
 
@@ -113,7 +87,7 @@ func (c *Client) GetSite(ctx context.Context, site string) (*Site, error) {
 
 // AddSite adds a site to the fleet.
 func (c *Client) AddSite(ctx context.Context, site NewSite) error {
-	_, err := createResource[struct{}](ctx, c, newJSONRequest(http.MethodPost, site, "sites"))
+	_, err := sendChange[struct{}](ctx, c, newJSONRequest(http.MethodPost, site, "sites"))
 	return err
 }
 

@@ -1,8 +1,6 @@
 package client
 
 import (
-	"fmt"
-	"math"
 	"time"
 )
 
@@ -41,8 +39,6 @@ type Member struct {
 	Labels map[string]string `json:"labels"`
 	// Zones is the member's position. It is empty if the position is unknown.
 	Zones []string `json:"zones"`
-	// PositionSource is the feed that reported Zones.
-	PositionSource string `json:"position_source,omitempty"`
 	// PositionLapsed reports that Zones is past its ttl, and must be reported again.
 	PositionLapsed bool `json:"position_lapsed,omitempty"`
 	// Address is the UDP address of a relay or gateway.
@@ -125,59 +121,6 @@ type Immobilization struct {
 	Reason   string   `json:"reason"`
 }
 
-// Positions changes the zones of the members that it names.
-type Positions struct {
-	// Positions maps a member's name to its zones. An empty list means an unknown position.
-	Positions map[string][]string `json:"positions"`
-	// Source names the feed. The default is the name of the token.
-	Source string `json:"source,omitempty"`
-	// SourceSequence, if set, must not be lower than that of an earlier update of Source.
-	SourceSequence *uint64 `json:"source_sequence,omitempty"`
-	// AsOf is a PositionsResult.LedgerTime from before the positions were measured. If it is set, TTL counts from then.
-	AsOf string `json:"as_of,omitempty" doc:"The ledger_time of an answer that preceded the measurement. The ttl counts from then."`
-	// TTL is how long the positions of Source stay valid without another update: positive, or NoTTL.
-	// The default is 10 s, or the source's last TTL if that is shorter or Positions is empty.
-	TTL *TTL `json:"ttl,omitempty" doc:"How long the source's positions stay valid without a renewal. Default: 10s, or the source's last ttl if that is shorter or the batch is empty. An administrator's none switches lapsing off for the site."`
-}
-
-// TTL is a Duration that can also be NoTTL.
-type TTL time.Duration
-
-// NoTTL switches lapsing off for the site, and needs an administrator. Its text is "none".
-const NoTTL TTL = math.MaxInt64
-
-const noTTLText = "none"
-
-// MarshalText implements encoding.TextMarshaler.
-func (t TTL) MarshalText() ([]byte, error) {
-	if t == NoTTL {
-		return []byte(noTTLText), nil
-	}
-	return Duration(t).MarshalText()
-}
-
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (t *TTL) UnmarshalText(text []byte) error {
-	if string(text) == noTTLText {
-		*t = NoTTL
-	} else if (*Duration)(t).UnmarshalText(text) != nil {
-		return fmt.Errorf("ttl %.100q must be a duration with a unit, such as 10s, or %s", text, noTTLText)
-	}
-	return nil
-}
-
-// PositionsResult answers a committed Positions.
-type PositionsResult struct {
-	// Updated is the number of members that the update named.
-	Updated int `json:"updated"`
-	// LedgerTime is an opaque value for a later Positions.AsOf.
-	LedgerTime string `json:"ledger_time,omitempty"`
-	// Lapsed lists the source's members that must be reported again.
-	Lapsed []string `json:"lapsed,omitempty"`
-	// AsOfMissing reports that the update has made no position valid, because it lacks the AsOf that its source has sent before.
-	AsOfMissing bool `json:"as_of_missing,omitempty" doc:"The update has made no position valid, because it lacks the as_of that its source has sent before."`
-}
-
 // Voter is one gateway that votes in a site's ledger.
 type Voter struct {
 	Name string `json:"name"`
@@ -212,7 +155,6 @@ type Site struct {
 	// UnknownPositions is the number of robots without a position.
 	UnknownPositions int    `json:"unknown_positions"`
 	PositionsStale   bool   `json:"positions_stale"`
-	SourceSequence   uint64 `json:"source_sequence"`
 	Senders          int    `json:"senders"`
 	RetainedMessages int    `json:"retained_messages"`
 	RetainedBytes    uint64 `json:"retained_bytes"`

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"fmt"
 	"net/http"
 	"runtime"
@@ -18,23 +19,27 @@ const CallIDHeader = "Kernwick-Call-Id"
 // earlierCallIndex stands in request.unknownCopies for the copies of an earlier call.
 const earlierCallIndex = -1
 
-// sendMutation sends a change that must not take effect after a later change of the same scope.
+// sendMutation sends a publish, a close or a release, which must not take effect after a later one of the same scope.
 // It first cancels each earlier one whose outcome is unknown.
 func sendMutation[T any](ctx context.Context, client *Client, scopeName string, mutation *request) (*T, error) {
 	if err := mutation.checkHeaderSize(); err != nil {
 		return nil, err
 	}
-	callID := client.newCallID() // Its time must precede the wait for earlier changes.
 	scope := client.acquireScope(scopeName)
 	defer client.releaseScope(scope)
 	if client.adoptUnresolved(scope, mutation) || mutation.callID != "" {
 		// The earlier call may have taken effect, and this one be refused for overload.
 		mutation.unknownCopies = []int{earlierCallIndex}
 	}
+	if mutation.senderSite != "" {
+		if err := client.attachPublishTicket(ctx, mutation); err != nil {
+			return nil, client.explainUnsent(scope, mutation, err)
+		}
+	}
 	if err := client.admitMutation(ctx, scope, mutation); err != nil {
 		return nil, err
 	}
-	mutation.callID = cmp.Or(mutation.callID, callID)
+	mutation.callID = cmp.Or(mutation.callID, rand.Text())
 	defer client.watchForStall(scope, mutation)()
 	body, isOutcomeUnknown, err := client.fetchChange(ctx, mutation)
 	// No answer may ever resolve the copies of another process, so they must not block the scope.
@@ -84,19 +89,14 @@ func (r *request) checkHeaderSize() error {
 	return nil
 }
 
-// createResource sends a change that needs no order among others, because no later change can undo it.
-func createResource[T any](ctx context.Context, client *Client, creation *request) (*T, error) {
-	creation.callID = client.newCallID()
-	body, isOutcomeUnknown, err := client.fetchChange(ctx, creation)
+// sendChange sends a change that no earlier call needs to be cancelled for: tickets order it, or nothing can undo it.
+func sendChange[T any](ctx context.Context, client *Client, change *request) (*T, error) {
+	change.callID = rand.Text()
+	body, isOutcomeUnknown, err := client.fetchChange(ctx, change)
 	if isOutcomeUnknown {
-		return nil, creation.wrapUnknownOutcome(err)
+		return nil, change.wrapUnknownOutcome(err)
 	}
 	return decodeBody[T](body, err)
-}
-
-// mutateResource is sendMutation with the request's own resource as the scope.
-func mutateResource[T any](ctx context.Context, client *Client, mutation *request) (*T, error) {
-	return sendMutation[T](ctx, client, mutation.target, mutation)
 }
 
 func (r *request) describeCall() string {
@@ -133,21 +133,14 @@ func (c *Client) resolveMutations(ctx context.Context, scope *mutationScope, nex
 	}
 }
 
-// resolveMutation makes sure that earlier cannot take effect after next. A repetition would execute an outdated change, or publish
-// a purged message again, so it is used only if next is that very call, or while an upgrade has not yet brought cancellations.
+// resolveMutation makes sure that earlier cannot take effect after next. A repetition would execute an
+// outdated change, so it is used only if next is that very call.
 func (c *Client) resolveMutation(ctx context.Context, scope *mutationScope, earlier, next *request) error {
 	resolution := earlier
 	if next.callID != earlier.callID || !next.hasSameContent(earlier) {
 		resolution = earlier.buildCancellation()
 	}
 	_, isOutcomeUnknown, err := c.fetchBody(ctx, resolution)
-	if isCancellationUnsupported(err) {
-		_, isOutcomeUnknown, err = c.fetchBody(ctx, earlier)
-	}
-	if requiresLedgerTimes(err) { // A new reading would date the call anew.
-		earlier.ledgerTimes = ""
-		_, isOutcomeUnknown, err = c.fetchBody(ctx, earlier)
-	}
 	if isOutcomeUnknown {
 		return err
 	}

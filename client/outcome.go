@@ -13,7 +13,7 @@ func (r *request) recordCopy(answer *reply) {
 	status := GetStatusCode(answer.err)
 	isUnexecuted := status != 0 && (status < http.StatusInternalServerError || status == http.StatusInsufficientStorage)
 	switch {
-	case isGatewayRejection(answer.err) && !isCancellationUnsupported(answer.err) && (status == http.StatusBadRequest || status == http.StatusRequestEntityTooLarge):
+	case isGatewayRejection(answer.err) && (status == http.StatusBadRequest || status == http.StatusRequestEntityTooLarge):
 		// The request's content alone causes these, so that gateway cannot have executed an earlier copy either.
 		r.unknownCopies = slices.DeleteFunc(r.unknownCopies, func(index int) bool { return index == answer.gatewayIndex })
 	case !r.isChange() || answer.connectionCount == 0 || answer.connectionCount == 1 && isUnexecuted:

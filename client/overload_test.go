@@ -55,7 +55,7 @@ func startVirtualGateways(t *testing.T, handler http.HandlerFunc) *Client {
 			return nil, net.ErrClosed
 		}
 	}
-	return client
+	return withLastingTicket(client)
 }
 
 func TestRefusedPublishesShareARetryBudgetThatAClosureDoesNotNeed(t *testing.T) {

@@ -34,10 +34,10 @@ type Problem struct {
 	Value     string `json:"value,omitempty"`
 	// Final means that every copy of the request with the same call ID gets this rejection, through any gateway.
 	Final bool `json:"final,omitempty" doc:"Every copy of the request with the same call ID gets this rejection. Otherwise another copy may take effect."`
-	// CallTime is set if the time in the call ID is too old. It is the time for the ID of a repetition, in Unix milliseconds.
-	CallTime uint64 `json:"call_time,omitempty" doc:"Set if the time in the call ID is too old: the time for the ID of a repetition, in Unix milliseconds."`
-	// LedgerTimes is set with status 428. See LedgerTimesHeader.
-	LedgerTimes string `json:"ledger_times,omitempty" doc:"Set with status 428: the readings for the header Kernwick-Ledger-Times of the repetition."`
+	// Ticket is set if the call is refused for its ticket, with status 410, 412 or 428. See TicketHeader.
+	Ticket string `json:"ticket,omitempty" doc:"Set if the call is refused for its ticket: the value of the header Kernwick-Ticket for a new call."`
+	// LedgerTime is set in the refusal of a position report. It is the Positions.AsOf for the next measurement.
+	LedgerTime string `json:"ledger_time,omitempty" doc:"Set in the refusal of a position report: the as_of for the next measurement."`
 }
 
 func (p *Problem) Error() string { return fmt.Sprintf("%s (%d %s)", p.Detail, p.Status, p.Title) }

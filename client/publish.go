@@ -86,6 +86,7 @@ func (p *Publication) buildRequest() *request {
 	request := newRequest(http.MethodPost, parameters, "messages")
 	request.body, request.contentType = p.Payload, p.ContentType
 	request.idempotencyKey, request.callID = cmp.Or(p.IdempotencyKey, rand.Text()), p.CallID
+	request.senderSite, _, _ = strings.Cut(p.Sender, "/")
 	request.isBackground = !p.isSafety()
 	request.duration = hedge.ComputeUploadTime(len(p.Payload))
 	return request

@@ -28,9 +28,12 @@ type request struct {
 	idempotencyKey string
 	// callID is set for a mutation.
 	callID string
-	// ledgerTimes is the value of LedgerTimesHeader. If it is set, startedAt is the start of the call.
-	ledgerTimes string
-	startedAt   monotonic.Time
+	// ticket is the value of TicketHeader, if the Client chooses it.
+	ticket string
+	// senderSite is set for a publish.
+	senderSite string
+	// isStatement means that a person has checked what the change states, so that only they can repeat it after a 412.
+	isStatement bool
 	// publisherID is set for a message of a Publisher.
 	publisherID string
 	// resumeToken is set for a sender stream that is resumed.
@@ -160,8 +163,8 @@ func (c *Client) buildHTTPRequest(ctx context.Context, route *route, request *re
 	if request.callID != "" {
 		httpRequest.Header.Set(CallIDHeader, request.callID)
 	}
-	if request.ledgerTimes != "" {
-		httpRequest.Header.Set(LedgerTimesHeader, request.ledgerTimes)
+	if request.ticket != "" {
+		httpRequest.Header.Set(TicketHeader, request.ticket)
 	}
 	if request.publisherID != "" {
 		httpRequest.Header.Set(PublisherIDHeader, request.publisherID)
@@ -184,6 +187,7 @@ func (c *Client) sendAttempt(ctx context.Context, answer *reply, request *reques
 		defer response.Body.Close()
 		return readForeignAnswer(route.baseURL, response)
 	}
+	c.tickets.storeTicket(response.Header.Get(TicketHeader), c.readClock())
 	if request.isStream && response.StatusCode == http.StatusOK {
 		answer.stream, answer.maxSilence = response.Body, MaxHeartbeatInterval
 		if interval, err := time.ParseDuration(response.Header.Get(HeartbeatHeader)); err == nil {

@@ -15,16 +15,18 @@ type StatusBatch struct {
 	Messages []Status `json:"messages"`
 	// Purged has inclusive ranges of sequences that the stream skips, because their statuses are purged.
 	Purged [][2]uint64 `json:"purged,omitempty"`
-	// Rewound means that the stream has gone back, because the ledger may have lost history and used sequences again.
+	// Rewound means that the stream starts over, because no ResumeToken proves that the skipped sequences still name the same messages.
 	Rewound bool `json:"rewound,omitempty"`
-	// ResumeToken identifies the history to which ResumeSequence belongs. It is empty from a site that is not upgraded.
+	// ResumeToken is the ticket of the state to which ResumeSequence belongs.
 	ResumeToken string `json:"resume_token,omitempty"`
 	// ResumeSequence is the first sequence whose outcome the stream has not reported. ResumeSender continues there.
 	ResumeSequence uint64 `json:"resume_sequence"`
 }
 
-// WatchSender yields the status of each message of sender from firstSequence on, future ones included, and again when its
-// outcome at level leaves pending. It may repeat statuses after a failover. Only an error, such as that of ctx, ends the sequence.
+// WatchSender yields the status of each message of sender, future ones included, and again when its outcome at level
+// leaves pending. It may repeat statuses after a failover. Only an error, such as that of ctx, ends the sequence.
+// A sequence alone does not say which history it belongs to, so a firstSequence above 1 only makes the first batch
+// Rewound. ResumeSender skips messages.
 func (c *Client) WatchSender(ctx context.Context, sender string, firstSequence uint64, level Level) iter.Seq2[*StatusBatch, error] {
 	return c.ResumeSender(ctx, sender, firstSequence, "", level)
 }

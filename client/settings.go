@@ -13,8 +13,8 @@ type Settings struct {
 	Classes map[string]ClassSettings `json:"classes,omitempty"`
 	// History is how long a status and an idempotency key outlive retention. Zero means 15 minutes.
 	History Duration `json:"history,omitempty"`
-	// PositionsNeverLapse reports the effect of NoTTL. SetSettings ignores it.
-	PositionsNeverLapse bool `json:"positions_never_lapse,omitempty" readOnly:"true"`
+	// PositionsNeverLapse is for a site without a position feed: a position without a TTL stays valid until it is changed.
+	PositionsNeverLapse bool `json:"positions_never_lapse" required:"false" doc:"For a site without a position feed: a position without a ttl stays valid. If a request omits it, the site keeps its value."`
 	// RosterVersion is the version that was read. Unless it is zero, SetSettings fails with status 409 after any later change of the roster.
 	RosterVersion uint64 `json:"roster_version,omitempty" doc:"In a request, a precondition: any other current version is a 409."`
 }

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/gateway/api/apitest"
 )
 
 var releasedRevision = flag.String("upgrade-from", "", "Git revision of the release that TestRollingUpgrade starts from, such as 77f2f04")
@@ -196,7 +197,7 @@ func (u *upgradeTest) checkZones() {
 	if isFirstRelease() {
 		u.waitUntilPrinted("kernwick audit export --site rotterdam --kind settings", "robot_classes")
 	}
-	u.requireSuccess(u.api.SetPositions(u.Context(), "rotterdam", positions))
+	u.requireSuccess(apitest.ReportPositions(u.Context(), u.api, "rotterdam", positions))
 	closure := decodeOutput[client.ClosureResult](u.shell, u.runCommandLine("kernwick zones close rotterdam/storage --payload closure.json --holder door --wait 30s --json"))
 	u.runCommandLine("kernwick zones clearance rotterdam/storage", "none of the 2 robots")
 	u.runCommandLine("kernwick zones release rotterdam/storage --holder door --closure-id " + closure.ClosureID)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/device/local"
+	"github.com/kernwick/kernwick/internal/gateway/api/apitest"
 )
 
 const (
@@ -166,11 +167,11 @@ func (c *closureTest) restartSite() {
 
 func (c *closureTest) reportPositions() {
 	c.Helper()
-	update := client.Positions{Positions: map[string][]string{}, TTL: new(client.TTL(10 * time.Minute))}
+	update := client.Positions{Positions: map[string][]string{}, TTL: new(client.TTL(time.Minute))}
 	for _, name := range c.robots {
 		update.Positions[name] = []string{"storage"}
 	}
-	c.requireSuccess(c.api.SetPositions(c.Context(), "rotterdam", update))
+	c.requireSuccess(apitest.ReportPositions(c.Context(), c.api, "rotterdam", update))
 }
 
 func (c *closureTest) checkClear() {

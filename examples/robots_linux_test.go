@@ -16,6 +16,7 @@ import (
 	"github.com/kernwick/kernwick/internal/base/boottime"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/base/testlock"
+	"github.com/kernwick/kernwick/internal/gateway/api/apitest"
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -164,8 +165,7 @@ func testRecovery(f *fixture) {
 		clearance, err := f.gateways.GetZoneClearance(f.Context, "s00", fleettest.Zone, client.LevelApplied)
 		return err == nil && len(clearance.Holders) == 1
 	})
-	positions := client.Positions{Positions: map[string][]string{"device": {fleettest.Zone}}, TTL: new(client.NoTTL)}
-	fleettest.RequireSuccess(f.t, f.gateways.SetPositions(f.Context, "s00", positions))
+	fleettest.RequireSuccess(f.t, apitest.MoveMember(f.Context, f.gateways, "s00", "device", fleettest.Zone))
 	f.startRobot()
 	f.waitForCommand(closedCommand)
 	f.waitUntilClear()

@@ -96,11 +96,6 @@ func runDemoSteps(ctx context.Context, output io.Writer, labCluster *cluster.Clu
 	defer api.Close()
 	steps := demo{output: output, api: api, nodes: labCluster.Nodes}
 
-	// The demo has no position feed, and its robots do not move.
-	if err := api.SetPositions(ctx, demoSite, client.Positions{TTL: new(client.NoTTL)}); err != nil {
-		return fmt.Errorf("switch the lapsing of positions off: %w", err)
-	}
-
 	fmt.Fprintln(output, "\n1. Close zone z00. Every robot gets the closure, and those in the zone must confirm it.")
 	firstID, err := steps.closeZone(ctx, "z00", true)
 	if err != nil {

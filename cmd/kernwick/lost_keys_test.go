@@ -26,7 +26,7 @@ func (o operator) runWithDelayedRequest(commandLine string, expectedTexts ...str
 	o.requireNoError(err)
 	proxy, delayed := httputil.NewSingleHostReverseProxy(target), make(chan *http.Request, 1)
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.Method != http.MethodPost || request.Header.Get(client.LedgerTimesHeader) == client.NoLedgerTimes {
+		if request.Method != http.MethodPost || request.Header.Get(client.TicketHeader) == client.FetchTicket {
 			proxy.ServeHTTP(writer, request)
 			return
 		}

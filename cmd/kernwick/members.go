@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"maps"
@@ -86,10 +87,10 @@ func newMembersMoveCommand() *cobra.Command {
 	var ttl time.Duration
 	command := &cobra.Command{
 		Use: "move NAME --zone ZONE", Short: "Set the zones that a member is in", Args: cobra.ExactArgs(1),
-		Long: "Set the zones that a member is in. List both zones before a robot crosses from one\nto the other, and only the new one after it has left the old. Unless lapsing is off, the position\nlapses after --ttl. Each member has a source of its own, so the command renews no other position.",
+		Long: "Set the zones that a member is in. List both zones before a robot crosses from one\nto the other, and only the new one after it has left the old. The position lapses after --ttl,\nand by default after 10s unless the site has --positions-never-lapse.",
 	}
 	command.Flags().StringSliceVar(&zones, "zone", nil, "`zones`, separated by commas; empty for an unknown position")
-	command.Flags().DurationVar(&ttl, "ttl", 0, "how long the position stays valid; also switches lapsing on for the site (default 10s)")
+	command.Flags().DurationVar(&ttl, "ttl", 0, "how long the position stays valid, at most 1m")
 	markRequired(command, "zone")
 	return addAPIAction(command, func(api *connection, arguments []string) error {
 		statedAt := boottime.Now()
@@ -98,20 +99,21 @@ func newMembersMoveCommand() *cobra.Command {
 			return err
 		}
 		member.Zones = zones
-		update := client.Positions{Positions: map[string][]string{member.Name: zones}, Source: fmt.Sprintf("manual-%d", member.Index)}
+		report := client.Positions{Positions: map[string][]string{member.Name: zones}, Source: "members move"}
 		if command.Flags().Changed("ttl") {
-			// A source remembers its ttl, which must not apply to a later command without --ttl.
-			update.TTL, update.Source = (*client.TTL)(&ttl), update.Source+"-ttl"
+			report.TTL = (*client.TTL)(&ttl)
 		}
-		if update.AsOf, err = api.fetchAsOf(member.Site, statedAt); err != nil {
-			return err
-		}
-		result, err := api.ReportPositions(command.Context(), member.Site, update)
+		result, err := api.MeasurePositions(command.Context(), member.Site, func(context.Context) (client.Positions, error) {
+			if boottime.Since(statedAt) > client.MaxStatementAge {
+				return report, fmt.Errorf("%s was not moved: %w", member.Name, client.ErrStatementTooOld)
+			}
+			return report, nil
+		})
 		if err != nil {
 			return err
 		}
 		if member.PositionLapsed = len(zones) > 0 && slices.Contains(result.Lapsed, member.Name); member.PositionLapsed {
-			printNotes(command, []string{"the position has lapsed already, because the command was delayed or another report overlaps it; check the robot and repeat the command"})
+			printNotes(command, []string{"the position has lapsed already, because the command was delayed or a concurrent report has lapsed; check the robot and repeat the command"})
 		}
 		return printSentence(&api.printer, member, fmt.Sprintf("%s is in %v of site %s", member.Name, zones, member.Site))
 	})

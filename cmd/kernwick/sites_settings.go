@@ -25,6 +25,7 @@ type settingsChange struct {
 	isRobot, hasZoneState, shouldRemoveGuarantee bool
 	guarantee                                    client.StopGuarantee
 	history                                      time.Duration
+	positionsNeverLapse                          bool
 }
 
 func newSitesSettingsCommand() *cobra.Command {
@@ -43,7 +44,8 @@ func newSitesSettingsCommand() *cobra.Command {
 	change.flags.DurationVar((*time.Duration)(&change.guarantee.BrakingTime), "braking-time", 0, "stop guarantee: the longest time from then until it stands still")
 	change.flags.BoolVar(&change.shouldRemoveGuarantee, "no-stop-guarantee", false, "withdraw the stop guarantee")
 	change.flags.DurationVar(&change.history, "history", 0, "how long a status and an idempotency key outlive retention")
-	shouldNeverLapse := change.flags.Bool("positions-never-lapse", false, "for a site without a position feed: keep each position valid until it is changed, or until an update has a ttl")
+	change.flags.BoolVar(&change.positionsNeverLapse, "positions-never-lapse", false,
+		"for a site without a position feed: keep each position without a ttl valid until it is changed; =false undoes that")
 	command.MarkFlagsRequiredTogether("max-staleness", "braking-time")
 	command.MarkFlagsMutuallyExclusive("max-staleness", "no-stop-guarantee")
 	command.PreRunE = func(_ *cobra.Command, _ []string) error {
@@ -55,13 +57,8 @@ func newSitesSettingsCommand() *cobra.Command {
 	return addAPIAction(command, func(api *connection, sites []string) error {
 		results := map[string]*client.Settings{}
 		for _, site := range sites {
-			if *shouldNeverLapse {
-				if err := api.SetPositions(command.Context(), site, client.Positions{TTL: new(client.NoTTL)}); err != nil {
-					return fmt.Errorf("switch lapsing off in site %s: %w", site, err)
-				}
-			}
 			settings, err := api.GetSettings(command.Context(), site)
-			if err == nil && (change.class != "" || change.flags.Changed("history")) {
+			if err == nil && (change.class != "" || change.flags.Changed("history") || change.flags.Changed("positions-never-lapse")) {
 				settings, err = api.SetSettings(command.Context(), site, change.applyTo(*settings))
 			}
 			if err != nil {
@@ -76,6 +73,9 @@ func newSitesSettingsCommand() *cobra.Command {
 func (c *settingsChange) applyTo(settings client.Settings) client.Settings {
 	if c.flags.Changed("history") {
 		settings.History = client.Duration(c.history)
+	}
+	if c.flags.Changed("positions-never-lapse") {
+		settings.PositionsNeverLapse = c.positionsNeverLapse
 	}
 	if c.class == "" {
 		return settings

@@ -1,12 +1,11 @@
 package ledger
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/base/knownbug"
+	"github.com/kernwick/kernwick/internal/ledger/ticket"
 )
 
 func newPublisherStep(publisherID uint64, key, after string) *Request {
@@ -30,22 +29,24 @@ func TestOtherPublishersEvictNoAcceptedPredecessor(t *testing.T) {
 	}
 }
 
-func newTimedPublish(callTime uint64, key string) *Request {
-	return &Request{Nonce: callTime, CallTime: callTime, Operation: newPublish("class=robot", func(p *Publish) { p.IdempotencyKey, p.Retention = key, time.Hour })}
+func (f *fixture) newTicketedPublish(nonce uint64, key string) *Request {
+	publish := newPublish("class=robot", func(p *Publish) { p.IdempotencyKey, p.Retention = key, time.Hour })
+	return &Request{Nonce: nonce, Ticket: f.takeTicket(), Operation: publish}
 }
 
 func TestDelayedCopyOfAPurgedPublishIsRefused(t *testing.T) {
 	for _, isArchived := range []bool{false, true} {
 		f, _ := newLapsingFixture(t)
-		f.mustSubmit(newTimedPublish(900, "retained"))
-		f.advanceTime(5 * time.Minute)
-		accepted, replay := newTimedPublish(1000, "purged"), newTimedPublish(3000, "purged")
+		retained, otherSender := f.newTicketedPublish(1, "retained"), f.newTicketedPublish(2, "new")
+		otherSender.AsPublish().Sender = "s00/other"
+		f.mustSubmit(retained)
+		accepted := f.newTicketedPublish(3, "purged")
 		id := f.mustSubmit(accepted).entry.getID()
-		f.advanceTime(5 * time.Minute)
+		replay, inFlight := f.newTicketedPublish(4, "purged"), f.newTicketedPublish(5, "new")
 		for range 2 {
 			expectEqual(t, "ID of the replay", id, f.mustSubmit(replay).entry.getID())
 		}
-		f.mustSubmit(newTimedPublish(4000, "later"))
+		f.mustSubmit(f.newTicketedPublish(6, "later"))
 		if isArchived {
 			f.advanceTime(time.Second)
 			f.archiveAll(4)
@@ -55,43 +56,29 @@ func TestDelayedCopyOfAPurgedPublishIsRefused(t *testing.T) {
 		f.stampAndApply(&command{PurgeBefore: f.Stamp.Lower + 1})
 		f.restoreFromSnapshot()
 
-		expectError(t, f.submitRequest(accepted).err, Gone, callIDParameter)
-		expectError(t, f.submitRequest(replay).err, Gone, callIDParameter)
-		expectError(t, f.applyRejection(accepted, errorf(NoCapacity, "retention", "full")).err, Gone, callIDParameter)
-		expectEqual(t, "isReplay of a retained message", true, f.mustSubmit(newTimedPublish(900, "retained")).isReplay)
-		f.mustSubmit(newTimedPublish(1001, "new"))
-		otherSender := newTimedPublish(1, "new")
-		otherSender.AsPublish().Sender = "s00/slow-clock"
+		expectError(t, f.submitRequest(accepted).err, Gone, TicketParameter)
+		expectError(t, f.submitRequest(replay).err, Gone, TicketParameter)
+		expectError(t, f.applyRejection(accepted, errorf(NoCapacity, "retention", "full")).err, Gone, TicketParameter)
+		expectEqual(t, "isReplay of a retained message", true, f.mustSubmit(retained).isReplay)
+		f.mustSubmit(inFlight)
 		f.mustSubmit(otherSender)
+		accepted.Ticket = ticket.Ticket{}
+		expectEqual(t, "isReplay of a plain key after the purge", false, f.mustSubmit(accepted).isReplay)
 	}
 }
 
-func TestPurgedCallFromTheFutureRefusesNoCurrentCall(t *testing.T) {
-	f, _ := newLapsingFixture(t)
-	f.advanceTime(2 * time.Hour)
-	id := f.mustSubmit(newTimedPublish(1<<50, "future")).entry.getID()
-	inFlight := newTimedPublish(uint64(f.Stamp.Wall)/uint64(time.Millisecond), "current")
-	f.mustSubmit(&Request{Operation: &Expire{ID: id}})
-	f.stampAndApply(&command{PurgeBefore: f.Stamp.Lower + 1})
-	f.mustSubmit(inFlight)
-}
-
-func TestDelayedCopyOfAPurgedPublishIsRefusedByALeaderWithASlowClock(t *testing.T) {
-	f, _ := newLapsingFixture(t)
-	f.advanceTime(f.limits.History)
-	clockLag := 4 * f.limits.History
-	accepted := newTimedPublish((f.Stamp.Wall + wallTime(clockLag)).toCallTime(), "")
-	id := f.mustSubmit(accepted).entry.getID()
-	f.mustSubmit(&Request{Operation: &Expire{ID: id}})
-	f.advanceTime(f.limits.History + time.Second)
-	_, err := f.findEntry(id)
-	expectEqual(t, "code for the purged message", Gone, err.Code)
-
-	var symptom error
-	if err := f.submitRequest(accepted).err; err == nil {
-		symptom = errors.New("the delayed copy was accepted as a new message")
-	} else {
-		expectError(t, err, Gone, callIDParameter)
+func TestDelayedCopyOfAPurgedPublishIsRefusedWhateverTheWallClock(t *testing.T) {
+	for _, wallOffset := range []time.Duration{-24 * time.Hour, 24 * time.Hour} {
+		c := newTestCluster(t, Limits{History: time.Second})
+		publish := newPublish("class=robot", func(p *Publish) { p.Retention = time.Second })
+		accepted := &Request{Nonce: 1, Ticket: c.mustCall(&Request{Operation: &TicketQuery{}}).Ticket, Operation: publish}
+		c.mustCall(accepted)
+		for _, node := range c.nodes {
+			node.wallOffset = wallOffset
+		}
+		c.waitUntil("the purge", func() bool { return c.waitForLeader().replica.state.countMessages() == 0 })
+		refusal := c.callLeader(accepted).getLast()
+		expectError(t, refusal.Err, Gone, TicketParameter)
+		c.mustCall(&Request{Nonce: 2, Ticket: refusal.Ticket, Operation: publish})
 	}
-	knownbug.ExpectFailure(t, "t-core-3", symptom)
 }

@@ -112,7 +112,7 @@ func (s *messageStore) purgePages(pages []*archivePage, cutoff lowerTime) {
 			sequences[origin], shortened[origin] = m.header.Sequence, true
 			s.notifyArchived(origin, m, purged)
 			s.archive.removeKey(m.key)
-			s.recordPurgedCall(origin, m.header.Sequence)
+			origin.purgedNumber = max(origin.purgedNumber, m.number)
 			s.forgetSubject(origin, &m.header)
 			return true
 		})

@@ -63,10 +63,6 @@ func (s *memberRegistry) recordPosition(index memberset.Index, caller string) {
 	s.recordEvent(audit.Event{Kind: audit.KindPosition, Caller: caller, Members: memberset.Of(index), Zones: s.members.states[index].Zones})
 }
 
-func (s *stateCore) recordPositionTTL(ttl time.Duration, caller string) {
-	s.recordEvent(audit.Event{Kind: audit.KindPositionTTL, Caller: caller, Duration: ttl})
-}
-
 func (s *stateCore) recordPublish(e *entry, request *Request) {
 	publication := &audit.Publication{
 		Priority: e.header.Priority, Subject: e.header.Subject, To: request.AsPublish().To, Require: request.AsPublish().Require,

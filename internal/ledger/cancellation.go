@@ -1,8 +1,5 @@
 package ledger
 
-// CancelParameter is the Error.Parameter of a CancelCall that the ledger does not support yet.
-const CancelParameter = "cancel"
-
 // callIDParameter is the Error.Parameter of a cancelled call.
 const callIDParameter = "Kernwick-Call-Id"
 
@@ -20,10 +17,10 @@ func (*CancelCall) apply(*state, *command) result {
 	return result{err: errorf(Conflict, callIDParameter, "the call with this %s was cancelled; use a new one", callIDParameter)}
 }
 
-// isCancelledReplay reports whether request, whose recorded result is recorded, is a publish that was accepted despite its cancellation.
-// An accepted publish has no entry in the table of nonces, so CancelCall cannot see it.
-func (s *state) isCancelledReplay(request *Request, recorded *Error) bool {
-	return recorded != nil && recorded.Parameter == callIDParameter && request.AsPublish() != nil && s.findKey(computeKey(request)) != nil
+// concernsCall reports whether e, which may be nil, is about a call's cancellation or ticket and not about its content.
+// It does not hold for a publish that has been accepted, which has no entry in the table of nonces.
+func (e *Error) concernsCall() bool {
+	return e != nil && (e.Parameter == callIDParameter || e.Parameter == TicketParameter)
 }
 
 // IsMutation reports whether r passes through the consensus log.

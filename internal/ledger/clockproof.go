@@ -86,7 +86,7 @@ func (r *Replica) computeReportsDueTime(now monotonic.Time) monotonic.Time {
 
 // requestClockProof runs beside the linearizable read, and beside the delivery of a closure.
 func (r *Replica) requestClockProof(now monotonic.Time) {
-	if now < r.computeClockProofDeadline(now) && !r.state.getSettings().PositionsNeverLapse {
+	if now < r.computeClockProofDeadline(now) && !r.state.members.expiring.IsEmpty() {
 		r.config.Host.(LeafLinks).RequestLeafProof(now, leafPingCount)
 	}
 }
@@ -95,7 +95,7 @@ func (r *Replica) requestClockProof(now monotonic.Time) {
 func (r *Replica) awaitClockProof(now monotonic.Time, watch *clearanceWatch, clearances []*Clearance) bool {
 	all, reportsDueAt := &r.leadership.clearance, r.leadership.reportsDueAt
 	if now >= max(reportsDueAt, r.computeClockProofDeadline(watch.requestedAt)) || !slices.ContainsFunc(clearances, func(c *Clearance) bool {
-		return c.Clear && (len(c.Overrides) > 0 || !r.state.getSettings().PositionsNeverLapse)
+		return c.Clear && (len(c.Overrides) > 0 || !r.state.members.expiring.IsEmpty())
 	}) {
 		return false
 	}

@@ -183,7 +183,12 @@ func (l *responseLog) getLast() *Response {
 	return l.responses[len(l.responses)-1]
 }
 
+// submitRequest gives a new ticket to a request that needs one and has none.
 func (n *testNode) submitRequest(request *Request) *responseLog {
+	if request.RequiresTicket() && request.Ticket.IsZero() {
+		request = new(*request)
+		request.Ticket = n.replica.state.issueTicket(n.replica.clock.getUpper(n.getTime()))
+	}
 	log := &responseLog{}
 	log.cancel = n.replica.Submit(n.getTime(), request, func(response *Response) { log.responses = append(log.responses, response) })
 	n.deadline = 0

@@ -182,18 +182,14 @@ func (s *state) applyRequestOnce(c *command) result {
 	if registration, isRegistration := request.Operation.(*Register); isRegistration {
 		return registration.apply(s, c)
 	}
-	if err, isKnown := s.nonces.findResult(request.Nonce); s.isCancelledReplay(request, err) {
-		return request.AsPublish().apply(s, c)
-	} else if isKnown {
+	err, isKnown := s.nonces.findResult(request.Nonce)
+	if !isKnown {
+		err = s.checkTicket(request)
+	}
+	if (isKnown || err != nil) && !(err.concernsCall() && s.isAcceptedPublish(request)) {
 		return result{err: err}
 	}
 	if err := s.checkPhase(request.Operation); err != nil {
-		return result{err: err}
-	}
-	if err := s.checkCallTime(request); err != nil {
-		return result{err: err}
-	}
-	if err := s.checkTicket(request); err != nil {
 		return result{err: err}
 	}
 	var outcome result

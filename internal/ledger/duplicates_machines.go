@@ -204,6 +204,10 @@ func (o *ConfirmOriginal) validate(string, *Limits) *Error {
 	return nil
 }
 
+func (o *ConfirmOriginal) describeOrder() callOrder {
+	return callOrder{requiresTicket: true, members: []string{o.Name}}
+}
+
 func (o *ConfirmOriginal) submit(s submission) *Error {
 	return s.proposeMemberChange(o.Name)
 }

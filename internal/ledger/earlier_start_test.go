@@ -14,7 +14,6 @@ func TestReceiptOfAnEarlierStartClearsNoZoneAfterAColdStart(t *testing.T) {
 	c.registerStart(earlier)
 	c.restartAll(time.Second)
 	c.runFor(2 * witnessTimeout)
-	c.mustCall(&Request{Operation: &SetPositions{TTL: new(time.Duration(0))}})
 	c.expectClearance(query, "robot-0:restarted")
 	leader := c.waitForLeader()
 	leader.replica.MergeFacts(leader.getTime(), "s00", []receipt.Fact{newFact(query.ID, receipt.Delivered, earlier, robot0)}, true)

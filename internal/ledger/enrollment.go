@@ -3,6 +3,7 @@ package ledger
 import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/audit"
+	"github.com/kernwick/kernwick/internal/ledger/position"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
@@ -30,6 +31,14 @@ func (b *EnrollBatch) validate(siteName string, limits *Limits) *Error {
 		return errorf(TooLarge, "members", "%d members take %d bytes, and the limit of one batch is %d", len(b.Members), size, maxRosterBytes)
 	}
 	return nil
+}
+
+func (b *EnrollBatch) describeOrder() callOrder {
+	order := callOrder{requiresTicket: true, needsTicketTime: true, memberRule: enrollsMember}
+	for i := range b.Members {
+		order.members = append(order.members, b.Members[i].Name)
+	}
+	return order
 }
 
 func (b *EnrollBatch) submit(s submission) *Error {
@@ -64,7 +73,7 @@ func (s submission) describeEnrolledMembers(now monotonic.Time, enrollments []En
 }
 
 func (b *EnrollBatch) apply(s *state, c *command) result {
-	added, err := s.enrollMembers(b, s.getIssueTime(c.Request))
+	added, err := s.enrollMembers(b, c.Request)
 	outcome := result{err: err}
 	for _, member := range added {
 		outcome = s.recordMemberChange(c, nil, member.Name, audit.Event{Kind: audit.KindEnroll, Zones: member.Zones, Detail: member.Class})
@@ -84,33 +93,22 @@ func (e *Enroll) IsRepetitionOf(existingMember *roster.Member) bool {
 	return existingMember.PublicKey == e.PublicKey && existingMember.Role == e.Role && existingMember.Class == e.Class
 }
 
-func (s *state) enrollMember(request *Enroll, issuedAt upperTime) *Error {
-	_, err := s.enrollMembers(&EnrollBatch{Members: []Enroll{*request}}, issuedAt)
-	return err
-}
-
-func (s *state) enrollMembers(batch *EnrollBatch, issuedAt upperTime) (added []*Enroll, err *Error) {
+func (s *state) enrollMembers(batch *EnrollBatch, envelope *Request) (added []*Enroll, err *Error) {
 	added, err = s.selectNewMembers(batch)
 	if len(added) == 0 {
 		return nil, err
 	}
 	next := s.own.getRoster().CloneNextVersion()
 	firstIndex := len(next.Members)
-	minCallTimes, changedAt := make([]uint64, len(added)), make([]upperTime, len(added))
-	for offset, request := range added {
+	for _, request := range added {
 		next.Members = append(next.Members, request.toMember())
-		for _, former := range s.listMinCallTimes(request) {
-			minCallTimes[offset], changedAt[offset] = *former.minCallTime, *former.changedAt
-		}
 	}
 	if err := s.growRoster(next); err != nil {
 		return nil, err
 	}
+	deadline := position.Time(computeTicketDeadline(envelope, DefaultPositionTTL))
 	for offset, request := range added {
-		index := memberset.Index(firstIndex + offset)
-		s.members.setZones(index, request.Zones)
-		s.members.states[index].MinCallTime, s.members.states[index].ChangedAt = minCallTimes[offset], changedAt[offset]
-		s.members.states[index].Report = positionReport{IssuedAt: issuedAt, Deadline: issuedAt + upperTime(DefaultPositionTTL)}
+		s.declarePosition(memberset.Index(firstIndex+offset), request.Zones, deadline)
 	}
 	return added, nil
 }

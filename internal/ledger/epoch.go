@@ -73,7 +73,6 @@ func (s *state) beginEpoch(proposed message.Epoch, recoveryCaller string) {
 	if s.hasEpoch() {
 		return
 	}
-	s.recordInheritedSequences()
 	s.recordInheritance()
 	// A voter that kept running has measured the outage, but may lack the entry that ended a statement.
 	s.lapseDeadlines()
@@ -121,7 +120,7 @@ func (s *state) finishForcedRecovery() {
 		}
 	}
 	s.RecoveredVoters = nil
-	s.raiseMinCallTimes(&Request{Operation: &SetVoters{}})
+	s.Order.VotersIndex = s.Tickets.Index + 1
 	s.installRoster(next)
 	s.invalidateInheritedState()
 }

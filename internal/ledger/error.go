@@ -52,8 +52,6 @@ type Error struct {
 	Parameter string `cbor:"Parameter"`
 	// Detail is a complete message that names the parameter and its value.
 	Detail string `cbor:"Detail"`
-	// CallTime, if set, is the Request.CallTime with which a client that still waits can repeat the call.
-	CallTime uint64 `cbor:"CallTime,omitempty"`
 }
 
 func (e *Error) Error() string { return e.Detail }

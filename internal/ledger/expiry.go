@@ -174,8 +174,9 @@ func (s *messageStore) purgeMessages(cutoff lowerTime) {
 	s.purgePages(pages, cutoff)
 	s.removeEntries(s.recent.expired[:count], purged)
 	for _, e := range s.recent.expired[:count] {
-		s.recordPurgedCall(s.senders[e.header.Sender], e.header.Sequence)
-		s.forgetSubject(s.senders[e.header.Sender], &e.header)
+		origin := s.senders[e.header.Sender]
+		origin.purgedNumber = max(origin.purgedNumber, e.number)
+		s.forgetSubject(origin, &e.header)
 		s.observer.handleMessageChange(e)
 	}
 	s.recent.expired = slices.Delete(s.recent.expired, 0, count)

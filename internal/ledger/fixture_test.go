@@ -13,6 +13,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/paging"
 	"github.com/kernwick/kernwick/internal/ledger/audit"
+	"github.com/kernwick/kernwick/internal/ledger/ticket"
 	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/memberset"
@@ -149,6 +150,13 @@ func newSizedFixture(t testingT, siteCount, robotCount int) *fixture {
 	return f
 }
 
+func (f *fixture) setLapsing(isEnabled bool) {
+	f.t.Helper()
+	f.mustSubmit(&Request{Operation: &SetSettings{Settings: *f.getSettings(), PositionsNeverLapse: new(!isEnabled)}})
+}
+
+func (f *fixture) takeTicket() ticket.Ticket { return f.issueTicket(upperTime(f.elapsed)) }
+
 // enableLapsing gives each position the default ttl from now on.
 func (f *fixture) enableLapsing() {
 	f.t.Helper()
@@ -156,8 +164,7 @@ func (f *fixture) enableLapsing() {
 	next := f.own.getRoster().CloneNextVersion()
 	next.Settings.PositionsNeverLapse = false
 	f.installRoster(next)
-	f.extendPositions(f.computeDeadline(DefaultPositionTTL))
-	f.stampAndApply(&command{})
+	f.switchLapsing()
 }
 
 func (f *fixture) getStateConfig() stateConfig {
@@ -200,11 +207,15 @@ func (f *fixture) stampAndApply(c *command) result {
 	return f.applyCommand(decoded)
 }
 
+// submitRequest gives a new ticket to a request that needs one and has none.
 func (f *fixture) submitRequest(request *Request) result {
 	f.t.Helper()
 	prepared, err := prepareRequest(request, f.siteName, &f.limits)
 	if err != nil {
 		return result{err: err}
+	}
+	if prepared.RequiresTicket() && prepared.Ticket.IsZero() {
+		prepared.Ticket = f.takeTicket()
 	}
 	c := &command{Request: prepared}
 	if request.AsPublish() != nil {
@@ -285,7 +296,7 @@ func serializeView(t testingT, view *snapshotView) []byte {
 
 func expectEqual[T any](t testingT, what string, expected, actual T) {
 	t.Helper()
-	options := cmp.Options{cmpopts.EquateEmpty(), cmpopts.EquateComparable(netip.AddrPort{}, Counts{}, Threshold{}, Time{}), cmp.AllowUnexported(feed.Description{}, Clearance{}, SiteTargets{}, transferCheck{})}
+	options := cmp.Options{cmpopts.EquateEmpty(), cmpopts.EquateComparable(netip.AddrPort{}, Counts{}, Threshold{}, Time{}, ticket.Ticket{}), cmp.AllowUnexported(feed.Description{}, Clearance{}, SiteTargets{}, transferCheck{})}
 	if difference := cmp.Diff(expected, actual, options); difference != "" {
 		t.Fatalf("%s (-expected +actual):\n%s", what, difference)
 	}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
@@ -133,8 +134,8 @@ func TestDelayedCopyOfACallChangesNothing(t *testing.T) {
 	expectError(t, f.submitRequest(newCall("first", publish)).err, Invalid, "to")
 	f.mustSubmit(newCall("first", moveTo("z1")))
 	f.mustSubmit(newCall("first", moveTo("empty")))
-	for sequence := range uint64(maxNonceCount) {
-		f.mustSubmit(newCall("feed", Request{Operation: &SetPositions{SourceSequence: &sequence}}))
+	for number := range maxNonceCount {
+		f.mustSubmit(newCall(strconv.Itoa(number), Request{Operation: &DeclareZones{Zones: []string{"z0"}}}))
 	}
 	f.mustSubmit(newCall("first", moveTo("z1")))
 	expectError(t, f.submitRequest(newCall("first", publish)).err, Invalid, "to")

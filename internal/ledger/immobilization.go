@@ -19,33 +19,29 @@ func (i *immobilization) describeOverride(name string) Override {
 	return Override{Name: name, Reason: i.Reason, Caller: i.Caller, Until: i.Until.toTime()}
 }
 
-func (s *memberRegistry) immobilizeMember(request *Immobilize, caller string, issuedAt upperTime) *Error {
+func (s *memberRegistry) immobilizeMember(envelope *Request, request *Immobilize) *Error {
 	index, err := s.findMember("name", request.Name)
 	if err != nil {
 		return err
 	}
 	member := &s.members.states[index]
-	switch {
-	case request.Duration == 0:
-		member.Immobilization = nil
-	case isOvertaken(issuedAt, max(member.RegisteredAt, member.MovedAt)):
-		return errorf(Conflict, "name", "%q may have started or changed zone while the request was delayed; check the robot, then repeat the request", request.Name)
-	default:
-		deadline := issuedAt + upperTime(request.Duration)
+	member.Immobilization = nil
+	if request.Duration > 0 {
+		deadline := computeTicketDeadline(envelope, request.Duration)
 		member.Immobilization = &immobilization{
-			Reason: request.Reason, Caller: caller, Deadline: deadline, Until: s.Stamp.Wall + wallTime(deadline-s.Stamp.Upper),
+			Reason: request.Reason, Caller: envelope.Caller, Deadline: deadline, Until: s.Stamp.Wall + wallTime(deadline-s.Stamp.Upper),
 		}
 	}
 	s.clearanceVersion++
 	return nil
 }
 
-// endImmobilization withdraws a statement that the robot has contradicted.
+// endImmobilization withdraws a statement that the robot has contradicted, and refuses each one with an earlier ticket.
 func (s *memberRegistry) endImmobilization(index memberset.Index, reason string) {
 	member := &s.members.states[index]
 	if member.Immobilization.isActive(s.Stamp.Upper) {
 		s.recordEvent(audit.Event{Kind: audit.KindImmobilize, Members: memberset.Of(index), Detail: reason})
 	}
 	member.Immobilization = nil
-	member.ActiveAt = s.Stamp.Wall
+	member.Order.ActiveIndex = s.Tickets.Index
 }

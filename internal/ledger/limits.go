@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/model/limits"
+	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
 // Fixed limits and defaults of requests.
@@ -17,9 +18,7 @@ const (
 	// MaxImmobilization bounds Immobilize.Duration.
 	MaxImmobilization = 24 * time.Hour
 	// MaxPositionTTL bounds SetPositions.TTL.
-	MaxPositionTTL = 365 * 24 * time.Hour
-	// MaxPositionSourceCount bounds the sources of positions in one site.
-	MaxPositionSourceCount = 1024
+	MaxPositionTTL = roster.MaxValidity
 	// MaxZonesPerMember bounds the zones of one position.
 	MaxZonesPerMember = 64
 	// MaxSiteCount bounds the sites of a fleet.

@@ -38,7 +38,7 @@ func (s *state) removeMember(request *Remove) *Error {
 		err = s.removeFromRoster(index, request)
 	}
 	if err == nil && request.IsOffSite {
-		s.members.setZones(index, nil)
+		s.forgetPosition(index)
 		s.members.states[index].IsOffSite = true
 		s.clearanceVersion++
 	}
@@ -56,7 +56,7 @@ func (s *state) removeFromRoster(index memberset.Index, request *Remove) *Error 
 	}
 	next := s.own.getRoster().CloneNextVersion()
 	if request.IsWithdrawal {
-		next.Members[index] = roster.Member{}
+		next.Members[index], s.Order.UnknownNameIndex = roster.Member{}, s.Tickets.Index
 		s.members.states[index].WithdrawnName = name
 	}
 	next.Members[index].Removed = true
@@ -106,7 +106,6 @@ func (s *memberRegistry) describeMember(index memberset.Index, now upperTime) Me
 		Labels: enrolled.Labels, Address: enrolled.Address, Removed: enrolled.Removed,
 		IsVoter: slices.Contains(own.Voters, roster.Voter{Site: s.siteName, Index: index}),
 		Zones:   current.Zones, Incarnation: current.Incarnation, Capabilities: current.Capabilities,
-		PositionSource: current.Report.Source,
 		PositionLapsed: s.findPositionCause(index, now) == CausePositionsStale && slices.Contains(s.getSettings().RobotClasses, enrolled.Class),
 		Duplicate:      current.Duplicate != nil, OffSite: current.IsOffSite, RefusedMachineIDs: current.Machine.RefusedIDs,
 	}

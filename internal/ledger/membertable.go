@@ -2,8 +2,8 @@ package ledger
 
 import (
 	"net/netip"
-	"slices"
 
+	"github.com/kernwick/kernwick/internal/ledger/position"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -17,8 +17,8 @@ type memberTable struct {
 	// byZone and positioned index memberState.Zones.
 	byZone     map[string]memberset.Set
 	positioned memberset.Set
-	// disputed has the members with DisputedZones.
-	disputed memberset.Set
+	// expiring has those of positioned whose position has a deadline.
+	expiring memberset.Set
 }
 
 // memberState's slices and pointers are replaced, never modified.
@@ -28,15 +28,14 @@ type memberState struct {
 	Nonce           uint64                 `cbor:"2,keyasint,omitempty"`
 	RegisteredEpoch message.Epoch          `cbor:"3,keyasint,omitempty"`
 	Capabilities    *identity.Capabilities `cbor:"4,keyasint,omitempty"`
-	Zones           []string               `cbor:"5,keyasint,omitempty"`
-	Immobilization  *immobilization        `cbor:"6,keyasint,omitempty"`
+	Position        position.Register      `cbor:"5,keyasint,omitzero"`
+	// Zones is derived from Position, and empty if that is unknown. Only setPosition changes either.
+	Zones          []string        `cbor:"-"`
+	Immobilization *immobilization `cbor:"6,keyasint,omitempty"`
 	// IsPositionInherited means that Zones was set before the last resumption.
 	IsPositionInherited bool `cbor:"7,keyasint,omitempty"`
-	// Report says how long Zones is valid.
-	Report positionReport `cbor:"8,keyasint,omitzero"`
-	// RegisteredAt is the time of the last registration, and MovedAt that of the last change of Zones by a report.
+	// RegisteredAt is the time of the last registration.
 	RegisteredAt upperTime `cbor:"9,keyasint,omitempty"`
-	MovedAt      upperTime `cbor:"10,keyasint,omitempty"`
 	// IsOffSite means that the member is removed and has left the site.
 	IsOffSite bool `cbor:"11,keyasint,omitempty"`
 	// Duplicate is set while several machines may be using the member's identity.
@@ -47,14 +46,8 @@ type memberState struct {
 	LostIncarnation receipt.Incarnation `cbor:"80,keyasint,omitempty"`
 	// UnprovenUntil, unless zero, is when a previous start that still runs will have been detected.
 	UnprovenUntil upperTime `cbor:"14,keyasint,omitempty"`
-	// IsPositionContradicted means that Zones is from a delayed report that differs from a newer one, or had lapsed when lapsing was switched off.
-	IsPositionContradicted bool `cbor:"15,keyasint,omitempty"`
 	// WithdrawnName is the name that a withdrawn enrollment has erased from the roster. The audit log needs it.
 	WithdrawnName string `cbor:"60,keyasint,omitempty"`
-	// ContradictedAt, unless zero, is the latest arrival of a report that differs from Zones. One that is issued later ends the contradiction.
-	ContradictedAt upperTime `cbor:"22,keyasint,omitempty"`
-	// DisputedZones has the zones that only some of the reports of a contradicted position list.
-	DisputedZones []string `cbor:"70,keyasint,omitempty"`
 	// Address is the one from which the start Incarnation registered, if that is known.
 	Address  netip.AddrPort `cbor:"16,keyasint,omitzero"`
 	Original original       `cbor:"17,keyasint,omitzero"`
@@ -75,39 +68,10 @@ type memberState struct {
 	// Withdrawals has the entry numbers of the closures that the start Incarnation has refused. It is immutable.
 	Withdrawals []uint64 `cbor:"19,keyasint,omitempty"`
 	// HasRoamed means that the start Incarnation was heard from another address than Address, which a copy may then have.
-	HasRoamed bool `cbor:"20,keyasint,omitempty"`
-	// MinCallTime is the lowest Request.CallTime with which a call may change the member, or enroll its name again.
-	MinCallTime uint64 `cbor:"40,keyasint,omitempty"`
-	// ChangedAt is when a call last raised MinCallTime.
-	ChangedAt upperTime `cbor:"42,keyasint,omitempty"`
-	// ActiveAt is the time of the last start or change of zone, which contradicts an earlier statement of immobilization.
-	ActiveAt wallTime `cbor:"41,keyasint,omitempty"`
-	// Exemption has the time for the repetition of an immobilization that MinCallTime has refused. It is replaced, never modified.
-	Exemption *callTimeExemption `cbor:"43,keyasint,omitempty"`
-	Order     memberOrder        `cbor:"44,keyasint,omitzero"`
+	HasRoamed bool        `cbor:"20,keyasint,omitempty"`
+	Order     memberOrder `cbor:"44,keyasint,omitzero"`
 	// IsUnreachable is the state in the last connection event of the audit log.
 	IsUnreachable bool `cbor:"30,keyasint,omitempty"`
-}
-
-func (t *memberTable) setZones(index memberset.Index, zones []string) {
-	if t.byZone == nil {
-		t.byZone = map[string]memberset.Set{}
-	}
-	for _, zone := range t.states[index].Zones {
-		members := t.byZone[zone]
-		members.Remove(index)
-		t.byZone[zone] = members
-	}
-	t.positioned.Remove(index)
-	t.setDisputedZones(index, nil)
-	t.states[index].IsPositionInherited = false
-	t.states[index].Zones = slices.Compact(slices.Sorted(slices.Values(zones)))
-	for _, zone := range zones {
-		members := t.byZone[zone]
-		members.Add(index)
-		t.byZone[zone] = members
-		t.positioned.Add(index)
-	}
 }
 
 // findMember returns the last member of the own site that was enrolled as name, even if it is removed.

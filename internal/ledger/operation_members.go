@@ -2,6 +2,8 @@ package ledger
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/audit"
@@ -36,6 +38,10 @@ func (e *Enroll) validate(string, *Limits) *Error {
 	return newError(Invalid, "member", new(e.toMember()).Validate())
 }
 
+func (e *Enroll) describeOrder() callOrder {
+	return (&EnrollBatch{Members: []Enroll{*e}}).describeOrder()
+}
+
 func (e *Enroll) submit(s submission) *Error {
 	return s.proposeRequest(func(now monotonic.Time, response *Response) {
 		if members := s.describeEnrolledMembers(now, []Enroll{*e}); len(members) > 0 {
@@ -47,11 +53,16 @@ func (e *Enroll) submit(s submission) *Error {
 }
 
 func (e *Enroll) apply(s *state, c *command) result {
-	err := s.enrollMember(e, s.getIssueTime(c.Request))
+	_, err := s.enrollMembers(&EnrollBatch{Members: []Enroll{*e}}, c.Request)
 	return s.recordMemberChange(c, err, e.Name, audit.Event{Kind: audit.KindEnroll, Zones: e.Zones, Detail: e.Class})
 }
 
 func (*SetLabels) validate(string, *Limits) *Error { return nil }
+
+func (l *SetLabels) describeOrder() callOrder {
+	keys := slices.Concat(slices.Sorted(maps.Keys(l.Set)), l.Delete)
+	return callOrder{members: []string{l.Name}, memberRule: changesLabels, labels: keys}
+}
 
 func (l *SetLabels) submit(s submission) *Error { return s.proposeMemberChange(l.Name) }
 
@@ -60,6 +71,16 @@ func (l *SetLabels) apply(s *state, c *command) result {
 }
 
 func (*Remove) validate(string, *Limits) *Error { return nil }
+
+func (r *Remove) describeOrder() callOrder {
+	switch {
+	case r.IsWithdrawal: // It is part of its enrollment's call.
+		return callOrder{}
+	case r.IsOffSite:
+		return callOrder{requiresTicket: true, members: []string{r.Name}, memberRule: removesMemberOffSite}
+	}
+	return callOrder{members: []string{r.Name}, memberRule: removesMember}
+}
 
 func (r *Remove) submit(s submission) *Error {
 	if err := cmp.Or(s.checkWorkingQuorumWithout(s.now, r.Name), s.checkVoterRemoval(s.now, r.Name)); err != nil {

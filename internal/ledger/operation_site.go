@@ -15,6 +15,10 @@ func (o *SetSettings) validate(string, *Limits) *Error {
 	return newError(Invalid, "settings", o.Settings.Validate())
 }
 
+func (*SetSettings) describeOrder() callOrder {
+	return callOrder{requiresTicket: true, subject: settingsSubject}
+}
+
 func (*SetSettings) submit(s submission) *Error {
 	return s.proposeRequest(nil)
 }
@@ -25,6 +29,8 @@ func (o *SetSettings) apply(s *state, c *command) result {
 }
 
 func (*SetVoters) validate(string, *Limits) *Error { return nil }
+
+func (*SetVoters) describeOrder() callOrder { return callOrder{subject: votersSubject} }
 
 func (v *SetVoters) submit(s submission) *Error {
 	plan, err := s.planVoterChange(v.Names)

@@ -14,7 +14,7 @@ import (
 
 func (*CloseZone) submit(s submission) *Error {
 	return s.proposeZoneChange(func(_ monotonic.Time, response *Response) {
-		response.ClosureID = formatClosureID(s.request.Nonce, s.state.nonces.details[s.request.Nonce].ClosureSalt)
+		response.ClosureID = formatClosureID(s.request.Nonce, s.state.nonces.results[s.request.Nonce].Index)
 	})
 }
 
@@ -61,17 +61,24 @@ func (z *DeclareZones) apply(s *state, c *command) result {
 }
 
 func (p *SetPositions) validate(string, *Limits) *Error {
-	if p.TTL != nil && (*p.TTL < 0 || *p.TTL > MaxPositionTTL) {
-		return errorf(Invalid, "ttl", "ttl %s must be between 0 and %s", *p.TTL, MaxPositionTTL)
+	if p.TTL < 0 || p.TTL > MaxPositionTTL {
+		return errorf(Invalid, "ttl", "ttl %s must be positive and at most %s", p.TTL, MaxPositionTTL)
 	}
 	return checkText("source", p.Source, maxCallerLength)
 }
 
+func (p *SetPositions) describeOrder() callOrder {
+	return callOrder{requiresTicket: len(p.Positions) > 0, needsTicketTime: true}
+}
+
 func (p *SetPositions) submit(s submission) *Error {
-	return s.proposeRequest(func(now monotonic.Time, response *Response) {
-		response.Time, response.Lapsed = s.readTime(now), s.state.listLapsedRobots(s.clock.getUpper(now))
-		response.IsAsOfMissing = s.state.lacksRequiredAsOf(s.request, p)
-	})
+	listLapsed := func(now monotonic.Time, response *Response) {
+		response.Lapsed = s.state.listLapsedRobots(s.clock.getUpper(now))
+	}
+	if len(p.Positions) == 0 {
+		return s.answerQuery(listLapsed)
+	}
+	return s.proposeRequest(listLapsed)
 }
 
 func (p *SetPositions) apply(s *state, c *command) result {
@@ -88,9 +95,16 @@ func (i *Immobilize) validate(string, *Limits) *Error {
 	return checkText("reason", i.Reason, MaxReasonLength)
 }
 
+func (i *Immobilize) describeOrder() callOrder {
+	if i.Duration == 0 { // A withdrawal clears no zone.
+		return callOrder{members: []string{i.Name}}
+	}
+	return callOrder{requiresTicket: true, needsTicketTime: true, members: []string{i.Name}, memberRule: immobilizesMember}
+}
+
 func (i *Immobilize) submit(s submission) *Error { return s.proposeMemberChange(i.Name) }
 
 func (i *Immobilize) apply(s *state, c *command) result {
-	err := s.immobilizeMember(i, c.Request.Caller, s.getIssueTime(c.Request))
+	err := s.immobilizeMember(c.Request, i)
 	return s.recordMemberChange(c, err, i.Name, audit.Event{Kind: audit.KindImmobilize, Duration: i.Duration, Detail: i.Reason})
 }

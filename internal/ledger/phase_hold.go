@@ -80,8 +80,11 @@ func (s *state) enterHold(needsWait bool, reason string) {
 	next.Hold = hold{LastNumber: s.LastNumber, NeedsWait: needsWait, ReadyIndex: s.Tickets.Index}
 	next.Hold.restartWait(s.Stamp.Lower)
 	s.enterPhase(next, audit.Event{})
-	for index := range s.members.positioned.Clone().All() {
-		s.members.setZones(index, nil)
+	positioned := s.members.positioned.Clone()
+	for i := range s.members.states {
+		s.forgetPosition(memberset.Index(i))
+	}
+	for index := range positioned.All() {
 		s.recordPosition(index, "")
 	}
 	// The other history may have registered a start without a guarantee, and reopened any zone.

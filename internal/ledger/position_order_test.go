@@ -2,237 +2,169 @@ package ledger
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 )
 
-func TestReportsThatMayHaveArrivedInEitherOrderLapseThePosition(t *testing.T) {
-	f, query := newLapsingFixture(t)
-	pausedAt := f.readTime()
-	f.elapsed += time.Second
-	for _, zone := range []string{"z0", "z1"} {
-		queued := newReport("feed", map[string][]string{"s00-robot-1": {zone}})
-		queued.IssuedAt, queued.ArrivalSpan = pausedAt, time.Second
-		f.mustSubmit(queued)
-	}
-	f.mustSubmit(newReport("feed", nil))
-	f.expectClearance(query, "positions_stale robot-1:positions_stale")
-	f.setPosition("s00-robot-1", "z1")
-	f.expectClearance(query, "clear")
+// measureRobot1 takes a ticket, and returns the report of a measurement that follows it.
+func (f *fixture) measureRobot1(source string, ttl time.Duration, zones ...string) *Request {
+	return &Request{Ticket: f.takeTicket(), Operation: &SetPositions{Source: source, TTL: ttl, Positions: map[string][]string{"s00-robot-1": zones}}}
 }
 
-func TestToleranceDoesNotAccumulateOverReorderedReports(t *testing.T) {
-	for _, intermediate := range []map[string][]string{nil, {"s00-robot-1": {"z0"}}} {
-		f, query := newLapsingFixture(t)
-		f.elapsed += time.Second
-		for i, positions := range []map[string][]string{{"s00-robot-1": {"z0"}}, intermediate, {"s00-robot-1": {"z1"}}} {
-			report := newReport("feed", positions)
-			report.IssuedAt = f.readTime().Add(-time.Duration(i) * issueTimeTolerance)
-			f.mustSubmit(report)
-		}
-		f.expectClearance(query, "positions_stale robot-1:positions_stale")
-	}
+func (f *fixture) expectRobot1Position(deadline time.Duration, zones ...string) {
+	f.t.Helper()
+	expectEqual(f.t, "zones", zones, f.members.states[robot1].Zones)
+	expectEqual(f.t, "deadline", deadline, time.Duration(f.getPositionDeadline(robot1)))
 }
 
-func TestSourceSequenceHoldsAfterTheSourceTableWasFull(t *testing.T) {
-	for _, otherSequence := range []*uint64{nil, new(uint64(9))} {
-		f, _ := newLapsingFixture(t)
-		f.mustSubmit(&Request{Operation: &SetPositions{Source: "tracker", SourceSequence: new(uint64(2))}})
-		for number := range MaxPositionSourceCount {
-			f.elapsed++
-			f.mustSubmit(&Request{Operation: &SetPositions{Source: fmt.Sprint("job-", number), SourceSequence: otherSequence}})
-		}
-		expectError(t, f.submitRequest(&Request{Operation: &SetPositions{Source: "tracker", SourceSequence: new(uint64(1))}}).err, Conflict, "source_sequence")
-		if otherSequence == nil {
-			f.mustSubmit(&Request{Operation: &SetPositions{Source: "new", SourceSequence: new(uint64(1))}})
-		}
-	}
-}
-
-func TestOverlappingReportsKeepAPositionValidUnlessTheyDisagree(t *testing.T) {
-	const interval, uncertainty = 500 * time.Millisecond, 1200 * time.Millisecond
-	f, query := newLapsingFixture(t)
-	report := func(zone string) {
-		f.elapsed += interval
-		request := newReport("feed", map[string][]string{"s00-robot-1": {zone}})
-		request.IssuedAt, request.ArrivalSpan = f.readTime().Add(-uncertainty), uncertainty
-		f.mustSubmit(request)
-	}
-	for range 2 * DefaultPositionTTL / interval {
-		report("z1")
-	}
-	f.expectClearance(query, "clear")
-	for range 2 {
-		report("empty")
-		f.expectClearance(query, "positions_stale robot-1:positions_stale")
-	}
-	report("empty")
-	f.expectClearance(query, "clear")
-	f.elapsed += DefaultPositionTTL - uncertainty
-	f.expectClearance(query, allLapsed)
-}
-
-func TestReportThatMayBeNewerShortensTheTTL(t *testing.T) {
-	for _, source := range []string{"feed", "other"} {
-		for _, issueDelay := range []time.Duration{0, 100 * time.Millisecond} {
+func TestDelayedReportCannotUndoANewerOne(t *testing.T) {
+	for _, isLapsing := range []bool{true, false} {
+		for _, source := range []string{"feed", "other"} {
 			f, query := newLapsingFixture(t)
-			pausedAt := f.readTime()
-			f.elapsed += time.Second
-			positions := getInitialPositions()
-			f.mustSubmit(&Request{Caller: "feed", IssuedAt: pausedAt, ArrivalSpan: time.Second, Operation: &SetPositions{Positions: positions, TTL: new(time.Hour)}})
-			f.mustSubmit(&Request{
-				Caller: source, IssuedAt: pausedAt.Add(issueDelay), ArrivalSpan: time.Second - issueDelay, Operation: &SetPositions{Positions: positions, TTL: new(2 * time.Second)},
-			})
+			f.setLapsing(isLapsing)
+			delayed := f.measureRobot1("feed", 0, "z1")
+			f.mustSubmit(f.measureRobot1(source, 0, "z0"))
+			f.mustSubmit(delayed)
+			f.restoreFromSnapshot()
+			f.expectClearance(query, "robot-1:pending")
+			f.setPosition("s00-robot-1", "z1")
 			f.expectClearance(query, "clear")
-			f.elapsed += time.Second + issueDelay
-			f.expectClearance(query, allLapsed)
 		}
 	}
 }
 
-func TestFormerSourceDoesNotRenewAPositionThatAnotherHasReported(t *testing.T) {
-	for _, reportCount := range []int{1, 3} {
-		for _, zone := range []string{"z1", "empty"} {
+func TestDelayedReportCannotExtendTheTTLOfANewerOne(t *testing.T) {
+	f, _ := newLapsingFixture(t)
+	delayed := f.measureRobot1("feed", time.Minute, "z0")
+	f.elapsed += time.Second
+	deadline := f.elapsed + 5*time.Second
+	f.mustSubmit(f.measureRobot1("feed", 5*time.Second, "z1"))
+	f.mustSubmit(delayed)
+	f.expectRobot1Position(deadline, "z0", "z1")
+}
+
+func TestDelayedReportCannotRestoreAnUnknownPosition(t *testing.T) {
+	for name, makeUnknown := range map[string]func(*fixture){
+		"reported":  func(f *fixture) { f.setPosition("s00-robot-1") },
+		"forgotten": func(f *fixture) { f.stampAndApply(&command{}); f.forgetPosition(robot1) },
+	} {
+		t.Run(name, func(t *testing.T) {
 			f, query := newLapsingFixture(t)
-			f.mustSubmit(newReport("feed", map[string][]string{"s00-robot-1": {"z1"}}))
-			for second := range reportCount + int(DefaultPositionTTL/time.Second) {
-				report := newReport("other", map[string][]string{"s00-robot-1": {zone}})
-				report.IssuedAt = f.readTime()
-				f.elapsed += time.Second
-				report.ArrivedAt = f.readTime()
-				f.mustSubmit(newReport("feed", nil))
-				if second < reportCount {
-					f.mustSubmit(report)
+			delayed := f.measureRobot1("feed", 0, "z1")
+			makeUnknown(f)
+			f.mustSubmit(delayed)
+			f.expectClearance(query, "robot-1:unknown_position")
+		})
+	}
+}
+
+func TestCopyOfAReportDoesNotWidenALaterPosition(t *testing.T) {
+	f, query := newClearFixture(t)
+	copied := f.measureRobot1("feed", 0, "z0")
+	copied.Nonce = 1
+	f.mustSubmit(copied)
+	f.setPosition("s00-robot-1", "z1")
+	f.mustSubmit(copied)
+	f.expectClearance(query, "clear")
+}
+
+func TestSlowSequentialReportReplacesItsPredecessor(t *testing.T) {
+	f, _ := newLapsingFixture(t)
+	f.mustSubmit(f.measureRobot1("feed", 0, "z0"))
+	slow, deadline := f.measureRobot1("feed", 0, "z1"), f.elapsed+DefaultPositionTTL
+	f.elapsed += 5 * time.Second
+	f.mustSubmit(slow)
+	f.expectRobot1Position(deadline, "z1")
+}
+
+func TestOverlappingReportsOfAMovingRobotCauseNoLapse(t *testing.T) {
+	const period = 333 * time.Millisecond
+	for _, sourceCount := range []int{1, 2} {
+		for _, inFlightCount := range []int{2, 3, 12} {
+			f, _ := newLapsingFixture(t)
+			var inFlight []*Request
+			for number := range 120 {
+				f.elapsed += period
+				zone := []string{"z0", "z1"}[min(number, 70)%2]
+				if inFlight = append(inFlight, f.measureRobot1(fmt.Sprint(number%sourceCount), 0, zone)); len(inFlight) == inFlightCount {
+					f.mustSubmit(inFlight[0])
+					inFlight = inFlight[1:]
+				}
+				if cause := f.findPositionCause(robot1, upperTime(f.elapsed)); cause != "" {
+					t.Fatalf("%d sources, %d in flight: the position is %s after report %d", sourceCount, inFlightCount, cause, number)
 				}
 			}
-			f.expectClearance(query, "positions_stale robot-1:positions_stale")
+			expectEqual(t, "zones after the robot has stopped", []string{"z0"}, f.members.states[robot1].Zones)
 		}
 	}
 }
 
-func TestDistantSourceRenewsAPositionOnceItsReportIsCertainlyTheLast(t *testing.T) {
-	const uncertainty = 1500 * time.Millisecond
-	f, query := newLapsingFixture(t)
-	for second := range 2 * DefaultPositionTTL / time.Second {
-		f.elapsed += time.Second
-		report := newReport("other", nil)
-		if second < 2 {
-			report = newReport("other", getInitialPositions())
-		}
-		report.IssuedAt, report.ArrivalSpan = f.readTime().Add(-uncertainty), uncertainty
-		f.mustSubmit(report)
+func TestLatestMeasurementSurvivesRandomDelays(t *testing.T) {
+	type measurement struct {
+		number   int
+		request  *Request
+		zone     string
+		deadline upperTime
 	}
-	f.expectClearance(query, "clear")
-}
-
-func TestOnlyASourceSequenceOrdersReportsWithTheSameAsOf(t *testing.T) {
-	for isSequenced, expected := range map[bool]string{false: "positions_stale robot-1:positions_stale", true: "clear"} {
-		f, query := newLapsingFixture(t)
-		asOf := f.readTime()
-		for i, zone := range []string{"z0", "z1"} {
-			f.elapsed += time.Second
-			batch := &SetPositions{Positions: map[string][]string{"s00-robot-1": {zone}}}
-			if isSequenced {
-				batch.SourceSequence = new(uint64(i + 1))
+	for seed := range uint64(50) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		f, _ := newLapsingFixture(t)
+		var inFlight []measurement
+		var latest measurement
+		for number := 1; number <= 200; number++ {
+			f.elapsed += time.Duration(random.IntN(300)) * time.Millisecond
+			zone, ttl := chooseRandomValue(random, "z0", "z1", "empty"), chooseRandomValue(random, time.Second, time.Minute)
+			inFlight = append(inFlight, measurement{number, f.measureRobot1(chooseRandomValue(random, "a", "b"), ttl, zone), zone, upperTime(f.elapsed + ttl)})
+			for len(inFlight) > 0 && random.IntN(5) < 3 {
+				index := random.IntN(len(inFlight))
+				arrived := inFlight[index]
+				if isDuplicated := random.IntN(10) == 0; !isDuplicated {
+					inFlight = slices.Delete(inFlight, index, index+1)
+				}
+				if f.mustSubmit(arrived.request); arrived.number > latest.number {
+					latest = arrived
+				}
+				if zones := f.members.states[robot1].Zones; !slices.Contains(zones, latest.zone) || f.getPositionDeadline(robot1) > latest.deadline {
+					t.Fatalf("seed %d: the position is %v until %d despite measurement %+v", seed, zones, f.getPositionDeadline(robot1), latest)
+				}
 			}
-			f.mustSubmit(&Request{Caller: "feed", IssuedAt: asOf, ArrivedAt: f.readTime(), Operation: batch})
 		}
-		f.mustSubmit(newReport("feed", nil))
-		f.expectClearance(query, expected)
 	}
 }
 
-func TestBatchesWithTheSameAsOfMoveDifferentRobots(t *testing.T) {
-	f, query := newLapsingFixture(t)
-	asOf := f.readTime()
-	for _, name := range []string{"s00-robot-0", "s00-robot-1"} {
-		f.elapsed += time.Second
-		report := newReport("feed", map[string][]string{name: {"empty"}})
-		report.IssuedAt, report.ArrivedAt = asOf, f.readTime()
-		f.mustSubmit(report)
-	}
-	f.expectClearance(query, "clear")
-}
-
-func TestReportFromBeforeAColdStartDoesNotReplaceANewerOne(t *testing.T) {
-	f, query := newLapsingFixture(t)
-	f.mustSubmit(&Request{Caller: "admin", Operation: &SetPositions{TTL: new(time.Duration(0))}})
-	delayed := newReport("feed", map[string][]string{"s00-robot-1": {"z1"}})
-	delayed.IssuedAt = f.readTime()
-	f.elapsed += time.Second
-	f.mustSubmit(newReport("feed", map[string][]string{"s00-robot-1": {"z0"}}))
-	f.lapseDeadlines()
+func TestSelectorMatchesEachZoneOfConcurrentReports(t *testing.T) {
+	f, _ := newLapsingFixture(t)
+	delayed := f.measureRobot1("feed", 0, "z1")
+	f.mustSubmit(f.measureRobot1("feed", 0, "z0"))
 	f.mustSubmit(delayed)
-	f.expectClearance(query, "positions_stale robot-1:positions_stale")
-}
-
-func TestDelayedBatchDoesNotRaiseTheTTLOfItsSource(t *testing.T) {
-	f, query := newLapsingFixture(t)
-	delayed := &Request{Caller: "feed", IssuedAt: f.readTime(), Operation: &SetPositions{TTL: new(time.Hour)}}
-	f.elapsed += time.Second
-	f.mustSubmit(&Request{Caller: "feed", Operation: &SetPositions{TTL: new(2 * time.Second)}})
-	f.mustSubmit(delayed)
-	f.mustSubmit(newReport("feed", nil))
-	f.expectClearance(query, "clear")
-	f.elapsed += 2 * time.Second
-	f.expectClearance(query, allLapsed)
-}
-
-func TestDistantSourceRestoresItsPositionsAfterAColdStart(t *testing.T) {
-	const uncertainty = 1500 * time.Millisecond
-	f, query := newLapsingFixture(t)
-	f.lapseDeadlines()
-	for range 2 {
-		f.elapsed += time.Second
-		report := newReport("feed", getInitialPositions())
-		report.IssuedAt, report.ArrivalSpan = f.readTime().Add(-uncertainty), uncertainty
-		f.mustSubmit(report)
+	for selector, isExpected := range map[string]bool{"zone=z0": true, "zone=z1": true, "zone=empty": false} {
+		answer, err := f.resolveTargets(&Resolve{To: "site=s00", Require: selector})
+		expectEqual(t, "error", nil, err)
+		expectEqual(t, "robot-1 is required by "+selector, isExpected, answer.Required.Contains(robot1))
 	}
-	f.expectClearance(query, "clear")
 }
 
-func TestIncreasingAsOfOrdersTheReportsOfOneSource(t *testing.T) {
-	f, query := newLapsingFixture(t)
-	f.elapsed += time.Second
-	for i, zone := range []string{"z0", "z1"} {
-		f.elapsed += 200 * time.Millisecond
-		batch := &SetPositions{Positions: map[string][]string{"s00-robot-1": {zone}}, TTL: new(time.Duration(i+1) * 2 * time.Second)}
-		f.mustSubmit(&Request{Caller: "feed", IssuedAt: f.readTime().Add(-500 * time.Millisecond), ArrivedAt: f.readTime(), Operation: batch})
+func TestMoveWithinTheUnionEndsAnImmobilization(t *testing.T) {
+	f, _ := newLapsingFixture(t)
+	first, second, third := f.measureRobot1("a", 0, "z0"), f.measureRobot1("b", 0, "z1"), f.measureRobot1("c", 0, "z0")
+	f.mustSubmit(first)
+	f.mustSubmit(second)
+	f.mustSubmit(&Request{Operation: &Immobilize{Name: "s00-robot-1", Reason: "battery removed", Duration: time.Hour}})
+	f.mustSubmit(third)
+	expectEqual(t, "immobilization", nil, f.members.states[robot1].Immobilization)
+}
+
+func BenchmarkApplyReportOfAFullSite(b *testing.B) {
+	const robotCount = 1900
+	f := newSizedFixture(b, 1, robotCount)
+	report := &SetPositions{Positions: map[string][]string{}, TTL: DefaultPositionTTL}
+	for i := range robotCount {
+		report.Positions[fmt.Sprint("s00-robot-", i)] = []string{"z0"}
 	}
-	f.elapsed += 2 * time.Second
-	f.expectClearance(query, "clear")
-}
-
-func TestDelayedHeartbeatRenewsByTheShorterTTL(t *testing.T) {
-	f, query := newLapsingFixture(t)
-	asOf := f.readTime()
-	for _, ttl := range []time.Duration{3 * time.Second, time.Hour} {
-		f.elapsed += time.Second
-		f.mustSubmit(&Request{Caller: "feed", IssuedAt: asOf, ArrivedAt: f.readTime(), Operation: &SetPositions{TTL: &ttl}})
+	b.ReportAllocs()
+	for b.Loop() {
+		f.applyCommand(&command{Stamp: f.Stamp, Request: &Request{Ticket: f.takeTicket(), Operation: report}})
 	}
-	f.elapsed += time.Second
-	f.expectClearance(query, allLapsed)
-}
-
-func TestRenewalOfTheFormerSourceDoesNotShortenAReport(t *testing.T) {
-	f, query := newLapsingFixture(t)
-	f.elapsed += time.Second
-	report := &Request{Caller: "other", IssuedAt: f.readTime(), Operation: &SetPositions{Positions: getInitialPositions(), TTL: new(time.Minute)}}
-	f.elapsed += time.Second
-	f.mustSubmit(newReport("feed", nil))
-	f.mustSubmit(report)
-	f.elapsed += DefaultPositionTTL
-	f.expectClearance(query, "clear")
-}
-
-func TestEstimatedAsOfDoesNotOrderReports(t *testing.T) {
-	f, query := newLapsingFixture(t)
-	startedAt := f.readTime()
-	for i, zone := range []string{"z0", "z1"} {
-		f.elapsed += time.Second
-		report := newReport("feed", map[string][]string{"s00-robot-1": {zone}})
-		report.IssuedAt, report.ArrivedAt = startedAt.Add(time.Duration(i+1)*100*time.Millisecond).AsEstimate(), f.readTime()
-		f.mustSubmit(report)
-	}
-	f.expectClearance(query, "positions_stale robot-1:positions_stale")
 }

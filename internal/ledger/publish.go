@@ -76,7 +76,6 @@ func (s *state) publishMessage(envelope *Request, limit capacity, fullSites []st
 	}
 	e := s.acceptMessage(request, targets, key, fingerprint&^publisherMask|request.PublisherID&publisherMask)
 	s.recordPublish(e, envelope)
-	s.recordAcceptedCall(e, envelope.CallTime)
 	return result{entry: e}
 }
 

@@ -34,7 +34,6 @@ func (r *Replica) getHealth(now monotonic.Time, query *HealthQuery) *Health {
 		UnknownPositionCount: current.selectRobots().Difference(current.members.positioned).Len(),
 		LapsedPositionCount:  len(current.listLapsedRobots(r.clock.getUpper(now))),
 		RemovedRobotCount:    current.selectRobots().Difference(live).Len(),
-		SourceSequence:       current.PositionFeed.SourceSequence,
 		SenderCount:          len(current.senders), MessageCount: current.countMessages(),
 		RetainedCount: current.countRetainedMessages(), RetainedBytes: current.getRetainedBytes(), MessageMemoryBytes: current.estimateMemory(),
 		Settings: r.Roster().Settings, AuditHead: current.AuditHead, AuditUsage: r.auditLog.GetUsage(),

@@ -16,10 +16,10 @@ func (r *Replica) isRejectedByOwnLimits(request *Request) bool {
 
 // applyRejection gives a publish and its later copies the result rejection, unless an earlier copy has a result.
 func (s *state) applyRejection(request *Request, rejection *Error) result {
-	if _, isKnown := s.nonces.findResult(request.Nonce); isKnown || request.AsPublish() != nil && s.findKey(computeKey(request)) != nil {
+	if _, isKnown := s.nonces.findResult(request.Nonce); isKnown || s.isAcceptedPublish(request) {
 		return s.applyRequestOnce(&command{Request: request})
 	}
-	if err := s.checkCallTime(request); err != nil {
+	if err := s.checkTicket(request); err != nil {
 		return result{err: err}
 	}
 	s.recordCallResult(request, rejection)

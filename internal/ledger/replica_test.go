@@ -106,7 +106,7 @@ func TestClearanceWatchSendsHeartbeatsAndLapsesWithTheTTL(t *testing.T) {
 	query := c.publishConfirmedClosure()
 	query.Watch = true
 	staleAt := c.now.Add(1100 * time.Millisecond)
-	c.mustCall(&Request{Operation: &SetPositions{Positions: getInitialPositions(), TTL: new(1100 * time.Millisecond)}})
+	c.mustCall(&Request{Operation: &SetPositions{Positions: getInitialPositions(), TTL: 1100 * time.Millisecond}})
 	watch := c.callLeader(&Request{Operation: query})
 	c.runFor(staleAt.Sub(c.now) - 10*time.Millisecond)
 	last := watch.getLast().Clearance
@@ -162,7 +162,9 @@ func TestColdStartEndsTheTTLAndImmobilizationsWhateverTheWallClock(t *testing.T)
 	for _, skew := range []time.Duration{-time.Hour, -outage, 0, time.Hour} {
 		c := newTestCluster(t, Limits{})
 		query := c.publishConfirmedClosure()
-		c.mustCall(&Request{Operation: &SetPositions{Positions: map[string][]string{"s00-robot-1": {"z0"}}, TTL: new(30 * time.Second)}})
+		positions := getInitialPositions()
+		positions["s00-robot-1"] = []string{"z0"}
+		c.mustCall(&Request{Operation: &SetPositions{Positions: positions, TTL: 30 * time.Second}})
 		c.mustCall(&Request{Operation: &Immobilize{Name: "s00-robot-1", Reason: "wheels off", Duration: 30 * time.Second}})
 		c.expectClearance(query, "clear")
 		for _, node := range c.nodes {
@@ -172,11 +174,9 @@ func TestColdStartEndsTheTTLAndImmobilizationsWhateverTheWallClock(t *testing.T)
 		c.waitForLeader()
 		c.runFor(witnessTimeout)
 		c.expectClearance(query, allLapsed)
-		positions := getInitialPositions()
-		positions["s00-robot-1"] = []string{"z0"}
 		c.mustCall(&Request{Operation: &SetPositions{Positions: positions}})
 		c.expectClearance(query, "robot-1:pending")
-		c.mustCall(&Request{Operation: &SetPositions{Positions: map[string][]string{"s00-robot-1": {"z1"}}, SourceSequence: new(uint64(1))}})
+		c.mustCall(&Request{Operation: &SetPositions{Positions: map[string][]string{"s00-robot-1": {"z1"}}}})
 		c.expectClearance(query, "clear")
 	}
 }

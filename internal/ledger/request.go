@@ -27,17 +27,6 @@ type Request struct {
 	Caller string `cbor:"2,keyasint,omitempty"`
 	// Ticket, unless zero, is one that this ledger issued before the caller decided or measured.
 	Ticket ticket.Ticket `cbor:"46,keyasint,omitzero"`
-	// IssuedAt is no later than the caller's statement in a SetPositions, an Immobilize or an Enroll.
-	// The statement's duration counts from then, or from the proposal if IssuedAt is zero.
-	IssuedAt Time `cbor:"51,keyasint,omitzero"`
-	// ArrivedAt is when that statement reached a gateway. Zero means IssuedAt.
-	ArrivedAt Time `cbor:"43,keyasint,omitzero"`
-	// ArrivalSpan is how much later than ArrivedAt that may have been.
-	ArrivalSpan time.Duration `cbor:"44,keyasint,omitempty"`
-	// CallTime is the time in the call's ID, in Unix milliseconds on the client's clock, or zero.
-	CallTime uint64 `cbor:"47,keyasint,omitempty"`
-	// CallReading, unless zero, is a time that the caller has received during this call. It orders the call in place of CallTime.
-	CallReading Time `cbor:"48,keyasint,omitzero"`
 	// TokenID, if set, is that of the API token. The ledger refuses the request if it knows of a revocation. No log stores it.
 	TokenID string `cbor:"91,keyasint,omitempty"`
 	// IsCallerBacklogged, if set, reports whether earlier responses still wait for transmission. The watch of a sender then pauses.
@@ -134,16 +123,15 @@ type FeedWitness struct {
 	Ended *EndedHistory `cbor:",omitempty"`
 }
 
-// SetPositions changes the zones of the named members, all or none, and renews the other positions of its source that have not lapsed.
-// It is answered with Time and Lapsed.
+// SetPositions reports the zones of the named members, all or none. It is answered with Lapsed.
+// Without Positions it is only a read, and needs no ticket.
 type SetPositions struct {
 	// Positions maps a name to its zones. No zones means an unknown position.
 	Positions map[string][]string
-	// SourceSequence, if set, must not be lower than the last one of the source.
-	SourceSequence *uint64
-	// TTL, if set, is how long positions stay valid. Zero switches lapsing off for the site, and any other value switches it on.
-	TTL *time.Duration
-	// Source names the feed. It is Request.Caller if empty.
+	// TTL is how long after the ticket the positions stay valid. Zero means DefaultPositionTTL, or no limit if the
+	// site has PositionsNeverLapse.
+	TTL time.Duration `cbor:"TTL,omitempty"`
+	// Source labels the report in the audit log.
 	Source string `cbor:",omitempty"`
 }
 
@@ -194,9 +182,11 @@ type DeclareZones struct {
 	Zones []string
 }
 
-// SetSettings replaces the site's settings, except PositionsNeverLapse, which SetPositions.TTL controls.
+// SetSettings replaces the site's settings.
 type SetSettings struct {
 	Settings roster.Settings
+	// PositionsNeverLapse replaces the field of Settings. If it is nil, the site keeps its value.
+	PositionsNeverLapse *bool `cbor:"PositionsNeverLapse,omitempty"`
 	// IfRosterVersion, unless zero, must be the version of the site's roster.
 	IfRosterVersion uint64
 }
@@ -253,8 +243,8 @@ type SenderQuery struct {
 	Sender        message.Sender
 	FirstSequence uint64
 	Level         Level
-	// Mark, unless zero, is that of the SenderEvents from which FirstSequence comes.
-	Mark HistoryMark `cbor:",omitzero"`
+	// Ticket names a state in which the sequences below FirstSequence were reported. Without one, the watch starts at 1.
+	Ticket ticket.Ticket `cbor:",omitzero"`
 }
 
 // ListQuery lists the messages of the site's senders, newest first. Zero fields do not filter.

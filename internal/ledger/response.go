@@ -48,8 +48,6 @@ type Response struct {
 	Starts *StartVerdicts `cbor:"54,keyasint,omitempty"`
 	// Lapsed names the robots of the site whose position must be reported again.
 	Lapsed []string `cbor:"51,keyasint,omitempty"`
-	// IsAsOfMissing means that a SetPositions has made no position valid, because its source requires as_of.
-	IsAsOfMissing bool `cbor:"70,keyasint,omitempty"`
 	// Unresolved accompanies Events.
 	Unresolved UnresolvedSites `cbor:"60,keyasint,omitzero"`
 	Sender     *SenderEvents   `cbor:"61,keyasint,omitempty"`
@@ -179,7 +177,8 @@ type SenderEvents struct {
 	Messages  []Status
 	// ResumeSequence is the first sequence whose outcome the watch has not reported.
 	ResumeSequence uint64
-	Mark           HistoryMark `cbor:",omitzero"`
+	// Ticket names the state to which ResumeSequence belongs.
+	Ticket ticket.Ticket `cbor:",omitzero"`
 	// Purged has the inclusive ranges of sequences that the watch has skipped, because their messages are purged.
 	Purged [][2]uint64 `cbor:",omitempty"`
 	// IsRewound means that the watch starts below FirstSequence, because the ledger may have used those sequences again.
@@ -338,9 +337,7 @@ type Member struct {
 	// LastSeenAt is zero if no relay has reported the member to this replica.
 	LastSeenAt time.Time `cbor:"19,keyasint,omitzero"`
 
-	// PositionSource is the source that can renew Zones, if any.
-	PositionSource string `cbor:"20,keyasint,omitempty"`
-	PositionLapsed bool   `cbor:"21,keyasint,omitempty"`
+	PositionLapsed bool `cbor:"21,keyasint,omitempty"`
 	// Duplicate means that several machines use the member's identity.
 	Duplicate bool `cbor:"22,keyasint,omitempty"`
 	OffSite   bool `cbor:"23,keyasint,omitempty"`
@@ -374,7 +371,6 @@ type Health struct {
 	// UnknownPositionCount is the number of robots without a position.
 	UnknownPositionCount int
 	PositionsStale       bool
-	SourceSequence       uint64
 	// LapsedPositionCount is the number of robots whose position is past its ttl.
 	LapsedPositionCount int
 	// ImmobilizedCount is the number of immobilizations in force.

@@ -112,14 +112,12 @@ func restoreState(source io.Reader, config stateConfig, pages pageReader, replac
 	}
 	r.state.members.states = header.Members
 	for i, member := range header.Members {
-		r.state.members.setZones(memberset.Index(i), member.Zones)
-		r.state.members.setDisputedZones(memberset.Index(i), member.DisputedZones)
-		r.state.members.states[i].IsPositionInherited = member.IsPositionInherited
+		r.state.members.setPosition(memberset.Index(i), member.Position)
 	}
-	for _, known := range slices.Concat(header.Nonces, header.UndatedNonces) {
+	for _, known := range header.Nonces {
 		r.state.nonces.addResult(known)
 	}
-	r.state.nonces.details = header.CallDetails
+	r.state.nonces.floors = header.NonceFloors
 	r.rebuildExpiries()
 	return new(r.restoredState), nil
 }
@@ -334,16 +332,12 @@ func readLevelSets(reader *codec.Reader) levelSets {
 
 func (r *restorer) readSender(reader *codec.Reader) {
 	origin := r.findOrAddSender(message.ReadSender(reader))
-	origin.lastSequence = reader.Uint()
+	origin.lastSequence, origin.purgedNumber = reader.Uint(), reader.Uint()
 	for count := reader.Count(); count > 0 && reader.Err() == nil; count-- {
 		subject := reader.Text(message.MaxSubjectLength)
 		origin.subjects[subject] = message.ReadSerial(reader)
 	}
 	r.state.subjectCount += len(origin.subjects)
-	if afterMarker := *reader; afterMarker.Len() > 0 && afterMarker.Uint() == 0 {
-		*reader = afterMarker
-		origin.callTimes = readCallTimes(reader)
-	}
 	for reader.Len() > 0 {
 		origin.closures = append(origin.closures, closure{entry: r.readEntryNumber(reader), confirmed: readLevelSets(reader)})
 	}

@@ -25,7 +25,7 @@ func TestResumptionWithoutAClockGapEndsImmobilizationsAndPositions(t *testing.T)
 
 func TestForcedRecoveryMakesPositionsLapseAgain(t *testing.T) {
 	f, _ := newLapsingFixture(t)
-	f.mustSubmit(&Request{Operation: &SetPositions{TTL: new(time.Duration(0))}})
+	f.setLapsing(false)
 	for _, isForced := range []bool{false, true} {
 		f.applyResumption(consensus.Resumption{IsForced: isForced, Voters: f.listStayingVoters()})
 		f.stampAndApply(&command{Epoch: 1 << 30})

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"testing"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/ledger/consensus"
 	"github.com/kernwick/kernwick/internal/model/memberset"
@@ -105,12 +104,12 @@ func TestLostRosterOfALowerVersionKeepsItsRobotClassAndLapsing(t *testing.T) {
 	restored, _ := newLapsingFixture(t)
 	lost, _ := newLapsingFixture(t)
 	for _, f := range []*fixture{restored, lost} {
-		f.mustSubmit(&Request{Operation: &SetPositions{TTL: new(time.Duration(0))}})
+		f.setLapsing(false)
 	}
 	settings := *lost.getSettings()
 	settings.RobotClasses = []string{"robot", "tugger"}
 	lost.mustSubmit(&Request{Operation: &SetSettings{Settings: settings}})
-	lost.mustSubmit(&Request{Operation: &SetPositions{TTL: new(time.Minute)}})
+	lost.setLapsing(true)
 	restored.applyResumption(consensus.Resumption{})
 	restored.stampAndApply(&command{Epoch: 1 << 30})
 	for _, shift := range []string{"first", "second", "third"} {

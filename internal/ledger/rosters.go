@@ -6,6 +6,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/ledger/audit"
 	"github.com/kernwick/kernwick/internal/ledger/consensus"
+	"github.com/kernwick/kernwick/internal/ledger/position"
 	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/memberset"
@@ -48,7 +49,7 @@ func (s *state) importRoster(newRoster *roster.Roster) {
 	case newRoster.Site != s.siteName:
 	case newRoster.IsGenesis():
 		for i := range newRoster.Members {
-			s.members.setZones(memberset.Index(i), newRoster.Members[i].InitialZones)
+			s.declarePosition(memberset.Index(i), newRoster.Members[i].InitialZones, position.Lapsed)
 		}
 	default:
 		s.IsRosterAhead = true
@@ -58,12 +59,12 @@ func (s *state) importRoster(newRoster *roster.Roster) {
 // installRoster makes next the roster of its site and refuses the pending messages of newly removed members.
 func (s *state) installRoster(next *roster.Roster) {
 	index := roster.NewLabelIndex(next)
-	position, found := s.searchSite(next.Site)
+	siteIndex, found := s.searchSite(next.Site)
 	if !found {
-		s.sites = slices.Insert(s.sites, position, &site{name: next.Site, index: index, feed: &feed.Feed{Base: feed.Base{Epoch: s.Epoch}}})
+		s.sites = slices.Insert(s.sites, siteIndex, &site{name: next.Site, index: index, feed: &feed.Feed{Base: feed.Base{Epoch: s.Epoch}}})
 	}
 	s.observer.handleFeedChange(next.Site) // For a known site, the result of findFeedRoster changes.
-	target := s.sites[position]
+	target := s.sites[siteIndex]
 	removed := index.Removed().Difference(target.index.Removed())
 	if target == s.own {
 		s.noteRecipientChange(&next.Settings)

@@ -21,9 +21,6 @@ type senderWatches struct {
 	bySender map[message.Sender][]*senderWatch
 	changed  []*senderWatch
 	count    int
-	// state is nil before the first watch. The watches account for the loss in lossEpoch.
-	state     *state
-	lossEpoch message.Epoch
 }
 
 type senderWatch struct {
@@ -33,7 +30,7 @@ type senderWatch struct {
 	// isCallerBacklogged may be nil.
 	isCallerBacklogged func() bool
 	// nextSequence is the first that is not reported, and resumeSequence the first whose outcome is not.
-	firstSequence, nextSequence, resumeSequence uint64
+	nextSequence, resumeSequence uint64
 	// undecided has the sequences that were last reported as pending. The value is true once the message is in decided.
 	undecided map[uint64]bool
 	decided   []*entry
@@ -42,6 +39,23 @@ type senderWatch struct {
 	// isRewound means that the next page may use reported sequences for other messages.
 	isRewound  bool
 	nextPageAt monotonic.Time
+}
+
+// findWatchStart returns the first sequence of a watch. A ledger that has lost entries gives their sequences to other
+// messages, so a watch skips sequences only if its ticket proves that they name the same messages here.
+func (s *state) findWatchStart(query *SenderQuery) (first uint64, isRewound bool) {
+	first = max(query.FirstSequence, 1)
+	if first == 1 && query.Ticket.IsZero() {
+		return 1, false
+	}
+	var lastSequence uint64
+	if origin := s.senders[query.Sender]; origin != nil {
+		lastSequence = origin.lastSequence
+	}
+	if !s.Tickets.Contains(query.Ticket) || first > lastSequence+1 {
+		return 1, true
+	}
+	return first, false
 }
 
 func (r *Replica) watchSender(query *SenderQuery, isCallerBacklogged func() bool, c *call) {
@@ -53,13 +67,12 @@ func (r *Replica) watchSender(query *SenderQuery, isCallerBacklogged func() bool
 	if all.bySender == nil {
 		all.bySender = map[message.Sender][]*senderWatch{}
 	}
-	first := r.state.findWatchStart(query)
+	first, isRewound := r.state.findWatchStart(query)
 	watch := &senderWatch{
 		call: c, state: r.state, query: *query, isCallerBacklogged: isCallerBacklogged,
-		firstSequence: first, nextSequence: first, resumeSequence: first, undecided: map[uint64]bool{}, isChanged: true,
-		isRewound: first < query.FirstSequence || query.Mark != HistoryMark{} && !r.state.containsMark(query.Mark),
+		nextSequence: first, resumeSequence: first, undecided: map[uint64]bool{}, isChanged: true,
+		isRewound: isRewound,
 	}
-	all.state = r.state
 	all.bySender[name], all.changed, all.count = append(all.bySender[name], watch), append(all.changed, watch), all.count+1
 	c.release = func() {
 		all.bySender[name] = slices.DeleteFunc(all.bySender[name], func(other *senderWatch) bool { return other == watch })
@@ -91,30 +104,8 @@ func (s *senderWatches) markChanged(e *entry) {
 	}
 }
 
-// rewindAfterLoss takes back the watches that began without a mark before the ledger detected a loss.
-func (s *senderWatches) rewindAfterLoss() {
-	if s.state == nil || s.lossEpoch == s.state.History.LossEpoch {
-		return
-	}
-	s.lossEpoch = s.state.History.LossEpoch
-	for _, name := range slices.Sorted(maps.Keys(s.bySender)) {
-		for _, watch := range s.bySender[name] {
-			first := s.state.findWatchStart(&watch.query)
-			if first >= watch.firstSequence {
-				continue
-			}
-			watch.firstSequence, watch.nextSequence, watch.resumeSequence = first, first, first
-			watch.undecided, watch.decided, watch.isRewound = map[uint64]bool{}, nil, true
-			if !watch.isChanged {
-				watch.isChanged, s.changed = true, append(s.changed, watch)
-			}
-		}
-	}
-}
-
 // notifyChanged sends one page to each watch that is due, and returns when the next will be.
 func (s *senderWatches) notifyChanged(now monotonic.Time) monotonic.Time {
-	s.rewindAfterLoss()
 	deadline, changed := monotonic.Never, s.changed
 	s.changed = nil
 	// The watches that have sent go last, so that those of one backlogged caller take turns.
@@ -153,7 +144,7 @@ func (w *senderWatch) isDecided(e *entry) bool {
 func (w *senderWatch) sendPage(now monotonic.Time) {
 	page := &SenderEvents{
 		IsInitial: !w.hasReported, IsRewound: w.isRewound,
-		Mark: HistoryMark{Epoch: w.state.getMessageEpoch(), LastNumber: w.state.LastNumber},
+		Ticket: w.state.issueTicket(w.state.Stamp.Upper),
 	}
 	for ; len(w.decided) > 0 && len(page.Messages) < senderPageLength; w.decided = w.decided[1:] {
 		delete(w.undecided, w.decided[0].header.Sequence)

@@ -1,6 +1,10 @@
 package ledger
 
-import "github.com/kernwick/kernwick/internal/model/roster"
+import (
+	"cmp"
+
+	"github.com/kernwick/kernwick/internal/model/roster"
+)
 
 // getSettings returns the site's settings, which the caller must not modify.
 func (s *siteTable) getSettings() *roster.Settings {
@@ -28,7 +32,7 @@ func (s *state) setSettings(request *SetSettings) *Error {
 		return errorf(Conflict, "roster_version", "roster_version %d is not the current one, %d", request.IfRosterVersion, version)
 	}
 	settings := request.Settings
-	settings.PositionsNeverLapse = s.getSettings().PositionsNeverLapse
+	settings.PositionsNeverLapse = *cmp.Or(request.PositionsNeverLapse, &s.getSettings().PositionsNeverLapse)
 	s.recordSettingsEdit()
 	return s.installSettings(settings)
 }
@@ -37,10 +41,14 @@ func (s *state) installSettings(settings roster.Settings) *Error {
 	next := s.own.getRoster().CloneNextVersion()
 	s.addEdit(next)
 	next.FormerStopTime = max(next.FormerStopTime, next.Settings.FindShortenedStopTime(&settings))
+	switchesLapsing := next.Settings.PositionsNeverLapse != settings.PositionsNeverLapse
 	next.Settings = settings
-	err := s.growRoster(next)
-	if err == nil {
-		s.weakenGuarantees()
+	if err := s.growRoster(next); err != nil {
+		return err
 	}
-	return err
+	s.weakenGuarantees()
+	if switchesLapsing {
+		s.switchLapsing()
+	}
+	return nil
 }

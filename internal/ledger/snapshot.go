@@ -19,17 +19,15 @@ import (
 const snapshotVersion = 4
 
 type snapshotHeader struct {
-	Version     int                    `cbor:"Version"`
-	Scalars     scalars                `cbor:"Scalars"`
-	Members     []memberState          `cbor:"Members"`
-	Nonces      []nonceResult          `cbor:"Nonces"`
-	SiteCount   int                    `cbor:"SiteCount"`
-	EntryCount  int                    `cbor:"EntryCount"`
-	SenderCount int                    `cbor:"SenderCount"`
-	Zones       zoneTable              `cbor:"Zones,omitzero"`
-	CallDetails map[uint64]callDetails `cbor:"CallDetails,omitempty"`
-	// UndatedNonces is separate because the classes in Nonces can have maxElementCount results.
-	UndatedNonces []nonceResult `cbor:"UndatedNonces,omitempty"`
+	Version     int                     `cbor:"Version"`
+	Scalars     scalars                 `cbor:"Scalars"`
+	Members     []memberState           `cbor:"Members"`
+	Nonces      []nonceResult           `cbor:"Nonces"`
+	SiteCount   int                     `cbor:"SiteCount"`
+	EntryCount  int                     `cbor:"EntryCount"`
+	SenderCount int                     `cbor:"SenderCount"`
+	Zones       zoneTable               `cbor:"Zones,omitzero"`
+	NonceFloors [nonceClassCount]uint64 `cbor:"NonceFloors"`
 }
 
 func (h *snapshotHeader) isPaged() bool { return h.Scalars.PageLength > 0 }
@@ -70,9 +68,9 @@ func (s *recentMessages) captureEntries() *snapshotView {
 func (s *state) captureSnapshot() *snapshotView {
 	view := s.captureEntries()
 	view.header = snapshotHeader{
-		Version: snapshotVersion, Scalars: s.scalars, Members: slices.Clone(s.members.states), Nonces: slices.Concat(s.nonces.queues[:undatedImmobilizations]...),
+		Version: snapshotVersion, Scalars: s.scalars, Members: slices.Clone(s.members.states), Nonces: s.nonces.listResults(),
 		SiteCount: len(s.sites), EntryCount: len(s.entries), SenderCount: len(s.senders), Zones: s.zones.cloneTable(),
-		CallDetails: maps.Clone(s.nonces.details), UndatedNonces: slices.Concat(s.nonces.queues[undatedImmobilizations:]...),
+		NonceFloors: s.nonces.floors,
 	}
 	view.expired = slices.Clone(s.recent.expired)
 	if s.PageLength > 0 {
@@ -84,7 +82,7 @@ func (s *state) captureSnapshot() *snapshotView {
 	for _, origin := range s.listSenders() {
 		view.senders = append(view.senders, sender{
 			name: origin.name, lastSequence: origin.lastSequence, subjects: maps.Clone(origin.subjects), closures: slices.Clone(origin.closures),
-			callTimes: origin.callTimes.cloneTimes(),
+			purgedNumber: origin.purgedNumber,
 		})
 	}
 	return view
@@ -223,13 +221,10 @@ func (l *levelSets) appendTo(buffer []byte) []byte {
 }
 
 func (s *sender) appendTo(buffer []byte) []byte {
-	buffer = codec.AppendUint(codec.AppendUint(codec.AppendBytes(buffer, s.name), s.lastSequence), len(s.subjects))
+	buffer = codec.AppendUint(codec.AppendUint(codec.AppendBytes(buffer, s.name), s.lastSequence), s.purgedNumber)
+	buffer = codec.AppendUint(buffer, len(s.subjects))
 	for _, subject := range slices.Sorted(maps.Keys(s.subjects)) {
 		buffer = s.subjects[subject].Append(codec.AppendBytes(buffer, subject))
-	}
-	if s.callTimes.purged != 0 || len(s.callTimes.periods) > 0 {
-		// No message has the number 0, so it marks this field.
-		buffer = s.callTimes.appendTo(codec.AppendUint(buffer, 0))
 	}
 	for i := range s.closures {
 		buffer = s.closures[i].confirmed.appendTo(codec.AppendUint(buffer, s.closures[i].entry.number))

@@ -15,26 +15,15 @@ func chooseRandomValue[T any](random *rand.Rand, values ...T) T {
 	return values[random.IntN(len(values))]
 }
 
-// drawPositionEntry returns a report or a heartbeat that may be delayed before and after its gateway.
+// drawPositionEntry returns a report whose ticket may precede several commands.
 func drawPositionEntry(random *rand.Rand, model *fixture) *command {
-	drawDelay := func() time.Duration {
-		return time.Duration(chooseRandomValue(random, 0, 0, 100, 400, 2000)) * time.Millisecond
-	}
-	source := chooseRandomValue(random, "feed", "feed", "feed", "other")
-	sequence := model.PositionSources[source].Sequence
-	batch := &SetPositions{
-		Source: source, Positions: map[string][]string{},
-		SourceSequence: chooseRandomValue(random, nil, new(sequence), new(sequence+1), new(sequence+1)),
-		TTL:            chooseRandomValue(random, nil, nil, new(3*time.Second), new(time.Minute)),
-	}
+	batch := &SetPositions{Positions: map[string][]string{}, TTL: chooseRandomValue(random, 0, 0, 3*time.Second, time.Minute)}
 	for range random.IntN(3) {
 		batch.Positions[fmt.Sprint("s00-robot-", random.IntN(2))] = []string{chooseRandomValue(random, "z0", "z1")}
 	}
-	arrivedAt := model.readTime().Add(-drawDelay())
-	asOf := arrivedAt.Add(-drawDelay())
-	return &command{Request: &Request{
-		Operation: batch, ArrivedAt: arrivedAt, IssuedAt: chooseRandomValue(random, asOf, asOf, asOf, asOf.AsEstimate(), arrivedAt),
-	}}
+	issued := model.takeTicket()
+	issued.Index -= chooseRandomValue[uint64](random, 0, 0, 1, 4, 8)
+	return &command{Request: &Request{Operation: batch, Ticket: issued}}
 }
 
 // drawStartEntry returns a registration of robot0, or the leader's conclusion about a start that a lost history may have registered.
@@ -73,7 +62,7 @@ func TestSnapshotKeepsEveryFieldOfPositionsAndBindings(t *testing.T) {
 				if f == restored {
 					f.reloadSnapshot()
 				}
-				effects[i] = []any{outcome, f.members.states, f.PositionSources, f.PositionFeed}
+				effects[i] = []any{outcome, f.members.states, f.members.positioned.Len(), f.members.expiring.Len(), f.Tickets}
 			}
 			if !reflect.DeepEqual(effects[0], effects[1]) {
 				t.Fatalf("seed %d, entry %d: the restored state has\n%+v, expected\n%+v", seed, index, effects[1], effects[0])

@@ -30,7 +30,7 @@ func drawStep(t *rapid.T, lastSequence uint64) func(*fixture) {
 	case 5:
 		request.Operation = &Register{Member: allRobots[robot], Nonce: request.Nonce, Expected: 1}
 	case 6:
-		request.Operation = &SetPositions{Positions: map[string][]string{name: {zone}}, TTL: &duration}
+		request.Operation = &SetPositions{Positions: map[string][]string{name: {zone}}, TTL: duration / 12}
 	case 7:
 		request.Operation = &Immobilize{Name: name, Reason: "test", Duration: duration}
 	case 8:

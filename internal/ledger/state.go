@@ -120,11 +120,8 @@ type scalars struct {
 	History       inheritance `cbor:"History"`
 	Phase         phaseState  `cbor:"Phase,omitzero"`
 	// LastNumber is the number of the last accepted message. Retention runs for those through StartedThrough.
-	LastNumber     uint64       `cbor:"LastNumber"`
-	StartedThrough uint64       `cbor:"StartedThrough"`
-	PositionFeed   positionFeed `cbor:"PositionFeed"`
-	// PositionSources is replaced, never modified.
-	PositionSources map[string]positionSource `cbor:"PositionSources,omitempty"`
+	LastNumber     uint64 `cbor:"LastNumber"`
+	StartedThrough uint64 `cbor:"StartedThrough"`
 	// Timeline is that of each Time that is still comparable with Stamp.
 	Timeline uint64 `cbor:"Timeline,omitempty"`
 	// Tickets numbers the commands, and Order has the indexes with which tickets are compared.
@@ -133,25 +130,10 @@ type scalars struct {
 	// AuditHead is the last audit event.
 	AuditHead audit.Position `cbor:"AuditHead"`
 	// PageLength is that of the last archival. While it is 0, the state has no pages.
-	PageLength int `cbor:"PageLength,omitempty"`
-	// EvictedCallTimes has, by nonceClass, the highest Request.CallTime of the evicted results. It is replaced, never modified.
-	EvictedCallTimes map[nonceClass]uint64 `cbor:"EvictedCallTimes,omitempty"`
-	// MinSettingsCallTime and MinLapsingCallTime are the lowest Request.CallTime with which a call may replace the settings, or switch lapsing off.
-	MinSettingsCallTime uint64 `cbor:"MinSettingsCallTime,omitempty"`
-	MinLapsingCallTime  uint64 `cbor:"MinLapsingCallTime,omitempty"`
-	// MinVotersCallTime is the same for a change of voters.
-	MinVotersCallTime uint64 `cbor:"MinVotersCallTime,omitempty"`
-	// SettingsChangedAt, LapsingChangedAt and VotersChangedAt are when those minimums were last raised.
-	SettingsChangedAt upperTime   `cbor:"SettingsChangedAt,omitempty"`
-	LapsingChangedAt  upperTime   `cbor:"LapsingChangedAt,omitempty"`
-	VotersChangedAt   upperTime   `cbor:"VotersChangedAt,omitempty"`
-	RosterEdits       rosterEdits `cbor:"RosterEdits,omitzero"`
+	PageLength  int         `cbor:"PageLength,omitempty"`
+	RosterEdits rosterEdits `cbor:"RosterEdits,omitzero"`
 	// InterruptedAt is the time of the last command before the last resumption, or 0.
 	InterruptedAt wallTime `cbor:"InterruptedAt,omitempty"`
-	// InheritedSequences has the last sequence of each sender at the last resumption. It is replaced, never modified.
-	InheritedSequences map[message.Sender]uint64 `cbor:"InheritedSequences,omitempty"`
-	// EarlierLoss is nil unless a loss was detected before that resumption.
-	EarlierLoss *sequenceReuse `cbor:"EarlierLoss,omitempty"`
 	// MissingSiteNumber is the last message before the ledger learned that it is not that of the only site.
 	MissingSiteNumber uint64 `cbor:"MissingSiteNumber,omitempty"`
 	// Losses is replaced, never modified.
@@ -185,9 +167,10 @@ type sender struct {
 	// subjects maps a subject to its latest message, which may be purged.
 	subjects map[string]message.Serial
 	// closures has the latest message on each subject that is a zone, until it expires.
-	closures  []closure
-	streams   map[*site]*stream
-	callTimes callTimes
+	closures []closure
+	streams  map[*site]*stream
+	// purgedNumber is the highest number of a purged message. It is the floor for the tickets of the sender's publishes.
+	purgedNumber uint64
 }
 
 // stateConfig is what a state needs from its replica. Nothing replicated depends on cacheBytes.

@@ -214,3 +214,12 @@ func (s *memberRegistry) resolveTargets(request *Resolve) (*SiteTargets, *Error)
 	answer.NamedMembers = selectors.selectNamedMembers(s.own)
 	return &answer, nil
 }
+
+func (s *memberRegistry) selectOwnTargets(selectors selection) SiteTargets {
+	targets := selectors.to.Select(s.own.index, s.members.byZone, s.own.index.Live())
+	required := targets
+	if selectors.require != nil && !targets.IsEmpty() {
+		required = selectors.require.Select(s.own.index, s.members.byZone, targets)
+	}
+	return SiteTargets{Site: s.own.name, RosterVersion: s.own.getRoster().Version, Targets: targets, Required: required}
+}

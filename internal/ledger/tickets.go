@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"cmp"
+	"maps"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/ledger/ticket"
@@ -29,6 +31,8 @@ type callOrder struct {
 	// members names those that the call changes, and memberRule selects their events that the ticket must follow.
 	members    []string
 	memberRule memberRule
+	// labels has the keys that a call with changesLabels sets or deletes.
+	labels []string
 	// subject is the part of the site that the call changes.
 	subject siteSubject
 }
@@ -36,7 +40,7 @@ type callOrder struct {
 type memberRule uint8
 
 const (
-	// changesMember must follow every command for the member.
+	// changesMember must follow every command for the member, except a change of labels, with which it commutes.
 	changesMember memberRule = iota
 	// enrollsMember is changesMember for an enrollment.
 	enrollsMember
@@ -46,6 +50,8 @@ const (
 	removesMemberOffSite
 	// immobilizesMember must also follow the member's starts and moves, which contradict the statement.
 	immobilizesMember
+	// changesLabels must follow only the enrollment, and the changes of the same labels.
+	changesLabels
 )
 
 type siteSubject uint8
@@ -62,6 +68,44 @@ type memberOrder struct {
 	EnrolledIndex uint64 `cbor:"2,keyasint,omitempty"`
 	// ActiveIndex belongs to the last start or change of zone.
 	ActiveIndex uint64 `cbor:"3,keyasint,omitempty"`
+	// LabelIndexes has the labels that a call has set, and is replaced, never modified. All others share
+	// DeletedLabelIndex, so the map is no larger than the member's labels.
+	LabelIndexes      map[string]uint64 `cbor:"4,keyasint,omitempty"`
+	DeletedLabelIndex uint64            `cbor:"5,keyasint,omitempty"`
+}
+
+// findLastConflict returns the index of the last command that a call with order must follow.
+func (m *memberOrder) findLastConflict(order callOrder) uint64 {
+	last := m.EnrolledIndex
+	for _, key := range order.labels {
+		last = max(last, cmp.Or(m.LabelIndexes[key], m.DeletedLabelIndex))
+	}
+	if order.memberRule == removesMember || order.memberRule == changesLabels {
+		return last
+	}
+	return max(last, m.ChangedIndex)
+}
+
+// recordCommand follows a call with order, after which the member has currentLabels.
+func (m *memberOrder) recordCommand(order callOrder, commandIndex uint64, currentLabels map[string]string) {
+	switch order.memberRule {
+	case changesLabels:
+		indexes := make(map[string]uint64, len(currentLabels))
+		maps.Copy(indexes, m.LabelIndexes)
+		for _, key := range order.labels {
+			if _, isSet := currentLabels[key]; isSet {
+				indexes[key] = commandIndex
+			} else {
+				delete(indexes, key)
+				m.DeletedLabelIndex = commandIndex
+			}
+		}
+		m.LabelIndexes = indexes
+	case enrollsMember:
+		m.EnrolledIndex = commandIndex
+	default:
+		m.ChangedIndex = commandIndex
+	}
 }
 
 // siteOrder has the indexes of the last commands for what belongs to no member.
@@ -106,6 +150,8 @@ func (s *state) checkTicket(request *Request) *Error {
 	case !s.Tickets.CanOrder(issued):
 		return errorf(Gone, TicketParameter, "the ticket is not from the current history of site %s; "+
 			"an earlier copy of the call may have taken effect, so check the state before a new call", s.siteName)
+	case s.isBelowFloor(request):
+		return s.newForgottenCallError()
 	case order.needsTicketTime && (issued.Timeline != s.Timeline || upperTime(issued.Time) > s.Stamp.Upper):
 		return errorf(PreconditionFailed, TicketParameter, "the ledger of site %s cannot tell the age of the ticket, "+
 			"as after a cold start; take a new ticket, then measure or check again", s.siteName)
@@ -137,7 +183,7 @@ func (s *memberRegistry) checkOrder(order callOrder, ticketIndex uint64) *Error 
 			last = s.members.states[index].Order
 		}
 		switch {
-		case ticketIndex < last.EnrolledIndex, ticketIndex < last.ChangedIndex && order.memberRule != removesMember:
+		case ticketIndex < last.findLastConflict(order):
 			return newOutdatedError("member " + name)
 		case ticketIndex < last.ActiveIndex && order.memberRule == immobilizesMember:
 			return errorf(PreconditionFailed, TicketParameter,
@@ -157,11 +203,7 @@ func (s *memberRegistry) recordOrder(operation Operation, err *Error) {
 		case !found && isRemoval:
 			s.Order.UnknownNameIndex = commandIndex
 		case found && err == nil:
-			last := &s.members.states[index].Order
-			last.ChangedIndex = commandIndex
-			if order.memberRule == enrollsMember {
-				last.EnrolledIndex = commandIndex
-			}
+			s.members.states[index].Order.recordCommand(order, commandIndex, s.own.getRoster().Members[index].Labels)
 		}
 	}
 	switch {

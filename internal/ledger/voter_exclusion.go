@@ -68,8 +68,8 @@ func (e *ExcludeVoter) submit(s submission) *Error {
 	}
 	if e.RemovalNonce != 0 {
 		_, hasResult := s.state.nonces.findResult(e.RemovalNonce)
-		isLater := func(last changeTimes) bool { return s.request.CallTime != 0 && s.request.CallTime < *last.minCallTime }
-		if hasResult || slices.ContainsFunc(s.state.listPrecedingChanges(&Remove{Name: e.Name}), isLater) {
+		removal := &Request{Ticket: s.request.Ticket, Operation: &Remove{Name: e.Name}}
+		if hasResult || s.state.checkTicket(removal) != nil {
 			return errorf(PreconditionFailed, callIDParameter, "the removal of %q was executed, or precedes a change of that member", e.Name)
 		}
 	}

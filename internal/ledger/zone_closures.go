@@ -23,8 +23,10 @@ func (p *ZonePayload) validateFields() *Error {
 }
 
 // formatClosureID derives the ID from the request's nonce, so that every copy of a call returns the same one.
-// A copy that is executed again, after the eviction of its result, has another salt.
-func formatClosureID(nonce, salt uint64) string { return fmt.Sprintf("%016x", nonce^salt) }
+// A copy that is executed again, after the eviction of its result, has another commandIndex.
+func formatClosureID(nonce, commandIndex uint64) string {
+	return fmt.Sprintf("%016x", nonce^commandIndex)
+}
 
 func (s *zoneRegistry) checkZoneDeclared(name string) *Error {
 	return newError(Invalid, "zone", s.own.getRoster().CheckZonesDeclared([]string{name}))
@@ -69,7 +71,7 @@ func (s *zoneRegistry) closeZone(envelope *Request, request *CloseZone, limit ca
 		return err
 	}
 	s.addClosure(request.Zone, zoneClosure{
-		Holder: request.Holder, ID: formatClosureID(envelope.Nonce, s.computeClosureSalt()), Reason: request.Reason, Caller: envelope.Caller,
+		Holder: request.Holder, ID: formatClosureID(envelope.Nonce, s.Tickets.Index), Reason: request.Reason, Caller: envelope.Caller,
 		Payload: newPublishedPayload(request.Payload),
 	})
 	s.recordEvent(audit.Event{Kind: audit.KindZoneClose, Caller: envelope.Caller, Zones: []string{request.Zone}, State: request.Holder, Detail: request.Reason})

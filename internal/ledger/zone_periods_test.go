@@ -25,7 +25,7 @@ func TestWatchesAreNotEvaluatedForEachClearPeriod(t *testing.T) {
 			positions := map[string][]string{"s00-robot-0": {"z0"}, "s00-robot-1": {"z0"}, "s00-robot-2": {"z0"}, "s00-robot-3": {"z0"}}
 			// Every zone becomes clear with the report, and stops being clear when it lapses.
 			reportAndLapse := func() {
-				c.mustCall(&Request{Operation: &SetPositions{Positions: positions, TTL: new(time.Second)}})
+				c.mustCall(&Request{Operation: &SetPositions{Positions: positions, TTL: time.Second}})
 				c.runFor(2 * time.Second)
 			}
 			allocationsWithoutWatch := testing.AllocsPerRun(1, reportAndLapse)

@@ -1,6 +1,9 @@
 package checker
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // listPositionValidity returns when the positions of site were certainly valid, and when they may have been.
 // They do not lapse before the first report.
@@ -12,7 +15,7 @@ func (c *Checker) listPositionValidity(site int) (certain, possible periods) {
 			continue
 		}
 		certain[0].End, possible[0].End = min(certain[0].End, addTTL(report.Start)), min(possible[0].End, report.End)
-		possible = append(possible, Interval{report.Start, addTTL(report.End)})
+		possible = append(possible, Interval{report.Start, addTTL(cmp.Or(report.TicketAt, report.End))})
 		if report.End < addTTL(report.Start) {
 			certain = append(certain, Interval{report.End, addTTL(report.Start)})
 		}

@@ -79,12 +79,16 @@ type VoterChange struct {
 type Move struct {
 	Interval
 	Node, Zone int
+	// HasLostCall means that one of its calls has ended without an answer, and may take effect at any later time.
+	HasLostCall bool `json:",omitempty"`
 }
 
 // PositionReport is a report of all robots of a site by Plan.PositionFeed, from the first request until it was acknowledged.
 type PositionReport struct {
 	Interval
 	Site int
+	// TicketAt, unless zero, is when the feed had the ticket from which the ttl counts.
+	TicketAt time.Duration `json:",omitempty"`
 }
 
 // Audit lists what a node's disk would hold after a power loss.

@@ -33,6 +33,8 @@ func (c *Checker) locateNode(node, zone int, window Interval) (isCertain, isPoss
 		if move.End >= window.Start {
 			isCertain, isPossible = isCertain && current == zone, isPossible || current == zone
 		}
+		// A delayed copy of a lost call adds its zone to any later position.
+		isPossible = isPossible || move.HasLostCall && move.Zone == zone
 		current = move.Zone
 	}
 	return isCertain && current == zone, isPossible || current == zone

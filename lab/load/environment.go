@@ -25,7 +25,9 @@ type Route []int
 type Rejection struct {
 	// IsMissing means that the message or the member is not known.
 	IsMissing bool
-	Detail    string
+	// IsTicketRefused means that the call needs a new ticket.
+	IsTicketRefused bool
+	Detail          string
 }
 
 func (r *Rejection) Error() string { return r.Detail }
@@ -49,10 +51,11 @@ type Publisher interface {
 // PositionBatch is the parameters of one request that sets positions.
 type PositionBatch struct {
 	Positions map[string][]string
-	// SourceSequence makes the ledger ignore the batch after one with a higher value.
-	SourceSequence uint64
-	// TTL is nil unless the plan has a position feed, as only a simulation's can.
-	TTL *time.Duration
+	// Ticket is from GetTicket. CallNumber is equal in the repetitions of one call, which the simulator deduplicates.
+	Ticket     string
+	CallNumber uint64
+	// TTL is zero unless the plan has a position feed, as only a simulation's can.
+	TTL time.Duration
 }
 
 // Step is one batch of a message's event stream.
@@ -72,6 +75,7 @@ type API interface {
 	// Watch calls handle for each step, until the last one or an error.
 	Watch(route Route, id string, handle func(Step, error))
 	GetClearance(route Route, id, zone string, done func(isClear bool, err error))
+	GetTicket(route Route, site int, done func(ticket string, err error))
 	SetPositions(route Route, site int, batch PositionBatch, done func(error))
 	RemoveMember(route Route, node int, done func(error))
 	// FindLeader returns the node that leads the ledger of site.

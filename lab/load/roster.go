@@ -3,6 +3,7 @@ package load
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/kernwick/kernwick/lab/checker"
 	"github.com/kernwick/kernwick/lab/scenario"
@@ -11,8 +12,8 @@ import (
 // positionFeed sends the moves of one site in order, one batch at a time.
 type positionFeed struct {
 	// batches are waiting. The first one is in flight.
-	batches        [][]checker.Move
-	sourceSequence uint64
+	batches   [][]checker.Move
+	callCount uint64
 }
 
 func (d *Driver) startMove(event *scenario.FaultEvent, nodes []int) {
@@ -74,15 +75,13 @@ func (d *Driver) renewPositions() {
 }
 
 // buildBatch returns the request for the first waiting batch of a site. That of a position feed has all robots.
-func (d *Driver) buildBatch(site int) PositionBatch {
+func (d *Driver) buildBatch(site int, ticket string) PositionBatch {
 	feed := &d.positionFeeds[site]
-	batch := PositionBatch{Positions: map[string][]string{}, SourceSequence: feed.sourceSequence}
-	if d.plan.PositionFeed.TTL > 0 {
-		batch.TTL = &d.plan.PositionFeed.TTL
-	}
+	feed.callCount++
+	batch := PositionBatch{Positions: map[string][]string{}, Ticket: ticket, CallNumber: feed.callCount, TTL: d.plan.PositionFeed.TTL}
 	for _, node := range d.scenario.ListSiteNodes(site) {
 		hasMoved := slices.ContainsFunc(feed.batches[0], func(move checker.Move) bool { return move.Node == node.Index })
-		if hasMoved || batch.TTL != nil && node.IsRobot() {
+		if hasMoved || batch.TTL > 0 && node.IsRobot() {
 			batch.Positions[node.Name] = []string{d.scenario.Sites[site].Zones[d.reportedZones[node.Index]]}
 		}
 	}
@@ -100,34 +99,58 @@ func (d *Driver) sendMoves(site int) {
 	if hasTTL {
 		d.records.PositionReports = append(d.records.PositionReports, checker.PositionReport{Interval: unacknowledged, Site: site})
 	}
-	var send func()
-	send = func() {
-		feed.sourceSequence++
-		d.API.SetPositions(d.drawRoute(site), site, d.buildBatch(site), func(err error) {
-			if d.phase != phaseLoad || d.shouldRetry(err, send) {
-				return
+	d.reportPositions(site, func(ticketAt time.Duration, hasLostCall bool, err error) {
+		d.recordError("move", err)
+		for offset := range feed.batches[0] {
+			move := &d.records.Moves[firstMove+offset]
+			if move.HasLostCall = hasLostCall; err == nil {
+				move.End = d.Clock.Now()
 			}
-			if hasTTL && err != nil { // The ledger rejects a report that may have been delayed past its ttl.
-				d.scheduleInPhase(d.Clock.Now()+retryDelay, send)
-				return
-			}
-			d.recordError("move", err)
-			if err == nil {
-				for offset := range feed.batches[0] {
-					d.records.Moves[firstMove+offset].End = d.Clock.Now()
-				}
-			}
-			if hasTTL {
-				d.records.PositionReports[reportIndex].End = d.Clock.Now()
-			}
-			d.unfinishedFaultCount -= len(feed.batches[0])
-			feed.batches = feed.batches[1:]
-			if len(feed.batches) > 0 {
-				d.sendMoves(site)
+		}
+		if hasTTL {
+			report := &d.records.PositionReports[reportIndex]
+			report.End, report.TicketAt = d.Clock.Now(), ticketAt
+		}
+		d.unfinishedFaultCount -= len(feed.batches[0])
+		feed.batches = feed.batches[1:]
+		if len(feed.batches) > 0 {
+			d.sendMoves(site)
+		}
+	})
+}
+
+// reportPositions takes a ticket, and then sends the first waiting batch of a site until it has a definite answer.
+// hasLostCall means that a call has ended without one.
+func (d *Driver) reportPositions(site int, done func(ticketAt time.Duration, hasLostCall bool, err error)) {
+	hasLostCall := false
+	var takeTicket func()
+	var send func(batch PositionBatch, ticketAt time.Duration)
+	takeTicket = func() {
+		d.API.GetTicket(d.drawRoute(site), site, func(ticket string, err error) {
+			switch {
+			case d.phase != phaseLoad:
+			case err != nil:
+				d.scheduleInPhase(d.Clock.Now()+retryDelay, takeTicket)
+			default:
+				send(d.buildBatch(site, ticket), d.Clock.Now())
 			}
 		})
 	}
-	send()
+	send = func(batch PositionBatch, ticketAt time.Duration) {
+		d.API.SetPositions(d.drawRoute(site), site, batch, func(err error) {
+			rejection, _ := errors.AsType[*Rejection](err)
+			switch {
+			case d.phase != phaseLoad:
+			case d.shouldRetry(err, func() { send(batch, ticketAt) }):
+				hasLostCall = true
+			case rejection != nil && (rejection.IsTicketRefused || batch.TTL > 0):
+				d.scheduleInPhase(d.Clock.Now()+retryDelay, takeTicket)
+			default:
+				done(ticketAt, hasLostCall, err)
+			}
+		})
+	}
+	takeTicket()
 }
 
 // removeMember repeats the removal with the given index in the records until it has a definite answer.

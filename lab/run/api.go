@@ -65,7 +65,10 @@ func convertError(err error) error {
 	if errors.Is(err, client.ErrOutcomeUnknown) || !isClientError && code != http.StatusInsufficientStorage {
 		return err
 	}
-	return &load.Rejection{IsMissing: code == http.StatusNotFound || code == http.StatusGone, Detail: err.Error()}
+	problem, _ := errors.AsType[*client.Problem](err)
+	return &load.Rejection{
+		IsMissing: code == http.StatusNotFound || code == http.StatusGone, IsTicketRefused: problem.Ticket != "", Detail: err.Error(),
+	}
 }
 
 func (a *httpAPI) GetStatus(route load.Route, id string, done func(checker.Observation, error)) {
@@ -133,8 +136,16 @@ func (a *httpAPI) GetClearance(route load.Route, id, zone string, done func(bool
 	}, done)
 }
 
+func (a *httpAPI) GetTicket(route load.Route, site int, done func(string, error)) {
+	gateways, ticket := a.getClient(route), ""
+	a.loop.startAction(func() (err error) {
+		ticket, err = gateways.GetTicket(a.loop.ctx, a.scenario.Sites[site].Name)
+		return convertError(err)
+	}, func(err error) { done(ticket, err) })
+}
+
 func (a *httpAPI) SetPositions(route load.Route, site int, moves load.PositionBatch, done func(error)) {
-	gateways, batch := a.getClient(route), client.Positions{Positions: moves.Positions, SourceSequence: &moves.SourceSequence}
+	gateways, batch := a.getClient(route), client.Positions{Positions: moves.Positions, AsOf: moves.Ticket}
 	a.loop.startAction(func() error {
 		return convertError(gateways.SetPositions(a.loop.ctx, a.scenario.Sites[site].Name, batch))
 	}, done)

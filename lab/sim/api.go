@@ -1,13 +1,16 @@
 package sim
 
 import (
+	"slices"
+	"strconv"
+
 	"github.com/kernwick/kernwick/internal/base/hedge"
 	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/ticket"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/lab/checker"
 	"github.com/kernwick/kernwick/lab/load"
-	"slices"
 )
 
 // caller names the simulated client in the ledgers.
@@ -36,7 +39,7 @@ func (a *engineAPI) sendRequest(route load.Route, site string, request ledger.Re
 func (a *engineAPI) openStream(route load.Route, site string, request ledger.Request, handle func(*ledger.Response, error) bool) *call {
 	request.Caller = caller
 	// The driver repeats a request only while its outcome is unknown, and the real client then keeps the call ID.
-	if request.AsPublish() == nil {
+	if request.Nonce == 0 {
 		request.Nonce = ledger.ComputeNonce(caller, &request)
 	}
 	started := &call{sim: a.sim, route: route, site: site, class: classifyRequest(&request), handle: handle, buildRequest: func() *ledger.Request {
@@ -159,8 +162,24 @@ func (a *engineAPI) GetClearance(route load.Route, idText, zone string, done fun
 		func(response *ledger.Response, err error) { done(err == nil && response.Clearance.Clear, err) })
 }
 
+func (a *engineAPI) GetTicket(route load.Route, site int, done func(string, error)) {
+	name := a.sim.scenario.Sites[site].Name
+	a.sendRequest(route, name, ledger.Request{Operation: &ledger.TicketQuery{}}, func(response *ledger.Response, err error) {
+		if err != nil {
+			done("", err)
+			return
+		}
+		done(response.Ticket.Format(name), nil)
+	})
+}
+
 func (a *engineAPI) SetPositions(route load.Route, site int, batch load.PositionBatch, done func(error)) {
-	request := ledger.Request{Operation: &ledger.SetPositions{Positions: batch.Positions, SourceSequence: &batch.SourceSequence, TTL: batch.TTL}}
+	request := ledger.Request{Caller: caller, Operation: &ledger.SetPositions{Positions: batch.Positions, TTL: batch.TTL}}
+	request.Nonce = ledger.ComputeNonce(strconv.FormatUint(batch.CallNumber, 10), &request)
+	var err error
+	if _, request.Ticket, err = ticket.Parse(batch.Ticket); err != nil {
+		panic(err)
+	}
 	a.sendRequest(route, a.sim.scenario.Sites[site].Name, request, func(_ *ledger.Response, err error) { done(err) })
 }
 

@@ -177,7 +177,10 @@ func (a *attempt) handleResponse(response *ledger.Response) {
 		a.failAttempt(hedge.Failure{RetryAfter: retryAfter, IsOverload: response.Err.Code == ledger.Overloaded, IsSiteWide: response.Err.Parameter == "priority"})
 	default:
 		c.finishCall()
-		var err error = &load.Rejection{IsMissing: response.Err.Code == ledger.NotFound || response.Err.Code == ledger.Gone, Detail: response.Err.Detail}
+		var err error = &load.Rejection{
+			IsMissing: response.Err.Code == ledger.NotFound || response.Err.Code == ledger.Gone, Detail: response.Err.Detail,
+			IsTicketRefused: response.Err.Parameter == ledger.TicketParameter,
+		}
 		if response.Err.Code == ledger.PreconditionFailed {
 			err = fmt.Errorf("%w: %w", errPreconditionFailed, err)
 		}
@@ -196,7 +199,7 @@ func classifyRequest(request *ledger.Request) hedge.Class {
 		if !operation.Watch {
 			return hedge.Query
 		}
-	case *ledger.StatusQuery, *ledger.PeersQuery, *ledger.HealthQuery:
+	case *ledger.StatusQuery, *ledger.PeersQuery, *ledger.HealthQuery, *ledger.TicketQuery:
 		return hedge.Query
 	}
 	return hedge.Urgent

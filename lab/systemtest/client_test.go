@@ -34,7 +34,14 @@ func (f *testFleet) selectGateway(site string) string {
 }
 
 // tryCall sends request through gateway. It returns nil, and cancels the request, if timeout passes without a response.
+// A request that needs a ticket and has none gets a new one.
 func (f *testFleet) tryCall(gateway, site string, request ledger.Request, timeout time.Duration) (response *ledger.Response) {
+	if request.RequiresTicket() && request.Ticket.IsZero() {
+		if response = f.tryCall(gateway, site, ledger.Request{Operation: &ledger.TicketQuery{}}, timeout); response == nil || response.Err != nil {
+			return response
+		}
+		request.Ticket, response = response.Ticket, nil
+	}
 	cancel := func() {}
 	f.Enter(gateway, func(now monotonic.Time, target *engine.Engine) {
 		cancel = relayrole.Engine{Engine: target}.Call(now, site, &request, func(latestResponse *ledger.Response) { response = latestResponse })

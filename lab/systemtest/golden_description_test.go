@@ -61,7 +61,7 @@ func (f *testFleet) describeLedgers() string {
 	}
 	for _, site := range sites {
 		health := healths[site]
-		fmt.Fprintln(&text, "ledger", site, health.RosterVersion, health.Zones, health.SourceSequence, health.SenderCount, health.RetainedCount, health.RetainedBytes)
+		fmt.Fprintln(&text, "ledger", site, health.RosterVersion, health.Zones, health.SenderCount, health.RetainedCount, health.RetainedBytes)
 		for _, member := range f.mustCall(site, ledger.Request{Operation: &ledger.MembersQuery{IncludeRemoved: true}}).Members.Members {
 			fmt.Fprintln(&text, "  member", member.Index, member.Name, member.Class, member.Role, member.Labels, member.Zones, member.Removed, member.IsVoter)
 			if member.Class == "robot" {

@@ -67,7 +67,7 @@ func (f *testFleet) runGoldenRound(round string) {
 	for _, request := range []ledger.Request{
 		{Operation: &ledger.Expire{ID: expired}},
 		{Operation: &ledger.DeclareZones{Zones: []string{round}}},
-		{Operation: &ledger.SetPositions{Positions: map[string][]string{robot2: {"z00", round}}, SourceSequence: new(uint64(10 - len(round))), TTL: new(time.Hour)}},
+		{Operation: &ledger.SetPositions{Positions: map[string][]string{robot2: {"z00", round}}}},
 		{Operation: &ledger.Immobilize{Name: robot3, Reason: round, Duration: time.Hour}},
 		{Operation: &ledger.SetLabels{Name: robot2, Set: map[string]string{round: "set"}}},
 		{Operation: &ledger.Enroll{Name: round, Class: "door", PublicKey: identity.PublicKey{round[0]}, Labels: map[string]string{"round": round}, Zones: []string{round}}},

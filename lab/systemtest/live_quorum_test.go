@@ -51,7 +51,7 @@ func TestOldMajorityClearsNoZoneForARobotOfTheRecoveredLedger(t *testing.T) {
 	for _, name := range gateways[1:] {
 		f.mustCallGateway(gateways[0], &ledger.Remove{Name: name})
 	}
-	f.mustCallGateway(gateways[1], &ledger.SetPositions{Positions: map[string][]string{robot1: {"z01"}}, TTL: new(time.Minute)})
+	f.mustCallGateway(gateways[1], &ledger.SetPositions{Positions: map[string][]string{robot1: {"z01"}}, TTL: time.Minute})
 	f.mustCallGateway(gateways[1], &ledger.CloseZone{Zone: "z00", Holder: "door"})
 	f.Run(settleTimeout)
 	clearance := f.mustCallGateway(gateways[1], &ledger.ClearanceQuery{Zone: "z00"}).Clearance
@@ -67,7 +67,7 @@ func TestConfirmationEndsWhenTheRobotLeavesForARecoveredLedger(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3, robot: 1}"}, zoneCount: 2, hasZoneState: true})
 	gateways := f.listNodes("s00-gateway")
-	f.mustCallGateway(gateways[1], &ledger.SetPositions{Positions: map[string][]string{robot1: {"z00"}}, TTL: new(time.Minute)})
+	f.mustCallGateway(gateways[1], &ledger.SetPositions{Positions: map[string][]string{robot1: {"z00"}}, TTL: time.Minute})
 	f.mustCallGateway(gateways[1], &ledger.CloseZone{Zone: "z00", Holder: "door"})
 	f.Run(settleTimeout)
 	query := &ledger.ClearanceQuery{Zone: "z00"}
@@ -89,7 +89,7 @@ func startForkWithSplitRobots(t *testing.T) (f *testFleet, release *ledger.Relea
 	f.Run(settleTimeout)
 	f.mustCallGateway(gateways[0], &ledger.Recover{})
 	for _, gateway := range gateways[:2] {
-		f.mustCallGateway(gateway, &ledger.SetPositions{Positions: map[string][]string{robots[0]: {"z01"}, robots[1]: {"z01"}}, TTL: new(time.Minute)})
+		f.mustCallGateway(gateway, &ledger.SetPositions{Positions: map[string][]string{robots[0]: {"z01"}, robots[1]: {"z01"}}, TTL: time.Minute})
 	}
 	f.mustCallGateway(gateways[1], &ledger.CloseZone{Zone: "z00", Holder: "door"})
 	f.Run(settleTimeout)
@@ -144,7 +144,7 @@ func TestRestoredOrWipedRobotDoesNotLetTheOldMajorityClearAZone(t *testing.T) {
 		restart()
 		f.mustCallGateway(majority[0], &ledger.CloseZone{Zone: "z00", Holder: "door"})
 		for _, step := range []string{"first", "second"} {
-			f.mustCallGateway(majority[0], &ledger.SetPositions{Positions: map[string][]string{robots[0]: {"z01"}, robots[1]: {"z01"}}, TTL: new(time.Minute)})
+			f.mustCallGateway(majority[0], &ledger.SetPositions{Positions: map[string][]string{robots[0]: {"z01"}, robots[1]: {"z01"}}, TTL: time.Minute})
 			f.Run(2 * settleTimeout)
 			if clearance := f.mustCallGateway(majority[0], &ledger.ClearanceQuery{Zone: "z00"}).Clearance; clearance.Cause != ledger.CausePossibleFork {
 				t.Errorf("wiped=%t: the %s leader answers %+v, expected the cause %s", isWiped, step, clearance, ledger.CausePossibleFork)
@@ -165,7 +165,7 @@ func TestRobotThatKeptRunningPermitsAClearanceAfterTwoVotersFailTogether(t *test
 	f.Run(settleTimeout)
 	f.injectFault(scenario.ActionKill, leader, followers[1])
 	f.mustCallGateway(followers[0], &ledger.CloseZone{Zone: "z00", Holder: "door"})
-	f.mustCallGateway(followers[0], &ledger.SetPositions{Positions: map[string][]string{robots[0]: {"z01"}, robots[1]: {"z01"}}, TTL: new(time.Minute)})
+	f.mustCallGateway(followers[0], &ledger.SetPositions{Positions: map[string][]string{robots[0]: {"z01"}, robots[1]: {"z01"}}, TTL: time.Minute})
 	f.Run(2 * settleTimeout)
 	if clearance := f.mustCallGateway(followers[0], &ledger.ClearanceQuery{Zone: "z00"}).Clearance; !clearance.Clear {
 		t.Errorf("the clearance is %+v, expected clear", clearance)
@@ -228,7 +228,7 @@ func TestOldMajorityClearsNoZoneForARobotWithoutZoneStateOfTheRecoveredLedger(t 
 	f.cutPaths([]string{gateways[0], robots[0]}, []string{gateways[1], gateways[2], robots[1]})
 	f.Run(settleTimeout)
 	f.mustCallGateway(gateways[0], &ledger.Recover{})
-	f.mustCallGateway(gateways[1], &ledger.SetPositions{Positions: map[string][]string{robots[0]: {"z01"}, robots[1]: {"z01"}}, TTL: new(time.Minute)})
+	f.mustCallGateway(gateways[1], &ledger.SetPositions{Positions: map[string][]string{robots[0]: {"z01"}, robots[1]: {"z01"}}, TTL: time.Minute})
 	id := f.mustCallGateway(gateways[1], f.buildPublish(ledger.Publish{Subject: "z00"})).Status.ID
 	f.Run(settleTimeout)
 	var symptom error

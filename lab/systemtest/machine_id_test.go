@@ -21,7 +21,7 @@ func startFleetWithMachineIDs(t *testing.T) *testFleet {
 		sites: []string{defaultSite, "{gateway: 3}"}, manualApplications: []string{robot1},
 		configure: func(config *engine.Config, _ *fleet.Authority) { config.Capabilities.MachineID = machineID },
 	})
-	f.mustCall("s00", ledger.Request{Operation: &ledger.SetPositions{Positions: map[string][]string{robot1: {"z00"}, robot2: {"z00"}, robot3: {"z00"}}, TTL: new(time.Duration(0))}})
+	f.mustCall("s00", ledger.Request{Operation: &ledger.SetPositions{Positions: map[string][]string{robot1: {"z00"}, robot2: {"z00"}, robot3: {"z00"}}}})
 	f.Run(5 * time.Second)
 	machineID = otherMachineID
 	return f

@@ -47,7 +47,7 @@ func TestReplacedMachineRefusesNoOrdinaryMessage(t *testing.T) {
 func TestReplacedMachineBlocksAZoneWithoutRefusingItsClosure(t *testing.T) {
 	t.Parallel()
 	f, successor := startFleetWithReplacedMachine(t)
-	f.mustCall("s00", ledger.Request{Operation: &ledger.SetPositions{Positions: map[string][]string{robot1: {"z01"}, robot2: {"z00"}, robot3: {"z00"}}, TTL: new(time.Hour)}})
+	f.mustCall("s00", ledger.Request{Operation: &ledger.SetPositions{Positions: map[string][]string{robot1: {"z01"}, robot2: {"z00"}, robot3: {"z00"}}}})
 	f.injectFault(scenario.ActionPause, successor)
 	closure := f.publishMessage(ledger.Publish{Subject: "z00"})
 	f.Run(settleTimeout)

@@ -43,7 +43,7 @@ func TestDuplicateThatRefusesAClosureBlocksFromAnotherZone(t *testing.T) {
 		t.Run(overlap.String(), func(t *testing.T) {
 			t.Parallel()
 			f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3, robot: 1}"}, zoneCount: 2, manualApplications: []string{robot1}})
-			f.mustCall("s00", ledger.Request{Operation: &ledger.SetPositions{Positions: map[string][]string{robot1: {"z01"}}, TTL: new(time.Hour)}})
+			f.mustCall("s00", ledger.Request{Operation: &ledger.SetPositions{Positions: map[string][]string{robot1: {"z01"}}}})
 			f.Run(5 * time.Second)
 			cloneName := f.StartClone(robot1)
 			f.Run(overlap)

@@ -93,14 +93,14 @@ func (g *excludingGateway) Call(_ context.Context, site string, request *ledger.
 }
 
 func TestEveryLedgerExcludesAVoterBeforeItsRemoval(t *testing.T) {
-	calls := []string{"s01 *ledger.HealthQuery", "s00 *ledger.ExcludeVoter", "s01 *ledger.ExcludeVoter", "s00 *ledger.Ping", "s00 *ledger.Remove"}
+	calls := []string{"s01 *ledger.HealthQuery", "s00 *ledger.ExcludeVoter", "s01 *ledger.ExcludeVoter", "s00 *ledger.Remove"}
 	for name, test := range map[string]struct {
 		err           *ledger.Error
 		expectedCalls []string
 	}{
-		"success":         {nil, calls},
-		"earlier release": {&ledger.Error{Code: ledger.Invalid}, calls},
-		"refusal":         {&ledger.Error{Code: ledger.Conflict}, calls[:2]},
+		"success":     {nil, calls},
+		"other error": {&ledger.Error{Code: ledger.Invalid}, calls},
+		"refusal":     {&ledger.Error{Code: ledger.Conflict}, calls[:2]},
 	} {
 		authority, gateway := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), &excludingGateway{exclusionError: test.err}
 		credentials := identity.Credentials{Authority: authority.Public().(ed25519.PublicKey), Certificate: identity.Certificate{Site: "s00"}}

@@ -13,15 +13,18 @@ import (
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
+// cancelParameter is accepted by a publish, a close and a release. Tickets order the other changes.
+const cancelParameter = "cancel"
+
 // errCallCancelled ends the handler of a request with the parameter cancel, whose answer is then 200.
 var errCallCancelled = errors.New("call is cancelled")
 
 // parseCancellation sets x.isCancellation. The handler then builds the same ledger request as for the
 // call itself, because the nonce depends on it, but skips the checks that depend on the fleet's state.
 func (x *exchange) parseCancellation() error {
-	x.isCancellation = x.query.getFlag(ledger.CancelParameter)
+	x.isCancellation = x.query.getFlag(cancelParameter)
 	if x.isCancellation && x.request.Header.Get(client.CallIDHeader) == "" {
-		return newProblem(http.StatusBadRequest, ledger.CancelParameter, "true", "requires the header %s", client.CallIDHeader)
+		return newProblem(http.StatusBadRequest, cancelParameter, "true", "requires the header %s", client.CallIDHeader)
 	}
 	for _, name := range []string{"payload_size", "payload_sha256"} {
 		if !x.isCancellation && x.query.values.Has(name) {
@@ -45,7 +48,7 @@ func (x *exchange) readBodyParameters(allowedNames []string) error {
 // cancelCall commits the cancellation of call. It returns errCallCancelled on success.
 func (x *exchange) cancelCall(ctx context.Context, site string, call *ledger.Request) error {
 	var response *ledger.Response
-	request := &ledger.Request{Nonce: call.Nonce, CallTime: call.CallTime, Caller: x.claims.Name, Operation: &ledger.CancelCall{}}
+	request := &ledger.Request{Nonce: call.Nonce, Caller: x.claims.Name, Operation: &ledger.CancelCall{}}
 	err := x.gateway.Call(ctx, site, request, func(first *ledger.Response) bool {
 		response = first
 		return false
@@ -55,8 +58,6 @@ func (x *exchange) cancelCall(ctx context.Context, site string, call *ledger.Req
 		return newProblem(http.StatusServiceUnavailable, "site", site, "did not confirm the cancellation: %v", err)
 	case response.Err == nil || response.IsRecorded:
 		return errCallCancelled
-	case response.Err.Code == ledger.Invalid: // The leader is of the second release.
-		return newProblem(http.StatusConflict, ledger.CancelParameter, "true", "requires that every voter of site %s is upgraded and running", site)
 	}
 	return x.convertLedgerError(response.Err)
 }

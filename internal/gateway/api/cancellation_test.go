@@ -21,14 +21,8 @@ func TestCancelledCallNeverTakesEffect(t *testing.T) {
 	cancelPublish := fmt.Sprintf("%s&cancel=true&payload_size=5&payload_sha256=%x", publish, sha256.Sum256([]byte("order")))
 	for _, call := range []struct{ requestLine, body string }{
 		{publish, "order"},
-		{"PUT /v1/sites/s00/positions?", `{"positions": {"s00-robot-0000": ["z01"]}}`},
 		{"PUT /v1/sites/s00/zones/z01/closures/door?", "closed"},
 		{"DELETE /v1/sites/s00/zones/z01/closures/door?closure_id=1&", ""},
-		{"PUT /v1/members/s00-robot-0000/immobilization?", `{"duration": "1h", "reason": "battery removed"}`},
-		{"PATCH /v1/members/s00-robot-0000?", `{"labels": {"team": "red"}}`},
-		{"DELETE /v1/members/s00-robot-0000?off_site=true&", ""},
-		{"PUT /v1/sites/s00/settings?", `{"robot_classes": ["robot"]}`},
-		{"PUT /v1/sites/s00/voters?", `{"voters": ["nobody"]}`},
 	} {
 		if call.requestLine == publish {
 			gateway.sendRequest(cancelPublish, "", client.CallIDHeader, "late").requireStatus(http.StatusOK)
@@ -59,14 +53,14 @@ func TestCancellationOfAPublishTakesParametersFromItsBody(t *testing.T) {
 type lossyClient struct {
 	*client.Client
 	handleLost atomic.Pointer[func(*http.Request, http.Handler)]
-	// losesReadings also passes the request for the ledger's time, which cannot take effect, to handleLost.
-	losesReadings atomic.Bool
+	// losesFetches also passes the request for a ticket, which cannot take effect, to handleLost.
+	losesFetches atomic.Bool
 }
 
 func startLossyClient(t *testing.T, fleet *apitest.Fleet) *lossyClient {
 	lossy := &lossyClient{}
 	lossy.Client = startProxiedClient(t, fleet, func(writer http.ResponseWriter, request *http.Request, gateway http.Handler) {
-		isExempt := request.Header.Get(client.LedgerTimesHeader) == client.NoLedgerTimes && !lossy.losesReadings.Load()
+		isExempt := request.Header.Get(client.TicketHeader) == client.FetchTicket && !lossy.losesFetches.Load()
 		if handle := lossy.handleLost.Load(); handle != nil && request.Header.Get(client.CallIDHeader) != "" && !isExempt {
 			(*handle)(request, gateway)
 			writer.WriteHeader(http.StatusBadGateway)
@@ -89,7 +83,7 @@ func (c *lossyClient) loseAnswer(t *testing.T, isForwarded bool, call func(conte
 		cancel()
 	}
 	c.handleLost.Store(&handle)
-	c.losesReadings.Store(!isForwarded)
+	c.losesFetches.Store(!isForwarded)
 	if err := call(ctx); !errors.Is(err, client.ErrOutcomeUnknown) {
 		t.Fatalf("error is %v, expected ErrOutcomeUnknown", err)
 	}
@@ -97,7 +91,7 @@ func (c *lossyClient) loseAnswer(t *testing.T, isForwarded bool, call func(conte
 }
 
 func TestUnresolvedCallIsNeitherExecutedLaterNorBlocksItsScope(t *testing.T) {
-	fleet, _ := startFleet(t)
+	fleet, gateway := startFleet(t)
 	lossy := startLossyClient(t, fleet)
 	valid := client.Publication{Sender: "s00/orders", To: "class=robot"}
 	rejectedByGateways := client.Publication{Sender: "s00/orders", To: "class=robot", ResendOf: "s00~orders~1~99"}
@@ -110,9 +104,9 @@ func TestUnresolvedCallIsNeitherExecutedLaterNorBlocksItsScope(t *testing.T) {
 		requireNoError(t, err)
 		checkEqual(t, "sequence", status.Sequence, uint64(index+1))
 	}
-	outdated := client.Positions{Positions: map[string][]string{robot0: {"z00"}}}
+	outdated := client.Positions{AsOf: gateway.getTicket("s00"), Positions: map[string][]string{robot0: {"z03"}}}
 	for _, lost := range []client.Positions{outdated, {AsOf: "invalid"}} {
-		requireNoError(t, lossy.SetPositions(t.Context(), "s00", client.Positions{Positions: map[string][]string{robot0: {"z01"}}}))
+		requireNoError(t, apitest.MoveMember(t.Context(), lossy.Client, "s00", robot0, "z01"))
 		lossy.loseAnswer(t, false, func(ctx context.Context) error { return lossy.SetPositions(ctx, "s00", lost) })
 		requireNoError(t, lossy.SetPositions(t.Context(), "s00", client.Positions{}))
 		member, err := lossy.GetMember(t.Context(), robot0)

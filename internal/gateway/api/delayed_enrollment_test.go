@@ -3,12 +3,10 @@ package api_test
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"io"
 	"net/http"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/kernwick/kernwick/client"
 )
@@ -22,7 +20,10 @@ func (c *lossyClient) delayCall(t *testing.T, gateway endpoint, call func(contex
 	handle := func(request *http.Request, _ http.Handler) {
 		body, _ := io.ReadAll(request.Body)
 		requestLine, callID := request.Method+" "+request.RequestURI, request.Header.Get(client.CallIDHeader)
-		deliveries <- func() { gateway.sendRequest(requestLine, string(body), client.CallIDHeader, callID) }
+		tickets := request.Header.Get(client.TicketHeader)
+		deliveries <- func() {
+			gateway.sendRequest(requestLine, string(body), client.CallIDHeader, callID, client.TicketHeader, tickets)
+		}
 		cancel()
 	}
 	c.handleLost.Store(&handle)
@@ -66,7 +67,7 @@ func TestDelayedEnrollmentOrTransferHasNoEffectAfterItsRepetition(t *testing.T) 
 
 func TestDelayedEnrollmentOfAnotherProcessDoesNotReviveAKey(t *testing.T) {
 	fleet, gateway := startFleet(t)
-	delayedCallID := fmt.Sprintf("unixms.%d.delayed", time.Now().UnixMilli())
+	earlierTickets := gateway.getTicketsOfBothSites()
 	enrollment := client.Enrollment{Name: "stolen", Class: "display", PublicKey: []byte(strings.Repeat("k", 32))}
 	_, err := fleet.Client.EnrollMember(t.Context(), "s00", enrollment)
 	requireNoError(t, err)
@@ -74,40 +75,27 @@ func TestDelayedEnrollmentOfAnotherProcessDoesNotReviveAKey(t *testing.T) {
 	requireNoError(t, err)
 	body, err := json.Marshal(enrollment)
 	requireNoError(t, err)
-	gateway.sendRequest("POST /v1/sites/s00/members", string(body), client.CallIDHeader, delayedCallID).checkProblem(http.StatusPreconditionFailed, client.CallIDHeader)
+	gateway.sendRequest("POST /v1/sites/s00/members", string(body), client.TicketHeader, earlierTickets).checkProblem(http.StatusPreconditionFailed, client.TicketHeader)
 }
 
 func TestDelayedTransferOfAnotherProcessDoesNotRemoveARobotThatHasReturned(t *testing.T) {
 	fleet, gateway := startFleet(t)
-	delayedCallID := fmt.Sprintf("unixms.%d.delayed", time.Now().UnixMilli())
+	earlierTickets := gateway.getTicketsOfBothSites()
 	for _, sites := range [][2]string{{"s00", "s01"}, {"s01", "s00"}} {
 		_, err := fleet.Client.TransferMember(t.Context(), sites[0]+"/"+robot1, client.Transfer{Site: sites[1], OffSite: true})
 		requireNoError(t, err)
 	}
-	gateway.sendRequest("POST /v1/members/s00%2F"+robot1+"/transfer", `{"site": "s01", "off_site": true}`, client.CallIDHeader, delayedCallID).
-		checkProblem(http.StatusPreconditionFailed, client.CallIDHeader)
+	gateway.sendRequest("POST /v1/members/s00%2F"+robot1+"/transfer", `{"site": "s01", "off_site": true}`, client.TicketHeader, earlierTickets).
+		checkProblem(http.StatusPreconditionFailed, client.TicketHeader)
 }
 
 func TestDelayedTransferDoesNotReviveAKeyThatWasRemovedMeanwhile(t *testing.T) {
 	fleet, gateway := startFleet(t)
-	delayedCallID := fmt.Sprintf("unixms.%d.delayed", time.Now().UnixMilli())
+	earlierTickets := gateway.getTicketsOfBothSites()
 	_, err := fleet.Client.RemoveMemberOffSite(t.Context(), robot1)
 	requireNoError(t, err)
-	gateway.sendRequest("POST /v1/members/s00%2F"+robot1+"/transfer", `{"site": "s01"}`, client.CallIDHeader, delayedCallID).
-		checkProblem(http.StatusPreconditionFailed, client.CallIDHeader)
-}
-
-func TestClientWhoseClockIsBehindTheLastChangesOfBothSitesTransfersAMember(t *testing.T) {
-	fleet, gateway := startFleet(t)
-	_, err := fleet.Client.TransferMember(t.Context(), robot1, client.Transfer{Site: "s01", OffSite: true})
-	requireNoError(t, err)
-	for site, lead := range map[string]time.Duration{"s01": time.Hour, "s00": 2 * time.Hour} {
-		callID := fmt.Sprintf("unixms.%d.ahead", time.Now().Add(lead).UnixMilli())
-		gateway.sendRequest("PUT /v1/members/"+site+"%2F"+robot1+"/immobilization", `{"duration": "0s"}`, client.CallIDHeader, callID).requireStatus(http.StatusOK)
-	}
-	member, err := fleet.Client.TransferMember(t.Context(), "s01/"+robot1, client.Transfer{Site: "s00", OffSite: true})
-	requireNoError(t, err)
-	checkEqual(t, "site", member.Site, "s00")
+	gateway.sendRequest("POST /v1/members/s00%2F"+robot1+"/transfer", `{"site": "s01"}`, client.TicketHeader, earlierTickets).
+		checkProblem(http.StatusPreconditionFailed, client.TicketHeader)
 }
 
 func TestRejectionOfANewSiteIsNeverFinal(t *testing.T) {

@@ -71,7 +71,7 @@ func (x *exchange) isEnrollmentCopy(site string, operation ledger.Operation, enr
 		return false, nil
 	}
 	// A cancellation returns the result of a known call. Unlike operation, it enrolls nobody in a ledger whose rosters are behind.
-	cancellation := &ledger.Request{CallTime: client.ParseCallTime(callID), Caller: x.claims.Name, Operation: operation}
+	cancellation := &ledger.Request{Caller: x.claims.Name, Operation: operation}
 	cancellation.Nonce = ledger.ComputeNonce(callID, cancellation)
 	cancellation.Operation = &ledger.CancelCall{}
 	ctx, cancel := context.WithTimeout(x.request.Context(), ledgerTimeout)

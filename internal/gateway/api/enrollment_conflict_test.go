@@ -45,7 +45,7 @@ func TestSimultaneousEnrollmentsOfOneNameLeaveAtMostOneMember(t *testing.T) {
 			t.Fatalf("%d enrollments succeeded, and the members are %+v", successCount, list.Members)
 		}
 		for _, member := range list.Members {
-			requireNoError(t, running.Client.SetPositions(t.Context(), member.Site, client.Positions{Positions: map[string][]string{name: {"z01"}}}))
+			requireNoError(t, apitest.MoveMember(t.Context(), running.Client, member.Site, name, "z01"))
 		}
 	}
 	sites, err := running.Client.ListSites(t.Context())

@@ -8,7 +8,6 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/gateway/token"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
@@ -20,13 +19,13 @@ type exchange struct {
 	*server
 	writer  http.ResponseWriter
 	request *http.Request
-	// arrivedAt is the earliest time at which the request may have reached this machine.
-	arrivedAt monotonic.Time
 	// claims is nil on a public route.
 	claims *token.Claims
 	// rosters is as of the authentication.
-	rosters []*roster.Roster
-	query   queryReader
+	rosters      []*roster.Roster
+	query        queryReader
+	tickets      requestTickets
+	answerTicket answerTicket
 	// windowKey names the window that a publish is in, and releaseSubmission frees its slot.
 	windowKey         windowKey
 	releaseSubmission func()
@@ -46,7 +45,7 @@ func (x *exchange) serveRoute(route *route) error {
 			return err
 		}
 		x.connections.markAuthorized(x.request.Context())
-		queryErr = cmp.Or(queryErr, x.parseCancellation(), x.checkCallTime())
+		queryErr = cmp.Or(queryErr, x.parseCancellation(), x.parseTickets())
 		if route.isPublish() && !x.isCancellation {
 			if err := x.admitPublish(); err != nil {
 				return err
@@ -74,6 +73,7 @@ func (x *exchange) serveRoute(route *route) error {
 
 func (x *exchange) writeBody(statusCode int, contentType string, body []byte) {
 	x.statusCode = statusCode
+	setTicketHeader(x.writer.Header(), x.answerTicket.formatTicket())
 	writeBody(x.writer, statusCode, contentType, body)
 }
 

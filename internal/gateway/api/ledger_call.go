@@ -26,6 +26,11 @@ const (
 // callLedger sends a request that has one response.
 func (x *exchange) callLedger(site string, request *ledger.Request, timeout time.Duration) (response *ledger.Response, err error) {
 	request.TokenID = x.claims.ID // A watch may be shared with other tokens.
+	if request.IsMutation() && !x.isCancellation {
+		if err := x.attachTicket(site, request); err != nil {
+			return nil, err
+		}
+	}
 	err = x.watchLedger(x.request.Context(), site, request, timeout, func(first *ledger.Response) bool {
 		response = first
 		return false
@@ -48,7 +53,6 @@ func (x *exchange) watchLedger(
 	request.Caller = x.claims.Name
 	if callID := x.request.Header.Get(client.CallIDHeader); callID != "" {
 		request.Nonce = ledger.ComputeNonce(callID, request)
-		request.CallTime = client.ParseCallTime(callID)
 	}
 	if x.isCancellation && request.IsMutation() {
 		return x.cancelCall(ctx, site, request)
@@ -56,11 +60,15 @@ func (x *exchange) watchLedger(
 	var rejection *client.Problem
 	err := x.gateway.Call(ctx, site, request, func(response *ledger.Response) bool {
 		timer.Stop()
+		x.answerTicket.recordTicket(site, response.Ticket, request.IsMutation())
 		if request.AsPublish() != nil {
 			x.publishWindows.recordAnswer(time.Now(), x.windowKey, response.Err.IsPriorityRefusal())
 		}
 		if response.Err != nil {
 			rejection = markFinal(x.convertLedgerError(response.Err), response)
+			if response.Err.Parameter == ledger.TicketParameter {
+				rejection.Ticket = response.Ticket.Format(site)
+			}
 		}
 		return rejection == nil && handle(response)
 	})
@@ -78,7 +86,7 @@ func (x *exchange) watchLedger(
 
 func (x *exchange) convertLedgerError(err *ledger.Error) *client.Problem {
 	problem := newGeneralProblem(convertErrorCode(err.Code), "%.1000s", err.Detail)
-	problem.Parameter, problem.CallTime = err.Parameter, err.CallTime
+	problem.Parameter = err.Parameter
 	if err.Parameter != "" && err.Parameter != ledger.TokenParameter {
 		problem.Value = truncateValue(cmp.Or(x.query.values.Get(err.Parameter), x.request.PathValue(err.Parameter), x.request.Header.Get(err.Parameter)))
 	}
@@ -97,6 +105,8 @@ func convertErrorCode(code ledger.Code) int {
 		return http.StatusConflict
 	case ledger.PreconditionFailed:
 		return http.StatusPreconditionFailed
+	case ledger.TicketRequired:
+		return http.StatusPreconditionRequired
 	case ledger.TooLarge:
 		return http.StatusRequestEntityTooLarge
 	case ledger.NoCapacity:

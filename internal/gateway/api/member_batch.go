@@ -24,17 +24,15 @@ func (x *exchange) enrollMembers() error {
 	if err != nil {
 		return err
 	}
-	if !x.isCancellation {
-		var zones []string
-		for i := range list.Members {
-			zones = append(zones, list.Members[i].Zones...)
-		}
-		if site, err = x.findRosterForZones(site.Site, zones); err != nil {
-			return err
-		}
+	var zones []string
+	for i := range list.Members {
+		zones = append(zones, list.Members[i].Zones...)
+	}
+	if site, err = x.findRosterForZones(site.Site, zones); err != nil {
+		return err
 	}
 	batch, parseErr := parseBatch(list.Members, site, x.rosters)
-	if parseErr != nil && !x.isCancellation {
+	if parseErr != nil {
 		if _, err := parseBatch(list.Members, site, nil); err != nil {
 			return parseErr // It is invalid whoever has the names.
 		}
@@ -92,7 +90,7 @@ func parseBatch(enrollments []client.Enrollment, site *roster.Roster, rosters []
 
 // commitBatch enrolls batch, whose names no other site has in x.rosters.
 func (x *exchange) commitBatch(site *roster.Roster, batch *ledger.EnrollBatch) ([]ledger.Member, error) {
-	response, err := x.callLedgerAsOfArrival(site.Site, &ledger.Request{Operation: batch})
+	response, err := x.callLedger(site.Site, &ledger.Request{Operation: batch}, ledgerTimeout)
 	if err != nil {
 		return nil, err
 	}

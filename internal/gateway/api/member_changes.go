@@ -38,6 +38,15 @@ func (x *exchange) removeMember() error {
 	if x.query.err != nil {
 		return x.query.err
 	}
+	home, _, err := x.resolveMember()
+	if err != nil {
+		return err
+	}
+	// A removal that lacks its ticket must not exclude the voter either.
+	request := &ledger.Request{Operation: removal}
+	if err := x.attachTicket(home, request); err != nil {
+		return err
+	}
 	sites, err := x.checkBorrowingSites(removal.Name)
 	if err == nil {
 		err = x.excludeVoter(removal, sites)
@@ -45,10 +54,10 @@ func (x *exchange) removeMember() error {
 	if err != nil {
 		return err
 	}
-	if removal.Name == x.name && !x.isCancellation {
-		return x.removeOwnGateway(&ledger.Request{Operation: removal})
+	if removal.Name == x.name {
+		return x.removeOwnGateway(request)
 	}
-	return x.changeMember(&ledger.Request{Operation: removal})
+	return x.changeMember(request)
 }
 
 // removeOwnGateway also takes the rejection of this gateway's links as success, because the leader closes them before it sends its response.
@@ -68,7 +77,7 @@ func (x *exchange) removeOwnGateway(request *ledger.Request) error {
 	}()
 	original := x.request
 	x.request = original.WithContext(ctx)
-	response, err := x.callLedgerAsOfArrival(member.Site, request)
+	response, err := x.callLedger(member.Site, request, ledgerTimeout)
 	x.request = original
 	switch {
 	case err == nil:
@@ -86,7 +95,7 @@ func (x *exchange) removeOwnGateway(request *ledger.Request) error {
 // It returns the borrowing sites that have answered.
 func (x *exchange) checkBorrowingSites(name string) (sites []string, err error) {
 	siteRoster, index, err := x.resolveMember()
-	if err != nil || x.isCancellation {
+	if err != nil {
 		return nil, err
 	}
 	for _, site := range x.gateway.GetRosters() {
@@ -114,7 +123,7 @@ func (x *exchange) checkBorrowingSites(name string) (sites []string, err error) 
 // excludeVoter has the gateway's own ledger, and then those of borrowingSites, drop its vote while it still has links.
 func (x *exchange) excludeVoter(removal *ledger.Remove, borrowingSites []string) error {
 	home, index, err := x.resolveMember()
-	if err != nil || x.isCancellation {
+	if err != nil {
 		return err
 	}
 	own, exclusion := roster.FindSite(home, x.gateway.GetRosters()), &ledger.ExcludeVoter{Name: removal.Name, AttemptID: rand.Uint64()}
@@ -123,7 +132,7 @@ func (x *exchange) excludeVoter(removal *ledger.Remove, borrowingSites []string)
 		exclusion.RemovalNonce = ledger.ComputeNonce(callID, &ledger.Request{Caller: x.claims.Name, Operation: removal})
 	}
 	excludeIn := func(site string) (*ledger.Response, error) {
-		return x.callLedger(site, &ledger.Request{Operation: exclusion}, ledgerTimeout)
+		return x.callLedger(site, &ledger.Request{Ticket: x.tickets.bySite[site], Operation: exclusion}, ledgerTimeout)
 	}
 	if exclusion.RemovalNonce != 0 || own != nil && slices.Contains(own.Voters, roster.Voter{Site: home, Index: index}) {
 		if _, err := excludeIn(home); isUnavailable(err) || client.GetStatusCode(err) == http.StatusConflict {
@@ -165,7 +174,7 @@ func (x *exchange) changeMember(request *ledger.Request) error {
 	if err != nil {
 		return err
 	}
-	response, err := x.callLedgerAsOfArrival(site, request)
+	response, err := x.callLedger(site, request, ledgerTimeout)
 	if err != nil {
 		return err
 	}
@@ -190,7 +199,7 @@ func (x *exchange) enrollMember() error {
 	} else if err != nil {
 		return err
 	}
-	response, err := x.callLedgerAsOfArrival(site.Site, &ledger.Request{Operation: buildEnrollOperation(&member)})
+	response, err := x.callLedger(site.Site, &ledger.Request{Operation: buildEnrollOperation(&member)}, ledgerTimeout)
 	if err != nil {
 		return err
 	}
@@ -239,9 +248,7 @@ func convertEnrollment(enrollment *client.Enrollment) (member roster.Member, err
 // parseEnrollment also checks that no other site has the name, since links and paths identify a member by name alone.
 func (x *exchange) parseEnrollment(site string, enrollment *client.Enrollment) (member roster.Member, err error) {
 	member, err = convertEnrollment(enrollment)
-	if x.isCancellation {
-		return member, nil
-	} else if err != nil {
+	if err != nil {
 		return member, err
 	}
 	// Gossip may not yet have brought a removal in the other site.

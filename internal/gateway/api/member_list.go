@@ -127,7 +127,7 @@ func convertMember(member *ledger.Member) client.Member {
 		Labels: member.Labels, Zones: append([]string{}, member.Zones...), Voter: member.IsVoter, Removed: member.Removed,
 		Incarnation: int(member.Incarnation), Connection: client.Connection(member.Connection.String()),
 		StorageFailed: member.StorageFailed, Relay: member.Relay, LastSeenAt: member.LastSeenAt.UTC(),
-		PositionSource: member.PositionSource, PositionLapsed: member.PositionLapsed, Duplicate: member.Duplicate, OffSite: member.OffSite,
+		PositionLapsed: member.PositionLapsed, Duplicate: member.Duplicate, OffSite: member.OffSite,
 	}
 	if result.Labels == nil {
 		result.Labels = map[string]string{}

@@ -22,7 +22,7 @@ func (x *exchange) confirmOriginal() error {
 		operation.MachineID = identity.NoMachineID
 	default:
 		operation.MachineID, err = strconv.ParseUint(original.MachineID, 16, 64)
-		if (err != nil || operation.MachineID <= identity.NoMachineID) && !x.isCancellation {
+		if err != nil || operation.MachineID <= identity.NoMachineID {
 			return newProblem(http.StatusUnprocessableEntity, ledger.MachineIDParameter, original.MachineID, "must be one of the member's refused_machine_ids")
 		}
 	}

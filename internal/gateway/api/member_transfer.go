@@ -2,7 +2,6 @@ package api
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -22,7 +21,7 @@ func (x *exchange) transferMember() error {
 		return err
 	}
 	destination, err := x.authorizeSite(transfer.Site, "site", transfer.Site, http.StatusUnprocessableEntity)
-	if err != nil && (!x.isCancellation || isUnavailable(err)) {
+	if err != nil {
 		return err
 	}
 	member, err := x.fetchNamedMember()
@@ -32,24 +31,17 @@ func (x *exchange) transferMember() error {
 	enrollment := ledger.Enroll{Name: member.Name, Class: member.Class, PublicKey: member.PublicKey, Labels: member.Labels, Zones: transfer.Zones}
 	removal := &ledger.Request{Operation: &ledger.Remove{Name: member.Name, IsOffSite: true}}
 	batch := &ledger.EnrollBatch{Members: []ledger.Enroll{enrollment}, RemovedFrom: member.Site}
-	if x.isCancellation {
-		if _, err := x.callLedger(member.Site, removal, ledgerTimeout); !errors.Is(err, errCallCancelled) || destination == nil {
-			return err
-		}
-		_, err := x.commitBatch(destination, batch)
-		return err
-	}
 	if destination, err = x.findRosterForZones(destination.Site, transfer.Zones); err != nil {
 		return err
 	}
 	if err := cmp.Or(x.checkDestination(member, &enrollment, destination), checkDeparture(member, transfer)); err != nil {
 		return err
 	}
-	if _, err := x.requireLedgerTimes(member.Site, destination.Site); err != nil {
+	if err := x.requireTickets(member.Site, destination.Site); err != nil {
 		return err
 	}
 	// The removal of a member that is off site changes nothing, but its site refuses it if the call is older than the member's last change.
-	if _, err := x.callLedgerAsOfArrival(member.Site, removal); err != nil {
+	if _, err := x.callLedger(member.Site, removal, ledgerTimeout); err != nil {
 		return err
 	}
 	enrolled, err := x.commitBatch(destination, batch)

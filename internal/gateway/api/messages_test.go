@@ -105,7 +105,7 @@ func TestBadRequestsNameTheParameter(t *testing.T) {
 		{"PUT /v1/messages", "", 405, "method"},
 		{"GET /v2", "", 404, "path"},
 	} {
-		gateway.sendRequest(c.requestLine, c.body).checkProblem(c.statusCode, c.parameter)
+		gateway.sendWithTicket(c.requestLine, c.body).checkProblem(c.statusCode, c.parameter)
 	}
 	checkEqual(t, "sequence after rejected publishes", gateway.publishMessage("sender=s00/a&to=site", http.StatusAccepted).Sequence, 1)
 }

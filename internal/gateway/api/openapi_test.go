@@ -9,7 +9,6 @@ import (
 	"reflect"
 	"regexp"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -60,7 +59,8 @@ var operations = map[string]operation{
 	"GET /v1/sites":                          {"listSites", "List the health of each site.", nil, reflect.TypeFor[client.SiteList](), ""},
 	"POST /v1/sites":                         {"addSite", "Add a site.", reflect.TypeFor[client.NewSite](), emptyType, ""},
 	"GET /v1/sites/{site}":                   {"getSite", "Read the health of one site.", nil, reflect.TypeFor[client.Site](), ""},
-	"PUT /v1/sites/{site}/positions":         {"setPositions", "Change the zones of the named members.", reflect.TypeFor[client.Positions](), reflect.TypeFor[client.PositionsResult](), ""},
+	"GET /v1/sites/{site}/ticket":            {"getTicket", "Take a ticket of the site.", nil, reflect.TypeFor[client.TicketResult](), ""},
+	"PUT /v1/sites/{site}/positions":         {"setPositions", "Report the zones of the named members. 428 without as_of, unless the report is empty.", reflect.TypeFor[client.Positions](), reflect.TypeFor[client.PositionsResult](), ""},
 	"POST /v1/sites/{site}/members":          {"enrollMember", "Add a member.", reflect.TypeFor[client.Enrollment](), memberType, ""},
 	"POST /v1/sites/{site}/members/batch":    {"enrollMembers", "Add all of the members, or none. A 422 lists the invalid ones.", reflect.TypeFor[client.EnrollmentList](), reflect.TypeFor[client.MemberList](), ""},
 	"POST /v1/members/{name}/transfer":       {"transferMember", "Remove a leaf as off site, and enroll it in another site with the same key.", reflect.TypeFor[client.Transfer](), memberType, ""},
@@ -133,10 +133,9 @@ var parameterSchemas = map[string]*huma.Schema{
 	"outcome_only":        {Type: huma.TypeBoolean, Description: "Send only changes of the outcome."},
 	"include_removed":     {Type: huma.TypeBoolean, Description: "Also list removed members."},
 	"required_only":       {Type: huma.TypeBoolean, Description: "Only targets whose receipts count."},
-	"first_sequence":      {Type: huma.TypeInteger, Description: "Sequence of the first message to report. Default: 1."},
+	"first_sequence":      {Type: huma.TypeInteger, Description: "The resume_sequence of an event. Without its resume_token, the stream starts at 1 and is rewound."},
 	"min_format":          {Type: huma.TypeInteger, Description: "Lowest wire format that may receive the message.", Enum: []any{1, 2}},
 	"limit":               {Type: huma.TypeInteger, Description: "Size of a page."},
-	"source_sequence":     {Type: huma.TypeInteger, Description: "Alternative to the field in the body."},
 	"attribute":           {Type: huma.TypeArray, Description: "KEY=VALUE. Needs wire format 2.", Items: describeText("")},
 }
 
@@ -197,9 +196,9 @@ func describeRoute(t *testing.T, schemas huma.Registry, route *route) *huma.Oper
 		result.Parameters = append(result.Parameters, &huma.Param{Name: client.CallIDHeader, In: "header",
 			Schema: describeText("Random for each call, and equal in its copies. All copies get the ledger's first answer, a rejection included.")})
 	}
-	if slices.Contains(strings.Fields("patchMember removeMember transferMember immobilizeMember enrollMember enrollMembers setSettings setVoters setPositions"), documented.id) {
-		result.Parameters = append(result.Parameters, &huma.Param{Name: client.LedgerTimesHeader, In: "header",
-			Schema: describeText("none gets a 428 with ledger_times. Repeat the request with those, a semicolon, and the duration from the start of the call until that answer.")})
+	if route.method != http.MethodGet {
+		result.Parameters = append(result.Parameters, &huma.Param{Name: client.TicketHeader, In: "header",
+			Schema: describeText("This header of an answer that preceded the decision. A call that needs one and lacks it, or that has the value fetch, gets a 428 with one.")})
 	}
 	if slices.Contains(route.parameters, "wait") {
 		result.Responses["409"] = &huma.Response{Description: "Not complete, or not clear", Content: success.Content}

@@ -2,69 +2,71 @@ package api
 
 import (
 	"cmp"
+	"errors"
 	"net/http"
-	"strconv"
 	"time"
 
 	"github.com/kernwick/kernwick/client"
-	"github.com/kernwick/kernwick/internal/gateway/token"
 	"github.com/kernwick/kernwick/internal/ledger"
 )
 
-// clockSource marks the empty batch with which the Go client reads the ledger's time.
-const clockSource = "kernwick.clock"
+// asOfParameter carries the ticket of a position report.
+const asOfParameter = "as_of"
 
-// writeLedgerTime proposes nothing, because under the rules of the first release an empty batch renews the positions of every source.
-func (x *exchange) writeLedgerTime(site string) error {
-	response, err := x.callLedger(site, &ledger.Request{Operation: &ledger.Ping{}}, ledgerTimeout)
-	if err != nil {
-		return err
-	}
-	return writeJSON(x, http.StatusOK, client.PositionsResult{LedgerTime: response.Time.AsReading().String()})
-}
-
+// setPositions puts the next ticket into a refusal too, so that a feed which echoes each answer's recovers from any.
 func (x *exchange) setPositions() error {
 	site, err := x.getSiteRoster()
 	if err != nil {
 		return err
 	}
-	body, err := x.readPositions()
-	if err != nil {
-		return err
+	result, err := x.reportPositions(site.Site)
+	if err == nil {
+		return writeJSON(x, http.StatusOK, result)
 	}
-	if body.Source == clockSource && len(body.Positions) == 0 && body.TTL == nil && body.SourceSequence == nil && !x.isCancellation {
-		return x.writeLedgerTime(site.Site)
-	}
-	ttl, err := convertTTL(body.TTL)
-	if err != nil && !x.isCancellation {
-		return err
-	}
-	request := &ledger.Request{Operation: &ledger.SetPositions{Positions: body.Positions, Source: body.Source, SourceSequence: body.SourceSequence, TTL: ttl}}
-	if body.TTL != nil && *body.TTL == client.NoTTL && !x.claims.AllowsAction(token.Admin) && !x.isCancellation {
-		return newProblem(http.StatusForbidden, "ttl", "none", "switches lapsing off for the site and needs the action admin, which token %q lacks", x.claims.Name)
-	}
-	if body.AsOf != "" {
-		if request.IssuedAt, err = ledger.ParseTime(body.AsOf); err != nil && !x.isCancellation {
-			return newProblem(http.StatusUnprocessableEntity, "as_of", body.AsOf, "must be the ledger_time of an earlier response")
+	if problem, _ := errors.AsType[*client.Problem](err); problem != nil && !isUnavailable(err) {
+		if problem.Parameter == ledger.TicketParameter {
+			problem.Parameter, problem.Detail = asOfParameter, asOfParameter+": "+problem.Detail
+		}
+		if problem.LedgerTime = x.answerTicket.formatTicket(); problem.LedgerTime == "" {
+			problem.LedgerTime, _ = x.fetchTicket(site.Site) // The refusal holds without it.
 		}
 	}
-	response, err := x.callLedgerAsOfArrival(site.Site, request)
+	return err
+}
+
+func (x *exchange) reportPositions(site string) (*client.PositionsResult, error) {
+	body, err := x.readPositions()
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return writeJSON(x, http.StatusOK, client.PositionsResult{
-		Updated: len(body.Positions), LedgerTime: response.Time.AsReading().String(), Lapsed: response.Lapsed, AsOfMissing: response.IsAsOfMissing,
-	})
+	report := &ledger.SetPositions{Positions: body.Positions, Source: body.Source}
+	if body.TTL != nil {
+		// The ledger takes zero for the default, which a computed ttl of zero does not mean.
+		if report.TTL = time.Duration(*body.TTL); report.TTL <= 0 || report.TTL > ledger.MaxPositionTTL {
+			return nil, newProblem(http.StatusUnprocessableEntity, "ttl", report.TTL.String(), "must be positive and at most %s; "+
+				"a site without a feed needs `kernwick sites settings %s --positions-never-lapse`", ledger.MaxPositionTTL, site)
+		}
+	}
+	request := &ledger.Request{Operation: report}
+	if body.AsOf != "" && request.RequiresTicket() {
+		if request.Ticket, err = parseSiteTicket(site, asOfParameter, body.AsOf); err != nil {
+			return nil, err
+		}
+	}
+	response, err := x.callLedger(site, request, ledgerTimeout)
+	if err != nil {
+		return nil, err
+	}
+	return &client.PositionsResult{Updated: len(body.Positions), LedgerTime: response.Ticket.Format(site), Lapsed: response.Lapsed}, nil
 }
 
 // readPositions accepts each option in the body or in the query.
 func (x *exchange) readPositions() (*client.Positions, error) {
-	sourceSequence := parseOptional(&x.query, "source_sequence", func(text string) (uint64, error) { return strconv.ParseUint(text, 10, 64) })
 	ttl := parseOptional(&x.query, "ttl", func(text string) (parsed client.TTL, err error) {
 		err = parsed.UnmarshalText([]byte(text))
 		return parsed, err
 	})
-	source, asOf := x.query.getText("source"), x.query.getText("as_of")
+	source, asOf := x.query.getText("source"), x.query.getText(asOfParameter)
 	if x.query.err != nil {
 		return nil, x.query.err
 	}
@@ -73,8 +75,7 @@ func (x *exchange) readPositions() (*client.Positions, error) {
 		return nil, err
 	}
 	return body, cmp.Or(
-		mergeOption(x, "source_sequence", sourceSequence, &body.SourceSequence), mergeOption(x, "ttl", ttl, &body.TTL),
-		mergeOption(x, "source", source, &body.Source), mergeOption(x, "as_of", asOf, &body.AsOf),
+		mergeOption(x, "ttl", ttl, &body.TTL), mergeOption(x, "source", source, &body.Source), mergeOption(x, asOfParameter, asOf, &body.AsOf),
 	)
 }
 
@@ -86,19 +87,4 @@ func mergeOption[T comparable](x *exchange, parameter string, queryValue T, body
 	}
 	*bodyField = cmp.Or(queryValue, *bodyField)
 	return nil
-}
-
-// convertTTL returns the value of ledger.SetPositions.TTL, where zero means forever.
-// A caller must ask for that by name, because a computed ttl of zero means the opposite.
-func convertTTL(ttl *client.TTL) (*time.Duration, error) {
-	switch {
-	case ttl == nil:
-		return nil, nil
-	case *ttl == client.NoTTL:
-		return new(time.Duration(0)), nil
-	case *ttl <= 0 || time.Duration(*ttl) > ledger.MaxPositionTTL:
-		return nil, newProblem(http.StatusUnprocessableEntity, "ttl", time.Duration(*ttl).String(),
-			"must be positive and at most %s; none lets positions stay valid forever", ledger.MaxPositionTTL)
-	}
-	return (*time.Duration)(ttl), nil
 }

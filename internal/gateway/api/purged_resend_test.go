@@ -17,7 +17,7 @@ func TestResendMessageIsRepeatableAfterThePurgeOfItsOriginal(t *testing.T) {
 	resend := client.Resend{ID: id, Payload: []byte("payload")}
 	first, err := fleet.Client.ResendMessage(t.Context(), resend)
 	requireNoError(t, err)
-	gateway.sendRequest("PUT /v1/sites/s00/settings", `{"robot_classes": ["robot"], "history": "1s"}`).requireStatus(http.StatusOK)
+	gateway.sendWithTicket("PUT /v1/sites/s00/settings", `{"robot_classes": ["robot"], "history": "1s"}`).requireStatus(http.StatusOK)
 	for deadline := time.Now().Add(apitest.Timeout); gateway.sendRequest("GET /v1/messages/"+id, "").statusCode != http.StatusGone; time.Sleep(100 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatalf("message %s is not purged", id)

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/kernwick/kernwick/client"
-	"github.com/kernwick/kernwick/internal/gateway/api/apitest"
 )
 
 func TestCopyOfARejectedResendIsRejectedAfterTargetsHaveExpired(t *testing.T) {
@@ -22,13 +21,14 @@ func TestCopyOfARejectedResendIsRejectedAfterTargetsHaveExpired(t *testing.T) {
 
 func TestDelayedCopyOfATransferLeavesAReturnedRobotInItsSite(t *testing.T) {
 	running, gateway := startFleet(t)
-	transferRobot := func(origin, destination string) (answer response) {
-		// After a stall, a gateway cannot tell that the request followed the previous change, and asks for a repetition.
-		apitest.WaitUntil(t, "the transfer has a definite answer", func() bool {
-			answer = gateway.sendRequest("POST /v1/members/"+origin+"%2Fs00-robot-0001/transfer", `{"off_site": true, "site": "`+destination+`"}`, client.CallIDHeader, origin)
-			return answer.statusCode != http.StatusServiceUnavailable
-		})
-		return answer
+	// Each copy of a call has the tickets of its first.
+	tickets := map[string]string{}
+	transferRobot := func(origin, destination string) response {
+		if tickets[origin] == "" {
+			tickets[origin] = gateway.getTicketsOfBothSites()
+		}
+		return gateway.sendRequest("POST /v1/members/"+origin+"%2Fs00-robot-0001/transfer", `{"off_site": true, "site": "`+destination+`"}`,
+			client.CallIDHeader, origin, client.TicketHeader, tickets[origin])
 	}
 	transferRobot("s00", "s01").requireStatus(http.StatusOK)
 	transferRobot("s00", "s01").requireStatus(http.StatusOK)

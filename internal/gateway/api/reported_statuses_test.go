@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/ticket"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/node/relaydaemon"
@@ -29,7 +30,7 @@ func (g *overflowingGateway) Call(_ context.Context, _ string, _ *ledger.Request
 }
 
 func (g *overflowingGateway) addPage(epoch message.Epoch, outcomes ...ledger.Outcome) {
-	page := &ledger.SenderEvents{IsInitial: true, ResumeSequence: 1, Mark: ledger.HistoryMark{Epoch: epoch}}
+	page := &ledger.SenderEvents{IsInitial: true, ResumeSequence: 1, Ticket: ticket.Ticket{Epoch: epoch}}
 	for i, outcome := range outcomes {
 		page.Messages = append(page.Messages, ledger.Status{ID: message.ID{Sender: "s00/a", Serial: message.Serial{Epoch: epoch, Sequence: uint64(i + 1)}}, Outcome: outcome})
 	}

@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/kernwick/kernwick/client"
-	"github.com/kernwick/kernwick/internal/base/boottime"
 	"github.com/kernwick/kernwick/internal/gateway/dashboard"
 	"github.com/kernwick/kernwick/internal/gateway/token"
 )
@@ -57,22 +57,23 @@ func listRoutes() []route {
 
 		{http.MethodGet, "/v1/members", read, strings.Fields("selector include_removed"), (*exchange).listMembers},
 		{http.MethodGet, "/v1/members/{name}", read, nil, (*exchange).getMember},
-		{http.MethodPatch, "/v1/members/{name}", admin, strings.Fields("cancel"), (*exchange).patchMember},
-		{http.MethodDelete, "/v1/members/{name}", admin, strings.Fields("off_site cancel"), (*exchange).removeMember},
-		{http.MethodPost, "/v1/members/{name}/transfer", admin, strings.Fields("cancel"), (*exchange).transferMember},
-		{http.MethodPut, "/v1/members/{name}/immobilization", immobilize, strings.Fields("cancel"), (*exchange).immobilizeMember},
-		{http.MethodPut, "/v1/members/{name}/original", admin, strings.Fields("cancel"), (*exchange).confirmOriginal},
+		{http.MethodPatch, "/v1/members/{name}", admin, nil, (*exchange).patchMember},
+		{http.MethodDelete, "/v1/members/{name}", admin, strings.Fields("off_site"), (*exchange).removeMember},
+		{http.MethodPost, "/v1/members/{name}/transfer", admin, nil, (*exchange).transferMember},
+		{http.MethodPut, "/v1/members/{name}/immobilization", immobilize, nil, (*exchange).immobilizeMember},
+		{http.MethodPut, "/v1/members/{name}/original", admin, nil, (*exchange).confirmOriginal},
 
 		{http.MethodGet, "/v1/sites", read, nil, (*exchange).listSites},
 		{http.MethodPost, "/v1/sites", admin, nil, (*exchange).addSite},
 		{http.MethodGet, "/v1/sites/{site}", read, nil, (*exchange).getSite},
-		{http.MethodPut, "/v1/sites/{site}/positions", position, strings.Fields("source source_sequence as_of ttl cancel"), (*exchange).setPositions},
-		{http.MethodPost, "/v1/sites/{site}/members", admin, strings.Fields("cancel"), (*exchange).enrollMember},
-		{http.MethodPost, "/v1/sites/{site}/members/batch", admin, strings.Fields("cancel"), (*exchange).enrollMembers},
+		{http.MethodGet, "/v1/sites/{site}/ticket", slices.Concat(read, publish, zone, position, immobilize), nil, (*exchange).getTicket},
+		{http.MethodPut, "/v1/sites/{site}/positions", position, strings.Fields("source as_of ttl"), (*exchange).setPositions},
+		{http.MethodPost, "/v1/sites/{site}/members", admin, nil, (*exchange).enrollMember},
+		{http.MethodPost, "/v1/sites/{site}/members/batch", admin, nil, (*exchange).enrollMembers},
 		{http.MethodPost, "/v1/sites/{site}/zones", admin, nil, (*exchange).declareZones},
 		{http.MethodGet, "/v1/sites/{site}/settings", read, nil, (*exchange).getSettings},
-		{http.MethodPut, "/v1/sites/{site}/settings", admin, strings.Fields("cancel"), (*exchange).setSettings},
-		{http.MethodPut, "/v1/sites/{site}/voters", admin, strings.Fields("cancel"), (*exchange).setVoters},
+		{http.MethodPut, "/v1/sites/{site}/settings", admin, nil, (*exchange).setSettings},
+		{http.MethodPut, "/v1/sites/{site}/voters", admin, nil, (*exchange).setVoters},
 		{http.MethodPost, "/v1/sites/{site}/recover", admin, strings.Fields("confirm"), (*exchange).recoverSite},
 		{http.MethodGet, "/v1/audit", read, strings.Fields("site since until kind message member"), (*exchange).exportAudit},
 		{http.MethodGet, "/v1/rosters", admin, nil, (*exchange).getRosters},
@@ -111,10 +112,11 @@ func (s *server) bindRoute(route route) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		startedAt := time.Now()
 		normalizeMemberName(request)
-		x := &exchange{server: s, writer: writer, request: request, arrivedAt: s.stalls.getEarliestArrival(request.Context(), boottime.Now())}
+		x := &exchange{server: s, writer: writer, request: request}
 		if err := x.serveRoute(&route); err != nil {
 			problem := s.convertError(err)
 			x.statusCode = cmp.Or(x.statusCode, problem.Status)
+			setTicketHeader(writer.Header(), cmp.Or(problem.Ticket, x.answerTicket.formatTicket()))
 			writeProblem(writer, markMalformed(problem, &route))
 		}
 		observe(x.statusCode, startedAt)

@@ -22,13 +22,12 @@ func (x *exchange) streamSender() error {
 	if x.query.err != nil {
 		return x.query.err
 	}
-	resumeToken := x.request.Header.Get(client.ResumeTokenHeader)
-	var err error
-	if query.Mark, err = ledger.ParseHistoryMark(resumeToken); err != nil {
-		return wrapProblem(http.StatusBadRequest, client.ResumeTokenHeader, resumeToken, err)
-	}
 	if err := x.authorizeSender(query.Sender, "sender", string(query.Sender), http.StatusUnprocessableEntity); err != nil {
 		return err
+	}
+	if resumeToken := x.request.Header.Get(client.ResumeTokenHeader); resumeToken != "" {
+		// Any other text, such as the token of an earlier release, proves nothing, so the stream starts over.
+		query.Ticket, _ = parseSiteTicket(query.Sender.Site(), client.ResumeTokenHeader, resumeToken)
 	}
 	var reported reportedStatuses
 	for ctx := stream.startWatch(); ; {
@@ -40,13 +39,13 @@ func (x *exchange) streamSender() error {
 			if isReissued {
 				return false
 			}
-			if response.Sender.IsRewound || response.Sender.IsInitial && (response.Sender.Mark.Epoch != query.Mark.Epoch || query.Mark.Epoch == 0) {
+			if response.Sender.IsRewound || response.Sender.IsInitial && response.Sender.Ticket.Epoch != query.Ticket.Epoch {
 				reported = reportedStatuses{}
 			}
-			query.FirstSequence, query.Mark = response.Sender.ResumeSequence, response.Sender.Mark
+			query.FirstSequence, query.Ticket = response.Sender.ResumeSequence, response.Sender.Ticket
 			batch := client.StatusBatch{
 				Messages: reported.selectUnreported(response.Sender, query.Level), Purged: response.Sender.Purged, Rewound: response.Sender.IsRewound,
-				ResumeToken: query.Mark.String(), ResumeSequence: query.FirstSequence,
+				ResumeToken: query.Ticket.Format(query.Sender.Site()), ResumeSequence: query.FirstSequence,
 			}
 			appendEvent(stream, client.EventMessages, &batch)
 			return stream.flushEvents()

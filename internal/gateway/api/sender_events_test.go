@@ -19,9 +19,11 @@ func TestSenderStreamReportsEveryOutcomeThroughAFailover(t *testing.T) {
 	}
 	publisher := fleet.Client.NewPublisher(orderedSender, 0)
 	requireSequences(t, submitNumbered(ctx, publisher, 1, earlierCount), 1, earlierCount)
+	ticket, err := fleet.Client.GetTicket(ctx, "s00")
+	requireNoError(t, err)
 	outcomes, resumeSequence := map[uint64]client.Outcome{}, uint64(firstSequence)
 	hasPublishedAll, hasFailedOver := false, false
-	for batch, err := range fleet.Client.WatchSender(ctx, orderedSender, firstSequence, "") {
+	for batch, err := range fleet.Client.ResumeSender(ctx, orderedSender, firstSequence, ticket, "") {
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -48,4 +50,17 @@ func TestSenderStreamReportsEveryOutcomeThroughAFailover(t *testing.T) {
 		}
 	}
 	t.Fatal("the stream has ended")
+}
+
+func TestSenderStreamWithoutAValidTicketStartsOver(t *testing.T) {
+	fleet, gateway := startFleet(t)
+	requireSequences(t, submitNumbered(t.Context(), fleet.Client.NewPublisher(orderedSender, 0), 1, 3), 1, 3)
+	for _, resumeToken := range []string{"", "6a1b0000.3", gateway.getTicket("s01")} {
+		for batch, err := range fleet.Client.ResumeSender(t.Context(), orderedSender, 3, resumeToken, "") {
+			requireNoError(t, err)
+			checkEqual(t, "rewound", batch.Rewound, true)
+			checkEqual(t, "first sequence", batch.Messages[0].Sequence, 1)
+			break
+		}
+	}
 }

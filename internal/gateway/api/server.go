@@ -60,7 +60,6 @@ type server struct {
 	publishChains  publishChains
 	metrics        *serverMetrics
 	duplicateNames duplicateNameCache
-	stalls         stallMonitor
 	connections    connectionTable
 	streamCount    atomic.Int64
 	// tls is nil if the server uses plain HTTP.
@@ -85,17 +84,13 @@ func ServeListener(ctx context.Context, listener net.Listener, gateway Gateway, 
 	}
 	apiServer := newServer(gateway, node, logger)
 	apiServer.connections = connectionTable{maxCount: maxConnectionCount, entries: map[net.Conn]*connectionEntry{}}
-	addConnection := func(ctx context.Context, connection net.Conn) context.Context {
-		return apiServer.connections.addConnection(addSocketBacklog(ctx, connection), connection)
-	}
-	ctx, stopTicks := context.WithCancel(ctx)
-	defer stopTicks()
-	go apiServer.stalls.recordTicks(ctx)
+	ctx, cancelChecks := context.WithCancel(ctx)
+	defer cancelChecks()
 	go apiServer.checkOwnMember(node)
 	httpServer := &http.Server{
 		Handler:           apiServer.buildHandler(),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
-		ConnContext:       addConnection,
+		ConnContext:       apiServer.connections.addConnection,
 		ConnState:         apiServer.connections.handleStateChange,
 		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 		ReadHeaderTimeout: readHeaderTimeout,
@@ -109,8 +104,7 @@ func ServeListener(ctx context.Context, listener net.Listener, gateway Gateway, 
 	httpServer.Protocols.SetUnencryptedHTTP2(true)
 
 	served := make(chan error, 1)
-	monitored := apiServer.stalls.monitorListener(listener)
-	go func() { served <- serveConnections(httpServer, monitored, apiServer.tls) }()
+	go func() { served <- serveConnections(httpServer, listener, apiServer.tls) }()
 	select {
 	case err := <-served:
 		return err

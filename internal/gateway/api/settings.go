@@ -28,20 +28,26 @@ func (x *exchange) getSettings() error {
 	return writeJSON(x, http.StatusOK, settings)
 }
 
+// settingsChange tells an absent positions_never_lapse, which keeps the site's value, from false.
+type settingsChange struct {
+	client.Settings
+	PositionsNeverLapse *bool `json:"positions_never_lapse"`
+}
+
 func (x *exchange) setSettings() error {
 	site, err := x.getSiteRoster()
 	if err != nil {
 		return err
 	}
-	body, err := readJSON[client.Settings](x)
+	body, err := readJSON[settingsChange](x)
 	if err != nil {
 		return err
 	}
-	change := &ledger.SetSettings{IfRosterVersion: body.RosterVersion}
-	if change.Settings, err = parseSettings(body, site); err != nil && !x.isCancellation {
+	change := &ledger.SetSettings{IfRosterVersion: body.RosterVersion, PositionsNeverLapse: body.PositionsNeverLapse}
+	if change.Settings, err = parseSettings(&body.Settings, site); err != nil {
 		return err
 	}
-	if _, err := x.callLedgerAsOfArrival(site.Site, &ledger.Request{Operation: change}); err != nil {
+	if _, err := x.callLedger(site.Site, &ledger.Request{Operation: change}, ledgerTimeout); err != nil {
 		return err
 	}
 	x.waitForRosters(func(rosters []*roster.Roster) bool {

@@ -84,7 +84,7 @@ func convertHealth(health *ledger.Health) client.Site {
 		Name: health.Site, Quorum: true, Leader: health.Leader, Term: health.Term, RosterVersion: health.RosterVersion,
 		Zones: append([]string{}, health.Zones...), Members: health.MemberCount, Connected: health.ConnectedCount,
 		RemovedRobots:    health.RemovedRobotCount,
-		UnknownPositions: health.UnknownPositionCount, PositionsStale: health.PositionsStale, SourceSequence: health.SourceSequence,
+		UnknownPositions: health.UnknownPositionCount, PositionsStale: health.PositionsStale,
 		LapsedPositions: health.LapsedPositionCount, Immobilized: health.ImmobilizedCount, DuplicateIdentities: health.Duplicates,
 		Senders: health.SenderCount, RetainedMessages: health.RetainedCount, RetainedBytes: health.RetainedBytes,
 	}

@@ -53,7 +53,7 @@ func (x *exchange) setVoters() error {
 	if err != nil {
 		return err
 	}
-	if _, err := x.callLedgerAsOfArrival(site.Site, &ledger.Request{Operation: &ledger.SetVoters{Names: list.Voters}}); err != nil {
+	if _, err := x.callLedger(site.Site, &ledger.Request{Operation: &ledger.SetVoters{Names: list.Voters}}, ledgerTimeout); err != nil {
 		return err
 	}
 	startedAt, progressAt, previousBytes := time.Now(), time.Now(), uint64(0)

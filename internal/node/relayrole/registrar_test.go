@@ -1,6 +1,7 @@
 package relayrole
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
@@ -20,7 +21,7 @@ func TestNoSightingIsLostBeforeALeaderSettlesIt(t *testing.T) {
 	r := &registrar{callLedger: func(_ monotonic.Time, _ string, request *ledger.Request, callback func(*ledger.Response)) func() {
 		respond, dates = callback, map[receipt.Incarnation]string{}
 		for _, period := range request.Operation.(*ledger.FeedWitness).Starts.Periods {
-			dates[period.Starts[0].Incarnation] = period.Since.String()
+			dates[period.Starts[0].Incarnation] = fmt.Sprint(period.Since)
 		}
 		return func() {}
 	}}
@@ -39,13 +40,13 @@ func TestNoSightingIsLostBeforeALeaderSettlesIt(t *testing.T) {
 	runPeriod(4)
 	respond(&ledger.Response{})
 	runPeriod(5)
-	expected := map[receipt.Incarnation]string{2: "", 3: first.String(), 4: first.String(), 5: first.Add(minLedgerTimePerPeriod).String()}
+	expected := map[receipt.Incarnation]string{2: "", 3: fmt.Sprint(first), 4: fmt.Sprint(first), 5: fmt.Sprint(first.Add(minLedgerTimePerPeriod))}
 	if difference := cmp.Diff(expected, dates); difference != "" {
 		t.Errorf("report after an unsettled one (-expected +actual):\n%s", difference)
 	}
 	respond(&ledger.Response{Time: second})
 	runPeriod(6)
-	if difference := cmp.Diff(map[receipt.Incarnation]string{6: second.String()}, dates); difference != "" {
+	if difference := cmp.Diff(map[receipt.Incarnation]string{6: fmt.Sprint(second)}, dates); difference != "" {
 		t.Errorf("report after a settled one (-expected +actual):\n%s", difference)
 	}
 }

@@ -1,0 +1,212 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func refuseTicket(statusCode int, next string) http.HandlerFunc {
+	return respondWith(statusCode, fmt.Sprintf(`{"detail": "refused", "final": %t, "ticket": %q}`, statusCode != http.StatusPreconditionRequired, next))
+}
+
+// ticketLog records the TicketHeader of each change, and "get" for each request for a ticket.
+type ticketLog struct {
+	mutex   sync.Mutex
+	tickets []string
+}
+
+// startTicketGateways returns a client without a ticket. The gateways issue "s00~new", and pass changes to handleChange.
+func startTicketGateways(t *testing.T, handleChange func(ticket string) http.HandlerFunc) (*Client, *ticketLog) {
+	log := &ticketLog{}
+	client := startVirtualGateways(t, func(writer http.ResponseWriter, request *http.Request) {
+		ticket := request.Header.Get(TicketHeader)
+		if strings.HasSuffix(request.URL.Path, "/ticket") {
+			ticket = "get"
+		}
+		log.mutex.Lock()
+		log.tickets = append(log.tickets, ticket)
+		log.mutex.Unlock()
+		if ticket != "get" {
+			handleChange(ticket)(writer, request)
+			return
+		}
+		writer.Header().Set(TicketHeader, "s00~new")
+		respondWith(http.StatusOK, `{"ticket": "s00~new"}`)(writer, request)
+	})
+	clear(client.tickets.bySite)
+	return client, log
+}
+
+func (l *ticketLog) expectTickets(t *testing.T, expected ...string) {
+	t.Helper()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !slices.Equal(l.tickets, expected) {
+		t.Errorf("the requests have the tickets %q, expected %q", l.tickets, expected)
+	}
+	l.tickets = nil
+}
+
+func acceptChange(string) http.HandlerFunc { return respondWith(http.StatusOK, `{}`) }
+
+func delayHandler(delay time.Duration, handler http.HandlerFunc) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		time.Sleep(delay)
+		handler(writer, request)
+	}
+}
+
+func TestClosureNeverWaitsForATicket(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, log := startTicketGateways(t, acceptChange)
+		closure := Publication{Sender: "s00/a", Priority: "safety"}
+		_, closeErr := client.CloseZone(t.Context(), Closure{Site: "s00", Zone: "z0", Holder: "door"})
+		_, firstErr := client.Publish(t.Context(), closure)
+		_, getErr := client.GetTicket(t.Context(), "s00")
+		time.Sleep(time.Hour)
+		_, secondErr := client.Publish(t.Context(), closure)
+		if err := errors.Join(closeErr, firstErr, getErr, secondErr); err != nil {
+			t.Fatal(err)
+		}
+		log.expectTickets(t, "", "", "get", "s00~new")
+	})
+}
+
+func TestConcurrentPublishesShareOneRecentTicket(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, log := startTicketGateways(t, acceptChange)
+		for range 2 {
+			var publishes sync.WaitGroup
+			for range 3 {
+				publishes.Go(func() {
+					if _, err := client.Publish(t.Context(), Publication{Sender: "s00/a"}); err != nil {
+						t.Error(err)
+					}
+				})
+			}
+			publishes.Wait()
+			log.expectTickets(t, "get", "s00~new", "s00~new", "s00~new")
+			time.Sleep(maxPublishTicketAge)
+		}
+	})
+}
+
+func TestPublishGetsANewTicketOnlyIfNoCopyCanBePurged(t *testing.T) {
+	// After 600 ms, a second copy is on its way.
+	for delay, isRepeated := range map[time.Duration]bool{0: true, 600 * time.Millisecond: true, maxUnpurgedCallAge: false} {
+		synctest.Test(t, func(t *testing.T) {
+			client, _ := startTicketGateways(t, func(ticket string) http.HandlerFunc {
+				if ticket == "s00~newer" {
+					return acceptChange(ticket)
+				}
+				return delayHandler(delay, refuseTicket(http.StatusGone, "s00~newer"))
+			})
+			if _, err := client.Publish(t.Context(), Publication{Sender: "s00/a"}); (err == nil) != isRepeated || err != nil && !errors.Is(err, ErrOutcomeUnknown) {
+				t.Errorf("after a refusal that took %v, the error is %v", delay, err)
+			}
+			time.Sleep(delay)
+		})
+	}
+}
+
+func TestOvertakenChangeIsRepeatedUnlessItIsAStatement(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, log := startTicketGateways(t, func(ticket string) http.HandlerFunc {
+			return map[string]http.HandlerFunc{
+				FetchTicket: refuseTicket(http.StatusPreconditionRequired, "first"),
+				"first":     refuseTicket(http.StatusPreconditionFailed, "second"),
+				"second":    acceptChange(ticket),
+			}[ticket]
+		})
+		if _, err := client.RemoveMemberOffSite(t.Context(), "r0"); err != nil {
+			t.Error(err)
+		}
+		log.expectTickets(t, FetchTicket, "first", "second")
+		_, err := client.ImmobilizeMember(t.Context(), "r0", Immobilization{Duration: Duration(time.Hour)})
+		if GetStatusCode(err) != http.StatusPreconditionFailed || errors.Is(err, ErrOutcomeUnknown) {
+			t.Errorf("error is %v, expected a definite one with status 412", err)
+		}
+		log.expectTickets(t, FetchTicket, "first")
+	})
+}
+
+func TestChangeThatIsAlwaysOvertakenEndsWithTheLedgersRefusal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, _ := startTicketGateways(t, func(string) http.HandlerFunc {
+			return delayHandler(20*time.Millisecond, refuseTicket(http.StatusPreconditionFailed, "next"))
+		})
+		if _, err := client.RemoveMember(t.Context(), "r0"); GetStatusCode(err) != http.StatusPreconditionFailed || errors.Is(err, ErrOutcomeUnknown) {
+			t.Errorf("error is %v, expected a definite one with status 412", err)
+		}
+	})
+}
+
+func TestChangeWhoseTicketIsLostHasAnUnknownOutcome(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, log := startTicketGateways(t, func(ticket string) http.HandlerFunc {
+			if ticket == FetchTicket {
+				return refuseTicket(http.StatusPreconditionRequired, "first")
+			}
+			return refuseTicket(http.StatusGone, "second")
+		})
+		if _, err := client.EnrollMember(t.Context(), "s00", Enrollment{Name: "r0"}); !errors.Is(err, ErrOutcomeUnknown) {
+			t.Errorf("error is %v, expected ErrOutcomeUnknown", err)
+		}
+		log.expectTickets(t, FetchTicket, "first")
+	})
+}
+
+func TestStatementWhoseTicketIsLateIsNotSent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, _ := startTicketGateways(t, func(ticket string) http.HandlerFunc {
+			if ticket != FetchTicket {
+				t.Errorf("the statement was sent with the ticket %q", ticket)
+			}
+			return delayHandler(MaxStatementAge+time.Millisecond, refuseTicket(http.StatusPreconditionRequired, "late"))
+		})
+		_, err := client.ImmobilizeMember(t.Context(), "r0", Immobilization{Duration: Duration(time.Hour)})
+		if !errors.Is(err, ErrStatementTooOld) || errors.Is(err, ErrOutcomeUnknown) {
+			t.Errorf("error is %v, expected only ErrStatementTooOld", err)
+		}
+		time.Sleep(2 * MaxStatementAge)
+	})
+}
+
+func TestPositionsAreMeasuredAfterTheirTicketAndNeverGetAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var sentAsOf []string
+		client, log := startTicketGateways(t, func(string) http.HandlerFunc {
+			return func(writer http.ResponseWriter, request *http.Request) {
+				var report Positions
+				if err := json.NewDecoder(request.Body).Decode(&report); err != nil {
+					t.Error(err)
+				}
+				sentAsOf = append(sentAsOf, report.AsOf)
+				refuseTicket(http.StatusPreconditionRequired, "s00~later")(writer, request)
+			}
+		})
+		report := Positions{Positions: map[string][]string{"r0": {"z0"}}}
+		_, measureErr := client.MeasurePositions(t.Context(), "s00", func(context.Context) (Positions, error) {
+			log.expectTickets(t, "get")
+			return report, nil
+		})
+		for _, err := range []error{measureErr, client.SetPositions(t.Context(), "s00", report)} {
+			if GetStatusCode(err) != http.StatusPreconditionRequired {
+				t.Errorf("error is %v, expected status 428", err)
+			}
+		}
+		if !slices.Equal(sentAsOf, []string{"s00~new", ""}) {
+			t.Errorf("the reports have as_of %q", sentAsOf)
+		}
+		log.expectTickets(t, "", "")
+	})
+}
