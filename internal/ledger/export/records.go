@@ -97,26 +97,23 @@ type LogPosition struct {
 // Header is the first record.
 type Header struct {
 	Site string `cbor:"1,keyasint"`
-	// History is 0 for a ledger from before histories had numbers.
-	History uint16 `cbor:"2,keyasint,omitempty"`
-	// Log is the last entry that the state includes.
-	Log LogPosition `cbor:"3,keyasint"`
-	// Voters has each gateway that may hold a committed entry which this state lacks.
-	Voters []string `cbor:"4,keyasint"`
-	// Epoch is the ledger's, and MessageEpoch the highest that a message can have.
-	Epoch        uint64 `cbor:"5,keyasint"`
-	MessageEpoch uint64 `cbor:"6,keyasint"`
+	// Log and Voters are set by the converter, so that the voters' logs can be compared. Log is the last entry that the
+	// state includes. Voters has each gateway that may hold a committed entry which the state lacks.
+	Log    LogPosition `cbor:"2,keyasint,omitzero"`
+	Voters []string    `cbor:"3,keyasint,omitempty"`
+	// Epoch is the highest that the ledger has used.
+	Epoch uint64 `cbor:"4,keyasint"`
 	// Time and WallTime are those of the last command.
-	Time     LedgerTime `cbor:"7,keyasint"`
-	WallTime WallTime   `cbor:"8,keyasint"`
+	Time     LedgerTime `cbor:"5,keyasint"`
+	WallTime WallTime   `cbor:"6,keyasint"`
 	// LastNumber is that of the last accepted message.
-	LastNumber uint64 `cbor:"9,keyasint"`
+	LastNumber uint64 `cbor:"7,keyasint"`
 	// The messages through VoidNumber precede a loss of history, and cannot clear a zone.
-	VoidNumber uint64 `cbor:"10,keyasint,omitempty"`
+	VoidNumber uint64 `cbor:"8,keyasint,omitempty"`
 	// The messages through MissingSiteNumber were accepted before the ledger knew of a second site.
-	MissingSiteNumber uint64        `cbor:"11,keyasint,omitempty"`
-	AuditHead         AuditPosition `cbor:"12,keyasint"`
-	AuditLosses       []AuditLoss   `cbor:"13,keyasint,omitempty"`
+	MissingSiteNumber uint64        `cbor:"9,keyasint,omitempty"`
+	AuditHead         AuditPosition `cbor:"10,keyasint"`
+	AuditLosses       []AuditLoss   `cbor:"11,keyasint,omitempty"`
 }
 
 // AuditLoss is a period, in Unix milliseconds, whose events were lost before Epoch.
@@ -352,8 +349,8 @@ type UnresolvedSite struct {
 	IsRequiredForTransfer bool    `cbor:"9,keyasint,omitempty"`
 }
 
-// FeedRecord is one record of the feed for Site. Exactly one of Publish, Expires and PurgesThrough is set.
-// The records of a feed ascend. Those that only concern leases or the ledger's phase end with the history.
+// FeedRecord is one record of the feed for Site. The records of a feed ascend. At most one of Publish, Expires and
+// PurgesThrough is set. Without any, the record fills the position of one that ends with the history, such as a lease.
 type FeedRecord struct {
 	Site     string       `cbor:"1,keyasint"`
 	Position uint64       `cbor:"2,keyasint"`

@@ -105,6 +105,16 @@ func encodeFramePrefix(k kind, length int) []byte {
 	return binary.AppendUvarint([]byte{byte(k)}, uint64(length))
 }
 
+// WritePayload appends the parts of one payload.
+func (w *Writer) WritePayload(payload PayloadReference, content io.Reader) {
+	buffer := make([]byte, min(payload.Size, MaxPartBytes))
+	for offset := uint32(0); offset < payload.Size && w.err == nil; offset += MaxPartBytes {
+		data := buffer[:min(MaxPartBytes, payload.Size-offset)]
+		_, w.err = io.ReadFull(content, data)
+		w.WriteRecord(&PayloadPart{Digest: payload.Digest, Size: payload.Size, Offset: offset, Data: data})
+	}
+}
+
 // Err returns the first error so far.
 func (w *Writer) Err() error { return w.err }
 

@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"slices"
+	"time"
 
 	"github.com/kernwick/kernwick/internal/base/job"
 	"github.com/kernwick/kernwick/internal/base/paging"
@@ -114,7 +116,29 @@ func (c *Conversion) finishMigrations() error {
 		return fmt.Errorf("store the settings: %w", err)
 	}
 	s.startRetention(s.LastNumber)
+	if err := c.withdrawLongGuarantees(); err != nil {
+		return fmt.Errorf("withdraw a stop guarantee: %w", err)
+	}
 	return nil
+}
+
+// maxStopTime bounds max_staleness plus braking_time in the releases that import the result.
+const maxStopTime = time.Minute
+
+// withdrawLongGuarantees makes clearance wait for the receipts of the robots whose guarantee exceeds maxStopTime.
+func (c *Conversion) withdrawLongGuarantees() *Error {
+	settings, isChanged := c.state.own.getRoster().Settings, false
+	settings.Classes = maps.Clone(settings.Classes)
+	for _, name := range slices.Sorted(maps.Keys(settings.Classes)) {
+		if class := settings.Classes[name]; class.StopGuarantee != nil && class.StopGuarantee.MaxStaleness+class.StopGuarantee.BrakingTime > maxStopTime {
+			c.Logger.Warn("the stop guarantee is withdrawn, because max_staleness plus braking_time exceeds the new limit", "class", name, "limit", maxStopTime)
+			settings.Classes[name], isChanged = roster.ClassSettings{ZoneState: class.ZoneState}, true
+		}
+	}
+	if !isChanged {
+		return nil
+	}
+	return (&SetSettings{Settings: settings}).apply(c.state, &command{Request: &Request{Caller: "kernwick-convert"}}).err
 }
 
 // writePayloads omits those that this voter lacks. Other voters may have them.
@@ -127,12 +151,13 @@ func (c *Conversion) writePayloads(exported *exporter) (err error) {
 	}
 	for _, lacked := range exported.summary.ListLackedPayloads() {
 		if inline, found := c.inlinePayloads[lacked.Digest]; found {
-			err = exported.writePayload(lacked, bytes.NewReader(inline))
+			exported.writer.WritePayload(lacked, bytes.NewReader(inline))
 		} else if c.IsInPlace {
 			continue
 		} else if blob := stored.Find(lacked.Digest); blob != nil && blob.IsComplete() {
 			reader := blob.NewReader()
-			err = errors.Join(exported.writePayload(lacked, reader), reader.Close())
+			exported.writer.WritePayload(lacked, reader)
+			err = reader.Close()
 		} else {
 			c.Logger.Warn("this voter lacks the payload of a retained message", "sha256", message.Digest(lacked.Digest))
 		}

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"io"
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/base/paging"
@@ -71,8 +70,8 @@ func (x *exporter) writeHeader(log *consensus.Replay) {
 	header := &export.Header{
 		Site: x.siteName, Log: export.LogPosition{Term: log.LastTerm, Index: log.LastIndex},
 		Voters: slices.Compact(slices.Sorted(slices.Values(voters))),
-		Epoch:  uint64(x.Epoch), MessageEpoch: uint64(x.getMessageEpoch()),
-		Time: int64(x.Stamp.Lower), WallTime: int64(x.Stamp.Wall),
+		Epoch:  uint64(x.getMessageEpoch()),
+		Time:   int64(x.Stamp.Lower), WallTime: int64(x.Stamp.Wall),
 		LastNumber: x.LastNumber, VoidNumber: x.History.VoidNumber, MissingSiteNumber: x.MissingSiteNumber,
 		AuditHead: exportAuditPosition(x.AuditHead),
 	}
@@ -302,17 +301,4 @@ func exportZonePayload(p *publishedPayload) *export.ZonePayload {
 		return nil
 	}
 	return &export.ZonePayload{ContentType: p.ContentType, Data: p.Data, Publication: exportPublication(p.Publication), Refusers: p.Refusers}
-}
-
-func (x *exporter) writePayload(reference export.PayloadReference, content io.Reader) error {
-	buffer := make([]byte, min(reference.Size, export.MaxPartBytes))
-	for offset := uint32(0); offset < reference.Size; {
-		data := buffer[:min(uint32(len(buffer)), reference.Size-offset)]
-		if _, err := io.ReadFull(content, data); err != nil {
-			return err
-		}
-		x.writeRecord(&export.PayloadPart{Digest: reference.Digest, Size: reference.Size, Offset: offset, Data: data})
-		offset += uint32(len(data))
-	}
-	return x.writer.Err()
 }

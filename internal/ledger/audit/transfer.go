@@ -1,0 +1,106 @@
+package audit
+
+import (
+	"fmt"
+	"slices"
+	"sort"
+	"strings"
+
+	"github.com/kernwick/kernwick/internal/storage/store"
+)
+
+// The audit log's part of an export. These functions block, and may run beside a Log that has the same files.
+
+// loadArchive describes files without changing them.
+func loadArchive(config Config) (*archive, error) {
+	config.FS = readOnlyFiles{config.FS}
+	stored := &archive{config: &config}
+	return stored, stored.loadFiles(config.FS)
+}
+
+// readOnlyFiles keeps loadFiles from removing the temporary file of a running Log.
+type readOnlyFiles struct{ store.FS }
+
+func (readOnlyFiles) Remove(string) error { return nil }
+
+// VisitEncodedEvents passes the encoding of each event through head to visit, in order. It needs FS and Logger of config.
+func VisitEncodedEvents(config Config, head Position, visit func([]byte)) error {
+	stored, err := loadArchive(config)
+	for last := (Position{}); err == nil && head.After(last); {
+		page := stored.readPage(Query{After: last})
+		if page.ReadFailure != 0 {
+			return fmt.Errorf("the audit events after %x-%d cannot be read", uint64(last.Epoch), last.Number)
+		}
+		var events []Event
+		if events, err = decodeEvents(page.Events); len(events) == 0 {
+			break
+		}
+		for i := range events {
+			if last = events[i].Position; !last.After(head) {
+				visit(appendCBOR(nil, &events[i]))
+			}
+		}
+	}
+	return err
+}
+
+// Importer writes, to files of its own, the events of an export that a voter's files lack. InstallImported joins both.
+type Importer struct {
+	stored  *archive
+	added   archive
+	pending []Event
+	last    Position
+}
+
+// NewImporter returns an importer for the voter with config. destination has no audit file.
+func NewImporter(config Config, destination store.FS) (*Importer, error) {
+	stored, err := loadArchive(config)
+	config.FS = destination
+	return &Importer{stored: stored, added: archive{config: &config}}, err
+}
+
+// AddEvent takes what VisitEncodedEvents has passed on.
+func (m *Importer) AddEvent(encoded []byte) error {
+	var event Event
+	if err := getCodecs().decoding.Unmarshal(encoded, &event); err != nil {
+		return fmt.Errorf("decode an audit event: %w", err)
+	}
+	if !event.Position.After(m.last) {
+		return fmt.Errorf("audit event %x-%d is out of order", uint64(event.Position.Epoch), event.Position.Number)
+	}
+	if m.last = event.Position; !m.stored.hasEvent(event.Position) {
+		m.pending = append(m.pending, event)
+	}
+	if len(m.pending) < flushEventCount {
+		return nil
+	}
+	return m.Flush()
+}
+
+// Flush makes the added events durable.
+func (m *Importer) Flush() error {
+	err := m.added.writeBlocks(&m.added.copied, m.pending, func(Position) bool { return true })
+	m.pending = m.pending[:0]
+	return err
+}
+
+func (a *archive) hasEvent(at Position) bool {
+	next := sort.Search(len(a.files), func(i int) bool { return a.files[i].getFirst().After(at) })
+	return next > 0 && !at.After(a.files[next-1].Last)
+}
+
+// InstallImported moves the audit files below importPrefix among the others of files, which no Log may be using.
+// After a failure or a crash it can be repeated.
+func InstallImported(files store.FS, importPrefix string) error {
+	names, err := store.WithPrefix(files, importPrefix).List()
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, filePrefix) })
+	if err != nil || len(names) == 0 {
+		return err
+	}
+	for _, name := range names {
+		if err := files.Rename(importPrefix+name, name); err != nil {
+			return err
+		}
+	}
+	return files.SyncDirectory()
+}

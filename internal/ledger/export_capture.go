@@ -1,0 +1,75 @@
+package ledger
+
+import (
+	"bytes"
+	"cmp"
+	"io"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/base/paging"
+	"github.com/kernwick/kernwick/internal/ledger/audit"
+	"github.com/kernwick/kernwick/internal/ledger/export"
+	"github.com/kernwick/kernwick/internal/storage/pagestore"
+)
+
+// Capture is a ledger's state at one instant, which a job can export while the ledger continues.
+type Capture struct {
+	view   *snapshotView
+	pages  *pagestore.View
+	config stateConfig
+	audit  audit.Config
+}
+
+// CaptureState calls done, possibly before it returns, with a state that has everything that was committed before now.
+// From the call on, the Host must keep each payload that the replica releases.
+func (r *Replica) CaptureState(now monotonic.Time, done func(*Capture, *Error)) {
+	if !r.IsLeader() {
+		done(nil, r.newNotLeaderError())
+		return
+	}
+	r.readLinearizably(now, func(err *Error) { done(nil, err) }, func(monotonic.Time) {
+		captured := &Capture{
+			view: r.state.captureSnapshot(), config: r.getStateConfig(), audit: audit.Config{FS: r.config.FS, Logger: r.config.Logger},
+		}
+		captured.pages = r.pages.NewView(false)
+		captured.config.observer, captured.config.pages = silentObserver{}, capturedPages{captured.pages}
+		r.auditLog.Flush(func(monotonic.Time) {
+			if r.auditLog.GetUsage().IsFailing || r.countMissingAuditEvents() > 0 {
+				captured.Close()
+				done(nil, errorf(Unavailable, "site", "leader %s cannot write its audit log, or is still copying it", r.config.Self))
+				return
+			}
+			done(captured, nil)
+		})
+	})
+}
+
+// WriteExport writes all but the payloads. It blocks, and any goroutine may call it.
+func (c *Capture) WriteExport(output io.Writer) error {
+	// The round trip gives the job a state of its own, whose caches the core does not use.
+	var snapshot bytes.Buffer
+	if err := c.view.writeTo(&snapshot); err != nil {
+		return err
+	}
+	restored, err := restoreState(&snapshot, c.config, c.pages, &snapshotView{})
+	if err != nil {
+		return err
+	}
+	writer := export.NewWriter(output)
+	exported := exporter{state: restored.finishRestore(), writeRecord: writer.WriteRecord}
+	if err := exported.writeState(); err != nil {
+		return err
+	}
+	err = audit.VisitEncodedEvents(c.audit, exported.AuditHead, func(encoded []byte) { writer.WriteRecord(&export.AuditEvent{Encoded: encoded}) })
+	return cmp.Or(err, writer.Finish())
+}
+
+// Close must run in the core, once.
+func (c *Capture) Close() { c.pages.Close() }
+
+// capturedPages implements paging.Store for a state that is only read.
+type capturedPages struct{ view *pagestore.View }
+
+func (p capturedPages) GetPage(id paging.ID) ([]byte, error) { return p.view.ReadPage(id, nil) }
+func (capturedPages) PutPage(data []byte) paging.ID          { return pagestore.ComputeID(data) }
+func (capturedPages) PrefetchPage(paging.ID)                 {}

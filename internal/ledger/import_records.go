@@ -1,0 +1,322 @@
+package ledger
+
+import (
+	"cmp"
+	"container/heap"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/ledger/audit"
+	"github.com/kernwick/kernwick/internal/ledger/export"
+	"github.com/kernwick/kernwick/internal/model/feed"
+	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/roster"
+)
+
+// importer builds a state from the records of an export. That state has no history and no epoch in force, and begins
+// both with the charter that names it. Equal records and limits give equal states and pages on every voter.
+type importer struct {
+	*state
+	cacheBytes uint64
+	pageLength int
+	// nextArchived is the first message that no archival has examined.
+	nextArchived uint64
+}
+
+func newImporter(config stateConfig, limits *Limits) *importer {
+	return &importer{state: newState(config), cacheBytes: limits.MessageCacheBytes, pageLength: limits.GetPageLength()}
+}
+
+// silentObserver belongs to a state that no replica serves.
+type silentObserver struct{}
+
+func (silentObserver) retainPayload(*feed.Header, []byte)                {}
+func (silentObserver) releasePayload(*feed.Header)                       {}
+func (silentObserver) handleFeedChange(string)                           {}
+func (silentObserver) handleMessageChange(*entry)                        {}
+func (silentObserver) hasWatches(message.Sender) bool                    { return false }
+func (silentObserver) isWatched(message.ID, bool) bool                   { return false }
+func (silentObserver) handleRosterChange()                               {}
+func (silentObserver) shareRoster(decoded *roster.Roster) *roster.Roster { return decoded }
+func (silentObserver) handleAuditEvent(*audit.Event)                     {}
+
+// addRecord ignores audit events and payloads, which are not part of the state.
+func (m *importer) addRecord(record export.Record) (err error) {
+	// The checksum excludes damage, but not a faulty writer, whose dangling references must not end the gateway.
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = cmp.Or(m.getReadError(), fmt.Errorf("%w: %v", export.ErrDamaged, cause))
+		}
+	}()
+	switch record := record.(type) {
+	case *export.Header:
+		return m.addHeader(record)
+	case *export.Site:
+		return m.addSite(record)
+	case *export.Member:
+		m.addMember(record)
+	case *export.Sender:
+		m.addExportedSender(record)
+	case *export.Message:
+		return m.addMessage(record)
+	case *export.FeedRecord:
+		m.addFeedRecord(record)
+	case *export.ZoneTable:
+		m.zones.Subscribers, m.zones.State, m.zones.Superseded = record.Subscribers, importPublication(record.State), record.Superseded
+	case *export.Zone:
+		m.addZone(record)
+	}
+	return nil
+}
+
+// finishState follows the last record.
+func (m *importer) finishState() error {
+	if m.own == nil || m.own.getRoster().Settings.IsZero() {
+		return fmt.Errorf("%w: it lacks the roster or the settings of site %s", export.ErrDamaged, m.siteName)
+	}
+	slices.SortStableFunc(m.recent.expired, func(a, b *entry) int { return cmp.Compare(a.progress.expiresAt, b.progress.expiresAt) })
+	return nil
+}
+
+func (m *importer) addHeader(header *export.Header) error {
+	if header.Site != m.siteName {
+		return fmt.Errorf("the export is of site %q, not of %q", header.Site, m.siteName)
+	}
+	m.Epoch, m.NeedsEpoch = message.Epoch(header.Epoch), true
+	m.Stamp = stamp{Lower: lowerTime(header.Time), Upper: upperTime(header.Time), Wall: wallTime(header.WallTime)}
+	m.LastNumber, m.StartedThrough = header.LastNumber, header.LastNumber
+	m.History.VoidNumber, m.MissingSiteNumber = header.VoidNumber, header.MissingSiteNumber
+	m.AuditHead = importAuditPosition(header.AuditHead)
+	for _, loss := range header.AuditLosses {
+		m.Losses = append(m.Losses, audit.Loss{Since: audit.Time(loss.Since), Until: audit.Time(loss.Until), Epoch: message.Epoch(loss.Epoch)})
+	}
+	return nil
+}
+
+func importAuditPosition(position export.AuditPosition) audit.Position {
+	return audit.Position{Epoch: message.Epoch(position.Epoch), Number: position.Number}
+}
+
+func importSerial(serial export.Serial) message.Serial {
+	return message.Serial{Epoch: message.Epoch(serial.Epoch), Sequence: serial.Sequence}
+}
+
+func (m *importer) addSite(record *export.Site) error {
+	imported, err := importRoster(&record.Roster)
+	if err != nil {
+		return fmt.Errorf("%w: roster of site %s: %w", export.ErrDamaged, record.Roster.Site, err)
+	}
+	m.installRoster(imported)
+	target := m.findSite(imported.Site)
+	target.missingSiteNumber = m.MissingSiteNumber
+	base := &target.feed.Base
+	base.PurgedThrough, base.Tombstones = feed.Position(record.PurgedThrough), feed.LastSerials{}
+	for name, tombstones := range record.Tombstones {
+		for _, last := range tombstones {
+			sender := message.Sender(name)
+			base.Tombstones[sender] = append(base.Tombstones[sender], feed.LastSerial{Serial: importSerial(last.Serial), Members: last.Members})
+		}
+	}
+	if len(record.AnsweredFingerprints) > 0 {
+		m.setAnsweredMembers(target, answeredMembers{Fingerprints: record.AnsweredFingerprints, ExtensionCount: 1})
+	}
+	for _, replacement := range record.Replacements {
+		m.Replacements = append(m.Replacements, Replacement{
+			Site: target.name, RosterVersion: replacement.RosterVersion, AuditHead: importAuditPosition(replacement.AuditHead),
+			Names: convertIndexes[memberset.Index](replacement.Names), Fingerprints: convertIndexes[memberset.Index](replacement.Fingerprints),
+			LastSequences: convertKeys[message.Sender](replacement.LastSequences),
+			LateSequences: convertKeys[message.Sender](replacement.LateSequences),
+		})
+	}
+	return nil
+}
+
+func (m *importer) addMember(record *export.Member) {
+	index := memberset.Index(record.Index)
+	member := &m.members.states[index]
+	member.Capabilities, member.IsUnreachable = importCapabilities(record.Capabilities), record.IsUnreachable
+	member.IsOffSite, member.WithdrawnName = record.IsOffSite, record.WithdrawnName
+	if record.IsDuplicate {
+		member.Duplicate = &duplicate{}
+	}
+	if record.StopGuarantee != nil || record.EarlierMaxStaleness != 0 || record.RefusedSequence != 0 {
+		robot := m.zones.editRobot(index)
+		robot.Guarantee = (*roster.StopGuarantee)(record.StopGuarantee)
+		robot.EarlierMaxStaleness, robot.RefusedSequence = record.EarlierMaxStaleness, record.RefusedSequence
+	}
+}
+
+func (m *importer) addExportedSender(record *export.Sender) {
+	origin := m.addSender(message.Sender(record.Name))
+	origin.lastSequence = record.LastSequence
+	for subject, serial := range record.Subjects {
+		origin.subjects[subject] = importSerial(serial)
+	}
+	if record.LastForgotten != nil {
+		origin.subjects[forgottenSubject] = importSerial(*record.LastForgotten)
+	}
+	m.subjectCount += len(origin.subjects)
+}
+
+func (m *importer) addMessage(record *export.Message) error {
+	e, err := m.buildEntry(record)
+	if err != nil {
+		return fmt.Errorf("%w: message %d: %w", export.ErrDamaged, record.Number, err)
+	}
+	origin := m.senders[e.header.Sender]
+	e.progress.isSuperseded = e.header.Subject != "" && origin.subjects[e.header.Subject] != e.getSerial()
+	m.indexEntry(origin, e.getView())
+	switch {
+	case e.progress.isExpired() && e.isAnnounced():
+		m.recent.expired = append(m.recent.expired, e)
+	case !e.progress.isExpired() && !e.isZoneMessage():
+		heap.Push(&m.recent.expiries, e)
+	}
+	if !e.progress.isSuperseded {
+		m.trackClosure(origin, e)
+	}
+	m.archiveOldMessages()
+	return nil
+}
+
+func (m *importer) buildEntry(record *export.Message) (*entry, error) {
+	header := message.Header{
+		ID:       message.ID{Sender: message.Sender(record.Sender), Serial: importSerial(record.Serial)},
+		Priority: message.Priority(record.Priority), MinFormat: message.Format(record.MinFormat), Size: record.Size,
+		Digest: record.Digest, ContentType: record.ContentType, Subject: record.Subject,
+	}
+	for _, attribute := range record.Attributes {
+		header.Attributes = append(header.Attributes, message.Attribute{Key: attribute[0], Value: attribute[1]})
+	}
+	builder := m.newEntryBuilder(&header, len(record.Deliveries))
+	builder.terms.retention, builder.terms.thresholdCount = record.Retention, record.ThresholdCount
+	builder.terms.assumesSingleSite = record.AssumesSingleSite
+	for i := range record.Deliveries {
+		if err := m.addDelivery(&builder, &record.Deliveries[i]); err != nil {
+			return nil, err
+		}
+	}
+	e := builder.finishEntry()
+	e.acceptance = acceptance{
+		number: record.Number, key: record.Key, fingerprint: record.Fingerprint,
+		acceptedAt: wallTime(record.AcceptedAt), clearableUntil: upperTime(record.ClearableUntil),
+	}
+	e.progress.expiresAt, e.progress.completedAt = lowerTime(record.ExpiresAt), wallTime(record.CompletedAt)
+	if record.IsExpired {
+		position := feed.Position(record.Deliveries[0].ExpirePosition)
+		e.progress.expiry = &expiry{
+			record: feed.Record{Kind: feed.Expire, Position: position, Reference: e.record.Position}, at: wallTime(record.ExpiredAt),
+		}
+	}
+	if record.Resolution != nil {
+		e.progress.otherSites.resolution = importResolution(record.Resolution, e.getView())
+	}
+	return e, nil
+}
+
+func (m *importer) addDelivery(builder *entryBuilder, record *export.Delivery) error {
+	target := m.findSite(record.Site)
+	if target == nil {
+		return errors.New("it has a target in the unknown site " + record.Site)
+	}
+	imported := receipts{awaited: levelSets{LevelDelivered: record.Undelivered, LevelApplied: record.Unapplied}}
+	for _, refusal := range record.Refusals {
+		reason, err := parseEnum[Reason]("reason", refusal.Reason, reasonNames)
+		if err != nil {
+			return err
+		}
+		imported.refusals = append(imported.refusals, Refusal{Reason: reason, Detail: refusal.Detail, Members: refusal.Members})
+	}
+	if target == m.own {
+		builder.addInboxMemory(target.index, record.Targets)
+	}
+	added := delivery{
+		site: target, rosterVersion: record.RosterVersion, receipts: m.interner.internReceipts(imported),
+		expirePosition: feed.Position(record.ExpirePosition),
+	}
+	published := builder.addDelivery(added, feed.Audience{Targets: record.Targets, Required: record.Required})
+	published.Position = feed.Position(record.PublishPosition)
+	return nil
+}
+
+func importResolution(record *export.Resolution, view entryView) *resolution {
+	imported := &resolution{
+		selectors: Resolve{To: record.To, Require: record.Require}, allowEmptyRequire: record.AllowEmptyRequire,
+		threshold: Threshold{Count: record.ThresholdCount, PartsPerMillion: record.ThresholdPartsPerMillion},
+		endCause:  FailureCause(record.EndCause), isVerification: record.IsVerification,
+		siteCount: record.SiteCount, mayHaveExcess: record.MayHaveExcess,
+	}
+	for _, u := range record.Sites {
+		imported.unresolved = append(imported.unresolved, unresolvedSite{
+			site: view.getDelivery(u.Slot).site, slot: u.Slot, canRequire: u.CanRequire,
+			isOutdated: u.IsOutdated, confirmed: u.Confirmed, hasEveryTarget: u.HasEveryTarget,
+			transfer: transferCheck{
+				named: u.Named, mayBeRequired: u.MayBeRequired,
+				isAwaitedForTransfer: u.IsAwaitedForTransfer, isRequiredForTransfer: u.IsRequiredForTransfer,
+			},
+		})
+	}
+	return imported
+}
+
+// archiveOldMessages keeps the recent messages within the cache, as a leader does.
+func (m *importer) archiveOldMessages() {
+	start, _ := searchNumber(m.entries, m.nextArchived)
+	if m.recent.memoryBytes <= m.cacheBytes || len(m.entries)-start < m.pageLength {
+		return
+	}
+	order := &archival{PageLength: m.pageLength}
+	for _, e := range m.entries[start : start+m.pageLength] {
+		order.Numbers, m.nextArchived = append(order.Numbers, e.number), e.number+1
+	}
+	m.applyArchival(order)
+}
+
+func (m *importer) addFeedRecord(record *export.FeedRecord) {
+	// A Purge through position 0 has no effect, so it also stands for a record without content.
+	imported := &feed.Record{Position: feed.Position(record.Position), Kind: feed.Purge, Reference: feed.Position(record.PurgesThrough)}
+	target := m.findSite(record.Site)
+	if published := record.Publish; published != nil {
+		imported.Kind = feed.Publish
+		imported.Header = m.findHeader(message.ID{Sender: message.Sender(published.Sender), Serial: importSerial(published.Serial)})
+		imported.Audience, _ = m.interner.internAudience(feed.Audience{Targets: published.Targets, Required: published.Required})
+	} else if record.Expires != 0 {
+		imported.Kind, imported.Reference = feed.Expire, feed.Position(record.Expires)
+	}
+	if target.feed.Append(imported); m.PageLength > 0 {
+		m.sealFeedPage(target)
+	}
+}
+
+func (m *importer) addZone(record *export.Zone) {
+	z := m.zones.findOrAddZone(record.Name)
+	z.Reopening, z.IsInClearPeriod = importZonePayload(record.Reopening), record.IsInClearPeriod
+	for _, c := range record.Closures {
+		z.Closures = append(z.Closures, zoneClosure{
+			Holder: c.Holder, ID: c.ID, Reason: c.Reason, Caller: c.Caller, ClosedAt: wallTime(c.ClosedAt), Payload: importZonePayload(c.Payload),
+		})
+	}
+	if z.isClosed() {
+		// Only a state of the new history can confirm the closure.
+		m.startClosedPeriod(z)
+	}
+}
+
+func importPublication(record export.Publication) publication {
+	imported := publication{Sent: record.Sent}
+	for _, latest := range record.Messages {
+		imported.Messages = append(imported.Messages, latestMessage{Number: latest.Number, Members: latest.Members})
+	}
+	return imported
+}
+
+func importZonePayload(record *export.ZonePayload) publishedPayload {
+	if record == nil {
+		return publishedPayload{}
+	}
+	imported := newPublishedPayload(ZonePayload{ContentType: record.ContentType, Data: record.Data})
+	imported.Publication, imported.Refusers = importPublication(record.Publication), record.Refusers
+	return imported
+}

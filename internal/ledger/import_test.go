@@ -1,0 +1,115 @@
+package ledger
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/kernwick/kernwick/internal/ledger/export"
+)
+
+func (f *fixture) writeExport() []byte {
+	var file bytes.Buffer
+	writer := export.NewWriter(&file)
+	if err := errors.Join((&exporter{state: f.state, writeRecord: writer.WriteRecord}).writeState(), writer.Finish()); err != nil {
+		f.t.Fatalf("export: %v", err)
+	}
+	return file.Bytes()
+}
+
+func readAllRecords(t testingT, file []byte) (records []export.Record) {
+	for record, err := range export.ReadRecords(bytes.NewReader(file)) {
+		if err != nil {
+			t.Fatalf("read the export: %v", err)
+		}
+		records = append(records, record)
+	}
+	return records
+}
+
+// reloadExport replaces the messages, senders and feeds by those of an import, which has other pages.
+// The members keep what a new history would end, so that the fixture can continue beside one that was not reloaded.
+func (f *fixture) reloadExport(cacheBytes uint64) {
+	file := f.writeExport()
+	clear(f.pages)
+	imported := newImporter(f.getStateConfig(), &Limits{MessageCacheBytes: cacheBytes})
+	for _, record := range readAllRecords(f.t, file) {
+		if err := imported.addRecord(record); err != nil {
+			f.t.Fatalf("import: %v", err)
+		}
+	}
+	if err := imported.finishState(); err != nil {
+		f.t.Fatalf("import: %v", err)
+	}
+	previous := f.state
+	f.state = imported.state
+	if again := f.writeExport(); !bytes.Equal(file, again) {
+		expectEqual(f.t, "the export of the import", readAllRecords(f.t, file), readAllRecords(f.t, again))
+	}
+	pageLength := f.PageLength
+	f.scalars, f.members, f.zones, f.nonces = previous.scalars, previous.members, previous.zones, previous.nonces
+	f.PageLength = pageLength
+	for name, origin := range previous.senders {
+		for _, tracked := range origin.closures {
+			current := f.senders[name]
+			current.closures[current.searchClosure(f.mustFind(tracked.entry.getID()))].confirmed = tracked.confirmed
+		}
+	}
+	f.reloadSnapshot()
+}
+
+func drawImportCacheBytes(t *rapid.T) uint64 {
+	return rapid.SampledFrom([]uint64{1, 8 << 10, 1 << 20}).Draw(t, "cache bytes of the import")
+}
+
+// exportModel adds the action Import to archiveModel.
+type exportModel struct{ *archiveModel }
+
+func (m exportModel) Import(t *rapid.T) {
+	m.applyToBoth(func(f *fixture) { f.stampAndApply(&command{}) })
+	m.archiving.reloadExport(drawImportCacheBytes(t))
+}
+
+func TestImportChangesNoAnswer(t *testing.T) {
+	t.Parallel()
+	rapid.Check(t, func(t *rapid.T) {
+		model := exportModel{&archiveModel{archiving: newMultiSiteFixture(t, 3), plain: newMultiSiteFixture(t, 3)}}
+		model.applyToBoth(func(f *fixture) { f.payloads.receiptEvents = map[string]int{} })
+		t.Repeat(rapid.StateMachineActions(model))
+	})
+}
+
+// The model has no unresolved sites and no backlogs.
+func TestImportKeepsUnresolvedSitesAndBacklogs(t *testing.T) {
+	t.Parallel()
+	rapid.Check(t, func(t *rapid.T) {
+		imported, plain := newMultiSiteFixture(t, 3), newMultiSiteFixture(t, 3)
+		cacheBytes := drawImportCacheBytes(t)
+		for i := range 60 {
+			step := drawStep(t, plain.LastNumber)
+			for _, f := range []*fixture{plain, imported} {
+				step(f)
+				f.stampAndApply(&command{})
+			}
+			if i%10 == 0 {
+				imported.reloadExport(cacheBytes)
+			}
+		}
+		expectEqual(t, "messages and payloads", fmt.Sprint(plain.countMessages(), plain.payloads), fmt.Sprint(imported.countMessages(), imported.payloads))
+		for _, e := range plain.entries {
+			expected, actual := plain.getStatus(e), imported.mustGetStatus(e.getID())
+			expected.BlockedBy, actual.BlockedBy = nil, nil
+			expectEqual(t, "status", fmt.Sprint(expected), fmt.Sprint(actual))
+		}
+		if imported.PageLength > 0 {
+			// Archived messages expire first, and the order of Expire records decides what a Purge covers beside a backlog.
+			return
+		}
+		for i, target := range plain.sites {
+			expectEqual(t, "feed", describeFeedContent(target.feed), describeFeedContent(imported.sites[i].feed))
+		}
+	})
+}
