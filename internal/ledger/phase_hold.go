@@ -71,7 +71,8 @@ func (s *state) beginHold(known continuity, reason string) {
 	}
 	s.History.LossEpoch = s.Epoch
 	s.observer.handleFeedChange(s.siteName) // findFeedRoster now describes the own site too.
-	s.enterHold(known == continuityUnknown, reason)
+	// The voters that an unfinished hold has excluded may still run, and so may whatever has halted the ledger.
+	s.enterHold(known == continuityUnknown || s.Phase.Hold.NeedsWait || s.Phase.Current == PhaseHalted, reason)
 }
 
 // enterHold forgets what clearance relies on and another history may have changed.

@@ -162,6 +162,9 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		{"the feed returns to a lower history", fork(feedAcceptsLowerHistory), falseClear},
 		{"a resume does not wait", fork(resumeSkipsWait), falseClear},
 		{"a resume needs no marker", fork(resumeSkipsMarker), falseClear},
+		{"a second recovery forgets the wait of the first", configuration{
+			exclusion: excludedKeepRunning, recoveryCount: 2, survivorSets: []gatewaySet{0b0001}, mutant: recoveryForgetsWait,
+		}, falseClear},
 		{"a resume waits only if a known voter is excluded", configuration{
 			exclusion: excludedKeepRunning, recoveryCount: 1, survivorSets: []gatewaySet{0b0111},
 			voterChangeCount: 1, voterSets: migrations[1:], mutant: resumeWaitsOnlyForExclusions,

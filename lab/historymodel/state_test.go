@@ -32,7 +32,9 @@ type ledger struct {
 	history, run uint8
 	phase        phase
 	isClosed     bool
-	voters       gatewaySet
+	// needsWait is a condition of the resume.
+	needsWait bool
+	voters    gatewaySet
 	// entries has one bit for each entry.
 	entries uint16
 }
@@ -62,7 +64,6 @@ type state struct {
 	numbers          [maxHistoryCount + 1]uint8
 	charterVoters    [maxHistoryCount + 1]gatewaySet
 	committedEntries [maxHistoryCount + 1]uint16
-	needsWait        [maxHistoryCount + 1]bool
 
 	// robot is the robot's durable position and its zone state.
 	robot    ledger
@@ -146,7 +147,7 @@ func (s *state) lacksRobotPosition(l ledger) bool {
 
 // normalize erases what no later step reads, so that equivalent states are equal.
 func (s *state) normalize() {
-	s.robot.voters = 0
+	s.robot.voters, s.robot.needsWait = 0, false
 	for runIndex := uint8(1); runIndex <= s.runCount; runIndex++ {
 		switch r := &s.runs[runIndex]; {
 		case !s.hasQuorum(runIndex): // It never returns.

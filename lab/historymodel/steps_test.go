@@ -25,6 +25,7 @@ const (
 	feedAcceptsLowerHistory
 	resumeSkipsWait
 	resumeWaitsOnlyForExclusions
+	recoveryForgetsWait
 	resumeSkipsMarker
 )
 
@@ -141,7 +142,10 @@ func (c *configuration) recoverLedger(s state, survivors gatewaySet, source uint
 	}
 	s.historyCount++
 	history := s.historyCount
-	s.charterVoters[history], s.needsWait[history] = survivors, !isComplete
+	s.charterVoters[history] = survivors
+	// The voters that an unfinished hold has excluded may still run.
+	inheritsWait := continued.needsWait || continued.phase == halted
+	continued.needsWait = !isComplete || inheritsWait && c.mutant != recoveryForgetsWait
 	for gateway, disk := range s.disks {
 		switch {
 		case survivors.contains(gateway):
@@ -235,7 +239,7 @@ func (c *configuration) expandService(s *state, runIndex uint8, emit emitter) {
 	if r.phase != held || !r.hasFeedReport {
 		return
 	}
-	mustWait := s.needsWait[r.history] && !r.hasWaited && c.mutant != resumeSkipsWait
+	mustWait := r.needsWait && !r.hasWaited && c.mutant != resumeSkipsWait
 	if next := *s; mustWait {
 		for i := range next.runs {
 			next.runs[i].hasPositions = false
@@ -245,6 +249,7 @@ func (c *configuration) expandService(s *state, runIndex uint8, emit emitter) {
 	} else if isMarked := r.hasMarkerReceipt || c.mutant == resumeSkipsMarker; isMarked || c.allowsAbsentRobot {
 		// An absent robot is off now, and may start later.
 		next.runs[runIndex].phase, next.mustStayClosed, next.hasLease = serving, false, s.hasLease && isMarked
+		next.runs[runIndex].needsWait = false
 		commitEntry(next, runIndex, quorums, "the resume", emit)
 	}
 }
