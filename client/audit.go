@@ -25,6 +25,10 @@ const (
 	AuditZoneClear    = "zone_clear"
 	AuditZoneClearEnd = "zone_clear_end"
 	AuditResolve      = "resolve"
+	// AuditPhase is a change of the site's phase, which is its State. The Members of a resume are the absent robots.
+	AuditPhase = "phase"
+	// AuditHistoryChange stands for an AuditHistoryLost that the filter omits. No clock can tell whether it matters.
+	AuditHistoryChange = "history_change"
 	// AuditGap stands for events that no voter could supply.
 	AuditGap = "gap"
 	// AuditEnd is the last line of an export that was not interrupted.
@@ -45,7 +49,10 @@ type AuditEvent struct {
 	Message string `json:"message,omitempty"`
 	// Members are, in a clearance, the robots that were positioned in the zone.
 	Members []string `json:"members,omitempty"`
-	Zones   []string `json:"zones,omitempty"`
+	// MemberSite and MemberIndexes identify the Members of a receipt. Unlike a name, an index is never used again.
+	MemberSite    string   `json:"member_site,omitempty"`
+	MemberIndexes []int    `json:"member_indexes,omitempty"`
+	Zones         []string `json:"zones,omitempty"`
 	// State is, in a receipt, "delivered", "applied", "refused", "late" or "reconfirmed". In a closure or a release it is the holder.
 	State    string   `json:"state,omitempty"`
 	Detail   string   `json:"detail,omitempty"`
@@ -75,6 +82,8 @@ type AuditDecision struct {
 	Level Level `json:"level"`
 	// Watch distinguishes a change in a stream or a wait from a single answer.
 	Watch bool `json:"watch"`
+	// MemberIndexes has, by name, the index of each robot that was in the zone, blocked it or was stopped.
+	MemberIndexes map[string]int `json:"member_indexes,omitempty"`
 }
 
 // AuditFilter selects audit events. Zero fields select all.

@@ -86,12 +86,16 @@ func exportAudit(api *connection, filter client.AuditFilter, write func(*client.
 		if err != nil {
 			return err
 		}
-		if event.Kind == client.AuditGap {
+		switch event.Kind {
+		case client.AuditGap:
 			printAuditGap(api.command.ErrOrStderr(), event)
 			result = errAuditIncomplete
-			if event.State == client.AuditHistoryLost && len(filter.Kinds) > 0 && !slices.Contains(filter.Kinds, client.AuditHistoryLost) {
-				continue
-			}
+		case client.AuditHistoryChange:
+			printHistoryChange(api.command.ErrOrStderr(), event)
+		}
+		isLoss := event.Kind == client.AuditHistoryChange || event.Kind == client.AuditGap && event.State == client.AuditHistoryLost
+		if isLoss && len(filter.Kinds) > 0 && !slices.Contains(filter.Kinds, client.AuditHistoryLost) {
+			continue
 		}
 		if err := write(event); err != nil {
 			return err
@@ -103,4 +107,8 @@ func exportAudit(api *connection, filter client.AuditFilter, write func(*client.
 func printAuditGap(output io.Writer, gap *client.AuditEvent) {
 	fmt.Fprintf(output, "GAP in %s from %s to %s: %s\n",
 		gap.Site, cmp.Or(formatAuditTime(gap.Time), "the beginning"), cmp.Or(formatAuditTime(gap.Until), "now"), sanitizeText(gap.Detail))
+}
+
+func printHistoryChange(output io.Writer, change *client.AuditEvent) {
+	fmt.Fprintf(output, "NOTE on %s at %s: %s\n", change.Site, formatAuditTime(change.Time), sanitizeText(change.Detail))
 }

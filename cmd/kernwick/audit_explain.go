@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"net/http"
 	"slices"
 	"strconv"
 	"strings"
@@ -60,9 +59,6 @@ func newAuditExplainCommand() *cobra.Command {
 			return fmt.Errorf("the audit log has no gaps, and no message %s", arguments[0])
 		}
 		result := explainClosure(events, time.Time(at))
-		if err := api.omitReceiptsOfPredecessors(result); err != nil {
-			return err
-		}
 		if err := printResult(&api.printer, result, result.printText); err != nil || len(result.Gaps) == 0 {
 			return err
 		}
@@ -75,47 +71,13 @@ func (c *connection) fetchAuditEvents(filter client.AuditFilter) (events []*clie
 		if err != nil {
 			return nil, err
 		}
-		events = append(events, event)
+		if event.Kind == client.AuditHistoryChange {
+			printHistoryChange(c.command.ErrOrStderr(), event)
+		} else {
+			events = append(events, event)
+		}
 	}
 	return events, nil
-}
-
-// omitReceiptsOfPredecessors clears the times of each name that was removed and enrolled again, or transferred from another site, between the publish and the decision.
-// Its robot is no target, so the receipts under its name are those of a removed member.
-func (c *connection) omitReceiptsOfPredecessors(result *explanation) error {
-	if result.Publish == nil || result.Selected == nil {
-		return nil
-	}
-	changes, err := c.fetchAuditEvents(client.AuditFilter{
-		Site: result.Selected.Site, Since: result.Publish.Time, Until: result.Selected.Time, Kinds: []string{"remove", "enroll"},
-	})
-	// A token that is limited to some senders may read only the events of their messages.
-	if err != nil && client.GetStatusCode(err) != http.StatusForbidden {
-		return err
-	}
-	for i, robot := range result.Robots {
-		matchKind := func(kind string) func(*client.AuditEvent) bool {
-			return func(event *client.AuditEvent) bool {
-				return event.Kind == kind && slices.Contains(event.Members, robot.Name)
-			}
-		}
-		removal := slices.IndexFunc(changes, matchKind("remove"))
-		isSuccessor := removal >= 0 && slices.ContainsFunc(changes[removal:], matchKind("enroll"))
-		if !isSuccessor && slices.ContainsFunc(changes, matchKind("enroll")) {
-			// The enrollment is a repetition or a transfer. Only after a repetition are the receipts those of this site's member.
-			receipts, err := c.fetchAuditEvents(client.AuditFilter{
-				Message: result.Publish.Message, Member: result.Selected.Site + "/" + robot.Name, Kinds: []string{client.AuditReceipt},
-			})
-			if err != nil {
-				return err
-			}
-			isSuccessor = !slices.ContainsFunc(receipts, matchKind(client.AuditReceipt))
-		}
-		if isSuccessor {
-			result.Robots[i] = robotEvidence{Name: robot.Name, Status: robot.Status}
-		}
-	}
-	return nil
 }
 
 // explainClosure takes the events of one message, in order.
@@ -153,28 +115,33 @@ func selectDecision(decisions []*client.AuditEvent, at time.Time) (selected *cli
 }
 
 // collectEvidence relies on the order of events and not on their times, which may come from different clocks.
+// It matches receipts by site and index, because a removed or transferred member may have had a robot's name.
 func collectEvidence(events []*client.AuditEvent, decisionEvent *client.AuditEvent) []robotEvidence {
 	states := []string{"delivered", "reconfirmed", "late"}
 	if decisionEvent.Decision.Level == client.LevelApplied {
 		states = []string{"applied", "reconfirmed"}
 	}
-	before, after := map[string]time.Time{}, map[string]time.Time{}
+	before, after := map[int]time.Time{}, map[int]time.Time{}
 	selectedIndex := slices.Index(events, decisionEvent)
 	for i, event := range events {
-		if event.Kind != client.AuditReceipt || !slices.Contains(states, event.State) {
+		if event.Kind != client.AuditReceipt || event.MemberSite != decisionEvent.Site || !slices.Contains(states, event.State) {
 			continue
 		}
-		for _, name := range event.Members {
+		for _, index := range event.MemberIndexes {
 			if i < selectedIndex {
-				before[name] = event.Time
-			} else if after[name].IsZero() {
-				after[name] = event.Time
+				before[index] = event.Time
+			} else if after[index].IsZero() {
+				after[index] = event.Time
 			}
 		}
 	}
 	robots := []robotEvidence{}
 	for _, name := range listConcernedRobots(decisionEvent) {
-		robots = append(robots, robotEvidence{Name: name, Status: describeRobot(decisionEvent.Decision, name), ConfirmedAt: before[name], ConfirmedLaterAt: after[name]})
+		robot := robotEvidence{Name: name, Status: describeRobot(decisionEvent.Decision, name)}
+		if index, isKnown := decisionEvent.Decision.MemberIndexes[name]; isKnown {
+			robot.ConfirmedAt, robot.ConfirmedLaterAt = before[index], after[index]
+		}
+		robots = append(robots, robot)
 	}
 	return robots
 }

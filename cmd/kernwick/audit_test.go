@@ -4,7 +4,6 @@ import (
 	"encoding/base64"
 	"encoding/csv"
 	"encoding/json"
-	"errors"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/cmd/internal/cli"
-	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/gateway/token"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -124,11 +122,9 @@ func TestAuditExplainWithASenderTokenCreditsNoReceiptOfAPredecessor(t *testing.T
 	if len(robots) != 3 || robots[2].Name != name {
 		t.Fatalf("robots are %+v, expected %s as the third", robots, name)
 	}
-	var symptom error
-	if !robots[2].ConfirmedAt.IsZero() {
-		symptom = errors.New("the transferred robot has the time of its receipt in the former site")
+	if robots[0].ConfirmedAt.IsZero() || !robots[2].ConfirmedAt.IsZero() {
+		t.Errorf("robots are %+v, expected a receipt of the first and none of %s", robots, name)
 	}
-	knownbug.ExpectFailure(t, "t-b26-4", symptom)
 }
 
 func TestAuditExportWithoutAQuorumReportsAGap(t *testing.T) {

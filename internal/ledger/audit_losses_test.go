@@ -47,10 +47,8 @@ func TestFilterThatOmitsTheMarkerOfALossGetsAGap(t *testing.T) {
 		{audit.Filter{}, 0}, {audit.Filter{Until: lastTime - 1}, 0}, {audit.Filter{Until: lastTime + 1}, 1},
 		{audit.Filter{Kinds: []audit.Kind{audit.KindPublish}}, 1}, {audit.Filter{Message: audit.MessageID{Sender: "s00/later", Epoch: f.Epoch}}, 0},
 	} {
-		gapCount := 0
-		merge := audit.Merge{Head: &audit.Position{}, Filter: test.filter, Losses: f.Losses, HandleGap: func(audit.Gap) error { gapCount++; return nil }}
-		if err := merge.Run(); err != nil || gapCount != test.gapCount {
-			t.Errorf("filter %+v gets %d gaps and error %v, expected %d gaps", test.filter, gapCount, err, test.gapCount)
+		if gapCount := countListedLosses(t, f.Losses, test.filter)[0]; gapCount != test.gapCount {
+			t.Errorf("filter %+v gets %d gaps, expected %d", test.filter, gapCount, test.gapCount)
 		}
 	}
 }

@@ -134,7 +134,8 @@ func (e *auditExport) writeSite(site *roster.Roster, filter audit.Filter) error 
 		HandleEvents: func(events []audit.Event) error {
 			return e.writeEvents(site.Site, omitOtherMembers(filter.SelectEvents(events), filter.MemberName, e.replacements, e.gateway.GetRosters()))
 		},
-		HandleGap: func(gap audit.Gap) error { return e.writeLine(convertGap(site.Site, &gap)) },
+		HandleGap:  func(gap audit.Gap) error { return e.writeLine(convertGap(site.Site, &gap)) },
+		HandleLoss: func(loss audit.Loss) error { return e.writeLine(convertLoss(site.Site, loss)) },
 	}
 	hasReplacements := false
 	merge.Fetch = func(voter string, query audit.Query) (*audit.Page, error) {
@@ -188,7 +189,7 @@ func (e *auditExport) writeEvents(site string, events []audit.Event) error {
 	for i := range events {
 		event := convertAuditEvent(site, &events[i], rosters, e.replacements)
 		if !e.claims.AllowsSite(cmp.Or(events[i].Site, site)) {
-			event.Members = nil
+			event.Members, event.MemberIndexes = nil, nil
 		}
 		if err := e.writeLine(event); err != nil {
 			return err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -24,6 +25,9 @@ func convertAuditEvent(site string, event *audit.Event, rosters []*roster.Roster
 	memberRoster := roster.FindSite(memberSite, rosters)
 	for index := range event.Members.All() {
 		result.Members = append(result.Members, cmp.Or(findFormerName(replacements, event, index), getMemberName(memberSite, memberRoster, index)))
+		if event.Kind == audit.KindReceipt {
+			result.MemberSite, result.MemberIndexes = memberSite, append(result.MemberIndexes, int(index))
+		}
 	}
 	if p := event.Publication; p != nil {
 		result.Publication = &client.AuditPublication{
@@ -33,8 +37,13 @@ func convertAuditEvent(site string, event *audit.Event, rosters []*roster.Roster
 	}
 	if d := event.Decision; d != nil {
 		clearance := client.Clearance{Clear: d.IsClear, Cause: d.Cause, Total: len(result.Members), Blocking: []client.Blocker{}}
+		indexes := map[string]int{}
+		for i, index := range slices.Collect(event.Members.All()) {
+			indexes[result.Members[i]] = int(index)
+		}
 		for _, robot := range d.Blockers {
 			blocker := client.Blocker{Name: getMemberName(memberSite, memberRoster, robot.Member), Cause: robot.Cause}
+			indexes[blocker.Name] = int(robot.Member)
 			if robot.Cause == client.CauseStopped {
 				clearance.Stopped = append(clearance.Stopped, blocker)
 			} else {
@@ -44,7 +53,7 @@ func convertAuditEvent(site string, event *audit.Event, rosters []*roster.Roster
 		for _, o := range d.Overrides {
 			clearance.Immobilized = append(clearance.Immobilized, client.Override{Name: o.Name, Reason: o.Reason, Caller: o.Caller, Until: o.Until.ToUTC()})
 		}
-		result.Decision = &client.AuditDecision{Clearance: clearance, Level: client.Level(d.Level), Watch: d.IsWatch}
+		result.Decision = &client.AuditDecision{Clearance: clearance, Level: client.Level(d.Level), Watch: d.IsWatch, MemberIndexes: indexes}
 	}
 	return result
 }
@@ -67,4 +76,11 @@ func convertGap(site string, gap *audit.Gap) *client.AuditEvent {
 		detail += "; no answer from " + strings.Join(gap.SilentVoters, ", ")
 	}
 	return &client.AuditEvent{Kind: client.AuditGap, Site: site, Time: gap.Since.ToUTC(), Until: gap.Until.ToUTC(), State: state, Detail: detail}
+}
+
+func convertLoss(site string, loss audit.Loss) *client.AuditEvent {
+	return &client.AuditEvent{
+		Kind: client.AuditHistoryChange, Site: site, Time: loss.Until.ToUTC(),
+		Detail: "the ledger has lost history outside the requested period, according to the clocks of its leaders",
+	}
 }

@@ -12,10 +12,7 @@ type Loss struct {
 	CorrectedUntil Time `cbor:",omitempty"`
 }
 
-func (l Loss) getEnd() Time { return max(l.Until, l.CorrectedUntil) }
-
-// hidesLoss reports whether f may select events of loss, but not the event that marks it.
+// hidesLoss reports whether f omits the event that marks loss, although lost events may be about its message.
 func (f *Filter) hidesLoss(loss Loss) bool {
-	return f.overlapsInterval(min(loss.Since, loss.Until), max(loss.Since, loss.getEnd())) && f.Message.Epoch < loss.Epoch &&
-		!f.matchesEvent(&Event{Kind: KindHistoryLost, Time: loss.Until})
+	return f.Message.Epoch < loss.Epoch && !f.matchesEvent(&Event{Kind: KindHistoryLost, Time: loss.Until})
 }

@@ -34,6 +34,8 @@ type Merge struct {
 	// each gap that may have events of the filter's period. An error ends Run.
 	HandleEvents func([]Event) error
 	HandleGap    func(Gap) error
+	// HandleLoss gets each loss that appears neither as an event nor as a gap, since its times may be wrong.
+	HandleLoss func(Loss) error
 
 	// last and lastTime describe the end of what has been read.
 	last         Position
@@ -48,10 +50,15 @@ func (m *Merge) Run() error {
 		return err
 	}
 	for _, loss := range m.Losses {
-		if !m.Filter.hidesLoss(loss) {
-			continue
+		var err error
+		switch {
+		case !m.Filter.hidesLoss(loss):
+		case m.Filter.overlapsInterval(min(loss.Since, loss.Until), max(loss.Since, loss.Until)):
+			err = m.HandleGap(Gap{Since: loss.Since, Until: loss.Until, IsLost: true})
+		default:
+			err = m.HandleLoss(loss)
 		}
-		if err := m.HandleGap(Gap{Since: loss.Since, Until: loss.getEnd(), IsLost: true}); err != nil {
+		if err != nil {
 			return err
 		}
 	}
