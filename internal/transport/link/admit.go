@@ -94,7 +94,11 @@ func (a *admission) admitData(now monotonic.Time, class Class, minSize, size int
 		return 0
 	}
 	tier, cost := class.getTier(), a.connection.getCost(size)
-	if class == Bulk && !a.bulkPacing.admitBulk(now, cost) || a.needsDelayWindow(class) && !a.sender.delayWindow.Admit(now) {
+	if class == Bulk && !a.bulkPacing.admitBulk(now, cost) {
+		return 0
+	}
+	if a.needsDelayWindow(class) && !a.sender.delayWindow.Admit(now) {
+		a.sender.resumeAt = min(a.sender.resumeAt, a.sender.delayWindow.GetHoldProbeTime())
 		return 0
 	}
 	freeFlightBytes := int(a.sender.getFlightLimit(tier) - a.sender.flight.bytes)

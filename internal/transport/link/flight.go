@@ -132,6 +132,9 @@ func (l *Link) addRoundTripSample(now monotonic.Time, ackDelay time.Duration, de
 	l.adjustExemption(sample)
 	if delayLimitedBytes > 0 {
 		l.adjustDelayWindow(now, sample, delayLimitedBytes)
+		if l.hasLeaf() {
+			l.delayWindow.AddHoldSample(now, l.flight.ackedSentAt, sample, &l.rtt, &l.endpoint.bulk.leafProbeClock)
+		}
 	}
 }
 

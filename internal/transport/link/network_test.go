@@ -22,6 +22,8 @@ type profile struct {
 	capabilities    identity.Capabilities
 	latency, jitter time.Duration
 	loss            float64
+	// beaconInterval, if set, holds each datagram to the node until its next multiple.
+	beaconInterval time.Duration
 }
 
 var (
@@ -145,6 +147,9 @@ func (n *network) propagate(from, to *node, departure monotonic.Time, sent datag
 	delay := from.latency + to.latency + time.Duration(n.random.Int64N(int64(from.jitter+to.jitter)+1))
 	arrival := queuedDatagram{datagram.Datagram{Address: from.address, Data: bytes.Clone(sent.Data)}, bufferedBytes}
 	arrivalAt := departure.Add(delay)
+	if interval := monotonic.Time(to.beaconInterval); interval > 0 {
+		arrivalAt += interval - arrivalAt%interval
+	}
 	if n.isLate != nil && n.isLate(from) {
 		arrivalAt = max(arrivalAt, n.now.Add(datagram.MaxLifetime))
 	} else if n.reordering > 0 && n.random.Float64() < n.reordering {

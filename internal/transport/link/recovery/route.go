@@ -32,6 +32,8 @@ type ProbeClock struct {
 	periodEndsAt monotonic.Time
 	// requestedAt is the time of the latest probe that a window is about to pause for.
 	requestedAt monotonic.Time
+	// nextHoldProbeAt is the earliest time at which a window may begin a series of hold probes, unless it is before heldUntil.
+	nextHoldProbeAt, heldUntil monotonic.Time
 }
 
 // findNextMultiple needs an interval that divides smallDelayProbeInterval.
@@ -181,5 +183,7 @@ func (w *DelayWindow) GetRouteProbeTime(now monotonic.Time) monotonic.Time {
 	return monotonic.Never
 }
 
-// GetBase returns the round-trip time with empty queues, which exceeds that of rtt on a route that has become longer.
-func (w *DelayWindow) GetBase(rtt *RTT) time.Duration { return w.route.getBase(rtt.Base()) }
+// GetBase returns the round-trip time with empty queues, which exceeds that of rtt on a route that has become longer or holds datagrams.
+func (w *DelayWindow) GetBase(rtt *RTT) time.Duration {
+	return max(w.route.getBase(rtt.Base()), w.hold.rtt)
+}

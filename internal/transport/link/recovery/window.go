@@ -34,6 +34,7 @@ type DelayWindow struct {
 	activeAt, limitedAt monotonic.Time
 	round               delayRound
 	route               routeEstimate
+	hold                holdEstimate
 	// isAboveTarget describes the latest sample.
 	isAboveTarget bool
 	// CarriesBacklog is set by the sender: its latest data was a message or a small payload, and not part of a patch.
@@ -62,12 +63,18 @@ func (w *DelayWindow) Size() int64 { return w.size }
 func (w *DelayWindow) Admit(now monotonic.Time) bool {
 	if w.IsIdle(now) {
 		w.size, w.isSlowStart, w.round = w.initialBytes, true, delayRound{startedAt: now}
+		w.hold = holdEstimate{}
 	}
 	w.activeAt = now
 	if w.inFlight+w.datagramBytes <= w.size {
+		w.hold.admittedAt = now
 		return true
 	}
 	w.limitedAt = now
+	if now >= w.hold.getProbeTime() {
+		w.hold.probeSentAt, w.hold.predecessorSentAt = now, w.hold.admittedAt
+		return true
+	}
 	return false
 }
 
