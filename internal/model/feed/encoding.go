@@ -9,6 +9,9 @@ import (
 // Append appends the record.
 func (r *Record) Append(buffer []byte) []byte {
 	buffer = append(codec.AppendUint(buffer, r.Position), byte(r.Kind))
+	if r.Kind == Lease {
+		return r.Lease.appendTo(buffer)
+	}
 	if r.Kind != Publish {
 		return codec.AppendUint(buffer, r.Reference)
 	}
@@ -18,7 +21,11 @@ func (r *Record) Append(buffer []byte) []byte {
 
 // ReadRecord parses what Record.Append wrote.
 func ReadRecord(reader *codec.Reader) *Record {
-	record := &Record{Position: Position(reader.Uint()), Kind: Kind(reader.Bounded(uint64(Purge)))}
+	record := &Record{Position: Position(reader.Uint()), Kind: Kind(reader.Bounded(uint64(Lease)))}
+	if record.Kind == Lease {
+		record.Lease = readLeaseChange(reader)
+		return record
+	}
 	if record.Kind != Publish {
 		record.Reference = Position(reader.Uint())
 		return record
@@ -30,12 +37,16 @@ func ReadRecord(reader *codec.Reader) *Record {
 
 // Append appends the base.
 func (b *Base) Append(buffer []byte) []byte {
-	return b.mergeTombstones().Append(codec.AppendUint(codec.AppendUint(buffer, b.Epoch), b.PurgedThrough))
+	buffer = codec.AppendUint(codec.AppendUint(buffer, b.Epoch), b.PurgedThrough)
+	return b.Leases.appendTo(b.mergeTombstones().Append(buffer))
 }
 
 // ReadBase parses what Base.Append wrote.
 func ReadBase(reader *codec.Reader) Base {
-	return Base{Epoch: message.Epoch(reader.Uint()), PurgedThrough: Position(reader.Uint()), Tombstones: ReadLastSerials(reader)}
+	return Base{
+		Epoch: message.Epoch(reader.Uint()), PurgedThrough: Position(reader.Uint()),
+		Tombstones: ReadLastSerials(reader), Leases: readLeaseTable(reader),
+	}
 }
 
 // Append appends the audience.

@@ -25,8 +25,10 @@ const (
 	Publish Kind = iota
 	// Expire ends the retention of the message published at position Reference.
 	Expire
-	// Purge forgets every message whose Expire record is at or before position Reference.
+	// Purge forgets every message whose Expire record is at or before position Reference, and the other kinds up to there.
 	Purge
+	// Lease applies a LeaseChange. Only a site's feed for itself has this kind.
+	Lease
 )
 
 // Record is one immutable entry of a feed.
@@ -34,6 +36,8 @@ type Record struct {
 	Position  Position
 	Kind      Kind
 	Reference Position
+	// Lease is set for that kind only.
+	Lease *LeaseChange
 
 	// The remaining fields are set for Publish only.
 	Header *Header
@@ -50,11 +54,14 @@ type Base struct {
 	Tombstones LastSerials
 	// earlierEnds has the generation ends that a purge has moved out of Tombstones. The encoding does not distinguish them.
 	earlierEnds LastSerials
+	// Leases also includes the records that are not purged.
+	Leases LeaseTable
 }
 
 // Clone returns a copy that later purges do not change.
 func (b Base) Clone() Base {
 	b.Tombstones, b.earlierEnds = maps.Clone(b.Tombstones), maps.Clone(b.earlierEnds)
+	b.Leases = b.Leases.clone()
 	return b
 }
 
@@ -122,7 +129,7 @@ func (f *Feed) ListExpired() (positions []Position) {
 		start = 0
 	}
 	defer paging.Recover()
-	for record := range f.allExpiriesAndPurges(start, f.head) {
+	for record := range f.allControlRecords(start, f.head) {
 		if record.Kind == Expire {
 			positions = append(positions, record.Reference)
 		}
@@ -173,6 +180,9 @@ func (f *Feed) Append(record *Record) (removed []*Record) {
 	f.tail = append(f.tail, record)
 	f.head = record.Position
 	f.hasEarlyExpiry = f.hasEarlyExpiry || record.Kind == Expire && record.Position <= f.Base.PurgedThrough
+	if record.Kind == Lease {
+		f.Base.Leases.applyChange(record.Position, record.Lease)
+	}
 	if record.Kind == Purge && record.Reference > f.Base.PurgedThrough {
 		return f.purgeRecords(min(record.Reference, record.Position-1))
 	}
@@ -196,7 +206,7 @@ func (f *Feed) purgeRecords(through Position) []*Record {
 // listPurgedPositions visits only the records above PurgedThrough, because those below it are all retained Publish records.
 func (f *Feed) listPurgedPositions(through Position) []Position {
 	var published, others []Position
-	for record := range f.allExpiriesAndPurges(f.Base.PurgedThrough, through) {
+	for record := range f.allControlRecords(f.Base.PurgedThrough, through) {
 		others = append(others, record.Position)
 		if record.Kind == Expire && record.Reference < record.Position {
 			if expired := f.findStoredRecord(record.Reference); expired != nil && expired.Kind == Publish {

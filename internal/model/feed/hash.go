@@ -32,6 +32,11 @@ type earlierHash struct {
 
 func (r *Record) computeHash() Hash {
 	hash := memberset.Set{uint64(r.Position), uint64(r.Reference)}.Hash(uint64(r.Kind))
+	if r.Kind == Lease {
+		for _, encoded := range r.Lease.appendTo(nil) {
+			hash = 131*hash + uint64(encoded)
+		}
+	}
 	if r.Kind == Publish {
 		for _, character := range []byte(r.Header.Sender) {
 			hash = 131*hash + uint64(character)

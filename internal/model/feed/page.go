@@ -21,7 +21,7 @@ type page struct {
 // pageSummary stays in memory.
 type pageSummary struct {
 	lastPosition Position
-	// hasOnlyPublishes lets a search for Expire and Purge records skip the page. Removals do not update it.
+	// hasOnlyPublishes lets a search for other kinds skip the page. Removals do not update it.
 	hasOnlyPublishes bool
 }
 
@@ -122,8 +122,8 @@ func (f *Feed) AllReadableAfter(position Position) iter.Seq[*Record] {
 	}
 }
 
-// allExpiriesAndPurges yields the Expire and Purge records above after and up to through.
-func (f *Feed) allExpiriesAndPurges(after, through Position) iter.Seq[*Record] {
+// allControlRecords yields the records other than Publish above after and up to through.
+func (f *Feed) allControlRecords(after, through Position) iter.Seq[*Record] {
 	return func(yield func(*Record) bool) {
 		for index, lastIndex := f.searchPage(after+1), f.searchPage(through); index <= lastIndex; index++ {
 			if index < len(f.pages) && f.pages[index].hasOnlyPublishes {

@@ -16,6 +16,7 @@ type pageFormat struct {
 const (
 	expireCode = iota
 	purgeCode
+	leaseCode
 	firstTemplateCode
 )
 
@@ -55,6 +56,8 @@ func (f pageFormat) EncodePage(records []*Record) []byte {
 		case Expire:
 		case Purge:
 			code = purgeCode
+		case Lease:
+			code, value = leaseCode, previous.reference+1
 		case Publish:
 			index := descriptions.Add(record.Header.Description, f.appendDescription)
 			if index == len(previous.sequences) {
@@ -69,6 +72,9 @@ func (f pageFormat) EncodePage(records []*Record) []byte {
 			body = codec.AppendDelta(codec.AppendUint(codec.AppendUint(body, 2*code+1), record.Position-previous.position-1), value, *predicted+1)
 		}
 		previous.position, *predicted = record.Position, value
+		if record.Kind == Lease {
+			body = record.Lease.appendTo(body)
+		}
 		if f.hasHeaders && record.Kind == Publish {
 			body = append(codec.AppendUint(body, record.Header.Size), record.Header.Digest[:]...)
 		}
@@ -105,6 +111,8 @@ func (f pageFormat) DecodePage(data []byte) ([]*Record, error) {
 			record.Kind, record.Reference = Expire, Position(*predicted)
 		case purgeCode:
 			record.Kind, record.Reference = Purge, Position(*predicted)
+		case leaseCode:
+			record.Kind, record.Lease = Lease, readLeaseChange(&reader)
 		default:
 			shared := templates[code-firstTemplateCode]
 			headers[i].Description, headers[i].Sequence = &descriptions[shared.descriptionIndex], *predicted

@@ -37,6 +37,6 @@ func (r *Reset) EncodeMessages(maxBytes int) (messages [][]byte) {
 		messages = append(messages, part.Append(nil))
 	}
 	last := *r
-	last.Base = feed.Base{Epoch: r.Base.Epoch, PurgedThrough: r.Base.PurgedThrough}
+	last.Base = feed.Base{Epoch: r.Base.Epoch, PurgedThrough: r.Base.PurgedThrough, Leases: r.Base.Leases}
 	return append(messages, last.Append(nil))
 }

@@ -130,6 +130,7 @@ func (r *Replicator) resetReplica(now monotonic.Time, replica *feedReplica, base
 	if prefixHash != 0 && prefixHash == current.GetHash() && current.Head() >= base.PurgedThrough && current.Err() == nil {
 		replica.view.server.Suspend(now, replica.key.Origin)
 		current.SetEpoch(base.Epoch)
+		current.Base.Leases = base.Leases               // The own table may include records beyond the common prefix.
 		r.sendSubscribe(replica, replica.upstream.Link) // It has started to send the whole feed.
 	} else {
 		r.config.Pages.logDiscard(replica)
