@@ -36,10 +36,9 @@ type holdEstimate struct {
 	predecessorSentAt monotonic.Time
 	// hasTurn allows the first probe of a series.
 	hasTurn bool
-	// successCount is the number of consecutive probes that were held. After one that was not, the next waits until retryAt.
+	// successCount is the number of consecutive probes that were held.
 	successCount int
 	firstPeriod  time.Duration
-	retryAt      monotonic.Time
 }
 
 // getProbeTime returns Never unless a probe is planned.
@@ -53,13 +52,20 @@ func (h *holdEstimate) getProbeTime() monotonic.Time {
 // AddHoldSample takes the round-trip sample of an acknowledgement that covered data of this window, after Adjust.
 func (w *DelayWindow) AddHoldSample(now, sentAt monotonic.Time, sample time.Duration, rtt *RTT, clock *ProbeClock) {
 	h, delay := &w.hold, sample-w.GetBase(rtt)
-	if now >= h.expiresAt {
-		h.rtt = 0
+	if h.rtt != 0 && now >= h.expiresAt {
+		// Half a series at the same period renews the hold.
+		h.rtt, h.successCount, w.size = 0, holdProbeCount/2, min(w.size, w.initialBytes)
 	}
 	if h.probeSentAt == 0 {
-		h.delay = 0
-		if w.size <= w.initialBytes && delay >= 2*w.getTarget(rtt, 0) && now >= h.retryAt && h.takeTurn(now, clock) {
-			h.delay, h.period = delay, now.Sub(sentAt)
+		// Only a period that repeats can be that of a beacon. A pause or a loss shifts the phase of one round.
+		period := now.Sub(sentAt)
+		isRepeated := isSamePeriod(period, h.period)
+		h.delay, h.period = 0, period
+		// A window that shares a full radio keeps the delay near its target, and needs no probe.
+		isFarAboveTarget := delay >= w.getTarget(rtt, 0)+w.getTarget(rtt, MaxJitterAllowance)
+		isReduced := w.size < w.initialBytes || h.successCount > 0
+		if isReduced && isFarAboveTarget && isRepeated && h.takeTurn(now, clock) {
+			h.delay = delay
 		}
 	} else if sentAt >= h.probeSentAt && h.finishProbe(now, delay) {
 		h.rtt, h.expiresAt = rtt.Base()+h.period, now.Add(max(minHoldLifetime, holdLifetimePeriods*h.period))
@@ -77,19 +83,20 @@ func (h *holdEstimate) takeTurn(now monotonic.Time, clock *ProbeClock) bool {
 	return h.successCount > 0 || h.hasTurn || now < clock.heldUntil
 }
 
+func isSamePeriod(actual, expected time.Duration) bool {
+	return (actual - expected).Abs() <= expected/periodToleranceDivisor
+}
+
 // finishProbe takes the delay of the probe, and reports whether it completes the evidence of a hold.
 // Beacons are regular, so the probe must be acknowledged one period after its predecessor was sent, and every period must be the same.
 func (h *holdEstimate) finishProbe(now monotonic.Time, delay time.Duration) bool {
 	if h.successCount == 0 {
 		h.firstPeriod = h.period
 	}
-	isRegular := func(period time.Duration) bool {
-		return (period - h.firstPeriod).Abs() <= h.firstPeriod/periodToleranceDivisor
-	}
-	if delay <= h.delay*2/3 && isRegular(h.period) && isRegular(now.Sub(h.predecessorSentAt)) {
+	if delay <= h.delay*2/3 && isSamePeriod(h.period, h.firstPeriod) && isSamePeriod(now.Sub(h.predecessorSentAt), h.firstPeriod) {
 		h.successCount++
 	} else {
-		h.successCount, h.retryAt = 0, now.Add(routeProbeInterval)
+		h.successCount = 0
 	}
 	h.delay, h.probeSentAt, h.hasTurn = 0, 0, false
 	if h.successCount < holdProbeCount {
