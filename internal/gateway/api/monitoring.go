@@ -46,7 +46,7 @@ func (x *exchange) getMetrics() error {
 	x.writeNodeMetrics(&body)
 	x.metrics.set.WritePrometheus(&body)
 	metrics.WriteProcessMetrics(&body)
-	x.writeBody(http.StatusOK, "text/plain; version=0.0.4; charset=utf-8", body.Bytes())
+	x.writeBody(http.StatusOK, "text/plain; version=0.0.4; charset=utf-8", formatExposition(body.Bytes()))
 	return nil
 }
 
