@@ -137,12 +137,21 @@ type Voter struct {
 	// LastTerm and LastIndex identify the voter's last log entry while the site has no quorum. The greater pair is the better log.
 	LastTerm  uint64 `json:"last_term,omitempty"`
 	LastIndex uint64 `json:"last_index,omitempty"`
+	// History is the number of that log's history. Log says what it counts for: "original", "founding", "joining"
+	// (new, copied or damaged), "stopped" (a later or a conflicting history exists) or "none". Both are set only then.
+	History int    `json:"history,omitempty"`
+	Log     string `json:"log,omitempty"`
 }
 
-// Site is the health of one site. Without a quorum, only Name, Zones, Members,
+// Site is the health of one site. Without a quorum, only Name, Condition, Advice, History, Zones, Members,
 // RosterVersion and each voter's report of itself are known.
 type Site struct {
 	Name string `json:"name"`
+	// Condition says what the ledger needs, and Advice, unless that is ConditionRunning, what to do next.
+	Condition Condition `json:"condition"`
+	Advice    string    `json:"advice,omitempty"`
+	// History is the number of the ledger's history or, without a quorum, the highest that a voter knows.
+	History int `json:"history"`
 	// Quorum reports that the site's ledger answered.
 	Quorum        bool     `json:"quorum"`
 	Leader        string   `json:"leader,omitempty"`

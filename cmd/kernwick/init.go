@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"io"
-	"net/netip"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -82,15 +81,11 @@ func printFleetSummary(output io.Writer, newFleet *fleet.Fleet, directory string
 	}
 	fmt.Fprintf(output, "\nCopy each directory in %s to its machine, and start it there. For example:\n  kernwick node --config %s\n",
 		filepath.Join(directory, fleet.NodesDirectoryName), quoteShellWord(fleet.GetConfigPath(directory, gateways[0].Name)))
+	fmt.Fprintf(output, "\nThen begin the history of each site, once:\n  kernwick sites start --dir %s\n", quoteShellWord(directory))
 	fmt.Fprintf(output, "\nTo use the API:\n  export KERNWICK_TOKEN=\"$(cat %s)\"\n", quoteShellWord(filepath.Join(directory, fleet.AdminTokenFileName)))
-	if api := gateways[0].API; api.Addr().IsLoopback() {
-		fmt.Fprintf(output, "  export KERNWICK_API=%s\n", quoteShellWord("http://"+api.String()))
-	} else {
-		if api.Addr().IsUnspecified() {
-			api = netip.AddrPortFrom(gateways[0].Address.Addr(), api.Port())
-		}
-		fmt.Fprintf(output, "  export KERNWICK_API=%s\n  export KERNWICK_CA=%s\n",
-			quoteShellWord("https://"+api.String()), quoteShellWord(filepath.Join(directory, fleet.TLSAuthorityFileName)))
+	fmt.Fprintf(output, "  export KERNWICK_API=%s\n", quoteShellWord(fleet.FormatAPIURL(gateways[0].API, gateways[0].Address)))
+	if !gateways[0].API.Addr().IsLoopback() {
+		fmt.Fprintf(output, "  export KERNWICK_CA=%s\n", quoteShellWord(filepath.Join(directory, fleet.TLSAuthorityFileName)))
 	}
 }
 

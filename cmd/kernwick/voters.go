@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,7 +12,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kernwick/kernwick/client"
-	"github.com/kernwick/kernwick/cmd/internal/cli"
 )
 
 const (
@@ -47,7 +47,8 @@ func listStayingVoters(site *client.Site) (names []string) {
 // listVoterAdvice returns a line for each voter that is not active, or for every voter of a site without a quorum.
 func listVoterAdvice(site *client.Site) (lines []string) {
 	if !site.Quorum {
-		lines = append(lines, site.Name+": no quorum among its voters. Start or reconnect them; if some are lost permanently, see `kernwick sites recover --help`.\n")
+		advice := cmp.Or(site.Advice, "start or reconnect its voters; if some are lost permanently, see `kernwick sites recover --help`")
+		lines = append(lines, fmt.Sprintf("%s: no quorum: %s.\n", site.Name, advice))
 	}
 	for _, voter := range site.Voters {
 		if !site.Quorum || !isVoterActive(voter) {
@@ -68,8 +69,10 @@ func describeVoter(voter client.Voter, hasQuorum bool) string {
 		return "is unreachable, or runs a release that is too old for this ledger"
 	case voter.StorageFailed:
 		return "has a failing disk"
+	case !hasQuorum && voter.LastIndex == 0:
+		return "is reachable, and has no log"
 	case !hasQuorum:
-		return fmt.Sprintf("is reachable; its log ends at index %d, and it %s", voter.LastIndex, missing)
+		return fmt.Sprintf("is reachable; its log (%s) ends at index %d of history %d, and it %s", voter.Log, voter.LastIndex, voter.History, missing)
 	case voter.Lag == 0 && voter.MissingBytes == 0:
 		return "is catching up"
 	}
@@ -119,37 +122,4 @@ func newSitesVotersCommand() *cobra.Command {
 		}
 		return printSentence(&api.printer, client.VoterList{Voters: voters}, fmt.Sprintf("the voters of site %s are %v", site, voters))
 	})
-}
-
-func newSitesRecoverCommand() *cobra.Command {
-	var isConfirmed bool
-	command := &cobra.Command{
-		Use:   "recover SITE --api SURVIVING_VOTER --accept-data-loss",
-		Short: "Restart the ledger of a site that has lost its quorum permanently",
-		Long: "Continue the site's ledger, under a new epoch, with every voter that the gateway at the first --api\n" +
-			"address can reach, from the best of their logs. `kernwick sites` shows which those are.\n\n" +
-			"Use it only if the others are lost permanently, and are powered off: if they are merely cut off,\n" +
-			"the ledger forks. Changes that only they had are lost, so the holder `recovery` closes every zone.",
-		Args: cobra.ExactArgs(1),
-	}
-	command.Flags().BoolVar(&isConfirmed, "accept-data-loss", false, "confirm that accepted messages may be lost")
-	return addAPIAction(command, func(api *connection, arguments []string) error {
-		if !isConfirmed {
-			return cli.ExitError{Code: cli.ExitCodeUsage, Err: fmt.Errorf("recovering site %s can lose accepted messages: confirm with --accept-data-loss", arguments[0])}
-		}
-		recovery, err := api.RecoverSiteWithReport(command.Context(), arguments[0])
-		if err != nil {
-			return err
-		}
-		return printSentence(&api.printer, recovery, describeRecovery(arguments[0], recovery))
-	})
-}
-
-func describeRecovery(site string, recovery *client.Recovery) string {
-	text := fmt.Sprintf("recovered site %s from the best log of %s.\n", site, strings.Join(recovery.Voters, ", "))
-	if len(recovery.Excluded) > 0 {
-		text += fmt.Sprintf("Unreachable or with a failing disk, and no longer voters: %s. What only they had is lost.\n", strings.Join(recovery.Excluded, ", "))
-	}
-	return text + "Send the positions again, close the zones that must be closed, and release the holder `recovery` in each zone.\n" +
-		fmt.Sprintf("Then restore redundancy: kernwick sites set-voters %s GATEWAY...", site)
 }

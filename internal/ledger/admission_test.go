@@ -45,6 +45,7 @@ func newLoadedSite(t *testing.T, pausedCount int) *loadedSite {
 	for _, name := range s.rosters[0].ListVoterNames(nil) {
 		s.addNode(name)
 	}
+	s.startSite()
 	for index := range memberset.Index(loadedRobotCount) {
 		s.connected.Add(robot0 + index)
 		s.answering = append(s.answering, robot0+index)

@@ -63,7 +63,7 @@ func (n *testNode) listPageFiles() []string {
 	if err != nil {
 		n.cluster.t.Fatal(err)
 	}
-	return slices.DeleteFunc(names, func(name string) bool { return !store.IsSegmentName(pageLogName, name) })
+	return slices.DeleteFunc(names, func(name string) bool { return !store.IsSegmentName(logNamePrefix+"1"+logSeparator+pageLogName, name) })
 }
 
 func (c *testCluster) expectDeliveredCounts(ids []message.ID, expected int) {
@@ -112,6 +112,7 @@ func TestVoterRecoversFromDamagedPages(t *testing.T) {
 			for _, node := range c.nodes {
 				node.startReplica()
 			}
+			c.recoverIfRequired()
 			c.waitUntilEqual()
 			c.expectDeliveredCounts(ids, 1)
 		})
@@ -185,6 +186,7 @@ func TestPagesSurviveFailedSyncs(t *testing.T) {
 		}
 		node.startReplica()
 	}
+	c.recoverIfRequired()
 	c.expectDeliveredCounts(ids, 0)
 }
 
@@ -240,6 +242,9 @@ func TestFetchOfPagesSurvivesLossAndAChangeOfLeader(t *testing.T) {
 		follower.startReplica()
 		c.waitUntil("the follower fetches pages", func() bool { return follower.replica.fetch != nil })
 		interrupt(leader)
+		c.runFor(time.Second)
+		c.waitUntil("the leader has reopened its files", func() bool { return !leader.replica.hasFailed() })
+		c.recoverIfRequired() // A leader that loses a page is the second voter without its log.
 		c.waitUntilEqual()
 		c.expectDeliveredCounts(ids, 0)
 	}
@@ -259,7 +264,7 @@ func TestSnapshotFollowsTheArchivalOfItsMessages(t *testing.T) {
 
 func readStoredHeader(t *testing.T, disk store.FS) snapshotHeader {
 	var header snapshotHeader
-	_, err := consensus.ReadStored(disk, func(snapshot io.Reader) error {
+	_, err := consensus.ReadStored(selectLog(disk, logNamePrefix+"1"), func(snapshot io.Reader) error {
 		r := restorer{source: bufio.NewReader(snapshot)}
 		r.readFrames(1, func(reader *codec.Reader) { header = readSnapshotHeader(reader) })
 		return r.err

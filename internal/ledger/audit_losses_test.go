@@ -1,11 +1,11 @@
 package ledger
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/ledger/audit"
-	"github.com/kernwick/kernwick/internal/ledger/consensus"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
@@ -29,15 +29,17 @@ func TestRecoveryIsRecordedWithItsCallerIfAnotherSurvivorLeads(t *testing.T) {
 	c.nodes[0].cutPower()
 	c.nodes[2].startReplica()
 	c.runFor(5 * time.Second)
-	c.nodes[2].submitRequest(&Request{Caller: "admin", Operation: &Recover{Survivors: []string{c.nodes[1].name}}})
-	expectEqual(t, "events", []string{"recovery admin s00-gateway-1 s00-gateway-2"}, c.exportAudit(c.nodes[1:], audit.KindRecovery))
+	planned := c.recoverSite(c.nodes[1:]...)
+	expected := fmt.Sprintf("recovery admin history %s with voters s00-gateway-1 s00-gateway-2, from index %d of history %s, without s00-gateway-0",
+		planned.History, planned.Base.Position.Index, planned.Base.History)
+	expectEqual(t, "events", []string{expected}, c.exportAudit(c.nodes[1:], audit.KindRecovery))
 }
 
 func TestFilterThatOmitsTheMarkerOfALossGetsAGap(t *testing.T) {
 	f, _ := newLapsingFixture(t)
 	f.advanceTime(time.Hour)
 	lastTime := audit.ConvertTime(f.Stamp.Wall.toTime())
-	f.applyResumption(consensus.Resumption{IsForced: true, Voters: []consensus.Voter{{Name: "s00-gateway-0"}}})
+	f.recoverHistory(0)
 	f.advanceTime(time.Hour)
 	f.stampAndApply(&command{Epoch: 1 << 30})
 	for _, test := range []struct {
@@ -70,7 +72,7 @@ func TestLossBeginsBeforeTheUncommittedTailOfAPausedLeader(t *testing.T) {
 	survivor.replica = paused
 	survivor.submitRequest(&Request{Operation: newPublish("site=s00")})
 	c.runFor(5 * time.Second)
-	survivor.submitRequest(&Request{Operation: &Recover{}})
+	c.recoverSite(survivor)
 	if loss := c.waitForLeader().replica.state.Losses[0]; loss.Since > lostAt {
 		t.Errorf("the loss begins at %v, after the lost publish at %v", loss.Since, lostAt)
 	}
@@ -82,7 +84,7 @@ func TestLossBeginsAtTheColdStartThatEndedTheWitnessedEpoch(t *testing.T) {
 	for _, epoch := range []message.Epoch{1 << 30, 2 << 30, 3 << 30} {
 		f.advanceTime(time.Hour)
 		expected = append(expected, audit.ConvertTime(f.Stamp.Wall.toTime()))
-		f.applyResumption(consensus.Resumption{})
+		f.applyResumption()
 		f.stampAndApply(&command{Epoch: epoch})
 	}
 	f.stampAndApply(&command{LostEpoch: 1 << 30})

@@ -137,6 +137,7 @@ func TestAuditLogSurvivesAWipedVoterAndAPowerCutAfterASnapshot(t *testing.T) {
 		c.mustCall(&Request{Operation: publish})
 	}
 	c.restartAll(time.Second)
+	c.recoverIfRequired()
 	c.waitForLeader()
 	c.runFor(10 * time.Second)
 	expectEqual(t, "merged log", slices.Repeat([]string{"publish"}, publishCount), c.exportAudit(append([]*testNode{wiped}, c.nodes...), audit.KindPublish))
@@ -144,14 +145,15 @@ func TestAuditLogSurvivesAWipedVoterAndAPowerCutAfterASnapshot(t *testing.T) {
 	expectEqual(t, "missing events", 0, wiped.replica.countMissingAuditEvents())
 }
 
-func TestForcedRecoveryIsRecordedWithItsCaller(t *testing.T) {
+func TestStartAndRecoveryAreRecordedWithTheirCaller(t *testing.T) {
 	c := newTestCluster(t, Limits{})
 	c.nodes[0].cutPower()
 	c.nodes[1].cutPower()
 	c.runFor(5 * time.Second)
-	c.nodes[2].submitRequest(&Request{Caller: "admin", Operation: &Recover{}})
-	expectEqual(t, "events", []string{"epoch", "epoch", "recovery admin s00-gateway-2", "history_lost"},
-		c.exportAudit(c.nodes[2:], audit.KindEpoch, audit.KindRecovery, audit.KindHistoryLost))
+	planned := c.recoverSite(c.nodes[2])
+	started := "start admin history " + planned.Base.History.String() + " with voters s00-gateway-0 s00-gateway-1 s00-gateway-2"
+	expectEqual(t, "events", []string{"epoch", started, "epoch", "recovery admin " + describeCharter(planned), "history_lost"},
+		c.exportAudit(c.nodes[2:], audit.KindEpoch, audit.KindStart, audit.KindRecovery, audit.KindHistoryLost))
 }
 
 // BenchmarkConfirmedClosure applies a closure and its receipts from 629 robots in 17 facts. The first case records no receipts.

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/ledger/consensus"
+	"github.com/kernwick/kernwick/internal/model/history"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/receipt"
@@ -155,7 +155,7 @@ func TestZoneDeclaredAfterItsClosureCanBecomeClear(t *testing.T) {
 
 func TestForcedRecoveryInvalidatesPositionsAndSkipsIndexes(t *testing.T) {
 	f, query := newClearFixture(t)
-	f.applyResumption(consensus.Resumption{IsForced: true, Voters: []consensus.Voter{{Name: "s00-gateway-1"}}})
+	f.recoverHistory(1)
 	f.stampAndApply(&command{Epoch: 3})
 	f.expectClearance(query, "history_lost robot-0:unknown_position robot-1:unknown_position robot-2:unknown_position robot-3:unknown_position")
 	const epoch = 2*skippedEpochCount + 3
@@ -163,7 +163,7 @@ func TestForcedRecoveryInvalidatesPositionsAndSkipsIndexes(t *testing.T) {
 	expectEqual(t, "voters", []string{"s00-gateway-1"}, f.own.getRoster().ListVoterNames(nil))
 	expectEqual(t, "serial", message.Serial{Epoch: epoch, Sequence: 2}, f.mustPublish(newPublish("class=robot")).Serial)
 	f.mustSubmit(&Request{Operation: &Enroll{Name: "s00-new", Class: "scanner"}})
-	if index, _ := f.own.getRoster().Find("s00-new"); index != robot3+1+skippedIndexCount || f.own.getRoster().Version <= skippedVersionCount {
+	if index, _ := f.own.getRoster().Find("s00-new"); index != robot3+1+256 || f.own.getRoster().Version <= history.Number(2).BaseRosterVersion() {
 		t.Fatalf("index %d and roster version %d were not skipped ahead", index, f.own.getRoster().Version)
 	}
 
@@ -176,10 +176,4 @@ func TestForcedRecoveryInvalidatesPositionsAndSkipsIndexes(t *testing.T) {
 	f.mergeFacts("s00", newFact(query.ID, receipt.Delivered, 5, robot0))
 	f.expectClearance(query, "clear")
 	expectEqual(t, "incarnation that the lost history registered", 5, f.members.states[robot0].Incarnation)
-}
-
-func TestNewerOwnRosterIsAdoptedAndInvalidatesPositions(t *testing.T) {
-	f, _ := newClearFixture(t)
-	f.stampAndApply(&command{Roster: newTestRoster("s00", 5).CloneNextVersion()})
-	expectEqual(t, "members and positions", []int{9, 0}, []int{f.own.index.Live().Len(), f.members.positioned.Len()})
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/job"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/history"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/roster"
@@ -23,6 +24,8 @@ type testCluster struct {
 	rosters []*roster.Roster
 	limits  Limits
 	nodes   []*testNode
+	// historyCounter is that of the fleet directory.
+	historyCounter history.Number
 	// connected has the members that a relay reports to the leader once a second.
 	connected memberset.Set
 }
@@ -61,6 +64,7 @@ func startTestCluster(t *testing.T, limits Limits, settings roster.Settings) *te
 	for _, name := range c.rosters[0].ListVoterNames(nil) {
 		c.addNode(name)
 	}
+	c.startSite()
 	for _, robot := range allRobots {
 		c.mustCall(&Request{Operation: &Register{Member: robot, Nonce: 1}})
 	}
@@ -124,13 +128,19 @@ func (n *testNode) SyncPayloads(done func(monotonic.Time, error))           { do
 func (*testNode) HandleFeedChange(string)                                   {}
 
 // CallLedger acts as if every other site were cut off.
-func (*testNode) CallLedger(monotonic.Time, string, *Request, func(monotonic.Time, *Response)) func() {
-	return func() {}
+func (n *testNode) CallLedger(_ monotonic.Time, site string, request *Request, respond func(monotonic.Time, *Response)) func() {
+	if site != "s00" {
+		return func() {}
+	}
+	return n.callOwnLedger(request, func(response *Response) { respond(n.getTime(), response) })
 }
 
 // runStep advances only the replicas that have an event or a deadline, as an engine does.
 func (c *testCluster) runStep() {
 	c.now = c.now.Add(stepDuration)
+	if time.Duration(c.now)%gossipInterval < stepDuration {
+		c.gossipRoster()
+	}
 	for _, node := range c.nodes {
 		if c.connected != nil && time.Duration(c.now)%time.Second < stepDuration && node.replica != nil && node.replica.IsLeader() {
 			node.replica.ObservePresence(node.getTime(), Presence{Connected: c.connected})

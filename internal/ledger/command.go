@@ -26,10 +26,10 @@ type command struct {
 	PurgeBefore lowerTime `cbor:"8,keyasint,omitempty"`
 	// LostEpoch is an epoch of which the history lacks entries.
 	LostEpoch message.Epoch `cbor:"9,keyasint,omitempty"`
-	// ForkEndedAt may accompany LostEpoch. It is the time of the last lost command.
-	ForkEndedAt wallTime `cbor:"22,keyasint,omitempty"`
 	// Halt is evidence that the state cannot explain.
 	Halt *evidence `cbor:"25,keyasint,omitempty"`
+	// LostLog has entries that the history lacks.
+	LostLog *lostLog `cbor:"22,keyasint,omitempty"`
 	// FullSites accompanies a publish, and names the sites that it must not target.
 	FullSites []string `cbor:"10,keyasint,omitempty"`
 	Freeze    *freeze  `cbor:"11,keyasint,omitempty"`
@@ -37,14 +37,8 @@ type command struct {
 	Decision     *audit.Event  `cbor:"20,keyasint,omitempty"`
 	ZoneDecision *zoneDecision `cbor:"40,keyasint,omitempty"`
 	// QuorumAge is the time since the leader last had a quorum, if another leader can have been elected in it.
-	QuorumAge time.Duration `cbor:"23,keyasint,omitempty"`
-	// RecoveryCaller accompanies the Epoch that follows a forced recovery.
-	RecoveryCaller string `cbor:"21,keyasint,omitempty"`
-	// WitnessOverlap accompanies an Epoch. It is the part of witnessTimeout that has passed before the resumption.
-	WitnessOverlap time.Duration `cbor:"24,keyasint,omitempty"`
-	// FirstSettings accompanies the first Roster of the own site, if that has no settings.
-	FirstSettings *roster.Settings `cbor:"50,keyasint,omitempty"`
-	Duplicate     *duplicateChange `cbor:"51,keyasint,omitempty"`
+	QuorumAge time.Duration    `cbor:"23,keyasint,omitempty"`
+	Duplicate *duplicateChange `cbor:"51,keyasint,omitempty"`
 	// Rejection accompanies a publish that exceeds the leader's limits.
 	Rejection *Error    `cbor:"70,keyasint,omitempty"`
 	Archival  *archival `cbor:"80,keyasint,omitempty"`
@@ -108,11 +102,10 @@ func (s *state) applyCommand(c *command) (outcome result) {
 	switch {
 	case c.Roster != nil:
 		s.importRoster(c.Roster)
-		outcome.err = s.applyFirstSettings(c.FirstSettings)
 	case s.own == nil:
 		outcome.err = errorf(Unavailable, "site", "the ledger of site %s has no roster yet", s.siteName)
 	case c.Epoch != 0:
-		s.applyEpoch(c)
+		s.beginEpoch(c.Epoch)
 	case c.Decision != nil:
 		s.recordEvent(*c.Decision)
 	case c.Duplicate != nil:
@@ -129,9 +122,10 @@ func (s *state) applyCommand(c *command) (outcome result) {
 		s.applyArchival(c.Archival)
 	case c.Halt != nil:
 		s.applyHalt(*c.Halt)
+	case c.LostLog != nil:
+		s.applyLostLog(*c.LostLog)
 	case c.LostEpoch != 0:
 		s.applyLostEpoch(c.LostEpoch)
-		s.applyForkEnd(c.ForkEndedAt)
 	case c.Request != nil && c.Rejection != nil:
 		outcome = s.applyRejection(c.Request, c.Rejection)
 	case c.Request != nil:
@@ -158,21 +152,6 @@ func (s *state) applyCommand(c *command) (outcome result) {
 		s.Tickets.CountCommand(s.Epoch) // The next ticket names the epoch that this command has begun.
 	}
 	return outcome
-}
-
-func (s *state) applyEpoch(c *command) {
-	if s.hasEpoch() {
-		return
-	}
-	isForced := s.RecoveredVoters != nil
-	s.beginEpoch(c.Epoch, c.RecoveryCaller)
-	s.History.WitnessOverlap, s.History.StaleSince = c.WitnessOverlap, 0
-	if c.WitnessOverlap > 0 && s.zones.isInUse() {
-		s.History.StaleSince = s.Stamp.Upper - upperTime(c.WitnessOverlap)
-	}
-	if isForced {
-		s.recordRecovery()
-	}
 }
 
 // applyRequestOnce repeats the first result for a request that is issued again.

@@ -140,6 +140,8 @@ func newSizedFixture(t testingT, siteCount, robotCount int) *fixture {
 		genesis := newTestRoster(fmt.Sprintf("s%02d", i), robotCount)
 		if genesis.Site == f.siteName {
 			genesis.Settings = roster.Settings{RobotClasses: []string{"robot"}, PositionsNeverLapse: true}
+			f.installRoster(genesis)
+			f.declareInitialPositions()
 		}
 		f.stampAndApply(&command{Roster: genesis})
 	}

@@ -2,14 +2,12 @@ package ledger
 
 import (
 	"testing"
-
-	"github.com/kernwick/kernwick/internal/ledger/consensus"
 )
 
 func TestFeedKeepsGenerationEnds(t *testing.T) {
 	f := newFixture(t)
 	first := f.mustPublish(newPublish("class=robot"))
-	f.applyResumption(consensus.Resumption{})
+	f.applyResumption()
 	f.stampAndApply(&command{Epoch: 1 << 20})
 	second := f.mustPublish(newPublish("class=robot"))
 	f.advanceTime(f.limits.MaxRetention)

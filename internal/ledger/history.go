@@ -18,8 +18,6 @@ import (
 const (
 	// witnessTimeout is how long after a resumption clearance waits for that evidence. Relays repeat claims every 2 s.
 	witnessTimeout = 3 * time.Second
-	// maxWitnessOverlap is the part of it in which witnesses only connect, which needs no leader. Relays repeat their claims at once to a new one.
-	maxWitnessOverlap = 1500 * time.Millisecond
 	// maxEpochRaiseCount and maxRaisedEpoch bound the epochs that faulty nodes can cause.
 	maxEpochRaiseCount = 8
 	maxRaisedEpoch     = math.MaxUint64 / 4
@@ -46,19 +44,12 @@ type inheritance struct {
 	VoidNumber uint64        `cbor:"VoidNumber"`
 	// ElectionCount is the number of elections since the epoch began.
 	ElectionCount message.Epoch `cbor:"ElectionCount,omitempty"`
-	// InheritedChangeCount is the result of countChanges at the resumption.
-	InheritedChangeCount uint64 `cbor:"InheritedChangeCount,omitempty"`
 	// QuorumAge belongs to the last applied command. A loss can begin that much before it.
 	QuorumAge time.Duration `cbor:"QuorumAge,omitempty"`
 	// Interruptions has the last resumptions. It is replaced, never modified.
 	Interruptions []interruption `cbor:"Interruptions,omitempty"`
 	// DeclaredAt is the time of the last declaration of a loss.
 	DeclaredAt wallTime `cbor:"DeclaredAt,omitempty"`
-	// StaleSince, unless 0, begins a period of witnessTimeout around the resumption in which no robot became current.
-	StaleSince upperTime `cbor:"StaleSince,omitempty"`
-	// WitnessOverlap is that of the command that began the epoch.
-	WitnessOverlap time.Duration `cbor:"WitnessOverlap,omitempty"`
-	Recoveries     recoveryLog   `cbor:"Recoveries,omitzero"`
 }
 
 // maxInterruptionCount bounds history.Interruptions. The period of an earlier loss has no known start.
@@ -111,8 +102,7 @@ func (s *messageStore) isUnaccounted(epoch message.Epoch) bool {
 func (s *messageStore) lacksRecord(witness *FeedWitness) bool {
 	h := &s.History
 	return s.isUnaccounted(witness.Epoch) &&
-		(witness.Epoch < h.FirstEpoch || witness.Epoch > h.PreviousEpoch || witness.Head > h.InheritedHeads[witness.Site] ||
-			h.InheritedChangeCount != 0 && witness.ChangeCount > h.InheritedChangeCount)
+		(witness.Epoch < h.FirstEpoch || witness.Epoch > h.PreviousEpoch || witness.Head > h.InheritedHeads[witness.Site])
 }
 
 // lacksMessage reports whether a device had a message that this history never accepted.
@@ -296,15 +286,7 @@ func (r *Replica) checkWitnessedFeed(now monotonic.Time, witness *FeedWitness, c
 }
 
 func (h *inheritance) getWitnessDeadline() lowerTime {
-	return h.ResumedAt + lowerTime(witnessTimeout-h.WitnessOverlap)
-}
-
-// getLastCurrentTime returns the last time, up to limit, at which this history can have made a robot current.
-func (h *inheritance) getLastCurrentTime(limit upperTime) upperTime {
-	if h.StaleSince != 0 && limit < h.StaleSince+upperTime(witnessTimeout) {
-		return min(limit, h.StaleSince)
-	}
-	return limit
+	return h.ResumedAt + lowerTime(witnessTimeout)
 }
 
 // isResumptionRecent reports whether evidence of a lost history may still be on its way.

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/ledger/charter"
+	"github.com/kernwick/kernwick/internal/model/history"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/storage/store"
@@ -35,6 +37,7 @@ func (c *testCluster) restartFromDisks(prepareDisk func(*testNode) *store.MemFS)
 		}
 		node.startReplica()
 	}
+	c.recoverIfRequired()
 	return lostHistory{lastID: lastID, feed: witness}
 }
 
@@ -89,14 +92,14 @@ func TestEvidenceOfLostHistoryVoidsInheritedPositions(t *testing.T) {
 	}
 }
 
-func TestRunningRobotRevealsALostRegistration(t *testing.T) {
+func TestRecoveryFromEmptyDisksIsHeldBeforeAnyRobotIsHeard(t *testing.T) {
 	c := newTestCluster(t, Limits{})
 	c.restartFromDisks(createEmptyDisk)
 	leader := c.waitForLeader()
 	c.runFor(witnessTimeout)
 	leader.replica.ObservePresence(leader.getTime(), Presence{Connected: memberset.Of(robot1)})
 	query := c.publishClosure("empty")
-	c.expectClearance(query, "positions_stale")
+	c.expectClearance(query, "held "+allPositionsUnknown)
 	c.confirmDelivery(query.ID, robot1)
 	c.runFor(100 * time.Millisecond)
 	c.expectClearance(query, "held "+allPositionsUnknown)
@@ -114,9 +117,9 @@ func TestEpochIsRaisedAboveALostOneAfterTheWallClockWentBack(t *testing.T) {
 	}
 }
 
-func TestLedgerThatStartsFromAChangedRosterHasNoPositions(t *testing.T) {
+func TestLedgerThatIsRecoveredWithoutALogHasNoPositions(t *testing.T) {
 	s := newState(stateConfig{siteName: "s00", observer: &payloadCounter{}})
-	s.applyCommand(&command{Roster: newTestRoster("s00", 4).CloneNextVersion()})
+	s.applyCharter(charter.Charter{History: history.Identity{Number: 2, ID: 1}, Kind: charter.Recover, Roster: newTestRoster("s00", 4)}, history.Position{})
 	s.applyCommand(&command{Epoch: 1})
 	expectEqual(t, "positioned members", 0, s.members.positioned.Len())
 }

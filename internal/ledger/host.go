@@ -36,7 +36,7 @@ type Host interface {
 type ReplicaConfig struct {
 	// Site is the ledger's site, and Self the name of this node.
 	Site, Self string
-	// Rosters has the genesis roster of every site. Only the first leader of a ledger commits them.
+	// Rosters has the newest known roster of every site.
 	Rosters  []*roster.Roster
 	FS       store.FS
 	Submit   job.Submit

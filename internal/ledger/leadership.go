@@ -50,8 +50,8 @@ type leadership struct {
 	isHaltInFlight bool
 	// lostEpoch is not 0 while evidence of a lost history is proposed and not yet applied.
 	lostEpoch message.Epoch
-	// lostRoster is the last one that MergeLostRoster has handled.
-	lostRoster *roster.Roster
+	// isCheckingRoster means that checkGossipedRoster waits for a read.
+	isCheckingRoster bool
 	// rosterComparisons is by site.
 	rosterComparisons map[string]rosterComparison
 	// latestClaim has the latest epoch beyond the ledger's own that a device has named.
@@ -190,6 +190,9 @@ func (r *Replica) advanceLeadership(now monotonic.Time) monotonic.Time {
 	}
 	if now >= lead.retryAt {
 		r.proposeRosters(now)
+		if r.checkGossipedRoster(now); r.hasFailed() {
+			return now
+		}
 		if r.state.hasEpoch() {
 			r.advanceExclusions(now)
 			r.finishVoterChange(now)
@@ -205,8 +208,14 @@ func (r *Replica) advanceLeadership(now monotonic.Time) monotonic.Time {
 	return deadline
 }
 
-// ImportRoster offers a gossiped roster of any site, on any replica. The leader commits it if it is newer.
-func (r *Replica) ImportRoster(_ monotonic.Time, newRoster *roster.Roster) { r.offerRoster(newRoster) }
+// ImportRoster offers a gossiped roster of any site, on any replica. The leader commits that of another site if it is newer.
+func (r *Replica) ImportRoster(now monotonic.Time, newRoster *roster.Roster) {
+	if newRoster.Site == r.config.Site {
+		r.observeOwnRoster(now, newRoster)
+	} else {
+		r.offerRoster(newRoster)
+	}
+}
 
 func (r *Replica) offerGenesisRosters() {
 	for _, genesis := range r.config.Rosters {
@@ -236,7 +245,7 @@ func (r *Replica) proposeRosters(now monotonic.Time) {
 		if slices.Contains(lead.rostersInFlight, offered.Site) {
 			continue
 		}
-		proposal := &command{Roster: offered, FirstSettings: r.chooseFirstSettings(offered)}
+		proposal := &command{Roster: offered}
 		err := r.proposeCommand(now, proposal, func(monotonic.Time, result) { lead.rostersInFlight = lead.rostersInFlight[1:] })
 		if err != nil {
 			if err.Code == TooLarge {
@@ -249,15 +258,17 @@ func (r *Replica) proposeRosters(now monotonic.Time) {
 	}
 }
 
-// proposeEpoch follows the offered rosters, so that the first publish sees every site
-// and a forced recovery continues from the newest roster that gossip has.
+// proposeEpoch follows the offered rosters, so that the first publish sees every site.
 func (r *Replica) proposeEpoch(now monotonic.Time) {
 	lead := r.leadership
-	if lead.isEpochInFlight || len(r.offeredRosters) > 0 || r.state.own == nil {
+	if lead.isEpochInFlight || len(r.offeredRosters) > 0 || !r.state.hasCharterSites() {
 		return
 	}
-	seconds := uint64(max(r.config.WallTime().Unix(), 1))
-	epoch := message.Epoch(seconds<<epochRandomBits | r.config.Random.Uint64()>>(64-epochRandomBits))
-	start := &command{Epoch: epoch, RecoveryCaller: r.recoveryCaller, WitnessOverlap: min(r.group.GetFirstBootWait(), maxWitnessOverlap)}
-	lead.isEpochInFlight = r.proposeCommand(now, start, func(monotonic.Time, result) { lead.isEpochInFlight = false }) == nil
+	epoch, isValid := r.state.getHistory().Number.NextEpoch(r.state.getMessageEpoch(), r.config.Random.Uint64())
+	if !isValid {
+		r.config.Logger.Error("this history has used all its epochs; run `kernwick sites recover`")
+		lead.retryAt = now.Add(adviceInterval)
+		return
+	}
+	lead.isEpochInFlight = r.proposeCommand(now, &command{Epoch: epoch}, func(monotonic.Time, result) { lead.isEpochInFlight = false }) == nil
 }

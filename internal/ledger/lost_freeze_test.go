@@ -3,17 +3,16 @@ package ledger
 import (
 	"testing"
 
-	"github.com/kernwick/kernwick/internal/ledger/consensus"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 )
 
 func TestRangeFromALostHistoryConfirmsNoLateTarget(t *testing.T) {
-	for isForced, expectedCount := range map[bool]int{false: 1, true: 0} {
+	for isRecovery, expectedCount := range map[bool]int{false: 1, true: 0} {
 		f := newMultiSiteFixture(t, 2)
 		late, next := f.mustPublish(newPublish(remoteZone)), f.mustPublish(newPublish("site=s01"))
 		f.freezeSite(late, "s01", memberset.Of(robot0), memberset.Of(robot0))
-		f.applyResumption(consensus.Resumption{IsForced: isForced, Voters: []consensus.Voter{{Name: "s00-gateway-0"}}})
+		f.restartLedger(isRecovery)
 		f.stampAndApply(&command{Epoch: 9})
 		spanning := newFact(next, receipt.Delivered, 0, robot0)
 		spanning.First = 1

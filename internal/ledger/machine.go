@@ -3,10 +3,12 @@ package ledger
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger/charter"
 	"github.com/kernwick/kernwick/internal/ledger/consensus"
 	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -36,11 +38,20 @@ func (m machine) Apply(now monotonic.Time, index uint64, data []byte) {
 	}
 }
 
-func (m machine) ApplyResumption(now monotonic.Time, _ uint64, resumption consensus.Resumption) {
+func (m machine) ApplyResumption(now monotonic.Time, index uint64, resumption consensus.Resumption) {
 	if m.leadership == nil {
 		m.clock.skipOutage(now, &m.state.Stamp)
 	}
-	m.state.applyResumption(resumption)
+	m.state.applyResumption()
+	if len(resumption.Founding) == 0 {
+		return
+	}
+	founded, err := decodeCBOR[charter.Charter](resumption.Founding)
+	if err != nil {
+		panic(fmt.Sprintf("the charter at index %d, which a voter has encoded, is malformed: %v", index, err))
+	}
+	m.state.appliedAt, m.desiredVoters = now, nil
+	m.state.applyCharter(*founded, resumption.Base)
 }
 
 func (m machine) Snapshot() func(io.Writer) error {
@@ -136,9 +147,11 @@ func (m machine) isWatched(id message.ID, isDecided bool) bool {
 
 // shareRoster spares a gateway one copy of the fleet's members, about 200 bytes for each.
 func (m machine) shareRoster(decoded *roster.Roster) *roster.Roster {
-	genesis := roster.FindSite(decoded.Site, m.config.Rosters)
-	if genesis != nil && genesis.Version == decoded.Version && bytes.Equal(genesis.Append(nil), decoded.Append(nil)) {
-		return genesis
+	for _, rosters := range [...][]*roster.Roster{m.offeredRosters, m.config.Rosters} {
+		known := roster.FindSite(decoded.Site, rosters)
+		if known != nil && known.Version == decoded.Version && bytes.Equal(known.Append(nil), decoded.Append(nil)) {
+			return known
+		}
 	}
 	return decoded
 }
@@ -146,9 +159,7 @@ func (m machine) shareRoster(decoded *roster.Roster) *roster.Roster {
 func (m machine) handleRosterChange() {
 	m.offeredRosters = slices.DeleteFunc(m.offeredRosters, func(newRoster *roster.Roster) bool { return !m.state.isNewerRoster(newRoster) })
 	var voters []consensus.Voter
-	if m.state.RecoveredVoters != nil {
-		voters = m.describeVoters(m.state.RecoveredVoters)
-	} else if m.state.own != nil {
+	if m.state.own != nil {
 		voters = m.state.listStayingVoters()
 	}
 	if len(voters) == 0 {

@@ -28,7 +28,6 @@ func (s *state) setLabels(request *SetLabels) *Error {
 	}
 	next := s.own.getRoster().CloneNextVersion()
 	next.Members[index].Labels = labels
-	s.recordLabelEdit(next, index)
 	return s.growRoster(next)
 }
 

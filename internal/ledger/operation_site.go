@@ -75,14 +75,7 @@ func (t *RevokeToken) apply(s *state, c *command) result {
 	return s.recordChange(c, s.revokeToken(roster.RevokedToken(*t)), audit.Event{Kind: audit.KindRevokeToken, Detail: t.ID})
 }
 
-func (o *Recover) submit(s submission) *Error {
-	return s.forceRecovery(s.now, o.Survivors, s.request.Caller, s.call)
-}
-
 func (w *FeedWitness) submit(s submission) *Error {
-	if w.Ended != nil {
-		return s.checkEndedHistory(w.Ended)
-	}
 	if w.Starts != nil {
 		s.proposeCapabilities(s.now, w.Starts)
 		s.call.sendResponse(&Response{Time: s.observeStarts(s.now, w.Starts), Starts: s.judgeStarts(w.Starts)})

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"errors"
-	"io/fs"
 	"slices"
 	"time"
 
@@ -15,61 +14,36 @@ import (
 // provenanceFileName is a file that contains its own birth time, which a copy of it does not have.
 const provenanceFileName = "provenance"
 
-const (
-	// provenanceTouchInterval is the least time between two changes of that file's modification time.
-	provenanceTouchInterval = time.Second
-	// copiedFilesLifetime is how long a copiedFilesMessage counts. It exceeds the lifetime of the status that follows it.
-	copiedFilesLifetime = 2 * time.Second
-)
+// provenanceTouchInterval is the least time between two changes of that file's modification time.
+const provenanceTouchInterval = time.Second
 
-// provenance tells whether a replica's files were restored from a backup. A ledger that resumes from such files
-// counts its history as lost, without waiting for a witness. See journal/bug-k6-restored-voters.md.
+// provenance tells whether a replica's files were restored from a backup. Such a log counts in no cold start.
 type provenance struct {
-	// isCopy and needsFile last until the replica is current. isResumed means that this replica has proposed an epoch meanwhile.
-	isCopy, needsFile, isResumed bool
-	// copiedVoters has the time of the last copiedFilesMessage of each other voter.
-	copiedVoters map[string]monotonic.Time
-	// suspectedAt is the time at which this replica coordinated a cold start from mostly copied or empty files, until that is reported.
-	suspectedAt wallTime
+	// isCopy describes the files as they were opened.
+	isCopy bool
 	// touchedIndex is the applied index at the last touchProvenance.
-	touchedIndex            uint64
-	touchTimer              monotonic.PeriodicTimer
-	hasBirthTime, isWriting bool
+	touchedIndex uint64
+	touchTimer   monotonic.PeriodicTimer
+	// isWriting also covers the charter file, which one job writes with this one.
+	isWriting               bool
+	hasBirthTime, hasWarned bool
 }
 
 func readProvenance(files store.FS) provenance {
 	birthTime, err := store.GetBirthTime(files, provenanceFileName)
 	if err != nil {
-		return provenance{needsFile: errors.Is(err, fs.ErrNotExist)}
+		return provenance{}
 	}
 	content, err := store.ReadFile(files, provenanceFileName)
-	isOriginal := err == nil && slices.Equal(content, codec.AppendUint(nil, birthTime))
-	return provenance{isCopy: !isOriginal && len(content) > 0, needsFile: !isOriginal, hasBirthTime: true}
+	return provenance{isCopy: err != nil || !slices.Equal(content, codec.AppendUint(nil, birthTime)), hasBirthTime: true}
 }
 
-func (r *Replica) advanceProvenance(now monotonic.Time) {
-	p := &r.provenance
-	r.reportUntrustedMajority(now)
-	if !p.needsFile {
-		r.touchProvenance(now)
-		return
+// finishProvenance follows the write that accompanies the charter file.
+func (r *Replica) finishProvenance(err error) {
+	if err != nil && !r.provenance.hasWarned {
+		r.config.Logger.Warn("cannot mark the ledger's files, so a restored copy of them may go unnoticed", "error", err)
 	}
-	p.isResumed = p.isResumed || r.leadership != nil && r.leadership.isEpochInFlight
-	if !r.state.hasEpoch() || !r.group.GetProgress(now).IsCurrent {
-		return
-	}
-	if previous := r.state.History.PreviousEpoch; p.isCopy && p.isResumed && r.leadership != nil && r.state.isUnaccounted(previous) {
-		r.reportLostEpoch(now, previous)
-		return
-	}
-	p.isCopy, p.needsFile, p.isResumed, p.isWriting = false, false, false, true
-	var err error
-	r.config.Submit(job.Job{Run: func() { err = writeProvenance(r.config.FS) }, Finish: func(monotonic.Time) {
-		p.isWriting, p.hasBirthTime = false, err == nil
-		if err != nil {
-			r.config.Logger.Warn("cannot mark the ledger's files, so a restored copy of them may go unnoticed", "error", err)
-		}
-	}})
+	r.provenance.hasBirthTime, r.provenance.hasWarned = err == nil, err != nil
 }
 
 // writeProvenance replaces the file by one with a new birth time.
@@ -98,46 +72,4 @@ func (r *Replica) touchProvenance(now monotonic.Time) {
 	p.touchedIndex, p.isWriting = r.group.AppliedIndex(), true
 	// The log reports a failing disk.
 	r.config.Submit(job.Job{Run: func() { _ = writeProvenance(files) }, Finish: func(monotonic.Time) { p.isWriting = false }})
-}
-
-// announceCopiedFiles precedes each consensus message, so the coordinator of a cold start knows of every copy.
-func (r *Replica) announceCopiedFiles(name string) {
-	if r.provenance.isCopy {
-		r.config.Host.SendToVoter(name, false, []byte{copiedFilesMessage})
-	}
-}
-
-func (r *Replica) hasCopiedFiles(now monotonic.Time, name string) bool {
-	if name == r.config.Self {
-		return r.provenance.isCopy
-	}
-	announcedAt, isAnnounced := r.provenance.copiedVoters[name]
-	return isAnnounced && now.Sub(announcedAt) < copiedFilesLifetime
-}
-
-// reportUntrustedMajority declares a loss after a cold start in which the voters with original files may all have been lagging.
-func (r *Replica) reportUntrustedMajority(now monotonic.Time) {
-	p := &r.provenance
-	if isEmptyByName := r.group.TakeColdStartLogs(); isEmptyByName != nil {
-		untrustedCount := 0
-		for name, isEmpty := range isEmptyByName {
-			if isEmpty || r.hasCopiedFiles(now, name) {
-				untrustedCount++
-			}
-		}
-		if !isEmptyByName[r.config.Self] && untrustedCount > len(isEmptyByName)/2 {
-			p.suspectedAt = r.getWallTime()
-		}
-	}
-	if p.suspectedAt == 0 || !r.state.hasEpoch() || !r.group.GetProgress(now).IsCurrent {
-		return
-	}
-	if previous := r.state.History.PreviousEpoch; r.state.isUnaccounted(previous) {
-		if r.leadership != nil {
-			r.reportLostEpoch(now, previous)
-			return
-		}
-		r.forks.ended = historyEnd{epoch: previous, wall: p.suspectedAt}
-	}
-	p.suspectedAt = 0
 }

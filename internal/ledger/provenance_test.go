@@ -2,13 +2,14 @@ package ledger
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/base/knownbug"
-	"github.com/kernwick/kernwick/internal/model/roster"
+	"github.com/kernwick/kernwick/internal/ledger/charter"
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
@@ -29,132 +30,82 @@ func (n *testNode) getFiles() store.FS {
 	return datedFS{FS: n.disk, birthTime: n.birthTime}
 }
 
-func TestColdStartFromCopiedFilesCountsAsLostHistory(t *testing.T) {
+// restartVoters restarts voters whose files have birthTime, and reports whether the ledger continues unattended.
+func (c *testCluster) restartVoters(birthTime int64, voters ...*testNode) (hasLeader bool) {
+	for _, n := range voters {
+		n.cutPower()
+		n.birthTime = birthTime
+	}
+	for _, n := range voters {
+		n.startReplica()
+	}
+	c.runFor(10 * time.Second)
+	return c.hasLeader()
+}
+
+func (c *testCluster) hasLeader() bool {
+	return slices.ContainsFunc(c.nodes, func(n *testNode) bool { return n.replica != nil && n.replica.IsLeader() })
+}
+
+func TestCopiedFilesOnlyJoinARunningLeader(t *testing.T) {
 	c := newTestCluster(t, Limits{})
-	restartVoters := func(birthTime int64, restarted ...*testNode) (hasLostHistory bool) {
-		for _, n := range restarted {
-			n.cutPower()
-			n.birthTime = birthTime
-		}
-		for _, n := range restarted {
-			n.startReplica()
-		}
-		c.runFor(10 * time.Second)
-		current := c.waitForLeader().replica.state
-		return current.History.LossEpoch == current.Epoch
-	}
-	expectEqual(t, "loss after the first start with birth times", false, restartVoters(1, c.nodes...))
-	expectEqual(t, "loss after a cold start", false, restartVoters(1, c.nodes...))
+	expectEqual(t, "leader after the first start with birth times", true, c.restartVoters(1, c.nodes...))
+	expectEqual(t, "leader after a cold start", true, c.restartVoters(1, c.nodes...))
 	for _, n := range c.nodes {
-		expectEqual(t, "loss after one voter is restored", false, restartVoters(2, n))
+		expectEqual(t, "leader after one voter is restored", true, c.restartVoters(2, n))
 	}
-	expectEqual(t, "loss after a cold start of voters that had caught up", false, restartVoters(2, c.nodes...))
-	expectEqual(t, "loss after all voters are restored", true, restartVoters(3, c.nodes...))
-	expectEqual(t, "loss after the next cold start", false, restartVoters(3, c.nodes...))
+	expectEqual(t, "leader after a cold start of voters that had caught up", true, c.restartVoters(2, c.nodes...))
+	expectEqual(t, "leader after all voters are restored", false, c.restartVoters(3, c.nodes...))
+	expectEqual(t, "leader after the next start of those copies", false, c.restartVoters(3, c.nodes...))
+	expectEqual(t, "continuity", charter.ContinuityUnknown, c.recoverSite(c.nodes...).Continuity)
+	expectEqual(t, "leader after a cold start of the recovered history", true, c.restartVoters(3, c.nodes...))
 }
 
-func TestRestoredBackupOfAnEarlierReleaseCountsAsLostHistory(t *testing.T) {
-	restoreBackups := func(hasProvenance bool) (isZoneClosed bool) {
-		c, backups := newTestCluster(t, Limits{}), map[*testNode]*store.MemFS{}
-		for _, n := range c.nodes {
-			n.cutPower()
-			n.birthTime = 1
-			n.startReplica()
-		}
-		c.runFor(10 * time.Second)
-		for _, n := range c.nodes {
-			backups[n] = n.disk.Clone()
-			if !hasProvenance {
-				expectEqual(t, "error of the removal", nil, backups[n].Remove(provenanceFileName))
-			}
-		}
-		c.mustCall(&Request{Operation: &CloseZone{Zone: "z1", Holder: "door"}})
-		for _, n := range c.nodes {
-			n.cutPower()
-			n.disk, n.birthTime = backups[n], 2
-			n.startReplica()
-		}
-		c.runFor(10 * time.Second)
-		return c.waitForLeader().replica.state.Phase.Current == PhaseHeld
-	}
-	expectEqual(t, "closure of recovery after a backup of this release", true, restoreBackups(true))
-	var symptom error
-	if !restoreBackups(false) {
-		symptom = errors.New("the ledger has lost the closure of z1, and the zone is open")
-	}
-	knownbug.ExpectFailure(t, "t-ops-7", symptom)
-}
-
-func TestColdStartBesideAnUntrustedMajorityCountsAsLostHistory(t *testing.T) {
+func TestColdStartWithoutOneOriginalDiskNeedsARecoveryThatLosesNothing(t *testing.T) {
 	for name, damageFiles := range map[string]func(*testNode){
 		"copied": func(n *testNode) { n.birthTime++ },
 		"empty":  func(n *testNode) { n.disk = store.NewMemFS() },
 	} {
-		for damagedCount := 1; damagedCount <= 2; damagedCount++ {
-			c := newTestCluster(t, Limits{})
-			for _, n := range c.nodes {
-				n.cutPower()
-				n.birthTime = 1
-				n.startReplica()
-			}
-			c.runFor(10 * time.Second)
-			for _, n := range c.nodes {
-				n.cutPower()
-			}
-			for _, n := range c.nodes[len(c.nodes)-damagedCount:] {
-				damageFiles(n)
-			}
-			for _, n := range c.nodes {
-				n.startReplica()
-			}
-			c.runFor(10 * time.Second)
-			if actual := c.waitForLeader().replica.state.History.LossEpoch != 0; actual != (damagedCount == 2) {
-				t.Errorf("with %d %s voters of 3, the declaration of a loss is %t", damagedCount, name, actual)
-			}
+		for damagedCount, expected := range map[int]charter.Continuity{1: charter.ContinuityMajority, 2: charter.ContinuityUnknown} {
+			t.Run(fmt.Sprint(damagedCount, name), func(t *testing.T) {
+				c := newTestCluster(t, Limits{})
+				c.restartVoters(1, c.nodes...)
+				c.mustCall(&Request{Operation: &CloseZone{Zone: "z1", Holder: "door"}})
+				c.runFor(time.Second)
+				for _, n := range c.nodes {
+					n.cutPower()
+				}
+				for _, n := range c.nodes[:damagedCount] {
+					damageFiles(n)
+				}
+				for _, n := range c.nodes {
+					n.startReplica()
+				}
+				c.runFor(time.Minute)
+				expectEqual(t, "leader", false, c.hasLeader())
+				expectEqual(t, "condition", charter.NeedsRecovery, c.surveyNodes(c.nodes).Diagnose().Condition)
+				planned := c.recoverSite(c.nodes...)
+				expectEqual(t, "continuity", expected, planned.Continuity)
+				expectEqual(t, "voters", 3, len(planned.Voters))
+				recovered := c.waitForLeader().replica.state
+				expectEqual(t, "phase", PhaseHeld, recovered.Phase.Current)
+				expectEqual(t, "closure", true, slices.ContainsFunc(recovered.zones.Zones, func(z zone) bool { return z.isClosed() }))
+			})
 		}
 	}
 }
 
-func TestMarkRevealsALostClosureThatWroteNoFeedRecord(t *testing.T) {
-	for _, isRestored := range []bool{true, false} {
-		c := newTestCluster(t, Limits{})
-		backups := map[*testNode]*store.MemFS{}
-		for _, n := range c.nodes {
-			backups[n] = n.disk.Clone()
-		}
-		c.mustCall(&Request{Operation: &CloseZone{Zone: "z1", Holder: "door"}})
-		leader := c.waitForLeader()
-		mark, _ := leader.replica.GetMark(leader.getTime())
-		expectEqual(t, "head of the feed", 0, mark.Head)
-		for _, n := range c.nodes {
-			n.cutPower()
-			if isRestored {
-				n.disk = backups[n]
-			}
-			n.startReplica()
-		}
-		c.mustCall(&Request{Operation: &mark})
-		expectEqual(t, "is held", isRestored, c.waitForLeader().replica.state.Phase.Current == PhaseHeld)
-	}
-}
-
-func TestCopiedSoleVoterResumesOnlyInAForcedRecovery(t *testing.T) {
+func TestCopiedSoleVoterResumesOnlyInARecovery(t *testing.T) {
 	c := newTestCluster(t, Limits{})
 	sole := c.nodes[0]
 	c.nodes[1].cutPower()
 	c.nodes[2].cutPower()
 	c.runFor(5 * time.Second)
-	sole.submitRequest(&Request{Operation: &Recover{}})
-	c.waitForLeader()
+	c.recoverSite(sole)
 	for _, birthTime := range []int64{1, 1, 2} {
-		sole.cutPower()
-		sole.birthTime = birthTime
-		sole.startReplica()
-		c.runFor(10 * time.Second)
-		expectEqual(t, "IsLeader", birthTime == 1, sole.replica.IsLeader())
+		expectEqual(t, "IsLeader", birthTime == 1, c.restartVoters(birthTime, sole))
 	}
-	sole.submitRequest(&Request{Operation: &Recover{}})
-	c.waitForLeader()
+	c.recoverSite(sole)
 }
 
 func TestProvenanceFileIsModifiedAlongWithTheLog(t *testing.T) {
@@ -173,48 +124,6 @@ func TestProvenanceFileIsModifiedAlongWithTheLog(t *testing.T) {
 		t.Fatal(err)
 	}
 	expectEqual(t, "the modification time has changed", true, status.ModTime().After(backedUpAt))
-}
-
-func TestColdStartFromCopiedFilesWaitsForANewerRoster(t *testing.T) {
-	c := newTestCluster(t, Limits{})
-	for _, birthTime := range []int64{1, 1, 2} {
-		for _, n := range c.nodes {
-			n.cutPower()
-			n.birthTime = birthTime
-			n.startReplica()
-			n.replica.DelayFirstBoot(n.getTime().Add(2 * time.Second))
-		}
-		c.runFor(time.Second)
-		leader, _ := c.nodes[0].replica.Leader()
-		expectEqual(t, "a voter leads after 1 s", birthTime == 1, leader != "")
-		c.runFor(10 * time.Second)
-		c.waitForLeader()
-	}
-}
-
-func TestMarkRevealsARestoredLedgerWithoutGenesisSettings(t *testing.T) {
-	for _, isRestored := range []bool{true, false} {
-		c := startTestCluster(t, Limits{}, roster.Settings{})
-		backups := map[*testNode]*store.MemFS{}
-		for _, n := range c.nodes {
-			backups[n] = n.disk.Clone()
-		}
-		c.mustCall(&Request{Operation: &RevokeToken{ID: "leaked"}})
-		leader := c.waitForLeader()
-		mark, _ := leader.replica.GetMark(leader.getTime())
-		for _, n := range c.nodes {
-			n.cutPower()
-			if isRestored {
-				n.disk = backups[n]
-			}
-			n.startReplica()
-		}
-		c.mustCall(&Request{Operation: &mark})
-		c.runFor(2 * time.Second)
-		if actual := c.waitForLeader().replica.state.Phase.Current == PhaseHeld; actual != isRestored {
-			t.Errorf("with restored=%t, the closure of recovery is %t", isRestored, actual)
-		}
-	}
 }
 
 // inodeFS gives each new file a later birth time, which a rename keeps.

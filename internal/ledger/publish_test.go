@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/ledger/charter"
 	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -166,7 +167,7 @@ func TestResolveSeesAcknowledgedPositions(t *testing.T) {
 	c := newTestCluster(t, Limits{})
 	c.mustCall(&Request{Operation: &SetPositions{Positions: map[string][]string{"s00-robot-1": {"z0"}}}})
 	expectEqual(t, "targets",
-		&SiteTargets{Site: "s00", RosterVersion: 1, Targets: memberset.Of(scanner, robot0, robot1, robot2), Required: memberset.Of(scanner), SiteCount: 2, RequiredKeySum: 1},
+		&SiteTargets{Site: "s00", RosterVersion: charter.FirstNumber.BaseRosterVersion(), Targets: memberset.Of(scanner, robot0, robot1, robot2), Required: memberset.Of(scanner), SiteCount: 2, RequiredKeySum: 1},
 		c.mustCall(&Request{Operation: &Resolve{To: "zone=z0", Require: "class=scanner"}}).Resolved)
 }
 

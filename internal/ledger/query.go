@@ -30,7 +30,8 @@ func (r *Replica) listMembers(now monotonic.Time, query *MembersQuery) (*MemberL
 func (r *Replica) getHealth(now monotonic.Time, query *HealthQuery) *Health {
 	current, live := r.state, r.state.own.index.Live()
 	health := &Health{
-		Site: r.config.Site, Epoch: current.Epoch, RosterVersion: r.Roster().Version, Zones: r.Roster().Zones, MemberCount: live.Len(),
+		Site: r.config.Site, History: current.getHistory(), Epoch: current.Epoch,
+		RosterVersion: r.Roster().Version, Zones: r.Roster().Zones, MemberCount: live.Len(),
 		UnknownPositionCount: current.selectRobots().Difference(current.members.positioned).Len(),
 		LapsedPositionCount:  len(current.listLapsedRobots(r.clock.getUpper(now))),
 		RemovedRobotCount:    current.selectRobots().Difference(live).Len(),

@@ -15,11 +15,14 @@ import (
 // reopenInterval is the least time between two attempts to reopen a replica.
 const reopenInterval = time.Second
 
-// reopening restarts a replica that could not read a page, and so may have applied only a part of a command.
+// reopening restarts a replica that could not read a page, and so may have applied only a part of a command,
+// or whose voterRecord names another log or history.
 // As after a crash, the new run verifies its files, and votes once it has copied what they lack.
 type reopening struct {
 	// readErr is that of a page that a job could not read.
 	readErr error
+	// hasNewLog is true from a change of the log or the history until the end of the run.
+	hasNewLog bool
 	// isPending is true from the end of the failed run until the start of the next.
 	isPending bool
 	// hasStarted means that this run has been current.
@@ -48,15 +51,23 @@ func (o *reopening) countJobs(submit job.Submit) job.Submit {
 }
 
 func (r *Replica) hasFailed() bool {
-	return r.reopening.isPending || r.reopening.readErr != nil || r.state.getReadError() != nil
+	return r.reopening.isPending || r.reopening.hasNewLog || r.reopening.readErr != nil || r.state.getReadError() != nil
 }
 
 func (r *Replica) advanceReopening(now monotonic.Time) monotonic.Time {
 	if !r.reopening.isPending {
 		r.endFailedRun()
 	}
+	if r.reopening.hasNewLog {
+		r.reopening.hasNewLog, r.reopening.retryAt = false, 0
+	}
+	if r.reopening.jobCount == 0 && !r.standing.isStored() {
+		r.storeRecord(now)
+	}
 	if r.reopening.jobCount > 0 {
 		return monotonic.Never
+	} else if !r.standing.isStored() {
+		return r.standing.retryAt
 	}
 	if now < r.reopening.retryAt {
 		return r.reopening.retryAt
@@ -88,7 +99,12 @@ func (r *Replica) endFailedRun() {
 	err := cmp.Or(r.reopening.readErr, r.state.getReadError())
 	r.reopening.isPending, r.reopening.hasStarted, r.fetch = true, false, nil
 	r.reopening.heldPayloads = append(r.reopening.heldPayloads, r.state.listRetainedPayloads()...)
-	r.config.Logger.Error("reopening the ledger, because stored messages are unreadable", "error", errors.Join(err, r.Close()))
+	if closeErr := r.Close(); err != nil {
+		r.config.Logger.Error("reopening the ledger, because stored messages are unreadable", "error", errors.Join(err, closeErr))
+	}
+	for _, target := range r.state.sites {
+		r.config.Host.HandleFeedChange(target.name)
+	}
 }
 
 // listRetainedPayloads omits those of unreadable pages, which therefore stay on the disk until the node restarts.
@@ -110,11 +126,14 @@ func (s *messageStore) listRetainedPayloads() (digests []message.Digest) {
 // finishStart drops the references that a run needs only until it is current.
 func (r *Replica) finishStart(now monotonic.Time) {
 	r.releaseReplacedPayloads(now)
-	if r.reopening.hasStarted || !r.group.GetProgress(now).IsCurrent {
-		return
+	if !r.reopening.hasStarted && r.group.GetProgress(now).IsCurrent {
+		r.reopening.hasStarted = true
+		r.config.Logger.Info("the voter has caught up and counts toward the quorum")
+		r.releaseHeldPayloads()
 	}
-	r.reopening.hasStarted = true
-	r.config.Logger.Info("the voter has caught up and counts toward the quorum")
+}
+
+func (r *Replica) releaseHeldPayloads() {
 	for _, digest := range r.reopening.heldPayloads {
 		r.config.Host.ReleasePayload(digest)
 	}

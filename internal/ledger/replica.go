@@ -27,9 +27,7 @@ const (
 	holdingsMessage
 	pageRequestMessage
 	pageResponseMessage
-	recoveryCallerMessage
-	copiedFilesMessage
-	rivalMessage
+	historyNoticeMessage
 	leafAnnouncementMessage
 	proofRequestMessage
 	proofAnswerMessage
@@ -77,16 +75,11 @@ type Replica struct {
 	isOpening    bool
 	reopening    reopening
 	provenance   provenance
-	forks        forkTracker
-	rivals       rivalTracker
-	// needsRosterVoters is set by RequireRosterVoters.
-	needsRosterVoters bool
+	standing     voterStanding
 
 	auditLog *audit.Log
 	// forwardedReads has the audit queries that wait for another voter, by a random ID.
 	forwardedReads map[uint64]*call
-	// recoveryCaller requested the last forced recovery in which this replica was a survivor.
-	recoveryCaller string
 }
 
 // OpenReplica loads the replica from config.FS. It serves once Advance has brought it up to date and it leads.
@@ -94,9 +87,6 @@ func OpenReplica(now monotonic.Time, config ReplicaConfig) (*Replica, error) {
 	own := roster.FindSite(config.Site, config.Rosters)
 	if own == nil {
 		return nil, fmt.Errorf("rosters do not include site %q", config.Site)
-	}
-	if len(listDesiredVoters(own, config.Rosters)) == 0 {
-		return nil, fmt.Errorf("rosters do not describe the %d voters of site %q", len(own.Voters), config.Site)
 	}
 	config.Limits = config.Limits.WithDefaults()
 	if reserve := config.Limits.SafetyReservePercent; reserve < 0 || reserve > 100 {
@@ -108,16 +98,16 @@ func OpenReplica(now monotonic.Time, config ReplicaConfig) (*Replica, error) {
 	config.Logger = config.Logger.With("ledger", config.Site)
 	r := &Replica{config: config, servedVoters: map[string]bool{}}
 	r.config.Submit = r.reopening.countJobs(config.Submit)
-	r.rivals = rivalTracker{openedAt: now, ignoredNodes: map[string]bool{}}
 	r.openAuditLog()
-	r.provenance = readProvenance(config.FS)
-	r.provenance.copiedVoters = map[string]monotonic.Time{}
-	if err := r.openState(now); err != nil {
+	r.standing.gossiped, r.standing.gossipedVoters = own, listDesiredVoters(own, config.Rosters)
+	err := r.loadStanding(now)
+	if err == nil {
+		err = r.openState(now)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("open the ledger of site %s: %w", config.Site, err)
 	}
-	if r.provenance.isCopy && len(own.Voters) == 1 {
-		config.Logger.Error("the files of this sole voter are a copy, which may predate other voters; if there are none, run kernwick sites recover")
-	}
+	r.ObserveHistory(now, own.History())
 	return r, nil
 }
 
@@ -128,37 +118,28 @@ func (r *Replica) getStateConfig() stateConfig {
 // openState replaces the pages, the state and the group by those on the disk.
 func (r *Replica) openState(now monotonic.Time) error {
 	config := &r.config
+	groupConfig := consensus.Config{
+		Self: config.Self, StateMachine: machine{r}, GetHoldings: r.getHoldings, SendHoldings: r.sendHoldings,
+		Submit: config.Submit, Random: config.Random, Logger: config.Logger, Send: r.sendConsensusMessage,
+		SnapshotThresholdBytes: max(int(config.Limits.MessageCacheBytes/4), minSnapshotThresholdBytes),
+	}
+	r.configureLog(&groupConfig)
 	pages, err := pagestore.Open(store.Config{
-		FS: config.FS, Name: pageLogName, SegmentBytes: config.Limits.GetPageSegmentBytes(), Submit: config.Submit, Logger: config.Logger,
+		FS: groupConfig.FS, Name: pageLogName, SegmentBytes: config.Limits.GetPageSegmentBytes(), Submit: config.Submit, Logger: config.Logger,
 	})
 	if err != nil {
 		return err
 	}
 	r.pages, r.clock, r.isOpening = pages, clock{lowerOffset: -int64(now)}, true
-	r.state = newState(r.getStateConfig())
+	r.state, r.desiredVoters = newState(r.getStateConfig()), nil
 	r.offerGenesisRosters()
-	voters := listDesiredVoters(roster.FindSite(config.Site, config.Rosters), config.Rosters)
-	group, err := consensus.Open(now, consensus.Config{
-		Self: config.Self, Voters: voters, StateMachine: machine{r}, GetHoldings: r.getHoldings, SendHoldings: r.sendHoldings,
-		FS: config.FS, Submit: config.Submit, Random: config.Random, Logger: config.Logger,
-		SnapshotThresholdBytes: max(int(config.Limits.MessageCacheBytes/4), minSnapshotThresholdBytes),
-		Send: func(name string, isBulk bool, data []byte) {
-			r.announceCopiedFiles(name)
-			if _, sentAt, err := consensus.ReadSender(data); err == nil && !isBulk {
-				r.announceHistory(sentAt, name)
-			}
-			r.scratch = append(append(r.scratch[:0], consensusMessage), data...)
-			config.Host.SendToVoter(name, isBulk, r.scratch)
-		},
-	})
+	group, err := consensus.Open(now, groupConfig)
 	if err != nil {
 		return errors.Join(err, pages.Close())
 	}
 	r.group, r.isOpening = group, false
-	if r.needsRosterVoters {
-		group.RequireRosterVoters()
-	}
-	r.startForkTracker()
+	group.SetRosterVoters(r.standing.gossipedVoters)
+	group.SetEligible(r.standing.record.Standing.CountsInColdStart())
 	return nil
 }
 
@@ -167,26 +148,18 @@ func (r *Replica) HandleMessage(now monotonic.Time, from string, data []byte) er
 	reader := codec.NewReader(data)
 	switch kind := reader.Byte(); {
 	case reader.Err() != nil:
-	case r.reopening.isPending:
+	case r.reopening.isPending || r.reopening.hasNewLog:
 		return nil
 	case kind == pageRequestMessage:
 		return r.handlePageRequest(from, &reader)
 	case kind == pageResponseMessage:
 		return r.handlePageResponse(now, from, &reader)
 	case kind == consensusMessage:
-		if r.rivals.ignoredNodes[from] {
-			delete(r.rivals.ignoredNodes, from)
-			return nil
-		}
-		return r.handleConsensusMessage(now, from, reader.Rest())
-	case kind == rivalMessage:
-		return r.handleRivalMessage(now, from, &reader)
+		return r.filterConsensusMessage(now, from, &reader)
+	case kind == historyNoticeMessage:
+		r.handleHistoryNotice(now, &reader)
 	case kind >= leafAnnouncementMessage && kind <= deviceAnchorsMessage:
 		return r.handleDeviceClockMessage(now, from, kind, &reader)
-	case kind == recoveryCallerMessage:
-		r.recoveryCaller = string(reader.Rest())
-	case kind == copiedFilesMessage:
-		r.provenance.copiedVoters[from] = now
 	case kind == holdingsMessage:
 		return r.group.HandleHoldings(now, from, reader.Rest())
 	case kind == clockProbeMessage || kind == clockEchoMessage:
@@ -227,7 +200,6 @@ func (r *Replica) Advance(now monotonic.Time) monotonic.Time {
 
 func (r *Replica) advanceRounds(now monotonic.Time) monotonic.Time {
 	defer paging.Recover()
-	r.updateGenesisVoters(now)
 	r.finishStart(now)
 	r.advanceLeadership(now)
 	for range maxAdvanceRounds {
@@ -235,10 +207,8 @@ func (r *Replica) advanceRounds(now monotonic.Time) monotonic.Time {
 		deadline := r.group.Advance(now)
 		deadline = min(deadline, r.advanceLeadership(now), r.advanceClock(now), r.auditLog.Advance(now))
 		deadline = min(deadline, r.proposeArchival(now), r.advanceFetch(now), r.pages.Advance(now))
-		r.advanceProvenance(now)
-		r.trackReplacedHistory()
-		r.trackRivalState(now)
-		if !r.hasNewWork {
+		r.advanceStanding(now)
+		if !r.hasNewWork || r.reopening.hasNewLog {
 			return deadline
 		}
 	}
@@ -285,10 +255,10 @@ func (r *Replica) Feed(site string) *feed.Feed {
 	return &feed.Feed{Base: feed.Base{Epoch: r.state.Epoch}}
 }
 
-// Roster returns the committed roster of the ledger's site, or the genesis roster until there is one.
+// Roster returns the committed roster of the ledger's site, or the gossiped one until there is one.
 func (r *Replica) Roster() *roster.Roster {
 	if r.state.own == nil {
-		return roster.FindSite(r.config.Site, r.config.Rosters)
+		return r.standing.gossiped
 	}
 	return r.state.own.getRoster()
 }

@@ -232,9 +232,7 @@ func TestForcedRecoveryContinuesOnTheSurvivor(t *testing.T) {
 	c.nodes[0].cutPower()
 	c.nodes[1].cutPower()
 	c.runFor(5 * time.Second)
-	recovery := c.nodes[2].submitRequest(&Request{Operation: &Recover{}})
-	c.waitUntil("recovery ends", func() bool { return len(recovery.responses) > 0 })
-	expectEqual(t, "error", nil, recovery.getLast().Err)
+	c.recoverSite(c.nodes[2])
 	health := c.mustCall(&Request{Operation: &HealthQuery{}}).Health
 	if health.Epoch <= query.ID.Serial.Epoch || len(health.Voters) != 1 || health.UnknownPositionCount != 4 || health.MessageCount != 2 {
 		t.Fatalf("health after recovery is %+v", health)

@@ -115,12 +115,8 @@ type FeedWitness struct {
 	Site  string
 	Epoch message.Epoch
 	Head  feed.Position
-	// ChangeCount is set in a voter's mark. It also covers the changes that write no feed record.
-	ChangeCount uint64 `cbor:",omitempty"`
 	// Starts replaces the other fields. It is not a request of its own, for which a gateway of an earlier release would close the link.
 	Starts *StartReport `cbor:",omitempty"`
-	// Ended likewise replaces the other fields.
-	Ended *EndedHistory `cbor:",omitempty"`
 }
 
 // SetPositions reports the zones of the named members, all or none. It is answered with Lapsed.
@@ -206,14 +202,6 @@ type AddSite struct {
 
 // RevokeToken adds an API token to the revoked ones of the site's roster.
 type RevokeToken roster.RevokedToken
-
-// Recover continues a ledger that has lost its quorum for good, under a new epoch.
-// It may lose acknowledged changes. A replica that is not the leader handles it.
-// It is answered, through the router, with the Health of the survey that found the survivors.
-type Recover struct {
-	// Survivors are the gateways that become the voters, beside the one that handles the request.
-	Survivors []string
-}
 
 // Level is the strength of the confirmation that a wait or a clearance requires.
 type Level uint8
@@ -307,12 +295,14 @@ type MembersQuery struct {
 
 // HealthQuery reads the state of the site's ledger.
 type HealthQuery struct {
-	// QuorumWindow makes a survey of one gateway fail with Conflict if it has heard of a quorum within that time.
+	// QuorumWindow is how far back a gateway looks for charter.Report.HasQuorum.
 	QuorumWindow time.Duration `cbor:",omitempty"`
 	// IncludeMessages asks for Health.Messages.
 	IncludeMessages bool `cbor:",omitempty"`
-	// IsSurvey makes the router ask each voter about itself, which needs no leader. The answer has only Site and Voters.
+	// IsSurvey makes the router ask each voter about itself, which needs no leader. The answer has only Site, Voters and Diagnosis.
 	IsSurvey bool `cbor:",omitempty"`
+	// IsForPlan asks for the parts of each charter.Report that only a plan needs.
+	IsForPlan bool `cbor:",omitempty"`
 	// IncludeReplacements asks for Health.Replacements.
 	IncludeReplacements bool `cbor:",omitempty"`
 }

@@ -8,7 +8,6 @@ import (
 
 	"pgregory.net/rapid"
 
-	"github.com/kernwick/kernwick/internal/ledger/consensus"
 	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -128,11 +127,11 @@ func TestUnresolvedSitePreventsMessageClearance(t *testing.T) {
 }
 
 func TestOnlyLostHistoryEndsAResolution(t *testing.T) {
-	for isForced, expected := range map[bool]string{false: "pending 1/1 [] +1+2", true: "failed 0/0 [s01] history_lost+2"} {
+	for isRecovery, expected := range map[bool]string{false: "pending 1/1 [] +1+2", true: "failed 0/0 [s01] history_lost+2"} {
 		f := newMultiSiteFixture(t, 2)
 		id := f.mustPublish(newPublish(remoteZone))
 		f.mustPublish(newPublish("site=s01"))
-		f.applyResumption(consensus.Resumption{IsForced: isForced, Voters: []consensus.Voter{{Name: "s00-gateway-0"}}})
+		f.restartLedger(isRecovery)
 		f.stampAndApply(&command{Epoch: 9})
 		f.freezeSite(id, "s01", memberset.Of(robot0), memberset.Of(robot0))
 		expectEqual(t, "outcome and feed", expected, f.describeOutcome(id)+f.describeFeed("s01"))

@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/ledger/audit"
+	"github.com/kernwick/kernwick/internal/ledger/charter"
 	"github.com/kernwick/kernwick/internal/ledger/ticket"
+	"github.com/kernwick/kernwick/internal/model/history"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -51,6 +53,8 @@ type Response struct {
 	// Unresolved accompanies Events.
 	Unresolved UnresolvedSites `cbor:"60,keyasint,omitzero"`
 	Sender     *SenderEvents   `cbor:"61,keyasint,omitempty"`
+	// Charter answers a BeginHistory.
+	Charter *charter.Charter `cbor:"31,keyasint,omitempty"`
 }
 
 // UnresolvedSites lists the sites in which the targets of a message are not frozen.
@@ -355,10 +359,13 @@ type MemberList struct {
 
 // Health describes a ledger that has a quorum. One that has none does not answer.
 type Health struct {
-	Site          string
-	Leader        string
-	Term          uint64
-	Epoch         message.Epoch
+	Site    string
+	Leader  string
+	Term    uint64
+	Epoch   message.Epoch
+	History history.Identity `cbor:",omitzero"`
+	// Diagnosis is set only by a survey.
+	Diagnosis     charter.Diagnosis `cbor:",omitzero"`
 	Voters        []VoterHealth
 	RosterVersion uint64
 	Zones         []string
@@ -410,6 +417,6 @@ type VoterHealth struct {
 	MissingBytes uint64 `cbor:",omitempty"`
 	// Leaving means that the voter stays only until its replacements have caught up.
 	Leaving bool `cbor:",omitempty"`
-	// LastTerm and LastIndex identify the voter's last log entry. Only a survey sets them.
-	LastTerm, LastIndex uint64 `cbor:",omitempty"`
+	// Report is set only by a survey.
+	Report charter.Report `cbor:",omitzero"`
 }

@@ -4,12 +4,9 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/kernwick/kernwick/internal/ledger/audit"
 	"github.com/kernwick/kernwick/internal/ledger/consensus"
-	"github.com/kernwick/kernwick/internal/ledger/position"
 	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/identity"
-	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
@@ -22,38 +19,25 @@ const (
 
 // isNewerRoster reports whether importRoster would accept newRoster.
 func (s *siteTable) isNewerRoster(newRoster *roster.Roster) bool {
-	known := s.findSite(newRoster.Site)
-	if known == nil {
+	switch known := s.findSite(newRoster.Site); {
+	case newRoster.Site == s.siteName:
+		return false // Only a charter and the ledger's own commands write it.
+	case known == nil:
 		return len(s.sites) < MaxSiteCount
+	default:
+		return newRoster.Version > known.getRoster().Version
 	}
-	return newRoster.Version > known.getRoster().Version
 }
 
-// importRoster adopts a genesis or gossiped roster if it is newer, and merges one of the own site.
+// importRoster adopts a genesis or gossiped roster of another site if it is newer.
 func (s *state) importRoster(newRoster *roster.Roster) {
-	if newRoster.Site == s.siteName && s.own != nil {
-		s.applyLostRoster(newRoster)
-		return
-	}
 	if !s.isNewerRoster(newRoster) {
 		return
 	}
 	if known := s.findSite(newRoster.Site); known != nil {
 		s.replaceMembers(known, newRoster)
-		defer s.keepRevocations(known.getRoster(), newRoster)
-	} else {
-		s.recordMissingSite() // Only the first site's ledger can add the second, so it has lost that addition.
 	}
 	s.installRoster(s.observer.shareRoster(newRoster))
-	switch {
-	case newRoster.Site != s.siteName:
-	case newRoster.IsGenesis():
-		for i := range newRoster.Members {
-			s.declarePosition(memberset.Index(i), newRoster.Members[i].InitialZones, position.Lapsed)
-		}
-	default:
-		s.IsRosterAhead = true
-	}
 }
 
 // installRoster makes next the roster of its site and refuses the pending messages of newly removed members.
@@ -230,20 +214,6 @@ func (s *state) revokeToken(token roster.RevokedToken) *Error {
 	}
 	next.RevokedTokens = append(next.RevokedTokens, token)
 	return s.growRoster(next)
-}
-
-// keepRevocations revokes in this site the tokens that next lacks, because its ledger has lost the history of previous.
-// The leader's wall clock may be ahead, so it omits expired ones only from a large table, whose site may have dropped them.
-func (s *state) keepRevocations(previous, next *roster.Roster) {
-	mayHaveDropped := len(previous.RevokedTokens) > roster.MaxRevokedTokenCount/2
-	for _, token := range previous.RevokedTokens {
-		if mayHaveDropped && s.isTokenExpired(token) {
-			continue
-		}
-		if !next.IsTokenRevoked(token.ID) && !s.own.getRoster().IsTokenRevoked(token.ID) && s.revokeToken(token) == nil {
-			s.recordEvent(audit.Event{Kind: audit.KindRevokeToken, Detail: token.ID})
-		}
-	}
 }
 
 func (s *stateCore) isTokenExpired(token roster.RevokedToken) bool {

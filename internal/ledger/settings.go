@@ -11,20 +11,14 @@ func (s *siteTable) getSettings() *roster.Settings {
 	return &s.own.getRoster().Settings
 }
 
-// chooseFirstSettings returns this voter's configured settings if offered would begin the ledger without any, and otherwise nil.
-func (r *Replica) chooseFirstSettings(offered *roster.Roster) *roster.Settings {
-	if offered.Site != r.config.Site || r.state.own != nil || !offered.Settings.IsZero() {
-		return nil
+// AddMissingSettings returns site, or if it has no settings, a copy with those that limits configure.
+func AddMissingSettings(site *roster.Roster, limits Limits) *roster.Roster {
+	if !site.Settings.IsZero() {
+		return site
 	}
-	return &roster.Settings{RobotClasses: r.config.Limits.RobotClasses, History: r.config.Limits.History}
-}
-
-// applyFirstSettings is part of the command that installs the own roster, so no other command sees a site without settings.
-func (s *state) applyFirstSettings(settings *roster.Settings) *Error {
-	if settings == nil || s.own == nil || !s.getSettings().IsZero() {
-		return nil
-	}
-	return s.installSettings(*settings)
+	completed, limits := *site, limits.WithDefaults()
+	completed.Settings = roster.Settings{RobotClasses: limits.RobotClasses, History: limits.History}
+	return &completed
 }
 
 func (s *state) setSettings(request *SetSettings) *Error {
@@ -33,13 +27,11 @@ func (s *state) setSettings(request *SetSettings) *Error {
 	}
 	settings := request.Settings
 	settings.PositionsNeverLapse = *cmp.Or(request.PositionsNeverLapse, &s.getSettings().PositionsNeverLapse)
-	s.recordSettingsEdit()
 	return s.installSettings(settings)
 }
 
 func (s *state) installSettings(settings roster.Settings) *Error {
 	next := s.own.getRoster().CloneNextVersion()
-	s.addEdit(next)
 	next.FormerStopTime = max(next.FormerStopTime, next.Settings.FindShortenedStopTime(&settings))
 	switchesLapsing := next.Settings.PositionsNeverLapse != settings.PositionsNeverLapse
 	next.Settings = settings

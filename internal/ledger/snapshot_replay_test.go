@@ -7,7 +7,6 @@ import (
 
 	"pgregory.net/rapid"
 
-	"github.com/kernwick/kernwick/internal/ledger/consensus"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/receipt"
@@ -46,8 +45,8 @@ func drawMemberAndZoneStep(t *rapid.T, model *fixture) func(*fixture) {
 	case 10:
 		return func(f *fixture) { f.archiveAll(4) }
 	case 11:
-		resumption, epoch := consensus.Resumption{IsForced: rapid.Bool().Draw(t, "is forced"), Voters: []consensus.Voter{{Name: "s00-gateway-0"}}}, model.Epoch+1<<20
-		return func(f *fixture) { f.applyResumption(resumption); f.stampAndApply(&command{Epoch: epoch}) }
+		isRecovery, epoch := rapid.Bool().Draw(t, "is a recovery"), model.Epoch+1<<20
+		return func(f *fixture) { f.restartLedger(isRecovery); f.stampAndApply(&command{Epoch: epoch}) }
 	case 12, 13:
 		if len(model.entries) > 0 {
 			id := model.entries[rapid.IntRange(0, len(model.entries)-1).Draw(t, "entry")].getID()

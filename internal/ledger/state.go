@@ -31,7 +31,7 @@ type observer interface {
 	handleAuditEvent(*audit.Event)
 }
 
-// state is the deterministic state machine. Only applyCommand and applyResumption change what a snapshot holds.
+// state is the deterministic state machine. Only applyCommand, applyResumption and applyCharter change what a snapshot holds.
 //
 // Each part has its own fields, and embeds the parts that it may use:
 //
@@ -106,19 +106,16 @@ type stateCore struct {
 
 // scalars is the part of the state that a snapshot copies by value.
 type scalars struct {
-	Epoch message.Epoch `cbor:"Epoch"`
-	// NeedsEpoch is set from a cold start or a forced recovery until the next epoch begins.
+	Epoch    message.Epoch `cbor:"Epoch"`
+	Charters charterState  `cbor:"Charters,omitzero"`
+	// NeedsEpoch is set from a cold start or a founding until the next epoch begins.
 	NeedsEpoch bool `cbor:"NeedsEpoch"`
-	// RecoveredVoters is the voter set of a forced recovery, until the next epoch begins.
-	RecoveredVoters []string `cbor:"RecoveredVoters"`
 	// LeavingVoters are the voters of the roster that an unfinished change replaces.
 	LeavingVoters []string `cbor:"LeavingVoters,omitempty"`
 	// Stamp belongs to the last applied command.
-	Stamp stamp `cbor:"Stamp"`
-	// IsRosterAhead means that a newer own roster arrived before the epoch began.
-	IsRosterAhead bool        `cbor:"IsRosterAhead"`
-	History       inheritance `cbor:"History"`
-	Phase         phaseState  `cbor:"Phase,omitzero"`
+	Stamp   stamp       `cbor:"Stamp"`
+	History inheritance `cbor:"History"`
+	Phase   phaseState  `cbor:"Phase,omitzero"`
 	// LastNumber is the number of the last accepted message. Retention runs for those through StartedThrough.
 	LastNumber     uint64 `cbor:"LastNumber"`
 	StartedThrough uint64 `cbor:"StartedThrough"`
@@ -130,8 +127,7 @@ type scalars struct {
 	// AuditHead is the last audit event.
 	AuditHead audit.Position `cbor:"AuditHead"`
 	// PageLength is that of the last archival. While it is 0, the state has no pages.
-	PageLength  int         `cbor:"PageLength,omitempty"`
-	RosterEdits rosterEdits `cbor:"RosterEdits,omitzero"`
+	PageLength int `cbor:"PageLength,omitempty"`
 	// InterruptedAt is the time of the last command before the last resumption, or 0.
 	InterruptedAt wallTime `cbor:"InterruptedAt,omitempty"`
 	// MissingSiteNumber is the last message before the ledger learned that it is not that of the only site.

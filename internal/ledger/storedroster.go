@@ -17,14 +17,20 @@ func SelectFiles(files store.FS, site string) store.FS {
 	return store.WithPrefix(files, ledgerfiles.FormatPrefix(site))
 }
 
-// ReadStoredRosters returns the rosters in the snapshots and logs of a data directory, which it does not change.
+// ReadStoredRosters returns the rosters in the live snapshots and logs of a data directory, which it does not change.
 func ReadStoredRosters(files store.FS) (rosters []*roster.Roster, err error) {
 	names, err := files.List()
 	if err != nil {
 		return nil, err
 	}
 	for _, site := range ledgerfiles.ListSites(names) {
-		proposals, err := consensus.ReadStored(SelectFiles(files, site), func(snapshot io.Reader) error {
+		record, err := readVoterRecord(SelectFiles(files, site), nil)
+		if err != nil {
+			return nil, fmt.Errorf("read the ledger of site %s: %w", site, err)
+		} else if record.LogName == "" {
+			continue
+		}
+		proposals, err := consensus.ReadStored(selectLog(SelectFiles(files, site), record.LogName), func(snapshot io.Reader) error {
 			found, err := readSnapshotRosters(snapshot)
 			rosters = append(rosters, found...)
 			return err

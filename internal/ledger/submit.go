@@ -52,7 +52,7 @@ func (r *Replica) submitRequest(now monotonic.Time, request *Request, c *call) *
 	switch request.Operation.(type) {
 	case nil:
 		return newUnsupportedError()
-	case *Recover, *AuditQuery:
+	case *AcceptCharter, *AuditQuery:
 		// Any voter serves these.
 	default:
 		if !r.IsLeader() {

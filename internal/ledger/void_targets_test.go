@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/ledger/consensus"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 )
@@ -15,7 +14,7 @@ func TestLateFrozenMessageKeepsItsRetentionAfterLostHistory(t *testing.T) {
 		id := f.mustPublish(newPublish("class=robot,zone=z0", func(p *Publish) { p.Require, p.Retention = require, time.Hour }))
 		f.freezeSite(id, "s01", two, two)
 		f.mergeFacts("s01", newFact(id, receipt.Delivered, 0, robot2))
-		f.applyResumption(consensus.Resumption{IsForced: true, Voters: []consensus.Voter{{Name: "s00-gateway-0"}}})
+		f.recoverHistory(0)
 		f.stampAndApply(&command{Epoch: 9})
 		f.reloadSnapshot()
 		expectEqual(t, "expired after the recovery", false, f.mustGetStatus(id).Expired)

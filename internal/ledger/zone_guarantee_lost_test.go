@@ -18,10 +18,9 @@ func TestLostHistoryKeepsTheWaitOfAShortenedGuarantee(t *testing.T) {
 			}
 			gossiped := &roster.Roster{}
 			expectEqual(t, "error", nil, gossiped.UnmarshalBinary(c.waitForLeader().replica.Roster().Append(nil)))
+			c.rosters[0] = gossiped
 			c.restartFromDisks(func(*testNode) *store.MemFS { return store.NewMemFS() })
 			c.runFor(time.Second)
-			leader := c.waitForLeader()
-			leader.replica.MergeLostRoster(leader.getTime(), gossiped)
 			c.runFor(4 * time.Second)
 			c.mustCall(newReport("feed", getInitialPositions()))
 			c.confirmLatestMessage(stateSender, 1, robot0, robot2, robot3)

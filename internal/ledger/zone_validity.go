@@ -92,5 +92,5 @@ func (s *zoneRegistry) computePredecessorTimeout(index memberset.Index, upper up
 		return 0
 	}
 	maxStaleness := max(s.getLongestMaxStaleness(index), s.zones.getRobot(index).EarlierMaxStaleness)
-	return time.Duration(s.History.getLastCurrentTime(member.RegisteredAt)-upper) + addClockMargin(maxStaleness)
+	return time.Duration(member.RegisteredAt-upper) + addClockMargin(maxStaleness)
 }

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/kernwick/kernwick/internal/gateway/operator"
 	"github.com/kernwick/kernwick/lab/emulator"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
@@ -24,6 +25,8 @@ type Cluster struct {
 
 	spec    *scenario.Scenario
 	options Options
+	// operator has the fleet directory, but no client.
+	operator *operator.Operator
 	// state stays mapped after Stop, so that results remain readable.
 	state     *emulator.SharedState
 	portLocks []*os.File
@@ -51,11 +54,14 @@ func Start(ctx context.Context, spec *scenario.Scenario, options Options) (*Clus
 	return cluster, nil
 }
 
-func (c *Cluster) startFleet(ctx context.Context) error {
+func (c *Cluster) startFleet(ctx context.Context) (err error) {
 	if err := c.openDirectory(); err != nil {
 		return err
 	}
 	if err := c.provisionFiles(); err != nil {
+		return err
+	}
+	if c.operator, err = operator.New(nil, c.Directory.getFleetPath()); err != nil {
 		return err
 	}
 	if err := c.startProcesses(); err != nil {
@@ -63,6 +69,11 @@ func (c *Cluster) startFleet(ctx context.Context) error {
 	}
 	if err := c.Directory.writeManifest(&c.Manifest); err != nil {
 		return err
+	}
+	if !c.options.Resume {
+		if err := c.startSites(ctx); err != nil {
+			return err
+		}
 	}
 	if err := c.waitUntilReady(ctx); err != nil {
 		return err

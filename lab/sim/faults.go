@@ -137,6 +137,7 @@ func (n *node) selectError(action scenario.Action, err error) error {
 func (n *node) alterDisk(action scenario.Action) {
 	if action.ReplacesDisk() && n.sim.isChecked {
 		n.recordReplacedDisk()
+		n.sim.alertOperators(n)
 	}
 	switch action {
 	case scenario.ActionPowerLoss:

@@ -71,6 +71,10 @@ type simulation struct {
 	voters  [][]int
 	nodes   []*node
 	network network
+	// operators is by site.
+	operators []*siteOperator
+	// hasVoterChanges is set with isChecked if the plan changes voters.
+	hasVoterChanges bool
 	// woken lists the processes that had input in this tick, and active is the node whose input or output is being handled.
 	woken, spareWoken []*process
 	active            *node
@@ -120,6 +124,7 @@ func newSimulation(s *scenario.Scenario, options Options) (*simulation, error) {
 	for index := range s.Nodes {
 		sim.nodes = append(sim.nodes, newNode(sim, &s.Nodes[index], &sim.fleet.Members[index]))
 	}
+	sim.createOperators()
 	return sim, nil
 }
 
@@ -205,6 +210,9 @@ func (s *simulation) startFleet(ctx context.Context) error {
 	for _, n := range s.nodes {
 		s.scheduleAfter(s.drawDuration(bootSpread), n.start)
 	}
+	for _, o := range s.operators {
+		s.scheduleAfter(bootSpread, o.startSite)
+	}
 	waiting := slices.Clone(s.nodes)
 	err := s.runUntil(ctx, func() bool {
 		waiting = slices.DeleteFunc(waiting, (*node).isReady)
@@ -236,6 +244,7 @@ func (s *simulation) executePlan(ctx context.Context, plan *scenario.Plan) (resu
 	}
 	s.logger.Info("every node is ready")
 	s.startedAt, s.isChecked, s.hasClosures = s.now, true, len(plan.Closures) > 0
+	s.hasVoterChanges = len(plan.VoterChanges) > 0
 	run := &report.Run{Scenario: s.scenario, Plan: plan, ProcessCount: 1, MachineCount: 1, Disk: report.DiskSimulated}
 	api := newEngineAPI(s)
 	environment := load.Environment{Clock: s, API: api, VoterAPI: api, Fleet: s, Voters: s.voters, CanAuditRunningNode: true}

@@ -39,7 +39,7 @@ func TestReceiptFromALostHistoryDoesNotConfirmTheRecoveredTail(t *testing.T) {
 				f.faultCounts[formerLeader]--
 				if isForced {
 					f.Run(3 * time.Second)
-					f.mustCall("s00", ledger.Request{Operation: &ledger.Recover{}})
+					f.mustCall("s00", ledger.Request{Operation: newRecovery()})
 				} else {
 					startEmpty()
 				}
@@ -71,7 +71,7 @@ func TestLostMessagesOfALaterLeaderCauseNoGapForReceivedMessages(t *testing.T) {
 	f.injectFault(scenario.ActionWipe, excludeNames(f.listNodes("s00-gateway"), formerLeader)...)
 	restart()
 	f.Run(settleTimeout)
-	f.mustCall("s00", ledger.Request{Operation: &ledger.Recover{}})
+	f.mustCall("s00", ledger.Request{Operation: newRecovery()})
 	next := f.requireConfirmedWithin(settleTimeout, ledger.Publish{})
 	f.Run(time.Second)
 	f.requireLog(formatIDs(first, lost, next), robot1, robot2, robot3)

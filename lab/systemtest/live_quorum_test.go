@@ -18,7 +18,7 @@ func TestRecoveryIsRefusedWhileARelayReachesTheQuorum(t *testing.T) {
 	isolated := excludeNames(majority, f.findLeader("s00"))[0]
 	f.cutPaths([]string{isolated}, excludeNames(majority, isolated))
 	f.Run(settleTimeout)
-	response := f.tryCall(isolated, "s00", ledger.Request{Operation: &ledger.Recover{}}, settleTimeout)
+	response := f.tryCall(isolated, "s00", ledger.Request{Operation: newRecovery()}, settleTimeout)
 	if response == nil || response.Err == nil || response.Err.Code != ledger.Conflict {
 		t.Errorf("the recovery on %s was answered with %+v, expected a conflict", isolated, response)
 	}
@@ -36,7 +36,7 @@ func TestRecoveryIsRefusedWhileAnotherSurvivorHearsOfTheQuorum(t *testing.T) {
 		return !isCut(from.Name, to.Name) && !isCut(to.Name, from.Name)
 	})
 	f.Run(settleTimeout)
-	response := f.tryCall(called, "s00", ledger.Request{Operation: &ledger.Recover{}}, settleTimeout)
+	response := f.tryCall(called, "s00", ledger.Request{Operation: newRecovery()}, settleTimeout)
 	if response == nil || response.Err == nil || response.Err.Code != ledger.Conflict {
 		t.Errorf("the recovery on %s was answered with %+v, expected a conflict", called, response)
 	}
@@ -87,7 +87,7 @@ func startForkWithSplitRobots(t *testing.T) (f *testFleet, release *ledger.Relea
 	gateways, robots := f.listNodes("s00-gateway"), f.listNodes("s00-robot")
 	f.cutPaths([]string{gateways[0], robots[0]}, []string{gateways[1], gateways[2], robots[1]})
 	f.Run(settleTimeout)
-	f.mustCallGateway(gateways[0], &ledger.Recover{})
+	f.mustCallGateway(gateways[0], newRecovery())
 	for _, gateway := range gateways[:2] {
 		f.mustCallGateway(gateway, &ledger.SetPositions{Positions: map[string][]string{robots[0]: {"z01"}, robots[1]: {"z01"}}, TTL: time.Minute})
 	}
@@ -213,7 +213,7 @@ func TestSwitchedOffRobotKeepsNoOtherStaleAfterARecovery(t *testing.T) {
 	f.injectFault(scenario.ActionKill, gateways[1], gateways[2], robots[1])
 	f.injectFault(scenario.ActionKill, gateways[0], robots[0])()
 	f.Run(settleTimeout)
-	f.mustCallGateway(gateways[0], &ledger.Recover{})
+	f.mustCallGateway(gateways[0], newRecovery())
 	f.Run(settleTimeout)
 	if health := f.GetHealth(robots[0]); !health.Ready || health.Staleness > time.Second {
 		t.Errorf("the running robot has the health %+v, expected that it is ready and fresh", health)
@@ -227,7 +227,7 @@ func TestOldMajorityClearsNoZoneForARobotWithoutZoneStateOfTheRecoveredLedger(t 
 	gateways, robots := f.listNodes("s00-gateway"), f.listNodes("s00-robot")
 	f.cutPaths([]string{gateways[0], robots[0]}, []string{gateways[1], gateways[2], robots[1]})
 	f.Run(settleTimeout)
-	f.mustCallGateway(gateways[0], &ledger.Recover{})
+	f.mustCallGateway(gateways[0], newRecovery())
 	f.mustCallGateway(gateways[1], &ledger.SetPositions{Positions: map[string][]string{robots[0]: {"z01"}, robots[1]: {"z01"}}, TTL: time.Minute})
 	id := f.mustCallGateway(gateways[1], f.buildPublish(ledger.Publish{Subject: "z00"})).Status.ID
 	f.Run(settleTimeout)

@@ -34,7 +34,7 @@ func TestRandomLossOfHistory(t *testing.T) {
 			if random.IntN(3) == 0 {
 				startEmpty()
 			} else {
-				f.mustCall("s00", ledger.Request{Operation: &ledger.Recover{}})
+				f.mustCall("s00", ledger.Request{Operation: newRecovery()})
 			}
 			var statuses []*ledger.Status
 			for _, request := range append(requests, f.buildPublish(ledger.Publish{})) {

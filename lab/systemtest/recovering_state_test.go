@@ -36,7 +36,7 @@ func checkWipedRobotInRecovery(t *testing.T, isWipedDuringOutage bool) {
 		f.injectFault(scenario.ActionKill, robot1)()
 		f.Run(settleTimeout)
 	}
-	f.mustCall("s00", ledger.Request{Operation: &ledger.Recover{}})
+	f.mustCall("s00", ledger.Request{Operation: newRecovery()})
 	if !isWipedDuringOutage {
 		f.injectFault(scenario.ActionWipe, robot1)()
 	}

@@ -72,7 +72,7 @@ func TestForcedRecoveryKeepsAcceptedMessages(t *testing.T) {
 			if response := f.tryCall(survivor, "s00", ledger.Request{Operation: &ledger.StatusQuery{ID: ids[0]}}, 3*time.Second); response != nil {
 				t.Fatalf("a ledger without a quorum answered %+v", response)
 			}
-			f.mustCall("s00", ledger.Request{Operation: &ledger.Recover{}})
+			f.mustCall("s00", ledger.Request{Operation: newRecovery()})
 			f.requirePeerState(ids[1], robot2, ledger.PeerDelivered, ledger.ReasonNone)
 			f.requirePeerState(ids[1], robot1, ledger.PeerPending, ledger.ReasonNone)
 			closure := f.publishMessage(ledger.Publish{To: "class=robot", Require: "site=s00", Subject: "z00"})

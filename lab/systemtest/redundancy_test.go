@@ -139,7 +139,7 @@ func TestForcedRecoveryContinuesFromTheBestSurvivor(t *testing.T) {
 	f.cutPower(current)()
 	startLagging()
 	f.Run(longOutage)
-	if response := f.tryCall(lagging, "s00", ledger.Request{Operation: &ledger.Recover{}}, settleTimeout); response == nil || response.Err != nil {
+	if response := f.tryCall(lagging, "s00", ledger.Request{Operation: newRecovery()}, settleTimeout); response == nil || response.Err != nil {
 		t.Fatalf("the recovery returned %+v", response)
 	}
 	requireDelivery()

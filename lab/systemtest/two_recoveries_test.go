@@ -37,7 +37,7 @@ func (f *testFleet) getClosureIDs(gateway string) map[string]string {
 func (f *testFleet) recoverAndRelease(gateway string) {
 	f.t.Helper()
 	f.Run(settleTimeout)
-	f.mustCallGateway(gateway, &ledger.Recover{})
+	f.mustCallGateway(gateway, newRecovery())
 	f.Run(settleTimeout)
 	f.waitUntil(settleTimeout, "recovery is released", func() bool {
 		for _, name := range f.listNodes("") {

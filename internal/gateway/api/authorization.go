@@ -33,11 +33,12 @@ func (x *exchange) verifyToken() error {
 	return nil
 }
 
-// authorizeActions sets x.rosters, and checks that the verified token is not revoked and has one of actions.
+// authorizeActions sets x.rosters, and checks that the verified token is not revoked and has one of the actions of route.
 // After a start it waits for the current rosters, because the disk may lack a revocation.
-func (x *exchange) authorizeActions(actions []token.Action) error {
+func (x *exchange) authorizeActions(route *route) error {
+	actions := route.actions
 	health := x.healthCache.getHealth(x.gateway, x.site)
-	for ; health.IsLoadingRosters; health = x.gateway.GetHealth() {
+	for ; health.IsLoadingRosters && route.path != startPath; health = x.gateway.GetHealth() {
 		select {
 		case <-time.After(rosterPollInterval):
 		case <-x.request.Context().Done():

@@ -52,7 +52,7 @@ func (x *exchange) serveRoute(route *route) error {
 			}
 			defer x.releaseSubmission()
 		}
-		if err := x.authorizeActions(route.actions); err != nil {
+		if err := x.authorizeActions(route); err != nil {
 			return err
 		}
 	}

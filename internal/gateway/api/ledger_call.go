@@ -23,6 +23,8 @@ const (
 	rosterPollInterval = 10 * time.Millisecond
 )
 
+var errLedgerTimeout = errors.New("the ledger did not answer")
+
 // callLedger sends a request that has one response.
 func (x *exchange) callLedger(site string, request *ledger.Request, timeout time.Duration) (response *ledger.Response, err error) {
 	request.TokenID = x.claims.ID // A watch may be shared with other tokens.
@@ -46,9 +48,9 @@ func (x *exchange) callLedger(site string, request *ledger.Request, timeout time
 func (x *exchange) watchLedger(
 	ctx context.Context, site string, request *ledger.Request, timeout time.Duration, handle func(*ledger.Response) (keepGoing bool),
 ) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	timer := time.AfterFunc(timeout, cancel)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(timeout, func() { cancel(errLedgerTimeout) })
 	defer timer.Stop()
 	request.Caller = x.claims.Name
 	if callID := x.request.Header.Get(client.CallIDHeader); callID != "" {
@@ -76,8 +78,12 @@ func (x *exchange) watchLedger(
 	case rejection != nil:
 		return rejection
 	case errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded):
-		return newProblem(http.StatusServiceUnavailable, "site", site,
-			"did not answer within %s: its ledger has no quorum or is cut off from this gateway; GET /v1/sites shows which", timeout.Round(time.Millisecond))
+		explanation := "its ledger has no quorum or is cut off from this gateway; GET /v1/sites shows which"
+		// A request about several sites has a shorter timeout, and no time for a survey.
+		if timeout >= ledgerTimeout && errors.Is(context.Cause(ctx), errLedgerTimeout) {
+			explanation = cmp.Or(x.fetchAdvice(site), explanation)
+		}
+		return newProblem(http.StatusServiceUnavailable, "site", site, "did not answer within %s: %s", timeout.Round(time.Millisecond), explanation)
 	case err != nil:
 		return errors.Join(newGeneralProblem(http.StatusServiceUnavailable, "request to site %s: %v", site, err), err)
 	}

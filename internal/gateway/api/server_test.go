@@ -108,7 +108,7 @@ func TestAuthorizationWaitsForTheRostersAfterAStart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		x := newTestExchange(&server{gateway: restartedGateway{loadedAt: time.Now().Add(time.Second)}}, nil, 0)
 		x.claims = &token.Claims{ID: "revoked", Actions: []token.Action{token.Read}}
-		if err := x.authorizeActions(x.claims.Actions); client.GetStatusCode(err) != http.StatusUnauthorized {
+		if err := x.authorizeActions(&route{actions: x.claims.Actions}); client.GetStatusCode(err) != http.StatusUnauthorized {
 			t.Errorf("error is %v, expected status 401", err)
 		}
 	})

@@ -64,7 +64,7 @@ func (x *exchange) describeSite(siteRoster *roster.Roster) (client.Site, error) 
 		Name: siteRoster.Site, RosterVersion: siteRoster.Version, Zones: append([]string{}, siteRoster.Zones...),
 		Members: roster.NewLabelIndex(siteRoster).Live().Len(),
 	}
-	site.Voters = x.surveyVoters(siteRoster)
+	x.addSurvey(&site, siteRoster)
 	return site, nil
 }
 
@@ -81,7 +81,8 @@ func listAddressMismatches(health *ledger.Health, site *roster.Roster) (mismatch
 
 func convertHealth(health *ledger.Health) client.Site {
 	site := client.Site{
-		Name: health.Site, Quorum: true, Leader: health.Leader, Term: health.Term, RosterVersion: health.RosterVersion,
+		Name: health.Site, Condition: client.ConditionRunning, History: int(health.History.Number),
+		Quorum: true, Leader: health.Leader, Term: health.Term, RosterVersion: health.RosterVersion,
 		Zones: append([]string{}, health.Zones...), Members: health.MemberCount, Connected: health.ConnectedCount,
 		RemovedRobots:    health.RemovedRobotCount,
 		UnknownPositions: health.UnknownPositionCount, PositionsStale: health.PositionsStale,

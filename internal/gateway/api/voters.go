@@ -9,6 +9,7 @@ import (
 
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/charter"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
@@ -18,29 +19,39 @@ const (
 	// maxReconfigurationWait bounds the wait while they do.
 	maxReconfigurationWait      = 5 * time.Minute
 	reconfigurationPollInterval = 50 * time.Millisecond
-	// recoveryTimeout covers the survey of the voters and the recovery itself.
-	recoveryTimeout = 15 * time.Second
 )
 
 func convertVoters(voters []ledger.VoterHealth) (converted []client.Voter) {
 	for _, voter := range voters {
 		converted = append(converted, client.Voter{
 			Name: voter.Name, Reachable: voter.Reachable, Lag: voter.Lag, Recovering: voter.Recovering, StorageFailed: voter.StorageFailed,
-			MissingBytes: voter.MissingBytes, Leaving: voter.Leaving, LastTerm: voter.LastTerm, LastIndex: voter.LastIndex,
+			MissingBytes: voter.MissingBytes, Leaving: voter.Leaving,
 		})
 	}
 	return converted
 }
 
-// surveyVoters describes the voters of a site without a quorum. If this gateway cannot ask them, only their names are known.
-func (x *exchange) surveyVoters(site *roster.Roster) (voters []client.Voter) {
-	if response, err := x.callLedger(site.Site, &ledger.Request{Operation: &ledger.HealthQuery{IsSurvey: true}}, fanOutTimeout); err == nil {
-		return convertVoters(response.Health.Voters)
+// addSurvey describes the voters of a site without a quorum. If this gateway cannot ask them, only their names are known.
+func (x *exchange) addSurvey(site *client.Site, siteRoster *roster.Roster) {
+	site.Condition, site.History = client.ConditionWaiting, int(siteRoster.History().Number)
+	health := x.surveySite(site.Name)
+	if health == nil {
+		for _, name := range siteRoster.ListVoterNames(x.gateway.GetRosters()) {
+			site.Voters = append(site.Voters, client.Voter{Name: name})
+		}
+		return
 	}
-	for _, name := range site.ListVoterNames(x.gateway.GetRosters()) {
-		voters = append(voters, client.Voter{Name: name})
+	site.Voters, site.History = convertVoters(health.Voters), int(health.Diagnosis.HighestNumber)
+	if health.Diagnosis.Condition != charter.Running {
+		site.Condition, site.Advice = client.Condition(health.Diagnosis.Condition.String()), health.Diagnosis.Advice
 	}
-	return voters
+	for i, voter := range health.Voters {
+		if log := voter.Report.Log; voter.Reachable {
+			described := &site.Voters[i]
+			described.LastTerm, described.LastIndex = log.Position.Term, log.Position.Index
+			described.History, described.Log = int(log.History.Number), voter.Report.Standing.String()
+		}
+	}
 }
 
 // setVoters returns 200 only when the new voters have all data, since the operator may then stop an old voter.
@@ -97,33 +108,4 @@ func listPendingReasons(voters []ledger.VoterHealth, names []string) (obstacles 
 		}
 	}
 	return obstacles, missingBytes
-}
-
-// recoverSite refuses while the ledger answers, because a recovery beside a live quorum forks the ledger.
-func (x *exchange) recoverSite() error {
-	site, err := x.getSiteRoster()
-	if err != nil {
-		return err
-	}
-	if confirmation := x.query.values.Get("confirm"); confirmation != site.Site {
-		return newProblem(http.StatusBadRequest, "confirm", confirmation, "must be the site's name %q, because a recovery can lose accepted messages", site.Site)
-	}
-	response, err := x.callLedger(site.Site, &ledger.Request{Operation: &ledger.HealthQuery{}}, ledgerTimeout)
-	if err == nil {
-		return newProblem(http.StatusConflict, "site", site.Site, "has a quorum, led by %s, and needs no recovery", response.Health.Leader)
-	} else if !isUnavailable(err) {
-		return err
-	}
-	if response, err = x.callLedger(site.Site, &ledger.Request{Operation: &ledger.Recover{}}, recoveryTimeout); err != nil {
-		return err
-	}
-	recovery := client.Recovery{Excluded: []string{}}
-	for _, voter := range response.Health.Voters {
-		if voter.CanSurvive() {
-			recovery.Voters = append(recovery.Voters, voter.Name)
-		} else {
-			recovery.Excluded = append(recovery.Excluded, voter.Name)
-		}
-	}
-	return writeJSON(x, http.StatusOK, recovery)
 }

@@ -153,6 +153,11 @@ type Diagnosis struct {
 	Absent []string `cbor:"4,keyasint,omitempty"`
 }
 
+// RequiresRecovery reports whether a site that has been started needs a recovery that would exclude no voter.
+func (d Diagnosis) RequiresRecovery() bool {
+	return (d.Condition == NeedsRecovery || d.Condition == NeedsStart) && len(d.Absent) == 0
+}
+
 // Diagnose describes the site. It only advises: no voter acts on it.
 func (s *Survey) Diagnose() Diagnosis {
 	voters := s.listRosterVoters()

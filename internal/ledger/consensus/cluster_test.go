@@ -34,7 +34,9 @@ type cluster struct {
 	// The probabilities that a message is lost, duplicated, or delayed by seconds.
 	lossRate, duplicationRate, delayRate float64
 
-	history history
+	history appliedSequence
+	// recoveryCount is the number of histories after the first.
+	recoveryCount int
 	// trace is a checksum of every message and its time.
 	trace uint32
 }
@@ -57,9 +59,14 @@ type node struct {
 	disk    *store.MemFS
 	group   *Group
 	machine *testMachine
+	// mayLoseEntries means that the test has corrupted or replaced the disk.
+	mayLoseEntries bool
+	// charter is what the owner of the group has read from the disk.
+	charter testCharter
 	// rosterVoters is the latest voter set that the node has applied, as of rosterVersion entries. It outlasts the disk.
 	rosterVoters  []Voter
 	rosterVersion int
+	rosterIndex   uint64
 	// clockOffset makes the clocks of runs incomparable.
 	clockOffset time.Duration
 	wakeAt      monotonic.Time
@@ -96,7 +103,7 @@ func newSource(seed uint64) *rand.ChaCha8 {
 	return rand.NewChaCha8(key)
 }
 
-// startCluster starts every node on an empty disk.
+// startCluster starts every node on an empty disk, and gives the genesis voters the first charter.
 func startCluster(t *testing.T, options clusterOptions) *cluster {
 	if options.oneWayDelay == 0 {
 		options.oneWayDelay = 200 * time.Microsecond
@@ -113,7 +120,10 @@ func startCluster(t *testing.T, options clusterOptions) *cluster {
 			c.genesis = append(c.genesis, Voter{Name: n.name, IsRemote: i >= options.voterCount-options.remoteCount})
 		}
 	}
-	for _, n := range c.nodes {
+	for i, n := range c.nodes {
+		if i < options.voterCount {
+			n.writeCharter(testCharter{Number: 1, IsEligible: true, Founding: &Founding{Voters: c.genesis, Data: []byte("start")}})
+		}
 		n.startGroup()
 	}
 	return c
@@ -243,7 +253,7 @@ func (c *cluster) transmitMessage(from, to *node, data []byte) {
 	if c.isBlocked != nil && c.isBlocked(from, to, data) || c.random.Float64() < c.lossRate {
 		return
 	}
-	sentAt := c.now
+	sentAt, number := c.now, from.charter.Number
 	if from.bytesPerSecond > 0 {
 		sentAt = max(c.now, from.sendQueueEnd).Add(time.Duration(len(data)) * time.Second / time.Duration(from.bytesPerSecond))
 		from.sendQueueEnd = sentAt
@@ -256,7 +266,11 @@ func (c *cluster) transmitMessage(from, to *node, data []byte) {
 		if c.random.Float64() < c.delayRate {
 			delay += c.drawDuration(5 * time.Second)
 		}
-		c.scheduleEvent(sentAt.Add(delay), func() { to.receiveMessage(from, data) })
+		c.scheduleEvent(sentAt.Add(delay), func() {
+			if to.group != nil && to.charter.Number == number {
+				to.receiveMessage(from, data)
+			}
+		})
 	}
 }
 
@@ -268,10 +282,11 @@ func (n *node) startGroup() {
 	c := n.cluster
 	n.clockOffset, n.pausedUntil, n.wakeAt = c.drawDuration(time.Hour)-time.Duration(c.now)+1, 0, monotonic.Never
 	machine := &testMachine{node: n, state: machineState{voters: c.genesis}}
-	n.machine = machine
+	n.machine, n.charter = machine, n.readCharter()
+	number := n.charter.Number
 	group, err := Open(n.getTime(), Config{
 		Self: n.name, Voters: c.genesis, StateMachine: machine, FS: n.disk, Random: newSource(c.random.Uint64()),
-		SnapshotThresholdBytes: c.options.snapshotThresholdBytes, Logger: n.newLogger(),
+		SnapshotThresholdBytes: c.options.snapshotThresholdBytes, Logger: n.newLogger(), History: number, Founding: n.charter.Founding,
 		Send: func(name string, _ bool, data []byte) { c.transmitMessage(n, c.findNode(name), slices.Clone(data)) },
 		Submit: func(work job.Job) {
 			n.scheduleInRun(machine, n.jobDuration/2+c.drawDuration(n.jobDuration/2), func() {
@@ -284,9 +299,12 @@ func (n *node) startGroup() {
 		c.failf("open %s: %v", n.name, err)
 	}
 	n.group = group
-	if n.rosterVoters != nil {
-		mustSucceed(group.SetRosterVoters(n.getTime(), n.rosterVoters))
+	group.SetRosterVoters(n.rosterVoters)
+	if group.HasLostEntries() && !n.mayLoseEntries {
+		c.failf("%s reports lost entries on an intact disk", n.name)
 	}
+	n.distrustOutgrownLog()
+	group.SetEligible(n.charter.IsEligible)
 	n.advanceGroup()
 }
 
@@ -338,6 +356,7 @@ func (n *node) advanceGroup() {
 	c, now := n.cluster, n.getTime()
 	deadline := n.group.Advance(now)
 	c.history.checkCurrentAt(n)
+	n.updateEligibility()
 	if wakeAt := c.now.Add(max(min(deadline.Sub(now), time.Hour), 10*time.Microsecond)); wakeAt < n.wakeAt {
 		n.wakeAt = wakeAt
 		n.scheduleInRun(n.machine, wakeAt.Sub(c.now), func() {
@@ -352,7 +371,7 @@ func (n *node) advanceGroup() {
 func (n *node) cutPower() { n.group, n.disk = nil, n.disk.Crash(n.cluster.source) }
 
 func (n *node) restartWithDisk(disk *store.MemFS) {
-	n.disk = disk
+	n.disk, n.mayLoseEntries = disk, true
 	n.startGroup()
 }
 
@@ -378,7 +397,7 @@ func (n *node) proposeVoters(voters []Voter) error {
 
 // startRead checks that a successful read sees every entry that any node had applied when it began.
 func (n *node) startRead(done func(error)) {
-	expected, machine := len(n.cluster.history.selectGeneration(n).records), n.machine
+	expected, machine := len(n.cluster.history.selectHistory(n).records), n.machine
 	n.group.Read(n.getTime(), func(_ monotonic.Time, err error) {
 		if err == nil && machine.state.count < expected && !n.cluster.history.isSuspended {
 			n.cluster.failf("%s read %d entries, expected at least %d", n.name, machine.state.count, expected)

@@ -19,7 +19,8 @@ import (
 //     membership holds the new IDs, and campaigns among them as an ordinary Raft node.
 //
 // The quorum is every voter. No disk shows that it is old, so an absent voter may have the only
-// current one of the majority that committed an entry. The entry survives any minority of old or empty disks.
+// current one of the majority that committed an entry. The entry survives any minority of old disks.
+// A log that is known to be incomplete, as on an empty disk, is not eligible, and so stops the cold start.
 const (
 	// electionWait leaves time for an ordinary election if some voters did not restart.
 	electionWait = 500 * time.Millisecond
@@ -45,21 +46,11 @@ type coldStart struct {
 	retryAt        monotonic.Time
 	attemptCount   int
 	isCoordinating bool
-	// firstBootAt is the earliest time at which this node coordinates a cold start whose voters may be outdated.
-	firstBootAt monotonic.Time
-	// firstBootWait is how long the last attempt of this node waited for firstBootAt with all voters present.
-	firstBootWait time.Duration
-	// delayedUntil is set by DelayColdStart.
-	delayedUntil monotonic.Time
+	// isEligible is set by SetEligible.
+	isEligible bool
 	// rosterVoters is the latest voter set that is known from outside the log, or nil.
 	rosterVoters []Voter
-	// needsRosterVoters is set by RequireRosterVoters.
-	needsRosterVoters bool
-	// isRosterNewer means that the applied state lacks the roster of rosterVoters.
-	isRosterNewer bool
-	// isCopy means that the files of a voter may be a backup from before a change of voters.
-	isCopy  bool
-	removed removal
+	removed      removal
 }
 
 // coldStartView is all that those decisions know of the group.
@@ -68,10 +59,10 @@ type coldStartView struct {
 	quorum       recoveryQuorum
 	participants []participant
 	// witnesses are the rosterVoters that are reachable, in the quorum or not.
-	witnesses     []participant
-	last          position
-	term, lineage uint64
-	canJoin       bool
+	witnesses []participant
+	last      position
+	term      uint64
+	canJoin   bool
 }
 
 type coldStartStep int
@@ -92,12 +83,8 @@ func (c *coldStart) decideStep(now monotonic.Time, view *coldStartView) coldStar
 		c.eligibleAt = now
 	}
 	switch {
-	case c.isCoordinating && getGeneration(view.lineage) == view.quorum.generation:
+	case c.isCoordinating:
 		return stepCollectPromises
-	case view.quorum.mayBeOutdated && now < c.firstBootAt, view.quorum.kind == changeColdStart && now < c.delayedUntil:
-		return stepWait
-	case c.isCopy && view.quorum.kind == changeColdStart && len(view.quorum.listVoters()) == 1:
-		return stepWait
 	case now >= c.retryAt && now.Sub(c.eligibleAt) >= view.chooseWait():
 		return stepPrepare
 	}
@@ -116,10 +103,7 @@ func (c *coldStart) recordLeader(leaseEndsAt monotonic.Time) {
 
 func (c *coldStart) recordAttempt(now monotonic.Time, isCoordinating bool) {
 	c.tickAt, c.retryAt = now.Add(health.HeartbeatInterval), now.Add(attemptTimeout<<min(c.attemptCount, maxAttemptDoublings))
-	c.attemptCount, c.isCoordinating, c.firstBootWait = c.attemptCount+1, isCoordinating, 0
-	if isCoordinating {
-		c.firstBootWait = max(min(now, c.firstBootAt).Sub(c.eligibleAt), 0)
-	}
+	c.attemptCount, c.isCoordinating = c.attemptCount+1, isCoordinating
 }
 
 func (c *coldStart) recordResumption(now monotonic.Time) {
@@ -129,7 +113,7 @@ func (c *coldStart) recordResumption(now monotonic.Time) {
 
 // findHighestTerm returns the term that a new attempt must exceed.
 func (v *coldStartView) findHighestTerm() uint64 {
-	term := max(v.term, v.quorum.generation<<generationShift)
+	term := v.term
 	for _, candidate := range v.participants {
 		term = max(term, candidate.term)
 	}
@@ -138,7 +122,7 @@ func (v *coldStartView) findHighestTerm() uint64 {
 
 // canCoordinate reports whether a quorum is present and has no leader, and this node has its best log.
 func (v *coldStartView) canCoordinate() bool {
-	if !v.canJoin || getGeneration(v.term) > v.quorum.generation {
+	if !v.canJoin || v.last.compare(v.quorum.base) < 0 {
 		return false
 	}
 	voters := v.quorum.listVoters()
@@ -146,7 +130,7 @@ func (v *coldStartView) canCoordinate() bool {
 	for _, candidate := range v.participants {
 		order := candidate.last.compare(v.last)
 		isPreferred := ownRank < 0 || slices.Index(voters, candidate.Voter) < ownRank
-		if candidate.hasLeader || getGeneration(candidate.term) > v.quorum.generation || order > 0 || order == 0 && isPreferred {
+		if candidate.hasLeader || order > 0 || order == 0 && isPreferred {
 			return false
 		}
 	}
@@ -155,8 +139,8 @@ func (v *coldStartView) canCoordinate() bool {
 
 // isContradicted reports whether a witness shows that the history continues beyond this log.
 func (v *coldStartView) isContradicted() bool {
-	return v.quorum.kind != changeForced && slices.ContainsFunc(v.witnesses, func(witness participant) bool {
-		return getGeneration(witness.term) >= v.quorum.generation && (witness.hasLeader || witness.commit.compare(v.last) > 0)
+	return slices.ContainsFunc(v.witnesses, func(witness participant) bool {
+		return witness.hasLeader || witness.commit.compare(v.last) > 0
 	})
 }
 
@@ -170,10 +154,6 @@ func (v *coldStartView) chooseWait() time.Duration {
 		}
 	}
 	switch {
-	case v.quorum.kind == changeForced:
-		return 0
-	case v.quorum.isFenced:
-		return forcedRecoveryTimeout
 	case admittedCount >= computeMajority(len(voters)):
 		return stalledElectionTimeout
 	case !containsVoter(voters, v.self):

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
@@ -23,53 +22,37 @@ func TestColdStartWithTwoOldDisksWaitsForTheLateVoter(t *testing.T) {
 	c.waitUntilConverged(2 * time.Second)
 }
 
-func TestInterruptedForcedRecoveryResumesOnceEveryVoterRuns(t *testing.T) {
-	for seed := range uint64(8) {
+func TestInterruptedFoundingResumesOnceItsVotersRun(t *testing.T) {
+	for seed := range uint64(32) {
 		c, _ := startConverged(t, clusterOptions{seed: seed, voterCount: 3})
 		survivors, absent := c.nodes[:2], c.nodes[2]
 		absent.cutPower()
 		survivors[1].restartGroup()
 		c.runFor(3 * time.Second)
-		survivors[0].group.ForceRecovery(survivors[0].getTime(), c.genesis[:2], func(monotonic.Time, error) {})
-		survivors[0].advanceGroup()
-		c.waitUntil("a promise is durable", time.Second, func() bool {
-			return slices.ContainsFunc(survivors, func(n *node) bool { return getGeneration(n.group.storage.term) == 1 && n.group.storage.isSynced() })
-		})
+		c.recoverHistory(survivors...)
+		c.runFor(time.Duration(seed) * 300 * time.Microsecond)
 		for _, n := range survivors {
-			n.restartGroup()
+			n.cutPower()
 		}
+		survivors[0].startGroup()
 		c.requireNoLeaderFor(30 * time.Second)
-		absent.startGroup()
-		if resumption := c.waitUntilConverged(forcedRecoveryTimeout + time.Second).machine.lastResumption; resumption.IsForced {
-			c.failf("resumption is %+v, expected a cold start", resumption)
+		survivors[1].startGroup()
+		if voters := c.waitUntilConverged(5 * time.Second).group.Voters(); !slices.Equal(voters, c.genesis[:2]) {
+			c.failf("the voters are %v, expected the survivors", voters)
 		}
 	}
 }
 
-// Without a roster, the node cannot tell its start from the first boot, so the history is unchecked until it hears of the other voters.
-func TestSoleVoterWithoutARosterYieldsHoweverLongItsLogIs(t *testing.T) {
-	for seed := range uint64(8) {
-		c, first, _ := startGrownCluster(t, seed)
-		voters, expected := first.rosterVoters, first.machine.state
-		c.history.isSuspended, first.rosterVoters = true, nil
-		c.partitionNetwork(first)
-		first.restartWithDisk(store.NewMemFS())
-		c.waitUntil("the wiped voter leads", time.Second, first.group.IsLeader)
-		for range 50 {
-			mustSucceed(first.proposeEntry(100))
-		}
-		mustSucceed(first.proposeVoters(voters))
-		c.runFor(2 * time.Second)
-		if seed%2 == 1 {
-			for _, n := range c.nodes {
-				n.restartGroup()
-			}
-		}
-		c.isBlocked = nil
-		c.waitUntil("the wiped voter leaves its history", time.Second, func() bool { return first.machine.state.count <= expected.count })
-		c.history.isSuspended = false
-		c.waitUntilConverged(5 * time.Second)
-	}
+func TestFoundingNeedsTheBase(t *testing.T) {
+	c, sole := startConverged(t, clusterOptions{voterCount: 1})
+	oldDisk := sole.disk.Clone()
+	c.commitEntries(3)
+	c.recoverHistory(sole)
+	accepted := sole.charter
+	sole.disk = oldDisk
+	sole.writeCharter(accepted)
+	sole.startGroup()
+	c.requireNoLeaderFor(time.Minute)
 }
 
 // startMovedCluster moves the votes from n0, n1 and n2 to three other nodes while n0 is down, and returns both sets.
@@ -100,26 +83,19 @@ func TestFormerVoterBesideEmptyDisksResumesNothing(t *testing.T) {
 	c.requireResumptionCount(1)
 }
 
-func TestHistoryOfFormerVotersEndsOnceTheyReachTheVoters(t *testing.T) {
-	c, formerVoters, voters := startMovedCluster(t)
-	c.history.isSuspended = true
+func TestFormerVotersWithEmptyDisksBeginNothing(t *testing.T) {
+	c, formerVoters, _ := startMovedCluster(t)
 	c.partitionNetwork(formerVoters...)
 	for _, n := range formerVoters {
 		n.rosterVoters = nil
 		n.restartWithDisk(store.NewMemFS())
 	}
 	isLeader := func(n *node) bool { return n.group.IsLeader() }
-	c.waitUntil("a former voter leads", time.Second, func() bool { return slices.ContainsFunc(formerVoters, isLeader) })
-	mustSucceed(formerVoters[slices.IndexFunc(formerVoters, isLeader)].proposeVoters(voters))
-	for _, n := range formerVoters {
-		mustSucceed(n.group.SetRosterVoters(n.getTime(), voters))
+	if c.runUntil(time.Minute, func() bool { return slices.ContainsFunc(formerVoters, isLeader) }) {
+		c.failf("a former voter leads")
 	}
 	c.isBlocked = nil
 	c.runFor(3 * time.Second)
-	if c.runUntil(30*time.Second, func() bool { return slices.ContainsFunc(formerVoters, isLeader) }) {
-		c.failf("a former voter still leads")
-	}
-	c.history.isSuspended = false
 	c.waitUntilConverged(time.Second)
 	c.requireResumptionCount(1)
 }

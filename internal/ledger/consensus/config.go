@@ -4,6 +4,9 @@
 // time, and hands out messages and jobs. It differs from plain Raft in one
 // assumption: every start may be from an old or empty disk. identity.go and
 // coldstart.go hold the protocol that makes this safe.
+//
+// A Group runs one history, and begins it only if it is given a Founding.
+// Its owner keeps the messages of other histories from it.
 package consensus
 
 import (
@@ -15,6 +18,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/job"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/history"
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
@@ -45,10 +49,10 @@ type Voter struct {
 type Resumption struct {
 	// Nonce is random, and equal on all replicas.
 	Nonce uint64
-	// Generation is the number of forced recoveries in the history.
-	Generation uint64
-	// IsForced distinguishes a forced recovery from a cold start.
-	IsForced bool
+	// Founding is Founding.Data in the first entry of a history, and otherwise empty.
+	Founding []byte
+	// Base is the entry before this one.
+	Base history.Position
 	// Voters is the voter set with which the history continues.
 	Voters []Voter
 }
@@ -62,9 +66,8 @@ type Restorer func(snapshot io.Reader) (install func(now monotonic.Time), err er
 type StateMachine interface {
 	// Apply applies a committed proposal. data is immutable and may be retained.
 	Apply(now monotonic.Time, index uint64, data []byte)
-	// ApplyResumption applies the log entry that records a cold start (the first
-	// boot included) or a forced recovery. It precedes every later proposal, and
-	// the leader applies it before IsLeader becomes true.
+	// ApplyResumption applies the log entry that records a cold start or a founding. It precedes
+	// every later proposal, and the leader applies it before IsLeader becomes true.
 	ApplyResumption(now monotonic.Time, index uint64, resumption Resumption)
 	// ApplyElection applies the first entry of a term. The leader commits it
 	// before IsLeader becomes true, so every later leader has applied it too.
@@ -86,8 +89,12 @@ type StateMachine interface {
 type Config struct {
 	// Self is this node's name. It need not be among Voters: the node then waits for a leader to add it.
 	Self string
-	// Voters is the genesis voter set, which is the same on all nodes. The log overrides it.
+	// Voters are those to which a node with an empty log announces itself.
 	Voters []Voter
+	// History is the number of the history, which prefixes its terms. The log may begin with entries of earlier ones.
+	History history.Number
+	// Founding is nil unless this node may have to begin the history.
+	Founding *Founding
 	// StateMachine must be in its genesis state. Open takes a Snapshot of it.
 	StateMachine StateMachine
 	// Send transmits a message on a best-effort basis. It must not retain data or call the Group.

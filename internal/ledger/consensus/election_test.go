@@ -64,13 +64,14 @@ func TestColdStartWaitsLongerTheLessCertainItsNeed(t *testing.T) {
 		"two are missing":        {func(v *coldStartView) { v.participants = v.participants[:3] }, never},
 		"one has a better log":   {func(v *coldStartView) { v.participants[4].last.index++ }, never},
 		"one has a leader":       {func(v *coldStartView) { v.participants[4].hasLeader = true }, never},
-		"one has been recovered": {func(v *coldStartView) { v.participants[4].term = 1 << generationShift }, never},
+		"one is not eligible":    {func(v *coldStartView) { v.participants[4].isEligible = false }, never},
+		"the base is ahead":      {func(v *coldStartView) { v.quorum.base = position{1, 10} }, never},
 	}
 	for name, test := range tests {
 		voters := []Voter{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "d"}, {Name: "e"}}
 		view := coldStartView{self: "a", quorum: recoveryQuorum{kind: changeColdStart, voterSets: [][]Voter{voters}}, last: position{term: 1, index: 9}, canJoin: true}
 		for _, voter := range voters {
-			view.participants = append(view.participants, participant{Voter: voter, statusBody: statusBody{last: view.last}})
+			view.participants = append(view.participants, participant{Voter: voter, statusBody: statusBody{isEligible: true, last: view.last}})
 		}
 		test.change(&view)
 		state, wait := coldStart{}, time.Duration(0)

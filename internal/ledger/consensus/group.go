@@ -46,7 +46,6 @@ type Group struct {
 
 	// Recovery without a quorum of admitted runs.
 	coldStart *coldStart
-	forced    *forcedRecovery
 	resumer   *resumer
 }
 
@@ -68,6 +67,10 @@ func Open(now monotonic.Time, config Config) (*Group, error) {
 	stored, err := openStorage(&config, snapshot.snapshotInfo)
 	if err != nil {
 		return nil, err
+	}
+	stored.term = max(stored.term, config.History.BaseTerm())
+	if config.Founding != nil && stored.getLast().term < config.History.BaseTerm() {
+		stored.hasLostEntries = false // Founding.Base says what the history must have of earlier ones.
 	}
 	g := newGroup(now, &config, stored, snapshot, genesis.Bytes())
 	g.renewIdentity(now)
@@ -102,8 +105,6 @@ func (g *Group) HandleMessage(now monotonic.Time, from string, data []byte) erro
 		if content.term >= g.storage.term {
 			g.discardHistory(now)
 		}
-	case forceBody:
-		g.forced.handleForce(now, content)
 	case fetchBody:
 		g.snapshotServer.handleFetch(now, sender, header.fromID, content)
 	case chunkBody:
@@ -119,7 +120,7 @@ func (g *Group) handleStatus(now monotonic.Time, sender *peer, header envelope, 
 		sender.restartedAt = now
 	}
 	sender.status, sender.statusHeader, sender.statusAt = status, header, now
-	g.leaveSupersededHistory(now, sender)
+	g.leaveEndedLineage(now, sender)
 	g.coldStart.needsReview, g.reconfigurer.needsReview = true, true
 	if status.needsReply {
 		// A sender that does not know this run yet replies once more, so that both know each other at once.
@@ -149,7 +150,6 @@ func (g *Group) Advance(now monotonic.Time) monotonic.Time {
 }
 
 func (g *Group) runTimers(now monotonic.Time) {
-	g.forced.advanceForcedRecovery(now)
 	if g.replica.role == raft.StateLeader {
 		g.advanceLeader(now)
 		return
@@ -249,15 +249,6 @@ func (g *Group) CurrentAt() monotonic.Time { return g.requests.currentAt }
 // HandleHoldings processes a message from another node's SendHoldings.
 func (g *Group) HandleHoldings(now monotonic.Time, from string, data []byte) error {
 	return g.holdings.handleReport(now, from, data)
-}
-
-// ForceRecovery continues the group with only the survivors, which include Self, from the best of
-// their logs. done runs once that history has a leader, or with an error: a survivor did not answer
-// within 10 s, or ErrHasLeader. It may run before the call returns. Afterwards the state machine's
-// desired voter set must follow Resumption.Voters, or the leader adds the old voters again.
-// The call succeeds without effect if the survivors already are the voters of a group with a leader.
-func (g *Group) ForceRecovery(now monotonic.Time, survivors []Voter, done func(now monotonic.Time, err error)) {
-	g.forced.startRecovery(now, survivors, done)
 }
 
 // isRecent reports whether at, which is 0 for never, is less than limit before now.

@@ -7,27 +7,8 @@ import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 )
 
-// generationShift places the number of forced recoveries in the top bits of a term,
-// so that every log of a recovered history is better than every log of the old one.
-const (
-	generationShift = 48
-	maxGeneration   = 1<<(63-generationShift) - 1
-)
-
 // lineageTimeout is how long a run waits for a leader of its own lineage before it joins an older one.
 const lineageTimeout = 2 * time.Second
-
-func getGeneration(term uint64) uint64 { return term >> generationShift }
-
-// IsSupersededBy reports whether term follows a forced recovery that this node's log lacks.
-func (g *Group) IsSupersededBy(term uint64) bool {
-	return getGeneration(term) > getGeneration(g.storage.getLast().term)
-}
-
-// MayBeSuperseded reports whether a separate forced recovery of the same generation can be why the roster lacks this node.
-func (g *Group) MayBeSuperseded() bool {
-	return getGeneration(g.storage.getLast().term) > 0 && !containsVoter(g.coldStart.rosterVoters, g.replica.self)
-}
 
 // identity is one run of a node, as Raft sees it.
 //
@@ -46,6 +27,8 @@ type identity struct {
 	// resumedMembers is what the coordinator of a cold start uses until it has applied the entry at resumptionIndex.
 	resumedMembers  membership
 	resumptionIndex uint64
+	// admissionVersion is the version of the storage when this run first applied a membership that has its ID.
+	admissionVersion uint64
 }
 
 // chooseRaftID is the rule that blocks a restarted voter: no membership contains the ID that it returns,
@@ -65,26 +48,15 @@ func (g *Group) renewIdentity(now monotonic.Time) {
 
 // bindLineage reports whether this run may handle a Raft message of lineage. The first message decides.
 func (r *replica) bindLineage(lineage uint64) bool {
-	if r.identity.lineage == 0 && getGeneration(lineage) >= getGeneration(r.storage.term) {
+	if r.identity.lineage == 0 {
 		r.identity.lineage = lineage
 	}
 	return r.identity.lineage == lineage
 }
 
-// leaveSupersededHistory renews the identity if a peer's status shows that this run's lineage has ended.
-func (g *Group) leaveSupersededHistory(now monotonic.Time, sender *peer) {
+// leaveEndedLineage renews the identity if a peer's status shows that this run's lineage has ended.
+func (g *Group) leaveEndedLineage(now monotonic.Time, sender *peer) {
 	header, status := sender.statusHeader, sender.status
-	if generation := getGeneration(status.term); generation > getGeneration(g.storage.term) {
-		// The term is durable and spreads, and no cold start resumes a log of an older generation.
-		g.logger.Warn("a forced recovery superseded this node's Raft history", "generation", generation)
-		g.storage.raiseTerm(generation << generationShift)
-		g.renewIdentity(now)
-		return
-	}
-	if getGeneration(status.term) < getGeneration(g.storage.term) {
-		return
-	}
-	g.deferToGrownGroup(now, sender.name, status)
 	own := g.replica.identity.lineage
 	if !status.isLeader || header.toID != g.replica.identity.id || own == 0 || own == header.lineage || g.campaigner.hasLiveLeader(now) {
 		return
@@ -92,53 +64,6 @@ func (g *Group) leaveSupersededHistory(now monotonic.Time, sender *peer) {
 	if header.lineage > own || !isRecent(now, max(g.replica.identity.createdAt, g.campaigner.election.leaderHeardAt), lineageTimeout) {
 		g.renewIdentity(now)
 	}
-}
-
-// deferToGrownGroup handles a disk from the time when this node was the sole voter. A sole voter that knows of no
-// other resumes alone. A peer reveals that the disk is old if it has committed more, or if it is a later voter and has committed anything else.
-func (g *Group) deferToGrownGroup(now monotonic.Time, name string, status statusBody) {
-	last := g.storage.getLast()
-	if len(g.Voters()) > 1 || getGeneration(status.commit.term) < getGeneration(last.term) || g.storage.canExtend(status.commit) {
-		return
-	}
-	isLaterVoter := containsVoter(g.coldStart.rosterVoters, name) || containsVoter(g.reconfigurer.desiredVoters, name)
-	if desired := g.reconfigurer.desiredVoters; getGeneration(last.term) > 0 && g.replica.isVoter() {
-		isLaterVoter = len(desired) > 1 && containsVoter(desired, name)
-	}
-	// Separate forced recoveries can have one generation, so a longer log proves growth only before the first.
-	if !isLaterVoter && (status.commit.index <= last.index || getGeneration(last.term) > 0) {
-		return
-	}
-	g.coldStart.retryAt = now.Add(lineageTimeout)
-	// A log that would win the cold start must not stay either.
-	if g.replica.isVoter() || last.compare(status.last) > 0 {
-		g.discardHistory(now)
-	}
-}
-
-// deferToDesiredVoters repeats deferToGrownGroup for the statuses that arrived before their senders were
-// desired voters, whose logs a leader would otherwise discard. It reports whether this run has ended.
-func (g *Group) deferToDesiredVoters(now monotonic.Time) bool {
-	id := g.replica.identity.id
-	for _, other := range g.peers.entries {
-		if other.hasStatus(now) && g.replica.identity.id == id {
-			g.deferToGrownGroup(now, other.name, other.status)
-		}
-	}
-	return g.replica.identity.id != id
-}
-
-// isSupersededByDesiredVoters reports whether most desired voters have a leader in another history, and never voted in
-// this one. Former voters then began this history on empty disks, and have since learned of the current voters.
-func (g *Group) isSupersededByDesiredVoters(now monotonic.Time) bool {
-	count := 0
-	for _, other := range g.statuses.listParticipants(now, g.reconfigurer.desiredVoters) {
-		if other.isVoter && other.hasLeader && other.lineage != g.replica.identity.lineage &&
-			getGeneration(other.term) == getGeneration(g.storage.term) && g.replica.getMembers().findByName(other.Name).voterID == 0 {
-			count++
-		}
-	}
-	return count >= computeMajority(len(g.reconfigurer.desiredVoters))
 }
 
 // discardHistory returns to the genesis state and an empty log, because the committed
@@ -149,5 +74,6 @@ func (g *Group) discardHistory(now monotonic.Time) {
 	}
 	g.logger.Warn("discarding a Raft history that diverged", "commit_index", g.storage.commit)
 	g.renewIdentity(now)
+	g.storage.hasLostEntries = true
 	g.snapshots.restoreGenesis()
 }

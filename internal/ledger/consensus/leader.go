@@ -26,16 +26,8 @@ func (g *Group) beginLeadership(now monotonic.Time) {
 func (g *Group) advanceLeader(now monotonic.Time) {
 	g.batcher.sendDueBatches(now, g.handover.isTransferring())
 	isTick := now >= g.heartbeatAt
-	if (isTick || g.reconfigurer.needsReview) && g.deferToDesiredVoters(now) {
-		return
-	}
 	if isTick {
 		g.heartbeatAt = now.Add(health.HeartbeatInterval)
-		if g.isSupersededByDesiredVoters(now) {
-			g.logger.Warn("the voters of the roster continue another Raft history, so this one ends")
-			g.renewIdentity(now)
-			return
-		}
 		if !g.handover.reviewLeadership(now, g.measureWaitingTime(now)) {
 			g.campaigner.restartAsFollower(now)
 			return

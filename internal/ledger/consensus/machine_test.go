@@ -18,26 +18,26 @@ const (
 
 var hashTable = crc64.MakeTable(crc64.ECMA)
 
-// history is the sequence that all state machines must apply.
-type history struct {
+// appliedSequence is the sequence that all state machines must apply.
+type appliedSequence struct {
 	records []historyRecord
 	// isSuspended turns the checks off while a test lets two histories exist.
 	isSuspended bool
-	// forced, unless nil, is the history of survivor, and of each node that has applied more than resumptionCount resumptions.
-	forced          *history
+	// recovered, unless nil, is the history of survivor, and of each node that has applied more than resumptionCount resumptions.
+	recovered       *appliedSequence
 	survivor        *node
 	resumptionCount int
 }
 
-// forkAt precedes a forced recovery on survivor while the other voters run.
-func (h *history) forkAt(survivor *node) {
-	h.forced = &history{records: slices.Clone(h.records[:survivor.machine.state.count])}
+// forkAt precedes a recovery on survivor while the other voters run.
+func (h *appliedSequence) forkAt(survivor *node) {
+	h.recovered = &appliedSequence{records: slices.Clone(h.records[:survivor.machine.state.count])}
 	h.survivor, h.resumptionCount = survivor, survivor.machine.state.resumptionCount
 }
 
-func (h *history) selectGeneration(n *node) *history {
-	if h.forced != nil && (n == h.survivor || n.machine.state.resumptionCount > h.resumptionCount) {
-		return h.forced
+func (h *appliedSequence) selectHistory(n *node) *appliedSequence {
+	if h.recovered != nil && (n == h.survivor || n.machine.state.resumptionCount > h.resumptionCount) {
+		return h.recovered
 	}
 	return h
 }
@@ -48,8 +48,8 @@ type historyRecord struct {
 }
 
 // checkNode fails the test if the state of n is not the one that other nodes had after as many entries.
-func (h *history) checkNode(n *node) {
-	h, state := h.selectGeneration(n), n.machine.state
+func (h *appliedSequence) checkNode(n *node) {
+	h, state := h.selectHistory(n), n.machine.state
 	switch {
 	case h.isSuspended || state.count == 0:
 	case state.count == len(h.records)+1:
@@ -60,8 +60,8 @@ func (h *history) checkNode(n *node) {
 }
 
 // checkCurrentAt fails the test if n lacks an entry that was applied before its CurrentAt.
-func (h *history) checkCurrentAt(n *node) {
-	h = h.selectGeneration(n)
+func (h *appliedSequence) checkCurrentAt(n *node) {
+	h = h.selectHistory(n)
 	currentAt, count := n.group.CurrentAt(), n.machine.state.count
 	if !h.isSuspended && currentAt != 0 && count < len(h.records) && h.records[count].appliedAt.Add(n.clockOffset) < currentAt {
 		n.cluster.failf("%s claims to be current without entry %d", n.name, count+1)
@@ -96,7 +96,8 @@ func (m *testMachine) setVoters(voters []Voter) {
 	m.state.voters = voters
 	if n := m.node; m.state.count > n.rosterVersion {
 		n.rosterVoters, n.rosterVersion = voters, m.state.count
-		mustSucceed(n.group.SetRosterVoters(n.getTime(), voters))
+		n.rosterIndex = n.group.AppliedIndex()
+		n.group.SetRosterVoters(voters)
 	}
 	if err := m.node.group.SetDesiredVoters(voters); err != nil {
 		m.node.cluster.failf("set desired voters: %v", err)
@@ -118,7 +119,7 @@ func (m *testMachine) ApplyResumption(_ monotonic.Time, index uint64, resumption
 	m.state.resumptionCount++
 	m.extendChain(index, binary.LittleEndian.AppendUint64(nil, resumption.Nonce))
 	m.lastResumption = resumption
-	if resumption.IsForced {
+	if len(resumption.Founding) > 0 {
 		m.state.voters = resumption.Voters
 	}
 	m.setVoters(m.state.voters)

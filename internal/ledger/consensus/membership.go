@@ -144,7 +144,7 @@ type changeKind uint8
 const (
 	changeOrdinary changeKind = iota
 	changeColdStart
-	changeForced
+	changeFounding
 )
 
 // membershipChange is the content of a configuration entry. It holds the whole new membership.
@@ -153,6 +153,8 @@ type membershipChange struct {
 	// nonce is Resumption.Nonce, or 0 in an ordinary change.
 	nonce   uint64
 	members membership
+	// founding is Founding.Data.
+	founding []byte
 }
 
 // buildEntry returns a configuration entry, so that the library admits one change at a time.
@@ -160,7 +162,7 @@ type membershipChange struct {
 func (c membershipChange) buildEntry() *pb.Entry {
 	data, err := proto.Marshal(&pb.ConfChangeV2{
 		Changes: []*pb.ConfChangeSingle{{Type: pb.ConfChangeUpdateNode.Enum()}},
-		Context: appendMembership(codec.AppendUint([]byte{byte(c.kind)}, c.nonce), c.members),
+		Context: append(appendMembership(codec.AppendUint([]byte{byte(c.kind)}, c.nonce), c.members), c.founding...),
 	})
 	mustSucceed(err)
 	return &pb.Entry{Type: pb.EntryConfChangeV2.Enum(), Data: data}
@@ -173,7 +175,8 @@ func decodeMembershipChange(entry *pb.Entry) (membershipChange, error) {
 	}
 	reader := codec.NewReader(wrapper.GetContext())
 	change := membershipChange{
-		kind: changeKind(reader.Bounded(uint64(changeForced))), nonce: reader.Uint(), members: readMembership(&reader),
+		kind: changeKind(reader.Bounded(uint64(changeFounding))), nonce: reader.Uint(), members: readMembership(&reader),
+		founding: reader.Rest(),
 	}
 	return change, reader.Finish()
 }

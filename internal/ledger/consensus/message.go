@@ -28,7 +28,7 @@ func readPosition(reader *codec.Reader) position {
 	return position{term: reader.Uint(), index: reader.Uint()}
 }
 
-// messageKind is the first byte of a message. The values are append-only.
+// messageKind is the first byte of a message.
 type messageKind uint8
 
 const (
@@ -36,7 +36,6 @@ const (
 	kindStatus
 	kindPrepare
 	kindDiscard
-	kindForce
 	kindFetch
 	kindChunk
 	kindSnapshotCorrupt
@@ -73,19 +72,15 @@ type statusBody struct {
 	// isSynced says that term and the log are durable.
 	isSynced        bool
 	isStorageFailed bool
+	// isEligible says that the log may count in a cold start.
+	isEligible bool
 }
 
 // prepareBody asks the receiver to join the cold start whose term is the sender's lineage.
 type prepareBody struct{ last position }
 
-// discardBody tells the receiver that its committed entries belong to another history.
+// discardBody tells the receiver that its committed entries are not those of the leader.
 type discardBody struct{ term uint64 }
-
-// forceBody passes an operator's forced recovery on to a survivor.
-type forceBody struct {
-	generation uint64
-	survivors  membership
-}
 
 // fetchBody requests the chunks at offset + i*chunkBytes of a snapshot file, for each bit i of mask.
 type fetchBody struct {
@@ -105,7 +100,6 @@ func (raftBody) getKind() messageKind            { return kindRaft }
 func (statusBody) getKind() messageKind          { return kindStatus }
 func (prepareBody) getKind() messageKind         { return kindPrepare }
 func (discardBody) getKind() messageKind         { return kindDiscard }
-func (forceBody) getKind() messageKind           { return kindForce }
 func (fetchBody) getKind() messageKind           { return kindFetch }
 func (chunkBody) getKind() messageKind           { return kindChunk }
 func (snapshotCorruptBody) getKind() messageKind { return kindSnapshotCorrupt }
@@ -117,7 +111,7 @@ func (b raftBody) appendTo(buffer []byte) []byte {
 }
 
 func (b *statusBody) listFlags() []*bool {
-	return []*bool{&b.needsReply, &b.isVoter, &b.isLeader, &b.hasLeader, &b.isSynced, &b.isStorageFailed}
+	return []*bool{&b.needsReply, &b.isVoter, &b.isLeader, &b.hasLeader, &b.isSynced, &b.isStorageFailed, &b.isEligible}
 }
 
 func (b statusBody) appendTo(buffer []byte) []byte {
@@ -131,10 +125,6 @@ func (b statusBody) appendTo(buffer []byte) []byte {
 func (b prepareBody) appendTo(buffer []byte) []byte { return appendPosition(buffer, b.last) }
 
 func (b discardBody) appendTo(buffer []byte) []byte { return codec.AppendUint(buffer, b.term) }
-
-func (b forceBody) appendTo(buffer []byte) []byte {
-	return appendMembership(codec.AppendUint(buffer, b.generation), b.survivors)
-}
 
 func (b fetchBody) appendTo(buffer []byte) []byte {
 	return codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, b.index), b.offset), b.mask)
@@ -196,8 +186,6 @@ func readBody(reader *codec.Reader, kind messageKind, header envelope) body {
 		return prepareBody{last: readPosition(reader)}
 	case kindDiscard:
 		return discardBody{term: reader.Uint()}
-	case kindForce:
-		return forceBody{generation: reader.Bounded(maxGeneration), survivors: readMembership(reader)}
 	case kindFetch:
 		return fetchBody{index: reader.Uint(), offset: reader.Bounded(maxSnapshotBytes), mask: reader.Uint32()}
 	case kindChunk:

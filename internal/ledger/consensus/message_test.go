@@ -20,14 +20,13 @@ func buildRaftBody(messageType pb.MessageType, entries ...*pb.Entry) raftBody {
 
 func listSampleBodies() []body {
 	members := newMembership([]Voter{{Name: "a"}, {Name: "b", IsRemote: true}})
-	entry := membershipChange{kind: changeForced, nonce: 5, members: members}.buildEntry()
+	entry := membershipChange{kind: changeFounding, nonce: 5, founding: []byte("charter"), members: members}.buildEntry()
 	entry.Index = new(uint64(1))
 	return []body{
 		buildRaftBody(pb.MsgApp, entry),
 		statusBody{term: 3, last: position{2, 9}, commit: position{1, 4}, isVoter: true, isSynced: true},
 		prepareBody{last: position{2, 9}},
 		discardBody{term: 4},
-		forceBody{generation: 1, survivors: members},
 		fetchBody{index: 9, offset: batchBytes, mask: 5},
 		chunkBody{index: 9, offset: chunkBytes, data: []byte("data")},
 		snapshotCorruptBody{index: 9},
@@ -54,7 +53,6 @@ func TestInvalidMessagesAreRefused(t *testing.T) {
 		"proposal":        appendMessage(nil, sampleEnvelope, buildRaftBody(pb.MsgProp)),
 		"short context":   appendMessage(nil, sampleEnvelope, shortContext),
 		"entry gap":       appendMessage(nil, sampleEnvelope, buildRaftBody(pb.MsgApp, &pb.Entry{Index: new(uint64(2))})),
-		"no survivors":    appendMessage(nil, sampleEnvelope, forceBody{generation: 1}),
 	} {
 		if _, _, err := decodeMessage(data); !errors.Is(err, codec.ErrMalformed) {
 			t.Errorf("%s: error is %v", name, err)

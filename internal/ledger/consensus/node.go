@@ -9,6 +9,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/history"
 )
 
 const (
@@ -128,13 +129,19 @@ func (g *Group) deliverMessages(now monotonic.Time, messages ...*pb.Message) {
 }
 
 func (g *Group) applyEntry(now monotonic.Time, entry *pb.Entry) {
-	previousMembers := g.replica.getMembers()
+	previousMembers, previous := g.replica.getMembers(), g.replica.applied
 	g.replica.applied = position{term: entry.GetTerm(), index: entry.GetIndex()}
 	switch {
 	case entry.GetType() != pb.EntryNormal:
 		change, err := decodeMembershipChange(entry)
 		mustSucceed(err)
 		g.applyMembership(now, previousMembers, change)
+		if change.kind != changeOrdinary {
+			g.machine.ApplyResumption(now, entry.GetIndex(), Resumption{
+				Nonce: change.nonce, Founding: change.founding, Voters: change.members.listVoters(),
+				Base: history.Position{Term: previous.term, Index: previous.index},
+			})
+		}
 	case len(entry.GetData()) > 0:
 		latency, isBatchComplete := g.requests.completeProposal(now, len(entry.GetData()))
 		if isBatchComplete {
@@ -159,16 +166,12 @@ func (g *Group) applyMembership(now monotonic.Time, previous membership, change 
 		// A cold start needs the voters of every membership that is not known to be superseded.
 		g.storage.writeState()
 	}
-	if change.kind == changeOrdinary {
-		return
-	}
-	if change.kind == changeForced {
+	if change.kind == changeFounding {
 		g.reconfigurer.desiredVoters = nil
 	}
-	g.machine.ApplyResumption(now, g.replica.applied.index, Resumption{
-		Nonce: change.nonce, Generation: getGeneration(g.replica.applied.term),
-		IsForced: change.kind == changeForced, Voters: change.members.listVoters(),
-	})
+	if g.replica.identity.admissionVersion == 0 && g.replica.isMember() {
+		g.replica.identity.admissionVersion = g.storage.version
+	}
 }
 
 // popFront removes and returns the first element of a queue.

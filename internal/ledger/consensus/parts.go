@@ -47,16 +47,12 @@ func newGroup(now monotonic.Time, config *Config, stored *storage, snapshot rest
 	}
 	g.statuses = &statusExchange{
 		storage: g.storage, replica: g.replica, peers: g.peers, campaigner: g.campaigner,
-		snapshots: g.snapshots,
-	}
-	g.forced = &forcedRecovery{
-		replica: g.replica, peers: g.peers, campaigner: g.campaigner, statuses: g.statuses,
-		coldStart: g.coldStart,
+		snapshots: g.snapshots, coldStart: g.coldStart,
 	}
 	g.resumer = &resumer{
 		logger: g.logger, random: g.random, storage: g.storage, replica: g.replica,
 		peers: g.peers, campaigner: g.campaigner, snapshots: g.snapshots, statuses: g.statuses,
-		forced: g.forced, coldStart: g.coldStart, renewIdentity: g.renewIdentity,
+		coldStart: g.coldStart, baseTerm: config.History.BaseTerm(), founding: config.Founding, renewIdentity: g.renewIdentity,
 	}
 	return g
 }

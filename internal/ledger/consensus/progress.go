@@ -31,15 +31,6 @@ func (g *Group) GetProgress(now monotonic.Time) Progress {
 // AppliedIndex returns the index of the last applied entry. It decreases when the node discards a history that diverged.
 func (g *Group) AppliedIndex() uint64 { return g.replica.applied.index }
 
-// GetLastProposal returns the last proposal after the snapshot, committed or not, or nil.
-func (g *Group) GetLastProposal() []byte {
-	proposals, err := g.storage.listProposals()
-	if err != nil || len(proposals) == 0 {
-		return nil
-	}
-	return proposals[len(proposals)-1]
-}
-
 // CommitIndex returns the index of the last entry that is known to be committed.
 func (g *Group) CommitIndex() uint64 { return g.storage.commit }
 

@@ -2,16 +2,13 @@ package consensus
 
 import "slices"
 
-// recoveryQuorum holds the voters that decide a cold start or a forced recovery.
+// recoveryQuorum holds the voters that decide a cold start or a founding.
 type recoveryQuorum struct {
-	kind       changeKind
-	generation uint64
+	kind changeKind
+	// base is the least log from which the history may continue.
+	base position
 	// voterSets are the sets that may be in force, the latest last. Each needs a quorum.
 	voterSets [][]Voter
-	// isFenced means that a forced recovery began generation, and has written no entry to this log.
-	isFenced bool
-	// mayBeOutdated means that the logs could lack a committed change of voters, although every voter takes part.
-	mayBeOutdated bool
 	// removed may name a voter that is not needed; see removed.go.
 	removed string
 }
@@ -38,22 +35,11 @@ func (e recoveryQuorum) listVoters() []Voter {
 	return union
 }
 
-// hasQuorum reports whether every voter that is not removed is among participants.
+// hasQuorum reports whether every voter that is not removed is among participants, and is eligible.
 func (e recoveryQuorum) hasQuorum(participants []participant) bool {
 	return !slices.ContainsFunc(e.listVoters(), func(voter Voter) bool {
-		return voter.Name != e.removed && !slices.ContainsFunc(participants, func(candidate participant) bool { return candidate.Name == voter.Name })
-	})
-}
-
-// hasEmptyMajority reports whether the voters with empty logs could have committed an entry in some set.
-func (e recoveryQuorum) hasEmptyMajority(participants []participant) bool {
-	return slices.ContainsFunc(e.voterSets, func(voters []Voter) bool {
-		emptyCount := 0
-		for _, candidate := range participants {
-			if candidate.last.index == 0 && containsVoter(voters, candidate.Name) {
-				emptyCount++
-			}
-		}
-		return emptyCount >= computeMajority(len(voters))
+		return voter.Name != e.removed && !slices.ContainsFunc(participants, func(candidate participant) bool {
+			return candidate.Name == voter.Name && candidate.isEligible
+		})
 	})
 }

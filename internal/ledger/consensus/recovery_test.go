@@ -4,13 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/history"
 	"github.com/kernwick/kernwick/internal/storage/store"
 	"github.com/kernwick/kernwick/internal/transport/health"
 )
@@ -61,7 +60,7 @@ func TestColdStartResumesTheBestLog(t *testing.T) {
 			}
 			resumption := c.waitUntilConverged(100 * time.Millisecond).machine.lastResumption
 			c.requireResumptionCount(2)
-			if resumption.IsForced || resumption.Nonce == firstNonce || !slices.Equal(resumption.Voters, c.genesis) {
+			if len(resumption.Founding) > 0 || resumption.Nonce == firstNonce || !slices.Equal(resumption.Voters, c.genesis) {
 				t.Errorf("resumption is %+v", resumption)
 			}
 		})
@@ -85,7 +84,7 @@ func TestColdStartNeedsEveryVoter(t *testing.T) {
 	}
 }
 
-func TestColdStartWithTwoEmptyDisksWaitsForAllVoters(t *testing.T) {
+func TestColdStartCountsNoEmptyDisk(t *testing.T) {
 	c, _ := startConverged(t, clusterOptions{voterCount: 5})
 	c.partitionNetwork(c.nodes[3:]...)
 	c.commitEntries(3)
@@ -95,7 +94,34 @@ func TestColdStartWithTwoEmptyDisksWaitsForAllVoters(t *testing.T) {
 	c.isBlocked = nil
 	c.requireNoLeaderFor(20 * time.Second)
 	c.nodes[0].startGroup()
+	c.requireNoLeaderFor(20 * time.Second)
+	c.recoverHistory(c.nodes...)
 	c.waitUntilConverged(2 * time.Second)
+}
+
+func TestEmptyDisksBeginNoHistory(t *testing.T) {
+	for _, voterCount := range []int{1, 3} {
+		c, _ := startConverged(t, clusterOptions{voterCount: voterCount})
+		for _, n := range c.nodes {
+			n.restartWithDisk(store.NewMemFS())
+		}
+		c.requireNoLeaderFor(time.Minute)
+	}
+}
+
+func TestLogThatLostCommittedEntriesCountsInNoColdStart(t *testing.T) {
+	c, sole := startConverged(t, clusterOptions{voterCount: 1, snapshotThresholdBytes: 1 << 10})
+	stopLoad := c.startLoad(5*time.Millisecond, 16<<10) // The log's first segments are deleted.
+	c.runFor(5 * time.Second)
+	stopLoad()
+	c.runFor(time.Second)
+	sole.cutPower()
+	c.corruptFile(sole.disk, snapshotFileName)
+	sole.startGroup()
+	if !sole.group.HasLostEntries() {
+		t.Error("the loss of the snapshot went unnoticed")
+	}
+	c.requireNoLeaderFor(time.Minute)
 }
 
 func TestRestartedFollowerDoesNotDisturbTheLeader(t *testing.T) {
@@ -205,20 +231,7 @@ func TestRestartOfAMajorityResumesTheHistory(t *testing.T) {
 	}
 }
 
-// forceRecovery returns the result of ForceRecovery on the first survivor.
-func (c *cluster) forceRecovery(survivors ...*node) (result error) {
-	var voters []Voter
-	for _, n := range survivors {
-		voters = append(voters, Voter{Name: n.name})
-	}
-	isDone := false
-	survivors[0].group.ForceRecovery(survivors[0].getTime(), voters, func(_ monotonic.Time, err error) { result, isDone = err, true })
-	survivors[0].advanceGroup()
-	c.waitUntil("the forced recovery ends", forcedRecoveryTimeout+2*time.Second, func() bool { return isDone })
-	return result
-}
-
-func TestForcedRecoveryContinuesFromTheBestSurvivor(t *testing.T) {
+func TestFoundingContinuesTheBestSurvivor(t *testing.T) {
 	c, _ := startConverged(t, clusterOptions{voterCount: 5})
 	lagging, current := c.nodes[3], c.nodes[4]
 	c.partitionNetwork(lagging)
@@ -228,13 +241,12 @@ func TestForcedRecoveryContinuesFromTheBestSurvivor(t *testing.T) {
 	for _, n := range c.nodes[:3] {
 		n.cutPower()
 	}
-	for range 2 {
-		if err := c.forceRecovery(lagging, current); err != nil {
-			t.Fatal(err)
-		}
-	}
+	base := current.group.GetProgress(current.getTime())
+	c.recoverHistory(lagging, current)
+	c.waitUntil("a survivor leads", time.Second, func() bool { return c.findLeader() != nil })
 	resumption := c.waitUntilConverged(time.Second).machine.lastResumption
-	if !resumption.IsForced || resumption.Generation != 1 || len(resumption.Voters) != 2 {
+	if string(resumption.Founding) != "recover" || resumption.Base.Index != base.LastIndex || len(resumption.Voters) != 2 ||
+		history.OfTerm(current.group.storage.term) != 2 {
 		t.Errorf("resumption is %+v", resumption)
 	}
 	c.requireResumptionCount(2)
@@ -242,66 +254,6 @@ func TestForcedRecoveryContinuesFromTheBestSurvivor(t *testing.T) {
 	current.restartGroup()
 	c.waitUntilConverged(time.Second)
 	c.commitEntries(1)
-}
-
-func TestForcedRecoveryIsRefused(t *testing.T) {
-	c, leader := startConverged(t, clusterOptions{voterCount: 3})
-	others := c.listOthers(leader)
-	for _, n := range c.nodes[:2] {
-		if err := c.forceRecovery(n); !errors.Is(err, ErrHasLeader) {
-			t.Errorf("error with a leader is %v", err)
-		}
-	}
-	leader.cutPower()
-	others[1].cutPower()
-	if err := c.forceRecovery(others...); err == nil || !strings.Contains(err.Error(), others[1].name+" did not answer") {
-		t.Errorf("error with a dead survivor is %v", err)
-	}
-	leader.startGroup()
-	others[1].startGroup()
-	c.waitUntilConverged(2 * time.Second)
-}
-
-func TestOldMajorityCannotMergeIntoAForcedHistory(t *testing.T) {
-	for seed := range uint64(12) {
-		c, _ := startConverged(t, clusterOptions{seed: seed, voterCount: 3 + int(seed%2)*2, snapshotThresholdBytes: 1 << (10 + seed%3*5)})
-		survivor := pickOne(c.random, c.nodes...)
-		c.partitionNetwork(survivor)
-		c.runFor(2 * time.Second)
-		c.commitEntries(1 + c.random.IntN(30))
-		c.history.forkAt(survivor)
-		if err := c.forceRecovery(survivor); err != nil {
-			c.failf("force recovery: %v", err)
-		}
-		c.commitEntries(1 + c.random.IntN(30))
-		expected, oldCount := survivor.machine.state, len(c.history.records)
-		c.lossRate, c.delayRate, c.isBlocked = 0.1, 0.01, nil
-		for _, n := range c.listOthers(survivor) {
-			if seed%4 >= 2 {
-				n.restartGroup()
-			}
-		}
-		c.runFor(5 * time.Second)
-		for _, n := range c.listOthers(survivor) {
-			if n.group.IsLeader() || survivor.machine.state.hash != expected.hash {
-				c.failf("the old history continues on %s", n.name)
-			}
-		}
-
-		// The old voters become members again, and must drop what only they committed.
-		mustSucceed(survivor.proposeVoters(c.genesis))
-		c.waitUntil("the old voters rejoin", 20*time.Second, func() bool {
-			return !slices.ContainsFunc(c.nodes, func(n *node) bool {
-				return !n.group.replica.isVoter() || n.machine.state.hash != survivor.machine.state.hash
-			})
-		})
-		if actual := survivor.machine.state.count; actual != expected.count+1 {
-			c.failf("entry count is %d, expected %d", actual, expected.count+1)
-		}
-		if actual := len(c.history.records); actual != oldCount {
-			c.failf("the old generation has committed %d entries since the partition ended", actual-oldCount)
-		}
-	}
 }
 
 func TestDeadVoterIsReplaced(t *testing.T) {

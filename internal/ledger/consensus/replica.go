@@ -93,6 +93,12 @@ func (r *replica) isVoter() bool {
 	return r.getMembers().findByName(r.self).voterID == r.identity.id
 }
 
+// isMember reports whether the applied membership has this run, as a voter or a learner.
+func (r *replica) isMember() bool {
+	own := r.appliedMembers.findByName(r.self)
+	return own.voterID == r.identity.id || own.learnerID == r.identity.id
+}
+
 // isStorageUsable reports whether the disk accepts writes and completes syncs.
 func (r *replica) isStorageUsable(now monotonic.Time) bool {
 	return r.storage.log.Err() == nil && (len(r.unsynced) == 0 || now.Sub(r.unsynced[0].createdAt) < syncTimeout)

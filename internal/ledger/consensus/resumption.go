@@ -22,21 +22,15 @@ type resumer struct {
 	campaigner *campaigner
 	snapshots  *snapshotter
 	statuses   *statusExchange
-	forced     *forcedRecovery
 	coldStart  *coldStart
+	// baseTerm is below every term of the history, and founding is Config.Founding.
+	baseTerm uint64
+	founding *Founding
 	// renewIdentity ends this run and begins another.
 	renewIdentity func(now monotonic.Time)
 
 	// coordinator waits for this node's promise, which is sent when the term is durable.
 	coordinator *peer
-	// isEmptyByName is the next result of TakeColdStartLogs.
-	isEmptyByName map[string]bool
-}
-
-// TakeColdStartLogs returns nil, except once after each cold start that this node coordinated: then, for each voter, whether its log was empty.
-func (g *Group) TakeColdStartLogs() (isEmptyByName map[string]bool) {
-	isEmptyByName, g.resumer.isEmptyByName = g.resumer.isEmptyByName, nil
-	return isEmptyByName
 }
 
 func (r *resumer) advanceColdStart(now monotonic.Time) {
@@ -85,8 +79,8 @@ func (r *resumer) reviewColdStart(now monotonic.Time, isTick bool) {
 	view := coldStartView{
 		self: r.replica.self, quorum: quorum, participants: r.statuses.listParticipants(now, quorum.listVoters()),
 		witnesses: r.statuses.listParticipants(now, r.coldStart.rosterVoters),
-		last:      r.storage.getLast(), term: r.storage.term, lineage: r.replica.identity.lineage,
-		canJoin: r.canJoinColdStart(now) && r.isPermittedByRoster(now, r.storage.getLast()),
+		last:      r.storage.getLast(), term: r.storage.term,
+		canJoin: r.canJoinColdStart(now),
 	}
 	switch r.coldStart.decideStep(now, &view) {
 	case stepPrepare:
@@ -98,7 +92,8 @@ func (r *resumer) reviewColdStart(now monotonic.Time, isTick bool) {
 }
 
 func (r *resumer) canJoinColdStart(now monotonic.Time) bool {
-	return !r.campaigner.hasLiveLeader(now) && r.replica.isStorageUsable(now) && r.snapshots.activity != snapshotReplacing
+	return r.statuses.isEligible() && !r.campaigner.hasLiveLeader(now) &&
+		r.replica.isStorageUsable(now) && r.snapshots.activity != snapshotReplacing
 }
 
 // joinColdStart promises to take no further part in any history below term.
@@ -110,7 +105,7 @@ func (r *resumer) joinColdStart(now monotonic.Time, term uint64, isCoordinating 
 }
 
 func (r *resumer) handlePrepare(now monotonic.Time, coordinator *peer, term uint64, last position) {
-	if term > r.storage.term && r.storage.getLast().compare(last) <= 0 && r.canJoinColdStart(now) && r.isPermittedByRoster(now, last) {
+	if term > r.storage.term && r.storage.getLast().compare(last) <= 0 && r.canJoinColdStart(now) {
 		r.joinColdStart(now, term, false)
 	}
 	r.coordinator = coordinator
@@ -150,12 +145,6 @@ func (r *resumer) resumeHistory(now monotonic.Time, quorum recoveryQuorum, promi
 		// The best log belongs to a node that was being added or removed. The next leader corrects the set.
 		voters = append(slices.Clone(voters), Voter{Name: self, IsRemote: true})
 	}
-	r.isEmptyByName = map[string]bool{}
-	for _, candidate := range promised {
-		if containsVoter(voters, candidate.Name) {
-			r.isEmptyByName[candidate.Name] = candidate.last.index == 0
-		}
-	}
 	members := newMembership(voters)
 	for i := range members {
 		if members[i].Name == self {
@@ -172,10 +161,14 @@ func (r *resumer) resumeHistory(now monotonic.Time, quorum recoveryQuorum, promi
 			}
 		}
 	}
-	entry := membershipChange{kind: quorum.kind, nonce: r.random.Uint64(), members: members}.buildEntry()
+	change := membershipChange{kind: quorum.kind, nonce: r.random.Uint64(), members: members}
+	if quorum.kind == changeFounding {
+		change.founding = r.founding.Data
+	}
+	entry := change.buildEntry()
 	entry.Term, entry.Index = new(r.storage.term), new(r.storage.getLast().index+1)
 	r.logger.Info("resuming the Raft history", "index", entry.GetIndex(), "term", entry.GetTerm(),
-		"is_forced", quorum.kind == changeForced, "log_count", len(promised))
+		"is_founding", quorum.kind == changeFounding, "log_count", len(promised))
 	r.storage.appendEntries([]*pb.Entry{entry})
 	r.replica.identity.resumedMembers, r.replica.identity.resumptionIndex = members, entry.GetIndex()
 	r.coldStart.recordResumption(now)
@@ -184,13 +177,21 @@ func (r *resumer) resumeHistory(now monotonic.Time, quorum recoveryQuorum, promi
 }
 
 func (r *resumer) findRecoveryQuorum(now monotonic.Time) recoveryQuorum {
-	generation := getGeneration(r.storage.getLast().term)
-	if r.forced.isActive(now) && r.forced.generation > generation {
-		return recoveryQuorum{kind: changeForced, generation: r.forced.generation, voterSets: [][]Voter{r.forced.survivors}}
+	if founding := r.founding; founding != nil && r.storage.getLast().term < r.baseTerm {
+		return recoveryQuorum{
+			kind: changeFounding, base: position{term: founding.Base.Term, index: founding.Base.Index},
+			voterSets: [][]Voter{newMembership(founding.Voters).listVoters()},
+		}
 	}
+	result := r.readLogQuorum()
+	result.removed = r.findRemovedVoter(r.statuses.listParticipants(now, result.listVoters()))
+	return result
+}
+
+// readLogQuorum returns the voters of the last committed membership, and of each later one in the log.
+func (r *resumer) readLogQuorum() recoveryQuorum {
 	result := recoveryQuorum{
-		kind: changeColdStart, generation: getGeneration(r.storage.term), isFenced: getGeneration(r.storage.term) > generation,
-		voterSets: [][]Voter{r.replica.appliedMembers.listVoters()},
+		kind: changeColdStart, base: position{term: r.baseTerm + 1}, voterSets: [][]Voter{r.replica.appliedMembers.listVoters()},
 	}
 	for _, entry := range r.storage.changeEntries {
 		if entry.GetIndex() <= r.replica.applied.index {
@@ -198,20 +199,10 @@ func (r *resumer) findRecoveryQuorum(now monotonic.Time) recoveryQuorum {
 		}
 		change, err := decodeMembershipChange(entry)
 		mustSucceed(err)
-		if change.kind == changeForced || entry.GetIndex() <= r.storage.commit {
+		if change.kind == changeFounding || entry.GetIndex() <= r.storage.commit {
 			result.voterSets = nil
 		}
 		result.voterSets = append(result.voterSets, change.members.listVoters())
-	}
-	voters := result.listVoters()
-	isIncomplete := result.isFenced || r.coldStart.isCopy || result.hasEmptyMajority(r.statuses.listParticipants(now, voters))
-	if !isIncomplete {
-		result.removed = r.findRemovedVoter(r.statuses.listParticipants(now, voters))
-	}
-	result.mayBeOutdated = isIncomplete || len(voters) == 1
-	// A sole survivor's log may be newer than the roster, which then names voters that are lost.
-	if isIncomplete || len(voters) == 1 && (generation == 0 || r.coldStart.isRosterNewer) {
-		result.voterSets = slices.Insert(result.voterSets, 0, r.coldStart.rosterVoters)
 	}
 	return result
 }

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
@@ -75,6 +74,7 @@ func runRandomFaults(t *testing.T, seed uint64) uint32 {
 	f.lossRate, f.duplicationRate, f.delayRate = 0, 0, 0
 	f.runFor(5 * time.Second)
 	stopLoad()
+	f.recoverIfNeeded()
 	f.waitUntilConverged(40 * time.Second)
 	f.runFor(time.Second)
 	f.waitUntilConverged(10 * time.Second)
@@ -107,7 +107,7 @@ func (f *faultInjector) injectFault() {
 	faults := []func(*node){
 		f.disturbNetwork, f.restartAll, f.damageDisk, f.damageDisk, f.damageDisk, f.partitionRandomly, f.partitionRandomly, f.pauseNode, f.pauseNode,
 		f.togglePower, f.togglePower, (*node).restartGroup, (*node).restartGroup, f.degradeDisk, f.changeVoters, f.changeVoters,
-		f.reportUnreachable, f.startForcedRecovery, func(*node) { f.repairAll() }, func(*node) { f.repairAll() }, func(*node) { f.repairAll() },
+		f.reportUnreachable, func(*node) { f.recoverIfNeeded() }, func(*node) { f.repairAll() }, func(*node) { f.repairAll() }, func(*node) { f.repairAll() },
 	}
 	index := f.random.IntN(len(faults))
 	if *replaySeed != 0 {
@@ -216,6 +216,9 @@ func (f *faultInjector) damageDisk(target *node) {
 
 // corruptFile inverts one byte among the first 16 KiB of a file.
 func (c *cluster) corruptFile(disk *store.MemFS, name string) {
+	for _, n := range c.nodes {
+		n.mayLoseEntries = n.mayLoseEntries || n.disk == disk
+	}
 	file, err := disk.Open(name)
 	if err != nil {
 		c.failf("open %s: %v", name, err)
@@ -229,11 +232,21 @@ func (c *cluster) corruptFile(disk *store.MemFS, name string) {
 	}
 }
 
-// startForcedRecovery names every voter as a survivor, so it must lose nothing.
-func (f *faultInjector) startForcedRecovery(target *node) {
-	if target.isRunning() && f.options.spareCount == 0 && f.options.remoteCount == 0 {
-		target.group.ForceRecovery(target.getTime(), f.genesis, func(monotonic.Time, error) {})
-		target.advanceGroup()
+// recoverIfNeeded acts as an operator does if every node runs, none leads, and a cold start lacks an original disk.
+// Every node takes part, so the recovery must lose nothing.
+func (f *faultInjector) recoverIfNeeded() {
+	isUnfit := func(n *node) bool {
+		return !n.isRunning() || n.group.IsLeader() || !n.group.replica.isStorageUsable(n.getTime())
+	}
+	if slices.ContainsFunc(f.nodes, isUnfit) {
+		return
+	}
+	var voters []*node
+	for _, voter := range findBestLog(f.nodes).group.ListColdStartVoters() {
+		voters = append(voters, f.findNode(voter.Name))
+	}
+	if slices.ContainsFunc(voters, func(n *node) bool { return !n.group.statuses.isEligible() }) {
+		f.recoverHistory(f.nodes...)
 	}
 }
 

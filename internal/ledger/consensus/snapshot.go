@@ -152,6 +152,8 @@ func (s *snapshotter) adoptSnapshot(now monotonic.Time, snapshot restoredSnapsho
 	} else {
 		s.storage.resetLog(snapshot.snapshotInfo)
 	}
+	// The commit position reveals the loss of this snapshot.
+	s.storage.writeState()
 	if snapshot.index > s.replica.applied.index {
 		s.installState(now, snapshot)
 	}

@@ -12,13 +12,18 @@ type statusExchange struct {
 	peers      *peerTable
 	campaigner *campaigner
 	snapshots  *snapshotter
+	coldStart  *coldStart
+}
+
+func (s *statusExchange) isEligible() bool {
+	return s.coldStart.isEligible && !s.storage.hasLostEntries
 }
 
 func (s *statusExchange) buildStatus(now monotonic.Time) statusBody {
 	return statusBody{
 		term: s.storage.term, last: s.storage.getLast(), commit: s.storage.getPosition(s.storage.commit),
 		isVoter: s.replica.isVoter(), isLeader: s.replica.isServing(), hasLeader: s.campaigner.hasLiveLeader(now),
-		isSynced: s.storage.isSynced(), isStorageFailed: !s.replica.isStorageUsable(now),
+		isSynced: s.storage.isSynced(), isStorageFailed: !s.replica.isStorageUsable(now), isEligible: s.isEligible(),
 	}
 }
 

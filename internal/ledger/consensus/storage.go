@@ -43,6 +43,9 @@ type storage struct {
 	// entryBytes is the size of the entries after the snapshot.
 	entryBytes int
 
+	// hasLostEntries is described at Group.HasLostEntries.
+	hasLostEntries bool
+
 	// version counts the writes that need a sync.
 	version, requestedVersion, syncedVersion uint64
 }
@@ -58,7 +61,8 @@ func openStorage(config *Config, snapshot snapshotInfo) (*storage, error) {
 	}
 	s := &storage{log: log}
 	s.resetLog(snapshot)
-	var committed position
+	// A log has lost entries if it ends before its commit position, or before an entry that does not continue it.
+	var committed, orphan position
 	for _, record := range records {
 		data, err := log.Read(record, nil)
 		switch {
@@ -68,13 +72,17 @@ func openStorage(config *Config, snapshot snapshotInfo) (*storage, error) {
 			s.term, committed = max(s.term, reader.Uint()), readPosition(&reader)
 			s.replaceStateRecord(record)
 		default:
+			if reader := codec.NewReader(data); err == nil && record.Kind() == recordEntry {
+				orphan = readPosition(&reader)
+			}
 			log.Release(record)
 		}
 	}
 	if s.hasEntry(committed) {
 		s.commit = max(s.commit, committed.index)
 	}
-	s.term = max(s.term, s.getLast().term)
+	last := s.getLast()
+	s.term, s.hasLostEntries = max(s.term, last.term), committed.index > last.index || orphan.compare(last) > 0
 	return s, nil
 }
 

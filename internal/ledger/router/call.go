@@ -43,13 +43,11 @@ func (r *Router) Call(now monotonic.Time, site string, request *ledger.Request, 
 	if r.config.Directory.Get(site) == nil {
 		return rejectRequest(respond, ledger.NotFound, "site", fmt.Sprintf("site %q does not exist", site))
 	}
-	if _, isRecovery := request.Operation.(*ledger.Recover); isRecovery {
-		return r.startRecovery(now, site, *request, respond)
+	if command, isBeginning := request.Operation.(*ledger.BeginHistory); isBeginning {
+		return r.beginHistory(now, site, request.Caller, command, respond)
 	}
 	if request.IsSurvey() {
-		return r.startSurvey(now, site, surveyTimeout, func(_ monotonic.Time, health *ledger.Health) {
-			respond(&ledger.Response{Health: health})
-		})
+		return r.startSurvey(now, site, respond)
 	}
 	respond = r.addObservedAddresses(site, request, respond)
 	// An audit query needs no leader, so a voter can export while the ledger has no quorum.
@@ -163,7 +161,7 @@ func (r *Router) dispatchCall(now monotonic.Time, pendingCall *call, leader Lead
 func (r *Router) handleReply(from *link.Link, reply wire.Envelope) error {
 	pendingCall := r.outgoing[reply.Call]
 	if pendingCall == nil {
-		return r.handleSurveyReply(from, reply)
+		return r.handlePollReply(from, reply)
 	}
 	if pendingCall.leader.Link != from {
 		return nil

@@ -63,7 +63,7 @@ func newFixture(t *testing.T) *fixture {
 	f.requireSuccess(err)
 	f.router, err = New(f.now, Config{
 		Self: self, Pool: dial.NewPool(f.own.endpoint), Directory: rosters, Payloads: transfer.New(transfer.Config{Site: testSite, Store: payloads}),
-		Random: rand.NewChaCha8([32]byte{}), Logger: logger,
+		FS: store.NewMemFS(), Random: rand.NewChaCha8([32]byte{}), Logger: logger,
 	})
 	f.requireSuccess(err)
 	f.own.router = f.router

@@ -46,38 +46,54 @@ type hostedLedger struct {
 	reclaimer  payloadReclaimer
 
 	failureReportTimer monotonic.PeriodicTimer
-	isReportingFork    bool
 }
 
-// openLedgers opens a replica for each site whose roster names this node as a voter, and for requestedSites.
-func (r *Router) openLedgers(now monotonic.Time) error {
+// openLedgers opens a replica for each site whose roster names this node as a voter, and for each of storedSites.
+// The replica of a former voter gives up its log.
+func (r *Router) openLedgers(now monotonic.Time, storedSites []string) error {
 	config := r.config
-	r.directoryGeneration, r.hasNewRequest, r.openRetryAt = config.Directory.Generation(), false, 0
+	r.directoryGeneration, r.openRetryAt = config.Directory.Generation(), 0
 	// A payload that one ledger has pinned is no longer unreferenced.
 	listStoredPayloads := sync.OnceValue(config.Payloads.Store().ListUnreferenced)
 	for _, site := range config.Directory.Rosters() {
-		if !slices.Contains(site.Voters, r.getOwnVoter()) && !slices.Contains(r.requestedSites, site.Site) || r.findHosted(site.Site) != nil {
-			continue
+		if (slices.Contains(site.Voters, r.getOwnVoter()) || slices.Contains(storedSites, site.Site)) && r.findHosted(site.Site) == nil {
+			if err := r.openLedger(now, site.Site, listStoredPayloads); err != nil {
+				return err
+			}
 		}
-		hosted := &hostedLedger{router: r, site: site.Site, announced: wire.Leadership{Site: site.Site}}
-		hosted.holdings, hosted.currentAt = holdingsTracker{store: config.Payloads.Store()}, now
-		files := ledger.SelectFiles(config.FS, site.Site)
-		var err error
-		hosted.replica, err = r.openReplica(now, ledger.ReplicaConfig{
-			Site: site.Site, Self: config.Self.Name, Rosters: config.Directory.Rosters(), FS: files, Submit: config.Submit,
-			Random: config.Random, WallTime: config.WallTime, Logger: config.Logger, Limits: config.Limits, Host: hosted,
-			GetPayloadHoldings: hosted.holdings.getHoldings, HasSiteWitness: config.Directory.HasSiteWitness,
-		})
-		if err != nil {
-			return fmt.Errorf("open the ledger of site %s: %w", site.Site, err)
-		}
-		if !slices.Contains(site.Voters, r.getOwnVoter()) {
-			hosted.replica.RequireRosterVoters()
-		}
-		hosted.pinStoredPayloads(now, listStoredPayloads())
-		r.hosted = append(r.hosted, hosted)
 	}
 	return nil
+}
+
+func (r *Router) openLedger(now monotonic.Time, site string, listStoredPayloads func() []*payload.Blob) (err error) {
+	config := r.config
+	hosted := &hostedLedger{router: r, site: site, announced: wire.Leadership{Site: site}}
+	hosted.holdings, hosted.currentAt = holdingsTracker{store: config.Payloads.Store()}, now
+	hosted.replica, err = r.openReplica(now, ledger.ReplicaConfig{
+		Site: site, Self: config.Self.Name, Rosters: config.Directory.Rosters(), FS: ledger.SelectFiles(config.FS, site), Submit: config.Submit,
+		Random: config.Random, WallTime: config.WallTime, Logger: config.Logger, Limits: config.Limits, Host: hosted,
+		GetPayloadHoldings: hosted.holdings.getHoldings,
+	})
+	if err != nil {
+		return fmt.Errorf("open the ledger of site %s: %w", site, err)
+	}
+	hosted.pinStoredPayloads(now, listStoredPayloads())
+	r.hosted = append(r.hosted, hosted)
+	return nil
+}
+
+// closeRetiredLedgers closes each replica that has given up its log, once it holds no payload.
+func (r *Router) closeRetiredLedgers(now monotonic.Time) {
+	r.hosted = slices.DeleteFunc(r.hosted, func(hosted *hostedLedger) bool {
+		if !hosted.replica.IsRetired() || hosted.pins.Len() > 0 || slices.Contains(r.config.Directory.Get(hosted.site).Voters, r.getOwnVoter()) {
+			return false
+		}
+		r.config.Pool.Update(now, &hosted.voterSet, nil)
+		if err := hosted.replica.Close(); err != nil {
+			r.config.Logger.Warn("cannot close the replica of a former voter", "ledger", hosted.site, "error", err)
+		}
+		return true
+	})
 }
 
 // openReplica is ledger.OpenReplica, but fails while the disk does. A failed read would otherwise make the files count as damaged.
@@ -97,18 +113,6 @@ func (r *Router) openReplica(now monotonic.Time, config ledger.ReplicaConfig) (r
 		return nil, errors.Join(diskErr, replica.Close())
 	}
 	return nil, diskErr
-}
-
-// noteLedgerRequest has this node open a ledger without a leader whose voter still addresses it. The first release
-// dropped a voter from the roster before the group did, and a cold start needs every voter of the group.
-func (r *Router) noteLedgerRequest(from *link.Link, site string) {
-	if r.findHosted(site) != nil || slices.Contains(r.requestedSites, site) || r.chooseLeader(site).Term != 0 {
-		return
-	}
-	sender := roster.Voter{Site: from.Peer().Site, Index: from.Peer().Index}
-	if known := r.config.Directory.Get(site); known != nil && slices.Contains(known.Voters, sender) {
-		r.requestedSites, r.hasNewRequest = append(r.requestedSites, site), true
-	}
 }
 
 func (r *Router) getOwnVoter() roster.Voter {
@@ -146,7 +150,7 @@ func (h *hostedLedger) advanceReplica(now monotonic.Time) monotonic.Time {
 	h.holdings.setAppliedIndex(h.replica.AppliedIndex())
 	if current := h.replica.Roster(); current != h.roster && current != nil {
 		h.roster = current
-		h.router.config.Directory.Merge(current)
+		h.router.config.Directory.Update(current)
 	}
 	leadership := wire.Leadership{Site: h.site}
 	if h.replica.IsLeader() {
@@ -164,22 +168,13 @@ func (h *hostedLedger) advanceReplica(now monotonic.Time) monotonic.Time {
 
 func (h *hostedLedger) syncVotersAndRosters(now monotonic.Time) {
 	directory := h.router.config.Directory
-	voters := h.replica.Voters()
-	if slices.Contains(h.router.requestedSites, h.site) {
-		voters = append(voters, directory.Get(h.site).ListVoterNames(directory.Rosters())...)
-		voters = slices.Compact(slices.Sorted(slices.Values(voters)))
-	}
-	h.router.config.Pool.Update(now, &h.voterSet, directory.ListGateways(voters))
+	h.router.config.Pool.Update(now, &h.voterSet, directory.ListGateways(h.router.listVoters(h.site)))
 	if !h.importTimer.IsDue(now, importInterval) {
 		return
 	}
-	h.reportEndedHistory(now)
-	// Followers get the rosters too, because a forced recovery must not lose a removal that only gossip holds.
+	h.replica.ObserveHistory(now, directory.GetLatestHistory(h.site))
 	for _, gossiped := range directory.Rosters() {
 		h.replica.ImportRoster(now, gossiped)
-	}
-	if lost := directory.GetLost(h.site); lost != nil {
-		h.replica.MergeLostRoster(now, lost)
 	}
 	for _, imported := range h.replica.Rosters() {
 		directory.Update(imported)

@@ -132,7 +132,7 @@ func (r *Router) advancePublication(now monotonic.Time, pendingPublish *publicat
 		return
 	}
 	r.checkResolveTimeouts(now, pendingPublish)
-	if r.stageOnMajority(now, pendingPublish) && len(pendingPublish.unresolvedSites) == 0 && !replica.IsAwaitingEpochWitnesses(now) {
+	if r.stageOnMajority(now, pendingPublish) && len(pendingPublish.unresolvedSites) == 0 {
 		pendingPublish.cancel()
 		pendingPublish.cancels = []func(){replica.Submit(now, &pendingPublish.request, pendingPublish.respond)}
 	}

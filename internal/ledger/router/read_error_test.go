@@ -14,7 +14,7 @@ import (
 
 func TestRunningGatewayOpensALedgerOnlyOnceItsReadsSucceed(t *testing.T) {
 	f, disk, driver := newFixture(t), store.NewMemFS(), storetest.NewDriver()
-	pages, _, err := store.Open(store.Config{FS: ledger.SelectFiles(disk, testSite), Name: "history", Submit: driver.Submit})
+	pages, _, err := store.Open(store.Config{FS: ledger.SelectFiles(disk, testSite), Name: "log1~history", Submit: driver.Submit})
 	f.requireSuccess(err)
 	pages.Append(1, []byte("page"))
 	f.requireSuccess(pages.Close())
@@ -31,7 +31,9 @@ func TestRunningGatewayOpensALedgerOnlyOnceItsReadsSucceed(t *testing.T) {
 	}
 	stored := readFiles()
 	f.router.config.FS, f.router.config.Submit, f.router.config.WallTime = disk, func(job.Job) {}, func() time.Time { return time.Unix(0, 0) }
-	f.router.requestedSites, f.router.hasNewRequest = []string{testSite}, true
+	promoted := f.roster.CloneNextVersion()
+	promoted.Voters = append(promoted.Voters, f.router.getOwnVoter())
+	f.router.config.Directory.Update(promoted)
 	disk.SetReadError(syscall.EIO)
 	f.runFor(2 * store.UnreadableTimeout)
 	disk.SetReadError(nil)

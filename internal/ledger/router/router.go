@@ -16,6 +16,7 @@ import (
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/relay/directory"
 	"github.com/kernwick/kernwick/internal/relay/transfer"
+	"github.com/kernwick/kernwick/internal/storage/ledgerfiles"
 	"github.com/kernwick/kernwick/internal/storage/store"
 	"github.com/kernwick/kernwick/internal/transport/dial"
 	"github.com/kernwick/kernwick/internal/transport/link"
@@ -54,15 +55,18 @@ type Router struct {
 	// confirmedAt has, by site, the last time at which a neighbor has stated that the leader had a quorum.
 	confirmedAt map[string]monotonic.Time
 
-	// requestedSites is set by noteLedgerRequest. hasNewRequest means that openLedgers has not seen the last one.
-	requestedSites []string
-	hasNewRequest  bool
+	// runNonce is random for each process. A charter names it.
+	runNonce  uint64
+	foundings []*founding
+	// restorations is by site, as of the directory's restoredGeneration.
+	restorations       map[string]restoration
+	restoredGeneration uint64
+
 	// isRunning is false during New, whose caller guards the reads. openRetryAt is 0 unless a read has failed the last openLedgers.
 	isRunning    bool
 	openAttempts store.RecoveryAttempts
 	openRetryAt  monotonic.Time
 
-	marks     markTable
 	lossTimer monotonic.PeriodicTimer
 	isLossy   bool
 	// packets has those of all links, as of the last interval of detectLocalLoss.
@@ -79,7 +83,7 @@ type Router struct {
 	publications  []*publication
 	stages        []*stage
 	payloadWrites []*payloadWrite
-	surveys       []*survey
+	polls         []*gatewayPoll
 	// needsAdvance is set when a payload write, a publication or a stage can make progress.
 	needsAdvance bool
 
@@ -104,9 +108,13 @@ type peer struct {
 func New(now monotonic.Time, config Config) (*Router, error) {
 	router := &Router{
 		config: config, now: now, byLink: map[*link.Link]*peer{}, routes: map[string]*route{}, outgoing: map[uint64]*call{},
-		rosterDeadline: now.Add(rosterLoadTimeout),
+		rosterDeadline: now.Add(rosterLoadTimeout), runNonce: config.Random.Uint64(), restorations: map[string]restoration{},
 	}
-	if err := router.openLedgers(now); err != nil {
+	names, err := config.FS.List()
+	if err == nil {
+		err = router.openLedgers(now, ledgerfiles.ListSites(names))
+	}
+	if err != nil {
 		return nil, errors.Join(err, router.Close())
 	}
 	router.isRunning = true
@@ -186,7 +194,6 @@ func (r *Router) handleGatewayMessage(now monotonic.Time, sender *peer, data []b
 	switch wire.GetType(data) {
 	case wire.TypeRaft:
 		return wire.Handle(data, wire.ReadEnvelope, func(envelope wire.Envelope) error {
-			r.noteLedgerRequest(sender.link, envelope.Site)
 			if hosted := r.findHosted(envelope.Site); hosted != nil {
 				return hosted.handleRaftMessage(now, sender.link, envelope.Body)
 			}
@@ -245,7 +252,8 @@ func (r *Router) Advance(now monotonic.Time) monotonic.Time {
 	r.advancePayloadWrites(now)
 	r.advanceStages(now)
 	r.advancePublications(now)
-	r.advanceSurveys(now)
+	r.advancePolls(now)
+	r.advanceFoundings(now)
 	deadline := monotonic.Never
 	for _, hosted := range r.hosted {
 		deadline = min(deadline, hosted.advanceReplica(now))
@@ -259,8 +267,8 @@ func (r *Router) Advance(now monotonic.Time) monotonic.Time {
 // Tick does the periodic work: retries, timeouts and roster imports.
 func (r *Router) Tick(now monotonic.Time) {
 	r.now = now
-	if r.directoryGeneration != r.config.Directory.Generation() || r.hasNewRequest || r.openRetryAt != 0 && now >= r.openRetryAt {
-		if err := r.openLedgers(now); err != nil {
+	if r.directoryGeneration != r.config.Directory.Generation() || r.openRetryAt != 0 && now >= r.openRetryAt {
+		if err := r.openLedgers(now, nil); err != nil {
 			r.config.Logger.Error("cannot open a ledger that this gateway votes in", "error", err)
 		}
 		r.needsRoutes = true
@@ -276,7 +284,8 @@ func (r *Router) Tick(now monotonic.Time) {
 		hosted.releasePins(now)
 		hosted.reclaimPayloads(now)
 	}
-	r.reportMarks(now)
+	r.closeRetiredLedgers(now)
+	r.restoreRemovals(now)
 	r.tickRoutes(now)
 	r.tickRosterLoad(now)
 	r.reportSaturation(now)

@@ -86,11 +86,11 @@ func (r *Router) handleCall(now monotonic.Time, caller *peer, envelope wire.Enve
 // isForwarded reports whether this node passes the caller's operation on to the leader of site. A relay that is not
 // a gateway may only register devices and report feeds of its own site. A gateway of another site may resolve targets here.
 func (r *Router) isForwarded(caller *identity.Certificate, site string, operation ledger.Operation) bool {
-	switch operation := operation.(type) {
+	switch operation.(type) {
 	case *ledger.Resolve:
 		return caller.Role == identity.Gateway && site == r.config.Self.Site && site != caller.Site
 	case *ledger.FeedWitness:
-		return caller.Role != identity.Gateway && site == caller.Site && operation.Ended == nil
+		return caller.Role != identity.Gateway && site == caller.Site
 	case *ledger.Register:
 		return caller.Role != identity.Gateway && site == caller.Site
 	default:
@@ -117,11 +117,11 @@ func (p *peer) cancelServed() {
 // serveRequest runs request on this node's replica. caller is nil for a call of this node.
 func (r *Router) serveRequest(now monotonic.Time, site string, request *ledger.Request, caller *link.Link, respond func(*ledger.Response)) (cancel func()) {
 	if request.IsSurvey() {
-		if confirmedAt := r.confirmedAt[site]; confirmedAt != 0 && now.Sub(confirmedAt) < request.Operation.(*ledger.HealthQuery).QuorumWindow {
-			return rejectRequest(respond, ledger.Conflict, "site", "the ledger of site "+site+" has a quorum")
-		}
-		respond(&ledger.Response{Health: &ledger.Health{Site: site, Voters: []ledger.VoterHealth{r.describeOwnReplica(now, site)}}})
+		respond(r.answerSurvey(now, site, request.Operation.(*ledger.HealthQuery)))
 		return func() {}
+	}
+	if _, isCharter := request.Operation.(*ledger.AcceptCharter); isCharter {
+		return r.acceptCharter(now, site, request, respond)
 	}
 	hosted := r.findHosted(site)
 	if hosted == nil || !hosted.replica.IsLeader() {
@@ -135,7 +135,7 @@ func (r *Router) serveRequest(now monotonic.Time, site string, request *ledger.R
 			respond = hosted.unaccepted.trackPublish(now, publish, respond)
 		}
 		remoteSites := hosted.replica.ListSitesToResolve(publish)
-		if len(remoteSites) > 0 || publish.Size > ledger.MaxInlinePayload || hosted.replica.IsAwaitingEpochWitnesses(now) {
+		if len(remoteSites) > 0 || publish.Size > ledger.MaxInlinePayload {
 			return r.startPublication(now, hosted, request, remoteSites, caller, respond)
 		}
 	}

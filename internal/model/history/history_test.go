@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/kernwick/kernwick/internal/model/message"
-	"github.com/kernwick/kernwick/internal/model/wire"
 )
 
 func TestCountersNameTheirHistory(t *testing.T) {
@@ -21,13 +20,6 @@ func TestCountersNameTheirHistory(t *testing.T) {
 		if first != [...]Number{n, n, n, n} || previous != [...]Number{n - 1, n - 1, n - 1, n - 1} {
 			t.Fatalf("history %d: the base values belong to %v, and their predecessors to %v", n, first, previous)
 		}
-	}
-}
-
-func TestLastRosterVersionFitsRelayList(t *testing.T) {
-	last := (MaxNumber + 1).BaseRosterVersion() - 1
-	if last<<wire.FallbackVersionBits>>wire.FallbackVersionBits != last {
-		t.Errorf("roster version %#x overflows the version of a RelayList", last)
 	}
 }
 

@@ -19,10 +19,8 @@ const (
 	RostersFileName     = "rosters.bin"
 	// KnownRostersFileName is a newer rosters file that a relay or gateway writes next to its credentials.
 	KnownRostersFileName = "known-rosters.bin"
-	// LedgerMarksFileName is a file next to the credentials of a gateway, with which it detects an old or empty data directory.
-	LedgerMarksFileName = "ledger-marks.bin"
-	DataDirectoryName   = "data"
-	SocketName          = "kernwick.sock"
+	DataDirectoryName    = "data"
+	SocketName           = "kernwick.sock"
 )
 
 // Node is a validated configuration, with the content of the files that it

@@ -115,7 +115,6 @@ type Daemon struct {
 	subscription  *Subscription
 	zoneWatch     zoneWatch
 	knownRosters  knownRosters
-	ledgerMarks   ledgerMarks
 	readGuard     *store.ReadGuard
 	// saveRelayFiles is nil without Options.LoadRelayFiles.
 	saveRelayFiles func(monotonic.Time)

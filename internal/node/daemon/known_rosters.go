@@ -12,6 +12,7 @@ import (
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/node/config"
+	"github.com/kernwick/kernwick/internal/node/engine"
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
@@ -25,10 +26,10 @@ type knownRosters struct {
 	needsReview, isWriting bool
 }
 
-// describeTopology lists the voters and the gateways. Other changes are frequent, and cause no write.
+// describeTopology lists the histories, the voters, the gateways and the counts of removals. Other changes are frequent, and cause no write.
 func describeTopology(rosters []*roster.Roster) (lines []string) {
 	for _, site := range rosters {
-		lines = append(lines, fmt.Sprint(site.Site, site.Voters))
+		lines = append(lines, fmt.Sprint(site.Site, site.History(), site.Voters, site.ListRemovals().Len()))
 		for index := range site.Members {
 			if member := &site.Members[index]; member.Role == identity.Gateway && !member.Removed {
 				lines = append(lines, fmt.Sprint(site.Site, " ", index))
@@ -101,4 +102,10 @@ func (d *Daemon) saveKnownRosters() {
 			}
 		},
 	})
+}
+
+// LoadRelayFiles adds the rosters outside the data directory of a relay or gateway to engineConfig, and makes d keep them current.
+func LoadRelayFiles(d *Daemon, engineConfig *engine.Config) {
+	engineConfig.Rosters = d.loadKnownRosters()
+	d.saveRelayFiles = func(monotonic.Time) { d.saveKnownRosters() }
 }

@@ -34,8 +34,6 @@ type RelayRole interface {
 	GetRosters() []*roster.Roster
 	// IsRemovedByVoter reports whether a voter of its site rejects this gateway as removed. A ledger that still serves it is then a fork.
 	IsRemovedByVoter() bool
-	// EncodeLedgerMarks returns Config.LedgerMarks for the next start.
-	EncodeLedgerMarks(now monotonic.Time) []byte
 }
 
 // RelayProvider is the code that only relays and gateways link. relayrole.Provider implements it.

@@ -13,6 +13,7 @@ import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/charter"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/node/engine"
@@ -54,17 +55,18 @@ func startSoleGateway(t testing.TB, limits ledger.Limits) *soleGateway {
 		Credentials: &node.Credentials, Capabilities: capabilities, Rosters: node.Rosters, Limits: limits,
 		FS: files, Random: random, WallTime: time.Now,
 	}}
-	g.start()
+	g.start(&ledger.Request{Operation: &ledger.BeginHistory{Request: charter.Request{Kind: charter.Start}}})
 	t.Cleanup(func() { g.engine.Close(g.now) })
 	return g
 }
 
 // start returns when the ledger serves.
-func (g *soleGateway) start() {
+func (g *soleGateway) start(firstRequests ...*ledger.Request) {
 	var err error
 	if g.engine, err = relayrole.NewEngine(g.now, g.config); err != nil {
 		g.t.Fatal(err)
 	}
+	g.sendRequests(firstRequests...)
 	g.sendRequests(&ledger.Request{Operation: &ledger.HealthQuery{}})
 }
 

@@ -71,28 +71,12 @@ func (d *deviceLinks) handleMessage(now monotonic.Time, from *link.Link, class l
 		return nil
 	case wire.TypeReceipt:
 		d.receiptFrameCount++
-	case wire.TypeAttach:
-		if err := d.noteFallback(from, data); err != nil {
-			return err
-		}
 	}
 	state := d.devices[from]
 	if state.session == nil {
 		state.session = d.replicator.AcquireServer(now, from.Peer().Site).Open(from, from.Peer().Index)
 	}
 	return state.session.HandleMessageOfClass(now, class, data)
-}
-
-func (d *deviceLinks) noteFallback(from *link.Link, data []byte) error {
-	if !d.directory.KnowsOnlyOwnSite() {
-		return nil
-	}
-	return wire.Handle(data, wire.ReadAttach, func(attach wire.Attach) error {
-		if name, found := attach.FindFallback(); found {
-			d.directory.NoteFallback(from.Peer().Index, name)
-		}
-		return nil
-	})
 }
 
 func (d *deviceLinks) handlePoll(now monotonic.Time, from *link.Link, poll wire.Poll) {

@@ -19,11 +19,8 @@ func (Provider) Open(now monotonic.Time, host engine.Host) (engine.RelayRole, er
 	if err != nil {
 		return nil, err
 	}
-	role.router.LoadMarks(host.Config().LedgerMarks)
 	return role, nil
 }
-
-func (r *relayRole) EncodeLedgerMarks(now monotonic.Time) []byte { return r.router.EncodeMarks(now) }
 
 // ReadLedgerRosters implements engine.RelayProvider.
 func (Provider) ReadLedgerRosters(files store.FS) ([]*roster.Roster, error) {

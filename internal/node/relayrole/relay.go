@@ -31,8 +31,6 @@ const (
 	// The payload caches hold what many devices read at about the same time.
 	gatewayCacheBytes = 48 << 20
 	relayCacheBytes   = 6 << 20
-	// firstBootDelay covers two dials of each running gateway, which may have a roster with other voters.
-	firstBootDelay = 2 * time.Second
 )
 
 // relayRole composes the components of a relay or gateway, and dispatches link events to them.
@@ -108,17 +106,7 @@ func openRelayRole(now monotonic.Time, host engine.Host) (*relayRole, error) {
 	role.devices.clocks = role.deviceClocks
 	role.devices.relayLists.updateLists(now, role.directory.Rosters(), role.overlay.GetFallbacks)
 	role.loopback = newLoopback(host, role.replicator)
-	role.delayFirstBoots(now)
 	return role, nil
-}
-
-// delayFirstBoots keeps voters that have lost their disks from taking an old rosters file for a new fleet.
-func (r *relayRole) delayFirstBoots(now monotonic.Time) {
-	for _, site := range r.directory.Rosters() {
-		if replica := r.router.FindReplica(site.Site); replica != nil {
-			replica.DelayFirstBoot(now.Add(firstBootDelay))
-		}
-	}
 }
 
 func (r *relayRole) openReplicator(now monotonic.Time, pool *dial.Pool, fallbacks []wire.RelayAddress) error {

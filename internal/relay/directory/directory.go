@@ -11,6 +11,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/codec"
+	"github.com/kernwick/kernwick/internal/model/history"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/model/wire"
@@ -43,15 +44,13 @@ type Directory struct {
 	digestCount int
 	// announcedVersions has the highest version of each kept roster that a neighbor has announced.
 	announcedVersions map[string]uint64
-	// siteWitnesses has indexes of members, possibly with announcedWitnessFlag.
-	siteWitnesses []uint64
 
-	// lost and checksums are by site. exported caches the result of ExportRosters.
-	lost      map[string]*roster.Roster
-	checksums map[string]uint64
-	exported  []*roster.Roster
-	// sentForks has the checksum of the last roster that a neighbor was sent because its own differs.
-	sentForks map[forkKey]uint64
+	// lost has, by site, the removals of other histories. exported caches the result of ExportRosters.
+	lost         map[string]roster.Removals
+	removalFiles *namedlog.Log
+	exported     []*roster.Roster
+	// conflicts has, by site, the last number that two histories are known to have.
+	conflicts map[string]history.Number
 }
 
 // Open returns the newer of the stored and the genesis roster of each site.
@@ -61,36 +60,31 @@ func Open(self *identity.Certificate, genesis []*roster.Roster, config store.Con
 		return nil, err
 	}
 	directory := &Directory{self: self, files: files, requestedAt: map[string]monotonic.Time{}, announcedVersions: map[string]uint64{}}
-	directory.lost, directory.checksums, directory.sentForks = map[string]*roster.Roster{}, map[string]uint64{}, map[forkKey]uint64{}
+	directory.lost, directory.conflicts = map[string]roster.Removals{}, map[string]history.Number{}
 	directory.logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	if err := directory.openRemovals(config); err != nil {
+		return nil, errors.Join(err, files.Close())
+	}
 	for _, initial := range genesis {
 		directory.adoptRoster(initial)
 	}
-	var witnesses []uint64
 	for _, data := range stored {
 		reader := codec.NewReader(data)
 		parsed := roster.Read(&reader)
 		if err := reader.Finish(); err != nil {
 			return nil, fmt.Errorf("stored roster: %w", err)
 		}
-		if isSiteWitnessRecord(parsed) {
-			witnesses = append(witnesses, readSiteWitness(parsed))
-		} else if !directory.adoptRoster(parsed) && directory.keepsRosterOf(parsed.Site) {
-			directory.keepIfLost(parsed)
-		}
+		directory.adoptRoster(parsed)
 	}
 	if directory.Get(self.Site) == nil {
 		return nil, fmt.Errorf("relay %s has no roster of its site %q", self.Name, self.Site)
-	}
-	for _, witness := range witnesses {
-		directory.addSiteWitness(witness)
 	}
 	directory.changed = nil
 	return directory, nil
 }
 
 // Close closes the files.
-func (d *Directory) Close() error { return d.files.Close() }
+func (d *Directory) Close() error { return errors.Join(d.files.Close(), d.removalFiles.Close()) }
 
 // Generation increases with every change.
 func (d *Directory) Generation() uint64 { return d.generation }
@@ -131,7 +125,7 @@ func (d *Directory) ListAllGateways() []link.Gateway {
 	return d.gatewayList
 }
 
-// Update stores next if it is newer than the known roster of its site.
+// Update stores next if it is newer than the known roster of its site. Of any other, it keeps only the removals.
 func (d *Directory) Update(next *roster.Roster) {
 	if d.adoptRoster(next) {
 		d.files.Put(next.Site, next.Append(nil))
@@ -145,20 +139,20 @@ func (d *Directory) adoptRoster(next *roster.Roster) bool {
 	}
 	index, found := d.searchSite(next.Site)
 	if found && d.rosters[index].Version >= next.Version {
+		d.keepRemovals(next)
 		return false
 	}
 	d.rosters = slices.Clone(d.rosters)
-	delete(d.checksums, next.Site)
 	if found {
 		previous := d.rosters[index]
 		d.rosters[index] = next
-		d.replaceLost(previous)
+		d.keepRemovals(previous)
 	} else {
 		d.rosters = slices.Insert(d.rosters, index, next)
 	}
 	d.gateways, d.exported = nil, nil
 	d.generation++
-	d.changed = append(d.changed, wire.RosterVersion{Site: next.Site, Version: next.Version})
+	d.changed = append(d.changed, d.describeRoster(next.Site))
 	return true
 }
 
@@ -184,7 +178,7 @@ func (d *Directory) Authorize(certificate *identity.Certificate) error {
 	switch {
 	case member == nil:
 		return fmt.Errorf("%s is not in version %d of the roster of site %s", certificate.Name, site.Version, site.Site)
-	case member.Removed || d.isRemovedInLost(site, certificate.Index):
+	case member.Removed || slices.Contains(d.lost[site.Site].Members, roster.RemovedMember{Index: certificate.Index, PublicKey: member.PublicKey}):
 		return errors.New(roster.FormatRemovalPrefix(certificate.Name) + site.Site)
 	case member.Name != certificate.Name || member.PublicKey != certificate.PublicKey || member.Role != certificate.Role:
 		return fmt.Errorf("the certificate of %s does not match member %d of site %s", certificate.Name, certificate.Index, site.Site)

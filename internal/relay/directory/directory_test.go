@@ -44,7 +44,7 @@ func openDirectory(t *testing.T, role identity.Role, disk store.FS) (*Directory,
 	driver, genesis := storetest.NewDriver(), []*roster.Roster{newRoster("s00", 1), newRoster("s01", 1)}
 	directory, err := Open(&identity.Certificate{Name: "self", Site: "s00", Role: role}, genesis, store.Config{FS: disk, Submit: driver.Submit})
 	storetest.Require(t, err)
-	driver.Advance = directory.files.Advance
+	driver.Advance = directory.Advance
 	return directory, driver
 }
 

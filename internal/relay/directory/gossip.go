@@ -1,7 +1,6 @@
 package directory
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -29,16 +28,11 @@ type Neighbor interface {
 func (d *Directory) HandleUp(peer Neighbor) {
 	d.peers = append(d.peers, peer)
 	d.sendDigest(peer)
-	d.sendSiteWitnesses(peer)
-	for _, site := range d.sites {
-		d.sendLost(peer, site)
-	}
 }
 
 // HandleDown forgets a relay neighbor.
 func (d *Directory) HandleDown(peer Neighbor) {
 	d.peers = slices.DeleteFunc(d.peers, func(other Neighbor) bool { return other == peer })
-	maps.DeleteFunc(d.sentForks, func(key forkKey, _ uint64) bool { return key.peer == peer })
 }
 
 // IsBehind reports whether a neighbor has announced a newer roster than this node has.
@@ -58,13 +52,16 @@ func (d *Directory) getVersion(site string) uint64 {
 	return 0
 }
 
+func (d *Directory) describeRoster(site string) wire.RosterVersion {
+	return wire.RosterVersion{Site: site, Version: d.getVersion(site), HistoryID: d.GetLatestHistory(site).ID}
+}
+
 func (d *Directory) sendDigest(peer Neighbor) {
 	versions := make(wire.RosterVersions, len(d.sites))
 	for i, site := range d.sites {
-		versions[i] = wire.RosterVersion{Site: site, Version: d.getVersion(site)}
+		versions[i] = d.describeRoster(site)
 	}
 	peer.Send(link.Control, versions.AppendAs(nil, wire.TypeRosterVersions))
-	d.sendChecksums(peer)
 }
 
 // HandleMessage processes a roster message from a relay neighbor.
@@ -78,9 +75,7 @@ func (d *Directory) HandleMessage(now monotonic.Time, peer Neighbor, data []byte
 	case wire.TypeRosterRequest:
 		return wire.Handle(data, wire.ReadRosterVersions, func(versions wire.RosterVersions) error {
 			for _, held := range versions {
-				if held.Site == "" && peer.Peer().Site == d.self.Site {
-					d.addSiteWitness(held.Version)
-				} else if d.getVersion(held.Site) > held.Version || d.isForkedFrom(peer, held) {
+				if d.getVersion(held.Site) > held.Version {
 					peer.Send(link.Normal, d.Get(held.Site).Append([]byte{byte(wire.TypeRoster)}))
 				}
 			}
@@ -92,7 +87,7 @@ func (d *Directory) HandleMessage(now monotonic.Time, peer Neighbor, data []byte
 				return wire.RejectType(data)
 			}
 			delete(d.requestedAt, newRoster.Site)
-			d.Merge(newRoster)
+			d.Update(newRoster)
 			return nil
 		})
 	default:
@@ -105,7 +100,6 @@ func (d *Directory) acceptsRostersFrom(peer Neighbor) bool { return peer.Peer().
 
 func (d *Directory) requestNewer(now monotonic.Time, peer Neighbor, versions wire.RosterVersions) {
 	if !d.acceptsRostersFrom(peer) {
-		d.noteAnnouncedSites(peer, versions)
 		return
 	}
 	var request wire.RosterVersions
@@ -116,6 +110,7 @@ func (d *Directory) requestNewer(now monotonic.Time, peer Neighbor, versions wir
 		if d.keepsRosterOf(offered.Site) {
 			d.announcedVersions[offered.Site] = max(d.announcedVersions[offered.Site], offered.Version)
 		}
+		d.observeHistory(offered.Site, offered.History())
 		requestedAt, isRequested := d.requestedAt[offered.Site]
 		version := d.getVersion(offered.Site)
 		if d.keepsRosterOf(offered.Site) && offered.Version > version && (!isRequested || now.Sub(requestedAt) > requestTimeout) {
@@ -143,5 +138,5 @@ func (d *Directory) Advance(now monotonic.Time) monotonic.Time {
 			d.sendDigest(d.peers[d.digestCount%len(d.peers)])
 		}
 	}
-	return min(d.digestTimer.Deadline(), d.files.Advance(now))
+	return min(d.digestTimer.Deadline(), d.files.Advance(now), d.removalFiles.Advance(now))
 }

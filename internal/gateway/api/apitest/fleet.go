@@ -17,6 +17,7 @@ import (
 	"github.com/kernwick/kernwick/internal/base/testlock"
 	"github.com/kernwick/kernwick/internal/gateway/api"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
+	"github.com/kernwick/kernwick/internal/gateway/operator"
 	"github.com/kernwick/kernwick/internal/node/config"
 	"github.com/kernwick/kernwick/internal/node/daemon"
 	"github.com/kernwick/kernwick/internal/node/relaydaemon"
@@ -94,13 +95,18 @@ func StartFleetFrom(test testing.TB, text string) *Fleet {
 			started.URLs = append(started.URLs, "http://"+member.API.String())
 		}
 	}
-	for _, member := range started.Members {
-		started.WaitUntilReady(member.Name)
-	}
 	if started.Client, err = client.New(client.Config{Addresses: started.URLs, Token: started.AdminToken}); err != nil {
 		test.Fatal(err)
 	}
 	test.Cleanup(started.Client.Close)
+	ctx, cancel := context.WithTimeout(test.Context(), Timeout)
+	defer cancel()
+	if err := operator.StartFleet(ctx, started.Client, started.Directory); err != nil {
+		test.Fatal(err)
+	}
+	for _, member := range started.Members {
+		started.WaitUntilReady(member.Name)
+	}
 	return started
 }
 

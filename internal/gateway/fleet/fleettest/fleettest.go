@@ -15,6 +15,7 @@ import (
 	"github.com/kernwick/kernwick/internal/base/testlock"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/charter"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/node/config"
 	"github.com/kernwick/kernwick/internal/node/daemon"
@@ -45,7 +46,7 @@ type Fleet struct {
 	Context context.Context
 }
 
-// Start creates the fleet and starts its gateway. deviceClass is the YAML of
+// Start creates the fleet and starts its gateway and its ledger. deviceClass is the YAML of
 // the device's class, as a change to the defaults of a scanner.
 func Start(t *testing.T, deviceClass string) *Fleet {
 	t.Helper()
@@ -84,7 +85,9 @@ func startFleet(t *testing.T, className, deviceClass string) *Fleet {
 	t.Cleanup(func() { RequireSuccess(t, gateway.Close()) })
 	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	t.Cleanup(cancel)
-	return &Fleet{t: t, Gateway: gateway, GatewayLog: gatewayLog, DeviceConfig: fleet.GetConfigPath(directory, "device"), Context: ctx, directory: directory}
+	started := &Fleet{t: t, Gateway: gateway, GatewayLog: gatewayLog, DeviceConfig: fleet.GetConfigPath(directory, "device"), Context: ctx, directory: directory}
+	started.sendRequest(&ledger.Request{Operation: &ledger.BeginHistory{Request: charter.Request{Kind: charter.Start}}})
+	return started
 }
 
 // FindFreeAddress returns a loopback address that is reserved for the test.

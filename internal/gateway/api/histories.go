@@ -1,0 +1,115 @@
+package api
+
+import (
+	"net/http"
+	"slices"
+
+	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/charter"
+	"github.com/kernwick/kernwick/internal/ledger/router"
+	"github.com/kernwick/kernwick/internal/model/history"
+	"github.com/kernwick/kernwick/internal/model/roster"
+	"github.com/kernwick/kernwick/internal/node/config"
+)
+
+// startPath is the route that does not wait for the rosters of a leader, since no leader precedes it.
+const startPath = "/v1/sites/{site}/start"
+
+func (x *exchange) startSite() error { return x.beginHistory(charter.Request{Kind: charter.Start}) }
+
+func (x *exchange) recoverSite() error {
+	site := x.request.PathValue("site")
+	if confirmation := x.query.values.Get("confirm"); confirmation != site {
+		return newProblem(http.StatusBadRequest, "confirm", confirmation, "must be the site's name %q, because a recovery can lose accepted messages", site)
+	}
+	return x.beginHistory(charter.Request{Kind: charter.Recover, Source: x.query.values.Get("source")})
+}
+
+// beginHistory completes request from the parameters min_history, max_history and dry_run, and from the body.
+func (x *exchange) beginHistory(request charter.Request) error {
+	site, err := x.getSiteRoster()
+	if err != nil {
+		return err
+	}
+	request.MinNumber, request.MaxNumber = x.parseHistoryNumber("min_history"), x.parseHistoryNumber("max_history")
+	command := &ledger.BeginHistory{Request: request, IsDryRun: x.query.getFlag("dry_run")}
+	if x.query.err != nil {
+		return x.query.err
+	}
+	if command.Rosters, err = x.readRosters(); err != nil {
+		return err
+	}
+	response, err := x.callLedger(site.Site, &ledger.Request{Operation: command}, router.BeginHistoryTimeout)
+	if err != nil {
+		return err
+	}
+	return writeJSON(x, http.StatusOK, convertCharter(response.Charter))
+}
+
+func (x *exchange) parseHistoryNumber(name string) history.Number {
+	return history.Number(x.query.getInteger(name, int(history.MaxNumber)))
+}
+
+// readRosters returns those in the body, which may be empty. They can add sites, so they need a token for the whole fleet.
+func (x *exchange) readRosters() ([]*roster.Roster, error) {
+	body, release, err := x.readBody(controlPool, maxJSONBodyBytes)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	if len(body) == 0 {
+		return nil, nil
+	}
+	if err := x.authorizeFleet(); err != nil {
+		return nil, err
+	}
+	rosters, err := config.DecodeRosters(body)
+	for i := 0; err == nil && i < len(rosters); i++ {
+		err = rosters[i].Validate()
+	}
+	if err != nil {
+		return nil, newGeneralProblem(http.StatusBadRequest, "the body must be empty or a rosters file: %v", err)
+	}
+	// A roster of another fleet would replace this one's members.
+	for _, offered := range rosters {
+		if known := roster.FindSite(offered.Site, x.rosters); known != nil && !offered.HasMember(0, &known.Members[0]) {
+			return nil, newGeneralProblem(http.StatusConflict, "the roster of site %s in the body belongs to another fleet", offered.Site)
+		}
+	}
+	return rosters, nil
+}
+
+func convertCharter(planned *charter.Charter) client.Charter {
+	converted := client.Charter{
+		Site: planned.Roster.Site, History: int(planned.History.Number), HistoryID: planned.History.ID.String(),
+		Voters: planned.ListVoterNames(), Excluded: append([]string{}, planned.Excluded...),
+		BaseHistory: int(planned.Base.History.Number), BaseIndex: planned.Base.Position.Index,
+		Complete: planned.Continuity == charter.ContinuityComplete,
+		Members:  []string{}, RosterVersion: planned.Roster.Version, Sites: planned.Sites,
+	}
+	for _, member := range planned.BuildRoster(nil).Members {
+		if !member.Removed {
+			converted.Members = append(converted.Members, member.Name)
+		}
+	}
+	slices.Sort(converted.Members)
+	return converted
+}
+
+// surveySite asks the voters of a site about themselves. It returns nil if this gateway cannot.
+func (x *exchange) surveySite(site string) *ledger.Health {
+	response, err := x.callLedger(site, &ledger.Request{Operation: &ledger.HealthQuery{IsSurvey: true}}, fanOutTimeout)
+	if err != nil {
+		return nil
+	}
+	return response.Health
+}
+
+// fetchAdvice says why the ledger of site has no leader and what to do next, or returns "".
+func (x *exchange) fetchAdvice(site string) string {
+	if health := x.surveySite(site); health != nil {
+		return health.Diagnosis.Advice
+	}
+	return ""
+}

@@ -1,0 +1,195 @@
+package router
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/charter"
+	"github.com/kernwick/kernwick/internal/model/history"
+	"github.com/kernwick/kernwick/internal/model/identity"
+)
+
+const (
+	// gatherTimeout is how long a command dials the gateways before it asks for their final reports. A command that
+	// replaces a history always waits that long, so that a quorum shows and gossip brings the newest rosters.
+	gatherTimeout = 2 * time.Second
+	// reportTimeout bounds the wait for those reports. A voter that stays silent through both is excluded.
+	reportTimeout = 1500 * time.Millisecond
+	// foundingTimeout bounds the wait for the voters to store the charter, and then that for their leader.
+	foundingTimeout = 10 * time.Second
+	// BeginHistoryTimeout bounds the time in which a BeginHistory is answered.
+	BeginHistoryTimeout = gatherTimeout + reportTimeout + 2*foundingTimeout + time.Second
+)
+
+// founding is a BeginHistory in progress.
+type founding struct {
+	router  *Router
+	site    string
+	caller  string
+	command *ledger.BeginHistory
+	respond func(*ledger.Response)
+	// poll is the survey in progress.
+	poll *gatewayPoll
+	// planned is nil until the charter is being sent. From then on, the command continues even if it is cancelled.
+	planned *charter.Charter
+	// deadline is 0 until every voter has stored the charter.
+	deadline monotonic.Time
+}
+
+func (r *Router) beginHistory(now monotonic.Time, site, caller string, command *ledger.BeginHistory, respond func(*ledger.Response)) (cancel func()) {
+	if !command.IsDryRun {
+		for _, offered := range command.Rosters {
+			r.config.Directory.Update(offered)
+		}
+	}
+	f := &founding{router: r, site: site, caller: caller, command: command, respond: respond}
+	if command.Request.Kind == charter.Start {
+		f.collectReports(now, now, r.listVoters(site))
+	} else {
+		f.gatherGateways(now)
+	}
+	return func() {
+		f.respond = func(*ledger.Response) {}
+		f.poll.cancel()
+	}
+}
+
+// gatherGateways finds the gateways that may have a log, and the voters that those logs name.
+func (f *founding) gatherGateways(startedAt monotonic.Time) {
+	r := f.router
+	names := r.listVoters(f.site)
+	for _, gateway := range r.config.Directory.ListAllGateways() {
+		if gateway.Site == f.site {
+			names = append(names, gateway.Name)
+		}
+	}
+	f.poll = r.startPoll(startedAt, f.site, names, &ledger.HealthQuery{IsSurvey: true}, gatherTimeout, func(now monotonic.Time, targets []pollTarget) {
+		for _, report := range r.buildSurvey(f.site, targets).Reports {
+			names = append(names, report.LogVoters...)
+		}
+		f.collectReports(now, startedAt, slices.Concat(names, r.listVoters(f.site)))
+	})
+	f.poll.endsAt = f.poll.deadline
+}
+
+// collectReports also asks each connected gateway, which may know a history, a removal or a quorum that no voter does.
+func (f *founding) collectReports(now, startedAt monotonic.Time, names []string) {
+	r := f.router
+	for _, neighbor := range r.peers {
+		if neighbor.link.Peer().Role == identity.Gateway && neighbor.link.IsResponsive() {
+			names = append(names, neighbor.link.Peer().Name)
+		}
+	}
+	query := &ledger.HealthQuery{IsSurvey: true, IsForPlan: true, QuorumWindow: now.Sub(startedAt)}
+	f.poll = r.startPoll(now, f.site, append(names, r.config.Self.Name), query, reportTimeout, f.planCharter)
+}
+
+func (f *founding) planCharter(now monotonic.Time, targets []pollTarget) {
+	r := f.router
+	planned, err := charter.Plan(r.buildSurvey(f.site, targets), f.command.Request, history.ID(r.config.Random.Uint64()|1))
+	switch {
+	case errors.Is(err, charter.ErrVotersAbsent):
+		rejectRequest(f.respond, ledger.Unavailable, "site", err.Error())
+	case err != nil:
+		rejectRequest(f.respond, ledger.Conflict, "site", err.Error())
+	case f.command.IsDryRun:
+		f.respond(&ledger.Response{Charter: planned})
+	case slices.ContainsFunc(r.foundings, func(other *founding) bool { return other.site == f.site }):
+		rejectRequest(f.respond, ledger.Unavailable, "site", fmt.Sprintf("another command is beginning a history of site %s", f.site))
+	default:
+		planned.Caller, planned.Roster = f.caller, ledger.AddMissingSettings(planned.Roster, r.config.Limits)
+		f.planned, r.foundings = planned, append(r.foundings, f)
+		r.startPoll(now, f.site, planned.ListVoterNames(), &ledger.AcceptCharter{Charter: *planned}, foundingTimeout, f.checkAcceptances)
+	}
+}
+
+func (f *founding) checkAcceptances(now monotonic.Time, targets []pollTarget) {
+	for _, target := range targets {
+		if target.response == nil {
+			f.fail(fmt.Sprintf("voter %s did not confirm the charter within %s", target.name, foundingTimeout))
+			return
+		} else if target.response.Err != nil {
+			f.fail(target.response.Err.Detail)
+			return
+		}
+	}
+	f.deadline = now.Add(foundingTimeout)
+}
+
+// advanceFoundings needs no deadline, because Tick wakes the router.
+func (r *Router) advanceFoundings(now monotonic.Time) {
+	for _, f := range slices.Clone(r.foundings) {
+		switch {
+		case f.deadline == 0:
+		case history.OfTerm(r.FindLeader(now, f.site).Term) == f.planned.History.Number:
+			f.finish(&ledger.Response{Charter: f.planned})
+		case now >= f.deadline:
+			f.fail(fmt.Sprintf("its voters have the charter, but no leader after %s", foundingTimeout))
+		}
+	}
+}
+
+func (f *founding) fail(cause string) {
+	detail := fmt.Sprintf("history %d of site %s has not begun: %s; check `kernwick sites`, and repeat the command if the site has no quorum",
+		f.planned.History.Number, f.site, cause)
+	f.finish(&ledger.Response{Err: &ledger.Error{Code: ledger.Unavailable, Parameter: "site", Detail: detail}})
+}
+
+func (f *founding) finish(response *ledger.Response) {
+	f.router.foundings = slices.DeleteFunc(f.router.foundings, func(other *founding) bool { return other == f })
+	f.respond(response)
+}
+
+// acceptCharter passes a charter that was planned for this process to the replica, which it opens if needed.
+func (r *Router) acceptCharter(now monotonic.Time, site string, request *ledger.Request, respond func(*ledger.Response)) (cancel func()) {
+	self := request.Operation.(*ledger.AcceptCharter).Charter.FindVoter(r.config.Self.Name)
+	if self == nil || self.RunNonce != r.runNonce || r.config.Directory.Get(site) == nil {
+		return rejectRequest(respond, ledger.Conflict, "site", fmt.Sprintf("gateway %s has restarted since the survey", r.config.Self.Name))
+	}
+	if r.findHosted(site) == nil {
+		if err := r.openLedger(now, site, r.config.Payloads.Store().ListUnreferenced); err != nil {
+			return rejectRequest(respond, ledger.Unavailable, "site", fmt.Sprintf("gateway %s: %v", r.config.Self.Name, err))
+		}
+	}
+	r.needsAdvance = true
+	return r.FindReplica(site).Submit(now, request, respond)
+}
+
+// restoreRemovals tells each ledger of the removals and revocations that this gateway has seen, and that its roster
+// lacks. It does so once for each version of that roster and of those removals.
+func (r *Router) restoreRemovals(now monotonic.Time) {
+	generation := r.config.Directory.Generation()
+	if r.config.Self.Role != identity.Gateway || generation == r.restoredGeneration {
+		return
+	}
+	r.restoredGeneration = generation
+	for _, site := range r.config.Directory.Rosters() {
+		revived := r.config.Directory.ListRevived(site.Site)
+		attempt := restorationAttempt{rosterVersion: site.Version, removalCount: revived.Len()}
+		if previous := r.restorations[site.Site]; revived.IsEmpty() || previous.attempt == attempt {
+			continue
+		} else if previous.cancel != nil {
+			previous.cancel()
+		}
+		request := &ledger.Request{Operation: &ledger.RestoreRemovals{Removals: revived}}
+		r.restorations[site.Site] = restoration{attempt: attempt, cancel: r.Call(now, site.Site, request, func(response *ledger.Response) {
+			if response.Err != nil {
+				r.config.Logger.Error("cannot restore the removals of a lost history", "site", site.Site, "error", response.Err)
+			}
+		})}
+	}
+}
+
+type restoration struct {
+	attempt restorationAttempt
+	cancel  func()
+}
+
+type restorationAttempt struct {
+	rosterVersion uint64
+	removalCount  int
+}

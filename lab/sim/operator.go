@@ -1,0 +1,120 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/charter"
+	"github.com/kernwick/kernwick/internal/ledger/router"
+	"github.com/kernwick/kernwick/internal/model/history"
+)
+
+const (
+	// operatorName names the simulated operator in the ledgers.
+	operatorName = "operator"
+	// startRetryDelay is the pause before the operator repeats a start, and inspectionInterval that between two looks at a site.
+	startRetryDelay    = 50 * time.Millisecond
+	inspectionInterval = time.Second
+)
+
+// siteOperator acts for one site only where a person would have to: it starts the ledger at the first boot, and
+// recovers it if a gateway has lost its disk and a survey says that nothing else helps. It sees only what the API shows.
+type siteOperator struct {
+	sim  *simulation
+	site string
+	// gateways are those of the site.
+	gateways []*node
+	// counter is that of the fleet directory.
+	counter    history.Number
+	isWatching bool
+	callCount  int
+}
+
+func (s *simulation) createOperators() {
+	for index, site := range s.scenario.Sites {
+		created := &siteOperator{sim: s, site: site.Name}
+		for _, n := range s.nodes {
+			if n.SiteIndex == index && n.IsGateway() {
+				created.gateways = append(created.gateways, n)
+			}
+		}
+		if len(created.gateways) == 0 {
+			created.gateways = []*node{s.nodes[s.voters[index][0]]}
+		}
+		s.operators = append(s.operators, created)
+	}
+}
+
+// callGateway sends operation through one of the running gateways, each in turn. done gets nil if there is no answer.
+func (o *siteOperator) callGateway(operation ledger.Operation, done func(*ledger.Response)) {
+	running := slices.DeleteFunc(slices.Clone(o.gateways), func(n *node) bool { return n.process == nil || n.process.isPaused })
+	if len(running) == 0 {
+		done(nil)
+		return
+	}
+	p, isDone := running[o.callCount%len(running)].process, false
+	o.callCount++
+	finish := func(response *ledger.Response) {
+		if !isDone {
+			isDone = true
+			done(response)
+		}
+	}
+	p.handleInput(func() {
+		p.engine.Call(p.getTime(), o.site, &ledger.Request{Caller: operatorName, Operation: operation}, func(response *ledger.Response) {
+			p.scheduleAfter(0, func() { finish(response) })
+		})
+	})
+	o.sim.scheduleAfter(router.BeginHistoryTimeout, func() { finish(nil) })
+}
+
+// startSite is `kernwick sites start`.
+func (o *siteOperator) startSite() {
+	o.counter = charter.FirstNumber
+	o.callGateway(&ledger.BeginHistory{Request: charter.Request{Kind: charter.Start}}, func(response *ledger.Response) {
+		if response == nil || response.Err != nil && response.Err.Code == ledger.Unavailable {
+			o.sim.scheduleAfter(startRetryDelay, o.startSite)
+		}
+	})
+}
+
+// recoverSite is `kernwick sites recover` with the fleet directory. done gets nil if the command fails.
+func (o *siteOperator) recoverSite(highestKnown history.Number, done func(*charter.Charter)) {
+	o.counter = max(o.counter, highestKnown) + 1
+	o.sim.logger.Info("the operator recovers a site", "site", o.site, "history", o.counter)
+	request := charter.Request{Kind: charter.Recover, MinNumber: o.counter, MaxNumber: o.counter}
+	o.callGateway(&ledger.BeginHistory{Request: request}, func(response *ledger.Response) {
+		if response == nil || response.Err != nil {
+			o.sim.logger.Info("the recovery failed", "site", o.site, "response", response)
+			response = &ledger.Response{}
+		}
+		done(response.Charter)
+	})
+}
+
+// alertOperators follows the replacement of the disk of n. A gateway can vote for any site.
+func (s *simulation) alertOperators(n *node) {
+	if !n.IsGateway() || !s.isChecked {
+		return
+	}
+	for index, o := range s.operators {
+		mayVote := slices.Contains(s.voters[index], n.Index) || index == n.SiteIndex || s.hasVoterChanges
+		if mayVote && !o.isWatching {
+			o.isWatching = true
+			s.scheduleAfter(inspectionInterval, o.inspectSite)
+		}
+	}
+}
+
+// inspectSite is `kernwick sites`. Every fault of a scenario ends, so the operator gives up on no voter.
+func (o *siteOperator) inspectSite() {
+	inspectAgain := func() { o.sim.scheduleAfter(inspectionInterval, o.inspectSite) }
+	o.callGateway(&ledger.HealthQuery{IsSurvey: true}, func(response *ledger.Response) {
+		if response == nil || response.Err != nil || !response.Health.Diagnosis.RequiresRecovery() {
+			inspectAgain()
+			return
+		}
+		o.recoverSite(response.Health.Diagnosis.HighestNumber, func(*charter.Charter) { inspectAgain() })
+	})
+}
