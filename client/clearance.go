@@ -64,6 +64,7 @@ func (c *Client) watchClearance(ctx context.Context, request *request) iter.Seq2
 			}
 			return event.ElapsedMillis, event.ValidForMillis
 		},
+		getHistory: func(event *Clearance) string { return event.History },
 		lapse: func(latest *Clearance) *Clearance {
 			if latest != nil && latest.IsFinal() {
 				return latest

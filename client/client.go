@@ -60,6 +60,7 @@ type Client struct {
 	// readClock counts suspend.
 	readClock func() monotonic.Time
 	tickets   ticketCache
+	histories historyFence
 
 	mutex  sync.Mutex
 	scopes map[string]*mutationScope

@@ -245,7 +245,7 @@ type Clearance struct {
 	// Total is the number of robots positioned in the zone.
 	Total    int       `json:"total"`
 	Blocking []Blocker `json:"blocking"`
-	// Cause is a reason that concerns no single robot, such as "open" or "positions_stale"
+	// Cause is a reason that concerns no single robot, such as "open", "held", "halted" or "positions_stale"
 	// or, for a message, "subject_mismatch", "not_safety", "wrong_site", "unresolved_sites", "superseded" or "expired".
 	Cause string `json:"cause,omitempty"`
 	// Immobilized lists the robots that would block, but are declared immobilized.
@@ -254,6 +254,8 @@ type Clearance struct {
 	Stopped []Blocker `json:"stopped,omitempty"`
 	// Holders lists, in the clearance of a zone, its standing closures.
 	Holders []Holder `json:"holders,omitzero"`
+	// History is set in event streams, to the value that HistoryHeader has in other answers.
+	History string `json:"history,omitempty" doc:"In streams, SITE=NUMBER as in the header Kernwick-History. Ignore an event whose number is below one that you have seen."`
 	// ValidForMillis is set in event streams: the event holds until the time at which the request
 	// was sent, plus ElapsedMillis, plus this. Without a further event, the zone is then not clear.
 	ValidForMillis int64 `json:"valid_for_ms,omitempty" doc:"In streams, the event holds until the time at which the request was sent + elapsed_ms + valid_for_ms. Never count from its arrival."`

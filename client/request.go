@@ -30,6 +30,8 @@ type request struct {
 	callID string
 	// ticket is the value of TicketHeader, if the Client chooses it.
 	ticket string
+	// isTicketFixed means that the caller has chosen ticket.
+	isTicketFixed bool
 	// senderSite is set for a publish.
 	senderSite string
 	// isStatement means that a person has checked what the change states, so that only they can repeat it after a 412.
@@ -186,6 +188,10 @@ func (c *Client) sendAttempt(ctx context.Context, answer *reply, request *reques
 	if response.Header.Get(AnswerToHeader) != response.Request.Header.Get(RequestIDHeader) {
 		defer response.Body.Close()
 		return readForeignAnswer(route.baseURL, response)
+	}
+	if err := c.histories.admitAnswer(route.baseURL, response.Header); err != nil {
+		_ = response.Body.Close()
+		return err
 	}
 	c.tickets.storeTicket(response.Header.Get(TicketHeader), c.readClock())
 	if request.isStream && response.StatusCode == http.StatusOK {

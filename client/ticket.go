@@ -134,7 +134,7 @@ func (c *Client) fetchChange(ctx context.Context, change *request) (body []byte,
 		body, isUnresolved, err = c.fetchBody(ctx, change)
 		problem, age := findTicketProblem(err), c.readClock().Sub(startedAt)
 		switch {
-		case problem == nil || change.ticket == "":
+		case problem == nil || change.ticket == "" || change.isTicketFixed:
 			return body, isUnresolved, err
 		case problem.Status == http.StatusGone && (change.senderSite == "" || age >= maxUnpurgedCallAge):
 			return nil, false, change.wrapUnknownOutcome(err)

@@ -25,6 +25,7 @@ const (
 type validityRules[T any] struct {
 	eventNames []string
 	getPeriod  func(*T) (elapsedMillis, validForMillis int64)
+	getHistory func(*T) string
 	// lapse returns the state of a silent watch. latest is nil before the first event.
 	lapse  func(latest *T) *T
 	isSame func(previous, current *T) bool
@@ -88,7 +89,14 @@ func watchValidity[T any](ctx context.Context, client *Client, request *request,
 func receiveTimedEvents[T any](ctx context.Context, client *Client, request *request, rules *validityRules[T], events chan timedEvent[T]) {
 	defer close(events)
 	newDecoder := func(sentAt monotonic.Time) eventDecoder[timedEvent[T]] {
-		return rules.newDecoder(client.readClock, sentAt)
+		decode := rules.newDecoder(client.readClock, sentAt)
+		return func(name string, data []byte) (timedEvent[T], bool, error) {
+			event, isKnown, err := decode(name, data)
+			if event.state != nil && client.histories.admitHistory(rules.getHistory(event.state)) != nil {
+				return timedEvent[T]{}, true, errStreamDelayed // Another gateway may have the latest history.
+			}
+			return event, isKnown, err
+		}
 	}
 	for event, err := range watchConnections(ctx, client, request, newDecoder) {
 		event.err = err

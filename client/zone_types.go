@@ -92,7 +92,8 @@ type ZoneState struct {
 // ZoneStates is every declared zone of a site at one instant.
 type ZoneStates struct {
 	Zones []ZoneState `json:"zones"`
-	// ValidForMillis and ElapsedMillis are set in event streams, and are as in Clearance.
-	ValidForMillis int64 `json:"valid_for_ms,omitempty" doc:"As in Clearance, for every zone."`
-	ElapsedMillis  int64 `json:"elapsed_ms,omitempty" doc:"As in Clearance."`
+	// History, ValidForMillis and ElapsedMillis are set in event streams, and are as in Clearance.
+	History        string `json:"history,omitempty" doc:"As in Clearance."`
+	ValidForMillis int64  `json:"valid_for_ms,omitempty" doc:"As in Clearance, for every zone."`
+	ElapsedMillis  int64  `json:"elapsed_ms,omitempty" doc:"As in Clearance."`
 }

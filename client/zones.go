@@ -58,6 +58,7 @@ func (c *Client) WatchZones(ctx context.Context, site string, level Level) iter.
 	return watchValidity(ctx, c, newRequest(http.MethodGet, buildLevelQuery(level), "sites", site, "zones", "events"), validityRules[ZoneStates]{
 		eventNames: []string{EventZones, EventHeartbeat},
 		getPeriod:  func(states *ZoneStates) (int64, int64) { return states.ElapsedMillis, states.ValidForMillis },
+		getHistory: func(states *ZoneStates) string { return states.History },
 		lapse:      lapseZones,
 		isSame: func(a, b *ZoneStates) bool {
 			return slices.EqualFunc(a.Zones, b.Zones, func(a, b ZoneState) bool { return isSameClearance(&a.Clearance, &b.Clearance) })

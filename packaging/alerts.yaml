@@ -42,6 +42,12 @@ groups:
         annotations:
           summary: The ledger of this gateway's site does not answer, so the site can neither publish nor clear a zone.
           runbook: docs/operate/operations.md#lost-quorum
+      - alert: KernwickSiteNotServing
+        expr: max by (site, phase) ((kernwick_ledger_phase{phase!="serving"} == 1) * on (instance) group_left (site) instance:kernwick_site:info)
+        labels: {severity: critical}
+        annotations:
+          summary: The site is held or halted, so no robot moves and no zone is clear until an operator acts.
+          runbook: docs/operate/recovery.md#phases
       - alert: KernwickVoterInactive
         expr: max by (site) ((kernwick_ledger_active_voters < kernwick_ledger_voters) * on (instance) group_left (site) instance:kernwick_site:info)
         for: 5m

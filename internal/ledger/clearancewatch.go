@@ -137,7 +137,9 @@ func (r *Replica) reportClearance(round *clearanceRound, watch *clearanceWatch) 
 	isUnchanged := watch.reported != nil && slices.EqualFunc(clearances, watch.reported, (*Clearance).hasSameResult)
 	if round.isHeartbeatDue || !isUnchanged {
 		watch.reported = clearances
-		watch.call.sendResponse(watch.describeResult(round, isUnchanged))
+		response := watch.describeResult(round, isUnchanged)
+		response.Ticket = r.state.issueTicket(r.state.Stamp.Upper) // It names the history.
+		watch.call.sendResponse(response)
 	}
 }
 

@@ -79,6 +79,7 @@ func (s *zoneRegistry) enterPhase(next phaseState, event audit.Event) {
 			s.endClearPeriod(&s.zones.Zones[i], next.Current.getCause())
 		}
 	}
+	s.setSiteHold(!next.isServing())
 	// The state's max_staleness depends on the phase.
 	s.zones.State.Sent = nil
 	s.requestZoneBroadcast()

@@ -87,3 +87,21 @@ tests:
       - expr: count by (alertname, site) (ALERTS{alertstate="firing", severity="critical"})
         eval_time: 9m
         exp_samples: [{labels: '{alertname="KernwickSiteDown", site="a"}', value: 1}]
+
+  - name: a held site is critical once, and a serving one is not
+    interval: 15s
+    input_series:
+      - {series: 'kernwick_info{job="kernwick", instance="a1", site="a"}', values: 1x20}
+      - {series: 'kernwick_info{job="kernwick", instance="a2", site="a"}', values: 1x20}
+      - {series: 'kernwick_info{job="kernwick", instance="b1", site="b"}', values: 1x20}
+      - {series: 'up{job="kernwick", instance="a1"}', values: 1x20}
+      - {series: 'up{job="kernwick", instance="a2"}', values: 1x20}
+      - {series: 'up{job="kernwick", instance="b1"}', values: 1x20}
+      - {series: 'kernwick_ledger_phase{instance="a1", phase="held"}', values: 1x20}
+      - {series: 'kernwick_ledger_phase{instance="a2", phase="held"}', values: 1x20}
+      - {series: 'kernwick_ledger_phase{instance="b1", phase="held"}', values: 0x20}
+      - {series: 'kernwick_ledger_phase{instance="b1", phase="serving"}', values: 1x20}
+    promql_expr_test:
+      - expr: count by (alertname, site, phase) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples: [{labels: '{alertname="KernwickSiteNotServing", site="a", phase="held"}', value: 1}]

@@ -122,6 +122,7 @@ func (x *exchange) serveClearanceStream(query ledger.ClearanceQuery) error {
 func (s *eventStream) sendClearance(response *ledger.Response, validFrom time.Time) (keepGoing bool) {
 	event, name := convertClearance(response.Clearance), client.EventClearance
 	event.ValidForMillis, event.ElapsedMillis = response.Clearance.ValidFor.Milliseconds(), s.getElapsedMillis(validFrom)
+	event.History = s.answerTicket.formatHistory()
 	if response.Clearance.IsHeartbeat {
 		name = client.EventHeartbeat
 	}

@@ -161,6 +161,7 @@ func (s *server) writeLedgerMetrics(output io.Writer) {
 		}
 		maxLag = max(maxLag, voter.Lag)
 	}
+	writePhaseMetrics(output, health.Phase.Phase)
 	writeGauge(output, "kernwick_ledger_term", health.Term)
 	writeGauge(output, "kernwick_ledger_voters", len(health.Voters))
 	writeGauge(output, "kernwick_ledger_active_voters", activeCount)

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/ledger/ticket"
+	"github.com/kernwick/kernwick/internal/model/history"
 )
 
 // requestTickets has the tickets that a request carries.
@@ -113,8 +115,25 @@ func (x *exchange) getTicket() error {
 	return writeJSON(x, http.StatusOK, client.TicketResult{Ticket: text})
 }
 
+// formatHistory returns the value of client.HistoryHeader, or "".
+func (a *answerTicket) formatHistory() string {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return formatHistory(a.site, a.ticket)
+}
+
+func formatHistory(site string, issued ticket.Ticket) string {
+	if issued.IsZero() {
+		return ""
+	}
+	return fmt.Sprintf("%s=%d", site, history.OfEpoch(issued.Epoch))
+}
+
+// setTicketHeader also shows the history of the first ticket in text.
 func setTicketHeader(header http.Header, text string) {
-	if text != "" {
+	first, _, _ := strings.Cut(text, ",")
+	if site, issued, err := ticket.Parse(first); err == nil {
 		header.Set(client.TicketHeader, text)
+		header.Set(client.HistoryHeader, formatHistory(site, issued))
 	}
 }

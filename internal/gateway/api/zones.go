@@ -130,6 +130,7 @@ func (x *exchange) streamZones() error {
 func (s *eventStream) sendZones(response *ledger.Response, validFrom time.Time) (keepGoing bool) {
 	event, name := convertZones(response.Zones), client.EventZones
 	event.ValidForMillis, event.ElapsedMillis = response.Zones.ValidFor.Milliseconds(), s.getElapsedMillis(validFrom)
+	event.History = s.answerTicket.formatHistory()
 	if response.Zones.IsHeartbeat {
 		name = client.EventHeartbeat
 	}

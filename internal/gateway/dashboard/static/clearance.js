@@ -14,6 +14,8 @@ const finalCauses = {
 const messageCauses = {
   ...finalCauses,
   positions_stale: "Positions are stale. Check the position feed.",
+  held: "The site is held until an operator resumes it.",
+  halted: "The ledger of the site is halted until an operator recovers it.",
   possible_fork: "A voter and robots of the site are silent. Reconnect or replace the voter.",
 };
 const robotCauses = {

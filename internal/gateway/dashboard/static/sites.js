@@ -8,6 +8,7 @@ function listProblems(site) {
   const inactiveVoters = site.voters.filter((voter) => !voter.reachable || voter.recovering || voter.storage_failed);
   const offlineCount = site.members - site.connected;
   return [
+    site.phase_reason && { severity: "bad", text: `${site.phase}, so no robot moves and no zone is clear: ${site.phase_reason}` },
     site.positions_stale && { severity: "bad", text: "positions are stale, so no zone is clear" },
     site.unknown_positions > 0 && { severity: "bad", text: `${formatCount(site.unknown_positions, "robot")} without a position, so no zone is clear` },
     site.removed_robots > 0 && { severity: "bad", text: `${formatCount(site.removed_robots, "robot")} removed but not declared off site, so no zone is clear` },
