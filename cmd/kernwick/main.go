@@ -21,7 +21,7 @@ func newRootCommand() *cobra.Command {
 	root := cli.NewRootCommand("kernwick", "Confirmed broadcast to fleets of devices")
 	devicecli.AddCommands(root, &devicecli.RelaySupport{Role: relay.WithRole(), ServeAPI: serveAPI})
 	sites := newSitesCommand()
-	sites.AddCommand(newSitesSettingsCommand())
+	sites.AddCommand(newSitesStartCommand(), newSitesSettingsCommand())
 	root.AddCommand(
 		newInitCommand(),
 		newZonesCommand(),
