@@ -152,6 +152,7 @@ type Site struct {
 	Advice    string    `json:"advice,omitempty"`
 	// History is the number of the ledger's history or, without a quorum, the highest that a voter knows.
 	History int `json:"history"`
+	SitePhase
 	// Quorum reports that the site's ledger answered.
 	Quorum        bool     `json:"quorum"`
 	Leader        string   `json:"leader,omitempty"`

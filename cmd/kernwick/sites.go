@@ -14,7 +14,7 @@ import (
 
 func newSitesCommand() *cobra.Command {
 	return newListingGroup("sites", "Show quorum health, add a site, or recover its ledger", "Show the quorum health of each site", listSites,
-		newSitesAddCommand(), newSitesZonesCommand(), newSitesVotersCommand(), newSitesRecoverCommand())
+		newSitesAddCommand(), newSitesZonesCommand(), newSitesVotersCommand(), newSitesRecoverCommand(), newSitesResumeCommand())
 }
 
 func listSites(api *connection, _ []string) error {
@@ -29,7 +29,7 @@ func listSites(api *connection, _ []string) error {
 			rows = append(rows, formatSiteRow(&site))
 			advice = append(advice, listSiteAdvice(&site)...)
 		}
-		printTable(output, "SITE QUORUM LEADER VOTERS CONNECTED ZONES MESSAGES RETAINED", rows)
+		printTable(output, "SITE QUORUM HISTORY PHASE LEADER VOTERS CONNECTED ZONES MESSAGES RETAINED", rows)
 		fmt.Fprint(output, strings.Join(advice, ""))
 	})
 }
@@ -37,17 +37,20 @@ func listSites(api *connection, _ []string) error {
 func formatSiteRow(site *client.Site) []string {
 	zoneCount := strconv.Itoa(len(site.Zones))
 	if !site.Quorum {
-		return []string{site.Name, "NO", "", formatRatio(0, len(site.Voters)), fmt.Sprintf("?/%d", site.Members), zoneCount, "", ""}
+		return []string{site.Name, "NO", strconv.Itoa(site.History), "", "", formatRatio(0, len(site.Voters)), fmt.Sprintf("?/%d", site.Members), zoneCount, "", ""}
 	}
 	return []string{
-		site.Name, "yes", site.Leader, formatRatio(countActiveVoters(site), len(site.Voters)),
+		site.Name, "yes", strconv.Itoa(site.History), site.Phase, site.Leader, formatRatio(countActiveVoters(site), len(site.Voters)),
 		formatRatio(site.Connected, site.Members), zoneCount, strconv.Itoa(site.RetainedMessages), humanize.IBytes(site.RetainedBytes),
 	}
 }
 
 // listSiteAdvice returns a line for each condition that needs an operator.
 func listSiteAdvice(site *client.Site) (lines []string) {
-	lines = listVoterAdvice(site)
+	if advice := describePhase(site); advice != "" {
+		lines = append(lines, advice+".\n")
+	}
+	lines = append(lines, listVoterAdvice(site)...)
 	if len(site.Voters) == 2 {
 		lines = append(lines, site.Name+": it has only 2 voters, so the failure of either stops it. Add a third; see `kernwick sites set-voters --help`.\n")
 	}

@@ -69,6 +69,7 @@ var operations = map[string]operation{
 	"PUT /v1/sites/{site}/settings":          {"setSettings", "Replace the settings of the site's ledger.", settingsType, settingsType, ""},
 	"PUT /v1/sites/{site}/voters":            {"setVoters", "Replace the voters of the site's ledger.", reflect.TypeFor[client.VoterList](), emptyType, ""},
 	"POST /v1/sites/{site}/start":            {"startSite", "Begin the first history of a new site. The body may be a rosters file.", nil, reflect.TypeFor[client.Charter](), ""},
+	"POST /v1/sites/{site}/resume":           {"resumeSite", "End the hold of a recovered or upgraded site. It needs a ticket from after the wait.", reflect.TypeFor[client.Resumption](), reflect.TypeFor[struct{}](), ""},
 	"POST /v1/sites/{site}/recover":          {"recoverSite", "Begin a later history with the voters that answer. The body may be a rosters file.", nil, reflect.TypeFor[client.Charter](), ""},
 	"GET /v1/audit":                          {"exportAudit", "Export the audit log, one AuditEvent on each line. The last has the kind end.", nil, nil, jsonLinesContentType},
 	"GET /v1/rosters":                        {"getRosters", "Download the rosters file for a new node.", nil, nil, defaultContentType},

@@ -76,6 +76,7 @@ func listRoutes() []route {
 		{http.MethodPut, "/v1/sites/{site}/voters", admin, nil, (*exchange).setVoters},
 		{http.MethodPost, startPath, admin, strings.Fields("dry_run"), (*exchange).startSite},
 		{http.MethodPost, "/v1/sites/{site}/recover", admin, strings.Fields("confirm source min_history max_history dry_run"), (*exchange).recoverSite},
+		{http.MethodPost, "/v1/sites/{site}/resume", admin, nil, (*exchange).resumeSite},
 		{http.MethodGet, "/v1/audit", read, strings.Fields("site since until kind message member"), (*exchange).exportAudit},
 		{http.MethodGet, "/v1/rosters", admin, nil, (*exchange).getRosters},
 		{http.MethodDelete, "/v1/tokens/{token_id}", admin, strings.Fields("expires_at"), (*exchange).revokeToken},

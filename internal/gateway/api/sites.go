@@ -81,7 +81,7 @@ func listAddressMismatches(health *ledger.Health, site *roster.Roster) (mismatch
 
 func convertHealth(health *ledger.Health) client.Site {
 	site := client.Site{
-		Name: health.Site, Condition: client.ConditionRunning, History: int(health.History.Number),
+		Name: health.Site, Condition: client.ConditionRunning, History: int(health.History.Number), SitePhase: convertPhase(&health.Phase),
 		Quorum: true, Leader: health.Leader, Term: health.Term, RosterVersion: health.RosterVersion,
 		Zones: append([]string{}, health.Zones...), Members: health.MemberCount, Connected: health.ConnectedCount,
 		RemovedRobots:    health.RemovedRobotCount,
