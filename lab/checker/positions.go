@@ -2,6 +2,7 @@ package checker
 
 import (
 	"cmp"
+	"slices"
 	"time"
 )
 
@@ -33,5 +34,16 @@ func (c *Checker) havePositionsLapsed(site int, window Interval) bool {
 // mayPositionsLapse reports whether the positions of site may have been past their ttl during window.
 func (c *Checker) mayPositionsLapse(site int, window Interval) bool {
 	certain, _ := c.listPositionValidity(site)
-	return !certain.contains(window)
+	return !certain.contains(window) || c.mayHaveOutdatedPositions(site, window)
+}
+
+// mayHaveOutdatedPositions reports whether an outdated report may be part of the positions of site during window. It
+// adds zones and may shorten the ttl, until a report whose ticket follows it. It never removes a zone or extends a ttl.
+func (c *Checker) mayHaveOutdatedPositions(site int, window Interval) bool {
+	return slices.ContainsFunc(c.timeline.OutdatedReports, func(outdated PositionReport) bool {
+		return outdated.Site == site && outdated.Start <= window.End &&
+			!slices.ContainsFunc(c.timeline.PositionReports, func(report PositionReport) bool {
+				return report.Site == site && report.Start > outdated.End && report.End < window.Start
+			})
+	})
 }

@@ -38,6 +38,8 @@ type Timeline struct {
 	Moves []Move
 	// PositionReports is ordered by Start.
 	PositionReports []PositionReport
+	// OutdatedReports repeat an earlier one of PositionReports, with its ticket, as a new call.
+	OutdatedReports []PositionReport `json:",omitempty"`
 	Audits          []Audit
 	// ReplacedDisks has the last content of each disk that a fault replaced at Start. Only the simulator records them.
 	ReplacedDisks []Audit

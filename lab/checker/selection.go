@@ -26,6 +26,7 @@ func (b *bounds) addMember(member memberset.Index, isCertain, isPossible bool) {
 func (c *Checker) locateNode(node, zone int, window Interval) (isCertain, isPossible bool) {
 	isCertain = true
 	current := c.scenario.Nodes[node].ZoneIndex
+	wasInZone := current == zone
 	for _, move := range c.moves[node] {
 		if move.Start > window.End {
 			break
@@ -35,8 +36,9 @@ func (c *Checker) locateNode(node, zone int, window Interval) (isCertain, isPoss
 		}
 		// A delayed copy of a lost call adds its zone to any later position.
 		isPossible = isPossible || move.HasLostCall && move.Zone == zone
-		current = move.Zone
+		current, wasInZone = move.Zone, wasInZone || move.Zone == zone
 	}
+	isPossible = isPossible || wasInZone && c.mayHaveOutdatedPositions(c.scenario.Nodes[node].SiteIndex, window)
 	return isCertain && current == zone, isPossible || current == zone
 }
 

@@ -14,6 +14,8 @@ type positionFeed struct {
 	// batches are waiting. The first one is in flight.
 	batches   [][]checker.Move
 	callCount uint64
+	// acknowledged is the last batch that has succeeded.
+	acknowledged PositionBatch
 }
 
 func (d *Driver) startMove(event *scenario.FaultEvent, nodes []int) {
@@ -146,11 +148,38 @@ func (d *Driver) reportPositions(site int, done func(ticketAt time.Duration, has
 			case rejection != nil && (rejection.IsTicketRefused || batch.TTL > 0):
 				d.scheduleInPhase(d.Clock.Now()+retryDelay, takeTicket)
 			default:
+				d.delayPreviousReport(site, batch)
 				done(ticketAt, hasLostCall, err)
 			}
 		})
 	}
 	takeTicket()
+}
+
+// delayPreviousReport follows the answer to latest. It may send the report before that again, as a new call with its
+// old ticket: always after a move, which the report contradicts, and otherwise now and then.
+func (d *Driver) delayPreviousReport(site int, latest PositionBatch) {
+	const meanReportCount = 16
+	feed := &d.positionFeeds[site]
+	outdated := feed.acknowledged
+	feed.acknowledged = latest
+	if d.plan.MaxCallDelay == 0 || outdated.TTL == 0 || len(feed.batches[0]) == 0 && d.random.IntN(meanReportCount) != 0 {
+		return
+	}
+	feed.callCount++
+	outdated.CallNumber = feed.callCount
+	delay := time.Duration(d.random.Int64N(int64(min(d.plan.MaxCallDelay, 2*outdated.TTL))))
+	d.scheduleInPhase(d.Clock.Now()+delay, func() {
+		index := len(d.records.OutdatedReports)
+		d.records.OutdatedReports = append(d.records.OutdatedReports, checker.PositionReport{
+			Interval: checker.Interval{Start: d.Clock.Now(), End: checker.Never}, Site: site,
+		})
+		d.API.SetPositions(d.drawRoute(site), site, outdated, func(err error) {
+			if _, isRejection := errors.AsType[*Rejection](err); err == nil || isRejection {
+				d.records.OutdatedReports[index].End = d.Clock.Now()
+			}
+		})
+	})
 }
 
 // removeMember repeats the removal with the given index in the records until it has a definite answer.

@@ -27,6 +27,9 @@ type Plan struct {
 	// VoterChanges has at most one entry per site. Only random runs have any.
 	VoterChanges []VoterChange
 	PositionFeed PositionFeed
+	// MaxCallDelay, unless zero, bounds the delay of the copies of changes that a simulation delivers after their answer.
+	// A position feed then also has outdated reports that arrive after later ones.
+	MaxCallDelay time.Duration
 	// NodeMachines has the machine of each node in a run on several machines. If it is nil, each node counts as a machine.
 	NodeMachines []int
 }

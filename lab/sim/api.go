@@ -22,10 +22,14 @@ type engineAPI struct {
 	nodeIndexes, siteIndexes map[string]int
 	// publishCallCount provides the call ID of each publish.
 	publishCallCount int
+	copier           *callCopier
 }
 
 func newEngineAPI(sim *simulation) *engineAPI {
-	return &engineAPI{sim: sim, nodeIndexes: sim.scenario.IndexNodesByName(), siteIndexes: sim.scenario.IndexSitesByName()}
+	return &engineAPI{
+		sim: sim, nodeIndexes: sim.scenario.IndexNodesByName(), siteIndexes: sim.scenario.IndexSitesByName(),
+		copier: newCallCopier(sim.scenario.Seed, sim.network.noise.MaxCallDelay),
+	}
 }
 
 // sendRequest starts a call that has one response.
@@ -42,7 +46,7 @@ func (a *engineAPI) openStream(route load.Route, site string, request ledger.Req
 	if request.Nonce == 0 {
 		request.Nonce = ledger.ComputeNonce(caller, &request)
 	}
-	started := &call{sim: a.sim, route: route, site: site, class: classifyRequest(&request), handle: handle, buildRequest: func() *ledger.Request {
+	started := &call{sim: a.sim, copier: a.copier, route: route, site: site, class: classifyRequest(&request), handle: handle, buildRequest: func() *ledger.Request {
 		copied := request
 		if request.AsPublish() != nil {
 			publish := *request.AsPublish()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/hedge"
 	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/ticket"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/lab/load"
 )
@@ -32,9 +33,10 @@ var (
 
 // call is one request of a client, which fails over along its route. A slow attempt continues beside later ones.
 type call struct {
-	sim   *simulation
-	route load.Route
-	site  string
+	sim    *simulation
+	copier *callCopier
+	route  load.Route
+	site   string
 	// buildRequest returns a new request for each attempt, because the engine modifies it.
 	buildRequest func() *ledger.Request
 	// handle gets each response, or one error. It returns whether it expects another response.
@@ -42,6 +44,8 @@ type call struct {
 	// uploadTime is added to the time that an attempt may take.
 	uploadTime time.Duration
 	class      hedge.Class
+	// earlierTicket is the latest ticket of site at the start of the call.
+	earlierTicket ticket.Ticket
 
 	policy   *hedge.Policy
 	schedule *hedge.Call
@@ -76,6 +80,7 @@ type attempt struct {
 }
 
 func (c *call) startCall() {
+	c.earlierTicket = c.copier.tickets[c.site]
 	if c.sim.policies[c.route[0]] == nil {
 		c.sim.policies[c.route[0]] = hedge.NewPolicy(len(c.route))
 	}
@@ -169,6 +174,7 @@ func (a *attempt) handleResponse(response *ledger.Response) {
 			c.schedule.RecordAnswer(a.position, c.sim.Now()-a.startedAt)
 		}
 		a.responseCount++
+		c.scheduleCopy(response)
 		c.closeAttempts(a)
 		if !c.handle(response, nil) {
 			c.finishCall()

@@ -158,6 +158,8 @@ type noise struct {
 	MaxJobDelay time.Duration
 	// PausesBeforeSend makes half of the pauses fall between an engine's decision to send and the send.
 	PausesBeforeSend bool
+	// MaxCallDelay becomes that of the plan.
+	MaxCallDelay time.Duration
 }
 
 func (s *simulation) isNoisy() bool {

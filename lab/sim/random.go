@@ -32,8 +32,9 @@ func executeGenerated(
 	}
 	plan := generator.drawPlan(simulation.voters)
 	drawn := generator.drawNoise()
+	drawn.MaxCallDelay = randomDuration
 	amend(plan, &drawn, simulation.voters)
-	simulation.network.noise = drawn
+	simulation.network.noise, plan.MaxCallDelay = drawn, drawn.MaxCallDelay
 	generator.scenario.NoiseLatency, generator.scenario.NoiseSyncTime = time.Duration(drawn.Reordering*float64(drawn.MaxDelay)), drawn.MaxJobDelay
 	generator.scenario.NoiseOutageTime = time.Duration(drawn.BurstLoss * float64(drawn.MaxBurst) / 2)
 	if description != nil {
