@@ -16,7 +16,8 @@ export function setToken(token, reason = "") {
   dispatchEvent(new CustomEvent("tokenchange", { detail: reason }));
 }
 
-class Problem extends Error {}
+// The message of a Problem is for the user.
+export class Problem extends Error {}
 
 const describeError = (error) => (error instanceof Problem ? error.message : "The gateway does not answer.");
 

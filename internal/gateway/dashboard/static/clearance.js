@@ -16,6 +16,7 @@ const messageCauses = {
   positions_stale: "Positions are stale. Check the position feed.",
   held: "The site is held until an operator resumes it.",
   halted: "The ledger of the site is halted until an operator recovers it.",
+  ledger_distant: "The site's ledger is too far from this gateway for a current answer. Use a gateway of that site.",
   possible_fork: "A voter and robots of the site are silent. Reconnect or replace the voter.",
 };
 const robotCauses = {
@@ -27,6 +28,7 @@ const robotCauses = {
   duplicate: "shares its credentials with another device",
   unsupported: "does not read zone state, and the closure has no payload",
   removed: "is removed, but not declared off site",
+  positions_stale: "has a lapsed position, so it may be here",
   unknown_position: "has no position, so it may be here",
 };
 

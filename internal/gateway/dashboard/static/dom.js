@@ -14,19 +14,17 @@ export function setText(id, text) {
   if (element.textContent !== text) element.textContent = text;
 }
 
-// setChildren keeps each child that has not changed, and with it the focus, a text selection and a tooltip.
+// setChildren keeps each child that has not changed, and with it a text selection and a tooltip. The focus follows its link.
 export function setChildren(id, children) {
   const parent = getElement(id);
+  const focusedLink = document.activeElement?.parentElement === parent && document.activeElement.href;
   children.forEach((child, index) => {
     const existing = parent.children[index];
     if (!existing) parent.append(child);
-    else if (!existing.isEqualNode(child)) {
-      const hadFocus = existing === document.activeElement;
-      existing.replaceWith(child);
-      if (hadFocus) child.focus({ preventScroll: true });
-    }
+    else if (!existing.isEqualNode(child)) existing.replaceWith(child);
   });
   while (parent.children.length > children.length) parent.lastElementChild.remove();
+  if (focusedLink) [...parent.children].find(({ href }) => href === focusedLink)?.focus({ preventScroll: true });
 }
 
 // patchChildren is setChildren for elements with scrolling lists: it also keeps each changed element whose attributes are equal.

@@ -8,8 +8,12 @@ import { followZones } from "./zones.js";
 
 const sitesIntervalMillis = 2000;
 
-// session lasts while the page is visible and has a token, and view while the selection is unchanged too.
+// session lasts while the page is visible and has a token, zoneView while the site is unchanged too, and view while the whole selection is.
 let session = new AbortController();
+let zoneView = new AbortController();
+let zoneViewSite;
+// shownSelection is the one that the form and the focus reflect. It outlasts a session, and with it half-typed text.
+let shownSelection = {};
 let view = new AbortController();
 let sites = null;
 
@@ -34,6 +38,7 @@ function restartSession() {
 
 function stopSession() {
   session.abort();
+  zoneView.abort();
   view.abort();
   setText("connection", "");
   for (const id of ["sites-panel", "messages", "delivery-data"]) getElement(id).classList.add("stale");
@@ -58,15 +63,24 @@ function restartView() {
   getElement("no-selection").hidden = Boolean(message);
   if (sites.value) renderFleet();
   if (site) {
-    getElement("message-search").value = sender;
+    if (sender !== shownSelection.sender || message !== shownSelection.message) getElement("message-search").value = sender;
     getElement("pending-only").checked = Boolean(pending);
-    followZones(site, view.signal);
+    if (zoneView.signal.aborted || site !== zoneViewSite) restartZoneView(site);
     followMessages({ site, ...(sender && { sender }), ...(pending && { pending }) }, message, view.signal);
   }
   if (message) {
     const getZones = (name) => sites.value?.sites.find((candidate) => candidate.name === name)?.zones;
     new MessageView({ id: message, targetSite: target, getZones }, view.signal);
+    // On a narrow screen the details are far from the list.
+    if (message !== shownSelection.message) getElement("message").focus();
   }
+  shownSelection = { sender, message };
+}
+
+function restartZoneView(site) {
+  zoneView.abort();
+  [zoneView, zoneViewSite] = [new AbortController(), site];
+  followZones(site, zoneView.signal);
 }
 
 getElement("sign-in").addEventListener("submit", (event) => {

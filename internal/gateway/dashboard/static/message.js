@@ -105,6 +105,7 @@ function renderFacts(status) {
     ["Threshold", String(status.threshold_count)],
     ["All targets", `${status.targets.delivered} of ${status.targets.total}`],
     ["Priority", status.priority],
+    ["Size", `${status.size.toLocaleString("en")} B`],
     ["Subject", status.subject ?? "none"],
     ["Accepted", formatAge(status.accepted_at)],
     [status.expired ? "Expired" : "Expires", new Date(status.expires_at).toLocaleString()],

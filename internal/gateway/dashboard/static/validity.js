@@ -1,11 +1,14 @@
 // Streams of states that hold only for a period.
-import { followStream } from "./api.js";
+import { followStream, Problem } from "./api.js";
 import { startStopwatch } from "./clock.js";
 
 // The page changes this long before a result lapses, to allow for a late timer and for painting.
 const safetyMarginMillis = 100;
 // A single timeout would not count the time for which the computer sleeps.
 const lapseCheckIntervalMillis = 40;
+// A state must last until the next heartbeat, even if that is a little late.
+const heartbeatIntervalMillis = 250;
+const jitterMillis = 100;
 
 // followValidStates calls showState for each state that is still valid, and showUnknown whenever none is.
 export function followValidStates(path, signal, { eventName, showState, showUnknown, isFinal = () => false }) {
@@ -17,14 +20,19 @@ export function followValidStates(path, signal, { eventName, showState, showUnkn
   const handleConnect = () => {
     const getRemainingMillis = createValidityClock();
     let hasLapsed = false;
+    let isFirstState = true;
     return (name, state) => {
       if (name !== eventName && name !== "heartbeat") return;
       // The time for which a request has waited shortens every state of its stream.
-      if (hasLapsed) throw new Error("the previous state lapsed before this one arrived");
+      if (hasLapsed) throw new Problem("The gateway has not renewed its answer in time.");
       clearInterval(lapseTimer);
       if (!isFinal(state)) {
         const remainingMillis = getRemainingMillis(state) - safetyMarginMillis;
-        if (!(remainingMillis > 0)) throw new Error(`the state lapsed ${-remainingMillis} ms ago`);
+        // The delay of the first state recurs in all later ones. If they would lapse between heartbeats, the verdict would blink.
+        const isDelayed = state.valid_for_ms - safetyMarginMillis - remainingMillis > jitterMillis;
+        const minMillis = isFirstState && isDelayed ? heartbeatIntervalMillis + jitterMillis : 0;
+        if (!(remainingMillis > minMillis)) throw new Problem("The gateway's answers arrive too late to be current. Use a faster link or a nearer gateway.");
+        isFirstState = false;
         const getAge = startStopwatch();
         lapseTimer = setInterval(() => {
           hasLapsed = getAge() >= remainingMillis;

@@ -1,13 +1,15 @@
 // The zones of a site. Only a closed zone can be green, and only while its result is provably fresh.
 import { Poll } from "./api.js";
 import { describeClearance } from "./clearance.js";
-import { createElement, formatAge, getElement, patchChildren, setChildren, setText } from "./dom.js";
+import { createElement, formatAge, formatCount, getElement, patchChildren, setChildren, setText } from "./dom.js";
 import { followValidStates } from "./validity.js";
 
 // The order of the keys is that of the tiles.
 const titles = { "not-clear": "CLOSED, NOT\u00a0CLEAR", clear: "CLOSED, CLEAR", open: "OPEN", unknown: "UNKNOWN" };
 
 const membersIntervalMillis = 2000;
+// A longer list scrolls, and says how long it is.
+const maxShortListLength = 8;
 
 const getVerdict = ({ closed, clear }) => (closed !== true ? "open" : clear === true ? "clear" : "not-clear");
 
@@ -29,6 +31,7 @@ export function followZones(site, signal) {
     eventName: "zones",
     showState(state) {
       const getRank = (zone) => Object.keys(titles).indexOf(getVerdict(zone));
+      announceChanges(zones, state.zones);
       zones = state.zones.toSorted((a, b) => getRank(a) - getRank(b));
       setText("zones-note", zones.length === 0 ? "This site has no zones." : "");
       const tiles = zones.map((zone) => createTile(zone.zone, getVerdict(zone), zone.closed ? listDetails(zone, describeRobot) : []));
@@ -41,11 +44,26 @@ export function followZones(site, signal) {
   });
 }
 
+// announceChanges tells a screen reader only the verdicts that have changed, since the tiles' ages change every second.
+function announceChanges(previousZones, zones) {
+  const previousVerdicts = new Map(previousZones.map((zone) => [zone.zone, getVerdict(zone)]));
+  const changed = zones.filter((zone) => getVerdict(zone) !== (previousVerdicts.get(zone.zone) ?? "open"));
+  if (changed.length > 0) setText("zone-changes", changed.map((zone) => `${zone.zone}: ${titles[getVerdict(zone)]}.`).join(" "));
+}
+
+function createList(lines, noun) {
+  const isLong = lines.length > maxShortListLength;
+  const list = createElement("ul", { className: isLong ? "long" : "" }, ...lines.map((text) => createElement("li", {}, text)));
+  return isLong ? [list, createElement("small", {}, `${formatCount(lines.length, noun)} in all. Scroll the list.`)] : [list];
+}
+
 function listDetails(zone, describeRobot) {
   const { reason, details } = describeClearance(zone, "the closure", describeRobot);
-  const holders = (zone.holders ?? []).map((holder) => `Held by ${holder.name}, ${formatAge(holder.closed_at)}${holder.reason ? `: ${holder.reason}` : ""}`);
-  const createList = (lines) => createElement("ul", {}, ...lines.map((text) => createElement("li", {}, text)));
-  return [createElement("p", {}, reason), createList(details), createList(holders)];
+  const holders = (zone.holders ?? []).map((holder) => {
+    const closure = holder.closure_id ? ` (closure ${holder.closure_id})` : "";
+    return `Held by ${holder.name}${closure}, ${formatAge(holder.closed_at)}${holder.reason ? `: ${holder.reason}` : ""}`;
+  });
+  return [createElement("p", {}, reason), ...createList(details, "robot"), ...createList(holders, "holder")];
 }
 
 function createTile(name, verdict, details) {
