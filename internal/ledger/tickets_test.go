@@ -157,6 +157,7 @@ func TestTicketOutlivesAColdStartUnlessItsTimeCounts(t *testing.T) {
 	c := newTestCluster(t, Limits{})
 	earlier := c.mustCall(&Request{Operation: &TicketQuery{}}).Ticket
 	c.restartAll(time.Second)
+	c.runFor(time.Minute) // Ledger time passes that of the ticket.
 	c.mustCall(&Request{Ticket: earlier, Operation: newPublish("class=robot")})
 	report := &Request{Ticket: earlier, Operation: &SetPositions{Positions: getInitialPositions()}}
 	refusal := c.callLeader(report).getLast()
