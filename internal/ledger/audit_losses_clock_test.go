@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/ledger/audit"
+	"github.com/kernwick/kernwick/internal/ledger/charter"
 )
 
 // countListedLosses returns how many gaps and other losses end an export with filter.
@@ -24,7 +25,7 @@ func TestExportListsALossThatASlowClockHasDeclared(t *testing.T) {
 	// The lost history ran for over a minute, of which the survivor's clock shows a second.
 	lostAt := audit.ConvertTime(f.Stamp.Wall.toTime().Add(time.Minute))
 	f.advanceTime(time.Second)
-	f.beginHold(continuityUnknown, "a recovery")
+	f.beginHold(charter.ContinuityUnknown, "a recovery")
 	expectEqual(t, "gaps and losses since the lost event", [2]int{0, 1}, countListedLosses(t, f.Losses, audit.Filter{Since: lostAt}))
 	expectEqual(t, "gaps and losses beside history_lost", [2]int{0, 0}, countListedLosses(t, f.Losses, audit.Filter{}))
 }

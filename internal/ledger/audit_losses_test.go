@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/ledger/audit"
-	"github.com/kernwick/kernwick/internal/model/message"
 )
 
 func TestLeadersNeverShareAnAuditPosition(t *testing.T) {
@@ -53,42 +52,6 @@ func TestFilterThatOmitsTheMarkerOfALossGetsAGap(t *testing.T) {
 			t.Errorf("filter %+v gets %d gaps, expected %d", test.filter, gapCount, test.gapCount)
 		}
 	}
-}
-
-func TestLossBeginsBeforeTheUncommittedTailOfAPausedLeader(t *testing.T) {
-	c := newTestCluster(t, Limits{})
-	survivor := c.waitForLeader()
-	paused := survivor.replica
-	survivor.replica = nil
-	c.runFor(5 * time.Second)
-	c.mustCall(&Request{Operation: newPublish("site=s00")})
-	lostAt := audit.ConvertTime(c.waitForLeader().replica.state.Stamp.Wall.toTime())
-	c.runFor(5 * time.Second)
-	for _, n := range c.nodes {
-		if n != survivor {
-			n.cutPower()
-		}
-	}
-	survivor.replica = paused
-	survivor.submitRequest(&Request{Operation: newPublish("site=s00")})
-	c.runFor(5 * time.Second)
-	c.recoverSite(survivor)
-	if loss := c.waitForLeader().replica.state.Losses[0]; loss.Since > lostAt {
-		t.Errorf("the loss begins at %v, after the lost publish at %v", loss.Since, lostAt)
-	}
-}
-
-func TestLossBeginsAtTheColdStartThatEndedTheWitnessedEpoch(t *testing.T) {
-	f, _ := newLapsingFixture(t)
-	var expected []audit.Time
-	for _, epoch := range []message.Epoch{1 << 30, 2 << 30, 3 << 30} {
-		f.advanceTime(time.Hour)
-		expected = append(expected, audit.ConvertTime(f.Stamp.Wall.toTime()))
-		f.applyResumption()
-		f.stampAndApply(&command{Epoch: epoch})
-	}
-	f.stampAndApply(&command{LostEpoch: 1 << 30})
-	expectEqual(t, "start of the loss", expected[1], f.Losses[0].Since)
 }
 
 func TestExportWithoutTheLedgerEndsWithAGapForAnyPeriod(t *testing.T) {

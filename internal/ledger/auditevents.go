@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/ledger/audit"
 	"github.com/kernwick/kernwick/internal/model/feed"
@@ -222,26 +221,11 @@ func (s *state) listFormerNames() []Replacement {
 	return append(slices.Clip(s.Replacements), withdrawn)
 }
 
-// lossEndTolerance is the largest difference between the wall clock and the lower clock that correctLossEnd ignores.
-const lossEndTolerance = time.Second
-
-// correctLossEnd returns losses, in which one of the current epoch lasts at least until the last resumption. wall and lower are
-// simultaneous readings, from which it computes the time of that resumption. The lower clock makes that time late rather than early.
-func (s *stateCore) correctLossEnd(losses []audit.Loss, wall wallTime, lower lowerTime) []audit.Loss {
-	last, resumedAt := len(losses)-1, (wall - wallTime(lower-s.History.ResumedAt)).toTime()
-	if last < 0 || !s.hasEpoch() || losses[last].Epoch != s.Epoch || audit.ConvertTime(resumedAt.Add(-lossEndTolerance)) <= losses[last].Until {
-		return losses
-	}
-	corrected := slices.Clone(losses)
-	corrected[last].CorrectedUntil = audit.ConvertTime(resumedAt)
-	return corrected
-}
-
-// recordLoss accompanies a KindHistoryLost. Only the first one after a resumption adds a period.
+// recordLoss accompanies a KindHistoryLost. What has halted a ledger may have been lost at any earlier resumption.
 func (s *siteTable) recordLoss() {
-	s.observer.handleFeedChange(s.siteName) // findFeedRoster now describes the own site too.
-	if s.History.LossEpoch != s.Epoch {
-		loss := audit.Loss{Since: audit.ConvertTime(s.InterruptedAt.toTime()), Until: audit.ConvertTime(s.Stamp.Wall.toTime()), Epoch: s.Epoch}
-		s.Losses = append(slices.Clip(s.Losses), loss)
+	loss := audit.Loss{Until: audit.ConvertTime(s.Stamp.Wall.toTime()), Epoch: s.Epoch}
+	if s.Phase.Current != PhaseHalted {
+		loss.Since = audit.ConvertTime(s.InterruptedAt.toTime())
 	}
+	s.Losses = append(slices.Clip(s.Losses), loss)
 }

@@ -86,7 +86,7 @@ func (s *state) finishFounding() {
 	event.Kind = audit.KindRecovery
 	s.recordEvent(event)
 	s.Order.VotersIndex = s.Tickets.Index + 1
-	s.beginHold(continuity(founded.Continuity), fmt.Sprintf("history %d has replaced another", founded.History.Number))
+	s.beginHold(founded.Continuity, fmt.Sprintf("history %d has replaced another", founded.History.Number))
 }
 
 func describeCharter(founded *charter.Charter) string {

@@ -22,7 +22,7 @@ func (r *Replica) evaluateClearance(now monotonic.Time, query *ClearanceQuery) (
 	if clearance.Cause == "" || clearance.Cause == CausePositionsStale {
 		clearance.deny(r.getPhase().getCause())
 	}
-	if clearance.Clear && (r.isAwaitingWitnesses(now) || r.clock.isGapPending(&r.state.Stamp)) {
+	if clearance.Clear && (r.isResumptionRecent(now) || r.clock.isGapPending(&r.state.Stamp)) {
 		clearance.deny(CausePositionsStale)
 	}
 	if clearance.Clear {

@@ -24,8 +24,6 @@ type command struct {
 	Capacity capacity `cbor:"7,keyasint,omitzero"`
 	// PurgeBefore purges the messages that expired before that time.
 	PurgeBefore lowerTime `cbor:"8,keyasint,omitempty"`
-	// LostEpoch is an epoch of which the history lacks entries.
-	LostEpoch message.Epoch `cbor:"9,keyasint,omitempty"`
 	// Halt is evidence that the state cannot explain.
 	Halt *evidence `cbor:"25,keyasint,omitempty"`
 	// LostLog has entries that the history lacks.
@@ -34,11 +32,9 @@ type command struct {
 	FullSites []string `cbor:"10,keyasint,omitempty"`
 	Freeze    *freeze  `cbor:"11,keyasint,omitempty"`
 	// Decision is a result of a clearance, for the audit log.
-	Decision     *audit.Event  `cbor:"20,keyasint,omitempty"`
-	ZoneDecision *zoneDecision `cbor:"40,keyasint,omitempty"`
-	// QuorumAge is the time since the leader last had a quorum, if another leader can have been elected in it.
-	QuorumAge time.Duration    `cbor:"23,keyasint,omitempty"`
-	Duplicate *duplicateChange `cbor:"51,keyasint,omitempty"`
+	Decision     *audit.Event     `cbor:"20,keyasint,omitempty"`
+	ZoneDecision *zoneDecision    `cbor:"40,keyasint,omitempty"`
+	Duplicate    *duplicateChange `cbor:"51,keyasint,omitempty"`
 	// Rejection accompanies a publish that exceeds the leader's limits.
 	Rejection *Error    `cbor:"70,keyasint,omitempty"`
 	Archival  *archival `cbor:"80,keyasint,omitempty"`
@@ -90,7 +86,6 @@ func (s *state) applyCommand(c *command) (outcome result) {
 	if s.hasEpoch() {
 		s.Tickets.CountCommand(s.Epoch)
 	}
-	s.History.QuorumAge = c.QuorumAge
 	if c.Stamp.ClockID != previous.ClockID {
 		s.restartDuplicateDetection(previous.Upper)
 		if c.Stamp.FollowsGap {
@@ -124,8 +119,6 @@ func (s *state) applyCommand(c *command) (outcome result) {
 		s.applyHalt(*c.Halt)
 	case c.LostLog != nil:
 		s.applyLostLog(*c.LostLog)
-	case c.LostEpoch != 0:
-		s.applyLostEpoch(c.LostEpoch)
 	case c.Request != nil && c.Rejection != nil:
 		outcome = s.applyRejection(c.Request, c.Rejection)
 	case c.Request != nil:

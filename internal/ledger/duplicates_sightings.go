@@ -93,9 +93,8 @@ func (r *Replica) reportLostRegistration(now monotonic.Time, start receipt.Start
 	if start.Incarnation == member.LostIncarnation {
 		return
 	}
-	// An earlier epoch voids the inheritance without a raise.
-	if r.state.isUnaccounted(r.state.Epoch - 1) {
-		r.reportLostEpoch(now, r.state.Epoch-1)
+	if found, isFound := r.state.findStartEvidence(start.Member, start.Incarnation); isFound {
+		r.haltOnEvidence(now, found)
 	} else if start.Incarnation > member.LostIncarnation {
 		change := &duplicateChange{Start: start, RegisteredAt: member.RegisteredAt, IsRegistrationLost: true}
 		_ = r.proposeCommand(now, &command{Duplicate: change}, func(monotonic.Time, result) {}) // The next report repeats it.

@@ -137,7 +137,7 @@ func TestStartThatTheLedgerNeverRegisteredRevealsALostHistory(t *testing.T) {
 	query := c.publishConfirmedClosure()
 	c.restartAll(time.Second)
 	c.runStarts(&ClearanceQuery{}, witnessTimeout, 2)
-	expectEqual(t, "cause", CauseHistoryLost, c.mustCall(&Request{Operation: query}).Clearance.Cause)
+	expectEqual(t, "cause", CauseHalted, c.mustCall(&Request{Operation: query}).Clearance.Cause)
 }
 
 func TestCopyClearsNoZoneWhileASilentOriginalReturns(t *testing.T) {

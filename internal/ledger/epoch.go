@@ -1,20 +1,15 @@
 package ledger
 
 import (
-	"cmp"
-
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
 // Devices confirm a message by its ID alone, so no ID may name two contents. A recovery, or a cold start from
 // old disks, can commit the tail of a deposed leader after its successor has used the same sequences. Each leader
 // therefore numbers its messages in an epoch of its own, counted up from the ledger's. See journal/message-epochs.md.
-const (
-	// skippedEpochCount separates a new ledger epoch from the message epochs of leaders whose elections are lost.
-	skippedEpochCount = 1 << epochRandomBits
-	// maxUnseenElectionCount bounds the elections that a deposed leader misses while it still receives receipts.
-	maxUnseenElectionCount = 16
-)
+
+// maxUnseenElectionCount bounds the elections that a deposed leader misses while it still receives receipts.
+const maxUnseenElectionCount = 16
 
 func (m machine) ApplyElection() {
 	if m.state.hasEpoch() {
@@ -30,19 +25,10 @@ func (s *stateCore) isCurrentEpoch(epoch message.Epoch) bool {
 	return s.Epoch <= epoch && epoch <= s.getMessageEpoch()+maxUnseenElectionCount
 }
 
-// getEpochAfter returns an epoch above lostEpoch and the message epochs that follow it, with the low bits of random.
-func (s *siteTable) getEpochAfter(lostEpoch, random message.Epoch) message.Epoch {
-	const randomMask = 1<<epochRandomBits - 1
-	lostEpoch += skippedEpochCount
-	return (lostEpoch | randomMask) + 1 + random&randomMask
-}
-
 // applyResumption records that committed entries may be missing, so that the history needs a new epoch.
 func (s *stateCore) applyResumption() {
 	if !s.NeedsEpoch {
-		s.InterruptedAt = s.Stamp.Wall - wallTime(s.History.QuorumAge)
-		s.History.recordInterruption(s.Epoch, s.InterruptedAt)
-		s.Losses = s.correctLossEnd(s.Losses, s.Stamp.Wall, s.Stamp.Lower)
+		s.InterruptedAt = s.Stamp.Wall
 	}
 	s.NeedsEpoch = true
 }
@@ -56,11 +42,8 @@ func (s *state) beginEpoch(proposed message.Epoch) {
 	s.recordInheritance()
 	// A voter that kept running has measured the outage, but may lack the entry that ended a statement.
 	s.lapseDeadlines()
-	if last := s.getMessageEpoch(); last != 0 && proposed < last+skippedEpochCount {
-		proposed = s.getEpochAfter(last, proposed)
-	}
-	s.setEpoch(max(s.Epoch+1, proposed))
-	s.History.FirstEpoch, s.NeedsEpoch = cmp.Or(s.History.FirstEpoch, s.Epoch), false
+	s.setEpoch(max(s.getMessageEpoch()+1, proposed))
+	s.NeedsEpoch = false
 	s.finishFounding()
 }
 

@@ -65,7 +65,7 @@ func (x *exporter) writeHeader() {
 	}
 	for _, loss := range x.Losses {
 		header.AuditLosses = append(header.AuditLosses,
-			export.AuditLoss{Since: int64(loss.Since), Until: int64(max(loss.Until, loss.CorrectedUntil)), Epoch: uint64(loss.Epoch)})
+			export.AuditLoss{Since: int64(loss.Since), Until: int64(loss.Until), Epoch: uint64(loss.Epoch)})
 	}
 	x.writeRecord(header)
 }

@@ -76,7 +76,9 @@ func (r *Replica) queueFact(now monotonic.Time, target *site, fact receipt.Fact,
 	if queue.byteCount >= maxQueuedFactBytes {
 		return
 	}
-	r.checkWitnessedMessage(now, message.ID{Sender: fact.Sender, Serial: fact.End()}, target, fact.Members)
+	if target == r.state.own {
+		r.checkWitnessedMessage(now, message.ID{Sender: fact.Sender, Serial: fact.End()}, fact.Members)
+	}
 	if !namesEveryStart(&fact) {
 		fact.Incarnations = nil
 	}

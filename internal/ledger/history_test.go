@@ -47,51 +47,6 @@ func (c *testCluster) publishClosure(zone string) *ClearanceQuery {
 
 func createEmptyDisk(*testNode) *store.MemFS { return store.NewMemFS() }
 
-func TestEvidenceOfLostHistoryVoidsInheritedPositions(t *testing.T) {
-	disks := map[string]func(*testNode) *store.MemFS{
-		"empty":       createEmptyDisk,
-		"rolled back": func(node *testNode) *store.MemFS { return node.disk.Clone() },
-		"intact":      func(*testNode) *store.MemFS { return nil },
-	}
-	witnesses := map[string]func(*testCluster, lostHistory){
-		"feed":  func(c *testCluster, lost lostHistory) { c.mustCall(&Request{Operation: &lost.feed}) },
-		"claim": func(c *testCluster, lost lostHistory) { c.confirmDelivery(lost.lastID, robot1) },
-		"registration": func(c *testCluster, lost lostHistory) {
-			c.mustCall(&Request{Operation: &Register{Member: scanner, Nonce: 2, Resolved: []message.ID{lost.lastID}}})
-		},
-	}
-	for diskName, prepareDisk := range disks {
-		for witnessName, report := range witnesses {
-			t.Run(diskName+"/"+witnessName, func(t *testing.T) {
-				c := newTestCluster(t, Limits{})
-				lost := c.restartFromDisks(prepareDisk)
-				query := c.publishClosure("empty")
-				if diskName == "intact" {
-					report(c, lost)
-					c.runFor(witnessTimeout)
-					c.expectClearance(query, "robot-1:pending")
-					return
-				}
-				read := c.waitForLeader().submitRequest(&Request{Operation: query})
-				c.runFor(witnessTimeout / 2)
-				report(c, lost)
-				c.runFor(witnessTimeout)
-				expectEqual(t, "read before the evidence", "held "+allPositionsUnknown, describeClearance(read.getLast().Clearance))
-				c.mustCall(&Request{Operation: &SetPositions{Positions: map[string][]string{
-					"s00-robot-0": {"z0"}, "s00-robot-1": {"z0"}, "s00-robot-2": {"z0"}, "s00-robot-3": {"z0"},
-				}}})
-				c.resumeSite("s00-robot-0", "s00-robot-1", "s00-robot-2", "s00-robot-3")
-				query = c.publishClosure("empty")
-				// The same evidence voids neither the new positions nor those that the next cold start inherits.
-				c.restartAll(time.Second)
-				report(c, lost)
-				c.runFor(witnessTimeout)
-				c.expectClearance(query, "clear")
-			})
-		}
-	}
-}
-
 func TestRecoveryFromEmptyDisksIsHeldBeforeAnyRobotIsHeard(t *testing.T) {
 	c := newTestCluster(t, Limits{})
 	c.restartFromDisks(createEmptyDisk)
@@ -105,7 +60,7 @@ func TestRecoveryFromEmptyDisksIsHeldBeforeAnyRobotIsHeard(t *testing.T) {
 	c.expectClearance(query, "held "+allPositionsUnknown)
 }
 
-func TestEpochIsRaisedAboveALostOneAfterTheWallClockWentBack(t *testing.T) {
+func TestEpochOfARecoveryExceedsALostOneAfterTheWallClockWentBack(t *testing.T) {
 	c := newTestCluster(t, Limits{})
 	for _, node := range c.nodes {
 		node.wallOffset = -time.Hour
@@ -143,40 +98,4 @@ func TestDelayedCopyOfACallChangesNothing(t *testing.T) {
 	f.mustSubmit(newCall("first", moveTo("z1")))
 	expectError(t, f.submitRequest(newCall("first", publish)).err, Invalid, "to")
 	expectEqual(t, "targets of a retry with the same key", 1, f.mustSubmit(newCall("second", publish)).entry.requiredCount)
-}
-
-func TestOneDeviceCannotRaiseTheEpoch(t *testing.T) {
-	c := newTestCluster(t, Limits{})
-	for _, node := range c.nodes {
-		node.wallOffset = -time.Hour
-	}
-	lost := c.restartFromDisks(createEmptyDisk)
-	query := c.publishClosure("empty")
-	getEpoch := func() message.Epoch {
-		c.runFor(time.Second)
-		return c.mustCall(&Request{Operation: &HealthQuery{}}).Health.Epoch
-	}
-	// Above maxRaisedEpoch, a later ledger would ignore all evidence, and relays would ignore that ledger.
-	invented := message.ID{Sender: lost.lastID.Sender, Serial: message.Serial{Epoch: maxRaisedEpoch - 1, Sequence: 1}}
-	c.confirmDelivery(invented, scanner)
-	c.mustCall(&Request{Operation: &Register{Member: scanner, Nonce: 2, Resolved: []message.ID{invented}}})
-	expectEqual(t, "epoch after one device's claims", query.ID.Serial.Epoch, getEpoch())
-	// The claim may be true, so no zone is clear on inherited positions.
-	c.runFor(witnessTimeout)
-	expectEqual(t, "cause", CauseUnknownPosition, c.mustCall(&Request{Operation: query}).Clearance.Blocking[0].Cause)
-
-	c.confirmDelivery(lost.lastID, robot1)
-	if epoch := getEpoch(); epoch <= lost.lastID.Serial.Epoch || epoch >= invented.Serial.Epoch {
-		t.Errorf("the epoch is %d after a second device's claim, expected one just above %d", epoch, lost.lastID.Serial.Epoch)
-	}
-}
-
-func TestClaimOfAnyLaterEpochVoidsInheritedPositions(t *testing.T) {
-	c := newTestCluster(t, Limits{})
-	lost := c.restartFromDisks(createEmptyDisk)
-	query := c.publishClosure("empty")
-	lost.lastID.Serial.Epoch = maxRaisedEpoch
-	c.confirmDelivery(lost.lastID, robot1, robot2)
-	c.runFor(witnessTimeout)
-	c.expectClearance(query, "held "+allPositionsUnknown)
 }

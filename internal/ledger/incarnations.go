@@ -112,19 +112,12 @@ func (s *state) adoptLostIncarnations(fact *receipt.Fact) {
 		return
 	}
 	members, incarnations := slices.Collect(adopted.All()), selectIncarnations(fact, adopted)
-	if !slices.EqualFunc(members, incarnations, s.isLossDeclared) {
-		s.invalidateInheritedState()
-	}
 	for i, member := range members {
+		if found, isFound := s.findStartEvidence(member, incarnations[i]); isFound {
+			s.applyHalt(found)
+		}
 		s.setIncarnation(member, incarnations[i], 0)
 	}
-}
-
-// isLossDeclared reports whether a declared loss accounts for the missing registration of incarnation.
-// If an earlier start has confirmed a zone state since that declaration, a history that still runs may have registered it.
-func (s *zoneRegistry) isLossDeclared(index memberset.Index, incarnation receipt.Incarnation) bool {
-	return s.zones.getRobot(index).Confirmed[LevelDelivered] == 0 &&
-		(s.hasEpoch() && s.History.LossEpoch == s.Epoch || incarnation == s.members.states[index].LostIncarnation)
 }
 
 func (r *Register) hasZoneState(site string) bool {

@@ -10,9 +10,7 @@ import (
 	"github.com/kernwick/kernwick/internal/base/queue"
 	"github.com/kernwick/kernwick/internal/ledger/consensus"
 	"github.com/kernwick/kernwick/internal/model/memberset"
-	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/roster"
-	"github.com/kernwick/kernwick/internal/transport/health"
 )
 
 const (
@@ -20,8 +18,6 @@ const (
 	busyRetryDelay = 20 * time.Millisecond
 	// maxRostersInFlight keeps a burst of rosters from filling the group's queue.
 	maxRostersInFlight = 8
-	// epochRandomBits is the number of low bits of an epoch that are random.
-	epochRandomBits = 16
 )
 
 // leadership is the state of one period in which this replica leads.
@@ -46,18 +42,12 @@ type leadership struct {
 	removalsInFlight []string
 	// finishedRosterVersion is the last roster for which finishVoterChange has made its proposal.
 	finishedRosterVersion uint64
-	// isHaltInFlight is set while evidence is proposed and not yet applied.
-	isHaltInFlight bool
-	// lostEpoch is not 0 while evidence of a lost history is proposed and not yet applied.
-	lostEpoch message.Epoch
+	// haltsInFlight counts the commands with evidence that are proposed and not yet applied.
+	haltsInFlight int
 	// isCheckingRoster means that checkGossipedRoster waits for a read.
 	isCheckingRoster bool
 	// rosterComparisons is by site.
 	rosterComparisons map[string]rosterComparison
-	// latestClaim has the latest epoch beyond the ledger's own that a device has named.
-	latestClaim epochClaim
-	// singleWitnesses has the claims that admitSingleWitness has accepted.
-	singleWitnesses []epochClaim
 
 	urgentFacts, ordinaryFacts factQueue
 	earlyFacts                 queue.Queue[earlyFact]
@@ -150,9 +140,6 @@ func (r *Replica) proposeCommand(now monotonic.Time, c *command, finish func(mon
 	c.Stamp = stamp{
 		ClockID: r.clock.id, Lower: r.clock.getLower(now), Upper: r.clock.getUpper(now), Wall: r.getWallTime(),
 		LastNumber: r.state.LastNumber, FollowsGap: r.clock.followsGap || r.clock.previousID != 0,
-	}
-	if age := now.Sub(max(r.group.CurrentAt(), lead.startedAt)); age > health.LeaderLease {
-		c.QuorumAge = age
 	}
 	c.Proposal = lead.lastProposal + 1
 	if err := r.group.Propose(encodeCBOR(c)); err != nil {

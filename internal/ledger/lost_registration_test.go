@@ -21,14 +21,6 @@ func (c *testCluster) reportSightings(incarnation receipt.Incarnation) {
 	}
 }
 
-// expectLossAfterSightings checks whether the current epoch has declared a loss after reportSightings.
-func (c *testCluster) expectLossAfterSightings(step string, incarnation receipt.Incarnation, isLossExpected bool) {
-	c.t.Helper()
-	c.reportSightings(incarnation)
-	s := c.waitForLeader().replica.state
-	expectEqual(c.t, "loss declared after "+step, isLossExpected, s.History.LossEpoch == s.Epoch)
-}
-
 // loseRegistration registers a start of robot0, and restarts every voter from a disk that lacks that registration.
 func (c *testCluster) loseRegistration() receipt.Incarnation {
 	disks := map[*testNode]*store.MemFS{}
@@ -40,22 +32,6 @@ func (c *testCluster) loseRegistration() receipt.Incarnation {
 	return incarnation
 }
 
-func TestLostRegistrationDeclaresNoLossAtLaterColdStarts(t *testing.T) {
-	c := newTestCluster(t, Limits{})
-	incarnation := c.loseRegistration()
-	c.expectLossAfterSightings("the rollback", incarnation, true)
-	for range 2 {
-		c.restartAll(time.Second)
-		c.expectLossAfterSightings("a cold start from intact disks", incarnation, false)
-	}
-}
-
-func TestSecondLostRegistrationOfAMemberDeclaresALoss(t *testing.T) {
-	c := newTestCluster(t, Limits{})
-	c.expectLossAfterSightings("the first rollback", c.loseRegistration(), true)
-	c.expectLossAfterSightings("the second rollback", c.loseRegistration(), true)
-}
-
 func TestLostIncarnationStaysTheOriginalAfterACopyRegisters(t *testing.T) {
 	home, other := netip.MustParseAddrPort("192.0.2.1:61000"), netip.MustParseAddrPort("192.0.2.2:61000")
 	member := &memberState{Incarnation: 4, LostIncarnation: 3, Address: other, Original: original{Address: home, Incarnation: 1}}
@@ -65,72 +41,11 @@ func TestLostIncarnationStaysTheOriginalAfterACopyRegisters(t *testing.T) {
 	expectEqual(t, "after a restart of the original", false, member.isOriginal(receipt.Start{Incarnation: 3, Address: home}))
 }
 
-// expectLossAfterReceipt has incarnation of robot0 confirm a new closure, and checks whether that registers it with a further declaration of a loss.
-func (c *testCluster) expectLossAfterReceipt(incarnation receipt.Incarnation, isLossExpected bool) {
-	c.t.Helper()
-	id, leader := c.mustCall(&Request{Operation: newClosure("z0")}).Status.ID, c.waitForLeader()
-	s := leader.replica.state
-	declaredAt := s.History.DeclaredAt
-	leader.replica.MergeFacts(leader.getTime(), "s00", []receipt.Fact{newFact(id, receipt.Delivered, incarnation, robot0)}, true)
-	c.runFor(100 * time.Millisecond)
-	expectEqual(c.t, "registered incarnation", incarnation, s.members.states[robot0].Incarnation)
-	expectEqual(c.t, "loss declared by the receipt", isLossExpected, s.History.DeclaredAt != declaredAt)
-}
-
-func (c *testCluster) declareLoss() {
-	leader := c.waitForLeader()
-	leader.replica.reportLostEpoch(leader.getTime(), leader.replica.state.Epoch-1)
-	c.runFor(time.Second)
-}
-
-func TestReceiptOfALostRegistrationDeclaresOnlyTheFirstLossOfAnEpoch(t *testing.T) {
-	for _, isDeclared := range []bool{false, true} {
-		c := newTestCluster(t, Limits{})
-		incarnation := c.loseRegistration()
-		if isDeclared {
-			c.declareLoss()
-		}
-		c.expectLossAfterReceipt(incarnation, !isDeclared)
-	}
-}
-
-func TestStartFromAForkDeclaresAnotherLoss(t *testing.T) {
-	c := newZoneCluster(t, stateReader)
-	c.closeZone("door", "")
-	c.restartAll(time.Second)
-	c.declareLoss()
-	c.confirmLatestMessage(stateSender, 1, robot0)
-	c.expectLossAfterSightings("the declaration", 2, true)
-	c.expectLossAfterReceipt(2, true)
-}
-
-func TestReceiptOfARecordedLostRegistrationDeclaresNoLoss(t *testing.T) {
-	for offset, isLossExpected := range []bool{false, true} {
-		c := newTestCluster(t, Limits{})
-		incarnation := c.loseRegistration()
-		c.expectLossAfterSightings("the rollback", incarnation, true)
-		c.restartAll(time.Second)
-		c.expectLossAfterReceipt(incarnation+receipt.Incarnation(offset), isLossExpected)
-	}
-}
-
-func TestLostRegistrationThatIsFirstHeardAfterAColdStartDeclaresNoLoss(t *testing.T) {
-	c := newTestCluster(t, Limits{})
-	incarnation := c.loseRegistration()
-	c.declareLoss()
-	c.restartAll(time.Second)
-	c.reportSightings(incarnation)
-	var symptom error
-	if s := c.waitForLeader().replica.state; s.History.LossEpoch == s.Epoch {
-		symptom = errors.New("a cold start from intact disks has declared the loss again")
-	}
-	knownbug.ExpectFailure(t, "batch16-2", symptom)
-}
-
 func TestCopyThatRegistersAfterALossIsADuplicateOfTheRunningStart(t *testing.T) {
 	c := newTestCluster(t, Limits{})
 	running := c.loseRegistration()
-	c.declareLoss()
+	c.reportSightings(running)
+	c.recoverSite(c.nodes...)
 	copied := c.registerStart(1)
 	c.reportSightings(running)
 	expectEqual(t, "duplicates", []string{"s00-robot-0"}, c.getHealth().Duplicates)
@@ -147,4 +62,28 @@ func TestCopyThatRegistersBeforeALossIsKnownIsADuplicateOfTheRunningStart(t *tes
 		symptom = errors.New("the copy has the incarnation of the running start, and is not detected")
 	}
 	knownbug.ExpectFailure(t, "t-b19-3", symptom)
+}
+
+func TestLostRegistrationHaltsOnlyItsOwnHistory(t *testing.T) {
+	for name, report := range map[string]func(*testCluster, receipt.Incarnation){
+		"sighting": (*testCluster).reportSightings,
+		"receipt": func(c *testCluster, incarnation receipt.Incarnation) {
+			c.mergeFact(newFact(c.publishClosure("z0").ID, receipt.Delivered, incarnation, robot0))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, Limits{})
+			incarnation := c.loseRegistration()
+			report(c, incarnation)
+			expectEqual(t, "phase after the rollback", PhaseHalted, c.getPhase().Phase)
+			c.recoverSite(c.nodes...)
+			c.resumeSite(allRobotNames...)
+			// The voters restart before they hear the robot again.
+			for range 2 {
+				c.restartAll(time.Second)
+				report(c, incarnation)
+				expectEqual(t, "phase after a cold start", PhaseServing, c.getPhase().Phase)
+			}
+		})
+	}
 }

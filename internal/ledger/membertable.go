@@ -32,8 +32,6 @@ type memberState struct {
 	// Zones is derived from Position, and empty if that is unknown. Only setPosition changes either.
 	Zones          []string        `cbor:"-"`
 	Immobilization *immobilization `cbor:"6,keyasint,omitempty"`
-	// IsPositionInherited means that Zones was set before the last resumption.
-	IsPositionInherited bool `cbor:"7,keyasint,omitempty"`
 	// RegisteredAt is the time of the last registration.
 	RegisteredAt upperTime `cbor:"9,keyasint,omitempty"`
 	// IsOffSite means that the member is removed and has left the site.

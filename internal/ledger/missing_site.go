@@ -13,7 +13,7 @@ func (r *Replica) isSiteMissing(now monotonic.Time) bool {
 	if len(r.state.sites) != 1 || r.config.HasSiteWitness == nil {
 		return false
 	}
-	return r.config.HasSiteWitness(r.state.History.LossEpoch == 0 && r.leadership.lostEpoch == 0 && !r.isResumptionRecent(now))
+	return r.config.HasSiteWitness(r.state.History.LossEpoch == 0 && !r.isResumptionRecent(now))
 }
 
 // withMissingSite returns request, or a copy with an answer of the own site that reveals a second one.

@@ -50,6 +50,7 @@ var operations = map[uint64]Operation{
 	25: (*AuditQuery)(nil),
 	26: (*Ping)(nil),
 	27: (*Resume)(nil),
+	37: (*PositionWitness)(nil),
 	30: (*ExcludeVoter)(nil),
 	31: (*BeginHistory)(nil),
 	32: (*AcceptCharter)(nil),

@@ -22,7 +22,7 @@ func (r *Register) submit(s submission) *Error {
 	registration := *r
 	registration.LacksZoneState = !r.hasZoneState(s.config.Site)
 	for _, id := range r.Resolved {
-		s.checkWitnessedMessage(s.now, id, s.state.own, memberset.Of(r.Member))
+		s.checkWitnessedMessage(s.now, id, memberset.Of(r.Member))
 	}
 	if err := s.checkFirstBinding(&registration); err != nil {
 		return err

@@ -76,12 +76,11 @@ func (t *RevokeToken) apply(s *state, c *command) result {
 }
 
 func (w *FeedWitness) submit(s submission) *Error {
-	if w.Starts != nil {
-		s.proposeCapabilities(s.now, w.Starts)
-		s.call.sendResponse(&Response{Time: s.observeStarts(s.now, w.Starts), Starts: s.judgeStarts(w.Starts)})
-	} else {
-		s.checkWitnessedFeed(s.now, w, s.call)
+	if w.Starts == nil {
+		return s.checkWitnessedFeed(w)
 	}
+	s.proposeCapabilities(s.now, w.Starts)
+	s.call.sendResponse(&Response{Time: s.observeStarts(s.now, w.Starts), Starts: s.judgeStarts(w.Starts)})
 	return nil
 }
 

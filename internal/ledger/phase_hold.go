@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/ledger/audit"
+	"github.com/kernwick/kernwick/internal/ledger/charter"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
@@ -19,19 +20,6 @@ var resumeWait = addClockMargin(roster.MaxValidity)
 
 // maxListedRobotCount bounds the names in one error.
 const maxListedRobotCount = 20
-
-// continuity is what is known of the log from which a history continues.
-type continuity uint8
-
-const (
-	// continuityUnknown allows for lost entries, and for voters of the replaced history that still run.
-	continuityUnknown continuity = iota
-	// continuityMajority means that every voter of the log has left the replaced history, and that a majority had
-	// their original disks. Entries are lost if one of those was rolled back.
-	continuityMajority
-	// continuityComplete means that all had them, so that the log has every committed entry as in a cold start.
-	continuityComplete
-)
 
 // hold tracks the conditions of a Resume.
 type hold struct {
@@ -65,14 +53,15 @@ func (h *hold) computeRemainingWait(now lowerTime) time.Duration {
 }
 
 // beginHold follows the first epoch of a history that replaces another. reason is for the operator.
-func (s *state) beginHold(known continuity, reason string) {
-	if known != continuityComplete {
+func (s *state) beginHold(known charter.Continuity, reason string) {
+	if known != charter.ContinuityComplete {
 		s.voidInheritedMessages()
 	}
 	s.History.LossEpoch = s.Epoch
 	s.observer.handleFeedChange(s.siteName) // findFeedRoster now describes the own site too.
 	// The voters that an unfinished hold has excluded may still run, and so may whatever has halted the ledger.
-	s.enterHold(known == continuityUnknown || s.Phase.Hold.NeedsWait || s.Phase.Current == PhaseHalted, reason)
+	inheritsWait := s.Phase.Hold.NeedsWait || s.Phase.Current == PhaseHalted
+	s.enterHold(known == charter.ContinuityUnknown || inheritsWait, reason)
 }
 
 // enterHold forgets what clearance relies on and another history may have changed.

@@ -81,7 +81,6 @@ func (s *memberRegistry) declarePosition(index memberset.Index, zones []string, 
 // forgetPosition makes a position unknown until a report whose ticket follows the current command.
 func (s *memberRegistry) forgetPosition(index memberset.Index) {
 	s.members.setPosition(index, position.Register{Latest: position.Entry{Index: s.Tickets.Index}})
-	s.members.states[index].IsPositionInherited = false
 }
 
 // switchLapsing follows a change of Settings.PositionsNeverLapse.
@@ -116,7 +115,6 @@ func (s *memberRegistry) setPositions(request *Request, batch *SetPositions) *Er
 		// A move within the union of concurrent reports changes no zone of the position.
 		differsFromLatest := !slices.Equal(entry.Zones, member.Position.Latest.Zones)
 		hasChanged := s.members.setPosition(report.index, member.Position.AddReport(entry, request.Ticket.Index))
-		member.IsPositionInherited = false
 		if hasChanged {
 			s.recordEvent(audit.Event{
 				Kind: audit.KindPosition, Caller: request.Caller, Members: memberset.Of(report.index), Zones: member.Zones,

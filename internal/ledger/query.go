@@ -51,7 +51,7 @@ func (r *Replica) getHealth(now monotonic.Time, query *HealthQuery) *Health {
 		}
 	}
 	if query.IncludeReplacements {
-		health.Replacements, health.Losses = r.listReplacements(), current.correctLossEnd(current.Losses, r.getWallTime(), r.clock.getLower(now))
+		health.Replacements, health.Losses = r.listReplacements(), current.Losses
 	}
 	if query.IncludeMessages {
 		health.SoftwareVersions = current.countSoftwareVersions()

@@ -14,7 +14,6 @@ var upgradedCapabilities = identity.Capabilities{SoftwareVersion: "third", Machi
 func TestRobotWhoseCapabilitiesFollowItsRegistrationKeepsItsMaxStalenessInARecovery(t *testing.T) {
 	f := newFixture(t)
 	f.mustSubmit(&Request{Operation: &Register{Member: robot0, Nonce: 2, Expected: 1, Capabilities: identity.Capabilities{SoftwareVersion: "third"}}})
-	f.History.DeclaredAt = 1
 	for _, incarnation := range []receipt.Incarnation{1, 3, 2} {
 		expectEqual(t, "is the current start incomplete", true, f.isStartIncomplete(robot0, f.members.states[robot0].Incarnation))
 		f.stampAndApply(&command{Capabilities: []StartCapabilities{{Member: robot0, Incarnation: incarnation, Capabilities: upgradedCapabilities}}})

@@ -221,7 +221,7 @@ func (s *zoneRegistry) expireSuperseded() {
 // getZonesPublishedAt returns an instant, at most confirmedAt, such that every member has been sent each change that was committed before it.
 func (r *Replica) getZonesPublishedAt(confirmedAt monotonic.Time) monotonic.Time {
 	switch first := r.state.zones.Unpublished; {
-	case r.leadership.isHaltInFlight || r.state.zones.isInUse() && (r.leadership.lostEpoch != 0 || r.isResumptionRecent(confirmedAt)):
+	case r.leadership.haltsInFlight > 0 || r.state.zones.isInUse() && r.isResumptionRecent(confirmedAt):
 		// The state may lack the closures of a lost history, and no robot must move on it.
 		return 0
 	case first == nil:

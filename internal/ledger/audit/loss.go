@@ -8,8 +8,6 @@ type Loss struct {
 	Since, Until Time
 	// Epoch is the first epoch after the period.
 	Epoch message.Epoch
-	// CorrectedUntil, unless 0, is the end of the period on a later wall clock. It exceeds Until, whose clock was behind.
-	CorrectedUntil Time `cbor:",omitempty"`
 }
 
 // hidesLoss reports whether f omits the event that marks loss, although lost events may be about its message.
