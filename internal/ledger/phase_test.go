@@ -145,12 +145,14 @@ func TestResumeAfterAnExclusionWaitsFromTheLastRobotAndNeedsALaterTicket(t *test
 }
 
 func TestSecondRecoveryKeepsTheWaitOfTheFirst(t *testing.T) {
-	c := newZoneCluster(t, stateReader)
-	c.recoverWithoutTwoVoters()
-	c.nodes[2].cutPower()
-	c.nodes[2].startReplica()
-	expectEqual(t, "continuity", charter.ContinuityComplete, c.recoverSite(c.nodes[2]).Continuity)
-	c.expectRefusedResume("may be valid for another", allRobotNames...)
+	f := newFixture(t)
+	for _, step := range []struct {
+		continuity charter.Continuity
+		isWaiting  bool
+	}{{charter.ContinuityComplete, false}, {charter.ContinuityMajority, false}, {charter.ContinuityUnknown, true}, {charter.ContinuityComplete, true}} {
+		f.beginHold(step.continuity, "a recovery")
+		expectEqual(t, "is waiting", step.isWaiting, f.Phase.Hold.IsWaiting)
+	}
 }
 
 func TestDelayedResumeDoesNotEndALaterHold(t *testing.T) {

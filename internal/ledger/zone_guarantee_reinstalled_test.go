@@ -1,11 +1,9 @@
 package ledger
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
@@ -28,15 +26,14 @@ func (c *testCluster) closeZoneAfterReinstallation(incarnation receipt.Incarnati
 	c.runFor(time.Minute)
 }
 
-func TestRunningRobotKeepsItsGuaranteeAfterAReinstallation(t *testing.T) {
+// The ledger's state is the same as in the next test, in which a guarantee would be false.
+func TestRunningRobotRegainsItsGuaranteeAfterAReinstallationByRestarting(t *testing.T) {
 	c := newZoneCluster(t, newGuaranteedClass(time.Second))
 	c.closeZoneAfterReinstallation(1)
-	var symptom error
-	if !c.mustCall(&Request{Operation: zoneQuery}).Clearance.Clear {
-		c.expectClearance(zoneQuery, "robot-0:pending")
-		symptom = errors.New("robot-0 blocks z0 although it has started with a guarantee of 1s")
-	}
-	knownbug.ExpectFailure(t, "t-history-4", symptom)
+	c.expectClearance(zoneQuery, "robot-0:pending")
+	c.restartRobot(robot0)
+	c.runFor(5 * time.Second)
+	c.expectClearance(zoneQuery, "clear")
 }
 
 func TestStartWithoutAGuaranteeGainsNoneFromAReinstallation(t *testing.T) {

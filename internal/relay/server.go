@@ -27,6 +27,8 @@ type Config struct {
 	Site     string
 	Payloads *transfer.Payloads
 	Upstream Upstream
+	// ReportPositions may be nil, which takes every position for explained.
+	ReportPositions PositionReporter
 	// MaxPrefetchBytes is the largest payload that is pulled before a device asks for it.
 	MaxPrefetchBytes uint32
 	// StoresSummaries means that the caller stores the results of TakeChangedSummaries, and then calls FinishSummaryWrite.

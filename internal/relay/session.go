@@ -68,6 +68,7 @@ type Session struct {
 	lostSafety []message.ID
 
 	attachedAt monotonic.Time
+	witness    positionWitness
 
 	nextBurst burstPlan
 	timer     burstTimer
@@ -119,6 +120,7 @@ func (s *Session) Close() {
 		s.server.setAttached(s.member, nil)
 	}
 	s.cancelRegistration()
+	s.witness.reset()
 	s.archiveClaims()
 	s.uploads.CancelAll()
 	s.server.sessions = slices.DeleteFunc(s.server.sessions, func(other *Session) bool { return other == s })
@@ -163,7 +165,7 @@ func (s *Session) SetStorageFailed(now monotonic.Time, isFailed bool) {
 
 // GetCurrentAt returns the last time at which the device had every committed safety message that targets it, or 0.
 func (s *Session) GetCurrentAt() monotonic.Time {
-	if !s.isAttached() || s.lacksWithheldMessage() || s.holdsOutdatedZoneState() || s.mayBeUnknownToLedger() || s.checkInbox(s.uncheckedPositions) {
+	if !s.isAttached() || !s.checkPositions() || s.lacksWithheldMessage() || s.holdsOutdatedZoneState() || s.mayBeUnknownToLedger() || s.checkInbox(s.uncheckedPositions) {
 		return 0
 	}
 	currentAt := s.server.currentAt
@@ -187,6 +189,7 @@ func (s *Session) handleAttach(now monotonic.Time, attach wire.Attach) {
 	}
 	s.uploads.CancelAll()
 	s.server.setAttached(s.member, s)
+	s.witness.reset()
 	s.attachedAt, s.lostSafety = now, attach.ListLostSafety()
 	s.senders.isUnlimited, s.skipsClaimed, s.hasRepeatedAttach = attach.IsPartial(), attach.IsPartial(), isRepeated
 	resolved := make(map[*cursor]message.Serial, len(attach.Resolved))

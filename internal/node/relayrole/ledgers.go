@@ -4,7 +4,10 @@ import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/ledger/router"
+	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/wire"
+	"github.com/kernwick/kernwick/internal/relay"
 	"github.com/kernwick/kernwick/internal/relay/overlay"
 	"github.com/kernwick/kernwick/internal/relay/replication"
 )
@@ -30,6 +33,13 @@ func (a ledgerAdapter) FindHosted(site string) replication.HostedLedger {
 func (a ledgerAdapter) ReportWatermark(now monotonic.Time, key wire.FeedKey, watermark wire.Watermark, done func()) (cancel func()) {
 	request := &ledger.Request{Operation: &ledger.FeedWitness{Site: key.Site, Epoch: watermark.Epoch, Head: watermark.Head}}
 	return a.Call(now, key.Origin, request, func(*ledger.Response) { done() })
+}
+
+func (a ledgerAdapter) OpenPositionReporter(site string) relay.PositionReporter {
+	return func(now monotonic.Time, member memberset.Index, positions []message.ID, done func(bool)) (cancel func()) {
+		request := &ledger.Request{Operation: &ledger.PositionWitness{Member: member, Positions: positions}}
+		return a.Call(now, site, request, func(response *ledger.Response) { done(response.Err == nil) })
+	}
 }
 
 func (a ledgerAdapter) OpenRegistrar(site string) replication.Registrar {

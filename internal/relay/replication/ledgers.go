@@ -26,6 +26,8 @@ type Ledgers interface {
 	ReportPresence(now monotonic.Time, presence *wire.Presence)
 	// ReportWatermark tells the ledger of key.Origin how far its feed has come. done may run before it returns.
 	ReportWatermark(now monotonic.Time, key wire.FeedKey, watermark wire.Watermark, done func()) (cancel func())
+	// OpenPositionReporter returns the relay.Config.ReportPositions for the devices of site.
+	OpenPositionReporter(site string) relay.PositionReporter
 	OpenRegistrar(site string) Registrar
 }
 

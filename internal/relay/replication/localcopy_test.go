@@ -12,6 +12,7 @@ import (
 	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/model/wire"
+	"github.com/kernwick/kernwick/internal/relay"
 	"github.com/kernwick/kernwick/internal/relay/directory"
 	"github.com/kernwick/kernwick/internal/relay/transfer"
 	"github.com/kernwick/kernwick/internal/storage/payload"
@@ -40,6 +41,8 @@ func (*copyFixture) SelectReplacedMembers(*roster.Roster) memberset.Set       { 
 func (f *copyFixture) MergeFacts(_ monotonic.Time, _ string, facts []receipt.Fact, _ bool) {
 	f.mergedFacts = append(f.mergedFacts, facts...)
 }
+
+func (*copyFixture) OpenPositionReporter(string) relay.PositionReporter { return nil }
 
 func (*copyFixture) ReportWatermark(monotonic.Time, wire.FeedKey, wire.Watermark, func()) func() {
 	return func() {}

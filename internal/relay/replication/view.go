@@ -79,8 +79,9 @@ func (r *Replicator) AcquireServer(now monotonic.Time, site string) *relay.Serve
 		}
 		view.server = relay.NewServer(relay.Config{
 			Site: site, Payloads: r.config.Payloads, Upstream: view, MaxPrefetchBytes: maxPrefetchBytes, StoresSummaries: true,
-			IsDuplicate: func(member memberset.Index) bool { return r.config.Directory.Get(site).Duplicates.Contains(member) },
-			GetRoster:   getRoster, GetFingerprint: view.getFingerprint, IsStartProven: view.isStartProven, GetProvenIncarnation: view.getProvenIncarnation,
+			ReportPositions: r.config.Ledgers.OpenPositionReporter(site),
+			IsDuplicate:     func(member memberset.Index) bool { return r.config.Directory.Get(site).Duplicates.Contains(member) },
+			GetRoster:       getRoster, GetFingerprint: view.getFingerprint, IsStartProven: view.isStartProven, GetProvenIncarnation: view.getProvenIncarnation,
 		})
 		for _, summary := range r.listSummaryCopies(site) {
 			view.server.AdoptSummary(now, summary)
