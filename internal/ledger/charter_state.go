@@ -85,7 +85,6 @@ func (s *state) finishFounding() {
 	}
 	event.Kind = audit.KindRecovery
 	s.recordEvent(event)
-	s.Order.VotersIndex = s.Tickets.Index + 1
 	s.beginHold(founded.Continuity, fmt.Sprintf("history %d has replaced another", founded.History.Number))
 }
 

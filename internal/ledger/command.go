@@ -84,7 +84,7 @@ func (s *state) applyCommand(c *command) (outcome result) {
 	previous := s.Stamp
 	s.Stamp = c.Stamp
 	if s.hasEpoch() {
-		s.Tickets.CountCommand(s.Epoch)
+		s.Tickets.CountCommand(s.getMessageEpoch())
 	}
 	if c.Stamp.ClockID != previous.ClockID {
 		s.restartDuplicateDetection(previous.Upper)
@@ -141,8 +141,8 @@ func (s *state) applyCommand(c *command) (outcome result) {
 		s.expireDueMessages(restarted)
 	}
 	s.purgeMessages(c.PurgeBefore)
-	if s.hasEpoch() && s.Tickets.Epoch != s.Epoch {
-		s.Tickets.CountCommand(s.Epoch) // The next ticket names the epoch that this command has begun.
+	if s.hasEpoch() && s.Tickets.Epoch != s.getMessageEpoch() {
+		s.Tickets.CountCommand(s.getMessageEpoch()) // The next ticket names the epoch that this command has begun.
 	}
 	return outcome
 }

@@ -88,3 +88,18 @@ func TestSenderWatchSkipsNoSequenceThatALossHasReused(t *testing.T) {
 		}
 	}
 }
+
+func TestSenderWatchIsRewoundByTheRecoveredTailOfADeposedLeader(t *testing.T) {
+	deposed, elected := newFixture(t), newFixture(t)
+	shared := deposed.takeTicket()
+	machine{&Replica{state: elected.state}}.ApplyElection()
+	for _, f := range []*fixture{deposed, elected} {
+		f.mustPublish(newPublish("class=robot"))
+	}
+	deposed.recoverHistory(0)
+	deposed.stampAndApply(&command{Epoch: 9})
+	_, isRewound := deposed.findWatchStart(&SenderQuery{Sender: testSender, FirstSequence: 2, Ticket: elected.takeTicket()})
+	expectEqual(t, "rewound with a ticket of the successor", true, isRewound)
+	_, isRewound = deposed.findWatchStart(&SenderQuery{Sender: testSender, FirstSequence: 1, Ticket: shared})
+	expectEqual(t, "rewound with a ticket from before the election", false, isRewound)
+}

@@ -139,7 +139,8 @@ func TestTicketThatTheLogCannotOrderIsRefused(t *testing.T) {
 		"another timeline": {func(_ *fixture, issued *ticket.Ticket) { issued.Timeline++ }, PreconditionFailed},
 		"future time":      {func(_ *fixture, issued *ticket.Ticket) { issued.Time++ }, PreconditionFailed},
 		"earlier history": {func(f *fixture, _ *ticket.Ticket) {
-			f.setEpoch(f.Epoch + 1<<48) // The upper 16 bits are the number of the history.
+			f.recoverHistory(0)
+			f.stampAndApply(&command{Epoch: f.getHistory().Number.BaseEpoch() + 1})
 		}, Gone},
 	} {
 		for _, operation := range []Operation{newStatement(), &SetPositions{Positions: getInitialPositions()}} {
@@ -173,4 +174,26 @@ func TestImmobilizationCountsFromItsTicket(t *testing.T) {
 	f.elapsed += time.Minute
 	f.mustSubmit(delayed)
 	expectEqual(t, "deadline", deadline, f.members.states[robot0].Immobilization.Deadline)
+}
+
+func TestTicketOutlivesAFailoverButNoRecovery(t *testing.T) {
+	c := newTestCluster(t, Limits{})
+	earlier := c.mustCall(&Request{Operation: &TicketQuery{}}).Ticket
+	c.runFor(time.Second)
+	former := c.waitForLeader()
+	former.cutPower()
+	c.mustCall(&Request{Ticket: earlier, Operation: &SetPositions{Positions: getInitialPositions()}})
+	survivor := c.waitForLeader()
+	for _, node := range c.nodes {
+		if node != survivor && node != former {
+			node.cutPower()
+		}
+	}
+	c.runFor(time.Minute)
+	c.recoverSite(survivor)
+	for _, delayed := range []Operation{
+		&SetPositions{Positions: getInitialPositions()}, &SetVoters{Names: []string{survivor.name}}, newPublish("class=robot"),
+	} {
+		expectError(t, c.callLeader(&Request{Ticket: earlier, Operation: delayed}).getLast().Err, Gone, TicketParameter)
+	}
 }

@@ -7,8 +7,8 @@ import (
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
-// maxEndedEpochCount bounds Log.Ended. A ticket from before that many cold starts counts as lost.
-const maxEndedEpochCount = 64
+// maxEndedEpochCount bounds Log.Ended. A ticket from before that many elections counts as lost.
+const maxEndedEpochCount = 256
 
 // Log numbers the commands of a ledger, and knows which tickets name one of its states. It is part of the replicated
 // state, so indexes continue to ascend when a later history puts that state into a new consensus log.

@@ -18,7 +18,9 @@ import (
 
 // Ticket names a committed state of one site's ledger. The zero value stands for none.
 type Ticket struct {
-	_     struct{} `cbor:",toarray"`
+	_ struct{} `cbor:",toarray"`
+	// Epoch is that of one leader. A recovery can commit the tail of a deposed leader, whose indexes its successor has
+	// given to other commands, so an index alone names no state.
 	Epoch message.Epoch
 	// Index is the number of the last applied command. Only indexes order calls.
 	Index uint64
