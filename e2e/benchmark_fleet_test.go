@@ -52,6 +52,7 @@ func startBenchmarkFleet(b *testing.B, siteCount, runningRobotCount int) *benchm
 	for _, name := range names {
 		f.startDiscardingNode(name)
 	}
+	f.runCommandLine("kernwick sites start --dir fleet")
 	f.waitUntilReady(names...)
 	f.binaryPath, f.token = strings.TrimSpace(f.runCommandLine("command -v kernwick")), strings.TrimSpace(f.runCommandLine("cat fleet/admin.token"))
 	f.exportVariable("KERNWICK_TOKEN", f.token)

@@ -150,6 +150,9 @@ sites:
 	o.secureURL, o.plainURL = "https://"+address0, "http://"+address1
 	o.exportVariable("KERNWICK_API", o.secureURL)
 	o.exportVariable("KERNWICK_TOKEN", o.runCommandLine("cat fleet/admin.token"))
+	o.waitUntilPrinted("kernwick sites --ca fleet/tls-ca.pem | grep ^rotterdam:", "kernwick sites start rotterdam")
+	o.runCommandLine("kernwick sites start rotterdam --dir fleet --ca fleet/tls-ca.pem", "started the ledgers of rotterdam")
+	o.runExpecting(exitCodeError, "kernwick sites start rotterdam --dir fleet --ca fleet/tls-ca.pem", "has had a history")
 	o.waitUntilReady(gateway0, gateway1, gateway2, robot0, robot1, scanner)
 	o.runExpecting(exitCodeError, "kernwick members list", "tls-ca.pem")
 	o.exportVariable("KERNWICK_CA", "fleet/tls-ca.pem")
@@ -238,6 +241,7 @@ func (o *operator) addSite() {
 `, o.reserveAddress(), o.reserveAddress(), o.reserveAddress()))
 	o.runCommandLine("kernwick sites add antwerp antwerp.yaml --dir fleet")
 	o.deployNodes("antwerp-gateway-0000", "antwerp-gateway-0001", "antwerp-gateway-0002", "tugger-01")
+	o.runCommandLine("kernwick sites start antwerp --dir fleet")
 	o.waitUntilReady("tugger-01")
 	for _, site := range []string{"rotterdam", "antwerp"} {
 		publish := "kernwick publish closure.json --to class=robot --sender " + site + "/notices"

@@ -89,6 +89,7 @@ func (c *closureTest) startFleet() {
 	c.requireSuccess(err)
 	c.Cleanup(c.api.Close)
 	c.deployNodes(gateway0, gateway1, gateway2, "antwerp-gateway-0000", absentRobot, wipedRobot, transferredRobot)
+	c.runCommandLine("kernwick sites start --dir fleet")
 	c.waitUntilReady(gateway0, gateway1, gateway2, absentRobot, wipedRobot, transferredRobot)
 	c.runExpecting(exitCodePending, "kernwick zones close antwerp/packing --holder door --wait 0")
 }

@@ -91,8 +91,9 @@ func (o *issuerOptions) addSite(api *connection, name, specPath string) error {
 	if err := os.Remove(fleet.GetPendingSitePath(o.fleetDirectory, name)); err != nil {
 		return err
 	}
-	return printSentence(&api.printer, request, fmt.Sprintf("added site %s with the voters %v. Its %d nodes are in %s; start each with: kernwick node --config FILE",
-		name, request.Voters, len(genesis.Members), nodesDirectory))
+	return printSentence(&api.printer, request, fmt.Sprintf("added site %s with the voters %v. Its %d nodes are in %s; start each with: kernwick node --config FILE\n"+
+		"Then begin its history: kernwick sites start %[1]s --dir %[5]s",
+		name, request.Voters, len(genesis.Members), nodesDirectory, quoteShellWord(o.fleetDirectory)))
 }
 
 // writeSite generates site, stores it as pending, and returns its first roster. It precedes the request, because a site whose keys were lost could never start.
