@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
@@ -22,6 +23,9 @@ type PositionReporter func(now monotonic.Time, member memberset.Index, positions
 
 // positionWitness tracks the positions of one Attach.
 type positionWitness struct {
+	// attached has the Attach's positions in senders of the own site until they are explained, because the device
+	// advances to the messages of this feed meanwhile.
+	attached []message.ID
 	// explainedEpoch is the epoch of the own feed in which every position is explained, or 0.
 	explainedEpoch message.Epoch
 	retryAt        monotonic.Time
@@ -36,6 +40,15 @@ func (w *positionWitness) reset() {
 	*w = positionWitness{}
 }
 
+func (s *Session) witnessAttach(positions []message.ID) {
+	s.witness.reset()
+	for _, position := range positions {
+		if position.Sender.Site() == s.server.config.Site {
+			s.witness.attached = append(s.witness.attached, position)
+		}
+	}
+}
+
 // checkPositions reports whether the device's positions permit a lease. If not, it has them reported.
 func (s *Session) checkPositions() (areExplained bool) {
 	own, w := s.server.origins[s.server.config.Site], &s.witness
@@ -48,7 +61,7 @@ func (s *Session) checkPositions() (areExplained bool) {
 	}
 	positions, hasHigherHistory := s.listUnexplainedPositions(own)
 	if len(positions) == 0 {
-		w.explainedEpoch = epoch
+		w.explainedEpoch, w.attached = epoch, nil
 		return true
 	}
 	isAnswered := false
@@ -56,7 +69,7 @@ func (s *Session) checkPositions() (areExplained bool) {
 		isAnswered, w.cancelReport, w.retryAt = true, nil, s.server.now.Add(positionRetryDelay)
 		// The ledger of a higher history explains its positions, but this feed is still that of a replaced one.
 		if isExplained && !hasHigherHistory {
-			w.explainedEpoch = epoch
+			w.explainedEpoch, w.attached = epoch, nil
 		}
 	})
 	if !isAnswered {
@@ -66,16 +79,20 @@ func (s *Session) checkPositions() (areExplained bool) {
 }
 
 func (s *Session) listUnexplainedPositions(own *origin) (positions []message.ID, hasHigherHistory bool) {
-	base := &own.feed.Base
+	base, candidates := &own.feed.Base, slices.Clone(s.witness.attached)
 	for _, progress := range s.cursorList {
-		position, number := progress.resolved, history.OfEpoch(progress.resolved.Epoch)
+		if current := (message.ID{Sender: progress.sender, Serial: progress.resolved}); current.Sender.Site() == s.server.config.Site {
+			candidates = append(candidates, current)
+		}
+	}
+	for _, position := range candidates {
+		known, number := s.server.streams[position.Sender], history.OfEpoch(position.Serial.Epoch)
 		switch {
-		case progress.sender.Site() != s.server.config.Site || position.Sequence == 0:
-		case number < history.OfEpoch(base.Epoch) || position.Epoch.Continues(base.Epoch):
-		case progress.stream != nil && progress.stream.findEntry(position) != nil:
-		case position == base.FindLastPurged(progress.sender, s.member):
+		case position.Serial.Sequence == 0 || number < history.OfEpoch(base.Epoch) || position.Serial.Epoch.Continues(base.Epoch):
+		case known != nil && known.findEntry(position.Serial) != nil:
+		case position.Serial == base.FindLastPurged(position.Sender, s.member):
 		default:
-			positions = append(positions, message.ID{Sender: progress.sender, Serial: position})
+			positions = append(positions, position)
 			hasHigherHistory = hasHigherHistory || number > history.OfEpoch(base.Epoch)
 		}
 	}

@@ -33,6 +33,7 @@ func TestDeviceGetsNoLeaseUntilItsPositionIsExplained(t *testing.T) {
 			f.server.SetCurrentAt(f.now)
 			f.server.Advance(f.now)
 			f.attachAt(test.epoch, 3)
+			f.session.cursors[testSender].markResolved(message.Serial{Epoch: own, Sequence: 3})
 			for range 2 {
 				if hasLease := f.session.GetCurrentAt() != 0; hasLease == test.isReported || (len(answers) == 1) != test.isReported {
 					t.Fatalf("before an answer, the lease is %t after %d reports", hasLease, len(answers))

@@ -189,7 +189,7 @@ func (s *Session) handleAttach(now monotonic.Time, attach wire.Attach) {
 	}
 	s.uploads.CancelAll()
 	s.server.setAttached(s.member, s)
-	s.witness.reset()
+	s.witnessAttach(attach.Resolved)
 	s.attachedAt, s.lostSafety = now, attach.ListLostSafety()
 	s.senders.isUnlimited, s.skipsClaimed, s.hasRepeatedAttach = attach.IsPartial(), attach.IsPartial(), isRepeated
 	resolved := make(map[*cursor]message.Serial, len(attach.Resolved))

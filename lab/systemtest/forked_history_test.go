@@ -16,9 +16,9 @@ import (
 
 func TestReceiptFromALostHistoryDoesNotConfirmTheRecoveredTail(t *testing.T) {
 	t.Parallel()
-	for _, isForced := range []bool{true, false} {
+	for _, areVotersExcluded := range []bool{true, false} {
 		for _, lostCount := range []int{1, 3} {
-			t.Run(fmt.Sprintf("forced=%t lost=%d", isForced, lostCount), func(t *testing.T) {
+			t.Run(fmt.Sprintf("excluded=%t lost=%d", areVotersExcluded, lostCount), func(t *testing.T) {
 				t.Parallel()
 				f := startFleet(t, fleetOptions{})
 				first := f.requireConfirmedWithin(time.Second, ledger.Publish{})
@@ -37,11 +37,12 @@ func TestReceiptFromALostHistoryDoesNotConfirmTheRecoveredTail(t *testing.T) {
 				startEmpty := f.injectFault(scenario.ActionWipe, successors...)
 				f.SetFilter(nil)
 				f.faultCounts[formerLeader]--
-				if isForced {
+				if areVotersExcluded {
 					f.Run(3 * time.Second)
 					f.mustCall("s00", ledger.Request{Operation: newRecovery()})
 				} else {
 					startEmpty()
+					f.recoverWipedSite("s00")
 				}
 				tail, next := f.publishMessage(*uncommitted), f.publishMessage(ledger.Publish{})
 				if slices.Contains(lost, tail) || tail.Serial.Epoch != first.Serial.Epoch {
@@ -83,17 +84,20 @@ func TestZoneStateFromALostHistoryIsNotCurrent(t *testing.T) {
 	declareZoneState := func() {
 		settings := roster.Settings{RobotClasses: []string{"robot"}, Classes: map[string]roster.ClassSettings{"robot": {ZoneState: true}}}
 		f.mustCall("s00", ledger.Request{Operation: &ledger.SetSettings{Settings: settings}})
-		f.waitUntil(settleTimeout, "the robot is current", func() bool { return f.readDeviceZones(robot1).ValidFor > 0 })
 	}
+	isCurrent := func() bool { return f.readDeviceZones(robot1).ValidFor > 0 }
 	declareZoneState()
+	f.waitUntil(settleTimeout, "the robot is current", isCurrent)
+	// Nothing keeps the roster with the declaration.
 	f.injectFault(scenario.ActionWipe, f.listNodes("s00-gateway")...)()
-	f.Run(2 * settleTimeout)
-	if zones := f.readDeviceZones(robot1); zones.ValidFor > 0 && len(zones.State.Closed) == 0 {
-		t.Fatalf("the robot is current without the closures of the recovery: %+v", zones)
-	}
+	f.recoverWipedSite("s00")
+	f.resumeSite("s00")
+	f.mustCall("s00", ledger.Request{Operation: &ledger.CloseZone{Zone: "z00", Holder: "door"}})
+	f.requireStandstill(settleTimeout, true, robot1)
 	declareZoneState()
+	f.waitUntil(settleTimeout, "the robot is current", isCurrent)
 	if zones := f.readDeviceZones(robot1); len(zones.State.Closed) == 0 {
-		t.Errorf("the robot lacks the closures of the recovery: %+v", zones)
+		t.Errorf("the robot lacks the closure: %+v", zones)
 	}
 }
 
@@ -111,6 +115,7 @@ func recoverTailBehindWipedRobot1(t *testing.T) (*testFleet, message.ID) {
 	f.injectFault(scenario.ActionWipe, excludeNames(f.listNodes("s00-gateway"), formerLeader)...)()
 	f.SetFilter(nil)
 	f.faultCounts[formerLeader]--
+	f.recoverWipedSite("s00")
 	tail, next := f.publishMessage(*uncommitted), f.publishMessage(ledger.Publish{})
 	startRobot()
 	f.waitUntilComplete(settleTimeout, next)

@@ -10,7 +10,7 @@ import (
 
 func TestWipedVotersDoNotReturnToTheInitialPositions(t *testing.T) {
 	t.Parallel()
-	// In each case one kind of witness remains.
+	// In each case one kind of node remembers the lost history.
 	cases := []struct {
 		name, to string
 		sites    []string
@@ -34,14 +34,14 @@ func TestWipedVotersDoNotReturnToTheInitialPositions(t *testing.T) {
 			for _, restart := range restarts {
 				restart()
 			}
-			closure := f.publishMessage(ledger.Publish{To: "site=s00,class=robot", Subject: "z00"})
+			f.recoverWipedSite("s00")
+			closure := f.publishMessage(ledger.Publish{To: "site=s00,class=robot", Subject: "z00", Retention: time.Hour})
 			for end := f.Now() + settleTimeout; f.Now() < end; f.Run(pollInterval) {
 				if clearance := f.getClearance(closure); clearance.Clear {
 					t.Fatalf("t=%v: clearance is %+v before the positions were sent again", f.Now(), clearance)
 				}
 			}
-			inZone := []string{"z00"}
-			f.mustCall("s00", ledger.Request{Operation: &ledger.SetPositions{Positions: map[string][]string{robot1: inZone, robot2: inZone, robot3: inZone}}})
+			f.resumeSite("s00")
 			f.waitUntil(settleTimeout, "the zone is clear", func() bool { return f.getClearance(closure).Clear })
 		})
 	}

@@ -87,6 +87,7 @@ func TestDamagedSafetyMessageThatItsOriginHasLostBecomesAGap(t *testing.T) {
 	t.Parallel()
 	f := startLostSafetyFleet(t, time.Hour)
 	f.injectFault(scenario.ActionWipe, f.listNodes("s01")...)()
+	f.recoverWipedSite("s01")
 	f.damageMessage()
 	f.requireRecoveryAfter(0, func() {})
 }

@@ -33,6 +33,7 @@ func TestRandomLossOfHistory(t *testing.T) {
 			f.Run(5 * time.Second)
 			if random.IntN(3) == 0 {
 				startEmpty()
+				f.recoverWipedSite("s00")
 			} else {
 				f.mustCall("s00", ledger.Request{Operation: newRecovery()})
 			}

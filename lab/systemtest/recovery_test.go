@@ -75,7 +75,7 @@ func TestForcedRecoveryKeepsAcceptedMessages(t *testing.T) {
 			f.mustCall("s00", ledger.Request{Operation: newRecovery()})
 			f.requirePeerState(ids[1], robot2, ledger.PeerDelivered, ledger.ReasonNone)
 			f.requirePeerState(ids[1], robot1, ledger.PeerPending, ledger.ReasonNone)
-			closure := f.publishMessage(ledger.Publish{To: "class=robot", Require: "site=s00", Subject: "z00"})
+			closure := f.publishMessage(ledger.Publish{To: "class=robot", Require: "site=s00", Subject: "z00", Retention: time.Hour})
 			if closure.Serial.Epoch <= ids[1].Serial.Epoch {
 				t.Errorf("%s is not in a later epoch than %s", closure, ids[1])
 			}
@@ -87,8 +87,7 @@ func TestForcedRecoveryKeepsAcceptedMessages(t *testing.T) {
 			if clearance := f.getClearance(closure); clearance.Clear {
 				t.Errorf("clearance is %+v before the positions were sent again", clearance)
 			}
-			inZone := []string{"z00"}
-			f.mustCall("s00", ledger.Request{Operation: &ledger.SetPositions{Positions: map[string][]string{robot1: inZone, robot2: inZone, robot3: inZone}}})
+			f.resumeSite("s00")
 			f.waitUntil(settleTimeout, "the zone is clear", func() bool { return f.getClearance(closure).Clear })
 		})
 	}

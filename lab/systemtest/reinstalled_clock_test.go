@@ -6,14 +6,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
 // reinstallWithSlowClocks starts every gateway of s00 after outage, on an empty disk and with a wall clock that is 1 h behind.
-// It returns the first message that they accept.
+// It recovers the site, and returns the first message that they accept.
 func (f *testFleet) reinstallWithSlowClocks(outage time.Duration) (id message.ID) {
 	f.t.Helper()
 	gateways := f.listNodes("s00-gateway")
@@ -21,6 +20,7 @@ func (f *testFleet) reinstallWithSlowClocks(outage time.Duration) (id message.ID
 	f.Run(outage)
 	f.setClockOffset(-time.Hour-outage, gateways...)
 	start()
+	f.recoverWipedSite("s00")
 	request := ledger.Request{Operation: f.buildPublish(ledger.Publish{To: "class=robot", IdempotencyKey: "first", Retention: time.Hour})}
 	f.waitUntil(settleTimeout, "the publish is accepted", func() bool {
 		response := f.tryCall(gateways[0], "s00", request, settleTimeout)
@@ -54,10 +54,7 @@ func TestFirstMessageAfterAReinstallationWithSlowClocksReachesCutOffRobots(t *te
 	f.SetFilter(nil)
 	f.Run(settleTimeout)
 	f.waitUntilComplete(settleTimeout, f.publishMessage(ledger.Publish{}))
-	var symptom error
 	if log := f.readApplicationLog(robot1); !slices.Contains(log, id.String()) {
-		f.requirePeerState(id, robot1, ledger.PeerPending, ledger.ReasonNone)
-		symptom = fmt.Errorf("%s has %v, expected %s too", robot1, log, id)
+		t.Errorf("%s has %v, expected %s too", robot1, log, id)
 	}
-	knownbug.ExpectFailure(t, "t-history-3", symptom)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/storage/store"
+	"github.com/kernwick/kernwick/lab/scenario"
 )
 
 func TestRobotNeverUsesTheZoneStateOfRestoredVoters(t *testing.T) {
@@ -30,7 +31,39 @@ func TestRobotNeverUsesTheZoneStateOfRestoredVoters(t *testing.T) {
 			}
 		}
 	}
-	if zones := f.readDeviceZones(robot1); zones.ValidFor == 0 {
-		t.Errorf("the robot is not current after the recovery: %+v", zones)
+	f.recoverWipedSite("s00")
+	f.resumeSite("s00")
+	f.waitUntil(settleTimeout, "the robot is current", func() bool { return f.readDeviceZones(robot1).ValidFor > 0 })
+}
+
+// Unlike files from a backup, rolled-back volumes look like a power cut, so the ledger starts by itself.
+func TestRobotHaltsALedgerOnRolledBackVolumesBeforeItUsesItsState(t *testing.T) {
+	t.Parallel()
+	for _, robotFault := range []scenario.Action{scenario.ActionPause, scenario.ActionPowerLoss} {
+		t.Run(string(robotFault), func(t *testing.T) {
+			t.Parallel()
+			f := startFleet(t, fleetOptions{hasZoneState: true})
+			f.waitUntil(settleTimeout, "the robot is current", func() bool { return f.mayMove(robot1, true) })
+			gateways, robots := f.listNodes("s00-gateway"), f.listNodes("s00-robot")
+			volumes := map[string]*store.MemFS{}
+			for _, name := range gateways {
+				volumes[name] = f.GetDisk(name).Clone()
+			}
+			f.mustCall("s00", ledger.Request{Operation: &ledger.CloseZone{Zone: "z00", Holder: "door"}})
+			f.Run(time.Second)
+			// The witnesses return only after the wait for them.
+			returnRobots, restart := f.injectFault(robotFault, robots...), f.injectFault(scenario.ActionKill, gateways...)
+			for name, volume := range volumes {
+				f.SetDisk(name, volume)
+			}
+			restart()
+			f.Run(2 * settleTimeout)
+			returnRobots()
+			f.requireStandstill(settleTimeout, true, robots...)
+			f.waitUntilPhase("s00", ledger.PhaseHalted)
+			f.recoverSite("s00")
+			f.resumeSite("s00")
+			f.waitUntil(settleTimeout, "the robot is current", func() bool { return f.mayMove(robot1, true) })
+		})
 	}
 }
