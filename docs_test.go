@@ -10,7 +10,8 @@ import (
 	"testing"
 )
 
-const maxGuideWordCount = 8000
+// maxWordCounts has the budget of each part of the manual that is read from start to end.
+var maxWordCounts = map[string]int{"docs/start": 1200, "docs/concepts": 4000, "docs/integrate": 3500, "docs/operate": 4500}
 
 var (
 	linkPattern        = regexp.MustCompile(`\]\(([^):#]*)(?:#([^)]*))?\)`)
@@ -86,13 +87,13 @@ func TestManualCitesOnlyExistingTestsAndPaths(t *testing.T) {
 }
 
 func TestGuidesStayShort(t *testing.T) {
-	wordCount := 0
+	wordCounts := map[string]int{}
 	for path, text := range readFiles(t, ".md") {
-		if slices.Contains([]string{"docs/start", "docs/operate", "docs/integrate"}, filepath.Dir(path)) {
-			wordCount += len(strings.Fields(text))
-		}
+		wordCounts[filepath.Dir(path)] += len(strings.Fields(text))
 	}
-	if wordCount == 0 || wordCount > maxGuideWordCount {
-		t.Errorf("the parts start, operate and integrate have %d words, expected 1 to %d; move details to docs/reference", wordCount, maxGuideWordCount)
+	for directory, maxCount := range maxWordCounts {
+		if count := wordCounts[directory]; count == 0 || count > maxCount {
+			t.Errorf("%s has %d words, expected 1 to %d; move details to docs/reference", directory, count, maxCount)
+		}
 	}
 }

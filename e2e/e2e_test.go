@@ -325,7 +325,7 @@ func (o *operator) checkMetrics() {
 	names := regexp.MustCompile(`kernwick_\w+`).FindAllString(strings.ReplaceAll(string(rules), "instance:kernwick_site:info", ""), -1)
 	o.waitUntilPrinted(curl+o.secureURL+"/metrics", append(names, "kernwick_ledger_quorum 1\n", "kernwick_ledger_active_voters 3\n",
 		`kernwick_pending_messages{priority="safety"} 0`, `kernwick_completion_p99_seconds{priority="safety"}`)...)
-	o.runExpecting(1, curl+o.secureURL+"/metrics | grep -e robot -e closures")
+	o.runExpecting(1, curl+o.secureURL+"/metrics | grep -v '^# HELP ' | grep -e robot -e closures")
 	o.runCommandLine(curl+o.secureURL+"/openapi.json", `"openapi"`)
 }
 
