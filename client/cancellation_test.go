@@ -41,7 +41,7 @@ func TestRequestThatAProxyRefusesDoesNotBlockItsSender(t *testing.T) {
 // publishAfterUnknownOutcome returns the error of a publish that follows one without an answer. handler gets the requests from then on.
 func publishAfterUnknownOutcome(t *testing.T, first Publication, handler http.HandlerFunc) (err error) {
 	synctest.Test(t, func(t *testing.T) {
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), 900*time.Millisecond) // No attempt starts at that instant.
 		defer cancel()
 		client := startVirtualGateways(t, func(writer http.ResponseWriter, request *http.Request) {
 			if ctx.Err() == nil {

@@ -109,3 +109,23 @@ func TestOpenStreamOutlastsAMaintenancePage(t *testing.T) {
 		}
 	})
 }
+
+func TestCloseThatAProxyWouldRefuseForItsSizeDoesNotBlockItsHolder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := startVirtualGateways(t, func(writer http.ResponseWriter, request *http.Request) {
+			if len(request.RequestURI) > 8<<10 || request.ContentLength > MaxZonePayloadBytes {
+				respondAsProxy(http.StatusRequestEntityTooLarge, "")(writer, request)
+				return
+			}
+			fmt.Fprint(writer, `{}`)
+		})
+		for _, oversized := range []Closure{{Reason: string(make([]byte, 3<<10))}, {Payload: make([]byte, MaxZonePayloadBytes+1)}} {
+			if _, err := client.CloseZone(t.Context(), oversized); !isFinal(err) || err == nil {
+				t.Errorf("error is %v, expected a final rejection", err)
+			}
+		}
+		if _, err := client.CloseZone(t.Context(), Closure{}); err != nil {
+			t.Errorf("the next close failed: %v", err)
+		}
+	})
+}

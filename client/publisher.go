@@ -208,6 +208,10 @@ func (p *Publisher) sendAfter(ctx context.Context, index uint64, previous *Pendi
 		if !request.isMultiplexed && !publication.isSafety() {
 			request.duration += p.window.estimateQueueDelay()
 		}
+		if publication.isSafety() && p.window.countBytesAhead(index) > minWindowBytes {
+			// The window keeps its queue within the whole failover delay, of which a safety message otherwise gets half.
+			request.duration += p.client.failoverDelay / 2
+		}
 		request.observeSuccess = func(gatewayIndex int, latency time.Duration) {
 			// The window keeps the latency of a throttled gateway below the failover delay, so nothing else would leave it.
 			if p.window.recordLatency(gatewayIndex, len(publication.Payload), latency) {

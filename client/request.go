@@ -38,6 +38,8 @@ type request struct {
 	isStatement bool
 	// publisherID is set for a message of a Publisher.
 	publisherID string
+	// uploadID is set for an uploadProbe.
+	uploadID string
 	// resumeToken is set for a sender stream that is resumed.
 	resumeToken string
 	// isRepeatable means that a further copy has no other effect than a further call, after any delay.
@@ -78,6 +80,8 @@ type reply struct {
 	gatewayIndex    int
 	// connection is nil unless the request used the stream transport.
 	connection *streamConnection
+	// header is nil unless a gateway has answered.
+	header http.Header
 	// body is the whole response, unless the request is a stream.
 	body   []byte
 	stream io.ReadCloser
@@ -145,7 +149,7 @@ func (q query) setFlag(name string, value bool) query {
 }
 
 // buildHTTPRequest returns the copy of request for one attempt on route. progress may be nil.
-func (c *Client) buildHTTPRequest(ctx context.Context, route *route, request *request, progress *uploadProgress) (*http.Request, error) {
+func (c *Client) buildHTTPRequest(ctx context.Context, route *route, request *request, requestID string, progress *uploadProgress) (*http.Request, error) {
 	httpRequest, err := http.NewRequestWithContext(ctx, request.method, route.baseURL+request.target, bytes.NewReader(request.body))
 	if err != nil {
 		return nil, &Problem{Status: http.StatusBadRequest, Title: http.StatusText(http.StatusBadRequest), Detail: err.Error()}
@@ -154,7 +158,7 @@ func (c *Client) buildHTTPRequest(ctx context.Context, route *route, request *re
 		httpRequest.Body = progress.observeBody(httpRequest.Body)
 	}
 	httpRequest.Header.Set("Authorization", c.authorization)
-	httpRequest.Header.Set(RequestIDHeader, rand.Text())
+	httpRequest.Header.Set(RequestIDHeader, requestID)
 	httpRequest.Header.Set(RouteHeader, strconv.Itoa(route.number))
 	if request.contentType != "" {
 		httpRequest.Header.Set("Content-Type", request.contentType)
@@ -171,6 +175,9 @@ func (c *Client) buildHTTPRequest(ctx context.Context, route *route, request *re
 	if request.publisherID != "" {
 		httpRequest.Header.Set(PublisherIDHeader, request.publisherID)
 	}
+	if request.uploadID != "" {
+		httpRequest.Header.Set(UploadIDHeader, request.uploadID)
+	}
 	if request.resumeToken != "" {
 		httpRequest.Header.Set(ResumeTokenHeader, request.resumeToken)
 	}
@@ -179,13 +186,18 @@ func (c *Client) buildHTTPRequest(ctx context.Context, route *route, request *re
 
 // sendAttempt sends request to one gateway. It stores in answer the whole body, or a stream that the caller must close. progress may be nil.
 func (c *Client) sendAttempt(ctx context.Context, answer *reply, request *request, progress *uploadProgress) error {
-	route := c.routes[answer.gatewayIndex]
-	build := func() (*http.Request, error) { return c.buildHTTPRequest(ctx, route, request, progress) }
+	route, requestID := c.routes[answer.gatewayIndex], rand.Text()
+	if progress != nil && len(request.body) > minProbedBodyBytes {
+		probeContext, stopProbes := context.WithCancel(context.Background()) // ctx has the trace of this attempt's connection.
+		defer stopProbes()
+		go c.probeUpload(probeContext, progress, answer.gatewayIndex, requestID)
+	}
+	build := func() (*http.Request, error) { return c.buildHTTPRequest(ctx, route, request, requestID, progress) }
 	response, err := route.roundTrip(build, request.isStream || request.isMultiplexed)
 	if err != nil {
 		return fmt.Errorf("%s: %w", route.baseURL, err)
 	}
-	if response.Header.Get(AnswerToHeader) != response.Request.Header.Get(RequestIDHeader) {
+	if response.Header.Get(AnswerToHeader) != requestID {
 		defer response.Body.Close()
 		return readForeignAnswer(route.baseURL, response)
 	}
@@ -194,6 +206,7 @@ func (c *Client) sendAttempt(ctx context.Context, answer *reply, request *reques
 		return err
 	}
 	c.tickets.storeTicket(response.Header.Get(TicketHeader), c.readClock())
+	answer.header = response.Header
 	if request.isStream && response.StatusCode == http.StatusOK {
 		answer.stream, answer.maxSilence = response.Body, MaxHeartbeatInterval
 		if interval, err := time.ParseDuration(response.Header.Get(HeartbeatHeader)); err == nil {

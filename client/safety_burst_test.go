@@ -1,18 +1,14 @@
 package client
 
 import (
-	"fmt"
 	"net/http"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/kernwick/kernwick/internal/base/knownbug"
 )
 
 func TestSafetyBurstOnASlowUplinkIsNotCopiedToEveryGateway(t *testing.T) {
 	const messageCount, payloadBytes, maxSentBytes = 50, 16_000, 1_000_000
-	var symptom error
 	synctest.Test(t, func(t *testing.T) {
 		uplink := virtualLink{bytesPerSecond: 250_000}
 		publisher := startDelayingGateways(t, func(request *http.Request) time.Duration {
@@ -28,8 +24,7 @@ func TestSafetyBurstOnASlowUplinkIsNotCopiedToEveryGateway(t *testing.T) {
 		}
 		synctest.Wait()
 		if uplink.sentBytes > maxSentBytes {
-			symptom = fmt.Errorf("%d bytes were sent for payloads of %d bytes", uplink.sentBytes, messageCount*payloadBytes)
+			t.Errorf("%d bytes were sent for payloads of %d bytes", uplink.sentBytes, messageCount*payloadBytes)
 		}
 	})
-	knownbug.ExpectFailure(t, "devices4-7", symptom)
 }

@@ -10,15 +10,16 @@ import (
 // successors would take its share of an overloaded site and then be rejected. Each answer lets one more be in flight.
 type sendWindow struct {
 	mutex sync.Mutex
-	// A message may be sent if its index is below finishedCount+size and bytes includes it, or if its index is below urgentCount.
-	finishedCount, size, urgentCount uint64
-	bytes                            byteWindow
+	// A message may be sent if bytes includes it and its index is below finishedCount+size or urgentCount, or if its index is below lendingCount.
+	finishedCount, size, urgentCount, lendingCount uint64
+	bytes                                          byteWindow
 	// waiters has, by index, a channel that is closed when the window has reached the message.
 	waiters map[uint64]chan struct{}
 }
 
 func (w *sendWindow) getEnd() uint64 {
-	return max(w.finishedCount+min(w.size, uint64(w.bytes.includedCount)), w.urgentCount)
+	includedEnd := w.finishedCount + uint64(w.bytes.includedCount)
+	return max(min(includedEnd, max(w.finishedCount+w.size, w.urgentCount)), w.lendingCount)
 }
 
 // addMessage is called for each message, in order.
@@ -35,6 +36,16 @@ func (w *sendWindow) estimateQueueDelay() time.Duration {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	return w.bytes.estimateQueueDelay()
+}
+
+// countBytesAhead returns the size of the unfinished messages before the one at index.
+func (w *sendWindow) countBytesAhead(index uint64) (byteCount int) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for _, size := range w.bytes.sizes[:index-w.finishedCount] {
+		byteCount += size
+	}
+	return byteCount
 }
 
 func (w *sendWindow) waitUntilIncluded(ctx context.Context, index uint64) error {
@@ -74,8 +85,16 @@ func (w *sendWindow) finishOldest() {
 	})
 }
 
-// markUrgent includes a safety message and its predecessors, to which it lends its priority.
-func (w *sendWindow) markUrgent(index uint64) { w.extendWindow(func() { w.urgentCount = index + 1 }) }
+// markUrgent exempts a safety message and its predecessors from the effect of refusals. If it follows another kind, it must reach the
+// gateway to lend its priority, and so is exempt from the congestion window too. After a safety message that gains nothing.
+func (w *sendWindow) markUrgent(index uint64) {
+	w.extendWindow(func() {
+		if w.urgentCount < index {
+			w.lendingCount = index + 1
+		}
+		w.urgentCount = index + 1
+	})
+}
 
 // recordRefusal shrinks the window, and reports whether the refused message is now outside it.
 func (w *sendWindow) recordRefusal(index uint64) (isExcluded bool) {

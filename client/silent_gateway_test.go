@@ -76,6 +76,9 @@ func TestUploadIsCopiedOnlyOnceItHasStalled(t *testing.T) {
 			t.Cleanup(func() { time.Sleep(time.Minute) }) // The server lingers after a body that it has not read.
 			var requestCount atomic.Int64
 			client := startVirtualGateways(t, func(writer http.ResponseWriter, request *http.Request) {
+				if request.URL.Path == healthPath {
+					return
+				}
 				if requestCount.Add(1) == 1 {
 					for readBytes := 0; readBytes < acceptedBytes; readBytes += bytesPerSecond {
 						time.Sleep(time.Second)

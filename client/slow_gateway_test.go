@@ -12,6 +12,9 @@ import (
 func TestCallAfterASlowUploadStartsAtAnotherGateway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		client := startVirtualGateways(t, func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == healthPath {
+				return
+			}
 			for err := error(nil); err == nil; _, err = io.CopyN(io.Discard, request.Body, 100<<10) {
 				if request.Host == firstGateway {
 					time.Sleep(500 * time.Millisecond)

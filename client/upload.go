@@ -25,6 +25,8 @@ func newUploadProgress(bodyBytes int) *uploadProgress {
 	return &uploadProgress{remaining: time.Duration(bodyBytes) * time.Second / minUploadBytesPerSecond}
 }
 
+func (p *uploadProgress) recordProgress() { p.readAt.Store(new(time.Now())) }
+
 type observedBody struct {
 	io.ReadCloser
 	progress *uploadProgress
@@ -33,7 +35,7 @@ type observedBody struct {
 func (p *uploadProgress) observeBody(body io.ReadCloser) io.ReadCloser { return observedBody{body, p} }
 
 func (b observedBody) Read(buffer []byte) (int, error) {
-	b.progress.readAt.Store(new(time.Now()))
+	b.progress.recordProgress()
 	return b.ReadCloser.Read(buffer)
 }
 

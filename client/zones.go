@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"iter"
 	"net/http"
 	"slices"
@@ -12,6 +13,9 @@ import (
 // CloseZone returns once the closure is committed. It stands until ReleaseZone. After ErrOutcomeUnknown, the
 // next change of that holder and zone first cancels this one, so that a delayed copy cannot take effect after it.
 func (c *Client) CloseZone(ctx context.Context, closure Closure) (*ClosureResult, error) {
+	if err := checkZoneChange(closure.Reason, closure.Payload); err != nil {
+		return nil, err
+	}
 	path := buildClosurePath(closure.Site, closure.Zone, closure.Holder)
 	request := newRequest(http.MethodPut, buildLevelQuery(closure.Level).setText("reason", closure.Reason), path...)
 	request.body, request.contentType = closure.Payload, closure.ContentType
@@ -21,6 +25,9 @@ func (c *Client) CloseZone(ctx context.Context, closure Closure) (*ClosureResult
 // ReleaseZone returns once the release is committed. It fails with status 412 unless release.ClosureID is the holder's latest.
 // After ErrOutcomeUnknown, an equal call on the same Client returns the outcome of the earlier one.
 func (c *Client) ReleaseZone(ctx context.Context, release Release) error {
+	if err := checkZoneChange("", release.Payload); err != nil {
+		return err
+	}
 	path := buildClosurePath(release.Site, release.Zone, release.Holder)
 	request := newRequest(http.MethodDelete, query{}.setText("closure_id", release.ClosureID), path...)
 	request.body, request.contentType, request.isRepeatable = release.Payload, release.ContentType, true
@@ -76,6 +83,25 @@ func lapseZones(latest *ZoneStates) *ZoneStates {
 		lapsed.Zones = append(lapsed.Zones, zone)
 	}
 	return lapsed
+}
+
+// maxSentReasonBytes exceeds the limit of a ledger, and in a URL stays below the usual limit of a proxy.
+const maxSentReasonBytes = 2 << 10
+
+// checkZoneChange rejects, unsent, what a proxy might refuse for its size. The outcome would be unknown, and
+// the proxy would refuse the cancellation too, which every later change of that holder and zone waits for.
+func checkZoneChange(reason string, payload []byte) error {
+	newProblem := func(status int, parameter string, size, limit int) error {
+		detail := fmt.Sprintf("%s of %d bytes exceeds %d bytes", parameter, size, limit)
+		return &Problem{Status: status, Title: http.StatusText(status), Detail: detail, Parameter: parameter, Final: true}
+	}
+	switch {
+	case len(reason) > maxSentReasonBytes:
+		return newProblem(http.StatusUnprocessableEntity, "reason", len(reason), maxSentReasonBytes)
+	case len(payload) > MaxZonePayloadBytes:
+		return newProblem(http.StatusRequestEntityTooLarge, "payload", len(payload), MaxZonePayloadBytes)
+	}
+	return nil
 }
 
 func buildClosurePath(site, zone, holder string) []string {

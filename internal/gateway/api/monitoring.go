@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/VictoriaMetrics/metrics"
+
+	"github.com/kernwick/kernwick/client"
 )
 
 // specification is generated from the routes and the types of package client by "go test -update".
@@ -53,6 +55,9 @@ func (x *exchange) getMetrics() error {
 // getLiveness takes the node's lock, so that a stuck protocol core is not reported as alive.
 func (x *exchange) getLiveness() error {
 	x.gateway.GetHealth()
+	if byteCount, isFound := x.activeUploads.findReceivedBytes(x.request.Header.Get(client.UploadIDHeader)); isFound {
+		x.writer.Header().Set(client.UploadedBytesHeader, strconv.FormatInt(byteCount, 10))
+	}
 	x.writeBody(http.StatusOK, "text/plain; charset=utf-8", []byte("ok\n"))
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/base/parallelism"
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -78,14 +79,17 @@ func (b *uploadBudget) getUsedBytes(pool pool) int64 {
 // upload is one request body that is being read.
 type upload struct {
 	*exchange
+	requestID            string
 	pool                 pool
 	limit, reservedBytes int64
 	startedAt            time.Time
 	body                 []byte
 	// progress is the time.Duration from startedAt to the last read or, if that is shorter, the duration of body at minUploadBytesPerSecond.
-	progress  atomic.Int64
-	deadline  time.Time
-	isEvicted atomic.Bool
+	progress atomic.Int64
+	// receivedBytes is the length of body, for other goroutines.
+	receivedBytes atomic.Int64
+	deadline      time.Time
+	isEvicted     atomic.Bool
 	// releaseProcessors is nil unless the body is large enough for its copying and hashing to delay other requests.
 	releaseProcessors func()
 }
@@ -95,7 +99,7 @@ func (x *exchange) readBody(pool pool, limit int64) (body []byte, release func()
 	if size := x.request.ContentLength; size > limit {
 		return nil, nil, newProblem(http.StatusRequestEntityTooLarge, "Content-Length", strconv.FormatInt(size, 10), "exceeds the limit of %d bytes", limit)
 	}
-	upload := &upload{exchange: x, pool: pool, limit: limit, startedAt: time.Now()}
+	upload := &upload{exchange: x, requestID: x.request.Header.Get(client.RequestIDHeader), pool: pool, limit: limit, startedAt: time.Now()}
 	x.activeUploads.addUpload(upload)
 	if x.request.ContentLength >= 0 {
 		err = upload.readKnownSize()
@@ -142,6 +146,7 @@ func (u *upload) readChunk() error {
 	}
 	count, err := u.request.Body.Read(u.body[len(u.body):cap(u.body)])
 	u.body = u.body[:len(u.body)+count]
+	u.receivedBytes.Store(int64(len(u.body)))
 	u.progress.Store(int64(min(time.Since(u.startedAt), time.Duration(len(u.body))*time.Second/minUploadBytesPerSecond)))
 	return err
 }

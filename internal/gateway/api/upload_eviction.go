@@ -35,6 +35,21 @@ func (a *activeUploads) removeUpload(oldUpload *upload) {
 	delete(a.uploads, oldUpload)
 }
 
+// findReceivedBytes returns the progress of the upload with requestID.
+func (a *activeUploads) findReceivedBytes(requestID string) (byteCount int64, isFound bool) {
+	if requestID == "" {
+		return 0, false
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for active := range a.uploads {
+		if active.requestID == requestID {
+			return active.receivedBytes.Load(), true
+		}
+	}
+	return 0, false
+}
+
 // acquireOrEvict calls acquire. If that fails, it evicts the stalled uploads of pool and, if there are any, tries again.
 func (a *activeUploads) acquireOrEvict(pool pool, acquire func() bool) bool {
 	if acquire() {
