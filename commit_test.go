@@ -33,7 +33,9 @@ func TestCommitKeepsTheStoredState(t *testing.T) {
 func readGapAndWipe(t *testing.T, fleet *fleettest.Fleet) (id message.ID, restored kernwick.Cursor) {
 	id, node := fleet.Publish(ledger.Publish{ContentType: "text/plain"}, []byte("closed")), openNode(t, fleet)
 	discarded := readEntry(t, fleet, subscribe(t, node, kernwick.Cursor{}), id)
-	fleettest.RequireSuccess(t, errors.Join(node.Release(kernwick.NewCursor(discarded.ID)), node.Close()))
+	var skipping kernwick.Cursor
+	skipping.Skip(discarded.ID)
+	fleettest.RequireSuccess(t, errors.Join(node.Commit(skipping), node.Close()))
 	node = openNode(t, fleet)
 	gap := readEntry(t, fleet, subscribe(t, node, kernwick.Cursor{}), id)
 	fleettest.RequireSuccess(t, errors.Join(restored.UnmarshalText([]byte(kernwick.NewCursor(gap.ID).String())),

@@ -13,7 +13,7 @@ func TestCursorKeepsTheHighestPositionOfEachSender(t *testing.T) {
 	laterEpoch := kernwick.ID{Sender: "s00/b", Epoch: 36, Sequence: 1}
 	other := kernwick.ID{Sender: "s00/a", Epoch: 1, Sequence: 7}
 	cursor := kernwick.NewCursor(laterEpoch, kernwick.ID{Sender: "s00/b", Epoch: 35, Sequence: 900}, other)
-	if actual := cursor.String(); actual != "s00~a~1~7,s00~b~10~1" {
+	if actual := cursor.String(); actual != "s00~a~1~7,s00~b~z~900,s00~b~10~1" {
 		t.Errorf("cursor = %s", actual)
 	}
 	next := kernwick.ID{Sender: "s00/a", Epoch: 1, Sequence: 8}
@@ -29,6 +29,7 @@ func FuzzCursorText(f *testing.F) {
 	f.Add("s00~a~1~7, s00~b~10~1\r\n")
 	f.Add("s00~a~1")
 	f.Add("s00~a~1~5:2,s00~a~1~9")
+	f.Add("s00~a~1~2,s00~a~1~4:released,s00~a~2~6:5:expired,s00~a~2~9:handled,s00~a~3~12:handled=10+12")
 	f.Fuzz(func(t *testing.T, text string) {
 		var expected, actual kernwick.Cursor
 		if expected.UnmarshalText([]byte(text)) != nil {
@@ -59,37 +60,83 @@ func TestCopyOfACursorIsIndependent(t *testing.T) {
 	}
 }
 
-func TestCursorRecordsGapsWithinABound(t *testing.T) {
-	newGap := func(first, last uint64) kernwick.ID {
-		return kernwick.ID{Sender: "s00/a", Epoch: 1, Sequence: last, GapStart: first}
+func newID(sequence uint64) kernwick.ID {
+	return kernwick.ID{Sender: "s/a", Epoch: 1, Sequence: sequence}
+}
+
+func TestCursorStatesOnlyTheEntriesThatItIsGiven(t *testing.T) {
+	var cursor kernwick.Cursor
+	for _, sequence := range []uint64{3, 4, 5, 8} {
+		cursor.Advance(newID(sequence))
 	}
-	cursor := kernwick.NewCursor(kernwick.ID{Sender: "s00/a", Epoch: 1, Sequence: 9}, newGap(7, 7), newGap(2, 3), newGap(4, 5))
-	if actual := cursor.String(); actual != "s00~a~1~5:2,s00~a~1~7:7,s00~a~1~9" {
-		t.Errorf("cursor = %s", actual)
+	cursor.Skip(newID(9))
+	cursor.Skip(newID(11))
+	cursor.Advance(kernwick.ID{Sender: "s/a", Epoch: 1, Sequence: 14, GapStart: 12})
+	cursor.Advance(newID(17))
+	cursor.Advance(newID(15))
+	const expected = "s~a~1~8:handled=3-5+8,s~a~1~11:skipped=9-11,s~a~1~014:12,s~a~1~15,s~a~1~17"
+	if cursor.String() != expected || parseCursor(t, expected).String() != expected {
+		t.Errorf("cursor = %s and parsed = %s, expected %s", cursor, parseCursor(t, expected), expected)
 	}
-	for sequence := uint64(10); sequence <= 100; sequence += 2 {
-		cursor.Advance(newGap(sequence, sequence))
-	}
-	// A wider gap would cover handled messages, which a wiped node would then refuse.
-	if gaps := cursor.Gaps(); len(gaps) != 16 || gaps[0] != newGap(70, 70) || !strings.HasSuffix(cursor.String(), ",s00~a~1~68,s00~a~1~100:handled") {
-		t.Errorf("cursor = %s, expected the last 16 gaps and the bare ID of the one before", cursor)
-	}
-	for _, text := range []string{"s00~a~1~5:", "s00~a~1~5:0", "s00~a~1~5:6"} {
-		if err := cursor.UnmarshalText([]byte(text)); err == nil || !strings.Contains(err.Error(), text) {
-			t.Errorf("%q gave the error %v", text, err)
+}
+
+func TestTextOfAnIDKeepsWhatItStates(t *testing.T) {
+	for _, text := range []string{"s~a~1~7", "s~a~1~07", "s~a~1~7:skipped"} {
+		stored := parseCursor(t, text).IDs()[0].String()
+		id, err := kernwick.ParseID(stored)
+		if stored != text || err != nil || kernwick.NewCursor(id).String() != parseCursor(t, text).String() {
+			t.Errorf("%s became %s and then %+v, with error %v", text, stored, id, err)
 		}
 	}
 }
 
-func TestExpiredGapsNeverWidenAnother(t *testing.T) {
-	cursor := kernwick.NewCursor(kernwick.ID{Sender: "s00/a", Epoch: 1, Sequence: 1, GapStart: 1})
-	for sequence := uint64(4); sequence <= 100; sequence += 2 {
-		cursor.Advance(kernwick.ID{Sender: "s00/a", Epoch: 1, Sequence: sequence, GapStart: sequence, GapExpired: true})
-		if err := cursor.UnmarshalText([]byte(cursor.String())); err != nil {
-			t.Fatal(err)
+func TestFullCursorJoinsOnlyRangesThatFollowedEachOther(t *testing.T) {
+	cursor := kernwick.NewCursor(newID(1), newID(3))
+	cursor.Skip(newID(5))
+	for sequence := uint64(10); sequence <= 1000; sequence += 2 {
+		cursor.Advance(newID(sequence))
+		cursor = parseCursor(t, cursor.String())
+	}
+	if !strings.HasPrefix(cursor.String(), "s~a~1~1,s~a~1~3,s~a~1~5:skipped,s~a~1~1000:handled=10-944+946+") {
+		t.Errorf("cursor = %s, expected 3 separate entries, and 29 ranges from sequence 10", cursor)
+	}
+	for sequence := uint64(1002); sequence <= 1100; sequence += 2 {
+		cursor.Advance(kernwick.ID{Sender: "s/a", Epoch: 1, Sequence: sequence, GapStart: sequence})
+	}
+	if gaps := cursor.Gaps(); len(gaps) != 32 || strings.Count(cursor.String(), ",") != 31 || gaps[0].GapStart != 1038 {
+		t.Errorf("cursor = %s, expected only the last 32 gaps", cursor)
+	}
+}
+
+func TestStoredCursorsOfEarlierReleasesConvert(t *testing.T) {
+	for stored, expected := range map[string]string{
+		// The first release stored one ID for each sender.
+		"s~a~1~7,s~b~2~9": "s~a~1~7,s~b~2~9",
+		// The second added gaps.
+		"s~a~1~5:2:expired,s~a~1~9": "s~a~1~05:2,s~a~1~9",
+		"s~a~1~5:2,s~a~1~5":         "s~a~1~05:2",
+		// The third added the beginning, the last release, and the end of each epoch.
+		"s~a~1~9:handled":                                    "s~a~1~9:handled=1-9",
+		"s~a~1~2,s~a~1~9:handled":                            "s~a~1~9:handled=3-9",
+		"s~a~1~5:4,s~a~1~9:handled":                          "s~a~1~3:handled=1-3,s~a~1~05:4,s~a~1~9:handled=6-9",
+		"s~a~1~9:8:expired,s~a~1~9:handled":                  "s~a~1~7:handled=1-7,s~a~1~09:8",
+		"s~a~1~4:released,s~a~1~9:handled":                   "s~a~1~4:skipped=1-4,s~a~1~9:handled=5-9",
+		"s~a~1~4,s~a~1~4:released":                           "s~a~1~4:skipped",
+		"s~a~2~6:4,s~a~1~5:handled,s~a~2~9:handled":          "s~a~1~3:handled=1-3,s~a~1~05:4,s~a~2~3:handled=1-3,s~a~2~06:4,s~a~2~9:handled=7-9",
+		"s~a~2~7:released,s~a~1~5:handled,s~a~2~9:handled":   "s~a~1~5:skipped=1-5,s~a~2~7:skipped=1-7,s~a~2~9:handled=8-9",
+		"s~a~1~4:released,s~a~1~8:skipped=5-8, s~a~1~9 \r\n": "s~a~1~8:skipped=1-8,s~a~1~9",
+	} {
+		if actual := parseCursor(t, stored).String(); actual != expected {
+			t.Errorf("%q became %s, expected %s", stored, actual, expected)
 		}
 	}
-	if !strings.HasPrefix(cursor.String(), "s00~a~1~1:1,s00~a~1~72:72:expired,") {
-		t.Errorf("cursor = %s, expected the first gap and the last 15", cursor)
+}
+
+func TestInvalidCursorElementIsNamed(t *testing.T) {
+	for _, suffix := range []string{":", ":0", ":6", ":handled=", ":handled=3", ":handled=5+5", ":skipped=6-5", ":handled=0-5", ":done"} {
+		var cursor kernwick.Cursor
+		if text := "s~a~1~5" + suffix; !strings.Contains(fmt.Sprint(cursor.UnmarshalText([]byte(text))), text) {
+			t.Errorf("%q gave the error %v", text, cursor.UnmarshalText([]byte(text)))
+		}
 	}
 }

@@ -2,26 +2,15 @@ package kernwick
 
 import (
 	"hash/maphash"
-	"sync/atomic"
 
-	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/device/inbox"
 )
 
 // position is the part of a cursor that concerns one sender.
 type position struct {
 	sender string
-	serial message.Serial
-	// epochEnds has the last entry of each of the latest epochs before that of serial, in order. The array is immutable.
-	epochEnds []message.Serial
-	// unverified is at or before serial. Through it, the cursor does not show which messages the program has handled.
-	unverified message.Serial
-	// gaps are disjoint, ascend, and end at or before serial. The array is immutable.
-	gaps []ID
-	// released is the last entry that must not be reported as applied.
-	released message.Serial
-	// nodeRelease has the last release that a node has reported. It is a fact about
-	// the device, so all positions that descend from one Advance share it.
-	nodeRelease *atomic.Pointer[message.Serial]
+	// ranges is not empty.
+	ranges inbox.Ranges
 }
 
 // positionTree is an immutable treap, ordered by sender. An update copies one path, so
@@ -34,17 +23,17 @@ type positionTree struct {
 
 var prioritySeed = maphash.MakeSeed()
 
-// findPosition returns the position of sender, which has the zero serial if the tree lacks it.
-func (t *positionTree) findPosition(sender string) position {
+// findRanges returns the ranges of sender, or nil.
+func (t *positionTree) findRanges(sender string) inbox.Ranges {
 	switch {
 	case t == nil:
-		return position{sender: sender}
+		return nil
 	case sender == t.sender:
-		return t.position
+		return t.ranges
 	case sender < t.sender:
-		return t.left.findPosition(sender)
+		return t.left.findRanges(sender)
 	}
-	return t.right.findPosition(sender)
+	return t.right.findRanges(sender)
 }
 
 // withPosition returns a tree that contains newPosition. Its root is always a new node.

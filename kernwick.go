@@ -10,7 +10,7 @@
 //		entry, err := subscription.Next(ctx)
 //		...
 //		handle(entry)
-//		cursor.Advance(entry.ID)
+//		cursor.Advance(entry.ID) // or cursor.Skip, if the entry is not handled
 //		err = node.Commit(cursor)
 //	}
 //
@@ -65,10 +65,11 @@ func WithLogger(logger *slog.Logger) Option {
 }
 
 // WithCursor presents a cursor that the program stores itself, before the node confirms anything. Without it, a node
-// on a replaced disk learns of the cursor's gaps only from the first [Node.Subscribe] or [Node.Commit].
+// on a replaced disk can confirm a message that the cursor has passed unhandled, and withdraws that at the first [Node.Subscribe] or [Node.Commit].
 func WithCursor(cursor Cursor) Option {
 	return func(options *settings) error {
-		options.AddStartHook(func(core *daemon.Daemon) { (&Node{daemon: core}).presentCursor(cursor) })
+		// It fails only if the node has stopped, which every later call reports.
+		options.AddStartHook(func(core *daemon.Daemon) { _, _ = core.Subscribe(importCursor(cursor)) })
 		return nil
 	}
 }

@@ -41,7 +41,7 @@ func subscribe(t *testing.T, node *kernwick.Node, cursor kernwick.Cursor) *kernw
 func readEntry(t *testing.T, fleet *fleettest.Fleet, subscription *kernwick.Subscription, expected message.ID) kernwick.Entry {
 	t.Helper()
 	entry, err := subscription.Next(fleet.Context)
-	if err != nil || entry.ID.String() != expected.String() {
+	if err != nil || (entry.Gap == nil) != (entry.ID.String() == expected.String()) || entry.ID.Sequence != expected.Serial.Sequence {
 		t.Fatalf("Next = %s, %v; expected %s", entry.ID, err, expected)
 	}
 	return entry

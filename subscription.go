@@ -30,7 +30,7 @@ const (
 
 // Entry is a message or a gap notice. Exactly one of Message and Gap is set.
 type Entry struct {
-	// ID is the argument of [Cursor.Advance] once the entry is handled. For a gap it is the end of the range.
+	// ID is the argument of [Cursor.Advance] once the entry is handled, or else of [Cursor.Skip]. For a gap it is the end of the range.
 	ID      ID
 	Message *Message
 	Gap     *Gap
@@ -66,6 +66,9 @@ const (
 	GapVersion GapReason = "version"
 	// GapDeleted means that the cursor is older than a commit, after which the node deleted them.
 	GapDeleted GapReason = "deleted"
+	// GapPassed means that the cursor is from a history that the sender's site has lost, and is past messages
+	// that the site has recovered. The notice lies before the cursor's position, which it leaves unchanged.
+	GapPassed GapReason = "passed"
 )
 
 // Gap stands for the messages of Sender, within a range of sequences, that
@@ -87,7 +90,7 @@ type Subscription struct {
 
 // Subscribe starts delivery after cursor. A node has one subscription: an earlier one ends with [ErrReplaced].
 func (n *Node) Subscribe(cursor Cursor) (*Subscription, error) {
-	inner, err := n.daemon.Subscribe(n.presentCursor(cursor))
+	inner, err := n.daemon.Subscribe(importCursor(cursor))
 	if err != nil {
 		return nil, err
 	}
@@ -103,7 +106,7 @@ func (s *Subscription) Next(ctx context.Context) (Entry, error) {
 	entry := Entry{ID: exportID(next.ID())}
 	switch gap := next.Gap; {
 	case gap != nil:
-		entry.ID.GapStart, entry.ID.GapExpired = gap.First, gap.Reason == inbox.GapExpired
+		entry.ID.GapStart = gap.First
 		entry.Gap = &Gap{
 			Sender: string(gap.Sender), Epoch: uint64(gap.Epoch), FirstSequence: gap.First, LastSequence: gap.Last,
 			Reason: GapReason(gap.Reason), Detail: gap.Detail,

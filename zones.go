@@ -15,7 +15,7 @@ type Zones struct {
 	Current bool
 	// ValidFor is how long after the start of [Node.Zones] the robot may move without asking again. It is 0 unless Current.
 	ValidFor time.Duration
-	// Closed has the closed zones, sorted. Unless Current, any other zone may be closed too.
+	// Closed has the closed zones, sorted. They count even without Current, and any other zone may then be closed too.
 	Closed []string
 	// Payloads has the standing closures that have a payload.
 	Payloads []ZonePayload
@@ -32,9 +32,6 @@ type Zones struct {
 
 	askedAt  monotonic.Time
 	suspends *suspendDetector
-	// While isRecovering, only the zones in open are known to be open.
-	isRecovering bool
-	open         []string
 }
 
 // ZonePayload is the payload with which Holder has closed Zone.
@@ -50,11 +47,8 @@ type ZonePayload struct {
 
 // AllowsMotion reports whether the robot may move now in the named zones: those that it occupies and
 // those that it can reach before it stands still. It is false once ValidFor has passed, also in suspend.
-// While the site recovers from lost history, a zone that it does not declare counts as closed.
 func (z Zones) AllowsMotion(names ...string) bool {
-	isClosed := func(name string) bool {
-		return slices.Contains(z.Closed, name) || z.isRecovering && !slices.Contains(z.open, name)
-	}
+	isClosed := func(name string) bool { return slices.Contains(z.Closed, name) }
 	return z.Current && boottime.Since(z.askedAt) < z.ValidFor && !z.suspends.hasSuspendedSince(z.askedAt) && !slices.ContainsFunc(names, isClosed)
 }
 
@@ -72,7 +66,6 @@ func (n *Node) Zones() Zones {
 	}
 	if known.State != nil {
 		zones.ID, zones.Closed = exportID(known.ID), slices.Clone(known.State.Closed)
-		zones.isRecovering, zones.open = known.State.IsRecovering, known.State.Open
 	}
 	for _, listed := range known.Payloads {
 		payload := ZonePayload{Zone: listed.Zone, Holder: listed.Holder, ContentType: listed.ContentType, Data: listed.Data}

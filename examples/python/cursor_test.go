@@ -1,27 +1,28 @@
 package python
 
 import (
+	"errors"
 	"os/exec"
-	"strings"
 	"testing"
 
+	"github.com/kernwick/kernwick"
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
 )
 
-func TestAdvanceCursorKeepsTheLatestRelease(t *testing.T) {
+func TestCursorStatesOnlyTheEntriesThatItIsGiven(t *testing.T) {
 	const script = `
-import sys, kernwick_device
-print(kernwick_device.advance_cursor(sys.argv[1], {"sender": "s/a", "id": "s~a~z~11", "position": sys.argv[2]}))
+from kernwick_device import advance_cursor, skip_entry
+def build_entry(sequence, epoch="z"): return {"sender": "s/a", "id": f"s~a~{epoch}~{sequence}"}
+cursor = "s~a~z~2:handled,s~b~z~1"
+for sequence in 3, 4, 7: cursor = advance_cursor(cursor, build_entry(sequence))
+cursor = skip_entry(cursor, build_entry(8))
+cursor = advance_cursor(cursor, build_entry("011") | {"gap": True, "first_sequence": 9, "reason": "expired"})
+print(advance_cursor(advance_cursor(cursor, build_entry(12)), build_entry(13, "10")))
 `
-	for _, test := range []struct{ cursor, position, expected string }{
-		{"s~a~z~9:handled,s~a~z~9:released", "s~a~z~11:handled", "s~a~z~9:released,s~a~z~11:handled"},
-		{"s~a~z~9:released,s~a~z~10:released", "s~a~z~9:released,s~a~z~11:handled", "s~a~z~10:released,s~a~z~11:handled"},
-		{"s~a~z~20:released,s~b~z~1:released", "s~a~10~2:released,s~a~10~3:handled", "s~b~z~1:released,s~a~10~2:released,s~a~10~3:handled"},
-		{"", "s~a~z~11:handled", "s~a~z~11:handled"},
-	} {
-		output, err := exec.CommandContext(t.Context(), fleettest.RequireProgram(t, "python3"), "-B", "-c", script, test.cursor, test.position).CombinedOutput()
-		if err != nil || strings.TrimSpace(string(output)) != test.expected {
-			t.Errorf("cursor %q with position %q = %q with error %v, expected %q", test.cursor, test.position, output, err, test.expected)
-		}
+	const expected = "s~a~z~7:handled=1-4+7,s~a~z~8:skipped,s~a~z~011:9,s~a~z~12,s~a~10~13,s~b~z~1"
+	output, err := exec.CommandContext(t.Context(), fleettest.RequireProgram(t, "python3"), "-B", "-c", script).CombinedOutput()
+	var cursor kernwick.Cursor
+	if err := errors.Join(err, cursor.UnmarshalText(output)); err != nil || cursor.String() != expected {
+		t.Errorf("cursor %s = %s with error %v, expected %s", output, cursor, err, expected)
 	}
 }

@@ -6,9 +6,13 @@ docs/reference/device-api.md specifies the protocol.
 import base64
 import http.client
 import json
+import re
 import socket
 import time
 import urllib.parse
+
+# The most elements of one sender in a cursor, and the most ranges in one element.
+MAX_RANGE_COUNT = 32
 
 
 class NodeError(Exception):
@@ -33,20 +37,42 @@ def _read_frame(response):
     return entry
 
 
-def advance_cursor(cursor, entry):
-    """Return the cursor that follows entry. A cursor is each sender's position, separated by commas."""
+def advance_cursor(cursor: str, entry: dict) -> str:
+    """Return cursor with the statement that entry is handled. Pass each entry to this or to skip_entry."""
+    return _add_statement(cursor, entry, "handled")
+
+
+def skip_entry(cursor: str, entry: dict) -> str:
+    """Return cursor past entry. A commit of it deletes the message, and never reports it as applied."""
+    return _add_statement(cursor, entry, "skipped")
+
+
+def _add_statement(cursor: str, entry: dict, keyword: str) -> str:
+    """Extend the sender's last element if it has the same epoch and keyword. Forgetting older ones can only lose receipts."""
     sender_prefix = entry["sender"].replace("/", "~") + "~"
-    others = [item for item in cursor.split(",") if item and not item.startswith(sender_prefix)]
-    position = entry.get("position", entry["id"]).split(",")
-    # The node may have written the frame before the program's latest release.
-    releases = [item for item in cursor.split(",") + position if item.startswith(sender_prefix) and item.endswith(":released")]
-    latest_release = sorted(releases, key=_parse_serial)[-1:]
-    return ",".join(others + latest_release + [item for item in position if item not in releases])
-
-
-def _parse_serial(item):
-    _, epoch, sequence = item.split(":")[0].rsplit("~", 2)
-    return int(epoch, 36), int(sequence)
+    elements = [element for element in cursor.split(",") if element]
+    own = [element for element in elements if element.startswith(sender_prefix)]
+    if entry.get("gap"):
+        # The notice of passed messages lies before the position, which must outlast it.
+        own.insert(-1 if entry["reason"] == "passed" else len(own), f"{entry['id']}:{entry['first_sequence']}")
+    else:
+        epoch_prefix, sequence = entry["id"].rsplit("~", 1)
+        last = own and re.fullmatch(rf"{re.escape(epoch_prefix)}~\d+:{keyword}=([\d+-]+)", own[-1])
+        ranges = []
+        if last:
+            own.pop()
+            ranges = [[int(part.split("-")[0]), int(part.split("-")[-1])] for part in last[1].split("+")]
+        if ranges and int(sequence) <= ranges[-1][1]:
+            return cursor
+        if ranges and ranges[-1][1] + 1 == int(sequence):
+            ranges[-1][1] += 1
+        else:
+            ranges.append([int(sequence), int(sequence)])
+        if len(ranges) > MAX_RANGE_COUNT:
+            ranges[:2] = [[ranges[0][0], ranges[1][1]]]
+        sequences = "+".join(f"{first}-{end}" if end > first else f"{first}" for first, end in ranges)
+        own.append(f"{entry['id']}:{keyword}={sequences}")
+    return ",".join([element for element in elements if not element.startswith(sender_prefix)] + own[-MAX_RANGE_COUNT:])
 
 
 class Device:
@@ -100,10 +126,6 @@ class Device:
         """Store cursor and state in one record. None keeps the stored state. With sync, wait until it is durable."""
         body = {"cursor": cursor, "sync": sync} | ({} if state is None else {"state": base64.b64encode(state).decode()})
         self._send_request("PUT", "/v1/commit", body).close()
-
-    def release(self, cursor):
-        """Free the entries up to cursor without reporting them as applied."""
-        self._send_request("PUT", "/v1/release", {"cursor": cursor}).close()
 
     def subscribe(self, cursor=None):
         """Yield each entry after cursor, by default the committed one, until another subscriber replaces this one."""

@@ -10,20 +10,20 @@ import sys
 import threading
 import time
 
-from kernwick_device import NODE_ERRORS, Device, advance_cursor
+from kernwick_device import NODE_ERRORS, Device, skip_entry
 
 RENEWAL_INTERVAL_SECONDS = 0.1
 
 
-def release_entries(device):
-    """Free the other messages without reporting them as applied. An application that acts on them commits them.
+def skip_entries(device):
+    """Free the other messages without reporting them as applied. An application that acts on them calls advance_cursor.
 
     A gap cannot hide a closure, because each zone state is complete.
     """
     while True:
         with contextlib.suppress(*NODE_ERRORS):
             for entry in device.subscribe():
-                device.release(advance_cursor("", entry))
+                device.commit(skip_entry("", entry))
         time.sleep(RENEWAL_INTERVAL_SECONDS)
 
 
@@ -36,7 +36,7 @@ def choose_command(zones, zone):
 
 
 def control_motors(device, zone):
-    threading.Thread(target=release_entries, args=(device,), daemon=True).start()
+    threading.Thread(target=skip_entries, args=(device,), daemon=True).start()
     zones = None
     while True:
         try:

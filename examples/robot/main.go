@@ -40,7 +40,7 @@ func main() {
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, unix.SIGTERM)
 	go func() {
-		if err := releaseEntries(ctx, node); ctx.Err() == nil {
+		if err := skipEntries(ctx, node); ctx.Err() == nil {
 			log.Fatal(err)
 		}
 	}()
@@ -66,7 +66,7 @@ func controlMotors(ctx context.Context, node *kernwick.Node, zone string) error 
 		case !zones.Current:
 			fmt.Println("stop: not current:", zones.Problem)
 		case !zones.AllowsMotion(zone):
-			fmt.Println("stop: zone", zone, "is not known to be open")
+			fmt.Println("stop: the validity has ended")
 		default:
 			fmt.Println("move until", (time.Duration(askedAt.Nano()) + zones.ValidFor).Milliseconds())
 		}
@@ -85,15 +85,16 @@ func controlMotors(ctx context.Context, node *kernwick.Node, zone string) error 
 	return nil
 }
 
-// releaseEntries frees the other messages without reporting them as applied. An application that acts on them commits them instead.
+// skipEntries frees the other messages without reporting them as applied. An application that acts on them calls Advance instead.
 // A gap cannot hide a closure, because each zone state is complete.
-func releaseEntries(ctx context.Context, node *kernwick.Node) error {
+func skipEntries(ctx context.Context, node *kernwick.Node) error {
 	cursor, _ := node.Committed()
 	subscription, err := node.Subscribe(cursor)
 	for err == nil {
 		var entry kernwick.Entry
 		if entry, err = subscription.Next(ctx); err == nil {
-			err = node.Release(kernwick.NewCursor(entry.ID))
+			cursor.Skip(entry.ID)
+			err = node.Commit(cursor)
 		}
 	}
 	return err

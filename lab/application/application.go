@@ -76,7 +76,6 @@ func recoverLog(path string) (*logWriter, error) {
 	writer := &logWriter{file: file, scheduled: make(chan struct{}, 1)}
 	writer.size, err = parseLog(file, func(record *Record) (err error) {
 		id := kernwick.ID{Sender: record.Sender, Epoch: record.Epoch, Sequence: record.LastSequence, GapStart: record.FirstSequence}
-		id.GapExpired = record.Reason == string(kernwick.GapExpired)
 		if !record.Gap {
 			id, err = kernwick.ParseID(record.ID)
 		}

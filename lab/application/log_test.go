@@ -47,7 +47,7 @@ func TestRecoveryCutsATornTail(t *testing.T) {
 	}
 	var expected kernwick.Cursor
 	expected.Advance(testID)
-	expected.Advance(kernwick.ID{Sender: "s01/maps", Epoch: 78, Sequence: 9, GapStart: 4, GapExpired: true})
+	expected.Advance(kernwick.ID{Sender: "s01/maps", Epoch: 78, Sequence: 9, GapStart: 4})
 	path := filepath.Join(t.TempDir(), "application.log")
 	for _, tail := range tails {
 		if err := os.WriteFile(path, slices.Concat(complete, tail), 0o600); err != nil {

@@ -158,7 +158,7 @@ func expectAudit(t *testing.T, running *Cluster, index int, id string, isExpecte
 	audit, err := running.AuditDisk(index)
 	parsed, parseErr := message.ParseID(id)
 	requireSuccess(t, err, parseErr)
-	isHeld := !parsed.Serial.After(audit.Committed[parsed.Sender]) || slices.ContainsFunc(audit.Records, func(record application.Record) bool {
+	isHeld := !parsed.Serial.After(audit.Committed[parsed.Sender].GetPosition()) || slices.ContainsFunc(audit.Records, func(record application.Record) bool {
 		return record.ID == id && record.SHA256 == fmt.Sprintf("%x", sha256.Sum256([]byte("first")))
 	})
 	if isHeld != isExpected {

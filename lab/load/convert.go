@@ -25,8 +25,8 @@ func ConvertAudit(audit *cluster.Audit, err error) (checker.Audit, error) {
 		return checker.Audit{}, err
 	}
 	converted := checker.Audit{Committed: map[message.Sender]uint64{}, Readable: map[string]string{}}
-	for sender, serial := range audit.Committed {
-		converted.Committed[sender] = serial.Sequence
+	for sender, ranges := range audit.Committed {
+		converted.Committed[sender] = ranges.GetPosition().Sequence
 	}
 	for _, record := range audit.Records {
 		if !record.Gap {

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -23,21 +22,16 @@ const commitDelay = time.Second
 // and recovers its cursor from that log, which no fault alters.
 type application struct {
 	// The logs share equal lines, so that a delivery costs one pointer.
-	log    []unique.Handle[checker.Handoff]
-	claims []freshnessClaim
-	cursor inbox.Cursor
-	gaps   []inbox.GapNotice
-	// epochEnds has the last entry of each sender and epoch before the cursor's.
-	epochEnds         []message.ID
+	log               []unique.Handle[checker.Handoff]
+	claims            []freshnessClaim
+	cursor            inbox.Cursor
 	isCommitScheduled bool
 	// isDisabled leaves the inbox to a script.
 	isDisabled bool
 }
 
 func (a *application) clone() application {
-	return application{
-		log: slices.Clone(a.log), cursor: maps.Clone(a.cursor), gaps: slices.Clone(a.gaps), epochEnds: slices.Clone(a.epochEnds), isDisabled: a.isDisabled,
-	}
+	return application{log: slices.Clone(a.log), cursor: maps.Clone(a.cursor), isDisabled: a.isDisabled}
 }
 
 func (a *application) start(p *process) {
@@ -50,15 +44,6 @@ func (a *application) start(p *process) {
 	} else {
 		a.scheduleCommit(p)
 	}
-	for _, gap := range a.gaps {
-		p.engine.Inbox().NoteGap(gap)
-	}
-	ends := slices.Clone(a.epochEnds)
-	for sender, serial := range a.cursor {
-		ends = append(ends, message.ID{Sender: sender, Serial: serial})
-	}
-	slices.SortFunc(ends, func(a, b message.ID) int { return cmp.Or(cmp.Compare(a.Sender, b.Sender), a.Serial.Compare(b.Serial)) })
-	p.engine.Inbox().NoteEpochEnds(ends)
 	p.engine.Inbox().Subscribe(a.cursor)
 }
 
@@ -75,14 +60,7 @@ func (a *application) readEntries(p *process) {
 			panic(fmt.Errorf("read the payload of %s: %w", entry.ID(), err))
 		}
 		a.log = append(a.log, unique.Make(handoff))
-		if entry.Gap != nil {
-			a.gaps = append(a.gaps, *entry.Gap)
-			source.NoteGap(*entry.Gap)
-		}
-		if last, isKnown := a.cursor[handoff.Sender]; isKnown && last.Epoch != entry.ID().Serial.Epoch {
-			a.epochEnds = append(a.epochEnds, message.ID{Sender: handoff.Sender, Serial: last})
-		}
-		a.cursor[handoff.Sender] = entry.ID().Serial
+		a.cursor[handoff.Sender] = a.cursor[handoff.Sender].Add(entry.GetRange())
 		a.scheduleCommit(p)
 	}
 }

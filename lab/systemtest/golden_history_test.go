@@ -51,7 +51,7 @@ func (f *testFleet) runGoldenRound(round string) {
 	f.waitUntilDelivered(settleTimeout, closure, robot1)
 	f.Enter(robot1, func(now monotonic.Time, target *engine.Engine) {
 		if round == goldenRounds[0] {
-			target.Inbox().Commit(now, inbox.Cursor{closure.Sender: closure.Serial}, []byte("state"), nil)
+			target.Inbox().Commit(now, inbox.Cursor{closure.Sender: {{Epoch: closure.Serial.Epoch, First: 1, Last: closure.Serial.Sequence}}}, []byte("state"), nil)
 		}
 	})
 	f.publishMessage(ledger.Publish{

@@ -8,7 +8,7 @@ import (
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
-// The retention ends before the robot's wait for a cursor.
+// No application presents a cursor.
 func TestWipedRobotConfirmsAMessageWithAShortRetention(t *testing.T) {
 	t.Parallel()
 	for _, robot := range []string{robot1, "s01-robot-0001"} {

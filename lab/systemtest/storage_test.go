@@ -108,7 +108,7 @@ func TestApplicationCommitsEachMessageOnceAcrossCrashes(t *testing.T) {
 			var entry inbox.Entry
 			entry, isFound = node.Inbox().Next()
 			if isFound {
-				cursor[defaultSender], state = entry.ID().Serial, append(state, entry.ID().String()+" "...)
+				cursor[defaultSender], state = cursor[defaultSender].Add(entry.GetRange()), append(state, entry.ID().String()+" "...)
 			}
 		})
 		return isFound

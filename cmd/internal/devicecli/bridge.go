@@ -1,10 +1,8 @@
 package devicecli
 
 import (
-	"cmp"
 	"fmt"
 	"os"
-	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -48,18 +46,13 @@ Gap notices go to PREFIX/gaps/SENDER, and ready and staleness to PREFIX/status.`
 				}
 				bridge.Password = strings.TrimRight(strings.TrimPrefix(string(password), "\ufeff"), "\r\n")
 			}
-			nodeDirectory := filepath.Dir(bridge.SocketPath)
 			if bridge.SocketPath == "" {
 				configuration, err := config.LoadSettings(configPath)
 				if err != nil {
 					return fmt.Errorf("--config: %w", err)
 				}
-				bridge.SocketPath, nodeDirectory = configuration.Socket, configPath
-				if info, err := os.Stat(configPath); err != nil || !info.IsDir() {
-					nodeDirectory = filepath.Dir(configPath)
-				}
+				bridge.SocketPath = configuration.Socket
 			}
-			bridge.HistoryDirectory = cmp.Or(bridge.HistoryDirectory, filepath.Join(nodeDirectory, mqttbridge.DefaultHistoryDirectoryName))
 			logger, flushLog := startLogger(command.ErrOrStderr(), newTextHandler)
 			defer flushLog()
 			bridge.Logger = logger
@@ -75,8 +68,6 @@ Gap notices go to PREFIX/gaps/SENDER, and ready and staleness to PREFIX/status.`
 	flags.StringVar(&bridge.TopicTemplate, "topic", mqttbridge.DefaultTopicTemplate, "topic of a message, with {node}, {site}, {sender}, {subject} and {id}")
 	flags.StringVar(&bridge.PrefixTemplate, "prefix", mqttbridge.DefaultPrefixTemplate, "parent of the status, ack and gaps topics, with {node} and {site}")
 	flags.StringVar((*string)(&bridge.CommitMode), "commit", string(mqttbridge.CommitOnAck), "what frees a message: ack or broker")
-	flags.StringVar(&bridge.HistoryDirectory, "history-directory", "",
-		"directory that records which messages the consumer skips (default: "+mqttbridge.DefaultHistoryDirectoryName+" next to --config or --socket)")
 	flags.DurationVar(&bridge.RetryInterval, "retry-interval", mqttbridge.DefaultRetryInterval, "time between attempts to connect or to deliver")
 	command.MarkFlagsMutuallyExclusive("config", "socket")
 	return command

@@ -170,8 +170,8 @@ func discardEntries(ctx context.Context, node *kernwick.Node, subscription *kern
 		if err != nil {
 			return err
 		}
-		cursor.Advance(entry.ID)
-		if err := node.Release(cursor); err != nil {
+		cursor.Skip(entry.ID)
+		if err := node.Commit(cursor); err != nil {
 			return err
 		}
 	}

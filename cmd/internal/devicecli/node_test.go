@@ -5,27 +5,23 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/node/config"
 )
 
-func TestWipedNodeWaitsForTheCursorOfASocketProgram(t *testing.T) {
-	const cursorTimeout = 5 * time.Second
+func TestWipedNodeConfirmsWithoutAProgram(t *testing.T) {
 	fleet := fleettest.Start(t, "{}")
-	measureFirstReceipt := func() time.Duration {
-		id, startedAt := fleet.Publish(ledger.Publish{}, nil), time.Now()
-		defer fleet.RunInBackground(func(ctx context.Context) error {
+	for range 2 {
+		id := fleet.Publish(ledger.Publish{}, nil)
+		stop := fleet.RunInBackground(func(ctx context.Context) error {
 			return runNode(ctx, nil, &nodeFlags{configPath: fleet.DeviceConfig}, fleettest.NewLogger(t))
-		})()
-		fleet.WaitUntilResolved(id)
-		return time.Since(startedAt)
-	}
-	measureFirstReceipt()
-	fleettest.RequireSuccess(t, os.RemoveAll(filepath.Join(filepath.Dir(fleet.DeviceConfig), config.DataDirectoryName)))
-	if elapsed := measureFirstReceipt(); elapsed < cursorTimeout {
-		t.Errorf("the wiped node confirmed after %s, expected at least %s", elapsed, cursorTimeout)
+		})
+		if peer := fleet.WaitUntilResolved(id); peer.State != ledger.PeerDelivered || peer.Applied {
+			t.Errorf("the message has the state %+v, expected delivered", peer)
+		}
+		stop()
+		fleettest.RequireSuccess(t, os.RemoveAll(filepath.Join(filepath.Dir(fleet.DeviceConfig), config.DataDirectoryName)))
 	}
 }

@@ -82,7 +82,7 @@ func (a *admission) admitEntry(s *stream, serial message.Serial, isSafety bool) 
 	if isSafety {
 		limit += limit / 4
 	}
-	if a.backlogCost >= limit && !s.isZoneState {
+	if a.backlogCost >= limit && s.role == roleApplication {
 		a.resumeCost = max(a.resumeCost, limit-limit/8)
 		return false
 	}

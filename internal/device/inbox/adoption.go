@@ -47,9 +47,7 @@ func (in *Inbox) dropInheritedClaims(now monotonic.Time, s *stream) {
 		run.Outcome, run.Detail = receipt.Skipped, ""
 		s.runs = appendRun(s.runs, run)
 	}
-	if s.committed.Sequence > 0 {
-		in.missed.addRange(s, receipt.Claim{Sender: s.sender, Epoch: s.committed.Epoch, First: 1, Last: s.committed.Sequence, Outcome: receipt.Skipped})
-	}
+	s.stated, s.handled = statement{}, nil
 	in.confirmStream(now, s)
 }
 
@@ -60,7 +58,7 @@ func (in *Inbox) BeginAdoption(now monotonic.Time) {
 	table := &in.streams
 	table.visitEntries(func(held *entry) { held.isInherited = true })
 	for _, s := range table.list {
-		if !s.isZoneState { // Each start gets a new state.
+		if s.role == roleApplication { // Each start gets a new state.
 			in.dropInheritedClaims(now, s)
 		}
 	}
@@ -84,4 +82,13 @@ func (in *Inbox) EndAdoption() { in.streams.adoptionIDs = nil }
 // listAdoptionIDs omits an ID that does not precede its sender's position, as after a loss of stored data, because a relay could resume there.
 func (t *streamTable) listAdoptionIDs() []message.ID {
 	return slices.DeleteFunc(slices.Clone(t.adoptionIDs), func(id message.ID) bool { return !t.bySender[id.Sender].getConfirmed().After(id.Serial) })
+}
+
+// visitEntries calls visit for the resolved and the pending entries of all streams.
+func (t *streamTable) visitEntries(visit func(*entry)) {
+	for _, s := range t.list {
+		for _, visited := range slices.Concat(s.backlog, s.pending) {
+			visit(visited)
+		}
+	}
 }

@@ -90,7 +90,10 @@ func (c *checkpointStore) encodeChangedStreams(streams []*stream) (elements []by
 		if c.hasBaseRuns {
 			elements, runs = s.baseRunsEnd.Append(elements), runs[countRunsThrough(runs, s.baseRunsEnd):]
 		}
-		element = senderCheckpoint{sender: s.sender, committed: s.committed, deleted: deleted, released: s.released, runs: trimRuns(element.runs[:0], runs, deleted)}
+		element = senderCheckpoint{
+			sender: s.sender, committed: s.committed, deleted: deleted, runs: trimRuns(element.runs[:0], runs, deleted),
+			handled: s.handled, stated: s.stated,
+		}
 		elements = element.appendTo(elements)
 		if !c.listsAllSenders && index < len(c.baseElements) && c.baseElements[index] == string(elements[start:]) {
 			elements = elements[:start]

@@ -2,7 +2,6 @@ package inbox
 
 import (
 	"bytes"
-	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -23,7 +22,7 @@ func (f *fixture) commitAfterDamagedCheckpoint() *fixture {
 	f.inbox.Commit(f.Now, nil, damagedState, nil)
 	f.RunFor(commitDelay)
 	f.sendOffers(newOffer(closures, 2*damagedPairCount, 2*damagedPairCount+1, 1))
-	f.inbox.Commit(f.Now, Cursor{closures: newSerial(2*damagedPairCount + 1)}, []byte(laterState), nil)
+	f.inbox.Commit(f.Now, Cursor{closures: handleThrough(2*damagedPairCount + 1)}, []byte(laterState), nil)
 	f.RunFor(commitDelay)
 	fs := f.fs.Crash(nil)
 	storetest.FlipBit(f.t, fs, damagedState)
@@ -36,10 +35,10 @@ func TestCommitSurvivesADamagedEarlierCheckpoint(t *testing.T) {
 	// Only the damaged checkpoint has this refusal. Its predecessor has a confirmation, and a released kindRefetch record remains.
 	f.inbox.streams.bySender[closures].replaceOutcome(receipt.Claim{Sender: closures, Epoch: 1, First: 1, Last: 1, Outcome: receipt.Refused})
 	f.inbox.log.Release(f.inbox.log.Append(kindRefetch, newFetchedChain(1)[0].AppendPrefix(nil)[1:]))
-	expected[closures] = newSerial(2*damagedPairCount + 1)
+	expected[closures] = handleThrough(2*damagedPairCount + 1)
 	f = f.commitAfterDamagedCheckpoint()
 	for restart := range 2 {
-		if cursor, state := f.inbox.GetCommitted(); !maps.Equal(cursor, expected) || string(state) != laterState {
+		if cursor, state := f.inbox.GetCommitted(); !hasEqualPositions(cursor, expected) || string(state) != laterState {
 			t.Fatalf("restart %d: cursor %v and state %q, expected %v and %q", restart, cursor, state, expected, laterState)
 		}
 		f.expectEntries("")
@@ -57,8 +56,8 @@ func TestCommitSurvivesADamagedEarlierCheckpoint(t *testing.T) {
 func TestCommitOfManySendersSurvivesADamagedEarlierCheckpoint(t *testing.T) {
 	f, expected := openInboxWithSenders(t, 1000)
 	f.commitAlternatingRuns(damagedPairCount)
-	expected[closures] = newSerial(2*damagedPairCount + 1)
-	if cursor, state := f.commitAfterDamagedCheckpoint().inbox.GetCommitted(); !maps.Equal(cursor, expected) || string(state) != laterState {
+	expected[closures] = handleThrough(2*damagedPairCount + 1)
+	if cursor, state := f.commitAfterDamagedCheckpoint().inbox.GetCommitted(); !hasEqualPositions(cursor, expected) || string(state) != laterState {
 		t.Errorf("cursor of %d senders and state %q, expected %d and %q", len(cursor), state, len(expected), laterState)
 	}
 }
@@ -85,7 +84,7 @@ func TestCommitOfManySendersSurvivesTheLossOfAnyEarlierPage(t *testing.T) {
 		fs, damaged := f.fs.Crash(nil), slices.Clone(content)
 		clear(damaged[offset : offset+pageBytes])
 		storetest.WriteFile(t, fs, name, damaged)
-		if cursor, state := openInbox(t, fs).inbox.GetCommitted(); !maps.Equal(cursor, expected) || string(state) != laterState {
+		if cursor, state := openInbox(t, fs).inbox.GetCommitted(); !hasEqualPositions(cursor, expected) || string(state) != laterState {
 			t.Errorf("without the page at offset %d, the cursor has %d senders and the state is %q", offset, len(cursor), state)
 		}
 	}

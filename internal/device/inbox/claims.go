@@ -30,8 +30,9 @@ func (in *Inbox) confirmStream(now monotonic.Time, s *stream) {
 	before := s.getConfirmed()
 	for s.confirmedCount < len(s.backlog) && in.log.IsDurable(s.backlog[s.confirmedCount].record) {
 		confirmed := s.backlog[s.confirmedCount]
-		if refusal, isMissed := s.findRefusal(confirmed); isMissed {
-			s.runs = appendRun(s.runs, refusal)
+		if claim, isPassed := s.findPassedClaim(confirmed); isPassed {
+			s.runs = appendRun(s.runs, claim)
+			in.subscriber.queueNotice(s, claim)
 		} else {
 			s.extendRuns(confirmed)
 		}
@@ -39,7 +40,7 @@ func (in *Inbox) confirmStream(now monotonic.Time, s *stream) {
 		if confirmed.isSafety {
 			s.lastSafety = confirmed.serial
 		}
-		if (confirmed.isSafety || confirmed.gap != nil) && !s.isZoneState && s.sender != in.zones.payloadSender {
+		if (confirmed.isSafety || confirmed.gap != nil) && s.role == roleApplication && s.sender != in.zones.payloadSender {
 			s.lastCritical = confirmed.serial
 			in.subscriber.markCritical(s)
 		}
@@ -47,8 +48,8 @@ func (in *Inbox) confirmStream(now monotonic.Time, s *stream) {
 			in.commits.requestCheckpoint(now) // The cursor is ahead of the disk, so the entry can be deleted.
 		}
 	}
-	if s.isZoneState && s.getConfirmed() != before {
-		in.consumeStates(now, s)
+	if s.role != roleApplication && s.getConfirmed() != before {
+		in.consumeEntries(now, s, before)
 	}
 	in.subscriber.markReady(s)
 	if in.uplink.send != nil {
@@ -125,32 +126,44 @@ func trimRuns(result, runs []receipt.Claim, end message.Serial) []receipt.Claim 
 	return result
 }
 
-func (s *stream) hasUnreportedApplied() bool { return s.reportedApplied != s.applied && !s.needsReplay }
+func (s *stream) hasUnreportedApplied() bool {
+	return s.reportedDeleted != s.durableDeleted && !s.needsReplay
+}
 
 // appendAppliedClaims reports what the application has committed since the last report, as far as maxRunCount runs cover it.
 func (s *stream) appendAppliedClaims(claims []receipt.Claim, maxRunCount int) []receipt.Claim {
 	if !s.hasUnreportedApplied() {
 		return claims
 	}
-	runs := s.runs[countRunsThrough(s.runs, s.reportedApplied):]
-	s.reportedApplied = s.applied
-	if countRunsThrough(runs, s.applied) > maxRunCount {
+	start := s.reportedDeleted
+	runs := s.runs[countRunsThrough(s.runs, start):]
+	s.reportedDeleted = s.durableDeleted
+	if countRunsThrough(runs, s.durableDeleted) > maxRunCount {
 		runs = runs[:maxRunCount]
-		s.reportedApplied = runs[maxRunCount-1].End()
+		s.reportedDeleted = runs[maxRunCount-1].End()
 	}
-	return s.appendAppliedParts(claims, runs)
+	return s.appendAppliedParts(claims, runs, start)
 }
 
-// appendAppliedParts appends an Applied claim for the committed part of each Delivered run.
-func (s *stream) appendAppliedParts(claims, runs []receipt.Claim) []receipt.Claim {
-	count := len(claims)
-	claims = trimRuns(claims, runs, s.applied)
-	for _, run := range claims[count:] {
-		if run.Outcome == receipt.Delivered && run.End().After(s.released) {
-			run.First, run.Outcome = getFirstSequenceAfter(s.released, run.Epoch, run.First), receipt.Applied
-			claims[count] = run
-			count++
+// appendAppliedParts appends an Applied claim for each handled part of the Delivered runs that ends after start.
+func (s *stream) appendAppliedParts(claims, runs []receipt.Claim, start message.Serial) []receipt.Claim {
+	for _, run := range runs {
+		if run.Outcome != receipt.Delivered {
+			continue
+		}
+		run.Outcome = receipt.Applied
+		for _, handled := range s.handled[s.handled.countBefore(message.Serial{Epoch: run.Epoch, Sequence: run.First}):] {
+			if !run.End().After(handled.previous) {
+				break
+			}
+			part, end := run, handled.last
+			if end.After(s.durableDeleted) {
+				end = s.durableDeleted
+			}
+			if part.First = getFirstSequenceAfter(handled.previous, run.Epoch, run.First); end.After(start) {
+				claims = trimRuns(claims, []receipt.Claim{part}, end)
+			}
 		}
 	}
-	return claims[:count]
+	return claims
 }

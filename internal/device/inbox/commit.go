@@ -14,11 +14,8 @@ import (
 // MaxStateBytes bounds the state that an application stores with its cursor.
 const MaxStateBytes = 1 << 20
 
-// ErrCommitLost is wrapped by the error of Close if the last commit or release is not durable.
+// ErrCommitLost is wrapped by the error of Close if the last commit is not durable.
 var ErrCommitLost = errors.New("the last commit was not stored")
-
-// Cursor has, for each sender, the last message or gap that the application has processed.
-type Cursor map[message.Sender]message.Serial
 
 // commits is the state of the application's commits.
 type commits struct {
@@ -40,7 +37,7 @@ type commits struct {
 }
 
 // Commit stores cursor and state in one record, and then deletes the messages
-// through cursor. It copies both. A sender that cursor omits keeps its position;
+// through cursor. Only its Handled ranges are claimed as Applied. It copies both. A sender that cursor omits keeps its position;
 // a nil state keeps the stored one. A commit of neither writes the earlier ones at once.
 //
 // done may be nil. It runs when the record is durable, which takes up to 500 ms,
@@ -53,69 +50,23 @@ func (in *Inbox) Commit(now monotonic.Time, cursor Cursor, state []byte, done fu
 		}
 		return
 	}
-	in.streams.applyCursor(cursor, func(s *stream, serial message.Serial) {
-		s.committed = serial
+	in.streams.applyCursor(cursor, func(s *stream, ranges Ranges) {
+		previous := s.committed
+		s.committed = ranges.GetPosition()
+		in.presentRanges(s, ranges, previous)
 		in.subscriber.markCritical(s)
 	})
 	if state != nil {
 		in.commits.state = append(in.commits.state[:0], state...)
 	}
-	in.RequestCommit(now, done)
-	if len(cursor) == 0 && state == nil {
-		in.commits.dueAt, in.commits.isUrgent = now, true
-	}
-}
-
-// RequestCommit stores the current cursor and state. done is as for Commit.
-func (in *Inbox) RequestCommit(now monotonic.Time, done func(now monotonic.Time, err error)) {
 	if done != nil {
 		in.commits.waiters = append(in.commits.waiters, done)
 	}
 	in.commits.hasUnwrittenCommit = true
-	in.uplink.noteApplicationCursor()
 	in.commits.requestCheckpoint(now)
-}
-
-// NoteReleased precedes each use of a cursor that has the given released positions, perhaps from another disk.
-func (in *Inbox) NoteReleased(positions Cursor) {
-	if in.streams.validateCursor(positions) != nil {
-		return // Commit reports it.
+	if len(cursor) == 0 && state == nil {
+		in.commits.dueAt, in.commits.isUrgent = now, true
 	}
-	in.streams.applyCursor(positions, func(s *stream, serial message.Serial) {
-		if serial.After(s.committed) && serial.After(s.released) {
-			s.released = serial
-		}
-	})
-}
-
-// GetReleased returns the last entry of each sender that is never claimed as Applied, or nil if there is none.
-func (in *Inbox) GetReleased() (positions Cursor) {
-	for _, s := range in.streams.list {
-		if s.released == (message.Serial{}) || s.isZoneState {
-			continue
-		} else if positions == nil {
-			positions = Cursor{}
-		}
-		positions[s.sender] = s.released
-	}
-	return positions
-}
-
-// Release is Commit with the stored state, except that the messages that it newly covers are never claimed as Applied.
-func (in *Inbox) Release(now monotonic.Time, cursor Cursor) error {
-	if err := in.validateCommit(cursor, nil); err != nil {
-		return err
-	}
-	in.streams.applyCursor(cursor, func(s *stream, serial message.Serial) {
-		if serial.After(s.committed) {
-			s.committed = serial
-			if serial.After(s.released) {
-				s.released = serial
-			}
-		}
-	})
-	in.RequestCommit(now, nil)
-	return nil
 }
 
 // CountUncommitted returns the number of entries that the application can read and has not committed.
@@ -137,12 +88,12 @@ func (in *Inbox) validateCommit(cursor Cursor, state []byte) error {
 	return in.streams.validateCursor(cursor)
 }
 
-// GetCommitted returns copies of the cursor and state of the last Commit, also one before a restart.
+// GetCommitted returns the state of the last Commit, also one before a restart, and a cursor that states only the last entry of each sender.
 func (in *Inbox) GetCommitted() (Cursor, []byte) {
 	cursor := Cursor{}
 	for _, s := range in.streams.list {
-		if s.committed != (message.Serial{}) && !s.isZoneState {
-			cursor[s.sender] = s.committed
+		if s.committed != (message.Serial{}) && s.role == roleApplication {
+			cursor[s.sender] = Ranges{s.getCommittedRange()}
 		}
 	}
 	return cursor, slices.Clone(in.commits.state)
@@ -196,21 +147,20 @@ type checkpointPosition struct{ committed, deleted message.Serial }
 func (in *Inbox) appendCheckpoint() []checkpointPosition {
 	positions := make([]checkpointPosition, len(in.streams.list))
 	for index, s := range in.streams.list {
-		positions[index] = checkpointPosition{s.committed, s.getSerialBefore(s.countCommitted())}
+		count := s.countCommitted()
+		positions[index] = checkpointPosition{s.committed, s.getSerialBefore(count)}
+		s.recordHandled(count)
+		if s.refetch == nil {
+			s.stated.dropThrough(positions[index].deleted)
+		}
 	}
-	supersededRanges := in.missed.appendRecord(in.log)
 	in.commits.checkpoints.appendCommit(in.log, in.streams.list, in.commits.state)
-	if in.subscriber.isApplication {
-		in.subscriber.marker.storeState(in.log, true)
-	}
 	in.adoption.appendRecord(in.log)
 	in.commits.isDirty = false
 	if c := &in.commits; c.hasUnwrittenCommit {
 		c.lastCommit, c.hasUnwrittenCommit = cmp.Or(c.checkpoints.update, c.checkpoints.base), false
 	}
 	// The releases follow the checkpoint, so they take effect only when it is durable.
-	releaseRecords(in.log, supersededRanges)
-	in.bypassed.dropSettledRanges(in.log)
 	releaseRecords(in.log, in.commits.superseded...)
 	in.commits.superseded = nil
 	for _, s := range in.streams.list {
@@ -224,8 +174,8 @@ func (s *stream) countCommitted() int { return countThrough(s.backlog[:s.confirm
 func (in *Inbox) finishCheckpoint(now monotonic.Time, positions []checkpointPosition) {
 	for index, position := range positions {
 		s := in.streams.list[index]
-		if s.applied != position.deleted {
-			s.applied, in.uplink.appliedAt = position.deleted, min(in.uplink.appliedAt, now.Add(appliedDelay))
+		if s.durableDeleted != position.deleted {
+			s.durableDeleted, in.uplink.appliedAt = position.deleted, min(in.uplink.appliedAt, now.Add(appliedDelay))
 		}
 		s.durableCommitted = position.committed
 		if len(s.pending) > 0 && s.committed.After(s.getResolved()) {

@@ -132,7 +132,7 @@ func (m *crashModel) checkDisk(fs *store.MemFS) {
 		remaining := entries[known.id.Sender]
 		outcome, isClaimed := m.claimed[known.id]
 		switch {
-		case outcome == receipt.Applied && known.id.Serial.After(cursor[known.id.Sender]):
+		case outcome == receipt.Applied && known.id.Serial.After(cursor[known.id.Sender].GetPosition()):
 			m.t.Fatalf("%s was claimed as applied, but the cursor is %v", known.id, cursor)
 		case len(remaining) == 0 && isClaimed:
 			m.t.Fatalf("%s was claimed, but is not on the disk", known.id)
@@ -161,7 +161,7 @@ func (m *crashModel) restart(fs *store.MemFS) {
 // answerRequests turns each Attach into offers, and each Want into chunks.
 func (m *crashModel) answerRequests() {
 	for _, attach := range m.attaches {
-		resolved := Cursor{}
+		resolved := map[message.Sender]message.Serial{}
 		for _, id := range attach.Resolved {
 			resolved[id.Sender] = id.Serial
 		}
@@ -186,7 +186,7 @@ func (m *crashModel) answerRequests() {
 func (m *crashModel) processEntries() {
 	for next, isPresent := m.inbox.Next(); isPresent; next, isPresent = m.inbox.Next() {
 		id := next.ID()
-		m.cursor[id.Sender], m.processed[id.Sender] = id.Serial, append(m.processed[id.Sender], m.describeEntry(next))
+		m.cursor[id.Sender], m.processed[id.Sender] = m.cursor[id.Sender].Add(next.GetRange()), append(m.processed[id.Sender], m.describeEntry(next))
 	}
 	state, err := json.Marshal(m.processed)
 	storetest.Require(m.t, err)

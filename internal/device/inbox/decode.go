@@ -52,12 +52,9 @@ type entryWriter struct {
 // is verified. If its content type has a decoder, that runs first. It retains neither header nor inline.
 func (w *entryWriter) completeMessage(s *stream, complete *entry, header *message.Header, inline []byte, syncAt monotonic.Time) {
 	var decoder func(*message.Header, io.Reader) error
-	if s.isZoneState {
+	if s.role == roleZoneState {
 		decoder = w.zones.parseState(complete.serial, complete.readPayload(inline))
-		if decoder == nil {
-			w.zones.everClosed.addZones(w.log, w.zones.unconfirmed[complete.serial].Closed)
-		}
-	} else if w.config.FindDecoder != nil {
+	} else if s.role == roleApplication && w.config.FindDecoder != nil {
 		decoder = w.config.FindDecoder(header.ContentType)
 	}
 	if decoder == nil {
@@ -142,9 +139,6 @@ func (w *entryWriter) storeMessage(complete *entry, header *message.Header, inli
 	offer := wire.Offer{Previous: complete.previous, Header: header, Encoding: wire.Plain}
 	if complete.blob != nil {
 		offer.Encoding = wire.Absent
-	}
-	if !w.subscriber.isApplication {
-		w.subscriber.marker.storeState(w.log, false)
 	}
 	w.scratch = offer.AppendPrefix(w.scratch[:0])
 	complete.record, complete.arrival = w.log.Append(kindMessage, w.scratch[1:], inline), nil

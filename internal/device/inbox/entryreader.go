@@ -19,9 +19,6 @@ func (r *entryReader) readNextEntry(s *stream) (_ Entry, isIntact bool) {
 	}
 	index := countThrough(s.backlog, s.position)
 	next := s.backlog[index]
-	if gap := s.findBypassedGap(next); gap != nil {
-		return Entry{Gap: gap}, true
-	}
 	next.isRead = true
 	switch {
 	case next.cached != nil:

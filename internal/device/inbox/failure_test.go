@@ -91,7 +91,7 @@ func TestCorruptCheckpointRestartsTheSender(t *testing.T) {
 	large := newOffer(closures, 1, 2, 2*minSegmentBytes)
 	f.sendOffers(newOffer(closures, 0, 1, 10), large, newOffer(closures, 2, 3, 10))
 	f.serveWant(generatePayload(large.Header), 2*minSegmentBytes)
-	f.inbox.Commit(f.Now, Cursor{closures: newSerial(2)}, []byte("application state"), nil)
+	f.inbox.Commit(f.Now, Cursor{closures: handleThrough(2)}, []byte("application state"), nil)
 	f.RunFor(time.Minute)
 	storetest.Require(t, f.inbox.Close())
 	storetest.FlipBit(t, f.fs, []byte("application state"))
@@ -199,7 +199,7 @@ func TestRecordsMatchGoldenBytes(t *testing.T) {
 	f := openInbox(t, store.NewMemFS())
 	f.sendOffers(newOffer(closures, 0, 1, 3))
 	f.sendGap(newGap(1, 2, 3))
-	f.inbox.Commit(f.Now, Cursor{closures: newSerial(3)}, []byte("state"), nil)
+	f.inbox.Commit(f.Now, Cursor{closures: handleThrough(3)}, []byte("state"), nil)
 	if actual := f.closeAndListRecords(); !slices.Equal(actual, expected) {
 		t.Fatalf("records = %q, expected %q", actual, expected)
 	}
@@ -283,7 +283,7 @@ func TestRestartDeletesThePayloadOfACommittedMessage(t *testing.T) {
 		f.serveWant(generatePayload(offer.Header), 50_000)
 	}
 	f.expectEntries("1 2")
-	f.inbox.Commit(f.Now, Cursor{closures: newSerial(1)}, nil, nil)
+	f.inbox.Commit(f.Now, Cursor{closures: handleThrough(1)}, nil, nil)
 	f.RunFor(time.Minute)
 	// Both payloads are still in the active segment.
 	f = openInbox(t, f.fs.Crash(nil))

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -32,6 +33,9 @@ func newSerial(sequence uint64) message.Serial {
 	}
 	return message.Serial{Epoch: 1, Sequence: sequence}
 }
+
+// handleThrough states that every message through sequence is handled.
+func handleThrough(sequence uint64) Ranges { return Ranges{{Epoch: 1, First: 1, Last: sequence}} }
 
 // generatePayload derives the payload from the header, so that any reader can check it.
 func generatePayload(header *message.Header) []byte {
@@ -75,6 +79,15 @@ type fixture struct {
 // openInbox opens an inbox, attaches it, and subscribes from the stored cursor.
 func openInbox(t testing.TB, fs *store.MemFS, options ...func(*Config)) *fixture {
 	t.Helper()
+	f := openWithoutSubscriber(t, fs, options...)
+	cursor, _ := f.inbox.GetCommitted()
+	f.inbox.Subscribe(cursor)
+	return f
+}
+
+// openWithoutSubscriber opens and attaches an inbox whose application has not started.
+func openWithoutSubscriber(t testing.TB, fs *store.MemFS, options ...func(*Config)) *fixture {
+	t.Helper()
 	f := &fixture{Driver: storetest.NewDriver(), t: t, fs: fs}
 	config := Config{FS: fs, Submit: f.Submit, Random: storetest.NewRandom(1), Capabilities: identity.Capabilities{MaxFormat: message.FormatV1}}
 	for _, option := range options {
@@ -85,8 +98,6 @@ func openInbox(t testing.TB, fs *store.MemFS, options ...func(*Config)) *fixture
 	storetest.Require(t, err)
 	f.Advance = f.inbox.Advance
 	f.inbox.Attach(f.Now, f.receiveMessage)
-	cursor, _ := f.inbox.GetCommitted()
-	f.inbox.Subscribe(cursor)
 	return f
 }
 
@@ -124,6 +135,12 @@ func (f *fixture) sendOffers(offers ...*wire.Offer) {
 		f.sendMessage(encodeOffer(offer))
 	}
 	f.RunFor(0)
+}
+
+func (f *fixture) sendSafetyOffer(sequence uint64) {
+	offer := newOffer(closures, sequence-1, sequence, 100)
+	offer.Header.Priority = message.Safety
+	f.sendOffers(offer)
 }
 
 func (f *fixture) sendGap(gap *wire.Gap) {
@@ -209,6 +226,10 @@ func (f *fixture) expectEntries(expected string) {
 }
 
 func (f *fixture) commitThrough(sequence uint64) {
-	f.inbox.Commit(f.Now, Cursor{closures: newSerial(sequence)}, nil, nil)
+	f.inbox.Commit(f.Now, Cursor{closures: handleThrough(sequence)}, nil, nil)
 	f.RunFor(commitDelay)
+}
+
+func hasEqualPositions(a, b Cursor) bool {
+	return maps.EqualFunc(a, b, func(a, b Ranges) bool { return a.GetPosition() == b.GetPosition() })
 }

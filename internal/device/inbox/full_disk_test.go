@@ -9,9 +9,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/knownbug"
-	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/storage/store"
-	"github.com/kernwick/kernwick/internal/storage/store/storetest"
 )
 
 func TestCloseReportsACommitThatItCannotStore(t *testing.T) {
@@ -23,85 +21,6 @@ func TestCloseReportsACommitThatItCannotStore(t *testing.T) {
 		if err := f.inbox.Close(); !errors.Is(err, syscall.ENOSPC) {
 			t.Errorf("Close %s after the commit returned %v", delay, err)
 		}
-	}
-}
-
-// fullFS has free inodes, but no free data block.
-type fullFS struct{ *store.MemFS }
-
-func (f fullFS) Create(name string) (store.File, error) {
-	f.SetWriteError(nil)
-	defer f.SetWriteError(syscall.ENOSPC)
-	return f.MemFS.Create(name)
-}
-
-func TestBareIDAppliesOnlyWhatWasHandedOverOnAFullDisk(t *testing.T) {
-	f := openWithoutSubscriber(t, store.NewMemFS())
-	f.sendOffers(newChain(closures, 1, 2)...)
-	storetest.Require(t, f.inbox.Close())
-	config := f.inbox.config
-	config.FS = fullFS{f.fs}
-	f.fs.SetWriteError(syscall.ENOSPC)
-	var err error
-	f.inbox, err = Open(f.Now, config)
-	storetest.Require(t, err)
-	f.Advance = f.inbox.Advance
-	f.inbox.Subscribe(nil)
-	f.RunFor(0)
-	f.expectEntries("1 2")
-	f = openWithoutSubscriber(t, f.fs.Crash(nil))
-	f.sendSafetyOffer(3)
-	f = openWithoutSubscriber(t, f.fs.Crash(nil))
-	f.claims = nil
-	f.commitBareID(2)
-	f.expectClaims("applied 1-2")
-	f.commitBareID(3)
-	f.expectClaims("refused 3-3 " + unreadDetail)
-}
-
-// checkBareIDAfterAFault returns an error if a bare ID refuses closures that the application handled on a disk with that fault.
-func checkBareIDAfterAFault(t *testing.T, injectFault func(*store.MemFS)) error {
-	f := openWithoutSubscriber(t, store.NewMemFS())
-	f.sendSafetyOffer(1)
-	f.sendSafetyOffer(2)
-	storetest.Require(t, f.inbox.Close())
-	injectFault(f.fs)
-	f = openWithoutSubscriber(t, f.fs)
-	f.inbox.Subscribe(nil)
-	for f.inbox.Advance(f.Now); f.inbox.IsStoringSubscription(); f.inbox.Advance(f.Now) {
-		f.RunJob(0)
-	}
-	f.expectEntries("1 2")
-	f = openWithoutSubscriber(t, f.fs.Crash(nil))
-	f.commitBareID(2)
-	if slices.ContainsFunc(f.claims, func(claim receipt.Claim) bool { return claim.Outcome == receipt.Refused }) {
-		return errors.New("a handled closure is refused")
-	}
-	return nil
-}
-
-func TestBareIDAppliesWhatWasHandedOverJustBeforeACrash(t *testing.T) {
-	storetest.Require(t, checkBareIDAfterAFault(t, func(*store.MemFS) {}))
-}
-
-func TestBareIDAppliesWhatWasHandedOverOnADiskThatCreatesNoFile(t *testing.T) {
-	storetest.Require(t, checkBareIDAfterAFault(t, func(fs *store.MemFS) { fs.SetWriteError(syscall.ENOSPC) }))
-}
-
-func TestBareIDAppliesWhatWasHandedOverOnAReadOnlyDisk(t *testing.T) {
-	knownbug.ExpectFailure(t, "batch12-2", checkBareIDAfterAFault(t, func(fs *store.MemFS) { fs.SetReadOnly(true) }))
-}
-
-func TestHangingDiskDelaysTheFirstEntryOnlyUntilTheTimeout(t *testing.T) {
-	f := openWithoutSubscriber(t, store.NewMemFS())
-	f.sendSafetyOffer(1)
-	f.inbox.Subscribe(nil)
-	timeoutAt := f.Now.Add(subscriptionTimeout)
-	if deadline := f.inbox.Advance(f.Now); deadline > timeoutAt || !f.inbox.IsStoringSubscription() {
-		t.Fatalf("deadline = %v, expected a wait that ends by %v", deadline, timeoutAt)
-	}
-	if f.inbox.Advance(timeoutAt); f.inbox.IsStoringSubscription() {
-		t.Error("the wait outlasts its timeout")
 	}
 }
 

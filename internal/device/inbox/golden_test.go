@@ -22,11 +22,13 @@ func TestGoldenUpdateAndMissedRecordsAreRecovered(t *testing.T) {
 	}
 	f := openInbox(t, files)
 	cursor, state := f.inbox.GetCommitted()
-	if len(cursor) != 1002 || cursor["s0/idle-0999"] != newSerial(1000) || cursor[closures] != newSerial(3) || string(state) != "update" {
+	if len(cursor) != 1002 || cursor["s0/idle-0999"].GetPosition() != newSerial(1000) || cursor[closures].GetPosition() != newSerial(3) || string(state) != "update" {
 		t.Fatalf("the cursor has %d senders and %v for closures, and the state is %q", len(cursor), cursor[closures], state)
 	}
 	f.expectClaims("delivered 1-3, applied 2-2")
 	f.expectEntries("3")
+	// The application states the messages that it has handled, and only the stored range shows its gap.
+	f.inbox.Subscribe(Cursor{closures: NewRanges(stateOnly(1)[0], stateOnly(3)[0])})
 	f.sendOffers(newChain(closures, 1, 3)...)
 	f.expectClaims(claimsAroundGap)
 }

@@ -87,8 +87,6 @@ type Inbox struct {
 	uplink     uplink
 	subscriber subscriber
 	commits    commits
-	missed     missedRanges
-	bypassed   bypassedRanges
 	adoption   adoptionMarker
 	zones      zoneTracker
 	syncs      syncSchedule
@@ -130,8 +128,8 @@ func Open(now monotonic.Time, config Config) (*Inbox, error) {
 		zones:   newZoneTracker(config.Site),
 		syncs:   syncSchedule{dueAt: monotonic.Never},
 	}
-	in.streams = streamTable{site: config.Site, stateSender: in.zones.stateSender, bySender: map[message.Sender]*stream{}}
-	in.offers = offerReader{config: &in.config, stateSender: in.zones.stateSender}
+	in.streams = streamTable{site: config.Site, bySender: map[message.Sender]*stream{}}
+	in.offers = offerReader{config: &in.config}
 	in.admission = admission{config: &in.config, log: log, commits: &in.commits}
 	in.uplink = uplink{config: &in.config, streams: &in.streams, nonce: config.Random.Uint64(), appliedAt: monotonic.Never}
 	in.transfers = transferTable{config: &in.config, streams: &in.streams, uplink: &in.uplink, payloads: in.payloads, byID: map[uint64]*entry{}}
@@ -145,14 +143,13 @@ func Open(now monotonic.Time, config Config) (*Inbox, error) {
 	in.reader = entryReader{log: log, subscriber: &in.subscriber, resolver: &in.resolver}
 	in.refetches = refetchTable{
 		log: log, syncs: &in.syncs, commits: &in.commits, transfers: &in.transfers, uplink: &in.uplink, resolver: &in.resolver, writer: &in.writer,
+		subscriber: &in.subscriber,
 	}
 	in.onSync = in.finishSync
-	if in.subscriber.marker.fileNames, err = config.FS.List(); err != nil {
-		return nil, errors.Join(err, log.Close())
-	}
 	(&recovery{Inbox: in}).recoverRecords(now, records)
-	in.removeSubscriptionFiles()
-	in.zones.zones = Zones{}
+	if s := in.streams.bySender[in.zones.stateSender]; s != nil {
+		in.zones.zones, in.zones.earlierSerial = Zones{}, s.getConfirmed()
+	}
 	return in, nil
 }
 
@@ -168,16 +165,13 @@ func (in *Inbox) Advance(now monotonic.Time) monotonic.Time {
 	rereadAt := in.advanceRereads(now)
 	in.resumeIfRecovered(now)
 	refetchRetryAt := in.refetches.retryRefetches(now)
-	in.uplink.replay.cursorWait.checkTimeout(now)
-	in.storeStartState()
-	in.storeSubscriptionFile()
 	if now >= min(in.syncs.dueAt, in.commits.dueAt) {
 		in.syncs.dueAt = monotonic.Never
 		in.writeCheckpoint(now)
 		in.syncs.runningCount++
 		in.log.Sync(in.onSync)
 	}
-	deadline := min(in.payloads.Advance(now), in.log.Advance(now), in.checkSubscriptionTimeout(now))
+	deadline := min(in.payloads.Advance(now), in.log.Advance(now))
 	in.uplink.advanceReplay(now)
 	if now >= in.uplink.appliedAt {
 		in.uplink.sendClaims(false)
@@ -227,7 +221,6 @@ func (in *Inbox) Close() error {
 	if in.commits.isDirty && in.log.Err() == nil {
 		in.appendCheckpoint()
 	}
-	in.storeStartState()
 	err := in.log.Close()
 	if c := &in.commits; c.hasUnwrittenCommit || c.lastCommit != nil && !in.log.IsDurable(c.lastCommit) {
 		return errors.Join(ErrCommitLost, cmp.Or(err, in.log.Err()))

@@ -91,7 +91,9 @@ func TestReleasedMessagesAreDeletedAndNeverApplied(t *testing.T) {
 	f := openInbox(t, store.NewMemFS())
 	f.sendOffers(newChain(closures, 1, 4)...)
 	f.expectClaims("delivered 1-4")
-	if err := f.inbox.Release(f.Now, Cursor{closures: newSerial(2)}); err != nil || f.inbox.CountUncommitted() != 2 {
+	var err error
+	f.inbox.Commit(f.Now, Cursor{closures: {{Epoch: 1, First: 1, Last: 2, Disposition: Skipped}}}, nil, func(_ monotonic.Time, result error) { err = result })
+	if err != nil || f.inbox.CountUncommitted() != 2 {
 		t.Fatalf("Release returned %v and left %d entries, expected 2", err, f.inbox.CountUncommitted())
 	}
 	f.RunFor(commitDelay + appliedDelay)
@@ -332,7 +334,7 @@ func TestCommitRidesOnNextSync(t *testing.T) {
 	f := openInbox(t, store.NewMemFS())
 	f.sendOffers(newChain(closures, 1, 2)...)
 	result := errors.New("the commit did not finish")
-	f.inbox.Commit(f.Now, Cursor{closures: newSerial(1)}, []byte("state"), func(_ monotonic.Time, err error) { result = err })
+	f.inbox.Commit(f.Now, Cursor{closures: handleThrough(1)}, []byte("state"), func(_ monotonic.Time, err error) { result = err })
 	f.RunFor(commitDelay - 1)
 	f.expectClaims("delivered 1-2")
 	openInbox(t, f.fs.Crash(nil)).expectEntries("1 2")
@@ -344,7 +346,7 @@ func TestCommitRidesOnNextSync(t *testing.T) {
 	if _, state := restarted.inbox.GetCommitted(); string(state) != "state" {
 		t.Fatalf("state = %q", state)
 	}
-	restarted.inbox.Commit(f.Now, Cursor{closures: newSerial(2)}, nil, nil)
+	restarted.inbox.Commit(f.Now, Cursor{closures: handleThrough(2)}, nil, nil)
 	storetest.Require(t, restarted.inbox.Close())
 	openInbox(t, restarted.fs.Crash(nil)).expectEntries("3")
 }
@@ -354,7 +356,7 @@ func TestInvalidCommitIsRejected(t *testing.T) {
 	var failures []string
 	record := func(_ monotonic.Time, err error) { failures = append(failures, fmt.Sprint(err)) }
 	f.inbox.Commit(f.Now, nil, make([]byte, MaxStateBytes+1), record)
-	f.inbox.Commit(f.Now, Cursor{"no-site": newSerial(1)}, nil, record)
+	f.inbox.Commit(f.Now, Cursor{"no-site": handleThrough(1)}, nil, record)
 	if len(failures) != 2 || !strings.Contains(failures[0], "1048577") || !strings.Contains(failures[1], "no-site") {
 		t.Fatalf("errors = %q", failures)
 	}
@@ -362,7 +364,7 @@ func TestInvalidCommitIsRejected(t *testing.T) {
 
 func TestCursorAheadOfWipedDisk(t *testing.T) {
 	f := openInbox(t, store.NewMemFS())
-	f.inbox.Subscribe(Cursor{closures: newSerial(5)})
+	f.inbox.Subscribe(Cursor{closures: handleThrough(5)})
 	f.commitThrough(5)
 	f.sendOffers(newChain(closures, 1, 2)...)
 	f.sendGap(newGap(2, 3, 7))
@@ -375,7 +377,7 @@ func TestCursorBehindCommitGetsDeletedNotice(t *testing.T) {
 	f := openInbox(t, store.NewMemFS())
 	f.sendOffers(newChain(closures, 1, 5)...)
 	f.commitThrough(3)
-	f.inbox.Subscribe(Cursor{closures: newSerial(1)})
+	f.inbox.Subscribe(Cursor{closures: handleThrough(1)})
 	f.expectEntries("deleted:2-3 4 5")
 }
 

@@ -70,14 +70,11 @@ func (in *Inbox) handleOffer(now monotonic.Time, offer *wire.Offer) error {
 
 func (in *Inbox) acceptOffer(now monotonic.Time, s *stream, offer *wire.Offer, syncAt monotonic.Time) error {
 	header := offer.Header
-	if reason, detail := in.offers.findRefusal(header); detail != "" {
+	if reason, detail := in.offers.findRefusal(header, s.role); detail != "" {
 		in.resolver.addGap(s, newRefusal(header.ID, offer.Previous, reason, detail))
 		return nil
 	}
 	added := &entry{serial: header.ID.Serial, previous: offer.Previous, isSafety: header.Priority == message.Safety}
-	if added.isSafety && in.uplink.replay.cursorWait.isReady && !s.isNewerThanStart(added.serial) && added.serial.After(s.getResolved()) && added.serial.After(s.lostThrough) {
-		s.firstAfterReady = added.serial
-	}
 	if inline, isPresent := in.offers.extractPayload(offer); isPresent {
 		in.counters.DistinctPayloadBytes += uint64(len(inline))
 		in.resolver.addPending(s, added)

@@ -16,8 +16,6 @@ const maxInlineBytes = 1 << 20
 // offerReader checks an offer against the node's capabilities, and extracts its payload.
 type offerReader struct {
 	config *Config
-	// stateSender may use any content type.
-	stateSender message.Sender
 
 	decompressor *zstd.Decoder
 	// header and decompressed hold the offer that is being handled.
@@ -46,12 +44,12 @@ func (o *offerReader) validateOffer(offer *wire.Offer) error {
 }
 
 // findRefusal checks what a relay checks before it sends an offer. The detail is empty if the message is usable.
-func (o *offerReader) findRefusal(header *message.Header) (reason wire.GapReason, detail string) {
+func (o *offerReader) findRefusal(header *message.Header, role streamRole) (reason wire.GapReason, detail string) {
 	capabilities := &o.config.Capabilities
 	if header.MinFormat > max(capabilities.MaxFormat, message.FormatV1) {
 		return wire.GapFormat, fmt.Sprintf("message needs wire format v%d; the device has v%d", header.MinFormat, capabilities.MaxFormat)
 	}
-	if !capabilities.AcceptsContentType(header.ContentType) && header.ID.Sender != o.stateSender {
+	if !capabilities.AcceptsContentType(header.ContentType) && role == roleApplication {
 		return wire.GapContentType, fmt.Sprintf("content type %q is not accepted", header.ContentType)
 	}
 	return reason, ""

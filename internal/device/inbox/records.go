@@ -22,22 +22,22 @@ const (
 	kindRefetch
 	// kindUpdate is the CRC-32 of a kindCheckpoint, then a checkpoint of the senders that differ from it. The last one replaces all others.
 	kindUpdate
-	// kindMissed is a sequence of claims, one for each range in missedRanges.
+	// kindMissed is written only by earlier releases. It is a sequence of claims, of which the Refused ones are Missed ranges.
 	kindMissed
 	_ // The kind of a relay's payload proofs.
-	// kindSubscription is markerUnsubscribed or markerSubscribed. The last one replaces all others.
+	// kindSubscription is obsolete, like kindBypassed, kindClosedZones and kindStart. Open releases such records.
 	kindSubscription
 	// kindAdoption is empty. The entries that precede it are inherited.
 	kindAdoption
-	// kindBypassed is a sequence of senders, each with its ranges in bypassedRanges.
+
 	kindBypassed
-	// kindClosedZones has the names in closedZones, separated by commas. The last one replaces all others.
+
 	kindClosedZones
 	// kindRunUpdate is a kindUpdate in which senderCheckpoint.baseRunsEnd precedes each element.
 	kindRunUpdate
 	// kindCompleteUpdate is a kindRunUpdate that omits no sender, so it needs its kindCheckpoint only for the earlier runs.
 	kindCompleteUpdate
-	// kindStart has the flags and the incarnation of a startState. The last one replaces all others.
+
 	kindStart
 	// kindPadding separates the two copies of a kindCheckpoint. Its body has no meaning.
 	kindPadding
@@ -50,17 +50,35 @@ type checkpoint struct {
 }
 
 type senderCheckpoint struct {
-	sender                       message.Sender
-	committed, deleted, released message.Serial
+	sender             message.Sender
+	committed, deleted message.Serial
+	// handled ends at or before deleted.
+	handled serialSet
+	stated  statement
 	// runs end at or before deleted. Later ones follow from the stored entries.
 	runs []receipt.Claim
 	// baseRunsEnd is the serial through which the runs of the kindCheckpoint precede runs. It is zero except in a kindRunUpdate or kindCompleteUpdate.
 	baseRunsEnd message.Serial
 }
 
+// extendedElementTag precedes an element that has further ranges. It is the length of no sender's name.
+const extendedElementTag = 0
+
 // appendTo appends one element. The encoding of a checkpoint is the number of elements, the elements and the state.
+// An application that handles every message needs only the start of one handled range, which ends at deleted.
 func (c *senderCheckpoint) appendTo(buffer []byte) []byte {
-	buffer = c.released.Append(c.deleted.Append(c.committed.Append(codec.AppendBytes(buffer, c.sender))))
+	earlier, handledAfter := c.handled, c.deleted
+	if last := len(earlier) - 1; last >= 0 && earlier[last].last == c.deleted {
+		earlier, handledAfter = earlier[:last], earlier[last].previous
+	}
+	isExtended := len(earlier) > 0 || !c.stated.isEmpty()
+	if isExtended {
+		buffer = earlier.appendTo(append(buffer, extendedElementTag))
+		for _, set := range c.stated {
+			buffer = set.appendTo(buffer)
+		}
+	}
+	buffer = handledAfter.Append(c.deleted.Append(c.committed.Append(codec.AppendBytes(buffer, c.sender))))
 	buffer = codec.AppendUint(buffer, len(c.runs))
 	for _, run := range c.runs {
 		run.Sender = ""
@@ -69,28 +87,38 @@ func (c *senderCheckpoint) appendTo(buffer []byte) []byte {
 	return buffer
 }
 
+// readFrom parses what appendTo wrote.
+func (c *senderCheckpoint) readFrom(reader *codec.Reader) {
+	if c.sender = message.ReadSender(reader); len(c.sender) == extendedElementTag {
+		c.handled = readSerialSet(reader)
+		for disposition := range c.stated {
+			c.stated[disposition] = readSerialSet(reader)
+		}
+		c.sender = message.ReadSender(reader)
+	}
+	c.committed, c.deleted = message.ReadSerial(reader), message.ReadSerial(reader)
+	c.handled.addRange(serialRange{previous: message.ReadSerial(reader), last: c.deleted}, maxHandledRangeCount)
+	for runCount := reader.Count(); runCount > 0 && reader.Err() == nil; runCount-- {
+		run := receipt.ReadClaim(reader)
+		run.Sender = c.sender
+		if run.End().After(c.deleted) {
+			reader.Fail("run ends after the last deleted entry")
+		}
+		c.runs = append(c.runs, run)
+	}
+}
+
 func parseCheckpoint(body []byte) (checkpoint, error) { return parseCommit(kindCheckpoint, body) }
 
 // parseCommit parses the checkpoint in a record of kind.
 func parseCommit(kind byte, body []byte) (parsed checkpoint, err error) {
 	reader := codec.NewReader(body)
 	for count := reader.Bounded(maxSenderCount); count > 0 && reader.Err() == nil; count-- {
-		var baseRunsEnd message.Serial
+		var element senderCheckpoint
 		if kind == kindRunUpdate || kind == kindCompleteUpdate {
-			baseRunsEnd = message.ReadSerial(&reader)
+			element.baseRunsEnd = message.ReadSerial(&reader)
 		}
-		element := senderCheckpoint{
-			sender: message.ReadSender(&reader), committed: message.ReadSerial(&reader), deleted: message.ReadSerial(&reader),
-			released: message.ReadSerial(&reader), baseRunsEnd: baseRunsEnd,
-		}
-		for runCount := reader.Count(); runCount > 0 && reader.Err() == nil; runCount-- {
-			run := receipt.ReadClaim(&reader)
-			run.Sender = element.sender
-			if run.End().After(element.deleted) {
-				reader.Fail("run ends after the last deleted entry")
-			}
-			element.runs = append(element.runs, run)
-		}
+		element.readFrom(&reader)
 		parsed.senders = append(parsed.senders, element)
 	}
 	parsed.state = reader.Rest()

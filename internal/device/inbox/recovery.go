@@ -36,15 +36,14 @@ func (r *recovery) recoverRecords(now monotonic.Time, records []*store.Record) {
 		return r.recoverMessage(record, &offer), nil
 	}
 	loaders := map[byte]func(*store.Record, []byte) (bool, error){
-		kindMessage: recoverMessage, kindGap: r.recoverGap, kindMissed: r.recoverMissed, kindSubscription: r.recoverSubscription,
-		kindAdoption: r.recoverAdoption, kindBypassed: r.recoverBypassed, kindClosedZones: r.recoverClosedZones, kindStart: r.recoverStart,
+		kindMessage: recoverMessage, kindGap: r.recoverGap, kindMissed: r.recoverMissed, kindAdoption: r.recoverAdoption,
+		kindSubscription: ignoreRecord, kindBypassed: ignoreRecord, kindClosedZones: ignoreRecord, kindStart: ignoreRecord,
 	}
 	for _, record := range records {
 		if load := loaders[record.Kind()]; load != nil && !r.recoverRecord(record, load) {
 			unused = append(unused, record)
 		}
 	}
-	r.beginStart()
 	r.confirmDurableEntries(now)
 	recoverRefetch := func(record *store.Record, body []byte) (bool, error) { return r.recoverRefetch(now, record, body) }
 	for _, record := range records {
@@ -62,6 +61,8 @@ func (r *recovery) recoverRecords(now monotonic.Time, records []*store.Record) {
 		r.PrepareStorage(now)
 	}
 }
+
+func ignoreRecord(*store.Record, []byte) (isUsed bool, err error) { return false, nil }
 
 // PrepareStorage writes a checkpoint at once. After Open that creates the next
 // segment, which the first message would otherwise have to wait for.
@@ -124,10 +125,10 @@ func (r *recovery) recoverUpdate(record *store.Record, body []byte) (isUsed bool
 func (r *recovery) loadCheckpoint(storedCheckpoint checkpoint, isDurable bool) {
 	for _, element := range storedCheckpoint.senders {
 		s := r.streams.findStream(element.sender)
-		s.committed, s.deleted, s.released = element.committed, element.deleted, element.released
+		s.committed, s.deleted, s.handled, s.stated = element.committed, element.deleted, element.handled, element.stated
 		s.runs = append(s.runs[:countRunsThrough(s.runs, element.baseRunsEnd)], element.runs...)
 		if isDurable {
-			s.applied, s.durableCommitted = s.deleted, s.committed
+			s.durableDeleted, s.durableCommitted = s.deleted, s.committed
 		}
 	}
 	r.commits.state = slices.Clone(storedCheckpoint.state)
@@ -151,12 +152,18 @@ func (r *recovery) recoverMessage(record *store.Record, offer *wire.Offer) (isUs
 		return false
 	}
 	stored := &entry{serial: header.ID.Serial, previous: offer.Previous, record: record, isSafety: header.Priority == message.Safety}
-	stored.wasReadable = !r.subscriber.marker.isUnsubscribed
 	if offer.Encoding == wire.Absent {
 		if blob := r.payloads.Find(header.Digest); blob == nil || !blob.IsComplete() {
 			return false
 		}
 		stored.blob = r.payloads.Retain(header.Digest, header.Size)
+	}
+	// A state that waits for a lost predecessor is confirmed after Open, and must then be readable.
+	if s.role == roleZoneState && r.zones.parseState(stored.serial, stored.readPayload(offer.Payload)) != nil {
+		if stored.blob != nil {
+			r.payloads.Delete(header.Digest)
+		}
+		return false
 	}
 	r.resolver.addPending(s, stored)
 	r.resolver.resolveMessages(s)
@@ -198,15 +205,15 @@ func (r *recovery) recoverRefetch(now monotonic.Time, record *store.Record, body
 	return true, nil
 }
 
-// recoverMissed adds the ranges of a record. A range never becomes false, so superseded records are harmless.
+// recoverMissed converts the gaps of the cursor. The next checkpoint has them.
 func (r *recovery) recoverMissed(record *store.Record, body []byte) (isUsed bool, err error) {
 	for reader := codec.NewReader(body); reader.Len() > 0; {
 		refusal := receipt.ReadClaim(&reader)
 		if err := reader.Err(); err != nil {
 			return false, err
 		}
-		if s := r.streams.findStream(refusal.Sender); s != nil {
-			r.missed.addRange(s, refusal)
+		if s := r.streams.findStream(refusal.Sender); s != nil && refusal.Outcome == receipt.Refused {
+			s.stated.addRanges(Ranges{{Epoch: refusal.Epoch, First: refusal.First, Last: refusal.Last, Disposition: Missed}}, message.Serial{})
 		}
 	}
 	r.commits.superseded = append(r.commits.superseded, record)

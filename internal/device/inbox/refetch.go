@@ -24,7 +24,7 @@ const (
 // wipe. They are fetched only for their receipts, so later messages do not wait for them: a gap takes their position in
 // the sender's stream. journal/catch-up.md has the measurements.
 type refetch struct {
-	// queue uses only the fields through isDecoderUnavailable, and parent.
+	// queue uses only the fields of receiveState that concern pending messages, and parent.
 	queue stream
 	// offers has the stored offer of each message without an outcome, from which a restart resumes.
 	offers     []storedOffer
@@ -34,13 +34,14 @@ type refetch struct {
 
 // refetchTable runs the refetches of all senders.
 type refetchTable struct {
-	log       *store.Log
-	syncs     *syncSchedule
-	commits   *commits
-	transfers *transferTable
-	uplink    *uplink
-	resolver  *resolver
-	writer    *entryWriter
+	log        *store.Log
+	syncs      *syncSchedule
+	commits    *commits
+	transfers  *transferTable
+	uplink     *uplink
+	resolver   *resolver
+	writer     *entryWriter
+	subscriber *subscriber
 
 	// list has each stream.refetch that is not nil.
 	list    []*refetch
@@ -81,7 +82,7 @@ func (r *refetch) hasOffer(serial message.Serial) bool {
 
 func (t *refetchTable) addRefetch(now monotonic.Time, s *stream, e *entry, offer *store.Record) {
 	if s.refetch == nil {
-		s.refetch = &refetch{queue: stream{sender: s.sender, parent: s}}
+		s.refetch = &refetch{queue: stream{sender: s.sender, receiveState: receiveState{parent: s}}}
 		s.refetch.noteProgress(now)
 		t.list = append(t.list, s.refetch)
 	}
@@ -156,17 +157,18 @@ func (t *refetchTable) confirmRefetches(now monotonic.Time) {
 			if next.record == nil || !t.log.IsDurable(next.record) || next.serial.After(s.getConfirmed()) {
 				break
 			}
-			claim, isMissed := s.findRefusal(next)
-			if epoch := next.serial.Epoch; !isMissed {
+			claim, isPassed := s.findPassedClaim(next)
+			if epoch := next.serial.Epoch; !isPassed {
 				claim = receipt.Claim{Epoch: epoch, First: getFirstSequenceAfter(next.previous, epoch, 1), Last: next.serial.Sequence, Outcome: receipt.Delivered}
 			}
 			t.uplink.claimRefetched(s, claim)
+			t.subscriber.queueNotice(s, claim)
 			t.releaseOffers(now, r, next.serial, next.serial)
 			t.resolver.releaseEntry(next)
 			queue.pending = removeFirst(queue.pending, 1)
 		}
 		if len(queue.pending)+len(queue.gaps) == 0 {
-			s.refetch, s.reportedApplied, t.uplink.appliedAt = nil, message.Serial{}, now
+			s.refetch, s.reportedDeleted, t.uplink.appliedAt = nil, message.Serial{}, now
 			t.commits.requestCheckpoint(now)
 		}
 		return s.refetch == nil

@@ -21,7 +21,7 @@ const fetchedBytes = maxTestInlineBytes + 1
 // openWipedInbox returns an empty inbox whose application has committed through sequence.
 func openWipedInbox(t *testing.T, sequence uint64, options ...func(*Config)) *fixture {
 	f := openInbox(t, store.NewMemFS(), options...)
-	f.inbox.Subscribe(Cursor{closures: newSerial(sequence)})
+	f.inbox.Subscribe(Cursor{closures: handleThrough(sequence)})
 	f.commitThrough(sequence)
 	return f
 }
@@ -68,9 +68,9 @@ func TestMessageAfterTheCursorDoesNotWaitForCommittedPayloads(t *testing.T) {
 
 func TestOnlyADurableCommitSkipsMessages(t *testing.T) {
 	f := openInbox(t, store.NewMemFS())
-	f.inbox.Subscribe(Cursor{closures: newSerial(2)})
+	f.inbox.Subscribe(Cursor{closures: handleThrough(2)})
 	f.sendOffers(append(newFetchedChain(2), newOffer(closures, 2, 3, 10))...)
-	f.inbox.Commit(f.Now, Cursor{closures: newSerial(2)}, nil, nil)
+	f.inbox.Commit(f.Now, Cursor{closures: handleThrough(2)}, nil, nil)
 	f.sendMessage(encodeOffer(newOffer(closures, 3, 4, 10)))
 	if resolved := f.inbox.streams.list[0].getResolved(); resolved != newSerial(0) {
 		t.Fatalf("resolved = %v before the commit is durable, expected none", resolved)
@@ -140,7 +140,7 @@ func TestRefetchClaimsAreTrueAndComplete(t *testing.T) {
 			m.highestPriority = message.Normal
 			m.generateHistory(closures)
 			const committedCount = 15
-			m.cursor, m.processed = Cursor{closures: m.history[committedCount-1].id.Serial}, transcript{}
+			m.cursor, m.processed = Cursor{closures: handleThrough(m.history[committedCount-1].id.Serial.Sequence)}, transcript{}
 			m.inbox.Subscribe(maps.Clone(m.cursor))
 			m.processEntries()
 			m.RunFor(commitDelay)

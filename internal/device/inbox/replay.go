@@ -31,16 +31,15 @@ const (
 // replay repeats the retained runs for a relay or an incarnation that has not seen them.
 type replay struct {
 	// waiting has the streams whose runs may be unsent. They take turns.
-	waiting    []*stream
-	dueAt      monotonic.Time
-	cursorWait cursorWait
+	waiting []*stream
+	dueAt   monotonic.Time
 }
 
 func (r *replay) getDeadline() monotonic.Time {
 	if len(r.waiting) == 0 {
-		return r.cursorWait.getReplayDeadline()
+		return monotonic.Never
 	}
-	return min(r.dueAt, r.cursorWait.getReplayDeadline())
+	return r.dueAt
 }
 
 func (u *uplink) startReplay(now monotonic.Time) {
@@ -48,9 +47,6 @@ func (u *uplink) startReplay(now monotonic.Time) {
 		return
 	}
 	u.replay.waiting = u.streams.rankStreams()
-	if u.replay.cursorWait.isOver() {
-		u.replay.cursorWait.hasWithheldClaims = false
-	}
 	if len(u.replay.waiting) == 0 && u.registeredAt != 0 {
 		// The relay learns from receipts which start a link belongs to.
 		u.sendMessage(wire.Receipt{Incarnation: u.incarnation}.Append(u.scratch[:0]), false)
@@ -63,10 +59,6 @@ func (u *uplink) startReplay(now monotonic.Time) {
 }
 
 func (u *uplink) advanceReplay(now monotonic.Time) {
-	if now >= u.replay.cursorWait.getReplayDeadline() {
-		u.replay.cursorWait = cursorWait{isDecided: true}
-		u.startReplay(now)
-	}
 	if now >= u.replay.getDeadline() {
 		u.continueReplay(now, u.config.scaleWithRate(replayDivisor, minReplayBytes, firstReplayBytes))
 	}
@@ -96,7 +88,7 @@ func (u *uplink) continueReplay(now monotonic.Time, budget int) {
 func (s *stream) appendNextRuns(claims []receipt.Claim) []receipt.Claim {
 	end := countRunsThrough(s.runs, s.unsentThrough)
 	if s.needsReplay {
-		end, s.needsReplay, s.reportedApplied = len(s.runs), false, s.applied
+		end, s.needsReplay, s.reportedDeleted = len(s.runs), false, s.durableDeleted
 		claims = s.appendEpochEnds(claims)
 	} else if end < len(s.runs) && containsSerial(&s.runs[end], s.unsentThrough) {
 		end++
@@ -106,7 +98,7 @@ func (s *stream) appendNextRuns(claims []receipt.Claim) []receipt.Claim {
 	if start > 0 {
 		s.unsentThrough = s.runs[start-1].End()
 	}
-	return s.appendAppliedParts(append(claims, s.runs[start:end]...), s.runs[start:end])
+	return s.appendAppliedParts(append(claims, s.runs[start:end]...), s.runs[start:end], message.Serial{})
 }
 
 // appendEpochEnds appends the last run of each recent epoch, newest first, unless one turn has all runs. A relay finds

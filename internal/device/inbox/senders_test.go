@@ -2,7 +2,6 @@ package inbox
 
 import (
 	"fmt"
-	"maps"
 	"testing"
 	"time"
 
@@ -18,7 +17,7 @@ func openInboxWithSenders(t *testing.T, senderCount int) (*fixture, Cursor) {
 	f, cursor := openInbox(t, store.NewMemFS()), Cursor{}
 	for index := range senderCount {
 		f.sendOffers(newOffer(getLongSender(index), 0, 1, 1))
-		cursor[getLongSender(index)] = newSerial(1)
+		cursor[getLongSender(index)] = handleThrough(1)
 	}
 	f.inbox.Commit(f.Now, cursor, nil, nil)
 	f.RunFor(commitDelay + appliedDelay)
@@ -54,14 +53,14 @@ func TestCommitsStoreOnlyTheChangedSenders(t *testing.T) {
 	random, writtenBytes, fullBytes := storetest.NewRandom(1), 0, f.inbox.commits.checkpoints.lastBytes
 	for index := range commitCount {
 		sender, state := getLongSender(index%20), fmt.Sprint("state ", index)
-		sequence := expected[sender].Sequence + 1
+		sequence := expected[sender].GetPosition().Sequence + 1
 		f.sendOffers(newOffer(sender, sequence-1, sequence, 1))
-		expected[sender] = newSerial(sequence)
+		expected[sender] = handleThrough(sequence)
 		f.inbox.Commit(f.Now, expected, []byte(state), nil)
 		f.RunFor(commitDelay)
 		writtenBytes += f.inbox.commits.checkpoints.lastBytes
 		restarted := openInbox(t, f.fs.Crash(random))
-		if cursor, actualState := restarted.inbox.GetCommitted(); !maps.Equal(cursor, expected) || string(actualState) != state {
+		if cursor, actualState := restarted.inbox.GetCommitted(); !hasEqualPositions(cursor, expected) || string(actualState) != state {
 			t.Fatalf("commit %d was recovered with %q and the position %v", index, actualState, cursor[sender])
 		}
 		restarted.expectEntries("")

@@ -13,76 +13,105 @@ import (
 )
 
 // stream is the state of one sender.
-// Invariant: deleted <= confirmed <= resolved.
 type stream struct {
 	sender message.Sender
-	// isZoneState means that the node consumes the entries itself.
-	isZoneState bool
+	role   streamRole
+	receiveState
+	commitState
+	claimState
+	readState
+}
 
+// streamRole says who consumes the entries of a stream.
+type streamRole uint8
+
+const (
+	roleApplication streamRole = iota
+	// The node consumes zone states, and the markers of a site's histories, which need only their receipts.
+	roleZoneState
+	roleMarker
+)
+
+// receiveState has the entries of a sender.
+// Invariant: deleted <= getConfirmed() <= getResolved().
+type receiveState struct {
 	// pending has the messages after resolved, in order. Each is incomplete or waits for an earlier one.
 	pending []*entry
 	// gaps wait for an earlier message. They are stored only when they are resolved.
 	gaps              []wire.Gap
 	openTransferCount int
 	decoderCount      int
-	// isDecoderUnavailable pauses decoding until entryWriter.decoderRetryAt.
-	isDecoderUnavailable bool
-	// isDecoderFailing means that the latest run of a decoder gave no verdict.
-	isDecoderFailing bool
 
 	// backlog has the entries in (deleted, resolved], in order. The first confirmedCount are durable.
 	backlog        []*entry
 	confirmedCount int
-	// deleted is the last entry that was committed and released.
+	// deleted is the last entry that was committed and freed.
 	deleted message.Serial
-	// runs are the outcomes through the last confirmed entry, oldest first.
-	runs []receipt.Claim
-	// baseRunsEnd is the serial through which the last kindCheckpoint has the same runs, apart from purged ones.
-	// Any other change to those runs must reset it to zero.
-	baseRunsEnd message.Serial
 
-	// committed is the application's cursor. It may be ahead of resolved, or behind deleted.
-	committed message.Serial
-	// missed has a Refused claim for each unsettled gap of the application's cursor, and a Skipped one for each range that may contain gaps.
-	missed []receipt.Claim
-	// bypassed has the unsettled ranges between the epochs of that cursor.
-	bypassed []serialRange
-	// durableCommitted is committed in the last durable checkpoint.
-	durableCommitted message.Serial
-	// released is the last entry that was committed without being handled. Applied claims start after it.
-	released message.Serial
-	// applied is deleted in the last durable checkpoint, and reportedApplied is what the relay knows of it.
-	applied, reportedApplied message.Serial
-	// unsentThrough is the end of the earlier runs that the replay has yet to send, or zero.
-	unsentThrough message.Serial
-	// position is the last entry that the subscriber got.
-	position message.Serial
-	// claimableThrough is the last entry that was stored before the end of an earlier cursorWait.
-	claimableThrough message.Serial
-	// firstAfterReady is the lowest safety message that was first offered after NoteReady, or zero.
-	firstAfterReady message.Serial
 	// lastSafety is the last confirmed safety message.
 	lastSafety message.Serial
 	// lostThrough is the highest serial that was confirmed before a rewind.
 	lostThrough message.Serial
-	// readFailure is nil unless a message waits to be read again.
-	readFailure *readFailure
 	// lostGaps has the gaps that a rewind has dropped, and one for each corrupt safety message.
 	lostGaps []wire.Gap
 	// unretainedSafety is the end of the last Gap with wire.UnretainedDetail since the last rewind.
 	unretainedSafety message.Serial
-	// lastCritical is the last confirmed safety message or gap, unless the sender is reserved for zones.
-	lastCritical message.Serial
 
 	// refetch is nil unless committed messages are being fetched. parent is nil except in refetch.queue.
 	refetch *refetch
 	parent  *stream
 
+	// isDecoderUnavailable pauses decoding until entryWriter.decoderRetryAt.
+	isDecoderUnavailable bool
+	// isDecoderFailing means that the latest run of a decoder gave no verdict.
+	isDecoderFailing bool
 	// hasSafety means that a safety message has been pending since Open.
 	hasSafety bool
+	// isUnsynced means that resolver.unsynced has the stream.
+	isUnsynced bool
+}
+
+// commitState is what the application has stated about a sender.
+type commitState struct {
+	// committed is the position of the last commit. It may be ahead of resolved, or behind deleted.
+	committed message.Serial
+	// durableCommitted is committed in the last durable checkpoint.
+	durableCommitted message.Serial
+	// stated has the application's ranges after getSettled().
+	stated statement
+	// handled has the deleted entries that it stated as Handled. A range also spans gaps and other nodes' sequences.
+	handled serialSet
+}
+
+// claimState is what the node tells its relay about a sender. The Applied
+// claims are the parts of the Delivered runs that are in handled, through durableDeleted.
+type claimState struct {
+	// runs are the outcomes through the last confirmed entry, oldest first.
+	runs []receipt.Claim
+	// baseRunsEnd is the serial through which the last kindCheckpoint has the same runs, apart from purged ones.
+	// Any other change to those runs must reset it to zero.
+	baseRunsEnd message.Serial
+	// durableDeleted is deleted in the last durable checkpoint, and reportedDeleted is what the relay knows of it.
+	durableDeleted, reportedDeleted message.Serial
+	// unsentThrough is the end of the earlier runs that the replay has yet to send, or zero.
+	unsentThrough message.Serial
 	// needsReplay means that the relay has yet to get the last runs.
-	needsReplay                     bool
-	isUnsynced, isReady, isCritical bool
+	needsReplay bool
+}
+
+// readState is the subscriber's progress in a sender's entries.
+// Invariant: subscribed <= position, except after a failed read.
+type readState struct {
+	// subscribed is the position of the subscriber's cursor, and position the last entry that it has got since.
+	subscribed, position message.Serial
+	// notices are for the messages before subscribed that it has bypassed. They precede its next entry.
+	notices []GapNotice
+	// readFailure is nil unless a message waits to be read again.
+	readFailure *readFailure
+	// lastCritical is the last confirmed safety message or gap, unless the sender is reserved.
+	lastCritical message.Serial
+	// isReady and isCritical mean that subscriber.ready and subscriber.critical have the stream.
+	isReady, isCritical bool
 }
 
 // entry is a message or a resolved gap. A long backlog consists of these, so it is small.
@@ -100,8 +129,8 @@ type entry struct {
 	// cached is the message for the subscriber, or nil if it has to be read from record.
 	cached   *cachedMessage
 	isSafety bool
-	// isRead means that a subscriber has got the entry since Open, and wasReadable that one may have got it before.
-	isRead, wasReadable bool
+	// isRead means that a subscriber has got the entry since Open.
+	isRead bool
 	// isInherited means that the entry was stored before an adoption, perhaps by another node.
 	isInherited bool
 	// lacksVerdict means that a decoder was unavailable or overdue for the message.

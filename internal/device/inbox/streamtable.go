@@ -8,13 +8,12 @@ import (
 
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/wire"
+	"github.com/kernwick/kernwick/internal/model/zonestate"
 )
 
 // streamTable has the stream of each sender. Senders are never forgotten.
 type streamTable struct {
 	site string
-	// stateSender is the sender of zone states, or empty.
-	stateSender message.Sender
 	// list is in order of creation, which keeps all output deterministic.
 	list     []*stream
 	bySender map[message.Sender]*stream
@@ -30,11 +29,22 @@ type streamTable struct {
 func (t *streamTable) findStream(sender message.Sender) *stream {
 	found := t.bySender[sender]
 	if found == nil && len(t.list) < maxSenderCount {
-		found = &stream{sender: sender, isZoneState: sender == t.stateSender && sender != ""}
+		found = &stream{sender: sender, role: t.getRole(sender)}
 		t.list, t.bySender[sender] = append(t.list, found), found
 		t.senderBytes += estimateClaimBytes(sender)
 	}
 	return found
+}
+
+func (t *streamTable) getRole(sender message.Sender) streamRole {
+	switch {
+	case t.site == "":
+	case sender == zonestate.GetStateSender(t.site):
+		return roleZoneState
+	case sender == zonestate.GetMarkerSender(sender.Site()):
+		return roleMarker
+	}
+	return roleApplication
 }
 
 func (t *streamTable) validateCursor(cursor Cursor) error {
@@ -54,21 +64,22 @@ func (t *streamTable) validateCursor(cursor Cursor) error {
 }
 
 // applyCursor calls apply for each sender of cursor. It creates missing streams in a deterministic order.
-func (t *streamTable) applyCursor(cursor Cursor, apply func(*stream, message.Serial)) {
+func (t *streamTable) applyCursor(cursor Cursor, apply func(*stream, Ranges)) {
 	var missing []message.Sender
-	for sender, serial := range cursor {
-		if sender == t.stateSender {
+	for sender, ranges := range cursor {
+		s := t.bySender[sender]
+		if len(ranges) == 0 || s != nil && s.role != roleApplication {
 			continue
 		}
-		if s := t.bySender[sender]; s != nil {
-			apply(s, serial)
+		if s != nil {
+			apply(s, ranges)
 		} else if len(sender) <= message.MaxSenderLength {
 			missing = append(missing, sender)
 		}
 	}
 	slices.Sort(missing)
 	for _, sender := range missing {
-		if s := t.findStream(sender); s != nil {
+		if s := t.findStream(sender); s != nil && s.role == roleApplication {
 			apply(s, cursor[sender])
 		}
 	}

@@ -2,13 +2,14 @@ package inbox
 
 import (
 	"slices"
+
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/receipt"
 )
 
 // subscriber tracks which streams have entries for the application, and the memory of cached messages.
 type subscriber struct {
-	// isApplication is false while the node only tracks unread entries.
-	isSubscribed, isApplication bool
-	marker                      subscriptionMarker
+	isSubscribed bool
 	// ready lists the streams that may have an unread entry.
 	ready []*stream
 	// critical lists the streams whose lastCritical may be uncommitted.
@@ -17,12 +18,40 @@ type subscriber struct {
 }
 
 func (s *stream) hasEntry() bool {
-	return s.getConfirmed().After(s.position) && !s.isAtUnreadableEntry()
+	return len(s.notices) > 0 || s.getConfirmed().After(s.position) && !s.isAtUnreadableEntry()
 }
 
 func (sub *subscriber) markReady(s *stream) {
-	if !s.isReady && s.hasEntry() && !s.isZoneState {
+	if !s.isReady && s.hasEntry() && s.role == roleApplication {
 		s.isReady, sub.ready = true, append(sub.ready, s)
+	}
+}
+
+// queueNotice tells the subscriber of the messages in claim, if it refuses them as bypassed.
+func (sub *subscriber) queueNotice(s *stream, claim receipt.Claim) {
+	if claim.Detail != bypassedDetail {
+		return
+	}
+	if last := len(s.notices) - 1; last >= 0 && s.notices[last].Epoch == claim.Epoch && claim.First > s.notices[last].Last {
+		s.notices[last].Last = claim.Last
+	} else {
+		s.notices = append(s.notices, GapNotice{Sender: s.sender, Epoch: claim.Epoch, First: claim.First, Last: claim.Last, Reason: GapPassed})
+	}
+	sub.markReady(s)
+}
+
+// queueStoredNotices replaces the notices of s with those that ranges has yet to state. The runs outlast restarts and commits.
+func (sub *subscriber) queueStoredNotices(s *stream, ranges Ranges) {
+	s.notices = nil
+	if len(ranges) < 2 {
+		return
+	}
+	var stated statement
+	stated.addRanges(ranges, message.Serial{})
+	for _, run := range s.runs {
+		if disposition, _ := stated.findDisposition(run.End()); disposition == bypassed {
+			sub.queueNotice(s, run)
+		}
 	}
 }
 

@@ -22,6 +22,8 @@ const (
 	GapVersion GapReason = "version"
 	// GapDeleted means that the messages were committed before, and the subscriber's cursor is older.
 	GapDeleted GapReason = "deleted"
+	// GapPassed means that a ledger that lost history has put the messages before the subscriber's position.
+	GapPassed GapReason = "passed"
 )
 
 // GapNotice stands for the messages of Sender in Epoch, with a sequence in [First, Last], that targeted this node.
@@ -56,22 +58,16 @@ func (e Entry) ID() message.ID {
 
 // Subscribe makes Next start after cursor. It replaces the earlier subscription.
 func (in *Inbox) Subscribe(cursor Cursor) {
-	in.uplink.noteApplicationCursor()
-	if marker := &in.subscriber.marker; marker.isUnsubscribed {
-		in.commits.isDirty, in.commits.isUrgent, in.commits.dueAt, marker.outdated = true, true, 0, marker.record
-	}
-	in.subscriber.isApplication = true
-	in.TrackEntriesAfter(cursor)
-}
-
-// TrackEntriesAfter is Subscribe for a cursor that is not the application's, so it says nothing about gaps.
-func (in *Inbox) TrackEntriesAfter(cursor Cursor) {
 	in.subscriber.isSubscribed = true
 	for _, s := range in.streams.list {
-		s.position = message.Serial{}
+		s.subscribed, s.position = message.Serial{}, message.Serial{}
 	}
-	in.streams.applyCursor(cursor, func(s *stream, serial message.Serial) { s.position = serial })
+	in.streams.applyCursor(cursor, func(s *stream, ranges Ranges) {
+		s.subscribed, s.position = ranges.GetPosition(), ranges.GetPosition()
+		in.presentRanges(s, ranges, message.Serial{})
+	})
 	for _, s := range in.streams.list {
+		in.subscriber.queueStoredNotices(s, cursor[s.sender])
 		in.subscriber.markReady(s)
 	}
 }
@@ -90,6 +86,12 @@ func (in *Inbox) Next() (Entry, bool) {
 		s.isReady, in.subscriber.ready = false, slices.Delete(in.subscriber.ready, index, index+1)
 		if !s.hasEntry() {
 			continue
+		}
+		if len(s.notices) > 0 {
+			notice := s.notices[0]
+			s.notices = s.notices[1:]
+			in.subscriber.markReady(s)
+			return Entry{Gap: &notice}, true
 		}
 		if next, isIntact := in.reader.readNextEntry(s); isIntact {
 			end := next.ID().Serial

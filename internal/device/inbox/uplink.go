@@ -31,7 +31,6 @@ type uplink struct {
 	nonce                 uint64
 	expected, incarnation receipt.Incarnation
 	registeredAt          monotonic.Time
-	starts                startMarker
 
 	// claims wait for the next receipt.
 	claims []receipt.Claim
@@ -50,16 +49,11 @@ func (in *Inbox) Attach(now monotonic.Time, send func(data []byte, urgent bool))
 	in.admission.isStalled, in.admission.resumeCost = false, 0
 	in.admission.hasDroppedSafety, in.admission.hasReclaimed = false, false
 	in.uplink.attachRelay(now, send)
-	if in.streams.bySender[in.zones.stateSender] == nil {
-		in.uplink.starts.current.flags |= startLacksZoneHistory
-	}
-	in.storeStartState()
 }
 
 func (u *uplink) attachRelay(now monotonic.Time, send func(data []byte, urgent bool)) {
 	u.send, u.mustReattach, u.attachedAt, u.isPartial = send, false, now, u.streams.hasManySenders()
 	u.attachAcknowledgedAt = 0
-	u.beginCursorWait(now)
 	u.claims = nil // They may predate a loss. The replay has all that still hold.
 	u.sendMessage(u.streams.buildAttach().Append(nil), false)
 	u.startReplay(now)
@@ -97,9 +91,6 @@ func (u *uplink) handleRegistered(now monotonic.Time, answer wire.Registered) {
 	case u.registeredAt != 0:
 	case answer.Accepted:
 		u.incarnation, u.registeredAt = answer.Incarnation, now
-		if u.starts.recovered.isContinuedBy(answer.Incarnation) {
-			u.replay.cursorWait.endWait()
-		}
 		u.startReplay(now)
 	default:
 		u.expected = answer.Incarnation
@@ -123,7 +114,7 @@ func (u *uplink) sendClaims(isUrgent bool) {
 }
 
 func (u *uplink) sendReceipts(claims []receipt.Claim, isUrgent bool) {
-	for part := range slices.Chunk(u.withholdDeliveries(claims), maxClaimsPerReceipt) {
+	for part := range slices.Chunk(claims, maxClaimsPerReceipt) {
 		u.sendMessage(wire.Receipt{Incarnation: u.incarnation, Claims: part}.Append(u.scratch[:0]), isUrgent)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"slices"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -17,10 +16,12 @@ const maxStoredStates = 64
 
 // Zones is what the node knows of its site's zones. The caller must not modify any of it.
 type Zones struct {
-	// State is nil unless the last confirmed entry of the state sender is a state that arrived since Open.
+	// State is the last state that was confirmed since Open, or nil. A clearance can rest on its receipt, so no gap hides it.
 	State *zonestate.State
-	// ID is that of the last entry of the state sender that was confirmed since Open, or zero.
+	// ID is that of State.
 	ID message.ID
+	// IsOutdated means that a later state was skipped or refused.
+	IsOutdated bool
 	// Payloads has an element for each of State.Payloads.
 	Payloads []ZonePayload
 	// Revision increases whenever a field above changes.
@@ -40,9 +41,6 @@ type zoneTracker struct {
 	// unconfirmed has the parsed states that are not yet resolved and durable.
 	unconfirmed map[message.Serial]*zonestate.State
 	payloads    zonePayloads
-	// lastClosed is of the latest confirmed state, and outlasts a gap.
-	lastClosed []string
-	everClosed closedZones
 }
 
 func newZoneTracker(site string) zoneTracker {
@@ -65,31 +63,17 @@ func (z *zoneTracker) parseState(serial message.Serial, data []byte) (reject fun
 	return nil
 }
 
-// confirmEntry makes the last confirmed entry of the state sender the current one.
-func (z *zoneTracker) confirmEntry(last *entry) {
-	z.zones.ID, z.zones.State = message.ID{Sender: z.stateSender, Serial: last.serial}, nil
-	if last.gap == nil {
-		z.zones.State = z.unconfirmed[last.serial]
+// confirmEntries takes the newly confirmed entries of the state sender, of which there is at least one.
+func (z *zoneTracker) confirmEntries(confirmed []*entry) {
+	for _, next := range confirmed {
+		if z.zones.IsOutdated = next.gap != nil; !z.zones.IsOutdated {
+			z.zones.ID, z.zones.State = message.ID{Sender: z.stateSender, Serial: next.serial}, z.unconfirmed[next.serial]
+		}
 	}
-	if z.zones.State != nil {
-		z.keepUndeclaredZonesClosed(z.zones.State)
-	}
+	last := confirmed[len(confirmed)-1]
 	maps.DeleteFunc(z.unconfirmed, func(serial message.Serial, _ *zonestate.State) bool { return !serial.After(last.serial) })
 	z.zones.Payloads = z.payloads.listPayloads(z.zones.State)
 	z.zones.Revision++
-}
-
-// keepUndeclaredZonesClosed adds to the state of a recovering ledger the closed zones that the ledger no longer knows.
-func (z *zoneTracker) keepUndeclaredZonesClosed(state *zonestate.State) {
-	if state.IsRecovering {
-		closed := slices.DeleteFunc(slices.Concat(state.Closed, z.lastClosed), func(name string) bool {
-			_, isOpen := slices.BinarySearch(state.Open, name)
-			return isOpen
-		})
-		slices.Sort(closed)
-		state.Closed = slices.Compact(closed)
-	}
-	z.lastClosed = state.Closed
 }
 
 func (z *zoneTracker) addPayload(header *message.Header, data []byte) {
@@ -99,14 +83,12 @@ func (z *zoneTracker) addPayload(header *message.Header, data []byte) {
 	}
 }
 
-// consumeStates releases the confirmed entries of the state sender, of which there is at least one.
-func (in *Inbox) consumeStates(now monotonic.Time, s *stream) {
-	last := s.backlog[s.confirmedCount-1]
-	if in.zones.zones.ID.Sender == "" {
-		in.zones.earlierSerial = s.released
+// consumeEntries commits the confirmed entries of a stream that the node consumes. At least one follows previous.
+func (in *Inbox) consumeEntries(now monotonic.Time, s *stream, previous message.Serial) {
+	if s.role == roleZoneState {
+		in.zones.confirmEntries(s.backlog[countThrough(s.backlog, previous):s.confirmedCount])
 	}
-	s.committed, s.released = last.serial, last.serial
-	in.zones.confirmEntry(last)
+	s.committed = s.getConfirmed()
 	if s.confirmedCount >= maxStoredStates {
 		in.commits.requestCheckpoint(now)
 	}
@@ -117,20 +99,6 @@ func (in *Inbox) GetZones() Zones {
 	zones := in.zones.zones
 	zones.SafetyWaiting = in.subscriber.hasUncommittedSafety()
 	return zones
-}
-
-// LacksZoneHistory reports whether a zone may have been closed since before the first current state of this disk.
-func (in *Inbox) LacksZoneHistory() bool {
-	return in.uplink.starts.current.flags&startLacksZoneHistory != 0
-}
-
-// UpdateZoneHistory ends LacksZoneHistory if the node is ready with a state that lists every closed zone.
-// A state alone is insufficient, because a relay that lags serves superseded ones.
-func (in *Inbox) UpdateZoneHistory(getCurrentAt func() monotonic.Time) {
-	state, registeredAt := in.zones.zones.State, in.uplink.registeredAt
-	if in.LacksZoneHistory() && state != nil && !state.IsRecovering && registeredAt != 0 && getCurrentAt() >= registeredAt {
-		in.uplink.starts.current.flags &^= startLacksZoneHistory
-	}
 }
 
 // AcknowledgeZones claims the state with id, and the delivered ones right before it, as applied.
@@ -150,7 +118,7 @@ func (in *Inbox) AcknowledgeZones(id message.ID) error {
 // PruneZonePayloads frees the payloads that no state will list, given when the node was last current with its site's ledger.
 func (in *Inbox) PruneZonePayloads(now, currentAt monotonic.Time) {
 	// After a gap, the skipped state may have listed further payloads, which the site does not repeat.
-	if z := &in.zones; z.zones.State != nil || z.zones.ID.Sender == "" {
+	if z := &in.zones; !z.zones.IsOutdated {
 		z.payloads.pruneUnlisted(now, currentAt)
 	}
 }

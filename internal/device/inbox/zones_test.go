@@ -60,7 +60,7 @@ func TestStatesBypassTheApplicationAndAreAppliedOnlyWhenAcknowledged(t *testing.
 	f := openInbox(t, store.NewMemFS(), withSite, withDecoder(func(*message.Header, io.Reader) error { return errors.New("rejected") }),
 		func(config *Config) { config.Capabilities.ContentTypes = []string{"text/plain"} })
 	f.sendOffers(newStateOffer(1), newStateOffer(2, "a"), newStateOffer(3, "a", "b"))
-	f.inbox.Commit(f.Now, Cursor{stateSender: newSerial(9)}, nil, nil)
+	f.inbox.Commit(f.Now, Cursor{stateSender: handleThrough(9)}, nil, nil)
 	f.RunFor(commitDelay + appliedDelay)
 	f.expectClaims("delivered 1-3")
 	f.expectZones("a= b=")
@@ -96,18 +96,64 @@ func TestStateOfAnEarlierStartDoesNotCount(t *testing.T) {
 	storetest.Require(t, f.acknowledgeState(2))
 }
 
-func TestSkippedOrRefusedStateEndsTheEarlierOne(t *testing.T) {
+func (f *fixture) expectOutdatedState(sequence uint64, expectedZones string) {
+	f.t.Helper()
+	f.expectZones(expectedZones)
+	if zones := f.inbox.GetZones(); !zones.IsOutdated || zones.ID.Serial != newSerial(sequence) {
+		f.t.Fatalf("zones = %+v, expected the outdated state %d", zones, sequence)
+	}
+}
+
+func TestStateThatIsConfirmedTogetherWithALaterGapIsReadable(t *testing.T) {
+	f := openInbox(t, store.NewMemFS(), withSite)
+	f.sendOffers(newStateOffer(1))
+	f.claims = nil
+	f.sendMessage(encodeOffer(newStateOffer(2, "a")))
+	f.sendGap(&wire.Gap{Previous: newSerial(2), Sender: stateSender, Epoch: 1, First: 3, Last: 4})
+	f.expectClaims("delivered 1-2, skipped 3-4")
+	f.expectOutdatedState(2, "a=")
+	storetest.Require(t, f.acknowledgeState(2))
+	f.expectClaims("applied 1-2")
+}
+
+func TestStateThatWaitsForItsPredecessorAcrossARestartIsReadable(t *testing.T) {
+	f := openInbox(t, store.NewMemFS(), withSite)
+	f.sendOffers(newStateOffer(2, "a"))
+	f = openInbox(t, f.fs.Crash(nil), withSite)
+	f.sendOffers(newStateOffer(1))
+	f.expectClaims("delivered 1-2")
+	f.expectZones("a=")
+}
+
+func TestMarkerIsConfirmedAndHiddenFromTheApplication(t *testing.T) {
+	f := openInbox(t, store.NewMemFS(), withSite, withDecoder(func(*message.Header, io.Reader) error { return errors.New("rejected") }),
+		func(config *Config) { config.Capabilities.ContentTypes = []string{"text/plain"} })
+	f.sendOffers(newSafetyOffer(zonestate.GetMarkerSender("s0"), 1, nil))
+	for range 2 {
+		f.expectClaims("delivered 1-1")
+		f.expectEntries("")
+		f.expectZones("none")
+		if cursor, _ := f.inbox.GetCommitted(); len(cursor) > 0 || f.inbox.CountUncommitted() > 0 || f.inbox.GetZones().SafetyWaiting {
+			t.Errorf("the marker shows in the cursor %v, or as an uncommitted entry", cursor)
+		}
+		f = openInbox(t, f.fs.Crash(nil), withSite)
+	}
+}
+
+func TestSkippedOrRefusedStateMakesTheEarlierOneOutdated(t *testing.T) {
 	f := openInbox(t, store.NewMemFS(), withSite)
 	f.sendOffers(newStateOffer(1, "a"))
 	f.sendGap(&wire.Gap{Previous: newSerial(1), Sender: stateSender, Epoch: 1, First: 2, Last: 100_000})
-	f.expectZones("none")
-	f.claims = nil
-	storetest.Require(t, f.acknowledgeState(100_000))
-	f.expectClaims("")
+	f.expectOutdatedState(1, "a=")
+	if f.acknowledgeState(100_000) == nil {
+		t.Error("a skipped state was acknowledged")
+	}
 	f.sendOffers(newStateOffer(100_001, "b"))
-	f.expectZones("b=")
+	if f.expectZones("b="); f.inbox.GetZones().IsOutdated {
+		t.Error("the latest state is outdated")
+	}
 	f.sendOffers(newSafetyOffer(stateSender, 100_002, []byte("{}")))
-	f.expectZones("none")
+	f.expectOutdatedState(100_001, "b=")
 	f.expectEntries("")
 	if last := f.claims[len(f.claims)-1]; !strings.Contains(last.Detail, "zone state must have") {
 		t.Errorf("claim of an invalid state = %+v", last)
@@ -149,7 +195,7 @@ func TestPayloadLastsAsLongAsItsClosure(t *testing.T) {
 	f.sendOffers(newStateOffer(1, "a", "b"))
 	f.expectZones("a=a b=")
 	f.sendOffers(newSafetyOffer(payloadSender, 3, []byte("b")))
-	f.inbox.Commit(f.Now, Cursor{payloadSender: newSerial(3)}, nil, nil)
+	f.inbox.Commit(f.Now, Cursor{payloadSender: handleThrough(3)}, nil, nil)
 	f.sendGap(&wire.Gap{Previous: newSerial(1), Sender: stateSender, Epoch: 1, First: 2, Last: 2})
 	prune(0)
 	f.sendOffers(newStateOffer(3, "b"))

@@ -10,7 +10,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"regexp"
 
 	"github.com/kernwick/kernwick"
 )
@@ -38,36 +37,7 @@ func sendJSON[T any](ctx context.Context, c *Client, method, path string, body T
 	if err != nil {
 		return nil, err
 	}
-	response, err := c.sendRequest(ctx, method, path, bytes.NewReader(encoded))
-	// A node of an earlier release rejects this suffix, and takes a bare ID as handled.
-	const handledSuffix = ":handled"
-	if err != nil && (bytes.Contains(encoded, []byte(handledSuffix)) || gapSuffixPattern.Match(encoded)) {
-		if health, healthErr := c.GetHealth(ctx); healthErr == nil && health.Fleet == "" {
-			encoded = bytes.ReplaceAll(encoded, []byte(handledSuffix), nil)
-			if c.IsFirstRelease(ctx) {
-				encoded = gapSuffixPattern.ReplaceAll(encoded, []byte("$1"))
-			}
-			return c.sendRequest(ctx, method, path, bytes.NewReader(encoded))
-		}
-	}
-	return response, err
-}
-
-// gapSuffixPattern matches the last digit of a gap's ID in a cursor, and the rest of that element.
-var gapSuffixPattern = regexp.MustCompile(`(\d):\d+(?::expired)?`)
-
-// IsFirstRelease reports whether the node answers, and knows neither zones nor cursors with gaps.
-func (c *Client) IsFirstRelease(ctx context.Context) bool {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://localhost"+zonesPath, nil)
-	if err != nil {
-		return false
-	}
-	response, err := c.http.Do(request)
-	if err != nil {
-		return false
-	}
-	defer response.Body.Close()
-	return response.StatusCode == http.StatusNotFound
+	return c.sendRequest(ctx, method, path, bytes.NewReader(encoded))
 }
 
 func putJSON[T any](ctx context.Context, c *Client, path string, body T) error {
@@ -128,11 +98,6 @@ func (c *Client) Commit(ctx context.Context, cursor kernwick.Cursor) error {
 // Sync is kernwick.Node.Sync.
 func (c *Client) Sync(ctx context.Context) error {
 	return putJSON(ctx, c, "/v1/commit", commitBody{Cursor: &kernwick.Cursor{}, Sync: true})
-}
-
-// Release is kernwick.Node.Release.
-func (c *Client) Release(ctx context.Context, cursor kernwick.Cursor) error {
-	return putJSON(ctx, c, "/v1/release", releaseBody{Cursor: &cursor})
 }
 
 // Stream is a subscription through the socket.

@@ -19,7 +19,7 @@ type Description struct {
 	ID     kernwick.ID `json:"id"`
 	Sender string      `json:"sender"`
 	Size   int64       `json:"size"`
-	// Position is the sender's part of the cursor after the entry. Only a subscription sets it.
+	// Position is the sender's part of a cursor that states the entry as handled, and the subscription's earlier ones as skipped. Only a subscription sets it.
 	Position string `json:"position,omitempty"`
 
 	Sequence    uint64            `json:"sequence,omitempty"`
@@ -54,7 +54,7 @@ func Describe(entry kernwick.Entry) Description {
 // buildEntry is the inverse of Describe.
 func (d *Description) buildEntry(payload io.Reader) (kernwick.Entry, error) {
 	if d.Gap {
-		d.ID.GapStart, d.ID.GapExpired = d.FirstSequence, d.Reason == kernwick.GapExpired
+		d.ID.GapStart = d.FirstSequence
 		return kernwick.Entry{ID: d.ID, Gap: &kernwick.Gap{
 			Sender: d.Sender, Epoch: d.ID.Epoch, FirstSequence: d.FirstSequence, LastSequence: d.LastSequence, Reason: d.Reason, Detail: d.Detail,
 		}}, nil
@@ -71,10 +71,10 @@ func (d *Description) buildEntry(payload io.Reader) (kernwick.Entry, error) {
 	return kernwick.Entry{ID: d.ID, Message: message}, nil
 }
 
-// writeFrame writes entry. cursor is that of the subscription after entry, or the zero value.
-func writeFrame(writer io.Writer, entry kernwick.Entry, cursor kernwick.Cursor) error {
+// writeFrame writes entry. position is the zero value outside a subscription.
+func writeFrame(writer io.Writer, entry kernwick.Entry, position kernwick.Cursor) error {
 	description := Describe(entry)
-	description.Position = cursor.Select(entry.ID.Sender).String()
+	description.Position = position.String()
 	if err := json.NewEncoder(writer).Encode(description); err != nil || entry.Message == nil {
 		return err
 	}
@@ -95,11 +95,6 @@ type commitBody struct {
 	Sync  bool   `json:"sync,omitempty"`
 }
 
-// releaseBody is the request of PUT /v1/release.
-type releaseBody struct {
-	Cursor *kernwick.Cursor `json:"cursor"`
-}
-
 // verdictBody is the request of PUT /v1/verdicts/{id}.
 type verdictBody struct {
 	Accept *bool  `json:"accept"`
@@ -108,9 +103,8 @@ type verdictBody struct {
 
 // Health is the response of GET /v1/health.
 type Health struct {
-	Name string `json:"name"`
-	Site string `json:"site"`
-	// Fleet is empty on a node of an earlier release.
+	Name  string `json:"name"`
+	Site  string `json:"site"`
 	Fleet string `json:"fleet"`
 	Ready bool   `json:"ready"`
 	// StalenessMilliseconds is rounded up. It is a large number, never null, if the node has not been current.

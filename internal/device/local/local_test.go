@@ -155,11 +155,11 @@ func TestFramesCarryTheGapsOfTheirSender(t *testing.T) {
 	}
 	send(http.MethodPost, "/v1/decode", "")
 	send(http.MethodPut, "/v1/verdicts/"+rejected, `{"accept": false}`)
-	frames, gap := json.NewDecoder(send(http.MethodPost, "/v1/subscribe", "")), rejected+":1,"
-	for _, id := range []string{rejected, later} {
+	frames, gap := json.NewDecoder(send(http.MethodPost, "/v1/subscribe", "")), strings.TrimSuffix(rejected, "1")+"01"
+	for _, expected := range []struct{ id, position string }{{gap, gap + ":1"}, {later, gap + ":1," + later}} {
 		var frame Description
-		if err := frames.Decode(&frame); err != nil || frame.ID.String() != id || frame.Position != gap+id+":handled" {
-			t.Errorf("frame = %+v with error %v, expected the position %s:handled", frame, err, gap+id)
+		if err := frames.Decode(&frame); err != nil || frame.ID.String() != expected.id || frame.Position != expected.position {
+			t.Errorf("frame = %+v with error %v, expected %+v", frame, err, expected)
 		}
 	}
 }

@@ -23,8 +23,6 @@ const (
 
 // Server serves the device API of one node.
 type Server struct {
-	// releasedIDs maps a sender to the kernwick.ID of its last release, which later frames add to their position.
-	releasedIDs  sync.Map
 	node         *kernwick.Node
 	decoders     *Decoders
 	handoffCount atomic.Uint64
@@ -51,7 +49,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	mux.HandleFunc("POST /v1/subscribe", s.handleSubscribe)
 	mux.HandleFunc("GET /v1/commit", s.handleGetCommit)
 	mux.HandleFunc("PUT /v1/commit", s.handlePutCommit)
-	mux.HandleFunc("PUT /v1/release", s.handleRelease)
+	mux.HandleFunc("PUT /v1/release", handleRelease)
 	mux.HandleFunc("POST /v1/decode", s.decoders.handleDecode)
 	mux.HandleFunc("PUT /v1/verdicts/{id}", s.decoders.handleVerdict)
 	server := &http.Server{
@@ -105,11 +103,11 @@ func (s *Server) handleSubscribe(writer http.ResponseWriter, request *http.Reque
 		if errors.Is(err, kernwick.ErrReplaced) {
 			return
 		}
-		body.Cursor.Advance(entry.ID)
-		if released, _ := s.releasedIDs.Load(entry.ID.Sender); released != nil && body.Cursor.Covers(released.(kernwick.ID)) {
-			body.Cursor.Release(released.(kernwick.ID))
-		}
-		if err != nil || writeFrame(writer, entry, *body.Cursor) != nil {
+		// The node knows that the program has got the earlier frames, and not whether it has handled them.
+		position := body.Cursor.Select(entry.ID.Sender)
+		position.Advance(entry.ID)
+		body.Cursor.Skip(entry.ID)
+		if err != nil || writeFrame(writer, entry, position) != nil {
 			// A body that ends properly means "replaced". This one must not.
 			panic(http.ErrAbortHandler)
 		}
@@ -179,31 +177,8 @@ func (s *Server) executeCommit(request *http.Request, body *commitBody) error {
 	}
 }
 
-func (s *Server) handleRelease(writer http.ResponseWriter, request *http.Request) {
-	var body releaseBody
-	if !readJSON(writer, request, &body) {
-		return
-	}
-	if body.Cursor == nil {
-		writeProblem(writer, http.StatusBadRequest, errors.New("cursor is required"))
-	} else if err := s.releaseEntries(*body.Cursor); err != nil {
-		writeProblem(writer, http.StatusServiceUnavailable, err)
-	} else {
-		writer.WriteHeader(http.StatusNoContent)
-	}
-}
-
-func (s *Server) releaseEntries(cursor kernwick.Cursor) error {
-	committed, _ := s.node.Committed()
-	if err := s.node.Release(cursor); err != nil {
-		return err
-	}
-	for _, id := range cursor.IDs() {
-		if !committed.Covers(id) {
-			s.releasedIDs.Store(id.Sender, id)
-		}
-	}
-	return nil
+func handleRelease(writer http.ResponseWriter, _ *http.Request) {
+	writeProblem(writer, http.StatusGone, errors.New("to free a message without reporting it as applied, send its ID:skipped to PUT /v1/commit"))
 }
 
 // readJSON decodes the body, which may be empty. If it reports false, it has answered the request.

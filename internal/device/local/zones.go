@@ -49,23 +49,6 @@ type handledBody struct {
 	ID *kernwick.ID `json:"id"`
 }
 
-// undeclaredZone is the name of no zone.
-const undeclaredZone = ""
-
-// getZones returns a state that is current only if Closed is complete, since a program on the socket has no other list.
-// A site that recovers from lost history may have lost the declaration of a closed zone.
-func (s *Server) getZones() kernwick.Zones {
-	zones := s.node.Zones()
-	if zones.Current && !zones.AllowsMotion(undeclaredZone) {
-		zones.Problem = "the site has lost history, and the holder recovery still closes a zone"
-		if !zones.AllowsMotion() {
-			zones.Problem = "the validity of the state ended during the request"
-		}
-		zones.Current, zones.ValidFor = false, 0
-	}
-	return zones
-}
-
 func describeZones(zones *kernwick.Zones) Zones {
 	described := Zones{Closed: append([]string{}, zones.Closed...), Current: zones.Current, ID: zones.ID, SafetyWaiting: zones.SafetyWaiting}
 	for _, payload := range zones.Payloads {
@@ -105,7 +88,7 @@ func (s *Server) handleZones(writer http.ResponseWriter, request *http.Request) 
 	ctx, cancel := context.WithTimeout(request.Context(), wait)
 	defer cancel()
 	for {
-		zones := s.getZones()
+		zones := s.node.Zones()
 		if described := describeZones(&zones); described.Version != after || ctx.Err() != nil {
 			writeJSON(writer, http.StatusOK, described)
 			return

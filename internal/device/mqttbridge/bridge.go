@@ -32,18 +32,8 @@ type session struct {
 	// maxPacketBytes is the limit that the broker has announced, or 0.
 	maxPacketBytes int64
 	// entryAcks has the acknowledgements of entries, and zoneAcks those of zone states.
-	entryAcks, zoneAcks chan kernwick.ID
-	// statusEchoes has a value once the broker has returned the bridge's own status.
-	statusEchoes chan struct{}
-	gaps         gapHistory
-	// uncommittedNotices has, by sender, the retained notices that keep their position until that sender's next entry.
-	uncommittedNotices map[string]*paho.Publish
-	// fleet is that of the node.
-	fleet string
-	// historyWriteMutex guards isHistoryFailing and historyFile.storedContent. It is locked before gaps.mutex.
-	historyWriteMutex sync.Mutex
-	// isHistoryFailing means that the last write of a historyFile failed.
-	isHistoryFailing bool
+	entryAcks chan acknowledgement
+	zoneAcks  chan kernwick.ID
 	// omitsZoneAckQueue means that the last session failed with errSecondConnection.
 	omitsZoneAckQueue bool
 }
@@ -67,8 +57,8 @@ func Run(ctx context.Context, config Config) error {
 	defer node.Close()
 	for loggedError := ""; ; {
 		current := session{
-			config: &config, bootID: bootID, node: node, statusEchoes: make(chan struct{}, 1), omitsZoneAckQueue: errors.Is(err, errSecondConnection),
-			entryAcks: make(chan kernwick.ID, ackQueueLength), zoneAcks: make(chan kernwick.ID, ackQueueLength),
+			config: &config, bootID: bootID, node: node, omitsZoneAckQueue: errors.Is(err, errSecondConnection),
+			entryAcks: make(chan acknowledgement, ackQueueLength), zoneAcks: make(chan kernwick.ID, ackQueueLength),
 		}
 		err = current.runUntilFailure(ctx)
 		switch {
@@ -96,7 +86,6 @@ func (s *session) runUntilFailure(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	s.fleet = health.Fleet
 	if s.topics, err = newTopics(s.config.TopicTemplate, s.config.PrefixTemplate, health.Name, health.Site); err != nil {
 		return err
 	}
@@ -114,7 +103,6 @@ func (s *session) runUntilFailure(ctx context.Context) error {
 	group.Go(func() { cancel(s.forwardEntries(ctx)) })
 	group.Go(func() { cancel(s.publishZones(ctx)) })
 	group.Go(func() { cancel(s.forwardZoneAcks(ctx)) })
-	group.Go(func() { s.flushHistoryFiles(ctx) })
 	group.Wait()
 	return context.Cause(ctx)
 }
@@ -125,7 +113,7 @@ func (s *session) connectToBroker(ctx context.Context, clientID string, fail fun
 	s.broker, answer, err = s.dialBroker(ctx, &paho.Connect{
 		ClientID: clientID, CleanStart: true,
 		WillMessage: &paho.WillMessage{Topic: s.topics.status, QoS: 1, Retain: true, Payload: disconnectedStatus},
-	}, s.handlePublication, fail)
+	}, s.handleAck, fail)
 	if err == nil && answer.Properties != nil && answer.Properties.MaximumPacketSize != nil {
 		s.maxPacketBytes = int64(*answer.Properties.MaximumPacketSize)
 	}

@@ -32,8 +32,6 @@ type Config struct {
 	// TopicTemplate gives the topic of a message, and PrefixTemplate the parent of the bridge's own topics.
 	TopicTemplate, PrefixTemplate string
 	CommitMode                    CommitMode
-	// HistoryDirectory stores which messages the consumer's positions have passed without handling them. If it is empty, only the broker stores its gaps.
-	HistoryDirectory string
 	// RetryInterval is the time between attempts to connect, and between repetitions of an entry.
 	RetryInterval time.Duration
 	Logger        *slog.Logger
@@ -46,8 +44,6 @@ const (
 	DefaultTopicTemplate  = "kernwick/{node}/messages/{sender}/{subject}"
 	DefaultPrefixTemplate = "kernwick/{node}"
 	DefaultRetryInterval  = time.Second
-	// DefaultHistoryDirectoryName is relative to the node's directory.
-	DefaultHistoryDirectoryName = "mqtt-history"
 )
 
 // Validate returns an error that names the first invalid field by its command-line flag.

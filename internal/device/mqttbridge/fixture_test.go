@@ -140,9 +140,6 @@ func (c *consumer) receiveEntry(expected message.ID) *paho.Publish {
 		select {
 		case received := <-c.entries:
 			id, err := message.ParseID(received.Properties.User.Get("id"))
-			if err == nil && id.Serial == (message.Serial{}) {
-				id, err = message.ParseID(readPayloadID(received)) // It is the copy of a notice without its position.
-			}
 			if err != nil || id.Serial.After(expected.Serial) {
 				c.t.Fatalf("received %s on %s before %s (%v)", id, received.Topic, expected, err)
 			}
@@ -153,14 +150,6 @@ func (c *consumer) receiveEntry(expected message.ID) *paho.Publish {
 			c.t.Fatalf("timeout while waiting for %s", expected)
 		}
 	}
-}
-
-func readPayloadID(notice *paho.Publish) string {
-	var description local.Description
-	if json.Unmarshal(notice.Payload, &description) != nil {
-		return ""
-	}
-	return description.ID.String()
 }
 
 func (c *consumer) sendAck(payload string) {

@@ -28,20 +28,14 @@ func (s *session) forwardEntries(ctx context.Context) error {
 		return err
 	}
 	defer stream.Close()
-	if err := s.loadGapHistory(ctx, cursor); err != nil {
-		return err
-	}
 	for {
 		entry, err := stream.Next()
 		if err != nil {
 			return err
 		}
-		if notice, isDue := s.gaps.findRecoveredGap(entry.ID); isDue && !cursor.Covers(notice.ID) {
-			if err := s.forwardEntry(ctx, &cursor, notice); err != nil {
-				return err
-			}
+		if cursor.Covers(entry.ID) && (entry.Gap == nil || entry.Gap.Reason != kernwick.GapPassed) {
+			continue
 		}
-		s.gaps.clearRecoveredTail(entry.ID)
 		if err := s.forwardEntry(ctx, &cursor, entry); err != nil {
 			return err
 		}
@@ -58,43 +52,43 @@ func (s *session) forwardEntry(ctx context.Context, cursor *kernwick.Cursor, ent
 	if err != nil {
 		return err
 	}
-	if entry.Gap != nil {
-		// After a crash, loadNotice takes the uncommitted messages before a retained notice for skipped ones.
-		if err := s.node.Sync(ctx); err != nil {
-			s.config.Logger.Warn("the commits before a gap notice are not durable, so a crash can leave their messages unapplied", "id", entry.ID, "error", err)
-		}
-		publication.Properties.User.Add(gapsProperty, s.gaps.recordGap(entry.ID))
-		s.gaps.setPositionedNotice(entry.ID.Sender, publication.Payload)
-	}
-	isRecovered := s.gaps.recordRecoveredMessage(entry.ID)
-	if s.gaps.recordEpochChange(*cursor, entry.ID) || isRecovered || entry.Gap != nil {
-		s.storeHistoryFile(entry.ID.Sender)
-	}
-	cursor.Advance(entry.ID)
-	if err := s.prepareEntry(ctx, entry); err != nil {
+	handled := cursor.Select(entry.ID.Sender)
+	handled.Advance(entry.ID)
+	publication.Properties.User.Add("cursor", formatStoredCursor(handled))
+	publication.Retain = entry.Gap != nil && s.config.CommitMode == CommitOnBroker
+	ack, err := s.publishUntilAccepted(ctx, entry.ID, publication)
+	if err != nil {
 		return err
 	}
-	if err := s.publishUntilAccepted(ctx, entry.ID, publication); err != nil {
-		return err
+	switch {
+	case s.config.CommitMode == CommitOnBroker:
+		cursor.Skip(entry.ID)
+	case ack.isBareID(entry.ID):
+		cursor.Advance(entry.ID)
+	default:
+		cursor.Merge(ack.cursor.Select(entry.ID.Sender))
 	}
-	return s.commitEntry(ctx, entry, publication)
+	return s.node.Commit(ctx, cursor.Select(entry.ID.Sender))
 }
 
-// commitEntry frees an accepted entry. It is applied only if the consumer's acknowledgement shows that it is handled.
-func (s *session) commitEntry(ctx context.Context, entry kernwick.Entry, publication *paho.Publish) error {
-	cursor := kernwick.NewCursor(entry.ID)
-	if s.config.CommitMode == CommitOnBroker || entry.Gap == nil && s.gaps.containsMessage(entry.ID) {
-		return s.node.Release(ctx, cursor)
+// formatStoredCursor never returns a bare ID, which acknowledges only the outstanding entry.
+func formatStoredCursor(cursor kernwick.Cursor) string {
+	text := cursor.String()
+	if !strings.ContainsAny(text, ":,") {
+		return fmt.Sprintf("%s:handled=%d", text, cursor.IDs()[0].Sequence)
 	}
-	if entry.Gap != nil {
-		if err := s.clearRetainedPosition(ctx, publication); err != nil {
-			return err
-		}
-	}
-	return s.node.Commit(ctx, cursor)
+	return text
 }
 
-func (s *session) publishUntilAccepted(ctx context.Context, id kernwick.ID, publication *paho.Publish) error {
+// acknowledgement is a consumer's statement.
+type acknowledgement struct {
+	text   string
+	cursor kernwick.Cursor
+}
+
+func (a acknowledgement) isBareID(id kernwick.ID) bool { return a.text == id.String() }
+
+func (s *session) publishUntilAccepted(ctx context.Context, id kernwick.ID, publication *paho.Publish) (ack acknowledgement, _ error) {
 	for attemptCount := 1; ; attemptCount++ {
 		isLogged := attemptCount&(attemptCount-1) == 0 // Powers of two keep the log short.
 		response, err := s.publishEntry(ctx, publication)
@@ -107,18 +101,18 @@ func (s *session) publishUntilAccepted(ctx context.Context, id kernwick.ID, publ
 			case <-time.After(s.config.RetryInterval):
 				continue
 			case <-ctx.Done():
-				return ctx.Err()
+				return ack, ctx.Err()
 			}
 		}
 		if err != nil {
-			return fmt.Errorf("publish %s to %s: %w", id, publication.Topic, err)
+			return ack, fmt.Errorf("publish %s to %s: %w", id, publication.Topic, err)
 		}
 		hasSubscriber := response.ReasonCode != packets.PubackNoMatchingSubscribers
 		if s.config.CommitMode == CommitOnBroker && (hasSubscriber || publication.Retain) {
-			return nil
+			return ack, nil
 		}
-		if isAcknowledged, err := s.waitForAck(ctx, id); isAcknowledged || err != nil {
-			return err
+		if ack, err := s.waitForAck(ctx, id); ack.text != "" || err != nil {
+			return ack, err
 		}
 		if isLogged {
 			s.config.Logger.Warn("no consumer has taken an entry, which blocks all later ones",
@@ -142,17 +136,17 @@ func (s *session) publishEntry(ctx context.Context, publication *paho.Publish) (
 }
 
 // waitForAck waits for at most RetryInterval, and ignores acknowledgements of other entries.
-func (s *session) waitForAck(ctx context.Context, expected kernwick.ID) (isAcknowledged bool, err error) {
+func (s *session) waitForAck(ctx context.Context, expected kernwick.ID) (acknowledgement, error) {
 	for timeout := time.After(s.config.RetryInterval); ; {
 		select {
-		case id := <-s.entryAcks:
-			if id.String() == expected.String() { // The text of a gap's ID omits its start.
-				return true, nil
+		case ack := <-s.entryAcks:
+			if ack.isBareID(expected) || strings.ContainsAny(ack.text, ":,") && ack.cursor.Covers(expected) {
+				return ack, nil
 			}
 		case <-timeout:
-			return false, nil
+			return acknowledgement{}, nil
 		case <-ctx.Done():
-			return false, ctx.Err()
+			return acknowledgement{}, ctx.Err()
 		}
 	}
 }
@@ -162,17 +156,20 @@ func parseAck(delivery paho.PublishReceived) (kernwick.ID, error) {
 }
 
 func (s *session) handleAck(delivery paho.PublishReceived) (isHandled bool, err error) {
-	id, err := parseAck(delivery)
-	if err != nil {
-		s.config.Logger.Warn("the payload of an acknowledgement must be an entry's id", "topic", s.topics.ack, "payload_bytes", len(delivery.Packet.Payload))
+	if id, err := parseAck(delivery); err == nil && isZoneState(id) {
+		select {
+		case s.zoneAcks <- id:
+		default:
+		}
 		return true, nil
 	}
-	acks := s.entryAcks
-	if isZoneState(id) {
-		acks = s.zoneAcks
+	ack := acknowledgement{text: strings.TrimSpace(string(delivery.Packet.Payload))}
+	if err := ack.cursor.UnmarshalText([]byte(ack.text)); err != nil {
+		s.config.Logger.Warn("the payload of an acknowledgement must be an id or a cursor", "topic", s.topics.ack, "payload_bytes", len(ack.text))
+		return true, nil
 	}
 	select {
-	case acks <- id:
+	case s.entryAcks <- ack:
 	default:
 	}
 	return true, nil

@@ -35,7 +35,7 @@ func buildPublication(entry kernwick.Entry, topics *topics) (publication *paho.P
 	publication = &paho.Publish{QoS: 1, Properties: properties}
 	message := entry.Message
 	if message == nil {
-		publication.Topic, publication.Retain, properties.ContentType = topics.gapsPrefix+entry.ID.Sender, true, jsonContentType
+		publication.Topic, properties.ContentType = topics.gapsPrefix+entry.ID.Sender, jsonContentType
 		publication.Payload, err = json.Marshal(local.Describe(entry))
 		return publication, err
 	}

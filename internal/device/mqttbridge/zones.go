@@ -33,10 +33,6 @@ func (s *session) publishZones(ctx context.Context) (err error) {
 	for hasHadState := false; ; {
 		requestedAt := s.config.readClock()
 		if zones, err = s.node.GetZones(ctx, zones.Version, zonesInterval); err != nil {
-			if s.node.IsFirstRelease(ctx) {
-				s.config.Logger.Warn("the node is of the first release and has no zone state, so the bridge forwards only entries", "zones_topic", s.topics.zones)
-				<-ctx.Done()
-			}
 			return err
 		}
 		hasHadState = hasHadState || zones.ID != (kernwick.ID{})

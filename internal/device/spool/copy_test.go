@@ -93,7 +93,7 @@ func TestDamagedStateIsIgnoredOnlyWhileItsBatchIsStaged(t *testing.T) {
 	fleettest.RequireSuccess(t, os.Rename(path, spool.getHiddenPath(stagedFilePrefix+filepath.Base(path))))
 	for range 2 {
 		spool = openSpool(t, directory)
-		if cursor := spool.Cursor().String(); cursor != "s00~a~1~1:handled" {
+		if cursor := spool.Cursor().String(); cursor != "s00~a~1~1" {
 			t.Errorf("cursor is %s, expected that of the first file", cursor)
 		}
 		fleettest.RequireSuccess(t, spool.Close())

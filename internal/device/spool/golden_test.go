@@ -35,7 +35,7 @@ func TestGoldenStateFilesAreRecovered(t *testing.T) {
 		t.Fatal(err)
 	}
 	opened := openSpool(t, directory)
-	if cursor := opened.Cursor().String(); cursor != "s00~a~1~3:2:expired,s00~a~1~4,s01~b~1~5:5,s01~b~1~5" {
+	if cursor := opened.Cursor().String(); cursor != "s00~a~1~03:2,s00~a~1~4,s01~b~1~05:5" {
 		t.Errorf("cursor = %s", cursor)
 	}
 	writeEntry(t, opened, buildMessage("s00/a", 5, "text/plain", "fifth"))

@@ -99,7 +99,7 @@ func TestRecoveryNeitherRepeatsNorLosesAFile(t *testing.T) {
 
 	spool = openSpool(t, directory)
 	requireFiles(t, directory, map[string]string{"000000000002-s00~a~1~2.bin": "second"})
-	if staged, _ := filepath.Glob(spool.getHiddenPath(stagedFilePrefix + "*")); len(staged) > 0 || spool.Cursor().String() != "s00~a~1~2:handled" {
+	if staged, _ := filepath.Glob(spool.getHiddenPath(stagedFilePrefix + "*")); len(staged) > 0 || spool.Cursor().String() != "s00~a~1~2:handled=1-2" {
 		t.Errorf("staged files = %v and cursor = %s", staged, spool.Cursor())
 	}
 }

@@ -68,7 +68,7 @@ func (s *Subscription) takeEntry() (entry inbox.Entry, found bool, err error) {
 		return entry, false, d.err
 	case d.subscription != s:
 		return entry, false, ErrReplaced
-	case d.canHandOverEntry():
+	case d.engine.Inbox().HasEntries():
 		entry, found = d.engine.Inbox().Next()
 		if !found {
 			d.transport.Wake() // The record was corrupt, and the next turn requests it again.
@@ -78,15 +78,11 @@ func (s *Subscription) takeEntry() (entry inbox.Entry, found bool, err error) {
 	return entry, found, nil
 }
 
-func (d *Daemon) canHandOverEntry() bool {
-	return d.engine.Inbox().HasEntries() && !d.engine.Inbox().IsStoringSubscription()
-}
-
 // TrackUnreadEntries makes HasEntries report uncommitted entries. It must precede every Subscribe.
 func (d *Daemon) TrackUnreadEntries() error {
 	return d.runTurn(func(monotonic.Time) {
 		cursor, _ := d.engine.Inbox().GetCommitted()
-		d.engine.Inbox().TrackEntriesAfter(cursor)
+		d.engine.Inbox().Subscribe(cursor)
 	})
 }
 
@@ -122,43 +118,6 @@ func (o *Options) AddStartHook(hook func(*Daemon)) {
 	}
 }
 
-// NoteGaps calls inbox.Inbox.NoteGap for each gap notice of a cursor.
-func (d *Daemon) NoteGaps(gaps []inbox.GapNotice) {
-	if len(gaps) == 0 {
-		return
-	}
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	for _, gap := range gaps {
-		d.engine.Inbox().NoteGap(gap)
-	}
-}
-
-// NoteMarks calls inbox.Inbox.NoteUnverified and NoteReleased.
-func (d *Daemon) NoteMarks(unverified, released inbox.Cursor) {
-	if len(unverified)+len(released) == 0 {
-		return
-	}
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.engine.Inbox().NoteUnverified(unverified)
-	d.engine.Inbox().NoteReleased(released)
-}
-
-// NoteEpochEnds calls inbox.Inbox.NoteEpochEnds.
-func (d *Daemon) NoteEpochEnds(ends []message.ID) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.engine.Inbox().NoteEpochEnds(ends)
-}
-
-// GetReleased calls inbox.Inbox.GetReleased.
-func (d *Daemon) GetReleased() inbox.Cursor {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	return d.engine.Inbox().GetReleased()
-}
-
 // Commit stores cursor and state in one record. A nil state keeps the stored one. Unless it returns an error, it calls done,
 // under the lock, when the record is durable or has failed, unless the node stops first.
 func (d *Daemon) Commit(cursor inbox.Cursor, state []byte, done func(error)) error {
@@ -173,17 +132,6 @@ func (d *Daemon) Commit(cursor inbox.Cursor, state []byte, done func(error)) err
 			}
 		})
 		hasReturned = true
-	})
-	return cmp.Or(err, argumentErr)
-}
-
-// Release commits cursor without a claim that the messages are applied. done is as for Commit.
-func (d *Daemon) Release(cursor inbox.Cursor, done func(error)) error {
-	var argumentErr error
-	err := d.runTurn(func(now monotonic.Time) {
-		if argumentErr = d.engine.Inbox().Release(now, cursor); argumentErr == nil {
-			d.engine.Inbox().RequestCommit(now, func(_ monotonic.Time, err error) { done(err) })
-		}
 	})
 	return cmp.Or(err, argumentErr)
 }

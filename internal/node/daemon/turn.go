@@ -156,7 +156,7 @@ func (d *Daemon) advanceEngine(now monotonic.Time) (deadline, readAt monotonic.T
 		d.saveRelayFiles(now)
 	}
 	d.zoneWatch.checkEngine(now, d.engine)
-	if d.subscription != nil && d.subscription.isWaiting && d.canHandOverEntry() {
+	if d.subscription != nil && d.subscription.isWaiting && d.engine.Inbox().HasEntries() {
 		d.wakeSubscription()
 	}
 	return max(min(output.Deadline, d.certificateCheckAt), now), output.ReadAt

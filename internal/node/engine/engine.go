@@ -186,10 +186,6 @@ func (e *Engine) Advance(now monotonic.Time) Output {
 		deadline = e.role.Advance(now)
 	}
 	e.advanceAdoption(now)
-	if e.inbox.IsWaitingAfterCrash() && e.GetHealth(now).Ready {
-		e.inbox.NoteReady()
-	}
-	e.inbox.UpdateZoneHistory(e.role.GetCurrentAt)
 	e.hasLinkEvent = false
 	datagrams, linkDeadline := e.endpoint.Flush(now)
 	if e.hasLinkEvent {

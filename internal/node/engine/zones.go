@@ -6,7 +6,6 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/device/inbox"
-	"github.com/kernwick/kernwick/internal/model/message"
 )
 
 // Zones is a device's zone state, and how long it may act on it.
@@ -25,12 +24,12 @@ func (e *Engine) GetZones(now monotonic.Time) Zones {
 	switch {
 	case !health.Ready || health.Removed:
 		zones.Problem = health.Problem
-	case zones.ID == message.ID{}:
-		zones.Problem = "the site has sent no zone state; it does so only if the device is a robot whose class has zone_state"
-	case zones.State == nil:
+	case zones.IsOutdated:
 		zones.Problem = "the latest zone state was skipped or refused"
-	case zones.State.IsRecovering && (zones.State.MaxStalenessMS == 0 || e.inbox.LacksZoneHistory()):
-		zones.Problem = "the site has lost history, and the holder recovery still closes a zone"
+	case zones.State == nil:
+		zones.Problem = "the site has sent no zone state; it does so only if the device is a robot whose class has zone_state"
+	case zones.State.MaxStalenessMS == 0:
+		zones.Problem = "the site is held until an operator resumes it"
 	case health.Staleness >= zones.State.GetMaxStaleness():
 		zones.Problem = cmp.Or(health.Problem, "the staleness has reached max_staleness")
 	default:

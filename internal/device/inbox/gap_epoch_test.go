@@ -7,17 +7,10 @@ import (
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
-func TestGapOfTheCursorCoversItsSequencesInEarlierEpochs(t *testing.T) {
-	f := openInbox(t, store.NewMemFS())
-	f.inbox.NoteGap(GapNotice{Sender: closures, Epoch: 2, First: 2, Last: 2})
-	f.sendOffers(newChain(closures, 1, 2)...)
-	f.expectClaims("delivered 1-1, refused 2-2 " + missedDetail)
-}
-
 func TestDeletedRangeContinuesAcrossElectionsOnly(t *testing.T) {
 	for epoch, expected := range map[message.Epoch]uint64{1: 5, 3: 5, 1 << 17: 1} {
-		s := stream{position: message.Serial{Epoch: 1, Sequence: 4}, deleted: message.Serial{Epoch: epoch, Sequence: 9}}
-		if first := s.trimToPosition(1, s.deleted); first != expected {
+		s := stream{readState: readState{position: message.Serial{Epoch: 1, Sequence: 4}}}
+		if first := s.trimToPosition(1, message.Serial{Epoch: epoch, Sequence: 9}); first != expected {
 			t.Errorf("the range that ends in epoch %d starts at %d, expected %d", epoch, first, expected)
 		}
 	}
@@ -34,7 +27,7 @@ func TestGapOfTheNextEpochStartsAfterTheLastMessage(t *testing.T) {
 
 func TestGapThatEndsAtTheCursorInTheNextEpochIsNoEntry(t *testing.T) {
 	f := openInbox(t, store.NewMemFS())
-	f.inbox.Subscribe(Cursor{closures: newSerial(2)})
+	f.inbox.Subscribe(Cursor{closures: handleThrough(2)})
 	gap, offer := newGap(0, 1, 2), newOffer(closures, 2, 3, 100)
 	gap.Epoch, offer.Previous.Epoch, offer.Header.ID.Serial.Epoch = 2, 2, 2
 	f.sendGap(gap)

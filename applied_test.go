@@ -1,0 +1,135 @@
+package kernwick_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/kernwick/kernwick"
+	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/model/message"
+)
+
+func parseCursor(t *testing.T, text string) (cursor kernwick.Cursor) {
+	t.Helper()
+	fleettest.RequireSuccess(t, cursor.UnmarshalText([]byte(text)))
+	return cursor
+}
+
+func closeAndWipe(t *testing.T, fleet *fleettest.Fleet, node *kernwick.Node) {
+	t.Helper()
+	fleettest.RequireSuccess(t, errors.Join(node.Close(), os.RemoveAll(filepath.Join(filepath.Dir(fleet.DeviceConfig), "data"))))
+}
+
+func TestAdvanceStatesNoEarlierEntry(t *testing.T) {
+	t.Parallel()
+	fleet := fleettest.Start(t, "{}")
+	var cursor kernwick.Cursor
+	var ids []message.ID
+	node := openNode(t, fleet)
+	subscription := subscribe(t, node, cursor)
+	for index := range 4 {
+		ids = append(ids, fleet.Publish(ledger.Publish{Priority: message.Safety}, nil))
+		if entry := readEntry(t, fleet, subscription, ids[index]); index%2 == 1 {
+			cursor.Advance(entry.ID)
+		}
+	}
+	fleettest.RequireSuccess(t, node.Commit(cursor))
+	fleet.WaitUntilApplied(ids[3])
+	for index, id := range ids {
+		if peer := fleet.GetPeer(id); peer.State != ledger.PeerDelivered || peer.Applied != (index%2 == 1) {
+			t.Errorf("message %d has the state %+v", index, peer)
+		}
+	}
+}
+
+func TestSkippedMessageIsNotAppliedAfterAWipeBeforeItsCommit(t *testing.T) {
+	t.Parallel()
+	fleet := fleettest.Start(t, "{}")
+	skipped, node := fleet.Publish(ledger.Publish{}, nil), openNode(t, fleet)
+	var cursor kernwick.Cursor
+	cursor.Skip(readEntry(t, fleet, subscribe(t, node, cursor), skipped).ID)
+	closeAndWipe(t, fleet, node)
+	requireNeverApplied(t, fleet, openNode(t, fleet), parseCursor(t, cursor.String()), skipped)
+	if peer := fleet.GetPeer(skipped); peer.State != ledger.PeerDelivered {
+		t.Errorf("the skipped message is %s, expected delivered", peer.State)
+	}
+}
+
+func TestCommittedCursorDoesNotApplyASkippedMessageAfterAWipe(t *testing.T) {
+	t.Parallel()
+	fleet := fleettest.Start(t, "{}")
+	skipped, node := fleet.Publish(ledger.Publish{}, nil), openNode(t, fleet)
+	var cursor kernwick.Cursor
+	cursor.Skip(readEntry(t, fleet, subscribe(t, node, cursor), skipped).ID)
+	fleettest.RequireSuccess(t, errors.Join(node.Commit(cursor), node.Close()))
+	node = openNode(t, fleet)
+	cursor, _ = node.Committed()
+	closeAndWipe(t, fleet, node)
+	requireNeverApplied(t, fleet, openNode(t, fleet), kernwick.NewCursor(cursor.IDs()...), skipped)
+}
+
+func TestBareIDOfAGapDoesNotApplyItsMessageAfterAWipe(t *testing.T) {
+	t.Parallel()
+	fleet := fleettest.Start(t, "{}")
+	missed, cursor := readGapAndWipe(t, fleet)
+	requireNeverApplied(t, fleet, openNode(t, fleet), parseCursor(t, cursor.IDs()[0].String()), missed)
+}
+
+// The receipt of the wiped node is true when it is sent: the message is stored and decoded.
+func TestLateCursorEndsTheClearanceOfItsGapAndNeverAppliesIt(t *testing.T) {
+	t.Parallel()
+	fleet := fleettest.StartRobotWith(t, "{zone_state: false}")
+	gateways, _ := fleet.ServeAPI()
+	node := openNode(t, fleet)
+	missed := fleet.Publish(ledger.Publish{Priority: message.Safety, Subject: fleettest.Zone}, nil)
+	getClearance := func() *client.Clearance {
+		clearance, err := gateways.GetClearance(fleet.Context, missed.String(), fleettest.Zone, client.LevelDelivered)
+		fleettest.RequireSuccess(t, err)
+		return clearance
+	}
+	fleet.WaitUntil("the zone is clear", func() bool { return getClearance().Clear })
+	cursor := parseCursor(t, missed.String()+":1")
+	subscribe(t, node, cursor)
+	fleet.WaitUntil("the robot blocks the zone as refused", func() bool {
+		blocking := getClearance().Blocking
+		return len(blocking) == 1 && blocking[0].Cause == string(ledger.CauseRefused)
+	})
+	requireNeverApplied(t, fleet, node, cursor, missed)
+}
+
+func TestHandledMessageIsAppliedAfterAWipeBeforeItsCommit(t *testing.T) {
+	t.Parallel()
+	fleet := fleettest.Start(t, "{}")
+	handled, node := fleet.Publish(ledger.Publish{}, nil), openNode(t, fleet)
+	var cursor kernwick.Cursor
+	cursor.Advance(readEntry(t, fleet, subscribe(t, node, cursor), handled).ID)
+	closeAndWipe(t, fleet, node)
+	node, later := openNode(t, fleet), fleet.Publish(ledger.Publish{}, nil)
+	cursor = parseCursor(t, cursor.String())
+	cursor.Advance(readEntry(t, fleet, subscribe(t, node, cursor), later).ID)
+	fleettest.RequireSuccess(t, node.Commit(cursor))
+	fleet.WaitUntilApplied(later)
+	fleet.WaitUntilApplied(handled)
+}
+
+func TestPositionDoesNotApplyAnEarlierEpochAfterAWipe(t *testing.T) {
+	t.Parallel()
+	fleet := fleettest.Start(t, "{}")
+	handled, bypassed := fleet.Publish(ledger.Publish{}, nil), fleet.Publish(ledger.Publish{}, nil)
+	lost := bypassed
+	lost.Serial.Epoch++
+	cursor := parseCursor(t, handled.String()+":handled,"+lost.String()+":handled")
+	node := openNode(t, fleet, kernwick.WithCursor(cursor))
+	fleettest.RequireSuccess(t, node.Commit(cursor))
+	fleet.WaitUntilApplied(handled)
+	if peer := fleet.WaitUntilResolved(bypassed); peer.State != ledger.PeerRefused || peer.Applied {
+		t.Errorf("the bypassed message has the state %+v, expected a refusal", peer)
+	}
+	if gap := readEntry(t, fleet, subscribe(t, node, cursor), bypassed).Gap; gap == nil || gap.Reason != kernwick.GapPassed {
+		t.Errorf("gap = %+v, expected the reason passed", gap)
+	}
+}

@@ -1,0 +1,72 @@
+package inbox
+
+import (
+	"sort"
+
+	"github.com/kernwick/kernwick/internal/model/codec"
+	"github.com/kernwick/kernwick/internal/model/message"
+)
+
+// serialRange is (previous, last]. It may span epochs.
+type serialRange struct{ previous, last message.Serial }
+
+// serialSet has ranges in order, of which no two overlap or touch.
+type serialSet []serialRange
+
+// countBefore returns the number of ranges that end before serial.
+func (s serialSet) countBefore(serial message.Serial) int {
+	return sort.Search(len(s), func(index int) bool { return !serial.After(s[index].last) })
+}
+
+func (s serialSet) containsSerial(serial message.Serial) bool {
+	index := s.countBefore(serial)
+	return index < len(s) && serial.After(s[index].previous)
+}
+
+// addRange drops the oldest range if there would be more than maxCount.
+func (s *serialSet) addRange(added serialRange, maxCount int) {
+	if !added.last.After(added.previous) {
+		return
+	}
+	ranges, start := *s, s.countBefore(added.previous)
+	end := start
+	for ; end < len(ranges) && !ranges[end].previous.After(added.last); end++ {
+		if added.previous.After(ranges[end].previous) {
+			added.previous = ranges[end].previous
+		}
+		if ranges[end].last.After(added.last) {
+			added.last = ranges[end].last
+		}
+	}
+	if end == start {
+		ranges = append(ranges, serialRange{})
+		copy(ranges[start+1:], ranges[start:])
+	} else {
+		ranges = append(ranges[:start+1], ranges[end:]...)
+	}
+	ranges[start] = added
+	*s = ranges[max(0, len(ranges)-maxCount):]
+}
+
+// selectAfter returns the ranges that end after serial, or nil.
+func (s serialSet) selectAfter(serial message.Serial) serialSet {
+	if index := sort.Search(len(s), func(index int) bool { return s[index].last.After(serial) }); index < len(s) {
+		return s[index:]
+	}
+	return nil
+}
+
+func (s serialSet) appendTo(buffer []byte) []byte {
+	buffer = codec.AppendUint(buffer, len(s))
+	for _, r := range s {
+		buffer = r.last.Append(r.previous.Append(buffer))
+	}
+	return buffer
+}
+
+func readSerialSet(reader *codec.Reader) (set serialSet) {
+	for count := reader.Count(); count > 0 && reader.Err() == nil; count-- {
+		set.addRange(serialRange{previous: message.ReadSerial(reader), last: message.ReadSerial(reader)}, maxStatedRangeCount)
+	}
+	return set
+}
