@@ -18,7 +18,7 @@ func (archiveFormat) EncodePage(messages []*archivedMessage) []byte {
 	var audiences codec.Dictionary[*feed.Audience]
 	var routes codec.Dictionary[*route]
 	appendRoute := func(r *route, buffer []byte) []byte {
-		buffer = codec.AppendUint(buffer, r.commonTerms.encodeThreshold())
+		buffer = codec.AppendUint(buffer, uint64(r.commonTerms.thresholdCount))
 		if r.resolution != nil {
 			// A route has a destination, so a count of 0 marks this field.
 			buffer = codec.AppendBytes(codec.AppendUint(buffer, 0), r.resolution.appendTo(nil))
@@ -92,7 +92,7 @@ func (f archiveFormat) decodeInto(data []byte, storage *[]archivedMessage) ([]*a
 
 func (f archiveFormat) readRoute(reader *codec.Reader, audiences []feed.Audience) route {
 	var parsed route
-	parsed.commonTerms.decodeThreshold(reader.Uint())
+	parsed.commonTerms.thresholdCount = int32(reader.Uint())
 	readDestination := func(reader *codec.Reader) destination {
 		d := destination{
 			site: f.findSite(string(reader.Bytes())), Audience: codec.ReadElement(reader, audiences),

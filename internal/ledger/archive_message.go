@@ -185,7 +185,7 @@ func (s *sender) computeArchivedOutcome(m *archivedMessage, isRefusal bool) Outc
 			return OutcomePending
 		}
 	}
-	return failCompletionIf(m.lacksSite(m.number, m.completedAt), computeOutcome(required, int(m.thresholdCount), LevelDelivered))
+	return computeOutcome(required, int(m.thresholdCount), LevelDelivered)
 }
 
 // toleratesUnconfirmed reports whether a message can be complete if a part of its required targets has the states in part.

@@ -38,8 +38,6 @@ type command struct {
 	// Rejection accompanies a publish that exceeds the leader's limits.
 	Rejection *Error    `cbor:"70,keyasint,omitempty"`
 	Archival  *archival `cbor:"80,keyasint,omitempty"`
-	// IsSiteMissing accompanies Facts while a member knows of a second site, and the ledger does not.
-	IsSiteMissing bool `cbor:"29,keyasint,omitempty"`
 	// Withholdings lack ReportedAt.
 	Withholdings []withholding `cbor:"97,keyasint,omitempty"`
 	// Capabilities completes registrations.
@@ -123,9 +121,6 @@ func (s *state) applyCommand(c *command) (outcome result) {
 		outcome = s.applyRejection(c.Request, c.Rejection)
 	case c.Request != nil:
 		outcome = s.applyRequestOnce(c)
-	}
-	if c.IsSiteMissing {
-		s.recordMissingSite()
 	}
 	for _, batch := range c.Facts {
 		s.applyFacts(batch)

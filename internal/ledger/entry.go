@@ -44,8 +44,6 @@ type terms struct {
 	// firstSite and firstRosterVersion belong to the first delivery.
 	firstSite          *site
 	firstRosterVersion uint64
-	// assumesSingleSite means that the ledger knew no other site, and that one could have a required target.
-	assumesSingleSite bool
 }
 
 // progress is the changing part of an entry. Get it from editProgress before changing it.

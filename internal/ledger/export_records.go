@@ -60,7 +60,7 @@ func (x *exporter) writeReadableState() {
 func (x *exporter) writeHeader() {
 	header := &export.Header{
 		Site: x.siteName, Epoch: uint64(x.getMessageEpoch()), Time: int64(x.Stamp.Lower), WallTime: int64(x.Stamp.Wall),
-		LastNumber: x.LastNumber, VoidNumber: x.History.VoidNumber, MissingSiteNumber: x.MissingSiteNumber,
+		LastNumber: x.LastNumber, VoidNumber: x.History.VoidNumber,
 		AuditHead: exportAuditPosition(x.AuditHead),
 	}
 	for _, loss := range x.Losses {
@@ -147,7 +147,7 @@ func (x *exporter) writeMessage(e *entry) {
 		Number: e.number, Sender: string(header.Sender), Serial: exportSerial(e.getSerial()),
 		Priority: uint8(header.Priority), MinFormat: uint8(header.MinFormat), Size: header.Size, Digest: header.Digest,
 		ContentType: header.ContentType, Subject: header.Subject, Key: e.key, Fingerprint: e.fingerprint,
-		Retention: e.retention, ThresholdCount: e.thresholdCount, AssumesSingleSite: e.assumesSingleSite,
+		Retention: e.retention, ThresholdCount: e.thresholdCount,
 		AcceptedAt: int64(e.acceptedAt), CompletedAt: int64(current.completedAt), ExpiresAt: int64(current.expiresAt),
 		ClearableUntil: int64(e.clearableUntil-x.Stamp.Upper) + int64(x.Stamp.Lower),
 		Resolution:     exportResolution(current.getResolution()),

@@ -144,7 +144,7 @@ func (r *Replica) proposeFacts(now monotonic.Time, queue *factQueue) {
 	var batches []siteFacts
 	byteCount := 0
 	proposeBatches := func() {
-		if r.proposeCommand(now, &command{Facts: batches, IsSiteMissing: r.isSiteMissing(now)}, func(monotonic.Time, result) { queue.inFlightCount-- }) == nil {
+		if r.proposeCommand(now, &command{Facts: batches}, func(monotonic.Time, result) { queue.inFlightCount-- }) == nil {
 			queue.inFlightCount, queue.proposedAt = queue.inFlightCount+1, now
 		}
 		batches, byteCount = nil, 0

@@ -17,7 +17,7 @@ func (r *Replica) FindFeedRoster(siteName string, known *wire.FeedRoster) *wire.
 func (s *siteTable) findFeedRoster(siteName string, known *wire.FeedRoster) *wire.FeedRoster {
 	target, answered := s.findSite(siteName), s.AnsweredMembers[siteName]
 	// Every history has the members of a genesis, and no relay has another roster of the own site before a loss.
-	if target == nil || target != s.own && target.getRoster().IsGenesis() && answered.ExtensionCount == 0 || target == s.own && s.History.LossEpoch == 0 {
+	if target == nil || target != s.own && target.getRoster().HasGenesisMembers() && answered.ExtensionCount == 0 || target == s.own && s.History.LossEpoch == 0 {
 		return known
 	}
 	committed := target.getRoster()

@@ -47,9 +47,6 @@ type ReplicaConfig struct {
 	Host     Host
 	// GetPayloadHoldings says which of the retained payloads are durable. Nil means all.
 	GetPayloadHoldings func() consensus.Holdings
-	// HasSiteWitness, unless it is nil, reports whether a member knew of a second site before this node did.
-	// With mustBeAnnounced, knowledge from the member's configuration does not count.
-	HasSiteWitness func(mustBeAnnounced bool) bool
 }
 
 // Presence is what one relay sees of the site's members. Each relay reports about once a second.

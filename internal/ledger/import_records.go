@@ -23,6 +23,8 @@ type importer struct {
 	pageLength int
 	// nextArchived is the first message that no archival has examined.
 	nextArchived uint64
+	// missingSiteNumber is that of the export's header.
+	missingSiteNumber uint64
 }
 
 func newImporter(config stateConfig, limits *Limits) *importer {
@@ -87,7 +89,7 @@ func (m *importer) addHeader(header *export.Header) error {
 	m.Epoch, m.NeedsEpoch = message.Epoch(header.Epoch), true
 	m.Stamp = stamp{Lower: lowerTime(header.Time), Upper: upperTime(header.Time), Wall: wallTime(header.WallTime)}
 	m.LastNumber, m.StartedThrough = header.LastNumber, header.LastNumber
-	m.History.VoidNumber, m.MissingSiteNumber = header.VoidNumber, header.MissingSiteNumber
+	m.History.VoidNumber, m.missingSiteNumber = header.VoidNumber, header.MissingSiteNumber
 	m.AuditHead = importAuditPosition(header.AuditHead)
 	for _, loss := range header.AuditLosses {
 		m.Losses = append(m.Losses, audit.Loss{Since: audit.Time(loss.Since), Until: audit.Time(loss.Until), Epoch: message.Epoch(loss.Epoch)})
@@ -110,7 +112,6 @@ func (m *importer) addSite(record *export.Site) error {
 	}
 	m.installRoster(imported)
 	target := m.findSite(imported.Site)
-	target.missingSiteNumber = m.MissingSiteNumber
 	base := &target.feed.Base
 	base.PurgedThrough, base.Tombstones = feed.Position(record.PurgedThrough), feed.LastSerials{}
 	for name, tombstones := range record.Tombstones {
@@ -192,11 +193,14 @@ func (m *importer) buildEntry(record *export.Message) (*entry, error) {
 	}
 	builder := m.newEntryBuilder(&header, len(record.Deliveries))
 	builder.terms.retention, builder.terms.thresholdCount = record.Retention, record.ThresholdCount
-	builder.terms.assumesSingleSite = record.AssumesSingleSite
 	for i := range record.Deliveries {
 		if err := m.addDelivery(&builder, &record.Deliveries[i]); err != nil {
 			return nil, err
 		}
+	}
+	if record.AssumesSingleSite && record.CompletedAt == 0 && record.Number <= m.missingSiteNumber {
+		// An earlier release accepted it without a site that it learned of later, so its targets must never suffice.
+		builder.terms.thresholdCount = builder.terms.requiredCount + 1
 	}
 	e := builder.finishEntry()
 	e.acceptance = acceptance{

@@ -8,7 +8,7 @@ func (p *Publish) submit(s submission) *Error {
 	if _, err := s.state.parseSelection(p.To, p.Require); err != nil {
 		return err
 	}
-	return s.admitPublish(s.now, s.withMissingSite(s.now, s.request), s.call)
+	return s.admitPublish(s.now, s.request, s.call)
 }
 
 func (*Publish) apply(s *state, c *command) result {
@@ -27,13 +27,10 @@ func (e *Expire) apply(s *state, c *command) result {
 }
 
 func (q *Resolve) submit(s submission) *Error {
-	return s.answerQuery(func(now monotonic.Time, response *Response) {
+	return s.answerQuery(func(_ monotonic.Time, response *Response) {
 		response.Resolved, response.Err = s.state.resolveTargets(q)
 		if response.Err == nil {
 			response.Resolved.identifyTargets(s.Roster(), q.KnownMemberCount)
-			if s.isSiteMissing(now) {
-				response.Resolved.SiteCount++
-			}
 		}
 	})
 }

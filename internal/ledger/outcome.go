@@ -32,7 +32,7 @@ func (e *entry) getOutcome(level Level) Outcome {
 			return OutcomePending
 		}
 	}
-	return failCompletionIf(e.lacksSite(e.number, e.progress.completedAt), computeOutcome(required, thresholdCount, level))
+	return computeOutcome(required, thresholdCount, level)
 }
 
 // hasCountThreshold reports whether the message needs a number of receipts that no further required target can change.

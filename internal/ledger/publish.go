@@ -157,7 +157,7 @@ func (s *messageStore) acceptMessage(request *Publish, targets []SiteTargets, ke
 	if unresolved != nil {
 		builder.entry.progress.otherSites.resolution = s.newResolution(request, unresolved, !hasUnresolvedSite(targets))
 	}
-	builder.terms.retention, builder.terms.assumesSingleSite = request.Retention, unresolved == nil && s.assumesSingleSite(request)
+	builder.terms.retention = request.Retention
 	builder.terms.thresholdCount = int32(request.Threshold.computeCount(int(builder.terms.requiredCount)))
 	e := builder.finishEntry()
 	e.number, e.key, e.fingerprint = s.LastNumber, key, fingerprint

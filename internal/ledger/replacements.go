@@ -169,7 +169,7 @@ var auditEnd = audit.Position{Epoch: math.MaxUint64}
 func (r *Replica) listReplacementsWithoutQuorum() []Replacement {
 	replacements := slices.Clip(r.listReplacementsThrough(r.state.AuditHead))
 	for _, offered := range r.offeredRosters {
-		if offered.Site == r.config.Site || offered.IsGenesis() {
+		if offered.Site == r.config.Site || offered.HasGenesisMembers() {
 			continue
 		}
 		target := r.state.findSite(offered.Site)

@@ -24,7 +24,6 @@ type resolution struct {
 	// siteCount is the number of sites that were known on acceptance, or 0 if no further site can have a required target.
 	siteCount int
 	// mayHaveExcess means that a target in an unverified site may have been removed, or lost a label, before the acceptance.
-	// It is false if the own site is the unverified one.
 	mayHaveExcess bool
 }
 
@@ -34,7 +33,7 @@ func (s *siteTable) newResolution(request *Publish, unresolved []unresolvedSite,
 	created := &resolution{
 		selectors: Resolve{To: request.To, Require: request.Require}, threshold: request.Threshold,
 		allowEmptyRequire: request.AllowEmptyRequire, unresolved: unresolved, isVerification: isVerification,
-		mayHaveExcess: isVerification && len(s.sites) > 1,
+		mayHaveExcess: isVerification,
 	}
 	if remote := s.newRemoteSelection(selectors, request.Resolved); remote.mayRequireInNewSite() {
 		created.siteCount = len(s.sites)

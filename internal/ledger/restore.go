@@ -53,7 +53,6 @@ type restoredState struct {
 func (r *restoredState) finishRestore() *state {
 	for i, target := range r.state.sites {
 		target.index, target.feed = r.sites[i].index, r.sites[i].feed
-		target.missingSiteNumber = r.state.MissingSiteNumber
 	}
 	for _, view := range r.entries {
 		view.entry.progress = view.progress
@@ -259,7 +258,7 @@ func (r *restorer) readNewEntry(reader *codec.Reader, header *message.Header, nu
 	}
 	builder := r.state.newEntryBuilder(header, siteCount)
 	builder.terms.retention = retention
-	builder.terms.decodeThreshold(threshold)
+	builder.terms.thresholdCount = int32(threshold)
 	firstExpirePosition := r.readDelivery(reader, &builder)
 	for range siteCount - 1 {
 		r.readDelivery(reader, &builder)

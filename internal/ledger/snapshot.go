@@ -157,7 +157,7 @@ func (v entryView) appendTo(buffer []byte, siteNumbers map[*site]int, previous [
 	header := e.header.Expand()
 	buffer = append(codec.AppendUint(header.Append(buffer), e.number), e.key[:]...)
 	for _, field := range [...]uint64{
-		e.fingerprint, uint64(e.acceptedAt), uint64(e.retention), uint64(e.clearableUntil), e.encodeThreshold(),
+		e.fingerprint, uint64(e.acceptedAt), uint64(e.retention), uint64(e.clearableUntil), uint64(e.thresholdCount),
 		uint64(current.expiresAt), uint64(current.completedAt), uint64(expiredAt),
 	} {
 		buffer = codec.AppendUint(buffer, field)

@@ -130,8 +130,6 @@ type scalars struct {
 	PageLength int `cbor:"PageLength,omitempty"`
 	// InterruptedAt is the time of the last command before the last resumption, or 0.
 	InterruptedAt wallTime `cbor:"InterruptedAt,omitempty"`
-	// MissingSiteNumber is the last message before the ledger learned that it is not that of the only site.
-	MissingSiteNumber uint64 `cbor:"MissingSiteNumber,omitempty"`
 	// Losses is replaced, never modified.
 	Losses []audit.Loss `cbor:"Losses,omitempty"`
 	// AnsweredMembers is by site. It is replaced, never modified.
@@ -147,8 +145,6 @@ type site struct {
 	name  string
 	index *roster.LabelIndex
 	feed  *feed.Feed
-	// missingSiteNumber is scalars.MissingSiteNumber in the own site, through which an entry reads it.
-	missingSiteNumber uint64
 }
 
 func (s *site) getRoster() *roster.Roster { return s.index.Roster() }

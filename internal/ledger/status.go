@@ -55,8 +55,6 @@ func (e *entry) summarizeStatus(visitSite func(SiteStatus)) Status {
 				status.Unresolved.Unverified = slices.DeleteFunc(status.Unresolved.Unverified, func(name string) bool { return name == u.site.name })
 			}
 		}
-	} else if e.lacksSite(e.number, current.completedAt) && status.Required.Delivered >= thresholdCount {
-		status.Cause = FailureRosterOutdated
 	}
 	return status
 }

@@ -162,7 +162,6 @@ func (s *memberRegistry) selectTargets(request *Publish) ([]SiteTargets, *Error)
 		var inSite SiteTargets
 		if target == s.own {
 			inSite = s.selectOwnTargets(selectors)
-			inSite.canRequire = s.mayRequireInMissingSite(request, selectors)
 		} else {
 			inSite = remote.selectRemoteTargets(target, request.Threshold)
 		}

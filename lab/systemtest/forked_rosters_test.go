@@ -59,7 +59,7 @@ func TestRostersOfALostAndANewHistoryAreMerged(t *testing.T) {
 
 			merged := f.getGossipedRoster("s00-gateway-0000", "s00")
 			for _, name := range slices.Concat(f.listNodes("s00-gateway"), f.listNodes("s01-gateway")) {
-				if actual := f.getGossipedRoster(name, "s00"); !actual.IsEqual(merged) {
+				if actual := f.getGossipedRoster(name, "s00"); !slices.Equal(actual.Append(nil), merged.Append(nil)) {
 					t.Errorf("%s has version %d of the roster, which differs from version %d of its ledger", name, actual.Version, merged.Version)
 				}
 			}

@@ -49,12 +49,6 @@ var optionalFields = []optionalField{
 		read:     func(r *Roster, reader *codec.Reader) { r.Duplicates = memberset.Read(reader) },
 	},
 	{
-		key:      4,
-		isSet:    func(r *Roster) bool { return len(r.Edits) > 0 },
-		appendTo: func(r *Roster, buffer []byte) []byte { return r.Edits.appendTo(buffer) },
-		read:     func(r *Roster, reader *codec.Reader) { r.Edits = readEdits(reader) },
-	},
-	{
 		key:      5,
 		isSet:    func(r *Roster) bool { return r.HistoryID != 0 },
 		appendTo: func(r *Roster, buffer []byte) []byte { return codec.AppendUint(buffer, uint64(r.HistoryID)) },

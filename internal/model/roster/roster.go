@@ -58,8 +58,6 @@ type Roster struct {
 	Settings      Settings
 	// Duplicates has the members whose identity several machines may be using. Nobody counts their receipts.
 	Duplicates memberset.Set
-	// Edits has only changes under the revised rules.
-	Edits Edits
 	// FormerStopTime is the longest max_staleness plus braking_time of a guarantee that was shortened or withdrawn.
 	// A robot keeps such limits until its next start, and a ledger that has lost its history knows them only from here.
 	FormerStopTime time.Duration
@@ -72,6 +70,11 @@ const GenesisVersion = 1
 
 // IsGenesis reports whether no ledger has changed the roster.
 func (r *Roster) IsGenesis() bool { return r.Version == GenesisVersion }
+
+// HasGenesisMembers is also true for the roster with which a site's first history begins. No two such rosters differ in a member.
+func (r *Roster) HasGenesisMembers() bool {
+	return r.IsGenesis() || r.Version == history.Number(1).BaseRosterVersion()
+}
 
 // History returns the history that wrote the roster. It is zero for a genesis roster, and for one of an earlier release.
 func (r *Roster) History() history.Identity {
@@ -121,7 +124,6 @@ func (r *Roster) CloneNextVersion() *Roster {
 		RevokedTokens: slices.Clone(r.RevokedTokens),
 		Settings:      r.Settings,
 		Duplicates:    r.Duplicates.Clone(),
-		Edits:         r.Edits,
 
 		FormerStopTime: r.FormerStopTime,
 	}
