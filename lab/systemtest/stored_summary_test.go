@@ -1,32 +1,31 @@
 package systemtest
 
 import (
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/kernwick/kernwick/internal/ledger"
-	"github.com/kernwick/kernwick/internal/model/wire"
-	"github.com/kernwick/kernwick/internal/storage/namedlog"
-	"github.com/kernwick/kernwick/internal/storage/store"
+	"github.com/kernwick/kernwick/lab/scenario"
 )
 
-func TestStoredSafetySummariesKeepTheFormatOfTheSecondRelease(t *testing.T) {
+// Release a102d81a stored the summaries that have retentions in a log of their own.
+func TestSummariesInTheReleasedRetentionsLogKeepTheirEffect(t *testing.T) {
 	t.Parallel()
-	f := startFleet(t, fleetOptions{sites: []string{defaultSite, "{gateway: 3}"}})
+	f := startFleet(t, fleetOptions{sites: []string{defaultSite, "{gateway: 3}"}, manualApplications: []string{robot1}})
 	f.waitUntilComplete(settleTimeout, f.publishMessage(ledger.Publish{Sender: "s01/orders", Retention: remoteRetention}))
+	f.cutPaths(f.listNodes("s00"), f.listNodes("s01"))
+	restart := f.cutPower(f.listNodes("s00")...)
 	for _, gateway := range f.listNodes("s00-gateway") {
-		files, contents, err := namedlog.Open(store.Config{FS: store.WithoutWrites(f.GetDisk(gateway)), Name: "safety"})
-		requireNoError(t, err)
-		requireNoError(t, files.Close())
-		if len(contents) == 0 {
-			t.Fatalf("%s has stored no summary", gateway)
-		}
-		for _, content := range contents {
-			requireNoError(t, wire.Handle(content, wire.ReadSafetySummary, func(summary wire.SafetySummary) error {
-				if len(summary.Retentions) > 0 {
-					t.Errorf("a summary of %s has the retentions %v, which that release rejects as trailing bytes", gateway, summary.Retentions)
-				}
-				return nil
-			}))
+		for _, name := range f.listFilesContaining(gateway, "safety-") {
+			requireNoError(t, f.GetDisk(gateway).Rename(name, strings.Replace(name, "safety-", "retentions-", 1)))
 		}
 	}
+	restart()
+	f.injectFault(scenario.ActionWipe, robot1)()
+	f.Run(remoteRetention - time.Second)
+	if f.GetHealth(robot1).Ready {
+		t.Fatal("the robot is ready without a retained safety message")
+	}
+	f.waitUntilReady(robot1)
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/model/codec"
 	"github.com/kernwick/kernwick/internal/model/feed"
+	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 )
@@ -31,6 +32,9 @@ const (
 	// TypeSummaryStored and the FeedKey once that summary, or a later one, is durable.
 	TypeStoreSummary
 	TypeSummaryStored
+	TypeSummaryRequest
+	TypeFingerprints
+	TypePullRejection
 )
 
 // maxBatchLength bounds the elements of a Records or a Facts. A few bytes of each can decode to a set of 8 KiB.
@@ -100,34 +104,37 @@ type Reset struct {
 	// Head is the last position that the sender has or is loading. The subscriber serves the feed again once it has reached it.
 	Head feed.Position
 	Base feed.Base
+	// PrefixHash, unless 0, is the hash that the feed had at the subscriber's watermark. A subscriber with that hash keeps its records.
+	PrefixHash feed.Hash
 }
 
 // Append appends the message.
 func (r *Reset) Append(buffer []byte) []byte {
-	return r.Base.Append(codec.AppendUint(r.Key.AppendAs(buffer, TypeReset), r.Head))
-}
-
-// AnnounceHash returns a message that precedes a Reset, with the hash that the feed had at the subscriber's watermark.
-// A subscriber with that hash keeps its records. The message has epoch 0, so a relay of the first release ignores it.
-func AnnounceHash(key FeedKey, hash feed.Hash) *Reset {
-	return &Reset{Key: key, Head: feed.Position(hash)}
-}
-
-// GetAnnouncedHash is the inverse of AnnounceHash.
-func (r *Reset) GetAnnouncedHash() (hash feed.Hash, isAnnouncement bool) {
-	return feed.Hash(r.Head), r.Base.Epoch == 0
+	return r.Base.Append(codec.AppendUint(codec.AppendUint(r.Key.AppendAs(buffer, TypeReset), r.Head), r.PrefixHash))
 }
 
 // ReadReset parses a Reset.
 func ReadReset(reader *codec.Reader) Reset {
-	reset := Reset{Key: ReadFeedKey(reader), Head: feed.Position(reader.Uint()), Base: feed.ReadBase(reader)}
+	reset := Reset{Key: ReadFeedKey(reader), Head: feed.Position(reader.Uint()), PrefixHash: feed.Hash(reader.Uint()), Base: feed.ReadBase(reader)}
 	checkOrigins(reader, reset.Key, reset.Base.Tombstones)
 	return reset
 }
 
+// SummaryRequest asks for each SafetySummary of Site that the receiver has or later adopts.
+type SummaryRequest struct{ Site string }
+
+// Append appends the message.
+func (r SummaryRequest) Append(buffer []byte) []byte {
+	return codec.AppendBytes(append(buffer, byte(TypeSummaryRequest)), r.Site)
+}
+
+// ReadSummaryRequest parses a SummaryRequest.
+func ReadSummaryRequest(reader *codec.Reader) SummaryRequest {
+	return SummaryRequest{Site: ReadName(reader)}
+}
+
 // SafetySummary states which safety messages a device needs from a feed, so that a relay that lacks
-// the feed can tell whether the device is current. A Subscribe with an empty origin asks for
-// all summaries of a site. A relay of the first release ignores that request and never sends it.
+// the feed can tell whether the device is current.
 type SafetySummary struct {
 	Key FeedKey
 	// Watermark is the last record that LastSerials accounts for.
@@ -260,6 +267,32 @@ func ReadFacts(reader *codec.Reader) Facts {
 	return Facts{Key: ReadFeedKey(reader), IsUrgent: reader.Bool(), Facts: readBoundedList(reader, maxBatchLength, receipt.ReadFact)}
 }
 
+// Fingerprints says which members of Site the indexes in the later Facts of the same class stand for.
+type Fingerprints struct {
+	Site    string
+	Members memberset.Set
+	// Values has one fingerprint for each of Members, in order. It is 0 for a member that the sender's roster lacks.
+	Values []uint32
+}
+
+// Append appends the message.
+func (f *Fingerprints) Append(buffer []byte) []byte {
+	buffer = f.Members.Append(codec.AppendBytes(append(buffer, byte(TypeFingerprints)), f.Site))
+	for _, value := range f.Values {
+		buffer = codec.AppendUint(buffer, value)
+	}
+	return buffer
+}
+
+// ReadFingerprints parses a Fingerprints.
+func ReadFingerprints(reader *codec.Reader) Fingerprints {
+	parsed := Fingerprints{Site: ReadName(reader), Members: memberset.Read(reader)}
+	for count := parsed.Members.Len(); count > 0 && reader.Err() == nil; count-- {
+		parsed.Values = append(parsed.Values, reader.Uint32())
+	}
+	return parsed
+}
+
 // FeedPoll is a Poll between relays, about the ledger of Site. Its FeedStatus
 // follows the records on their ordered stream, so it cannot overtake them.
 type FeedPoll struct {
@@ -318,4 +351,17 @@ func ReadPull(reader *codec.Reader) Pull {
 		Class:    reader.Byte(),
 		Ranges:   readList(reader, readByteRange),
 	}
+}
+
+// PullRejection answers a Pull that the sender cannot serve, so that the receiver tries its next source at once.
+type PullRejection struct{ Transfer uint64 }
+
+// Append appends the message.
+func (r PullRejection) Append(buffer []byte) []byte {
+	return codec.AppendUint(append(buffer, byte(TypePullRejection)), r.Transfer)
+}
+
+// ReadPullRejection parses a PullRejection.
+func ReadPullRejection(reader *codec.Reader) PullRejection {
+	return PullRejection{Transfer: reader.Uint()}
 }

@@ -9,7 +9,6 @@ import (
 )
 
 // ResetPart has the tombstones of some senders for the next Reset, which would be too large with them.
-// A relay of an earlier release rejects it, and so never takes that Reset as complete.
 type ResetPart struct {
 	Key        FeedKey
 	Tombstones feed.LastSerials

@@ -13,11 +13,8 @@ import (
 const maxRetentionMilliseconds = 1 << 42
 
 // Retentions bounds, for each sender, the remaining retention of the safety messages in a Records or a SafetySummary.
-// That of an omitted sender is unknown. It is sent only to a relay that has asked for it, because earlier releases reject it.
+// That of an omitted sender is unknown.
 type Retentions map[message.Sender]time.Duration
-
-// IsRetentionRequest reports whether a Resend with this key asks for Retentions. Earlier releases ignore it.
-func (k FeedKey) IsRetentionRequest() bool { return k.Site != "" && k.Origin == "" }
 
 // appendTo appends the optional last field of a message.
 func (r Retentions) appendTo(buffer []byte) []byte {

@@ -19,18 +19,12 @@ const (
 	RouteToLeader
 )
 
-// Route is a relay's path to the ledger of its site. It is sent only to a relay that has sent AppendRouteRequest.
+// Route is a relay's path to the ledger of its site. It is sent to each neighbor in that site.
 type Route struct {
 	Quality RouteQuality
 	// Path has the members from the first gateway to the sender. It is empty for RouteNone.
 	Path []memberset.Index
 }
-
-// AppendRouteRequest appends a Resend with an empty key, which a relay that does not know Route ignores.
-func AppendRouteRequest(buffer []byte) []byte { return FeedKey{}.AppendAs(buffer, TypeResend) }
-
-// IsRouteRequest reports whether a Resend with this key came from AppendRouteRequest.
-func (k FeedKey) IsRouteRequest() bool { return k == FeedKey{} }
 
 // Append appends the message.
 func (r Route) Append(buffer []byte) []byte {

@@ -20,6 +20,7 @@ import (
 	"github.com/kernwick/kernwick/internal/relay/transfer"
 	"github.com/kernwick/kernwick/internal/storage/namedlog"
 	"github.com/kernwick/kernwick/internal/storage/payload"
+	"github.com/kernwick/kernwick/internal/storage/store"
 	"github.com/kernwick/kernwick/internal/transport/dial"
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
@@ -43,13 +44,12 @@ type relayRole struct {
 	replicator *replication.Replicator
 	devices    *deviceLinks
 	// deviceClocks is by site.
-	deviceClocks   map[string]*deviceClocks
-	loopback       *loopback
-	summaryFiles   *namedlog.Log
-	claimFiles     *namedlog.Log
-	retentionFiles *namedlog.Log
-	fallbackFiles  *namedlog.Log
-	feedPages      *replication.Pages
+	deviceClocks  map[string]*deviceClocks
+	loopback      *loopback
+	summaryFiles  *namedlog.Log
+	claimFiles    *namedlog.Log
+	fallbackFiles *namedlog.Log
+	feedPages     *replication.Pages
 	// unlisted has the links that carry only rosters. No other component sees them.
 	unlisted *directory.UnlistedGateways
 	// links has every established link, for revocation.
@@ -109,6 +109,16 @@ func openRelayRole(now monotonic.Time, host engine.Host) (*relayRole, error) {
 	return role, nil
 }
 
+// readReleasedRetentions returns the summaries of the second log, in which release a102d81a stored those with retentions.
+func readReleasedRetentions(config store.Config) ([][]byte, error) {
+	config.Name = "retentions"
+	files, stored, err := namedlog.Open(config)
+	if err != nil {
+		return nil, err
+	}
+	return stored, files.Close()
+}
+
 func (r *relayRole) openReplicator(now monotonic.Time, pool *dial.Pool, fallbacks []wire.RelayAddress) error {
 	config, storeConfig := r.host.Config(), r.host.GetStoreConfig()
 	storeConfig.Name = "safety"
@@ -127,28 +137,25 @@ func (r *relayRole) openReplicator(now monotonic.Time, pool *dial.Pool, fallback
 		return errors.Join(err, files.Close(), r.feedPages.Close())
 	}
 	r.claimFiles = claimFiles
-	storeConfig.Name = "retentions"
-	retentionFiles, storedWithRetentions, err := namedlog.Open(storeConfig)
+	storedWithRetentions, err := readReleasedRetentions(storeConfig)
 	if err != nil {
 		return errors.Join(err, claimFiles.Close(), files.Close(), r.feedPages.Close())
 	}
-	r.retentionFiles = retentionFiles
 	self, ledgers, random := &config.Credentials.Certificate, ledgerAdapter{r.router, r.deviceClocks}, rand.New(config.Random)
 	r.overlay = overlay.New(now, overlay.Config{Self: self, Pool: pool, Directory: r.directory, Leaders: ledgers, Random: random, Fallbacks: fallbacks})
 	r.replicator = replication.New(now, replication.Config{
 		Self: self, Overlay: r.overlay, Directory: r.directory, Ledgers: ledgers, Payloads: r.payloads, Random: random, SummaryFiles: files, Pages: r.feedPages,
 		MaxPushedPayloadBytes: ledger.MaxInlinePayload, MaxRemoteFeedBytes: config.Limits.WithDefaults().MaxMessageMemoryBytes, ClaimFiles: claimFiles,
-		RetentionFiles: retentionFiles,
 	})
 	// Of two summaries with one watermark, the first is adopted.
 	for _, data := range append(storedWithRetentions, stored...) {
 		if err := r.replicator.AdoptStoredSummary(data); err != nil {
-			return errors.Join(fmt.Errorf("stored safety summary: %w", err), files.Close(), r.feedPages.Close(), claimFiles.Close(), retentionFiles.Close())
+			return errors.Join(fmt.Errorf("stored safety summary: %w", err), files.Close(), r.feedPages.Close(), claimFiles.Close())
 		}
 	}
 	for _, data := range storedClaims {
 		if err := r.replicator.OwnServer().RestoreClaimFile(data); err != nil {
-			return errors.Join(fmt.Errorf("stored claims: %w", err), files.Close(), r.feedPages.Close(), claimFiles.Close(), retentionFiles.Close())
+			return errors.Join(fmt.Errorf("stored claims: %w", err), files.Close(), r.feedPages.Close(), claimFiles.Close())
 		}
 	}
 	return nil
@@ -216,7 +223,7 @@ func (r *relayRole) GetCounters(linkCounters link.Counters) engine.Counters {
 
 func (r *relayRole) Close() error {
 	r.replicator.OwnServer().SyncClaimFiles(r.claimFiles)
-	return errors.Join(r.router.Close(), r.payloads.Store().Close(), r.directory.Close(), r.summaryFiles.Close(), r.retentionFiles.Close(), r.claimFiles.Close(), r.feedPages.Close(), r.fallbackFiles.Close())
+	return errors.Join(r.router.Close(), r.payloads.Store().Close(), r.directory.Close(), r.summaryFiles.Close(), r.claimFiles.Close(), r.feedPages.Close(), r.fallbackFiles.Close())
 }
 
 func isDevice(peer *link.Link) bool { return peer.Peer().Role == identity.Leaf }

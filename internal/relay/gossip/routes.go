@@ -35,7 +35,7 @@ type neighbor[L Link] struct {
 	route wire.Route
 	// isAnnounced is false while route is empty or comes from AssumeRoute.
 	isAnnounced bool
-	// isSubscriber means that the neighbor has requested routes. sentRoute is the last one, or nil.
+	// isSubscriber means that the neighbor is in this site, and gets routes. sentRoute is the last one, or nil.
 	isSubscriber bool
 	sentRoute    *wire.Route
 }
@@ -45,12 +45,9 @@ func NewRoutes[L Link](self *identity.Certificate, random *rand.Rand) *Routes[L]
 	return &Routes[L]{self: self, random: random}
 }
 
-// AddNeighbor adds a link, and requests the routes of a relay of the same site.
+// AddNeighbor adds a link. Update announces routes to a relay of the same site.
 func (r *Routes[L]) AddNeighbor(peer L) {
-	r.neighbors = append(r.neighbors, &neighbor[L]{link: peer})
-	if peer.Peer().Site == r.self.Site {
-		peer.Send(link.Control, wire.AppendRouteRequest(nil))
-	}
+	r.neighbors = append(r.neighbors, &neighbor[L]{link: peer, isSubscriber: peer.Peer().Site == r.self.Site})
 }
 
 // RemoveNeighbor undoes AddNeighbor.
@@ -61,16 +58,13 @@ func (r *Routes[L]) RemoveNeighbor(peer L) {
 	}
 }
 
-// HandleRequest makes Update announce routes to a neighbor.
-func (r *Routes[L]) HandleRequest(from L) { r.findNeighbor(from).isSubscriber = true }
-
 // HandleRoute records the announcement of a neighbor in the same site.
 func (r *Routes[L]) HandleRoute(from L, route wire.Route) {
 	sender := r.findNeighbor(from)
 	sender.route, sender.isAnnounced = route, true
 }
 
-// AssumeRoute sets the quality of a parent that announces none: a gateway of another site, or an older release.
+// AssumeRoute sets the quality of a parent that has announced none, as a gateway of another site never does.
 func (r *Routes[L]) AssumeRoute(peer L, quality wire.RouteQuality) {
 	if parent := r.findNeighbor(peer); !parent.isAnnounced {
 		parent.route.Quality = quality

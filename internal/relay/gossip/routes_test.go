@@ -93,9 +93,7 @@ func (s *testSite) runFor(duration time.Duration) {
 func (s *testSite) deliverMessages(path *testLink, receiver *testRelay, from *testLink) {
 	for _, data := range path.messages {
 		s.messageCount++
-		if slices.Equal(data, wire.AppendRouteRequest(nil)) {
-			receiver.HandleRequest(from)
-		} else if err := wire.Handle(data, wire.ReadRoute, func(route wire.Route) error { receiver.HandleRoute(from, route); return nil }); err != nil {
+		if err := wire.Handle(data, wire.ReadRoute, func(route wire.Route) error { receiver.HandleRoute(from, route); return nil }); err != nil {
 			s.t.Fatal(err)
 		}
 	}
@@ -189,9 +187,9 @@ func TestReplaceDetourAcceptsALongerPath(t *testing.T) {
 	s.requireRoute(1, wire.RouteToLeader, 3, 2, 0)
 }
 
-func TestRelayOfAnOlderReleaseGetsNoRouteAndIsOnlyAParent(t *testing.T) {
+func TestGatewayOfAnotherSiteGetsNoRouteAndIsOnlyAParent(t *testing.T) {
 	routes := NewRoutes[*testLink](&identity.Certificate{Site: "s00", Index: 1, Role: identity.Relay}, rand.New(rand.NewPCG(1, 1)))
-	peer := &testLink{peer: &identity.Certificate{Site: "s00"}}
+	peer := &testLink{peer: &identity.Certificate{Site: "s01", Role: identity.Gateway}}
 	routes.AddNeighbor(peer)
 	routes.AssumeRoute(peer, wire.RouteToLeader)
 	now := monotonic.Time(1)
@@ -201,8 +199,8 @@ func TestRelayOfAnOlderReleaseGetsNoRouteAndIsOnlyAParent(t *testing.T) {
 		t.Error("a neighbor whose path is unknown became the detour")
 	}
 	routes.Update(now, peer, wire.RouteNone)
-	if routes.Quality() != wire.RouteToLeader || len(peer.messages) != 1 {
-		t.Errorf("quality %d and messages %x, expected the assumed quality and only the request", routes.Quality(), peer.messages)
+	if routes.Quality() != wire.RouteToLeader || len(peer.messages) != 0 {
+		t.Errorf("quality %d and messages %x, expected the assumed quality and no message", routes.Quality(), peer.messages)
 	}
 }
 

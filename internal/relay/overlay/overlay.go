@@ -117,12 +117,6 @@ func (o *Overlay) HandleLinkChange() {
 	o.topology.handleLinkChange()
 }
 
-// HandleRouteRequest subscribes a neighbor to this relay's route.
-func (o *Overlay) HandleRouteRequest(from *link.Link) {
-	o.repair.routes.HandleRequest(from)
-	o.generation++
-}
-
 // HandleMessage processes a Route or a RelayList of another relay, and rejects any other message.
 func (o *Overlay) HandleMessage(now monotonic.Time, from *link.Link, data []byte) error {
 	switch messageType := wire.GetType(data); {

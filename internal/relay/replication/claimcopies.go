@@ -13,8 +13,7 @@ func (r *Replicator) sendClaimCopy(content []byte) (isSent bool) {
 	var selected *link.Link
 	getDistance := func(to *link.Link) uint32 { return uint32(to.Peer().Index - r.config.Self.Index) }
 	for _, neighbor := range r.peers {
-		// A relay of an earlier release rejects the message, and asks for no retentions.
-		if to := neighbor.link; neighbor.acceptsRetentions && to.Peer().Site == r.config.Self.Site && to.IsResponsive() &&
+		if to := neighbor.link; to.Peer().Site == r.config.Self.Site && to.IsResponsive() &&
 			(selected == nil || getDistance(to) < getDistance(selected)) {
 			selected = to
 		}

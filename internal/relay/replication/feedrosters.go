@@ -58,9 +58,6 @@ func (r *Replicator) compareFeedRosters(now monotonic.Time, view *siteView) {
 
 // produceFeedRoster sends the description of the feed if the subscriber lacks it, and reports whether it did.
 func (r *Replicator) produceFeedRoster(next *subscription) bool {
-	if !next.peer.acceptsRetentions {
-		return false
-	}
 	previous := next.sentRoster
 	if replica := r.findReplica(next.key); replica != nil {
 		next.sentRoster = replica.feedRoster

@@ -1,24 +1,20 @@
 package replication
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/memberset"
-	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/model/roster"
+	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
 
 // A fact names members by index, and after a lost history two relays can have different members at one index.
 // A relay therefore precedes its first fact about a member on each link with that member's fingerprint, and the
 // receiver drops the claims of members that its own roster lacks. The periodic replay repeats them.
-
-// isFingerprintFact reports whether fact has fingerprints as its Incarnations. No message has epoch 0, so it confirms nothing on an earlier release.
-func isFingerprintFact(fact *receipt.Fact) bool {
-	return fact.Outcome == receipt.Skipped && fact.Epoch == 0
-}
 
 // fingerprintKey has a class, since only the messages of one class arrive in order.
 type fingerprintKey struct {
@@ -32,17 +28,17 @@ type sentFingerprints struct {
 	members memberset.Set
 }
 
-// prependFingerprints returns facts, after a fact with the fingerprints that the neighbor lacks. No two genesis rosters differ.
-func (p *peer) prependFingerprints(site *roster.Roster, class link.Class, facts []receipt.Fact) []receipt.Fact {
+// takeFingerprints returns the message that must precede facts, or nil. No two genesis rosters differ.
+func (p *peer) takeFingerprints(site *roster.Roster, class link.Class, facts []receipt.Fact) *wire.Fingerprints {
 	if site == nil || site.IsGenesis() {
-		return facts
+		return nil
 	}
 	key := fingerprintKey{site: site.Site, class: class}
 	sent := p.sentFingerprints[key]
 	if sent.roster != nil && sent.roster != site {
 		sent.members.RemoveAll(sent.roster.SelectReplaced(site))
 	}
-	announcement := receipt.Fact{Claim: receipt.Claim{Sender: message.Sender(site.Site + "/roster"), Outcome: receipt.Skipped}}
+	announcement := &wire.Fingerprints{Site: site.Site}
 	for i := range facts {
 		announcement.Members.AddAll(facts[i].Members)
 	}
@@ -53,13 +49,13 @@ func (p *peer) prependFingerprints(site *roster.Roster, class link.Class, facts 
 			fingerprint = member.GetFingerprint()
 			sent.members.Add(index)
 		}
-		announcement.Incarnations = append(announcement.Incarnations, receipt.Incarnation(fingerprint))
+		announcement.Values = append(announcement.Values, fingerprint)
 	}
 	p.sentFingerprints[key] = sentFingerprints{roster: site, members: sent.members}
 	if announcement.Members.IsEmpty() {
-		return facts
+		return nil
 	}
-	return slices.Insert(facts, 0, announcement)
+	return announcement
 }
 
 // receivedFingerprints has what a neighbor has stated about the members of one site.
@@ -78,12 +74,29 @@ func (f *receivedFingerprints) checkMember(index memberset.Index) {
 	}
 }
 
-// omitConflicts consumes the fingerprints in facts, and returns the rest without the members that site lacks.
+// handleFingerprints also keeps those of a site that this relay does not know yet, since the neighbor sends each only once.
+func (p *peer) handleFingerprints(announcement wire.Fingerprints) error {
+	known := p.receivedFingerprints[announcement.Site]
+	if known == nil {
+		if len(p.receivedFingerprints) >= maxSubscriptions {
+			return fmt.Errorf("fingerprints of more than %d sites", maxSubscriptions)
+		}
+		known = &receivedFingerprints{byIndex: map[memberset.Index]uint32{}}
+		p.receivedFingerprints[announcement.Site] = known
+	}
+	for i, index := range slices.Collect(announcement.Members.All()) {
+		if known.byIndex[index] = announcement.Values[i]; known.roster != nil {
+			known.checkMember(index)
+		}
+	}
+	return nil
+}
+
+// omitConflicts returns facts without the members that site lacks.
 func (p *peer) omitConflicts(site *roster.Roster, facts []receipt.Fact) []receipt.Fact {
 	known := p.receivedFingerprints[site.Site]
 	if known == nil {
-		known = &receivedFingerprints{byIndex: map[memberset.Index]uint32{}}
-		p.receivedFingerprints[site.Site] = known
+		return facts
 	}
 	if known.roster != site {
 		known.roster = site
@@ -91,16 +104,6 @@ func (p *peer) omitConflicts(site *roster.Roster, facts []receipt.Fact) []receip
 			known.checkMember(index)
 		}
 	}
-	facts = slices.DeleteFunc(facts, func(fact receipt.Fact) bool {
-		if !isFingerprintFact(&fact) {
-			return false
-		}
-		for i, index := range slices.Collect(fact.Members.All())[:len(fact.Incarnations)] {
-			known.byIndex[index] = uint32(fact.Incarnations[i])
-			known.checkMember(index)
-		}
-		return true
-	})
 	return omitMembers(facts, known.conflicts)
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/model/roster"
+	"github.com/kernwick/kernwick/internal/storage/store/storetest"
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
 
@@ -24,18 +25,22 @@ func TestClaimsCountOnlyForMembersThatBothRostersHave(t *testing.T) {
 	lost, current := newKeyedRoster(1, 2), newKeyedRoster(1, 3, 4)
 	for step, test := range []struct {
 		sender, receiver *roster.Roster
-		sentCount        int
+		isAnnounced      bool
 		expected         []receipt.Incarnation
 	}{
-		{current, lost, 2, []receipt.Incarnation{10}},
-		{current, lost, 1, []receipt.Incarnation{10}},
-		{current, current, 1, []receipt.Incarnation{10, 11, 12}},
-		{lost, current, 2, []receipt.Incarnation{10}},
+		{current, lost, true, []receipt.Incarnation{10}},
+		{current, lost, false, []receipt.Incarnation{10}},
+		{current, current, false, []receipt.Incarnation{10, 11, 12}},
+		{lost, current, true, []receipt.Incarnation{10}},
 	} {
 		fact := receipt.Fact{Claim: receipt.Claim{Epoch: 1}, Members: memberset.Of(0, 1, 2), Incarnations: []receipt.Incarnation{10, 11, 12}}
-		sent := neighbor.prependFingerprints(test.sender, link.Safety, []receipt.Fact{fact})
-		if received := neighbor.omitConflicts(test.receiver, slices.Clone(sent)); len(sent) != test.sentCount || len(received) != 1 || !slices.Equal(received[0].Incarnations, test.expected) {
-			t.Errorf("step %d: sent %+v and accepted %+v, expected %d facts and the incarnations %v", step, sent, received, test.sentCount, test.expected)
+		sent := neighbor.takeFingerprints(test.sender, link.Safety, []receipt.Fact{fact})
+		if sent != nil {
+			storetest.Require(t, neighbor.handleFingerprints(*sent))
+		}
+		received := neighbor.omitConflicts(test.receiver, []receipt.Fact{fact})
+		if (sent != nil) != test.isAnnounced || len(received) != 1 || !slices.Equal(received[0].Incarnations, test.expected) {
+			t.Errorf("step %d: sent %+v and accepted %+v, expected %+v", step, sent, received, test)
 		}
 	}
 }

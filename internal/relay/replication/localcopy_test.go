@@ -92,8 +92,8 @@ func TestResetKeepsTheRecordsOnlyWithTheirHash(t *testing.T) {
 	for difference, expectedHead := range map[feed.Hash]feed.Position{0: 3, 1: 0} {
 		f, sender := newCopyFixture(t, 3), &peer{}
 		f.replicator.copyChangedFeeds(1)
-		storetest.Require(t, f.replicator.handleReset(1, sender, wire.AnnounceHash(f.replica.key, f.source.GetHash()+difference)))
-		storetest.Require(t, f.replicator.handleReset(1, sender, &wire.Reset{Key: f.replica.key, Head: 3, Base: feed.Base{Epoch: 2}}))
+		reset := &wire.Reset{Key: f.replica.key, Head: 3, Base: feed.Base{Epoch: 2}, PrefixHash: f.source.GetHash() + difference}
+		storetest.Require(t, f.replicator.handleReset(1, sender, reset))
 		if watermark := wire.GetWatermark(f.replica.feed); watermark != (wire.Watermark{Epoch: 2, Head: expectedHead}) {
 			t.Errorf("the watermark is %v if the hashes differ by %d, expected head %d", watermark, difference, expectedHead)
 		}

@@ -179,7 +179,9 @@ func (r *Replicator) forwardQueue(now monotonic.Time, replica *feedReplica, queu
 		r.mergeFacts(now, ledger, replica.key.Site, facts, isUrgent)
 	case upstream.Link != nil && upstream.Link.QueuedBytes(class) < maxQueuedFactBytes:
 		if neighbor := r.byLink[upstream.Link]; neighbor != nil {
-			facts = neighbor.prependFingerprints(r.config.Directory.Get(replica.key.Site), class, facts)
+			if announcement := neighbor.takeFingerprints(r.config.Directory.Get(replica.key.Site), class, facts); announcement != nil {
+				sendMessage(upstream.Link, class, announcement.Append(nil), isUrgent)
+			}
 		}
 		for chunk := range slices.Chunk(facts, maxFactsPerMessage) {
 			r.scratch = wire.Facts{Key: replica.key, IsUrgent: isUrgent, Facts: chunk}.Append(r.scratch[:0])

@@ -89,16 +89,11 @@ func (r *Replicator) setUpstream(now monotonic.Time, replica *feedReplica, upstr
 func (r *Replicator) sendSubscribe(replica *feedReplica, source *link.Link) {
 	if source != nil && !replica.isCopyingLocally() {
 		request := wire.Subscribe{Key: replica.key, From: wire.GetWatermark(replica.feed), Once: source != replica.upstream.Link}
-		r.requestRetentions(source, replica.key)
 		source.Send(link.Control, request.Append(nil))
 	}
 }
 
 func (r *Replicator) handleReset(now monotonic.Time, sender *peer, reset *wire.Reset) error {
-	if hash, isAnnouncement := reset.GetAnnouncedHash(); isAnnouncement {
-		sender.announcedHash = hash
-		return nil
-	}
 	if err := sender.resetParts.completeReset(reset); err != nil {
 		return err
 	}
@@ -107,9 +102,8 @@ func (r *Replicator) handleReset(now monotonic.Time, sender *peer, reset *wire.R
 	case replica.isCopyingLocally():
 		replica.needsSubscribe = true
 	case !replica.continuesFrom(&reset.Base):
-		r.resetReplica(now, replica, reset.Base, reset.Head, sender.announcedHash)
+		r.resetReplica(now, replica, reset.Base, reset.Head, reset.PrefixHash)
 	}
-	sender.announcedHash = 0
 	return nil
 }
 

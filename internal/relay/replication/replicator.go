@@ -11,7 +11,6 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/base/queue"
-	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/wire"
@@ -32,10 +31,8 @@ type Config struct {
 	Payloads  *transfer.Payloads
 	Pages     *Pages
 	Random    *rand.Rand
-	// SummaryFiles stores the safety summaries of the relay's own site, without retentions: release 0865a17 does not start with them.
+	// SummaryFiles stores the safety summaries of the relay's own site, and a gateway's copies of those of other sites.
 	SummaryFiles *namedlog.Log
-	// RetentionFiles stores a copy of each summary that has retentions, with them.
-	RetentionFiles *namedlog.Log
 	// ClaimFiles stores the old claims of the devices of that site.
 	ClaimFiles *namedlog.Log
 	// MaxPushedPayloadBytes is the size of the largest payload that is sent with its record.
@@ -91,15 +88,11 @@ type peer struct {
 	receivedFingerprints map[string]*receivedFingerprints
 	// sentPrefixes and receivedPrefixes are by site.
 	sentPrefixes, receivedPrefixes map[string]wire.FingerprintPrefix
-	// announcedHash belongs to the relay's next Reset, or is 0.
-	announcedHash feed.Hash
-	resetParts    resetParts
+	resetParts                     resetParts
 	// unsentReset has the rest of the messages of a Reset to the relay. They precede all further records.
 	unsentReset queue.Queue[[]byte]
 	// holdsView marks a relay of another site for which this gateway replicates that site's feeds.
 	holdsView bool
-	// acceptsRetentions means that the relay has asked for wire.Retentions, and hasRetentionRequest that it was asked.
-	acceptsRetentions, hasRetentionRequest bool
 	// summarySites has the sites whose safety summaries the relay has asked for.
 	summarySites map[string]bool
 	// summaryWatermarks has the watermark of the last summary of each feed that was sent to the relay.
@@ -113,6 +106,14 @@ type peer struct {
 // mayReplicate reports whether the relay is permitted to hold the feeds for site.
 func (p *peer) mayReplicate(site string) bool {
 	return p.link.Peer().Role == identity.Gateway || p.link.Peer().Site == site
+}
+
+func (p *peer) handlePull(request wire.Pull) error {
+	isRejected, err := p.uploads.HandlePull(request)
+	if isRejected {
+		p.link.Send(link.Control, wire.PullRejection{Transfer: request.Transfer}.Append(nil))
+	}
+	return err
 }
 
 // New returns the replicator of a relay that has no neighbors yet.
@@ -139,9 +140,6 @@ func (r *Replicator) HandleUp(peerLink *link.Link) {
 	r.peers = append(r.peers, r.byLink[peerLink])
 	if site := r.config.Self.Site; peerLink.Peer().Site == site || peerLink.Peer().Role == identity.Gateway {
 		requestSummaries(peerLink, site)
-	} else {
-		// One of the two requests opens each link, which isEarlierRelease depends on.
-		r.requestRetentions(peerLink, wire.FeedKey{Site: peerLink.Peer().Site, Origin: site})
 	}
 }
 
@@ -173,7 +171,21 @@ func (r *Replicator) HandleMessage(now monotonic.Time, from *link.Link, data []b
 			return nil
 		})
 	case wire.TypePull:
-		return wire.Handle(data, wire.ReadPull, sender.uploads.HandlePull)
+		return wire.Handle(data, wire.ReadPull, sender.handlePull)
+	case wire.TypePullRejection:
+		return wire.Handle(data, wire.ReadPullRejection, func(rejection wire.PullRejection) error {
+			r.config.Payloads.HandleRejection(now, rejection)
+			return nil
+		})
+	case wire.TypeFingerprints:
+		return wire.Handle(data, wire.ReadFingerprints, func(announcement wire.Fingerprints) error {
+			if !sender.mayReplicate(announcement.Site) {
+				return wire.RejectType(data)
+			}
+			return sender.handleFingerprints(announcement)
+		})
+	case wire.TypeSummaryRequest:
+		return wire.Handle(data, wire.ReadSummaryRequest, func(request wire.SummaryRequest) error { return r.handleSummaryRequest(sender, request.Site) })
 	case wire.TypeDigest:
 		return wire.Handle(data, wire.ReadDigest, func(digest wire.Digest) error { return r.handleDigest(now, from, digest) })
 	case wire.TypeSubscribe:
@@ -205,11 +217,7 @@ func (r *Replicator) HandleMessage(now monotonic.Time, from *link.Link, data []b
 		})
 	case wire.TypeResend:
 		return wire.Handle(data, wire.ReadFeedKey, func(key wire.FeedKey) error {
-			if key.IsRouteRequest() {
-				r.config.Overlay.HandleRouteRequest(from)
-			} else if key.IsRetentionRequest() {
-				sender.acceptsRetentions = true
-			} else if replica := r.findReplica(key); replica != nil && replica.upstream.Link == from {
+			if replica := r.findReplica(key); replica != nil && replica.upstream.Link == from {
 				replica.needsResend = true
 			}
 			return nil

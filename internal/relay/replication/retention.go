@@ -7,20 +7,11 @@ import (
 	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/wire"
-	"github.com/kernwick/kernwick/internal/transport/link"
 )
 
 // needsRetention reports whether record publishes a safety message to another site.
 func needsRetention(key wire.FeedKey, record *feed.Record) bool {
 	return key.Origin != key.Site && record.Kind == feed.Publish && record.Header.Priority == message.Safety
-}
-
-// requestRetentions precedes the first subscription to another site's feed on a link.
-func (r *Replicator) requestRetentions(source *link.Link, key wire.FeedKey) {
-	if neighbor := r.byLink[source]; neighbor != nil && key.Origin != key.Site && !neighbor.hasRetentionRequest {
-		neighbor.hasRetentionRequest = true
-		source.Send(link.Control, wire.FeedKey{Site: key.Site}.AppendAs(nil, wire.TypeResend))
-	}
 }
 
 // findRetention asks the owner of the feed that findSource returns.

@@ -44,11 +44,6 @@ func (r *Replicator) addSubscription(now monotonic.Time, subscriber *peer, reque
 	if !subscriber.mayReplicate(request.Key.Site) {
 		return fmt.Errorf("relay %s may not subscribe to a feed for site %s", subscriber.link.Peer().Name, request.Key.Site)
 	}
-	if request.Key.Origin == "" {
-		subscriber.acceptsRetentions = subscriber.acceptsRetentions || request.Once
-		r.sendSummaries(subscriber, request.Key.Site)
-		return nil
-	}
 	if len(subscriber.subscriptions) >= maxSubscriptions {
 		return fmt.Errorf("more than %d subscriptions", maxSubscriptions)
 	}
@@ -145,10 +140,7 @@ func (p *peer) produceReset() bool {
 }
 
 func (r *Replicator) sendReset(cursor *subscription, source *feed.Feed) {
-	if hash := source.FindHash(cursor.sent.Epoch, cursor.sent.Head); hash != 0 {
-		cursor.peer.link.Send(feedClass, wire.AnnounceHash(cursor.key, hash).Append(nil))
-	}
-	reset := wire.Reset{Key: cursor.key, Head: source.Head(), Base: source.Base}
+	reset := wire.Reset{Key: cursor.key, Head: source.Head(), Base: source.Base, PrefixHash: source.FindHash(cursor.sent.Epoch, cursor.sent.Head)}
 	if replica := r.findReplica(cursor.key); replica != nil {
 		reset.Head = max(reset.Head, replica.loadAt)
 	}
@@ -176,9 +168,7 @@ func (r *Replicator) sendRecords(next *subscription, source *feed.Feed) {
 		size += typicalRecordBytes + len(entry.Payload)
 		next.sent.Head = entry.Record.Position
 	}
-	if next.peer.acceptsRetentions {
-		records.Retentions = r.listRetentions(next.key, records.Records)
-	}
+	records.Retentions = r.listRetentions(next.key, records.Records)
 	r.scratch = records.Append(r.scratch[:0])
 	hasSafetyRecord := slices.ContainsFunc(records.Records, func(entry wire.PushedRecord) bool {
 		return entry.Record.Kind == feed.Publish && entry.Record.Header.Priority == message.Safety

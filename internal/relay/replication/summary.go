@@ -16,7 +16,7 @@ import (
 // summaryWriteTimeout is the duration from which a write counts as failed. Other relays are then asked to store a copy.
 const summaryWriteTimeout = time.Second
 
-// AdoptStoredSummary passes one content of Config.SummaryFiles or Config.RetentionFiles to the server that stores it.
+// AdoptStoredSummary passes one content of Config.SummaryFiles to the server that stores it.
 func (r *Replicator) AdoptStoredSummary(data []byte) error {
 	now := r.findView(r.config.Self.Site).createdAt
 	return wire.Handle(data, wire.ReadSafetySummary, func(summary wire.SafetySummary) error {
@@ -30,57 +30,52 @@ func (r *Replicator) AdoptStoredSummary(data []byte) error {
 
 // storeSummaries starts a write of the changed summaries. Changes during one write share the next.
 func (r *Replicator) storeSummaries(now monotonic.Time) monotonic.Time {
-	files, retentionFiles := r.config.SummaryFiles, r.config.RetentionFiles
-	isOverdue := r.isWritingSummaries() && now >= r.summaryWriteDeadline
-	if files.Err() != nil || retentionFiles.Err() != nil || isOverdue {
-		r.requestAwaitedCopies(now)
+	files := r.config.SummaryFiles
+	isOverdue := files.IsWriting() && now >= r.summaryWriteDeadline
+	if files.Err() != nil || isOverdue {
+		r.requestAwaitedCopies()
 	}
 	for _, copies := range r.summaryCopies {
 		copies.server.Advance(now)
 	}
-	if !r.isWritingSummaries() {
+	if !files.IsWriting() {
 		r.summaryWriteDeadline = now.Add(summaryWriteTimeout)
 		r.OwnServer().FinishSummaryWrite(now)
 		for _, summary := range r.OwnServer().TakeChangedSummaries() {
-			files.Put(summary.Key.Origin, summary.Append(nil))
-			if completed := r.OwnServer().AddRetentions(summary); len(completed.Retentions) > 0 {
-				retentionFiles.Put(summary.Key.Origin, completed.Append(nil))
-			}
+			files.Put(summary.Key.Origin, r.OwnServer().AddRetentions(summary).Append(nil))
 			r.announceSummary(summary)
 		}
 		r.storeSummaryCopies(now)
 	}
-	if r.isWritingSummaries() && !isOverdue {
-		return min(files.Advance(now), retentionFiles.Advance(now), r.summaryWriteDeadline)
+	if files.IsWriting() && !isOverdue {
+		return min(files.Advance(now), r.summaryWriteDeadline)
 	}
-	return min(files.Advance(now), retentionFiles.Advance(now))
+	return files.Advance(now)
 }
 
-func (r *Replicator) isWritingSummaries() bool {
-	return r.config.SummaryFiles.IsWriting() || r.config.RetentionFiles.IsWriting()
-}
-
-// requestSummaries asks source, unless it is nil, for the summaries of site that it has or later adopts. Once asks for their retentions.
+// requestSummaries asks source, unless it is nil, for the summaries of site that it has or later adopts.
 func requestSummaries(source *link.Link, site string) {
 	if source != nil {
-		source.Send(link.Control, wire.Subscribe{Key: wire.FeedKey{Site: site}, Once: true}.Append(nil))
+		source.Send(link.Control, wire.SummaryRequest{Site: site}.Append(nil))
 	}
 }
 
-// sendSummaries answers requestSummaries. On feedClass they precede any status that makes the subscriber current.
-func (r *Replicator) sendSummaries(subscriber *peer, site string) {
+// handleSummaryRequest sends on feedClass, so the summaries precede any status that makes the subscriber current.
+func (r *Replicator) handleSummaryRequest(subscriber *peer, site string) error {
+	if !subscriber.mayReplicate(site) {
+		return fmt.Errorf("relay %s may not request the summaries of site %s", subscriber.link.Peer().Name, site)
+	}
 	if r.config.Directory.Get(site) == nil {
-		return
+		return nil
 	}
 	subscriber.summarySites[site] = true
 	for _, summary := range r.listSummaries(site) {
 		r.sendSummary(subscriber, summary)
 	}
-	if subscriber.acceptsRetentions {
-		for _, summary := range r.listSummaryCopies(site) {
-			subscriber.link.Send(feedClass, summary.Append(nil))
-		}
+	for _, summary := range r.listSummaryCopies(site) {
+		subscriber.link.Send(feedClass, summary.Append(nil))
 	}
+	return nil
 }
 
 func (r *Replicator) listSummaries(site string) []*wire.SafetySummary {
@@ -91,9 +86,7 @@ func (r *Replicator) listSummaries(site string) []*wire.SafetySummary {
 }
 
 func (r *Replicator) sendSummary(p *peer, summary *wire.SafetySummary) {
-	if p.acceptsRetentions {
-		summary = r.findView(summary.Key.Site).server.AddRetentions(summary)
-	}
+	summary = r.findView(summary.Key.Site).server.AddRetentions(summary)
 	p.summaryWatermarks[summary.Key] = summary.Watermark
 	p.link.Send(feedClass, summary.Append(nil))
 }
@@ -122,7 +115,7 @@ func (r *Replicator) handleSummary(now monotonic.Time, sender *peer, summary wir
 	if !sender.mayReplicate(summary.Key.Site) {
 		return fmt.Errorf("relay %s may not summarize a feed for site %s", sender.link.Peer().Name, summary.Key.Site)
 	}
-	r.updateSummaryCopy(now, sender, summary)
+	r.updateSummaryCopy(now, summary)
 	if view := r.findView(summary.Key.Site); view == nil || !view.server.AdoptSummary(now, summary) {
 		return nil
 	}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/identity"
@@ -20,9 +19,6 @@ import (
 
 // maxRelayCopyCount bounds the relays other than gateways that are asked to store one summary.
 const maxRelayCopyCount = 4
-
-// retentionRequestTimeout is the age from which a responsive link without a request for retentions leads to an earlier release.
-const retentionRequestTimeout = 3 * time.Second
 
 // summaryCopies keeps the summaries of site in a server without feeds and sessions.
 type summaryCopies struct {
@@ -94,11 +90,11 @@ func (r *Replicator) storeSummaryCopies(now monotonic.Time) {
 		for _, summary := range copies.server.TakeChangedSummaries() {
 			// Two names of sites can exceed the length of a name in the log.
 			digest := sha256.Sum256([]byte(summary.Key.Site + "/" + summary.Key.Origin))
-			r.config.RetentionFiles.Put("/"+hex.EncodeToString(digest[:16]), copies.server.AddRetentions(summary).Append(nil))
+			r.config.SummaryFiles.Put("/"+hex.EncodeToString(digest[:16]), copies.server.AddRetentions(summary).Append(nil))
 		}
 	}
 	r.answerStoreRequests()
-	if !r.isWritingSummaries() {
+	if !r.config.SummaryFiles.IsWriting() {
 		r.answerStoreRequests()
 		for _, view := range r.views[1:] {
 			view.server.FinishSummaryWrite(now)
@@ -121,27 +117,19 @@ func (r *Replicator) answerStoreRequests() {
 }
 
 // requestAwaitedCopies sends each summary that delays a claim to the relays of its site and to the voters of that site's ledger.
-// If all of them run an earlier release, no confirmation can arrive, and the claims are reported without one, as those relays do.
-func (r *Replicator) requestAwaitedCopies(now monotonic.Time) {
+func (r *Replicator) requestAwaitedCopies() {
 	for _, view := range r.views {
 		awaited := view.server.ListAwaitedSummaries()
 		if len(awaited) == 0 {
 			continue
 		}
 		voters, relayCount := r.config.Ledgers.ListVoterLinks(view.site), 0
-		var earlierReleasePeers []*peer
-		hasUpgradedPeer := false
 		for _, neighbor := range r.peers {
 			certificate := neighbor.link.Peer()
 			isEligible := certificate.Site == view.site || r.isOwnGateway(neighbor) || slices.Contains(voters, neighbor.link)
 			if !isEligible || !neighbor.link.IsResponsive() {
 				continue
 			}
-			if neighbor.isEarlierRelease(now) {
-				earlierReleasePeers = append(earlierReleasePeers, neighbor)
-				continue
-			}
-			hasUpgradedPeer = true
 			if certificate.Role != identity.Gateway {
 				if relayCount++; relayCount > maxRelayCopyCount {
 					continue
@@ -151,25 +139,6 @@ func (r *Replicator) requestAwaitedCopies(now monotonic.Time) {
 				neighbor.requestCopy(view.server, summary)
 			}
 		}
-		if !hasUpgradedPeer && len(earlierReleasePeers) > 0 {
-			r.reportClaimsWithoutCopy(now, view, earlierReleasePeers)
-		}
-	}
-}
-
-func (p *peer) isEarlierRelease(now monotonic.Time) bool {
-	return !p.acceptsRetentions && now.Sub(p.link.CreatedAt()) >= retentionRequestTimeout
-}
-
-// reportClaimsWithoutCopy first sends the awaited summaries to those of peers that have asked for them. Release 0865a17 stores them, but does not confirm it.
-func (r *Replicator) reportClaimsWithoutCopy(now monotonic.Time, view *siteView, peers []*peer) {
-	for _, summary := range view.server.ListAwaitedSummaries() {
-		for _, neighbor := range peers {
-			if neighbor.summarySites[view.site] && summary.Watermark.After(neighbor.summaryWatermarks[summary.Key]) {
-				r.sendSummary(neighbor, summary)
-			}
-		}
-		view.server.ConfirmSummaryCopy(now, summary.Key.Origin, maps.Clone(summary.LastSerials))
 	}
 }
 
@@ -193,7 +162,7 @@ func hasSummaryTargets(summary *wire.SafetySummary) bool {
 func (r *Replicator) syncSummaryCopies() {
 	for _, neighbor := range r.peers {
 		certificate := neighbor.link.Peer()
-		if certificate.Role != identity.Gateway || !neighbor.acceptsRetentions {
+		if certificate.Role != identity.Gateway {
 			continue
 		}
 		isOwnGateway := r.isOwnGateway(neighbor)
@@ -221,17 +190,17 @@ func (r *Replicator) syncSummaryCopies() {
 	}
 }
 
-// updateSummaryCopy replaces an older copy of summary, unless that names no message. A summary from an earlier release would remove its retentions.
-func (r *Replicator) updateSummaryCopy(now monotonic.Time, sender *peer, summary wire.SafetySummary) {
-	if server := r.findSummaryCopies(summary.Key.Site); server != nil && sender.acceptsRetentions && hasSummaryTargets(server.FindSummary(summary.Key.Origin)) {
+// updateSummaryCopy replaces an older copy of summary, unless that names no message.
+func (r *Replicator) updateSummaryCopy(now monotonic.Time, summary wire.SafetySummary) {
+	if server := r.findSummaryCopies(summary.Key.Site); server != nil && hasSummaryTargets(server.FindSummary(summary.Key.Origin)) {
 		summary.LastSerials = maps.Clone(summary.LastSerials)
 		server.AdoptSummary(now, summary)
 	}
 }
 
-// requestCopy has no effect while the relay has an unconfirmed copy of that feed's summary, or if it runs an earlier release.
+// requestCopy has no effect while the relay has an unconfirmed copy of that feed's summary.
 func (p *peer) requestCopy(server *relay.Server, summary *wire.SafetySummary) {
-	if _, isRequested := p.unconfirmedCopies[summary.Key]; p.acceptsRetentions && !isRequested {
+	if _, isRequested := p.unconfirmedCopies[summary.Key]; !isRequested {
 		cloned := cloneSummary(server, summary)
 		p.unconfirmedCopies[summary.Key] = cloned
 		p.link.Send(feedClass, cloned.AppendAs(nil, wire.TypeStoreSummary))

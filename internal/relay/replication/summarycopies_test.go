@@ -32,43 +32,35 @@ func (stubConnection) Address() netip.AddrPort              { return netip.AddrP
 func (stubConnection) Capabilities() *identity.Capabilities { return &identity.Capabilities{} }
 func (stubConnection) Format() message.Format               { return message.FormatV1 }
 
-func TestClaimWaitsForASummaryCopyOnlyIfANeighborCanConfirmIt(t *testing.T) {
-	for name, test := range map[string]struct {
-		linkAge                      time.Duration
-		isUpgraded, isReportExpected bool
-	}{
-		"earlier release": {retentionRequestTimeout, false, true},
-		"unknown release": {retentionRequestTimeout / 2, false, false},
-		"upgraded":        {retentionRequestTimeout, true, false},
-	} {
-		t.Run(name, func(t *testing.T) {
-			pair := newLinkedPair(t)
-			replicator, neighbor := pair.nodes[0].replicator, pair.nodes[0].neighbor
-			pair.runFor(neighbor.link.CreatedAt().Add(test.linkAge).Sub(pair.now))
-			neighbor.acceptsRetentions, neighbor.summarySites = test.isUpgraded, map[string]bool{"s00": true}
-			neighbor.summaryWatermarks, neighbor.unconfirmedCopies = map[wire.FeedKey]wire.Watermark{}, map[wire.FeedKey]wire.SafetySummary{}
-			view := replicator.views[0]
-			replicator.peers, view.Registrar, view.replicas["s01"] = []*peer{neighbor}, stubRegistrar{}, newReplica(view, "s01")
+func TestClaimWaitsUntilANeighborConfirmsASummaryCopy(t *testing.T) {
+	pair := newLinkedPair(t)
+	replicator, neighbor := pair.nodes[0].replicator, pair.nodes[0].neighbor
+	neighbor.summarySites = map[string]bool{"s00": true}
+	neighbor.summaryWatermarks, neighbor.unconfirmedCopies = map[wire.FeedKey]wire.Watermark{}, map[wire.FeedKey]wire.SafetySummary{}
+	view := replicator.views[0]
+	replicator.peers, view.Registrar, view.replicas["s01"] = []*peer{neighbor}, stubRegistrar{}, newReplica(view, "s01")
 
-			claim := receipt.Claim{Sender: "s01/orders", Epoch: 1, First: 1, Last: 1}
-			summary := wire.SafetySummary{Key: wire.FeedKey{Site: "s00", Origin: "s01"}, Watermark: wire.Watermark{Epoch: 1, Head: 1}}
-			summary.LastSerials.Add(message.ID{Sender: claim.Sender, Serial: claim.End()}, memberset.Of(1))
-			view.server.AdoptSummary(pair.now, summary)
-			session := view.server.Open(stubConnection{}, 1)
-			storetest.Require(t, session.HandleMessage(pair.now, wire.Attach{}.Append(nil)))
-			storetest.Require(t, session.HandleMessage(pair.now, wire.Receipt{Incarnation: 1, Claims: []receipt.Claim{claim}}.Append(nil)))
-			if len(replicator.reporting) > 0 {
-				t.Fatal("the claim was reported before requestAwaitedCopies")
-			}
+	claim := receipt.Claim{Sender: "s01/orders", Epoch: 1, First: 1, Last: 1}
+	summary := wire.SafetySummary{Key: wire.FeedKey{Site: "s00", Origin: "s01"}, Watermark: wire.Watermark{Epoch: 1, Head: 1}}
+	summary.LastSerials.Add(message.ID{Sender: claim.Sender, Serial: claim.End()}, memberset.Of(1))
+	view.server.AdoptSummary(pair.now, summary)
+	session := view.server.Open(stubConnection{}, 1)
+	storetest.Require(t, session.HandleMessage(pair.now, wire.Attach{}.Append(nil)))
+	storetest.Require(t, session.HandleMessage(pair.now, wire.Receipt{Incarnation: 1, Claims: []receipt.Claim{claim}}.Append(nil)))
+	if len(replicator.reporting) > 0 {
+		t.Fatal("the claim was reported before requestAwaitedCopies")
+	}
 
-			replicator.requestAwaitedCopies(pair.now)
-			if isReported := len(replicator.reporting) > 0; isReported != test.isReportExpected {
-				t.Errorf("isReported = %t, expected %t", isReported, test.isReportExpected)
-			}
-			pair.runFor(100 * time.Millisecond)
-			if test.linkAge >= retentionRequestTimeout && pair.nodes[1].replicator.OwnServer().FindSummary("s01") == nil {
-				t.Error("the neighbor has no summary of s01")
-			}
-		})
+	replicator.requestAwaitedCopies()
+	if len(replicator.reporting) > 0 {
+		t.Fatal("the claim was reported before the neighbor confirmed its copy")
+	}
+	pair.runFor(100 * time.Millisecond)
+	if pair.nodes[1].replicator.OwnServer().FindSummary("s01") == nil {
+		t.Error("the neighbor has no summary of s01")
+	}
+	replicator.handleSummaryStored(pair.now, neighbor, summary.Key)
+	if len(replicator.reporting) == 0 {
+		t.Error("the claim was not reported after the confirmation")
 	}
 }

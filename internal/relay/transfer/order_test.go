@@ -62,9 +62,9 @@ func TestWaitingPullGetsABlockBeforeItCountsAsStalled(t *testing.T) {
 func TestPullOfAnUnknownPayloadIsRejected(t *testing.T) {
 	f := newFixture(t)
 	request := wire.Pull{Transfer: 7, Class: uint8(link.Bulk), Ranges: []wire.ByteRange{{End: 1}}}
-	storetest.Require(t, f.uploads.HandlePull(request))
+	storetest.Require(t, f.handlePull(request))
 	request.Ranges = nil
-	storetest.Require(t, f.uploads.HandlePull(request))
+	storetest.Require(t, f.handlePull(request))
 	if !slices.Equal(f.rejected, []uint64{7}) {
 		t.Errorf("rejected transfers %v, expected the pull and not its cancellation", f.rejected)
 	}

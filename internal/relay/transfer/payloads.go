@@ -216,17 +216,24 @@ func (p *Payloads) Fetch(now monotonic.Time, blob *payload.Blob, need Need) {
 	}
 }
 
+// HandleRejection moves a rejected pull to its next source.
+func (p *Payloads) HandleRejection(now monotonic.Time, rejection wire.PullRejection) {
+	current := p.byTransfer[rejection.Transfer]
+	if current == nil {
+		return
+	}
+	// Once every source has had its turn, the next request waits for rateInterval.
+	current.progressAt, current.isRejected = now.Add(rateInterval-stallTimeout), true
+	if current.stallCount < len(p.listSources(now, current)) {
+		current.stallCount++
+		p.requestMissingRanges(now, current)
+	}
+}
+
 // HandleChunk stores a chunk that answers a pull.
 func (p *Payloads) HandleChunk(now monotonic.Time, source *link.Link, transfer, offset uint64, data []byte) {
 	switch current := p.byTransfer[transfer]; {
 	case current == nil:
-	case offset == rejectionOffset:
-		// Once every source has had its turn, the next request waits for rateInterval.
-		current.progressAt, current.isRejected = now.Add(rateInterval-stallTimeout), true
-		if current.stallCount < len(p.listSources(now, current)) {
-			current.stallCount++
-			p.requestMissingRanges(now, current)
-		}
 	case offset+uint64(len(data)) <= uint64(current.blob.Size()):
 		current.progressAt, current.waitedBytes = now, 0
 		p.servedBytes[current.getFlow()] += len(data)

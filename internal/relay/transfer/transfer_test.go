@@ -38,10 +38,6 @@ func newFixture(t *testing.T) *fixture {
 }
 
 func (f *fixture) SendChunk(_ link.Class, transfer, offset uint64, data []byte) {
-	if offset == rejectionOffset {
-		f.rejected = append(f.rejected, transfer)
-		return
-	}
 	f.received[transfer], f.order = append(f.received[transfer], data...), append(f.order, transfer)
 }
 
@@ -59,8 +55,16 @@ func (f *fixture) retainBlob(seed uint64, size int) (*payload.Blob, []byte) {
 	return f.payloads.Store().Retain(message.ComputeDigest(data), uint32(size)), data
 }
 
+func (f *fixture) handlePull(request wire.Pull) error {
+	isRejected, err := f.uploads.HandlePull(request)
+	if isRejected {
+		f.rejected = append(f.rejected, request.Transfer)
+	}
+	return err
+}
+
 func (f *fixture) pullRanges(transfer uint64, blob *payload.Blob, ranges ...wire.ByteRange) error {
-	return f.uploads.HandlePull(wire.Pull{Transfer: transfer, Digest: blob.Digest(), Class: uint8(link.Bulk), Ranges: ranges})
+	return f.handlePull(wire.Pull{Transfer: transfer, Digest: blob.Digest(), Class: uint8(link.Bulk), Ranges: ranges})
 }
 
 func TestUploadForwardsBytesBeforeThePayloadIsComplete(t *testing.T) {
@@ -130,7 +134,7 @@ func TestInvalidPullsAreRejected(t *testing.T) {
 	for name, err := range map[string]error{
 		"a range beyond the payload": f.pullRanges(2, blob, wire.ByteRange{End: 101}),
 		"too many ranges in total":   f.pullRanges(2, blob, wire.ByteRange{End: 1}),
-		"an unknown class":           f.uploads.HandlePull(wire.Pull{Class: uint8(link.ClassCount)}),
+		"an unknown class":           f.handlePull(wire.Pull{Class: uint8(link.ClassCount)}),
 	} {
 		if err == nil {
 			t.Errorf("a pull with %s was accepted", name)

@@ -21,8 +21,6 @@ const (
 	maxUploadCount = 1 << 14
 	// maxRangeCount bounds the byte ranges of those uploads at 8 MiB.
 	maxRangeCount = 1 << 20
-	// A chunk at rejectionOffset rejects a pull. It is beyond any payload, so a relay of the first release ignores it.
-	rejectionOffset = 1 << 32
 	// maxPullWait is the time after which a pull gets a block out of turn, so that its relay does not take it for stalled.
 	maxPullWait = stallTimeout / 3
 )
@@ -136,17 +134,16 @@ func (u *Uploads) insertUpload(upload *Upload) {
 }
 
 // HandlePull serves the Pull of another relay. It rejects one that would stall, or exceed maxUploadCount.
-func (u *Uploads) HandlePull(request wire.Pull) error {
+func (u *Uploads) HandlePull(request wire.Pull) (isRejected bool, err error) {
 	class := link.Class(request.Class)
 	if class < link.Safety || class >= link.ClassCount {
-		return fmt.Errorf("pull class %d is not a data class", request.Class)
+		return false, fmt.Errorf("pull class %d is not a data class", request.Class)
 	}
 	blob := u.payloads.config.Store.Find(request.Digest)
-	if len(request.Ranges) > 0 && (!u.canServe(blob) || len(u.list) == maxUploadCount) {
+	if isRejected = len(request.Ranges) > 0 && (!u.canServe(blob) || len(u.list) == maxUploadCount); isRejected {
 		request.Ranges = nil
-		u.sink.SendChunk(class, request.Transfer, rejectionOffset, []byte{0})
 	}
-	return u.Start(&Upload{Transfer: request.Transfer, Blob: blob, Key: request.Key, Class: class, Ranges: request.Ranges})
+	return isRejected, u.Start(&Upload{Transfer: request.Transfer, Blob: blob, Key: request.Key, Class: class, Ranges: request.Ranges})
 }
 
 // canServe is false for a payload that this relay does not know, cannot store, or is itself pulling from the peer.
