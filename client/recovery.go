@@ -66,6 +66,10 @@ type RecoveryOptions struct {
 	Source string
 	// MinHistory and MaxHistory, unless 0, bound the number of the new history.
 	MinHistory, MaxHistory int
+	// Import, unless 0, names the log that steps of RunTransferStep have given the voters, which then replaces theirs.
+	// IsUpgrade states that it has every entry that the site's earlier release has committed.
+	Import    uint64
+	IsUpgrade bool
 }
 
 // StartSite begins the first history of a new site. It fails with status 503 while a voter does not answer, and with
@@ -82,6 +86,9 @@ func (c *Client) RecoverSiteWithOptions(ctx context.Context, site string, option
 		if number != 0 {
 			parameters = parameters.setText(name, strconv.Itoa(number))
 		}
+	}
+	if options.Import != 0 {
+		parameters = parameters.setText("import", strconv.FormatUint(options.Import, 16)).setFlag("upgrade", options.IsUpgrade)
 	}
 	return c.beginHistory(ctx, site, "recover", parameters, StartOptions{DryRun: options.DryRun, Rosters: options.Rosters})
 }

@@ -1,11 +1,15 @@
 package e2e
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/json"
 	"flag"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -17,79 +21,107 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
-	"github.com/kernwick/kernwick/internal/gateway/api/apitest"
 )
 
-var releasedRevision = flag.String("upgrade-from", "", "Git revision of the release that TestRollingUpgrade starts from, such as 77f2f04")
+var releasedRevision = flag.String("upgrade-from", "", "Git revision of the release that TestUpgrade starts from, such as 77f2f04")
 
 const (
+	// antwerp borrows two voters.
 	upgradeFleetFile = `
+%s
 sites:
   - name: rotterdam
     zones: [storage, packing]
     gateways: [{address: %q}, {address: %q}, {address: %q}]
-    devices: [{class: robot, zone: storage, count: 2}, {name: absent, class: robot, zone: packing}]
+    devices:
+      - {class: robot, zone: storage, count: 2}
+      - {name: firmware, class: robot, zone: storage}
+      - {name: absent, class: robot, zone: packing}
+      - {name: retired, class: scanner}
   - name: antwerp
     zones: [dock]
     gateways: [{address: %q}]
     devices: [{name: remote, class: robot, zone: dock}]
 `
-	remoteGateway, remoteRobot, spareGateway = "antwerp-gateway-0000", "remote", "rotterdam-spare"
+	// ghent is added later, so that it lends no voter, and is upgraded last.
+	lastSiteFile = `
+sites:
+  - name: ghent
+    zones: [quay]
+    gateways: [{address: %q}, {address: %q}, {address: %q}]
+    devices: [{name: last, class: robot, zone: quay}]
+`
+	remoteGateway, remoteRobot, lastRobot, cLeaf = "antwerp-gateway-0000", "remote", "last", "firmware"
 
-	// releasedVersion distinguishes the released binary from the one under test.
-	releasedVersion = "v0.0.0-released"
-
-	// messagesPerStep are published and confirmed between two changes of the fleet.
-	messagesPerStep = 30
-	publishInterval = 30 * time.Millisecond
+	// loadedMessageCount is published to all robots before the gateways are killed.
+	loadedMessageCount = 40
+	publishInterval    = 20 * time.Millisecond
+	listOldLogs        = "ls machines/*/data | grep -cE '^ledger~[a-z]+~(raft|history)' || true"
 )
 
-// upgradeTest has a site of three voters and one that borrows two of them. robot0 is the only robot that is upgraded.
+var (
+	firstGateways = []string{gateway0, gateway1, gateway2, remoteGateway}
+	lastGateways  = []string{"ghent-gateway-0000", "ghent-gateway-0001", "ghent-gateway-0002"}
+)
+
+// upgradeTest upgrades the gateways of a released fleet. Its robots and its C leaf keep running that release.
 type upgradeTest struct {
 	*shell
-	api *client.Client
-	// gatewayURLs is by name.
-	gatewayURLs map[string]string
+	token string
+	// addresses is by the name of the gateway.
+	addresses map[string]string
 
-	mutex    sync.Mutex
-	accepted []*client.Status
+	mutex sync.Mutex
+	// accepted has the messages to every robot, in order.
+	accepted []acceptedMessage
+	// unanswered has the publishes that were in progress when the gateways were killed.
+	unanswered []acceptedMessage
 }
 
-func TestRollingUpgrade(t *testing.T) {
+type acceptedMessage struct {
+	client.Status
+	key     string
+	payload []byte
+}
+
+func TestUpgrade(t *testing.T) {
 	if *releasedRevision == "" {
 		t.Skip("needs -upgrade-from and the Git history")
 	}
-	u := &upgradeTest{shell: installBinary(t), gatewayURLs: map[string]string{}}
+	u := &upgradeTest{shell: installBinary(t), addresses: map[string]string{}}
 	u.buildRelease()
 	u.startReleasedFleet()
 	u.fillLog()
-	stopLoad := u.startLoad()
-	u.waitForConfirmations()
-	u.runCommandLine("kernwick-released audit export >released-audit; grep -c publish released-audit")
+	closureID := u.changeReleasedFleet()
+	u.killGatewaysUnderLoad()
 
-	for _, name := range []string{gateway0, remoteGateway, gateway1, gateway2, robot0} {
-		u.stopCommand(name, syscall.SIGTERM)
-		u.startNode(name)
-		u.waitUntilReady(name)
-		u.waitForVoters()
-		u.waitForConfirmations()
-	}
-	u.checkZones()
-	u.checkVersions()
-	u.replaceLeader()
-	stopLoad()
+	u.startGateways(firstGateways...)
+	u.checkOldLedgerStaysDown()
+	u.checkRefusedUpgradesChangeNothing()
+	u.runExpecting(128+int(syscall.SIGKILL), "timeout -s KILL 2 kernwick sites upgrade rotterdam --dir fleet; exit")
+	u.runCommandLine("kernwick sites upgrade rotterdam --dir fleet", "began history", "kernwick sites resume rotterdam")
+	u.runCommandLine("kernwick sites upgrade rotterdam --dir fleet", "already upgraded")
+	u.runCommandLine("kernwick sites upgrade antwerp --dir fleet", "began history")
+	u.resumeSite("rotterdam", map[string]string{robot0: "storage", robot1: "storage", cLeaf: "storage"}, "--absent "+absentRobot)
+	u.resumeSite("antwerp", map[string]string{remoteRobot: "dock"}, "")
+	u.checkZones(closureID)
+	u.upgradeLastSite()
+	u.waitUntilPrinted(`echo "old files: $(`+listOldLogs+`)."`, "old files: 0.")
+
 	u.startReleasedNode(absentRobot)
+	u.checkLedger()
 	u.checkDeliveries()
-	u.waitUntilPrinted(`kernwick audit export | grep -o '"position":"[^"]*"' >positions; `+
-		`echo "missing $(grep -o '"position":"[^"]*"' released-audit | grep -cvxFf positions)."`, "missing 0.")
-	u.recoverSite()
 }
 
+// isFirstRelease reports whether the released fleet has no zone closures and no settings.
+func isFirstRelease() bool { return strings.HasPrefix(*releasedRevision, "77f2f04") }
+
+// buildRelease keeps the converter out of PATH.
 func (u *upgradeTest) buildRelease() {
 	directory := u.TempDir()
-	build := exec.CommandContext(u.Context(), "bash", "-e", "-o", "pipefail", "-c",
-		`git archive "$0" | tar -x -C "$1"; cd "$1"; go build -ldflags "$2" -o kernwick-released ./cmd/kernwick`, *releasedRevision, directory,
-		"-X github.com/kernwick/kernwick/internal/base/buildinfo.releaseVersion="+releasedVersion)
+	build := exec.CommandContext(u.Context(), "bash", "-e", "-o", "pipefail", "-c", `packaging/converter/build "$2/kernwick-convert"
+		git archive "$0" | tar -x -C "$1"; cd "$1"; go build -trimpath -o kernwick-released ./cmd/kernwick
+		make -C examples/c-leaf BUILD_DIRECTORY="$1"`, *releasedRevision, directory, u.directory)
 	build.Dir = ".."
 	if output, err := build.CombinedOutput(); err != nil {
 		u.Fatalf("build revision %s: %v\n%s", *releasedRevision, err, output)
@@ -101,173 +133,275 @@ func (u *upgradeTest) startReleasedNode(name string) {
 	u.startCommand(name, fmt.Sprintf("kernwick-released node --config machines/%s/node.yaml --log-format json", name))
 }
 
-func (u *upgradeTest) startReleasedFleet() {
-	gateways := []string{gateway0, gateway1, gateway2, remoteGateway}
-	var addresses, urls []string
-	for _, name := range gateways {
-		address := u.reserveAddress()
-		u.gatewayURLs[name] = "http://" + address
-		addresses, urls = append(addresses, address), append(urls, u.gatewayURLs[name])
+func (u *upgradeTest) startGateways(names ...string) {
+	for _, name := range names {
+		u.startNode(name)
 	}
-	u.writeFile("fleet.yaml", fmt.Sprintf(upgradeFleetFile, addresses[0], addresses[1], addresses[2], addresses[3]))
+	for _, name := range names {
+		u.waitUntilPrinted("curl -sS -w ' %{http_code}' http://"+u.addresses[name]+"/healthz", " 200")
+	}
+}
+
+func (u *upgradeTest) reserveAddresses(gateways []string) (addresses []any) {
+	for _, name := range gateways {
+		u.addresses[name] = u.reserveAddress()
+		addresses = append(addresses, u.addresses[name])
+	}
+	return addresses
+}
+
+func (u *upgradeTest) listURLs(gateways []string) string {
+	var urls []string
+	for _, name := range gateways {
+		urls = append(urls, "http://"+u.addresses[name])
+	}
+	return strings.Join(urls, ",")
+}
+
+func (u *upgradeTest) startReleasedFleet() {
+	classes := "classes: {robot: {zone_state: true}}"
+	if isFirstRelease() {
+		classes = ""
+	}
+	u.writeFile("fleet.yaml", fmt.Sprintf(upgradeFleetFile, slices.Concat([]any{classes}, u.reserveAddresses(firstGateways))...))
+	u.writeFile("ghent.yaml", classes+fmt.Sprintf(lastSiteFile, u.reserveAddresses(lastGateways)...))
+	u.writeFile("closure.json", `{"closed": "storage"}`)
 	u.runCommandLine("kernwick-released init fleet.yaml --dir fleet; cp -r fleet/nodes/* machines/")
-	config := client.Config{Addresses: urls, Token: u.runCommandLine("cat fleet/admin.token")}
-	u.exportVariable("KERNWICK_API", strings.Join(urls, ","))
-	u.exportVariable("KERNWICK_TOKEN", config.Token)
-	var err error
-	u.api, err = client.New(config)
-	u.requireSuccess(err)
-	u.Cleanup(u.api.Close)
-	names := slices.Concat(gateways, []string{robot0, robot1, remoteRobot})
+	u.token = strings.TrimSpace(u.runCommandLine("cat fleet/admin.token"))
+	u.exportVariable("KERNWICK_API", u.listURLs(firstGateways))
+	u.exportVariable("KERNWICK_TOKEN", u.token)
+	names := slices.Concat(firstGateways, []string{robot0, robot1, remoteRobot})
 	for _, name := range names {
 		u.startReleasedNode(name)
 	}
+	u.startCommand(cLeaf, fmt.Sprintf("kernwick-leaf machines/%s/credentials.pem inbox-%[1]s %s=%s %s=%s >/dev/null",
+		cLeaf, gateway0, u.addresses[gateway0], gateway1, u.addresses[gateway1]))
 	u.waitUntilReady(names...)
-	u.waitForVoters()
+	u.runCommandLine("kernwick-released sites add ghent ghent.yaml --dir fleet")
+	names = append(slices.Clone(lastGateways), lastRobot)
+	for _, name := range names {
+		u.runCommandLine("cp -r fleet/nodes/" + name + " machines/")
+		u.startReleasedNode(name)
+	}
+	u.waitUntilReady(names...)
+	u.waitUntilPrinted(`echo "sites: $(kernwick-released sites | grep -c 3/3)"`, "sites: 3")
 }
 
-func (u *upgradeTest) waitForVoters() {
-	u.Helper()
-	u.waitUntilPrinted(`echo "sites: $(kernwick sites | grep -c 3/3)"`, "sites: 2")
+// sendPublish uses plain HTTP, which every release answers.
+func (u *upgradeTest) sendPublish(ctx context.Context, gateway, parameters, key string, payload []byte) (status client.Status, err error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+u.addresses[gateway]+"/v1/messages?"+parameters, bytes.NewReader(payload))
+	if err != nil {
+		return status, err
+	}
+	request.Header.Set("Authorization", "Bearer "+u.token)
+	request.Header.Set("Idempotency-Key", key)
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return status, err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if err != nil || response.StatusCode != http.StatusAccepted {
+		return status, fmt.Errorf("status %d, body %s: %w", response.StatusCode, body, err)
+	}
+	return status, json.Unmarshal(body, &status)
+}
+
+// publishToRobots records the message. An error leaves its outcome unknown.
+func (u *upgradeTest) publishToRobots(ctx context.Context, gateway string, sent acceptedMessage) (err error) {
+	if sent.Status, err = u.sendPublish(ctx, gateway, "to=class%3Drobot&sender="+sent.Sender, sent.key, sent.payload); err == nil {
+		u.mutex.Lock()
+		defer u.mutex.Unlock()
+		u.accepted = append(u.accepted, sent)
+	}
+	return err
+}
+
+func newMessage(sender string, size int) acceptedMessage {
+	created := acceptedMessage{Status: client.Status{Sender: sender}, key: rand.Text(), payload: make([]byte, size)}
+	_, _ = rand.Read(created.payload) // Read never fails.
+	return created
 }
 
 // fillLog publishes until each voter of rotterdam has written a snapshot.
 func (u *upgradeTest) fillLog() {
-	payload := make([]byte, 4<<10)
-	for range 1500 {
-		_, err := u.api.Publish(u.Context(), client.Publication{Sender: "rotterdam/filler", To: "name=" + gateway0, Payload: payload})
-		u.requireSuccess(err)
+	const writerCount, messageCount = 4, 400
+	var group sync.WaitGroup
+	for range writerCount {
+		group.Go(func() {
+			for range messageCount / writerCount {
+				_, err := u.sendPublish(u.Context(), gateway0, "sender=rotterdam/filler&to=name%3D"+gateway0, rand.Text(), make([]byte, 16<<10))
+				if err != nil {
+					u.Errorf("publish: %v", err)
+				}
+			}
+		})
 	}
+	group.Wait()
 	u.waitUntilPrinted("ls machines/*/data/*rotterdam*snap*", gateway0, gateway1, gateway2)
 }
 
-// startLoad publishes small and large messages of both sites to all robots.
-func (u *upgradeTest) startLoad() (stop func()) {
+// changeReleasedFleet leaves changes in the log's tail. It returns the ID of a closure, if the release has them.
+func (u *upgradeTest) changeReleasedFleet() (closureID string) {
+	u.runCommandLine("kernwick-released members remove retired")
+	u.runCommandLine("kernwick-released tokens create lost --action read --dir fleet >lost.token; kernwick-released tokens revoke $(cat lost.token)")
+	if !isFirstRelease() {
+		output := u.runCommandLine("kernwick-released zones close rotterdam/storage --payload closure.json --holder door --wait 0 --json || test $? = 3")
+		closureID = decodeOutput[client.ClosureResult](u.shell, output).ClosureID
+	}
+	return closureID
+}
+
+// killGatewaysUnderLoad leaves ghent running. Each sender's last publish has an unknown outcome, and is repeated later.
+func (u *upgradeTest) killGatewaysUnderLoad() {
 	ctx, cancel := context.WithCancel(u.Context())
 	var group sync.WaitGroup
-	group.Go(func() {
-		senders, sizes := []string{"rotterdam/orders", "antwerp/orders"}, []int{10, 1000, 100, 40_000, 300}
-		for index := 0; ctx.Err() == nil; index++ {
-			payload := make([]byte, sizes[index%len(sizes)])
-			_, _ = rand.Read(payload) // Read never fails.
-			status, err := u.api.Publish(u.Context(), client.Publication{Sender: senders[index%len(senders)], To: "class=robot", Payload: payload})
-			if err != nil {
-				u.Errorf("publish %d: %v", index, err)
-				return
+	for _, sender := range []string{"rotterdam/orders", "antwerp/orders"} {
+		group.Go(func() {
+			sizes := []int{10, 1000, 100, 40_000, 300}
+			for index := 0; ; index++ {
+				sent := newMessage(sender, sizes[index%len(sizes)])
+				if u.publishToRobots(ctx, gateway0, sent) != nil {
+					u.mutex.Lock()
+					defer u.mutex.Unlock()
+					u.unanswered = append(u.unanswered, sent)
+					return
+				}
+				time.Sleep(publishInterval)
 			}
-			u.mutex.Lock()
-			u.accepted = append(u.accepted, status)
-			u.mutex.Unlock()
-			time.Sleep(publishInterval)
-		}
-	})
-	stop = func() {
-		cancel()
-		group.Wait()
+		})
 	}
-	u.Cleanup(stop)
-	return stop
+	for deadline := time.Now().Add(commandTimeout); u.countAccepted() < loadedMessageCount && time.Now().Before(deadline); {
+		time.Sleep(publishInterval)
+	}
+	u.runCommandLine("kernwick-released audit export >released-audit; grep -c publish released-audit")
+	for _, name := range firstGateways {
+		u.signalCommand(name, syscall.SIGKILL)
+	}
+	cancel()
+	group.Wait()
+	for _, name := range firstGateways {
+		u.waitForExit(name)
+	}
+	if len(u.accepted) < loadedMessageCount {
+		u.Fatalf("the released fleet accepted %d messages, expected %d", len(u.accepted), loadedMessageCount)
+	}
 }
 
-func (u *upgradeTest) listAccepted() []*client.Status {
+func (u *upgradeTest) countAccepted() int {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	return slices.Clone(u.accepted)
+	return len(u.accepted)
 }
 
-// waitForConfirmations waits until the running robots have confirmed messagesPerStep further messages.
-func (u *upgradeTest) waitForConfirmations() {
+func (u *upgradeTest) checkOldLedgerStaysDown() {
+	const advice = "kernwick sites upgrade rotterdam --dir FLEET"
+	u.waitUntilLogged(gateway0, advice)
+	u.waitUntilPrinted("kernwick sites", advice)
+	u.runExpecting(exitCodeError, "kernwick sites start rotterdam --dir fleet --wait 20s", advice)
+	u.runExpecting(exitCodeError, "kernwick sites recover rotterdam --accept-data-loss", advice)
+}
+
+func (u *upgradeTest) checkRefusedUpgradesChangeNothing() {
+	const hashFiles = "sha256sum machines/*/data/ledger~rotterdam~*; find fleet -path 'fleet/histories*'"
+	before := u.runCommandLine(hashFiles + " | cat")
+	u.runExpecting(exitCodeError, "kernwick sites upgrade rotterdam --dir fleet", "kernwick-convert is neither beside", "packaging/converter/build")
+	u.runCommandLine(`mv kernwick-convert "$(dirname "$(command -v kernwick)")"`)
+	u.stopCommand(gateway2, syscall.SIGTERM)
+	u.runExpecting(exitCodeError, "kernwick sites upgrade rotterdam --dir fleet", "needs every voter", gateway2)
+	u.startGateways(gateway2)
+	if after := u.runCommandLine(hashFiles + " | cat"); after != before {
+		u.Fatalf("the refused commands changed the files\n%s\nto\n%s", before, after)
+	}
+}
+
+func (u *upgradeTest) reportPositions(zones map[string]string) {
+	for name, zone := range zones {
+		u.runCommandLine("kernwick members move " + name + " --ttl 1m --zone " + zone)
+	}
+}
+
+func (u *upgradeTest) resumeSite(site string, zones map[string]string, flags string) {
 	u.Helper()
-	count := len(u.listAccepted()) + messagesPerStep
-	for len(u.listAccepted()) < count {
-		time.Sleep(publishInterval)
-		if u.Failed() {
-			u.FailNow()
-		}
-	}
-	for _, status := range u.listAccepted()[count-2 : count] {
-		u.waitUntilPrinted("kernwick status "+status.ID, "delivered to 3 of 4")
-	}
+	u.runCommandLine("ls machines/*/data/ledger~"+site+"~raft-*", "gateway")
+	u.runCommandLine("kernwick sites | grep "+site+" || true", "held")
+	u.reportPositions(zones)
+	u.runCommandLine("kernwick sites resume "+site+" "+flags, "serving again")
 }
 
-// checkZones clears a zone with an upgraded and a released robot, by the payload of its closure.
-func (u *upgradeTest) checkZones() {
-	positions := client.Positions{Positions: map[string][]string{robot0: {"storage"}, robot1: {"storage"}, absentRobot: {"packing"}}, TTL: new(client.TTL(time.Minute))}
-	u.writeFile("closure.json", `{"closed": "storage"}`)
-	if isFirstRelease() {
-		u.waitUntilPrinted("kernwick audit export --site rotterdam --kind settings", "robot_classes")
+// checkZones clears a zone with two released robots and a released C leaf, none of which has restarted.
+func (u *upgradeTest) checkZones(closureID string) {
+	u.reportPositions(map[string]string{absentRobot: "packing"})
+	u.runCommandLine("kernwick members immobilize " + absentRobot + " --for 10m --reason 'switched off'")
+	if closureID != "" {
+		u.runCommandLine("kernwick zones clearance rotterdam/storage --wait 30s", "none of the 3 robots")
+		u.runCommandLine("kernwick zones release rotterdam/storage --holder door --closure-id " + closureID)
 	}
-	u.requireSuccess(apitest.ReportPositions(u.Context(), u.api, "rotterdam", positions))
-	closure := decodeOutput[client.ClosureResult](u.shell, u.runCommandLine("kernwick zones close rotterdam/storage --payload closure.json --holder door --wait 30s --json"))
-	u.runCommandLine("kernwick zones clearance rotterdam/storage", "none of the 2 robots")
-	u.runCommandLine("kernwick zones release rotterdam/storage --holder door --closure-id " + closure.ClosureID)
 	u.runExpecting(exitCodePending, "kernwick zones clearance rotterdam/storage", "(open)")
+	u.runCommandLine("kernwick zones close rotterdam/storage --payload closure.json --holder door --wait 30s", "none of the 3 robots")
+	u.waitUntilReady(robot0, robot1, remoteRobot)
 }
 
-func (u *upgradeTest) replaceLeader() {
-	site, err := u.api.GetSite(u.Context(), "rotterdam")
-	u.requireSuccess(err)
-	address := u.reserveAddress()
-	u.runCommandLine("kernwick gateways add " + spareGateway + " --site rotterdam --address " + address + " --dir fleet")
-	u.deployNodes(spareGateway)
-	u.waitUntilPrinted("kernwick members list -l site=rotterdam,name="+spareGateway, " connected")
-	u.runCommandLine("kernwick gateways replace " + site.Leader + " " + spareGateway)
-	u.stopCommand(site.Leader, syscall.SIGKILL)
-	u.gatewayURLs[spareGateway] = "http://" + address
-	u.waitForVoters()
-	u.waitForConfirmations()
+// upgradeLastSite publishes in both directions while ghent still runs the release.
+func (u *upgradeTest) upgradeLastSite() {
+	for _, sent := range u.unanswered {
+		u.requireSuccess(u.publishToRobots(u.Context(), gateway0, sent))
+	}
+	u.requireSuccess(u.publishToRobots(u.Context(), gateway0, newMessage("rotterdam/orders", 40_000)))
+	waiting := u.accepted[len(u.accepted)-1].ID
+	u.waitUntilPrinted("kernwick status "+waiting, "pending", "delivered to 4 of 6")
+	u.requireSuccess(u.publishToRobots(u.Context(), lastGateways[0], newMessage("ghent/orders", 40_000)))
+	for _, name := range lastGateways {
+		u.stopCommand(name, syscall.SIGTERM)
+	}
+	u.startGateways(lastGateways...)
+	u.runCommandLine("kernwick sites upgrade ghent --dir fleet", "began history")
+	u.resumeSite("ghent", map[string]string{lastRobot: "quay"}, "")
+}
+
+func (u *upgradeTest) checkLedger() {
+	first := u.accepted[0]
+	replayed, err := u.sendPublish(u.Context(), gateway1, "to=class%3Drobot&sender="+first.Sender, first.key, first.payload)
+	if err != nil || !replayed.Replayed || replayed.ID != first.ID {
+		u.Errorf("the key of %s gives %+v and the error %v", first.ID, replayed, err)
+	}
+	u.runCommandLine("kernwick members list --removed -l name=retired", "removed")
+	u.runExpecting(exitCodeError, "kernwick sites --token $(cat lost.token)", "revoked")
+	u.waitUntilPrinted(`kernwick audit export >audit; grep -o '"position":"[^"]*"' audit >positions; `+
+		`echo "missing $(grep -o '"position":"[^"]*"' released-audit | grep -cvxFf positions), gaps $(grep -c '"kind":"gap"' audit)."`,
+		"missing 0, gaps 0.")
 }
 
 // checkDeliveries requires that each robot's application gets exactly the accepted payloads, in the order of each sender.
 func (u *upgradeTest) checkDeliveries() {
-	expected := map[string][]string{}
-	for _, status := range u.accepted {
-		final, err := u.api.Wait(u.Context(), status.ID, client.LevelDelivered, commandTimeout)
+	api, err := client.New(client.Config{Addresses: strings.Split(u.listURLs(firstGateways), ","), Token: u.token})
+	u.requireSuccess(err)
+	defer api.Close()
+	expected := map[string][][sha256.Size]byte{}
+	for _, sent := range u.accepted {
+		final, err := api.Wait(u.Context(), sent.ID, client.LevelDelivered, commandTimeout)
 		if err != nil || final.Outcome != client.OutcomeComplete {
-			u.Fatalf("message %s has the status %+v and the error %v", status.ID, final, err)
+			u.Fatalf("message %s has the status %+v and the error %v", sent.ID, final, err)
 		}
-		expected[status.Sender] = append(expected[status.Sender], status.SHA256)
+		expected[sent.Sender] = append(expected[sent.Sender], sha256.Sum256(sent.payload))
 	}
-	for _, name := range []string{robot0, robot1, absentRobot, remoteRobot} {
-		directory := filepath.Join(u.directory, "inbox-"+name)
-		u.startCommand("receive-"+name, fmt.Sprintf("kernwick-released receive --config machines/%s/node.yaml --output-directory %s", name, directory))
+	for _, name := range []string{robot0, robot1, absentRobot, remoteRobot, lastRobot, cLeaf} {
+		directory, prefix := filepath.Join(u.directory, "inbox-"+name), ""
+		if name != cLeaf {
+			prefix = "[0-9]*-"
+			u.startCommand("receive-"+name, fmt.Sprintf("kernwick-released receive --config machines/%s/node.yaml --output-directory %s", name, directory))
+		}
 		for sender, digests := range expected {
-			pattern := filepath.Join(directory, "[0-9]*-"+strings.Replace(sender, "/", "~", 1)+"~*")
+			pattern := filepath.Join(directory, prefix+strings.Replace(sender, "/", "~", 1)+"~*")
 			u.waitUntilPrinted(`echo "files: $(ls `+pattern+` | wc -l)."`, fmt.Sprintf("files: %d.", len(digests)))
 			paths, err := filepath.Glob(pattern)
 			u.requireSuccess(err)
 			for index, path := range paths {
-				payload, err := os.ReadFile(path)
-				if digest := fmt.Sprintf("%x", sha256.Sum256(payload)); err != nil || digest != digests[index] {
-					u.Fatalf("%s has sha256 %s (error %v), expected %s", path, digest, err, digests[index])
+				if payload, err := os.ReadFile(path); err != nil || sha256.Sum256(payload) != digests[index] {
+					u.Fatalf("%s has sha256 %x (error %v), expected %x", path, sha256.Sum256(payload), err, digests[index])
 				}
 			}
 		}
 	}
 	u.Logf("each robot got all %d messages", len(u.accepted))
 }
-
-// recoverSite continues rotterdam on the gateway that joined last, which must have the messages of the release too.
-func (u *upgradeTest) recoverSite() {
-	for _, name := range []string{gateway0, gateway1, gateway2} {
-		u.stopCommand(name, syscall.SIGKILL)
-	}
-	u.exportVariable("KERNWICK_API", u.gatewayURLs[spareGateway])
-	u.runCommandLine("kernwick sites recover rotterdam --accept-data-loss", "from the best log of "+spareGateway)
-	u.runCommandLine("kernwick status "+u.accepted[0].ID, "complete")
-	u.runCommandLine("kernwick publish closure.json --sender rotterdam/orders --to class=robot --wait 30s", "4 of 4 targets")
-	u.runCommandLine("kernwick zones list rotterdam", "recovery")
-}
-
-// checkVersions includes the gateways whose registration a leader of the released version committed.
-func (u *upgradeTest) checkVersions() {
-	u.waitUntilPrinted(`echo "upgraded $(kernwick members list | grep -cF "$(kernwick version | cut -d' ' -f2)")."`, "upgraded 5.")
-	expected := releasedVersion
-	if isFirstRelease() {
-		expected = client.FirstReleaseVersion
-	}
-	u.runCommandLine("kernwick members list -l name=rotterdam-robot-0001", expected)
-}
-
-// isFirstRelease reports whether the released fleet has no settings, and its nodes report no version.
-func isFirstRelease() bool { return strings.HasPrefix(*releasedRevision, "77f2f04") }

@@ -8,14 +8,14 @@ package relay
 import (
 	"github.com/kernwick/kernwick"
 	"github.com/kernwick/kernwick/internal/node/daemon"
-	"github.com/kernwick/kernwick/internal/node/relayrole"
+	"github.com/kernwick/kernwick/internal/node/relaydaemon"
 )
 
 // WithRole lets [kernwick.Open] start a node of any role. The node's certificate decides which, so a leaf stays a leaf.
 // An embedded gateway votes and relays, but serves no HTTP API.
 func WithRole() kernwick.Option {
 	return func(options *daemon.Options) error {
-		options.RelayProvider, options.LoadRelayFiles = relayrole.Provider{}, daemon.LoadRelayFiles
+		relaydaemon.AddRoles(options)
 		return nil
 	}
 }

@@ -14,7 +14,7 @@ import (
 
 func newSitesCommand() *cobra.Command {
 	return newListingGroup("sites", "Show quorum health, add a site, or recover its ledger", "Show the quorum health of each site", listSites,
-		newSitesAddCommand(), newSitesZonesCommand(), newSitesVotersCommand(), newSitesRecoverCommand(), newSitesResumeCommand())
+		newSitesAddCommand(), newSitesZonesCommand(), newSitesVotersCommand(), newSitesUpgradeCommand(), newSitesBackupCommand(), newSitesRecoverCommand(), newSitesResumeCommand())
 }
 
 func listSites(api *connection, _ []string) error {

@@ -125,8 +125,9 @@ func newWaitReporter(output io.Writer) func(site string, reason error) {
 func newSitesRecoverCommand() *cobra.Command {
 	var isConfirmed bool
 	var options client.RecoveryOptions
+	var backupPath string
 	command := &cobra.Command{
-		Use:   "recover SITE --accept-data-loss",
+		Use:   "recover SITE --accept-data-loss [--from FILE]",
 		Short: "Begin a later history of a site whose ledger cannot continue",
 		Long: "Begin a later history of the site's ledger, with every voter that answers, from the best of their logs.\n" +
 			"Without --accept-data-loss, the command only prints the voters, the log and the members that it would use.\n\n" +
@@ -137,8 +138,13 @@ func newSitesRecoverCommand() *cobra.Command {
 	}
 	command.Flags().BoolVar(&isConfirmed, "accept-data-loss", false, "confirm that accepted messages may be lost")
 	command.Flags().StringVar(&options.Source, "source", "", "`gateway` whose log continues, if logs of different histories answer")
+	command.Flags().StringVar(&backupPath, "from", "", "`file` of kernwick sites backup, which continues instead of the voters' logs")
+	command.MarkFlagsMutuallyExclusive("from", "source")
 	usage := "fleet `directory`, if it is at hand: its counter keeps the history's number unique"
 	return addFleetAction(command, usage, func(api *connection, fleetOperator *siteoperator.Operator, arguments []string) error {
+		if command.Flags().Changed("from") {
+			return restoreBackup(api, fleetOperator, arguments[0], backupPath, isConfirmed)
+		}
 		options.DryRun = !isConfirmed
 		planned, err := fleetOperator.RecoverSite(command.Context(), arguments[0], options)
 		if !isConfirmed {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"slices"
 
 	"github.com/kernwick/kernwick/internal/base/job"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
@@ -92,6 +93,28 @@ func (p *blockingPages) syncPages() (err error) {
 	}
 	if !isDone {
 		return cmp.Or(p.Err(), errors.New("the sync of the imported pages has not finished"))
+	}
+	return err
+}
+
+// UsesImport reports whether a charter has made the import with importID the replica's log, or an earlier one that it keeps.
+func (r *Replica) UsesImport(importID uint64) bool {
+	name := formatImportName(importID)
+	return slices.Contains(r.standing.record.listLogs(), name) || slices.Contains(r.standing.stored.listLogs(), name)
+}
+
+// HasState reports whether the replica has loaded the log that its charter names, and so retains its payloads.
+func (r *Replica) HasState() bool { return !r.hasFailed() && r.state.own != nil }
+
+// installImportedAudit precedes the opening of the log that the record names. No job may be running.
+func (r *Replica) installImportedAudit() error {
+	logName := r.standing.record.LogName
+	if logName == "" {
+		return nil
+	}
+	movedCount, err := audit.InstallImported(r.config.FS, logName+logSeparator)
+	if movedCount > 0 {
+		r.auditLog.Reload()
 	}
 	return err
 }

@@ -64,6 +64,7 @@ var operations = map[uint64]Operation{
 	70: (*EnrollBatch)(nil),
 	72: (*RecordConnections)(nil),
 	75: (*ConfirmOriginal)(nil),
+	85: (*Transfer)(nil),
 	90: (*CancelCall)(nil),
 }
 
@@ -125,7 +126,7 @@ func (r *Request) AsPublish() *Publish {
 // IsListing reports whether the answer to r can be long, so that it should yield to what closures wait for.
 func (r *Request) IsListing() bool {
 	switch r.Operation.(type) {
-	case *MembersQuery, *ListQuery, *PeersQuery, *AuditQuery, *EnrollBatch:
+	case *MembersQuery, *ListQuery, *PeersQuery, *AuditQuery, *Transfer, *EnrollBatch:
 		return true
 	default:
 		return false

@@ -124,6 +124,9 @@ func (r *Replica) openState(now monotonic.Time) error {
 		SnapshotThresholdBytes: max(int(config.Limits.MessageCacheBytes/4), minSnapshotThresholdBytes),
 	}
 	r.configureLog(&groupConfig)
+	if err := r.installImportedAudit(); err != nil {
+		return err
+	}
 	pages, err := pagestore.Open(store.Config{
 		FS: groupConfig.FS, Name: pageLogName, SegmentBytes: config.Limits.GetPageSegmentBytes(), Submit: config.Submit, Logger: config.Logger,
 	})
@@ -208,6 +211,7 @@ func (r *Replica) advanceRounds(now monotonic.Time) monotonic.Time {
 		deadline = min(deadline, r.advanceLeadership(now), r.advanceClock(now), r.auditLog.Advance(now))
 		deadline = min(deadline, r.proposeArchival(now), r.advanceFetch(now), r.pages.Advance(now))
 		r.advanceStanding(now)
+		r.removeReleasedLog()
 		if !r.hasNewWork || r.reopening.hasNewLog {
 			return deadline
 		}

@@ -53,6 +53,7 @@ type Response struct {
 	// Unresolved accompanies Events.
 	Unresolved UnresolvedSites `cbor:"60,keyasint,omitzero"`
 	Sender     *SenderEvents   `cbor:"61,keyasint,omitempty"`
+	Transfer   *TransferResult `cbor:"85,keyasint,omitempty"`
 	// Charter answers a BeginHistory.
 	Charter *charter.Charter `cbor:"31,keyasint,omitempty"`
 }

@@ -23,7 +23,9 @@ func (x *exchange) recoverSite() error {
 	if confirmation := x.query.values.Get("confirm"); confirmation != site {
 		return newProblem(http.StatusBadRequest, "confirm", confirmation, "must be the site's name %q, because a recovery can lose accepted messages", site)
 	}
-	return x.beginHistory(charter.Request{Kind: charter.Recover, Source: x.query.values.Get("source")})
+	request := charter.Request{Kind: charter.Recover, Source: x.query.values.Get("source")}
+	x.parseImport(&request)
+	return x.beginHistory(request)
 }
 
 // beginHistory completes request from the parameters min_history, max_history and dry_run, and from the body.

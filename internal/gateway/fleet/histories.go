@@ -64,6 +64,12 @@ func (c HistoryCounter) Reserve(number history.Number) error {
 // MarkStarted durably records that the site has had a history.
 func (c HistoryCounter) MarkStarted() error { return c.createFile(startedFileName, 0) }
 
+// IsMarkedStarted reports whether MarkStarted has succeeded. A reserved number alone may never have been used.
+func (c HistoryCounter) IsMarkedStarted() bool {
+	_, err := os.Stat(filepath.Join(c.path, startedFileName))
+	return err == nil
+}
+
 func (c HistoryCounter) createFile(name string, flags int) error {
 	if err := store.CreateDirectory(c.path, 0o700); err != nil {
 		return err

@@ -35,6 +35,8 @@ type Operator struct {
 	rosters   []*roster.Roster
 	// ReportWait, unless it is nil, gets each reason for which StartSite waits. It is called concurrently.
 	ReportWait func(site string, reason error)
+	// ReportProgress, unless it is nil, gets each stage of an upgrade or a restore.
+	ReportProgress func(format string, arguments ...any)
 }
 
 // New returns an operator. directory may be empty, except for StartSite.

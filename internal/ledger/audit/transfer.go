@@ -89,18 +89,25 @@ func (a *archive) hasEvent(at Position) bool {
 	return next > 0 && !at.After(a.files[next-1].Last)
 }
 
-// InstallImported moves the audit files below importPrefix among the others of files, which no Log may be using.
-// After a failure or a crash it can be repeated.
-func InstallImported(files store.FS, importPrefix string) error {
+// InstallImported moves the audit files below importPrefix among the others of files. A Log with those files must have
+// no job, and then needs Reload. After a failure or a crash it can be repeated.
+func InstallImported(files store.FS, importPrefix string) (movedCount int, err error) {
 	names, err := store.WithPrefix(files, importPrefix).List()
 	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, filePrefix) })
 	if err != nil || len(names) == 0 {
-		return err
+		return 0, err
 	}
 	for _, name := range names {
 		if err := files.Rename(importPrefix+name, name); err != nil {
-			return err
+			return movedCount, err
 		}
+		movedCount++
 	}
-	return files.SyncDirectory()
+	return movedCount, files.SyncDirectory()
+}
+
+// Reload makes the next job list the files again.
+func (l *Log) Reload() {
+	l.archive = archive{config: l.archive.config}
+	l.skipCount++
 }

@@ -46,6 +46,9 @@ func (r *Router) Call(now monotonic.Time, site string, request *ledger.Request, 
 	if command, isBeginning := request.Operation.(*ledger.BeginHistory); isBeginning {
 		return r.beginHistory(now, site, request.Caller, command, respond)
 	}
+	if step, isTransfer := request.Operation.(*ledger.Transfer); isTransfer {
+		return r.forwardTransfer(now, site, step, respond)
+	}
 	if request.IsSurvey() {
 		return r.startSurvey(now, site, respond)
 	}

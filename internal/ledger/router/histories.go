@@ -150,6 +150,9 @@ func (r *Router) acceptCharter(now monotonic.Time, site string, request *ledger.
 	if self == nil || self.RunNonce != r.runNonce || r.config.Directory.Get(site) == nil {
 		return rejectRequest(respond, ledger.Conflict, "site", fmt.Sprintf("gateway %s has restarted since the survey", r.config.Self.Name))
 	}
+	if err := r.checkImport(site, request.Operation.(*ledger.AcceptCharter).Charter.ImportID); err != nil {
+		return rejectRequest(respond, err.Code, err.Parameter, err.Detail)
+	}
 	if r.findHosted(site) == nil {
 		if err := r.openLedger(now, site, r.config.Payloads.Store().ListUnreferenced); err != nil {
 			return rejectRequest(respond, ledger.Unavailable, "site", fmt.Sprintf("gateway %s: %v", r.config.Self.Name, err))

@@ -220,6 +220,7 @@ func (h *hostedLedger) repairLostPayloads() {
 }
 
 func (h *hostedLedger) ReleasePayload(digest message.Digest) {
+	h.router.pinForCaptures(h.site, digest)
 	h.holdings.removeReference(digest)
 	if h.reclaimer.recordRelease(digest) {
 		h.router.config.Payloads.Release(h.router.now, digest)

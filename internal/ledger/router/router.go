@@ -58,6 +58,7 @@ type Router struct {
 	// runNonce is random for each process. A charter names it.
 	runNonce  uint64
 	foundings []*founding
+	transferTable
 	// restorations is by site, as of the directory's restoredGeneration.
 	restorations       map[string]restoration
 	restoredGeneration uint64
@@ -110,6 +111,7 @@ func New(now monotonic.Time, config Config) (*Router, error) {
 		config: config, now: now, byLink: map[*link.Link]*peer{}, routes: map[string]*route{}, outgoing: map[uint64]*call{},
 		rosterDeadline: now.Add(rosterLoadTimeout), runNonce: config.Random.Uint64(), restorations: map[string]restoration{},
 	}
+	storedPayloads := config.Payloads.Store().ListUnreferenced()
 	names, err := config.FS.List()
 	if err == nil {
 		err = router.openLedgers(now, ledgerfiles.ListSites(names))
@@ -117,6 +119,7 @@ func New(now monotonic.Time, config Config) (*Router, error) {
 	if err != nil {
 		return nil, errors.Join(err, router.Close())
 	}
+	router.openTransfers(now, names, storedPayloads)
 	router.isRunning = true
 	config.Payloads.Store().SetLossHandler(router.handlePayloadLoss)
 	return router, nil
@@ -284,6 +287,7 @@ func (r *Router) Tick(now monotonic.Time) {
 		hosted.releasePins(now)
 		hosted.reclaimPayloads(now)
 	}
+	r.tickTransfers(now)
 	r.closeRetiredLedgers(now)
 	r.restoreRemovals(now)
 	r.tickRoutes(now)

@@ -123,6 +123,10 @@ func (r *Router) serveRequest(now monotonic.Time, site string, request *ledger.R
 	if _, isCharter := request.Operation.(*ledger.AcceptCharter); isCharter {
 		return r.acceptCharter(now, site, request, respond)
 	}
+	if step, isTransfer := request.Operation.(*ledger.Transfer); isTransfer {
+		r.serveTransfer(now, site, step, respond)
+		return func() {}
+	}
 	hosted := r.findHosted(site)
 	if hosted == nil || !hosted.replica.IsLeader() {
 		return rejectRequest(respond, ledger.NotLeader, "", r.config.Self.Name+" does not lead the ledger of site "+site)

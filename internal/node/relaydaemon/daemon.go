@@ -4,6 +4,7 @@ package relaydaemon
 import (
 	"github.com/kernwick/kernwick/internal/node/config"
 	"github.com/kernwick/kernwick/internal/node/daemon"
+	"github.com/kernwick/kernwick/internal/node/engine"
 	"github.com/kernwick/kernwick/internal/node/relayrole"
 )
 
@@ -15,12 +16,21 @@ type Daemon struct {
 
 // Start is daemon.Start for a node of any role.
 func Start(node *config.Node, options daemon.Options) (*Daemon, error) {
-	options.RelayProvider, options.LoadRelayFiles = relayrole.Provider{}, daemon.LoadRelayFiles
+	AddRoles(&options)
 	core, err := daemon.Start(node, options)
 	if err != nil {
 		return nil, err
 	}
 	return Wrap(core), nil
+}
+
+// AddRoles lets a daemon with options run a relay or a gateway.
+func AddRoles(options *daemon.Options) {
+	options.RelayProvider = relayrole.Provider{}
+	options.LoadRelayFiles = func(core *daemon.Daemon, engineConfig *engine.Config) {
+		engineConfig.RelayProvider = relayrole.Provider{Converter: Converter{DataDirectory: core.Config().DataDirectory}}
+		daemon.LoadRelayFiles(core, engineConfig)
+	}
 }
 
 // Wrap adds Call to a daemon that was started with relayrole.Provider. The limit on background requests applies to each result separately.

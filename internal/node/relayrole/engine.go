@@ -4,6 +4,7 @@ package relayrole
 import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/router"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/node/engine"
@@ -11,14 +12,18 @@ import (
 )
 
 // Provider implements engine.RelayProvider.
-type Provider struct{}
+type Provider struct {
+	// Converter may be nil.
+	Converter router.Converter
+}
 
 // Open implements engine.RelayProvider.
-func (Provider) Open(now monotonic.Time, host engine.Host) (engine.RelayRole, error) {
+func (p Provider) Open(now monotonic.Time, host engine.Host) (engine.RelayRole, error) {
 	role, err := openRelayRole(now, host)
 	if err != nil {
 		return nil, err
 	}
+	role.router.SetConverter(p.Converter)
 	return role, nil
 }
 
@@ -32,7 +37,9 @@ type Engine struct{ *engine.Engine }
 
 // NewEngine is engine.New for a node of any role.
 func NewEngine(now monotonic.Time, config engine.Config) (Engine, error) {
-	config.RelayProvider = Provider{}
+	if config.RelayProvider == nil {
+		config.RelayProvider = Provider{}
+	}
 	core, err := engine.New(now, config)
 	return Engine{core}, err
 }

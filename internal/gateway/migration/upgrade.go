@@ -1,0 +1,192 @@
+package migration
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/export"
+	"github.com/kernwick/kernwick/internal/model/history"
+)
+
+// ErrAlreadyUpgraded is wrapped by the error for a site that has had a numbered history. Converting its earlier logs
+// again would drop what that history has accepted.
+var ErrAlreadyUpgraded = errors.New("already has a history of this release")
+
+// UpgradeOptions modifies PrepareUpgrade.
+type UpgradeOptions struct {
+	// Source, unless empty, names the voter whose state continues if voters with the best log have different states.
+	Source string
+	// AcceptsDataLoss continues despite evidence that the logs lack committed entries or payloads.
+	AcceptsDataLoss bool
+	// KnownLoss, unless empty, is such evidence that the caller has.
+	KnownLoss string
+}
+
+// convertedLog is what the converter has made of one voter's log.
+type convertedLog struct {
+	voter         string
+	header        export.Header
+	rosterVersion uint64
+}
+
+// compareLogs is the order of Raft, by which the best log of all voters has every committed entry.
+func compareLogs(a, b convertedLog) int {
+	return cmp.Or(cmp.Compare(a.header.Log.Term, b.header.Log.Term), cmp.Compare(a.header.Log.Index, b.header.Log.Index))
+}
+
+func (l convertedLog) describeState() string {
+	return fmt.Sprintf("%d accepted messages, roster version %d and audit event %x-%d",
+		l.header.LastNumber, l.rosterVersion, l.header.AuditHead.Epoch, l.header.AuditHead.Number)
+}
+
+// upgrade is a PrepareUpgrade in progress.
+type upgrade struct {
+	*Session
+	options UpgradeOptions
+	voters  map[string]*ledger.TransferVoter
+	logs    []convertedLog
+}
+
+// PrepareUpgrade converts the log of every voter, and imports the best one on all of them. voters are those of the roster.
+func (s *Session) PrepareUpgrade(voters []string, options UpgradeOptions) (*Prepared, error) {
+	u := &upgrade{Session: s, options: options, voters: map[string]*ledger.TransferVoter{}}
+	// A log can name voters that the roster does not, whose logs can name further ones.
+	for len(voters) > 0 {
+		if err := u.describeVoters(voters); err != nil {
+			return nil, err
+		}
+		if err := u.convertLogs(voters); err != nil {
+			return nil, err
+		}
+		if len(u.logs) == 0 {
+			return nil, fmt.Errorf("no voter of site %s has a log of an earlier release; `kernwick sites` says what the site needs", s.Site)
+		}
+		voters = slices.DeleteFunc(slices.Clone(slices.MaxFunc(u.logs, compareLogs).header.Voters), func(name string) bool { return u.voters[name] != nil })
+	}
+	best, err := u.chooseLog()
+	if err != nil {
+		return nil, err
+	}
+	loss := u.findLoss(best)
+	if loss != "" && !options.AcceptsDataLoss {
+		return nil, fmt.Errorf("%s; %w", loss, ErrDataLoss)
+	}
+	s.Report("continuing the log of %s through index %d", best.voter, best.header.Log.Index)
+	prepared, err := s.importExport(u.voters, &exportReader{session: s, gateway: best.voter})
+	if err != nil {
+		return nil, err
+	}
+	if len(prepared.LostPayloads) > 0 && !options.AcceptsDataLoss {
+		return nil, fmt.Errorf("%s; %w", DescribeLostPayloads(prepared.LostPayloads), ErrDataLoss)
+	}
+	prepared.IsComplete = loss == ""
+	return prepared, nil
+}
+
+// describeVoters changes nothing on any voter.
+func (u *upgrade) describeVoters(names []string) error {
+	var absent, converterless []error
+	for _, name := range names {
+		voter, err := u.describeVoter(name)
+		switch {
+		case err != nil:
+			absent = append(absent, err)
+		case voter.Report.Log.History.Number > 0 || history.OfRosterVersion(voter.RosterVersion) > 0:
+			return fmt.Errorf("site %s %w", u.Site, ErrAlreadyUpgraded)
+		case voter.ConverterProblem != "":
+			converterless = append(converterless, fmt.Errorf("gateway %s: %s", name, voter.ConverterProblem))
+		}
+		u.voters[name] = voter
+	}
+	if len(absent) > 0 {
+		return fmt.Errorf("the upgrade of site %s needs every voter, borrowed ones too, running this release, "+
+			"since any one may have the only copy of an entry; if a voter's disk is lost, start it with an empty data directory: %w",
+			u.Site, errors.Join(absent...))
+	}
+	return errors.Join(converterless...)
+}
+
+func (u *upgrade) convertLogs(names []string) error {
+	names = slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !u.voters[name].Report.HasReleasedLog })
+	if len(names) == 0 {
+		return nil
+	}
+	u.Report("converting the logs of %s", strings.Join(names, ", "))
+	results, err := u.runJobs(names, ledger.Transfer{Action: ledger.TransferConvert, Settings: combineSettings(u.voters)})
+	if err != nil {
+		return fmt.Errorf("%w\nif that voter's files are damaged, start it with an empty data directory, and repeat the command", err)
+	}
+	for _, name := range names {
+		if results[name].Warnings != "" {
+			u.Report("%s: %s", name, results[name].Warnings)
+		}
+		if results[name].Size == 0 {
+			continue
+		}
+		converted, err := u.readConvertedLog(name)
+		if err != nil {
+			return fmt.Errorf("the conversion on %s: %w", name, err)
+		}
+		u.logs = append(u.logs, converted)
+	}
+	return nil
+}
+
+// readConvertedLog reads only the start of the export.
+func (u *upgrade) readConvertedLog(voter string) (convertedLog, error) {
+	var summary export.Summary
+	for record, err := range export.ReadRecords(&exportReader{session: u.Session, gateway: voter}) {
+		if err != nil {
+			return convertedLog{}, err
+		}
+		if summary.AddRecord(record); summary.Roster.Site != "" {
+			break
+		}
+	}
+	return convertedLog{voter: voter, header: summary.Header, rosterVersion: summary.Roster.Version}, nil
+}
+
+// chooseLog leaves a choice between states to the operator. A defect of the earlier releases could make equal logs give different ones.
+func (u *upgrade) chooseLog() (convertedLog, error) {
+	best := slices.MaxFunc(u.logs, compareLogs)
+	var descriptions []string
+	isUnanimous := true
+	for _, candidate := range u.logs {
+		if compareLogs(candidate, best) < 0 {
+			continue
+		} else if candidate.voter == u.options.Source {
+			return candidate, nil
+		}
+		descriptions = append(descriptions, candidate.voter+" has "+candidate.describeState())
+		isUnanimous = isUnanimous && candidate.describeState() == best.describeState()
+	}
+	switch states := strings.Join(descriptions, "; "); {
+	case u.options.Source != "":
+		return best, fmt.Errorf("source %q is not a voter with the best log: %s", u.options.Source, states)
+	case !isUnanimous:
+		return best, fmt.Errorf("voters with the same log have different states: %s; name the one to continue with --source GATEWAY", states)
+	}
+	return best, nil
+}
+
+// findLoss returns evidence that best lacks a committed entry, or "".
+func (u *upgrade) findLoss(best convertedLog) string {
+	empty := slices.DeleteFunc(slices.Clone(best.header.Voters), func(name string) bool {
+		return slices.ContainsFunc(u.logs, func(log convertedLog) bool { return log.voter == name })
+	})
+	if len(empty) > len(best.header.Voters)/2 {
+		return fmt.Sprintf("most voters of site %s have no log: %s", u.Site, strings.Join(empty, ", "))
+	}
+	for _, name := range slices.Sorted(maps.Keys(u.voters)) {
+		if version := u.voters[name].RosterVersion; version > best.rosterVersion {
+			return fmt.Sprintf("gateway %s knows version %d of the roster of site %s, and the best log has only version %d",
+				name, version, u.Site, best.rosterVersion)
+		}
+	}
+	return u.options.KnownLoss
+}

@@ -1,0 +1,49 @@
+package ledger
+
+import (
+	"cmp"
+	"errors"
+	"strings"
+
+	"github.com/kernwick/kernwick/internal/base/job"
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/storage/store"
+)
+
+// Only the converter reads the log of a release without histories. Its files stay until an operator has resumed the site.
+
+// AwaitsUpgrade reports whether the replica's files have such a log, and its state no history that has replaced it.
+// The Host must keep every stored payload meanwhile, since no state refers to them.
+func (r *Replica) AwaitsUpgrade() bool { return r.standing.hasReleasedLog && !r.state.hasEpoch() }
+
+// removeReleasedLog makes one attempt in each process.
+func (r *Replica) removeReleasedLog() {
+	if !r.standing.hasReleasedLog || !r.state.hasEpoch() || !r.state.Phase.isServing() {
+		return
+	}
+	r.standing.hasReleasedLog = false
+	var err error
+	files := r.config.FS
+	r.config.Submit(job.Job{
+		// The Raft log goes last, because it is what shows that files remain.
+		Run: func() { err = cmp.Or(RemoveFiles(files, pageLogName+"-"), RemoveFiles(files, releasedLogPrefix)) },
+		Finish: func(monotonic.Time) {
+			if err != nil {
+				r.config.Logger.Warn("cannot delete the log of the earlier release; the next start tries again", "error", err)
+			} else {
+				r.config.Logger.Info("deleted the log of the earlier release")
+			}
+		},
+	})
+}
+
+// RemoveFiles durably deletes the files whose names start with prefix. It blocks.
+func RemoveFiles(files store.FS, prefix string) error {
+	names, err := files.List()
+	for _, name := range names {
+		if strings.HasPrefix(name, prefix) {
+			err = errors.Join(err, files.Remove(name))
+		}
+	}
+	return cmp.Or(err, files.SyncDirectory())
+}

@@ -1,0 +1,120 @@
+package router
+
+import (
+	"bufio"
+	"cmp"
+	"errors"
+	"io"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/export"
+	"github.com/kernwick/kernwick/internal/model/message"
+)
+
+// The steps of a ledger.Transfer with which a gateway supplies an export.
+
+func (r *Router) startCapture(now monotonic.Time, session *transferSession) {
+	task, replica := &session.exported, r.FindReplica(session.site)
+	if task.isStarted {
+		return
+	}
+	fail := func(cause error) { task.isDone, task.err = true, r.newTransferError(ledger.PreconditionFailed, cause) }
+	if task.isStarted = true; replica == nil {
+		fail(errors.New("it does not lead the ledger"))
+		return
+	}
+	session.keepsReleasedPayloads = true
+	replica.CaptureState(now, func(captured *ledger.Capture, err *ledger.Error) {
+		switch {
+		case err != nil:
+			fail(err)
+		case session.isClosed:
+			captured.Close()
+		default:
+			r.runExport(session, func(output io.Writer) (string, error) { return "", captured.WriteExport(output) }, captured.Close)
+		}
+	})
+}
+
+// pinForCaptures precedes the release of a payload by the replica of site.
+func (r *Router) pinForCaptures(site string, digest message.Digest) {
+	for _, session := range r.transfers {
+		if !session.keepsReleasedPayloads || session.site != site || session.isClosed {
+			continue
+		}
+		if blob := r.config.Payloads.Store().Find(digest); blob != nil {
+			r.pinForTransfer(session, export.PayloadReference{Digest: digest, Size: blob.Size()})
+		}
+	}
+}
+
+func (r *Router) startConversion(session *transferSession, settings ledger.TransferSettings) {
+	if session.exported.isStarted {
+		return
+	}
+	session.exported.isStarted = true
+	r.runExport(session, func(output io.Writer) (warnings string, err error) {
+		if err := r.checkConverter(); err != nil {
+			return "", err
+		}
+		return r.converter.Convert(session.site, settings, output)
+	}, func() {})
+}
+
+// runExport does not sync the file, which no later process uses.
+func (r *Router) runExport(session *transferSession, write func(io.Writer) (warnings string, err error), release func()) {
+	var result ledger.TransferResult
+	r.runTransferJob(session, func() error {
+		file, err := session.files.Create(session.getFileName(exportedSuffix))
+		if err != nil {
+			return err
+		}
+		output := bufio.NewWriterSize(io.NewOffsetWriter(file, 0), ledger.MaxTransferBytes)
+		result.Warnings, err = write(output)
+		err = cmp.Or(err, output.Flush())
+		size, sizeErr := file.Size()
+		result.Size = uint64(size)
+		return cmp.Or(err, sizeErr, file.Close())
+	}, func(err *ledger.Error) {
+		release()
+		session.exported = transferTask{isStarted: true, isDone: true, result: result, err: err}
+	})
+}
+
+func (r *Router) readExport(session *transferSession, offset uint64, respond func(*ledger.Response)) {
+	size := session.exported.result.Size
+	if !session.exported.hasSucceeded() || offset > size {
+		respond(&ledger.Response{Err: r.newTransferError(ledger.Invalid, errors.New("the session has no export with that offset"))})
+		return
+	}
+	data := make([]byte, min(size-offset, ledger.MaxTransferBytes))
+	r.runTransferJob(session, func() error {
+		file, err := session.files.Open(session.getFileName(exportedSuffix))
+		if err != nil {
+			return err
+		}
+		_, err = io.ReadFull(io.NewSectionReader(file, int64(offset), int64(len(data))), data)
+		return cmp.Or(err, file.Close())
+	}, func(err *ledger.Error) {
+		respond(&ledger.Response{Err: err, Transfer: &ledger.TransferResult{Data: data}})
+	})
+}
+
+// readPayloadParts ends before the first payload that is incomplete or unreadable here.
+func (r *Router) readPayloadParts(payloads []export.PayloadReference, offset uint32) (parts []export.PayloadPart) {
+	remainingBytes := uint32(ledger.MaxTransferBytes)
+	for _, requested := range payloads {
+		blob := r.config.Payloads.Store().Find(requested.Digest)
+		if blob == nil || !blob.IsComplete() || blob.Size() != requested.Size || offset >= requested.Size || remainingBytes == 0 {
+			break
+		}
+		data := make([]byte, min(requested.Size-offset, remainingBytes))
+		if blob.CopyTo(data, offset) < len(data) {
+			break
+		}
+		parts = append(parts, export.PayloadPart{Digest: requested.Digest, Size: requested.Size, Offset: offset, Data: data})
+		offset, remainingBytes = 0, remainingBytes-uint32(len(data))
+	}
+	return parts
+}

@@ -1,0 +1,153 @@
+package router
+
+import (
+	"bufio"
+	"cmp"
+	"errors"
+	"io"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/export"
+	"github.com/kernwick/kernwick/internal/storage/payload"
+	"github.com/kernwick/kernwick/internal/storage/store"
+)
+
+// The steps of a ledger.Transfer with which a gateway prepares a log for a charter.
+
+func (r *Router) writeExport(session *transferSession, step *ledger.Transfer, respond func(*ledger.Response)) {
+	if session.imported.isStarted {
+		// A delayed repetition must not change the file under the import.
+		respond(&ledger.Response{Transfer: &ledger.TransferResult{}})
+		return
+	}
+	r.runTransferJob(session, func() error {
+		file, err := session.openUpload()
+		if err != nil {
+			return err
+		}
+		_, err = file.WriteAt(step.Data, int64(step.Offset))
+		return cmp.Or(err, file.Close())
+	}, func(err *ledger.Error) { respond(&ledger.Response{Err: err, Transfer: &ledger.TransferResult{}}) })
+}
+
+// openUpload creates the file exactly once, although the jobs of repeated steps can overlap.
+func (s *transferSession) openUpload() (store.File, error) {
+	name := s.getFileName(importedSuffix)
+	s.createUpload.Do(func() {
+		var file store.File
+		if file, s.uploadErr = s.files.Create(name); s.uploadErr == nil {
+			s.uploadErr = file.Close()
+		}
+	})
+	if s.uploadErr != nil {
+		return nil, s.uploadErr
+	}
+	return s.files.Open(name)
+}
+
+func (r *Router) startImport(session *transferSession, settings ledger.TransferSettings) {
+	if session.imported.isStarted {
+		return
+	}
+	session.imported.isStarted = true
+	config := ledger.ImportConfig{
+		Site: session.site, Files: session.files, Log: ledger.SelectImportedLog(session.files, session.id),
+		Limits: r.config.Limits, Logger: r.config.Logger,
+	}
+	config.Limits.MessageCacheBytes = settings.MessageCacheBytes
+	known := r.config.Directory.Get(session.site)
+	var needed []export.PayloadReference
+	r.runTransferJob(session, func() error {
+		file, err := session.openUpload()
+		if err != nil {
+			return err
+		}
+		defer func() { _ = file.Close() }() // Nothing was written.
+		size, err := file.Size()
+		if err != nil {
+			return err
+		}
+		summary, err := ledger.WriteImportedLog(config, bufio.NewReaderSize(io.NewSectionReader(file, 0, size), ledger.MaxTransferBytes))
+		if err != nil {
+			return err
+		}
+		// Every roster of a site has its first member's key, even after a removal.
+		if members := summary.Roster.Members; len(members) == 0 || members[0].PublicKey != known.Members[0].PublicKey {
+			return errors.New("the export belongs to another fleet that has a site with this name")
+		}
+		needed = summary.ListLackedPayloads()
+		return nil
+	}, func(err *ledger.Error) {
+		session.imported.isDone, session.imported.err, session.needed = true, err, needed
+	})
+}
+
+func (r *Router) pinForTransfer(session *transferSession, reference export.PayloadReference) *payload.Blob {
+	session.pins = append(session.pins, reference.Digest)
+	return r.config.Payloads.Store().Retain(reference.Digest, reference.Size)
+}
+
+// writePayloadParts answers only after a sync while the disk is behind, which paces the command.
+func (r *Router) writePayloadParts(session *transferSession, parts []export.PayloadPart, respond func(*ledger.Response)) {
+	payloads := r.config.Payloads
+	if err := payloads.Store().Err(); err != nil {
+		respond(&ledger.Response{Err: r.newTransferError(ledger.Conflict, err)})
+		return
+	}
+	for _, part := range parts {
+		blob := r.pinForTransfer(session, export.PayloadReference{Digest: part.Digest, Size: part.Size})
+		if blob.Write(part.Offset, part.Data) > 0 {
+			payloads.NotifyWrite(blob)
+		}
+	}
+	if payloads.Store().IsCongested() {
+		r.answerAfterSync(&ledger.TransferResult{}, respond)
+	} else {
+		respond(&ledger.Response{Transfer: &ledger.TransferResult{}})
+	}
+}
+
+func (r *Router) listLackedPayloads(session *transferSession, start int, respond func(*ledger.Response)) {
+	if !session.imported.hasSucceeded() || start > session.pinnedCount {
+		respond(&ledger.Response{Err: r.newTransferError(ledger.Invalid, errors.New("the session has no import, or a step was skipped"))})
+		return
+	}
+	end, result := min(start+maxPinBatchLength, len(session.needed)), &ledger.TransferResult{}
+	for ; session.pinnedCount < end; session.pinnedCount++ {
+		r.pinForTransfer(session, session.needed[session.pinnedCount])
+	}
+	for _, needed := range session.needed[start:end] {
+		if !r.config.Payloads.Store().Find(needed.Digest).IsComplete() {
+			result.Lacked = append(result.Lacked, needed)
+		}
+	}
+	if end < len(session.needed) {
+		result.NextOffset = uint64(end)
+	}
+	r.answerAfterSync(result, func(response *ledger.Response) {
+		session.isReady = session.isReady || response.Err == nil && result.NextOffset == 0
+		respond(response)
+	})
+}
+
+func (r *Router) answerAfterSync(result *ledger.TransferResult, respond func(*ledger.Response)) {
+	r.config.Payloads.Store().Sync(func(_ monotonic.Time, err error) {
+		if err != nil {
+			respond(&ledger.Response{Err: r.newTransferError(ledger.Conflict, err)})
+		} else {
+			respond(&ledger.Response{Transfer: result})
+		}
+	})
+}
+
+// checkImport refuses a charter whose base this process has not prepared.
+func (r *Router) checkImport(site string, importID uint64) *ledger.Error {
+	if replica := r.FindReplica(site); importID == 0 || replica != nil && replica.UsesImport(importID) {
+		return nil
+	}
+	if session := r.findTransfer(site, importID); session == nil || session.isClosed || !session.isReady {
+		return r.newTransferError(ledger.Conflict, errors.New("it lacks the import, because it has restarted or was unreachable"))
+	}
+	return nil
+}
