@@ -153,7 +153,7 @@ func (s *state) applyRequestOnce(c *command) result {
 	if !isKnown {
 		err = s.checkTicket(request)
 	}
-	if (isKnown || err != nil) && !(err.concernsCall() && s.isAcceptedPublish(request)) {
+	if isReplay := err.concernsCall() && s.isAcceptedPublish(request); !isReplay && (isKnown || err != nil) {
 		return result{err: err}
 	}
 	if err := s.checkPhase(request.Operation); err != nil {

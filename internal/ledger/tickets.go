@@ -103,7 +103,7 @@ func (m *memberOrder) recordCommand(order callOrder, commandIndex uint64, curren
 		m.LabelIndexes = indexes
 	case enrollsMember:
 		m.EnrolledIndex = commandIndex
-	default:
+	case changesMember, removesMember, removesMemberOffSite, immobilizesMember:
 		m.ChangedIndex = commandIndex
 	}
 }
