@@ -158,7 +158,7 @@ func TestForcedRecoveryInvalidatesPositionsAndSkipsIndexes(t *testing.T) {
 	f.recoverHistory(1)
 	const epoch = 1 << 20
 	f.stampAndApply(&command{Epoch: epoch})
-	f.expectClearance(query, "history_lost robot-0:unknown_position robot-1:unknown_position robot-2:unknown_position robot-3:unknown_position")
+	f.expectClearance(query, "history_lost robot-0:positions_stale robot-1:positions_stale robot-2:positions_stale robot-3:positions_stale")
 	expectEqual(t, "feed epoch", epoch, f.findSite("s01").feed.Base.Epoch)
 	expectEqual(t, "voters", []string{"s00-gateway-1"}, f.own.getRoster().ListVoterNames(nil))
 	expectEqual(t, "serial", message.Serial{Epoch: epoch, Sequence: 2}, f.mustPublish(newPublish("class=robot")).Serial)

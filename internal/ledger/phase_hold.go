@@ -25,7 +25,9 @@ const maxListedRobotCount = 20
 type hold struct {
 	// LastNumber is the last message before the hold. Only a later one is a marker.
 	LastNumber uint64 `cbor:"1,keyasint,omitempty"`
-	// Marked has the members that have resolved a marker, and Positioned the robots that have had a position in the hold.
+	// StartIndex is that of the command that began the hold.
+	StartIndex uint64 `cbor:"8,keyasint,omitempty"`
+	// Marked has the members that have resolved a marker, and Positioned the robots that were reported in the hold.
 	Marked     memberset.Set `cbor:"2,keyasint,omitzero"`
 	Positioned memberset.Set `cbor:"3,keyasint,omitzero"`
 	// NeedsWait means that resumeWait must pass after the last robot has joined either set.
@@ -67,16 +69,10 @@ func (s *state) beginHold(known charter.Continuity, reason string) {
 // enterHold forgets what clearance relies on and another history may have changed.
 func (s *state) enterHold(needsWait bool, reason string) {
 	next := phaseState{Current: PhaseHeld, Reason: reason}
-	next.Hold = hold{LastNumber: s.LastNumber, NeedsWait: needsWait, ReadyIndex: s.Tickets.Index}
+	next.Hold = hold{LastNumber: s.LastNumber, StartIndex: s.Tickets.Index, NeedsWait: needsWait, ReadyIndex: s.Tickets.Index}
 	next.Hold.restartWait(s.Stamp.Lower)
 	s.enterPhase(next, audit.Event{})
-	positioned := s.members.positioned.Clone()
-	for i := range s.members.states {
-		s.forgetPosition(memberset.Index(i))
-	}
-	for index := range positioned.All() {
-		s.recordPosition(index, "")
-	}
+	s.invalidatePositions()
 	// The other history may have registered a start without a guarantee, and reopened any zone.
 	for i := range s.zones.Robots {
 		s.zones.Robots[i].IsGuaranteeSuspended = true
@@ -97,7 +93,13 @@ func (s *zoneRegistry) advanceHold() {
 		return
 	}
 	h := &s.Phase.Hold
-	h.addProgress(&h.Positioned, s.members.positioned.Intersection(s.selectRobots()), s.Stamp.Lower)
+	var reported memberset.Set
+	for index := range s.selectRobots().Difference(h.Positioned).All() {
+		if s.members.states[index].Position.Latest.Index > h.StartIndex {
+			reported.Add(index)
+		}
+	}
+	h.addProgress(&h.Positioned, reported, s.Stamp.Lower)
 	if h.IsWaiting && s.Stamp.Lower >= h.WaitEndsAt {
 		h.IsWaiting, h.ReadyIndex = false, s.Tickets.Index
 	}

@@ -176,3 +176,12 @@ func TestMarkerOutlivesRetentionAndReachesLaterRobots(t *testing.T) {
 	expectEqual(t, "markers of the new robot", 1, len(c.listRetained(markerSender, added)))
 	expectEqual(t, "markers of the scanner", 0, len(c.listRetained(markerSender, scanner)))
 }
+
+func TestHoldKeepsPositionsOnlyForSelectors(t *testing.T) {
+	c := newTestCluster(t, Limits{})
+	c.recoverWithAnEmptyDisk()
+	c.mustCall(&Request{Operation: &SetSettings{Settings: c.getHealth().Settings, PositionsNeverLapse: new(true)}})
+	expectEqual(t, "targets in the zone", 2, c.mustCall(&Request{Operation: newPublish("site=s00,class=robot,zone=z0")}).Status.Targets.Total)
+	c.resumeSite(allRobotNames...)
+	expectEqual(t, "lapsed positions", len(allRobots), c.getHealth().LapsedPositionCount)
+}

@@ -83,6 +83,18 @@ func (s *memberRegistry) forgetPosition(index memberset.Index) {
 	s.members.setPosition(index, position.Register{Latest: position.Entry{Index: s.Tickets.Index}})
 }
 
+// invalidatePositions lapses every position until it is reported again, whatever the settings say. Selectors keep
+// using its zones, so that a message to a zone still has targets.
+func (s *memberRegistry) invalidatePositions() {
+	s.changePositions(func(register position.Register) position.Register {
+		lapsed := position.Entry{Deadline: position.Lapsed, Index: s.Tickets.Index}
+		if register.IsKnown() {
+			lapsed.Zones = register.ListZones()
+		}
+		return position.Register{Latest: lapsed}
+	})
+}
+
 // switchLapsing follows a change of Settings.PositionsNeverLapse.
 func (s *memberRegistry) switchLapsing() {
 	s.changePositions(func(register position.Register) position.Register {

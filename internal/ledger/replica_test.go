@@ -234,7 +234,7 @@ func TestForcedRecoveryContinuesOnTheSurvivor(t *testing.T) {
 	c.runFor(5 * time.Second)
 	c.recoverSite(c.nodes[2])
 	health := c.mustCall(&Request{Operation: &HealthQuery{}}).Health
-	if health.Epoch <= query.ID.Serial.Epoch || len(health.Voters) != 1 || health.UnknownPositionCount != 4 || health.MessageCount != 2 {
+	if health.Epoch <= query.ID.Serial.Epoch || len(health.Voters) != 1 || health.LapsedPositionCount != 4 || health.MessageCount != 2 {
 		t.Fatalf("health after recovery is %+v", health)
 	}
 }
