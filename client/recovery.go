@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"strconv"
+	"time"
 )
 
 // Condition says what the ledger of a site needs.
@@ -105,12 +106,25 @@ func (c *Client) beginHistory(ctx context.Context, site, action string, paramete
 	}
 	request := newRequest(http.MethodPost, parameters, "sites", site, action)
 	request.body = options.Rosters
-	for gatewayIndex := range c.routes {
-		begun, attemptErr := callGateway[Charter](ctx, c, gatewayIndex, request)
+	firstIndex := c.findRunningGateway(ctx)
+	for offset := range c.routes {
+		begun, attemptErr := callGateway[Charter](ctx, c, (firstIndex+offset)%len(c.routes), request)
 		if attemptErr == nil || GetStatusCode(attemptErr) != 0 || ctx.Err() != nil {
 			return begun, attemptErr
 		}
 		err = attemptErr
 	}
 	return nil, errors.Join(ErrUnreachable, err)
+}
+
+// findRunningGateway returns the index of a gateway that answers, or 0. A paused one would hold a request for the whole retry timeout.
+func (c *Client) findRunningGateway(ctx context.Context) int {
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(len(c.routes)+1)*c.failoverDelay)
+	defer cancel()
+	answer, _, err := c.sendWithFailover(ctx, &request{method: http.MethodGet, target: healthPath})
+	if err != nil {
+		return 0
+	}
+	answer.closeStream()
+	return answer.gatewayIndex
 }

@@ -77,3 +77,23 @@ func TestStreamsPassAProxyWithoutHTTP2(t *testing.T) {
 		}
 	}
 }
+
+func TestRecoveryIsSentOnceAndNotToAPausedGateway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var recoveryCount atomic.Int64
+		client := startVirtualBalancer(t, func(writer http.ResponseWriter, request *http.Request) {
+			if request.Method == http.MethodPost {
+				recoveryCount.Add(1)
+			}
+			if request.Header.Get(RouteHeader) == "0" {
+				staySilent(writer, request)
+			}
+			fmt.Fprint(writer, `{}`)
+		})
+		startedAt := time.Now()
+		_, err := client.RecoverSiteWithReport(t.Context(), "s00")
+		if elapsed := time.Since(startedAt); err != nil || elapsed > 2*time.Second || recoveryCount.Load() != 1 {
+			t.Errorf("error is %v after %s and %d requests, expected nil within 2s and 1", err, elapsed, recoveryCount.Load())
+		}
+	})
+}

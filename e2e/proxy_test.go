@@ -95,6 +95,7 @@ func (p *proxyTest) startFleet() {
 	p.exportVariable("KERNWICK_API", "https://"+strings.Join(p.gatewayAddresses[:], ",https://"))
 	p.exportVariable("KERNWICK_TOKEN", p.runCommandLine("cat fleet/admin.token"))
 	p.exportVariable("KERNWICK_CA", "fleet/tls-ca.pem")
+	p.runCommandLine("kernwick sites start --dir fleet")
 	p.waitUntilReady(gateway0, gateway1, gateway2, robot0, robot1)
 	p.runCommandLine("kernwick sites settings rotterdam --positions-never-lapse")
 	p.runCommandLine("head -c 4194304 /dev/urandom >map.bin")
@@ -132,6 +133,7 @@ func (p *proxyTest) runCommands(name string) {
 	p.runCommandLine("kernwick zones release rotterdam/storage --holder door --closure-id "+closure.ClosureID, "released")
 	p.runCommandLine("kernwick tokens revoke $(kernwick tokens create "+name+" --action read --dir fleet)", "revoked")
 	p.runCommandLine("kernwick audit export --kind zone_release", "door")
+	p.runCommandLine("kernwick sites backup rotterdam --output " + name + ".backup")
 }
 
 // checkLongWait closes a zone with curl and waits in vain. The close must take effect once, and the proxy stay in service.
