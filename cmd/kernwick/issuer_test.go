@@ -2,11 +2,15 @@ package main
 
 import (
 	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/cmd/internal/cli"
+	"github.com/kernwick/kernwick/internal/gateway/fleet"
+	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/node/config"
 )
 
@@ -43,6 +47,26 @@ func TestRenewalAcceptsAQualifiedName(t *testing.T) {
 	o := startOperator(t)
 	o.runCommand("members renew s00/s00-robot-0000 --dir "+o.Directory, 0)
 	o.runCommand("members renew s01/s00-robot-0000 --dir "+o.Directory, cli.ExitCodeError, "is not a member")
+}
+
+func TestRenewalKeepsTheCertificatesOfNamesakesApart(t *testing.T) {
+	o := startOperator(t)
+	const name = "s00-robot-0000"
+	rosters, path := slices.Clone(o.GetDaemon("s00-gateway-0000").GetRosters()), filepath.Join(t.TempDir(), "rosters.bin")
+	rosters[1] = rosters[1].CloneNextVersion()
+	rosters[1].Members = append(rosters[1].Members, roster.Member{Name: name, Class: "robot"})
+	o.requireNoError(config.WriteRosters(path, rosters))
+	o.runCommand("members renew --all --dir "+o.Directory+" --rosters "+path, 0, "Several sites have a member named "+name)
+	var renewals []string
+	for _, site := range rosters[:2] {
+		directory := fleet.GetNodeDirectory(filepath.Join(o.Directory, namesakesDirectoryName, site.Site), name)
+		data, err := os.ReadFile(filepath.Join(directory, config.RenewalFileName))
+		o.requireNoError(err)
+		renewals = append(renewals, string(data))
+	}
+	if renewals[0] == renewals[1] {
+		t.Error("both sites got the same certificate")
+	}
 }
 
 func TestSiteWhoseZonesCannotBeClearGetsAdvice(t *testing.T) {

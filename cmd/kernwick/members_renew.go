@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -16,6 +17,9 @@ import (
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/node/config"
 )
+
+// namesakesDirectoryName has, by site, the renewals of members whose name another site has too, and which would share a node directory.
+const namesakesDirectoryName = "namesakes"
 
 // renewOptions holds the flags of a renewal.
 type renewOptions struct {
@@ -98,12 +102,6 @@ func (o *renewOptions) selectMembers(rosters []*roster.Roster, names []string) (
 			}
 		}
 	}
-	duplicateNames := roster.ListDuplicateNames(rosters)
-	for _, member := range selected {
-		if name := member.site.Members[member.index].Name; slices.Contains(duplicateNames, name) {
-			return nil, fmt.Errorf("name %q belongs to members of several sites: remove one with `kernwick members remove SITE/%[1]s`", name)
-		}
-	}
 	return selected, nil
 }
 
@@ -119,9 +117,16 @@ func (o *renewOptions) renewMembers(output *printer, issuer *fleet.Issuer, names
 		}
 	}
 	report := renewalReport{ExpiresAt: identity.FormatExpiry(firstExpiry.Unix()), Renewed: []string{}, RenewedTLS: []string{}}
+	duplicateNames, namesakeNote := roster.ListDuplicateNames(issuer.Rosters), ""
 	for _, member := range selected {
-		name := member.site.Members[member.index].Name
-		hasTLS, err := issuer.Renew(o.fleetDirectory, member.site, member.index)
+		name, directory := member.site.Members[member.index].Name, o.fleetDirectory
+		if slices.Contains(duplicateNames, name) {
+			directory = filepath.Join(directory, namesakesDirectoryName, member.site.Site)
+			namesakeNote += fmt.Sprintf("\nSeveral sites have a member named %s. The renewal for site %s is in %s.",
+				name, member.site.Site, fleet.GetNodeDirectory(directory, name))
+			name = member.site.Site + "/" + name
+		}
+		hasTLS, err := issuer.Renew(directory, member.site, member.index)
 		if err != nil {
 			return fmt.Errorf("renew %s: %w", name, err)
 		}
@@ -138,5 +143,5 @@ func (o *renewOptions) renewMembers(output *printer, issuer *fleet.Issuer, names
 	text := fmt.Sprintf("renewed until %s (members: %d, TLS certificates: %d). Copy %s, and a gateway's %s, from %s to each node.",
 		firstExpiry.UTC().Format(time.DateOnly), len(report.Renewed), len(report.RenewedTLS),
 		config.RenewalFileName, fleet.TLSCertificateFileName, fleet.GetNodeDirectory(o.fleetDirectory, "NAME"))
-	return printSentence(output, report, text)
+	return printSentence(output, report, text+namesakeNote)
 }

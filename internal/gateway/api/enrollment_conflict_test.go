@@ -4,8 +4,8 @@ import (
 	"crypto/rand"
 	"fmt"
 	"net/http"
+	"net/url"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 
@@ -55,7 +55,7 @@ func TestSimultaneousEnrollmentsOfOneNameLeaveAtMostOneMember(t *testing.T) {
 	}
 }
 
-func TestNameEnrolledDuringAPartitionIsReportedAndConfinedToItsSite(t *testing.T) {
+func TestNameEnrolledDuringAPartitionNamesAWorkingMemberOfEachSite(t *testing.T) {
 	running, gateway := startFleet(t)
 	forGateways := func(site string, action func(name string)) {
 		for index := range 3 {
@@ -68,12 +68,14 @@ func TestNameEnrolledDuringAPartitionIsReportedAndConfinedToItsSite(t *testing.T
 	enrollment := client.Enrollment{Name: "twin", Class: "scanner", PublicKey: publicKey[:]}
 
 	forGateways("s01", running.StopNode)
-	_, err := running.Client.EnrollMember(t.Context(), "s00", enrollment)
+	twins := make([]*client.Member, 2)
+	var err error
+	twins[0], err = running.Client.EnrollMember(t.Context(), "s00", enrollment)
 	requireNoError(t, err)
 	forGateways("s00", running.StopNode)
 	forGateways("s01", running.StartNode)
 	forGateways("s01", running.WaitUntilReady)
-	twin, err := running.Client.EnrollMember(t.Context(), "s01", enrollment)
+	twins[1], err = running.Client.EnrollMember(t.Context(), "s01", enrollment)
 	requireNoError(t, err)
 	forGateways("s00", running.StartNode)
 	apitest.WaitUntil(t, "the duplicate is reported", func() bool {
@@ -81,18 +83,23 @@ func TestNameEnrolledDuringAPartitionIsReportedAndConfinedToItsSite(t *testing.T
 	})
 	gateway.sendRequest("DELETE /v1/members/twin", "").checkProblem(http.StatusConflict, "name")
 
-	// The twin of s01 knows only a gateway of s00, at which it would displace the other twin's link.
+	// Both twins know only one gateway of s00, so their links would displace each other if the name were their key.
 	issuer := &fleet.Issuer{Authority: running.Authority, Rosters: running.GetDaemon("s00-gateway-0000").GetRosters(), NotAfter: running.NotAfter}
-	node := issuer.Configure(&fleet.Member{
-		Node: fleet.Node{Name: "twin", Capabilities: running.Members[3].Capabilities, DataDirectory: t.TempDir()},
-		Site: "s01", Index: memberset.Index(twin.Index), PrivateKey: privateKey,
-	})
-	node.Relays = []wire.RelayAddress{{Name: running.Members[0].Name, Address: running.Members[0].Address, Weight: 1}}
-	device, err := daemon.Start(node, daemon.Options{})
-	requireNoError(t, err)
-	defer device.Close()
-	apitest.WaitUntil(t, "the twin is rejected", func() bool { return strings.Contains(device.GetHealth().Problem, "several sites") })
-	_, err = running.Client.RemoveMember(t.Context(), "s00/twin")
-	requireNoError(t, err)
-	apitest.WaitUntil(t, "the remaining twin is ready", func() bool { return device.GetHealth().Ready })
+	for _, twin := range twins {
+		node := issuer.Configure(&fleet.Member{
+			Node: fleet.Node{Name: "twin", Capabilities: running.Members[3].Capabilities, DataDirectory: t.TempDir()},
+			Site: twin.Site, Index: memberset.Index(twin.Index), PrivateKey: privateKey,
+		})
+		node.Relays = []wire.RelayAddress{{Name: running.Members[0].Name, Address: running.Members[0].Address, Weight: 1}}
+		device, err := daemon.Start(node, daemon.Options{})
+		requireNoError(t, err)
+		defer device.Close()
+		apitest.WaitUntil(t, "the twin of "+twin.Site+" is ready", func() bool { return device.GetHealth().Ready })
+	}
+	for to, expected := range map[string]int{"name=twin": 2, "site=s01,name=twin": 1} {
+		status := decodeResponse[client.Status](gateway.sendRequest("POST /v1/messages?sender=s00/twins&wait=20s&to="+url.QueryEscape(to), "map"))
+		if status.Outcome != client.OutcomeComplete || status.Targets.Delivered != expected {
+			t.Errorf("the message to %s is %s with the targets %+v, expected %d receipts", to, status.Outcome, status.Targets, expected)
+		}
+	}
 }

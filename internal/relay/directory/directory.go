@@ -182,8 +182,8 @@ func (d *Directory) Authorize(certificate *identity.Certificate) error {
 		return errors.New(roster.FormatRemovalPrefix(certificate.Name) + site.Site)
 	case member.Name != certificate.Name || member.PublicKey != certificate.PublicKey || member.Role != certificate.Role:
 		return fmt.Errorf("the certificate of %s does not match member %d of site %s", certificate.Name, certificate.Index, site.Site)
-	case site.Site != d.self.Site && d.isDuplicateName(member.Name):
-		// Links are keyed by name, so only one of the two may ever connect to a node: the one of its own site.
+	case site.Site != d.self.Site && member.Role == identity.Gateway && d.isDuplicateName(member.Name):
+		// Links to gateways are keyed by the bare name, so this one could displace the link of its namesake.
 		return fmt.Errorf("name %s belongs to members of several sites", member.Name)
 	}
 	return nil

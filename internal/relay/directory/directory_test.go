@@ -101,15 +101,26 @@ func TestAuthorizeAcceptsOnlyCurrentMembers(t *testing.T) {
 	directory, _ := openDirectory(t, identity.Gateway, store.NewMemFS())
 	storetest.Require(t, directory.Authorize(&identity.Certificate{Site: "s00", Index: 1, Name: "robot", Role: identity.Leaf}))
 	for expected, certificate := range map[string]*identity.Certificate{
-		"does not serve site":      {Site: "s02", Index: 1, Name: "robot", Role: identity.Leaf},
-		"is not in version 1":      {Site: "s00", Index: 3, Name: "robot", Role: identity.Leaf},
-		"was removed":              {Site: "s00", Index: 2, Name: "s00-removed", Role: identity.Leaf},
-		"does not match member 1":  {Site: "s00", Index: 1, Name: "robot", Role: identity.Gateway},
-		"does not match member 0":  {Site: "s00", Name: "s00-gateway", Role: identity.Gateway, PublicKey: identity.PublicKey{1}},
-		"members of several sites": {Site: "s01", Index: 1, Name: "robot", Role: identity.Leaf},
+		"does not serve site":     {Site: "s02", Index: 1, Name: "robot", Role: identity.Leaf},
+		"is not in version 1":     {Site: "s00", Index: 3, Name: "robot", Role: identity.Leaf},
+		"was removed":             {Site: "s00", Index: 2, Name: "s00-removed", Role: identity.Leaf},
+		"does not match member 1": {Site: "s00", Index: 1, Name: "robot", Role: identity.Gateway},
+		"does not match member 0": {Site: "s00", Name: "s00-gateway", Role: identity.Gateway, PublicKey: identity.PublicKey{1}},
 	} {
 		if err := directory.Authorize(certificate); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("the error is %v, expected one with %q", err, expected)
 		}
+	}
+}
+
+func TestOnlyAGatewayOfAnotherSiteNeedsAUniqueName(t *testing.T) {
+	directory, _ := openDirectory(t, identity.Gateway, store.NewMemFS())
+	namesake := &identity.Certificate{Site: "s01", Index: 1, Name: "robot", Role: identity.Leaf}
+	storetest.Require(t, directory.Authorize(namesake))
+	next := directory.Get("s01").CloneNextVersion()
+	next.Members[1].Role, namesake.Role = identity.Gateway, identity.Gateway
+	directory.Update(next)
+	if err := directory.Authorize(namesake); err == nil || !strings.Contains(err.Error(), "members of several sites") {
+		t.Errorf("the error for a gateway is %v, expected one about its name", err)
 	}
 }

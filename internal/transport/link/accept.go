@@ -80,13 +80,14 @@ func (e *Endpoint) handleRequest(now monotonic.Time, source path, data []byte) {
 	if request.Peer.Certificate.Role != identity.Gateway {
 		requiredLevel += gatewayReplyReserve
 	}
+	peerName := e.getPeerName(&request.Peer.Certificate)
 	isLeaf := request.Peer.Certificate.Role == identity.Leaf
 	if isLeaf && e.ignoresLeafRequests {
 		e.countDrop(DropRejected)
 		return
 	}
 	if isLeaf && e.quota.HandshakeCount <= 0 || e.handshakeTokens.Level(now) < requiredLevel ||
-		!e.answered.add(now, initiator{request.Peer.Certificate.Name, source.address}) {
+		!e.answered.add(now, initiator{peerName, source.address}) {
 		e.countDrop(DropOverloaded)
 		return
 	}
@@ -94,7 +95,7 @@ func (e *Endpoint) handleRequest(now monotonic.Time, source path, data []byte) {
 		e.quota.HandshakeCount--
 	}
 	e.handshakeTokens.Take(now, 1)
-	previous := e.peers[request.Peer.Certificate.Name]
+	previous := e.peers[peerName]
 	hasUnusedReply := previous != nil && previous.accepting != nil
 	reply, err := e.acceptRequest(now, source, request, key)
 	if err != nil {
@@ -117,10 +118,11 @@ func (e *Endpoint) acceptRequest(now monotonic.Time, source path, request *hands
 	if err := cmp.Or(e.handler.Authorize(certificate), request.CheckProtocol()); err != nil {
 		return nil, err
 	}
-	if p := e.peers[certificate.Name]; p != nil && p.accepting != nil {
+	peerName := e.getPeerName(certificate)
+	if p := e.peers[peerName]; p != nil && p.accepting != nil {
 		p.accepting.discardState(now)
 	}
-	p := e.ensurePeer(certificate.Name)
+	p := e.ensurePeer(peerName)
 	link := p.newLink(now, e.allocateID(), &request.Peer, source)
 	if link == nil {
 		p.reconcileState(now)

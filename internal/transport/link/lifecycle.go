@@ -91,7 +91,7 @@ func (l *Link) markEstablished(now monotonic.Time) {
 	}
 	e.reportClosedLinks(now)
 	l.state, p.link = stateEstablished, l
-	delete(e.incompatiblePeers, p.name)
+	delete(e.incompatiblePeers, l.Peer().Name)
 	e.resets.links[l.session.RemoteID()] = l
 	e.baselines.restoreBaseline(&l.connection, &l.rtt)
 	if l.joinsGateways() {

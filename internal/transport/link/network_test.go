@@ -2,6 +2,7 @@ package link
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ecdh"
 	"crypto/ed25519"
 	"math/rand/v2"
@@ -302,7 +303,9 @@ func (n *node) dial(other *node) {
 	n.receiveAndFlush()
 }
 
-func (n *node) findLink(other *node) *Link { return n.endpoint.Find(other.name) }
+func (n *node) findLink(other *node) *Link {
+	return cmp.Or(n.endpoint.Find(other.name), n.endpoint.Find(n.endpoint.getPeerName(&other.credentials.Certificate)))
+}
 
 // sendMessage sends one message to other and flushes.
 func (n *node) sendMessage(other *node, class Class, data []byte) {

@@ -4,6 +4,7 @@ import (
 	"net/netip"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/identity"
 )
 
 // peer is everything that an Endpoint keeps about one name.
@@ -26,6 +27,15 @@ type peer struct {
 	// closed holds the links whose credit is not yet released.
 	closed []*Link
 	dialer dialer
+}
+
+// getPeerName returns the key of the peer that has dialed with certificate. The name of a device is unique only within its site,
+// because sites enroll without each other during a partition. No node dials a device of another site, so nothing needs its bare name.
+func (e *Endpoint) getPeerName(certificate *identity.Certificate) string {
+	if certificate.Site == e.self.Site || certificate.Role == identity.Gateway {
+		return certificate.Name
+	}
+	return certificate.Site + "/" + certificate.Name
 }
 
 func (e *Endpoint) ensurePeer(name string) *peer {

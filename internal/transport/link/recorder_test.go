@@ -45,7 +45,7 @@ func newRecorder(t testing.TB) *recorder {
 }
 
 func (r *recorder) checkIsUp(link *Link) {
-	if r.upLinks[link.Peer().Name] != link {
+	if r.upLinks[link.peer.name] != link {
 		r.t.Fatalf("event on a link to %s that is not up", link.Peer().Name)
 	}
 }
@@ -53,10 +53,10 @@ func (r *recorder) checkIsUp(link *Link) {
 func (r *recorder) Authorize(*identity.Certificate) error { return r.authorizeError }
 
 func (r *recorder) HandleUp(_ monotonic.Time, link *Link) {
-	if r.upLinks[link.Peer().Name] != nil {
+	if r.upLinks[link.peer.name] != nil {
 		r.t.Fatalf("HandleUp for %s before HandleDown of the previous link", link.Peer().Name)
 	}
-	r.upLinks[link.Peer().Name] = link
+	r.upLinks[link.peer.name] = link
 	r.upCount++
 }
 
@@ -65,7 +65,7 @@ func (r *recorder) HandleDown(_ monotonic.Time, link *Link) {
 	if link.IsResponsive() {
 		r.t.Fatal("a closed link is responsive")
 	}
-	delete(r.upLinks, link.Peer().Name)
+	delete(r.upLinks, link.peer.name)
 	r.downCount++
 }
 
