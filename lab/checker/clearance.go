@@ -39,6 +39,9 @@ func (m *messageCheck) checkClearances() {
 		if clearance.Zone != m.publish.Zone {
 			m.reportFalseClearance(m.summary, clearance, "the subject is zone %d", m.publish.Zone)
 		}
+		if m.wasHeldThroughout(m.senderSite, clearance.Interval) {
+			m.reportViolation(RuleClearInHold, "it was clear between %v and %v, while the site was held", clearance.Start, clearance.End)
+		}
 		if m.hasExpiredBefore(clearance.Start) {
 			m.reportFalseClearance(m.summary, clearance, "its retention had ended")
 		}

@@ -20,6 +20,7 @@ type Freshness struct {
 // another site that the node had confirmed by then.
 func (d *DeviceCheck) CheckFreshness(claim Freshness) {
 	currentAt := d.checker.subtractClockStops(d.node.Index, claim)
+	d.checker.checkLeaseInHold(d.node.Index, currentAt, claim.At)
 	for index, sender := range d.checker.plan.Senders {
 		for _, m := range d.getCursor(index).remaining {
 			if m.End >= currentAt {

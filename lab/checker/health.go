@@ -58,6 +58,9 @@ func newHealth(s *scenario.Scenario, timeline *Timeline) *health {
 			h.findOutages(site, union).selectOverlapping(change.Interval),
 			h.findOutages(site, change.Voters).selectOverlapping(Interval{change.Start, Never}))
 	}
+	for _, recovery := range timeline.Recoveries {
+		h.outages[recovery.Site] = append(h.outages[recovery.Site], recovery.Outage)
+	}
 	return h
 }
 

@@ -34,6 +34,7 @@ type Timeline struct {
 	// VoterChanges has at most one entry per site.
 	VoterChanges []VoterChange
 	Faults       []Fault
+	Recoveries   []Recovery `json:",omitempty"`
 	// Moves is ordered by Start.
 	Moves []Move
 	// PositionReports is ordered by Start.

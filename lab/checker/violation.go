@@ -45,6 +45,8 @@ const (
 	RuleMovingRobot        Rule = "zone moving_robot"
 	RuleMissingClosure     Rule = "zone missing_closure"
 	RuleNeverClear         Rule = "zone never_clear"
+	RuleClearInHold        Rule = "hold clear"
+	RuleLeaseInHold        Rule = "hold lease"
 	// RuleCrash is a node that ended without a fault that kills it.
 	RuleCrash Rule = "node crash"
 )

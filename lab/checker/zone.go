@@ -45,6 +45,7 @@ func (c *Checker) checkCurrentView(robot *scenario.Node, view ZoneView, historie
 	if guarantee := robot.Class.StopGuarantee; guarantee != nil {
 		maxStaleness = guarantee.MaxStaleness
 	}
+	c.checkLeaseInHold(robot.Index, view.Start+view.ValidFor-maxStaleness, view.End)
 	window := Interval{min(view.End, max(view.StartedAt, view.Start+view.ValidFor-maxStaleness)), view.End}
 	for index, zone := range c.scenario.Sites[robot.SiteIndex].Zones {
 		if !slices.Contains(view.Closed, zone) && histories[scenario.Destination{Site: robot.SiteIndex, Zone: index}].certain.contains(window) {
@@ -58,7 +59,8 @@ func (c *Checker) checkCurrentView(robot *scenario.Node, view ZoneView, historie
 func (c *Checker) checkProgress(closure *Closure) {
 	planned, end := &c.plan.Closures[closure.Index], min(closure.Release.Start, c.timeline.End-CatchUpTime, c.scenario.Duration+c.scenario.Drain)
 	window := Interval{end - CatchUpTime, end}
-	if closure.ClearAt != Never || closure.Rejection != "" || closure.Closing.Start > window.Start || c.mayPositionsLapse(planned.Site, window) {
+	if closure.ClearAt != Never || closure.Rejection != "" || closure.Closing.Start > window.Start ||
+		c.mayPositionsLapse(planned.Site, window) || c.mayBeHeld(planned.Site, window) {
 		return
 	}
 	if !slices.ContainsFunc(c.scenario.ListSiteNodes(planned.Site), func(node scenario.Node) bool {
@@ -94,6 +96,9 @@ func (z *zoneCheck) checkClearAnswer() {
 	if !mayBeClosed {
 		z.reportViolation(RuleOpenZoneClear, "no holder had closed it")
 		return
+	}
+	if z.wasHeldThroughout(z.Site, z.Interval) {
+		z.reportViolation(RuleClearInHold, "the site was held")
 	}
 	if z.havePositionsLapsed(z.Site, z.Interval) {
 		z.reportViolation(RuleFalseClearance, "the positions had lapsed")

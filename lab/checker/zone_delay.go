@@ -22,7 +22,8 @@ func (c *Checker) checkClearanceDelay(closure *Closure) {
 	senderSite := c.plan.Senders[planned.Sender].Site
 	forcedDelay := 3*c.computeCommitTime(planned.Site) + 2*c.computeWANRoundTrip(senderSite, planned.Site) + c.computeRoundTrip(robots) + c.computeSyncTime(robots)
 	window := Interval{closure.Closing.Start - HealthMargin, closure.Closing.Start + forcedDelay + MaxAddedDelay}
-	if min(closure.ClearAt, closure.Release.Start, c.timeline.End) <= window.End || c.mayPositionsLapse(planned.Site, window) || c.health.outages[planned.Site].overlaps(window) {
+	if min(closure.ClearAt, closure.Release.Start, c.timeline.End) <= window.End || c.mayPositionsLapse(planned.Site, window) ||
+		c.health.outages[planned.Site].overlaps(window) || c.mayBeHeld(planned.Site, window) {
 		return
 	}
 	if !slices.ContainsFunc(c.scenario.ListSiteNodes(planned.Site), func(node scenario.Node) bool {

@@ -56,6 +56,8 @@ type PositionBatch struct {
 	CallNumber uint64
 	// TTL is zero unless the plan has a position feed, as only a simulation's can.
 	TTL time.Duration
+
+	hasEveryRobot bool
 }
 
 // Step is one batch of a message's event stream.

@@ -14,6 +14,8 @@ type positionFeed struct {
 	// batches are waiting. The first one is in flight.
 	batches   [][]checker.Move
 	callCount uint64
+	// needsEveryRobot is set from a recovery until a batch with every robot is acknowledged.
+	needsEveryRobot bool
 	// acknowledged is the last batch that has succeeded.
 	acknowledged PositionBatch
 }
@@ -81,9 +83,10 @@ func (d *Driver) buildBatch(site int, ticket string) PositionBatch {
 	feed := &d.positionFeeds[site]
 	feed.callCount++
 	batch := PositionBatch{Positions: map[string][]string{}, Ticket: ticket, CallNumber: feed.callCount, TTL: d.plan.PositionFeed.TTL}
+	batch.hasEveryRobot = feed.needsEveryRobot
 	for _, node := range d.scenario.ListSiteNodes(site) {
 		hasMoved := slices.ContainsFunc(feed.batches[0], func(move checker.Move) bool { return move.Node == node.Index })
-		if hasMoved || batch.TTL > 0 && node.IsRobot() {
+		if hasMoved || (batch.TTL > 0 || feed.needsEveryRobot) && node.IsRobot() {
 			batch.Positions[node.Name] = []string{d.scenario.Sites[site].Zones[d.reportedZones[node.Index]]}
 		}
 	}
@@ -139,6 +142,7 @@ func (d *Driver) reportPositions(site int, done func(ticketAt time.Duration, has
 		})
 	}
 	send = func(batch PositionBatch, ticketAt time.Duration) {
+		feed := &d.positionFeeds[site]
 		d.API.SetPositions(d.drawRoute(site), site, batch, func(err error) {
 			rejection, _ := errors.AsType[*Rejection](err)
 			switch {
@@ -148,6 +152,7 @@ func (d *Driver) reportPositions(site int, done func(ticketAt time.Duration, has
 			case rejection != nil && (rejection.IsTicketRefused || batch.TTL > 0):
 				d.scheduleInPhase(d.Clock.Now()+retryDelay, takeTicket)
 			default:
+				feed.needsEveryRobot = feed.needsEveryRobot && !batch.hasEveryRobot
 				d.delayPreviousReport(site, batch)
 				done(ticketAt, hasLostCall, err)
 			}

@@ -220,3 +220,32 @@ func (a *engineAPI) ListVoters(route load.Route, site int, done func(map[int]boo
 		done(hasCaughtUp, err)
 	})
 }
+
+func (a *engineAPI) GetHold(route load.Route, site int, done func(*load.Hold, error)) {
+	a.sendRequest(route, a.sim.scenario.Sites[site].Name, ledger.Request{Operation: &ledger.HealthQuery{}}, func(response *ledger.Response, err error) {
+		if err != nil || response.Health.Phase.Phase == ledger.PhaseServing {
+			done(nil, err)
+			return
+		}
+		status := &response.Health.Phase
+		done(&load.Hold{AwaitedRobots: slices.Concat(status.Unmarked, status.Unpositioned), RemainingWait: status.RemainingWait}, nil)
+	})
+}
+
+func (a *engineAPI) ResumeSite(route load.Route, site int, absent []string, done func(error)) {
+	a.sim.logger.Info("the operator resumes a site", "site", site, "absent", absent)
+	a.sendWithTicket(route, site, &ledger.Resume{Absent: absent}, done)
+}
+
+// sendWithTicket sends operation as a new call, with a ticket that it takes first.
+func (a *engineAPI) sendWithTicket(route load.Route, site int, operation ledger.Operation, done func(error)) {
+	name := a.sim.scenario.Sites[site].Name
+	a.sendRequest(route, name, ledger.Request{Operation: &ledger.TicketQuery{}}, func(response *ledger.Response, err error) {
+		if err != nil {
+			done(err)
+			return
+		}
+		request := ledger.Request{Operation: operation, Ticket: response.Ticket, Nonce: a.sim.random.Uint64() | 1}
+		a.sendRequest(route, name, request, func(_ *ledger.Response, err error) { done(err) })
+	})
+}

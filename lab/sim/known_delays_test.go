@@ -92,7 +92,7 @@ func TestCombinedRandomFaultsAddAtMostTwoSeconds(t *testing.T) {
 	}
 	var symptom error
 	for _, seed := range []uint64{9606205, 9601880, 9601059, 9607905, 9603213, 8300469, 8501590, 9603068, 9603181, 9605033, 9605869, 9608694, 8500750, 202} {
-		result, err := ExecuteRandom(t.Context(), seed, Options{}, nil)
+		result, err := executeGenerated(t.Context(), newGenerator(seed), Options{}, nil, func(*scenario.Plan, *noise, [][]int) {})
 		if err != nil {
 			t.Fatal(err)
 		}

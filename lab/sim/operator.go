@@ -19,21 +19,25 @@ const (
 )
 
 // siteOperator acts for one site only where a person would have to: it starts the ledger at the first boot, and
-// recovers it if a gateway has lost its disk and a survey says that nothing else helps. It sees only what the API shows.
+// recovers it if a gateway has lost its disk and a survey says that nothing else helps, and then resumes it.
+// It sees only what the API shows.
 type siteOperator struct {
-	sim  *simulation
-	site string
+	sim       *simulation
+	site      string
+	siteIndex int
 	// gateways are those of the site.
 	gateways []*node
 	// counter is that of the fleet directory.
 	counter    history.Number
 	isWatching bool
-	callCount  int
+	// alertedAt is when a gateway that may vote last lost its disk.
+	alertedAt time.Duration
+	callCount int
 }
 
 func (s *simulation) createOperators() {
 	for index, site := range s.scenario.Sites {
-		created := &siteOperator{sim: s, site: site.Name}
+		created := &siteOperator{sim: s, site: site.Name, siteIndex: index}
 		for _, n := range s.nodes {
 			if n.SiteIndex == index && n.IsGateway() {
 				created.gateways = append(created.gateways, n)
@@ -100,6 +104,9 @@ func (s *simulation) alertOperators(n *node) {
 	}
 	for index, o := range s.operators {
 		mayVote := slices.Contains(s.voters[index], n.Index) || index == n.SiteIndex || s.hasVoterChanges
+		if mayVote {
+			o.alertedAt = s.Now()
+		}
 		if mayVote && !o.isWatching {
 			o.isWatching = true
 			s.scheduleAfter(inspectionInterval, o.inspectSite)
@@ -115,6 +122,23 @@ func (o *siteOperator) inspectSite() {
 			inspectAgain()
 			return
 		}
-		o.recoverSite(response.Health.Diagnosis.HighestNumber, func(*charter.Charter) { inspectAgain() })
+		o.recoverSite(response.Health.Diagnosis.HighestNumber, func(founded *charter.Charter) {
+			if founded != nil {
+				o.restoreSettings(func() { o.sim.driver.ResumeSite(o.sim.api, o.siteIndex, o.alertedAt) })
+			}
+			inspectAgain()
+		})
+	})
+}
+
+// restoreSettings switches lapsing off again, as the lab has it. A recovery switches it on.
+func (o *siteOperator) restoreSettings(done func()) {
+	settings := &ledger.SetSettings{Settings: o.sim.fleet.Rosters[o.siteIndex].Settings, PositionsNeverLapse: new(true)}
+	o.sim.api.sendWithTicket(o.sim.driver.DrawRoute(o.siteIndex), o.siteIndex, settings, func(err error) {
+		if err != nil {
+			o.sim.scheduleAfter(startRetryDelay, func() { o.restoreSettings(done) })
+		} else {
+			done()
+		}
 	})
 }

@@ -19,7 +19,10 @@ import (
 // determines. It checks safety throughout, and that nothing stays pending
 // afterwards. If description is not nil, it first writes there what it drew.
 func ExecuteRandom(ctx context.Context, seed uint64, options Options, description io.Writer) (*report.Report, error) {
-	return executeGenerated(ctx, newGenerator(seed), options, description, func(*scenario.Plan, *noise, [][]int) {})
+	g := newGenerator(seed)
+	return executeGenerated(ctx, g, options, description, func(plan *scenario.Plan, _ *noise, voters [][]int) {
+		addRecovery(g.scenario, plan, voters)
+	})
 }
 
 // executeGenerated lets amend change the plan and the noise after they are drawn. voters is by site.

@@ -90,6 +90,9 @@ type simulation struct {
 	hasClosures bool
 	// policies has the state of each client, by the first gateway of its route.
 	policies map[int]*hedge.Policy
+	// api and driver are set with isChecked.
+	api    *engineAPI
+	driver *load.Driver
 	// records is set when the load driver has finished.
 	records *checker.Records
 	// replacedDisks becomes part of records.
@@ -249,7 +252,8 @@ func (s *simulation) executePlan(ctx context.Context, plan *scenario.Plan) (resu
 	api := newEngineAPI(s)
 	environment := load.Environment{Clock: s, API: api, VoterAPI: api, Fleet: s, Voters: s.voters, CanAuditRunningNode: true}
 	startCost := s.getCost()
-	load.Start(environment, s.scenario, plan, load.Hooks{
+	s.api = api
+	s.driver = load.Start(environment, s.scenario, plan, load.Hooks{
 		HandleDrained:  func() { run.Work = new(s.getCost().Subtract(startCost)) },
 		HandleFinished: func(records *checker.Records, err error) { s.records, run.Err = records, err },
 	})

@@ -1,0 +1,60 @@
+package load
+
+import (
+	"time"
+
+	"github.com/kernwick/kernwick/lab/checker"
+)
+
+// absenceTimeout is how long the operator waits for a robot to reach a new history, before naming it as absent.
+const absenceTimeout = 3 * time.Second
+
+// Hold is what a held site needs before it can resume.
+type Hold struct {
+	// AwaitedRobots lack the marker or a position.
+	AwaitedRobots []string
+	RemainingWait time.Duration
+}
+
+// OperatorAPI is what an operator uses after a recovery.
+type OperatorAPI interface {
+	// GetHold returns nil unless the site is held.
+	GetHold(route Route, site int, done func(*Hold, error))
+	ResumeSite(route Route, site int, absent []string, done func(error))
+}
+
+// ResumeSite follows the runbook after a recovery of site, which had no ledger from neededAt on: it has every position
+// reported, waits for the robots, and resumes. It closes no zone again, because no scenario may lose a closure.
+func (d *Driver) ResumeSite(api OperatorAPI, site int, neededAt time.Duration) {
+	if d.phase == phaseFinished {
+		return
+	}
+	index, recoveredAt := len(d.records.Recoveries), d.Clock.Now()
+	d.records.Recoveries = append(d.records.Recoveries, checker.Recovery{
+		Site: site, Outage: checker.Interval{Start: neededAt, End: recoveredAt},
+		Resume: checker.Interval{Start: checker.Never, End: checker.Never},
+	})
+	d.positionFeeds[site].needsEveryRobot = true
+	d.queueBatch(site, nil)
+	var inspect func()
+	inspect = func() {
+		api.GetHold(d.drawRoute(site), site, func(hold *Hold, err error) {
+			resume, now := &d.records.Recoveries[index].Resume, d.Clock.Now()
+			switch {
+			case d.phase == phaseFinished:
+			case err == nil && hold == nil:
+				resume.End = now
+			case err != nil || d.positionFeeds[site].needsEveryRobot || hold.RemainingWait > 0,
+				len(hold.AwaitedRobots) > 0 && now < recoveredAt+absenceTimeout:
+				d.Clock.Schedule(now+retryDelay, inspect)
+			default:
+				resume.Start = min(resume.Start, now)
+				api.ResumeSite(d.drawRoute(site), site, hold.AwaitedRobots, func(error) { inspect() })
+			}
+		})
+	}
+	inspect()
+}
+
+// DrawRoute returns the route of an operator of site.
+func (d *Driver) DrawRoute(site int) Route { return d.drawRoute(site) }
