@@ -16,6 +16,8 @@ var (
 	// ErrCorrupt is wrapped by a read of a payload that the disk has damaged or cannot read. Do not advance the
 	// cursor: the node reads or fetches the message again, and [Subscription.Next] then repeats it.
 	ErrCorrupt = store.ErrCorrupt
+	// ErrNotStored is wrapped by the error for an entry that the node does not hold, or no longer.
+	ErrNotStored = inbox.ErrNotStored
 )
 
 // Priority is the scheduling class of a message.
@@ -90,7 +92,27 @@ type Subscription struct {
 
 // Subscribe starts delivery after cursor. A node has one subscription: an earlier one ends with [ErrReplaced].
 func (n *Node) Subscribe(cursor Cursor) (*Subscription, error) {
-	inner, err := n.daemon.Subscribe(importCursor(cursor))
+	return n.wrapSubscription(n.daemon.Subscribe(importCursor(cursor)))
+}
+
+// SubscribeOnePerSender is [Node.Subscribe] for a program that serves senders concurrently. A sender's next entry
+// follows only the commit of its previous one, so a sender that is blocked costs no memory and delays no other.
+func (n *Node) SubscribeOnePerSender(cursor Cursor) (*Subscription, error) {
+	return n.wrapSubscription(n.daemon.SubscribeOnePerSender(importCursor(cursor)))
+}
+
+// OpenPayload returns a further reader of the payload of an uncommitted message. A read fails with [ErrNotStored] for any other id.
+func (n *Node) OpenPayload(id ID) io.Reader {
+	return io.NewSectionReader(storedPayload{n.daemon, importID(id)}, 0, message.MaxPayloadSize)
+}
+
+// ReportStall shows detail in the peer's status of the uncommitted entry with id and its sender's later messages, until it
+// is committed or the node stops. Call it when the program cannot take an entry. It fails with [ErrNotStored] for any other id.
+func (n *Node) ReportStall(id ID, detail string) error {
+	return n.daemon.ReportStall(importID(id), detail)
+}
+
+func (n *Node) wrapSubscription(inner *daemon.Subscription, err error) (*Subscription, error) {
 	if err != nil {
 		return nil, err
 	}

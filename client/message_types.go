@@ -130,6 +130,11 @@ const (
 	CauseStorageFull  = "storage_full"
 	// CauseBlocked accompanies Peer.BlockedBy.
 	CauseBlocked = "blocked"
+	// CauseDecoderUnavailable means that the device's decoder gives no verdict on this message or an earlier one of its sender.
+	CauseDecoderUnavailable = "decoder_unavailable"
+	// CauseApplicationBlocked is also the cause of a delivered peer that is not applied. The
+	// device's application or MQTT bridge cannot take this message or an earlier one of its sender.
+	CauseApplicationBlocked = "application_blocked"
 	// CauseSiteUnreachable means that the peer's site did not answer, so nothing is known of the peer.
 	CauseSiteUnreachable = "site_unreachable"
 )

@@ -11,6 +11,7 @@ import (
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/roster"
+	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
@@ -53,4 +54,5 @@ type ReplicaConfig struct {
 type Presence struct {
 	Relay                                  string
 	Connected, StorageFailed, Transferring memberset.Set
+	Stalls                                 []wire.MemberStalls
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/wire"
 )
 
 // presenceTimeout is how long a relay's report holds. It tolerates one lost report.
@@ -23,6 +24,8 @@ type presenceTable struct {
 type memberPresence struct {
 	relay                                   string
 	seenAt, storageFailedAt, transferringAt monotonic.Time
+	// stalls is from the report at seenAt.
+	stalls wire.Stalls
 }
 
 func (t *presenceTable) getMember(index memberset.Index) memberPresence {
@@ -51,12 +54,17 @@ func (r *Replica) ObservePresence(now monotonic.Time, report Presence) {
 			break
 		}
 		member := &r.presence.members[index]
-		member.relay, member.seenAt = report.Relay, now
+		member.relay, member.seenAt, member.stalls = report.Relay, now, nil
 		if report.StorageFailed.Contains(index) {
 			member.storageFailedAt = now
 		}
 		if report.Transferring.Contains(index) {
 			member.transferringAt = now
+		}
+	}
+	for _, stalled := range report.Stalls {
+		if int(stalled.Member) < len(r.presence.members) {
+			r.presence.members[stalled.Member].stalls = stalled.Stalls
 		}
 	}
 	if !isRecent(now, r.presence.observedAt) {
@@ -70,7 +78,7 @@ func (r *Replica) addPresence(now monotonic.Time, member *Member) {
 	known := r.presence.getMember(member.Index)
 	switch {
 	case isRecent(now, known.seenAt):
-		member.Connection = Connected
+		member.Connection, member.Stalls = Connected, known.stalls
 	case !isRecent(now, r.leadership.startedAt):
 		member.Connection = Unreachable
 	}

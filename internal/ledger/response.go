@@ -334,9 +334,10 @@ type Member struct {
 	Incarnation  receipt.Incarnation    `cbor:"13,keyasint,omitempty"`
 	Capabilities *identity.Capabilities `cbor:"14,keyasint,omitempty"`
 
-	Connection    Connection `cbor:"15,keyasint,omitempty"`
-	StorageFailed bool       `cbor:"16,keyasint,omitempty"`
-	Transferring  bool       `cbor:"17,keyasint,omitempty"`
+	Connection    Connection  `cbor:"15,keyasint,omitempty"`
+	StorageFailed bool        `cbor:"16,keyasint,omitempty"`
+	Transferring  bool        `cbor:"17,keyasint,omitempty"`
+	Stalls        wire.Stalls `cbor:"60,keyasint,omitempty"`
 	// Relay is the relay that last reported the member.
 	Relay string `cbor:"18,keyasint,omitempty"`
 	// LastSeenAt is zero if no relay has reported the member to this replica.

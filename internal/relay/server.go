@@ -105,6 +105,9 @@ func (s *Server) GetPresence() wire.Presence {
 		if session.isStorageFailed || session.senders.isExhausted() {
 			presence.StorageFailed.Add(session.member)
 		}
+		if len(session.stalls) > 0 && len(presence.Stalls) < wire.MaxStalledMemberCount {
+			presence.Stalls = append(presence.Stalls, wire.MemberStalls{Member: session.member, Stalls: session.stalls})
+		}
 		if session.uploads.Len() > 0 {
 			presence.Transferring.Add(session.member)
 		}

@@ -75,6 +75,7 @@ type Session struct {
 	// isInBurst means that a burst has started and has unsent offers.
 	isInBurst          bool
 	isStorageFailed    bool
+	stalls             wire.Stalls
 	incarnation        receipt.Incarnation
 	cancelRegistration func()
 	// hasForeignInbox makes the session ignore the device, which thus stays unreachable and unregistered.
@@ -147,6 +148,11 @@ func (s *Session) HandleMessageOfClass(now monotonic.Time, class link.Class, dat
 		return wire.Handle(data, wire.ReadWant, func(want wire.Want) error { return s.handleWant(now, want) })
 	case wire.TypeReceipt:
 		return wire.Handle(data, wire.ReadReceipt, func(report wire.Receipt) error { return s.handleReceipt(now, class, report) })
+	case wire.TypeStalls:
+		return wire.Handle(data, wire.ReadStalls, func(stalls wire.Stalls) error {
+			s.stalls = stalls
+			return nil
+		})
 	case wire.TypeRegister:
 		return wire.Handle(data, wire.ReadRegister, func(request wire.Register) error {
 			s.handleRegister(now, request)

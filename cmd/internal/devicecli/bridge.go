@@ -25,15 +25,15 @@ func newBridgeMQTTCommand() *cobra.Command {
 		Use:   "mqtt",
 		Short: "Forward this device's messages to its MQTT 5 broker",
 		Long: `Forward the messages of a running 'kernwick node' to the MQTT 5 broker on the same device,
-one at a time, in order and at least once.
+one of each sender at a time, in order and at least once.
 
-With --commit ack, the robot's application publishes each message's ID to PREFIX/ack, and the
+With --commit ack, the robot's application publishes each message's ID or cursor to PREFIX/ack, and the
 message is then reported as applied. With --commit broker, the broker's acknowledgement frees
 the message, and it is never reported as applied.
 
 The closed zones go to PREFIX/zones, with the deadline until which the robot may move.
 Gap notices go to PREFIX/gaps/SENDER, and ready and staleness to PREFIX/status.`,
-		Example: "  kernwick bridge mqtt --config /etc/kernwick/node.yaml --topic 'uagv/v2/acme/{node}/{subject}' --commit broker",
+		Example: "  kernwick bridge mqtt --config /etc/kernwick/node.yaml --broker 127.0.0.1:1883",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if err := bridge.Validate(); err != nil {
@@ -68,7 +68,7 @@ Gap notices go to PREFIX/gaps/SENDER, and ready and staleness to PREFIX/status.`
 	flags.StringVar(&bridge.TopicTemplate, "topic", mqttbridge.DefaultTopicTemplate, "topic of a message, with {node}, {site}, {sender}, {subject} and {id}")
 	flags.StringVar(&bridge.PrefixTemplate, "prefix", mqttbridge.DefaultPrefixTemplate, "parent of the status, ack and gaps topics, with {node} and {site}")
 	flags.StringVar((*string)(&bridge.CommitMode), "commit", string(mqttbridge.CommitOnAck), "what frees a message: ack or broker")
-	flags.DurationVar(&bridge.RetryInterval, "retry-interval", mqttbridge.DefaultRetryInterval, "time between attempts to connect or to deliver")
+	flags.DurationVar(&bridge.RetryInterval, "retry-interval", mqttbridge.DefaultRetryInterval, "time between attempts to connect, and before the first repetition of an entry")
 	command.MarkFlagsMutuallyExclusive("config", "socket")
 	return command
 }

@@ -14,7 +14,8 @@ static void print_zones(const ZoneState *state, Microseconds current_at) {
     Microseconds max_staleness;
     if (!parse_zone_state(ZONE_STATE_PATH, &max_staleness, stdout))
         exit_with_error(ZONE_STATE_PATH " is corrupt");
-    printf(" valid_until_ms=%" PRId64 "\n", (current_at + max_staleness) / MILLISECOND);
+    Microseconds valid_until = state->is_outdated ? 0 : current_at + max_staleness;
+    printf(" valid_until_ms=%" PRId64 "\n", valid_until / MILLISECOND);
 }
 
 // Each line states a deadline, so it lapses by itself if the leaf blocks or exits, or if the application reads it late.

@@ -205,7 +205,7 @@ static bool is_zone_entry(const Inbox *inbox, const Entry *entry) {
     return strcmp(entry->claim.sender, inbox->zone_state.sender) == 0;
 }
 
-// A gap or a state that does not parse leaves the device without a state.
+// A gap or a state that does not parse permits no further motion. The last state stays, because a clearance can rest on it.
 static void store_zone_state(ZoneState *state, Claim *claim, const char *spool_path) {
     Microseconds max_staleness;
     if (claim->outcome == OUTCOME_DELIVERED && !parse_zone_state(spool_path, &max_staleness, NULL)) {
@@ -213,8 +213,11 @@ static void store_zone_state(ZoneState *state, Claim *claim, const char *spool_p
         claim->first = claim->last.sequence;
         strcpy(claim->detail, "the zone state is malformed");
     }
+    state->is_outdated = claim->outcome != OUTCOME_DELIVERED;
+    if (state->is_outdated)
+        return;
     rename_durably(spool_path, STATE_DIRECTORY, ZONE_STATE_PATH);
-    state->serial = claim->outcome == OUTCOME_DELIVERED ? claim->last : (Serial){0};
+    state->serial = claim->last;
 }
 
 static bool resolve_entry(Inbox *inbox, Entry *entry, ClaimList *list) {

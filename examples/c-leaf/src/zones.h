@@ -10,8 +10,10 @@
 
 typedef struct {
     char sender[MAX_SENDER_BYTES + 1];
-    // The sender's last resolved entry, if that is a state that was delivered since this start. Otherwise zero.
+    // The last state that was delivered since this start, or zero.
     Serial serial;
+    // A later state was skipped or refused, so further zones may be closed.
+    bool is_outdated;
 } ZoneState;
 
 // Returns false if the file is not a state message. It writes the closed zones, separated by commas, to

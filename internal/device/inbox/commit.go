@@ -54,6 +54,10 @@ func (in *Inbox) Commit(now monotonic.Time, cursor Cursor, state []byte, done fu
 		previous := s.committed
 		s.committed = ranges.GetPosition()
 		in.presentRanges(s, ranges, previous)
+		if in.subscriber.isOnePerSender && s.committed.After(s.position) {
+			s.position = s.committed
+		}
+		in.subscriber.markReady(s)
 		in.subscriber.markCritical(s)
 	})
 	if state != nil {

@@ -6,13 +6,11 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/job"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/message"
-	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/model/zonestate"
 	"github.com/kernwick/kernwick/internal/storage/payload"
@@ -39,6 +37,7 @@ type entryWriter struct {
 	subscriber *subscriber
 	zones      *zoneTracker
 	resolver   *resolver
+	stalls     *stallTable
 	// onDecoded follows each result of a decoder.
 	onDecoded func(monotonic.Time, *stream)
 
@@ -194,6 +193,9 @@ func (d *decoding) finishDecoding(now monotonic.Time) {
 	case errors.Is(d.err, ErrDecoderUnavailable):
 		w.postponeDecoding(d.entry, d.inline)
 		d.entry.lacksVerdict = true
+		if s.parent == nil {
+			w.stalls.addStall(wire.Stall{ID: d.header.ID, Cause: wire.StallDecoder, Detail: d.err.Error()})
+		}
 		s.isDecoderUnavailable, w.decoderRetryAt = true, min(w.decoderRetryAt, now.Add(decoderRetryDelay))
 	case d.err != nil:
 		d.entry.arrival.phase = phaseFetching // Lets the gap replace the entry.
@@ -209,6 +211,6 @@ func (d *decoding) finishDecoding(now monotonic.Time) {
 func newRefusal(id message.ID, previous message.Serial, reason wire.GapReason, detail string) wire.Gap {
 	return wire.Gap{
 		Previous: previous, Sender: id.Sender, Epoch: id.Serial.Epoch, First: id.Serial.Sequence, Last: id.Serial.Sequence,
-		Reason: reason, Detail: strings.ToValidUTF8(detail[:min(len(detail), receipt.MaxDetailLength)], ""),
+		Reason: reason, Detail: truncateDetail(detail),
 	}
 }

@@ -94,6 +94,7 @@ type Inbox struct {
 	writer     entryWriter
 	reader     entryReader
 	refetches  refetchTable
+	stalls     stallTable
 
 	// onSync is finishSync, bound once to save an allocation per sync.
 	onSync func(monotonic.Time, error)
@@ -130,6 +131,7 @@ func Open(now monotonic.Time, config Config) (*Inbox, error) {
 	}
 	in.streams = streamTable{site: config.Site, bySender: map[message.Sender]*stream{}}
 	in.offers = offerReader{config: &in.config}
+	in.stalls = stallTable{config: &in.config, streams: &in.streams}
 	in.admission = admission{config: &in.config, log: log, commits: &in.commits}
 	in.uplink = uplink{config: &in.config, streams: &in.streams, nonce: config.Random.Uint64(), appliedAt: monotonic.Never}
 	in.transfers = transferTable{config: &in.config, streams: &in.streams, uplink: &in.uplink, payloads: in.payloads, byID: map[uint64]*entry{}}
@@ -138,7 +140,7 @@ func Open(now monotonic.Time, config Config) (*Inbox, error) {
 	}
 	in.writer = entryWriter{
 		config: &in.config, log: log, payloads: in.payloads, syncs: &in.syncs, transfers: &in.transfers, subscriber: &in.subscriber,
-		zones: &in.zones, resolver: &in.resolver, onDecoded: in.advanceStream, decoderRetryAt: monotonic.Never,
+		zones: &in.zones, resolver: &in.resolver, onDecoded: in.advanceStream, stalls: &in.stalls, decoderRetryAt: monotonic.Never,
 	}
 	in.reader = entryReader{log: log, subscriber: &in.subscriber, resolver: &in.resolver}
 	in.refetches = refetchTable{
@@ -173,6 +175,7 @@ func (in *Inbox) Advance(now monotonic.Time) monotonic.Time {
 	}
 	deadline := min(in.payloads.Advance(now), in.log.Advance(now))
 	in.uplink.advanceReplay(now)
+	in.stalls.sendChanges(&in.uplink)
 	if now >= in.uplink.appliedAt {
 		in.uplink.sendClaims(false)
 	}

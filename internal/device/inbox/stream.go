@@ -104,6 +104,8 @@ type claimState struct {
 type readState struct {
 	// subscribed is the position of the subscriber's cursor, and position the last entry that it has got since.
 	subscribed, position message.Serial
+	// awaited is zero unless the subscriber takes one entry per sender. The next one follows the commit of this.
+	awaited message.Serial
 	// notices are for the messages before subscribed that it has bypassed. They precede its next entry.
 	notices []GapNotice
 	// readFailure is nil unless a message waits to be read again.

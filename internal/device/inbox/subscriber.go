@@ -10,6 +10,8 @@ import (
 // subscriber tracks which streams have entries for the application, and the memory of cached messages.
 type subscriber struct {
 	isSubscribed bool
+	// isOnePerSender means that an uncommitted entry withholds the later ones of its sender.
+	isOnePerSender bool
 	// ready lists the streams that may have an unread entry.
 	ready []*stream
 	// critical lists the streams whose lastCritical may be uncommitted.
@@ -18,6 +20,9 @@ type subscriber struct {
 }
 
 func (s *stream) hasEntry() bool {
+	if s.awaited.After(s.committed) {
+		return false
+	}
 	return len(s.notices) > 0 || s.getConfirmed().After(s.position) && !s.isAtUnreadableEntry()
 }
 

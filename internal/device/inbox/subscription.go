@@ -58,9 +58,9 @@ func (e Entry) ID() message.ID {
 
 // Subscribe makes Next start after cursor. It replaces the earlier subscription.
 func (in *Inbox) Subscribe(cursor Cursor) {
-	in.subscriber.isSubscribed = true
+	in.subscriber.isSubscribed, in.subscriber.isOnePerSender = true, false
 	for _, s := range in.streams.list {
-		s.subscribed, s.position = message.Serial{}, message.Serial{}
+		s.subscribed, s.position, s.awaited = message.Serial{}, message.Serial{}, message.Serial{}
 	}
 	in.streams.applyCursor(cursor, func(s *stream, ranges Ranges) {
 		s.subscribed, s.position = ranges.GetPosition(), ranges.GetPosition()
@@ -71,6 +71,9 @@ func (in *Inbox) Subscribe(cursor Cursor) {
 		in.subscriber.markReady(s)
 	}
 }
+
+// LimitToOnePerSender follows Subscribe. Next then returns a sender's entry only once the previous one is committed, and none that a commit has passed.
+func (in *Inbox) LimitToOnePerSender() { in.subscriber.isOnePerSender = true }
 
 // HasEntries reports whether Next has an entry, unless that turns out to be corrupt or an empty gap.
 func (in *Inbox) HasEntries() bool {
@@ -98,6 +101,9 @@ func (in *Inbox) Next() (Entry, bool) {
 			// A gap before the first message of a new leader ends in that leader's epoch, perhaps at the subscriber's own sequence.
 			isEmptyGap := next.Gap != nil && end.Sequence == s.position.Sequence && end.Epoch.Continues(s.position.Epoch)
 			s.position = end
+			if in.subscriber.isOnePerSender && !isEmptyGap {
+				s.awaited = end
+			}
 			in.subscriber.markReady(s)
 			if !isEmptyGap {
 				return next, true
@@ -142,7 +148,7 @@ func (in *Inbox) ReadPayload(id message.ID, offset int64, buffer []byte) (int, e
 	count, err := in.reader.copyPayload(s, index, offset, buffer)
 	if err != nil {
 		if previous := s.getSerialBefore(index); s.position.After(previous) {
-			s.position = previous
+			s.position, s.awaited = previous, message.Serial{}
 		}
 		return 0, fmt.Errorf("payload of %s will be read or fetched again: %w", id, err)
 	}

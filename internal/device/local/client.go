@@ -95,9 +95,19 @@ func (c *Client) Commit(ctx context.Context, cursor kernwick.Cursor) error {
 	return putJSON(ctx, c, "/v1/commit", commitBody{Cursor: &cursor})
 }
 
-// Sync is kernwick.Node.Sync.
-func (c *Client) Sync(ctx context.Context) error {
-	return putJSON(ctx, c, "/v1/commit", commitBody{Cursor: &kernwick.Cursor{}, Sync: true})
+// GetPayload returns the payload of an uncommitted message.
+func (c *Client) GetPayload(ctx context.Context, id kernwick.ID) ([]byte, error) {
+	body, err := c.sendRequest(ctx, http.MethodGet, "/v1/payloads/"+id.String(), nil)
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	return io.ReadAll(body)
+}
+
+// ReportStall is kernwick.Node.ReportStall.
+func (c *Client) ReportStall(ctx context.Context, id kernwick.ID, detail string) error {
+	return putJSON(ctx, c, "/v1/stalls/"+id.String(), stallBody{Detail: detail})
 }
 
 // Stream is a subscription through the socket.
@@ -109,7 +119,16 @@ type Stream struct {
 
 // Subscribe starts delivery after cursor. The stream lasts until ctx ends or it is closed.
 func (c *Client) Subscribe(ctx context.Context, cursor kernwick.Cursor) (*Stream, error) {
-	body, err := sendJSON(ctx, c, http.MethodPost, "/v1/subscribe", subscribeBody{Cursor: &cursor})
+	return c.startStream(ctx, subscribeBody{Cursor: &cursor})
+}
+
+// SubscribeOnePerSender is Subscribe with kernwick.Node.SubscribeOnePerSender.
+func (c *Client) SubscribeOnePerSender(ctx context.Context, cursor kernwick.Cursor) (*Stream, error) {
+	return c.startStream(ctx, subscribeBody{Cursor: &cursor, OnePerSender: true})
+}
+
+func (c *Client) startStream(ctx context.Context, request subscribeBody) (*Stream, error) {
+	body, err := sendJSON(ctx, c, http.MethodPost, "/v1/subscribe", request)
 	if err != nil {
 		return nil, err
 	}

@@ -84,7 +84,13 @@ func writeFrame(writer io.Writer, entry kernwick.Entry, position kernwick.Cursor
 
 // subscribeBody is the request of POST /v1/subscribe. Without a cursor, delivery starts at the committed one.
 type subscribeBody struct {
-	Cursor *kernwick.Cursor `json:"cursor,omitempty"`
+	Cursor       *kernwick.Cursor `json:"cursor,omitempty"`
+	OnePerSender bool             `json:"one_per_sender,omitempty"`
+}
+
+// stallBody is the request of PUT /v1/stalls/{id}.
+type stallBody struct {
+	Detail string `json:"detail"`
 }
 
 // commitBody is the request of PUT /v1/commit and the response of GET /v1/commit.

@@ -1,6 +1,7 @@
 package local
 
 import (
+	"bufio"
 	"context"
 	"encoding/json"
 	"errors"
@@ -47,6 +48,8 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	mux.HandleFunc("GET "+zonesPath+"/payloads/{sha256}", s.handleZonePayload)
 	mux.HandleFunc("PUT "+zonesPath+"/handled", s.handleZonesHandled)
 	mux.HandleFunc("POST /v1/subscribe", s.handleSubscribe)
+	mux.HandleFunc("GET /v1/payloads/{id}", s.handlePayload)
+	mux.HandleFunc("PUT /v1/stalls/{id}", s.handleStall)
 	mux.HandleFunc("GET /v1/commit", s.handleGetCommit)
 	mux.HandleFunc("PUT /v1/commit", s.handlePutCommit)
 	mux.HandleFunc("PUT /v1/release", handleRelease)
@@ -126,6 +129,9 @@ func (s *Server) startSubscription(request *http.Request, body *subscribeBody) (
 		committed, _ := s.node.Committed()
 		body.Cursor = &committed
 	}
+	if body.OnePerSender {
+		return s.node.SubscribeOnePerSender(*body.Cursor)
+	}
 	return s.node.Subscribe(*body.Cursor)
 }
 
@@ -175,6 +181,45 @@ func (s *Server) executeCommit(request *http.Request, body *commitBody) error {
 	default:
 		return s.node.CommitState(*body.Cursor, body.State)
 	}
+}
+
+func (s *Server) handlePayload(writer http.ResponseWriter, request *http.Request) {
+	id, err := kernwick.ParseID(request.PathValue("id"))
+	if err != nil {
+		writeProblem(writer, http.StatusBadRequest, err)
+		return
+	}
+	payload := bufio.NewReader(s.node.OpenPayload(id))
+	if _, err := payload.Peek(1); err != nil && !errors.Is(err, io.EOF) {
+		writeEntryProblem(writer, err)
+		return
+	}
+	writer.Header().Set("Content-Type", "application/octet-stream")
+	if _, err := io.Copy(writer, payload); err != nil {
+		panic(http.ErrAbortHandler) // A body that ends properly is complete.
+	}
+}
+
+func (s *Server) handleStall(writer http.ResponseWriter, request *http.Request) {
+	var body stallBody
+	if !readJSON(writer, request, &body) {
+		return
+	}
+	if id, err := kernwick.ParseID(request.PathValue("id")); err != nil {
+		writeProblem(writer, http.StatusBadRequest, err)
+	} else if err := s.node.ReportStall(id, body.Detail); err != nil {
+		writeEntryProblem(writer, err)
+	} else {
+		writer.WriteHeader(http.StatusNoContent)
+	}
+}
+
+func writeEntryProblem(writer http.ResponseWriter, err error) {
+	status := http.StatusServiceUnavailable
+	if errors.Is(err, kernwick.ErrNotStored) {
+		status = http.StatusNotFound
+	}
+	writeProblem(writer, status, err)
 }
 
 func handleRelease(writer http.ResponseWriter, _ *http.Request) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/eclipse/paho.golang/packets"
@@ -20,6 +21,8 @@ const (
 	keepAliveSeconds = 5
 	// ackQueueLength bounds the unread acknowledgements. A dropped one costs a repetition.
 	ackQueueLength = 16
+	// protocolPacketBytes is the size of the largest packet of MQTT.
+	protocolPacketBytes = 1<<28 - 1
 )
 
 // session is one connection to the broker and one subscription to the node. A failure of either ends both.
@@ -29,11 +32,17 @@ type session struct {
 	topics topics
 	node   *local.Client
 	broker *paho.Client
-	// maxPacketBytes is the limit that the broker has announced, or 0.
+	// maxPacketBytes is the limit that the broker has announced, or that of MQTT.
 	maxPacketBytes int64
-	// entryAcks has the acknowledgements of entries, and zoneAcks those of zone states.
-	entryAcks chan acknowledgement
-	zoneAcks  chan kernwick.ID
+	// lanes maps a sender to its *lane.
+	lanes    sync.Map
+	backoffs *backoffTable
+	// largePayloadMutex keeps all but one payload above maxHeldBytes out of memory.
+	largePayloadMutex    sync.Mutex
+	hasSubscriberReports atomic.Bool
+	// zoneAcks has the acknowledgements of zone states, and acknowledgedZones the last one that the node has accepted.
+	zoneAcks          chan kernwick.ID
+	acknowledgedZones atomic.Pointer[kernwick.ID]
 	// omitsZoneAckQueue means that the last session failed with errSecondConnection.
 	omitsZoneAckQueue bool
 }
@@ -55,10 +64,11 @@ func Run(ctx context.Context, config Config) error {
 	}
 	node := local.NewClient(config.SocketPath)
 	defer node.Close()
+	var backoffs backoffTable
 	for loggedError := ""; ; {
 		current := session{
 			config: &config, bootID: bootID, node: node, omitsZoneAckQueue: errors.Is(err, errSecondConnection),
-			entryAcks: make(chan acknowledgement, ackQueueLength), zoneAcks: make(chan kernwick.ID, ackQueueLength),
+			maxPacketBytes: protocolPacketBytes, backoffs: &backoffs, zoneAcks: make(chan kernwick.ID, ackQueueLength),
 		}
 		err = current.runUntilFailure(ctx)
 		switch {
@@ -70,10 +80,15 @@ func Run(ctx context.Context, config Config) error {
 			loggedError = err.Error()
 			config.Logger.Warn("the bridge is not forwarding, and will retry", "error", err)
 		}
+		// An entry that may have caused the failure waits by itself, and the zone state must not wait with it.
+		delay := config.RetryInterval
+		if backoffs.wasInterrupted.Swap(false) {
+			delay = 0
+		}
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-time.After(config.RetryInterval):
+		case <-time.After(delay):
 		}
 	}
 }
@@ -100,7 +115,7 @@ func (s *session) runUntilFailure(ctx context.Context) error {
 	s.config.Logger.Info("the bridge is connected", "broker", s.config.BrokerAddress, "status_topic", s.topics.status, "commit", s.config.CommitMode)
 	var group sync.WaitGroup
 	group.Go(func() { cancel(s.publishStatuses(ctx)) })
-	group.Go(func() { cancel(s.forwardEntries(ctx)) })
+	group.Go(func() { s.forwardEntries(ctx, cancel) })
 	group.Go(func() { cancel(s.publishZones(ctx)) })
 	group.Go(func() { cancel(s.forwardZoneAcks(ctx)) })
 	group.Wait()

@@ -32,7 +32,7 @@ type Config struct {
 	// TopicTemplate gives the topic of a message, and PrefixTemplate the parent of the bridge's own topics.
 	TopicTemplate, PrefixTemplate string
 	CommitMode                    CommitMode
-	// RetryInterval is the time between attempts to connect, and between repetitions of an entry.
+	// RetryInterval is the time between attempts to connect, and before the first repetition of an entry.
 	RetryInterval time.Duration
 	Logger        *slog.Logger
 	// readClock is boottime.Now unless a test sets it.

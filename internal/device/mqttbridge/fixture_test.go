@@ -32,8 +32,8 @@ type fixture struct {
 	stopNode, killBroker func()
 	// stopBridge stops the bridge that was started last.
 	stopBridge func()
-	// bridgeUsername replaces config.Username for the bridge only.
-	bridgeUsername string
+	// bridgeUsername and proxyAddress replace config.Username and config.BrokerAddress for the bridge only.
+	bridgeUsername, proxyAddress string
 }
 
 func newConfig(socketPath, brokerAddress string, mode CommitMode) Config {
@@ -84,7 +84,7 @@ func (f *fixture) startBroker(settings string) {
 
 func (f *fixture) startBridge() (stop func()) {
 	config := f.config
-	config.Username = cmp.Or(f.bridgeUsername, config.Username)
+	config.Username, config.BrokerAddress = cmp.Or(f.bridgeUsername, config.Username), cmp.Or(f.proxyAddress, config.BrokerAddress)
 	f.stopBridge = f.RunInBackground(func(ctx context.Context) error { return Run(ctx, config) })
 	return f.stopBridge
 }

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strings"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/eclipse/paho.golang/packets"
@@ -14,163 +16,250 @@ import (
 	"github.com/kernwick/kernwick"
 )
 
-var errRefused = errors.New("the broker refuses it")
+const (
+	// The delay between the repetitions of an entry doubles, from RetryInterval to these multiples of it.
+	// A small safety message is cheap to repeat, and a consumer that returns must not wait long for it.
+	maxBackoffFactor, maxSafetyBackoffFactor = 32, 4
+	// maxHeldBytes is the largest payload that waits in memory. A larger one is read from the node for each attempt.
+	maxHeldBytes = 64 << 10
+)
 
-// forwardEntries has one entry outstanding. A consumer that misses it therefore
-// cannot see, or acknowledge, a later one first.
-func (s *session) forwardEntries(ctx context.Context) error {
-	cursor, _, err := s.node.GetCommitted(ctx)
-	if err != nil {
-		return err
+var (
+	// errRefused means that one entry cannot be published now, although the connection works.
+	errRefused = errors.New("the broker refuses it")
+	// errInterrupted means that the connection failed during the publication of an entry, perhaps because of it.
+	errInterrupted = errors.New("the connection failed while the bridge published an entry")
+)
+
+// lane forwards the entries of one sender, with one outstanding. A consumer that misses it therefore cannot
+// see, or acknowledge, a later one first. No lane waits for another, so an entry blocks only its own sender.
+type lane struct {
+	// cursor has the consumer's statements about the sender, as far as this session knows them.
+	cursor kernwick.Cursor
+	acks   chan acknowledgement
+	// idle is closed once the entry that was dispatched last is committed.
+	idle chan struct{}
+}
+
+// backoff is the state of an entry that was published without success. It outlasts the session.
+type backoff struct {
+	id           kernwick.ID
+	attemptCount int
+	// resumeAt is zero unless the last attempt ended with errInterrupted. A new session waits until then.
+	resumeAt time.Time
+}
+
+// backoffTable has the latest backoff of each sender.
+type backoffTable struct {
+	bySender sync.Map
+	// wasInterrupted means that an attempt of the last session ended with errInterrupted.
+	wasInterrupted atomic.Bool
+	// probeCount is the number of publications of requireSubscriberReports.
+	probeCount atomic.Uint32
+}
+
+func (t *backoffTable) findBackoff(id kernwick.ID) *backoff {
+	if known, isKnown := t.bySender.Load(id.Sender); isKnown && known.(*backoff).id == id {
+		return known.(*backoff)
 	}
-	stream, err := s.node.Subscribe(ctx, cursor)
+	created := &backoff{id: id}
+	t.bySender.Store(id.Sender, created)
+	return created
+}
+
+// forwardEntries dispatches each entry to its lane, and calls fail for the first error. It returns once all lanes have ended.
+func (s *session) forwardEntries(ctx context.Context, fail func(error)) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	committed, _, err := s.node.GetCommitted(ctx)
 	if err != nil {
-		return err
+		fail(err)
+		return
+	}
+	stream, err := s.node.SubscribeOnePerSender(ctx, committed)
+	if err != nil {
+		fail(err)
+		return
 	}
 	defer stream.Close()
 	for {
-		entry, err := stream.Next()
+		entry, payload, err := readEntry(stream.Next())
 		if err != nil {
-			return err
+			fail(err)
+			return
 		}
-		if cursor.Covers(entry.ID) && (entry.Gap == nil || entry.Gap.Reason != kernwick.GapPassed) {
-			continue
-		}
-		if err := s.forwardEntry(ctx, &cursor, entry); err != nil {
-			return err
-		}
+		found, _ := s.lanes.LoadOrStore(entry.ID.Sender, &lane{
+			cursor: committed.Select(entry.ID.Sender), acks: make(chan acknowledgement, ackQueueLength),
+		})
+		// The node can write a sender's next entry before the lane has the answer to its commit.
+		target, done := found.(*lane), make(chan struct{})
+		previous := target.idle
+		target.idle = done
+		group.Go(func() {
+			defer close(done)
+			if previous != nil {
+				<-previous
+			}
+			if err := s.forwardEntry(ctx, target, entry, payload); err != nil {
+				fail(err)
+			}
+		})
 	}
 }
 
-// forwardEntry publishes and commits entry, and advances cursor.
-func (s *session) forwardEntry(ctx context.Context, cursor *kernwick.Cursor, entry kernwick.Entry) error {
-	publication, err := buildPublication(entry, &s.topics)
-	if errors.Is(err, errRefused) {
-		s.config.Logger.Warn("an entry cannot be published, which blocks all later ones", "error", err)
-		<-ctx.Done()
+// readEntry adds the payload of a message of up to maxHeldBytes to the result of Stream.Next.
+func readEntry(entry kernwick.Entry, err error) (_ kernwick.Entry, payload []byte, _ error) {
+	if message := entry.Message; err == nil && message != nil && message.Size <= maxHeldBytes {
+		payload = make([]byte, message.Size)
+		if _, err = io.ReadFull(message.Payload, payload); err != nil {
+			err = fmt.Errorf("read message %s from the node: %w", entry.ID, err)
+		}
 	}
-	if err != nil {
-		return err
+	return entry, payload, err
+}
+
+// forwardEntry repeats entry until it is taken, and commits what the consumer has stated.
+func (s *session) forwardEntry(ctx context.Context, target *lane, entry kernwick.Entry, payload []byte) error {
+	if target.cursor.Covers(entry.ID) && (entry.Gap == nil || entry.Gap.Reason != kernwick.GapPassed) {
+		return nil // The node wrote it before a commit that passed it.
 	}
-	handled := cursor.Select(entry.ID.Sender)
+	handled := target.cursor
 	handled.Advance(entry.ID)
-	publication.Properties.User.Add("cursor", formatStoredCursor(handled))
-	publication.Retain = entry.Gap != nil && s.config.CommitMode == CommitOnBroker
-	ack, err := s.publishUntilAccepted(ctx, entry.ID, publication)
+	publication, err := buildPublication(entry, handled, &s.topics, s.config.CommitMode)
 	if err != nil {
 		return err
 	}
+	if entry.Message != nil {
+		publication.Payload = payload
+	}
+	state := s.backoffs.findBackoff(entry.ID)
+	ack, err := target.waitForAck(ctx, entry.ID, time.Until(state.resumeAt))
+	for ack == nil && err == nil {
+		ack, err = s.attemptDelivery(ctx, target, entry, *publication, state)
+	}
+	if err != nil {
+		return err
+	}
+	target.cursor = ack.addToCursor(target.cursor, entry.ID)
+	return s.node.Commit(ctx, target.cursor)
+}
+
+func (c *Config) computeRetryDelay(entry kernwick.Entry, attemptCount int) time.Duration {
+	maxFactor := maxBackoffFactor
+	if message := entry.Message; message == nil || message.Priority == kernwick.Safety && message.Size <= maxHeldBytes {
+		maxFactor = maxSafetyBackoffFactor
+	}
+	return c.RetryInterval * time.Duration(min(1<<min(attemptCount-1, 16), maxFactor))
+}
+
+// attemptDelivery publishes entry once. Unless it is taken, it returns nil when the next attempt is due.
+func (s *session) attemptDelivery(ctx context.Context, target *lane, entry kernwick.Entry, publication paho.Publish, state *backoff) (*acknowledgement, error) {
+	state.attemptCount, state.resumeAt = state.attemptCount+1, time.Time{}
+	delay := s.config.computeRetryDelay(entry, state.attemptCount)
+	if s.config.CommitMode == CommitOnAck {
+		// The broker drops a queued copy soon after the next one has replaced it.
+		publication.Properties.MessageExpiry = new(uint32(2*delay/time.Second + 2))
+	}
+	hasSubscriber, err := s.publishEntry(ctx, entry, &publication)
 	switch {
-	case s.config.CommitMode == CommitOnBroker:
-		cursor.Skip(entry.ID)
-	case ack.isBareID(entry.ID):
-		cursor.Advance(entry.ID)
-	default:
-		cursor.Merge(ack.cursor.Select(entry.ID.Sender))
+	case errors.Is(err, errInterrupted):
+		// The jitter separates this entry from others that were in flight by chance.
+		state.resumeAt = time.Now().Add(delay - rand.N(delay/4+1))
+		s.backoffs.wasInterrupted.Store(true)
+		s.reportStall(state, publication.Topic, errInterrupted.Error()+"; it may exceed a limit of the broker")
+		return nil, err
+	case errors.Is(err, errRefused):
+		s.reportStall(state, publication.Topic, err.Error())
+		return target.waitForAck(ctx, entry.ID, delay)
+	case err != nil:
+		return nil, err
+	case s.config.CommitMode == CommitOnBroker && (hasSubscriber || publication.Retain):
+		return &acknowledgement{}, nil
 	}
-	return s.node.Commit(ctx, cursor.Select(entry.ID.Sender))
+	ack, err := target.waitForAck(ctx, entry.ID, delay)
+	if ack == nil && err == nil {
+		cause := "no consumer has acknowledged it"
+		if !hasSubscriber {
+			cause = "no consumer subscribes to it"
+		}
+		s.reportStall(state, publication.Topic, cause)
+	}
+	return ack, err
 }
 
-// formatStoredCursor never returns a bare ID, which acknowledges only the outstanding entry.
-func formatStoredCursor(cursor kernwick.Cursor) string {
-	text := cursor.String()
-	if !strings.ContainsAny(text, ":,") {
-		return fmt.Sprintf("%s:handled=%d", text, cursor.IDs()[0].Sequence)
+// reportStall tells the publisher, through the node, why the entry of state blocks its sender.
+func (s *session) reportStall(state *backoff, topic, cause string) {
+	if count := state.attemptCount; count&(count-1) == 0 { // Powers of two keep the log short.
+		s.config.Logger.Warn("an entry blocks the later ones of its sender", "id", state.id, "topic", topic, "cause", cause, "attempt_count", count)
 	}
-	return text
+	// The report must outlast a session that the entry has ended. Every other request detects a failure of the node.
+	ctx, cancel := context.WithTimeout(context.Background(), statusValidity)
+	defer cancel()
+	_ = s.node.ReportStall(ctx, state.id, fmt.Sprintf("MQTT bridge: %s (topic %s)", cause, topic))
 }
 
-// acknowledgement is a consumer's statement.
-type acknowledgement struct {
-	text   string
-	cursor kernwick.Cursor
-}
-
-func (a acknowledgement) isBareID(id kernwick.ID) bool { return a.text == id.String() }
-
-func (s *session) publishUntilAccepted(ctx context.Context, id kernwick.ID, publication *paho.Publish) (ack acknowledgement, _ error) {
-	for attemptCount := 1; ; attemptCount++ {
-		isLogged := attemptCount&(attemptCount-1) == 0 // Powers of two keep the log short.
-		response, err := s.publishEntry(ctx, publication)
-		if errors.Is(err, errRefused) {
-			// The connection also carries the zone state, so it stays open.
-			if isLogged {
-				s.config.Logger.Warn("an entry is not published, which blocks all later ones", "id", id, "topic", publication.Topic, "error", err)
-			}
-			select {
-			case <-time.After(s.config.RetryInterval):
-				continue
-			case <-ctx.Done():
-				return ack, ctx.Err()
-			}
-		}
-		if err != nil {
-			return ack, fmt.Errorf("publish %s to %s: %w", id, publication.Topic, err)
-		}
-		hasSubscriber := response.ReasonCode != packets.PubackNoMatchingSubscribers
-		if s.config.CommitMode == CommitOnBroker && (hasSubscriber || publication.Retain) {
-			return ack, nil
-		}
-		if ack, err := s.waitForAck(ctx, id); ack.text != "" || err != nil {
-			return ack, err
-		}
-		if isLogged {
-			s.config.Logger.Warn("no consumer has taken an entry, which blocks all later ones",
-				"id", id, "topic", publication.Topic, "has_subscriber", hasSubscriber, "attempt_count", attemptCount)
+// publishEntry sends no packet above the broker's announced limit, since the broker would disconnect.
+func (s *session) publishEntry(ctx context.Context, entry kernwick.Entry, publication *paho.Publish) (hasSubscriber bool, err error) {
+	var size int64
+	if message := entry.Message; message != nil {
+		size = message.Size
+	}
+	headerBytes, _ := (&paho.Publish{Topic: publication.Topic, QoS: 1, Properties: publication.Properties}).Packet().WriteTo(io.Discard)
+	// The length of the packet takes up to 3 more bytes than that of the header alone.
+	if packetBytes := headerBytes + 3 + max(size, int64(len(publication.Payload))); packetBytes > s.maxPacketBytes {
+		return false, fmt.Errorf("%w: the packet has %d bytes, and its limit is %d", errRefused, packetBytes, s.maxPacketBytes)
+	}
+	if s.config.CommitMode == CommitOnBroker && !publication.Retain {
+		if err := s.requireSubscriberReports(ctx); err != nil {
+			return false, err
 		}
 	}
-}
-
-// publishEntry sends no packet above the broker's limit, since the broker would disconnect.
-func (s *session) publishEntry(ctx context.Context, publication *paho.Publish) (*paho.PublishResponse, error) {
-	if s.maxPacketBytes > 0 {
-		if size, err := publication.Packet().WriteTo(io.Discard); err == nil && size > s.maxPacketBytes {
-			return nil, fmt.Errorf("%w: the packet has %d bytes, and its limit is %d", errRefused, size, s.maxPacketBytes)
+	if size > maxHeldBytes {
+		s.largePayloadMutex.Lock()
+		defer s.largePayloadMutex.Unlock()
+		defer func() { publication.Payload = nil }()
+		if publication.Payload, err = s.node.GetPayload(ctx, entry.ID); err != nil {
+			return false, fmt.Errorf("read message %s from the node: %w", entry.ID, err)
 		}
 	}
+	if ctx.Err() != nil {
+		return false, ctx.Err()
+	}
+	return s.publishReliably(ctx, publication)
+}
+
+// publishReliably waits for the broker's acknowledgement. hasSubscriber is also true if the broker does not tell.
+func (s *session) publishReliably(ctx context.Context, publication *paho.Publish) (hasSubscriber bool, err error) {
 	response, err := s.broker.Publish(ctx, publication)
-	if err != nil && response != nil {
-		return nil, fmt.Errorf("%w: %w", errRefused, err)
+	switch {
+	case err == nil:
+		return response.ReasonCode != packets.PubackNoMatchingSubscribers, nil
+	case response != nil, errors.Is(err, paho.ErrInvalidArguments):
+		return false, fmt.Errorf("%w: %w", errRefused, err)
 	}
-	return response, err
+	return false, fmt.Errorf("%w: publish to %s: %w", errInterrupted, publication.Topic, err)
 }
 
-// waitForAck waits for at most RetryInterval, and ignores acknowledgements of other entries.
-func (s *session) waitForAck(ctx context.Context, expected kernwick.ID) (acknowledgement, error) {
-	for timeout := time.After(s.config.RetryInterval); ; {
-		select {
-		case ack := <-s.entryAcks:
-			if ack.isBareID(expected) || strings.ContainsAny(ack.text, ":,") && ack.cursor.Covers(expected) {
-				return ack, nil
-			}
-		case <-timeout:
-			return acknowledgement{}, nil
-		case <-ctx.Done():
-			return acknowledgement{}, ctx.Err()
+// requireSubscriberReports returns nil once the broker has reported, on this connection, that a topic has no subscriber.
+// MQTT makes that reason code optional, and without it an acknowledgement does not show that anyone gets a message.
+func (s *session) requireSubscriberReports(ctx context.Context) error {
+	// The filter # does not match systemProbeTopic, but a broker may disconnect for it. So the two take turns at being first.
+	probeTopics := [...]string{systemProbeTopic, s.topics.probe}
+	for range probeTopics {
+		if s.hasSubscriberReports.Load() {
+			break
+		}
+		topic := probeTopics[(s.backoffs.probeCount.Add(1)-1)%uint32(len(probeTopics))]
+		hasSubscriber, err := s.publishReliably(ctx, &paho.Publish{Topic: topic, QoS: 1})
+		if errors.Is(err, errInterrupted) {
+			return err
+		}
+		if err == nil && !hasSubscriber {
+			s.hasSubscriberReports.Store(true)
 		}
 	}
-}
-
-func parseAck(delivery paho.PublishReceived) (kernwick.ID, error) {
-	return kernwick.ParseID(strings.TrimSpace(string(delivery.Packet.Payload)))
-}
-
-func (s *session) handleAck(delivery paho.PublishReceived) (isHandled bool, err error) {
-	if id, err := parseAck(delivery); err == nil && isZoneState(id) {
-		select {
-		case s.zoneAcks <- id:
-		default:
-		}
-		return true, nil
+	if !s.hasSubscriberReports.Load() {
+		return fmt.Errorf("%w: --commit broker needs reason code 0x10 for the unused topic %s; use --commit ack", errRefused, s.topics.probe)
 	}
-	ack := acknowledgement{text: strings.TrimSpace(string(delivery.Packet.Payload))}
-	if err := ack.cursor.UnmarshalText([]byte(ack.text)); err != nil {
-		s.config.Logger.Warn("the payload of an acknowledgement must be an id or a cursor", "topic", s.topics.ack, "payload_bytes", len(ack.text))
-		return true, nil
-	}
-	select {
-	case s.entryAcks <- ack:
-	default:
-	}
-	return true, nil
+	return nil
 }

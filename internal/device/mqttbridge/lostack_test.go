@@ -1,15 +1,15 @@
 package mqttbridge
 
 import (
-	"fmt"
 	"testing"
+	"time"
 
 	"github.com/eclipse/paho.golang/packets"
 	"github.com/eclipse/paho.golang/paho"
 
 	"github.com/kernwick/kernwick"
 	"github.com/kernwick/kernwick/client"
-	"github.com/kernwick/kernwick/internal/base/knownbug"
+	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
 	"github.com/kernwick/kernwick/internal/ledger"
 )
@@ -41,13 +41,13 @@ func (f *closureFixture) isClear(level client.Level) bool {
 
 // loseZoneAck restarts the broker without its sessions, and acknowledges the closure before the bridge subscribes again.
 // It returns after the bridge has forwarded a later acknowledgement, which is that of an entry.
-func (f *closureFixture) loseZoneAck() (lostID kernwick.ID) {
+func (f *closureFixture) loseZoneAck() (lostID string) {
 	lostID = f.robot.waitForZones(fleettest.Zone).ID
 	f.stopBridge()
 	f.killBroker()
 	f.startBroker("allow_anonymous true")
 	f.robot = f.connectConsumer("kernwick/device/zones")
-	response, err := f.robot.client.Publish(f.Context, &paho.Publish{Topic: "kernwick/device/ack", QoS: 1, Payload: []byte(lostID.String())})
+	response, err := f.robot.client.Publish(f.Context, &paho.Publish{Topic: "kernwick/device/ack", QoS: 1, Payload: []byte(lostID)})
 	fleettest.RequireSuccess(f.t, err)
 	if response.ReasonCode != packets.PubackNoMatchingSubscribers {
 		f.t.Fatalf("PUBACK reason code = %#x, expected %#x", response.ReasonCode, packets.PubackNoMatchingSubscribers)
@@ -71,7 +71,7 @@ func TestConsumerThatAcknowledgesEachZonePublicationRepairsALostAck(t *testing.T
 	f.robot.latestZones.Store(nil)
 	f.WaitUntil("the closure is applied", func() bool {
 		if notice := f.robot.latestZones.Swap(nil); notice != nil {
-			_, err := f.robot.client.Publish(f.Context, &paho.Publish{Topic: "kernwick/device/ack", QoS: 0, Payload: []byte(notice.ID.String())})
+			_, err := f.robot.client.Publish(f.Context, &paho.Publish{Topic: "kernwick/device/ack", QoS: 0, Payload: []byte(notice.ID)})
 			fleettest.RequireSuccess(t, err)
 		}
 		return f.isClear(client.LevelApplied)
@@ -79,15 +79,25 @@ func TestConsumerThatAcknowledgesEachZonePublicationRepairsALostAck(t *testing.T
 }
 
 func TestConsumerThatAcknowledgesEachZoneIDOnceSurvivesABrokerRestart(t *testing.T) {
-	// A registration of the node gives the state a new ID, which hides the bug in that attempt.
-	const maxAttemptCount = 4
 	f := startClosureFixture(t)
-	var symptom error
-	for attemptCount := 0; attemptCount < maxAttemptCount && symptom == nil; attemptCount++ {
-		lostID := f.loseZoneAck()
-		if f.robot.waitForZones(fleettest.Zone).ID == lostID && !f.isClear(client.LevelApplied) {
-			symptom = fmt.Errorf("zone state %s is not applied, and has no new ID that the consumer would acknowledge", lostID)
-		}
+	for lastID := f.loseZoneAck(); !f.isClear(client.LevelApplied); {
+		f.WaitUntil("the state has another id, or is applied", func() bool {
+			return f.robot.waitForZones(fleettest.Zone).ID != lastID || f.isClear(client.LevelApplied)
+		})
+		lastID = f.robot.waitForZones(fleettest.Zone).ID
+		f.robot.sendAck(lastID)
 	}
-	knownbug.ExpectFailure(t, "t-apps-2", symptom)
+}
+
+func TestZoneIDChangesOnlyWhileItIsUnacknowledged(t *testing.T) {
+	var ids zoneIDs
+	id, now := kernwick.ID{Sender: "s00/kernwick.zones", Epoch: 1, Sequence: 1}, monotonic.Time(time.Hour)
+	first := ids.formatID(now, id, true)
+	if first != id.String() || ids.formatID(now.Add(zoneAckTimeout-1), id, true) != first {
+		t.Errorf("the id %s changed before the timeout", first)
+	}
+	second := ids.formatID(now.Add(zoneAckTimeout), id, true)
+	if parsed, _ := parseZoneAck([]byte(second)); second == first || parsed != id || ids.formatID(now.Add(time.Hour), id, false) != second {
+		t.Errorf("the id after the timeout is %s, expected another text of %s that then stays", second, first)
+	}
 }

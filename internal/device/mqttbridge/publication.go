@@ -2,8 +2,6 @@ package mqttbridge
 
 import (
 	"encoding/json"
-	"fmt"
-	"io"
 	"maps"
 	"slices"
 	"strconv"
@@ -16,11 +14,7 @@ import (
 	"github.com/kernwick/kernwick/internal/device/local"
 )
 
-const (
-	jsonContentType = "application/json"
-	// maxPayloadBytes leaves room for the topic and the properties in MQTT's largest packet.
-	maxPayloadBytes = 255 << 20
-)
+const jsonContentType = "application/json"
 
 func buildProperties(id kernwick.ID, topics *topics) *paho.PublishProperties {
 	properties := &paho.PublishProperties{ResponseTopic: topics.ack}
@@ -29,18 +23,18 @@ func buildProperties(id kernwick.ID, topics *topics) *paho.PublishProperties {
 	return properties
 }
 
-// buildPublication reads the payload of entry, and returns its MQTT message.
-func buildPublication(entry kernwick.Entry, topics *topics) (publication *paho.Publish, err error) {
+// buildPublication returns the MQTT message of entry, without the payload of a message. cursor includes entry.
+func buildPublication(entry kernwick.Entry, cursor kernwick.Cursor, topics *topics, mode CommitMode) (publication *paho.Publish, err error) {
 	properties := buildProperties(entry.ID, topics)
+	properties.User.Add("cursor", formatStoredCursor(cursor))
 	publication = &paho.Publish{QoS: 1, Properties: properties}
 	message := entry.Message
 	if message == nil {
 		publication.Topic, properties.ContentType = topics.gapsPrefix+entry.ID.Sender, jsonContentType
+		// A consumer that acknowledges gets repetitions instead. A retained copy could make it pass entries that it has not got.
+		publication.Retain = mode == CommitOnBroker
 		publication.Payload, err = json.Marshal(local.Describe(entry))
 		return publication, err
-	}
-	if message.Size > maxPayloadBytes {
-		return nil, fmt.Errorf("%w: message %s has %d bytes, above MQTT's limit of %d", errRefused, entry.ID, message.Size, maxPayloadBytes)
 	}
 	// Brokers disconnect for some Unicode characters, so publishers' text is sent as ASCII.
 	properties.User.Add("priority", string(message.Priority)).Add("subject", escapeText(message.Subject))
@@ -51,9 +45,6 @@ func buildPublication(entry kernwick.Entry, topics *topics) (publication *paho.P
 	if strings.ContainsFunc(message.ContentType, func(character rune) bool { return character > unicode.MaxASCII }) {
 		properties.ContentType = escapeText(message.ContentType)
 	}
-	publication.Topic, publication.Payload = topics.getMessageTopic(message), make([]byte, message.Size)
-	if _, err := io.ReadFull(message.Payload, publication.Payload); err != nil {
-		return nil, fmt.Errorf("read message %s from the node: %w", entry.ID, err)
-	}
+	publication.Topic = topics.getMessageTopic(message)
 	return publication, nil
 }

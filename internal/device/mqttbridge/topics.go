@@ -11,17 +11,23 @@ import (
 	"github.com/kernwick/kernwick"
 )
 
+// systemProbeTopic is like topics.probe, a topic to which nothing may subscribe.
+const systemProbeTopic = "$kernwick/probe"
+
 // topics holds the topics of one node.
 type topics struct {
 	// template has the node's placeholders replaced, but not those of a message.
-	template                       string
-	status, zones, ack, gapsPrefix string
+	template                              string
+	status, zones, ack, probe, gapsPrefix string
 }
 
 func newTopics(topicTemplate, prefixTemplate, node, site string) (topics, error) {
 	replacer := strings.NewReplacer("{node}", node, "{site}", site)
 	prefix := replacer.Replace(prefixTemplate)
-	result := topics{template: replacer.Replace(topicTemplate), status: prefix + "/status", zones: prefix + "/zones", ack: prefix + "/ack", gapsPrefix: prefix + "/gaps/"}
+	result := topics{
+		template: replacer.Replace(topicTemplate), status: prefix + "/status", zones: prefix + "/zones", ack: prefix + "/ack",
+		probe: prefix + "/probe", gapsPrefix: prefix + "/gaps/",
+	}
 	if !isValidTopic(prefix) {
 		return topics{}, fmt.Errorf("--prefix %q must be a topic without +, # or a leading $; its placeholders are {node} and {site}", prefixTemplate)
 	}
@@ -29,7 +35,7 @@ func newTopics(topicTemplate, prefixTemplate, node, site string) (topics, error)
 		return topics{}, fmt.Errorf("--topic %q must be a topic without +, # or a leading $, also for an empty subject; "+
 			"its placeholders are {node}, {site}, {sender}, {subject} and {id}", topicTemplate)
 	}
-	for _, reserved := range []string{result.status, result.zones, result.ack, result.gapsPrefix + "+/+"} {
+	for _, reserved := range []string{result.status, result.zones, result.ack, result.probe, result.gapsPrefix + "+/+"} {
 		if canMatch(result.template, reserved) {
 			return topics{}, fmt.Errorf("--topic %q could produce the bridge's own topic %s", topicTemplate, reserved)
 		}

@@ -3,12 +3,15 @@ package mqttbridge
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"math"
+	"strings"
 	"time"
 
 	"github.com/eclipse/paho.golang/paho"
 
 	"github.com/kernwick/kernwick"
+	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/device/local"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/zonestate"
@@ -17,19 +20,45 @@ import (
 // zonesInterval is the time between publications while the zone state does not change.
 const zonesInterval = 100 * time.Millisecond
 
+// zoneAckTimeout is how long an id of a zone state may stay unacknowledged before it changes.
+const zoneAckTimeout = 2 * time.Second
+
 // zonesNotice is the payload of the zones topic.
 type zonesNotice struct {
-	ID      kernwick.ID `json:"id,omitzero"`
-	Closed  []string    `json:"closed"`
-	Current bool        `json:"current"`
-	Problem string      `json:"problem,omitempty"`
+	// ID is the result of zoneIDs.formatID.
+	ID      string   `json:"id,omitempty"`
+	Closed  []string `json:"closed"`
+	Current bool     `json:"current"`
+	Problem string   `json:"problem,omitempty"`
 	deadline
+}
+
+// zoneIDs changes the text of a state's ID while the state is unacknowledged. A consumer
+// that acknowledges each id once therefore repeats an acknowledgement that the broker has lost.
+type zoneIDs struct {
+	id        kernwick.ID
+	text      string
+	changedAt monotonic.Time
+}
+
+// formatID returns the text of id, which may end with a colon and a clock reading.
+func (z *zoneIDs) formatID(now monotonic.Time, id kernwick.ID, needsAck bool) string {
+	switch {
+	case id == kernwick.ID{}:
+		*z = zoneIDs{}
+	case id != z.id:
+		*z = zoneIDs{id: id, text: id.String(), changedAt: now}
+	case needsAck && now.Sub(z.changedAt) >= zoneAckTimeout:
+		z.text, z.changedAt = fmt.Sprintf("%s:%d", id, time.Duration(now).Milliseconds()), now
+	}
+	return z.text
 }
 
 // publishZones repeats the whole state, so a consumer that starts needs no history. It does not wait for entries.
 // It publishes nothing before the first state, which a device of a class without zone_state never gets.
 func (s *session) publishZones(ctx context.Context) (err error) {
 	var zones local.Zones
+	var ids zoneIDs
 	for hasHadState := false; ; {
 		requestedAt := s.config.readClock()
 		if zones, err = s.node.GetZones(ctx, zones.Version, zonesInterval); err != nil {
@@ -39,9 +68,11 @@ func (s *session) publishZones(ctx context.Context) (err error) {
 		if !hasHadState {
 			continue
 		}
+		acknowledged := s.acknowledgedZones.Load()
+		needsAck := s.config.CommitMode == CommitOnAck && (acknowledged == nil || *acknowledged != zones.ID)
 		validFor := time.Duration(zones.ValidForMilliseconds) * time.Millisecond
 		payload, err := json.Marshal(zonesNotice{
-			ID: zones.ID, Closed: zones.Closed, Current: zones.Current, Problem: zones.Problem,
+			ID: ids.formatID(requestedAt, zones.ID, needsAck), Closed: zones.Closed, Current: zones.Current, Problem: zones.Problem,
 			deadline: newDeadline(s.bootID, requestedAt.Add(validFor)),
 		})
 		if err != nil {
@@ -53,9 +84,12 @@ func (s *session) publishZones(ctx context.Context) (err error) {
 	}
 }
 
-func isZoneState(id kernwick.ID) bool {
+// parseZoneAck parses the payload of an acknowledgement, if it is the id of a zone state.
+func parseZoneAck(payload []byte) (id kernwick.ID, isZoneState bool) {
+	text, _, _ := strings.Cut(strings.TrimSpace(string(payload)), ":")
+	id, err := kernwick.ParseID(text)
 	sender := message.Sender(id.Sender)
-	return sender == zonestate.GetStateSender(sender.Site())
+	return id, err == nil && sender == zonestate.GetStateSender(sender.Site())
 }
 
 // forwardZoneAcks survives an ID that the node refuses. The session's other requests detect a failure of the node.
@@ -71,7 +105,9 @@ func (s *session) forwardZoneAcks(ctx context.Context) error {
 }
 
 func (s *session) forwardZoneAck(ctx context.Context, id kernwick.ID) {
-	if err := s.node.AcknowledgeZones(ctx, id); err != nil && ctx.Err() == nil {
+	if err := s.node.AcknowledgeZones(ctx, id); err == nil {
+		s.acknowledgedZones.Store(&id)
+	} else if ctx.Err() == nil {
 		s.config.Logger.Warn("the node did not accept the acknowledgement of a zone state", "id", id, "error", err)
 	}
 }
@@ -83,7 +119,7 @@ func (s *session) forwardZoneAck(ctx context.Context, id kernwick.ID) {
 func (s *session) resumeZoneAcks(ctx context.Context, clientID string) (isSubscribed bool) {
 	// The client acknowledges a delivery to the broker after this function has returned.
 	forward := func(delivery paho.PublishReceived) (bool, error) {
-		if id, err := parseAck(delivery); err == nil && delivery.Packet.Topic == s.topics.ack && isZoneState(id) {
+		if id, isZoneState := parseZoneAck(delivery.Packet.Payload); isZoneState && delivery.Packet.Topic == s.topics.ack {
 			s.forwardZoneAck(ctx, id)
 		}
 		return true, nil

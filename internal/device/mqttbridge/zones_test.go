@@ -43,16 +43,16 @@ func TestRebootedRobotLearnsAndAcknowledgesAStandingClosure(t *testing.T) {
 			robot, stopBridge = f.connectConsumer("kernwick/device/zones"), f.startBridge()
 		}
 		closedState := robot.waitForZones(fleettest.Zone).ID
-		futureState := closedState
+		futureState, _ := parseZoneAck([]byte(closedState))
 		futureState.Sequence += 100
-		robot.sendAck(openState.String())
+		robot.sendAck(openState)
 		robot.sendAck(futureState.String())
 		f.WaitUntil("the closure is delivered", func() bool { return isClear(client.LevelDelivered) })
 		f.connectConsumer("kernwick/device/zones").waitForZones(fleettest.Zone)
 		if isClear(client.LevelApplied) {
 			t.Fatal("the closure is applied without an acknowledgement since the start")
 		}
-		robot.sendAck(closedState.String())
+		robot.sendAck(closedState)
 		f.WaitUntil("the closure is applied", func() bool { return isClear(client.LevelApplied) })
 	}
 	f.stopNode()
@@ -69,7 +69,7 @@ func TestZoneStateThatIsAcknowledgedWhileTheBridgeIsAwayIsApplied(t *testing.T) 
 	fleettest.RequireSuccess(t, err)
 	closedState := robot.waitForZones(fleettest.Zone).ID
 	stopBridge()
-	robot.sendAck(closedState.String())
+	robot.sendAck(closedState)
 	f.startBridge()
 	f.WaitUntil("the closure is applied", func() bool {
 		clearance, err := gateways.GetZoneClearance(f.Context, "s00", fleettest.Zone, client.LevelApplied)

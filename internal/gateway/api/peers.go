@@ -11,7 +11,9 @@ import (
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/roster"
+	"github.com/kernwick/kernwick/internal/model/wire"
 )
 
 // presenceTimeout is short because presence only annotates an answer. It is
@@ -38,6 +40,7 @@ func (x *exchange) listPeers() error {
 	page := client.PeerPage{Peers: make([]client.Peer, len(peers)), Next: response.Peers.Next, UnresolvedSites: response.Peers.Unresolved.Names}
 	for i := range peers {
 		page.Peers[i] = convertPeer(&peers[i], presence[peers[i].Site])
+		addStall(&page.Peers[i], query.ID, findMember(presence[peers[i].Site], peers[i].Index))
 		if peers[i].Name == "" {
 			page.Peers[i].Name = getMemberName(peers[i].Site, roster.FindSite(peers[i].Site, x.gateway.GetRosters()), peers[i].Index)
 		}
@@ -45,11 +48,11 @@ func (x *exchange) listPeers() error {
 	return writeJSON(x, http.StatusOK, page)
 }
 
-// fetchPresence returns the members, by index, of each site that has pending peers and answers in time.
+// fetchPresence returns the members, by index, of each site that has pending or unapplied peers and answers in time.
 func (x *exchange) fetchPresence(peers []ledger.Peer) map[string][]ledger.Member {
 	pending := map[string]memberset.Set{}
 	for i := range peers {
-		if peer := &peers[i]; peer.State == ledger.PeerPending {
+		if peer := &peers[i]; peer.State == ledger.PeerPending || peer.State == ledger.PeerDelivered && !peer.Applied {
 			members := pending[peer.Site]
 			members.Add(peer.Index)
 			pending[peer.Site] = members
@@ -78,12 +81,11 @@ func convertPeer(peer *ledger.Peer, sitePresence []ledger.Member) client.Peer {
 	if peer.BlockedBy != nil {
 		result.BlockedBy = peer.BlockedBy.String()
 	}
-	position, isFound := slices.BinarySearchFunc(sitePresence, peer.Index, func(m ledger.Member, index memberset.Index) int { return cmp.Compare(m.Index, index) })
-	if !isFound {
+	member := findMember(sitePresence, peer.Index)
+	if member == nil {
 		result.Cause = client.CauseSiteUnreachable
 		return result
 	}
-	member := &sitePresence[position]
 	result.LastSeenAt = member.LastSeenAt.UTC()
 	switch {
 	case member.Connection == ledger.Unreachable:
@@ -96,6 +98,37 @@ func convertPeer(peer *ledger.Peer, sitePresence []ledger.Member) client.Peer {
 		result.Cause = client.CauseTransferring
 	}
 	return result
+}
+
+// findMember returns the member with index, or nil.
+func findMember(sitePresence []ledger.Member, index memberset.Index) *ledger.Member {
+	position, isFound := slices.BinarySearchFunc(sitePresence, index, func(m ledger.Member, index memberset.Index) int { return cmp.Compare(m.Index, index) })
+	if !isFound {
+		return nil
+	}
+	return &sitePresence[position]
+}
+
+// addStall explains the state of peer for the message with id, if member, which may be nil, is stalled at or before it.
+func addStall(peer *client.Peer, id message.ID, member *ledger.Member) {
+	if member == nil {
+		return
+	}
+	for _, stall := range member.Stalls {
+		switch {
+		case stall.ID.Sender != id.Sender || stall.ID.Serial.After(id.Serial):
+			continue
+		case stall.Cause == wire.StallDecoder && peer.State == client.StatePending && !member.StorageFailed:
+			peer.Cause = client.CauseDecoderUnavailable
+		case stall.Cause == wire.StallApplication && peer.State == client.StateDelivered && !peer.Applied:
+			peer.Cause = client.CauseApplicationBlocked
+		default:
+			continue
+		}
+		if peer.Detail = stall.Detail; stall.ID != id {
+			peer.BlockedBy = stall.ID.String()
+		}
+	}
 }
 
 // getMemberName returns SITE#INDEX for a member that gossip has not yet brought to this gateway.

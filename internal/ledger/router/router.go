@@ -239,6 +239,7 @@ func (r *Router) ReportPresence(now monotonic.Time, presence *wire.Presence) {
 	case leader.Replica != nil:
 		leader.Replica.ObservePresence(now, ledger.Presence{
 			Relay: presence.Relay, Connected: presence.Connected, StorageFailed: presence.StorageFailed, Transferring: presence.Transferring,
+			Stalls: presence.Stalls,
 		})
 	case leader.Link != nil:
 		leader.Link.Send(link.Normal, presence.Append(nil))

@@ -33,6 +33,8 @@ type Capabilities struct {
 	MachineID uint64 `cbor:",omitempty"`
 	// KeepsLostZonesClosed means that the handshake had a MachineID, even a zero one. No node of an earlier release sends that field.
 	KeepsLostZonesClosed bool `cbor:",omitempty"`
+	// HasStallReports means that a device can send wire.Stalls, or that a relay takes them. It concerns only the link, and is not part of Append.
+	HasStallReports bool `cbor:"-"`
 }
 
 // NoMachineID replaces a zero Capabilities.MachineID in a registration, where zero means that a relay of an earlier release has dropped it.

@@ -84,12 +84,13 @@ func ReadStage(reader *codec.Reader) Stage {
 type Presence struct {
 	Site, Relay                            string
 	Connected, StorageFailed, Transferring memberset.Set
+	Stalls                                 []MemberStalls
 }
 
 // Append appends the message.
 func (p *Presence) Append(buffer []byte) []byte {
 	buffer = codec.AppendBytes(codec.AppendBytes(append(buffer, byte(TypePresence)), p.Site), p.Relay)
-	return p.Transferring.Append(p.StorageFailed.Append(p.Connected.Append(buffer)))
+	return appendMemberStalls(p.Transferring.Append(p.StorageFailed.Append(p.Connected.Append(buffer))), p.Stalls)
 }
 
 // ReadPresence parses a Presence.
@@ -100,6 +101,7 @@ func ReadPresence(reader *codec.Reader) Presence {
 		Connected:     memberset.Read(reader),
 		StorageFailed: memberset.Read(reader),
 		Transferring:  memberset.Read(reader),
+		Stalls:        readMemberStalls(reader),
 	}
 }
 

@@ -24,11 +24,23 @@ type Subscription struct {
 
 // Subscribe restarts delivery after cursor, and ends the previous subscription.
 func (d *Daemon) Subscribe(cursor inbox.Cursor) (*Subscription, error) {
+	return d.startSubscription(cursor, false)
+}
+
+// SubscribeOnePerSender is Subscribe with inbox.Inbox.LimitToOnePerSender.
+func (d *Daemon) SubscribeOnePerSender(cursor inbox.Cursor) (*Subscription, error) {
+	return d.startSubscription(cursor, true)
+}
+
+func (d *Daemon) startSubscription(cursor inbox.Cursor, isOnePerSender bool) (*Subscription, error) {
 	subscription := &Subscription{daemon: d, signal: make(chan struct{}, 1)}
 	err := d.runTurn(func(monotonic.Time) {
 		d.wakeSubscription()
 		d.subscription = subscription
 		d.engine.Inbox().Subscribe(cursor)
+		if isOnePerSender {
+			d.engine.Inbox().LimitToOnePerSender()
+		}
 	})
 	return subscription, err
 }
@@ -148,4 +160,11 @@ func (d *Daemon) GetCommitted() (inbox.Cursor, []byte) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	return d.engine.Inbox().GetCommitted()
+}
+
+// ReportStall calls inbox.Inbox.ReportStall.
+func (d *Daemon) ReportStall(id message.ID, detail string) error {
+	var argumentErr error
+	err := d.runTurn(func(monotonic.Time) { argumentErr = d.engine.Inbox().ReportStall(id, detail) })
+	return cmp.Or(err, argumentErr)
 }

@@ -163,8 +163,10 @@ func (e *Engine) getStoreConfig() store.Config {
 
 func (e *Engine) openEndpoint(now monotonic.Time, handler link.Handler) *link.Endpoint {
 	config := e.config
+	capabilities := config.Capabilities
+	capabilities.HasStallReports = true
 	e.endpoint = link.NewEndpoint(now, link.Config{
-		Credentials: config.Credentials, Capabilities: config.Capabilities, Random: config.Random, WallTime: config.WallTime,
+		Credentials: config.Credentials, Capabilities: capabilities, Random: config.Random, WallTime: config.WallTime,
 		Logger: config.Logger, Handler: handler,
 	})
 	return e.endpoint

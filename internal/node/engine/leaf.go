@@ -98,6 +98,7 @@ func (l *leafRole) handlePrimaryChange(now monotonic.Time, previous, next *link.
 	if l.relays.AnnouncesFallback() || l.engine.config.HasIssuedFallback {
 		l.engine.inbox.SetFallback(wire.AnnouncedFallback)
 	}
+	l.engine.inbox.SetStallReports(next.Capabilities().HasStallReports)
 	l.engine.inbox.SetBacklogCounter(func() int { return next.CountBacklogBytes(link.Control) })
 	l.engine.inbox.Attach(now, func(data []byte, isUrgent bool) {
 		next.Send(getReceiptClass(isUrgent), data)

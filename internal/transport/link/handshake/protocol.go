@@ -10,6 +10,10 @@ import (
 
 // Between two nodes that are not leaves, the request and an accepting reply end with the relay protocol version. Each side
 // checks it, because a release without versions ignores the field and accepts. A leaf neither sends nor receives it.
+// Its request may end with a set of extensions instead. Only then does the reply end with the common ones.
+
+// extensionStallReports is the bit of identity.Capabilities.HasStallReports.
+const extensionStallReports = 1
 
 // ProtocolError means that a relay or gateway with a valid certificate has another relay protocol version.
 type ProtocolError struct {
@@ -36,6 +40,9 @@ func (l *Local) isRelayLink(peer *Peer) bool {
 
 func (l *Local) buildRequestPayload(id ConnectionID) []byte {
 	payload := l.appendHello(nil, id)
+	if l.isLeaf() && l.Capabilities.HasStallReports {
+		return codec.AppendUint(l.Capabilities.AppendOptionalFields(payload), extensionStallReports)
+	}
 	if l.isLeaf() {
 		return l.Capabilities.AppendMachineID(l.Capabilities.AppendSoftwareVersion(payload))
 	}
@@ -46,6 +53,8 @@ func (l *Local) buildRequestPayload(id ConnectionID) []byte {
 func (l *Local) readProtocol(peer *Peer, reader *codec.Reader) {
 	if l.isRelayLink(peer) && reader.Len() > 0 {
 		peer.protocol = wire.ProtocolVersion(reader.Uint32())
+	} else if reader.Len() > 0 {
+		peer.Capabilities.HasStallReports = reader.Uint()&extensionStallReports != 0 && l.Capabilities.HasStallReports
 	}
 }
 
