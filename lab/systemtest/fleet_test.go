@@ -14,6 +14,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/model/history"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/node/engine"
 	"github.com/kernwick/kernwick/lab/scenario"
@@ -84,6 +85,9 @@ type testFleet struct {
 	scenario *scenario.Scenario
 	log      strings.Builder
 	random   *rand.ChaCha8
+	// hasFleetDirectory makes a recovery use historyCounter.
+	hasFleetDirectory bool
+	historyCounter    history.Number
 	// faultCounts has the number of active faults of each node.
 	faultCounts map[string]int
 	// digests has the digest of each accepted message, by ID.

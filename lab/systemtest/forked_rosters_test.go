@@ -10,6 +10,7 @@ import (
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/node/engine"
@@ -33,7 +34,7 @@ func (f *testFleet) getGossipedRoster(gateway, site string) (gossiped *roster.Ro
 	return gossiped
 }
 
-func TestRostersOfALostAndANewHistoryAreMerged(t *testing.T) {
+func TestLaterHistoryTakesOnlyTheRemovalsOfALostRoster(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct{ lostCount, newCount int }{{1, 3}, {5, 1}, {1, 7}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
@@ -50,6 +51,7 @@ func TestRostersOfALostAndANewHistoryAreMerged(t *testing.T) {
 
 			f.cutPaths(local, remote)
 			f.injectFault(scenario.ActionWipe, f.listNodes("s00-gateway")...)()
+			f.recoverSite("s00")
 			f.Run(settleTimeout)
 			f.enrollScanner("s00", "successor")
 			f.mustCall("s00", ledger.Request{Operation: &ledger.Remove{Name: robot2}})
@@ -57,17 +59,17 @@ func TestRostersOfALostAndANewHistoryAreMerged(t *testing.T) {
 			f.SetFilter(nil)
 			f.Run(settleTimeout)
 
-			merged := f.getGossipedRoster("s00-gateway-0000", "s00")
+			current := f.getGossipedRoster("s00-gateway-0000", "s00")
 			for _, name := range slices.Concat(f.listNodes("s00-gateway"), f.listNodes("s01-gateway")) {
-				if actual := f.getGossipedRoster(name, "s00"); !slices.Equal(actual.Append(nil), merged.Append(nil)) {
-					t.Errorf("%s has version %d of the roster, which differs from version %d of its ledger", name, actual.Version, merged.Version)
+				if actual := f.getGossipedRoster(name, "s00"); !slices.Equal(actual.Append(nil), current.Append(nil)) {
+					t.Errorf("%s has version %d of the roster, which differs from version %d of its ledger", name, actual.Version, current.Version)
 				}
 			}
-			if names := listLeafNames(merged); !slices.Equal(names, []string{robot3, "successor", "restored"}) || !merged.IsTokenRevoked("leaked") {
-				t.Errorf("the merged roster has the leaves %v and the revocations %v", names, merged.RevokedTokens)
+			if names := listLeafNames(current); !slices.Equal(names, []string{robot3, "successor"}) || !current.IsTokenRevoked("leaked") {
+				t.Errorf("the roster has the leaves %v and the revocations %v", names, current.RevokedTokens)
 			}
-			if labels := f.getMember("s00", robot3).Labels; labels["new"] == "" {
-				t.Errorf("%s has the labels %v, without the confirmed one", robot3, labels)
+			if labels := f.getMember("s00", robot3).Labels; labels["new"] == "" || labels["lost"] != "" {
+				t.Errorf("%s has the labels %v, expected only that of the later history", robot3, labels)
 			}
 			f.requirePeerState(id, "lost", ledger.PeerRefused, ledger.ReasonRemoved)
 		})
@@ -91,28 +93,41 @@ func reuseIndexOfRobot3(t *testing.T) (*testFleet, message.ID) {
 	})
 }
 
+// A recovery leaves indexes unused, but only beyond the rosters that it knows. Two recoveries from the same outdated
+// files therefore assign the same index. robot3 has the last one, and is enrolled again in each of those histories.
 func reuseIndexAfterPublish(t *testing.T, publishMessage func(*testFleet) message.ID) (*testFleet, message.ID) {
+	const skippedIndexCount = 256
 	var successor roster.Member
-	f := startFleet(t, fleetOptions{sites: []string{defaultSite, defaultSite}, configure: func(config *engine.Config, _ *fleet.Authority) {
+	var successorIndex memberset.Index
+	f := startFleet(t, fleetOptions{sites: []string{defaultSite, defaultSite}, configure: func(config *engine.Config, authority *fleet.Authority) {
 		if successor.Name != "" && len(config.Rosters) > 0 {
 			genesis := *config.Rosters[0]
 			genesis.Members = genesis.Members[:len(genesis.Members)-1]
 			config.Rosters = []*roster.Roster{&genesis, config.Rosters[1]}
+		} else if config.Credentials.Certificate.Name == successor.Name {
+			credentials := *config.Credentials
+			credentials.Certificate.Index = successorIndex
+			credentials.Certificate.Sign(authority.Key)
+			config.Credentials = &credentials
 		}
 	}})
+	f.hasFleetDirectory = true
 	members := f.getGossipedRoster("s00-gateway-0000", "s00").Members
-	successor = members[len(members)-1]
+	successor, successorIndex = members[len(members)-1], memberset.Index(len(members)-1+skippedIndexCount)
 	startSuccessor := f.injectFault(scenario.ActionWipe, robot3)
 	f.injectFault(scenario.ActionWipe, slices.Concat(f.listNodes("s00-gateway"), f.listNodes("s01-gateway"))...)()
+	f.recoverSite("s00")
+	f.recoverSite("s01")
 	f.Run(settleTimeout)
 	f.enrollScanner("s00", "lost")
 	id := publishMessage(f)
 
 	f.cutPaths(f.listNodes("s00"), f.listNodes("s01"))
 	f.injectFault(scenario.ActionWipe, f.listNodes("s00-gateway")...)()
-	f.Run(settleTimeout)
+	f.recoverSite("s00")
 	f.mustCall("s00", ledger.Request{Operation: &ledger.Enroll{Name: robot3, Class: successor.Class, PublicKey: successor.PublicKey}})
 	startSuccessor()
+	f.resumeThrough("s00-gateway-0000")
 	f.waitUntilReady(robot3)
 	f.SetFilter(nil)
 	f.Run(settleTimeout)
@@ -166,7 +181,8 @@ func TestRelayWithALostRosterHonorsALaterRemoval(t *testing.T) {
 	f.labelRepeatedly(robot3, "lost", 5)
 	f.Run(time.Second)
 	f.injectFault(scenario.ActionWipe, f.listNodes("s00-gateway")...)()
-	f.Run(settleTimeout)
+	f.recoverSite("s00")
+	f.resumeSite("s00")
 	f.pinRelay(robot1, relay)
 	f.mustCall("s00", ledger.Request{Operation: &ledger.Remove{Name: robot1}})
 	f.Run(2 * settleTimeout)
@@ -192,6 +208,8 @@ func TestRelayWithALostRosterDoesNotKeepTheLostMemberFresh(t *testing.T) {
 	f.Run(time.Second)
 	isReplaced = true
 	f.injectFault(scenario.ActionWipe, f.listNodes("s00-gateway")...)()
+	f.recoverSite("s00")
+	f.resumeSite("s00", "successor")
 	f.Run(2 * settleTimeout)
 	if staleness := f.GetHealth(robot3).Staleness; staleness < settleTimeout {
 		t.Errorf("%s has a staleness of %v, although its ledger lacks it", robot3, staleness)

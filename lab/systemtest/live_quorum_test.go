@@ -1,12 +1,11 @@
 package systemtest
 
 import (
-	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
@@ -47,7 +46,7 @@ func TestOldMajorityClearsNoZoneForARobotOfTheRecoveredLedger(t *testing.T) {
 	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3, robot: 1}"}, zoneCount: 2, hasZoneState: true})
 	gateways := f.listNodes("s00-gateway")
 	f.cutPaths([]string{gateways[0], robot1}, gateways[1:])
-	f.recoverAndRelease(gateways[0])
+	f.recoverAndResume(gateways[0])
 	for _, name := range gateways[1:] {
 		f.mustCallGateway(gateways[0], &ledger.Remove{Name: name})
 	}
@@ -75,14 +74,14 @@ func TestConfirmationEndsWhenTheRobotLeavesForARecoveredLedger(t *testing.T) {
 		t.Fatalf("the clearance before the partition is %+v, expected clear", clearance)
 	}
 	f.cutPaths([]string{gateways[0], robot1}, gateways[1:])
-	f.recoverAndRelease(gateways[0])
+	f.recoverAndResume(gateways[0])
 	if clearance := f.mustCallGateway(gateways[1], query).Clearance; clearance.Cause != ledger.CausePossibleFork {
 		t.Errorf("the old majority answers %+v, expected the cause %s", clearance, ledger.CausePossibleFork)
 	}
 }
 
 // startForkWithSplitRobots recovers the first gateway, which reaches only the first robot. Both ledgers have the robots in z01.
-func startForkWithSplitRobots(t *testing.T) (f *testFleet, release *ledger.ReleaseZone) {
+func startForkWithSplitRobots(t *testing.T) (f *testFleet) {
 	f = startFleet(t, fleetOptions{sites: []string{"{gateway: 3, robot: 2}"}, zoneCount: 2, hasZoneState: true})
 	gateways, robots := f.listNodes("s00-gateway"), f.listNodes("s00-robot")
 	f.cutPaths([]string{gateways[0], robots[0]}, []string{gateways[1], gateways[2], robots[1]})
@@ -93,35 +92,34 @@ func startForkWithSplitRobots(t *testing.T) (f *testFleet, release *ledger.Relea
 	}
 	f.mustCallGateway(gateways[1], &ledger.CloseZone{Zone: "z00", Holder: "door"})
 	f.Run(settleTimeout)
-	id := f.getClosureIDs(gateways[0])[ledger.RecoveryHolder]
-	return f, &ledger.ReleaseZone{Zone: "z00", Holder: ledger.RecoveryHolder, ClosureID: id, IsAdministrator: true}
+	return f
 }
 
-func TestRecoveredLedgerNeitherClearsNorOpensAZoneWithoutARobotOfTheOldMajority(t *testing.T) {
+func TestRecoveredLedgerNeitherClearsNorResumesWithoutARobotOfTheOldMajority(t *testing.T) {
 	t.Parallel()
-	f, release := startForkWithSplitRobots(t)
+	f := startForkWithSplitRobots(t)
 	recovered, cutOff := f.listNodes("s00-gateway")[0], f.listNodes("s00-robot")[1]
-	if clearance := f.mustCallGateway(recovered, &ledger.ClearanceQuery{Zone: "z00"}).Clearance; len(clearance.Blocking) != 1 || clearance.Blocking[0].Name != cutOff {
-		t.Errorf("the recovered ledger answers %+v, expected that only %s blocks", clearance, cutOff)
+	f.Run(2 * time.Minute)
+	if clearance := f.mustCallGateway(recovered, &ledger.ClearanceQuery{Zone: "z00"}).Clearance; clearance.Cause != ledger.CauseHeld {
+		t.Errorf("the recovered ledger answers %+v, expected the cause %s", clearance, ledger.CauseHeld)
 	}
-	if response := f.tryCall(recovered, "s00", ledger.Request{Operation: release}, settleTimeout); response == nil || response.Err == nil || response.Err.Code != ledger.Conflict {
-		t.Errorf("the release was answered with %+v, expected a conflict", response)
+	response := f.tryCall(recovered, "s00", ledger.Request{Operation: &ledger.Resume{}}, settleTimeout)
+	if response == nil || response.Err == nil || !strings.Contains(response.Err.Detail, cutOff+" has not reached") {
+		t.Errorf("the resume was answered with %+v, expected a refusal that names %s", response, cutOff)
 	}
 }
 
-func TestOldMajorityClearsNoZoneOnceItsOwnRobotsAreDeclaredImmobilized(t *testing.T) {
+// The operator names a running robot as absent, so only the marker of the other robot fences the old majority.
+func TestRobotOfTheRecoveredLedgerHaltsTheOldMajorityOnContact(t *testing.T) {
 	t.Parallel()
-	f, release := startForkWithSplitRobots(t)
+	f := startForkWithSplitRobots(t)
 	gateways, robots := f.listNodes("s00-gateway"), f.listNodes("s00-robot")
-	f.mustCallGateway(gateways[0], &ledger.Immobilize{Name: robots[1], Duration: time.Minute, Reason: "cut off"})
-	f.mustCallGateway(gateways[0], release)
+	f.resumeThrough(gateways[0])
+	f.cutPaths(gateways[:1], append(robots, gateways[1:]...))
 	f.Run(settleTimeout)
-	clearance := f.mustCallGateway(gateways[1], &ledger.ClearanceQuery{Zone: "z00"}).Clearance
-	var symptom error
-	if zones := f.readDeviceZones(robots[0]); clearance.Clear && zones.ValidFor > 0 && !slices.Contains(zones.State.Closed, "z00") {
-		symptom = errors.New("the old majority clears z00, while a robot has a current state in which it is open")
+	if clearance := f.mustCallGateway(gateways[1], &ledger.ClearanceQuery{Zone: "z00"}).Clearance; clearance.Cause != ledger.CauseHalted {
+		t.Errorf("the old majority answers %+v, expected the cause %s", clearance, ledger.CauseHalted)
 	}
-	knownbug.ExpectFailure(t, "K8", symptom)
 }
 
 func TestRestoredOrWipedRobotDoesNotLetTheOldMajorityClearAZone(t *testing.T) {
@@ -132,7 +130,7 @@ func TestRestoredOrWipedRobotDoesNotLetTheOldMajorityClearAZone(t *testing.T) {
 		f.Run(settleTimeout)
 		backup, majority := f.GetDisk(robots[1]).Clone(), gateways[1:]
 		f.cutPaths(append(gateways[:1:1], robots...), majority)
-		f.recoverAndRelease(gateways[0])
+		f.recoverAndResume(gateways[0])
 		var restart func()
 		if isWiped {
 			restart = f.injectFault(scenario.ActionWipe, robots[1])
@@ -177,7 +175,7 @@ func TestRemovedVotersOfTheOldMajorityLearnOfTheirRemoval(t *testing.T) {
 	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3}"}})
 	gateways := f.listNodes("s00-gateway")
 	resume := f.injectFault(scenario.ActionPause, gateways[1:]...)
-	f.recoverAndRelease(gateways[0])
+	f.recoverAndResume(gateways[0])
 	for _, name := range gateways[1:] {
 		f.mustCallGateway(gateways[0], &ledger.Remove{Name: name})
 	}
@@ -192,17 +190,15 @@ func TestRemovedVotersOfTheOldMajorityLearnOfTheirRemoval(t *testing.T) {
 	}
 }
 
-func TestRecoveryIsReleasedOnlyAfterTheOldMajorityHasMissedItsLastRobot(t *testing.T) {
+func TestSiteResumesOnlyAfterTheOldMajorityHasMissedItsLastRobot(t *testing.T) {
 	t.Parallel()
-	f, release := startForkWithSplitRobots(t)
+	f := startForkWithSplitRobots(t)
 	gateways, robots := f.listNodes("s00-gateway"), f.listNodes("s00-robot")
 	f.cutPaths(append(robots, gateways[0]), gateways[1:])
 	f.injectFault(scenario.ActionKill, robots[1])()
-	f.waitUntil(2*settleTimeout, "recovery is released", func() bool {
-		return f.tryCall(gateways[0], "s00", ledger.Request{Operation: release}, settleTimeout).Err == nil
-	})
+	f.resumeThrough(gateways[0])
 	if clearance := f.mustCallGateway(gateways[1], &ledger.ClearanceQuery{Zone: "z00"}).Clearance; clearance.Clear {
-		t.Errorf("after the release the old majority answers %+v", clearance)
+		t.Errorf("after the resume the old majority answers %+v", clearance)
 	}
 }
 
@@ -212,8 +208,7 @@ func TestSwitchedOffRobotKeepsNoOtherStaleAfterARecovery(t *testing.T) {
 	gateways, robots := f.listNodes("s00-gateway"), f.listNodes("s00-robot")
 	f.injectFault(scenario.ActionKill, gateways[1], gateways[2], robots[1])
 	f.injectFault(scenario.ActionKill, gateways[0], robots[0])()
-	f.Run(settleTimeout)
-	f.mustCallGateway(gateways[0], newRecovery())
+	f.recoverAndResume(gateways[0])
 	f.Run(settleTimeout)
 	if health := f.GetHealth(robots[0]); !health.Ready || health.Staleness > time.Second {
 		t.Errorf("the running robot has the health %+v, expected that it is ready and fresh", health)
@@ -221,7 +216,7 @@ func TestSwitchedOffRobotKeepsNoOtherStaleAfterARecovery(t *testing.T) {
 	f.requireConfirmedWithin(settleTimeout, ledger.Publish{To: "name=" + robots[0]})
 }
 
-func TestOldMajorityClearsNoZoneForARobotWithoutZoneStateOfTheRecoveredLedger(t *testing.T) {
+func TestRobotWithoutZoneStateOfTheRecoveredLedgerStandsWhileTheOldMajorityHasAnother(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3, robot: 2}"}, zoneCount: 2})
 	gateways, robots := f.listNodes("s00-gateway"), f.listNodes("s00-robot")
@@ -231,9 +226,8 @@ func TestOldMajorityClearsNoZoneForARobotWithoutZoneStateOfTheRecoveredLedger(t 
 	f.mustCallGateway(gateways[1], &ledger.SetPositions{Positions: map[string][]string{robots[0]: {"z01"}, robots[1]: {"z01"}}, TTL: time.Minute})
 	id := f.mustCallGateway(gateways[1], f.buildPublish(ledger.Publish{Subject: "z00"})).Status.ID
 	f.Run(settleTimeout)
-	var symptom error
-	if clearance := f.mustCallGateway(gateways[1], &ledger.ClearanceQuery{ID: id, Zone: "z00"}).Clearance; clearance.Clear && f.GetHealth(robots[0]).Staleness < time.Second {
-		symptom = errors.New("the old majority clears z00, while a robot outside it is fresh without the closure")
+	clearance := f.mustCallGateway(gateways[1], &ledger.ClearanceQuery{ID: id, Zone: "z00"}).Clearance
+	if health := f.GetHealth(robots[0]); health.Ready && health.Staleness < settleTimeout {
+		t.Errorf("the old majority answers %+v, while a robot without the closure has the health %+v", clearance, health)
 	}
-	knownbug.ExpectFailure(t, "K8", symptom)
 }

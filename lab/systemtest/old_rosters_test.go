@@ -1,13 +1,14 @@
 package systemtest
 
 import (
-	"errors"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/charter"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/node/engine"
@@ -24,75 +25,67 @@ func setInitialRoster(config *engine.Config, version uint64, memberCount int, vo
 	config.Rosters = []*roster.Roster{&initial}
 }
 
+// startFleetWithMovedVotes returns a fleet whose votes have moved to voterIndexes. A gateway that restarts has the rosters file
+// of the fleet's creation, which lists memberCount gateways and the first three as voters.
+func startFleetWithMovedVotes(t *testing.T, gatewayCount, memberCount int, voterIndexes ...int) (f *testFleet, gateways, voters []string) {
+	listedCount := gatewayCount
+	f = startFleet(t, fleetOptions{sites: []string{fmt.Sprintf("{gateway: %d}", gatewayCount)}, configure: func(config *engine.Config, _ *fleet.Authority) {
+		setInitialRoster(config, 1, listedCount, 0, 1, 2)
+	}})
+	gateways, listedCount = f.listNodes("s00-gateway"), memberCount
+	for _, index := range voterIndexes {
+		voters = append(voters, gateways[index])
+	}
+	f.changeVoters(settleTimeout, "s00", voters...)
+	f.Run(time.Second)
+	return f, gateways, voters
+}
+
+func (f *testFleet) countColdStarts(names ...string) (count int) {
+	for _, name := range names {
+		count += f.countLogLines(name, "resuming the Raft history")
+	}
+	return count
+}
+
 func TestWipedFormerVotersJoinVotersThatTheirRosterLacks(t *testing.T) {
 	t.Parallel()
-	hasOldRoster := false
-	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 6}"}, configure: func(config *engine.Config, _ *fleet.Authority) {
-		if hasOldRoster {
-			setInitialRoster(config, 1, 3, 0, 1, 2)
-		} else {
-			setInitialRoster(config, 6, 6, 3, 4, 5)
-		}
-	}})
-	formerVoters := f.listNodes("s00-gateway")[:3]
-	hasOldRoster = true
+	f, gateways, _ := startFleetWithMovedVotes(t, 6, 3, 3, 4, 5)
+	formerVoters := gateways[:3]
 	for _, downtime := range []time.Duration{10 * time.Second, 0} {
 		restart := f.injectFault(scenario.ActionWipe, formerVoters...)
 		f.Run(downtime)
 		restart()
 		f.waitUntilReady(formerVoters...)
 		f.Run(settleTimeout)
-		for _, name := range formerVoters {
-			if f.countLogLines(name, "resuming the Raft history") > 0 {
-				t.Fatalf("%s started a second ledger after a downtime of %v", name, downtime)
-			}
+		if f.countColdStarts(formerVoters...) != 1 {
+			t.Fatalf("the former voters started a second ledger after a downtime of %v", downtime)
 		}
 	}
 }
 
 func TestCutOffGatewaysWithoutAnyFilesBeginNoSecondHistory(t *testing.T) {
 	t.Parallel()
-	hasOldRoster := false
-	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 6}"}, configure: func(config *engine.Config, _ *fleet.Authority) {
-		if hasOldRoster {
-			setInitialRoster(config, 1, 3, 0, 1, 2)
-		} else {
-			setInitialRoster(config, 6, 6, 3, 4, 5)
-		}
-	}})
-	gateways := f.listNodes("s00-gateway")
+	f, gateways, _ := startFleetWithMovedVotes(t, 6, 3, 3, 4, 5)
 	id := f.publishMessage(ledger.Publish{To: "class=gateway"})
-	hasOldRoster = true
 	f.cutPaths(gateways[:3], gateways[3:])
 	f.injectFault(scenario.ActionWipe, gateways[:3]...)()
-	f.Run(settleTimeout)
-	var symptom error
-	if f.countLogLines(gateways[0], "resuming the Raft history") > 0 {
-		symptom = errors.New("the former voters began a second history")
+	f.Run(time.Minute)
+	if f.countColdStarts(gateways[:3]...) != 1 {
+		t.Error("the former voters began a second history")
 	}
 	f.SetFilter(nil)
 	f.Run(3 * settleTimeout)
 	for _, gateway := range gateways {
-		response := f.tryCall(gateway, "s00", ledger.Request{Operation: &ledger.StatusQuery{ID: id}}, settleTimeout)
-		if response == nil || response.Err != nil {
-			t.Fatalf("after the partition, %s answers %+v for %s", gateway, response, id)
-		}
+		f.mustCallGateway(gateway, &ledger.StatusQuery{ID: id})
 	}
-	knownbug.ExpectFailure(t, "K1", symptom)
 }
 
-func TestVotersWithEmptyLogsFollowTheNewestRoster(t *testing.T) {
+func TestRecoveryOfVotersWithEmptyLogsFollowsTheNewestRoster(t *testing.T) {
 	t.Parallel()
-	hasOldRoster := false
-	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 4}"}, configure: func(config *engine.Config, _ *fleet.Authority) {
-		if hasOldRoster {
-			setInitialRoster(config, 2, 4, 0, 1, 2)
-		} else {
-			setInitialRoster(config, 4, 4, 0, 1, 3)
-		}
-	}})
-	voters := excludeNames(f.listNodes("s00-gateway"), "s00-gateway-0002")
-	hasOldRoster = true
+	f, gateways, voters := startFleetWithMovedVotes(t, 4, 4, 0, 1, 3)
 	f.injectFault(scenario.ActionWipe, voters...)()
-	f.waitUntilReady(voters...)
+	if actual := f.recoverThrough(gateways[0], "s00", charter.Request{}).ListVoterNames(); !slices.Equal(actual, voters) {
+		t.Errorf("the voters are %v, expected %v", actual, voters)
+	}
 }
