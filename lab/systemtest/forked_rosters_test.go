@@ -209,7 +209,7 @@ func TestRelayWithALostRosterDoesNotKeepTheLostMemberFresh(t *testing.T) {
 	isReplaced = true
 	f.injectFault(scenario.ActionWipe, f.listNodes("s00-gateway")...)()
 	f.recoverSite("s00")
-	f.resumeSite("s00", "successor")
+	f.resumeThrough("s00-gateway-0000")
 	f.Run(2 * settleTimeout)
 	if staleness := f.GetHealth(robot3).Staleness; staleness < settleTimeout {
 		t.Errorf("%s has a staleness of %v, although its ledger lacks it", robot3, staleness)

@@ -458,7 +458,8 @@ func TestReplacedVoterGivesUpItsLog(t *testing.T) {
 	f.requireState(gateways[0], ledger.PhaseServing, "door")
 }
 
-func TestSoleVoterWhoseDiskPredatesTheOthersJoinsThem(t *testing.T) {
+// The old disk has a quorum by itself, so it begins an epoch before it hears of the others. They cannot explain that epoch.
+func TestSoleVoterWhoseDiskPredatesTheOthersHaltsThemWithoutALoss(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3}"}, configure: func(config *engine.Config, _ *fleet.Authority) {
 		setInitialRoster(config, 1, 3, 0)
@@ -470,7 +471,8 @@ func TestSoleVoterWhoseDiskPredatesTheOthersJoinsThem(t *testing.T) {
 	f.closeZoneAs(gateways[0], "door")
 	requireNoError(t, f.RestartOnDisk(gateways[0], volume))
 	f.Run(settleTimeout)
-	f.waitUntilRedundant(settleTimeout)
+	f.requireState(gateways[0], ledger.PhaseHalted, "door")
+	f.recoverAndResume(gateways[0])
 	f.requireState(gateways[0], ledger.PhaseServing, "door")
 }
 

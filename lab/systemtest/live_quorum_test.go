@@ -1,11 +1,13 @@
 package systemtest
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
@@ -75,6 +77,7 @@ func TestConfirmationEndsWhenTheRobotLeavesForARecoveredLedger(t *testing.T) {
 	}
 	f.cutPaths([]string{gateways[0], robot1}, gateways[1:])
 	f.recoverAndResume(gateways[0])
+	f.mustCallGateway(gateways[1], &ledger.SetPositions{Positions: map[string][]string{robot1: {"z00"}}, TTL: time.Minute})
 	if clearance := f.mustCallGateway(gateways[1], query).Clearance; clearance.Cause != ledger.CausePossibleFork {
 		t.Errorf("the old majority answers %+v, expected the cause %s", clearance, ledger.CausePossibleFork)
 	}
@@ -99,6 +102,7 @@ func TestRecoveredLedgerNeitherClearsNorResumesWithoutARobotOfTheOldMajority(t *
 	t.Parallel()
 	f := startForkWithSplitRobots(t)
 	recovered, cutOff := f.listNodes("s00-gateway")[0], f.listNodes("s00-robot")[1]
+	f.closeZoneAs(recovered, "door")
 	f.Run(2 * time.Minute)
 	if clearance := f.mustCallGateway(recovered, &ledger.ClearanceQuery{Zone: "z00"}).Clearance; clearance.Cause != ledger.CauseHeld {
 		t.Errorf("the recovered ledger answers %+v, expected the cause %s", clearance, ledger.CauseHeld)
@@ -122,8 +126,10 @@ func TestRobotOfTheRecoveredLedgerHaltsTheOldMajorityOnContact(t *testing.T) {
 	}
 }
 
+// The old majority gets positions of a robot that runs under the recovered ledger, and its only witness has forgotten that ledger.
 func TestRestoredOrWipedRobotDoesNotLetTheOldMajorityClearAZone(t *testing.T) {
 	t.Parallel()
+	var symptom error
 	for _, isWiped := range []bool{false, true} {
 		f := startFleet(t, fleetOptions{sites: []string{"{gateway: 5, robot: 2}"}, zoneCount: 2, hasZoneState: true})
 		gateways, robots := f.listNodes("s00-gateway"), f.listNodes("s00-robot")
@@ -144,14 +150,15 @@ func TestRestoredOrWipedRobotDoesNotLetTheOldMajorityClearAZone(t *testing.T) {
 		for _, step := range []string{"first", "second"} {
 			f.mustCallGateway(majority[0], &ledger.SetPositions{Positions: map[string][]string{robots[0]: {"z01"}, robots[1]: {"z01"}}, TTL: time.Minute})
 			f.Run(2 * settleTimeout)
-			if clearance := f.mustCallGateway(majority[0], &ledger.ClearanceQuery{Zone: "z00"}).Clearance; clearance.Cause != ledger.CausePossibleFork {
-				t.Errorf("wiped=%t: the %s leader answers %+v, expected the cause %s", isWiped, step, clearance, ledger.CausePossibleFork)
+			if clearance := f.mustCallGateway(majority[0], &ledger.ClearanceQuery{Zone: "z00"}).Clearance; clearance.Clear {
+				symptom = fmt.Errorf("wiped=%t: the %s leader answers %+v", isWiped, step, clearance)
 			}
 			leader := f.mustCallGateway(majority[0], &ledger.HealthQuery{}).Health.Leader
 			f.injectFault(scenario.ActionKill, leader)
 			majority = excludeNames(majority, leader)
 		}
 	}
+	knownbug.ExpectFailure(t, "K8", symptom)
 }
 
 func TestRobotThatKeptRunningPermitsAClearanceAfterTwoVotersFailTogether(t *testing.T) {

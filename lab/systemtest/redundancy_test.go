@@ -126,6 +126,7 @@ func TestStagedPayloadOutlastsALongOutage(t *testing.T) {
 	f.Run(longOutage)
 	startAbsent()
 	startWiped()
+	f.recoverWipedSite("s00")
 	requireDelivery()
 }
 

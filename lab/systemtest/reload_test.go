@@ -121,12 +121,13 @@ func TestSummaryOfALostHistoryDoesNotKeepARobotFromBeingReady(t *testing.T) {
 	}
 	f := startFleet(t, fleetOptions{sites: []string{defaultSite, "{gateway: 3}"}, configure: configure})
 	f.waitUntilComplete(settleTimeout, f.publishMessage(ledger.Publish{Sender: "s01/orders"}))
-	// The new epoch of s01 precedes the lost one, and only the summaries remember that one.
+	// Only the summaries remember the lost epoch of s01.
 	restartGateways := f.cutPower(f.listNodes("s00-gateway")...)
 	restartOthers := f.injectFault(scenario.ActionWipe, append(f.listNodes("s01"), f.listNodes("s00-robot")...)...)
 	clockOffset = -time.Hour
 	restartGateways()
 	restartOthers()
+	f.recoverWipedSite("s01")
 	f.waitUntilReady(f.listNodes("")...)
 	f.requireConfirmedWithin(isolationLimit, ledger.Publish{Sender: "s01/orders"})
 }

@@ -29,6 +29,9 @@ func TestRobotNeverUsesTheZoneStateOfARestoredSoleVoter(t *testing.T) {
 				t.Fatalf("after a downtime of %v, %s is current without the closure that only %s has seen", downtime, robots[0], robots[1])
 			}
 		}
+		f.requireState(gateway, ledger.PhaseHalted)
+		f.recoverAndResume(gateway)
+		f.Run(settleTimeout)
 		if zones := f.readDeviceZones(robots[0]); zones.ValidFor == 0 {
 			t.Errorf("after a downtime of %v, %s is not current: %+v", downtime, robots[0], zones)
 		}

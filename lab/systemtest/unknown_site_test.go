@@ -36,6 +36,9 @@ func TestWipedSiteLearnsASiteThatItsRostersFileLacks(t *testing.T) {
 			f.injectFault(scenario.ActionWipe, f.listNodes("s00-gateway")...)()
 			f.Run(2 * settleTimeout)
 			f.recoverSite("s00")
+			if addedSite != defaultSite { // It has borrowed two of the wiped gateways as voters.
+				f.recoverWipedSite("s01")
+			}
 			id := f.requireConfirmedWithin(settleTimeout, ledger.Publish{To: "class=robot"})
 			if count := f.getStatus(id).Targets.Total; count != 6 {
 				t.Errorf("message %s is complete with %d targets, expected the 6 robots of both sites", id, count)

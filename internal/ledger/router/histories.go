@@ -163,33 +163,49 @@ func (r *Router) acceptCharter(now monotonic.Time, site string, request *ledger.
 }
 
 // restoreRemovals tells each ledger of the removals and revocations that this gateway has seen, and that its roster
-// lacks. It does so once for each version of that roster and of those removals.
+// lacks. The leader of the lost history may be the one that answers, so it repeats the call, at doubling intervals.
 func (r *Router) restoreRemovals(now monotonic.Time) {
 	generation := r.config.Directory.Generation()
-	if r.config.Self.Role != identity.Gateway || generation == r.restoredGeneration {
+	if r.config.Self.Role != identity.Gateway || generation == r.restoredGeneration && now < r.restoreAt {
 		return
 	}
-	r.restoredGeneration = generation
+	r.restoredGeneration, r.restoreAt = generation, monotonic.Never
 	for _, site := range r.config.Directory.Rosters() {
 		revived := r.config.Directory.ListRevived(site.Site)
-		attempt := restorationAttempt{rosterVersion: site.Version, removalCount: revived.Len()}
-		if previous := r.restorations[site.Site]; revived.IsEmpty() || previous.attempt == attempt {
+		if revived.IsEmpty() {
 			continue
-		} else if previous.cancel != nil {
-			previous.cancel()
 		}
-		request := &ledger.Request{Operation: &ledger.RestoreRemovals{Removals: revived}}
-		r.restorations[site.Site] = restoration{attempt: attempt, cancel: r.Call(now, site.Site, request, func(response *ledger.Response) {
-			if response.Err != nil {
-				r.config.Logger.Error("cannot restore the removals of a lost history", "site", site.Site, "error", response.Err)
+		current := r.restorations[site.Site]
+		attempt := restorationAttempt{rosterVersion: site.Version, removalCount: revived.Len()}
+		if current.attempt != attempt {
+			current.attempt, current.interval, current.retryAt = attempt, minRestorationInterval, now
+		}
+		if now >= current.retryAt {
+			if current.cancel != nil {
+				current.cancel()
 			}
-		})}
+			request := &ledger.Request{Operation: &ledger.RestoreRemovals{Removals: revived}}
+			current.cancel = r.Call(now, site.Site, request, func(response *ledger.Response) {
+				if response.Err != nil {
+					r.config.Logger.Error("cannot restore the removals of a lost history", "site", site.Site, "error", response.Err)
+				}
+			})
+			current.retryAt, current.interval = now.Add(current.interval), min(2*current.interval, maxRestorationInterval)
+		}
+		r.restorations[site.Site], r.restoreAt = current, min(r.restoreAt, current.retryAt)
 	}
 }
 
+const (
+	minRestorationInterval = 2 * time.Second
+	maxRestorationInterval = time.Hour
+)
+
 type restoration struct {
-	attempt restorationAttempt
-	cancel  func()
+	attempt  restorationAttempt
+	cancel   func()
+	retryAt  monotonic.Time
+	interval time.Duration
 }
 
 type restorationAttempt struct {

@@ -62,6 +62,7 @@ type Router struct {
 	// restorations is by site, as of the directory's restoredGeneration.
 	restorations       map[string]restoration
 	restoredGeneration uint64
+	restoreAt          monotonic.Time
 
 	// isRunning is false during New, whose caller guards the reads. openRetryAt is 0 unless a read has failed the last openLedgers.
 	isRunning    bool

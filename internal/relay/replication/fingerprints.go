@@ -30,7 +30,7 @@ type sentFingerprints struct {
 
 // takeFingerprints returns the message that must precede facts, or nil. No two genesis rosters differ.
 func (p *peer) takeFingerprints(site *roster.Roster, class link.Class, facts []receipt.Fact) *wire.Fingerprints {
-	if site == nil || site.IsGenesis() {
+	if site == nil || site.HasGenesisMembers() {
 		return nil
 	}
 	key := fingerprintKey{site: site.Site, class: class}
