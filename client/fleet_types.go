@@ -51,7 +51,7 @@ type Member struct {
 	// Relay is the relay that last reported the member.
 	Relay      string    `json:"relay,omitempty"`
 	LastSeenAt time.Time `json:"last_seen_at,omitzero"`
-	// Incarnation counts the member's registered starts.
+	// Incarnation numbers the member's starts in ascending order. It is 0 before the first.
 	Incarnation int       `json:"incarnation"`
 	Immobilized *Override `json:"immobilized,omitempty"`
 	// Voter reports that the member votes in its own site's ledger.
@@ -61,8 +61,18 @@ type Member struct {
 	OffSite bool `json:"off_site,omitempty"`
 	// Duplicate reports that several devices use the member's credentials.
 	Duplicate bool `json:"duplicate,omitempty"`
-	// RefusedMachineIDs lists the other machines that have used a robot's credentials since its latest start.
-	RefusedMachineIDs []string `json:"refused_machine_ids,omitempty" doc:"The other machines that have used a robot's credentials since its latest start."`
+	// AwaitingKey reports that the member's latest start gets no lease until the earlier ones are silent.
+	AwaitingKey bool `json:"awaiting_key,omitempty" doc:"The latest start gets no lease until the earlier ones are silent."`
+	// PublicKey is the member's X25519 key.
+	PublicKey []byte `json:"public_key,omitempty"`
+	// MachineID is that of the only machine that may use the key. It is empty if the key is unbound.
+	MachineID string `json:"machine_id,omitempty" doc:"The only machine that may use the key."`
+	// ReportedMachineID is that of the start that holds the key or waits for it. It is empty if that has none.
+	ReportedMachineID string `json:"reported_machine_id,omitempty" doc:"The machine of the start that holds the key or waits for it."`
+	// Unbound reports that the member is a robot without a MachineID.
+	Unbound bool `json:"unbound,omitempty" doc:"The member is a robot whose key any machine may use."`
+	// RefusedMachineIDs lists the other machines that have used the key since the latest start. One without an ID is "none".
+	RefusedMachineIDs []string `json:"refused_machine_ids,omitempty" doc:"The other machines that have used the key since the latest start. One without an ID is none."`
 }
 
 // MemberList is the members that match a selector.
@@ -90,6 +100,8 @@ type Enrollment struct {
 	// Address (IP:PORT) and BytesPerSecond are required for relays and gateways.
 	Address        string `json:"address,omitempty"`
 	BytesPerSecond uint64 `json:"bytes_per_second,omitempty"`
+	// Machine binds the key to the machine with that serial number, unless it is empty.
+	Machine string `json:"machine,omitempty" doc:"The serial number of the only machine that may use the key."`
 }
 
 // EnrollmentList adds several members to a site.
@@ -174,6 +186,8 @@ type Site struct {
 	RemovedRobots int `json:"removed_robots"`
 	// Immobilized is the number of robots that are declared immobilized.
 	Immobilized int `json:"immobilized"`
+	// UnboundRobots is the number of robots whose key any machine may use.
+	UnboundRobots int `json:"unbound_robots"`
 	// DuplicateIdentities lists the members whose credentials several devices use.
 	DuplicateIdentities []string `json:"duplicate_identities,omitempty"`
 	// DuplicateNames lists the members whose name another site has too. Other sites reject them until one is removed.

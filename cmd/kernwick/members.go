@@ -21,7 +21,8 @@ import (
 func newMembersCommand() *cobra.Command {
 	return newCommandGroup("members", "List and change the members of the fleet",
 		newMembersListCommand(), newMembersEnrollCommand(), newMembersImportCommand(), devicecli.NewKeygenCommand(), newMembersRenewCommand(), newMembersMoveCommand(),
-		newMembersLabelCommand(), newMembersTransferCommand(), newMembersRemoveCommand(), newMembersImmobilizeCommand(), newMembersConfirmCommand())
+		newMembersLabelCommand(), newMembersTransferCommand(), newMembersRemoveCommand(), newMembersImmobilizeCommand(), newMembersConfirmCommand(),
+		newMembersBindCommand())
 }
 
 func newMembersListCommand() *cobra.Command {
@@ -57,7 +58,8 @@ func describeMemberState(member *client.Member) string {
 	var flags []string
 	for name, isSet := range map[string]bool{
 		"storage_full": member.StorageFailed, "immobilized": member.Immobilized != nil, "position_lapsed": member.PositionLapsed,
-		"duplicate": member.Duplicate, "off_site": member.OffSite,
+		"duplicate": member.Duplicate, "off_site": member.OffSite, "awaiting_key": member.AwaitingKey, "unbound": member.Unbound,
+		"no_machine_id": member.Unbound && member.Incarnation != 0 && !member.Duplicate && member.ReportedMachineID == "",
 	} {
 		if isSet {
 			flags = append(flags, name)
@@ -207,24 +209,5 @@ func newMembersImmobilizeCommand() *cobra.Command {
 			return printSentence(&api.printer, member, member.Name+" does not count as immobilized")
 		}
 		return printSentence(&api.printer, member, describeOverride(member.Immobilized))
-	})
-}
-
-func newMembersConfirmCommand() *cobra.Command {
-	var original client.Original
-	command := &cobra.Command{
-		Use: "confirm NAME {--machine ID | --incarnation N}", Short: "State which of the machines with a member's key is the real device",
-		Args: cobra.ExactArgs(1),
-	}
-	command.Flags().StringVar(&original.MachineID, "machine", "", "the refused_machine that members list shows for a replaced computer")
-	command.Flags().Uint32Var(&original.Incarnation, "incarnation", 0, "the member's incarnation, if the real device has started last")
-	command.MarkFlagsOneRequired("machine", "incarnation")
-	command.MarkFlagsMutuallyExclusive("machine", "incarnation")
-	return addAPIAction(command, func(api *connection, arguments []string) error {
-		member, err := api.ConfirmOriginal(command.Context(), arguments[0], original)
-		if err != nil {
-			return err
-		}
-		return printSentence(&api.printer, member, "That machine now counts as "+member.Name)
 	})
 }

@@ -43,7 +43,7 @@ type enrollOptions struct {
 	labels          []string
 	outputDirectory string
 
-	publicKey, rate, buffer, address, listen, apiListen string
+	publicKey, rate, buffer, address, listen, apiListen, serialNumber string
 }
 
 func newMembersEnrollCommand() *cobra.Command {
@@ -71,6 +71,7 @@ func (o *enrollOptions) bindCommand(command *cobra.Command, requiredFlags ...str
 	flags.StringVar(&o.member.Site, "site", "", "site of the member")
 	flags.StringArrayVar(&o.labels, "label", nil, "label as `KEY=VALUE`, repeatable")
 	flags.StringVar(&o.publicKey, "public-key", "", "`key` that the device generated (default: generate one here)")
+	flags.StringVar(&o.serialNumber, "machine", "", "`serial number` of the only machine that may use the key, as in its machine ID file")
 	flags.StringVar(&o.address, "address", "", "`IP:PORT` at which other nodes reach a relay or gateway")
 	flags.StringVar(&o.listen, "listen", "", "local UDP `IP:PORT` (default --address)")
 	flags.StringVar(&o.apiListen, "api-listen", "", "`IP:PORT` of a gateway's API (default --listen)")
@@ -202,7 +203,9 @@ func (o *enrollOptions) enrollMember(api *connection, publicKey identity.PublicK
 		}
 		publicKey = config.ComputePublicKey(o.member.PrivateKey)
 	}
-	member, err := api.enrollWhenNameIsFree(o.member.Site, describeEnrollment(new(o.member.Describe(publicKey))))
+	enrollment := describeEnrollment(new(o.member.Describe(publicKey)))
+	enrollment.Machine = o.serialNumber
+	member, err := api.enrollWhenNameIsFree(o.member.Site, enrollment)
 	if errors.Is(err, client.ErrOutcomeUnknown) {
 		return fmt.Errorf("%s may be enrolled, so keep %s and repeat the command: %w", o.member.Name, nodeDirectory, err)
 	} else if err != nil {
@@ -211,6 +214,11 @@ func (o *enrollOptions) enrollMember(api *connection, publicKey identity.PublicK
 		}
 		_ = os.Remove(nodeDirectory) // It is removed only if it is empty.
 		return err
+	}
+	if member.MachineID != "" {
+		if err := recordBindings(o.fleetDirectory, member.Site, *member); err != nil {
+			return err
+		}
 	}
 	warnOfUnpositionedRobots(api.command, issuer.Rosters, o.member)
 	o.member.Index = memberset.Index(member.Index)

@@ -19,7 +19,8 @@ func listRobotAdvice(site *client.Site) (lines []string) {
 	addLine(site.RemovedRobots > 0, fmt.Sprintf("%d removed robots are not declared off site, which blocks every zone", site.RemovedRobots))
 	addLine(site.Immobilized > 0, fmt.Sprintf("%d robots are declared immobilized, so clearance does not wait for them", site.Immobilized))
 	for _, name := range site.DuplicateIdentities {
-		addLine(true, fmt.Sprintf("several devices use the credentials of %s. Stop the copy; if the original is gone, name its replacement with `kernwick members confirm`", name))
+		addLine(true, fmt.Sprintf("several devices use the credentials of %s. Stop the copy and run `kernwick members confirm`, or `members bind` for a replaced computer", name))
 	}
+	addLine(site.UnboundRobots > 0, fmt.Sprintf("%d robots are unbound, so a copy of their key can confirm for them until you run `kernwick members bind`", site.UnboundRobots))
 	return lines
 }

@@ -55,9 +55,6 @@ func (r *Replica) sampleDelivery(now monotonic.Time, status *Status) {
 			continue
 		}
 		members := r.leadership.admission.responders.selectMembers(d.site, d.record.Required)
-		if d.site == r.state.own {
-			members = members.Difference(r.state.selectWithheldMembers(r.clock.getUpper(now)))
-		}
 		if members.Len() > sample.members.Len() {
 			sample.item.slot, sample.members = slot, members
 		}

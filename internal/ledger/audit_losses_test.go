@@ -74,7 +74,7 @@ func TestExportWithoutTheLedgerEndsWithAGapForAnyPeriod(t *testing.T) {
 
 func TestWithdrawnEnrollmentKeepsItsNameInTheAuditLog(t *testing.T) {
 	f, _ := newLapsingFixture(t)
-	f.members.states[robot0].Incarnation = 0
+	f.members.states[robot0].Lock.Latest = 0
 	event := f.submitRequest(&Request{Operation: &Remove{Name: "s00-robot-0", IsWithdrawal: true}}).event
 	if event == nil || event.Members.Len() != 1 || event.Detail != "enrollment of s00-robot-0 withdrawn" {
 		t.Errorf("the event is %+v, expected the member's index and name", event)

@@ -60,7 +60,7 @@ func (s *state) readClearance(query *ClearanceQuery, now monotonic.Time, upper u
 			return false
 		}
 		nextDeadline = min(nextDeadline, deadline)
-		if deadline.Sub(now) <= duplicateDetectionTime {
+		if deadline.Sub(now) <= provisionalTimeout {
 			provisionalRobots.Add(robot)
 		}
 		return true
@@ -77,8 +77,8 @@ func (s *state) readClearance(query *ClearanceQuery, now monotonic.Time, upper u
 			return CauseRefused, false
 		}
 		cause = evidence.findRobotCause(robot)
-		if timeout := s.computePredecessorTimeout(robot, upper); cause == "" && timeout > 0 &&
-			awaitDeadline(robot, min(now.Add(timeout), s.computeMotionDeadline(evidence.appliedAt, robot))) {
+		if leaseEnd := s.computeFormerLeaseEnd(robot); cause == "" && now < leaseEnd &&
+			awaitDeadline(robot, min(leaseEnd, s.computeMotionDeadline(evidence.appliedAt, robot))) {
 			cause = CauseRestarted
 		}
 		return cause, provisionalRobots.Contains(robot)

@@ -3,6 +3,7 @@ package ledger
 import (
 	"time"
 
+	"github.com/kernwick/kernwick/internal/ledger/keylock"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 )
 
@@ -21,7 +22,10 @@ func (s *memberRegistry) selectRobots() memberset.Set {
 	return robots
 }
 
-// causeFinder returns why the confirmation of a robot is lacking. A provisional cause ends within duplicateDetectionTime.
+// provisionalTimeout bounds the time for which a single read waits for a cause that ends by itself.
+const provisionalTimeout = silenceTimeout
+
+// causeFinder returns why the confirmation of a robot is lacking. A provisional cause ends within provisionalTimeout.
 type causeFinder func(memberset.Index) (cause Cause, isProvisional bool)
 
 // evaluateRobots returns the clearance of zone as far as the robots decide it. For each robot in the zone or
@@ -37,8 +41,10 @@ func (s *memberRegistry) evaluateRobots(zone string, now upperTime, siteWideRobo
 		cause, isProvisional := s.findPositionCause(index, now), false
 		// A removed robot confirms nothing, wherever it is.
 		isRemoved := s.own.index.Removed().Contains(index)
-		if cause == "" && (inZone.Contains(index) || siteWideRobots.Contains(index) || isRemoved) {
-			cause, isProvisional = s.findCauseInZone(index, now, findCause)
+		// The position of a duplicate is that of one machine at most.
+		isDuplicate := member.Lock.State == keylock.Duplicate
+		if cause == "" && (inZone.Contains(index) || siteWideRobots.Contains(index) || isRemoved || isDuplicate) {
+			cause, isProvisional = s.findCauseInZone(index, findCause)
 		}
 		switch {
 		case cause == "":
@@ -75,20 +81,20 @@ func (s *memberRegistry) findPositionCause(robot memberset.Index, now upperTime)
 	}
 }
 
-// findCauseInZone returns why a robot blocks its zone, or "". A provisional cause ends within duplicateDetectionTime.
-func (s *memberRegistry) findCauseInZone(robot memberset.Index, now upperTime, findCause causeFinder) (cause Cause, isProvisional bool) {
+// findCauseInZone returns why a robot blocks its zone, or "". A provisional cause ends within provisionalTimeout.
+func (s *memberRegistry) findCauseInZone(robot memberset.Index, findCause causeFinder) (cause Cause, isProvisional bool) {
 	member := &s.members.states[robot]
 	switch {
 	case s.own.index.Removed().Contains(robot):
 		return CauseRemoved, false
-	case member.Duplicate != nil:
+	case member.Lock.State == keylock.Duplicate:
 		return CauseDuplicate, false
 	}
 	switch cause, isProvisional = findCause(robot); {
 	case cause == causeStopped:
 		return "", false
-	case cause == "" && member.mayHaveUndetectedDuplicate(now):
-		return CauseRestarted, true
+	case cause == CausePending && member.Lock.State == keylock.Waiting:
+		return CauseRestarted, false
 	default:
 		return cause, isProvisional
 	}

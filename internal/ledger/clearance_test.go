@@ -68,8 +68,10 @@ func TestClearanceNeedsTheCurrentIncarnation(t *testing.T) {
 	}
 	expectEqual(t, "repeat and stale registration", []bool{true, false}, []bool{register(1, 0), register(2, 0)})
 	f.expectClearance(query, "clear")
-	expectEqual(t, "new start, then a delayed old one", []bool{true, false}, []bool{register(2, 1), register(1, 0)})
-	f.elapsed = time.Duration(f.members.states[robot0].UnprovenUntil)
+	expectEqual(t, "new start, then a delayed old one", []bool{true, false}, []bool{register(2, firstStart), register(1, 0)})
+	f.mergeFacts("s00", newFact(query.ID, receipt.Delivered, 2, robot0))
+	f.advanceTime(silenceTimeout)
+	f.grantKey(robot0, 0)
 	for _, incarnation := range []receipt.Incarnation{0, 1, 3} {
 		f.mergeFacts("s00", newFact(query.ID, receipt.Delivered, incarnation, robot0))
 		f.expectClearance(query, "robot-0:restarted")
@@ -173,7 +175,6 @@ func TestForcedRecoveryInvalidatesPositionsAndSkipsIndexes(t *testing.T) {
 	f.setPosition("s00-robot-0", "z0")
 	f.expectClearance(query, "history_lost")
 	query.ID = f.mustPublish(newClosure("z0"))
-	f.mergeFacts("s00", newFact(query.ID, receipt.Delivered, 5, robot0))
+	f.mergeFacts("s00", newFact(query.ID, receipt.Delivered, 1, robot0))
 	f.expectClearance(query, "clear")
-	expectEqual(t, "incarnation that the lost history registered", 5, f.members.states[robot0].Incarnation)
 }

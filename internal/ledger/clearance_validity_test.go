@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"bytes"
-	"net/netip"
 	"testing"
 	"time"
 
@@ -60,7 +59,7 @@ func TestTargetThatRefusedAMessageBlocksFromOutsideTheZone(t *testing.T) {
 func TestTargetThatCannotAcceptAMessageBlocksFromOutsideTheZone(t *testing.T) {
 	for _, capabilities := range []identity.Capabilities{{MaxFormat: message.FormatV2, ContentTypes: []string{"image/png"}}, {MaxFormat: message.FormatV1}} {
 		c, publish := newTestCluster(t, Limits{}), newClosure("z0")
-		c.mustCall(&Request{Operation: &Register{Member: robot1, Nonce: 2, Expected: 1, Capabilities: capabilities}})
+		c.mustCall(&Request{Operation: &Register{Member: robot1, Nonce: 2, Expected: firstStart, Capabilities: capabilities}})
 		publish.ContentType, publish.MinFormat = "text/plain", message.FormatV2
 		query := &ClearanceQuery{ID: c.mustCall(&Request{Operation: publish}).Status.ID, Zone: "z0"}
 		c.confirmDelivery(query.ID, robot0, robot2, robot3)
@@ -85,31 +84,33 @@ func TestWaitForATargetOutsideBeginsAgainAfterARestore(t *testing.T) {
 	expectEqual(t, "clearance", "robot-1:pending", describeClearance(clearance))
 }
 
-func TestCopyAtTheAddressOfARobotDoesNotClearByAMessageWhileThatMayBeFresh(t *testing.T) {
-	c, address := newTestCluster(t, Limits{}), netip.MustParseAddrPort("192.0.2.1:61000")
-	original := c.registerStartFrom(address, 1)
-	c.runFor(2 * duplicateDetectionTime)
-	clone := c.registerStartFrom(address, original)
+func TestCopyOfASilentRobotDoesNotClearByAMessageWhileThatMayBeFresh(t *testing.T) {
+	c := newTestCluster(t, Limits{})
+	c.registerStart()
+	c.runFor(2 * silenceTimeout)
+	clone := c.registerStart()
+	revokedAt := c.now
+	c.waitForKey(robot0)
 	query := c.publishUnconfirmedClosure()
 	c.confirmDelivery(query.ID, robot1, robot2, robot3)
-	startedAt := c.now
 	c.mergeFact(newFact(query.ID, receipt.Delivered, clone, robot0))
-	c.expectClearAfter(*query, "robot-0:restarted", 2040*time.Millisecond-c.now.Sub(startedAt))
+	c.expectClearAfter(*query, "robot-0:restarted", 2040*time.Millisecond-c.now.Sub(revokedAt))
 }
 
 // A relay can keep a robot current while the leader gets none of its reports.
-func TestCopyAtTheAddressOfAnUnreportedRobotWaitsUntilThatHasNoValidState(t *testing.T) {
-	c, address := newZoneCluster(t, stateReader), netip.MustParseAddrPort("192.0.2.1:61000")
-	original := c.registerStartFrom(address, 1)
+func TestCopyOfAnUnreportedRobotWaitsUntilThatHasNoValidState(t *testing.T) {
+	c := newZoneCluster(t, stateReader)
+	c.registerStart()
 	c.runFor(2 * outageTimeout)
 	for _, node := range c.nodes {
 		node.replica.state.members.states[robot0].IsUnreachable = true
 	}
-	clone := c.registerStartFrom(address, original)
-	startedAt := c.now
+	clone := c.registerStart()
+	revokedAt := c.now
+	c.waitForKey(robot0)
 	c.closeZone("door", "")
 	c.confirmOutsideZone(stateSender)
 	c.confirmLatestMessage(stateSender, 1, robot2)
 	c.confirmLatestMessage(stateSender, clone, robot0)
-	c.expectClearAfter(*zoneQuery, "robot-0:restarted", 2040*time.Millisecond-c.now.Sub(startedAt))
+	c.expectClearAfter(*zoneQuery, "robot-0:restarted", 2040*time.Millisecond-c.now.Sub(revokedAt))
 }

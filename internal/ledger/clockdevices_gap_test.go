@@ -14,7 +14,7 @@ func TestJumpOfTheOnlyDeviceClockDeclaresOneGapAndAddsNoTime(t *testing.T) {
 	submitSample := func() {
 		sample := ClockSample{Member: robot0, Incarnation: 1, Token: uint64(time.Duration(c.now.Add(lead)) / time.Microsecond)}
 		report := &StartReport{Samples: []ClockSample{sample}, SampledSince: since}
-		since = leader.submitRequest(&Request{Operation: &FeedWitness{Starts: report}}).getLast().Time
+		since = leader.submitRequest(&Request{Operation: report}).getLast().Time
 	}
 	runReports := func() {
 		for range 20 {
@@ -58,7 +58,7 @@ func TestTimeThatTheDevicesRevealReachesTheFollowersAtOnce(t *testing.T) {
 		c.runFor(StartReportInterval)
 		token := uint64(time.Duration(c.now.Add(lead)) / time.Microsecond)
 		samples := []ClockSample{{Member: robot0, Incarnation: 1, Token: token}, {Member: robot2, Incarnation: 1, Token: token}}
-		since = leader.submitRequest(&Request{Operation: &FeedWitness{Starts: &StartReport{Samples: samples, SampledSince: since}}}).getLast().Time
+		since = leader.submitRequest(&Request{Operation: &StartReport{Samples: samples, SampledSince: since}}).getLast().Time
 	}
 	c.runFor(StartReportInterval)
 	for _, node := range c.nodes {

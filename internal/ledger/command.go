@@ -32,9 +32,9 @@ type command struct {
 	FullSites []string `cbor:"10,keyasint,omitempty"`
 	Freeze    *freeze  `cbor:"11,keyasint,omitempty"`
 	// Decision is a result of a clearance, for the audit log.
-	Decision     *audit.Event     `cbor:"20,keyasint,omitempty"`
-	ZoneDecision *zoneDecision    `cbor:"40,keyasint,omitempty"`
-	Duplicate    *duplicateChange `cbor:"51,keyasint,omitempty"`
+	Decision     *audit.Event  `cbor:"20,keyasint,omitempty"`
+	ZoneDecision *zoneDecision `cbor:"40,keyasint,omitempty"`
+	Locks        *lockChanges  `cbor:"51,keyasint,omitempty"`
 	// Rejection accompanies a publish that exceeds the leader's limits.
 	Rejection *Error    `cbor:"70,keyasint,omitempty"`
 	Archival  *archival `cbor:"80,keyasint,omitempty"`
@@ -84,11 +84,8 @@ func (s *state) applyCommand(c *command) (outcome result) {
 	if s.hasEpoch() {
 		s.Tickets.CountCommand(s.getMessageEpoch())
 	}
-	if c.Stamp.ClockID != previous.ClockID {
-		s.restartDuplicateDetection(previous.Upper)
-		if c.Stamp.FollowsGap {
-			s.lapseDeadlines()
-		}
+	if c.Stamp.ClockID != previous.ClockID && c.Stamp.FollowsGap {
+		s.lapseDeadlines()
 	}
 	s.startRetention(c.Stamp.LastNumber)
 	voidNumber := s.History.VoidNumber
@@ -101,8 +98,8 @@ func (s *state) applyCommand(c *command) (outcome result) {
 		s.beginEpoch(c.Epoch)
 	case c.Decision != nil:
 		s.recordEvent(*c.Decision)
-	case c.Duplicate != nil:
-		outcome.err = s.applyDuplicateChange(c.Duplicate)
+	case c.Locks != nil:
+		s.applyLockChanges(c.Locks)
 	case c.Capabilities != nil:
 		s.applyCapabilities(c.Capabilities)
 	case c.ZoneDecision != nil:

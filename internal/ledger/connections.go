@@ -58,7 +58,7 @@ func (r *Replica) proposeConnections(now monotonic.Time) {
 		switch silence := now.Sub(max(seenAt, r.leadership.startedAt, r.presence.observedSince)); {
 		case member.IsUnreachable && isRecent(now, seenAt):
 			changes.Connected.Add(index)
-		case !member.IsUnreachable && member.Incarnation != 0 && silence > outageTimeout && r.clock.getUpper(now) > member.RegisteredAt+upperTime(outageTimeout):
+		case !member.IsUnreachable && member.Lock.Latest != 0 && silence > outageTimeout && r.clock.getUpper(now) > member.RegisteredAt+upperTime(outageTimeout):
 			changes.Unreachable.Add(index)
 		}
 	}

@@ -10,8 +10,8 @@ import (
 func TestReceiptOfAnEarlierStartClearsNoZoneAfterAColdStart(t *testing.T) {
 	c := newTestCluster(t, Limits{})
 	query := c.publishConfirmedClosure()
-	earlier := c.registerStart(1)
-	c.registerStart(earlier)
+	earlier := c.registerStart()
+	c.registerStart()
 	c.restartAll(time.Second)
 	c.runFor(2 * witnessTimeout)
 	c.expectClearance(query, "robot-0:restarted")

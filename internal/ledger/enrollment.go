@@ -84,13 +84,14 @@ func (b *EnrollBatch) apply(s *state, c *command) result {
 func (e *Enroll) toMember() roster.Member {
 	return roster.Member{
 		Name: e.Name, Class: e.Class, Role: e.Role, PublicKey: e.PublicKey, Labels: e.Labels,
-		Address: e.Address, BytesPerSecond: e.BytesPerSecond,
+		Address: e.Address, BytesPerSecond: e.BytesPerSecond, MachineID: e.MachineID,
 	}
 }
 
 // IsRepetitionOf reports whether e would have created existingMember, which has the same name.
 func (e *Enroll) IsRepetitionOf(existingMember *roster.Member) bool {
-	return existingMember.PublicKey == e.PublicKey && existingMember.Role == e.Role && existingMember.Class == e.Class
+	return existingMember.PublicKey == e.PublicKey && existingMember.Role == e.Role && existingMember.Class == e.Class &&
+		(e.MachineID == 0 || existingMember.MachineID == e.MachineID)
 }
 
 func (s *state) enrollMembers(batch *EnrollBatch, envelope *Request) (added []*Enroll, err *Error) {

@@ -45,6 +45,8 @@ func (s *state) beginEpoch(proposed message.Epoch) {
 	s.setEpoch(max(s.getMessageEpoch()+1, proposed))
 	s.NeedsEpoch = false
 	s.finishFounding()
+	s.reconcileDuplicates()
+	s.evictRefusedMachines()
 }
 
 func (s *state) setEpoch(epoch message.Epoch) {

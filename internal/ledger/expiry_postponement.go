@@ -26,13 +26,13 @@ func (s *stateCore) mayStillWithhold(startedAt upperTime) bool {
 }
 
 // selectRestartedMembers returns the members that may be withholding receipts.
-// A first start withholds none, but after a loss of history a later one can have incarnation 1.
+// A first start, which got its key without a wait, withholds none.
 func (s *memberRegistry) selectRestartedMembers() membersBySite {
 	restarted := membersBySite{}
 	var local memberset.Set
 	for index := range s.members.states {
 		member := &s.members.states[index]
-		isRestart := member.Incarnation > 1 || member.Incarnation == 1 && s.History.LossEpoch != 0
+		isRestart := member.Lock.GetHolder() == 0 || member.RevokedAt != nil
 		if isRestart && member.RegisteredAt != 0 && s.mayStillWithhold(member.RegisteredAt) {
 			local.Add(memberset.Index(index))
 		}

@@ -13,7 +13,7 @@ import (
 const shortRetention = 2 * time.Second
 
 func (f *fixture) registerNextStartOfRobot0() {
-	previous := f.members.states[robot0].Incarnation
+	previous := f.members.states[robot0].Lock.Latest
 	f.mustSubmit(&Request{Operation: &Register{Member: robot0, Nonce: uint64(previous) + 1, Expected: previous}})
 }
 

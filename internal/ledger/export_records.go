@@ -7,6 +7,7 @@ import (
 	"github.com/kernwick/kernwick/internal/base/paging"
 	"github.com/kernwick/kernwick/internal/ledger/audit"
 	"github.com/kernwick/kernwick/internal/ledger/export"
+	"github.com/kernwick/kernwick/internal/ledger/keylock"
 	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -122,7 +123,7 @@ func (x *exporter) writeSite(target *site) {
 func (x *exporter) writeMember(index memberset.Index) {
 	member, robot := &x.members.states[index], x.zones.getRobot(index)
 	x.writeRecord(&export.Member{
-		Index: uint32(index), Capabilities: exportCapabilities(member.Capabilities), IsDuplicate: member.Duplicate != nil,
+		Index: uint32(index), Capabilities: exportCapabilities(member.Capabilities), IsDuplicate: member.Lock.State == keylock.Duplicate,
 		StopGuarantee: (*export.StopGuarantee)(robot.Guarantee), EarlierMaxStaleness: robot.EarlierMaxStaleness,
 		RefusedSequence: robot.RefusedSequence, IsOffSite: member.IsOffSite, WithdrawnName: member.WithdrawnName,
 		IsUnreachable: member.IsUnreachable,

@@ -27,7 +27,7 @@ func exportRoster(source *roster.Roster) export.Roster {
 	for _, member := range source.Members {
 		enrollment := export.Enrollment{
 			Name: member.Name, Class: member.Class, Role: uint8(member.Role), PublicKey: member.PublicKey, Labels: member.Labels,
-			BytesPerSecond: member.BytesPerSecond, InitialZones: member.InitialZones, IsRemoved: member.Removed,
+			BytesPerSecond: member.BytesPerSecond, InitialZones: member.InitialZones, IsRemoved: member.Removed, MachineID: member.MachineID,
 		}
 		if member.Address.IsValid() {
 			enrollment.Address = member.Address.String()
@@ -63,7 +63,10 @@ func importRoster(source *export.Roster) (imported *roster.Roster, err error) {
 		member := roster.Member{
 			Name: enrollment.Name, Class: enrollment.Class, Role: identity.Role(enrollment.Role), PublicKey: enrollment.PublicKey,
 			Labels: enrollment.Labels, BytesPerSecond: enrollment.BytesPerSecond, InitialZones: enrollment.InitialZones,
-			Removed: enrollment.IsRemoved,
+			Removed: enrollment.IsRemoved, MachineID: enrollment.MachineID,
+		}
+		if member.MachineID != 0 && identity.IsPlaceholderMachineID(member.PublicKey, member.MachineID) {
+			member.MachineID = 0 // The third release bound any ID by itself. This one protects nothing, and an upgraded node omits it.
 		}
 		if enrollment.Address != "" {
 			if member.Address, err = netip.ParseAddrPort(enrollment.Address); err != nil {

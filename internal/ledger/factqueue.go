@@ -155,9 +155,6 @@ func (r *Replica) proposeFacts(now monotonic.Time, queue *factQueue) {
 			// Each of these reaches back over seconds of messages, which the reduction then visits only once.
 			facts = splitOverlaps(facts)
 		}
-		if target == r.state.own {
-			facts = r.state.narrowRefusalsOfCopies(facts)
-		}
 		for _, narrowed := range r.state.reduceFacts(target, facts) {
 			if len(batches) == 0 || batches[len(batches)-1].Site != target.name {
 				batches = append(batches, siteFacts{Site: target.name})

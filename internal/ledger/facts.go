@@ -75,7 +75,6 @@ func (s *state) applyFact(target *site, fact *receipt.Fact) {
 		s.setReceipts(item.entry, item.slot, after)
 	}
 	if target == s.own && hasIncarnations(fact) {
-		s.adoptLostIncarnations(fact)
 		s.confirmMessageClosures(origin, fact)
 		s.confirmZones(fact)
 	}

@@ -100,7 +100,7 @@ func TestRetentionRunsFromAcceptanceAndHistoryOutlivesIt(t *testing.T) {
 	expectEqual(t, "expired early", false, f.mustGetStatus(id).Expired)
 	f.advanceTime(1)
 	expectEqual(t, "message whose commit took 30 s", false, f.mustGetStatus(delayed).Expired)
-	expectEqual(t, "record", &feed.Record{Position: 3, Kind: feed.Expire, Reference: 1}, f.own.feed.FindRecord(3))
+	expectEqual(t, "record", &feed.Record{Position: leaseRecordCount + 3, Kind: feed.Expire, Reference: leaseRecordCount + 1}, f.own.feed.FindRecord(leaseRecordCount+3))
 	expectEqual(t, "retained payloads", 1, f.payloads.retainedCount)
 
 	f.mergeFacts("s00", newFact(id, receipt.Delivered, 1, robot1))
@@ -127,7 +127,7 @@ func TestExpireNowIsIdempotent(t *testing.T) {
 	}
 	f.advanceTime(2 * time.Minute)
 	expectEqual(t, "outcome", OutcomeFailed, f.mustGetStatus(id).Outcome)
-	expectEqual(t, "feed head and payloads", []int{2, 0}, []int{int(f.own.feed.Head()), f.payloads.retainedCount})
+	expectEqual(t, "feed head and payloads", []int{leaseRecordCount + 2, 0}, []int{int(f.own.feed.Head()), f.payloads.retainedCount})
 }
 
 func TestRefusalDetailsAreBounded(t *testing.T) {

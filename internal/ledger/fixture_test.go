@@ -13,6 +13,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/paging"
 	"github.com/kernwick/kernwick/internal/ledger/audit"
+	"github.com/kernwick/kernwick/internal/ledger/keylock"
 	"github.com/kernwick/kernwick/internal/ledger/ticket"
 	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/identity"
@@ -78,10 +79,20 @@ func newClosure(zone string) *Publish {
 }
 
 // newFact returns a cumulative fact through id, made with incarnation.
+// leaseRecordCount records of the robots' first starts begin the own feed of a fixture.
+const leaseRecordCount = 4
+
+// firstStart and secondStart are the first incarnations of a member in the first history.
+const firstStart, secondStart receipt.Incarnation = 1<<20 + 1, 1<<20 + 2
+
+// newFact takes an incarnation below firstStart, other than 0, for the number of a start in the first history.
 func newFact(id message.ID, outcome receipt.Outcome, incarnation receipt.Incarnation, members ...memberset.Index) receipt.Fact {
 	fact := receipt.Fact{
 		Claim:   receipt.Claim{Sender: id.Sender, Epoch: id.Serial.Epoch, First: 1, Last: id.Serial.Sequence, Outcome: outcome},
 		Members: memberset.Of(members...),
+	}
+	if incarnation != 0 && incarnation < firstStart {
+		incarnation += firstStart - 1
 	}
 	for range fact.Members.Len() {
 		fact.Incarnations = append(fact.Incarnations, incarnation)
@@ -147,6 +158,9 @@ func newSizedFixture(t testingT, siteCount, robotCount int) *fixture {
 	}
 	f.stampAndApply(&command{Epoch: 7})
 	for _, robot := range allRobots {
+		// The epoch has no history's prefix, so a registration would not give firstStart.
+		f.applyLockEvent(robot, keylock.Event{Kind: keylock.RegisterFirst, Start: firstStart}, 0)
+		f.members.states[robot].Nonce = 1
 		f.mustSubmit(&Request{Operation: &Register{Member: robot, Nonce: 1}})
 	}
 	return f

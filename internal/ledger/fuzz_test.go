@@ -20,7 +20,7 @@ func newBusyFixture(t testingT) *fixture {
 func FuzzRequest(f *testing.F) {
 	for _, request := range []*Request{
 		{Operation: newClosure("z0")},
-		{Operation: &Register{Member: robot0, Expected: 1}},
+		{Operation: &Register{Member: robot0, Expected: firstStart}},
 		{Operation: &SetPositions{Positions: map[string][]string{"s00-robot-0": {"z1"}}, TTL: time.Second}},
 		{Operation: &Enroll{Name: "new", Class: "robot", Labels: map[string]string{"a": "b"}}},
 		{Operation: &SetLabels{Name: "s00-robot-0", Set: map[string]string{"a": "b"}}},

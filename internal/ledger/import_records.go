@@ -9,6 +9,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/ledger/audit"
 	"github.com/kernwick/kernwick/internal/ledger/export"
+	"github.com/kernwick/kernwick/internal/ledger/keylock"
 	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -140,7 +141,7 @@ func (m *importer) addMember(record *export.Member) {
 	member.Capabilities, member.IsUnreachable = importCapabilities(record.Capabilities), record.IsUnreachable
 	member.IsOffSite, member.WithdrawnName = record.IsOffSite, record.WithdrawnName
 	if record.IsDuplicate {
-		member.Duplicate = &duplicate{}
+		member.Lock = member.Lock.Apply(keylock.Event{Kind: keylock.InheritDuplicate}, 0)
 	}
 	if record.StopGuarantee != nil || record.EarlierMaxStaleness != 0 || record.RefusedSequence != 0 {
 		robot := m.zones.editRobot(index)

@@ -9,7 +9,6 @@ import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/base/queue"
 	"github.com/kernwick/kernwick/internal/ledger/consensus"
-	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
@@ -33,8 +32,6 @@ type leadership struct {
 	startedAt                       monotonic.Time
 	// reportsDueAt is the result of computeReportsDueTime at startedAt.
 	reportsDueAt monotonic.Time
-	// inheritsUnprovenStart means that the previous leader may not have finished a detection of duplicates.
-	inheritsUnprovenStart bool
 	// voterChangesInFlight counts the commands with SetVoters that are proposed and not yet applied.
 	voterChangesInFlight int
 	// exclusions has the voters that ExcludeVoter has named, and removalsInFlight the name in each Remove that is proposed and not yet applied.
@@ -64,8 +61,7 @@ type leadership struct {
 	resolvers map[string]*siteResolver
 	// payloadStoreFailedAt has the time of each voter's latest report of that failure.
 	payloadStoreFailedAt map[string]monotonic.Time
-	// sightings has the members that have been duplicates in this period.
-	sightings map[memberset.Index]sightingRun
+	locks                lockMonitor
 }
 
 type proposal struct {
@@ -85,16 +81,14 @@ func (r *Replica) takeOver(now monotonic.Time) {
 		startedAt: now, admission: newAdmission(now, r.listKnownRosters()), clearPeriods: clearPeriods{byZone: map[string]*clearPeriod{}},
 		order:     publishOrder{proposedCounts: map[idempotencyKey]int{}, successors: map[idempotencyKey][]*heldPublish{}},
 		feedLoads: map[string]feedLoad{}, resolvers: map[string]*siteResolver{},
-		rosterComparisons:     map[string]rosterComparison{},
-		reportsDueAt:          r.computeReportsDueTime(now),
-		inheritsUnprovenStart: r.state.hasUnprovenStart(),
-		sightings:             map[memberset.Index]sightingRun{},
+		rosterComparisons: map[string]rosterComparison{},
+		reportsDueAt:      r.computeReportsDueTime(now),
 	}
 }
 
 // awaitsFirstCommand reports whether the state has deadlines that this leader's first command will change.
 func (r *Replica) awaitsFirstCommand() bool {
-	return r.clock.isGapOpen(&r.state.Stamp) || r.leadership.inheritsUnprovenStart && !r.clock.isOwnID(r.state.Stamp.ClockID)
+	return r.clock.isGapOpen(&r.state.Stamp)
 }
 
 func (r *Replica) stepDown() {
@@ -183,7 +177,7 @@ func (r *Replica) advanceLeadership(now monotonic.Time) monotonic.Time {
 		if r.state.hasEpoch() {
 			r.advanceExclusions(now)
 			r.finishVoterChange(now)
-			deadline = min(deadline, r.advanceClearPeriods(now), r.advanceFacts(now), r.advanceResolvers(now), r.proposeWithholdings(now), r.proposeTick(now))
+			deadline = min(deadline, r.advanceClearPeriods(now), r.proposeGrants(now), r.advanceFacts(now), r.advanceResolvers(now), r.proposeWithholdings(now), r.proposeTick(now))
 		} else {
 			r.proposeEpoch(now)
 		}

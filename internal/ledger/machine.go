@@ -106,6 +106,7 @@ func (m machine) installState(now monotonic.Time, decoded *restoredState) {
 	m.snapshotMemoryBytes = decoded.state.recent.memoryBytes
 	replaced, restored := m.state, decoded.finishRestore()
 	m.state, m.clock.id = restored, 0
+	restored.appliedAt = now
 	restored.zones.setAppliedAt(now)
 	restored.setClosuresAppliedAt(now)
 	m.clock.observeStamp(now, &replaced.Stamp, &restored.Stamp)

@@ -1,9 +1,11 @@
 package ledger
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
+	"github.com/kernwick/kernwick/internal/ledger/keylock"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
@@ -46,7 +48,7 @@ func (s *state) removeMember(request *Remove) *Error {
 
 func (s *state) removeFromRoster(index memberset.Index, request *Remove) *Error {
 	name := request.Name
-	if request.IsWithdrawal && s.members.states[index].Incarnation != 0 {
+	if request.IsWithdrawal && s.members.states[index].Lock.Latest != 0 {
 		return errorf(Conflict, "name", "member %q has already started, so its enrollment cannot be withdrawn", name)
 	}
 	asVoter := roster.Voter{Site: s.siteName, Index: index}
@@ -104,9 +106,11 @@ func (s *memberRegistry) describeMember(index memberset.Index, now upperTime) Me
 		Index: index, Site: s.siteName, Name: enrolled.Name, Class: enrolled.Class, Role: enrolled.Role, PublicKey: enrolled.PublicKey,
 		Labels: enrolled.Labels, Address: enrolled.Address, Removed: enrolled.Removed,
 		IsVoter: slices.Contains(own.Voters, roster.Voter{Site: s.siteName, Index: index}),
-		Zones:   current.Zones, Incarnation: current.Incarnation, Capabilities: current.Capabilities,
+		Zones:   current.Zones, Incarnation: cmp.Or(current.Lock.Start, current.Lock.Latest), Capabilities: current.Capabilities,
 		PositionLapsed: s.findPositionCause(index, now) == CausePositionsStale && slices.Contains(s.getSettings().RobotClasses, enrolled.Class),
-		Duplicate:      current.Duplicate != nil, OffSite: current.IsOffSite, RefusedMachineIDs: current.Machine.RefusedIDs,
+		Duplicate:      current.Lock.State == keylock.Duplicate, OffSite: current.IsOffSite,
+		IsAwaitingKey: current.Lock.State == keylock.Waiting, IsUnboundRobot: enrolled.MachineID == 0 && !enrolled.Removed && s.isRobot(index),
+		MachineID: enrolled.MachineID, ReportedMachineID: current.ReportedMachineID, RefusedMachineIDs: current.RefusedMachineIDs,
 	}
 	if enrolled.Removed && slices.Contains(s.getSettings().RobotClasses, enrolled.Class) {
 		// The first release enrolled a name again without off_site. The earlier robot blocks no zone, and a Remove would hit its successor.

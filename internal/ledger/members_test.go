@@ -20,7 +20,7 @@ func TestEnrollKeepsNamesUniqueAndIndexesFresh(t *testing.T) {
 		index, _ := f.own.getRoster().Find("s00-robot-0")
 		expectEqual(t, "index", robot3+1, index)
 	}
-	expectError(t, f.submitRequest(&Request{Operation: &Register{Member: robot0, Nonce: 9, Expected: 1}}).err, NotFound, "member")
+	expectError(t, f.submitRequest(&Request{Operation: &Register{Member: robot0, Nonce: 9, Expected: firstStart}}).err, NotFound, "member")
 }
 
 func TestLabelsChangeLaterTargetsOnly(t *testing.T) {

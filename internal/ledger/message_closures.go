@@ -55,7 +55,7 @@ func (s *stateCore) untrackClosure(origin *sender, e *entry) {
 // findNewConfirmations yields each closure in the range of fact, with the members that newly confirm it.
 func (s *memberRegistry) findNewConfirmations(origin *sender, fact *receipt.Fact) iter.Seq2[*closure, memberset.Set] {
 	return func(yield func(*closure, memberset.Set) bool) {
-		var current, adopted memberset.Set
+		var holders memberset.Set
 		isSelected := false
 		for i := range origin.closures {
 			tracked := &origin.closures[i]
@@ -67,12 +67,10 @@ func (s *memberRegistry) findNewConfirmations(origin *sender, fact *receipt.Fact
 				continue
 			}
 			if !isSelected {
-				current, adopted = s.selectCurrentMembers(fact)
+				holders = s.selectHolders(fact)
 				isSelected = true
 			}
-			members := current.Difference(tracked.confirmed[getFactLevel(fact)])
-			members.AddAll(adopted)
-			members = members.Intersection(local.record.Targets)
+			members := holders.Difference(tracked.confirmed[getFactLevel(fact)]).Intersection(local.record.Targets)
 			if !members.IsEmpty() && !yield(tracked, members) {
 				return
 			}

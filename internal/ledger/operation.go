@@ -64,6 +64,9 @@ var operations = map[uint64]Operation{
 	70: (*EnrollBatch)(nil),
 	72: (*RecordConnections)(nil),
 	75: (*ConfirmOriginal)(nil),
+	76: (*BindMachine)(nil),
+	77: (*BindSite)(nil),
+	78: (*StartReport)(nil),
 	85: (*Transfer)(nil),
 	90: (*CancelCall)(nil),
 }

@@ -15,21 +15,22 @@ import (
 func (*Register) validate(string, *Limits) *Error { return nil }
 
 func (r *Register) submit(s submission) *Error {
-	if s.state.isOtherMachine(r) && s.state.members.states[r.Member].Machine.hasRefused(r.Capabilities.MachineID) {
-		s.leadership.noteRefusedMachine(s.now, r.Member)
-		return s.state.newOtherMachineError(r)
+	machineID := r.Capabilities.MachineID
+	if enrolled := s.Roster().GetMember(r.Member); enrolled != nil && !enrolled.Removed && !enrolled.AcceptsMachine(machineID) {
+		s.leadership.locks.editKey(r.Member).machineRefusedAt = s.now
+		if !s.state.members.states[r.Member].isNewRefusedMachine(machineID) {
+			return s.state.newRefusedMachineError(r.Member, machineID)
+		}
+		r = &Register{Member: r.Member, Nonce: r.Nonce, Expected: r.Expected, Capabilities: r.Capabilities} // It is no witness.
 	}
 	registration := *r
 	registration.LacksZoneState = !r.hasZoneState(s.config.Site)
 	for _, id := range r.Resolved {
 		s.checkWitnessedMessage(s.now, id, memberset.Of(r.Member))
 	}
-	if err := s.checkFirstBinding(&registration); err != nil {
-		return err
-	}
 	registration.Resolved = nil
 	s.request.Operation = &registration
-	return s.proposeRequest(func(_ monotonic.Time, response *Response) { response.Starts = s.state.judgeRegistration(r.Member) })
+	return s.proposeRequest(nil)
 }
 
 func (r *Register) apply(s *state, _ *command) result { return s.registerIncarnation(r) }

@@ -76,12 +76,7 @@ func (t *RevokeToken) apply(s *state, c *command) result {
 }
 
 func (w *FeedWitness) submit(s submission) *Error {
-	if w.Starts == nil {
-		return s.checkWitnessedFeed(w)
-	}
-	s.proposeCapabilities(s.now, w.Starts)
-	s.call.sendResponse(&Response{Time: s.observeStarts(s.now, w.Starts), Starts: s.judgeStarts(w.Starts)})
-	return nil
+	return s.checkWitnessedFeed(w)
 }
 
 func (*Ping) submit(s submission) *Error {

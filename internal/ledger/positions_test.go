@@ -55,7 +55,7 @@ func TestRemovedRobotBlocksUntilItIsOffSite(t *testing.T) {
 
 func TestImmobilizationEndsWhenTheRobotStartsOrChangesZone(t *testing.T) {
 	for name, activity := range map[string]*Request{
-		"start": {Operation: &Register{Member: robot1, Nonce: 2, Expected: 1}},
+		"start": {Operation: &Register{Member: robot1, Nonce: 2, Expected: firstStart}},
 		"move":  newReport("feed", map[string][]string{"s00-robot-1": {"z0", "z1"}}),
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -67,6 +67,7 @@ func TestImmobilizationEndsWhenTheRobotStartsOrChangesZone(t *testing.T) {
 			f.expectClearance(query, "clear")
 			f.elapsed += time.Second
 			f.mustSubmit(activity)
+			f.grantKey(robot1, 0)
 			f.expectClearance(query, "robot-1:pending")
 			expectError(t, f.submitRequest(statement).err, PreconditionFailed, TicketParameter)
 		})

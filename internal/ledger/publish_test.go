@@ -16,7 +16,7 @@ import (
 func TestPublishWritesOneHeaderToTheFeedOfEachTargetSite(t *testing.T) {
 	f := newFixture(t)
 	id := f.mustPublish(newPublish("class=robot", func(p *Publish) { p.Require, p.Attributes = "site=s01", []message.Attribute{{Key: "k"}} }))
-	local, remote := f.findSite("s00").feed.FindRecord(1), f.findSite("s01").feed.FindRecord(1)
+	local, remote := f.findSite("s00").feed.FindRecord(leaseRecordCount+1), f.findSite("s01").feed.FindRecord(1)
 	if local.Header != remote.Header || local.Kind != feed.Publish {
 		t.Fatalf("records %+v and %+v do not share a header", local, remote)
 	}

@@ -40,13 +40,14 @@ func (r *Replica) getHealth(now monotonic.Time, query *HealthQuery) *Health {
 		Settings: r.Roster().Settings, AuditHead: current.AuditHead, AuditUsage: r.auditLog.GetUsage(),
 	}
 	health.LapsedPositionCount -= health.UnknownPositionCount
+	health.UnboundRobotCount = current.selectUnboundRobots().Len()
 	health.PositionsStale = health.LapsedPositionCount > 0
 	for i := range current.members.states {
 		member := &current.members.states[i]
 		if member.Immobilization.isActive(r.clock.getUpper(now)) {
 			health.ImmobilizedCount++
 		}
-		if index := memberset.Index(i); (member.Duplicate != nil || r.leadership != nil && r.leadership.isRefusingMachine(now, index)) && live.Contains(index) {
+		if index := memberset.Index(i); (r.Roster().Duplicates.Contains(index) || r.leadership != nil && r.leadership.locks.isRefusingMachine(now, index)) && live.Contains(index) {
 			health.Duplicates = append(health.Duplicates, r.Roster().Members[i].Name)
 		}
 	}

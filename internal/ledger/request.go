@@ -101,22 +101,16 @@ type Register struct {
 	Capabilities identity.Capabilities
 	// Resolved has the member's last message from each sender of the site, which can reveal a lost history.
 	Resolved []message.ID `cbor:",omitempty"`
-	// Address is the device's, as its relay sees it. It is zero for a relay's own inbox.
-	Address netip.AddrPort `cbor:",omitzero"`
-	// RelayAddress replaces Address for a relay's own inbox. It is the relay's, as the next node sees it.
-	RelayAddress netip.AddrPort `cbor:",omitzero"`
 	// LacksZoneState is set by the leader if Resolved has no zone state.
 	LacksZoneState bool `cbor:",omitempty"`
 }
 
 // FeedWitness states that a relay had the ledger's feed for Site through Head, in an epoch that may be lost.
-// It is answered with Time if it has Starts, and otherwise with an empty Response.
+// It is answered with an empty Response.
 type FeedWitness struct {
 	Site  string
 	Epoch message.Epoch
 	Head  feed.Position
-	// Starts replaces the other fields. It is not a request of its own, for which a gateway of an earlier release would close the link.
-	Starts *StartReport `cbor:",omitempty"`
 }
 
 // SetPositions reports the zones of the named members, all or none. It is answered with Lapsed.
@@ -160,6 +154,8 @@ type Enroll struct {
 	// Address and BytesPerSecond are for relays and gateways.
 	Address        netip.AddrPort
 	BytesPerSecond uint64
+	// MachineID binds the key, unless it is 0.
+	MachineID uint64 `cbor:",omitempty"`
 }
 
 // Remove removes a member for good and refuses its pending messages.

@@ -46,8 +46,8 @@ type Response struct {
 	Zones       *ZoneList                             `cbor:"41,keyasint,omitempty"`
 	Audit       *audit.Page                           `cbor:"20,keyasint,omitempty"`
 	Time        Time                                  `cbor:"50,keyasint,omitzero"`
-	// Starts accompanies Registered, and the answer to a StartReport.
-	Starts *StartVerdicts `cbor:"54,keyasint,omitempty"`
+	// IncompleteStarts has starts of a StartReport whose capabilities the ledger lacks.
+	IncompleteStarts []receipt.Start `cbor:"54,keyasint,omitempty"`
 	// Lapsed names the robots of the site whose position must be reported again.
 	Lapsed []string `cbor:"51,keyasint,omitempty"`
 	// Unresolved accompanies Events.
@@ -292,7 +292,7 @@ type Clearance struct {
 	IsHeartbeat bool
 	// Robots is the set that Total counts.
 	Robots memberset.Set
-	// isProvisional means that the zone becomes clear within duplicateDetectionTime unless the state changes.
+	// isProvisional means that the zone becomes clear within provisionalTimeout unless the state changes.
 	isProvisional bool
 
 	// The remaining fields are empty in the clearance of a message.
@@ -349,6 +349,11 @@ type Member struct {
 	OffSite   bool `cbor:"23,keyasint,omitempty"`
 	// RefusedMachineIDs has the other machines that have asked to register since the member's latest start.
 	RefusedMachineIDs []uint64 `cbor:"70,keyasint,omitempty"`
+	// MachineID is the bound machine, and ReportedMachineID that of the start that has the key or waits for it. Each may be 0.
+	MachineID         uint64 `cbor:"71,keyasint,omitempty"`
+	ReportedMachineID uint64 `cbor:"72,keyasint,omitempty"`
+	IsUnboundRobot    bool   `cbor:"73,keyasint,omitempty"`
+	IsAwaitingKey     bool   `cbor:"74,keyasint,omitempty"`
 }
 
 // MemberList is one page of members.
@@ -375,6 +380,8 @@ type Health struct {
 	Settings      roster.Settings
 
 	MemberCount, ConnectedCount int
+	// UnboundRobotCount counts the robots whose key any machine may use.
+	UnboundRobotCount int `cbor:",omitempty"`
 	// RemovedRobotCount is the number of removed robots that are not declared off site.
 	RemovedRobotCount int `cbor:",omitempty"`
 	// UnknownPositionCount is the number of robots without a position.

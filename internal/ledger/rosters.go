@@ -59,6 +59,7 @@ func (s *state) installRoster(next *roster.Roster) {
 		for len(s.members.states) < len(next.Members) {
 			s.members.states = append(s.members.states, memberState{})
 		}
+		s.publishAllLeaseTerms()
 		s.clearanceVersion++
 	}
 	if !removed.IsEmpty() {

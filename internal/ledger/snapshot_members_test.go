@@ -26,24 +26,22 @@ func drawPositionEntry(random *rand.Rand, model *fixture) *command {
 	return &command{Request: &Request{Operation: batch, Ticket: issued}}
 }
 
-// drawStartEntry returns a registration of robot0, or the leader's conclusion about a start that a lost history may have registered.
+// drawStartEntry returns a change of the lock or the binding of robot0.
 func drawStartEntry(random *rand.Rand, model *fixture) *command {
-	member, machine := &model.members.states[robot0], chooseRandomValue(random, modelMachines...)
-	incarnation := chooseRandomValue(random, member.Incarnation, member.Original.Incarnation, member.getHighestIncarnation()+1)
-	capabilities := identity.Capabilities{MachineID: machine.id}
-	switch random.IntN(5) {
-	case 0:
-		return &command{Request: &Request{Operation: &Register{
-			Member: robot0, Nonce: random.Uint64(), Expected: member.Incarnation, Address: machine.address, Capabilities: capabilities,
-		}}}
-	case 1, 2:
-		return &command{Capabilities: []StartCapabilities{{Member: robot0, Incarnation: incarnation, Capabilities: capabilities, Address: machine.address}}}
-	default:
-		return &command{Duplicate: &duplicateChange{
-			Start:        receipt.Start{Member: robot0, Incarnation: incarnation, Address: machine.address},
-			RegisteredAt: member.RegisteredAt, Evidence: chooseRandomValue(random, nil, &duplicate{IsProven: true}),
-		}}
+	lock, machineID := model.members.states[robot0].Lock, chooseRandomValue[uint64](random, 0, ownMachine, otherMachine)
+	start := receipt.Start{Member: robot0, Incarnation: chooseRandomValue(random, firstStart, lock.Start, lock.Latest+1), MachineID: machineID}
+	capabilities := identity.Capabilities{MachineID: machineID}
+	newRequest := func(operation Operation) *command {
+		return &command{Request: &Request{Operation: operation, Ticket: model.takeTicket()}}
 	}
+	return chooseRandomValue(random,
+		newRequest(&Register{Member: robot0, Nonce: random.Uint64(), Expected: lock.Latest, Capabilities: capabilities}),
+		newRequest(&ConfirmOriginal{Name: robot0Name}),
+		newRequest(&BindMachine{Name: robot0Name, IsRemoval: machineID == 0}),
+		&command{Capabilities: []StartCapabilities{{Member: robot0, Incarnation: start.Incarnation, Capabilities: capabilities}}},
+		&command{Locks: &lockChanges{Sightings: []sighting{{Start: start, HeardAfter: upperTime(model.elapsed)}}}},
+		&command{Locks: &lockChanges{Grants: []grant{{Member: robot0, Incarnation: lock.Start, RevokedAt: lowerTime(model.elapsed)}}}},
+	)
 }
 
 // The comparison is of the states in memory, since two snapshots would be equal if both lacked a field.
@@ -62,7 +60,7 @@ func TestSnapshotKeepsEveryFieldOfPositionsAndBindings(t *testing.T) {
 				if f == restored {
 					f.reloadSnapshot()
 				}
-				effects[i] = []any{outcome, f.members.states, f.members.positioned.Len(), f.members.expiring.Len(), f.Tickets}
+				effects[i] = []any{outcome, f.members.states, f.members.positioned.Len(), f.members.expiring.Len(), f.Tickets, f.own.feed.Base.Leases}
 			}
 			if !reflect.DeepEqual(effects[0], effects[1]) {
 				t.Fatalf("seed %d, entry %d: the restored state has\n%+v, expected\n%+v", seed, index, effects[1], effects[0])

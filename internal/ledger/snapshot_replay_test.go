@@ -15,21 +15,21 @@ import (
 // drawMemberAndZoneStep returns a random change of the state that only the revised rules have, or one that affects such state.
 // It reads model, and can be applied to every equal fixture.
 func drawMemberAndZoneStep(t *rapid.T, model *fixture) func(*fixture) {
-	robot, machine := rapid.SampledFrom(allRobots[:2]).Draw(t, "robot"), rapid.SampledFrom(modelMachines).Draw(t, "machine")
+	robot, machineID := rapid.SampledFrom(allRobots[:2]).Draw(t, "robot"), rapid.SampledFrom([]uint64{ownMachine, otherMachine}).Draw(t, "machine")
 	member, name := model.members.states[robot], model.own.getRoster().GetMember(robot).Name
-	incarnation := member.Incarnation + receipt.Incarnation(rapid.IntRange(0, 1).Draw(t, "incarnation lead"))
+	incarnation := member.Lock.Latest + receipt.Incarnation(rapid.IntRange(0, 1).Draw(t, "incarnation lead"))
 	capabilities := identity.Capabilities{SoftwareVersion: "third", KeepsLostZonesClosed: rapid.Bool().Draw(t, "keeps lost zones closed")}
 	if rapid.Bool().Draw(t, "has machine ID") {
-		capabilities.MachineID = machine.id
+		capabilities.MachineID = machineID
 	}
 	duration := time.Duration(rapid.IntRange(1, 30).Draw(t, "tenths of a second")) * time.Second / 10
 	request := &Request{Nonce: rapid.Uint64Range(1, 60).Draw(t, "nonce")}
 	var change command
 	switch rapid.IntRange(0, 17).Draw(t, "kind") {
 	case 0, 1:
-		request = &Request{Operation: &Register{Member: robot, Nonce: request.Nonce, Expected: member.Incarnation, Address: machine.address, Capabilities: capabilities}}
+		request = &Request{Operation: &Register{Member: robot, Nonce: request.Nonce, Expected: member.Lock.Latest, Capabilities: capabilities}}
 	case 2:
-		request.Operation = &ConfirmOriginal{Name: name, Incarnation: member.Incarnation, MachineID: capabilities.MachineID}
+		request.Operation = rapid.SampledFrom([]Operation{&ConfirmOriginal{Name: name}, &BindMachine{Name: name}}).Draw(t, "operation")
 	case 3, 4:
 		request.Operation = newPublish("class=robot", func(p *Publish) { p.Retention = duration })
 	case 5:
@@ -37,11 +37,14 @@ func drawMemberAndZoneStep(t *rapid.T, model *fixture) func(*fixture) {
 	case 6:
 		request.Operation = &CloseZone{Zone: "z0", Holder: name}
 	case 7:
-		change.Capabilities = []StartCapabilities{{Member: robot, Incarnation: incarnation, Capabilities: capabilities, Address: machine.address}}
+		change.Capabilities = []StartCapabilities{{Member: robot, Incarnation: incarnation, Capabilities: capabilities}}
 	case 8:
 		change.Withholdings = []withholding{{Site: "s01", Members: memberset.Of(robot)}}
 	case 9:
-		change.Duplicate = &duplicateChange{Start: receipt.Start{Member: robot, Incarnation: incarnation}, RegisteredAt: member.RegisteredAt, IsRegistrationLost: true}
+		change.Locks = &lockChanges{
+			Sightings: []sighting{{Start: receipt.Start{Member: robot, Incarnation: incarnation}, HeardAfter: upperTime(model.elapsed)}},
+			Grants:    []grant{{Member: robot, Incarnation: member.Lock.Start}},
+		}
 	case 10:
 		return func(f *fixture) { f.archiveAll(4) }
 	case 11:

@@ -28,7 +28,7 @@ func drawStep(t *rapid.T, lastSequence uint64) func(*fixture) {
 	case 4:
 		request.Operation = newClosure(zone)
 	case 5:
-		request.Operation = &Register{Member: allRobots[robot], Nonce: request.Nonce, Expected: 1}
+		request.Operation = &Register{Member: allRobots[robot], Nonce: request.Nonce, Expected: firstStart}
 	case 6:
 		request.Operation = &SetPositions{Positions: map[string][]string{name: {zone}}, TTL: duration / 12}
 	case 7:

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"net/netip"
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
@@ -10,11 +9,10 @@ import (
 	"github.com/kernwick/kernwick/internal/model/receipt"
 )
 
-// A device registers once for each start. The ledger lacks some capabilities of a running start if that registration is lost,
-// preceded the revised rules, passed a relay of an earlier release, or was followed by that of a copy.
-// The leader then asks a relay that hears the start to repeat its handshake's capabilities.
+// A device registers once for each start. The ledger lacks the capabilities of a running start if an earlier history
+// has registered it, or a copy has registered later. The leader then asks a relay that hears the start for them.
 
-// maxIncompleteStartCount bounds StartVerdicts.IncompleteStarts and StartReport.Capabilities.
+// maxIncompleteStartCount bounds Response.IncompleteStarts and StartReport.Capabilities.
 const maxIncompleteStartCount = 64
 
 // StartCapabilities is what one start has advertised to a relay.
@@ -22,25 +20,21 @@ type StartCapabilities struct {
 	Member       memberset.Index       `cbor:"1,keyasint"`
 	Incarnation  receipt.Incarnation   `cbor:"2,keyasint"`
 	Capabilities identity.Capabilities `cbor:"3,keyasint"`
-	// Address is the one from which the relay has heard the start, if that is known.
-	Address netip.AddrPort `cbor:"4,keyasint,omitzero"`
 }
 
-// isStartIncomplete reports whether incarnation is the latest start of a robot or a reader of zone states, and its capabilities are missing.
-func (s *zoneRegistry) isStartIncomplete(index memberset.Index, incarnation receipt.Incarnation) bool {
+// isStartIncomplete reports whether incarnation holds the member's key or waits for it, and its capabilities are missing.
+func (s *memberRegistry) isStartIncomplete(index memberset.Index, incarnation receipt.Incarnation) bool {
 	if !s.own.index.Live().Contains(index) {
 		return false
 	}
 	member := &s.members.states[index]
-	return incarnation > member.CompleteIncarnation && (incarnation == member.Incarnation || s.isRegistrationLost(member, incarnation)) &&
-		member.Duplicate == nil && !s.own.getRoster().Duplicates.Contains(index) && (s.isLiveRobot(index) || s.zones.Subscribers.Contains(index))
+	return incarnation != 0 && incarnation == member.Lock.Start && incarnation != member.CapabilitiesIncarnation
 }
 
 // listIncompleteStarts returns the starts whose capabilities the next report should have.
-func (s *zoneRegistry) listIncompleteStarts(report *StartReport) (incomplete []receipt.Start) {
+func (s *memberRegistry) listIncompleteStarts(report *StartReport) (incomplete []receipt.Start) {
 	for _, period := range report.Periods {
-		for _, heard := range period.Starts {
-			start := receipt.Start{Member: heard.Member, Incarnation: heard.Incarnation, Address: heard.Address}
+		for _, start := range period.Starts {
 			isReported := func(other StartCapabilities) bool { return other.Member == start.Member }
 			if len(incomplete) < maxIncompleteStartCount && s.isStartIncomplete(start.Member, start.Incarnation) &&
 				!slices.Contains(incomplete, start) && !slices.ContainsFunc(report.Capabilities, isReported) {
@@ -64,14 +58,13 @@ func (r *Replica) proposeCapabilities(now monotonic.Time, report *StartReport) {
 	}
 }
 
-func (s *zoneRegistry) applyCapabilities(starts []StartCapabilities) {
+func (s *memberRegistry) applyCapabilities(starts []StartCapabilities) {
 	for _, start := range starts {
-		if !s.isStartIncomplete(start.Member, start.Incarnation) {
-			continue
+		if s.isStartIncomplete(start.Member, start.Incarnation) {
+			member := &s.members.states[start.Member]
+			member.Capabilities, member.CapabilitiesIncarnation = &start.Capabilities, start.Incarnation
+			member.ReportedMachineID = start.Capabilities.MachineID
+			s.clearanceVersion++
 		}
-		member := &s.members.states[start.Member]
-		member.Capabilities, member.CompleteIncarnation, member.ReportedAddress = &start.Capabilities, start.Incarnation, start.Address
-		s.identifyStart(start.Member, identifiedStart{Incarnation: start.Incarnation, MachineID: start.Capabilities.MachineID})
-		s.clearanceVersion++
 	}
 }

@@ -55,7 +55,7 @@ func TestCallFromBeforeALaterChangeIsRefused(t *testing.T) {
 		"label of a successor":       {delayed: newLabelChange("team", "red"), later: []Operation{removal, enrollment}},
 		"withdrawn statement":        {delayed: newStatement(), later: []Operation{newStatement(), withdrawal}},
 		"withdrawal to no effect":    {delayed: newStatement(), later: []Operation{withdrawal}},
-		"statement before a start":   {delayed: newStatement(), later: []Operation{&Register{Member: robot0, Nonce: 2, Expected: 1}}},
+		"statement before a start":   {delayed: newStatement(), later: []Operation{&Register{Member: robot0, Nonce: 2, Expected: firstStart}}},
 		"statement before a move":    {delayed: newStatement(), later: []Operation{move}},
 		"voters":                     {delayed: &SetVoters{Names: voters}, later: []Operation{&SetVoters{Names: append(voters[:2:2], "s01-gateway-0")}}},
 		"settings":                   {delayed: settings, later: []Operation{settings}},

@@ -23,8 +23,9 @@ func TestRefusalWithdrawsAConfirmationUntilTheNextStart(t *testing.T) {
 	f.expectClearance(query, "robot-0:refused")
 	expectEqual(t, "proposed repeats", 0, len(f.reduceFacts(f.own, []receipt.Fact{newRefusal(query.ID, 1)})))
 
-	f.mustSubmit(&Request{Operation: &Register{Member: robot0, Nonce: 2, Expected: 1}})
-	f.elapsed += duplicateDetectionTime + time.Second
+	f.mustSubmit(&Request{Operation: &Register{Member: robot0, Nonce: 2, Expected: firstStart}})
+	f.elapsed += silenceTimeout + time.Second
+	f.grantKey(robot0, 0)
 	f.mergeFacts("s00", newFact(query.ID, receipt.Delivered, 2, robot0), newRefusal(query.ID, 1))
 	f.expectClearance(query, "clear")
 }

@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"cmp"
-
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 )
@@ -32,8 +30,8 @@ func (s *zoneRegistry) readZoneClearance(name string, level Level, now monotonic
 		} else {
 			cause = s.findPayloadCause(z, index, level)
 		}
-		if timeout := s.computePredecessorTimeout(index, upper); cause == "" && timeout > 0 {
-			if deadline := min(now.Add(timeout), s.computeEntryDeadline(z, index)); now < deadline {
+		if leaseEnd := s.computeFormerLeaseEnd(index); cause == "" && now < leaseEnd {
+			if deadline := min(leaseEnd, s.computeEntryDeadline(z, index)); now < deadline {
 				nextStopTime = min(nextStopTime, deadline)
 				return CauseRestarted
 			}
@@ -41,15 +39,14 @@ func (s *zoneRegistry) readZoneClearance(name string, level Level, now monotonic
 		if !readers.Contains(index) {
 			return cause
 		}
-		// The guarantee also covers a confirmation that may be a clone's, since it holds for each machine.
-		if cause == CauseRefused || cause == "" && !s.members.states[index].mayHaveUndetectedDuplicate(upper) {
+		if cause == CauseRefused || cause == "" {
 			return cause
 		}
 		if stopTime := s.computeStopTime(z, index); now < stopTime {
 			nextStopTime = min(nextStopTime, stopTime)
 			return cause
 		}
-		stopped = append(stopped, BlockingRobot{Name: s.own.getRoster().Members[index].Name, Index: index, Cause: cmp.Or(cause, CauseRestarted)})
+		stopped = append(stopped, BlockingRobot{Name: s.own.getRoster().Members[index].Name, Index: index, Cause: cause})
 		return causeStopped
 	}
 	clearance = s.evaluateRobots(name, upper, siteWideRobots, func(index memberset.Index) (Cause, bool) { return findCause(index), false })

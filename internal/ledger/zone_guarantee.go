@@ -32,14 +32,14 @@ func (s *zoneRegistry) getDeclaredGuarantee(index memberset.Index) *roster.StopG
 func (s *zoneRegistry) registerGuarantee(index memberset.Index) {
 	registered, declared := s.zones.getRobot(index).Guarantee, s.getDeclaredGuarantee(index)
 	if declared != nil && (registered == nil || *registered != *declared) {
-		s.zones.editRobot(index).GuaranteeIncarnation = s.members.states[index].Incarnation
+		s.zones.editRobot(index).GuaranteeIncarnation = s.members.states[index].Lock.Latest
 	}
 	s.setGuarantee(index, declared)
 }
 
-// withdrawGuaranteeOfCopy follows the return to an earlier start, which has not made the guarantee that a later one registered.
-func (s *zoneRegistry) withdrawGuaranteeOfCopy(index memberset.Index) {
-	if s.members.states[index].Incarnation < s.zones.getRobot(index).GuaranteeIncarnation {
+// withdrawGuaranteeOfLaterStart follows the return to an earlier start, which has not made the guarantee that a later one registered.
+func (s *zoneRegistry) withdrawGuaranteeOfLaterStart(index memberset.Index) {
+	if s.members.states[index].Lock.Start < s.zones.getRobot(index).GuaranteeIncarnation {
 		s.setGuarantee(index, nil)
 	}
 }

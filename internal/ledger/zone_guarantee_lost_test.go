@@ -21,7 +21,7 @@ func TestLostHistoryKeepsTheWaitOfAShortenedGuarantee(t *testing.T) {
 			c.rosters[0] = gossiped
 			c.restartFromDisks(func(*testNode) *store.MemFS { return store.NewMemFS() })
 			c.runFor(time.Second)
-			c.runFor(4 * time.Second)
+			c.reportRobots(firstStart)
 			c.mustCall(newReport("feed", getInitialPositions()))
 			c.confirmLatestMessage(stateSender, 1, robot0, robot2, robot3)
 			c.runFor(time.Second)

@@ -13,7 +13,7 @@ import (
 func (c *testCluster) closeZoneAfterReinstallation(incarnation receipt.Incarnation) {
 	c.t.Helper()
 	c.restartFromDisks(func(*testNode) *store.MemFS { return store.NewMemFS() })
-	c.runFor(5 * time.Second)
+	c.reportRobots(firstStart - 1 + incarnation)
 	for range 2 {
 		c.confirmLatestMessage(stateSender, incarnation, robot0, robot1, robot2, robot3)
 		c.runFor(time.Second)

@@ -11,7 +11,7 @@ import (
 
 func TestRobotThatDoesNotAcceptThePayloadBlocksBeforeItsRefusal(t *testing.T) {
 	c := newZoneCluster(t, roster.ClassSettings{})
-	c.mustCall(&Request{Operation: &Register{Member: robot1, Nonce: 2, Expected: 1, Capabilities: identity.Capabilities{ContentTypes: []string{"application/json"}}}})
+	c.mustCall(&Request{Operation: &Register{Member: robot1, Nonce: 2, Expected: firstStart, Capabilities: identity.Capabilities{ContentTypes: []string{"application/json"}}}})
 	c.mustCall(&Request{Operation: &CloseZone{Zone: "z0", Holder: "door", Payload: ZonePayload{ContentType: "text/plain", Data: []byte("closed")}}})
 	c.confirmLatestMessage(payloadSender, 1, robot0, robot2)
 	c.runFor(5 * time.Second)

@@ -70,7 +70,7 @@ func (s *zoneRegistry) resetZoneRobots(members memberset.Set) {
 	}
 }
 
-// zoneConfirmation is a message of a reserved sender that members newly confirm with their current incarnation.
+// zoneConfirmation is a message of a reserved sender that members newly confirm with the start that holds their key.
 type zoneConfirmation struct {
 	entry   *entry
 	members memberset.Set
@@ -79,7 +79,6 @@ type zoneConfirmation struct {
 }
 
 // findZoneConfirmations yields what fact, which has incarnations of the own site's members, adds to the zones' confirmations.
-// Until adoptLostIncarnations has run, that includes members whose registration is lost, so that the leader proposes their evidence.
 func (s *zoneRegistry) findZoneConfirmations(fact *receipt.Fact) iter.Seq[zoneConfirmation] {
 	return func(yield func(zoneConfirmation) bool) {
 		switch fact.Sender {
@@ -99,9 +98,7 @@ func (s *zoneRegistry) findStateConfirmation(fact *receipt.Fact) (confirmation z
 	if confirmation.entry == nil || !confirmation.entry.isZoneMessage() {
 		return confirmation
 	}
-	current, adopted := s.selectCurrentMembers(fact)
-	confirmation.members = adopted
-	for index := range current.Intersection(confirmation.entry.record.Targets).All() {
+	for index := range s.selectHolders(fact).Intersection(confirmation.entry.record.Targets).All() {
 		if robot := s.zones.getRobot(index); fact.Last >= robot.FirstSequence && fact.Last > robot.Confirmed[getFactLevel(fact)] {
 			confirmation.members.Add(index)
 		}
@@ -110,10 +107,9 @@ func (s *zoneRegistry) findStateConfirmation(fact *receipt.Fact) (confirmation z
 }
 
 func (s *zoneRegistry) findPayloadConfirmations(fact *receipt.Fact, yield func(zoneConfirmation) bool) {
-	current, adopted := s.selectCurrentMembers(fact)
+	holders := s.selectHolders(fact)
 	for _, payload := range s.zones.allPayloads {
-		unconfirmed := current.Intersection(payload.Publication.Sent).Difference(payload.Confirmed[getFactLevel(fact)])
-		unconfirmed.AddAll(adopted)
+		unconfirmed := holders.Intersection(payload.Publication.Sent).Difference(payload.Confirmed[getFactLevel(fact)])
 		for _, latest := range payload.Publication.Messages {
 			if !latest.Members.Intersects(unconfirmed) {
 				continue

@@ -81,7 +81,7 @@ func (c *testCluster) confirmLatestMessage(sender message.Sender, incarnation re
 }
 
 func (c *testCluster) restartRobot(member memberset.Index) {
-	c.mustCall(&Request{Operation: &Register{Member: member, Nonce: 2, Expected: 1}})
+	c.mustCall(&Request{Operation: &Register{Member: member, Nonce: 2, Expected: firstStart}})
 }
 
 const closedState, openState = `{"max_staleness_ms":2000,"closed":["z0"]}`, `{"max_staleness_ms":2000,"closed":[]}`
@@ -137,6 +137,7 @@ func TestRestartedAndEnrolledRobotsGetTheStateAgain(t *testing.T) {
 	c.confirmLatestMessage(stateSender, 1, robot0, robot2)
 	before := c.findLatestMessage(stateSender, robot0).getID()
 	c.restartRobot(robot0)
+	c.runFor(silenceTimeout)
 	c.mergeFact(newFact(before, receipt.Delivered, 2, robot0))
 	c.runFor(zoneBroadcastInterval)
 	c.confirmLatestMessage(stateSender, 1, robot0)
@@ -194,6 +195,7 @@ func TestRobotWithoutZoneStateNeedsThePayload(t *testing.T) {
 	c.expectClearance(zoneQuery, "clear")
 	before := c.findLatestMessage(payloadSender, robot0).getID()
 	c.restartRobot(robot0)
+	c.runFor(silenceTimeout)
 	c.runFor(2 * zoneBroadcastInterval)
 	c.mergeFact(newFact(before, receipt.Delivered, 2, robot0))
 	c.expectClearance(zoneQuery, "robot-0:pending")
@@ -268,7 +270,7 @@ func TestStopGuaranteeCoversARobotThatHasJustRestarted(t *testing.T) {
 	c := newZoneCluster(t, newGuaranteedClass(2*time.Second))
 	query := c.publishConfirmedClosure()
 	c.closeZone("door", "")
-	c.runStarts(query, 4*time.Second, 1)
+	c.runStarts(query, 4*time.Second, firstStart)
 	c.restartRobot(robot0)
 	c.confirmLatestMessage(stateSender, 2, robot0)
 	c.expectClearance(&ClearanceQuery{Zone: "z0", Watch: true}, "clear")
@@ -336,8 +338,9 @@ func TestZonesSurviveASnapshotAndAColdStart(t *testing.T) {
 	c.restartRobot(robot1)
 	expectEqual(t, "snapshot after later changes", data, serializeView(t, view))
 	c.runFor(2 * zoneBroadcastInterval)
+	c.waitForKey(robot1)
 	c.confirmLatestMessage(stateSender, 2, robot1)
-	c.runFor(duplicateDetectionTime)
+	c.runFor(silenceTimeout)
 	c.restartAll(72 * time.Hour)
 	c.expectClearance(zoneQuery, "clear")
 	expectEqual(t, "robots without a confirmation", 0, len(c.mustCall(&Request{Operation: zoneQuery}).Clearance.Stopped))

@@ -41,7 +41,7 @@ func (s *zoneRegistry) computeEntryDeadline(z *zone, index memberset.Index) mono
 // computeMotionDeadline returns the time, on this replica's clock, until which a robot may move without a closure from committedAt.
 // That includes the braking time of any guarantee, even one that does not apply.
 func (s *zoneRegistry) computeMotionDeadline(committedAt monotonic.Time, index memberset.Index) monotonic.Time {
-	if s.members.states[index].Incarnation == 0 && s.History.LossEpoch == 0 {
+	if s.members.states[index].Lock.Latest == 0 && s.History.LossEpoch == 0 {
 		return 0 // It has never been ready.
 	}
 	var brakingTime time.Duration
@@ -81,16 +81,4 @@ func (s *zoneRegistry) noteRecipientChange(next *roster.Settings) {
 	if isChanged {
 		s.zones.recipientsChangedAt = s.appliedAt
 	}
-}
-
-// computePredecessorTimeout returns how long after upper an earlier start of a robot may still have a valid state.
-// That start may be another machine, which has been cut off since the registration and so cannot be detected.
-// It is zero during the detection time, in which findCauseInZone blocks the robot.
-func (s *zoneRegistry) computePredecessorTimeout(index memberset.Index, upper upperTime) time.Duration {
-	member := &s.members.states[index]
-	if member.Incarnation <= 1 || member.mayHaveUndetectedDuplicate(upper) {
-		return 0
-	}
-	maxStaleness := max(s.getLongestMaxStaleness(index), s.zones.getRobot(index).EarlierMaxStaleness)
-	return time.Duration(member.RegisteredAt-upper) + addClockMargin(maxStaleness)
 }

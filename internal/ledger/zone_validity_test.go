@@ -1,12 +1,9 @@
 package ledger
 
 import (
-	"errors"
-	"net/netip"
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
@@ -34,11 +31,11 @@ func TestRobotOutsideAZoneBlocksWhileItsOpenStateMayBeValid(t *testing.T) {
 	}
 }
 
-func TestCopyAtTheAddressOfARunningRobotWaitsUntilThatHasNoValidState(t *testing.T) {
-	c, address := newZoneCluster(t, stateReader), netip.MustParseAddrPort("192.0.2.1:61000")
-	original := c.registerStartFrom(address, 1)
-	c.runFor(2 * duplicateDetectionTime)
-	clone := c.registerStartFrom(address, original)
+func TestCopyOfARunningRobotWaitsUntilThatHasNoValidState(t *testing.T) {
+	c := newZoneCluster(t, stateReader)
+	c.registerStart()
+	c.runFor(2 * silenceTimeout)
+	clone := c.registerStart()
 	c.closeZone("door", "")
 	c.confirmOutsideZone(stateSender)
 	c.confirmLatestMessage(stateSender, 1, robot2)
@@ -49,20 +46,18 @@ func TestCopyAtTheAddressOfARunningRobotWaitsUntilThatHasNoValidState(t *testing
 	c.expectClearance(zoneQuery, "clear")
 }
 
-// The robot and its copy have no machine ID.
-func TestCopyOfASilentRobotConfirmsNothing(t *testing.T) {
+// An unbound key cannot tell a copy from a restart, so the copy may confirm. The silent robot then has no lease.
+func TestCopyOfASilentRobotConfirmsOnlyOnceThatHasNoLease(t *testing.T) {
 	c := newZoneCluster(t, stateReader)
 	c.closeZone("door", "")
-	clone := c.registerStartFrom(netip.MustParseAddrPort("192.0.2.2:61000"), 1)
-	c.runFor(2 * duplicateDetectionTime)
-	c.confirmLatestMessage(stateSender, 1, robot2)
+	clone := c.registerStart()
+	c.expectLeaseHolder(0)
+	c.runFor(2 * silenceTimeout)
+	c.confirmLatestMessage(stateSender, 1, robot0, robot2)
 	c.expectClearance(zoneQuery, "robot-0:restarted")
 	c.confirmLatestMessage(stateSender, clone, robot0)
-	var symptom error
-	if c.mustCall(&Request{Operation: zoneQuery}).Clearance.Clear {
-		symptom = errors.New("z0 is clear although only a copy of robot-0 has confirmed the closure")
-	}
-	knownbug.ExpectFailure(t, "K2", symptom)
+	c.expectClearance(zoneQuery, "clear")
+	c.expectLeaseHolder(clone)
 }
 
 // expectWaitForRobot1 requires that only robot1, which is outside z0, blocks until about duration from now.
@@ -106,13 +101,13 @@ func TestRobotOutsideGetsItsBrakingTimeAlthoughItsGuaranteeDoesNotApply(t *testi
 }
 
 func TestCopyThatRestartsStillWaitsUntilTheOriginalHasNoValidState(t *testing.T) {
-	c, address := newZoneCluster(t, newGuaranteedClass(time.Minute)), netip.MustParseAddrPort("192.0.2.2:61000")
-	clone := c.registerStartFrom(address, 1)
+	c := newZoneCluster(t, newGuaranteedClass(time.Minute))
+	c.registerStart()
 	c.runFor(2 * outageTimeout)
 	for _, node := range c.nodes {
 		node.replica.state.members.states[robot0].IsUnreachable = true
 	}
-	clone = c.registerStartFrom(address, clone)
+	clone := c.registerStart()
 	c.closeZone("door", "")
 	c.confirmOutsideZone(stateSender)
 	c.confirmLatestMessage(stateSender, 1, robot2)

@@ -48,7 +48,7 @@ func (f *fixture) measureHold() time.Duration {
 func (f *fixture) attachOthers(count int) (members []memberset.Index, devices []*fixture) {
 	for index := range memberset.Index(count) {
 		device := &fixture{t: f.t, now: f.now, capabilities: f.capabilities}
-		device.session = f.server.Open(device, otherMember+1+index)
+		device.session = f.openSession(device, otherMember+1+index)
 		device.attach(0)
 		members, devices = append(members, device.session.member), append(devices, device)
 	}

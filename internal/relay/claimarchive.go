@@ -96,8 +96,7 @@ func (f *formerClaims) getArchive(key claimant) *claimArchive {
 
 // archiveClaims passes the claims of a closing session to the server, because wire format v1 lets a device forget its oldest ones.
 func (s *Session) archiveClaims() {
-	s.persistUnprovenClaims()
-	if s.checkInbox(s.uncheckedPositions) || !s.isStartProven() {
+	if s.checkInbox(s.uncheckedPositions) || !s.mayReportClaims() {
 		return
 	}
 	for _, progress := range s.cursorList {

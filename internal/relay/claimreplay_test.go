@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"net/netip"
 	"testing"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
@@ -37,7 +36,7 @@ func (f *fixture) confirmOnDevices(deviceCount memberset.Index, messageCount uin
 		f.publish(message.Header{}, 0, members...)
 	}
 	for _, member := range members {
-		f.session = f.server.Open(f, member)
+		f.session = f.openSession(f, member)
 		f.attach(messageCount)
 		for sequence := range messageCount {
 			f.confirm(sequence+1, sequence+1)
@@ -134,27 +133,3 @@ func TestRetainedClaimsDoNotUseTheLimitOfUnmatchedOnes(t *testing.T) {
 		t.Errorf("claims of sender %s were dropped", otherSender)
 	}
 }
-
-func TestProvenStartStoresItsArchivedClaims(t *testing.T) {
-	f, _ := newClaimStoreFixture(t)
-	f.server.config.IsStartProven = func(memberset.Index, receipt.Incarnation) bool { return true }
-	f.session.connection = remoteConnection{f}
-	f.confirmSeparately(persistedClaimCount + recentClaimCount)
-	if replayedCount := f.countReplayedClaims(1); replayedCount != 0 {
-		t.Fatalf("%d claims of an unregistered start were replayed, expected none", replayedCount)
-	}
-	f.session.incarnation = 1
-	f.server.ReleaseProvenClaims(f.now)
-	storedCount := 0
-	for _, file := range f.server.claimStore.files {
-		storedCount += len(file.facts)
-	}
-	if storedCount != persistedClaimCount || len(f.reportedClaims) < persistedClaimCount+recentClaimCount {
-		t.Errorf("%d claims were stored and %d reported, expected %d and all", storedCount, len(f.reportedClaims), persistedClaimCount)
-	}
-}
-
-// remoteConnection has an address, unlike the path to a relay's own inbox.
-type remoteConnection struct{ Connection }
-
-func (remoteConnection) Address() netip.AddrPort { return netip.MustParseAddrPort("127.0.0.1:1") }

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/codec"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -37,27 +36,21 @@ type claimFileKey struct {
 	sender message.Sender
 	epoch  message.Epoch
 	index  uint64
-	start  unprovenStart
 }
 
-func getClaimFileKey(claim *receipt.Claim, start unprovenStart) claimFileKey {
-	if start.incarnation != 0 {
-		return claimFileKey{claim.Sender, claim.Epoch, claim.Last / unprovenFileLength, start}
-	}
-	return claimFileKey{claim.Sender, claim.Epoch, claim.Last / claimFileLength, start}
+func getClaimFileKey(claim *receipt.Claim) claimFileKey {
+	return claimFileKey{claim.Sender, claim.Epoch, claim.Last / claimFileLength}
 }
 
 func (k claimFileKey) appendTo(buffer []byte) []byte {
-	buffer = codec.AppendUint(codec.AppendUint(codec.AppendBytes(buffer, k.sender), k.epoch), k.index)
-	if k.start.incarnation != 0 {
-		buffer = codec.AppendUint(codec.AppendUint(buffer, uint64(k.start.member)), k.start.incarnation)
-	}
-	return buffer
+	return codec.AppendUint(codec.AppendUint(codec.AppendBytes(buffer, k.sender), k.epoch), k.index)
 }
 
-// getName hashes the key, because a sender can exceed the length of a name.
-func (k claimFileKey) getName() string {
-	digest := sha256.Sum256(k.appendTo(nil))
+func (k claimFileKey) getName() string { return hashFileName(k.appendTo(nil)) }
+
+// hashFileName exists because a sender can exceed the length of a name.
+func hashFileName(key []byte) string {
+	digest := sha256.Sum256(key)
 	return hex.EncodeToString(digest[:16])
 }
 
@@ -71,8 +64,6 @@ type claimFile struct {
 	needsCopy bool
 	// isRestored means that the file has claims of an earlier start or a neighbor which are not yet in Server.formerClaims.
 	isRestored bool
-	// needsOwnVerdict means that only the proof of key.start itself counts. wasChecked means that resolveUnprovenFiles has seen the file.
-	needsOwnVerdict, wasChecked bool
 }
 
 // claimStore has the contents of the ClaimFiles.
@@ -80,8 +71,8 @@ type claimStore struct {
 	// files is in order of creation.
 	files []*claimFile
 	byKey map[claimFileKey]*claimFile
-	// currentAt is that of the Server at the last resolveUnprovenFiles.
-	currentAt monotonic.Time
+	// startFiles have yet to be merged into files.
+	startFiles []*claimFile
 }
 
 func (c *claimStore) getFile(key claimFileKey) *claimFile {
@@ -98,9 +89,6 @@ func (c *claimStore) getFile(key claimFileKey) *claimFile {
 func (f *claimFile) addClaim(claim *receipt.Claim, member memberset.Index, fingerprint uint32) {
 	if f.fingerprints[member] != fingerprint {
 		f.removeMember(member)
-		if f.key.start.incarnation != 0 {
-			f.facts = nil // Each fact must have the one member of the file.
-		}
 	}
 	index := slices.IndexFunc(f.facts, func(fact receipt.Fact) bool { return fact.Claim == *claim })
 	if index < 0 && len(f.facts) < maxClaimFileFacts {
@@ -137,9 +125,6 @@ func (f *claimFile) encode() []byte {
 		buffer = codec.AppendUint(codec.AppendUint(buffer, uint64(member)), f.fingerprints[member])
 	}
 	for _, fact := range f.facts {
-		if incarnation := f.key.start.incarnation; incarnation != 0 {
-			fact.Incarnations = []receipt.Incarnation{incarnation}
-		}
 		buffer = fact.Append(buffer)
 	}
 	return buffer
@@ -168,12 +153,7 @@ func (s *Server) MergeClaimFile(content []byte) error {
 	for _, fact := range facts {
 		for index := range fact.Members.All() {
 			if member := site.GetMember(index); member != nil && member.GetFingerprint() == fingerprints[index] {
-				var start unprovenStart
-				if len(fact.Incarnations) > 0 {
-					start = unprovenStart{index, fact.Incarnations[0]}
-				}
-				file := s.claimStore.getFile(getClaimFileKey(&fact.Claim, start))
-				file.needsOwnVerdict = file.needsOwnVerdict || len(file.facts) == 0
+				file := s.claimStore.getFile(getClaimFileKey(&fact.Claim))
 				file.addClaim(&fact.Claim, index, fingerprints[index])
 				file.isRestored = true
 			}
@@ -198,9 +178,32 @@ func (s *Server) RestoreClaimFile(content []byte) error {
 	if err != nil {
 		return err
 	}
-	file := s.claimStore.getFile(getClaimFileKey(&facts[0].Claim, getUnprovenStart(&facts[0])))
-	file.facts, file.fingerprints, file.isRestored, file.needsOwnVerdict = facts, fingerprints, true, true
+	if len(facts[0].Incarnations) > 0 {
+		s.claimStore.startFiles = append(s.claimStore.startFiles, &claimFile{facts: facts, fingerprints: fingerprints})
+		return nil
+	}
+	file := s.claimStore.getFile(getClaimFileKey(&facts[0].Claim))
+	file.facts, file.fingerprints, file.isRestored = facts, fingerprints, true
 	return nil
+}
+
+// mergeStartFiles migrates the files in which the third release kept the claims of one new start. It returns their names.
+func (c *claimStore) mergeStartFiles() (names []string) {
+	const startFileLength = 256
+	for _, source := range c.startFiles {
+		first := &source.facts[0]
+		for member := range first.Members.All() {
+			key := claimFileKey{first.Sender, first.Epoch, first.Last / startFileLength}.appendTo(nil)
+			names = append(names, hashFileName(codec.AppendUint(codec.AppendUint(key, uint64(member)), first.Incarnations[0])))
+			for _, fact := range source.facts {
+				file := c.getFile(getClaimFileKey(&fact.Claim))
+				file.addClaim(&fact.Claim, member, source.fingerprints[member])
+				file.isRestored = true
+			}
+		}
+	}
+	c.startFiles = nil
+	return names
 }
 
 // persistOldClaim adds to the claimStore the claim that has just left the recent ones of progress.
@@ -211,17 +214,13 @@ func (s *Session) persistOldClaim(progress *cursor) {
 }
 
 func (s *Session) persistClaim(progress *cursor, claim *receipt.Claim) {
-	if !s.isStartProven() && s.incarnation == 0 || s.server.config.GetRoster == nil || progress.stream == nil || s.hasUncheckedClaims(progress.sender) {
+	if !s.mayReportClaims() || s.server.config.GetRoster == nil || progress.stream == nil || s.hasUncheckedClaims(progress.sender) {
 		return
 	}
 	site := s.server.config.GetRoster()
 	_, isCovered := progress.stream.searchClaim(claim)
 	if member := site.GetMember(s.member); member != nil && !s.isReplaced() && isCovered && progress.stream.hasReached(claim.End()) {
-		var start unprovenStart
-		if !s.isStartProven() {
-			start = unprovenStart{s.member, s.incarnation}
-		}
-		file := s.server.claimStore.getFile(getClaimFileKey(claim, start))
+		file := s.server.claimStore.getFile(getClaimFileKey(claim))
 		file.addClaim(claim, s.member, member.GetFingerprint())
 		file.needsCopy = file.needsCopy || file.isChanged
 	}
@@ -239,7 +238,7 @@ func (s *stream) hasReached(serial message.Serial) bool {
 
 // SyncClaimFiles writes the changed files, deletes those whose messages are purged, and passes restored ones to the replay.
 func (s *Server) SyncClaimFiles(files ClaimFiles) {
-	store, restoredCount, resolvedNames := &s.claimStore, 0, s.resolveUnprovenFiles()
+	store, restoredCount, mergedNames := &s.claimStore, 0, s.claimStore.mergeStartFiles()
 	store.files = slices.DeleteFunc(store.files, func(file *claimFile) (isPurged bool) {
 		site := s.config.GetRoster()
 		for duplicate := range site.Duplicates.All() {
@@ -251,7 +250,7 @@ func (s *Server) SyncClaimFiles(files ClaimFiles) {
 				delete(store.byKey, file.key)
 				return true
 			}
-			if file.isRestored && file.key.start.incarnation == 0 && restoredCount < maxRestoredClaimCount {
+			if file.isRestored && restoredCount < maxRestoredClaimCount {
 				restoredCount += s.archiveRestoredClaims(file, site)
 			}
 		}
@@ -262,7 +261,7 @@ func (s *Server) SyncClaimFiles(files ClaimFiles) {
 		return false
 	})
 	// These deletions take effect only when the files with their claims are durable.
-	for _, name := range resolvedNames {
+	for _, name := range mergedNames {
 		files.Delete(name)
 	}
 }

@@ -2,7 +2,6 @@ package relay
 
 import (
 	"fmt"
-	"net/netip"
 	"strings"
 	"testing"
 
@@ -71,7 +70,7 @@ func newFixture(t *testing.T) *fixture {
 	})
 	f.server = NewServer(Config{Site: testSite, Payloads: payloads, Upstream: f})
 	f.server.Load(f.now, testSite, f.feed)
-	f.session = f.server.Open(f, testMember)
+	f.session = f.openSession(f, testMember)
 	return f
 }
 
@@ -184,7 +183,6 @@ func (f *fixture) SendChunk(class link.Class, _, offset uint64, _ []byte) {
 func (f *fixture) Wake(class link.Class)                { f.isAwake[class] = true }
 func (f *fixture) Capabilities() *identity.Capabilities { return &f.capabilities }
 func (f *fixture) Format() message.Format               { return f.capabilities.MaxFormat }
-func (f *fixture) Address() netip.AddrPort              { return netip.AddrPort{} }
 func (f *fixture) IsWindowLimited() bool                { return f.isWindowLimited }
 func (f *fixture) SetPatchLate(isLate bool)             { f.isPatchLate = isLate }
 func (f *fixture) IsResponsive() bool                   { return true }
@@ -202,4 +200,13 @@ func (f *fixture) Register(_ monotonic.Time, _ Registration,
 ) (cancel func()) {
 	f.registrations = append(f.registrations, respond)
 	return func() {}
+}
+
+const testIncarnation = 3
+
+// openSession returns a session whose start is registered as testIncarnation.
+func (f *fixture) openSession(connection Connection, member memberset.Index) *Session {
+	session := f.server.Open(connection, member)
+	session.incarnation = testIncarnation
+	return session
 }

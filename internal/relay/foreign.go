@@ -37,7 +37,9 @@ func (s *Session) reportCheckedClaim(now monotonic.Time, claim *receipt.Claim, i
 			return
 		}
 	}
-	if !s.withholdUnprovenClaim(now, claim) && !s.server.reportDurableClaim(now, claim, s.member, s.incarnation, isUrgent) {
+	if !s.mayReportClaims() {
+		s.reportEvidence(now, claim)
+	} else if !s.server.reportDurableClaim(now, claim, s.member, s.incarnation, isUrgent) {
 		s.holdClaim(claim, isUrgent)
 	}
 }

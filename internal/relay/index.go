@@ -160,6 +160,8 @@ func (s *Server) Append(now monotonic.Time, originSite string, record *feed.Reco
 		s.expireEntry(now, loaded, record.Reference)
 	case feed.Purge:
 		s.purgeEntries(now, purgedRecords)
+	case feed.Lease:
+		s.handleLeaseChange(now, record.Lease)
 	}
 	s.updateSummary(loaded, record)
 }

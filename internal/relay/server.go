@@ -35,10 +35,8 @@ type Config struct {
 	StoresSummaries bool
 	// IsDuplicate reports whether several machines use the identity of a member. It may be nil.
 	IsDuplicate func(memberset.Index) bool
-	// IsStartProven reports whether the claims of a start may be reported. If it is nil, all may.
-	IsStartProven func(memberset.Index, receipt.Incarnation) bool
-	// GetProvenIncarnation returns the start of a member that the ledger has last proven, or 0. SyncClaimFiles requires it.
-	GetProvenIncarnation func(memberset.Index) receipt.Incarnation
+	// AcceptsMachine is roster.Member.AcceptsMachine. It may be nil.
+	AcceptsMachine func(member memberset.Index, machineID uint64) bool
 	// GetFingerprint identifies the present member with an index. It may be nil.
 	GetFingerprint func(memberset.Index) uint32
 	// GetRoster returns the roster of Site. It is nil unless the caller calls SyncClaimFiles.
@@ -77,7 +75,11 @@ func NewServer(config Config) *Server {
 	if config.GetFingerprint == nil {
 		config.GetFingerprint = func(memberset.Index) uint32 { return 0 }
 	}
+	if config.AcceptsMachine == nil {
+		config.AcceptsMachine = func(memberset.Index, uint64) bool { return true }
+	}
 	return &Server{
+		starts:      heardStarts{set: map[receipt.Start]bool{}},
 		config:      config,
 		origins:     map[string]*origin{},
 		suspended:   map[string]*suspendedIndex{},

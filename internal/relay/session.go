@@ -2,7 +2,6 @@ package relay
 
 import (
 	"fmt"
-	"net/netip"
 	"slices"
 	"time"
 
@@ -35,7 +34,6 @@ type Connection interface {
 	IsResponsive() bool
 	IsWindowLimited() bool
 	SetPatchLate(isLate bool)
-	Address() netip.AddrPort
 	Close(now monotonic.Time, reason string)
 }
 
@@ -84,12 +82,6 @@ type Session struct {
 	uncheckedPositions []message.ID
 	// hasUnregisteredClaims means that the device has just started, so that no other relay has checked its inbox.
 	hasUnregisteredClaims bool
-	// hasPersistedClaims is set by persistUnprovenClaims.
-	hasPersistedClaims bool
-	// isProven is set once Config.IsStartProven has accepted incarnation.
-	isProven bool
-	// isMachineRefused is set once the ledger has refused this machine. hasWithheldRefusal is set while a refusal waits for the registration.
-	isMachineRefused, hasWithheldRefusal bool
 	// withheld has, for each origin site, the last message that reportWithheldReceipt has reported.
 	withheld []message.ID
 	// isRegistering limits a device to one request in the ledger at a time.
@@ -164,9 +156,9 @@ func (s *Session) HandleMessageOfClass(now monotonic.Time, class link.Class, dat
 }
 
 // SetStorageFailed records, for each poll, whether the device reports a full or failing disk.
-func (s *Session) SetStorageFailed(now monotonic.Time, isFailed bool) {
+func (s *Session) SetStorageFailed(isFailed bool) {
 	s.isStorageFailed = isFailed
-	s.noteStart(now, 0)
+	s.noteStart()
 }
 
 // GetCurrentAt returns the last time at which the device had every committed safety message that targets it, or 0.
@@ -370,12 +362,12 @@ func (s *Session) handleWant(now monotonic.Time, want wire.Want) error {
 
 func (s *Session) handleReceipt(now monotonic.Time, class link.Class, report wire.Receipt) error {
 	// One link belongs to one start of the device, so its incarnation holds for the earlier claims too.
-	s.noteStart(now, report.Incarnation)
+	s.nameStart(now, report.Incarnation)
+	s.noteStart()
 	s.hasUnregisteredClaims = s.hasUnregisteredClaims || report.Incarnation == 0
 	if s.hasUnregisteredClaims && s.checkInbox(s.uncheckedPositions) {
 		return nil
 	}
-	s.releaseClaimsIfProven(now)
 	for i := range report.Claims {
 		claim := &report.Claims[i]
 		progress := s.findReportedCursor(claim.Sender)
@@ -407,26 +399,18 @@ func (s *Session) handleRegister(now monotonic.Time, request wire.Register) {
 		return
 	}
 	s.isRegistering = true
-	if s.incarnation == 0 {
-		s.server.starts.noteRegistrationRequest(now, s.member, request.Nonce)
-	}
 	var resolved []message.ID
 	for _, progress := range s.cursorList {
 		if progress.sender.Site() == s.server.config.Site {
 			resolved = append(resolved, message.ID{Sender: progress.sender, Serial: progress.resolved})
 		}
 	}
-	registration := Registration{Register: request, Member: s.member, Capabilities: s.connection.Capabilities(), Address: s.connection.Address(), Resolved: resolved}
-	registration.OnMachineRefused = func() {
-		s.isMachineRefused = true
-		s.server.starts.forgetRegistrationRequest(s.member)
-	}
+	registration := Registration{Register: request, Member: s.member, Capabilities: s.connection.Capabilities(), Resolved: resolved}
 	s.cancelRegistration = s.server.config.Upstream.Register(now, registration,
 		func(result wire.Registered) {
 			s.isRegistering = false
 			if result.Accepted {
-				s.incarnation = max(s.incarnation, result.Incarnation) // A late answer is no evidence that the start still runs.
-				s.server.starts.noteIncarnation(s.member, result.Incarnation, request.Nonce)
+				s.nameStart(s.server.now, result.Incarnation) // A late answer is no evidence that the start still runs.
 			}
 			s.connection.Send(link.Control, result.Append(nil))
 		})

@@ -111,6 +111,7 @@ func (s *Server) resumeIndex(now monotonic.Time, suspended *suspendedIndex) *ori
 			s.resumeExpiry(now, loaded, appended.record.Reference)
 		case feed.Purge:
 			s.purgeEntries(now, appended.purged)
+		case feed.Lease: // The feed's base has it, and all claims are repeated after a load.
 		}
 	}
 	return loaded

@@ -9,7 +9,7 @@ import (
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
-func TestCopyThatStartsAsItsOriginalReturnsClearsNoZone(t *testing.T) {
+func TestCopyThatStartsAsItsOriginalReturnsIsADuplicate(t *testing.T) {
 	t.Parallel()
 	for _, outage := range []time.Duration{0, 3 * time.Second, 40 * time.Second} {
 		for _, leaderLifetime := range []time.Duration{100 * time.Millisecond, 2 * time.Second, 3 * time.Second, time.Hour} {
@@ -19,25 +19,23 @@ func TestCopyThatStartsAsItsOriginalReturnsClearsNoZone(t *testing.T) {
 				f.waitUntilClear(settleTimeout, f.publishMessage(ledger.Publish{Subject: "z00"}))
 				reconnect := f.injectFault(scenario.ActionIsolate, robot1)
 				f.Run(outage)
-				query := &ledger.ClearanceQuery{ID: f.publishMessage(ledger.Publish{Subject: "z00"}), Zone: "z00", Watch: true}
+				closure := f.publishMessage(ledger.Publish{Subject: "z00"})
 				reconnect()
-				f.waitUntilReady(f.StartClone(robot1))
+				cloneName := f.StartClone(robot1)
 				leader := f.findLeader("s00")
-				f.Schedule(leaderLifetime, func() { f.injectFault(scenario.ActionKill, leader) })
-				for clonedAt := f.Now(); f.Now() < clonedAt+6*time.Second; f.Run(50 * time.Millisecond) {
-					if f.mustCall("s00", ledger.Request{Operation: query}).Clearance.Clear {
-						t.Fatalf("the zone is clear %v after the copy became ready", f.Now()-clonedAt)
-					}
+				for failAt := f.Now() + leaderLifetime; leaderLifetime < time.Hour && f.Now() < failAt; f.Run(50 * time.Millisecond) {
+					f.requireClosureOrNoLease(closure, robot1, cloneName)
 				}
-				if !f.isBlockedByDuplicate(query.ID) {
-					t.Error("the duplicate is not detected")
+				if leaderLifetime < time.Hour {
+					f.injectFault(scenario.ActionKill, leader)
 				}
+				f.runWithCopy(closure, cloneName)
 			})
 		}
 	}
 }
 
-func TestCopyThatRanBesideItsOriginalOnlyDuringAnOutageClearsNoZone(t *testing.T) {
+func TestCopyThatRanBesideItsOriginalOnlyDuringAnOutageLeavesThatNoLease(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, fleetOptions{manualApplications: []string{robot1}})
 	f.waitUntilClear(settleTimeout, f.publishMessage(ledger.Publish{Subject: "z00"}))
@@ -50,10 +48,9 @@ func TestCopyThatRanBesideItsOriginalOnlyDuringAnOutageClearsNoZone(t *testing.T
 	f.waitUntilReady(cloneName)
 	closure := f.publishMessage(ledger.Publish{Subject: "z00"})
 	f.Run(10 * time.Second)
-	if !f.isBlockedByDuplicate(closure) {
-		t.Fatalf("clearance is %+v while only the copy runs, expected the cause duplicate", f.getClearance(closure))
-	}
-	f.injectFault(scenario.ActionKill, cloneName)
 	resume()
+	f.runWithCopy(closure, cloneName)
+	f.injectFault(scenario.ActionKill, cloneName)
+	f.confirmRobot1()
 	f.waitUntilClear(2*settleTimeout, closure)
 }

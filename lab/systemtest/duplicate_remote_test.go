@@ -21,5 +21,6 @@ func TestCopyCannotConfirmTheMessageOfAnotherSite(t *testing.T) {
 	f.requirePeerState(id, robot1, ledger.PeerPending, ledger.ReasonNone)
 	f.injectFault(scenario.ActionKill, cloneName)
 	resume()
+	f.confirmRobot1()
 	f.waitUntilComplete(2*settleTimeout, id)
 }

@@ -1,22 +1,24 @@
 package systemtest
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/zonestate"
+	"github.com/kernwick/kernwick/internal/transport/health"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
-// startClonedFleet returns a fleet in which a copy of robot1 has just become ready.
+// startClonedFleet returns a fleet in which a copy of robot1 has just started.
 func startClonedFleet(t *testing.T) (f *testFleet, cloneName string) {
 	t.Parallel()
 	f = startFleet(t, fleetOptions{manualApplications: []string{robot1}})
 	f.waitUntilClear(settleTimeout, f.publishMessage(ledger.Publish{Subject: "z00"}))
 	cloneName = f.StartClone(robot1)
-	f.waitUntilReady(cloneName)
 	return f, cloneName
 }
 
@@ -25,13 +27,48 @@ func (f *testFleet) waitUntilClear(timeout time.Duration, closure message.ID) ti
 	return f.waitUntil(timeout, "the zone is clear", func() bool { return f.getClearance(closure).Clear })
 }
 
+// hasLease reports whether a robot with the default limit may move.
+func (f *testFleet) hasLease(name string) bool {
+	health := f.GetHealth(name)
+	return health.Ready && health.Staleness < zonestate.DefaultMaxStaleness
+}
+
+// requireClosureOrNoLease checks the invariant of a key's lock for the running machines with one key.
+func (f *testFleet) requireClosureOrNoLease(closure message.ID, machines ...string) {
+	f.t.Helper()
+	if !f.mustCall("s00", ledger.Request{Operation: &ledger.ClearanceQuery{ID: closure, Zone: "z00", Watch: true}}).Clearance.Clear {
+		return
+	}
+	for _, name := range machines {
+		if f.hasLease(name) && !slices.Contains(f.listDurableMessages(name), closure.String()) {
+			f.t.Fatalf("t=%v: the zone is clear although %s has a lease and lacks %s", f.Now(), name, closure)
+		}
+	}
+}
+
+// runWithCopy checks that invariant for 6 s, and then that robot1 is a duplicate.
+func (f *testFleet) runWithCopy(closure message.ID, cloneName string) {
+	f.t.Helper()
+	for end := f.Now() + 6*time.Second; f.Now() < end; f.Run(50 * time.Millisecond) {
+		f.requireClosureOrNoLease(closure, robot1, cloneName)
+	}
+	if !f.isBlockedByDuplicate(closure) {
+		f.t.Fatalf("clearance is %+v, expected the cause duplicate", f.getClearance(closure))
+	}
+}
+
+func (f *testFleet) confirmRobot1() {
+	f.t.Helper()
+	f.mustCall("s00", ledger.Request{Operation: &ledger.ConfirmOriginal{Name: robot1}})
+}
+
 func (f *testFleet) isBlockedByDuplicate(closure message.ID) bool {
 	return slices.ContainsFunc(f.getClearance(closure).Blocking, func(robot ledger.BlockingRobot) bool {
 		return robot.Name == robot1 && robot.Cause == "duplicate"
 	})
 }
 
-func TestClonedRobotBlocksItsZoneUntilTheCopyStops(t *testing.T) {
+func TestClonedRobotBlocksItsZoneUntilAnOperatorConfirms(t *testing.T) {
 	f, cloneName := startClonedFleet(t)
 	clonedAt, detectedAt := f.Now(), time.Duration(0)
 	for range 60 {
@@ -50,6 +87,11 @@ func TestClonedRobotBlocksItsZoneUntilTheCopyStops(t *testing.T) {
 		t.Fatalf("the duplicate blocked at t=%v and has %d log lines, expected both to be nonzero", detectedAt, logCount)
 	}
 	f.injectFault(scenario.ActionKill, cloneName)
+	f.Run(3 * settleTimeout)
+	if closure := f.publishMessage(ledger.Publish{Subject: "z00"}); !f.isBlockedByDuplicate(closure) || f.hasLease(robot1) {
+		t.Fatal("the duplicate has ended without an operator")
+	}
+	f.confirmRobot1()
 	recoveryTime := f.waitUntilClear(2*settleTimeout, f.publishMessage(ledger.Publish{Subject: "z00"}))
 	t.Logf("detection took %v and recovery %v", detectedAt-clonedAt, recoveryTime)
 }
@@ -68,6 +110,7 @@ func TestCopyCannotClearTheZoneOfAPausedRobot(t *testing.T) {
 	f.requirePeerState(closure, robot1, ledger.PeerPending, ledger.ReasonNone)
 	f.injectFault(scenario.ActionKill, cloneName)
 	resume()
+	f.confirmRobot1()
 	f.waitUntilClear(2*settleTimeout, closure)
 }
 
@@ -91,7 +134,7 @@ func TestRestartsAreNotDuplicates(t *testing.T) {
 	}
 }
 
-func TestWithheldClaimsCountAsSoonAsTheDuplicateEnds(t *testing.T) {
+func TestWithheldClaimsCountAsSoonAsTheKeyIsGranted(t *testing.T) {
 	t.Parallel()
 	// The overlaps cover every phase of the relays' periodic replay.
 	for overlap := 4 * time.Second; overlap < 6*time.Second; overlap += 500 * time.Millisecond {
@@ -100,8 +143,64 @@ func TestWithheldClaimsCountAsSoonAsTheDuplicateEnds(t *testing.T) {
 			f.Run(overlap)
 			f.injectFault(scenario.ActionKill, cloneName)
 			closure := f.publishMessage(ledger.Publish{Subject: "z00"})
-			f.waitUntil(2*settleTimeout, "the duplicate has ended", func() bool { return !f.isBlockedByDuplicate(closure) })
+			f.confirmRobot1()
+			f.waitUntil(2*settleTimeout, "the robot has its key", func() bool { return f.hasLease(robot1) })
 			f.waitUntilClear(400*time.Millisecond, closure)
 		})
+	}
+}
+
+func TestCrashLoopsRoamingAndFailoversAreNotDuplicates(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{})
+	closure := f.publishMessage(ledger.Publish{Subject: "z00"})
+	for round := range 12 {
+		restart := f.injectFault(scenario.ActionKill, []string{f.findLeader("s00"), f.GetHealth(robot2).Primary}[round%2])
+		for step := range 4 {
+			f.SetAddress(robot1, netip.AddrPortFrom(netip.MustParseAddr("192.0.2.1"), uint16(7400+4*round+step)))
+			f.Run(time.Duration(round) * 100 * time.Millisecond)
+			f.injectFault(scenario.ActionKill, robot1)()
+		}
+		restart()
+		f.Run(3 * time.Second)
+	}
+	f.waitUntilClear(settleTimeout, closure)
+	if count := f.countLogLines("s00-gateway", "duplicate identity"); count > 0 {
+		t.Errorf("%d log lines report a duplicate, expected none", count)
+	}
+}
+
+func TestRestartedRobotConfirmsWhileItWaitsForItsKey(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{sites: []string{defaultSite, "{gateway: 3}"}})
+	f.Run(settleTimeout)
+	restart := f.injectFault(scenario.ActionKill, robot1)
+	f.SetAddress(robot1, netip.MustParseAddrPort("192.0.2.1:7400"))
+	restart()
+	ids := []message.ID{f.publishMessage(ledger.Publish{Subject: "z00"}), f.publishMessage(ledger.Publish{Sender: "s01/closures"})}
+	f.Run(health.PromisedDelay - 500*time.Millisecond)
+	for _, id := range ids {
+		f.requirePeerState(id, robot1, ledger.PeerDelivered, ledger.ReasonNone)
+	}
+	if f.hasLease(robot1) {
+		t.Errorf("%s has a lease before its former start is silent", robot1)
+	}
+	f.waitUntilClear(3*time.Second, ids[0])
+}
+
+func TestZoneIsClearWithinFiveSecondsOfAPowerCut(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3, relay: 2, robot: 20}"}})
+	closure := f.publishMessage(ledger.Publish{Subject: "z00"})
+	f.waitUntilClear(settleTimeout, closure)
+	restore := f.cutPower(f.listNodes("s00-")...)
+	f.Run(time.Minute)
+	restore()
+	restoredAt := f.Now()
+	f.waitUntilClear(settleTimeout, closure)
+	if elapsed := f.Now() - restoredAt; elapsed > 5*time.Second {
+		t.Errorf("the zone is clear %v after the power has returned, expected at most 5s", elapsed)
+	} else {
+		t.Logf("the zone is clear after %v", elapsed)
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/node/engine"
 	"github.com/kernwick/kernwick/lab/scenario"
@@ -14,20 +15,26 @@ import (
 
 const originalMachineID, otherMachineID = 10, 20
 
-// startFleetWithMachineIDs returns a fleet in which each later start has otherMachineID.
+// startFleetWithMachineIDs returns a fleet that is bound to originalMachineID, and in which each later start of robot1 has otherMachineID.
 func startFleetWithMachineIDs(t *testing.T) *testFleet {
 	machineID := uint64(originalMachineID)
 	f := startFleet(t, fleetOptions{
 		sites: []string{defaultSite, "{gateway: 3}"}, manualApplications: []string{robot1},
-		configure: func(config *engine.Config, _ *fleet.Authority) { config.Capabilities.MachineID = machineID },
+		configure: func(config *engine.Config, _ *fleet.Authority) {
+			config.Capabilities.MachineID = originalMachineID
+			if config.Credentials.Certificate.Name == robot1 {
+				config.Capabilities.MachineID = machineID
+			}
+		},
 	})
 	f.mustCall("s00", ledger.Request{Operation: &ledger.SetPositions{Positions: map[string][]string{robot1: {"z00"}, robot2: {"z00"}, robot3: {"z00"}}}})
 	f.Run(5 * time.Second)
+	f.mustCall("s00", ledger.Request{Operation: &ledger.BindSite{}})
 	machineID = otherMachineID
 	return f
 }
 
-func TestCopyOnAnotherMachineConfirmsNothingUntilAnOperatorConfirmsIt(t *testing.T) {
+func TestCopyOnAnotherMachineConfirmsNothingUntilAnOperatorBindsIt(t *testing.T) {
 	t.Parallel()
 	f := startFleetWithMachineIDs(t)
 	f.injectFault(scenario.ActionPause, robot1)
@@ -46,7 +53,7 @@ func TestCopyOnAnotherMachineConfirmsNothingUntilAnOperatorConfirmsIt(t *testing
 		f.cutPower(f.listNodes("s00-gateway")...)()
 	}
 	f.Run(settleTimeout)
-	f.mustCall("s00", ledger.Request{Operation: &ledger.ConfirmOriginal{Name: robot1, MachineID: otherMachineID}})
+	f.mustCall("s00", ledger.Request{Operation: &ledger.BindMachine{Name: robot1, Machine: identity.FormatMachineID(otherMachineID)}})
 	for _, id := range ids {
 		f.waitUntilDelivered(settleTimeout, id, robot1)
 	}
@@ -69,13 +76,19 @@ func TestCopyOnAnotherMachineIsReportedOnlyWhileItRuns(t *testing.T) {
 	f.waitUntil(settleTimeout, "no duplicate is reported", func() bool { return len(getHealth().Duplicates) == 0 })
 }
 
-func TestCopyOfARelayConfirmsNothingBeforeItIsDetected(t *testing.T) {
+func TestCopyOfABoundRelayConfirmsNothing(t *testing.T) {
 	t.Parallel()
 	for _, name := range []string{"s00-relay-0000", "s00-gateway-0003"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := startFleet(t, fleetOptions{sites: []string{"{gateway: 4, relay: 1, robot: 1}"}})
+			machineID := uint64(originalMachineID)
+			f := startFleet(t, fleetOptions{
+				sites:     []string{"{gateway: 4, relay: 1, robot: 1}"},
+				configure: func(config *engine.Config, _ *fleet.Authority) { config.Capabilities.MachineID = machineID },
+			})
 			f.Run(5 * time.Second)
+			f.mustCall("s00", ledger.Request{Operation: &ledger.BindSite{}})
+			machineID = otherMachineID
 			f.injectFault(scenario.ActionDiskFull, name)
 			resume := f.injectFault(scenario.ActionPause, name)
 			cloneName := f.StartClone(name)
@@ -106,6 +119,7 @@ func TestCopyOnAnotherMachineRefusesNothing(t *testing.T) {
 		},
 	})
 	f.Run(5 * time.Second)
+	f.mustCall("s00", ledger.Request{Operation: &ledger.BindMachine{Name: robot1}})
 	resume := f.injectFault(scenario.ActionPause, robot1)
 	isCopy = true
 	f.StartClone(robot1)

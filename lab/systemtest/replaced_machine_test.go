@@ -1,13 +1,12 @@
 package systemtest
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/node/engine"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
@@ -24,10 +23,11 @@ func startFleetWithReplacedMachine(t *testing.T) (f *testFleet, successor string
 		},
 	})
 	f.Run(5 * time.Second)
+	f.mustCall("s00", ledger.Request{Operation: &ledger.BindMachine{Name: robot1}})
 	isSuccessor = true
 	successor = f.StartClone(robot1)
 	f.Run(settleTimeout)
-	f.mustCall("s00", ledger.Request{Operation: &ledger.ConfirmOriginal{Name: robot1, MachineID: otherMachineID}})
+	f.mustCall("s00", ledger.Request{Operation: &ledger.BindMachine{Name: robot1, Machine: identity.FormatMachineID(otherMachineID)}})
 	f.Run(settleTimeout)
 	return f, successor
 }
@@ -44,19 +44,16 @@ func TestReplacedMachineRefusesNoOrdinaryMessage(t *testing.T) {
 	f.waitUntilDelivered(3*settleTimeout, id, robot1)
 }
 
-func TestReplacedMachineBlocksAZoneWithoutRefusingItsClosure(t *testing.T) {
+func TestReplacedMachineHasNoLeaseAndRefusesNoClosure(t *testing.T) {
 	t.Parallel()
 	f, successor := startFleetWithReplacedMachine(t)
 	f.mustCall("s00", ledger.Request{Operation: &ledger.SetPositions{Positions: map[string][]string{robot1: {"z01"}, robot2: {"z00"}, robot3: {"z00"}}}})
 	f.injectFault(scenario.ActionPause, successor)
 	closure := f.publishMessage(ledger.Publish{Subject: "z00"})
 	f.Run(settleTimeout)
-	if f.getClearance(closure).Clear {
-		t.Fatalf("z00 is clear although a running machine of %s lacks the closure", robot1)
+	f.requireClosureOrNoLease(closure, robot1, successor)
+	f.requirePeerState(closure, robot1, ledger.PeerPending, ledger.ReasonNone)
+	if f.hasLease(robot1) {
+		t.Errorf("the replaced machine of %s has a lease", robot1)
 	}
-	var symptom error
-	if f.getPeer(closure, robot1).State == ledger.PeerRefused {
-		symptom = errors.New("the replaced machine has refused the closure for its successor")
-	}
-	knownbug.ExpectFailure(t, "batch17-1", symptom)
 }

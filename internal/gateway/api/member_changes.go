@@ -216,7 +216,7 @@ func (x *exchange) enrollMember() error {
 func buildEnrollOperation(member *roster.Member) *ledger.Enroll {
 	return &ledger.Enroll{
 		Name: member.Name, Class: member.Class, Role: member.Role, PublicKey: member.PublicKey, Labels: member.Labels,
-		Zones: member.InitialZones, Address: member.Address, BytesPerSecond: member.BytesPerSecond,
+		Zones: member.InitialZones, Address: member.Address, BytesPerSecond: member.BytesPerSecond, MachineID: member.MachineID,
 	}
 }
 
@@ -236,6 +236,9 @@ func convertEnrollment(enrollment *client.Enrollment) (member roster.Member, err
 			"must be the base64 form of %d bytes", len(member.PublicKey))
 	}
 	member.PublicKey = identity.PublicKey(enrollment.PublicKey)
+	if member.MachineID, err = parseSerialNumber(member.PublicKey, enrollment.Machine); err != nil {
+		return member, err
+	}
 	if enrollment.Address != "" {
 		member.Address, err = config.ParseAddress("address", enrollment.Address)
 		if err != nil {

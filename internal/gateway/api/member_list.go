@@ -9,6 +9,7 @@ import (
 
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/labelselector"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/roster"
@@ -128,6 +129,8 @@ func convertMember(member *ledger.Member) client.Member {
 		Incarnation: int(member.Incarnation), Connection: client.Connection(member.Connection.String()),
 		StorageFailed: member.StorageFailed, Relay: member.Relay, LastSeenAt: member.LastSeenAt.UTC(),
 		PositionLapsed: member.PositionLapsed, Duplicate: member.Duplicate, OffSite: member.OffSite,
+		PublicKey: member.PublicKey[:], AwaitingKey: member.IsAwaitingKey, Unbound: member.IsUnboundRobot,
+		MachineID: formatOptionalMachineID(member.MachineID), ReportedMachineID: formatOptionalMachineID(member.ReportedMachineID),
 	}
 	if result.Labels == nil {
 		result.Labels = map[string]string{}
@@ -136,7 +139,7 @@ func convertMember(member *ledger.Member) client.Member {
 		result.Address = member.Address.String()
 	}
 	for _, id := range member.RefusedMachineIDs {
-		result.RefusedMachineIDs = append(result.RefusedMachineIDs, ledger.FormatMachineID(id))
+		result.RefusedMachineIDs = append(result.RefusedMachineIDs, identity.FormatMachineID(id))
 	}
 	if member.Immobilized != nil {
 		result.Immobilized = new(convertOverride(*member.Immobilized))

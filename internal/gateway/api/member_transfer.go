@@ -28,7 +28,9 @@ func (x *exchange) transferMember() error {
 	if err != nil {
 		return err
 	}
-	enrollment := ledger.Enroll{Name: member.Name, Class: member.Class, PublicKey: member.PublicKey, Labels: member.Labels, Zones: transfer.Zones}
+	enrollment := ledger.Enroll{
+		Name: member.Name, Class: member.Class, PublicKey: member.PublicKey, Labels: member.Labels, Zones: transfer.Zones, MachineID: member.MachineID,
+	}
 	removal := &ledger.Request{Operation: &ledger.Remove{Name: member.Name, IsOffSite: true}}
 	batch := &ledger.EnrollBatch{Members: []ledger.Enroll{enrollment}, RemovedFrom: member.Site}
 	if destination, err = x.findRosterForZones(destination.Site, transfer.Zones); err != nil {
@@ -87,7 +89,7 @@ func (x *exchange) checkDestination(member *ledger.Member, enrollment *ledger.En
 	namesakes, err := x.fetchMembers(destination.Site, ledger.MembersQuery{Selector: "name=" + member.Name, IncludeRemoved: true}, ledgerTimeout)
 	for _, other := range namesakes {
 		isBlocking := !other.OffSite && slices.Contains(destination.Settings.RobotClasses, other.Class)
-		isRepetition := enrollment.IsRepetitionOf(&roster.Member{Class: other.Class, Role: other.Role, PublicKey: other.PublicKey})
+		isRepetition := enrollment.IsRepetitionOf(&roster.Member{Class: other.Class, Role: other.Role, PublicKey: other.PublicKey, MachineID: other.MachineID})
 		if other.Removed && isBlocking || !other.Removed && !isRepetition {
 			return newProblem(http.StatusConflict, "name", member.Name, "belongs to another member of site %s; remove that one with off_site first", destination.Site)
 		}

@@ -62,6 +62,9 @@ func listRoutes() []route {
 		{http.MethodPost, "/v1/members/{name}/transfer", admin, nil, (*exchange).transferMember},
 		{http.MethodPut, "/v1/members/{name}/immobilization", immobilize, nil, (*exchange).immobilizeMember},
 		{http.MethodPut, "/v1/members/{name}/original", admin, nil, (*exchange).confirmOriginal},
+		{http.MethodPut, "/v1/members/{name}/machine", admin, nil, (*exchange).bindMember},
+		{http.MethodDelete, "/v1/members/{name}/machine", admin, nil, (*exchange).unbindMember},
+		{http.MethodPost, "/v1/sites/{site}/bindings", admin, nil, (*exchange).bindSite},
 
 		{http.MethodGet, "/v1/sites", read, nil, (*exchange).listSites},
 		{http.MethodPost, "/v1/sites", admin, nil, (*exchange).addSite},

@@ -87,7 +87,8 @@ func convertHealth(health *ledger.Health) client.Site {
 		RemovedRobots:    health.RemovedRobotCount,
 		UnknownPositions: health.UnknownPositionCount, PositionsStale: health.PositionsStale,
 		LapsedPositions: health.LapsedPositionCount, Immobilized: health.ImmobilizedCount, DuplicateIdentities: health.Duplicates,
-		Senders: health.SenderCount, RetainedMessages: health.RetainedCount, RetainedBytes: health.RetainedBytes,
+		UnboundRobots: health.UnboundRobotCount,
+		Senders:       health.SenderCount, RetainedMessages: health.RetainedCount, RetainedBytes: health.RetainedBytes,
 	}
 	usage := health.AuditUsage
 	site.Audit = client.AuditUsage{Bytes: usage.Bytes, OldestAt: usage.Oldest.ToUTC(), Truncated: usage.IsTruncated, Failing: usage.IsFailing}

@@ -63,10 +63,6 @@ func (r *Router) handleCall(now monotonic.Time, caller *peer, envelope wire.Enve
 	}
 	var cancel func()
 	certificate := caller.link.Peer()
-	if registration, isRegistration := request.Operation.(*ledger.Register); isRegistration &&
-		envelope.Site == certificate.Site && registration.Member == certificate.Index && !registration.Address.IsValid() {
-		registration.RelayAddress = caller.link.Address()
-	}
 	switch {
 	case r.isForwarded(certificate, envelope.Site, request.Operation):
 		cancel = r.Call(now, envelope.Site, &ledger.Request{Operation: request.Operation, TokenID: request.TokenID}, respond)
@@ -91,7 +87,7 @@ func (r *Router) isForwarded(caller *identity.Certificate, site string, operatio
 		return caller.Role == identity.Gateway && site == r.config.Self.Site && site != caller.Site
 	case *ledger.FeedWitness:
 		return caller.Role != identity.Gateway && site == caller.Site
-	case *ledger.Register, *ledger.PositionWitness:
+	case *ledger.Register, *ledger.StartReport, *ledger.PositionWitness:
 		return caller.Role != identity.Gateway && site == caller.Site
 	default:
 		return false

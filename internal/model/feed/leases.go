@@ -12,16 +12,15 @@ import (
 // an age only together with every record that was committed before it, so each lease that a LeaseChange forbids
 // has an age from before that commit, however long the record is delayed. See journal/key-lock.md.
 
-// LeaseBlocks is a set of independent reasons for which no start gets a lease.
+// LeaseBlocks is a set of independent reasons for which no start gets a lease. They apply to a site or to one
+// member, and are apart from the holder so that a block can end without a new wait for the key.
 type LeaseBlocks uint8
 
 const (
 	// Held means that the site's ledger is held or halted.
 	Held LeaseBlocks = 1 << iota
-	// Duplicate means that several starts have used the member's key. Relays also drop the member's claims.
-	Duplicate
 
-	allLeaseBlocks = Held | Duplicate
+	allLeaseBlocks = Held
 )
 
 // LeaseTerms says which start of one member may get a lease. The zero value permits none.

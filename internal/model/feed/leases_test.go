@@ -28,7 +28,7 @@ func TestOnlyAnUnblockedHolderGetsALease(t *testing.T) {
 		"unnamed start":          {terms: LeaseTerms{Holder: holder}},
 		"admitted unnamed start": {terms: LeaseTerms{Holder: holder, AdmitsUnnamedStart: true}, isPermitted: true},
 		"no holder":              {terms: LeaseTerms{AdmitsUnnamedStart: true}},
-		"duplicate":              {terms: LeaseTerms{Holder: holder, Blocks: Duplicate}, start: holder},
+		"blocked member":         {terms: LeaseTerms{Holder: holder, Blocks: Held}, start: holder},
 		"held site":              {terms: LeaseTerms{Holder: holder}, siteBlocks: Held, start: holder},
 	} {
 		var source Feed
@@ -58,7 +58,7 @@ func TestLeaseTableSurvivesPurgesPagesAndResets(t *testing.T) {
 				member := rapid.IntRange(0, len(expected)-1).Draw(t, "member")
 				expected[member] = LeaseTerms{
 					Holder:             receipt.Incarnation(rapid.Uint32().Draw(t, "holder")),
-					Blocks:             rapid.SampledFrom([]LeaseBlocks{0, Duplicate}).Draw(t, "blocks"),
+					Blocks:             rapid.SampledFrom([]LeaseBlocks{0, Held}).Draw(t, "blocks"),
 					AdmitsUnnamedStart: rapid.Bool().Draw(t, "admits"),
 				}
 				appendLeaseChange(source, LeaseChange{Member: memberset.Index(member), Terms: expected[member]})

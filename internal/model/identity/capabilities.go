@@ -37,9 +37,6 @@ type Capabilities struct {
 	HasStallReports bool `cbor:"-"`
 }
 
-// NoMachineID replaces a zero Capabilities.MachineID in a registration, where zero means that a relay of an earlier release has dropped it.
-const NoMachineID = 1
-
 // AcceptsContentType reports whether the application accepts contentType.
 // Parameters such as charset, and letter case, are ignored.
 func (c *Capabilities) AcceptsContentType(contentType string) bool {

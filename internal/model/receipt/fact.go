@@ -2,8 +2,6 @@
 package receipt
 
 import (
-	"net/netip"
-
 	"github.com/kernwick/kernwick/internal/model/codec"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -77,10 +75,8 @@ type Start struct {
 	_           struct{} `cbor:",toarray"`
 	Member      memberset.Index
 	Incarnation Incarnation
-	// Address is the one from which a relay has heard the start, if that is known.
-	Address netip.AddrPort
-	// HasSuccessor means that the relay has heard it well after another start of Member asked to register.
-	HasSuccessor bool
+	// MachineID is the one that the start has advertised, or 0.
+	MachineID uint64
 }
 
 // Fact is a claim that a set of members of one site have each made.

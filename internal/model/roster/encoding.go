@@ -54,6 +54,14 @@ var optionalFields = []optionalField{
 		appendTo: func(r *Roster, buffer []byte) []byte { return codec.AppendUint(buffer, uint64(r.HistoryID)) },
 		read:     func(r *Roster, reader *codec.Reader) { r.HistoryID = history.ID(reader.Uint()) },
 	},
+	{
+		key: 6,
+		isSet: func(r *Roster) bool {
+			return slices.ContainsFunc(r.Members, func(m Member) bool { return m.MachineID != 0 })
+		},
+		appendTo: (*Roster).appendMachineIDs,
+		read:     (*Roster).readMachineIDs,
+	},
 }
 
 // Append appends the roster. Equal rosters have equal encodings.
@@ -103,6 +111,19 @@ func (r *Roster) readOptionalField(key uint64, reader *codec.Reader) {
 	optionalFields[index].read(r, &value)
 	if err := value.Finish(); err != nil {
 		reader.Fail(fmt.Sprintf("field %d of the roster of site %s: %v", key, r.Site, err))
+	}
+}
+
+func (r *Roster) appendMachineIDs(buffer []byte) []byte {
+	for i := range r.Members {
+		buffer = codec.AppendUint(buffer, r.Members[i].MachineID)
+	}
+	return buffer
+}
+
+func (r *Roster) readMachineIDs(reader *codec.Reader) {
+	for i := range r.Members {
+		r.Members[i].MachineID = reader.Uint()
 	}
 }
 

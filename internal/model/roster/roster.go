@@ -26,6 +26,13 @@ type Member struct {
 	InitialZones []string
 	// Removed is final. Enrolling the name again adds a member with a new index.
 	Removed bool
+	// MachineID is that of the only machine that may use the key, or 0 if the key is unbound.
+	MachineID uint64
+}
+
+// AcceptsMachine reports whether a start that advertises machineID, which is 0 if it has none, may use the member's key.
+func (m *Member) AcceptsMachine(machineID uint64) bool {
+	return m.MachineID == 0 || m.MachineID == machineID
 }
 
 // Voter is a gateway, of any site, that votes in a site's ledger.

@@ -202,7 +202,9 @@ func newStartGuard(files store.FS, logger *slog.Logger) *store.ReadGuard {
 func (d *Daemon) openTransport(node *config.Node, wrap func(Transport) Transport) (identity.Capabilities, error) {
 	capabilities := node.Capabilities
 	machineID, err := readMachineID(d.Certificate().PublicKey, node.MachineIDPath, serialNumberPaths)
-	if err != nil {
+	if errors.Is(err, errNoMachineID) {
+		d.logger.Warn(err.Error())
+	} else if err != nil {
 		return capabilities, err
 	}
 	capabilities.SoftwareVersion, capabilities.MachineID = buildinfo.GetVersion(), machineID

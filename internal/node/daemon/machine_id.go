@@ -1,11 +1,11 @@
 package daemon
 
 import (
-	"bytes"
-	"crypto/sha256"
-	"encoding/binary"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
+	"path/filepath"
 
 	"github.com/kernwick/kernwick/internal/model/identity"
 )
@@ -13,10 +13,16 @@ import (
 // serialNumberPaths ends with the file that only root can read, so that a change of user never yields a different ID.
 var serialNumberPaths = []string{"/sys/firmware/devicetree/base/serial-number", "/sys/class/dmi/id/product_uuid"}
 
-// readMachineID returns a hash of the file at configuredPath, or else of the first readable one of defaultPaths.
-// It returns zero if that file is empty or there is none. A handshake request is not encrypted, so the hash includes key.
+// permanentAddressType is the addr_assign_type of a network interface whose MAC address is burned in.
+const permanentAddressType = "0"
+
+// errNoMachineID means that the node runs without a machine ID.
+var errNoMachineID = errors.New("this node has no machine ID, so its key cannot be bound; set machine_id_file to a file with the hardware's serial number")
+
+// readMachineID returns the ID for the file at configuredPath, or else for the first usable one of defaultPaths.
+// If there is none, the error wraps errNoMachineID and has the reasons, unless configuredPath cannot be read.
 func readMachineID(key identity.PublicKey, configuredPath string, defaultPaths []string) (uint64, error) {
-	paths := defaultPaths
+	paths, reasons := defaultPaths, errNoMachineID
 	if configuredPath != "" {
 		paths = []string{configuredPath}
 	}
@@ -25,10 +31,32 @@ func readMachineID(key identity.PublicKey, configuredPath string, defaultPaths [
 		if err != nil && configuredPath != "" {
 			return 0, fmt.Errorf("machine_id_file: %w", err)
 		}
-		if serialNumber := bytes.Trim(content, "\x00 \t\r\n"); len(serialNumber) > 0 {
-			digest := sha256.Sum256(append(key[:], serialNumber...))
-			return max(binary.BigEndian.Uint64(digest[:]), identity.NoMachineID+1), nil
+		if err == nil {
+			err = checkSerialNumber(path, identity.TrimSerialNumber(string(content)))
 		}
+		if err == nil {
+			return identity.ComputeMachineID(key, string(content)), nil
+		}
+		reasons = fmt.Errorf("%w; %w", reasons, err)
 	}
-	return 0, nil
+	return 0, reasons
+}
+
+// checkSerialNumber also consults the kernel if path is the address of a network interface.
+func checkSerialNumber(path, serialNumber string) error {
+	if err := identity.ValidateSerialNumber(serialNumber); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	resolved, err := filepath.EvalSymlinks(path)
+	if err != nil || filepath.Base(resolved) != "address" {
+		return err
+	}
+	addressType, err := os.ReadFile(filepath.Join(filepath.Dir(resolved), "addr_assign_type"))
+	switch text := identity.TrimSerialNumber(string(addressType)); {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err == nil && text != permanentAddressType:
+		return fmt.Errorf("%s is a generated MAC address (addr_assign_type %s), which the clones of an image can share", path, text)
+	}
+	return err
 }

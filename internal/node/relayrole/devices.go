@@ -89,8 +89,8 @@ func (d *deviceLinks) handlePoll(now monotonic.Time, from *link.Link, poll wire.
 	state.polls.RecordPoll(now, poll.Token)
 	if session := state.session; session != nil {
 		d.clocks[from.Peer().Site].recordPoll(ledger.ClockSample{Member: from.Peer().Index, Incarnation: session.GetIncarnation(), Token: poll.Token})
-		session.SetStorageFailed(now, poll.StorageFailed)
-		status.PeerAge = state.polls.ComputeDeviceAge(now, session.GetCurrentAt())
+		session.SetStorageFailed(poll.StorageFailed)
+		status.PeerAge = state.polls.ComputeDeviceAge(now, session.GetLeaseTime())
 	}
 	d.scratch = status.Append(d.scratch[:0])
 	// A poll that came with a receipt is answered with the next offer, which saves the device a wake-up.

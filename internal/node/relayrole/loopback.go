@@ -1,7 +1,6 @@
 package relayrole
 
 import (
-	"net/netip"
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
@@ -45,7 +44,7 @@ func newLoopback(host engine.Host, replicator *replication.Replicator) *loopback
 
 func (l *loopback) getCurrentAt() monotonic.Time {
 	if l.session != nil {
-		l.currentAt = max(l.currentAt, l.session.GetCurrentAt())
+		l.currentAt = max(l.currentAt, l.session.GetLeaseTime())
 	}
 	return l.currentAt
 }
@@ -81,7 +80,7 @@ func (l *loopback) advance(now monotonic.Time) monotonic.Time {
 		l.session, l.isClosed = nil, false
 		return now
 	}
-	l.session.SetStorageFailed(now, inbox.IsStorageFailed())
+	l.session.SetStorageFailed(inbox.IsStorageFailed())
 	if inbox.HasLostSafety() {
 		inbox.ExpireLostSafety(now, l.getCurrentAt())
 	}
@@ -143,9 +142,6 @@ func (l *loopback) IsResponsive() bool { return true }
 func (*loopback) IsWindowLimited() bool { return false }
 
 func (l *loopback) Close(monotonic.Time, string) { l.isClosed = true }
-
-// Address implements relay.Connection.
-func (*loopback) Address() netip.AddrPort { return netip.AddrPort{} }
 
 // SetPatchLate implements relay.Connection.
 func (*loopback) SetPatchLate(bool) {}

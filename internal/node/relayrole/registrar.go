@@ -1,7 +1,6 @@
 package relayrole
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -16,14 +15,14 @@ import (
 // minLedgerTimePerPeriod is the least that ledger time advances in one period, if clock rates differ by 2%.
 const minLedgerTimePerPeriod time.Duration = ledger.StartReportInterval * 98 / 100
 
-// registrar implements replication.Registrar. From its reports the ledger detects a cloned identity.
+// registrar implements replication.Registrar. From its reports the ledger learns which starts run.
 type registrar struct {
 	callLedger func(now monotonic.Time, site string, request *ledger.Request, respond func(*ledger.Response)) (cancel func())
 	site       string
 	timer      monotonic.PeriodicTimer
 	// since precedes, in ledger time, the packets of the current period of sightings, and nextSince those of the next.
 	since, nextSince ledger.Time
-	// periods has the ended periods that are neither settled by a leader nor in the unanswered report.
+	// periods has the ended periods that are neither answered by a leader nor in the unanswered report.
 	periods     []ledger.SightingPeriod
 	isReportDue bool
 	// cancelReport is set while a report waits for its response.
@@ -34,27 +33,21 @@ type registrar struct {
 	// incompleteStarts are from the last answer, until CollectCapabilities has made them the capabilities of the next report.
 	incompleteStarts []receipt.Start
 	capabilities     []ledger.StartCapabilities
-	provenStarts
 }
 
 func (r *registrar) Register(now monotonic.Time, registration relay.Registration, respond func(wire.Registered)) (cancel func()) {
 	operation := &ledger.Register{
 		Member: registration.Member, Nonce: registration.Nonce, Expected: registration.Expected,
-		Capabilities: *registration.Capabilities, Address: registration.Address, Resolved: registration.Resolved,
+		Capabilities: *registration.Capabilities, Resolved: registration.Resolved,
 	}
-	operation.Capabilities.MachineID = cmp.Or(operation.Capabilities.MachineID, identity.NoMachineID)
 	isCancelled := false
 	cancelCall := r.callLedger(now, r.site, &ledger.Request{Operation: operation}, func(response *ledger.Response) {
 		if response.Registered != nil {
-			if response.Registered.Accepted {
-				r.recordRegistration(registration.Member, response.Registered.Incarnation, response.Starts)
-			}
 			respond(*response.Registered)
 		} else if err := response.Err; err != nil && (err.Code == ledger.Unavailable || err.Code == ledger.Overloaded) {
 			// A rejection makes the device repeat its request.
 			respond(wire.Registered{Incarnation: registration.Expected})
-		} else if err != nil && err.Parameter == ledger.MachineIDParameter {
-			registration.OnMachineRefused()
+		} else if err != nil && err.Parameter == ledger.MachineParameter {
 			r.delayedRejections = append(r.delayedRejections, func() {
 				if !isCancelled {
 					respond(wire.Registered{Incarnation: registration.Expected})
@@ -71,7 +64,7 @@ func (r *registrar) Register(now monotonic.Time, registration relay.Registration
 func (r *registrar) CollectCapabilities(findCapabilities func(receipt.Start) *identity.Capabilities) {
 	for _, start := range r.incompleteStarts {
 		if found := findCapabilities(start); found != nil {
-			r.capabilities = append(r.capabilities, ledger.StartCapabilities{Member: start.Member, Incarnation: start.Incarnation, Capabilities: *found, Address: start.Address})
+			r.capabilities = append(r.capabilities, ledger.StartCapabilities{Member: start.Member, Incarnation: start.Incarnation, Capabilities: *found})
 		}
 	}
 	r.incompleteStarts = nil
@@ -82,7 +75,6 @@ func (r *registrar) ReportStarts(now monotonic.Time, takeStarts func() []receipt
 		// After a pause the socket has old packets, so without a response the date stays one period behind.
 		r.beginPeriod(r.nextSince, takeStarts())
 		r.nextSince, r.isReportDue = r.nextSince.Add(minLedgerTimePerPeriod), true
-		r.countPeriod()
 		rejections := r.delayedRejections
 		r.delayedRejections = nil
 		for _, reject := range rejections {
@@ -92,19 +84,14 @@ func (r *registrar) ReportStarts(now monotonic.Time, takeStarts func() []receipt
 	if r.cancelReport != nil || !r.isReportDue {
 		return
 	}
-	report := &ledger.StartReport{Periods: r.periods, Samples: r.clocks.samples, SampledSince: r.clocks.since, VerdictDigest: new(r.digest)}
+	report := &ledger.StartReport{Periods: r.periods, Samples: r.clocks.samples, SampledSince: r.clocks.since}
 	report.Capabilities, r.capabilities = r.capabilities, nil
 	r.clocks = deviceClocks{since: r.since}
 	r.periods, r.isReportDue = nil, false
 	isAnswered := false
-	cancel := r.callLedger(now, r.site, &ledger.Request{Operation: &ledger.FeedWitness{Starts: report}}, func(response *ledger.Response) {
+	cancel := r.callLedger(now, r.site, &ledger.Request{Operation: report}, func(response *ledger.Response) {
 		isAnswered, r.cancelReport = true, nil
-		if response.Err == nil {
-			r.recordReport(response.Starts)
-		}
-		if response.Starts != nil {
-			r.incompleteStarts = response.Starts.IncompleteStarts
-		}
+		r.incompleteStarts = response.IncompleteStarts
 		if response.Time == (ledger.Time{}) {
 			r.periods = slices.Concat(report.Periods, r.periods)
 			return
@@ -123,14 +110,7 @@ func (r *registrar) beginPeriod(since ledger.Time, starts []receipt.Start) {
 		r.periods = append(r.periods, ledger.SightingPeriod{Since: r.since, Starts: starts})
 	}
 	r.since = since
-	for len(r.periods) > ledger.MaxSightingPeriodCount {
-		// The proof of an overlap needs no date, and may never be repeated.
-		proofs := slices.DeleteFunc(r.periods[0].Starts, func(start receipt.Start) bool {
-			return !start.HasSuccessor || slices.Contains(r.periods[1].Starts, start)
-		})
-		r.periods = r.periods[1:]
-		r.periods[0].Starts = append(r.periods[0].Starts, proofs...)
-	}
+	r.periods = r.periods[max(len(r.periods)-ledger.MaxSightingPeriodCount, 0):]
 }
 
 func (r *registrar) Close() {

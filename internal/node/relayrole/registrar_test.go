@@ -20,7 +20,7 @@ func TestNoSightingIsLostBeforeALeaderSettlesIt(t *testing.T) {
 	)
 	r := &registrar{callLedger: func(_ monotonic.Time, _ string, request *ledger.Request, callback func(*ledger.Response)) func() {
 		respond, dates = callback, map[receipt.Incarnation]string{}
-		for _, period := range request.Operation.(*ledger.FeedWitness).Starts.Periods {
+		for _, period := range request.Operation.(*ledger.StartReport).Periods {
 			dates[period.Starts[0].Incarnation] = fmt.Sprint(period.Since)
 		}
 		return func() {}
@@ -40,7 +40,7 @@ func TestNoSightingIsLostBeforeALeaderSettlesIt(t *testing.T) {
 	runPeriod(4)
 	respond(&ledger.Response{})
 	runPeriod(5)
-	expected := map[receipt.Incarnation]string{2: "", 3: fmt.Sprint(first), 4: fmt.Sprint(first), 5: fmt.Sprint(first.Add(minLedgerTimePerPeriod))}
+	expected := map[receipt.Incarnation]string{2: fmt.Sprint(ledger.Time{}), 3: fmt.Sprint(first), 4: fmt.Sprint(first), 5: fmt.Sprint(first.Add(minLedgerTimePerPeriod))}
 	if difference := cmp.Diff(expected, dates); difference != "" {
 		t.Errorf("report after an unsettled one (-expected +actual):\n%s", difference)
 	}

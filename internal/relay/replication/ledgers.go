@@ -51,10 +51,6 @@ type Registrar interface {
 	CollectCapabilities(findCapabilities func(receipt.Start) *identity.Capabilities)
 	// ReportStarts reports the running starts, if a report is due.
 	ReportStarts(now monotonic.Time, takeStarts func() []receipt.Start)
-	// GetProvenIncarnation is that of relay.Config.
-	GetProvenIncarnation(member memberset.Index) receipt.Incarnation
-	// IsStartProven is that of relay.Config.
-	IsStartProven(member memberset.Index, incarnation receipt.Incarnation) bool
 	// Close cancels an unanswered report.
 	Close()
 }

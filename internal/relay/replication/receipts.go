@@ -70,9 +70,7 @@ func (r *feedReplica) trackReceipts(now monotonic.Time, record *feed.Record) {
 func (v *siteView) ReportClaim(now monotonic.Time, claim *receipt.Claim, member memberset.Index, incarnation receipt.Incarnation, isUrgent bool) {
 	replica := v.replicas[claim.Sender.Site()]
 	// The ledger of another site would count the claim of a cloned device.
-	// A refusal of the own site's message must pass, since it blocks a clearance.
-	isLocalRefusal := claim.Outcome == receipt.Refused && claim.Sender.Site() == v.site
-	if replica == nil || v.replicator.config.Directory.Get(v.site).Duplicates.Contains(member) && !isLocalRefusal {
+	if replica == nil || v.replicator.config.Directory.Get(v.site).Duplicates.Contains(member) {
 		return
 	}
 	if replica.key.Origin != v.site {

@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"net/netip"
 	"testing"
 	"time"
 
@@ -28,7 +27,6 @@ type stubConnection struct{ relay.Connection }
 
 func (stubConnection) Send(link.Class, ...[]byte)           {}
 func (stubConnection) Wake(link.Class)                      {}
-func (stubConnection) Address() netip.AddrPort              { return netip.AddrPort{} }
 func (stubConnection) Capabilities() *identity.Capabilities { return &identity.Capabilities{} }
 func (stubConnection) Format() message.Format               { return message.FormatV1 }
 

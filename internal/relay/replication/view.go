@@ -8,7 +8,6 @@ import (
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
-	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/relay"
@@ -44,9 +43,8 @@ type siteView struct {
 	queuedRoster *roster.Roster
 }
 
-// replayWithheldClaims repeats the claims of the view's devices once a start is proven, and once a duplicate has ended, since ReportClaim has dropped some.
+// replayWithheldClaims repeats the claims of the view's devices once a duplicate has ended, since ReportClaim has dropped some.
 func (v *siteView) replayWithheldClaims(now monotonic.Time) {
-	v.server.ReleaseProvenClaims(now)
 	previous := v.duplicates
 	v.duplicates = v.replicator.config.Directory.Get(v.site).Duplicates
 	if !previous.Difference(v.duplicates).IsEmpty() {
@@ -54,12 +52,10 @@ func (v *siteView) replayWithheldClaims(now monotonic.Time) {
 	}
 }
 
-func (v *siteView) isStartProven(member memberset.Index, incarnation receipt.Incarnation) bool {
-	return v.IsStartProven(member, incarnation)
-}
-
-func (v *siteView) getProvenIncarnation(member memberset.Index) receipt.Incarnation {
-	return v.GetProvenIncarnation(member)
+// acceptsMachine leaves a member that the roster lacks to the ledger, which refuses its registration.
+func (v *siteView) acceptsMachine(index memberset.Index, machineID uint64) bool {
+	member := v.replicator.config.Directory.Get(v.site).GetMember(index)
+	return member == nil || member.AcceptsMachine(machineID)
 }
 
 // AcquireServer returns the server for the devices of site, which is kept until ReleaseServer.
@@ -81,7 +77,7 @@ func (r *Replicator) AcquireServer(now monotonic.Time, site string) *relay.Serve
 			Site: site, Payloads: r.config.Payloads, Upstream: view, MaxPrefetchBytes: maxPrefetchBytes, StoresSummaries: true,
 			ReportPositions: r.config.Ledgers.OpenPositionReporter(site),
 			IsDuplicate:     func(member memberset.Index) bool { return r.config.Directory.Get(site).Duplicates.Contains(member) },
-			GetRoster:       getRoster, GetFingerprint: view.getFingerprint, IsStartProven: view.isStartProven, GetProvenIncarnation: view.getProvenIncarnation,
+			GetRoster:       getRoster, GetFingerprint: view.getFingerprint, AcceptsMachine: view.acceptsMachine,
 		})
 		for _, summary := range r.listSummaryCopies(site) {
 			view.server.AdoptSummary(now, summary)

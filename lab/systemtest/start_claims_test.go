@@ -10,7 +10,7 @@ import (
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
-func TestCopyBesideItsOriginalConfirmsNothingBeforeItIsDetected(t *testing.T) {
+func TestCopyBesideItsOriginalConfirmsNothingOnceItIsDetected(t *testing.T) {
 	t.Parallel()
 	for _, sender := range []message.Sender{"s00/closures", "s01/closures"} {
 		t.Run(sender.Site(), func(t *testing.T) {
@@ -20,6 +20,7 @@ func TestCopyBesideItsOriginalConfirmsNothingBeforeItIsDetected(t *testing.T) {
 			// The original still polls, so it is detected, but it can store nothing.
 			f.injectFault(scenario.ActionDiskFull, robot1)
 			cloneName := f.StartClone(robot1)
+			f.Run(4 * time.Second)
 			var ids []message.ID
 			for range 40 {
 				ids = append(ids, f.publishMessage(ledger.Publish{Sender: sender}))

@@ -1,0 +1,141 @@
+// Package keylock is the lock on one member's key, which at most one start holds. Only the holder gets leases, and
+// only its claims count for clearance. The lock never decides which of two machines is the original: once two
+// starts have run together, nobody holds it until an operator confirms. See journal/key-lock.md.
+package keylock
+
+import (
+	"github.com/kernwick/kernwick/internal/model/receipt"
+	"github.com/kernwick/kernwick/internal/transport/datagram"
+)
+
+// OverlapTimeout is how long after a start was superseded a relay may still hear it although it has ended.
+// It is twice the lifetime of a packet, because only an operator can undo a false duplicate.
+const OverlapTimeout = 2 * datagram.MaxLifetime
+
+// Time is the ledger's upper time.
+type Time int64
+
+// State is the state of a Lock.
+type State uint8
+
+const (
+	// Vacant means that the next start to register or to be heard begins to wait.
+	Vacant State = iota
+	// Waiting means that Lock.Start gets the lock once all other starts are silent. Their leases are already revoked.
+	Waiting
+	// Held means that Lock.Start holds the key.
+	Held
+	// Duplicate means that two starts have run together.
+	Duplicate
+)
+
+// Lock is a value. The zero value belongs to a member that has never started.
+type Lock struct {
+	State State `cbor:"1,keyasint,omitempty"`
+	// Start waits for the key or holds it. It is 0 in the other states.
+	Start receipt.Incarnation `cbor:"2,keyasint,omitempty"`
+	// Latest is the highest start that the ledger knows.
+	Latest receipt.Incarnation `cbor:"3,keyasint,omitempty"`
+	// SupersededAt is when every start other than Start should have ended.
+	SupersededAt Time `cbor:"4,keyasint,omitempty"`
+}
+
+// EventKind is the type of an Event.
+type EventKind uint8
+
+const (
+	// Register introduces Event.Start, which exceeds Lock.Latest.
+	Register EventKind = iota
+	// RegisterFirst is Register for a start without any predecessor, which needs no wait.
+	RegisterFirst
+	// Observe means that a relay has heard Event.Start after Event.HeardAfter.
+	Observe
+	// Grant ends the wait of Event.Start.
+	Grant
+	// Confirm is an operator's statement that only Event.Start remains, or only one start if that is 0.
+	Confirm
+	// Evict takes the key from a start whose machine is refused.
+	Evict
+	// InheritDuplicate carries a duplicate over from an earlier history.
+	InheritDuplicate
+)
+
+// Event is an input of Lock.Apply.
+type Event struct {
+	Kind       EventKind
+	Start      receipt.Incarnation
+	HeardAfter Time
+}
+
+// GetHolder returns the start that holds the key, or 0.
+func (l Lock) GetHolder() receipt.Incarnation {
+	if l.State != Held {
+		return 0
+	}
+	return l.Start
+}
+
+// Apply returns the lock after event, which is committed at now. Except for a first start, the lock becomes Held only
+// by a Grant from Waiting. So the revocation of a holder is always committed before its successor's grant is proposed.
+func (l Lock) Apply(event Event, now Time) Lock {
+	switch event.Kind {
+	case RegisterFirst:
+		next := l.admitNewStart(event.Start, now)
+		if l == (Lock{}) {
+			next.State = Held
+		}
+		return next
+	case Register:
+		return l.admitNewStart(event.Start, now)
+	case Observe:
+		return l.observeStart(event, now)
+	case Grant:
+		if l.State == Waiting && l.Start == event.Start {
+			l.State = Held
+		}
+	case Confirm:
+		if l.State == Duplicate && event.Start <= l.Latest {
+			return l.supersedeOthers(event.Start, now)
+		}
+	case Evict:
+		if l.Start != 0 {
+			return l.supersedeOthers(0, now)
+		}
+	case InheritDuplicate:
+		return Lock{State: Duplicate, Latest: l.Latest}
+	}
+	return l
+}
+
+func (l Lock) admitNewStart(start receipt.Incarnation, now Time) Lock {
+	if start <= l.Latest {
+		return l
+	}
+	if l.Latest = start; l.State == Duplicate {
+		return l
+	}
+	return l.supersedeOthers(start, now)
+}
+
+func (l Lock) observeStart(event Event, now Time) Lock {
+	switch {
+	case event.Start > l.Latest:
+		// An earlier history has registered it. A running device never registers again.
+		return l.admitNewStart(event.Start, now)
+	case l.State == Duplicate || event.Start == l.Start || event.HeardAfter <= l.SupersededAt+Time(OverlapTimeout):
+		return l
+	case l.State == Vacant:
+		return l.supersedeOthers(event.Start, now)
+	default:
+		return Lock{State: Duplicate, Latest: l.Latest}
+	}
+}
+
+// supersedeOthers makes start wait for the key, or vacates it if start is 0.
+func (l Lock) supersedeOthers(start receipt.Incarnation, now Time) Lock {
+	next := Lock{State: Waiting, Start: start, Latest: l.Latest, SupersededAt: now}
+	if start == 0 {
+		next.State = Vacant
+	}
+	return next
+}

@@ -1,0 +1,116 @@
+package relay
+
+import (
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/kernwick/kernwick/internal/model/codec"
+	"github.com/kernwick/kernwick/internal/model/feed"
+	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/receipt"
+	"github.com/kernwick/kernwick/internal/model/wire"
+	"github.com/kernwick/kernwick/internal/storage/store/storetest"
+)
+
+func (f *fixture) changeLease(change feed.LeaseChange) {
+	own := f.server.origins[f.server.config.Site].feed
+	record := &feed.Record{Position: own.Head() + 1, Kind: feed.Lease, Lease: &change}
+	f.server.Append(f.now, f.server.config.Site, record, Arrival{}, own.Append(record))
+}
+
+func (f *fixture) grantKey(holder receipt.Incarnation) {
+	f.changeLease(feed.LeaseChange{Member: testMember, Terms: feed.LeaseTerms{Holder: holder}})
+}
+
+func (f *fixture) refuseMachine() {
+	f.server.config.AcceptsMachine = func(memberset.Index, uint64) bool { return false }
+}
+
+func TestOnlyTheHolderOnAnAcceptedMachineGetsALease(t *testing.T) {
+	for name, test := range map[string]struct {
+		change   func(*fixture)
+		hasLease bool
+	}{
+		"holder":          {func(*fixture) {}, true},
+		"revoked":         {func(f *fixture) { f.grantKey(0) }, false},
+		"other holder":    {func(f *fixture) { f.grantKey(testIncarnation + 1) }, false},
+		"unnamed start":   {func(f *fixture) { f.session.incarnation = 0 }, false},
+		"refused machine": {(*fixture).refuseMachine, false},
+		"held site": {func(f *fixture) {
+			f.changeLease(feed.LeaseChange{IsSiteWide: true, Terms: feed.LeaseTerms{Blocks: feed.Held}})
+		}, false},
+	} {
+		f := newFixture(t)
+		f.receive(wire.Attach{}.Append(nil))
+		f.grantKey(testIncarnation)
+		f.server.SetCurrentAt(f.now)
+		if test.change(f); (f.session.GetLeaseTime() != 0) != test.hasLease {
+			t.Errorf("%s: the lease time is %v, expected a lease: %t", name, f.session.GetLeaseTime(), test.hasLease)
+		}
+	}
+}
+
+func TestClaimsAreRepeatedWhenTheirStartGetsTheKey(t *testing.T) {
+	f, _ := newClaimStoreFixture(t)
+	f.confirmSeparately(2)
+	for _, step := range []struct {
+		holder        receipt.Incarnation
+		expectedCount int
+	}{{0, 0}, {testIncarnation + 1, 0}, {testIncarnation, 2}} {
+		f.reportedClaims = nil
+		if f.grantKey(step.holder); len(f.reportedClaims) != step.expectedCount {
+			t.Errorf("holder %d: %d claims were repeated, expected %d", step.holder, len(f.reportedClaims), step.expectedCount)
+		}
+	}
+}
+
+func (f *fixture) countStoredClaims() (count int) {
+	for _, file := range f.server.claimStore.files {
+		count += len(file.facts)
+	}
+	return count
+}
+
+func TestClaimsWaitForTheRegistration(t *testing.T) {
+	f, _ := newClaimStoreFixture(t)
+	f.session.incarnation = 0
+	f.confirmSeparately(persistedClaimCount + recentClaimCount)
+	if replayedCount := f.countReplayedClaims(1); replayedCount != 0 || f.countStoredClaims() != 0 {
+		t.Fatalf("%d claims of an unregistered start were replayed and %d stored, expected none", replayedCount, f.countStoredClaims())
+	}
+	f.receive(wire.Receipt{Incarnation: testIncarnation}.Append(nil))
+	if f.countStoredClaims() != persistedClaimCount || len(f.reportedClaims) < persistedClaimCount+recentClaimCount {
+		t.Errorf("%d claims were stored and %d reported, expected %d and all", f.countStoredClaims(), len(f.reportedClaims), persistedClaimCount)
+	}
+}
+
+func TestClaimsOfARefusedMachineAreNeitherReportedNorKept(t *testing.T) {
+	f, _ := newClaimStoreFixture(t)
+	f.refuseMachine()
+	f.confirmSeparately(persistedClaimCount + recentClaimCount)
+	reportedCount := len(f.reportedClaims)
+	f.session.Close()
+	if replayedCount := f.countReplayedClaims(1); reportedCount+replayedCount+f.countStoredClaims() != 0 {
+		t.Errorf("%d claims were reported, %d replayed and %d stored, expected none", reportedCount, replayedCount, f.countStoredClaims())
+	}
+}
+
+func TestClaimFileOfAStartFromTheThirdReleaseIsMigrated(t *testing.T) {
+	f, site := newClaimStoreFixture(t)
+	f.server.config.GetFingerprint = func(member memberset.Index) uint32 { return site.GetMember(member).GetFingerprint() }
+	f.publishClosures(testMember)
+	f.session.Close()
+	fact := receipt.Fact{
+		Claim: receipt.Claim{Sender: testSender, Epoch: 1, First: 1, Last: 1}, Members: memberset.Of(testMember), Incarnations: []receipt.Incarnation{5},
+	}
+	content := fact.Append(codec.AppendUint(codec.AppendUint([]byte{1}, uint64(testMember)), f.server.config.GetFingerprint(testMember)))
+	// The key has the sender, the epoch, the sequence divided by 256, the member and the incarnation.
+	files := memoryClaimFiles{hashFileName(append(codec.AppendBytes(nil, testSender), 1, 0, byte(testMember), 5)): content}
+	storetest.Require(t, f.server.RestoreClaimFile(content))
+	f.server.SyncClaimFiles(files)
+	names := slices.Collect(maps.Keys(files))
+	if replayedCount := f.countReplayedClaims(1); replayedCount != 1 || !slices.Equal(names, []string{getClaimFileKey(&fact.Claim).getName()}) {
+		t.Errorf("%d claims were replayed and the files are %q, expected 1 claim and only its ordinary file", replayedCount, names)
+	}
+}
