@@ -73,7 +73,6 @@ func TestLeaf(t *testing.T) {
 		"AttachesAgainDuringATransfer":      testOverflowDuringTransfer,
 		"KeepsAZoneClosedAcrossARestart":    testStandingClosure,
 		"FetchesALargeZoneState":            testLargeZoneState,
-		"HasNoValidZoneStateInARecovery":    testRecoveringZoneState,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

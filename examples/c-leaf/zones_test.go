@@ -7,7 +7,6 @@ import (
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/base/boottime"
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
-	"github.com/kernwick/kernwick/internal/ledger"
 )
 
 // waitForZones returns the name of a valid state that has the closed zones.
@@ -78,23 +77,4 @@ func (f *fixture) closeManyZones() []string {
 		f.closeZone(zone)
 	}
 	return zones
-}
-
-func testRecoveringZoneState(f *fixture) {
-	device := f.startLeaf(f.getRelay())
-	device.waitForZones()
-	witness := &ledger.Request{Operation: &ledger.FeedWitness{Site: "s00", Epoch: 1}}
-	fleettest.RequireSuccess(f.t, f.Gateway.Call(f.Context, "s00", witness, func(*ledger.Response) bool { return false }))
-	device.WaitUntil("the leaf has the state of the recovery", func() bool {
-		fields, _ := device.getStatus("zones")
-		return fields["closed"] == fleettest.Zone
-	})
-	if _, deadline := device.getStatus("zones"); boottime.Now() < deadline {
-		f.t.Fatal("the state of a recovering ledger is valid, although it may lack a closed zone")
-	}
-	clearance, err := f.gateways.GetZoneClearance(f.Context, "s00", fleettest.Zone, client.LevelDelivered)
-	fleettest.RequireSuccess(f.t, err)
-	release := client.Release{Site: "s00", Zone: fleettest.Zone, Holder: ledger.RecoveryHolder, ClosureID: clearance.Holders[0].ClosureID}
-	fleettest.RequireSuccess(f.t, f.gateways.ReleaseZone(f.Context, release))
-	device.waitForZones()
 }

@@ -6,15 +6,6 @@
 // A writable pipe takes 4,096 bytes in one atomic write. This leaves room for the rest of the line.
 enum { MAX_PART_BYTES = 3800 };
 
-// No name contains a quote, so only the key can match.
-static bool has_recovering_key(FILE *file) {
-    static const char KEY[] = "recovering\":true";
-    size_t matched_count = 0;
-    for (int character; KEY[matched_count] && (character = getc(file)) != EOF;)
-        matched_count = character == KEY[matched_count] ? matched_count + 1 : 0;
-    return !KEY[matched_count];
-}
-
 bool parse_zone_state(const char *path, Microseconds *max_staleness, FILE *closed_output) {
     FILE *file = fopen(path, "r");
     check_system_call(file ? 0 : -1, "open", path);
@@ -30,8 +21,6 @@ bool parse_zone_state(const char *path, Microseconds *max_staleness, FILE *close
                 }
                 putc(character, closed_output);
             }
-    if (has_recovering_key(file))
-        milliseconds = 0; // A zone whose declaration is lost may be closed, and this leaf remembers none.
     check_system_call(ferror(file) ? -1 : 0, "read", path);
     fclose(file);
     *max_staleness = (Microseconds)milliseconds * MILLISECOND;

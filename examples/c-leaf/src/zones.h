@@ -17,5 +17,5 @@ typedef struct {
 } ZoneState;
 
 // Returns false if the file is not a state message. It writes the closed zones, separated by commas, to
-// `closed_output` unless that is NULL. It uses constant memory. `max_staleness` is 0 while the ledger recovers.
+// `closed_output` unless that is NULL. It uses constant memory. `max_staleness` is 0 while the site is held.
 bool parse_zone_state(const char *path, Microseconds *max_staleness, FILE *closed_output);
