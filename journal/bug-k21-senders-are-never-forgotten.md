@@ -51,6 +51,11 @@ A model review that did not write the arguments tried to refute them.
 **The argument about the purge holds.** A device that has applied nothing needs a notice for each name. The 507 precedes acceptance, so it breaks no promise of the brief.
 It does not cover names whose messages every target has applied, as stated above.
 
+## Considered again, and not built
+
+A second limit for idle names would make the expected failure pass, but is `max_sender_count` under another name. A fix needs one rule for forgetting a sender, shared by the ledger,
+the tombstones, the inbox and the application's cursor, and must still refuse new names for devices that cannot forget. Without the device's part, a 507 for one sender becomes a robot that is not current.
+
 ## Status
 
 Two attempts failed, and it is proved for names whose messages a target has not applied, as in the expected failure.

@@ -22,6 +22,13 @@ A limit at the origin was not built: it would refuse fleet-wide publishes becaus
 Site b gets the same packets in both. Accepting in both exceeds the limit. Refusing in both lets a cut-off site block messages to healthy ones that a connected site would have allowed, which P5 forbids.
 Once they are accepted, a relay that postpones or drops some delays healthy devices, as in the failed attempt. So only a relay that needs no memory for each message can keep both promises.
 
+## Considered again, and not built
+
+| Option | Why not |
+|---|---|
+| The origin keeps a cut-off site's last report, and refuses at what that site would allow a single origin | The expected failure would pass, but several origins together would still exceed the limit, which is the real case. |
+| Credit for feeds: the origin accepts the message, but keeps it in the sender's backlog until the site grants room | It keeps P5, and a `safety` message of another sender passes. It needs grants that the site's gateways divide and revoke, and backlogs that can be archived. This is the design to try first. |
+
 ## Status
 
 The attempt failed. Fixes left to try: keep the relay's index (48 B for each message) and the payload store's (140 B) in pages on disk. That redesigns both, and was not attempted.

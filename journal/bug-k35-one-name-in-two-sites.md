@@ -1,4 +1,4 @@
-# Two cut-off sites can enroll one name (K35, open)
+# Two cut-off sites can enroll one name (K35, fixed for devices)
 
 The developers had documented it, and a model tester of histories showed it. `kernwick sites` reports the conflict, and each member connects only in its own site.
 
@@ -13,7 +13,7 @@ On real processes, the two enrollments then got 503 and 503 instead of 200 and 2
 **No fix keeps both promises.** During a partition, site a gets the same packets whether or not b enrolls the name, and so does b. If each may enroll it alone, both do.
 Giving each name an owner site only moves the refusal to the names of other owners. Undoing one enrollment afterwards would remove a confirmed robot from its site's clearances.
 
-**Test.** The expected failure `tools/bug-check/k35_two_sites_enroll_one_name.py`. K35 also names [a ring of one-way links](bug-k35-one-way-ring.md).
+K35 also names [a ring of one-way links](bug-k35-one-way-ring.md).
 
 ## Model review
 
@@ -32,6 +32,24 @@ That proposal was built for single enrollments, and discarded. On real processes
 
 Asking only a majority of sites would refuse both too.
 
-## Status
+## Fix: a device is named by its site and its name
 
-Attempts failed. Every fix must refuse an enrollment that both releases document. Fixes left to try: none known that keeps it.
+Both attempts took the two enrollments for the fault. They are documented, and no protocol can prevent them while each side may enroll alone. The harm came afterwards, from code that took a name for unique:
+
+| Harm | Now |
+|---|---|
+| A gateway keyed links by name, so it refused both devices as a fallback | It keys a device of another site by site and name. No node dials such a device. |
+| `members renew --all` failed for the whole fleet | Each namesake's renewal goes to `namesakes/SITE/nodes/NAME`. |
+
+Requests already took `SITE/NAME`, and feeds and receipts use indexes.
+
+**Not fixed.** A gateway's name is its identity in consensus, tunnels and relay lists, so other sites still reject one that has a namesake.
+A selector with `name=` and no `site=` omits a namesake that the sender's site has not yet learned of.
+
+## Changed checks
+
+| Check | Change |
+|---|---|
+| The expected failure `k35_two_sites_enroll_one_name.py` | Deleted. It required a refusal, and both enrollments still return 200. |
+| `TestNameEnrolledDuringAPartitionIsReportedAndConfinedToItsSite` | Now `TestNameEnrolledDuringAPartitionNamesAWorkingMemberOfEachSite`: both devices use one gateway, and confirm |
+| `TestAuthorizeAcceptsOnlyCurrentMembers` | Its case of a duplicate name moved to `TestOnlyAGatewayOfAnotherSiteNeedsAUniqueName` |
