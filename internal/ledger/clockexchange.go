@@ -69,12 +69,20 @@ func (r *Replica) sendClockProbe(now monotonic.Time, to string) {
 	r.sendClockReading(now, to, clockProbeMessage, r.group.RunID(), r.clock.peers.getCorrectedTime(now))
 }
 
-// sendVoterBound sends a voterBound as an echo with a ClockID in place of the prober's run, which earlier releases ignore.
 func (r *Replica) sendVoterBound(now monotonic.Time, to string) {
 	last := &r.state.Stamp
 	if upper := r.clock.computeUpperAtLeast(now, last); last.ClockID != 0 && upper > 0 {
-		r.sendClockReading(now, to, clockEchoMessage, last.ClockID, monotonic.Time(upper))
+		r.config.Host.SendToVoter(to, false, codec.AppendUint(codec.AppendUint([]byte{voterBoundMessage}, last.ClockID), upper))
 	}
+}
+
+func (r *Replica) handleVoterBound(now monotonic.Time, from string, reader *codec.Reader) error {
+	bound := voterBound{clockID: reader.Uint(), upper: upperTime(reader.Bounded(math.MaxInt64)), receivedAt: now}
+	if err := reader.Finish(); err != nil {
+		return err
+	}
+	r.clock.recordVoterBound(from, bound)
+	return nil
 }
 
 func (r *Replica) handleClockReading(now monotonic.Time, from string, kind byte, reader *codec.Reader) error {
@@ -92,8 +100,6 @@ func (r *Replica) handleClockReading(now monotonic.Time, from string, kind byte,
 		r.sendDeviceAnchors(now, from)
 	case proberID == r.group.RunID():
 		r.clock.peers.recordRoundTrip(now, probedAt, reading)
-	default:
-		r.clock.recordVoterBound(from, voterBound{clockID: proberID, upper: upperTime(probedAt), receivedAt: now})
 	}
 	return nil
 }

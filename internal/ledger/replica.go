@@ -24,6 +24,7 @@ const (
 	auditMessage
 	clockProbeMessage
 	clockEchoMessage
+	voterBoundMessage
 	holdingsMessage
 	pageRequestMessage
 	pageResponseMessage
@@ -165,6 +166,8 @@ func (r *Replica) HandleMessage(now monotonic.Time, from string, data []byte) er
 		return r.handleDeviceClockMessage(now, from, kind, &reader)
 	case kind == holdingsMessage:
 		return r.group.HandleHoldings(now, from, reader.Rest())
+	case kind == voterBoundMessage:
+		return r.handleVoterBound(now, from, &reader)
 	case kind == clockProbeMessage || kind == clockEchoMessage:
 		return r.handleClockReading(now, from, kind, &reader)
 	case kind == auditMessage:
