@@ -95,9 +95,9 @@ func TestUpgrade(t *testing.T) {
 	closureID := u.changeReleasedFleet()
 	u.killGatewaysUnderLoad()
 
-	u.startGateways(firstGateways...)
-	u.checkOldLedgerStaysDown()
+	u.startGateways(gateway0, gateway1, remoteGateway)
 	u.checkRefusedUpgradesChangeNothing()
+	u.checkOldLedgerStaysDown()
 	u.runExpecting(128+int(syscall.SIGKILL), "timeout -s KILL 2 kernwick sites upgrade rotterdam --dir fleet; exit")
 	u.runCommandLine("kernwick sites upgrade rotterdam --dir fleet", "began history", "kernwick sites resume rotterdam")
 	u.runCommandLine("kernwick sites upgrade rotterdam --dir fleet", "already upgraded")
@@ -303,14 +303,18 @@ func (u *upgradeTest) checkOldLedgerStaysDown() {
 }
 
 func (u *upgradeTest) checkRefusedUpgradesChangeNothing() {
-	const hashFiles = "sha256sum machines/*/data/ledger~rotterdam~*; find fleet -path 'fleet/histories*'"
-	before := u.runCommandLine(hashFiles + " | cat")
+	const hashFiles = "sha256sum machines/*-000[01]/data/ledger~rotterdam~*; find fleet -path 'fleet/histories*'"
+	before := u.runCommandLine(hashFiles)
+	// A voter that still runs the release has no link to the others, and counts as down.
+	u.startReleasedNode(gateway2)
+	u.runExpecting(exitCodeError, "kernwick sites upgrade rotterdam --dir fleet --api "+u.listURLs(firstGateways[:2]), "needs every voter", gateway2)
+	u.runCommandLine("kernwick sites --json --api "+u.listURLs(firstGateways[:2])+
+		` | jq -c '.sites[].voters[] | select(.name == "`+gateway2+`") | [.reachable]' || true`, "[false]")
+	u.stopCommand(gateway2, syscall.SIGTERM)
+	u.startGateways(gateway2)
 	u.runExpecting(exitCodeError, "kernwick sites upgrade rotterdam --dir fleet", "kernwick-convert is neither beside", "packaging/converter/build")
 	u.runCommandLine(`mv kernwick-convert "$(dirname "$(command -v kernwick)")"`)
-	u.stopCommand(gateway2, syscall.SIGTERM)
-	u.runExpecting(exitCodeError, "kernwick sites upgrade rotterdam --dir fleet", "needs every voter", gateway2)
-	u.startGateways(gateway2)
-	if after := u.runCommandLine(hashFiles + " | cat"); after != before {
+	if after := u.runCommandLine(hashFiles); after != before {
 		u.Fatalf("the refused commands changed the files\n%s\nto\n%s", before, after)
 	}
 }

@@ -132,6 +132,10 @@ func checkProgram(t *testing.T, directory string, expected program, target archi
 	if !isNative {
 		return
 	}
+	if expected.name == "kernwick" {
+		run("cmp " + root + "/usr/bin/kernwick-convert " + archiveName + "/kernwick-convert")
+		run(root+"/usr/bin/kernwick-convert --help", "--data-directory")
+	}
 	run(binaryPath+" version", expected.name+" v1.2.3-rc.1 ")
 	run(binaryPath+" __complete "+expected.partialCommand, expected.completions...)
 	t.Run("systemd unit", func(t *testing.T) {

@@ -9,7 +9,10 @@ import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/ledger/audit"
+	"github.com/kernwick/kernwick/internal/ledger/charter"
+	"github.com/kernwick/kernwick/internal/model/history"
 	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/zonestate"
 	"github.com/kernwick/kernwick/internal/node/engine"
 	"github.com/kernwick/kernwick/internal/transport/health"
 	"github.com/kernwick/kernwick/lab/cluster"
@@ -27,7 +30,11 @@ func (f *testFleet) describeInboxes() string {
 	for _, name := range f.listNodes("") {
 		stored, err := cluster.AuditFiles(f.GetDisk(name).Clone())
 		requireNoError(f.t, err)
-		fmt.Fprintln(&text, "inbox", name, "committed", stored.Committed)
+		positions := map[message.Sender]message.Serial{}
+		for sender, ranges := range stored.Committed {
+			positions[sender] = ranges.GetPosition()
+		}
+		fmt.Fprintln(&text, "inbox", name, "committed", positions)
 		for _, record := range stored.Records {
 			fmt.Fprintln(&text, "  entry", record.Sender, record.ID, record.FirstSequence, record.LastSequence, record.Reason, record.SHA256)
 		}
@@ -49,12 +56,15 @@ func (f *testFleet) describeRosters() string {
 }
 
 func (f *testFleet) listGoldenMessages(site string) []ledger.Status {
-	return f.mustCall(site, ledger.Request{Operation: &ledger.ListQuery{Limit: ledger.MaxListLimit}}).List.Messages
+	messages := f.mustCall(site, ledger.Request{Operation: &ledger.ListQuery{Limit: ledger.MaxListLimit}}).List.Messages
+	// A new history adds its markers, and sends the payloads of closures again.
+	return slices.DeleteFunc(messages, func(status ledger.Status) bool {
+		return zonestate.IsReserved(status.ID.Sender) && history.OfEpoch(status.ID.Serial.Epoch) > charter.FirstNumber
+	})
 }
 
 func (f *testFleet) describeLedgers() string {
 	var text strings.Builder
-	// Both rosters are read first: a ledger of the first release soon stores its settings, in a new roster version.
 	sites, healths := []string{"s00", "s01"}, map[string]*ledger.Health{}
 	for _, site := range sites {
 		healths[site] = f.mustCall(site, ledger.Request{Operation: &ledger.HealthQuery{}}).Health
@@ -107,6 +117,9 @@ func (f *testFleet) describeAuditLog(site, voter string) string {
 		},
 		HandleEvents: func(events []audit.Event) error {
 			for _, e := range events {
+				if e.Kind == audit.KindSettings || e.Kind == audit.KindImmobilize && e.Caller == "" {
+					continue // The converter gives a ledger of the first release its settings, which ends its immobilizations.
+				}
 				fmt.Fprintln(&text, "  event", e.Position.Number, e.Kind, e.Time.ToUTC().Format(time.RFC3339Nano), e.Caller, e.Message, e.Site,
 					slices.Collect(e.Members.All()), e.Zones, e.State, e.Detail, e.Duration, e.Publication, e.Decision)
 			}

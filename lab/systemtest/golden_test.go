@@ -20,6 +20,8 @@ import (
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/node/config"
 	"github.com/kernwick/kernwick/internal/node/engine"
+	"github.com/kernwick/kernwick/internal/node/relaydaemon"
+	"github.com/kernwick/kernwick/internal/node/relayrole"
 	"github.com/kernwick/kernwick/internal/storage/store"
 	"github.com/kernwick/kernwick/internal/storage/store/storetest"
 	"github.com/kernwick/kernwick/lab/scenario"
@@ -27,7 +29,8 @@ import (
 
 // A golden archive testdata/NAME.zip has the credentials, the first rosters and the data directory of each node
 // of one fleet. testdata/NAME.txt describes that fleet just before its power was cut. Neither ever changes:
-// a release that changes a stored format adds another pair with -golden.create.
+// a release that changes a stored format adds another pair with -golden.create. The ledgers of the archives
+// data-v1 to data-v3 are those of the three releases without histories, which open through the converter.
 var createdArchiveName = flag.String("golden.create", "", "write testdata/NAME.zip and NAME.txt with the current stored formats")
 
 // upgradeOutage is the wall-clock time between the creation of an archive and the start of the fleet that opens it.
@@ -56,6 +59,7 @@ func (f *goldenFleet) startNodes(names []string) {
 
 // loadGoldenFleet returns a fleet whose nodes are all stopped.
 func loadGoldenFleet(t *testing.T, archivePath string) *goldenFleet {
+	converter := relaydaemon.Converter{Program: requireConverter(t)}
 	archive, err := zip.OpenReader(archivePath)
 	requireNoError(t, err)
 	t.Cleanup(func() { requireNoError(t, archive.Close()) })
@@ -70,6 +74,7 @@ func loadGoldenFleet(t *testing.T, archivePath string) *goldenFleet {
 			return
 		}
 		node.Limits.MessageCacheBytes = f.messageCacheBytes
+		node.RelayProvider = relayrole.Provider{Converter: diskConverter{Converter: converter, disk: node.FS}}
 		name, getWallTime := node.Credentials.Certificate.Name, node.WallTime
 		node.WallTime = func() time.Time { return getWallTime().Add(upgradeOutage) }
 		*node.Credentials, err = config.DecodeCredentials(readFile(name, config.CredentialsFileName))

@@ -7,9 +7,12 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/ledger/export"
+	"github.com/kernwick/kernwick/internal/model/history"
+	"github.com/kernwick/kernwick/internal/model/message"
 )
 
 // Prepared describes an import that a charter may name, by the session's ID.
@@ -19,6 +22,11 @@ type Prepared struct {
 	LostPayloads []export.PayloadReference
 	// IsComplete means that the state has every committed entry of the history that it comes from.
 	IsComplete bool
+}
+
+// GetMinHistory returns the lowest history whose epochs and roster versions follow those of an export.
+func GetMinHistory(summary *export.Summary) history.Number {
+	return max(history.OfEpoch(message.Epoch(summary.Header.Epoch)), history.OfRosterVersion(summary.Roster.Version)) + 1
 }
 
 // PrepareRestore imports a backup on each of voters, which are those that the charter will have.
@@ -40,9 +48,12 @@ func (s *Session) importExport(described map[string]*ledger.TransferVoter, input
 	s.Report("importing on %d voters", len(voters))
 	upload := bufio.NewWriterSize(&exportUploader{session: s, voters: voters}, ledger.MaxTransferBytes)
 	writer, summary, batch := export.NewWriter(upload), &export.Summary{}, partBatch{session: s, voters: voters}
+	finishUpload := sync.OnceValue(func() error { return cmp.Or(writer.Finish(), upload.Flush()) })
 	for record, err := range export.ReadRecords(input) {
 		if part, isPart := record.(*export.PayloadPart); isPart {
-			err = batch.addPart(part)
+			if err = finishUpload(); err == nil {
+				err = batch.addPart(part)
+			}
 		} else if err == nil {
 			writer.WriteRecord(record)
 			err = writer.Err()
@@ -54,7 +65,7 @@ func (s *Session) importExport(described map[string]*ledger.TransferVoter, input
 			return nil, fmt.Errorf("the export is of site %s, not of %s", summary.Header.Site, s.Site)
 		}
 	}
-	if err := cmp.Or(writer.Finish(), upload.Flush(), batch.sendParts()); err != nil {
+	if err := cmp.Or(finishUpload(), batch.sendParts()); err != nil {
 		return nil, err
 	}
 	if _, err := s.runJobs(voters, ledger.Transfer{Action: ledger.TransferImport, Settings: combineSettings(described)}); err != nil {

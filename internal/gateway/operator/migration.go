@@ -14,8 +14,6 @@ import (
 	"github.com/kernwick/kernwick/internal/gateway/migration"
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/ledger/export"
-	"github.com/kernwick/kernwick/internal/model/history"
-	"github.com/kernwick/kernwick/internal/model/message"
 )
 
 // maxCaptureAttemptCount bounds the leaders that one backup asks.
@@ -109,7 +107,7 @@ func (o *Operator) PlanRestore(ctx context.Context, site string, summary *export
 		return nil, fmt.Errorf("the backup is of site %s, not of %s", summary.Header.Site, site)
 	}
 	// A dry run does not look for the import.
-	return o.RecoverSite(ctx, site, client.RecoveryOptions{DryRun: true, Import: 1, MinHistory: getHistoryAfter(summary)})
+	return o.RecoverSite(ctx, site, client.RecoveryOptions{DryRun: true, Import: 1, MinHistory: int(migration.GetMinHistory(summary))})
 }
 
 // RestoreSite begins a history of site with a backup, on the voters of planned.
@@ -125,15 +123,10 @@ func (o *Operator) RestoreSite(ctx context.Context, planned *client.Charter, bac
 
 func (o *Operator) beginImported(ctx context.Context, session *migration.Session, prepared *migration.Prepared) (*Imported, error) {
 	session.Report("beginning the new history")
-	options := client.RecoveryOptions{Import: session.ID, IsUpgrade: prepared.IsComplete, MinHistory: getHistoryAfter(prepared.Summary)}
+	options := client.RecoveryOptions{Import: session.ID, IsUpgrade: prepared.IsComplete, MinHistory: int(migration.GetMinHistory(prepared.Summary))}
 	begun, err := o.RecoverSite(ctx, session.Site, options)
 	if err != nil {
 		return nil, err
 	}
 	return &Imported{Prepared: prepared, Charter: begun}, nil
-}
-
-// getHistoryAfter returns the lowest history whose epochs and roster versions follow those of an export.
-func getHistoryAfter(summary *export.Summary) int {
-	return int(max(history.OfEpoch(message.Epoch(summary.Header.Epoch)), history.OfRosterVersion(summary.Roster.Version))) + 1
 }

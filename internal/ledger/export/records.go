@@ -214,7 +214,7 @@ type StopGuarantee struct {
 	BrakingTime  time.Duration `cbor:"2,keyasint"`
 }
 
-// Member is what the ledger knows of a member of its own site beyond the roster. It has no position, no
+// Member is what the ledger knows of a member of its own site beyond the roster. It has no valid position, no
 // immobilization, no incarnation and no confirmation, because those end with the history.
 type Member struct {
 	Index uint32 `cbor:"1,keyasint"`
@@ -233,6 +233,8 @@ type Member struct {
 	WithdrawnName string `cbor:"8,keyasint,omitempty"`
 	// IsUnreachable is the state in the member's last connection event.
 	IsUnreachable bool `cbor:"9,keyasint,omitempty"`
+	// LastZones serve only selectors. Clearance needs a report in the new history.
+	LastZones []string `cbor:"10,keyasint,omitempty"`
 }
 
 // Capabilities is what a start has advertised.

@@ -175,7 +175,7 @@ func (x *exporter) writeMember(index memberset.Index) {
 	member, robot := &x.members.states[index], x.zones.getRobot(index)
 	record := &export.Member{
 		Index: uint32(index), IsDuplicate: member.Duplicate != nil, IsOffSite: member.IsOffSite,
-		WithdrawnName: member.WithdrawnName, IsUnreachable: member.IsUnreachable,
+		WithdrawnName: member.WithdrawnName, IsUnreachable: member.IsUnreachable, LastZones: member.Zones,
 		EarlierMaxStaleness: robot.EarlierMaxStaleness, RefusedSequence: robot.RefusedSequence,
 	}
 	if robot.IsGuaranteeUnchecked {

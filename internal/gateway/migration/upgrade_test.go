@@ -1,0 +1,98 @@
+package migration
+
+import (
+	"bytes"
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/charter"
+	"github.com/kernwick/kernwick/internal/ledger/export"
+)
+
+// fakeVoters answers the steps of an upgrade with one converted export for each voter.
+type fakeVoters struct {
+	t       *testing.T
+	headers map[string]export.Header
+	// uploads has what each voter was given to import.
+	uploads map[string][]byte
+}
+
+func (v *fakeVoters) encodeExport(voter string) []byte {
+	var file bytes.Buffer
+	writer, header := export.NewWriter(&file), v.headers[voter]
+	header.Site, header.Voters = "s00", []string{"a", "b", "c"}
+	writer.WriteRecord(&header)
+	writer.WriteRecord(&export.Site{Roster: export.Roster{Site: "s00"}})
+	if err := writer.Finish(); err != nil {
+		v.t.Fatal(err)
+	}
+	return file.Bytes()
+}
+
+func (v *fakeVoters) sendStep(step *ledger.Transfer) (*ledger.TransferResult, error) {
+	file := v.encodeExport(step.Gateway)
+	result := &ledger.TransferResult{Voter: &ledger.TransferVoter{Report: charter.Report{HasReleasedLog: true}}, Size: uint64(len(file))}
+	if step.Action == ledger.TransferRead {
+		result.Data = file[step.Offset:]
+	} else if step.Action == ledger.TransferWrite {
+		v.uploads[step.Gateway] = append(v.uploads[step.Gateway], step.Data...)
+	}
+	return result, nil
+}
+
+// prepareUpgrade returns the voter whose export every voter has been given.
+func prepareUpgrade(t *testing.T, headers map[string]export.Header, options UpgradeOptions) (source string, err error) {
+	voters := &fakeVoters{t: t, headers: headers, uploads: map[string][]byte{}}
+	session := &Session{Site: "s00", ID: 1, SendStep: voters.sendStep, Sleep: func(time.Duration) {}, Report: t.Logf}
+	if _, err := session.PrepareUpgrade([]string{"a", "b", "c"}, options); err != nil {
+		if len(voters.uploads) > 0 {
+			t.Errorf("the refused upgrade has given files to %d voters", len(voters.uploads))
+		}
+		return "", err
+	}
+	for name := range headers {
+		file := voters.encodeExport(name)
+		if bytes.Equal(file, voters.uploads["a"]) && bytes.Equal(file, voters.uploads["b"]) && bytes.Equal(file, voters.uploads["c"]) {
+			return name, nil
+		}
+	}
+	return "", errors.New("the voters were given different files")
+}
+
+func TestLaterTermBeatsALongerLog(t *testing.T) {
+	source, err := prepareUpgrade(t, map[string]export.Header{
+		"a": {Log: export.LogPosition{Term: 4, Index: 90}},
+		"b": {Log: export.LogPosition{Term: 5, Index: 81}},
+		"c": {Log: export.LogPosition{Term: 5, Index: 80}},
+	}, UpgradeOptions{})
+	if source != "b" || err != nil {
+		t.Fatalf("the source is %q with the error %v, expected b", source, err)
+	}
+}
+
+// A voter could diverge during an upgrade between the earlier releases. The new history has one state.
+func TestOperatorChoosesBetweenDivergedVoters(t *testing.T) {
+	end := export.LogPosition{Term: 5, Index: 80}
+	headers := map[string]export.Header{"a": {Log: end, LastNumber: 7}, "b": {Log: end, LastNumber: 8}, "c": {Log: export.LogPosition{Term: 5, Index: 79}}}
+	for source, expected := range map[string]string{"": "--source GATEWAY", "c": "is not a voter with the best log"} {
+		if _, err := prepareUpgrade(t, headers, UpgradeOptions{Source: source, AcceptsDataLoss: true}); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("source %q gives the error %v, expected one with %q", source, err, expected)
+		}
+	}
+	if source, err := prepareUpgrade(t, headers, UpgradeOptions{Source: "b"}); source != "b" || err != nil {
+		t.Fatalf("the source is %q with the error %v, expected b", source, err)
+	}
+}
+
+func TestSettingsCombineThoseOfAllVoters(t *testing.T) {
+	combined := combineSettings(map[string]*ledger.TransferVoter{
+		"a": {Settings: ledger.TransferSettings{RobotClasses: []string{"robot"}, History: time.Hour, MessageCacheBytes: 8}},
+		"b": {Settings: ledger.TransferSettings{RobotClasses: []string{"agv", "robot"}, History: time.Minute, MessageCacheBytes: 4}},
+	})
+	if strings.Join(combined.RobotClasses, ",") != "agv,robot" || combined.History != time.Hour || combined.MessageCacheBytes != 4 {
+		t.Fatalf("the settings are %+v", combined)
+	}
+}

@@ -1,0 +1,111 @@
+package systemtest
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/google/go-cmp/cmp"
+
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/export"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/storage/store"
+	"github.com/kernwick/kernwick/lab/scenario"
+)
+
+func (f *testFleet) wipeVoters(site string) {
+	voters := f.listNodes(site + "-gateway")
+	restart := f.cutPower(voters...)
+	for _, name := range voters {
+		f.SetDisk(name, store.NewMemFS())
+	}
+	restart()
+}
+
+func TestBackupRestoresASiteWhoseDisksAreLost(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{robotClass: fastRobotClass, limits: smallCacheLimits, hasZoneState: true})
+	returnRobot := f.injectFault(scenario.ActionKill, robot3)
+	ids := f.publishMany(200, ledger.Publish{Priority: message.Normal, Size: 100})
+	keyed := ledger.Publish{Priority: message.Bulk, IdempotencyKey: "map", Payload: f.generatePayload(3*export.MaxPartBytes + 1)}
+	ids = append(ids, f.publishMessage(keyed))
+	closure := &ledger.CloseZone{Zone: "z00", Holder: "door", Payload: ledger.ZonePayload{ContentType: "text/plain", Data: []byte("closed")}}
+	closureID := f.mustCall("s00", ledger.Request{Operation: closure}).ClosureID
+	f.waitUntilDelivered(time.Minute, ids[len(ids)-1], robot1, robot2)
+	f.Run(settleTimeout)
+	describe := func() string {
+		return f.describeMessage(ids[0]) + f.describeMessage(ids[len(ids)-1]) + strings.Join(slices.Collect(strings.Lines(f.describeAuditLog("s00", "s00-gateway-0001")))[:10], "")
+	}
+	expected, backup := describe(), f.writeBackup("s00")
+	lost := f.publishMessage(ledger.Publish{Sender: "s00/later", Size: 10})
+	f.wipeVoters("s00")
+	f.restoreBackup("s00", backup)
+
+	if difference := cmp.Diff(expected, describe()); difference != "" {
+		t.Fatalf("the restored ledger differs (-expected +actual):\n%s", difference)
+	}
+	if err := f.callLedger("s00", ledger.Request{Operation: &ledger.StatusQuery{ID: lost}}).Err; err == nil {
+		t.Errorf("%s, which follows the backup, has a status", lost)
+	}
+	if status := f.mustCall("s00", ledger.Request{Operation: f.buildPublish(keyed)}).Status; !status.Replayed {
+		t.Errorf("the idempotency key was forgotten: the message is now %s", status.ID)
+	}
+	holders := f.mustCall("s00", ledger.Request{Operation: &ledger.ZonesQuery{}}).Zones.Zones[0].Holders
+	if phase := f.getPhase("s00"); phase.Phase != ledger.PhaseHeld || phase.RemainingWait == 0 || len(holders) != 1 || holders[0].ClosureID != closureID {
+		t.Errorf("the phase is %+v and the holders are %+v, expected a hold with a wait, and closure %s", phase, holders, closureID)
+	}
+	// Only the backup has the payloads that this robot lacks.
+	returnRobot()
+	f.waitUntilComplete(time.Minute, ids...)
+	f.resumeSite("s00")
+	f.waitUntilReady(robot1, robot2, robot3)
+}
+
+func TestBackupHasThePayloadOfAMessageThatExpiresMeanwhile(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{})
+	id := f.publishMessage(ledger.Publish{To: "name=s00-gateway-0000", Size: 100_000})
+	session, isExpired := f.openMigration(f.selectGateway("s00"), "s00"), false
+	sendStep := session.SendStep
+	session.SendStep = func(step *ledger.Transfer) (*ledger.TransferResult, error) {
+		if step.Action == ledger.TransferReadPayloads && !isExpired {
+			isExpired = f.mustCall("s00", ledger.Request{Operation: &ledger.Expire{ID: id}}).Status.Expired
+			// A relay deletes a payload a minute after its last reference.
+			f.Run(90 * time.Second)
+		}
+		return sendStep(step)
+	}
+	var backup bytes.Buffer
+	_, err := session.WriteBackup(f.findLeader("s00"), f.listNodes("s00-gateway"), &backup)
+	requireNoError(t, err)
+	summary, err := export.Summarize(&backup)
+	requireNoError(t, err)
+	if !isExpired || summary.PayloadBytes < 100_000 || len(summary.ListLackedPayloads()) > 0 {
+		t.Fatalf("the backup has %d bytes of payloads, and lacks %v", summary.PayloadBytes, summary.ListLackedPayloads())
+	}
+}
+
+func TestBackupOfAnotherSiteOrFleetIsRefused(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{sites: []string{defaultSite, defaultSite}})
+	var foreign bytes.Buffer
+	writer := export.NewWriter(&foreign)
+	for record, err := range export.ReadRecords(bytes.NewReader(f.writeBackup("s00"))) {
+		requireNoError(t, err)
+		if site, isSite := record.(*export.Site); isSite {
+			site.Roster.Members[0].PublicKey[0]++
+		}
+		writer.WriteRecord(record)
+	}
+	requireNoError(t, writer.Finish())
+	for expected, backup := range map[string][]byte{"is of site s01": f.writeBackup("s01"), "another fleet": foreign.Bytes()} {
+		_, err := f.openMigration("s00-gateway-0000", "s00").PrepareRestore(f.listNodes("s00-gateway"), bytes.NewReader(backup))
+		if !strings.Contains(fmt.Sprint(err), expected) {
+			t.Errorf("the error is %v, expected one with %q", err, expected)
+		}
+	}
+}
