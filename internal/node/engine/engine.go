@@ -41,8 +41,6 @@ type Config struct {
 	Capabilities identity.Capabilities
 	// Rosters has the initial roster of every site on a gateway, and of its own site on another relay.
 	Rosters []*roster.Roster
-	// LedgerMarks is what a gateway has saved outside FS about the progress of its ledgers, or nil.
-	LedgerMarks []byte
 	// Relays has the initial relays of a leaf, or the fallback gateways of a relay.
 	Relays []wire.RelayAddress
 	// HasIssuedFallback means that the fleet's tools have written a fallback of Relays, so it cannot be mistyped.
