@@ -60,8 +60,10 @@ func TestLaterMembersGetClassSettings(t *testing.T) {
 	o.checkLaterMembersGetClassSettings()
 
 	o.addSite("s02", "classes: {robot: {rate: 1Mbit}}")
+	o.StartNode("spare")
 	o.StartNode("s02-gateway-0000")
 	o.StartNode("s01-gateway-0000")
+	o.runCommand("sites start --dir "+o.Directory, 0, "started the ledgers of s01, s02")
 	o.runCommand("members enroll r10 --site s02 --class Robot --zone z01 --dir "+o.Directory, 0)
 	o.runCommand("members enroll r11 --site s00 --class robot --zone z01 --rate 1Mbit --dir "+o.Directory, 0)
 	o.checkSameSettings("s02-robot-0000", "r10")

@@ -61,7 +61,7 @@ func TestAddedSiteBorrowsOnlyConnectedGateways(t *testing.T) {
 	if output := o.runCommand("sites add s01 "+path+" --dir "+o.Directory, 0); strings.Contains(output, "s00-gateway-0000") {
 		t.Fatalf("the site borrows a stopped gateway: %s", output)
 	}
-	o.startReadyNodes("s01-gateway-0000")
+	o.startAddedSite("s01", "s01-gateway-0000")
 }
 
 func TestImportWithTheNameOfABlockingRobotEnrollsNothing(t *testing.T) {

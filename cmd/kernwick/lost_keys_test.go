@@ -62,6 +62,18 @@ func (o operator) startReadyNodes(names ...string) {
 	}
 }
 
+// startAddedSite runs the named nodes and `sites start`.
+func (o operator) startAddedSite(site string, names ...string) {
+	o.Helper()
+	for _, name := range names {
+		o.StartNode(name)
+	}
+	o.runCommand("sites start "+site+" --dir "+o.Directory, 0, "started the ledgers of "+site)
+	for _, name := range names {
+		o.WaitUntilReady(name)
+	}
+}
+
 func (o operator) getNodePath(name, fileName string) string {
 	return filepath.Join(fleet.GetNodeDirectory(o.Directory, name), fileName)
 }
@@ -113,7 +125,7 @@ func TestSiteAdditionWithUnknownOutcomeIsRepeatable(t *testing.T) {
 				deliverRequest()
 			}
 			o.runCommand(commandLine, 0, "added site s02")
-			o.startReadyNodes("s02-gateway-0000", "s02-robot-0000")
+			o.startAddedSite("s02", "s02-gateway-0000", "s02-robot-0000")
 			o.runCommand(commandLine, cli.ExitCodeError, "already in the fleet")
 		})
 	}
@@ -134,7 +146,7 @@ func TestSiteAdditionThatIsKilledBeforeItsRequestIsRepeatable(t *testing.T) {
 	o.runCommand(commandLine, cli.ExitCodeError, "may be changing")
 	o.requireNoError(staging.Close())
 	o.runCommand(commandLine, 0, "added site s02")
-	o.startReadyNodes("s02-gateway-0000", "s02-robot-0000")
+	o.startAddedSite("s02", "s02-gateway-0000", "s02-robot-0000")
 }
 
 func TestImportReplacesADirectoryWithoutCredentials(t *testing.T) {

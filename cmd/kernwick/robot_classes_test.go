@@ -25,7 +25,7 @@ classes: {tugger: {formats: [1], rate: 1Mbit, buffer: 64KiB, zone_state: true}}
 limits: {robot_classes: [robot, tugger]}
 sites: [{name: added, gateways: [{address: ADDRESS}], devices: [{class: tugger}]}]`)
 	o.runCommand("sites add added "+path+" --dir "+o.Directory, 0)
-	o.StartNode("added-gateway-0000")
+	o.startAddedSite("added", "added-gateway-0000")
 	o.runCommand("sites settings added --json", 0, `"robot_classes":["agv","robot","tugger"]`, `"tugger":{"zone_state":true}`)
 }
 

@@ -172,6 +172,7 @@ func describeCharter(planned *client.Charter) string {
 			"Keep them off until they are wiped.", strings.Join(planned.Excluded, ", ")))
 	}
 	lines = append(lines, fmt.Sprintf("Its %d members: %s.", len(planned.Members), strings.Join(planned.Members, ", ")))
+	lines = append(lines, fmt.Sprintf("The sites that it knows: %s.", strings.Join(planned.Sites, ", ")))
 	return strings.Join(lines, "\n")
 }
 
