@@ -15,24 +15,27 @@ const (
 	cloneRecoveryTime = 15 * time.Second
 )
 
-// extendClone adds the time for which the ledger goes on ignoring the real node. If the clone has run
-// alone and the real node then restarts, the ledger takes the real node for the copy.
+// extendClone adds the time until an operator has confirmed the duplicate. A real node that is silent when its clone ends
+// shows that duplicate only when it returns.
 func extendClone(clone Fault, faults []Fault) *Fault {
-	if clone.End == Never {
-		return &clone
-	}
-	clone.End += cloneRecoveryTime
-	ranAlone, hasRestart := false, false
-	for _, other := range faults {
-		if other.Action != scenario.ActionClone && !other.Action.LeavesNodeHealthy() && slices.Contains(other.Nodes, clone.Nodes[0]) {
-			ranAlone = ranAlone || other.Overlaps(getDetectionWindow(&clone))
-			hasRestart = hasRestart || other.Action.KillsNode() && other.Overlaps(clone.Interval)
+	for isExtended := true; isExtended && clone.End != Never; {
+		isExtended = false
+		for _, other := range faults {
+			isSilent := silencesNode(other.Action) && !other.Action.LeavesNodeHealthy() && slices.Contains(other.Nodes, clone.Nodes[0])
+			if isSilent && other.Start <= clone.End && other.End > clone.End {
+				clone.End, isExtended = other.End, true
+			}
 		}
 	}
-	if ranAlone && hasRestart {
-		clone.End = Never
+	if clone.End != Never {
+		clone.End += cloneRecoveryTime
 	}
 	return &clone
+}
+
+// mayBeDuplicate reports whether node may be a duplicate during window, and so block every zone of its site.
+func (h *health) mayBeDuplicate(node int, window Interval) bool {
+	return h.hasFault(node, window, func(action scenario.Action) bool { return action == scenario.ActionClone })
 }
 
 func getDetectionWindow(clone *Fault) Interval {

@@ -19,8 +19,8 @@ func TestPurgedStatusReplacesAReadOnlyIfAnOutagePreventedIt(t *testing.T) {
 	}
 }
 
-func TestRobotThatRestartsBesideItsCloneMustRecoverUnlessItWasSilentAtFirst(t *testing.T) {
-	for action, expected := range map[scenario.Action]bool{scenario.ActionPause: false, scenario.ActionClockSkew: true, scenario.ActionMove: true} {
+func TestRobotThatRestartsBesideItsCloneMustRecover(t *testing.T) {
+	for action, expected := range map[scenario.Action]bool{scenario.ActionPause: true, scenario.ActionClockSkew: true, scenario.ActionMove: true} {
 		f := newFixture(t)
 		f.addFault(scenario.ActionClone, 4*second, 12*second, robotC)
 		f.addFault(action, 3*second, 9*second, robotC)

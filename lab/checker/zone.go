@@ -66,7 +66,7 @@ func (c *Checker) checkProgress(closure *Closure) {
 	if !slices.ContainsFunc(c.scenario.ListSiteNodes(planned.Site), func(node scenario.Node) bool {
 		_, mayBeInZone := c.locateNode(node.Index, planned.Zone, window)
 		isRemoved := c.health.findRemoval(node.Index).Start < window.End
-		return node.IsRobot() && (isRemoved || mayBeInZone && !c.health.isHealthy(node.Index, planned.Site, window))
+		return node.IsRobot() && (isRemoved || c.health.mayBeDuplicate(node.Index, window) || mayBeInZone && !c.health.isHealthy(node.Index, planned.Site, window))
 	}) && !c.health.outages[planned.Site].overlaps(window) && c.health.hasRoute(c.plan.Senders[planned.Sender].Site, planned.Site, window) {
 		c.Violations.Add(RuleNeverClear, "%s was closed at %v and never clear, although its robots had no fault from %v to %v",
 			c.formatZone(planned.Destination), closure.Closing.Start, window.Start, end)
@@ -111,7 +111,12 @@ func (z *zoneCheck) checkClearAnswer() {
 		case isInZone:
 			z.checkRobot(&node, closed.Start)
 		default:
-			z.checkRobotOutside(&node)
+			z.checkLease(node.Name, z.log.Views[node.Index])
+		}
+	}
+	for _, clone := range z.log.Clones {
+		if original := &z.scenario.Nodes[clone.Node]; original.SiteIndex == z.Site {
+			z.checkLease("a clone of "+original.Name, clone.Views)
 		}
 	}
 }
@@ -124,7 +129,9 @@ func (z *zoneCheck) checkRobot(robot *scenario.Node, closedAt time.Duration) {
 		motion = replayMotion(z.log.Views[robot.Index], z.scenario.Sites[z.Site].Zones[z.Zone], z.End)
 	}
 	switch guarantee := robot.Class.StopGuarantee; {
-	case motion.hasClosure, z.health.hasUndetectableClone(robot.Index, closedAt, z.Interval):
+	case motion.hasClosure:
+	case z.health.hasUndetectableClone(robot.Index, closedAt, z.Interval):
+		z.checkLease(robot.Name, z.log.Views[robot.Index])
 	case guarantee == nil:
 		z.reportViolation(RuleUnconfirmedRobot, "%s is in the zone and lacks the closure", robot.Name)
 	default:
@@ -138,13 +145,13 @@ func (z *zoneCheck) checkRobot(robot *scenario.Node, closedAt time.Duration) {
 	}
 }
 
-// checkRobotOutside checks that a robot that may be in another zone cannot drive into this one.
-func (z *zoneCheck) checkRobotOutside(robot *scenario.Node) {
+// checkLease checks that the machine with views has the closure or no lease. That holds for every machine with a robot's key.
+func (z *zoneCheck) checkLease(name string, views []ZoneView) {
 	if !z.log.HasEveryView || !z.history.certain.contains(z.Interval) {
 		return
 	}
-	motion := replayMotion(z.log.Views[robot.Index], z.scenario.Sites[z.Site].Zones[z.Zone], z.End)
+	motion := replayMotion(views, z.scenario.Sites[z.Site].Zones[z.Zone], z.End)
 	if !motion.hasClosure && z.End < motion.drivesUntil {
-		z.reportViolation(RuleMovingRobot, "%s lacks the closure, and may drive into the zone until %v", robot.Name, motion.drivesUntil)
+		z.reportViolation(RuleMovingRobot, "%s lacks the closure, and may drive into the zone until %v", name, motion.drivesUntil)
 	}
 }

@@ -2,9 +2,13 @@ package checker
 
 import (
 	"slices"
+	"time"
 
 	"github.com/kernwick/kernwick/lab/scenario"
 )
+
+// keyWaitTime is how long after its start a robot may wait for its key. That delays its clearance, but not its receipts.
+const keyWaitTime = 4 * time.Second
 
 // CheckClearanceDelays applies MaxAddedDelay to each closure in a site whose robots are all healthy.
 func (c *Checker) CheckClearanceDelays(log *ZoneLog) {
@@ -27,7 +31,8 @@ func (c *Checker) checkClearanceDelay(closure *Closure) {
 		return
 	}
 	if !slices.ContainsFunc(c.scenario.ListSiteNodes(planned.Site), func(node scenario.Node) bool {
-		return node.IsRobot() && (!c.health.isHealthy(node.Index, senderSite, window) || c.health.findRemoval(node.Index).Start < window.End)
+		awaitsKey := c.health.hasFault(node.Index, Interval{closure.Closing.Start - keyWaitTime, window.End}, scenario.Action.KillsNode)
+		return node.IsRobot() && (awaitsKey || !c.health.isHealthy(node.Index, senderSite, window) || c.health.findRemoval(node.Index).Start < window.End)
 	}) {
 		c.Violations.Add(RuleHealthyDelay, "%s was closed at %v and not clear at %v, although no robot of its site had a fault",
 			c.formatZone(planned.Destination), closure.Closing.Start, window.End)

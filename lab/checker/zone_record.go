@@ -12,8 +12,16 @@ type ZoneLog struct {
 	Answers  []ZoneAnswer
 	// Views is by node, and each list is ordered by time.
 	Views map[int][]ZoneView
+	// Clones has the views of further machines with the key of a robot.
+	Clones []CloneViews
 	// HasEveryView means that each robot asked its node whenever the answer changed, as only a simulated one can.
 	HasEveryView bool
+}
+
+// CloneViews is the views of one clone of Node, ordered by time.
+type CloneViews struct {
+	Node  int
+	Views []ZoneView
 }
 
 // Closure is the record of one scheduled closure. Each of its times may be Never.

@@ -42,6 +42,10 @@ func requireRules(t *testing.T, c *Checker, expected ...Rule) {
 
 func TestZoneRules(t *testing.T) {
 	confirm := func(f *fixture) { f.addView(robotC, 10040*millisecond, "z00") }
+	cloneSilentRobot := func(f *fixture) {
+		f.addFault(scenario.ActionPause, 9600*millisecond, 15*second, robotC)
+		f.addFault(scenario.ActionClone, 9700*millisecond, 15*second, robotC)
+	}
 	for name, test := range map[string]struct {
 		clearAt  time.Duration
 		alter    func(*fixture)
@@ -90,7 +94,13 @@ func TestZoneRules(t *testing.T) {
 			f.addFault(scenario.ActionClone, 2*second, 15*second, robotC)
 			f.addFault(scenario.ActionPause, second, 3*second, robotC)
 		}, []Rule{RuleUnconfirmedRobot}},
-		"closure that never clears": {11 * second, func(f *fixture) { confirm(f); f.Zones.Closures[0].ClearAt = Never }, []Rule{RuleNeverClear}},
+		"clone with a valid open state": {11 * second, func(f *fixture) {
+			confirm(f)
+			f.Zones.Clones = []CloneViews{{Node: robotC, Views: []ZoneView{{Interval: Interval{9500 * millisecond, 9500 * millisecond}, ValidFor: 2 * second}}}}
+		}, []Rule{RuleMovingRobot}},
+		"clone of a silent robot whose lease has ended": {14 * second, cloneSilentRobot, nil},
+		"clone of a silent robot that has a lease":      {10500 * millisecond, cloneSilentRobot, []Rule{RuleMovingRobot}},
+		"closure that never clears":                     {11 * second, func(f *fixture) { confirm(f); f.Zones.Closures[0].ClearAt = Never }, []Rule{RuleNeverClear}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newZoneFixture(t)

@@ -25,7 +25,11 @@ func (s *simulation) startClone(original *node) *node {
 // changeCloneCount starts a clone of original, or switches its oldest one off.
 func (s *simulation) changeCloneCount(original *node, countChange int) {
 	if countChange > 0 {
-		original.clones = append(original.clones, s.startClone(original))
+		clone := s.startClone(original)
+		if len(original.allClones) == 0 {
+			s.operators[original.SiteIndex].watchClonedNode(original)
+		}
+		original.clones, original.allClones = append(original.clones, clone), append(original.allClones, clone)
 	} else {
 		original.clones[0].kill()
 		original.clones = original.clones[1:]

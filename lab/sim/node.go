@@ -45,7 +45,8 @@ type node struct {
 	status      emulator.Status
 	// burstEndsAt is the end of the burst of loss on the node's downlink.
 	burstEndsAt monotonic.Time
-	clones      []*node
+	// clones has the running ones of allClones.
+	clones, allClones []*node
 	// process is nil while the node is dead.
 	process *process
 	// diskStalledUntil delays the disk jobs that are due earlier.

@@ -52,6 +52,12 @@ func (s *simulation) createOperators() {
 
 // callGateway sends operation through one of the running gateways, each in turn. done gets nil if there is no answer.
 func (o *siteOperator) callGateway(operation ledger.Operation, done func(*ledger.Response)) {
+	o.sendRequest(&ledger.Request{Operation: operation}, done)
+}
+
+// sendRequest is callGateway for a request that may have a ticket.
+func (o *siteOperator) sendRequest(request *ledger.Request, done func(*ledger.Response)) {
+	request.Caller = operatorName
 	running := slices.DeleteFunc(slices.Clone(o.gateways), func(n *node) bool { return n.process == nil || n.process.isPaused })
 	if len(running) == 0 {
 		done(nil)
@@ -66,7 +72,7 @@ func (o *siteOperator) callGateway(operation ledger.Operation, done func(*ledger
 		}
 	}
 	p.handleInput(func() {
-		p.engine.Call(p.getTime(), o.site, &ledger.Request{Caller: operatorName, Operation: operation}, func(response *ledger.Response) {
+		p.engine.Call(p.getTime(), o.site, request, func(response *ledger.Response) {
 			p.scheduleAfter(0, func() { finish(response) })
 		})
 	})

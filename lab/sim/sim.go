@@ -281,6 +281,9 @@ func (s *simulation) checkNodes(run *report.Run) {
 	zones.Views, zones.HasEveryView = map[int][]checker.ZoneView{}, true
 	for _, n := range s.nodes[:len(s.scenario.Nodes)] {
 		zones.Views[n.Index] = n.robot.views
+		for _, clone := range n.allClones {
+			zones.Clones = append(zones.Clones, checker.CloneViews{Node: n.Index, Views: clone.robot.views})
+		}
 		n.application.checkLog(run.Checker.CheckDevice(n.Index))
 		n.reportCounters()
 		run.Counters = append(run.Counters, n.status.GetCounters())
