@@ -26,7 +26,7 @@ type lockChanges struct {
 	Grants    []grant    `cbor:"2,keyasint,omitempty"`
 }
 
-// sighting is a start from which a relay has received data after HeardAfter.
+// sighting is a start from which a relay has received data after HeardAfter. Its incarnation is 0 if it cannot name that.
 type sighting struct {
 	Start      receipt.Start `cbor:"1,keyasint"`
 	HeardAfter upperTime     `cbor:"2,keyasint"`
@@ -49,6 +49,8 @@ func (s *state) applyLockChanges(changes *lockChanges) {
 	for _, heard := range changes.Sightings {
 		switch index := heard.Start.Member; {
 		case !s.own.index.Live().Contains(index):
+		case heard.Start.Incarnation == 0:
+			s.requestMarkerFor(index)
 		case s.own.getRoster().Members[index].AcceptsMachine(heard.Start.MachineID):
 			s.applyLockEvent(index, heard.toEvent(), heard.Start.MachineID)
 		default:

@@ -100,8 +100,7 @@ func (r *Replica) observeStarts(now monotonic.Time, periods []SightingPeriod) {
 		}
 		for _, start := range period.Starts {
 			heard := sighting{Start: start, HeardAfter: since}
-			isValid := start.Incarnation != 0 && r.state.own.index.Live().Contains(start.Member)
-			if isValid && r.observeStart(now, heard) && len(changes.Sightings) < maxLockChangeCount {
+			if r.state.own.index.Live().Contains(start.Member) && r.observeStart(now, heard) && len(changes.Sightings) < maxLockChangeCount {
 				changes.Sightings = append(changes.Sightings, heard)
 			}
 		}
@@ -122,6 +121,9 @@ func (r *Replica) observeStarts(now monotonic.Time, periods []SightingPeriod) {
 func (r *Replica) observeStart(now monotonic.Time, heard sighting) (isChanging bool) {
 	index, incarnation := heard.Start.Member, heard.Start.Incarnation
 	enrolled, member, key := &r.Roster().Members[index], &r.state.members.states[index], r.leadership.locks.editKey(index)
+	if incarnation == 0 {
+		return r.state.needsMarker(index)
+	}
 	if !enrolled.AcceptsMachine(heard.Start.MachineID) {
 		key.machineRefusedAt = now
 		return member.isNewRefusedMachine(heard.Start.MachineID)

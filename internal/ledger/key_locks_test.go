@@ -418,3 +418,12 @@ func TestLeaseRecordsStayBoundedWithoutMessages(t *testing.T) {
 	expectEqual(t, "holders", []receipt.Incarnation{firstStart + 2*keptLeaseRecordCount, firstStart},
 		[]receipt.Incarnation{own.Base.Leases.GetTerms(robot0).Holder, own.Base.Leases.GetTerms(robot1).Holder})
 }
+
+func TestOnlyARobotThatCannotNameItsStartGetsAMarkerInAFirstHistory(t *testing.T) {
+	c := newTestCluster(t, Limits{})
+	c.runMachines(&ClearanceQuery{}, 2*time.Second, receipt.Start{Member: robot0}, receipt.Start{Member: scanner}, receipt.Start{Member: robot1, Incarnation: firstStart})
+	s := c.waitForLeader().replica.state
+	expectEqual(t, "message count", 1, s.countMessages())
+	expectEqual(t, "targets", memberset.Of(robot0), s.entries[0].record.Targets)
+	c.expectLeaseHolder(firstStart)
+}

@@ -32,6 +32,8 @@ type zoneTable struct {
 	// Marker is the empty message of marker.go. IsMarkerDue means that a robot may not have been sent it.
 	Marker      publication `cbor:"10,keyasint,omitzero"`
 	IsMarkerDue bool        `cbor:"11,keyasint,omitempty"`
+	// Unnamed has the robots that need the marker to name their start. It is replaced, never modified.
+	Unnamed memberset.Set `cbor:"30,keyasint,omitzero"`
 
 	// urgent has the members in the zones that the command in progress has changed.
 	urgent memberset.Set

@@ -3,6 +3,7 @@ package relay
 import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/feed"
+	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 )
@@ -28,7 +29,25 @@ func (s *Session) isMachineRefused() bool {
 }
 
 // mayReportClaims is false until the ledger has accepted the start, since the relay's roster may lack a binding.
-func (s *Session) mayReportClaims() bool { return s.incarnation != 0 && !s.isMachineRefused() }
+// Of the starts that were a duplicate, only the one that gets the key counts again.
+func (s *Session) mayReportClaims() bool {
+	return s.incarnation != 0 && !s.isMachineRefused() && (!s.wasDuplicate || s.holdsKey())
+}
+
+func (s *Session) holdsKey() bool {
+	own := s.server.origins[s.server.config.Site]
+	return own != nil && own.feed.Base.Leases.GetTerms(s.member).Holder == s.incarnation
+}
+
+// MarkDuplicates withholds the claims of the present sessions of members, also after their duplicate has ended.
+func (s *Server) MarkDuplicates(members memberset.Set) {
+	if members.IsEmpty() {
+		return
+	}
+	for _, session := range s.sessions {
+		session.wasDuplicate = session.wasDuplicate || members.Contains(session.member)
+	}
+}
 
 // nameStart records the start to which the link belongs, and reports the claims that have waited for that.
 func (s *Session) nameStart(now monotonic.Time, incarnation receipt.Incarnation) {
@@ -45,6 +64,9 @@ func (s *Server) handleLeaseChange(now monotonic.Time, change *feed.LeaseChange)
 	session := s.findAttached(change.Member)
 	if !change.IsSiteWide && session != nil && session.incarnation == change.Terms.Holder && session.mayReportClaims() {
 		session.reportAllClaims(now)
+		if session.wasDuplicate {
+			session.persistOldClaims()
+		}
 	}
 }
 

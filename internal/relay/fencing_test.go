@@ -114,3 +114,16 @@ func TestClaimFileOfAStartFromTheThirdReleaseIsMigrated(t *testing.T) {
 		t.Errorf("%d claims were replayed and the files are %q, expected 1 claim and only its ordinary file", replayedCount, names)
 	}
 }
+
+func TestClaimsOfAFormerDuplicateCountOnlyIfItsStartGetsTheKey(t *testing.T) {
+	for holder, expectedCount := range map[receipt.Incarnation]int{0: 0, testIncarnation - 1: 0, testIncarnation + 1: 0, testIncarnation: 2} {
+		f, _ := newClaimStoreFixture(t)
+		f.server.MarkDuplicates(memberset.Of(testMember))
+		f.confirmSeparately(2)
+		f.server.MarkDuplicates(nil)
+		f.grantKey(holder)
+		if replayedCount := f.countReplayedClaims(1); replayedCount != expectedCount {
+			t.Errorf("holder %d: %d claims were replayed, expected %d", holder, replayedCount, expectedCount)
+		}
+	}
+}

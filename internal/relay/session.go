@@ -84,8 +84,10 @@ type Session struct {
 	hasUnregisteredClaims bool
 	// withheld has, for each origin site, the last message that reportWithheldReceipt has reported.
 	withheld []message.ID
+	// wasDuplicate is set by MarkDuplicates.
+	wasDuplicate bool
 	// isRegistering limits a device to one request in the ledger at a time.
-	isRegistering bool
+	isRegistering, hasAskedToRegister bool
 	// parts holds the arguments of Connection.Send, which would otherwise be allocated for each offer.
 	parts [2][]byte
 }
@@ -398,7 +400,7 @@ func (s *Session) handleRegister(now monotonic.Time, request wire.Register) {
 	if s.isRegistering {
 		return
 	}
-	s.isRegistering = true
+	s.isRegistering, s.hasAskedToRegister = true, true
 	var resolved []message.ID
 	for _, progress := range s.cursorList {
 		if progress.sender.Site() == s.server.config.Site {

@@ -6,7 +6,11 @@ import (
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/model/wire"
+	"github.com/kernwick/kernwick/internal/transport/health"
 )
+
+// namingTimeout is how long after its Attach a device may take to send a Register or a Receipt.
+const namingTimeout = health.MinSilenceTimeout
 
 // maxHeardStartCount bounds one report to the ledger.
 const maxHeardStartCount = 1 << 16
@@ -25,10 +29,16 @@ func (s *Session) GetIncarnation() receipt.Incarnation { return s.incarnation }
 func (s *Session) noteStart() {
 	heard := &s.server.starts
 	start := receipt.Start{Member: s.member, Incarnation: s.incarnation, MachineID: s.connection.Capabilities().MachineID}
-	if start.Incarnation != 0 && !heard.set[start] && len(heard.list) < maxHeardStartCount {
+	if (start.Incarnation != 0 || s.cannotNameStart()) && !heard.set[start] && len(heard.list) < maxHeardStartCount {
 		heard.set[start] = true
 		heard.list = append(heard.list, start)
 	}
+}
+
+// cannotNameStart reports whether the device is registered but has no claim, without which wire format v1 need not name its start.
+// It is reported with incarnation 0, so that the ledger sends it a marker.
+func (s *Session) cannotNameStart() bool {
+	return s.isAttached() && !s.hasAskedToRegister && s.server.now.Sub(s.attachedAt) >= namingTimeout
 }
 
 // TakeStarts returns the starts that were heard since its last call.

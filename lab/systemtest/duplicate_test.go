@@ -204,3 +204,17 @@ func TestZoneIsClearWithinFiveSecondsOfAPowerCut(t *testing.T) {
 		t.Logf("the zone is clear after %v", elapsed)
 	}
 }
+
+func TestClaimsOfACopyDoNotCountAfterTheConfirmation(t *testing.T) {
+	f, cloneName := startClonedFleet(t)
+	f.Run(5 * time.Second)
+	f.injectFault(scenario.ActionPause, robot1)
+	f.Run(3 * time.Second)
+	id := f.publishMessage(ledger.Publish{})
+	f.waitUntil(settleTimeout, "the copy has the message", func() bool { return slices.Contains(f.listDurableMessages(cloneName), id.String()) })
+	f.Run(100 * time.Millisecond)
+	f.injectFault(scenario.ActionKill, cloneName)
+	f.confirmRobot1()
+	f.Run(2 * settleTimeout)
+	f.requirePeerState(id, robot1, ledger.PeerPending, ledger.ReasonNone)
+}

@@ -262,7 +262,7 @@ func (r *Replicator) Tick(now monotonic.Time) {
 		sites[index] = view.site
 		view.CollectCapabilities(view.server.FindCapabilities)
 		view.ReportStarts(now, view.server.TakeStarts)
-		view.replayWithheldClaims(now)
+		view.server.MarkDuplicates(r.config.Directory.Get(view.site).Duplicates)
 		for _, replica := range view.replicaList {
 			r.repairReplica(now, replica)
 		}

@@ -35,21 +35,10 @@ type siteView struct {
 	// reportedAt is when the site's own ledger had committed nothing that the neighbors have not sent.
 	// currentAt is the last such time whose records this relay has.
 	reportedAt, currentAt monotonic.Time
-	// duplicates has the members that the site's roster listed as duplicates at the last tick.
-	duplicates memberset.Set
 	// comparedRoster is the roster at the last compareFeedRosters.
 	comparedRoster *roster.Roster
 	// queuedRoster names the members in the receipt queues of the replicas.
 	queuedRoster *roster.Roster
-}
-
-// replayWithheldClaims repeats the claims of the view's devices once a duplicate has ended, since ReportClaim has dropped some.
-func (v *siteView) replayWithheldClaims(now monotonic.Time) {
-	previous := v.duplicates
-	v.duplicates = v.replicator.config.Directory.Get(v.site).Duplicates
-	if !previous.Difference(v.duplicates).IsEmpty() {
-		v.server.ReplayClaims(now, "")
-	}
 }
 
 // acceptsMachine leaves a member that the roster lacks to the ledger, which refuses its registration.
