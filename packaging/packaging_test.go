@@ -117,6 +117,7 @@ func checkProgram(t *testing.T, directory string, expected program, target archi
 	run("tar -xf " + archiveName + ".tar.gz")
 	run("cmp " + binaryPath + " " + archiveName + "/" + expected.name)
 	run("cat "+root+"/usr/lib/systemd/system/kernwick.service", "ExecStart=/usr/bin/"+expected.name+" node ")
+	run("cat "+root+"/usr/lib/systemd/system/kernwick-mqtt-bridge.service", "ExecStart=/usr/bin/"+expected.name+" bridge mqtt ")
 	run("bash -n " + root + "/usr/share/bash-completion/completions/" + expected.name)
 	for _, script := range []string{"postinst", "prerm", "postrm"} {
 		run("sh -n " + root + "/DEBIAN/" + script)
@@ -141,7 +142,9 @@ func checkProgram(t *testing.T, directory string, expected program, target archi
 	t.Run("systemd unit", func(t *testing.T) {
 		requireProgram(t, "systemd-analyze")
 		// The scale of the threshold is 0 for a full sandbox to 100 for none.
-		runCommand(t, directory, strings.Fields("systemd-analyze security --offline=true --threshold=20 "+root+"/usr/lib/systemd/system/kernwick.service"))
+		for _, unit := range []string{"kernwick.service", "kernwick-mqtt-bridge.service"} {
+			runCommand(t, directory, strings.Fields("systemd-analyze security --offline=true --threshold=20 "+root+"/usr/lib/systemd/system/"+unit))
+		}
 	})
 }
 

@@ -40,6 +40,18 @@ func TestPackageTestReportsPlantedDefect(t *testing.T) {
 			replacement{"internal/ledger/nonces.go", "request.Ticket.MessageNumber >= e.number", "false"}},
 		{"stream resumes without a valid ticket", "TestSenderWatchSkipsNoSequenceThatALossHasReused",
 			replacement{"internal/ledger/senderwatch.go", "!s.Tickets.Contains(query.Ticket) ||", ""}},
+		{"passed message is applied", "TestAppliedIsClaimedOnlyForStatedEntries",
+			replacement{"internal/device/inbox/statement.go", "isHandled := s.stated[Handled].containsSerial(committed.serial)", "isHandled := true"}},
+		{"range covers its whole epoch", "TestAppliedIsClaimedOnlyForStatedEntries",
+			replacement{"internal/device/inbox/statement.go", "Sequence: max(stated.First, 1) - 1}", "Sequence: 0}"}},
+		{"committed cursor states a skipped message", "TestAppliedIsClaimedOnlyForStatedEntries",
+			replacement{"internal/device/inbox/statement.go", "if s.handled.containsSerial(serial) {", "if true {"}},
+		{"cursor joins a handled range to a skipped one", "TestAppliedIsClaimedOnlyForStatedEntries",
+			replacement{"internal/device/inbox/ranges.go", " && last.Disposition == added.Disposition\n", "\n"}},
+		{"late cursor withdraws no closure", "TestLateCursorWithdrawsTheSafetyMessagesThatItPassesUnstated",
+			replacement{"internal/device/inbox/statement.go", " && !candidate.isSafety", ""}},
+		{"gap hides a confirmed zone state", "TestStateThatIsConfirmedTogetherWithALaterGapIsReadable",
+			replacement{"internal/device/inbox/zones.go", "range confirmed {", "range confirmed[len(confirmed)-1:] {"}},
 	} {
 		t.Run(planted.name, func(t *testing.T) {
 			t.Parallel()

@@ -8,6 +8,7 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/node/engine"
 	"github.com/kernwick/kernwick/internal/storage/store"
+	"github.com/kernwick/kernwick/lab/checker"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
@@ -28,8 +29,13 @@ func TestUnmarkedInboxOfAnotherNodeConfirmsNothing(t *testing.T) {
 			if health.Ready || !strings.Contains(health.Problem, "data directory") || slices.Contains(f.listFiles(f.GetDisk(copier)), engine.OwnerFileName) {
 				t.Fatalf("health is %+v, expected a node that is not ready and has not adopted the directory", health)
 			}
+			// The application has read the copied message, so its cursor is past the missed one.
 			requireNoError(t, f.RestartOnDisk(copier, store.NewMemFS()))
-			f.waitUntilComplete(settleTimeout, missed)
+			f.requireConfirmedWithin(settleTimeout, ledger.Publish{To: "name=" + copier})
+			isHandedOver := slices.ContainsFunc(f.ListHandoffs(copier), func(handoff *checker.Handoff) bool { return handoff.ID == missed.String() })
+			if targets := f.getStatus(missed).Targets; isHandedOver || targets.Delivered != 0 {
+				t.Errorf("targets are %+v and handed over is %t, expected no receipt for a message that the cursor has passed", targets, isHandedOver)
+			}
 		})
 	}
 }

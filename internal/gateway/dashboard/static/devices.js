@@ -7,6 +7,8 @@ const noZone = "No position";
 
 const causes = {
   unreachable: "Unreachable: no relay has a link to it",
+  decoder_unavailable: "Its decoder gives no verdict",
+  application_blocked: "Its application cannot take a message",
   storage_full: "Its disk is full or failing",
   blocked: "Waiting for an earlier message",
   transferring: "Receiving the payload",
