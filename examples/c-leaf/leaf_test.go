@@ -56,7 +56,6 @@ func TestLeaf(t *testing.T) {
 		"KeepsOrderWhenItsTableOverflows":   testBacklog,
 		"ResumesAfterKillAndReportsGaps":    testRestart,
 		"SkipsRelaysOfOtherNameOrFleet":     testWrongRelay,
-		"NamesItsFallbackGateway":           testFallbackName,
 		"GrowsStaleWhileBlockedOrKilled":    testBlockedSync,
 		"ConfirmsNothingFromAFailedSync":    testFailedSync,
 		"RefusesAnotherDevicesDirectory":    testForeignDirectory,
@@ -205,13 +204,5 @@ func testWrongRelay(f *fixture) {
 	f.WaitUntilLastLine(log, "relay gateway: link is up")
 	if len(log.GetLines("relay other: the certificate has another name")) == 0 || len(log.GetLines("relay other: link is up")) > 0 {
 		f.t.Errorf("log = %q", log.GetLines(""))
-	}
-}
-
-func testFallbackName(f *fixture) {
-	f.startLeaf(f.getRelay(), "other-site-gateway="+fleettest.FindFreeAddress(f.t))
-	f.expectDelivered(f.publishClosure())
-	if log := strings.Join(f.GatewayLog.GetLines(""), "\n"); !strings.Contains(log, "a member knows of a site") {
-		f.t.Errorf("the gateway does not take the leaf for a witness of another site:\n%s", log)
 	}
 }

@@ -104,10 +104,6 @@ static void send_attach(Device *device, Link *link) {
     uint8_t buffer[2 + (MAX_ATTACH_SENDER_COUNT + 1) * MAX_ENCODED_ID_BYTES] = {MESSAGE_ATTACH};
     uint8_t *sender_count = &buffer[1];
     Writer message = {.data = buffer, .capacity = sizeof buffer, .length = 2};
-    char fallback_sender[MAX_SENDER_BYTES + 1];
-    snprintf(fallback_sender, sizeof fallback_sender, "%.63s/kernwick.fallback", device->fallback_name);
-    write_id(&message, fallback_sender, (Serial){0});
-    ++*sender_count;
     rewind_senders();
     for (ClaimList list; *sender_count < MAX_ATTACH_SENDER_COUNT && load_next_claims(&list); ++*sender_count)
         write_id(&message, list.claims[0].sender, get_resolved_serial(&list));

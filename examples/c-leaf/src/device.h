@@ -6,7 +6,6 @@
 
 typedef struct {
     Inbox inbox;
-    const char *fallback_name; // The last relay. One of another site shows reinstalled gateways that the fleet has that site.
     bool is_attach_due, is_register_due, is_repeating_claims, has_unsent_archived_claims;
     uint64_t nonce, expected_incarnation, last_transfer;
     uint64_t incarnation; // 0 until the registration is accepted

@@ -116,7 +116,6 @@ int main(int argc, char **argv) {
     load_credentials(&credentials, argv[1]);
     enter_output_directory(argv[2], credentials.identity);
     open_device(&device, credentials.site);
-    device.fallback_name = relays[relay_count - 1].name;
 
     for (int index = 0;; index = (index + 1) % relay_count) {
         // Each attempt has a new socket, which picks up a changed local address.

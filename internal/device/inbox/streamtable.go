@@ -21,8 +21,6 @@ type streamTable struct {
 	senderBytes int
 	// adoptionIDs precede the positions in an Attach. See Inbox.BeginAdoption.
 	adoptionIDs []message.ID
-	// fallback is the name of one of the node's fallback gateways, or empty.
-	fallback string
 }
 
 // findStream returns the stream of sender, which it creates if needed, or nil if there are too many.
@@ -109,13 +107,7 @@ func (t *streamTable) hasManySenders() bool { return t.senderBytes > maxAttachBy
 
 func estimateClaimBytes(sender message.Sender) int { return len(sender) + claimOverheadBytes }
 
-// SetFallback makes each Attach name a fallback gateway, which shows a reinstalled site that the fleet has another.
-func (in *Inbox) SetFallback(name string) { in.streams.fallback = name }
-
 func (t *streamTable) buildAttach() (attach wire.Attach) {
-	if t.fallback != "" {
-		attach.NameFallback(t.fallback)
-	}
 	attach.Resolved = append(attach.Resolved, t.listAdoptionIDs()...)
 	for _, s := range t.list {
 		if confirmed := s.getConfirmed(); s.lostThrough.After(confirmed) && s.lastSafety.After(confirmed) && s.sender.Site() != t.site && len(attach.Resolved) < maxLostSafetyIDCount {

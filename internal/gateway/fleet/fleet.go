@@ -138,7 +138,6 @@ func (i *Issuer) Configure(member *Member) *config.Node {
 	switch member.Role {
 	case identity.Leaf:
 		node.Relays = i.listRelays(member.Site)
-		node.HasIssuedFallback = len(node.Relays) > 0 && node.Relays[len(node.Relays)-1].Weight == 0
 	case identity.Relay:
 		node.Rosters = []*roster.Roster{site}
 		node.Relays = roster.ListFallbacks(member.Site, i.Rosters)

@@ -5,7 +5,6 @@ package wire
 import (
 	"math"
 	"net/netip"
-	"strings"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
@@ -33,75 +32,8 @@ const (
 	TypeRelayList
 )
 
-// Attach makes the relay the device's primary and restarts delivery after the given positions.
-type Attach struct {
-	// Resolved has, for each sender that the device knows, the last message
-	// through which everything that targeted it is delivered, refused or skipped.
-	// Earlier messages that the device holds may precede it. The last ID of a sender is its position.
-	Resolved []message.ID
-}
-
-// MarkPartial states that the device omits senders to keep its Attach small. The mark is a
-// last element with the zero ID, which has no effect on a relay that does not look for it.
-func (a *Attach) MarkPartial() { a.Resolved = append(a.Resolved, message.ID{}) }
-
-// fallbackSenderSuffix follows the name of a fallback gateway in the sender of an Attach's first ID.
-const fallbackSenderSuffix = "/kernwick.fallback"
-
-// AnnouncedFallback replaces the name of a fallback if a relay has announced it, so that it cannot be a mistake in the configuration.
-const AnnouncedFallback = "kernwick-announced-fallback"
-
-// FallbackVersionBits is the low part of a RelayList's version. It is 0 unless the fleet has a gateway in another site.
+// FallbackVersionBits is the low part of a RelayList's version, which counts the changes of its fallbacks.
 const FallbackVersionBits = 20
-
-// AnnouncesFallback reports whether the list is from a relay that knew another site. The version of a released relay has no such low part.
-func (l RelayList) AnnouncesFallback() bool {
-	return l.Version>>FallbackVersionBits != 0 && l.Version%(1<<FallbackVersionBits) != 0 && len(l.Relays) > 0 && l.Relays[len(l.Relays)-1].Weight == 0
-}
-
-// NameFallback must precede all other IDs. To a relay of an earlier release, it is the position (0, 0) of an unknown sender.
-func (a *Attach) NameFallback(name string) {
-	a.Resolved = append(a.Resolved, message.ID{Sender: message.Sender(name + fallbackSenderSuffix)})
-}
-
-// FindFallback returns the argument of NameFallback.
-func (a Attach) FindFallback() (name string, found bool) {
-	if len(a.Resolved) == 0 {
-		return "", false
-	}
-	return strings.CutSuffix(string(a.Resolved[0].Sender), fallbackSenderSuffix)
-}
-
-// ReportLostSafety asks for a Gap with UnretainedDetail. lost is the sender's last safety message, which the device no longer
-// has resolved. It is listed twice before the lower position, which a relay of an earlier release takes because it comes last.
-func (a *Attach) ReportLostSafety(lost message.ID, resolved message.Serial) {
-	a.Resolved = append(a.Resolved, lost, lost, message.ID{Sender: lost.Sender, Serial: resolved})
-}
-
-// ListLostSafety returns the first argument of each call of ReportLostSafety.
-func (a Attach) ListLostSafety() (lost []message.ID) {
-	for ids := a.Resolved; len(ids) >= 3; ids = ids[1:] {
-		if ids[0] == ids[1] && ids[2].Sender == ids[0].Sender && ids[0].Serial.After(ids[2].Serial) {
-			lost = append(lost, ids[0])
-		}
-	}
-	return lost
-}
-
-// IsPartial reports whether MarkPartial was called.
-func (a Attach) IsPartial() bool {
-	return len(a.Resolved) > 0 && a.Resolved[len(a.Resolved)-1] == message.ID{}
-}
-
-// Append appends the message.
-func (a Attach) Append(buffer []byte) []byte {
-	return appendList(append(buffer, byte(TypeAttach)), a.Resolved, (*message.ID).Append)
-}
-
-// ReadAttach parses an Attach.
-func ReadAttach(reader *codec.Reader) Attach {
-	return Attach{Resolved: readList(reader, message.ReadID)}
-}
 
 // Encoding says how an Offer carries its payload.
 type Encoding uint8

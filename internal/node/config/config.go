@@ -47,8 +47,6 @@ type Node struct {
 	ExposedSecretPaths []string
 	// Relays has the relays of a leaf, or the gateways of other sites to which a relay falls back.
 	Relays []wire.RelayAddress
-	// HasIssuedFallback means that the last of a leaf's Relays is a fallback from the fleet's rosters, so the fleet has a second site.
-	HasIssuedFallback bool
 	// Rosters has every site on a gateway, the node's own site on a relay, and nothing on a leaf.
 	Rosters []*roster.Roster
 }

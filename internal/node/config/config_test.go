@@ -52,28 +52,12 @@ func TestMinimalFileTakesDefaults(t *testing.T) {
 	}
 }
 
-func TestOnlyAFallbackFromWriteCountsAsIssued(t *testing.T) {
-	source, err := Load(writeNode(t, identity.Leaf, strings.Replace(leafText, "}]", "}, {name: remote, address: 127.0.0.1:7401, weight: 0}]", 1)))
-	if err != nil || source.HasIssuedFallback {
-		t.Fatalf("a file without the comment gives %+v, %v", source, err)
-	}
-	directory := t.TempDir()
-	source.HasIssuedFallback = true
-	if err := Write(directory, source); err != nil {
-		t.Fatal(err)
-	}
-	text, err := os.ReadFile(filepath.Join(directory, FileName))
-	if err != nil {
-		t.Fatal(err)
-	}
-	for _, test := range []struct {
-		original, replacement string
-		isIssued              bool
-	}{{"", "", true}, {"name: remote", "name: mistyped", false}, {"weight: 0", "weight: 1", false}, {"issued n ", "issued other ", false}} {
-		node, err := Load(writeNode(t, identity.Leaf, strings.Replace(string(text), test.original, test.replacement, 1)))
-		if err != nil || node.HasIssuedFallback != test.isIssued {
-			t.Errorf("with %q for %q, Load gives %+v, %v", test.replacement, test.original, node, err)
-		}
+func TestReleasedFileWithAFallbackCommentKeepsItsRelays(t *testing.T) {
+	text := strings.Replace(leafText, "}]", "}, {name: remote, address: 127.0.0.1:7401, weight: 0}]", 1) +
+		"\n# Keep this line: the fleet issued n with the fallback remote of another site.\n"
+	node, err := Load(writeNode(t, identity.Leaf, text))
+	if err != nil || len(node.Relays) != 2 || node.Relays[1].Name != "remote" || node.Relays[1].Weight != 0 {
+		t.Errorf("Load gives %+v and %v, expected the fallback remote as the second relay", node, err)
 	}
 }
 

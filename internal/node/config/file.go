@@ -79,7 +79,6 @@ type relayFile struct {
 type loader struct {
 	file      nodeFile
 	root      yamlfile.Position
-	text      []byte
 	directory string
 	node      Node
 }
@@ -102,10 +101,11 @@ func runLoader(path string, steps ...func(*loader) error) (*Node, error) {
 	if l.directory, err = filepath.Abs(filepath.Dir(path)); err != nil {
 		return nil, err
 	}
-	if l.text, err = yamlfile.ReadFile(path); err != nil {
+	text, err := yamlfile.ReadFile(path)
+	if err != nil {
 		return nil, err
 	}
-	if l.root, err = yamlfile.Parse(path, l.text, &l.file); err != nil {
+	if l.root, err = yamlfile.Parse(path, text, &l.file); err != nil {
 		return nil, err
 	}
 	for _, step := range steps {
@@ -214,19 +214,7 @@ func (l *loader) loadRelays() error {
 		}
 		l.node.Relays = append(l.node.Relays, relay)
 	}
-	comment := formatFallbackComment(&l.node)
-	l.node.HasIssuedFallback = comment != "" && strings.Contains(string(l.text), comment)
 	return nil
-}
-
-// formatFallbackComment returns the line that tells the last of node.Relays from a mistyped fallback, or "" if that is none.
-// It is a comment because earlier releases reject an unknown key. It names the node, so that it is void in a copy for another one.
-func formatFallbackComment(node *Node) string {
-	certificate, last := &node.Credentials.Certificate, len(node.Relays)-1
-	if certificate.Role != identity.Leaf || last < 0 || node.Relays[last].Weight != 0 {
-		return ""
-	}
-	return "# Keep this line: the fleet issued " + certificate.Name + " with the fallback " + node.Relays[last].Name + " of another site.\n"
 }
 
 func (l *loader) loadRosters() (err error) {
@@ -271,8 +259,5 @@ func Write(directory string, node *Node) error {
 	}
 	certificate := &node.Credentials.Certificate
 	title := fmt.Appendf(nil, "# Kernwick %s %s of site %s. Paths are relative to this file.\n", certificate.Role, certificate.Name, certificate.Site)
-	if node.HasIssuedFallback {
-		text = append(text, formatFallbackComment(node)...)
-	}
 	return os.WriteFile(filepath.Join(directory, FileName), append(title, text...), 0o644)
 }

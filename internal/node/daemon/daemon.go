@@ -154,7 +154,7 @@ func Start(node *config.Node, options Options) (*Daemon, error) {
 	engineConfig := engine.Config{
 		Credentials: &node.Credentials, Capabilities: capabilities, Rosters: slices.Clone(node.Rosters), Relays: node.Relays, Limits: node.Limits,
 		FS: d.fs, Random: rand.NewChaCha8(seed), WallTime: d.wallTime, Logger: d.logger, FindDecoder: options.findDecoder,
-		RelayProvider: options.RelayProvider, HasIssuedFallback: node.HasIssuedFallback,
+		RelayProvider: options.RelayProvider,
 	}
 	if options.LoadRelayFiles != nil {
 		options.LoadRelayFiles(d, &engineConfig)

@@ -43,9 +43,7 @@ type Config struct {
 	Rosters []*roster.Roster
 	// Relays has the initial relays of a leaf, or the fallback gateways of a relay.
 	Relays []wire.RelayAddress
-	// HasIssuedFallback means that the fleet's tools have written a fallback of Relays, so it cannot be mistyped.
-	HasIssuedFallback bool
-	FS                store.FS
+	FS     store.FS
 	// Random supplies keys, so outside the simulator its seed must be secret.
 	Random *rand.ChaCha8
 	// WallTime is used for certificate expiry, new epochs and display. No receipt or expiry depends on it.

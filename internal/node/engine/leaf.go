@@ -90,14 +90,6 @@ func (l *leafRole) handlePrimaryChange(now monotonic.Time, previous, next *link.
 	}
 	l.engine.config.Logger.Debug("primary relay changed", "relay", next.Peer().Name)
 	next.SetPreferred(true)
-	for _, relay := range l.relays.Relays {
-		if relay.Weight == 0 {
-			l.engine.inbox.SetFallback(relay.Name)
-		}
-	}
-	if l.relays.AnnouncesFallback() || l.engine.config.HasIssuedFallback {
-		l.engine.inbox.SetFallback(wire.AnnouncedFallback)
-	}
 	l.engine.inbox.SetStallReports(next.Capabilities().HasStallReports)
 	l.engine.inbox.SetBacklogCounter(func() int { return next.CountBacklogBytes(link.Control) })
 	l.engine.inbox.Attach(now, func(data []byte, isUrgent bool) {
