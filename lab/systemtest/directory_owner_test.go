@@ -121,7 +121,7 @@ func TestUnmarkedDirectoryOfAnotherRoleSiteOrFleetIsRefused(t *testing.T) {
 	for _, site := range []string{"s00", "s01"} { // Nodes store a roster or a relay list only after a change.
 		f.mustCall(site, ledger.Request{Operation: &ledger.DeclareZones{Zones: []string{"added"}}})
 	}
-	f.Run(3 * time.Second)
+	f.Run(settleTimeout) // A relay announces its first list 5 s after its start.
 	relayDisk := f.copyUnmarkedDisk(relay)
 	f.requireRefusal(robot1, onlyLedger, "ledger of a gateway")
 	f.requireRefusal(robot1, f.copyUnmarkedDisk("s01-robot-0000"), "relay list of the site of s01-gateway")

@@ -114,6 +114,8 @@ func TestRelayDropsAFeedThatTheRestoredLedgerDoesNotContinue(t *testing.T) {
 		f.SetDisk(name, backup)
 	}
 	restart()
+	f.Run(settleTimeout)
+	f.recoverSite("s00") // The feed of s01 has halted the ledger.
 	ids = append(ids, f.publishMany(5, template)...)
 	f.Run(settleTimeout)
 	start()

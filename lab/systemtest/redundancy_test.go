@@ -78,6 +78,7 @@ func TestVoterChangeSurvivesTheLossOfAnyMachine(t *testing.T) {
 			f.Run(2 * time.Second)
 			f.injectFault(scenario.ActionWipe, staying)()
 			f.cutPower(slices.Concat(leaving, excludeNames(voters, staying))...)()
+			f.recoverWipedSite("s00")
 			f.changeVoters(transferTimeout, "s00", voters...)
 		},
 	}

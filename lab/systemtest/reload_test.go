@@ -1,6 +1,8 @@
 package systemtest
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -71,6 +73,9 @@ func restartWithoutWAN(t *testing.T, publish ledger.Publish, delay time.Duration
 	f.Run(delay)
 	f.cutPaths(f.listNodes("s00"), f.listNodes("s01"))
 	f.cutPower(f.listNodes("s00")...)()
+	if slices.ContainsFunc(wipedNames, func(name string) bool { return strings.Contains(name, "gateway") }) {
+		f.Run(300 * time.Millisecond) // An empty voter only joins a running leader.
+	}
 	f.injectFault(scenario.ActionWipe, append(wipedNames, robot1)...)()
 	return f
 }
