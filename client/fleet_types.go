@@ -130,7 +130,8 @@ type AddressMismatch struct {
 type Immobilization struct {
 	// Duration limits the statement. Zero withdraws it.
 	Duration Duration `json:"duration"`
-	Reason   string   `json:"reason"`
+	// Reason is required unless Duration is zero.
+	Reason string `json:"reason" required:"false" doc:"Required unless duration is 0s."`
 }
 
 // Voter is one gateway that votes in a site's ledger.
@@ -174,6 +175,8 @@ type Site struct {
 	Zones         []string `json:"zones"`
 	Members       int      `json:"members"`
 	Connected     int      `json:"connected"`
+	// ConnectionUnknown counts the members of which a new leader has not heard yet. They may be connected.
+	ConnectionUnknown int `json:"connection_unknown,omitempty"`
 	// UnknownPositions is the number of robots without a position.
 	UnknownPositions int    `json:"unknown_positions"`
 	PositionsStale   bool   `json:"positions_stale"`

@@ -88,6 +88,8 @@ type Status struct {
 	CompletedAt time.Time `json:"completed_at,omitzero"`
 	// ExpiresAt is the earliest end of retention. An outage of the ledger delays it.
 	ExpiresAt time.Time `json:"expires_at"`
+	// Retention is what the publish asked for, also after an early expiry.
+	Retention Duration `json:"retention,omitempty"`
 	// Expired reports that retention has ended.
 	Expired bool `json:"expired,omitempty"`
 	// Superseded reports that the sender has a later message on Subject.

@@ -10,7 +10,7 @@ import (
 // Positions reports the zones of the members that it names, and renews no other position.
 type Positions struct {
 	// Positions maps a member's name to its zones. An empty list means an unknown position.
-	Positions map[string][]string `json:"positions"`
+	Positions map[string][]string `json:"positions" nullable:"true"`
 	// Source labels the report in the audit log.
 	Source string `json:"source,omitempty" doc:"A label for the audit log."`
 	// AsOf is a PositionsResult.LedgerTime from before the positions were measured. Only an empty report may lack it.

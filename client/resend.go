@@ -12,12 +12,28 @@ import (
 	"time"
 )
 
+// ResendScope says which targets of a message count as having missed it. Each scope includes the ones before it.
+type ResendScope string
+
+// The scopes.
+const (
+	// ResendRefused has the targets that were refused and did not confirm later.
+	ResendRefused ResendScope = "refused"
+	// ResendUndelivered adds the pending targets. They may get the message and then its copy.
+	ResendUndelivered ResendScope = "undelivered"
+	// ResendUnapplied adds the targets whose application has not committed the message.
+	ResendUnapplied ResendScope = "unapplied"
+)
+
 // Resend repeats a message for the targets that missed it.
 type Resend struct {
 	// ID is that of the earlier message.
 	ID string
 	// Payload must equal that message's, which gateways delete at its expiry.
-	Payload   []byte
+	Payload []byte
+	// To is ResendUnapplied by default.
+	To ResendScope
+	// Retention is by default that of the earlier message.
 	Retention time.Duration
 	// IdempotencyKey by default depends only on ID, so a repeated call returns the same message.
 	IdempotencyKey string
@@ -25,8 +41,8 @@ type Resend struct {
 
 func (r *Resend) getKey(id string) string { return cmp.Or(r.IdempotencyKey, "resend-"+id) }
 
-// ResendMessage publishes a copy of a message, under a new ID, to the targets that were refused and did not confirm later.
-// No target may be pending. It fails with status 412 if the sender has a later message on the subject.
+// ResendMessage publishes a copy of a message, under a new ID, to the targets that lack it, and requires all of them.
+// It omits the targets of the sender's later messages with that subject and other content, and fails with status 412 if none remains.
 // For other content or fewer targets, use Publication.ResendOf.
 func (c *Client) ResendMessage(ctx context.Context, resend Resend) (*Status, error) {
 	original, err := c.GetStatus(ctx, resend.ID, LevelDelivered)
@@ -43,13 +59,12 @@ func (c *Client) ResendMessage(ctx context.Context, resend Resend) (*Status, err
 	case original.Priority == "safety" && original.Subject != "": // The gateway explains why it rejects a closure.
 	case len(original.UnresolvedSites) > 0:
 		return nil, fmt.Errorf("message %s has the unresolved sites %v, in which its targets are unknown: publish it again", original.ID, original.UnresolvedSites)
-	case original.Targets.Pending > 0:
-		return nil, fmt.Errorf("message %s has %d pending targets, which can still get it: wait, or expire it first", original.ID, original.Targets.Pending)
 	}
 	// A token that is limited to some sites needs a selector that names them.
 	targetSites := fmt.Sprintf("site in (%s)", strings.Join(slices.Sorted(maps.Keys(original.Sites)), ","))
 	return c.Publish(ctx, Publication{
-		ResendOf: original.ID, To: targetSites, Retention: resend.Retention, Payload: resend.Payload,
+		ResendOf: original.ID, ResendTo: cmp.Or(resend.To, ResendUnapplied), To: targetSites,
+		Retention: cmp.Or(resend.Retention, time.Duration(original.Retention)), Payload: resend.Payload,
 		Sender: original.Sender, Priority: original.Priority, Subject: original.Subject,
 		ContentType: original.ContentType, Attributes: original.Attributes, MinFormat: original.MinFormat,
 		IdempotencyKey: resend.getKey(original.ID),

@@ -115,7 +115,7 @@ func selectAdvice(err error) string {
 	case status == http.StatusServiceUnavailable:
 		return "Run `kernwick sites` to see which ledger has no quorum."
 	case status == http.StatusInsufficientStorage:
-		return "Free storage with `kernwick messages expire ID`, or publish with a shorter --retention."
+		return "Free storage with `kernwick messages expire ID`, the oldest messages first, or publish with a shorter --retention."
 	case status == http.StatusUnprocessableEntity && (problem.Parameter == "to" || problem.Parameter == "require"):
 		return "Run `kernwick members list --selector SELECTOR` to see what a selector matches."
 	}

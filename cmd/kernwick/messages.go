@@ -74,16 +74,20 @@ func printUnreachableSites(output io.Writer, sites []string) {
 	}
 }
 
+const resendScopeHelp = "`scope` of the targets that count as lacking the message: refused, undelivered (also pending ones) or unapplied"
+
 func newMessagesResendCommand() *cobra.Command {
 	var resend client.Resend
 	var options waitOptions
 	command := &cobra.Command{
-		Use: "resend ID FILE", Short: "Publish a message again, to the targets that missed it", Args: cobra.ExactArgs(2), PreRunE: rejectEmptyFlags,
-		Long: "Publish a copy of a message, under a new ID, to its targets that were refused and did not confirm later.\n" +
+		Use: "resend ID FILE", Short: "Publish a message again, to the targets that lack it", Args: cobra.ExactArgs(2), PreRunE: rejectEmptyFlags,
+		Long: "Publish a copy of a message, under a new ID, to its targets that are pending, were refused, or have not applied it.\n" +
 			"FILE, or standard input if it is -, must have the same payload. Repeating the command returns the same copy;\n" +
-			"if devices miss that too, resend the copy. A message that a later one on its subject supersedes is rejected.\n\n" + outcomeExitCodesHelp,
+			"if devices miss that too, resend the copy. The copy omits the targets of later versions of its subject.\n\n" + outcomeExitCodesHelp,
 	}
-	command.Flags().DurationVar(&resend.Retention, "retention", 0, "how long delivery is attempted (default 1h)")
+	command.Flags().DurationVar(&resend.Retention, "retention", 0, "how long delivery is attempted (default: as for the original)")
+	command.Flags().StringVar((*string)(&resend.To), "resend-to", string(client.ResendUnapplied), resendScopeHelp)
+	command.Flags().StringVar(&resend.IdempotencyKey, "idempotency-key", "", "`key` of a further copy (default: one for each ID)")
 	options.addFlags(command, defaultPublishWait)
 	return addAPIAction(command, func(api *connection, arguments []string) (err error) {
 		resend.ID = arguments[0]
@@ -109,6 +113,30 @@ func newMessagesExpireCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		api.warnOfOlderVersion(status)
 		return printSentence(&api.printer, status, fmt.Sprintf("expired: %d of %d targets had confirmed it", status.Targets.Delivered, status.Targets.Total))
 	})
+}
+
+// warnOfOlderVersion names a retained earlier message on the subject of expired, which a wiped device would get in its place.
+func (c *connection) warnOfOlderVersion(expired *client.Status) {
+	const pageSize, maxPageCount = 1000, 20
+	filter := client.MessageFilter{Sender: expired.Sender, Limit: pageSize}
+	for pageCount := 0; expired.Subject != "" && pageCount < maxPageCount; pageCount++ {
+		page, err := c.ListMessages(c.command.Context(), filter)
+		if err != nil {
+			printNotes(c.command, []string{fmt.Sprintf("older versions of subject %q could not be checked: %v", expired.Subject, err)})
+			return
+		}
+		for _, other := range page.Messages {
+			if other.Subject == expired.Subject && other.Sequence < expired.Sequence && !other.Expired && other.SHA256 != expired.SHA256 {
+				fmt.Fprintf(c.command.ErrOrStderr(), "Warning: the older message %s on subject %q is still retained, so a wiped or returning device "+
+					"now gets that version. Unless you want that, expire it too, or publish the current version again.\n", other.ID, other.Subject)
+				return
+			}
+		}
+		if filter.After = page.Next; page.Next == "" {
+			return
+		}
+	}
 }

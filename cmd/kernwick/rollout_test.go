@@ -26,7 +26,6 @@ func TestResendReachesOnlyTheDevicesThatMissedAPatch(t *testing.T) {
 	id := o.publishMessage(publishPatch+" --threshold 1", 0).ID
 	o.waitForConnection("s00-robot-0001", client.Unreachable)
 	o.runCommand("messages list --peer s00-robot-0001", 0, "complete", "pending (unreachable)")
-	o.runCommand("messages resend "+id+" -", cli.ExitCodeError, "3 pending targets")
 	o.runCommand(publishPatch+" --resend-of "+id, cli.ExitCodeError, "pending targets still get the message itself")
 	o.runCommand("messages expire "+id, 0)
 	o.runCommand("members remove s00-robot-0002 --off-site", 0)
@@ -36,7 +35,7 @@ func TestResendReachesOnlyTheDevicesThatMissedAPatch(t *testing.T) {
 
 	o.StartNode("s00-robot-0001")
 	o.StartNode("s01-robot-0000")
-	resent := o.publishMessage("messages resend "+id+" -", 0)
+	resent := o.publishMessage("messages resend "+id+" - --resend-to undelivered", 0)
 	if resent.Targets != (client.Counts{Total: 2, Delivered: 2}) || resent.Priority != "bulk" || resent.Subject != "map" || resent.ContentType != "text/plain" {
 		t.Errorf("the copy is %+v, expected the original's parameters and 2 of 2 deliveries", resent.Status)
 	}
@@ -54,7 +53,8 @@ func TestResendNeverFollowsANewerVersionOrReplacesAClosure(t *testing.T) {
 	id := o.publishMessage(publishPatch+" --attribute version=2", exitCodeFailed).ID
 	apitest.WaitUntil(t, "no target is pending", func() bool { return o.publishMessage("status "+id, exitCodeFailed).Targets.Pending == 0 })
 	o.runCommand(publishPatch+" --resend-of "+id, 0, "delivered to 3 of 3")
-	o.runCommand("messages resend "+id+" -", cli.ExitCodeError, "(412 Precondition Failed)", `the latest message on subject "map"`)
+	o.runCommand(strings.Replace(publishPatch, "-", os.DevNull, 1), 0)
+	o.runCommand("messages resend "+id+" -", cli.ExitCodeError, "(412 Precondition Failed)", `later messages on subject "map"`)
 
 	id = o.publishMessage(publishClosureCommand+" --min-format 2", exitCodeFailed).ID
 	o.runCommand("messages resend "+id+" -", cli.ExitCodeError, "publish it to all again")

@@ -39,9 +39,13 @@ func formatSiteRow(site *client.Site) []string {
 	if !site.Quorum {
 		return []string{site.Name, "NO", strconv.Itoa(site.History), "", "", formatRatio(0, len(site.Voters)), fmt.Sprintf("?/%d", site.Members), zoneCount, "", ""}
 	}
+	connected := formatRatio(site.Connected, site.Members)
+	if site.ConnectionUnknown > 0 {
+		connected = fmt.Sprintf("?/%d", site.Members)
+	}
 	return []string{
 		site.Name, "yes", strconv.Itoa(site.History), site.Phase, site.Leader, formatRatio(countActiveVoters(site), len(site.Voters)),
-		formatRatio(site.Connected, site.Members), zoneCount, strconv.Itoa(site.RetainedMessages), humanize.IBytes(site.RetainedBytes),
+		connected, zoneCount, strconv.Itoa(site.RetainedMessages), humanize.IBytes(site.RetainedBytes),
 	}
 }
 

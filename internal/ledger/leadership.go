@@ -53,6 +53,7 @@ type leadership struct {
 	watches                    messageWatches
 	clearance                  clearanceWatches
 	clearPeriods               clearPeriods
+	uptime                     leaderUptime
 	deferredWatches            deferredWatches
 	order                      publishOrder
 	admission                  admission
@@ -182,6 +183,7 @@ func (r *Replica) advanceLeadership(now monotonic.Time) monotonic.Time {
 			r.proposeEpoch(now)
 		}
 	}
+	lead.uptime.recordTurn(now)
 	deadline = min(deadline, r.advanceAdmission(now), r.advanceHeldPublishes(now), r.advanceDeferredWatches(now))
 	if now < lead.retryAt {
 		return min(deadline, lead.retryAt)

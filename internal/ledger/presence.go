@@ -74,16 +74,46 @@ func (r *Replica) ObservePresence(now monotonic.Time, report Presence) {
 	r.proposeConnections(now)
 }
 
+// maxLeaderPause is the longest gap between two turns of a leader after which every relay's last report is still recent.
+const maxLeaderPause = presenceTimeout / 3
+
+// leaderUptime is the period for which this replica has led without a pause, and so could receive every report.
+type leaderUptime struct{ since, lastTurnAt monotonic.Time }
+
+func (u *leaderUptime) recordTurn(now monotonic.Time) { u.since, u.lastTurnAt = u.getStart(now), now }
+
+func (u *leaderUptime) getStart(now monotonic.Time) monotonic.Time {
+	if u.lastTurnAt == 0 || now.Sub(u.lastTurnAt) > maxLeaderPause {
+		return now
+	}
+	return u.since
+}
+
+// getUptimeStart returns the time before which a report may have gone to another leader, or may still wait in a buffer.
+func (r *Replica) getUptimeStart(now monotonic.Time) monotonic.Time {
+	if r.leadership == nil {
+		return now
+	}
+	return r.leadership.uptime.getStart(now)
+}
+
+// getConnection calls a member unreachable only if this leader would have heard of it.
+func (r *Replica) getConnection(now monotonic.Time, index memberset.Index) Connection {
+	switch {
+	case isRecent(now, r.presence.getMember(index).seenAt):
+		return Connected
+	case now.Sub(r.getUptimeStart(now)) < presenceTimeout:
+		return ConnectionUnknown
+	}
+	return Unreachable
+}
+
 func (r *Replica) addPresence(now monotonic.Time, member *Member) {
 	known := r.presence.getMember(member.Index)
-	switch {
-	case isRecent(now, known.seenAt):
-		member.Connection, member.Stalls = Connected, known.stalls
-	case !isRecent(now, r.leadership.startedAt):
-		member.Connection = Unreachable
-	}
+	member.Connection = r.getConnection(now, member.Index)
 	member.StorageFailed, member.Transferring = isRecent(now, known.storageFailedAt), isRecent(now, known.transferringAt)
-	if known.seenAt != 0 {
+	// After an older report, another leader may have seen the member.
+	if known.seenAt != 0 && (member.Connection == Connected || known.seenAt >= r.getUptimeStart(now)) {
 		member.Relay, member.LastSeenAt = known.relay, (r.getWallTime() - wallTime(now.Sub(known.seenAt))).toTime()
 	}
 }

@@ -43,6 +43,9 @@ func (s *messageStore) findKey(key idempotencyKey) *entry {
 func computeFingerprint(request *Publish) uint64 {
 	parameters := *request
 	parameters.ResendAnswers = nil
+	if request.ResendOf != "" && request.IfLatest != "" {
+		parameters.IfLatest = request.ResendOf // The gateway sets the latest message that it has seen, which the copy itself changes.
+	}
 	parameters.Payload, parameters.Resolved, parameters.After, parameters.PublisherID = nil, nil, "", 0
 	digest := sha256.Sum256(encodeCBOR(&parameters))
 	return binary.LittleEndian.Uint64(digest[:])

@@ -60,8 +60,12 @@ func (r *Replica) getHealth(now monotonic.Time, query *HealthQuery) *Health {
 	}
 	health.Leader, health.Term = r.Leader()
 	for index := range live.All() {
-		if isRecent(now, r.presence.getMember(index).seenAt) {
+		switch r.getConnection(now, index) {
+		case Connected:
 			health.ConnectedCount++
+		case ConnectionUnknown:
+			health.UnknownConnectionCount++
+		case Unreachable:
 		}
 	}
 	health.Voters, health.Phase = r.listVoterHealth(now), current.describePhaseAt(r.clock.getLower(now))

@@ -2,15 +2,34 @@ package ledger
 
 import "github.com/kernwick/kernwick/internal/model/memberset"
 
-// ListMissedTargets returns, from initial events, the targets that were refused and did not confirm later.
-// It omits pending targets, which would get the message twice.
-func (e *Events) ListMissedTargets() (missed []SiteTargets) {
+// ResendScope says which targets of a message count as having missed it. Each scope includes the ones before it.
+type ResendScope uint8
+
+// The scopes.
+const (
+	// ResendRefused has the targets that were refused and did not confirm later.
+	ResendRefused ResendScope = iota
+	// ResendUndelivered adds the pending targets. They may get the message and then its copy.
+	ResendUndelivered
+	// ResendUnapplied adds the targets whose application has not committed the message.
+	ResendUnapplied
+)
+
+// ListMissedTargets returns, from initial events, the targets in scope.
+func (e *Events) ListMissedTargets(scope ResendScope) (missed []SiteTargets) {
 	for _, inSite := range e.Sites {
-		var refused memberset.Set
-		for _, refusal := range inSite.Refusals {
-			refused.AddAll(refusal.Members)
+		var targets memberset.Set
+		switch scope {
+		case ResendRefused:
+			for _, refusal := range inSite.Refusals {
+				targets.AddAll(refusal.Members.Difference(inSite.LateReceipt))
+			}
+		case ResendUndelivered:
+			targets = inSite.Targets.Difference(inSite.Delivered).Difference(inSite.LateReceipt)
+		case ResendUnapplied:
+			targets = inSite.Targets.Difference(inSite.Applied)
 		}
-		missed = append(missed, SiteTargets{Site: inSite.Site, Targets: refused.Difference(inSite.LateReceipt)})
+		missed = append(missed, SiteTargets{Site: inSite.Site, Targets: targets})
 	}
 	return missed
 }
@@ -63,7 +82,8 @@ func (s *siteTable) selectMissedTargets(request *Publish, selectors selection) (
 		}
 	}
 	if len(selected) == 0 {
-		return nil, errorf(Invalid, "resend_of", "resend_of %q has no refused target that is still a member and matches to %q; pending targets still get the message itself",
+		return nil, errorf(Invalid, "resend_of", "resend_of %q has no target that has missed it, is still a member and matches to %q; "+
+			"pending targets still get the message itself, and count only with a wider resend_to",
 			request.ResendOf, request.To)
 	}
 	return selected, nil

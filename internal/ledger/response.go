@@ -137,7 +137,9 @@ type Status struct {
 	// CompletedAt is zero unless Outcome is Complete.
 	CompletedAt time.Time `cbor:"18,keyasint"`
 	ExpiresAt   time.Time `cbor:"19,keyasint"`
-	Expired     bool      `cbor:"20,keyasint,omitempty"`
+	// Retention is what the publish asked for, also after an Expire.
+	Retention time.Duration `cbor:"25,keyasint,omitempty"`
+	Expired   bool          `cbor:"20,keyasint,omitempty"`
 	// Superseded means that the sender has a later message on Subject.
 	Superseded bool `cbor:"21,keyasint,omitempty"`
 	// Replayed is set in the answer to a publish whose idempotency key was known.
@@ -340,7 +342,7 @@ type Member struct {
 	Stalls        wire.Stalls `cbor:"60,keyasint,omitempty"`
 	// Relay is the relay that last reported the member.
 	Relay string `cbor:"18,keyasint,omitempty"`
-	// LastSeenAt is zero if no relay has reported the member to this replica.
+	// LastSeenAt is zero unless this leader has observed the member ever since.
 	LastSeenAt time.Time `cbor:"19,keyasint,omitzero"`
 
 	PositionLapsed bool `cbor:"21,keyasint,omitempty"`
@@ -380,6 +382,8 @@ type Health struct {
 	Settings      roster.Settings
 
 	MemberCount, ConnectedCount int
+	// UnknownConnectionCount counts the members of which a new or resumed leader has not heard yet.
+	UnknownConnectionCount int `cbor:",omitempty"`
 	// UnboundRobotCount counts the robots whose key any machine may use.
 	UnboundRobotCount int `cbor:",omitempty"`
 	// RemovedRobotCount is the number of removed robots that are not declared off site.

@@ -32,7 +32,7 @@ func (e *entry) summarizeStatus(visitSite func(SiteStatus)) Status {
 		Outcome: e.getOutcome(LevelDelivered), AppliedOutcome: e.getOutcome(LevelApplied), ThresholdCount: thresholdCount,
 		AcceptedAt: e.acceptedAt.toTime(), CompletedAt: current.completedAt.toTime(),
 		ExpiresAt: (e.acceptedAt + wallTime(e.retention)).toTime(),
-		Expired:   current.isExpired(), Superseded: current.isSuperseded,
+		Retention: e.retention, Expired: current.isExpired(), Superseded: current.isSuperseded,
 	}
 	if current.isExpired() && current.expiry.at.toTime().Before(status.ExpiresAt) {
 		status.ExpiresAt = max(current.expiry.at, e.acceptedAt).toTime()

@@ -167,7 +167,9 @@ func (s *server) writeLedgerMetrics(output io.Writer) {
 	writeGauge(output, "kernwick_ledger_active_voters", activeCount)
 	writeGauge(output, "kernwick_ledger_max_lag_entries", maxLag)
 	writeGauge(output, "kernwick_members", health.MemberCount)
-	writeGauge(output, "kernwick_connected_members", health.ConnectedCount)
+	if health.UnknownConnectionCount == 0 { // A new leader's count would be too low.
+		writeGauge(output, "kernwick_connected_members", health.ConnectedCount)
+	}
 	writeVersionMetrics(output, health.SoftwareVersions)
 	writeGauge(output, "kernwick_address_mismatches", len(health.ObservedAddresses))
 	writeGauge(output, "kernwick_unknown_positions", health.UnknownPositionCount)

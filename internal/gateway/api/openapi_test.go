@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"flag"
+	"maps"
 	"net/http"
 	"os"
 	"reflect"
@@ -107,7 +108,8 @@ var parameterSchemas = map[string]*huma.Schema{
 	"retention":           describeText("How long delivery is attempted, such as 1h (default)."),
 	"subject":             describeText("A later message of the sender on this subject supersedes this one for clearance."),
 	"if_latest":           describeText("ID that the subject's latest message must have, or none."),
-	"resend_of":           describeText("ID of an earlier message. Only its targets that were refused and did not confirm later can be targets."),
+	"resend_of":           describeText("ID of an earlier message. Only its targets that resend_to selects, and that no later version of the subject targets, can be targets."),
+	"resend_to":           describeText("Which targets of resend_of have missed it. Default: refused.", "refused", "undelivered", "unapplied"),
 	"member":              describeText("Only the events that name this member, as NAME or SITE/NAME."),
 	"wait":                describeText("How long to wait for success, such as 30s."),
 	"level":               describeText("Receipt that counts. Default: delivered.", "delivered", "applied"),
@@ -155,9 +157,6 @@ func TestSpecificationMatchesRoutesAndTypes(t *testing.T) {
 	schemas := huma.NewMapRegistry("#/components/schemas/", huma.DefaultSchemaNamer)
 	schemas.RegisterTypeAlias(reflect.TypeFor[client.Duration](), reflect.TypeFor[string]())
 	schemas.RegisterTypeAlias(reflect.TypeFor[client.TTL](), reflect.TypeFor[string]())
-	schemas.Schema(reflect.TypeFor[client.PeerGroup](), true, "")
-	schemas.Schema(reflect.TypeFor[client.Progress](), true, "")
-	schemas.Schema(reflect.TypeFor[client.AuditEvent](), true, "")
 	document := &huma.OpenAPI{
 		OpenAPI: "3.1.0", Info: &huma.Info{Title: "Kernwick", Version: "1", Description: "Confirmed broadcast to fleets of devices."},
 		Components: &huma.Components{Schemas: schemas, SecuritySchemes: map[string]*huma.SecurityScheme{"token": {Type: "http", Scheme: "bearer"}}},
@@ -193,12 +192,26 @@ func describeRoute(t *testing.T, schemas huma.Registry, route *route) *huma.Oper
 	if documented.response != nil {
 		success.Content = describeJSON(jsonContentType, documented.response)
 	}
+	if stream := describeStream(schemas, &documented); stream != nil {
+		success.Content[documented.mediaType].Schema = stream
+	}
+	problem := describeJSON(client.ProblemContentType, reflect.TypeFor[client.Problem]())
 	result := &huma.Operation{
 		Method: route.method, Path: route.path, OperationID: documented.id, Summary: documented.summary,
 		Parameters: describeParameters(t, route, documented.id),
-		Responses: map[string]*huma.Response{
-			"200": success, "default": {Description: "Error", Content: describeJSON(client.ProblemContentType, reflect.TypeFor[client.Problem]())},
-		},
+		Responses:  map[string]*huma.Response{"200": success, "default": {Description: "Error", Content: problem}},
+	}
+	result.Parameters = append(result.Parameters, &huma.Param{Name: client.RequestIDHeader, In: "header",
+		Schema: describeText("Random for each attempt. A gateway repeats it in the response header " + client.AnswerToHeader + ", and a proxy's own answer lacks that.")})
+	if route.path == "/healthz" {
+		result.Parameters = append(result.Parameters, &huma.Param{Name: client.UploadIDHeader, In: "header",
+			Schema: describeText("The " + client.RequestIDHeader + " of an upload. While that lasts, the response has " + client.UploadedBytesHeader + ".")})
+	}
+	if slices.Contains(route.parameters, cancelParameter) && documented.response != emptyType {
+		cancelled := &huma.Schema{Type: huma.TypeObject, MaxProperties: new(0), Description: "The answer to cancel=true."}
+		result.Responses["200"] = &huma.Response{Description: "Success", Content: map[string]*huma.MediaType{
+			jsonContentType: {Schema: &huma.Schema{OneOf: []*huma.Schema{success.Content[jsonContentType].Schema, cancelled}}},
+		}}
 	}
 	if len(route.actions) > 0 {
 		result.Security = []map[string][]string{{"token": {}}}
@@ -212,7 +225,9 @@ func describeRoute(t *testing.T, schemas huma.Registry, route *route) *huma.Oper
 			Schema: describeText("This header of an answer that preceded the decision. A call that needs one and lacks it, or that has the value fetch, gets a 428 with one.")})
 	}
 	if slices.Contains(route.parameters, "wait") {
-		result.Responses["409"] = &huma.Response{Description: "Not complete, or not clear", Content: success.Content}
+		conflict := maps.Clone(problem)
+		maps.Copy(conflict, success.Content)
+		result.Responses["409"] = &huma.Response{Description: "Not complete, or not clear. As a problem, the current state forbids the request.", Content: conflict}
 	}
 	if documented.request != nil {
 		result.RequestBody = &huma.RequestBody{Required: true, Content: describeJSON(jsonContentType, documented.request)}
@@ -235,12 +250,41 @@ func describeRoute(t *testing.T, schemas huma.Registry, route *route) *huma.Oper
 	return result
 }
 
+// streamEvents has, by operation, the type of each event's data. Every stream also has the events end and error.
+var streamEvents = map[string]map[string]reflect.Type{
+	"streamSender":        {client.EventMessages: reflect.TypeFor[client.StatusBatch]()},
+	"streamStatus":        {client.EventStatus: statusType},
+	"streamPeers":         {client.EventPeers: reflect.TypeFor[client.PeerGroup](), client.EventProgress: reflect.TypeFor[client.Progress]()},
+	"streamClearance":     {client.EventClearance: reflect.TypeFor[client.Clearance](), client.EventHeartbeat: reflect.TypeFor[client.Clearance]()},
+	"streamZoneClearance": {client.EventClearance: reflect.TypeFor[client.Clearance](), client.EventHeartbeat: reflect.TypeFor[client.Clearance]()},
+	"streamZones":         {client.EventZones: reflect.TypeFor[client.ZoneStates](), client.EventHeartbeat: reflect.TypeFor[client.ZoneStates]()},
+}
+
+// describeStream returns the schema of a stream as an array of its items, or nil for another operation.
+func describeStream(schemas huma.Registry, documented *operation) *huma.Schema {
+	if documented.mediaType == jsonLinesContentType {
+		return &huma.Schema{Type: huma.TypeArray, Description: "One item on each line.", Items: schemas.Schema(reflect.TypeFor[client.AuditEvent](), true, "")}
+	} else if documented.mediaType != eventStreamType {
+		return nil
+	}
+	events, items := map[string]reflect.Type{client.EventEnd: emptyType, client.EventError: reflect.TypeFor[client.Problem]()}, &huma.Schema{}
+	maps.Copy(events, streamEvents[documented.id])
+	for _, name := range slices.Sorted(maps.Keys(events)) {
+		items.OneOf = append(items.OneOf, &huma.Schema{
+			Type: huma.TypeObject, Required: []string{"event", "data"},
+			Properties: map[string]*huma.Schema{"event": describeText("", name), "data": schemas.Schema(events[name], true, "Empty")},
+		})
+	}
+	return &huma.Schema{Type: huma.TypeArray, Description: "Each item is one server-sent event, with JSON as its data.", Items: items}
+}
+
 func describeParameters(t *testing.T, route *route, operationID string) (parameters []*huma.Param) {
 	for _, match := range regexp.MustCompile(`\{(\w+)\}`).FindAllStringSubmatch(route.path, -1) {
 		parameters = append(parameters, &huma.Param{Name: match[1], In: "path", Required: true})
 	}
 	for _, name := range route.parameters {
-		isRequired := name == "to" || name == "zone" || name == "confirm" || name == "closure_id" || name == "sender" && operationID == "publishMessage"
+		isRequired := name == "to" || name == "zone" || name == "confirm" || name == "closure_id" ||
+			name == "sender" && operationID != "listMessages"
 		parameters = append(parameters, &huma.Param{Name: name, In: "query", Required: isRequired})
 	}
 	for _, parameter := range parameters {

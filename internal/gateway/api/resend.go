@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"net/http"
 	"time"
 
@@ -11,17 +12,37 @@ import (
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
-const resendParameter = "resend_of"
+const (
+	resendParameter      = "resend_of"
+	resendScopeParameter = "resend_to"
+)
+
+var resendScopes = map[client.ResendScope]ledger.ResendScope{
+	client.ResendRefused: ledger.ResendRefused, client.ResendUndelivered: ledger.ResendUndelivered, client.ResendUnapplied: ledger.ResendUnapplied,
+}
+
+func (x *exchange) getResendScope() ledger.ResendScope {
+	return parseParameter(&x.query, resendScopeParameter, ledger.ResendRefused, func(text string) (ledger.ResendScope, error) {
+		scope, isKnown := resendScopes[client.ResendScope(text)]
+		if !isKnown {
+			return 0, fmt.Errorf("%s %q must be refused, undelivered or unapplied", resendScopeParameter, text)
+		}
+		return scope, nil
+	})
+}
 
 // parseResend applies the parameter resend_of, if it is set.
 func (x *exchange) parseResend(publish *ledger.Publish) error {
 	id := parseOptional(&x.query, resendParameter, message.ParseID)
+	x.getResendScope()
+	if id == nil && x.query.values.Has(resendScopeParameter) {
+		x.query.requireParameters(resendParameter)
+	}
 	if id == nil || x.query.err != nil {
 		return x.query.err
 	}
 	publish.ResendOf = id.String()
 	if publish.Subject != "" && publish.Sender == id.Sender {
-		// An old version of the subject must not follow a newer one.
 		publish.IfLatest = cmp.Or(publish.IfLatest, publish.ResendOf)
 	}
 	if x.isCancellation {
@@ -37,17 +58,17 @@ func (x *exchange) parseResend(publish *ledger.Publish) error {
 	return nil
 }
 
-// submitPublish submits a resend without targets once its original is purged, so that the ledger answers only a replay.
+// submitPublish submits a resend without targets if it cannot have any, so that the ledger answers only a replay.
 func (x *exchange) submitPublish(publish *ledger.Publish, timeout time.Duration) (*ledger.Response, error) {
 	readErr := x.limitToMissedTargets(publish)
-	if readErr != nil && client.GetStatusCode(readErr) != http.StatusGone {
+	if status := client.GetStatusCode(readErr); readErr != nil && status != http.StatusGone && status != http.StatusPreconditionFailed {
 		return nil, readErr
 	}
 	response, err := x.callLedger(publish.Sender.Site(), &ledger.Request{Operation: publish}, timeout)
 	if rejection, found := errors.AsType[*client.Problem](err); found && readErr != nil && rejection.Parameter == resendParameter {
-		gone := x.convertError(readErr)
-		gone.Final = rejection.Final
-		return nil, gone
+		problem := x.convertError(readErr)
+		problem.Final = rejection.Final
+		return nil, problem
 	}
 	return response, err
 }
@@ -60,9 +81,24 @@ func (x *exchange) limitToMissedTargets(publish *ledger.Publish) error {
 	if err != nil {
 		return err
 	}
-	response, err := x.callLedger(id.Sender.Site(), &ledger.Request{Operation: &ledger.EventsQuery{ID: id}}, ledgerTimeout)
-	if err == nil {
-		publish.Resolved = response.Events.ListMissedTargets()
+	events, err := x.fetchEvents(id)
+	if err != nil {
+		return err
 	}
-	return err
+	missed := events.ListMissedTargets(x.getResendScope())
+	if publish.Subject != "" && publish.Sender == id.Sender {
+		if err := x.excludeNewerVersions(publish, id, missed); err != nil {
+			return err
+		}
+	}
+	publish.Resolved = missed
+	return nil
+}
+
+func (x *exchange) fetchEvents(id message.ID) (*ledger.Events, error) {
+	response, err := x.callLedger(id.Sender.Site(), &ledger.Request{Operation: &ledger.EventsQuery{ID: id}}, ledgerTimeout)
+	if err != nil {
+		return nil, err
+	}
+	return response.Events, nil
 }

@@ -75,8 +75,13 @@ func Serve(ctx context.Context, gateway Gateway, node *config.Node, logger *slog
 	return ServeListener(ctx, listener, gateway, node, logger)
 }
 
+// Middleware wraps the handler of all requests.
+type Middleware func(http.Handler) http.Handler
+
 // ServeListener is Serve on an open listener, which it closes.
-func ServeListener(ctx context.Context, listener net.Listener, gateway Gateway, node *config.Node, logger *slog.Logger) error {
+func ServeListener(
+	ctx context.Context, listener net.Listener, gateway Gateway, node *config.Node, logger *slog.Logger, middleware ...Middleware,
+) error {
 	defer listener.Close()
 	maxConnectionCount, err := computeConnectionLimit()
 	if err != nil {
@@ -87,8 +92,12 @@ func ServeListener(ctx context.Context, listener net.Listener, gateway Gateway, 
 	ctx, cancelChecks := context.WithCancel(ctx)
 	defer cancelChecks()
 	go apiServer.checkOwnMember(node)
+	handler := apiServer.buildHandler()
+	for _, wrap := range middleware {
+		handler = wrap(handler)
+	}
 	httpServer := &http.Server{
-		Handler:           apiServer.buildHandler(),
+		Handler:           handler,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ConnContext:       apiServer.connections.addConnection,
 		ConnState:         apiServer.connections.handleStateChange,

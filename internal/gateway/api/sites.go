@@ -83,7 +83,7 @@ func convertHealth(health *ledger.Health) client.Site {
 	site := client.Site{
 		Name: health.Site, Condition: client.ConditionRunning, History: int(health.History.Number), SitePhase: convertPhase(&health.Phase),
 		Quorum: true, Leader: health.Leader, Term: health.Term, RosterVersion: health.RosterVersion,
-		Zones: append([]string{}, health.Zones...), Members: health.MemberCount, Connected: health.ConnectedCount,
+		Zones: append([]string{}, health.Zones...), Members: health.MemberCount, Connected: health.ConnectedCount, ConnectionUnknown: health.UnknownConnectionCount,
 		RemovedRobots:    health.RemovedRobotCount,
 		UnknownPositions: health.UnknownPositionCount, PositionsStale: health.PositionsStale,
 		LapsedPositions: health.LapsedPositionCount, Immobilized: health.ImmobilizedCount, DuplicateIdentities: health.Duplicates,

@@ -133,6 +133,7 @@ func convertStatus(status *ledger.Status, level ledger.Level) *client.Status {
 		AcceptedAt:      status.AcceptedAt.UTC(),
 		CompletedAt:     status.CompletedAt.UTC(),
 		ExpiresAt:       status.ExpiresAt.UTC(),
+		Retention:       client.Duration(status.Retention),
 		Expired:         status.Expired,
 		Superseded:      status.Superseded,
 		Replayed:        status.Replayed,

@@ -54,6 +54,15 @@ func TestAnswerOfAProxyIsNotShownAsTheFleetsState(t *testing.T) {
 	b.waitForCount("#sites a", 0)
 }
 
+func TestMembersThatANewLeaderHasNotHeardOfAreNotOffline(t *testing.T) {
+	b := openMockWith(t, "#site=s00", map[string]http.HandlerFunc{"/v1/sites": func(writer http.ResponseWriter, _ *http.Request) {
+		site := client.Site{Name: "s00", Quorum: true, Members: 20, ConnectionUnknown: 20, Voters: []client.Voter{}, Zones: []string{}}
+		_ = json.NewEncoder(writer).Encode(client.SiteList{Sites: []client.Site{site}})
+	}})
+	b.waitForText("#site-summary", "20 not known yet")
+	b.waitForCount("#sites a.bad, #sites a.warning", 0)
+}
+
 func TestStreamWhoseRequestWasDelayedIsReplaced(t *testing.T) {
 	for _, delay := range []time.Duration{700 * time.Millisecond, 800 * time.Millisecond} {
 		var requestCount atomic.Int64

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -152,10 +153,20 @@ func (f *Fleet) StartNode(name string) {
 		f.test.Fatal(err)
 	}
 	serving.Go(func() {
-		if err := api.ServeListener(ctx, listener, running, node, logger); err != nil {
+		if err := api.ServeListener(ctx, listener, running, node, logger, f.checkAgainstSpecification); err != nil {
 			f.test.Errorf("API of %s: %v", name, err)
 		}
 	})
+}
+
+// checkAgainstSpecification fails the test for each exchange with gateway that its openapi.json does not describe.
+func (f *Fleet) checkAgainstSpecification(gateway http.Handler) http.Handler {
+	specification, err := LoadSpecification(gateway)
+	if err != nil {
+		f.test.Error(err)
+		return gateway
+	}
+	return specification.CheckExchanges(gateway, func(err error) { f.test.Error(err) })
 }
 
 // StopNode stops the named node.

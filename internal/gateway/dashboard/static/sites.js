@@ -6,7 +6,7 @@ const usualOfflineShare = 0.02;
 function listProblems(site) {
   if (!site.quorum) return [{ severity: "bad", text: "no quorum, or cut off from this gateway" }];
   const inactiveVoters = site.voters.filter((voter) => !voter.reachable || voter.recovering || voter.storage_failed);
-  const offlineCount = site.members - site.connected;
+  const offlineCount = site.members - site.connected - (site.connection_unknown ?? 0);
   return [
     site.phase_reason && { severity: "bad", text: `${site.phase}, so no robot moves and no zone is clear: ${site.phase_reason}` },
     site.positions_stale && { severity: "bad", text: "positions are stale, so no zone is clear" },
@@ -24,7 +24,8 @@ function listProblems(site) {
 function describeSite(site) {
   if (!site.quorum) return `${site.name}: no answer`;
   const reachableCount = site.voters.filter((voter) => voter.reachable).length;
-  return `${site.name}: ${reachableCount} of ${site.voters.length} voters, leader ${site.leader}, ${site.connected} of ${site.members} members connected`;
+  const unknown = site.connection_unknown ? `, ${site.connection_unknown} not known yet` : "";
+  return `${site.name}: ${reachableCount} of ${site.voters.length} voters, leader ${site.leader}, ${site.connected} of ${site.members} members connected${unknown}`;
 }
 
 export function renderSites(poll, selectedName) {

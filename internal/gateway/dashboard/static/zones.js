@@ -21,7 +21,7 @@ export function followZones(site, signal) {
     members ??= new Poll(`members?${new URLSearchParams({ selector: `site=${site}` })}`, membersIntervalMillis, signal, () => {});
     const member = members.isFresh() && members.value.members.find((candidate) => candidate.name === name);
     const faults = [
-      member?.connection === "unreachable" && `unreachable, ${member.last_seen_at ? `last seen ${formatAge(member.last_seen_at)}` : "not seen"}`,
+      member?.connection === "unreachable" && `unreachable, ${member.last_seen_at ? `last seen ${formatAge(member.last_seen_at)}` : "last seen at an unknown time"}`,
       member?.storage_failed && "its disk is full or failing",
     ].filter(Boolean);
     return faults.length > 0 ? ` (${faults.join("; ")})` : "";

@@ -1,0 +1,54 @@
+package main
+
+import (
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kernwick/kernwick/client"
+)
+
+// mapFlags publishes versions of one subject. Standard input is the old version, and os.DevNull the new one.
+const mapFlags = " --sender s00/maps --subject map --retention 720h --to "
+
+func (o operator) checkTargets(id string, expected ...string) {
+	o.Helper()
+	page, err := o.Client.ListPeers(o.Context(), id, client.PeerFilter{})
+	o.requireNoError(err)
+	var names []string
+	for _, peer := range page.Peers {
+		names = append(names, peer.Name)
+	}
+	if !slices.Equal(names, expected) {
+		o.Errorf("message %s has the targets %v, expected %v", id, names, expected)
+	}
+}
+
+func TestResendReachesPendingAndUnappliedTargetsWithTheOriginalRetention(t *testing.T) {
+	o := startOperator(t)
+	o.StopNode("s00-robot-0001")
+	id := o.publishMessage("publish -"+mapFlags+"site=s00,class=robot --threshold 2", 0).ID
+	pending := o.publishMessage("messages resend "+id+" - --resend-to undelivered --wait 0 --idempotency-key pending", exitCodePending)
+	o.checkTargets(pending.ID, "s00-robot-0001")
+
+	// No application runs on these robots, so none has applied the message.
+	o.runCommand("messages expire "+id, 0)
+	resent := o.publishMessage("messages resend "+id+" - --wait 0", exitCodePending)
+	o.checkTargets(resent.ID, "s00-robot-0000", "s00-robot-0001", "s00-robot-0002")
+	if retention := resent.ExpiresAt.Sub(resent.AcceptedAt); retention != 720*time.Hour {
+		t.Errorf("the copy has a retention of %s, expected 720h", retention)
+	}
+}
+
+func TestResendOmitsOnlyTheTargetsOfNewerVersions(t *testing.T) {
+	o := startOperator(t)
+	first := o.publishMessage("publish -"+mapFlags+"site=s00,class=robot", 0).ID
+	o.runCommand("publish -"+mapFlags+"site=s01,class=robot", 0)
+	newer := o.publishMessage("publish "+os.DevNull+mapFlags+"name=s00-robot-0001", 0).ID
+	resent := o.publishMessage("messages resend "+first+" -", 0).ID
+	o.checkTargets(resent, "s00-robot-0000", "s00-robot-0002")
+	o.runCommand("messages resend "+first+" -", 0, "already accepted: "+resent)
+	o.checkTargets(o.publishMessage("messages resend "+newer+" "+os.DevNull, 0).ID, "s00-robot-0001")
+	o.runCommand("messages expire "+newer, 0, "a wiped or returning device now gets that version")
+}
