@@ -50,6 +50,19 @@ type Charter struct {
 // Recovery is the result of a recovery.
 type Recovery = Charter
 
+// KeyBinding states that only the machine with MachineID may use PublicKey.
+type KeyBinding struct {
+	PublicKey []byte `json:"public_key"`
+	MachineID string `json:"machine_id"`
+}
+
+// FleetRecords is what the fleet directory adds to a new history.
+type FleetRecords struct {
+	// Rosters is a rosters file. Its JSON form is base64.
+	Rosters  []byte       `json:"rosters,omitempty" doc:"A rosters file with sites that the gateways may not know."`
+	Bindings []KeyBinding `json:"bindings,omitempty" doc:"Bindings that replace those of the log that continues."`
+}
+
 // StartOptions modifies StartSite.
 type StartOptions struct {
 	// DryRun surveys the gateways and returns the charter, but changes nothing.
@@ -63,6 +76,8 @@ type RecoveryOptions struct {
 	// DryRun and Rosters are as in StartOptions.
 	DryRun  bool
 	Rosters []byte
+	// Bindings replace those of the log that continues.
+	Bindings []KeyBinding
 	// Source names the gateway whose log continues. It is required if logs of different histories answer.
 	Source string
 	// MinHistory and MaxHistory, unless 0, bound the number of the new history.
@@ -76,7 +91,7 @@ type RecoveryOptions struct {
 // StartSite begins the first history of a new site. It fails with status 503 while a voter does not answer, and with
 // 409 if a gateway knows a history of the site. `kernwick sites start` also consults the fleet directory.
 func (c *Client) StartSite(ctx context.Context, site string, options StartOptions) (*Charter, error) {
-	return c.beginHistory(ctx, site, "start", query{}, options)
+	return c.beginHistory(ctx, site, "start", query{}, options.DryRun, FleetRecords{Rosters: options.Rosters})
 }
 
 // RecoverSiteWithOptions begins a later history of site, with the voters that answer and from the best of their logs.
@@ -91,7 +106,7 @@ func (c *Client) RecoverSiteWithOptions(ctx context.Context, site string, option
 	if options.Import != 0 {
 		parameters = parameters.setText("import", strconv.FormatUint(options.Import, 16)).setFlag("upgrade", options.IsUpgrade)
 	}
-	return c.beginHistory(ctx, site, "recover", parameters, StartOptions{DryRun: options.DryRun, Rosters: options.Rosters})
+	return c.beginHistory(ctx, site, "recover", parameters, options.DryRun, FleetRecords{Rosters: options.Rosters, Bindings: options.Bindings})
 }
 
 // RecoverSiteWithReport is RecoverSiteWithOptions without options.
@@ -100,12 +115,12 @@ func (c *Client) RecoverSiteWithReport(ctx context.Context, site string) (*Recov
 }
 
 // beginHistory asks one gateway at a time, because two would choose different charters.
-func (c *Client) beginHistory(ctx context.Context, site, action string, parameters query, options StartOptions) (_ *Charter, err error) {
-	if options.DryRun {
+func (c *Client) beginHistory(ctx context.Context, site, action string, parameters query, isDryRun bool, records FleetRecords) (_ *Charter, err error) {
+	if isDryRun {
 		parameters = parameters.setText("dry_run", "true")
 	}
 	request := newRequest(http.MethodPost, parameters, "sites", site, action)
-	request.body = options.Rosters
+	request.body, request.contentType = newJSONRequest(http.MethodPost, records).body, "application/json"
 	firstIndex := c.findRunningGateway(ctx)
 	for offset := range c.routes {
 		begun, attemptErr := callGateway[Charter](ctx, c, (firstIndex+offset)%len(c.routes), request)

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -146,7 +145,7 @@ func recordBindings(fleetDirectory, site string, members ...client.Member) error
 		binding.PublicKey = identity.PublicKey(member.PublicKey)
 		if member.MachineID != "" {
 			var err error
-			if binding.MachineID, err = strconv.ParseUint(member.MachineID, 16, 64); err != nil {
+			if binding.MachineID, err = identity.ParseMachineID(member.MachineID); err != nil {
 				return fmt.Errorf("machine_id of %s: %w", member.Name, err)
 			}
 		}

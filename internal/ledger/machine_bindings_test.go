@@ -4,9 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/ledger/charter"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/receipt"
+	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
 const ownMachine, otherMachine = 10, 20
@@ -110,4 +112,29 @@ func TestSiteIsBoundOnlyToTheUsableIDsOfHolders(t *testing.T) {
 	}
 	expectEqual(t, "bound machines", []uint64{ownMachine, 0, 0, 0}, bound)
 	c.expectLeaseHolder(secondStart)
+}
+
+func TestCharterRestoresABindingThatTheLogLacks(t *testing.T) {
+	for name, running := range map[string][]receipt.Start{
+		"the robot is off": nil,
+		"the robot runs":   {{Member: robot0, Incarnation: secondStart + 1, MachineID: ownMachine}},
+		"a copy runs":      {{Member: robot0, Incarnation: secondStart, MachineID: otherMachine}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, Limits{})
+			c.expectRegistration(otherMachine, true)
+			c.waitForKey(robot0)
+			c.nodes[1].cutPower()
+			c.nodes[2].cutPower()
+			c.runFor(2 * time.Second)
+			binding := roster.Binding{PublicKey: c.rosters[0].Members[robot0].PublicKey, MachineID: ownMachine}
+			c.sendCharter(c.planHistory(charter.Request{Kind: charter.Recover, Bindings: []roster.Binding{binding}}, c.nodes[0]), c.nodes[0])
+			c.expectLeaseHolder(0)
+			c.expectRegistration(otherMachine, false)
+			c.expectRegistration(0, false)
+			c.runMachines(&ClearanceQuery{}, lockTimeout, running...)
+			expectEqual(t, "the key has a holder", name == "the robot runs", c.getLock(robot0).GetHolder() != 0)
+			c.expectRegistration(ownMachine, true)
+		})
+	}
 }

@@ -19,6 +19,8 @@ func TestRunningRobotKeepsItsKeyThroughALossOfHistory(t *testing.T) {
 				f.Run(5 * time.Second)
 			}
 			f.injectFault(scenario.ActionWipe, f.listNodes("s00-gateway")...)()
+			f.Run(settleTimeout)
+			f.recoverSite("s00")
 			f.Run(2 * settleTimeout)
 			f.injectFault(scenario.ActionPause, robot1)
 			if !isCopyRunning {

@@ -9,6 +9,7 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger/charter"
 	"github.com/kernwick/kernwick/internal/ledger/router"
 	"github.com/kernwick/kernwick/internal/model/history"
+	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/node/config"
 )
@@ -39,7 +40,7 @@ func (x *exchange) beginHistory(request charter.Request) error {
 	if x.query.err != nil {
 		return x.query.err
 	}
-	if command.Rosters, err = x.readRosters(); err != nil {
+	if err := x.readFleetRecords(command); err != nil {
 		return err
 	}
 	response, err := x.callLedger(site.Site, &ledger.Request{Operation: command}, router.BeginHistoryTimeout)
@@ -53,25 +54,45 @@ func (x *exchange) parseHistoryNumber(name string) history.Number {
 	return history.Number(x.query.getInteger(name, int(history.MaxNumber)))
 }
 
-// readRosters returns those in the body, which may be empty. They can add sites, so they need a token for the whole fleet.
-func (x *exchange) readRosters() ([]*roster.Roster, error) {
+// readFleetRecords adds to command the client.FleetRecords in the body, which may be empty.
+func (x *exchange) readFleetRecords(command *ledger.BeginHistory) error {
 	body, release, err := x.readBody(controlPool, maxJSONBodyBytes)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer release()
 	if len(body) == 0 {
+		return nil
+	}
+	records, err := decodeJSON[client.FleetRecords](body)
+	if err != nil {
+		return err
+	}
+	for _, binding := range records.Bindings {
+		machineID, err := identity.ParseMachineID(binding.MachineID)
+		if err != nil || len(binding.PublicKey) != len(identity.PublicKey{}) {
+			return newProblem(http.StatusUnprocessableEntity, "bindings", binding.MachineID, "each needs a public_key of 32 bytes and a machine_id of 16 hexadecimal digits")
+		}
+		command.Request.Bindings = append(command.Request.Bindings, roster.Binding{PublicKey: identity.PublicKey(binding.PublicKey), MachineID: machineID})
+	}
+	command.Rosters, err = x.parseRosters(records.Rosters)
+	return err
+}
+
+// parseRosters accepts an empty file. Rosters can add sites, so they need a token for the whole fleet.
+func (x *exchange) parseRosters(encoded []byte) ([]*roster.Roster, error) {
+	if len(encoded) == 0 {
 		return nil, nil
 	}
 	if err := x.authorizeFleet(); err != nil {
 		return nil, err
 	}
-	rosters, err := config.DecodeRosters(body)
+	rosters, err := config.DecodeRosters(encoded)
 	for i := 0; err == nil && i < len(rosters); i++ {
 		err = rosters[i].Validate()
 	}
 	if err != nil {
-		return nil, newGeneralProblem(http.StatusBadRequest, "the body must be empty or a rosters file: %v", err)
+		return nil, newGeneralProblem(http.StatusBadRequest, "rosters must be a rosters file: %v", err)
 	}
 	// A roster of another fleet would replace this one's members.
 	for _, offered := range rosters {

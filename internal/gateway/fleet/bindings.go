@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
 
 	"github.com/kernwick/kernwick/internal/base/durable"
@@ -64,9 +63,9 @@ func LoadBindings(directory, site string) (bindings []roster.Binding, err error)
 		if err != nil {
 			return nil, err
 		}
-		machineID, err := strconv.ParseUint(strings.TrimSpace(string(content)), 16, 64)
-		if err != nil || machineID == 0 {
-			return nil, fmt.Errorf("%s must have a machine ID of 16 hexadecimal digits; restore or delete the file", path)
+		machineID, err := identity.ParseMachineID(strings.TrimSpace(string(content)))
+		if err != nil {
+			return nil, fmt.Errorf("restore or delete %s: %w", path, err)
 		}
 		bindings = append(bindings, roster.Binding{PublicKey: identity.PublicKey(key), MachineID: machineID})
 	}

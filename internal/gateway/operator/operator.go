@@ -16,6 +16,7 @@ import (
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/ledger/charter"
 	"github.com/kernwick/kernwick/internal/model/history"
+	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/node/config"
@@ -178,7 +179,8 @@ func (o *Operator) retryUntilDone(ctx context.Context, site string, attempt func
 // SendFunc sends a command that replaces a history, such as Client.RecoverSiteWithOptions.
 type SendFunc func(ctx context.Context, site string, options client.RecoveryOptions) (*client.Charter, error)
 
-// ReplaceHistory begins a later history of site through send. With a fleet directory, it first records the number there.
+// ReplaceHistory begins a later history of site through send. With a fleet directory, it first records the number there,
+// and restores the bindings that it has.
 func (o *Operator) ReplaceHistory(ctx context.Context, site string, options client.RecoveryOptions, send SendFunc) (*client.Charter, error) {
 	if o.directory == "" {
 		return send(ctx, site, options)
@@ -190,6 +192,13 @@ func (o *Operator) ReplaceHistory(ctx context.Context, site string, options clie
 	highest, _, err := counter.Read()
 	if err != nil {
 		return nil, err
+	}
+	bindings, err := fleet.LoadBindings(o.directory, site)
+	if err != nil {
+		return nil, err
+	}
+	for _, binding := range bindings {
+		options.Bindings = append(options.Bindings, client.KeyBinding{PublicKey: binding.PublicKey[:], MachineID: identity.FormatMachineID(binding.MachineID)})
 	}
 	options.MinHistory = max(options.MinHistory, int(highest)+1)
 	dryRun := options

@@ -83,6 +83,8 @@ type Charter struct {
 	Removals roster.Removals `cbor:"9,keyasint,omitzero"`
 	// Sites names the sites of the fleet. The ledger serves only once it has the roster of each.
 	Sites []string `cbor:"10,keyasint,omitempty"`
+	// Bindings replace those of the roster, which may be older than the fleet directory.
+	Bindings []roster.Binding `cbor:"20,keyasint,omitempty"`
 	// Caller names the operator's token.
 	Caller string `cbor:"11,keyasint,omitempty"`
 }
@@ -135,6 +137,7 @@ func (c *Charter) BuildRoster(logged *roster.Roster) *roster.Roster {
 			next.Members[index] = c.Roster.Members[index]
 		}
 	}
+	next.ApplyBindings(c.Bindings)
 	next.ApplyRemovals(c.Removals)
 	if logged != nil {
 		next.ApplyRemovals(logged.ListRemovals())

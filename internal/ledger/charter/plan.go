@@ -29,11 +29,13 @@ type Request struct {
 	Source string `cbor:"4,keyasint,omitempty"`
 	// Import is the base of an Upgrade or a Restore.
 	Import *Import `cbor:"5,keyasint,omitempty"`
+	// Bindings are those of the fleet directory.
+	Bindings []roster.Binding `cbor:"20,keyasint,omitempty"`
 }
 
 // Plan returns the charter for request, or an error that says what to do next. id is random.
 func Plan(survey *Survey, request Request, id history.ID) (*Charter, error) {
-	planned := &Charter{Kind: request.Kind, Roster: survey.getRoster()}
+	planned := &Charter{Kind: request.Kind, Bindings: request.Bindings, Roster: survey.getRoster()}
 	for _, site := range survey.Rosters {
 		planned.Sites = append(planned.Sites, site.Site)
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -48,6 +49,15 @@ func FormatMachineID(id uint64) string {
 	return fmt.Sprintf("%016x", id)
 }
 
+// ParseMachineID parses what FormatMachineID returned for an ID other than 0.
+func ParseMachineID(text string) (uint64, error) {
+	id, err := strconv.ParseUint(text, 16, 64)
+	if err != nil || id == 0 {
+		return 0, fmt.Errorf("machine ID %.100q must have 16 hexadecimal digits", text)
+	}
+	return id, nil
+}
+
 // ValidateSerialNumber fails if serialNumber is a value that many machines share, in any letter case or punctuation.
 func ValidateSerialNumber(serialNumber string) error {
 	normalized := normalizeSerialNumber(serialNumber)
@@ -79,10 +89,9 @@ func isFiller(normalized string) bool {
 
 // isGeneratedMACAddress reports whether text is a MAC address with the locally administered or the multicast bit.
 func isGeneratedMACAddress(text string) bool {
-	var octets [6]byte
-	text = strings.ReplaceAll(TrimSerialNumber(text), "-", ":")
-	_, err := fmt.Sscanf(text, "%2x:%2x:%2x:%2x:%2x:%2x", &octets[0], &octets[1], &octets[2], &octets[3], &octets[4], &octets[5])
-	return err == nil && len(text) == len("00:00:00:00:00:00") && octets[0]&0b11 != 0
+	octets := strings.Split(strings.ReplaceAll(TrimSerialNumber(text), "-", ":"), ":")
+	first, err := strconv.ParseUint(octets[0], 16, 8)
+	return err == nil && first&0b11 != 0 && len(octets) == 6 && !slices.ContainsFunc(octets, func(octet string) bool { return len(octet) != 2 })
 }
 
 // IsPlaceholderMachineID reports whether id is the hash of a placeholder in one of its usual spellings.
