@@ -193,12 +193,21 @@ type Site struct {
 	UnboundRobots int `json:"unbound_robots"`
 	// DuplicateIdentities lists the members whose credentials several devices use.
 	DuplicateIdentities []string `json:"duplicate_identities,omitempty"`
-	// DuplicateNames lists the members whose name another site has too. Other sites reject them until one is removed.
+	// DuplicateNames lists the members whose name another site has too. Requests then need SITE/NAME, and other sites reject such a gateway.
 	DuplicateNames []string `json:"duplicate_names,omitempty"`
+	// IncompatibleRelays lists the relays and gateways whose relay protocol version differs from that of the answering gateway.
+	IncompatibleRelays []IncompatibleRelay `json:"incompatible_relays,omitempty"`
 	// AddressMismatches lists the relays and gateways whose address may be stale.
 	AddressMismatches []AddressMismatch `json:"address_mismatches,omitempty"`
 	// Audit describes the audit log on the leader.
 	Audit AuditUsage `json:"audit,omitzero"`
+}
+
+// IncompatibleRelay is a relay or gateway that is refused until it runs a release with the same relay protocol version.
+type IncompatibleRelay struct {
+	Name string `json:"name"`
+	// Protocol is 0 for a release that states no version.
+	Protocol uint32 `json:"protocol"`
 }
 
 // AuditUsage describes one voter's audit log of a site.

@@ -59,8 +59,13 @@ func listSiteAdvice(site *client.Site) (lines []string) {
 		lines = append(lines, site.Name+": it has only 2 voters, so the failure of either stops it. Add a third; see `kernwick sites set-voters --help`.\n")
 	}
 	for _, name := range site.DuplicateNames {
-		lines = append(lines, fmt.Sprintf("%s: another site also has a member named %s, so other sites reject it. Remove one with `kernwick members remove SITE/%[2]s`.\n",
+		lines = append(lines, fmt.Sprintf("%s: another site also has a member named %s. Write it as %[1]s/%[2]s, and select it together with its site. "+
+			"If it is a gateway, other sites reject it: remove one with `kernwick members remove SITE/%[2]s`.\n",
 			site.Name, name))
+	}
+	for _, relay := range site.IncompatibleRelays {
+		lines = append(lines, fmt.Sprintf("%s: %s has relay protocol version %d, so it is refused, and gets and passes on no message. "+
+			"Run the same release on every relay and gateway.\n", site.Name, relay.Name, relay.Protocol))
 	}
 	for _, mismatch := range site.AddressMismatches {
 		lines = append(lines, fmt.Sprintf("%s: %s sends from %s, but other nodes dial %s. Unless NAT or a second interface explains that, the address is stale: "+

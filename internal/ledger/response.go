@@ -400,6 +400,8 @@ type Health struct {
 	// Losses and Replacements are set if the query has IncludeReplacements.
 	Losses       []audit.Loss  `cbor:",omitempty"`
 	Replacements []Replacement `cbor:",omitempty"`
+	// IncompatibleRelays has, by name, the relay protocol version of each member that the leader or the calling gateway has lately refused for it.
+	IncompatibleRelays map[string]wire.ProtocolVersion `cbor:",omitempty"`
 	// ObservedAddresses has, by name, the source address of each relay or gateway that does not send from its address in the roster.
 	ObservedAddresses map[string]netip.AddrPort `cbor:",omitempty"`
 	// SoftwareVersions counts the registered members by Capabilities.SoftwareVersion, if the query has IncludeMessages.

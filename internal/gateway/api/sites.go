@@ -55,6 +55,7 @@ func (x *exchange) describeSite(siteRoster *roster.Roster) (client.Site, error) 
 	response, err := x.callLedger(siteRoster.Site, &ledger.Request{Operation: &ledger.HealthQuery{}}, fanOutTimeout)
 	if err == nil {
 		site := convertHealth(response.Health)
+		site.IncompatibleRelays = listIncompatibleRelays(response.Health)
 		site.AddressMismatches = listAddressMismatches(response.Health, siteRoster)
 		return site, nil
 	} else if !isUnavailable(err) {
@@ -66,6 +67,13 @@ func (x *exchange) describeSite(siteRoster *roster.Roster) (client.Site, error) 
 	}
 	x.addSurvey(&site, siteRoster)
 	return site, nil
+}
+
+func listIncompatibleRelays(health *ledger.Health) (relays []client.IncompatibleRelay) {
+	for _, name := range slices.Sorted(maps.Keys(health.IncompatibleRelays)) {
+		relays = append(relays, client.IncompatibleRelay{Name: name, Protocol: uint32(health.IncompatibleRelays[name])})
+	}
+	return relays
 }
 
 func listAddressMismatches(health *ledger.Health, site *roster.Roster) (mismatches []client.AddressMismatch) {

@@ -41,6 +41,7 @@ func (x *exchange) addSurvey(site *client.Site, siteRoster *roster.Roster) {
 		}
 		return
 	}
+	site.IncompatibleRelays = listIncompatibleRelays(health)
 	site.Voters, site.History = convertVoters(health.Voters), int(health.Diagnosis.HighestNumber)
 	if health.Diagnosis.Condition != charter.Running {
 		site.Condition, site.Advice = client.Condition(health.Diagnosis.Condition.String()), health.Diagnosis.Advice

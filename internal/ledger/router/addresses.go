@@ -4,10 +4,11 @@ import (
 	"net/netip"
 
 	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/model/wire"
 )
 
-// addObservedAddresses wraps respond, if request is a HealthQuery, so that it fills Health.ObservedAddresses from this
-// node's links. Both the leader and the calling gateway do that, because no node observes its own address.
+// addObservedAddresses wraps respond, if request is a HealthQuery, so that it fills Health.ObservedAddresses and
+// IncompatibleRelays from this node's links. Both the leader and the calling gateway do that, because no node observes its own address.
 func (r *Router) addObservedAddresses(site string, request *ledger.Request, respond func(*ledger.Response)) func(*ledger.Response) {
 	if _, isHealth := request.Operation.(*ledger.HealthQuery); !isHealth {
 		return respond
@@ -26,6 +27,21 @@ func (r *Router) addObservedAddresses(site string, request *ledger.Request, resp
 				health.ObservedAddresses[member.Name] = observed
 			}
 		}
+		if health != nil {
+			r.addIncompatibleRelays(site, health)
+		}
 		respond(response)
+	}
+}
+
+func (r *Router) addIncompatibleRelays(site string, health *ledger.Health) {
+	for _, mismatch := range r.config.Pool.ListIncompatiblePeers(r.now) {
+		if mismatch.Site != site {
+			continue
+		}
+		if health.IncompatibleRelays == nil {
+			health.IncompatibleRelays = map[string]wire.ProtocolVersion{}
+		}
+		health.IncompatibleRelays[mismatch.Peer] = mismatch.PeerVersion
 	}
 }

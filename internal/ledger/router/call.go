@@ -49,10 +49,10 @@ func (r *Router) Call(now monotonic.Time, site string, request *ledger.Request, 
 	if step, isTransfer := request.Operation.(*ledger.Transfer); isTransfer {
 		return r.forwardTransfer(now, site, step, respond)
 	}
+	respond = r.addObservedAddresses(site, request, respond)
 	if request.IsSurvey() {
 		return r.startSurvey(now, site, respond)
 	}
-	respond = r.addObservedAddresses(site, request, respond)
 	// An audit query needs no leader, so a voter can export while the ledger has no quorum.
 	_, isAudit := request.Operation.(*ledger.AuditQuery)
 	if replica := r.FindReplica(site); isAudit && replica != nil && slices.Contains(replica.Voters(), r.config.Self.Name) {

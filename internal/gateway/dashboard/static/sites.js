@@ -13,6 +13,8 @@ function listProblems(site) {
     site.unknown_positions > 0 && { severity: "bad", text: `${formatCount(site.unknown_positions, "robot")} without a position, so no zone is clear` },
     site.removed_robots > 0 && { severity: "bad", text: `${formatCount(site.removed_robots, "robot")} removed but not declared off site, so no zone is clear` },
     site.duplicate_identities && { severity: "bad", text: `several devices use the credentials of ${site.duplicate_identities.join(", ")}` },
+    site.incompatible_relays &&
+      { severity: "bad", text: `refused for another relay protocol version: ${site.incompatible_relays.map((relay) => relay.name).join(", ")}` },
     offlineCount > site.members * usualOfflineShare &&
       { severity: offlineCount >= site.connected ? "bad" : "warning", text: `${offlineCount} of ${site.members} members are offline` },
     inactiveVoters.length > 0 && { severity: "warning", text: `not voting: ${inactiveVoters.map((voter) => voter.name).join(", ")}` },
