@@ -33,6 +33,7 @@ different pages, and an archival is replicated state.
 | A repeated command converts the old logs again after the new history has accepted messages | Refused once any voter has an entry of a numbered history. If all directories were restored, the fleet directory shows it. |
 | A backup or a directory of another fleet has the same site name | The import compares the first member's key |
 | Positions end, so a display that no feed reports left every `zone=` selector | The last zones are exported, and serve only selectors |
+| The first export lacked a roster's duplicates, whose receipts would have counted, and the history's marker, which would never have expired | Both have keys. A test now fills every field of a roster and of the zones, and imports it. |
 | An earlier release dropped a member from the roster (switch-1), and an enrollment took its index and receipts | The converter fills such indexes with removed members |
 
 ## Wrong guesses

@@ -126,7 +126,7 @@ func (x *exporter) writeMember(index memberset.Index) {
 		Index: uint32(index), Capabilities: exportCapabilities(member.Capabilities), IsDuplicate: member.Lock.State == keylock.Duplicate,
 		StopGuarantee: (*export.StopGuarantee)(robot.Guarantee), EarlierMaxStaleness: robot.EarlierMaxStaleness,
 		RefusedSequence: robot.RefusedSequence, IsOffSite: member.IsOffSite, WithdrawnName: member.WithdrawnName,
-		IsUnreachable: member.IsUnreachable,
+		IsUnreachable: member.IsUnreachable, LastZones: member.Zones,
 	})
 }
 
@@ -226,7 +226,10 @@ func (x *exporter) writeFeedRecord(target *site, source *feed.Record) {
 
 func (x *exporter) writeZones() {
 	table := &x.zones
-	x.writeRecord(&export.ZoneTable{Subscribers: table.Subscribers, State: exportPublication(table.State), Superseded: table.Superseded})
+	x.writeRecord(&export.ZoneTable{
+		Subscribers: table.Subscribers, State: exportPublication(table.State), Superseded: table.Superseded,
+		Marker: exportPublication(table.Marker),
+	})
 	for _, z := range table.Zones {
 		record := &export.Zone{Name: z.Name, Reopening: exportZonePayload(&z.Reopening), IsInClearPeriod: z.IsInClearPeriod}
 		for _, c := range z.Closures {

@@ -4,6 +4,7 @@ import (
 	"net/netip"
 
 	"github.com/kernwick/kernwick/internal/ledger/export"
+	"github.com/kernwick/kernwick/internal/model/history"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -16,6 +17,7 @@ func exportRoster(source *roster.Roster) export.Roster {
 	settings := &source.Settings
 	exported := export.Roster{
 		Site: source.Site, Version: source.Version, Zones: source.Zones, FormerStopTime: source.FormerStopTime,
+		Duplicates: source.Duplicates, HistoryID: uint64(source.HistoryID),
 		Settings: export.Settings{
 			RobotClasses: settings.RobotClasses, Classes: map[string]export.Class{},
 			History: settings.History, PositionsNeverLapse: settings.PositionsNeverLapse,
@@ -47,6 +49,7 @@ func importRoster(source *export.Roster) (imported *roster.Roster, err error) {
 	settings := &source.Settings
 	imported = &roster.Roster{
 		Site: source.Site, Version: source.Version, Zones: source.Zones, FormerStopTime: source.FormerStopTime,
+		Duplicates: source.Duplicates, HistoryID: history.ID(source.HistoryID),
 		Settings: roster.Settings{
 			RobotClasses: settings.RobotClasses, History: settings.History, PositionsNeverLapse: settings.PositionsNeverLapse,
 		},

@@ -10,6 +10,7 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger/audit"
 	"github.com/kernwick/kernwick/internal/ledger/export"
 	"github.com/kernwick/kernwick/internal/ledger/keylock"
+	"github.com/kernwick/kernwick/internal/ledger/position"
 	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -68,6 +69,7 @@ func (m *importer) addRecord(record export.Record) (err error) {
 		m.addFeedRecord(record)
 	case *export.ZoneTable:
 		m.zones.Subscribers, m.zones.State, m.zones.Superseded = record.Subscribers, importPublication(record.State), record.Superseded
+		m.zones.Marker = importPublication(record.Marker)
 	case *export.Zone:
 		m.addZone(record)
 	}
@@ -98,8 +100,8 @@ func (m *importer) addHeader(header *export.Header) error {
 	return nil
 }
 
-func importAuditPosition(position export.AuditPosition) audit.Position {
-	return audit.Position{Epoch: message.Epoch(position.Epoch), Number: position.Number}
+func importAuditPosition(at export.AuditPosition) audit.Position {
+	return audit.Position{Epoch: message.Epoch(at.Epoch), Number: at.Number}
 }
 
 func importSerial(serial export.Serial) message.Serial {
@@ -140,6 +142,9 @@ func (m *importer) addMember(record *export.Member) {
 	member := &m.members.states[index]
 	member.Capabilities, member.IsUnreachable = importCapabilities(record.Capabilities), record.IsUnreachable
 	member.IsOffSite, member.WithdrawnName = record.IsOffSite, record.WithdrawnName
+	if len(record.LastZones) > 0 {
+		m.declarePosition(index, record.LastZones, position.Lapsed)
+	}
 	if record.IsDuplicate {
 		member.Lock = member.Lock.Apply(keylock.Event{Kind: keylock.InheritDuplicate}, 0)
 	}
@@ -210,9 +215,9 @@ func (m *importer) buildEntry(record *export.Message) (*entry, error) {
 	}
 	e.progress.expiresAt, e.progress.completedAt = lowerTime(record.ExpiresAt), wallTime(record.CompletedAt)
 	if record.IsExpired {
-		position := feed.Position(record.Deliveries[0].ExpirePosition)
+		expirePosition := feed.Position(record.Deliveries[0].ExpirePosition)
 		e.progress.expiry = &expiry{
-			record: feed.Record{Kind: feed.Expire, Position: position, Reference: e.record.Position}, at: wallTime(record.ExpiredAt),
+			record: feed.Record{Kind: feed.Expire, Position: expirePosition, Reference: e.record.Position}, at: wallTime(record.ExpiredAt),
 		}
 	}
 	if record.Resolution != nil {

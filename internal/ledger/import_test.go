@@ -4,11 +4,14 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"net/netip"
+	"reflect"
 	"testing"
 
 	"pgregory.net/rapid"
 
 	"github.com/kernwick/kernwick/internal/ledger/export"
+	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
 func (f *fixture) writeExport() []byte {
@@ -112,4 +115,70 @@ func TestImportKeepsUnresolvedSitesAndBacklogs(t *testing.T) {
 			expectEqual(t, "feed", describeFeedContent(target.feed), describeFeedContent(imported.sites[i].feed))
 		}
 	})
+}
+
+// fillValue sets every exported leaf of value to something other than zero.
+func fillValue(value reflect.Value) {
+	switch kind := value.Kind(); {
+	case !value.CanSet():
+	case value.Type() == reflect.TypeFor[netip.AddrPort]():
+		value.Set(reflect.ValueOf(netip.MustParseAddrPort("192.0.2.1:7400")))
+	case kind == reflect.Pointer:
+		value.Set(reflect.New(value.Type().Elem()))
+		fillValue(value.Elem())
+	case kind == reflect.Struct:
+		for i := range value.NumField() {
+			fillValue(value.Field(i))
+		}
+	case kind == reflect.Slice:
+		value.Set(reflect.MakeSlice(value.Type(), 1, 1))
+		fillValue(value.Index(0))
+	case kind == reflect.Array:
+		fillValue(value.Index(0))
+	case kind == reflect.Map:
+		key, element := reflect.New(value.Type().Key()).Elem(), reflect.New(value.Type().Elem()).Elem()
+		fillValue(key)
+		fillValue(element)
+		value.Set(reflect.MakeMap(value.Type()))
+		value.SetMapIndex(key, element)
+	case kind == reflect.String:
+		value.SetString("text")
+	case kind == reflect.Bool:
+		value.SetBool(true)
+	default:
+		value.Set(reflect.ValueOf(77).Convert(value.Type()))
+	}
+}
+
+// A field that is added to a roster needs a key in the export, or a line here that says why it ends.
+func TestExportHasEveryFieldOfARoster(t *testing.T) {
+	var expected roster.Roster
+	fillValue(reflect.ValueOf(&expected).Elem())
+	expected.LostRevocations = nil // No ledger's roster has any.
+	actual, err := importRoster(new(exportRoster(&expected)))
+	if err != nil || !reflect.DeepEqual(&expected, actual) {
+		t.Fatalf("the roster\n%+v\nis imported as\n%+v\nwith the error %v", &expected, actual, err)
+	}
+}
+
+// The same holds for the zones. Confirmations end with the history, and periods begin again.
+func TestExportHasEveryLastingFieldOfTheZones(t *testing.T) {
+	f := newFixture(t)
+	fillValue(reflect.ValueOf(&f.zones).Elem())
+	imported := newImporter(f.getStateConfig(), &f.limits)
+	for _, record := range readAllRecords(t, f.writeExport()) {
+		if err := imported.addRecord(record); err != nil {
+			t.Fatal(err)
+		}
+	}
+	expected, actual := f.zones.cloneTable(), imported.zones
+	expected.LastPeriod, expected.Zones[0].Period, expected.Zones[0].FirstSequence = 1, 1, imported.getNextStateSequence()
+	expected.Unpublished, expected.NextBroadcastAt, expected.RosterVersion, expected.IsMarkerDue = nil, 0, 0, false
+	expected.Unnamed = nil
+	robot := &expected.Robots[0]
+	robot.FirstSequence, robot.Confirmed, robot.IsGuaranteeSuspended, robot.GuaranteeIncarnation = 0, [2]uint64{}, false, 0
+	for _, payload := range []*publishedPayload{&expected.Zones[0].Reopening, &expected.Zones[0].Closures[0].Payload} {
+		payload.Confirmed, payload.Digest = levelSets{}, newPublishedPayload(payload.ZonePayload).Digest
+	}
+	expectEqual(t, "zones", fmt.Sprintf("%x", encodeCBOR(&expected)), fmt.Sprintf("%x", encodeCBOR(&actual)))
 }

@@ -11,9 +11,12 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/gateway/migration"
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/ledger/export"
+	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
 // maxCaptureAttemptCount bounds the leaders that one backup asks.
@@ -94,11 +97,24 @@ func (o *Operator) UpgradeSite(ctx context.Context, site string, options migrati
 	} else if err != nil {
 		return nil, err
 	}
+	// The earlier release bound keys by itself, so the directory lacks what a recovery without a log would restore.
+	if err := fleet.WriteBindings(o.directory, site, listBindings(&prepared.Summary.Roster)); err != nil {
+		return nil, fmt.Errorf("record the machine bindings in the fleet directory: %w", err)
+	}
 	imported, err := o.beginImported(ctx, session, prepared)
 	if err == nil {
 		err = counter.MarkStarted()
 	}
 	return imported, err
+}
+
+func listBindings(exported *export.Roster) (bindings []roster.Binding) {
+	for _, member := range exported.Members {
+		if member.MachineID != 0 && !member.IsRemoved && !identity.IsPlaceholderMachineID(member.PublicKey, member.MachineID) {
+			bindings = append(bindings, roster.Binding{PublicKey: member.PublicKey, MachineID: member.MachineID})
+		}
+	}
+	return bindings
 }
 
 // PlanRestore returns the charter that RestoreSite would send for the backup with summary. It changes nothing.

@@ -163,6 +163,10 @@ type Roster struct {
 	Settings      Settings     `cbor:"7,keyasint"`
 	// FormerStopTime is the longest stop time of a guarantee that was shortened or withdrawn.
 	FormerStopTime time.Duration `cbor:"8,keyasint,omitempty"`
+	// Duplicates has the members whose receipts nobody counts.
+	Duplicates Members `cbor:"9,keyasint,omitempty"`
+	// HistoryID is that of the history which wrote Version, or 0.
+	HistoryID uint64 `cbor:"10,keyasint,omitempty"`
 }
 
 // Enrollment is one member of a roster.
@@ -377,6 +381,8 @@ type ZoneTable struct {
 	State       Publication `cbor:"2,keyasint"`
 	// Superseded has the numbers of the retained states and payloads that no member needs, oldest first.
 	Superseded []uint64 `cbor:"3,keyasint,omitempty"`
+	// Marker is the empty message through which a robot without the state has its history.
+	Marker Publication `cbor:"4,keyasint,omitzero"`
 }
 
 // Publication has the messages through which members have one content.

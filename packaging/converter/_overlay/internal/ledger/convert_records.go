@@ -143,7 +143,7 @@ func (x *exporter) writeSite(target *site) {
 func exportRoster(source *roster.Roster) export.Roster {
 	settings := &source.Settings
 	exported := export.Roster{
-		Site: source.Site, Version: source.Version, Zones: source.Zones, FormerStopTime: source.FormerStopTime,
+		Site: source.Site, Version: source.Version, Zones: source.Zones, FormerStopTime: source.FormerStopTime, Duplicates: source.Duplicates,
 		Settings: export.Settings{
 			RobotClasses: settings.RobotClasses, Classes: map[string]export.Class{},
 			History: settings.History, PositionsNeverLapse: settings.PositionsNeverLapse,
