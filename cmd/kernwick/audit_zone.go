@@ -81,7 +81,8 @@ func (e *zoneExplanation) printText(output io.Writer) {
 	if e.Selected == nil {
 		fmt.Fprintln(output, "\nNo clear period starts or ends in this period. Extend it with --since.")
 	} else {
-		fmt.Fprintf(output, "\nAt %s, the zone was %s. Select another time with --at.\n", formatAuditTime(e.Selected.Time), formatVerdict(e.Selected.Decision))
+		fmt.Fprintf(output, "\nAt %s, the zone was %s at the level %s. Select another time with --at.\n",
+			formatAuditTime(e.Selected.Time), formatVerdict(e.Selected.Decision), e.Selected.Decision.Level)
 		printTable(output, "ROBOT STATUS", robotRows)
 	}
 	for _, gap := range e.Gaps {

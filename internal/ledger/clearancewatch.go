@@ -184,7 +184,7 @@ func (r *Replica) admitResult(round *clearanceRound, watch *clearanceWatch, clea
 	}
 	watch.awaitedZones = map[string]bool{}
 	for _, clearance := range clearances {
-		if !r.ensureClearPeriod(round.now, clearance) {
+		if !r.ensureClearPeriod(round.now, watch.query.Level, clearance) {
 			watch.awaitedZones[clearance.Zone] = true
 		}
 	}

@@ -79,7 +79,7 @@ func (r *Replica) takeOver(now monotonic.Time) {
 	r.clock.takeOver(now, r.config.Random.Uint64()|1, &r.state.Stamp)
 	r.clock.leaderContact.recordContact(now)
 	r.leadership = &leadership{
-		startedAt: now, admission: newAdmission(now, r.listKnownRosters()), clearPeriods: clearPeriods{byZone: map[string]*clearPeriod{}},
+		startedAt: now, admission: newAdmission(now, r.listKnownRosters()), clearPeriods: newClearPeriods(),
 		order:     publishOrder{proposedCounts: map[idempotencyKey]int{}, successors: map[idempotencyKey][]*heldPublish{}},
 		feedLoads: map[string]feedLoad{}, resolvers: map[string]*siteResolver{},
 		rosterComparisons: map[string]rosterComparison{},

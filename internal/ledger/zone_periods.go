@@ -8,7 +8,8 @@ import (
 )
 
 // The leader evaluates every closed zone, with or without a watch, and commits the start and the end of
-// each period in which it is clear at LevelDelivered. A caller is told "clear" only once that start is committed.
+// each period in which it is clear at LevelDelivered. Once a caller is to be told "clear" at LevelApplied, it does the same
+// for that level until the zone opens. A caller is told "clear" only once the start for its level is committed.
 
 // causeStopped marks a robot that counts only by its stop guarantee.
 const causeStopped = "stopped"
@@ -18,15 +19,31 @@ type zoneDecision struct {
 	// Period is the zone.Period that the leader evaluated.
 	Period uint64
 	Event  audit.Event
+	Level  Level `cbor:",omitempty"`
 }
 
 // clearPeriods is what the leader has proposed in one period of leadership.
 type clearPeriods struct {
-	// byZone has the last proposal for each zone.
-	byZone map[string]*clearPeriod
+	// proposals has the last one for each zone and level.
+	proposals map[periodKey]*clearPeriod
 	// version is the state's clearanceVersion at the last evaluation, and dueAt is when a result may change by itself.
 	version uint64
 	dueAt   monotonic.Time
+}
+
+type periodKey struct {
+	zone  string
+	level Level
+}
+
+func newClearPeriods() clearPeriods { return clearPeriods{proposals: map[periodKey]*clearPeriod{}} }
+
+// getPeriodFlag returns the field which says that the audit log has the start of a clear period at level, and not its end.
+func (z *zone) getPeriodFlag(level Level) *bool {
+	if level == LevelApplied {
+		return &z.IsInAppliedPeriod
+	}
+	return &z.IsInClearPeriod
 }
 
 type clearPeriod struct {
@@ -41,22 +58,24 @@ func (s *zoneRegistry) applyZoneDecision(decision *zoneDecision) {
 		return
 	}
 	z, isStart := s.zones.findZone(decision.Event.Zones[0]), decision.Event.Kind == audit.KindZoneClear
-	if z.isClosed() && z.Period == decision.Period && (isStart || z.IsInClearPeriod) {
-		z.IsInClearPeriod = isStart
+	if z.isClosed() && z.Period == decision.Period && (isStart || *z.getPeriodFlag(decision.Level)) {
+		*z.getPeriodFlag(decision.Level) = isStart
 		s.recordEvent(decision.Event)
 	}
 }
 
 func (s *zoneRegistry) endClearPeriod(z *zone, cause Cause) {
-	if z.IsInClearPeriod {
-		z.IsInClearPeriod = false
-		s.recordEvent(describeZoneDecision(&Clearance{Zone: z.Name, Cause: cause}))
+	for _, level := range []Level{LevelApplied, LevelDelivered} {
+		if isInPeriod := z.getPeriodFlag(level); *isInPeriod {
+			*isInPeriod = false
+			s.recordEvent(describeZoneDecision(&Clearance{Zone: z.Name, Cause: cause}, level))
+		}
 	}
 }
 
-func describeZoneDecision(clearance *Clearance) audit.Event {
+func describeZoneDecision(clearance *Clearance, level Level) audit.Event {
 	event := audit.Event{
-		Kind: audit.KindZoneClearEnd, Members: clearance.Robots, Zones: []string{clearance.Zone}, Decision: describeDecision(clearance, LevelDelivered),
+		Kind: audit.KindZoneClearEnd, Members: clearance.Robots, Zones: []string{clearance.Zone}, Decision: describeDecision(clearance, level),
 	}
 	if clearance.Clear {
 		event.Kind = audit.KindZoneClear
@@ -75,10 +94,14 @@ func (r *Replica) advanceClearPeriods(now monotonic.Time) monotonic.Time {
 	}
 	periods.version, periods.dueAt = r.state.clearanceVersion, monotonic.Never
 	for i := range r.state.zones.Zones {
-		if z := &r.state.zones.Zones[i]; z.isClosed() {
-			clearance, changeAt, _ := r.evaluateClearance(now, &ClearanceQuery{Zone: z.Name})
+		z := &r.state.zones.Zones[i]
+		for _, level := range []Level{LevelDelivered, LevelApplied} {
+			if !z.isClosed() || level == LevelApplied && !z.IsInAppliedPeriod && periods.findPeriod(z, level) == nil {
+				break
+			}
+			clearance, changeAt, _ := r.evaluateClearance(now, &ClearanceQuery{Zone: z.Name, Level: level})
 			periods.dueAt = min(periods.dueAt, changeAt, now.Add(ClearanceHeartbeatInterval))
-			if r.recordClearPeriod(now, z, clearance) != nil {
+			if r.recordClearPeriod(now, z, level, clearance) != nil {
 				periods.dueAt = min(periods.dueAt, r.leadership.retryAt)
 			}
 		}
@@ -86,19 +109,19 @@ func (r *Replica) advanceClearPeriods(now monotonic.Time) monotonic.Time {
 	return periods.dueAt
 }
 
-// recordClearPeriod proposes what the audit log lacks of clearance, the result for z.
-func (r *Replica) recordClearPeriod(now monotonic.Time, z *zone, clearance *Clearance) *Error {
+// recordClearPeriod proposes what the audit log lacks of clearance, the result for z at level.
+func (r *Replica) recordClearPeriod(now monotonic.Time, z *zone, level Level, clearance *Clearance) *Error {
 	periods := &r.leadership.clearPeriods
-	period := periods.findPeriod(z)
+	period := periods.findPeriod(z, level)
 	switch {
-	case !clearance.Clear && period == nil && !z.IsInClearPeriod:
+	case !clearance.Clear && period == nil && !*z.getPeriodFlag(level):
 		return nil
 	case period != nil && period.clearance.Clear == clearance.Clear && (!clearance.Clear || !clearance.addsException(period.clearance)):
 		return nil
 	case period == nil || !period.clearance.Clear || !clearance.Clear:
 		period = &clearPeriod{closedPeriod: z.Period}
 	}
-	decision := &zoneDecision{Period: z.Period, Event: describeZoneDecision(clearance)}
+	decision := &zoneDecision{Period: z.Period, Level: level, Event: describeZoneDecision(clearance, level)}
 	err := r.proposeCommand(now, &command{ZoneDecision: decision}, func(committedAt monotonic.Time, outcome result) {
 		if outcome.err == nil && clearance.Clear && !period.isCommitted {
 			period.isCommitted = true
@@ -107,13 +130,13 @@ func (r *Replica) recordClearPeriod(now monotonic.Time, z *zone, clearance *Clea
 		}
 	})
 	if err == nil {
-		period.clearance, periods.byZone[z.Name] = clearance, period
+		period.clearance, periods.proposals[periodKey{z.Name, level}] = clearance, period
 	}
 	return err
 }
 
-func (p *clearPeriods) findPeriod(z *zone) *clearPeriod {
-	if period := p.byZone[z.Name]; period != nil && period.closedPeriod == z.Period {
+func (p *clearPeriods) findPeriod(z *zone, level Level) *clearPeriod {
+	if period := p.proposals[periodKey{z.Name, level}]; period != nil && period.closedPeriod == z.Period {
 		return period
 	}
 	return nil
@@ -127,12 +150,17 @@ func (c *Clearance) addsException(earlier *Clearance) bool {
 
 // ensureClearPeriod reports whether a zone's clearance may be sent: it is not clear, or the start of its clear period
 // is committed. If that start is not proposed yet, it schedules advanceClearPeriods.
-func (r *Replica) ensureClearPeriod(now monotonic.Time, clearance *Clearance) bool {
+func (r *Replica) ensureClearPeriod(now monotonic.Time, level Level, clearance *Clearance) bool {
 	if !clearance.Clear {
 		return true
 	}
 	periods := &r.leadership.clearPeriods
-	period := periods.findPeriod(r.state.zones.findZone(clearance.Zone))
+	z := r.state.zones.findZone(clearance.Zone)
+	period := periods.findPeriod(z, level)
+	if period == nil && level == LevelApplied && !z.IsInAppliedPeriod {
+		// This entry says what the audit log has so far, and makes advanceClearPeriods follow the level.
+		periods.proposals[periodKey{z.Name, level}] = &clearPeriod{closedPeriod: z.Period, clearance: &Clearance{}}
+	}
 	if period == nil || !period.clearance.Clear {
 		periods.dueAt, r.hasNewWork = now, true
 		return false

@@ -5,6 +5,10 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/kernwick/kernwick/internal/ledger/audit"
+	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/receipt"
 )
 
 // The allocation count is a measure of the leader's work that does not depend on the machine's load.
@@ -57,4 +61,32 @@ func TestWatchesAreNotEvaluatedForEachClearPeriod(t *testing.T) {
 			expectEqual(t, "clear events, one for each report", 2, len(clearEvents))
 		})
 	}
+}
+
+func TestClearPeriodAtTheAppliedLevelStartsWhenTheDoorIsTold(t *testing.T) {
+	c := newZoneCluster(t, stateReader)
+	appliedQuery := &ClearanceQuery{Zone: "z0", Level: LevelApplied}
+	expectEventCounts := func(description string, startCount, endCount int) {
+		t.Helper()
+		c.runFor(time.Second)
+		expectEqual(t, "starts and ends "+description, []int{startCount, endCount},
+			[]int{len(c.exportAudit(c.nodes, audit.KindZoneClear)), len(c.exportAudit(c.nodes, audit.KindZoneClearEnd))})
+	}
+	id := c.closeZone("door", "")
+	c.confirmOutsideZone(stateSender)
+	c.confirmLatestMessage(stateSender, 1, robot0, robot2)
+	c.runFor(5 * time.Second)
+	c.expectClearance(appliedQuery, "robot-0:not_applied robot-2:not_applied")
+	expectEventCounts("before any robot has applied the state", 1, 0)
+	for _, robot := range []memberset.Index{robot0, robot2} {
+		c.mergeFact(newFact(c.findLatestMessage(stateSender, robot).getID(), receipt.Applied, 1, robot))
+	}
+	c.expectClearance(appliedQuery, "clear")
+	expectEventCounts("after the door was told", 2, 0)
+	c.mustCall(&Request{Operation: &SetPositions{Positions: map[string][]string{"s00-robot-1": {"z0"}}}})
+	expectEventCounts("after a robot has entered that has not applied the state", 2, 1)
+	c.mustCall(&Request{Operation: &SetPositions{Positions: map[string][]string{"s00-robot-1": {"z1"}}}})
+	expectEventCounts("after it has left", 3, 1)
+	c.mustCall(newRelease("door", id, ""))
+	expectEventCounts("after the release", 3, 3)
 }

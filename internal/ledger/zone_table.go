@@ -52,6 +52,8 @@ type zone struct {
 	Reopening publishedPayload `cbor:"5,keyasint,omitzero"`
 	// IsInClearPeriod means that the audit log has the start of a clear period, and not its end.
 	IsInClearPeriod bool `cbor:"6,keyasint,omitempty"`
+	// IsInAppliedPeriod is the same for LevelApplied.
+	IsInAppliedPeriod bool `cbor:"20,keyasint,omitempty"`
 
 	// closedAt is when this replica applied the start of Period.
 	closedAt monotonic.Time
