@@ -1,0 +1,99 @@
+package charter
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/kernwick/kernwick/internal/model/history"
+	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/model/roster"
+)
+
+var (
+	voterNames   = []string{"a", "b", "c"}
+	firstHistory = history.Identity{Number: 1, ID: 11}
+)
+
+// newSurvey describes a site with the voters voterNames and one robot.
+func newSurvey(reports ...Report) *Survey {
+	site := &roster.Roster{Site: "s", Version: 1}
+	for index, name := range voterNames {
+		site.Members = append(site.Members, roster.Member{Name: name, Role: identity.Gateway, PublicKey: identity.PublicKey{byte(index + 1)}})
+	}
+	site.Members = append(site.Members, roster.Member{Name: "robot", Role: identity.Leaf, PublicKey: identity.PublicKey{9}})
+	site.Voters = []roster.Voter{{Site: "s", Index: 0}, {Site: "s", Index: 1}, {Site: "s", Index: 2}}
+	return &Survey{Site: "s", Rosters: []*roster.Roster{site}, Reports: reports}
+}
+
+func newOriginalReport(name string, own history.Identity, index uint64) Report {
+	end := LogEnd{History: own, Position: history.Position{Term: own.Number.BaseTerm() + 1, Index: index}}
+	return Report{Name: name, Standing: Original, History: own, Log: end, LogVoters: voterNames, HighestNumber: own.Number}
+}
+
+func TestPlanRefusesWithTheNextStep(t *testing.T) {
+	running := newOriginalReport("a", firstHistory, 5)
+	running.HasQuorum = true
+	for expected, test := range map[string]struct {
+		request Request
+		reports []Report
+	}{
+		ErrVotersAbsent.Error(): {Request{Kind: Start}, []Report{{Name: "a"}, {Name: "b"}}},
+		"sites recover s":       {Request{Kind: Start}, []Report{{Name: "a"}, {Name: "b"}, newOriginalReport("c", firstHistory, 5)}},
+		"sites upgrade s":       {Request{Kind: Recover}, []Report{{Name: "a", HasReleasedLog: true}}},
+		"has a quorum":          {Request{Kind: Recover}, []Report{running}},
+		"repeat the command":    {Request{Kind: Recover, MaxNumber: 2}, []Report{{Name: "a", HighestNumber: 2}}},
+		"history numbers":       {Request{Kind: Recover}, []Report{{Name: "a", HighestNumber: history.MaxNumber}}},
+		"--source": {Request{Kind: Recover}, []Report{
+			newOriginalReport("a", history.Identity{Number: 2, ID: 1}, 5), newOriginalReport("b", history.Identity{Number: 2, ID: 2}, 9),
+		}},
+	} {
+		_, err := Plan(newSurvey(test.reports...), test.request, 1)
+		if err == nil || !strings.Contains(err.Error(), expected) || errors.Is(err, ErrVotersAbsent) != (expected == ErrVotersAbsent.Error()) {
+			t.Errorf("Plan(%+v) returned %v, expected an error with %q", test.request, err, expected)
+		}
+	}
+}
+
+func TestRepeatedStartKeepsTheHistoryOfTheInterruptedOne(t *testing.T) {
+	interrupted := Report{Name: "b", Standing: Founding, History: firstHistory, HighestNumber: 1, IsUnusedStart: true}
+	planned, err := Plan(newSurvey(Report{Name: "a"}, interrupted, Report{Name: "c"}), Request{Kind: Start}, 99)
+	if err != nil || planned.History != firstHistory {
+		t.Errorf("Plan returned %+v and %v, expected history %v", planned, err, firstHistory)
+	}
+}
+
+func TestRecoveryContinuesTheBestLog(t *testing.T) {
+	a, b, c := newOriginalReport("a", firstHistory, 5), newOriginalReport("b", firstHistory, 7), newOriginalReport("c", firstHistory, 6)
+	for _, test := range []struct {
+		reports            []Report
+		expectedContinuity Continuity
+		expectedExcluded   []string
+	}{
+		{[]Report{a, b, c}, ContinuityComplete, nil},
+		{[]Report{a, b, {Name: "c"}}, ContinuityMajority, nil},
+		{[]Report{{Name: "a"}, b, {Name: "c"}}, ContinuityUnknown, nil},
+		{[]Report{a, b}, ContinuityUnknown, []string{"c"}},
+	} {
+		planned, err := Plan(newSurvey(test.reports...), Request{Kind: Recover, MinNumber: 4}, 99)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if planned.History.Number != 4 || planned.Base != b.Log || planned.Continuity != test.expectedContinuity || !slices.Equal(planned.Excluded, test.expectedExcluded) {
+			t.Errorf("the charter is %+v, expected history 4 from the log of b, continuity %d and excluded %v", planned, test.expectedContinuity, test.expectedExcluded)
+		}
+	}
+}
+
+func TestFirstRosterOfALossyRecoveryKeepsRemovalsAndSkipsIndexes(t *testing.T) {
+	witness := Report{Name: "a", Removals: roster.Removals{Members: []roster.RemovedMember{{Index: 3, PublicKey: identity.PublicKey{9}}}}}
+	planned, err := Plan(newSurvey(witness), Request{Kind: Recover}, 99)
+	if err != nil {
+		t.Fatal(err)
+	}
+	first := planned.BuildRoster(nil)
+	if first.History() != (history.Identity{Number: 2, ID: 99}) || !first.Members[3].Removed || len(first.Members) != 4+skippedIndexCount {
+		t.Errorf("the roster has history %v, robot %+v and %d indexes", first.History(), first.Members[3], len(first.Members))
+	}
+}
