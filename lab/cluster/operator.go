@@ -5,12 +5,22 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
+	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/gateway/operator"
 )
 
-// startSites runs `kernwick sites start` for each site whose first gateway is on this machine. It gives up at the first crash.
+const inspectionInterval = 2 * time.Second
+
+// isOperatorOf reports whether the first gateway of site is on this machine.
+func (c *Cluster) isOperatorOf(site string) bool {
+	first := slices.IndexFunc(c.Nodes, func(node Node) bool { return node.Site == site && node.API != "" })
+	return first >= 0 && c.IsLocal(first)
+}
+
+// startSites runs `kernwick sites start` for each site of this machine's operator. It gives up at the first crash.
 func (c *Cluster) startSites(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -23,8 +33,7 @@ func (c *Cluster) startSites(ctx context.Context) error {
 	}()
 	return runInParallel(len(c.spec.Sites), len(c.spec.Sites), func(index int) error {
 		site := c.spec.Sites[index].Name
-		first := slices.IndexFunc(c.Nodes, func(node Node) bool { return node.Site == site && node.API != "" })
-		if first < 0 || !c.IsLocal(first) {
+		if !c.isOperatorOf(site) {
 			return nil
 		}
 		err := c.operateSite(site, func(siteOperator *operator.Operator) error {
@@ -46,4 +55,40 @@ func (c *Cluster) operateSite(site string, run func(*operator.Operator) error) e
 	}
 	defer api.Close()
 	return run(c.operator.WithClient(api))
+}
+
+// watchSites runs watchSite for each site of this machine's operator, until Stop.
+func (c *Cluster) watchSites() {
+	ctx, cancel := context.WithCancel(context.Background())
+	var group sync.WaitGroup
+	c.stopOperator = func() { cancel(); group.Wait() }
+	for _, site := range c.spec.Sites {
+		if c.isOperatorOf(site.Name) {
+			group.Go(func() { c.watchSite(ctx, site.Name) })
+		}
+	}
+}
+
+// watchSite runs `kernwick sites recover` whenever site needs it and all its voters answer. The site then stays held.
+func (c *Cluster) watchSite(ctx context.Context, site string) {
+	api, err := c.NewClient(site)
+	if err != nil {
+		return // startSites has had the same error.
+	}
+	defer api.Close()
+	siteOperator := c.operator.WithClient(api)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(inspectionInterval):
+		}
+		status, err := api.GetSite(ctx, site)
+		if err != nil || status.Condition != client.ConditionNeedsRecovery && status.Condition != client.ConditionNeedsStart {
+			continue
+		}
+		if planned, err := siteOperator.RecoverSite(ctx, site, client.RecoveryOptions{DryRun: true}); err == nil && len(planned.Excluded) == 0 {
+			_, _ = siteOperator.RecoverSite(ctx, site, client.RecoveryOptions{}) // The next inspection finds a failure.
+		}
+	}
 }

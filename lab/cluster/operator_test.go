@@ -1,0 +1,26 @@
+package cluster
+
+import (
+	"testing"
+
+	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/lab/scenario"
+)
+
+func TestOperatorRecoversASiteWhoseGatewaysAreWiped(t *testing.T) {
+	t.Parallel()
+	running, api := startCluster(t, testScenario+"faults:\n  - {at: 0s, action: wipe, select: {class: gateway}}\n", Options{})
+	var gateways []int
+	for index, node := range running.Nodes {
+		if node.API != "" {
+			gateways = append(gateways, index)
+		}
+	}
+	wipe := &scenario.Fault{Action: scenario.ActionWipe}
+	requireSuccess(t, running.Apply(wipe, gateways))
+	requireSuccess(t, running.Undo(wipe, gateways))
+	waitUntil(t, "the site is held", func() bool {
+		site, err := api.GetSite(t.Context(), running.Nodes[0].Site)
+		return err == nil && site.Phase == client.PhaseHeld
+	})
+}
