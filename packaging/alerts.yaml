@@ -14,7 +14,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: No gateway of site {{ $labels.site }} answers scrapes.
-          runbook: docs/operate/operations.md#lost-quorum
+          runbook: docs/operate/recovery.md#recover-a-site
       - alert: KernwickZoneNotClear
         expr: max by (site, zone) ((kernwick_zone_closed > kernwick_zone_clear) * on (instance) group_left (site) instance:kernwick_site:info)
         for: 30s
@@ -41,7 +41,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The ledger of this gateway's site does not answer, so the site can neither publish nor clear a zone.
-          runbook: docs/operate/operations.md#lost-quorum
+          runbook: docs/operate/recovery.md#recover-a-site
       - alert: KernwickSiteNotServing
         expr: max by (site, phase) ((kernwick_ledger_phase{phase!="serving"} == 1) * on (instance) group_left (site) instance:kernwick_site:info)
         labels: {severity: critical}
@@ -74,7 +74,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The gateway is not current with its site's ledger, and neither are its devices.
-          runbook: docs/operate/operations.md#lost-quorum
+          runbook: docs/operate/recovery.md#recover-a-site
       - alert: KernwickSafetyMessagePending
         expr: max by (site) ((kernwick_oldest_pending_message_age_seconds{priority="safety"} > 30) * on (instance) group_left (site) instance:kernwick_site:info)
         labels: {severity: warning}

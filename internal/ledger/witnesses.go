@@ -84,7 +84,7 @@ func (s *messageStore) findMessageEvidence(id message.ID, members memberset.Set)
 // findStartEvidence considers a running start of a member whose registration the state lacks.
 func (s *siteTable) findStartEvidence(index memberset.Index, incarnation receipt.Incarnation) (found evidence, isFound bool) {
 	number, own := history.OfIncarnation(incarnation), s.getHistory().Number
-	if number < own && s.History.LossEpoch != 0 || s.own.index.Removed().Contains(index) {
+	if number < own || s.own.index.Removed().Contains(index) {
 		return evidence{}, false
 	}
 	detail := describeEvidence(fmt.Sprintf("incarnation %d", incarnation), number, own)

@@ -2,12 +2,8 @@ package ledger
 
 import "time"
 
-const (
-	// RecoveryHolder closes no zone any more.
-	RecoveryHolder = "recovery"
-	// MaxHolderCount bounds the closures of one zone.
-	MaxHolderCount = 64
-)
+// MaxHolderCount bounds the closures of one zone.
+const MaxHolderCount = 64
 
 // Causes that only the clearance of a zone has.
 const (

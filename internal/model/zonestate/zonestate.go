@@ -48,10 +48,6 @@ type State struct {
 	Closed []string `json:"closed"`
 	// Payloads has the standing closures that have a payload, by zone and holder.
 	Payloads []Payload `json:"payloads,omitempty"`
-	// IsRecovering means that the ledger may have lost the declaration of a closed zone. Open then has the declared
-	// zones that are not closed, in name order, and a zone in neither list stays closed if the previous state closed it.
-	IsRecovering bool     `json:"recovering,omitempty"`
-	Open         []string `json:"open,omitempty"`
 }
 
 // Payload refers to a message of the payload sender.
