@@ -19,6 +19,7 @@ import (
 	"github.com/kernwick/kernwick/internal/gateway/api/apitest"
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
 	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/charter"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/node/config"
 )
@@ -155,20 +156,25 @@ func testStandingClosure(f *fixture) {
 	}
 }
 
-// The robot is wiped, so that the Go robot has no current state during the recovery either.
+// A held site sends a state that is not valid, which the robot must still obey and acknowledge.
 func testRecovery(f *fixture) {
 	f.killRobot()
 	fleettest.RequireSuccess(f.t, os.RemoveAll(f.device.DataDirectory))
-	witness := &ledger.Request{Operation: &ledger.FeedWitness{Site: "s00", Epoch: 1}}
-	fleettest.RequireSuccess(f.t, f.Gateway.Call(f.Context, "s00", witness, func(*ledger.Response) bool { return false }))
-	f.WaitUntil("the holder recovery closes the zone", func() bool {
-		clearance, err := f.gateways.GetZoneClearance(f.Context, "s00", fleettest.Zone, client.LevelApplied)
-		return err == nil && len(clearance.Holders) == 1
-	})
-	fleettest.RequireSuccess(f.t, apitest.MoveMember(f.Context, f.gateways, "s00", "device", fleettest.Zone))
+	// Evidence of an unknown epoch halts the ledger, which permits a recovery.
+	for _, operation := range []ledger.Operation{
+		&ledger.FeedWitness{Site: "s00", Epoch: charter.FirstNumber.BaseEpoch() + 1},
+		&ledger.BeginHistory{Request: charter.Request{Kind: charter.Recover}},
+	} {
+		fleettest.RequireSuccess(f.t, f.Gateway.Call(f.Context, "s00", &ledger.Request{Operation: operation}, func(*ledger.Response) bool { return false }))
+	}
+	f.closeZone()
 	f.startRobot()
 	f.waitForCommand(closedCommand)
-	f.waitUntilClear()
+	f.WaitUntil("only the hold blocks the zone", func() bool {
+		fleettest.RequireSuccess(f.t, apitest.MoveMember(f.Context, f.gateways, "s00", "device", fleettest.Zone))
+		clearance, err := f.gateways.GetZoneClearance(f.Context, "s00", fleettest.Zone, client.LevelApplied)
+		return err == nil && clearance.Cause == client.CauseHeld && len(clearance.Blocking) == 0
+	})
 	if lines := f.output.GetLines("move"); len(lines) > 0 {
 		f.t.Fatalf("commands during a recovery = %q", lines)
 	}

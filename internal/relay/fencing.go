@@ -24,6 +24,12 @@ func (s *Session) GetLeaseTime() monotonic.Time {
 	return s.GetCurrentAt()
 }
 
+// IsSiteHeld reports whether the site's own feed suspends every lease.
+func (s *Server) IsSiteHeld() bool {
+	own := s.origins[s.config.Site]
+	return own != nil && own.feed.Base.Leases.GetSiteBlocks()&feed.Held != 0
+}
+
 func (s *Session) isMachineRefused() bool {
 	return !s.server.config.AcceptsMachine(s.member, s.connection.Capabilities().MachineID)
 }

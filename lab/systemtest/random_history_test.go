@@ -149,7 +149,9 @@ func (w *warehouse) listFaultyRobots() []string {
 
 // followRunbook returns once gateway says that the site is serving.
 func (w *warehouse) followRunbook(gateway string, mayNameAbsentRobots bool) {
-	call := func(request ledger.Request) *ledger.Response { return w.tryCall(gateway, "s00", request, settleTimeout) }
+	call := func(request ledger.Request) *ledger.Response {
+		return w.tryCall(gateway, "s00", request, settleTimeout)
+	}
 	for deadline := w.Now() + 20*time.Minute; w.Now() < deadline; w.Run(time.Second) {
 		response := call(ledger.Request{Operation: &ledger.HealthQuery{}})
 		if !isSuccess(response) {

@@ -26,6 +26,7 @@ func (f *testFleet) reinstallWithSlowClocks(outage time.Duration) (id message.ID
 		response := f.tryCall(gateways[0], "s00", request, settleTimeout)
 		if response != nil && response.Err == nil {
 			id = response.Status.ID
+			f.digests[id.String()] = response.Status.Digest
 		}
 		return id.Sender != ""
 	})

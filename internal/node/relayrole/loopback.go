@@ -43,7 +43,12 @@ func newLoopback(host engine.Host, replicator *replication.Replicator) *loopback
 }
 
 func (l *loopback) getCurrentAt() monotonic.Time {
-	if l.session != nil {
+	switch {
+	case l.session == nil:
+	case l.server.IsSiteHeld() && l.host.Config().Credentials.Certificate.Role == identity.Gateway:
+		// A gateway does not move, and must stay ready so that a load balancer passes the operator's calls to it.
+		l.currentAt = max(l.currentAt, l.session.GetCurrentAt())
+	default:
 		l.currentAt = max(l.currentAt, l.session.GetLeaseTime())
 	}
 	return l.currentAt
