@@ -70,3 +70,4 @@ A relay also stored each summary twice, once without retentions for `0865a17`. I
 | `TestRelayOfAnOlderReleaseGetsNoRouteAndIsOnlyAParent` | Its neighbor is now a gateway of another site, the only one that announces no route | Itself |
 | `TestStoredSafetySummariesKeepTheFormatOfTheSecondRelease` | It protected a downgrade, and is replaced | `TestSummariesInTheReleasedRetentionsLogKeepTheirEffect` |
 | `TestOnlyAFallbackFromWriteCountsAsIssued`; the C leaf's `NamesItsFallbackGateway` | Deleted with the site witness | `TestReleasedFileWithAFallbackCommentKeepsItsRelays` for the stored file |
+| The command line's `voters_upgrade_test.go`, and the first release's cases of `TestNewSiteBorrowsConnectedGatewaysFirst` | Deleted | A gateway of that release is refused, and so is never connected |

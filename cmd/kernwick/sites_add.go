@@ -145,15 +145,7 @@ func (c *connection) selectConnectedVoters(genesis *roster.Roster, rosters []*ro
 	isConnected := func(gateway *client.Member) bool {
 		return gateway.Connection == client.Connected && !gateway.StorageFailed
 	}
-	isUpgraded := func(gateway *client.Member) bool {
-		return isConnected(gateway) && gateway.Version != client.FirstReleaseVersion
-	}
-	if upgraded := selectVotersAmong(genesis, rosters, gateways.Members, isUpgraded); len(upgraded) == len(voters) {
-		return upgraded, nil
-	}
-	// A leader of the first release records no version, so such a gateway may be upgraded already.
 	if connected := selectVotersAmong(genesis, rosters, gateways.Members, isConnected); len(connected) == len(voters) {
-		printNotes(c.command, []string{"the site borrows a gateway that may run the first release, and has no quorum until that is upgraded; see `kernwick gateways`"})
 		return connected, nil
 	}
 	// An operator may start new gateways together with the site.

@@ -17,21 +17,20 @@ import (
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
-func TestNewSiteBorrowsUpgradedAndConnectedGatewaysFirst(t *testing.T) {
-	upgraded := client.Member{Connection: client.Connected, Incarnation: 1, Version: "current"}
-	firstRelease, failing, stopped, unstarted := upgraded, upgraded, upgraded, client.Member{Connection: client.Unreachable}
-	firstRelease.Version, failing.StorageFailed, stopped.Connection = client.FirstReleaseVersion, true, client.Unreachable
+func TestNewSiteBorrowsConnectedGatewaysFirst(t *testing.T) {
+	connected := client.Member{Connection: client.Connected, Incarnation: 1}
+	failing, stopped, unstarted := connected, connected, client.Member{Connection: client.Unreachable}
+	failing.StorageFailed, stopped.Connection = true, client.Unreachable
 	for name, test := range map[string]struct {
 		gateways        []client.Member
 		expectedIndexes []int
 		// expectedText is part of the note or the error.
 		expectedText string
 	}{
-		"all upgraded":     {[]client.Member{upgraded, upgraded, upgraded}, []int{0, 1}, ""},
-		"enough upgraded":  {[]client.Member{firstRelease, failing, stopped, unstarted, upgraded, upgraded}, []int{4, 5}, ""},
-		"too few upgraded": {[]client.Member{stopped, unstarted, firstRelease, upgraded}, []int{2, 3}, "may run the first release"},
-		"too few started":  {[]client.Member{stopped, failing, unstarted, upgraded}, []int{2, 3}, "is not known to have started"},
-		"too few working":  {[]client.Member{stopped, failing, upgraded}, nil, "too few gateways"},
+		"all connected":    {[]client.Member{connected, connected, connected}, []int{0, 1}, ""},
+		"enough connected": {[]client.Member{failing, stopped, unstarted, connected, connected}, []int{3, 4}, ""},
+		"too few started":  {[]client.Member{stopped, failing, unstarted, connected}, []int{2, 3}, "is not known to have started"},
+		"too few working":  {[]client.Member{stopped, failing, connected}, nil, "too few gateways"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			lender := &roster.Roster{Site: "s00"}
