@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"hash/crc64"
 	"io"
-	"slices"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/codec"
@@ -27,12 +26,6 @@ type appliedSequence struct {
 	recovered       *appliedSequence
 	survivor        *node
 	resumptionCount int
-}
-
-// forkAt precedes a recovery on survivor while the other voters run.
-func (h *appliedSequence) forkAt(survivor *node) {
-	h.recovered = &appliedSequence{records: slices.Clone(h.records[:survivor.machine.state.count])}
-	h.survivor, h.resumptionCount = survivor, survivor.machine.state.resumptionCount
 }
 
 func (h *appliedSequence) selectHistory(n *node) *appliedSequence {
