@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -86,6 +87,9 @@ On several machines, each runs this command with --machines, its own --machine-i
 			loaded, err := flags.loadScenario(command, arguments[0])
 			if err != nil {
 				return err
+			}
+			if slices.ContainsFunc(loaded.Faults, func(fault scenario.Fault) bool { return fault.Action == scenario.ActionClone }) {
+				return fmt.Errorf("only `kernwick lab sim` can apply the action %s", scenario.ActionClone)
 			}
 			if recordPath != "" {
 				return useDirectory(command, &options, func() error { return recordScenario(command, loaded, options, recordPath) })

@@ -20,11 +20,32 @@ type defect struct {
 
 // scenarioSeeds has the seeds with which each scenario runs.
 var scenarioSeeds = map[string][]int{
-	"braking.yaml": {1, 2, 3}, "cold-start.yaml": {1, 2}, "delay.yaml": {1}, "credit.yaml": {1}, "devices.yaml": {1, 2, 3, 4, 5, 6}, "gossip.yaml": {1}, "zones.yaml": {1, 2, 3},
+	"braking.yaml": {1, 2, 3}, "clones.yaml": {1, 2, 3, 4, 5, 6}, "cold-start.yaml": {1, 2}, "delay.yaml": {1}, "credit.yaml": {1}, "devices.yaml": {1, 2, 3, 4, 5, 6}, "gossip.yaml": {1}, "zones.yaml": {1, 2, 3},
 	"voters.yaml": {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20},
 }
 
+// undetectedDuplicate alone breaks no rule about leases.
+var undetectedDuplicate = replacement{
+	"internal/ledger/keylock/keylock.go", "default:\n\t\treturn Lock{State: Duplicate, Latest: l.Latest}", "default:\n\t\treturn l",
+}
+
 var defects = []defect{
+	{
+		name: "new holder does not wait for the former lease", scenario: "clones.yaml", expectedRule: checker.RuleMovingRobot,
+		replacements: []replacement{{"internal/ledger/key_locks.go", "if revokedAt == nil {", "if revokedAt == nil || true {"}},
+	},
+	{
+		name: "claims count before their start holds the key", scenario: "clones.yaml", expectedRule: checker.RuleMovingRobot,
+		replacements: []replacement{{"internal/ledger/incarnations.go", "Lock.GetHolder()", "Lock.Start"}},
+	},
+	{
+		name: "relay gives a lease to any start", scenario: "clones.yaml", expectedRule: checker.RuleMovingRobot,
+		replacements: []replacement{undetectedDuplicate, {"internal/relay/fencing.go", "!own.feed.Base.Leases.PermitsLease(s.member, s.incarnation)", "false"}},
+	},
+	{
+		name: "duplicate is not detected", scenario: "clones.yaml", expectedRule: checker.RuleEarlyStopGuarantee,
+		replacements: []replacement{undetectedDuplicate},
+	},
 	{
 		name: "election starts late", scenario: "delay.yaml", expectedRule: checker.RuleHealthyDelay, isOnlyRule: true,
 		replacements: []replacement{{"internal/ledger/consensus/election.go", "return e.stagger\n", "return e.stagger + 3*time.Second\n"}},

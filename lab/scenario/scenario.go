@@ -227,7 +227,7 @@ const (
 	ActionMove          Action = "move"
 )
 
-// The actions that only the simulator has. A scenario file cannot name them.
+// The actions that only the simulator has. A scenario file can name only ActionClone.
 const (
 	// ActionStopClock is a pause during which the node's clocks do not advance, as in a paused virtual machine.
 	ActionStopClock Action = "stop_clock"
@@ -240,7 +240,7 @@ const (
 // Actions lists the actions of a scenario file.
 var Actions = []Action{
 	ActionPause, ActionThrottle, ActionIsolate, ActionPartitionSite, ActionCutGateways, ActionKill, ActionPowerLoss,
-	ActionWipe, ActionRollback, ActionDiskFull, ActionClockSkew, ActionRemove, ActionMove,
+	ActionWipe, ActionRollback, ActionDiskFull, ActionClockSkew, ActionRemove, ActionMove, ActionClone,
 }
 
 // PausesNode reports whether the action suspends the node's process.

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/charter"
+	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
@@ -14,13 +16,15 @@ func TestRunningRobotKeepsItsKeyThroughALossOfHistory(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := startFleetWithMachineIDs(t)
+			enrolled := f.mustCall("s00", ledger.Request{Operation: &ledger.MembersQuery{Selector: "name=" + robot1}}).Members.Members[0]
+			binding := roster.Binding{PublicKey: enrolled.PublicKey, MachineID: enrolled.MachineID}
 			if isCopyRunning {
 				f.StartClone(robot1)
 				f.Run(5 * time.Second)
 			}
 			f.injectFault(scenario.ActionWipe, f.listNodes("s00-gateway")...)()
 			f.Run(settleTimeout)
-			f.recoverSite("s00")
+			f.recoverThrough(f.selectGateway("s00"), "s00", charter.Request{Bindings: []roster.Binding{binding}})
 			f.Run(2 * settleTimeout)
 			f.injectFault(scenario.ActionPause, robot1)
 			if !isCopyRunning {

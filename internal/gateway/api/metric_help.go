@@ -25,7 +25,7 @@ var metricHelp = map[string]string{
 	"positions_stale":      "1 if the site's positions are stale.",
 	"immobilized_members":  "Robots that are declared immobilized.",
 	"duplicate_identities": "Members whose key several machines use.",
-	"unbound_robots":       "Robots whose key is bound to no machine.",
+	"unbound_keys":         "Robots whose key is bound to no machine.",
 
 	"zone_closed":           "1 while the zone has a holder.",
 	"zone_clear":            "1 while the zone is clear at the level delivered.",

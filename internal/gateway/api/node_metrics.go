@@ -176,7 +176,7 @@ func (s *server) writeLedgerMetrics(output io.Writer) {
 	writeGauge(output, "kernwick_removed_on_site", health.RemovedRobotCount)
 	writeGauge(output, "kernwick_lapsed_positions", health.LapsedPositionCount)
 	writeGauge(output, "kernwick_immobilized_members", health.ImmobilizedCount)
-	writeGauge(output, "kernwick_unbound_robots", health.UnboundRobotCount)
+	writeGauge(output, "kernwick_unbound_keys", health.UnboundRobotCount)
 	writeGauge(output, "kernwick_duplicate_identities", len(health.Duplicates))
 	writeFlag(output, "kernwick_positions_stale", health.PositionsStale)
 	writeGauge(output, `kernwick_capacity_used_ratio{limit="max_retained"}`, float64(health.RetainedBytes)/float64(s.limits.MaxRetainedBytes))
