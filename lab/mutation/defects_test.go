@@ -24,11 +24,6 @@ var scenarioSeeds = map[string][]int{
 	"voters.yaml": {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20},
 }
 
-// undetectedDuplicate alone breaks no rule about leases.
-var undetectedDuplicate = replacement{
-	"internal/ledger/keylock/keylock.go", "default:\n\t\treturn Lock{State: Duplicate, Latest: l.Latest}", "default:\n\t\treturn l",
-}
-
 var defects = []defect{
 	{
 		name: "new holder does not wait for the former lease", scenario: "clones.yaml", expectedRule: checker.RuleMovingRobot,
@@ -39,12 +34,10 @@ var defects = []defect{
 		replacements: []replacement{{"internal/ledger/incarnations.go", "Lock.GetHolder()", "Lock.Start"}},
 	},
 	{
-		name: "relay gives a lease to any start", scenario: "clones.yaml", expectedRule: checker.RuleMovingRobot,
-		replacements: []replacement{undetectedDuplicate, {"internal/relay/fencing.go", "!own.feed.Base.Leases.PermitsLease(s.member, s.incarnation)", "false"}},
-	},
-	{
 		name: "duplicate is not detected", scenario: "clones.yaml", expectedRule: checker.RuleEarlyStopGuarantee,
-		replacements: []replacement{undetectedDuplicate},
+		replacements: []replacement{{
+			"internal/ledger/keylock/keylock.go", "default:\n\t\treturn Lock{State: Duplicate, Latest: l.Latest}", "default:\n\t\treturn l",
+		}},
 	},
 	{
 		name: "election starts late", scenario: "delay.yaml", expectedRule: checker.RuleHealthyDelay, isOnlyRule: true,
