@@ -19,7 +19,7 @@ A stopped consumer with a persistent session got one more queued copy of a 4 MiB
 
 ## What remains
 
-A bridge that cannot connect to its broker at all has no outstanding entry, so it reports no stall. A decoder that hangs, instead of failing, reports none either.
+An embedded decoder that hangs, instead of failing, causes no stall report.
 
 ## Changed checks
 

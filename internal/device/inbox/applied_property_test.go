@@ -72,8 +72,9 @@ func (m *statementModel) serveDevice(gapPercent int) {
 		}
 		previous = serial
 	}
-	for index := 0; index < len(m.wants); index++ {
-		want := m.wants[index]
+	for len(m.wants) > 0 { // An answer can cause further requests.
+		want := m.wants[0]
+		m.wants = m.wants[1:]
 		if found := slices.IndexFunc(m.history, func(offer *wire.Offer) bool { return offer.Header.ID == want.ID }); found >= 0 && len(want.Ranges) > 0 {
 			m.inbox.HandleChunk(m.Now, want.Transfer, 0, generatePayload(m.history[found].Header))
 			m.RunFor(0)

@@ -15,7 +15,8 @@ import (
 //	Missed, or between two of its epochs    Refused
 //	nothing                                 Skipped. A Delivered claim that was already made stays, unless it is of a safety message.
 //
-// A message that the subscriber has got since Open stays Delivered in any case. See journal/stated-cursors.md.
+// A message that the subscriber has got since Open counts as Skipped if the cursor states nothing.
+// See journal/stated-cursors.md.
 
 const (
 	// maxStatedRangeCount allows a range for each message of the largest default backlog.
@@ -84,11 +85,13 @@ func (s *stream) getSettled() message.Serial {
 // findPassedClaim returns the claim that replaces Delivered, if candidate is a message that the application will never get.
 func (s *stream) findPassedClaim(candidate *entry) (claim receipt.Claim, isPassed bool) {
 	serial := candidate.serial
-	if candidate.gap != nil || candidate.isRead || serial.After(s.committed) && serial.After(s.subscribed) {
+	if candidate.gap != nil || serial.After(s.committed) && serial.After(s.subscribed) {
 		return claim, false
 	}
 	claim = receipt.Claim{Sender: s.sender, Epoch: serial.Epoch, First: serial.Sequence, Last: serial.Sequence, Outcome: receipt.Refused}
 	switch disposition, isStated := s.stated.findDisposition(serial); {
+	case !isStated && candidate.isRead:
+		return claim, false
 	case !isStated:
 		claim.Outcome = receipt.Skipped
 	case disposition == Missed:

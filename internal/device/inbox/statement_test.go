@@ -191,3 +191,13 @@ func TestObsoleteRecordsAreIgnored(t *testing.T) {
 	f.expectEntries("1")
 	f.expectClaims("delivered 1-1")
 }
+
+// A bridge reads a message before it learns the cursor of its consumer.
+func TestGapOfTheCursorWithdrawsAMessageThatWasHandedOver(t *testing.T) {
+	f := openInbox(t, store.NewMemFS())
+	f.sendOffers(newChain(closures, 1, 3)...)
+	f.expectEntries("1 2 3")
+	f.claims = nil
+	f.commitRanges(rangesAroundGap)
+	f.expectClaims("refused 2-2 " + missedDetail + ", applied 1-1, applied 3-3")
+}

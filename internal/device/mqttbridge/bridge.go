@@ -1,6 +1,7 @@
 package mqttbridge
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,6 +38,7 @@ type session struct {
 	// lanes maps a sender to its *lane.
 	lanes    sync.Map
 	backoffs *backoffTable
+	outage   *outageReporter
 	// largePayloadMutex keeps all but one payload above maxHeldBytes out of memory.
 	largePayloadMutex    sync.Mutex
 	hasSubscriberReports atomic.Bool
@@ -65,10 +67,12 @@ func Run(ctx context.Context, config Config) error {
 	node := local.NewClient(config.SocketPath)
 	defer node.Close()
 	var backoffs backoffTable
+	outage := outageReporter{node: node}
+	defer func() { _ = outage.stopReports() }()
 	for loggedError := ""; ; {
 		current := session{
 			config: &config, bootID: bootID, node: node, omitsZoneAckQueue: errors.Is(err, errSecondConnection),
-			maxPacketBytes: protocolPacketBytes, backoffs: &backoffs, zoneAcks: make(chan kernwick.ID, ackQueueLength),
+			maxPacketBytes: protocolPacketBytes, backoffs: &backoffs, outage: &outage, zoneAcks: make(chan kernwick.ID, ackQueueLength),
 		}
 		err = current.runUntilFailure(ctx)
 		switch {
@@ -110,8 +114,10 @@ func (s *session) runUntilFailure(ctx context.Context) error {
 		if hasZoneAckQueue {
 			err = fmt.Errorf("%w: %w", errSecondConnection, err)
 		}
-		return fmt.Errorf("broker %s: %w", s.config.BrokerAddress, err)
+		err = fmt.Errorf("broker %s: %w", s.config.BrokerAddress, err)
+		return cmp.Or(s.outage.startReports(ctx, err), err)
 	}
+	_ = s.outage.stopReports() // The subscription of this session follows in any case.
 	s.config.Logger.Info("the bridge is connected", "broker", s.config.BrokerAddress, "status_topic", s.topics.status, "commit", s.config.CommitMode)
 	var group sync.WaitGroup
 	group.Go(func() { cancel(s.publishStatuses(ctx)) })

@@ -119,6 +119,18 @@ func TestCauseEndsWithTheAcknowledgement(t *testing.T) {
 	f.waitForCause(gateways, second, "", "")
 }
 
+func TestUnreachableBrokerShowsInThePeersStatus(t *testing.T) {
+	f := startFixture(t, CommitOnAck)
+	gateways, _ := f.ServeAPI()
+	f.killBroker()
+	f.startBridge()
+	id := f.Publish(ledger.Publish{}, nil)
+	f.waitForCause(gateways, id, client.CauseApplicationBlocked, "cannot connect")
+	f.startBroker("allow_anonymous true")
+	f.connectConsumer("#").consumeThrough(storedCursors{}, id)
+	f.WaitUntilApplied(id)
+}
+
 func TestMissingDecoderShowsInThePeersStatus(t *testing.T) {
 	f := startFixture(t, CommitOnAck)
 	gateways, _ := f.ServeAPI()
@@ -149,9 +161,9 @@ func TestBrokerModeDeletesNothingIfTheBrokerOmitsTheReasonCode(t *testing.T) {
 func TestRepetitionsBackOff(t *testing.T) {
 	config := Config{RetryInterval: time.Second}
 	patch, closure := &kernwick.Message{Priority: kernwick.Safety, Size: 4 << 20}, &kernwick.Message{Priority: kernwick.Safety, Size: 1 << 10}
-	for attemptCount, expected := range map[int][2]time.Duration{1: {1, 1}, 2: {2, 2}, 4: {8, 4}, 6: {32, 4}, 1000: {32, 4}} {
+	for attemptCount, expected := range map[int][2]int{1: {1, 1}, 2: {2, 2}, 4: {8, 4}, 6: {32, 4}, 1000: {32, 4}} {
 		for index, repeated := range []*kernwick.Message{patch, closure} {
-			if delay := config.computeRetryDelay(kernwick.Entry{Message: repeated}, attemptCount); delay != expected[index]*time.Second {
+			if delay := config.computeRetryDelay(kernwick.Entry{Message: repeated}, attemptCount); delay != time.Duration(expected[index])*time.Second {
 				t.Errorf("the delay of %d bytes after attempt %d is %s, expected %d s", repeated.Size, attemptCount, delay, expected[index])
 			}
 		}
