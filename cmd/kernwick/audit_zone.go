@@ -93,7 +93,7 @@ func (e *zoneExplanation) printText(output io.Writer) {
 func describeZoneEvent(event *client.AuditEvent) string {
 	switch decision := event.Decision; {
 	case event.Kind == client.AuditHistoryLost:
-		return "the holder recovery closed every zone"
+		return "closures and releases may be lost, and the site was held"
 	case decision == nil:
 		return event.Detail
 	case decision.Clear:

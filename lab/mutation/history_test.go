@@ -1,0 +1,65 @@
+package mutation
+
+import (
+	"os/exec"
+	"strings"
+	"testing"
+)
+
+// Each rule whose removal breaks the model in lab/historymodel is removed from the product here, and a test must fail.
+// "a majority suffices for a cold start", among the defects, stands for the rules about which voters a cold start needs.
+func TestRemovedRuleOfTheHistoryProtocolIsReported(t *testing.T) {
+	t.Parallel()
+	const (
+		ledger, hold = "./internal/ledger", "internal/ledger/phase_hold.go"
+		fleets       = "./lab/systemtest"
+	)
+	for _, planted := range []struct {
+		name, packagePath, testName string
+		replacement
+	}{
+		{"a copied or empty disk counts in a cold start", ledger, "TestColdStartWithoutOneOriginalDiskNeedsARecoveryThatLosesNothing",
+			replacement{"internal/ledger/charter/survey.go", "return s == Founding || s == Original", "return true"}},
+		{"a recovered ledger serves at once", ledger, "TestHeldLedgerDeliversButLetsNoRobotMove",
+			replacement{hold, "phaseState{Current: PhaseHeld, Reason: reason}", "phaseState{Current: PhaseServing, Reason: reason}"}},
+		{"relays give leases in a hold", fleets, "TestNoRobotMovesUntilTheSiteResumes",
+			replacement{"internal/ledger/phase.go", "s.setSiteHold(!next.isServing())", ""}},
+		{"a held state is valid", ledger, "TestHeldLedgerDeliversButLetsNoRobotMove",
+			replacement{"internal/ledger/zone_publication.go", "if !s.Phase.isServing() {", "if false {"}},
+		{"evidence halts nothing", ledger, "TestEvidenceOfARollbackHaltsBeforeAnyClearance",
+			replacement{"internal/ledger/witnesses.go", "return epoch == 0 ||", "return true ||"}},
+		{"an unexplained position gets a lease", "./internal/relay", "TestDeviceGetsNoLeaseUntilItsPositionIsExplained",
+			replacement{"internal/relay/session.go", "!s.checkPositions() ||", ""}},
+		{"the feed returns to a lower history", "./client", "TestAnswerOfASupersededHistoryIsRefused",
+			replacement{"client/history.go", "number < latest {", "number < 0 {"}},
+		{"a resume does not wait", ledger, "TestResumeAfterAnExclusionWaitsFromTheLastRobotAndNeedsALaterTicket",
+			replacement{hold, "if h.NeedsWait {", "if false {"}},
+		{"a resume's ticket may precede the wait", ledger, "TestResumeAfterAnExclusionWaitsFromTheLastRobotAndNeedsALaterTicket",
+			replacement{hold, "c.Request.Ticket.Index < s.Phase.Hold.ReadyIndex", "false"}},
+		{"a resume waits only if a known voter is excluded", "./internal/ledger/charter", "TestRecoveryContinuesTheBestLog",
+			replacement{"internal/ledger/charter/plan.go", "case originalCount <= len(source.LogVoters)/2:", "case false:"}},
+		{"a second recovery forgets the wait of the first", ledger, "TestSecondRecoveryKeepsTheWaitOfTheFirst",
+			replacement{hold, "s.Phase.Hold.NeedsWait ||", ""}},
+		{"a resume needs no marker", ledger, "TestResumeNeedsTheMarkerAndAPositionOfEveryRobotThatIsNotAbsent",
+			replacement{hold, "return robots.Difference(s.Phase.Hold.Marked), unpositioned", "return nil, unpositioned"}},
+		{"a resume needs no position", ledger, "TestResumeNeedsTheMarkerAndAPositionOfEveryRobotThatIsNotAbsent",
+			replacement{hold, "if len(s.own.getRoster().Zones) > 0 {", "if false {"}},
+	} {
+		t.Run(planted.name, func(t *testing.T) {
+			t.Parallel()
+			requireFailingTest(t, planted.replacement, planted.packagePath, planted.testName)
+		})
+	}
+}
+
+func requireFailingTest(t *testing.T, planted replacement, packagePath, testName string) {
+	overlayPath := writeOverlay(t, []replacement{planted})
+	if testing.Short() {
+		t.Skip("builds a package's tests")
+	}
+	run := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlayPath, "-run", "^"+testName+"$", packagePath)
+	run.Dir = moduleRoot
+	if output, _ := run.CombinedOutput(); !strings.Contains(string(output), "--- FAIL: "+testName) {
+		t.Errorf("%s did not fail:\n%s", testName, output)
+	}
+}
