@@ -111,6 +111,9 @@ func (r *Replica) getConnection(now monotonic.Time, index memberset.Index) Conne
 func (r *Replica) addPresence(now monotonic.Time, member *Member) {
 	known := r.presence.getMember(member.Index)
 	member.Connection = r.getConnection(now, member.Index)
+	if member.Connection == Connected {
+		member.Stalls = known.stalls
+	}
 	member.StorageFailed, member.Transferring = isRecent(now, known.storageFailedAt), isRecent(now, known.transferringAt)
 	// After an older report, another leader may have seen the member.
 	if known.seenAt != 0 && (member.Connection == Connected || known.seenAt >= r.getUptimeStart(now)) {
