@@ -89,6 +89,7 @@ func TestUpgrade(t *testing.T) {
 		t.Skip("needs -upgrade-from and the Git history")
 	}
 	u := &upgradeTest{shell: installBinary(t), addresses: map[string]string{}}
+	u.Cleanup(u.logHealthAfterFailure)
 	u.buildRelease()
 	u.startReleasedFleet()
 	u.fillLog()
@@ -111,6 +112,16 @@ func TestUpgrade(t *testing.T) {
 	u.startReleasedNode(absentRobot)
 	u.checkLedger()
 	u.checkDeliveries()
+}
+
+// logHealthAfterFailure shows the relays of each robot, which a released one does not log.
+func (u *upgradeTest) logHealthAfterFailure() {
+	for _, name := range []string{robot0, robot1, remoteRobot, lastRobot} {
+		if u.Failed() {
+			output, _ := u.newCommand(context.Background(), formatHealthCommand(name)).CombinedOutput()
+			u.Logf("health of %s: %s", name, output)
+		}
+	}
 }
 
 // isFirstRelease reports whether the released fleet has no zone closures and no settings.
