@@ -56,6 +56,7 @@ sites:
 	// loadedMessageCount is published to all robots before the gateways are killed.
 	loadedMessageCount = 40
 	publishInterval    = 20 * time.Millisecond
+	maxRotationSkip    = time.Minute
 	listOldLogs        = "ls machines/*/data | grep -cE '^ledger~[a-z]+~(raft|history)' || true"
 )
 
@@ -97,12 +98,14 @@ func TestUpgrade(t *testing.T) {
 	u.killGatewaysUnderLoad()
 
 	u.startGateways(gateway0, gateway1, remoteGateway)
-	u.checkRefusedUpgradesChangeNothing()
+	u.requireRefusal("antwerp", "kernwick-convert is neither beside", "packaging/converter/build")
+	u.runCommandLine(`mv kernwick-convert "$(dirname "$(command -v kernwick)")"`)
+	u.runCommandLine("kernwick sites upgrade antwerp --dir fleet", "began history")
+	u.checkReleasedVoterCountsAsDown()
 	u.checkOldLedgerStaysDown()
 	u.runExpecting(128+int(syscall.SIGKILL), "timeout -s KILL 2 kernwick sites upgrade rotterdam --dir fleet; exit")
 	u.runCommandLine("kernwick sites upgrade rotterdam --dir fleet", "began history", "kernwick sites resume rotterdam")
 	u.runCommandLine("kernwick sites upgrade rotterdam --dir fleet", "already upgraded")
-	u.runCommandLine("kernwick sites upgrade antwerp --dir fleet", "began history")
 	u.resumeSite("rotterdam", map[string]string{robot0: "storage", robot1: "storage", cLeaf: "storage"}, "--absent "+absentRobot)
 	u.resumeSite("antwerp", map[string]string{remoteRobot: "dock"}, "")
 	u.checkZones(closureID)
@@ -313,21 +316,25 @@ func (u *upgradeTest) checkOldLedgerStaysDown() {
 	u.runExpecting(exitCodeError, "kernwick sites recover rotterdam --accept-data-loss", advice)
 }
 
-func (u *upgradeTest) checkRefusedUpgradesChangeNothing() {
-	const hashFiles = "sha256sum machines/*-000[01]/data/ledger~rotterdam~*; find fleet -path 'fleet/histories*'"
+// requireRefusal also requires that the upgrade changes no file of the site.
+func (u *upgradeTest) requireRefusal(site string, expectedTexts ...string) {
+	u.Helper()
+	hashFiles := fmt.Sprintf("sha256sum machines/*-000[01]/data/ledger~%s~*; find fleet -path 'fleet/histories/%[1]s*'", site)
 	before := u.runCommandLine(hashFiles)
-	// A voter that still runs the release has no link to the others, and counts as down.
+	u.runExpecting(exitCodeError, "kernwick sites upgrade "+site+" --dir fleet --api "+u.listURLs(firstGateways[:2]), expectedTexts...)
+	if after := u.runCommandLine(hashFiles); after != before {
+		u.Fatalf("the refused upgrade changed the files\n%s\nto\n%s", before, after)
+	}
+}
+
+// checkReleasedVoterCountsAsDown starts the last voter of rotterdam, at first with the release, which has no link to the others.
+func (u *upgradeTest) checkReleasedVoterCountsAsDown() {
 	u.startReleasedNode(gateway2)
-	u.runExpecting(exitCodeError, "kernwick sites upgrade rotterdam --dir fleet --api "+u.listURLs(firstGateways[:2]), "needs every voter", gateway2)
+	u.requireRefusal("rotterdam", "needs every voter", gateway2)
 	u.runCommandLine("kernwick sites --json --api "+u.listURLs(firstGateways[:2])+
 		` | jq -c '.sites[].voters[] | select(.name == "`+gateway2+`") | [.reachable]' || true`, "[false]")
 	u.stopCommand(gateway2, syscall.SIGTERM)
 	u.startGateways(gateway2)
-	u.runExpecting(exitCodeError, "kernwick sites upgrade rotterdam --dir fleet", "kernwick-convert is neither beside", "packaging/converter/build")
-	u.runCommandLine(`mv kernwick-convert "$(dirname "$(command -v kernwick)")"`)
-	if after := u.runCommandLine(hashFiles); after != before {
-		u.Fatalf("the refused commands changed the files\n%s\nto\n%s", before, after)
-	}
 }
 
 func (u *upgradeTest) reportPositions(zones map[string]string) {
@@ -340,6 +347,14 @@ func (u *upgradeTest) resumeSite(site string, zones map[string]string, flags str
 	u.Helper()
 	u.runCommandLine("ls machines/*/data/ledger~"+site+"~raft-*", "gateway")
 	u.runCommandLine("kernwick sites | grep "+site+" || true", "held")
+	// While no relay is current, a robot of the first release rotates, and skips each for up to a minute. It may thus be
+	// at a gateway of ghent, which cannot give it this history.
+	listUnmarked := `kernwick sites --json | jq -c '.sites[] | select(.name == "` + site + `") | .hold.unmarked_robots - ["` + absentRobot + `"]'`
+	for deadline := time.Now().Add(maxRotationSkip + commandTimeout/2); time.Now().Before(deadline); time.Sleep(time.Second) {
+		if unmarked, _, _ := u.executeCommandLine(listUnmarked); unmarked == "[]\n" {
+			break
+		}
+	}
 	u.reportPositions(zones)
 	u.runCommandLine("kernwick sites resume "+site+" "+flags, "serving again")
 }

@@ -41,6 +41,9 @@ different pages, and an archival is replicated state.
 - An import with archival seemed to have to reproduce each feed exactly. It does at first. Later, archived messages expire before recent
   ones, so a Purge can cover another expired message that waits in a backlog. Archival by the leader does the same.
 - An export of an import differed in 1 of 1,452 random histories, in the order of one message's refusals. The exporter now sorts them.
+- A running robot seemed certain to reach its new history at once. In 5 of 5 runs from `77f2f04`, the robot of a one-gateway site was at a gateway of a
+  site that was not upgraded: that release rotates while no relay is current, and skips the one it leaves for up to 60 s. Nothing on the
+  gateways can shorten that, and the resume rightly refuses meanwhile. The test and the manual now wait for it.
 - A restore sent payloads before the state's first bytes had left its buffer, so the voter had no session yet.
 
 ## What remains

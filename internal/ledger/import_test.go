@@ -127,8 +127,8 @@ func fillValue(value reflect.Value) {
 		value.Set(reflect.New(value.Type().Elem()))
 		fillValue(value.Elem())
 	case kind == reflect.Struct:
-		for i := range value.NumField() {
-			fillValue(value.Field(i))
+		for _, field := range value.Fields() {
+			fillValue(field)
 		}
 	case kind == reflect.Slice:
 		value.Set(reflect.MakeSlice(value.Type(), 1, 1))

@@ -51,8 +51,8 @@ func readGoldenDescription(t *testing.T, archivePath string) string {
 // requireGoldenLedgers compares the ledgers of an upgraded fleet with their description.
 func (f *goldenFleet) requireGoldenLedgers(archivePath string) {
 	f.t.Helper()
-	expected := readGoldenDescription(f.t, archivePath)
-	if difference := cmp.Diff(expected[strings.Index(expected, "ledger s00"):], omitEndedParts(f.describeLedgers())); difference != "" {
+	_, expected, _ := strings.Cut(readGoldenDescription(f.t, archivePath), "ledger s00")
+	if difference := cmp.Diff("ledger s00"+expected, omitEndedParts(f.describeLedgers())); difference != "" {
 		f.t.Fatalf("the ledgers differ (-expected +actual):\n%s", difference)
 	}
 	fillers := slices.DeleteFunc(f.listGoldenMessages("s00"), func(status ledger.Status) bool { return status.ID.Sender != fillerSender })

@@ -35,10 +35,12 @@ func (v *fakeVoters) encodeExport(voter string) []byte {
 func (v *fakeVoters) sendStep(step *ledger.Transfer) (*ledger.TransferResult, error) {
 	file := v.encodeExport(step.Gateway)
 	result := &ledger.TransferResult{Voter: &ledger.TransferVoter{Report: charter.Report{HasReleasedLog: true}}, Size: uint64(len(file))}
-	if step.Action == ledger.TransferRead {
+	switch step.Action {
+	case ledger.TransferRead:
 		result.Data = file[step.Offset:]
-	} else if step.Action == ledger.TransferWrite {
+	case ledger.TransferWrite:
 		v.uploads[step.Gateway] = append(v.uploads[step.Gateway], step.Data...)
+	default:
 	}
 	return result, nil
 }
