@@ -57,6 +57,7 @@ func TestGatewayIsNotTriedAgainBeforeItsRetryAfter(t *testing.T) {
 		writer.WriteHeader(http.StatusTooManyRequests)
 	})
 	client.retryTimeout = time.Second
+	client.failoverDelay = time.Hour // On a busy machine, a late first answer would otherwise start the other routes.
 	if _, err := client.Publish(t.Context(), Publication{Sender: "s00/a"}); err == nil || requestCount.Load() > 1 {
 		t.Errorf("error is %v after %d requests, expected an error after 1", err, requestCount.Load())
 	}

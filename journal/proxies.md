@@ -57,3 +57,4 @@ A client cannot tell a stopped gateway from a body that waits in a buffer, and c
 | `TestUploadIsCopiedOnlyOnceItHasStalled`, `TestCallAfterASlowUploadStartsAtAnotherGateway` | Their mocks no longer take a `/healthz` request for an upload |
 | `TestUploadBehindALargeBufferIsNotCopiedToEveryGateway`, `TestSafetyBurstOnASlowUplinkIsNotCopiedToEveryGateway` | Expected failures became regular tests, with the same limits |
 | `publishAfterUnknownOutcome` | The first call's timeout is 900 ms instead of 1 s, at which its third attempt started in the same virtual instant |
+| `TestGatewayIsNotTriedAgainBeforeItsRetryAfter` | Its failover delay is 1 h instead of 20 ms. Its one address now has three routes, and on a saturated machine a second one started before the first answer. Retries after a failure do not depend on that delay. |
