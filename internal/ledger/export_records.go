@@ -231,7 +231,10 @@ func (x *exporter) writeZones() {
 		Marker: exportPublication(table.Marker),
 	})
 	for _, z := range table.Zones {
-		record := &export.Zone{Name: z.Name, Reopening: exportZonePayload(&z.Reopening), IsInClearPeriod: z.IsInClearPeriod}
+		record := &export.Zone{
+			Name: z.Name, Reopening: exportZonePayload(&z.Reopening),
+			IsInClearPeriod: z.IsInClearPeriod, IsInAppliedPeriod: z.IsInAppliedPeriod,
+		}
 		for _, c := range z.Closures {
 			record.Closures = append(record.Closures, export.Closure{
 				Holder: c.Holder, ID: c.ID, Reason: c.Reason, Caller: c.Caller, ClosedAt: int64(c.ClosedAt), Payload: exportZonePayload(&c.Payload),

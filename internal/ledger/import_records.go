@@ -302,7 +302,8 @@ func (m *importer) addFeedRecord(record *export.FeedRecord) {
 
 func (m *importer) addZone(record *export.Zone) {
 	z := m.zones.findOrAddZone(record.Name)
-	z.Reopening, z.IsInClearPeriod = importZonePayload(record.Reopening), record.IsInClearPeriod
+	z.Reopening = importZonePayload(record.Reopening)
+	z.IsInClearPeriod, z.IsInAppliedPeriod = record.IsInClearPeriod, record.IsInAppliedPeriod
 	for _, c := range record.Closures {
 		z.Closures = append(z.Closures, zoneClosure{
 			Holder: c.Holder, ID: c.ID, Reason: c.Reason, Caller: c.Caller, ClosedAt: wallTime(c.ClosedAt), Payload: importZonePayload(c.Payload),

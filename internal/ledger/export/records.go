@@ -406,6 +406,8 @@ type Zone struct {
 	Reopening *ZonePayload `cbor:"3,keyasint,omitempty"`
 	// IsInClearPeriod means that the audit log has the start of a clear period, and not its end.
 	IsInClearPeriod bool `cbor:"4,keyasint,omitempty"`
+	// IsInAppliedPeriod is the same at the level applied.
+	IsInAppliedPeriod bool `cbor:"5,keyasint,omitempty"`
 }
 
 // Closure is one holder's closure of a zone.
