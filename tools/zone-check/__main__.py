@@ -66,7 +66,7 @@ def parse_arguments():
     run.add_argument("--local-gateway-count", type=int, choices=range(1, GATEWAY_COUNT + 1), default=GATEWAY_COUNT,
                      help="the other gateways belong to a second site")
     run.add_argument("--seed", type=int, default=1)
-    run.add_argument("--duration", type=float, default=240, help="seconds of faults (default: 240)")
+    run.add_argument("--duration", type=float, default=240, help="seconds of faults, without the holds after recoveries (default: 240)")
     run.add_argument("--site-faults", nargs="+", choices=SITE_FAULTS, default=SITE_FAULTS)
     return parser.parse_args()
 

@@ -5,7 +5,7 @@ import json
 import random
 import time
 
-from fleet import SITE_PATH, ZONES
+from fleet import SITE_PATH, ZONES, Fleet
 from transport import ERRORS, open_response
 
 LEVELS = ["applied", "applied", "delivered"]
@@ -18,16 +18,13 @@ def release_zone(fleet, zone, holder, closure_id):
     fleet.recorder.add_event("release", zone=zone, holder=holder, closure_id=closure_id, **answer._asdict())
 
 
-def release_recovery_closures(fleet):
-    """Acts as the administrator, who lists the zones and releases the holder `recovery` 5 s after seeing it."""
+def observe_site(fleet: Fleet) -> None:
+    """Reads the site's phase and all its zones, as a dashboard does."""
+    fleet.recorder.add_event("site", **fleet.call_api("GET", SITE_PATH)._asdict())
     answer = fleet.call_api("GET", f"{SITE_PATH}/zones?level=applied")
-    closures = []
     for body in answer.body.get("zones", []):
         fleet.recorder.add_event("clearance", zone=body["zone"], level="applied", sent=answer.sent, received=answer.received, body=body)
-        closures += [(body["zone"], "recovery", holder["closure_id"]) for holder in body.get("holders", []) if holder["name"] == "recovery"]
-    time.sleep(5 if closures else 0.05)
-    for closure in closures:
-        release_zone(fleet, *closure)
+    time.sleep(0.05)
 
 
 class Door:

@@ -1,18 +1,23 @@
 """Faults of robots, of gateways and of the whole site. Each ends before its method returns."""
 
 import contextlib
+import filecmp
+import os
 import random
 import shutil
 import signal
 import time
+from collections.abc import Iterator
+from typing import Any
 
-from fleet import POSITION_TTL, SITE, SITE_PATH, STATE_CLASS, wait_until
+from fleet import POSITION_TTL, SITE, SITE_PATH, STATE_CLASS, ZONES, Node, wait_until
 from transport import send_request
 
 NODE_FAULTS = ["pause_node", "kill_node", "wipe_node", "roll_back_node", "isolate_node", "cut_inbound_links"]
 ROBOT_FAULTS = NODE_FAULTS + ["install_foreign_disk"]
-SITE_FAULTS = NODE_FAULTS + ["install_foreign_disk", "partition_site", "cut_power", "replace_voter", "clone_robot",
-                             "silence_feed", "force_recovery", "roll_back_site"]
+SITE_FAULTS = NODE_FAULTS + ["install_foreign_disk", "partition_site", "cut_power", "cut_power_with_old_disk",
+                             "replace_voter", "clone_robot", "clone_isolated_robot", "silence_feed", "force_recovery", "roll_back_site",
+                             "roll_back_volumes"]
 
 
 @contextlib.contextmanager
@@ -43,6 +48,19 @@ def back_up_data(nodes):
             shutil.copytree(node.data_directory, node.directory / "backup")
 
 
+def restore_in_place(node: Node) -> None:
+    """Restores the backup of a stopped node as a volume snapshot does: files keep their inodes, and unchanged ones their times."""
+    def copy_changed_file(source: str, destination: str) -> None:
+        if not os.path.exists(destination) or not filecmp.cmp(source, destination, shallow=False):
+            shutil.copyfile(source, destination)
+
+    backup = node.directory / "backup"
+    for path in node.data_directory.rglob("*"):
+        if path.is_file() and not (backup / path.relative_to(node.data_directory)).exists():
+            path.unlink()
+    shutil.copytree(backup, node.data_directory, copy_function=copy_changed_file, dirs_exist_ok=True)
+
+
 class FaultInjector:
     """Applies fault_names one at a time, in shuffled rounds, to random members of nodes."""
 
@@ -60,7 +78,8 @@ class FaultInjector:
         with self.fleet.site_fault_lock if node.node_class == "gateway" else node.fault_lock:
             with self.record_period("fault", name=name, node=node.name):
                 getattr(self, name)(node)
-            wait_until(lambda: send_request(node.socket, "GET", "/v1/health").body.get("ready"), f"{node.name} to be ready after {name}")
+            wait_until(lambda: send_request(node.socket, "GET", "/v1/health").body.get("ready"), f"{node.name} to be ready after {name}",
+                       get_time=self.fleet.get_serving_time)
 
     @contextlib.contextmanager
     def record_period(self, kind, **fields):
@@ -136,16 +155,54 @@ class FaultInjector:
         with self.fleet.cut_links([gateway, *self.random.sample(self.fleet.robots, 4)]):
             time.sleep(5)
 
-    def cut_power(self, gateway):
-        """Kills every node. One gateway returns with an old disk, and one robot with an empty one."""
+    def recover_site(self, gateways: list[Node] | None = None) -> None:
+        """Runs `sites recover`, with or without the fleet directory."""
+        directory = self.random.choice([(), ("--dir", str(self.fleet.directory))])
+        with self.record_period("recovery"):
+            wait_until(lambda: self.fleet.run_command("sites", "recover", SITE, "--accept-data-loss", *directory, gateways=gateways), "a recovery")
+
+    def resume_site(self) -> None:
+        """Leaves the site held for 5 s, and runs `sites resume`."""
+        with self.fleet.exclude_hold():
+            time.sleep(5)
+            with self.record_period("resumption"):
+                wait_until(lambda: self.fleet.run_command("sites", "resume", SITE, "--yes"), "`sites resume`")
+
+    @contextlib.contextmanager
+    def lose_history(self) -> Iterator[dict[str, Any]]:
+        self.fleet.is_losing_history = True
+        with self.record_period("history_loss") as loss:
+            yield loss
+        self.fleet.loss_count += 1
+        self.fleet.is_losing_history = False
+
+    def cut_power(self, _: Node) -> None:
+        """Kills every node. All return with their disks, and nobody runs a command."""
+        def read_clearance() -> bool:
+            answer = self.fleet.call_api("GET", f"{SITE_PATH}/zones/{ZONES[-1]}/clearance")
+            self.fleet.recorder.add_event("clearance", zone=ZONES[-1], level="delivered", **answer._asdict())
+            return answer.status == 200
+
+        with self.lock_robots() as robots:
+            with restart_processes(self.fleet.gateways + robots):
+                self.sleep_randomly()
+            with self.record_period("cold_start", load=os.getloadavg()[0]):
+                wait_until(read_clearance, "a clear zone after a power cut")
+
+    def cut_power_with_old_disk(self, gateway: Node) -> None:
+        """Kills every node. One gateway returns with an old or empty disk, and one robot with an empty one. That loses nothing."""
+        is_voter = gateway in self.wait_for_voters()
         back_up_data([gateway])
         time.sleep(1)
         with self.lock_robots() as robots:
             with restart_processes(self.fleet.gateways + robots):
-                gateway.replace_data(gateway.directory / "backup")
+                gateway.replace_data(self.random.choice([gateway.directory / "backup", None]))
                 self.random.choice(robots).replace_data()
                 self.sleep_randomly()
             time.sleep(1)
+        if is_voter:
+            self.recover_site()
+            self.resume_site()
 
     def set_voters(self, voters):
         wait_until(lambda: self.fleet.run_command("sites", "set-voters", SITE, *(node.name for node in voters)), "set-voters")
@@ -158,32 +215,59 @@ class FaultInjector:
             replaced.replace_data()
             remaining.replace_data()
 
-    def clone_robot(self, _):
-        """Runs a copy of a robot that acknowledges every state, and cuts off the original meanwhile."""
+    @contextlib.contextmanager
+    def prepare_clone(self) -> Iterator[Node]:
+        """Copies a robot to self.clone, and yields the original. Afterwards it stops the copy, and confirms the original 7 s later."""
         original = self.random.choice([node for node in self.fleet.robots if node.node_class == STATE_CLASS])
         clone = self.clone = self.clone or self.fleet.add_node("clone", STATE_CLASS, self.fleet.binary)
-
-        def acknowledge_states(duration):
-            deadline = time.monotonic() + duration
-            while time.monotonic() < deadline:
-                state = send_request(clone.socket, "GET", "/v1/zones").body
-                send_request(clone.socket, "PUT", "/v1/zones/handled", {"id": state.get("id")})
-                time.sleep(0.03)
-
         with original.fault_lock:
             back_up_data([original])
             clone.replace_data(original.directory / "backup")
             for file_name in ("node.yaml", "credentials.pem"):
                 shutil.copy(original.directory / file_name, clone.directory)
             clone.set_listen_port()
-            clone.start_process()
-            wait_until(lambda: send_request(clone.socket, "GET", "/v1/health").body.get("ready"), "the clone to be ready")
+            yield original
+            wait_until(lambda: self.fleet.run_command("members", "confirm", original.name), f"the confirmation of {original.name}")
+            wait_until(lambda: send_request(original.socket, "GET", "/v1/zones").body.get("current"), f"{original.name} to be current")
+
+    def start_clone(self) -> None:
+        self.clone.start_process()
+        wait_until(lambda: send_request(self.clone.socket, "GET", "/v1/health").body.get("relay"), "the clone to connect")
+
+    def acknowledge_states(self, original: Node, duration: float) -> None:
+        """Acts as the application of the clone, which acknowledges every state at once."""
+        deadline = time.monotonic() + duration
+        while time.monotonic() < deadline:
+            answer = send_request(self.clone.socket, "GET", "/v1/zones")
+            if answer.body.get("current"):
+                self.fleet.recorder.add_event("permit", robot=original.name, is_clone=True, sent=answer.sent, received=answer.received,
+                                              valid_for=answer.body["valid_for_ms"] / 1000, closed=answer.body["closed"])
+            send_request(self.clone.socket, "PUT", "/v1/zones/handled", {"id": answer.body.get("id")})
+            time.sleep(0.03)
+
+    def stop_clone(self) -> None:
+        self.clone.kill_process()
+        time.sleep(7)  # A duplicate must not end by itself.
+
+    def clone_robot(self, _: Node) -> None:
+        """Runs a copy beside a robot, and then cuts off the original."""
+        with self.prepare_clone() as original:
+            self.start_clone()
             with self.record_period("clone", node=original.name):
-                acknowledge_states(4)
+                self.acknowledge_states(original, 6)
                 with self.fleet.cut_links([original]):
-                    acknowledge_states(4)
-            clone.kill_process()
-            time.sleep(7)  # The original counts again after 5 s alone.
+                    self.acknowledge_states(original, 5)
+                self.stop_clone()
+
+    def clone_isolated_robot(self, _: Node) -> None:
+        """Runs a copy while the original is cut off, so that the copy gets the key. The original then returns."""
+        with self.prepare_clone() as original:
+            with self.fleet.cut_links([original]):
+                self.start_clone()
+                self.acknowledge_states(original, 7)
+            with self.record_period("clone", node=original.name):
+                self.acknowledge_states(original, 6)
+                self.stop_clone()
 
     def silence_feed(self, _):
         self.random.choice(self.feeds).silent_until = time.monotonic() + 2 * POSITION_TTL
@@ -193,26 +277,34 @@ class FaultInjector:
         """Recovers from a voter that has missed the last 3 s. The two others return later, with or without their disks."""
         lost = self.wait_for_voters()
         survivor = lost.pop(self.random.randrange(2))  # The leader or a follower.
-        with self.record_period("history_loss") as loss, contextlib.ExitStack() as outage:
+        with self.lose_history() as loss, contextlib.ExitStack() as outage:
             time.sleep(1)  # The survivor may lag when it is cut off.
             with self.fleet.cut_links([survivor]):
                 time.sleep(3)
                 loss["outage_start"] = time.monotonic()
                 outage.enter_context(restart_processes(lost))
-            arguments = ("sites", "recover", SITE, "--accept-data-loss")
-            wait_until(lambda: self.fleet.run_command(*arguments, gateways=[survivor]), "a forced recovery")
+            self.recover_site([survivor])
             for node in lost[:self.random.randint(0, 2)]:
                 node.replace_data()
         self.set_voters([survivor, *lost])
-        time.sleep(5)
+        self.resume_site()
 
-    def roll_back_site(self, _):
+    def roll_back_site(self, _: Node, is_in_place: bool = False) -> None:
         """Restores every gateway from a backup, so that only the robots know of the lost history."""
-        with self.record_period("history_loss") as loss:
+        with self.lose_history() as loss:
             back_up_data(self.fleet.gateways)
             time.sleep(4)
             loss["outage_start"] = time.monotonic()
             with restart_processes(self.fleet.gateways):
                 for node in self.fleet.gateways:
-                    node.replace_data(node.directory / "backup")
+                    if is_in_place:
+                        restore_in_place(node)
+                    else:
+                        node.replace_data(node.directory / "backup")
         time.sleep(8)
+        self.recover_site()
+        self.resume_site()
+
+    def roll_back_volumes(self, gateway: Node) -> None:
+        """The voters cannot tell this from a power cut, so the robots must halt the site."""
+        self.roll_back_site(gateway, is_in_place=True)

@@ -1,31 +1,45 @@
-"""A position feed."""
+"""A position feed that follows docs/concepts/positions.md."""
 
+import random
 import time
+from typing import Any
 
-from fleet import POSITION_TTL, SITE_PATH
+from fleet import POSITION_TTL, SITE_PATH, Fleet
+from replays import Replayer
+
+REQUEST_TIMEOUT = 0.3
+DELAY_PROBABILITY = 0.02
 
 
 class Feed:
-    """Reports changed and lapsed positions, and renews the others. It abandons a request that times out."""
+    """Takes a ticket, measures, and reports all its robots. It abandons a request that times out."""
 
-    def __init__(self, fleet, source, uses_as_of):
-        self.fleet, self.source, self.uses_as_of = fleet, source, uses_as_of
-        self.robots, self.lapsed_names = [], []
-        self.sequence = self.silent_until = 0
-        self.last_answer = None
+    def __init__(self, fleet: Fleet, replayer: Replayer, source: str, echoes_ticket: bool) -> None:
+        """With echoes_ticket, a report has the ticket of the previous answer. Otherwise the feed fetches one for each report."""
+        self.fleet, self.replayer, self.source, self.echoes_ticket = fleet, replayer, source, echoes_ticket
+        self.robots: list[Any] = []
+        self.silent_until = self.ticket_received = 0.0
+        self.ticket = ""
 
-    def report_positions(self):
+    def send_report(self, request: dict[str, Any]) -> int:
+        """Returns the status code, and keeps the answer's ticket."""
+        answer = self.fleet.call_api("PUT", f"{SITE_PATH}/positions", request, timeout=REQUEST_TIMEOUT)
+        if request["positions"]:
+            self.fleet.recorder.add_event("report", request=request, ticket_received=self.ticket_received, **answer._asdict())
+        if "ledger_time" in answer.body:
+            self.ticket, self.ticket_received = answer.body["ledger_time"], answer.received
+        return answer.status
+
+    def report_positions(self) -> None:
         time.sleep(max(0.1, self.silent_until - time.monotonic()))
-        self.sequence += 1
-        batch = {robot: robot.announced_zones for robot in self.robots
-                 if robot.announced_zones is not robot.acknowledged_zones or robot.name in self.lapsed_names}
+        if not (self.echoes_ticket and self.ticket) and self.send_report({"positions": {}}) != 200:
+            return
+        batch = {robot: robot.announced_zones for robot in self.robots}
         request = {"positions": {robot.name: sorted(zones) for robot, zones in batch.items()},
-                   "source": self.source, "source_sequence": self.sequence, "ttl": f"{POSITION_TTL}s"}
-        if self.uses_as_of and self.last_answer:
-            request["as_of"] = self.last_answer.body["ledger_time"]
-        answer = self.fleet.call_api("PUT", f"{SITE_PATH}/positions", request, timeout=0.3)
-        self.fleet.recorder.add_event("report", request=request, **answer._asdict())
-        if answer.status == 200:
-            self.last_answer, self.lapsed_names = answer, answer.body.get("lapsed", [])
+                   "source": self.source, "as_of": self.ticket, "ttl": f"{POSITION_TTL}s"}
+        self.replayer.add_report(request, self.ticket_received)
+        if random.random() < DELAY_PROBABILITY:
+            return  # The first copy that arrives, if any, is the replayer's.
+        if self.send_report(request) == 200:
             for robot, zones in batch.items():
                 robot.acknowledged_zones = zones

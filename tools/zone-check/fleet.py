@@ -1,5 +1,6 @@
 """A fleet of real processes, created with `kernwick init`."""
 
+import collections
 import contextlib
 import json
 import os
@@ -10,9 +11,11 @@ import subprocess
 import threading
 import time
 import uuid
+from collections.abc import Iterator
+from typing import Any, NamedTuple
 
 from proxy import SLOT_COUNT, Proxy
-from transport import send_request
+from transport import Response, send_request
 
 SITE = "s00"
 SITE_PATH = f"/v1/sites/{SITE}"
@@ -21,17 +24,27 @@ GATEWAY_COUNT = 4
 MAX_STALENESS = 1.0
 BRAKING_TIME = 0.4
 POSITION_TTL = 2.0
+RESUME_WAIT = 61.0  # If the replaced history may still run.
 # The class `robot` has zone_state and a stop guarantee. The class `tugger` has neither.
 STATE_CLASS, PAYLOAD_CLASS = "robot", "tugger"
 
 
-def wait_until(condition, description, timeout=60):
-    deadline = time.monotonic() + timeout
+def wait_until(condition, description, timeout=60, get_time=time.monotonic):
+    deadline = get_time() + timeout
     while not (result := condition()):
-        if time.monotonic() > deadline:
+        if get_time() > deadline:
             raise TimeoutError(f"timeout of {timeout} s while waiting for {description}")
         time.sleep(0.05)
     return result
+
+
+class AnsweredCall(NamedTuple):
+    method: str
+    path: str
+    body: Any
+    headers: dict[str, str]
+    answer: Response
+    loss_count: int  # The losses of history that had ended before its first attempt.
 
 
 class Node:
@@ -71,6 +84,9 @@ class Fleet(contextlib.AbstractContextManager):
     def __init__(self, output_directory, recorder, binary, robots, local_gateway_count=GATEWAY_COUNT):
         self.directory, self.recorder, self.binary = output_directory / "fleet", recorder, binary
         self.proxy, self.nodes, self.site_fault_lock = Proxy(), [], threading.Lock()
+        self.answered_calls: collections.deque[AnsweredCall] = collections.deque(maxlen=300)
+        self.loss_count, self.is_losing_history = 0, False
+        self.holds: tuple[float, float | None] = 0.0, None  # The duration of the ended holds, and the start of the current one.
         self.gateways = [self.add_node(f"g{index}", "gateway", binary) for index in range(GATEWAY_COUNT)]
         self.robots = [self.add_node(*robot) for robot in robots]
         fleet_file = output_directory / "fleet.yaml"
@@ -83,12 +99,28 @@ class Fleet(contextlib.AbstractContextManager):
         for node in self.nodes:
             node.set_listen_port()
             node.start_process()
+        if not self.run_command("sites", "start", "--dir", str(self.directory)):
+            self.__exit__()
+            raise RuntimeError("`sites start` failed; the record has its output")
         return self
 
     def __exit__(self, *_):
         for node in self.nodes:
             node.kill_process()
         self.proxy.process.kill()
+
+    def get_serving_time(self) -> float:
+        """Returns a monotonic time that stands still during exclude_hold."""
+        duration, start = self.holds
+        return (start or time.monotonic()) - duration
+
+    @contextlib.contextmanager
+    def exclude_hold(self) -> Iterator[None]:
+        duration, start = self.holds = self.holds[0], time.monotonic()
+        try:
+            yield
+        finally:
+            self.holds = duration + time.monotonic() - start, None
 
     def add_node(self, name, node_class, binary):
         self.nodes.append(Node(self, name, len(self.nodes), node_class, binary))
@@ -117,7 +149,7 @@ class Fleet(contextlib.AbstractContextManager):
 
     def call_until_definite(self, method, path, body=None, headers=None):
         """Repeats one call through random gateways, as docs/reference/http-api.md prescribes. sent is that of the first attempt."""
-        sent = time.monotonic()
+        sent, loss_count = time.monotonic(), self.loss_count
         if method != "GET":
             headers = {"Kernwick-Call-Id": uuid.uuid4().hex, **(headers or {})}
 
@@ -125,13 +157,17 @@ class Fleet(contextlib.AbstractContextManager):
             response = self.call_api(method, path, body, headers)
             return response.status not in (0, 429, 503) and response
 
-        return wait_until(send_attempt, f"{method} {path}", 120)._replace(sent=sent)
+        answer = wait_until(send_attempt, f"{method} {path}", 120)._replace(sent=sent)
+        if method != "GET":
+            self.answered_calls.append(AnsweredCall(method, path, body, headers, answer, loss_count))
+        return answer
 
     def run_command(self, *arguments, gateways=None):
         addresses = ",".join(f"http://127.0.0.1:{node.port}" for node in gateways or self.gateways)
-        result = subprocess.run([self.binary, *arguments], capture_output=True, text=True,
+        sent = time.monotonic()
+        result = subprocess.run([self.binary, *arguments], stdin=subprocess.DEVNULL, capture_output=True, text=True,
                                 env={**os.environ, "KERNWICK_API": addresses, "KERNWICK_TOKEN": self.token})
-        self.recorder.add_event("command", arguments=arguments, exit_code=result.returncode, output=result.stdout + result.stderr)
+        self.recorder.add_event("command", sent=sent, arguments=arguments, exit_code=result.returncode, output=result.stdout + result.stderr)
         return result.returncode == 0
 
     @contextlib.contextmanager

@@ -2,6 +2,7 @@
 
 import bisect
 import collections
+import itertools
 import math
 from typing import NamedTuple
 
@@ -50,6 +51,7 @@ class History:
         self.accepted = {event["body"]["id"]: event for event in self.events["publish"] if event["status"] == 202}
         self.returned_ids = {close["body"].get("closure_id") for close in self.events["close"]}
         self.closures = self.index_closures()
+        self.holds = self.index_holds()
         self.motion_periods, self.zone_periods = collections.defaultdict(list), collections.defaultdict(list)
         for robot in self.robots:
             for command, end in self.list_with_end_times("motor", robot):
@@ -59,6 +61,20 @@ class History:
                     self.zone_periods[robot, zone].append((position["time"], end))
         for table in (self.motion_periods, self.zone_periods):
             table.update({key: merge_periods(periods) for key, periods in table.items()})
+
+    def index_holds(self) -> list[list[float]]:
+        """Returns the periods in which the site was certainly held or halted: those between two consecutive answers that say so."""
+        answers = [answer for answer in self.events["site"] if answer["body"].get("quorum")]
+        periods = []
+        for is_serving, group in itertools.groupby(answers, lambda answer: answer["body"]["phase"] == "serving"):
+            if not is_serving:
+                run = list(group)
+                periods.append([run[0]["received"], run[-1]["sent"]])
+        return periods
+
+    def find_resumption(self, time: float) -> float:
+        """Returns when the operator first began a resume after time."""
+        return min((event["start"] for event in self.events["resumption"] if time < event["start"]), default=math.inf)
 
     def list_with_end_times(self, kind, robot):
         events = [event for event in self.events[kind] if event["robot"] == robot]
@@ -107,9 +123,7 @@ class History:
     def list_standing_closures(self, zone, start, end):
         """Returns the closures that were acknowledged before start, and that nobody began to release before end.
 
-        The holder `recovery` stands in for a lost closure, so a release of that holder ends it.
+        The hold stands in for a lost closure, so a resume ends that.
         """
-        return [closure for closure in self.closures[zone] if closure.certain_start < start and end < closure.certain_end
-                and not (closure.lost_at < end and any(
-                    (release["zone"], release["holder"]) == (zone, "recovery") and closure.lost_at < release["sent"] < end
-                    for release in self.events["release"]))]
+        return [closure for closure in self.closures[zone]
+                if closure.certain_start < start and end < min(closure.certain_end, self.find_resumption(closure.lost_at))]

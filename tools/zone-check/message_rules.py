@@ -2,6 +2,9 @@
 
 import math
 
+from history import History
+from zone_rules import Cases
+
 
 def split_id(message_id):
     """Returns the sender, and the (epoch, sequence) that orders its messages."""
@@ -35,6 +38,14 @@ def check_p1_receipt_is_true(history):
         if peer["applied"] or peer["state"] == "delivered" and not history.find_loss(history.accepted[answer["id"]]):
             deadline = answer["received"] if peer["applied"] else math.inf
             yield handoff_times.get((peer["name"], answer["id"]), math.inf) < deadline, {"id": answer["id"], "peer": peer}
+
+
+def check_p1_applied_is_stated(history: History) -> Cases:
+    """A message that an application has skipped, or omitted from its commits, is never applied."""
+    unhandled = {(event["robot"], event["entry"]["id"]) for event in history.events["entry"] if event["statement"] != "handled"}
+    for answer, peer in list_peer_states(history):
+        if (peer["name"], answer["id"]) in unhandled:
+            yield not peer["applied"], {"id": answer["id"], "peer": peer}
 
 
 def check_p1_no_receipt_while_unreachable(history):
@@ -74,9 +85,12 @@ def check_p4_once_in_order(history):
     for event in sorted(history.events["entry"] + history.events["resume"], key=lambda event: event["time"]):
         robot = event["robot"]
         if event["kind"] == "resume":
-            serials[robot], issue_times[robot] = dict(map(split_id, event["ids"])), {}
+            serials[robot], issue_times[robot] = dict(sorted(map(split_id, event["ids"]))), {}
             continue
         entry, publish = event["entry"], publishes.get(event["sha256"])
+        if entry.get("reason") == "passed":  # Such a notice lies before the cursor's position.
+            yield any(loss["start"] < event["time"] for loss in history.events["history_loss"]), event
+            continue
         sender, (epoch, sequence) = split_id(entry["id"])
         is_kept = (epoch, entry.get("first_sequence", sequence)) > serials[robot].get(sender, (0, 0))
         serials[robot][sender] = epoch, sequence
@@ -99,5 +113,5 @@ def check_p6_accepted_is_saved(history):
             yield status.get("outcome") == "complete" and not missing, {"id": message_id, "missing": missing, "status": status}
 
 
-RULES = [check_p1_id_names_one_content, check_p1_receipt_is_true, check_p1_no_receipt_while_unreachable,
+RULES = [check_p1_id_names_one_content, check_p1_receipt_is_true, check_p1_applied_is_stated, check_p1_no_receipt_while_unreachable,
          check_p2_states_are_final, check_p2_counts, check_p4_once_in_order, check_p6_accepted_is_saved]

@@ -8,7 +8,8 @@ import random
 import threading
 import time
 
-from fleet import BRAKING_TIME, MAX_STALENESS, SITE, ZONES
+from cursors import Cursor
+from fleet import BRAKING_TIME, MAX_STALENESS, SITE, ZONES, Node
 from transport import ERRORS, open_response, send_request
 
 POLL_INTERVAL = 0.04
@@ -25,7 +26,6 @@ class Robot:
         # The feed copies announced_zones to acknowledged_zones once the ledger has them.
         self.announced_zones, self.acknowledged_zones = self.zones, None
         self.deadline = self.next_step_at = 0
-        self.cursor = {}
         self.add_event("position", zones=sorted(self.zones))
 
     def add_event(self, kind, **fields):
@@ -65,24 +65,24 @@ class Robot:
             return
         self.next_step_at = now + self.random.uniform(0.1, 0.8)
 
-    def read_entries(self):
-        """Yields each entry and its payload after advancing self.cursor, until the stream breaks."""
-        request = {"cursor": self.format_cursor()}
+    def read_entries(self, cursor_text):
+        """Yields each entry after cursor_text and its payload, until the stream breaks."""
+        request = {"cursor": cursor_text}
         with contextlib.suppress(*ERRORS), open_response(self.node.socket, "POST", "/v1/subscribe", request, timeout=None) as stream:
             while stream.status == 200 and (line := stream.readline()):
                 entry = json.loads(line)
                 payload = stream.read(entry["size"]) if entry["size"] else b""
                 if len(payload) < entry["size"]:
                     return
-                self.cursor[entry["id"].split("~")[1]] = entry.get("position", entry["id"])
                 yield entry, payload
-
-    def format_cursor(self):
-        return ",".join(self.cursor.values())
 
 
 class StateRobot(Robot):
     """Moves by GET /v1/zones. It stores its own cursor, which survives its node's disk."""
+
+    def __init__(self, node: Node, seed: int) -> None:
+        super().__init__(node, seed)
+        self.cursor = Cursor()
 
     def poll_node(self):
         answer = self.send_request("GET", "/v1/zones")
@@ -95,9 +95,13 @@ class StateRobot(Robot):
         time.sleep(3 if is_hung else POLL_INTERVAL)
 
     def handle_entries(self):
-        for entry, payload in self.read_entries():
-            self.add_event("entry", entry=entry, sha256=hashlib.sha256(payload).hexdigest())
-            self.send_request("PUT", "/v1/commit", {"cursor": self.format_cursor()})
+        for entry, payload in self.read_entries(self.cursor.format_text(is_commit=False)):
+            statement = random.choices(["handled", "skipped", "omitted"], [96, 2, 2])[0]
+            self.cursor.add_entry(entry, statement)
+            self.add_event("entry", entry=entry, statement=statement, sha256=hashlib.sha256(payload).hexdigest())
+            answer = self.send_request("PUT", "/v1/commit", {"cursor": self.cursor.format_text(is_commit=True)})
+            if answer.status in (400, 422):
+                raise RuntimeError(f"{self.name} refuses the cursor {self.cursor.format_text(is_commit=True)}: {answer.body}")
         time.sleep(POLL_INTERVAL)
 
 
@@ -120,15 +124,14 @@ class PayloadRobot(Robot):
         commit = self.send_request("GET", "/v1/commit")
         if commit.status != 200:
             return
-        self.cursor = {part.split("~")[1]: part for part in commit.body["cursor"].split(",") if part and ":" not in part}
-        self.add_event("resume", ids=list(self.cursor.values()))
+        self.add_event("resume", ids=[element.partition(":")[0] for element in commit.body["cursor"].split(",") if element])
         self.closed_zones = set(json.loads(base64.b64decode(commit.body.get("state") or "") or "[]"))
-        for entry, payload in self.read_entries():
-            self.add_event("entry", entry=entry, sha256=hashlib.sha256(payload).hexdigest())
+        for entry, payload in self.read_entries(commit.body["cursor"]):
+            self.add_event("entry", entry=entry, statement="handled", sha256=hashlib.sha256(payload).hexdigest())
             if entry["sender"] == f"{SITE}/kernwick.closures" and payload:
                 self.apply_change(json.loads(payload))
             state = base64.b64encode(json.dumps(sorted(self.closed_zones)).encode()).decode()
-            if self.send_request("PUT", "/v1/commit", {"cursor": self.format_cursor(), "state": state}).status != 204:
+            if self.send_request("PUT", "/v1/commit", {"cursor": entry["position"], "state": state}).status != 204:
                 break
         with self.lock:
             self.closed_zones = None

@@ -4,11 +4,12 @@ import threading
 import time
 import traceback
 
-from doors import Door, release_recovery_closures
+from doors import Door, observe_site
 from faults import ROBOT_FAULTS, FaultInjector
 from feed import Feed
-from fleet import PAYLOAD_CLASS, SITE, SITE_PATH, STATE_CLASS, ZONES, Fleet, wait_until
+from fleet import PAYLOAD_CLASS, RESUME_WAIT, SITE, SITE_PATH, STATE_CLASS, ZONES, Fleet, wait_until
 from publishers import LOADS, Publisher
+from replays import Replayer
 from robots import PayloadRobot, StateRobot
 
 SETTLING_TIME = 10
@@ -31,7 +32,7 @@ class ThreadGroup:
         self.threads[-1].start()
 
     def stop_loops(self):
-        self.is_stopping, deadline = True, time.monotonic() + 130
+        self.is_stopping, deadline = True, time.monotonic() + 130 + RESUME_WAIT
         for thread in self.threads:
             thread.join(max(0, deadline - time.monotonic()))
 
@@ -39,6 +40,13 @@ class ThreadGroup:
 def close_permanently(fleet, zone):
     answer = fleet.call_until_definite("PUT", f"{SITE_PATH}/zones/{zone}/closures/permanent", {"zone": zone, "closed": True})
     fleet.recorder.add_event("close", zone=zone, holder="permanent", has_payload=True, **answer._asdict())
+
+
+def sleep_while_serving(fleet: Fleet, duration: float) -> None:
+    """Sleeps for duration, plus the holds in that time."""
+    deadline = fleet.get_serving_time() + duration
+    while fleet.get_serving_time() < deadline:
+        time.sleep(0.1)
 
 
 def run_workload(options, recorder):
@@ -49,7 +57,8 @@ def run_workload(options, recorder):
         specifications += [(f"released-{index}", PAYLOAD_CLASS, options.released_binary) for index in range(2)]
     devices, administrator, clients, faults = (ThreadGroup(recorder) for _ in range(4))
     with Fleet(options.output_directory, recorder, options.binary, specifications, options.local_gateway_count) as fleet:
-        feeds = [Feed(fleet, "plain", uses_as_of=False), Feed(fleet, "echo", uses_as_of=True)]
+        replayer = Replayer(fleet, options.seed)
+        feeds = [Feed(fleet, replayer, "fetch", echoes_ticket=False), Feed(fleet, replayer, "echo", echoes_ticket=True)]
 
         def start_robot(node):
             robot, feed = (StateRobot if node.node_class == STATE_CLASS else PayloadRobot)(node, options.seed), feeds[node.slot % 2]
@@ -63,7 +72,9 @@ def run_workload(options, recorder):
         for feed in feeds:
             devices.start_loop(feed.report_positions)
         close_permanently(fleet, ZONES[-1])
-        administrator.start_loop(lambda: release_recovery_closures(fleet))
+        administrator.start_loop(lambda: observe_site(fleet))
+        clients.start_loop(replayer.replay_report)
+        clients.start_loop(replayer.replay_call)
         for index in range(4):
             clients.start_loop(Door(fleet, f"door-{index}", options.seed).hold_zone)
         publishers = [Publisher(fleet, priority, options.seed) for priority in LOADS]
@@ -74,7 +85,7 @@ def run_workload(options, recorder):
         for index, (nodes, names) in enumerate([(fleet.gateways, options.site_faults)] + 3 * [(fleet.robots, ROBOT_FAULTS)]):
             faults.start_loop(FaultInjector(fleet, feeds, nodes, names, f"{options.seed} {index}").inject_fault)
 
-        time.sleep(options.duration / 2)
+        sleep_while_serving(fleet, options.duration / 2)
         arguments = ("members", "enroll", late_robot.name, "--site", SITE, "--class", STATE_CLASS, "--dir", str(fleet.directory))
         with fleet.site_fault_lock:  # A loss of history could undo the enrollment.
             wait_until(lambda: fleet.run_command(*arguments), "the enrollment")
@@ -83,7 +94,7 @@ def run_workload(options, recorder):
             start_robot(late_robot)
             time.sleep(1)
         fleet.robots.append(late_robot)
-        time.sleep(options.duration / 2)
+        sleep_while_serving(fleet, options.duration / 2)
 
         faults.stop_loops()
         clients.stop_loops()

@@ -1,16 +1,34 @@
 """The promises about zones. Each rule yields (is_kept, evidence) for each case that it can decide."""
 
 import bisect
+import itertools
+from collections.abc import Iterator
+from typing import Any
 
-from fleet import BRAKING_TIME, MAX_STALENESS, POSITION_TTL, ZONES
-from history import covers_request, merge_periods
+from fleet import BRAKING_TIME, MAX_STALENESS, POSITION_TTL, RESUME_WAIT, ZONES
+from history import MAX_ANSWER_DELAY, History, covers_request, merge_periods
 
 ROUNDING_ERROR = 0.002
-DUPLICATE_DETECTION_TIME = 3.0
+# The key lock's 3.5 s, a relay's interval between two reports, and a commit.
+DUPLICATE_DETECTION_TIME = 4.5
+COLD_START_TIME = 5.0
+
+Cases = Iterator[tuple[bool, Any]]
 
 
 def list_stopped_robots(answer):
     return [robot["name"] for robot in answer["body"].get("stopped", [])]
+
+
+def get_current_time(permit: dict[str, Any]) -> float:
+    """Returns the earliest time at which the robot's node can have been current, according to permit."""
+    return permit["sent"] + permit["valid_for"] - MAX_STALENESS - ROUNDING_ERROR
+
+
+def list_grants(history: History) -> list[dict[str, Any]]:
+    """Returns each clear answer and each permit, with a period in which the site must have been serving at some instant."""
+    return ([{"sent": answer["sent"], "received": answer["received"], "event": answer} for answer in history.clear_answers]
+            + [{"sent": get_current_time(permit), "received": permit["received"], "event": permit} for permit in history.events["permit"]])
 
 
 def check_status_code(history):
@@ -30,7 +48,7 @@ def check_clear_is_closed(history):
         lost_holders = {close["holder"] for close in history.events["close"] if history.find_loss(answer) and history.overlaps_loss(close)
                         and close["zone"] == answer["zone"] and close["sent"] < answer["received"] and answer["sent"] < close["received"]}
         holders = answer["body"].get("holders", [])
-        yield bool(holders) and all(holder["closure_id"] in possible_ids or holder["name"] in {"recovery", *lost_holders}
+        yield bool(holders) and all(holder["closure_id"] in possible_ids or holder["name"] in lost_holders
                                     or history.list_revived_closes(answer, holder) for holder in holders), answer
 
 
@@ -44,19 +62,49 @@ def check_closure_stands(history):
                     yield any(holder["closure_id"] == closure.closure_id for holder in holders), answer
 
 
-def check_recovery_closes_zones(history):
-    """The holder `recovery` closes every zone within 15 s of a loss of history."""
+def check_recovery_holds_site(history: History) -> Cases:
+    """Only a recovery changes the history's number, and raises it. The site is then held until the resume."""
+    answers = [answer for answer in history.events["site"] if answer["body"].get("quorum")]
+    for answer in answers:
+        begun = [recovery for recovery in history.events["recovery"] if recovery["start"] < answer["received"]]
+        ended = [recovery for recovery in begun if recovery["time"] < answer["sent"]]
+        is_held = any(answer["received"] < history.find_resumption(recovery["time"]) for recovery in ended)
+        yield answer["body"]["history"] > len(ended) and (answer["body"]["phase"] == "held" or not is_held), answer
+    for earlier, later in itertools.pairwise(answers):
+        is_recovering = any(recovery["start"] < later["received"] and earlier["sent"] < recovery["time"] for recovery in history.events["recovery"])
+        change = later["body"]["history"] - earlier["body"]["history"]
+        yield change == 0 or change > 0 and is_recovering, later
+
+
+def check_hold_grants_nothing(history: History) -> Cases:
+    """While the site is held or halted, no zone is clear and no robot's permit is renewed."""
+    grants = list_grants(history)
+    for hold in history.holds:
+        violations = [grant["event"] for grant in grants if covers_request([hold], grant)]
+        yield not violations, {"hold": hold, "violations": violations[:3]}
+
+
+def check_loss_grants_nothing(history: History) -> Cases:
+    """After a loss of history, no zone is clear and no permit is renewed until 61 s after the recovery."""
+    grants = list_grants(history)
     for loss in history.events["history_loss"]:
-        zones = {answer["zone"] for answer in history.events["clearance"] if loss["outage_start"] < answer["received"] < loss["time"] + 15
-                 and any(holder["name"] == "recovery" for holder in answer["body"].get("holders", []))}
-        yield zones == set(ZONES), loss
+        starts = [recovery["start"] for recovery in history.events["recovery"] if recovery["start"] > loss["outage_start"]]
+        period = [loss["outage_start"] + MAX_ANSWER_DELAY, min(starts, default=history.settled_at) + RESUME_WAIT]
+        violations = [grant["event"] for grant in grants if covers_request([period], grant)]
+        yield not violations, {"hold": period, "violations": violations[:3]}
+
+
+def check_cold_start_is_unattended(history: History) -> Cases:
+    """A zone is clear within 5 s after every node has returned from a power cut."""
+    for event in history.events["cold_start"]:
+        yield event["time"] - event["start"] <= COLD_START_TIME, event
 
 
 def check_permit_has_closures(history):
     """A robot may move only with each closure from before its node's start, and from before it was last current."""
     for permit in history.events["permit"]:
         started_at = max(start["time"] for start in history.events["start"] if start["node"] == permit["robot"] and start["time"] < permit["sent"])
-        current_at = max(started_at, permit["sent"] + permit["valid_for"] - MAX_STALENESS - ROUNDING_ERROR)
+        current_at = max(started_at, get_current_time(permit))
         reads_state = history.robots[permit["robot"]]["reads_state"]
         for zone in ZONES:
             if any(reads_state or closure.has_payload and permit["received"] < closure.lost_at
@@ -84,25 +132,9 @@ def check_no_motion_when_clear(history):
                 yield not covers_request(history.motion_periods[robot], answer), {"robot": robot, "answer": answer}
 
 
-def find_first_sighting(history, release):
-    """Returns since when the closure of release is known to have stood. One that was released and returned with a loss starts again."""
-    closure_id = release["closure_id"]
-    released_at = max((earlier["received"] for earlier in history.events["release"]
-                       if earlier["closure_id"] == closure_id and earlier.get("status") == 200 and earlier["received"] < release["sent"]), default=0)
-    return min([release["sent"]] + [
-        answer["received"] for answer in history.events["clearance"]
-        if released_at < answer["sent"] and any(holder["closure_id"] == closure_id for holder in answer["body"].get("holders", []))])
-
-
 def check_stop_guarantee(history):
     """Only a class with a guarantee counts as stopped, and only after max_staleness + braking_time of closure."""
     periods = {zone: [(closure.possible_start, closure.possible_end) for closure in history.closures[zone]] for zone in ZONES}
-    for release in history.events["release"]:
-        if release["holder"] == "recovery":
-            # A further loss can precede the release, as after a refused one.
-            seen_at = find_first_sighting(history, release)
-            start = max((loss["outage_start"] for loss in history.events["history_loss"] if loss["outage_start"] < seen_at), default=0)
-            periods[release["zone"]].append((start, release["received"]))
     for answer in history.events["clearance"]:
         for robot in list_stopped_robots(answer):
             revived_periods = [(close["sent"], answer["received"]) for holder in answer["body"].get("holders", [])
@@ -112,13 +144,33 @@ def check_stop_guarantee(history):
             yield is_due and history.robots[robot]["reads_state"], answer
 
 
-def check_positions_lapse(history):
-    """No zone is clear while the feed of any robot has been silent for its ttl."""
+def check_positions_lapse(history: History) -> Cases:
+    """No zone is clear once the ttl has passed since the latest ticket of any feed's reports, however late or often they arrive."""
     for source in {robot["source"] for robot in history.robots.values()}:
-        reports = [report for report in history.events["report"] if report["request"]["source"] == source]
+        reports = sorted((report["sent"], report["ticket_received"]) for report in history.events["report"] if report["request"]["source"] == source)
+        ticket_times = list(itertools.accumulate((ticket_received for _, ticket_received in reports), max))
         for answer in history.clear_answers:
-            index = bisect.bisect(reports, answer["received"], key=lambda report: report["sent"]) - 1
-            yield index >= 0 and answer["sent"] < reports[index]["sent"] + POSITION_TTL, answer
+            index = bisect.bisect(reports, (answer["received"],)) - 1
+            yield index >= 0 and answer["sent"] < ticket_times[index] + POSITION_TTL, answer
+
+
+def check_latest_position_counts(history: History) -> Cases:
+    """A valid position has every zone in which its robot is, also just after an old report. A clear answer counts each such robot."""
+    for answer in history.events["members"]:
+        for member in answer["body"].get("members", []):
+            if not member.get("position_lapsed") and not history.find_loss(answer):
+                zones = [zone for zone in ZONES if covers_request(history.zone_periods[member["name"], zone], answer)]
+                yield set(zones) <= set(member["zones"]), {"member": member, "zones": zones, "sent": answer["sent"]}
+    for answer in history.clear_answers:
+        yield answer["body"]["total"] >= len(history.list_robots_in_zone(answer)), answer
+
+
+def check_repeated_call_has_one_result(history: History) -> Cases:
+    """A late copy of a close, a release or a publish gets the result of the original."""
+    for answer in history.events["replay"]:
+        if answer["status"] not in (0, 429, 503) and not history.overlaps_loss(answer):
+            results = [(call["status"] < 300, call["body"].get("id"), call["body"].get("closure_id")) for call in (answer, answer["original"])]
+            yield results[0] == results[1], answer
 
 
 def check_unsupported_blocks(history):
@@ -131,16 +183,24 @@ def check_unsupported_blocks(history):
             for holder in answer["body"].get("holders", [])), answer
 
 
-def check_clone_blocks(history):
-    """The zone of a robot is not clear while a copy of it runs, except by its stop guarantee before the copy is detected."""
+def check_clone_blocks(history: History) -> Cases:
+    """Two machines with one key are detected, and the robot's zone is then not clear until `members confirm`."""
     for clone in history.events["clone"]:
         blocker = {"name": clone["node"], "cause": "duplicate"}
         detected_at = min([clone["start"] + DUPLICATE_DETECTION_TIME] + [
             answer["received"] for answer in history.events["clearance"] if clone["start"] < answer["sent"] and blocker in answer["body"].get("blocking", [])])
         for answer in history.events["clearance"]:
-            if clone["start"] < answer["sent"] and answer["received"] < clone["time"] and clone["node"] in history.list_robots_in_zone(answer):
-                is_covered = clone["node"] in list_stopped_robots(answer) and answer["sent"] < detected_at
-                yield is_covered or not answer["body"].get("clear"), answer
+            if detected_at < answer["sent"] and answer["received"] < clone["time"] and clone["node"] in history.list_robots_in_zone(answer):
+                yield not answer["body"].get("clear"), answer
+
+
+def check_one_machine_has_permits(history: History) -> Cases:
+    """A clone never has a permit while its original has one."""
+    periods = {robot: merge_periods((permit["received"], permit["sent"] + permit["valid_for"]) for permit in history.events["permit"]
+                                    if permit["robot"] == robot and not permit.get("is_clone")) for robot in history.robots}
+    for permit in history.events["permit"]:
+        if permit.get("is_clone"):
+            yield not covers_request(periods[permit["robot"]], permit), permit
 
 
 def check_foreign_disk(history):
@@ -158,6 +218,8 @@ def check_site_recovers(history):
         yield any(answer["body"].get("clear") for answer in answers), {"zone": zone, "answers": answers}
 
 
-RULES = [check_status_code, check_clear_is_closed, check_closure_stands, check_recovery_closes_zones, check_permit_has_closures,
-         check_clear_means_known, check_no_motion_when_clear, check_stop_guarantee, check_positions_lapse,
-         check_unsupported_blocks, check_clone_blocks, check_foreign_disk, check_site_recovers]
+RULES = [check_status_code, check_clear_is_closed, check_closure_stands, check_recovery_holds_site, check_hold_grants_nothing,
+         check_loss_grants_nothing, check_cold_start_is_unattended, check_permit_has_closures, check_clear_means_known,
+         check_no_motion_when_clear, check_stop_guarantee, check_positions_lapse, check_latest_position_counts,
+         check_repeated_call_has_one_result, check_unsupported_blocks, check_clone_blocks, check_one_machine_has_permits,
+         check_foreign_disk, check_site_recovers]
