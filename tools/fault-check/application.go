@@ -3,18 +3,15 @@ package main
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"hash/crc32"
 	"io"
 	"log"
-	"maps"
 	"net"
 	"net/http"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -23,11 +20,14 @@ import (
 // commitPeriod is long, so that a disk probe finds recent messages uncommitted.
 const commitPeriod = 4 * time.Second
 
+// skipRatio is how many messages an application gets for each one that it skips.
+const skipRatio = 32
+
 // application uses a node's socket. Each handoff in the record is both its effect and its cursor.
 type application struct {
 	*supervisor
 	socket     *http.Client
-	cursor     map[string]string
+	cursor     cursor
 	generation int
 }
 
@@ -35,12 +35,12 @@ func newApplication(s *supervisor) *application {
 	dial := func(ctx context.Context, _, _ string) (net.Conn, error) {
 		return new(net.Dialer).DialContext(ctx, "unix", filepath.Join(s.directory, "kernwick.sock"))
 	}
-	a := &application{supervisor: s, socket: &http.Client{Transport: &http.Transport{DialContext: dial}}, cursor: map[string]string{}}
+	a := &application{supervisor: s, socket: &http.Client{Transport: &http.Transport{DialContext: dial}}, cursor: cursor{}}
 	events, err := readRecord(s.file.Name())
 	exitOnError(err)
 	for _, e := range events {
 		if e.Handoff != nil {
-			a.cursor[e.Handoff.Sender] = e.Handoff.Position
+			a.cursor.addEntry(e.Handoff)
 		} else if e.Fault != nil && e.Fault.Action == actionReset {
 			a.resetCursor()
 		}
@@ -87,7 +87,6 @@ func (a *application) sendRequest(ctx context.Context, method, path, body string
 // frame is the header of an entry on the socket, and the content of a .gap file.
 type frame struct {
 	ID            string `json:"id"`
-	Position      string `json:"position"`
 	Size          int    `json:"size"`
 	FirstSequence uint64 `json:"first_sequence"`
 }
@@ -103,7 +102,7 @@ func newHandoff(device string, header frame, payload []byte) *handoff {
 	sender, sequence := parseID(header.ID)
 	key, _, _ := bytes.Cut(payload[:min(len(payload), 64)], []byte("\n"))
 	return &handoff{Time: getTime(), Device: device, Sender: sender, Sequence: sequence, GapStart: header.FirstSequence,
-		Key: string(key), Position: cmp.Or(header.Position, header.ID), Checksum: crc32.ChecksumIEEE(payload)}
+		Key: string(key), Epoch: strings.Split(header.ID, "~")[2], Checksum: crc32.ChecksumIEEE(payload)}
 }
 
 // readEntries subscribes, and calls handle until it returns false or the stream breaks.
@@ -128,23 +127,19 @@ func (a *application) readEntries(ctx context.Context, body string, handle func(
 	}
 }
 
-func (a *application) encodeCursor() string {
-	return fmt.Sprintf(`{"cursor":%q}`, strings.Join(slices.Sorted(maps.Values(a.cursor)), ","))
-}
-
 func (a *application) handleEntries(ctx context.Context) {
 	for sleepFor(ctx, 20*time.Millisecond) {
-		earlierCursor, commitTime := a.encodeCursor(), getTime()
+		earlierCursor, commitTime := a.cursor.encodeRequest(), getTime()
 		if a.sendRequest(ctx, http.MethodPut, "/v1/commit", earlierCursor) == nil {
 			continue
 		}
 		a.readEntries(ctx, earlierCursor, func(h *handoff) bool {
-			h.Generation = a.generation
+			h.Generation, h.IsSkipped = a.generation, h.GapStart == 0 && h.Checksum%skipRatio == 0
 			a.writeEvent(event{Handoff: h})
-			a.cursor[h.Sender] = h.Position
+			a.cursor.addEntry(h)
 			if h.Time-commitTime > commitPeriod {
 				a.sendRequest(ctx, http.MethodPut, "/v1/commit", earlierCursor)
-				earlierCursor, commitTime = a.encodeCursor(), h.Time
+				earlierCursor, commitTime = a.cursor.encodeRequest(), h.Time
 			}
 			return true
 		})
@@ -181,9 +176,9 @@ func (a *application) probeDisk(ctx context.Context) {
 	}
 	probe := diskProbe{Device: a.node.name, Committed: map[string]uint64{}, Stored: map[string][]uint64{}}
 	for part := range strings.SplitSeq(state.Cursor, ",") {
-		if part != "" && !strings.Contains(part, ":") {
-			sender, sequence := parseID(part)
-			probe.Committed[sender] = sequence
+		if id, _, _ := strings.Cut(part, ":"); id != "" {
+			sender, sequence := parseID(id)
+			probe.Committed[sender] = max(probe.Committed[sender], sequence)
 		}
 	}
 	if state.UncommittedCount > 0 {

@@ -7,10 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"net/netip"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -98,10 +100,22 @@ func newLoad(o *options) *load {
 	return l
 }
 
+// startSites begins the first history of each site, once its voters run.
+func (l *load) startSites(ctx context.Context) error {
+	command := exec.CommandContext(ctx, l.binary, "sites", "start", "--dir", l.fleetDirectory)
+	command.Env = append(os.Environ(), "KERNWICK_API="+strings.Join(slices.Sorted(maps.Values(l.urls)), ","),
+		"KERNWICK_TOKEN="+l.token, "KERNWICK_CA="+filepath.Join(l.fleetDirectory, "tls-ca.pem"))
+	command.Stderr = os.Stderr
+	return command.Run()
+}
+
 func runLoad(ctx context.Context, o *options) error {
 	ctx, cancel := context.WithTimeout(ctx, o.start+o.loadDuration+4*time.Minute-getTime())
 	defer cancel()
 	l := newLoad(o)
+	if err := l.startSites(ctx); err != nil {
+		return fmt.Errorf("sites start: %w", err)
+	}
 	var group sync.WaitGroup
 	for _, site := range sites {
 		api := l.newClient(site)

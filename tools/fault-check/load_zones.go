@@ -11,7 +11,12 @@ import (
 
 func (l *load) reportPositions(ctx context.Context, api *client.Client, site string, robotZones map[string][]string) {
 	ttl := client.TTL(positionTTL)
-	call := retryCall(ctx, func() error { return api.SetPositions(ctx, site, client.Positions{Positions: robotZones, TTL: &ttl}) })
+	call := retryCall(ctx, func() error {
+		_, err := api.MeasurePositions(ctx, site, func(context.Context) (client.Positions, error) {
+			return client.Positions{Positions: robotZones, TTL: &ttl}, nil
+		})
+		return err
+	})
 	l.writeEvent(event{Positions: &positions{call, site, robotZones}})
 }
 

@@ -102,9 +102,11 @@ type handoff struct {
 	Generation     int `json:",omitempty"`
 	Sequence       uint64
 	// GapStart is the first sequence of a gap notice, and 0 in a message.
-	GapStart      uint64 `json:",omitempty"`
-	Key, Position string
-	Checksum      uint32
+	GapStart   uint64 `json:",omitempty"`
+	Key, Epoch string
+	Checksum   uint32
+	// IsSkipped reports that the application's cursor has the message as skipped.
+	IsSkipped bool `json:",omitempty"`
 }
 
 // diskProbe is what a device has on its disk after a crash, read without a network. It ends before the node reconnects.

@@ -12,7 +12,7 @@ import (
 type rule string
 
 var rules = []rule{
-	"receipt_on_disk", "receipt_readable", "payload_intact",
+	"receipt_on_disk", "receipt_readable", "payload_intact", "applied_stated",
 	"frozen_targets", "zone_targets", "resend_targets", "final_states", "outcome", "refusal_reason", "no_early_expiry", "settled", "transfer",
 	"once_in_order", "issued_order", "no_omission", "justified_gap", "only_targets",
 	"isolation", "safety_admitted", "rejected_absent", "recovery", "no_exit",

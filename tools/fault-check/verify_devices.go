@@ -39,6 +39,9 @@ func (v *verifier) checkHandoffs() {
 				continue
 			}
 			v.coverage["handoff to a "+findMember(h.Device).class]++
+			if h.IsSkipped {
+				v.coverage["skipped message"]++
+			}
 			p := v.publishByKey[h.Key]
 			v.expectRule("payload_intact", p != nil && p.Checksum == h.Checksum && p.Sender == h.Sender, "%+v", h)
 			if p != nil {
@@ -125,6 +128,17 @@ func (v *verifier) checkReceipt(p *publish, device string, receiptTime timestamp
 			v.expectRule("receipt_on_disk", isStored, "%s confirmed %s at %d, but lacks it at %d", device, p.ID, receiptTime, probe.End)
 		}
 	}
+}
+
+// checkApplied expects that the application of device had handled p at reportTime. A scanner's files are recorded later.
+func (v *verifier) checkApplied(p *publish, device string, reportTime timestamp) {
+	isHandled := false
+	for generation := 0; generation <= v.generationByDevice[device]; generation++ {
+		if entry, _ := v.findHandoff(p, device, generation); entry != nil && entry.getStatement() == statementHandled {
+			isHandled = isHandled || entry.Time <= reportTime+v.clockSkew || findMember(device).class == "scanner"
+		}
+	}
+	v.expectRule("applied_stated", isHandled, "%s is applied on %s at %d, but its application has not handled it", p.ID, device, reportTime)
 }
 
 // checkIsolation bounds the delay of a sender with only safety messages, if device is healthy and at most one machine has failed.

@@ -47,6 +47,9 @@ func (v *verifier) checkPublish(p *publish) {
 			v.checkTargets(p, o, targets)
 		}
 		for name, peer := range o.Peers {
+			if peer.Applied {
+				v.checkApplied(p, name, o.End)
+			}
 			if first := settledBy[name]; first != nil {
 				isEqual := peer.State == first.Peers[name].State && peer.Reason == first.Peers[name].Reason
 				v.expectRule("final_states", isEqual || peer.State == client.StatePending && o.Start <= first.End, "%s: %+v after %+v", name, o, first)

@@ -78,6 +78,7 @@ func newTestRecord() *testRecord {
 	r.zonal, r.brief, r.resend = r.addMessage("zonal", 1, delivered), r.addMessage("brief", 1, expired), r.addMessage("resend", 1, delivered)
 	r.version = r.addMessage("mixed", 1, client.PeerState{State: client.StateRefused, Reason: "version"})
 	r.alarm.publish.Priority, r.alarm.publish.IsFinal = "safety", true
+	r.alarm.final.Peers[firstRobot] = client.PeerState{State: client.StateDelivered, Applied: true}
 	r.zonal.publish.Targets, r.zonal.publish.Zone = nil, "b"
 	r.resend.publish.Targets, r.resend.publish.ResendOf = nil, r.brief.publish.ID
 	r.brief.publish.Retention, r.version.publish.MinFormat = time.Second, 2
@@ -108,6 +109,9 @@ func TestEachRuleFailsOnACorruptedRecord(t *testing.T) {
 		{"receipt_on_disk", "lost message", func(r *testRecord) { r.probe.Stored["north/alarm"] = []uint64{1} }},
 		{"receipt_readable", "gap for a confirmed message", func(r *testRecord) { r.brief.final.Peers[firstRobot] = delivered }},
 		{"payload_intact", "changed bytes", func(r *testRecord) { r.alarm.handoff.Checksum++ }},
+		{"applied_stated", "skipped message", func(r *testRecord) { r.alarm.handoff.IsSkipped = true }},
+		{"applied_stated", "message in a gap", func(r *testRecord) { r.alarm.handoff.GapStart = 1 }},
+		{"applied_stated", "later handoff", func(r *testRecord) { r.alarm.handoff.Time = time.Minute }},
 		{"frozen_targets", "dropped target", func(r *testRecord) { clear(r.alarm.final.Peers) }},
 		{"zone_targets", "dropped robot", func(r *testRecord) { clear(r.zonal.final.Peers) }},
 		{"zone_targets", "robot outside", func(r *testRecord) { r.zonal.final.Peers[secondRobot] = delivered }},

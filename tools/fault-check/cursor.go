@@ -1,0 +1,73 @@
+package main
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+const maxRangeCount = 30
+
+// statement is what an application says of an entry in its cursor.
+type statement string
+
+const (
+	statementHandled statement = "handled"
+	statementSkipped statement = "skipped"
+	statementGap     statement = "gap"
+)
+
+// cursorRange is a run of one sender's entries with the same epoch and statement.
+type cursorRange struct {
+	statement                   statement
+	epoch                       string
+	firstSequence, lastSequence uint64
+}
+
+// cursor has the latest ranges of each sender, as docs/reference/device-api.md defines them.
+type cursor map[string][]cursorRange
+
+func (h *handoff) getStatement() statement {
+	switch {
+	case h.GapStart != 0:
+		return statementGap
+	case h.IsSkipped:
+		return statementSkipped
+	}
+	return statementHandled
+}
+
+// addEntry extends a range across the sequences that targeted other devices.
+func (c cursor) addEntry(h *handoff) {
+	ranges, next := c[h.Sender], cursorRange{h.getStatement(), h.Epoch, h.Sequence, h.Sequence}
+	if next.statement == statementGap {
+		next.firstSequence = h.GapStart
+	} else if last := len(ranges) - 1; last >= 0 && ranges[last].statement == next.statement && ranges[last].epoch == next.epoch {
+		ranges[last].lastSequence = h.Sequence
+		return
+	}
+	c[h.Sender] = append(ranges[max(0, len(ranges)-maxRangeCount+1):], next)
+}
+
+func (r cursorRange) formatElement(sender string) string {
+	prefix := strings.ReplaceAll(sender, "/", "~") + "~" + r.epoch
+	switch {
+	case r.statement == statementGap:
+		return fmt.Sprintf("%s~0%d:%d", prefix, r.lastSequence, r.firstSequence)
+	case r.firstSequence == r.lastSequence:
+		return fmt.Sprintf("%s~%d:%s=%[2]d", prefix, r.lastSequence, r.statement)
+	}
+	return fmt.Sprintf("%s~%d:%s=%d-%[2]d", prefix, r.lastSequence, r.statement, r.firstSequence)
+}
+
+// encodeRequest returns the body of a commit or a subscription.
+func (c cursor) encodeRequest() string {
+	var elements []string
+	for _, sender := range slices.Sorted(maps.Keys(c)) {
+		for _, r := range c[sender] {
+			elements = append(elements, r.formatElement(sender))
+		}
+	}
+	return fmt.Sprintf(`{"cursor":%q}`, strings.Join(elements, ","))
+}
