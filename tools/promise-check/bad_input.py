@@ -93,12 +93,14 @@ class InputChecker:
         self.check_request([200], "GET", f"/v1/messages/{closure_id}/clearance?zone=z00&wait=10s")
         self.check_request([409], "GET", f"/v1/messages/{closure_id}/clearance?zone=z01")
         robot = "s00-robot-0000"
+        self.check_request([428], "PUT", "/v1/sites/s00/positions", body={"positions": {robot: ["z00"]}})
+        ticket = {"as_of": self.check_request([200], "PUT", "/v1/sites/s00/positions", body={"positions": {}})["ledger_time"]}
         for body in (b"", b"{", b"[]", b"[" * 100_000, {"position": {}}, {"positions": {robot: "z00"}},
-                     {"positions": {robot: ["z99"]}}, {"positions": {}, "ttl": "-1s"}, {"positions": {}, "ttl": 10},
-                     {"positions": {}, "source_sequence": -1}):
+                     {"positions": {robot: ["z99"]}, **ticket}, {"positions": {}, "ttl": "-1s"}, {"positions": {}, "ttl": 10},
+                     {"positions": {}, "source_sequence": 1}, {"positions": {}, "ttl": "2m"}, {"positions": {robot: ["z00"]}, "as_of": "x"}):
             self.check_request(BAD_INPUT, "PUT", "/v1/sites/s00/positions", body=body)
         for name in ("nobody", "s01-robot-0000"):
-            self.check_request([404, 422], "PUT", "/v1/sites/s00/positions", body={"positions": {name: ["z00"]}})
+            self.check_request([404, 422], "PUT", "/v1/sites/s00/positions", body={"positions": {name: ["z00"]}, **ticket})
         for labels in ({"class": "scanner"}, {"zone": "z01"}, {"a b": "c"}, {"team": 1}):
             self.check_request(BAD_INPUT, "PATCH", f"/v1/members/{robot}", body={"labels": labels})
         self.check_request(BAD_INPUT, "PUT", f"/v1/members/{robot}/immobilization", body={"duration": "25h", "reason": "x"})

@@ -52,8 +52,8 @@ def find_objection(record, event, supersession_time):
     if renewal_times and renewal_times[-1] + POSITION_TTL < event["start"]:
         return f"the position ttl had passed by {event['start'] - renewal_times[-1] - POSITION_TTL:.3f}s"
     versions = record.get_possible_versions(message["site"], event["start"], event["end"])
-    if all(any(not record.may_be_removed_before(name, event["end"]) and not record.may_be_immobilized(name, event["start"], event["end"])
-               for name in names) for names in record.lapsed_versions[message["site"]][versions]):
+    if any(not record.may_be_removed_before(name, event["end"]) and not record.may_be_immobilized(name, event["start"], event["end"])
+           for name in record.list_lapsed_names(message["site"], event["start"], event["end"])):
         return "a lapsed position had not been reported again"
     objections = [find_position_objection(record, event, positions)
                   for positions in record.position_versions[message["site"]][versions]]

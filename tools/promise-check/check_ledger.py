@@ -7,7 +7,7 @@ from api_client import RETRYABLE_CODES
 from model import group_events
 
 MAX_REGISTRATION_TIME = 10.0
-DEFINITE_CODES = {"expire": (200,), "remove": (200,), "positions": (200,), "stale_positions": (409,),
+DEFINITE_CODES = {"expire": (200,), "remove": (200,), "positions": (200,), "positions_without_ticket": (428,),
                   "publish": (202, 412), "immobilize": (200,), "revoke": (200, 202, 204)}
 
 
@@ -29,7 +29,7 @@ def check_status_codes(record):
             record.coverage["changes retried through another gateway"] += event["attempt_count"] > 1
             if kind == "immobilize" and record.may_be_removed_before(event["name"], event["end"]):
                 continue
-            if kind == "immobilize" and event["code"] == 409 and may_have_started_or_moved(record, event):
+            if kind == "immobilize" and event["code"] == 412 and may_have_started_or_moved(record, event):
                 continue
             record.require(event["code"] in expected_codes, "api unexpected_code", kind, event["code"], event["body"],
                            record.format_interval(event))

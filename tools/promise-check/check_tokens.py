@@ -9,7 +9,7 @@ PERMITTED_OPERATIONS = {
     "site-publisher": OWN_SENDER_OPERATIONS | {"publish_as_other_sender", "read_other_sender", "expire_other_sender"},
     "locator": {"move"},
 }
-SUCCESS_CODES = {"publish": 202, "publish_as_other_sender": 202, "move": 409}
+SUCCESS_CODES = {"publish": 202, "publish_as_other_sender": 202}
 
 
 def check_scopes(record):

@@ -91,10 +91,13 @@ def create_omitted_blocker(cause):
 
 
 def renew_lapsed_positions(events, logs):
-    """Makes each site's first update, which reports every robot, precede the others by more than the ttl."""
+    """Makes each site's first update precede the others by more than the ttl, and the others omit all robots but the moved one."""
     for site in {event["site"] for event in events if event["kind"] == "positions"}:
         first_update = find_event(events, "positions", lambda event: event["site"] == site)
         first_update.update(start=first_update["start"] - 60, end=first_update["end"] - 60)
+        for event in events:
+            if event["kind"] == "positions" and event["site"] == site and event is not first_update:
+                event["names"] = list(event["changes"])
 
 
 def extend_immobilizations(events, logs):

@@ -112,9 +112,8 @@ class FaultInjector:
             time.sleep(0.1)
 
     def kill_site(self, site):
-        """Kills every node of the site, and restarts them with the disk of one gateway empty."""
+        """Kills every node of the site, and restarts them with their disks, which needs no operator."""
         nodes = [node for node in self.nodes if node.site == site]
-        wiped_node = random.choice([node for node in nodes if node.is_gateway])
         with contextlib.ExitStack() as locks:
             for node in nodes:
                 locks.enter_context(node.lock)
@@ -124,10 +123,9 @@ class FaultInjector:
             killed_time = time.monotonic()
             time.sleep(2)
             end = time.monotonic()
-            wiped_node.replace_disk("wipe")
             for node in nodes:
                 node.start_process()
-                self.history.write_event("fault", action="wipe" if node is wiped_node else "kill", name=node.name,
+                self.history.write_event("fault", action="kill", name=node.name,
                                          start=start, signal_time=node.signal_time, end=end)
             self.history.write_event("site_kill", site=site, start=start, killed_time=killed_time, restart_time=end,
                                      end=time.monotonic())

@@ -33,16 +33,14 @@ class Record:
         self.final_peers = {event["id"]: event for event in self.events["peers"] if event["is_final"]}
         self.expirations = {event["id"]: event for event in self.events["expire"]}
         self.removals = {event["name"]: event for event in self.events["remove"]}
-        # A statement whose only attempt got a 409 has no effect.
-        self.immobilizations = group_events([event for event in self.events["immobilize"]
-                                             if event["code"] != 409 or event["attempt_count"] > 1], "name")
+        # A statement whose answer is a 412 has no effect.
+        self.immobilizations = group_events([event for event in self.events["immobilize"] if event["code"] != 412], "name")
         self.restarts_without_payload = group_events(self.events["restart_without_payload"], "id")
         self.faults = group_events(self.events["fault"], "name")
         self.observations = group_events(self.events["peers"] + self.events["peer_event"], "id")
         self.position_updates = group_events(self.events["positions"], "site")
         self.position_versions = {site: self.build_position_versions(site)
                                   for site in {member["site"] for member in self.members.values()}}
-        self.lapsed_versions = {site: self.build_lapsed_versions(site) for site in self.position_versions}
 
     def require(self, condition, rule, *details):
         if not condition:
@@ -58,14 +56,16 @@ class Record:
             versions.append(versions[-1] | update["changes"])
         return versions
 
-    def build_lapsed_versions(self, site):
-        """Returns, for each version of the positions, the robots that were not reported since the ttl last passed."""
-        versions, deadline = [set()], math.inf
-        for update in self.position_updates[site]:
-            names = self.position_versions[site][0].keys() if deadline < update["start"] else versions[-1]
-            versions.append(names - update["changes"].keys())
-            deadline = get_latest_effect_time(update) + POSITION_TTL
-        return versions
+    def list_lapsed_names(self, site: str, start: float, end: float) -> list[str]:
+        """Returns the robots whose latest report had passed its ttl throughout [start, end]."""
+        updates = self.position_updates[site]
+        last_index = bisect.bisect_right(updates, end, key=lambda update: update["start"])
+        names = []
+        for name in self.position_versions[site][0]:
+            latest = next((updates[index] for index in reversed(range(last_index)) if name in updates[index]["names"]), None)
+            if latest and get_latest_effect_time(latest) + POSITION_TTL < start:
+                names.append(name)
+        return names
 
     def get_possible_versions(self, site, start, end):
         """Returns the slice of the versions of the site's positions that may have been current within [start, end]."""

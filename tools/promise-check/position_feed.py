@@ -5,7 +5,6 @@ import threading
 
 from gated_robot import GATED_ZONE
 
-POSITION_SOURCE = "promise-check"
 POSITION_TTL = 4
 
 
@@ -17,23 +16,24 @@ class PositionFeed:
         self.site = site
         self.lock = threading.Lock()
         self.positions = {robot["name"]: robot["zones"] for robot in workloads.get_robots(site)}
-        self.lapsed_names = [*self.positions, f"{site}-gated"]
-        self.sequence = workloads.client.send_with_retries("GET", f"/v1/sites/{site}")["body"]["source_sequence"] + 10
 
     def choose_robot(self):
         return random.choice(sorted(self.positions.keys() - self.workloads.removed_names))
 
-    def move_robot(self, name, zones):
-        """Also reports the positions that had lapsed at the previous update, because no update renews those."""
-        self.sequence += 1
-        changes = {lapsed_name: self.positions.get(lapsed_name, [GATED_ZONE]) for lapsed_name in self.lapsed_names}
-        result = self.send_positions("positions", changes | {name: zones}, self.sequence)
-        self.lapsed_names = result["body"].get("lapsed", [])
+    def move_robot(self, name: str, zones: list[str]) -> None:
+        """Reports every robot, because a report renews no other. A cold start or a removal can refuse a report."""
         self.positions[name] = zones
+        path = f"/v1/sites/{self.site}/positions"
+        while True:
+            ticket = self.workloads.client.send_with_retries("PUT", path, body={"positions": {}})["body"].get("ledger_time")
+            removed_names = set(self.workloads.removed_names)
+            positions = {robot: zones for robot, zones in self.positions.items() if robot not in removed_names - {name}}
+            body = {"positions": positions | {f"{self.site}-gated": [GATED_ZONE]}, "as_of": ticket, "ttl": f"{POSITION_TTL}s"}
+            result = self.workloads.client.send_with_retries("PUT", path, body=body)
+            is_overtaken = result["code"] == 412 or result["code"] in (404, 422) and removed_names != self.workloads.removed_names
+            if not is_overtaken:
+                self.workloads.history.write_event("positions", site=self.site, changes={name: zones}, names=list(positions), **result)
+                return
 
-    def send_stale_update(self, name):
-        self.send_positions("stale_positions", {name: []}, self.sequence - 1)
-
-    def send_positions(self, kind, changes, source_sequence):
-        body = {"positions": changes, "source": POSITION_SOURCE, "source_sequence": source_sequence, "ttl": f"{POSITION_TTL}s"}
-        return self.workloads.send_change(kind, "PUT", f"/v1/sites/{self.site}/positions", body, site=self.site, changes=changes)
+    def send_report_without_ticket(self, name: str) -> None:
+        self.workloads.send_change("positions_without_ticket", "PUT", f"/v1/sites/{self.site}/positions", {"positions": {name: []}})

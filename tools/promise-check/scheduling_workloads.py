@@ -66,7 +66,8 @@ def run_immobilizations(workloads, site):
         message_id = publish_closure(workloads, site, "immobilization", zone, excluded_name=name)
         for duration in random.choice([[0.5], [1], [60, 0]]) if message_id else []:
             workloads.send_change("immobilize", "PUT", f"/v1/members/{name}/immobilization",
-                                  {"duration": f"{duration}s", "reason": "promise check"}, name=name, duration=duration)
+                                  {"duration": f"{duration}s", "reason": "promise check"}, needs_ticket=True,
+                                  name=name, duration=duration)
             for _ in range(12):
                 workloads.read_clearance(message_id, zone)
                 time.sleep(0.1)

@@ -1,11 +1,13 @@
 """A device whose application reads the Unix socket and commits each entry."""
 
+import collections
 import contextlib
 import hashlib
 import json
 import shutil
 import threading
 import time
+from typing import Any
 
 from api_client import TRANSPORT_ERRORS
 from node_process import SOCKET_TIMEOUT, NodeProcess, UnixConnection
@@ -21,7 +23,7 @@ class SocketDevice(NodeProcess):
                          ["--class", MONITOR_CLASS, "--not-robot", "--formats", formats, "--rate", "10Mbit", "--buffer", "64KiB"])
         self.history = history
         self.health_connection = UnixConnection(self.socket_path, SOCKET_TIMEOUT)
-        self.cursor = {}
+        self.cursor = collections.defaultdict(list)
         self.disk_index = 0
         self.application_thread = None
 
@@ -37,7 +39,7 @@ class SocketDevice(NodeProcess):
 
     def wipe_disk(self):
         shutil.rmtree(self.data_directory)
-        self.cursor = {}
+        self.cursor.clear()
         self.disk_index += 1
 
     def run_application(self):
@@ -60,12 +62,24 @@ class SocketDevice(NodeProcess):
             entry["sha256"] = hashlib.sha256(payload).hexdigest()
             self.history.write_event("socket_entry", name=self.name, disk_index=self.disk_index, entry=entry,
                                      end=time.monotonic())
-            self.cursor[entry["sender"]] = entry["id"]
+            self.advance_cursor(entry)
             commit_connection.request("PUT", "/v1/commit", self.encode_cursor())
             commit_connection.getresponse().read()
 
+    def advance_cursor(self, entry: dict[str, Any]) -> None:
+        """Keeps the sender's last 16 elements. A range of handled messages ends at a gap or a new epoch."""
+        elements, (id_prefix, _, sequence) = self.cursor[entry["sender"]], entry["id"].rpartition("~")
+        if entry.get("gap"):
+            elements.append(f"{entry['id']}:{entry['first_sequence']}")
+        elif elements and elements[-1].startswith(id_prefix + "~") and "=" in elements[-1]:
+            first_sequence = elements[-1].partition("=")[2].partition("-")[0]
+            elements[-1] = f"{entry['id']}:handled={first_sequence}-{sequence}"
+        else:
+            elements.append(f"{entry['id']}:handled={sequence}")
+        del elements[:-16]
+
     def encode_cursor(self):
-        return json.dumps({"cursor": ",".join(self.cursor.values())})
+        return json.dumps({"cursor": ",".join(element for elements in self.cursor.values() for element in elements)})
 
     def read_health(self, after_request=lambda: None):
         """Records the health and returns `ready`. Calls `after_request` before it waits for the response."""

@@ -8,7 +8,6 @@ import uuid
 
 from api_client import RETRYABLE_CODES, ApiClient
 from node_process import run_fleet_command
-from position_feed import POSITION_SOURCE
 
 OPERATIONS = ["publish", "publish_as_other_sender", "publish_from_other_site", "publish_to_other_site", "publish_to_every_site",
               "read_message", "read_other_sender", "read_other_site", "expire_message", "expire_other_sender",
@@ -46,8 +45,7 @@ class TokenWorkload:
     def build_request(self, operation):
         """Returns the method, path, query and body."""
         own_id, other_id = self.message_ids[self.sender], self.message_ids[self.other_sender]
-        # The feeds have sent a higher `source_sequence`, so a permitted update is a 409.
-        stale_update = {"positions": {}, "source": POSITION_SOURCE, "source_sequence": 1}
+        empty_report = {"positions": {}}
         return {
             "publish": self.build_publish(self.sender, f"site={self.site},"),
             "publish_as_other_sender": self.build_publish(self.other_sender, f"site={self.site},"),
@@ -61,8 +59,8 @@ class TokenWorkload:
             "expire_other_sender": ("POST", f"/v1/messages/{other_id}/expire", None, None),
             "read_member": ("GET", f"/v1/members/{self.get_scanner_name(self.site)}", None, None),
             "read_member_of_other_site": ("GET", f"/v1/members/{self.get_scanner_name(self.other_site)}", None, None),
-            "move": ("PUT", f"/v1/sites/{self.site}/positions", None, stale_update),
-            "move_in_other_site": ("PUT", f"/v1/sites/{self.other_site}/positions", None, stale_update),
+            "move": ("PUT", f"/v1/sites/{self.site}/positions", None, empty_report),
+            "move_in_other_site": ("PUT", f"/v1/sites/{self.other_site}/positions", None, empty_report),
             "immobilize": ("PUT", f"/v1/members/{self.site}-gated/immobilization", None, {"duration": "0s"}),
             "read_rosters": ("GET", "/v1/rosters", None, None),
         }[operation]

@@ -93,8 +93,11 @@ class Workloads:
         """Sleeps for a random interval. Returns False once the run has ended."""
         return not self.stop_event.wait(random.uniform(0, 2 * mean_interval))
 
-    def send_change(self, kind, method, path, request_body=None, **fields):
+    def send_change(self, kind, method, path, request_body=None, needs_ticket=False, **fields):
         result = self.client.send_with_retries(method, path, body=request_body)
+        if needs_ticket and result["code"] == 428:
+            headers = {"Kernwick-Ticket": result["body"]["ticket"]}
+            result = self.client.send_with_retries(method, path, body=request_body, headers=headers) | {"start": result["start"]}
         self.history.write_event(kind, **fields, **result)
         return result
 
@@ -212,7 +215,7 @@ class Workloads:
                 time.sleep(0.1)
                 feed.move_robot(name, [destination])
                 if random.random() < 0.1:
-                    feed.send_stale_update(name)
+                    feed.send_report_without_ticket(name)
                 if random.random() < 0.01:
                     self.stop_event.wait(POSITION_TTL + 1.5)
 
