@@ -56,4 +56,4 @@ a state's gap only after the next state's payload, or to count a released robot'
 | mqttbridge: the history tests of `gap_test.go`, `epochranges_test.go` | `TestMessageInAGapOfTheConsumerIsNotAppliedAfterTheLossOfNodeBridgeAndBroker`, `TestResetConsumerGetsAGapNoticeOnlyFromTheBridge` |
 | Both `released_node_test.go` | Deleted with the support of older nodes behind a newer bridge or `receive` |
 | `TestSkippedOrRefusedStateEndsTheEarlierOne` | It asserted the bug. `TestSkippedOrRefusedStateMakesTheEarlierOneOutdated` |
-| `undeclared_zone_test.go`, `recovering_zones_test.go`, `TestSocketHasNoCurrentStateDuringARecovery`, the C leaf's `HasNoValidZoneStateInARecovery` | No state is "recovering" any more. `TestNoRobotMovesUntilTheSiteResumes` covers the hold in the node; no test covers it through the socket or the C leaf. |
+| `undeclared_zone_test.go`, `recovering_zones_test.go`, `TestSocketHasNoCurrentStateDuringARecovery`, the C leaf's `HasNoValidZoneStateInARecovery` | No state is "recovering" any more. The hold: `TestNoRobotMovesUntilTheSiteResumes`, `TestRobots/PythonAcknowledgesAStateDuringARecovery` through the socket, and `TestLeaf/HasNoValidZoneStateInAHeldSite`. |

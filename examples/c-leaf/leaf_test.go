@@ -71,6 +71,7 @@ func TestLeaf(t *testing.T) {
 		"KeepsEveryClaim":                   testManyClaims,
 		"AttachesAgainDuringATransfer":      testOverflowDuringTransfer,
 		"KeepsAZoneClosedAcrossARestart":    testStandingClosure,
+		"HasNoValidZoneStateInAHeldSite":    testHeldSite,
 		"FetchesALargeZoneState":            testLargeZoneState,
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -6,7 +6,10 @@ import (
 
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/base/boottime"
+	"github.com/kernwick/kernwick/internal/gateway/api/apitest"
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/charter"
 )
 
 // waitForZones returns the name of a valid state that has the closed zones.
@@ -77,4 +80,24 @@ func (f *fixture) closeManyZones() []string {
 		f.closeZone(zone)
 	}
 	return zones
+}
+
+func testHeldSite(f *fixture) {
+	// Evidence of an unknown epoch halts the ledger, which permits a recovery.
+	for _, operation := range []ledger.Operation{
+		&ledger.FeedWitness{Site: "s00", Epoch: charter.FirstNumber.BaseEpoch() + 1},
+		&ledger.BeginHistory{Request: charter.Request{Kind: charter.Recover}},
+	} {
+		fleettest.RequireSuccess(f.t, f.Gateway.Call(f.Context, "s00", &ledger.Request{Operation: operation}, func(*ledger.Response) bool { return false }))
+	}
+	f.closeZone(fleettest.Zone)
+	device := f.startLeaf(f.getRelay())
+	f.WaitUntil("the leaf has confirmed the closure", func() bool {
+		fleettest.RequireSuccess(f.t, apitest.MoveMember(f.Context, f.gateways, "s00", "device", fleettest.Zone))
+		clearance, err := f.gateways.GetZoneClearance(f.Context, "s00", fleettest.Zone, client.LevelDelivered)
+		return err == nil && clearance.Cause == client.CauseHeld && len(clearance.Blocking) == 0
+	})
+	if _, deadline := device.getStatus("zones"); boottime.Now() < deadline {
+		f.t.Fatal("the state of a held site permits motion")
+	}
 }
