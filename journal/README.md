@@ -7,15 +7,28 @@ of its time, and the [manual](../README.md#documentation) describes the present 
 
 Each bug has a file `bug-ID-*.md`: its finder, how it showed, its cause, the fix with its cost and failed attempts, and its test.
 An ID such as `K3` marks a bug that the second release already knew. Any other names the area in which a model tester found it.
-Bugs with one cause share a file, so search this directory for an ID that has none. The [README](../README.md#known-issues) lists the open ones.
+Bugs with one cause share a file, so search this directory for an ID that has none. The [manual](../docs/known-issues.md) lists the open ones.
+
+## No guess decides an answer
+
+These replace the mechanisms that the entries marked *superseded* describe.
+
+- [One rule set, and a relay protocol version](one-rule-set.md)
+- [Upgrades and backups through one export](export-and-upgrade.md)
+- [A history has an identity](charter.md)
+- [Serving, held and halted](phases.md)
+- [Tickets order calls](tickets.md)
+- [A position is the union of concurrent reports](position-register.md)
+- [A key is a lock](key-lock.md)
+- [`applied` is stated, never inferred](stated-cursors.md)
 
 ## Zones and clearance
 
 - [Zones as ledger state](zones.md)
 - [A model review of the promises about zones](zone-check.md)
-- [Positions that lapse by source, and delayed requests](position-sources.md)
-- [Two machines with one identity](duplicate-identities.md)
-- [Site settings, and changing the state machine during a rolling upgrade](site-settings.md)
+- [Positions that lapse by source, and delayed requests](position-sources.md) (*superseded*)
+- [Two machines with one identity](duplicate-identities.md) (*superseded*)
+- [Site settings, and changing the state machine during a rolling upgrade](site-settings.md) (*superseded*)
 - [Clocks that stop](stopped-clocks.md)
 - [Deadlines in the bridge and the examples](example-deadlines.md)
 
@@ -40,6 +53,7 @@ Bugs with one cause share a file, so search this directory for an ID that has no
 
 ## Relays and links
 
+- [Patches under Wi-Fi power save](power-save.md)
 - [Dissemination](dissemination.md)
 - [Receipts by gossip, and epidemic push](gossip.md)
 - [Receipts](receipts.md)
@@ -66,11 +80,16 @@ Bugs with one cause share a file, so search this directory for an ID that has no
 
 - [Storage: the log, payloads and the inbox](storage.md)
 - [Trusting a data directory](data-directory.md)
-- [Gaps in the cursor](cursor-gaps.md)
+- [Gaps in the cursor](cursor-gaps.md) (*superseded*)
 - [Flash writes of `kernwick receive`](file-batches.md)
 
 ## Interfaces
 
+- [Proxies between a client and its gateways](proxies.md)
+- [Who gets a resend](resend.md)
+- [Reports that said more than the ledger knew](reported-state.md)
+- [An entry that MQTT cannot take blocks only its sender](bridge-lanes.md)
+- [Which process runs a node](node-handover.md)
 - [The HTTP API and its client](http-api.md)
 - [What the client may believe](client-answers.md)
 - [Devices that do not run the Go API](integration.md)

@@ -13,4 +13,4 @@
 Open; the product is unchanged. `TestBackupOfARecoveredHistoryDoesNotReplaceAReinstalledLedger` is an expected failure. The [operations guide](../docs/operate/upgrade.md#backups) says to start a voter with empty data instead of a backup.
 
 Fixes left to try: treat a start on empty disks as a recovery in `historySummary`, and announce the history to one's own voters until they share a lineage.
-That must not let former voters on empty disks ([K1](../README.md#known-issues)) prevail over a recovered history that is merely stopped.
+That must not let former voters on empty disks ([K1](../docs/known-issues.md)) prevail over a recovered history that is merely stopped.
