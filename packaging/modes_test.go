@@ -8,6 +8,7 @@ func TestReleaseIgnoresTheModesOfTheCheckout(t *testing.T) {
 	}
 	requireProgram(t, "dpkg-deb")
 	runCommand(t, "..", []string{"sh", "-ec", `
+		export GIT_DIR="$(git rev-parse --absolute-git-dir)"
 		mkdir "$0/source"
 		cp -r -- * "$0/source"
 		chmod -R go= "$0/source"

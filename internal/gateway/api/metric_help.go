@@ -10,6 +10,7 @@ var metricHelp = map[string]string{
 	"duplicate_names":   "Member names that several sites have.",
 
 	"ledger_quorum":          "1 if the ledger of the gateway's site has answered.",
+	"ledger_phase":           "1 for the phase that the ledger is in, and 0 for the others.",
 	"ledger_term":            "Raft term of the ledger.",
 	"ledger_voters":          "Voters of the ledger.",
 	"ledger_active_voters":   "Voters that are reachable, caught up and have a working disk.",
