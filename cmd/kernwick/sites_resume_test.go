@@ -59,9 +59,10 @@ func TestResumeTakesItsTicketAndAsksOnlyAfterTheWait(t *testing.T) {
 			defer mutex.Unlock()
 			call := filepath.Base(request.URL.Path)
 			var body any = client.TicketResult{Ticket: "s00~checked"}
-			if call == "resume" {
+			switch call {
+			case "resume":
 				call += " " + request.Header.Get(client.TicketHeader)
-			} else if call == "s00" {
+			case "s00":
 				hold := &client.Hold{UnmarkedRobots: []string{"absent"}}
 				if call = "ready"; len(calls) < 2 {
 					call, hold.RemainingWait = "wait", client.Duration(time.Minute)

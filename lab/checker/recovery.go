@@ -31,13 +31,6 @@ func (c *Checker) wasHeldThroughout(site int, window Interval) bool {
 	})
 }
 
-// wasRecovered reports whether a recovery of site may have fallen into window.
-func (c *Checker) wasRecovered(site int, window Interval) bool {
-	return slices.ContainsFunc(c.timeline.Recoveries, func(recovery Recovery) bool {
-		return recovery.Site == site && recovery.Outage.Overlaps(window)
-	})
-}
-
 // checkLeaseInHold checks a node that was told at givenAt that it was current as of currentAt.
 func (c *Checker) checkLeaseInHold(node int, currentAt, givenAt time.Duration) {
 	if member := &c.scenario.Nodes[node]; !member.IsGateway() && c.wasHeldThroughout(member.SiteIndex, Interval{currentAt, givenAt}) {
