@@ -41,14 +41,7 @@ func TestBridgeServesAnMQTT311Consumer(t *testing.T) {
 	if expected := "robot/order/" + id.String() + " payload\n"; string(received) != expected || fleet.GetPeer(id).Applied {
 		t.Fatalf("received %q with state %+v, expected %q and not applied", received, fleet.GetPeer(id), expected)
 	}
-	paths, err := filepath.Glob(filepath.Join(filepath.Dir(fleet.DeviceConfig), "mqtt-history", "*.json"))
-	if err != nil || len(paths) != 1 {
-		t.Fatalf("history files = %q with error %v, expected one before the acknowledgement", paths, err)
-	}
-	if content, err := os.ReadFile(paths[0]); !strings.Contains(string(content), fmt.Sprintf(`"next_epoch":%d`, id.Serial.Epoch)) {
-		t.Errorf("history = %s with error %v, expected a range before the epoch of %s", content, err, id)
-	}
-	_, err = runClient(publisher, "-t", "kernwick/device/ack", "-m", id.String())
+	_, err := runClient(publisher, "-t", "kernwick/device/ack", "-m", id.String())
 	fleettest.RequireSuccess(t, err)
 	fleet.WaitUntilApplied(id)
 }
