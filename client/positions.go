@@ -16,7 +16,7 @@ type Positions struct {
 	// AsOf is a PositionsResult.LedgerTime from before the positions were measured. Only an empty report may lack it.
 	AsOf string `json:"as_of,omitempty" doc:"The ledger_time of an answer that preceded the measurement. Only an empty report may lack it."`
 	// TTL is how long after AsOf the positions stay valid, at most 1 min.
-	// The default is 10 s, or no limit in a site with Settings.PositionsNeverLapse.
+	// The default is 10 s, or no limit in a site with Settings.PositionsNeverLapse. Stating it ends that setting.
 	TTL *TTL `json:"ttl,omitempty" doc:"How long after as_of the positions stay valid, at most 1m. Default: 10s, or no limit in a site with positions_never_lapse."`
 }
 

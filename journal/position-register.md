@@ -22,11 +22,10 @@ so an ordinary overlapping feed blocked every zone (t-history-5, t-b25-1, t-b27-
 ## Decisions
 
 - **An unknown position absorbs the union.** The model had no empty report. `forgetPosition` writes such an entry too, since an empty register would let a delayed report define the position alone.
-- **A stated `ttl` holds in a site whose positions never lapse.** Such a report used to switch lapsing on for the site. Ignoring its `ttl` would leave the positions of a dead feed valid.
+- **A stated `ttl` switches lapsing on.** The first version only applied it to that report, which a [model review](review-tickets.md) reversed. A report from before the setting keeps its `ttl` and switches nothing.
   Clearance therefore waits for a proof of the clock if any position has a deadline, whatever the setting.
 - **A move inside the union ends an immobilization,** although the position's zones stay the same.
-- **A selector sees the union, like the zones of a robot that crosses a border.** `zone!=z1` omits a robot that one concurrent report has in `z1`; the table of disputed zones included it.
-  A closure uses `zone=z1`, which includes it.
+- **A message selects a robot by any of its concurrent reports.** The first version showed selectors the union, so `zone!=z1` omitted a robot that had left `z1`.
 - **The Go client supplies no `as_of` for finished measurements.** A ticket that it took afterwards would delete another feed's newer report. `MeasurePositions` takes a callback.
 - **`lookahead`** will be one more field of an entry, merged by its minimum.
 
@@ -50,9 +49,9 @@ Random simulations send an outdated report after each move. They did not find a 
 | Those in which ordered or overlapping reports must cause no lapse (t-history-5, t-b25-1, t-b27-4) | `TestSlowSequentialReportReplacesItsPredecessor`, `TestOverlappingReportsOfAMovingRobotCauseNoLapse` |
 | Those of a report from before a cold start, and `TestDelayedReportMakesNoPositionFresh` | `TestTTLCountsFromTheTicket`, `TestTicketThatTheLogCannotOrderIsRefused`, `TestTicketOutlivesAColdStartUnlessItsTimeCounts` |
 | Those of heartbeats, sources, their `ttl` and `source_sequence` | The features are gone. `TestReportRenewsOnlyTheRobotsThatItNames`. |
-| `TestContradictedPositionMatchesTheSelectorsOfEachReport` | **Weaker:** `TestSelectorMatchesEachZoneOfConcurrentReports` has no negated selector, and none for an unknown position. |
+| `TestContradictedPositionMatchesTheSelectorsOfEachReport` | `TestSelectorMatchesEachZoneOfConcurrentReports` |
 | `TestColdStartWithLapsingOffKeepsTheSourceOfAPosition` | `TestReportThatHasOutlivedAColdStartLapsesOnceLapsingIsOn` |
-| `TestColdStartEndsTheTTLAndImmobilizationsWhateverTheWallClock` | The same; its report names every robot, since a `ttl` no longer switches the site |
+| `TestColdStartEndsTheTTLAndImmobilizationsWhateverTheWallClock` | The same; its report names every robot |
 | Tests that sent `ttl: none` or over 1 min | They use the setting, or 1 min. `e2e` had 10 min. |
 | api: `TestPositionReportThatAProxyDelaysBeyondItsTTLHasLapsed` (K12), `TestSourceThatHasSentAsOfGetsNoValidPositionWithoutIt` (t-b29-1), `TestOnlyNoneDisablesThePositionTTL` | `TestRefusedPositionReportChangesNothingAndReturnsATicket`, `TestDelayedPositionRequestClearsNoZone` |
 | api: `TestOnlyAnAdministratorSwitchesLapsingOff` | `TestOnlyAStatedSettingOfAnAdministratorSwitchesLapsing` |

@@ -89,7 +89,7 @@ func newMembersMoveCommand() *cobra.Command {
 	var ttl time.Duration
 	command := &cobra.Command{
 		Use: "move NAME --zone ZONE", Short: "Set the zones that a member is in", Args: cobra.ExactArgs(1),
-		Long: "Set the zones that a member is in. List both zones before a robot crosses from one\nto the other, and only the new one after it has left the old. The position lapses after --ttl,\nand by default after 10s unless the site has --positions-never-lapse.",
+		Long: "Set the zones that a member is in. List both zones before a robot crosses from one\nto the other, and only the new one after it has left the old. The position lapses after --ttl,\nand by default after 10s unless the site has --positions-never-lapse. --ttl ends that setting.",
 	}
 	command.Flags().StringSliceVar(&zones, "zone", nil, "`zones`, separated by commas; empty for an unknown position")
 	command.Flags().DurationVar(&ttl, "ttl", 0, "how long the position stays valid, at most 1m")

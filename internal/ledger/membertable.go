@@ -20,6 +20,8 @@ type memberTable struct {
 	positioned memberset.Set
 	// expiring has those of positioned whose position has a deadline.
 	expiring memberset.Set
+	// disputed has the members whose concurrent reports list different zones.
+	disputed memberset.Set
 }
 
 // memberState's slices and pointers are replaced, never modified.

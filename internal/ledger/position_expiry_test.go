@@ -36,9 +36,28 @@ func TestTTLIsBounded(t *testing.T) {
 	expectError(t, f.submitRequest(&Request{Operation: &SetPositions{Positions: getInitialPositions(), TTL: MaxPositionTTL + 1}}).err, Invalid, "ttl")
 }
 
-func TestStatedTTLHoldsWhereOtherPositionsNeverLapse(t *testing.T) {
+func TestStatedTTLSwitchesLapsingOnForTheSite(t *testing.T) {
 	f, query := newClearFixture(t)
-	f.mustSubmit(&Request{Operation: &SetPositions{Positions: map[string][]string{"s00-robot-1": {"z1"}}, TTL: time.Second}})
+	delayed := &Request{Ticket: f.takeTicket(), Operation: &SetSettings{Settings: *f.getSettings(), PositionsNeverLapse: new(true)}}
+	others := getInitialPositions()
+	delete(others, "s00-robot-3")
+	f.mustSubmit(&Request{Operation: &SetPositions{Positions: others, TTL: time.Minute}})
+	expectError(t, f.submitRequest(delayed).err, PreconditionFailed, TicketParameter)
+	f.elapsed += DefaultPositionTTL
+	f.expectClearance(query, "positions_stale robot-3:positions_stale")
+}
+
+func TestRefusedReportSwitchesNoLapsingOn(t *testing.T) {
+	f, _ := newClearFixture(t)
+	expectError(t, f.submitRequest(f.measureRobot1("feed", time.Second, "undeclared")).err, Invalid, "positions")
+	expectEqual(t, "PositionsNeverLapse", true, f.getSettings().PositionsNeverLapse)
+}
+
+func TestReportFromBeforeTheSettingKeepsItsTTLButSwitchesNoLapsingOn(t *testing.T) {
+	f, query := newClearFixture(t)
+	delayed := f.measureRobot1("feed", time.Second, "z1")
+	f.setLapsing(false)
+	f.mustSubmit(delayed)
 	f.setPosition("s00-robot-3", "z1")
 	expectEqual(t, "members whose clearance needs a proof of the clock", 1, f.members.expiring.Len())
 	f.elapsed += 2 * DefaultPositionTTL

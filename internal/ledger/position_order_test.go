@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/kernwick/kernwick/internal/ledger/position"
 )
 
 // measureRobot1 takes a ticket, and returns the report of a measurement that follows it.
@@ -136,14 +138,46 @@ func TestLatestMeasurementSurvivesRandomDelays(t *testing.T) {
 
 func TestSelectorMatchesEachZoneOfConcurrentReports(t *testing.T) {
 	f, _ := newLapsingFixture(t)
-	delayed := f.measureRobot1("feed", 0, "z1")
-	f.mustSubmit(f.measureRobot1("feed", 0, "z0"))
-	f.mustSubmit(delayed)
-	for selector, isExpected := range map[string]bool{"zone=z0": true, "zone=z1": true, "zone=empty": false} {
-		answer, err := f.resolveTargets(&Resolve{To: "site=s00", Require: selector})
-		expectEqual(t, "error", nil, err)
-		expectEqual(t, "robot-1 is required by "+selector, isExpected, answer.Required.Contains(robot1))
+	expectRequired := func(expected map[string]bool) {
+		t.Helper()
+		for range 2 {
+			for selector, isExpected := range expected {
+				answer, err := f.resolveTargets(&Resolve{To: "site=s00", Require: selector})
+				expectEqual(t, "error", nil, err)
+				expectEqual(t, "robot-1 is required by "+selector, isExpected, answer.Required.Contains(robot1))
+			}
+			f.restoreFromSnapshot()
+		}
 	}
+	sharedTicket := f.takeTicket()
+	reportConcurrently := func(zones ...string) {
+		report := f.measureRobot1("feed", 0, zones...)
+		report.Ticket = sharedTicket
+		f.mustSubmit(report)
+	}
+	for range position.MaxEntryCount {
+		reportConcurrently("z0")
+	}
+	expectRequired(map[string]bool{"zone=z0": true, "zone=z1": false, "zone!=z0": false, "zone!=z1": true})
+	// Each further report is merged with its predecessor.
+	reportConcurrently("z0", "z1")
+	expectRequired(map[string]bool{"zone=z0": true, "zone=z1": true, "zone!=z0": false, "zone!=z1": true})
+	reportConcurrently("z1")
+	expectRequired(map[string]bool{"zone=z0": true, "zone=z1": true, "zone=empty": false, "zone!=z0": true, "zone!=z1": true})
+	reportConcurrently("empty")
+	reportConcurrently()
+	expectRequired(map[string]bool{"zone=z0": true, "zone=z1": true, "zone=empty": true, "zone": true, "!zone": true})
+	f.invalidatePositions()
+	expectRequired(map[string]bool{"zone=z0": true, "zone=z1": true, "zone=empty": true, "zone": true, "!zone": true})
+
+	f.setPosition("s00-robot-1", "z1")
+	expectRequired(map[string]bool{"zone=z0": false, "zone=z1": true, "zone!=z1": false})
+	sharedTicket = f.takeTicket()
+	reportConcurrently("z0")
+	reportConcurrently("z1")
+	expectRequired(map[string]bool{"zone=z0": true, "zone=z1": true, "zone!=z0": true, "zone!=z1": true})
+	f.invalidatePositions()
+	expectRequired(map[string]bool{"zone=z0": true, "zone=z1": true, "zone!=z0": true, "zone!=z1": true})
 }
 
 func TestMoveWithinTheUnionEndsAnImmobilization(t *testing.T) {

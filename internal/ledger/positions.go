@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/ledger/audit"
@@ -22,6 +23,11 @@ func (t *memberTable) setPosition(index memberset.Index, register position.Regis
 		t.expiring.Add(index)
 	} else {
 		t.expiring.Remove(index)
+	}
+	if len(register.ListDisputedZones()) > 0 {
+		t.disputed.Add(index)
+	} else {
+		t.disputed.Remove(index)
 	}
 	member.Position = register
 	if slices.Equal(zones, member.Zones) {
@@ -44,6 +50,31 @@ func (t *memberTable) setPosition(index memberset.Index, register position.Regis
 		t.positioned.Add(index)
 	}
 	return true
+}
+
+// computeZoneBounds returns, for each zone, the members that any of their concurrent reports has in it, and those that
+// all have in it.
+func (t *memberTable) computeZoneBounds() (possible, certain map[string]memberset.Set) {
+	if t.disputed.IsEmpty() {
+		return t.byZone, t.byZone
+	}
+	disputedByZone := map[string]memberset.Set{}
+	for index := range t.disputed.All() {
+		for _, zone := range t.states[index].Position.ListDisputedZones() {
+			members := disputedByZone[zone]
+			members.Add(index)
+			disputedByZone[zone] = members
+		}
+	}
+	possible, certain = map[string]memberset.Set{}, map[string]memberset.Set{}
+	maps.Copy(possible, t.byZone)
+	maps.Copy(certain, t.byZone)
+	for zone, members := range disputedByZone {
+		certain[zone] = t.byZone[zone].Difference(members)
+		members.AddAll(t.byZone[zone])
+		possible[zone] = members
+	}
+	return possible, certain
 }
 
 // changePositions applies change, which must keep the zones, to every position.
@@ -87,7 +118,7 @@ func (s *memberRegistry) forgetPosition(index memberset.Index) {
 // using its zones, so that a message to a zone still has targets.
 func (s *memberRegistry) invalidatePositions() {
 	s.changePositions(func(register position.Register) position.Register {
-		lapsed := position.Entry{Deadline: position.Lapsed, Index: s.Tickets.Index}
+		lapsed := position.Entry{Deadline: position.Lapsed, Index: s.Tickets.Index, DisputedZones: register.ListDisputedZones()}
 		if register.IsKnown() {
 			lapsed.Zones = register.ListZones()
 		}
@@ -105,18 +136,37 @@ func (s *memberRegistry) switchLapsing() {
 	})
 }
 
+// enableLapsing precedes a report that states a ttl. Such a feed relies on the lapse of each position that it omits.
+// It counts as a change of the settings, so neither undoes the other when it is delayed.
+func (s *state) enableLapsing(request *Request) *Error {
+	settings := *s.getSettings()
+	if !settings.PositionsNeverLapse || request.Ticket.Index < s.Order.SettingsIndex {
+		return nil
+	}
+	settings.PositionsNeverLapse = false
+	if err := s.installSettings(settings); err != nil {
+		return err
+	}
+	s.Order.SettingsIndex = s.Tickets.Index
+	s.recordEvent(audit.Event{Kind: audit.KindSettings, Caller: request.Caller, Detail: settings.String()})
+	return nil
+}
+
 // memberReport is the part of a SetPositions for one member.
 type memberReport struct {
 	index memberset.Index
 	zones []string
 }
 
-func (s *memberRegistry) setPositions(request *Request, batch *SetPositions) *Error {
+func (s *state) setPositions(request *Request, batch *SetPositions) *Error {
 	reports, err := s.listMemberReports(batch)
+	if err == nil && batch.TTL != 0 {
+		err = s.enableLapsing(request)
+	}
 	if err != nil {
 		return err
 	}
-	// A feed that states a ttl relies on it, also in a site whose other positions never lapse.
+	// A stated ttl holds even if a later setting has switched lapsing off.
 	entry := position.Entry{Deadline: position.Never, Index: s.Tickets.Index}
 	if batch.TTL != 0 || !s.getSettings().PositionsNeverLapse {
 		entry.Deadline = position.Time(computeTicketDeadline(request, cmp.Or(batch.TTL, DefaultPositionTTL)))

@@ -119,7 +119,7 @@ type SetPositions struct {
 	// Positions maps a name to its zones. No zones means an unknown position.
 	Positions map[string][]string
 	// TTL is how long after the ticket the positions stay valid. Zero means DefaultPositionTTL, or no limit if the
-	// site has PositionsNeverLapse.
+	// site has PositionsNeverLapse. Any other value ends that setting.
 	TTL time.Duration `cbor:"TTL,omitempty"`
 	// Source labels the report in the audit log.
 	Source string `cbor:",omitempty"`

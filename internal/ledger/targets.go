@@ -214,11 +214,16 @@ func (s *memberRegistry) resolveTargets(request *Resolve) (*SiteTargets, *Error)
 	return &answer, nil
 }
 
+// selectOwnTargets includes each member that matches by any of its concurrent position reports.
 func (s *memberRegistry) selectOwnTargets(selectors selection) SiteTargets {
-	targets := selectors.to.Select(s.own.index, s.members.byZone, s.own.index.Live())
+	var possible, certain map[string]memberset.Set
+	if selectors.to.UsesZone() || selectors.require != nil && selectors.require.UsesZone() {
+		possible, certain = s.members.computeZoneBounds()
+	}
+	targets := selectors.to.SelectPossible(s.own.index, possible, certain, s.own.index.Live())
 	required := targets
 	if selectors.require != nil && !targets.IsEmpty() {
-		required = selectors.require.Select(s.own.index, s.members.byZone, targets)
+		required = selectors.require.SelectPossible(s.own.index, possible, certain, targets)
 	}
 	return SiteTargets{Site: s.own.name, RosterVersion: s.own.getRoster().Version, Targets: targets, Required: required}
 }

@@ -34,6 +34,8 @@ type Entry struct {
 	Index uint64 `cbor:"3,keyasint,omitempty"`
 	// IsDeclared means that the entry is from the fleet file or an enrollment, and not from a report.
 	IsDeclared bool `cbor:"4,keyasint,omitempty"`
+	// DisputedZones has the zones that only some of the merged statements list, in the form of Zones.
+	DisputedZones []string `cbor:"5,keyasint,omitempty"`
 }
 
 // mergeWith returns an entry that promises no more than either e or later, and lasts as long as later.
@@ -42,6 +44,7 @@ func (e Entry) mergeWith(later Entry) Entry {
 	if len(e.Zones) > 0 && len(later.Zones) > 0 {
 		merged.Zones = uniteZones(e.Zones, later.Zones)
 	}
+	merged.DisputedZones = Register{Latest: later, Earlier: []Entry{e}}.ListDisputedZones()
 	return merged
 }
 
@@ -114,6 +117,22 @@ func (r Register) ListZones() []string {
 		}
 	}
 	return zones
+}
+
+// ListDisputedZones returns the zones that some statements list and others do not, sorted. The member may be in each
+// of them or not. The caller must not modify the result.
+func (r Register) ListDisputedZones() []string {
+	disputed := r.Latest.DisputedZones
+	for _, entry := range r.Earlier {
+		if len(entry.DisputedZones) == 0 && slices.Equal(entry.Zones, r.Latest.Zones) {
+			continue
+		}
+		differing := slices.DeleteFunc(slices.Concat(entry.Zones, r.Latest.Zones), func(zone string) bool {
+			return slices.Contains(entry.Zones, zone) && slices.Contains(r.Latest.Zones, zone)
+		})
+		disputed = NormalizeZones(slices.Concat(disputed, entry.DisputedZones, differing))
+	}
+	return disputed
 }
 
 // GetDeadline returns the time from which the position has lapsed: the earliest deadline of any entry.

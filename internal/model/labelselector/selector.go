@@ -114,9 +114,21 @@ func checkName(requirement *labels.Requirement, name string, fleet, scope, allow
 // Select returns the members among candidates that match. zones maps each zone
 // to the members in it. The result may be candidates itself.
 func (s *Selector) Select(index *roster.LabelIndex, zones map[string]memberset.Set, candidates memberset.Set) memberset.Set {
+	return s.SelectPossible(index, zones, zones, candidates)
+}
+
+// SelectPossible returns the members among candidates that may match. possibleZones maps
+// each zone to the members that may be in it, and certainZones to those that are.
+func (s *Selector) SelectPossible(
+	index *roster.LabelIndex, possibleZones, certainZones map[string]memberset.Set, candidates memberset.Set,
+) memberset.Set {
 	candidates = s.SelectIgnoringZone(index, candidates)
 	for i := range s.requirements {
 		if requirement := &s.requirements[i]; requirement.Key() == roster.ZoneKey {
+			zones := possibleZones
+			if isNegative(requirement) {
+				zones = certainZones
+			}
 			candidates = filterMembers(requirement, candidates, collectMembers(requirement, zones, (*memberset.Set).AddAll))
 		}
 	}
