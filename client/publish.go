@@ -88,6 +88,8 @@ func (p *Publication) buildRequest() *request {
 	request.body, request.contentType = p.Payload, p.ContentType
 	request.idempotencyKey, request.callID = cmp.Or(p.IdempotencyKey, rand.Text()), p.CallID
 	request.senderSite, _, _ = strings.Cut(p.Sender, "/")
+	// A message is never purged before its retention has ended, however short the site's history is.
+	request.maxRenewalAge = min(cmp.Or(p.Retention, maxUnpurgedCallAge), maxUnpurgedCallAge)
 	request.isBackground = !p.isSafety()
 	request.duration = hedge.ComputeUploadTime(len(p.Payload))
 	return request

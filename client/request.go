@@ -34,6 +34,10 @@ type request struct {
 	isTicketFixed bool
 	// senderSite is set for a publish.
 	senderSite string
+	// maxRenewalAge is the age of a publish from which a 410 may be about a copy of it. It is zero for other changes.
+	maxRenewalAge time.Duration
+	// precedesChange is set for a read that a change waits for, and which is therefore as urgent.
+	precedesChange bool
 	// isStatement means that a person has checked what the change states, so that only they can repeat it after a 412.
 	isStatement bool
 	// publisherID is set for a message of a Publisher.
@@ -65,7 +69,7 @@ func (r *request) getClass() hedge.Class {
 	switch {
 	case r.isBackground:
 		return hedge.Background
-	case r.isStream || r.isChange():
+	case r.isStream || r.isChange() || r.precedesChange:
 		return hedge.Urgent
 	}
 	return hedge.Query

@@ -26,7 +26,8 @@ const (
 
 	// maxPublishTicketAge is far below the default history, after which the purge of a later message outdates a ticket.
 	maxPublishTicketAge = time.Minute
-	// maxUnpurgedCallAge is an age of a call at which no copy of it can have been accepted and purged yet.
+	// maxUnpurgedCallAge is an age of a call at which no copy of it can have been accepted and forgotten yet, unless its
+	// retention is shorter.
 	maxUnpurgedCallAge = time.Second
 )
 
@@ -38,10 +39,12 @@ type TicketResult struct {
 	Ticket string `json:"ticket" doc:"An opaque value for the header Kernwick-Ticket, or for as_of."`
 }
 
-// GetTicket returns a new ticket of site. The Client keeps it for its publishes. A safety publish never waits for a
-// ticket, so a program whose first call to a site may be one should call GetTicket at its start.
+// GetTicket returns a new ticket of site. The Client keeps it for its publishes. A safety publish waits for a
+// ticket only if the Client has none of that site, so calling GetTicket at the start saves the first one a round trip.
 func (c *Client) GetTicket(ctx context.Context, site string) (string, error) {
-	result, err := callAPI[TicketResult](ctx, c, newRequest(http.MethodGet, nil, "sites", site, "ticket"))
+	request := newRequest(http.MethodGet, nil, "sites", site, "ticket")
+	request.precedesChange = true
+	result, err := callAPI[TicketResult](ctx, c, request)
 	if err != nil {
 		return "", err
 	}
@@ -92,10 +95,10 @@ func (c *ticketCache) getLatest(site string) siteTicket {
 // attachPublishTicket gives a publish a ticket of its sender's site, with which the ledger refuses a copy that arrives
 // after the purge of its message. Any ticket from before the call is safe, so it usually costs no request.
 func (c *Client) attachPublishTicket(ctx context.Context, publish *request) error {
-	isRecent := func(latest siteTicket) bool {
-		return latest.text != "" && c.readClock().Sub(latest.receivedAt) < maxPublishTicketAge
+	isUsable := func(latest siteTicket) bool {
+		return latest.text != "" && (!publish.isBackground || c.readClock().Sub(latest.receivedAt) < maxPublishTicketAge)
 	}
-	if latest := c.tickets.getLatest(publish.senderSite); publish.isBackground && !isRecent(latest) {
+	if latest := c.tickets.getLatest(publish.senderSite); !isUsable(latest) {
 		ctx, cancel := context.WithTimeout(ctx, c.retryTimeout)
 		defer cancel()
 		select {
@@ -104,7 +107,7 @@ func (c *Client) attachPublishTicket(ctx context.Context, publish *request) erro
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		if !isRecent(c.tickets.getLatest(publish.senderSite)) {
+		if !isUsable(c.tickets.getLatest(publish.senderSite)) {
 			// The publish gets the same rejection, and its own explanation.
 			if _, err := c.GetTicket(ctx, publish.senderSite); err != nil && isTransient(err) {
 				return err
@@ -136,7 +139,7 @@ func (c *Client) fetchChange(ctx context.Context, change *request) (body []byte,
 		switch {
 		case problem == nil || change.ticket == "" || change.isTicketFixed:
 			return body, isUnresolved, err
-		case problem.Status == http.StatusGone && (change.senderSite == "" || age >= maxUnpurgedCallAge):
+		case problem.Status == http.StatusGone && (age >= change.maxRenewalAge):
 			return nil, false, change.wrapUnknownOutcome(err)
 		case problem.Status == http.StatusGone:
 			// The ticket was outdated before the call. The copies that have it can only replay the message.

@@ -65,19 +65,18 @@ func delayHandler(delay time.Duration, handler http.HandlerFunc) http.HandlerFun
 	}
 }
 
-func TestClosureNeverWaitsForATicket(t *testing.T) {
+func TestOnlyTheFirstSafetyPublishWaitsForATicket(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		client, log := startTicketGateways(t, acceptChange)
 		closure := Publication{Sender: "s00/a", Priority: "safety"}
 		_, closeErr := client.CloseZone(t.Context(), Closure{Site: "s00", Zone: "z0", Holder: "door"})
 		_, firstErr := client.Publish(t.Context(), closure)
-		_, getErr := client.GetTicket(t.Context(), "s00")
 		time.Sleep(time.Hour)
 		_, secondErr := client.Publish(t.Context(), closure)
-		if err := errors.Join(closeErr, firstErr, getErr, secondErr); err != nil {
+		if err := errors.Join(closeErr, firstErr, secondErr); err != nil {
 			t.Fatal(err)
 		}
-		log.expectTickets(t, "", "", "get", "s00~new")
+		log.expectTickets(t, "", "get", "s00~new", "s00~new")
 	})
 }
 
@@ -116,6 +115,19 @@ func TestPublishGetsANewTicketOnlyIfNoCopyCanBePurged(t *testing.T) {
 			time.Sleep(delay)
 		})
 	}
+}
+
+func TestPublishGetsNoNewTicketAfterItsRetention(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const retention = 10 * time.Millisecond
+		client, log := startTicketGateways(t, func(string) http.HandlerFunc {
+			return delayHandler(retention, refuseTicket(http.StatusGone, "s00~newer"))
+		})
+		if _, err := client.Publish(t.Context(), Publication{Sender: "s00/a", Retention: retention}); !errors.Is(err, ErrOutcomeUnknown) {
+			t.Errorf("error is %v, expected ErrOutcomeUnknown", err)
+		}
+		log.expectTickets(t, "get", "s00~new")
+	})
 }
 
 func TestOvertakenChangeIsRepeatedUnlessItIsAStatement(t *testing.T) {

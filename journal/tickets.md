@@ -38,9 +38,9 @@ With the [position register](position-register.md), the change removed 2,199 lin
 
 ## The Go client's publishes
 
-Any earlier ticket is safe, so a publish uses the last one that its site has sent. Other priorities fetch one if that is over a minute old. A `safety` publish never waits.
+Any earlier ticket is safe, so a publish uses the last one that its site has sent. Other priorities fetch one if that is over a minute old. A `safety` publish waits only if the client has none; at first it never did, which a [model review](review-tickets.md) changed.
 
-A 410 does not say whether the ticket was old before the call, or a copy of this call was purged. The client takes a new ticket only if the call is under 1 s old, and otherwise
+A 410 does not say whether the ticket was old before the call, or a copy of this call was purged. The client takes a new ticket only if the call is under 1 s old and younger than its retention, and otherwise
 reports an unknown outcome. I first retried whenever no other copy was known, but a proxy can make copies that the client does not know.
 
 ## Checks
@@ -50,11 +50,8 @@ reports an unknown outcome. I first retried whenever no other copy was known, bu
 
 ## What remains
 
-- The first `safety` publish of a Go program that has had no answer from that site, and has not called `GetTicket`, has no ticket. A copy that is delayed past the purge is executed again.
 - A `safety` publish whose ticket a purge has outdated costs a second round trip. That needs another process on the same sender, and no answer from the site for `history`.
-- With a `history` under 1 s, the client's repetition after a 410 can duplicate a message.
 - A person's statement precedes its ticket by up to 3 s, and a move in that time does not refuse it.
-- A gateway answers the removal of an unknown name with 404 by itself. An enrollment of that name that is still on its way then takes effect.
 
 ## Changed checks
 

@@ -2,7 +2,6 @@ package main
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"io"
 	"os"
@@ -46,13 +45,6 @@ func newPublishCommand() *cobra.Command {
 		}
 		if publication.Payload, err = readPayload(command.InOrStdin(), arguments[0]); err != nil {
 			return err
-		}
-		// The process has no ticket yet, and the client would not wait for one before a safety publish.
-		// A site that is unknown or silent fails the publish too, which explains it.
-		if site, _, _ := strings.Cut(publication.Sender, "/"); strings.EqualFold(publication.Priority, "safety") {
-			ctx, cancel := context.WithTimeout(command.Context(), client.MaxStatementAge)
-			_, _ = api.GetTicket(ctx, site)
-			cancel()
 		}
 		status, err := api.Publish(command.Context(), publication)
 		if err != nil {

@@ -35,6 +35,9 @@ func (s *state) setLabels(request *SetLabels) *Error {
 
 func (s *state) removeMember(request *Remove) *Error {
 	index, err := s.findMember("name", request.Name)
+	if err == nil && request.IsNameUnknown {
+		return errorf(Conflict, "name", "member %q was enrolled during its removal; repeat the call to remove it", request.Name)
+	}
 	if err == nil && !s.own.getRoster().Members[index].Removed {
 		err = s.removeFromRoster(index, request)
 	}

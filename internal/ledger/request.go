@@ -167,6 +167,9 @@ type Remove struct {
 	IsWithdrawal bool `cbor:",omitempty"`
 	// IsOffSite states that the member, which may already be removed, has left the site and blocks no zone.
 	IsOffSite bool `cbor:",omitempty"`
+	// IsNameUnknown means that the caller has found no member of that name. The call removes none, and only refuses
+	// the enrollments whose tickets precede it.
+	IsNameUnknown bool `cbor:"IsNameUnknown,omitempty"`
 }
 
 // DeclareZones adds zones to the site.

@@ -197,3 +197,9 @@ func TestTicketOutlivesAFailoverButNoRecovery(t *testing.T) {
 		expectError(t, c.callLeader(&Request{Ticket: earlier, Operation: delayed}).getLast().Err, Gone, TicketParameter)
 	}
 }
+
+func TestRemovalOfAnUnknownNameRemovesNoMemberThatIsEnrolledMeanwhile(t *testing.T) {
+	f, query := newClearFixture(t)
+	expectError(t, f.submitRequest(&Request{Operation: &Remove{Name: "s00-robot-0", IsNameUnknown: true}}).err, Conflict, "name")
+	f.expectClearance(query, "clear")
+}

@@ -107,3 +107,16 @@ func TestRejectionOfANewSiteIsNeverFinal(t *testing.T) {
 	problem := gateway.sendRequest("POST /v1/sites", string(body), client.CallIDHeader, "copy").checkProblem(http.StatusConflict, "site")
 	checkEqual(t, "final", problem.Final, false)
 }
+
+func TestRemovalOfAnUnknownNameStopsItsDelayedEnrollment(t *testing.T) {
+	fleet, gateway := startFleet(t)
+	for _, name := range []string{"stolen", "s01/stolen"} {
+		body, err := json.Marshal(client.Enrollment{Name: "stolen", Class: "display", PublicKey: []byte(strings.Repeat("k", 32))})
+		requireNoError(t, err)
+		earlierTickets := gateway.getTicketsOfBothSites()
+		_, err = fleet.Client.RemoveMember(t.Context(), name)
+		checkEqual(t, "status of the removal of "+name, client.GetStatusCode(err), http.StatusNotFound)
+		gateway.sendRequest("POST /v1/sites/s01/members", string(body), client.TicketHeader, earlierTickets).
+			checkProblem(http.StatusPreconditionFailed, client.TicketHeader)
+	}
+}

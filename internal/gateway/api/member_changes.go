@@ -39,7 +39,9 @@ func (x *exchange) removeMember() error {
 		return x.query.err
 	}
 	home, _, err := x.resolveMember()
-	if err != nil {
+	if client.GetStatusCode(err) == http.StatusNotFound {
+		return cmp.Or(x.refuseEarlierEnrollments(removal.Name), err)
+	} else if err != nil {
 		return err
 	}
 	// A removal that lacks its ticket must not exclude the voter either.
@@ -58,6 +60,21 @@ func (x *exchange) removeMember() error {
 		return x.removeOwnGateway(request)
 	}
 	return x.changeMember(request)
+}
+
+// refuseEarlierEnrollments keeps a delayed enrollment of name, which no site has, from taking effect after its removal.
+func (x *exchange) refuseEarlierEnrollments(name string) error {
+	results := fanOut(x.listSitesOfMemberName(), func(site *roster.Roster) (struct{}, error) {
+		// The call removes nobody, so it needs no ticket, which callLedger would require of a request that states one.
+		request := &ledger.Request{Operation: &ledger.Remove{Name: name, IsNameUnknown: true}}
+		return struct{}{}, x.watchLedger(x.request.Context(), site.Site, request, fanOutTimeout, func(*ledger.Response) bool { return false })
+	})
+	for _, result := range results {
+		if client.GetStatusCode(result.err) != http.StatusNotFound {
+			return result.err
+		}
+	}
+	return nil
 }
 
 // removeOwnGateway also takes the rejection of this gateway's links as success, because the leader closes them before it sends its response.

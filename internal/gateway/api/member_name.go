@@ -13,18 +13,14 @@ import (
 // resolveMember locates the authorized member that the path names as NAME or SITE/NAME. A removed member
 // makes NAME ambiguous too: it keeps its position, so requests for it continue after a transfer to another site.
 func (x *exchange) resolveMember() (site string, index memberset.Index, err error) {
-	qualifier, _, isQualified := strings.Cut(x.request.PathValue("name"), "/")
+	isQualified := strings.Contains(x.request.PathValue("name"), "/")
 	site, index, err = x.findGossipedMember()
 	// Any site may have enrolled the name of a removed member since.
 	mayHaveSuccessor := err == nil && !isQualified && roster.FindSite(site, x.gateway.GetRosters()).Members[index].Removed
 	if !mayHaveSuccessor && client.GetStatusCode(err) != http.StatusNotFound {
 		return site, index, err
 	}
-	sites := x.listPermittedRosters()
-	if isQualified && roster.FindSite(qualifier, sites) != nil {
-		sites = []*roster.Roster{roster.FindSite(qualifier, sites)}
-	}
-	if err := x.refreshRosters(sites); isUnavailable(err) && !isQualified {
+	if err := x.refreshRosters(x.listSitesOfMemberName()); isUnavailable(err) && !isQualified {
 		problem := x.convertError(err)
 		problem.Detail += "; to ask only one site, write the name as SITE/NAME"
 		return "", 0, problem
@@ -32,6 +28,16 @@ func (x *exchange) resolveMember() (site string, index memberset.Index, err erro
 		return "", 0, err
 	}
 	return x.findGossipedMember()
+}
+
+// listSitesOfMemberName returns the permitted sites that can have the member that the path names.
+func (x *exchange) listSitesOfMemberName() []*roster.Roster {
+	qualifier, _, isQualified := strings.Cut(x.request.PathValue("name"), "/")
+	sites := x.listPermittedRosters()
+	if site := roster.FindSite(qualifier, sites); isQualified && site != nil {
+		return []*roster.Roster{site}
+	}
+	return sites
 }
 
 func (x *exchange) findGossipedMember() (site string, index memberset.Index, err error) {

@@ -186,7 +186,9 @@ func TestCopyOfAPurgedPublishOfTheGoClientIsRefused(t *testing.T) {
 		}
 		gateway.ServeHTTP(writer, request)
 	})
-	status, err := sender.Publish(t.Context(), client.Publication{Sender: "s00/orders", To: "class=robot", Retention: time.Second})
+	// This is the client's first call.
+	publication := client.Publication{Sender: "s00/orders", To: "class=robot", Priority: "safety", Retention: time.Second}
+	status, err := sender.Publish(t.Context(), publication)
 	requireNoError(t, err)
 	apitest.WaitUntil(t, "the message is purged", func() bool {
 		return gateway.sendRequest("GET /v1/messages/"+status.ID, "").statusCode == http.StatusGone
