@@ -133,3 +133,23 @@ func TestPositionDoesNotApplyAnEarlierEpochAfterAWipe(t *testing.T) {
 		t.Errorf("gap = %+v, expected the reason passed", gap)
 	}
 }
+
+func TestReleasedMessageIsFreedAndNotAppliedByALaterCommit(t *testing.T) {
+	t.Parallel()
+	fleet := fleettest.Start(t, "{}")
+	released, later, node := fleet.Publish(ledger.Publish{}, nil), fleet.Publish(ledger.Publish{}, nil), openNode(t, fleet)
+	var cursor kernwick.Cursor
+	subscription := subscribe(t, node, cursor)
+	cursor.Advance(readEntry(t, fleet, subscription, released).ID)
+	laterID := readEntry(t, fleet, subscription, later).ID
+	fleettest.RequireSuccess(t, node.Release(cursor))
+	if count := node.CountUncommitted(); count != 1 {
+		t.Errorf("%d entries are uncommitted, expected 1", count)
+	}
+	cursor.Advance(laterID)
+	fleettest.RequireSuccess(t, node.Commit(cursor))
+	fleet.WaitUntilApplied(later)
+	if peer := fleet.GetPeer(released); peer.State != ledger.PeerDelivered || peer.Applied {
+		t.Errorf("the released message has the state %+v", peer)
+	}
+}

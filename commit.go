@@ -32,6 +32,16 @@ func (n *Node) CommitState(cursor Cursor, state []byte) error {
 	return n.storeCommit(cursor, state)
 }
 
+// Release is [Node.Commit] for a program that handles no entry of cursor since its last commit: none of them
+// becomes applied. A program that also stores a cursor must pass those entries to [Cursor.Skip] there.
+func (n *Node) Release(cursor Cursor) error {
+	released := NewCursor(cursor.Gaps()...)
+	for _, id := range cursor.IDs() {
+		released.Skip(id)
+	}
+	return n.Commit(released)
+}
+
 // storeCommit keeps the stored state if state is nil.
 func (n *Node) storeCommit(cursor Cursor, state []byte) error {
 	n.commitMutex.Lock()

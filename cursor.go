@@ -51,6 +51,9 @@ func (c *Cursor) Skip(id ID) {
 	c.Advance(id)
 }
 
+// Release is [Cursor.Skip], for an entry that the program passes to [Node.Release].
+func (c *Cursor) Release(id ID) { c.Skip(id) }
+
 // Merge adds all that other states, as for a program that stores one row per sender. It may forget the oldest ranges.
 func (c *Cursor) Merge(other Cursor) {
 	other.tree.visitPositions(func(p *position) {

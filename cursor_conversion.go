@@ -20,7 +20,7 @@ const (
 
 // senderElements has the parsed elements of one sender in the text of a cursor.
 type senderElements struct {
-	// stated needs no conversion.
+	// stated needs no conversion after released.
 	stated, gaps, bareIDs []inbox.Range
 	// epochEnds has each ID:handled and ID:released, and released is the highest of the latter.
 	epochEnds []inbox.Range
@@ -43,7 +43,10 @@ func (e *senderElements) listRanges() []inbox.Range {
 	for _, gap := range e.gaps {
 		isGapEnd[gap.End()] = true
 	}
-	ranges, lastEnd := slices.Concat(e.stated, e.gaps), inbox.NewRanges(slices.Clone(e.epochEnds)...).GetPosition()
+	ranges, lastEnd := slices.Clone(e.gaps), inbox.NewRanges(slices.Clone(e.epochEnds)...).GetPosition()
+	for _, stated := range e.stated {
+		ranges = e.appendUnlessEmpty(ranges, stated) // A program keeps ID:released next to a frame's position.
+	}
 	var start message.Serial
 	for _, bare := range e.bareIDs {
 		switch serial := bare.End(); {
@@ -93,13 +96,13 @@ func (e *senderElements) appendEpoch(ranges []inbox.Range, covered inbox.Range, 
 	return e.appendUnlessEmpty(ranges, covered)
 }
 
-// appendUnlessEmpty appends part as Skipped through e.released, and as Handled after it.
+// appendUnlessEmpty appends part as Skipped through e.released, and unchanged after it.
 func (e *senderElements) appendUnlessEmpty(ranges []inbox.Range, part inbox.Range) []inbox.Range {
 	if part.First > part.Last {
 		return ranges
 	}
 	if !part.End().After(e.released) {
-		part.Disposition = inbox.Skipped
+		part.Disposition, part.IsContinuation = inbox.Skipped, false
 	} else if part.Epoch == e.released.Epoch && part.First <= e.released.Sequence {
 		ranges = append(ranges, inbox.Range{Epoch: part.Epoch, First: part.First, Last: e.released.Sequence, Disposition: inbox.Skipped})
 		part.First = e.released.Sequence + 1

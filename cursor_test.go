@@ -121,6 +121,7 @@ func TestStoredCursorsOfEarlierReleasesConvert(t *testing.T) {
 		"s~a~1~5:4,s~a~1~9:handled":                          "s~a~1~3:handled=1-3,s~a~1~05:4,s~a~1~9:handled=6-9",
 		"s~a~1~9:8:expired,s~a~1~9:handled":                  "s~a~1~7:handled=1-7,s~a~1~09:8",
 		"s~a~1~4:released,s~a~1~9:handled":                   "s~a~1~4:skipped=1-4,s~a~1~9:handled=5-9",
+		"s~a~1~5:handled=4-5,s~a~1~4:released":               "s~a~1~4:skipped=1-4,s~a~1~5",
 		"s~a~1~4,s~a~1~4:released":                           "s~a~1~4:skipped",
 		"s~a~2~6:4,s~a~1~5:handled,s~a~2~9:handled":          "s~a~1~3:handled=1-3,s~a~1~05:4,s~a~2~3:handled=1-3,s~a~2~06:4,s~a~2~9:handled=7-9",
 		"s~a~2~7:released,s~a~1~5:handled,s~a~2~9:handled":   "s~a~1~5:skipped=1-5,s~a~2~7:skipped=1-7,s~a~2~9:handled=8-9",

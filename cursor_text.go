@@ -14,6 +14,8 @@ import (
 const (
 	handledKeyword = "handled"
 	skippedKeyword = "skipped"
+	// readPrefix starts a keyword that only the socket server that wrote it can resolve. Elsewhere it equals skippedKeyword.
+	readPrefix = "read."
 )
 
 // String returns elements that are separated by commas, grouped by sender, and in ascending order:
@@ -95,6 +97,9 @@ func (c *Cursor) UnmarshalText(text []byte) error {
 func (e *senderElements) addElement(id ID, suffix string) error {
 	stated := id.getRange()
 	keyword, list, hasList := strings.Cut(strings.TrimPrefix(suffix, ":"), "=")
+	if strings.HasPrefix(keyword, readPrefix) {
+		keyword = skippedKeyword
+	}
 	switch {
 	case id.Sequence == 0: // It precedes every entry.
 	case id.isGap() && (suffix == "" || keyword == handledKeyword || keyword == skippedKeyword):

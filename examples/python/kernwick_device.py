@@ -11,7 +11,7 @@ import socket
 import time
 import urllib.parse
 
-# The most elements of one sender in a cursor, and the most ranges in one element.
+# The most elements of one sender in a cursor.
 MAX_RANGE_COUNT = 32
 
 
@@ -48,7 +48,7 @@ def skip_entry(cursor: str, entry: dict) -> str:
 
 
 def _add_statement(cursor: str, entry: dict, keyword: str) -> str:
-    """Extend the sender's last element if it has the same epoch and keyword. Forgetting older ones can only lose receipts."""
+    """Extend the sender's last element if entry follows it with the same keyword. Forgetting older ones can only lose receipts."""
     sender_prefix = entry["sender"].replace("/", "~") + "~"
     elements = [element for element in cursor.split(",") if element]
     own = [element for element in elements if element.startswith(sender_prefix)]
@@ -57,21 +57,15 @@ def _add_statement(cursor: str, entry: dict, keyword: str) -> str:
         own.insert(-1 if entry["reason"] == "passed" else len(own), f"{entry['id']}:{entry['first_sequence']}")
     else:
         epoch_prefix, sequence = entry["id"].rsplit("~", 1)
-        last = own and re.fullmatch(rf"{re.escape(epoch_prefix)}~\d+:{keyword}=([\d+-]+)", own[-1])
-        ranges = []
-        if last:
-            own.pop()
-            ranges = [[int(part.split("-")[0]), int(part.split("-")[-1])] for part in last[1].split("+")]
-        if ranges and int(sequence) <= ranges[-1][1]:
-            return cursor
-        if ranges and ranges[-1][1] + 1 == int(sequence):
-            ranges[-1][1] += 1
-        else:
-            ranges.append([int(sequence), int(sequence)])
-        if len(ranges) > MAX_RANGE_COUNT:
-            ranges[:2] = [[ranges[0][0], ranges[1][1]]]
-        sequences = "+".join(f"{first}-{end}" if end > first else f"{first}" for first, end in ranges)
-        own.append(f"{entry['id']}:{keyword}={sequences}")
+        first = sequence
+        if last := own and re.fullmatch(rf"{re.escape(epoch_prefix)}~(\d+):{keyword}=(\d+)-\d+", own[-1]):
+            if int(sequence) <= int(last[1]):
+                return cursor
+            # A range never spans an entry that the program has not passed in.
+            if int(last[1]) == entry.get("previous_sequence", int(sequence) - 1):
+                own.pop()
+                first = last[2]
+        own.append(f"{entry['id']}:{keyword}={first}-{sequence}")
     return ",".join([element for element in elements if not element.startswith(sender_prefix)] + own[-MAX_RANGE_COUNT:])
 
 

@@ -54,6 +54,7 @@ func (in *Inbox) Commit(now monotonic.Time, cursor Cursor, state []byte, done fu
 		previous := s.committed
 		s.committed = ranges.GetPosition()
 		in.presentRanges(s, ranges, previous)
+		s.markDeclined(previous)
 		if in.subscriber.isOnePerSender && s.committed.After(s.position) {
 			s.position = s.committed
 		}

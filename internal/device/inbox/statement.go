@@ -125,6 +125,17 @@ func (in *Inbox) presentRanges(s *stream, ranges Ranges, previous message.Serial
 	}
 }
 
+// markDeclined makes the statement of a commit final for the read entries that it passes after previous. Otherwise
+// a later commit before the next checkpoint could state a skipped or omitted entry, by a range that it has joined over it.
+func (s *stream) markDeclined(previous message.Serial) {
+	end := s.countCommitted()
+	for _, passed := range s.backlog[min(countThrough(s.backlog, previous), end):end] {
+		if passed.isRead && (s.stated[Skipped].containsSerial(passed.serial) || !s.stated[Handled].containsSerial(passed.serial)) {
+			passed.isDeclined = true
+		}
+	}
+}
+
 // withdrawConfirmation replaces a confirmation with refusal, and sends that in the next Advance, because a clearance may rest on it.
 func (u *uplink) withdrawConfirmation(s *stream, refusal receipt.Claim) {
 	s.replaceOutcome(refusal)
@@ -137,7 +148,7 @@ func (u *uplink) withdrawConfirmation(s *stream, refusal receipt.Claim) {
 func (s *stream) recordHandled(count int) {
 	for index, committed := range s.backlog[:count] {
 		covered := serialRange{s.getSerialBefore(index), committed.serial}
-		isHandled := s.stated[Handled].containsSerial(committed.serial)
+		isHandled := !committed.isDeclined && s.stated[Handled].containsSerial(committed.serial)
 		if gap := committed.gap; gap != nil && gap.Detail != committedDetail {
 			// No Delivered run includes a gap, so the range may span it.
 			isHandled = len(s.handled) > 0 && s.handled[len(s.handled)-1].last == covered.previous

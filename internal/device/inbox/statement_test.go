@@ -1,6 +1,8 @@
 package inbox
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/kernwick/kernwick/internal/storage/store"
@@ -200,4 +202,34 @@ func TestGapOfTheCursorWithdrawsAMessageThatWasHandedOver(t *testing.T) {
 	f.claims = nil
 	f.commitRanges(rangesAroundGap)
 	f.expectClaims("refused 2-2 " + missedDetail + ", applied 1-1, applied 3-3")
+}
+
+// A cursor joins its oldest ranges beyond MaxRangeCount, which a burst reaches before the next checkpoint.
+func TestJoinedRangeDoesNotApplyAnEntryThatAnEarlierCommitOmitted(t *testing.T) {
+	const lastSequence = 4 * MaxRangeCount
+	f := openInbox(t, store.NewMemFS())
+	f.sendOffers(newChain(closures, 1, lastSequence)...)
+	f.readEntries()
+	f.claims = nil
+	var ranges Ranges
+	for sequence := uint64(2); sequence <= lastSequence; sequence += 2 {
+		ranges = ranges.Add(stateOnly(sequence)[0])
+		f.inbox.Commit(f.Now, Cursor{closures: ranges}, nil, nil)
+	}
+	f.RunFor(2*commitDelay + appliedDelay)
+	var expected []string
+	for sequence := 2; sequence <= lastSequence; sequence += 2 {
+		expected = append(expected, fmt.Sprintf("applied %d-%d", sequence, sequence))
+	}
+	f.expectClaims(strings.Join(expected, ", "))
+}
+
+func TestLaterCommitDoesNotApplyASkippedEntry(t *testing.T) {
+	f := openInbox(t, store.NewMemFS())
+	f.sendOffers(newChain(closures, 1, 2)...)
+	f.readEntries()
+	f.claims = nil
+	f.inbox.Commit(f.Now, Cursor{closures: {{Epoch: 1, First: 1, Last: 1, Disposition: Skipped}}}, nil, nil)
+	f.commitRanges(handleThrough(2))
+	f.expectClaims("applied 2-2")
 }

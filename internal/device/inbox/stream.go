@@ -133,6 +133,8 @@ type entry struct {
 	isSafety bool
 	// isRead means that a subscriber has got the entry since Open.
 	isRead bool
+	// isDeclined means that the first commit that passed the read entry did not state it as only Handled.
+	isDeclined bool
 	// isInherited means that the entry was stored before an adoption, perhaps by another node.
 	isInherited bool
 	// lacksVerdict means that a decoder was unavailable or overdue for the message.

@@ -84,15 +84,15 @@ func (c *Client) GetHealth(ctx context.Context) (health Health, err error) {
 
 // GetCommitted returns the cursor and the state of the node's latest commit.
 func (c *Client) GetCommitted(ctx context.Context) (kernwick.Cursor, []byte, error) {
-	var cursor kernwick.Cursor
+	var cursor cursorText
 	commit := commitBody{Cursor: &cursor}
 	err := getJSON(ctx, c, "/v1/commit", &commit)
-	return cursor, commit.State, err
+	return cursor.Cursor, commit.State, err
 }
 
 // Commit is kernwick.Node.Commit.
 func (c *Client) Commit(ctx context.Context, cursor kernwick.Cursor) error {
-	return putJSON(ctx, c, "/v1/commit", commitBody{Cursor: &cursor})
+	return putJSON(ctx, c, "/v1/commit", commitBody{Cursor: &cursorText{Cursor: cursor}})
 }
 
 // GetPayload returns the payload of an uncommitted message.
@@ -119,12 +119,12 @@ type Stream struct {
 
 // Subscribe starts delivery after cursor. The stream lasts until ctx ends or it is closed.
 func (c *Client) Subscribe(ctx context.Context, cursor kernwick.Cursor) (*Stream, error) {
-	return c.startStream(ctx, subscribeBody{Cursor: &cursor})
+	return c.startStream(ctx, subscribeBody{Cursor: &cursorText{Cursor: cursor}})
 }
 
 // SubscribeOnePerSender is Subscribe with kernwick.Node.SubscribeOnePerSender.
 func (c *Client) SubscribeOnePerSender(ctx context.Context, cursor kernwick.Cursor) (*Stream, error) {
-	return c.startStream(ctx, subscribeBody{Cursor: &cursor, OnePerSender: true})
+	return c.startStream(ctx, subscribeBody{Cursor: &cursorText{Cursor: cursor}, OnePerSender: true})
 }
 
 func (c *Client) startStream(ctx context.Context, request subscribeBody) (*Stream, error) {

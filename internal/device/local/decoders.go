@@ -78,7 +78,7 @@ func writeMessage(writer http.ResponseWriter, message *kernwick.Message, deadlin
 	writer.Header().Set("Content-Type", frameContentType)
 	return cmp.Or(
 		controller.SetWriteDeadline(deadline),
-		writeFrame(writer, kernwick.Entry{ID: message.ID, Message: message}, kernwick.Cursor{}),
+		writeFrame(writer, kernwick.Entry{ID: message.ID, Message: message}, framePosition{}),
 		controller.Flush(),
 	)
 }

@@ -19,8 +19,7 @@ type Description struct {
 	ID     kernwick.ID `json:"id"`
 	Sender string      `json:"sender"`
 	Size   int64       `json:"size"`
-	// Position is the sender's part of a cursor that states the entry as handled, and the subscription's earlier ones as skipped. Only a subscription sets it.
-	Position string `json:"position,omitempty"`
+	framePosition
 
 	Sequence    uint64            `json:"sequence,omitempty"`
 	Priority    kernwick.Priority `json:"priority,omitempty"`
@@ -72,9 +71,9 @@ func (d *Description) buildEntry(payload io.Reader) (kernwick.Entry, error) {
 }
 
 // writeFrame writes entry. position is the zero value outside a subscription.
-func writeFrame(writer io.Writer, entry kernwick.Entry, position kernwick.Cursor) error {
+func writeFrame(writer io.Writer, entry kernwick.Entry, position framePosition) error {
 	description := Describe(entry)
-	description.Position = position.String()
+	description.framePosition = position
 	if err := json.NewEncoder(writer).Encode(description); err != nil || entry.Message == nil {
 		return err
 	}
@@ -84,8 +83,8 @@ func writeFrame(writer io.Writer, entry kernwick.Entry, position kernwick.Cursor
 
 // subscribeBody is the request of POST /v1/subscribe. Without a cursor, delivery starts at the committed one.
 type subscribeBody struct {
-	Cursor       *kernwick.Cursor `json:"cursor,omitempty"`
-	OnePerSender bool             `json:"one_per_sender,omitempty"`
+	Cursor       *cursorText `json:"cursor,omitempty"`
+	OnePerSender bool        `json:"one_per_sender,omitempty"`
 }
 
 // stallBody is the request of PUT /v1/stalls/{id}.
@@ -95,10 +94,15 @@ type stallBody struct {
 
 // commitBody is the request of PUT /v1/commit and the response of GET /v1/commit.
 type commitBody struct {
-	Cursor *kernwick.Cursor `json:"cursor"`
+	Cursor *cursorText `json:"cursor"`
 	// State is nil if the body has none, which keeps the stored one.
 	State []byte `json:"state,omitempty"`
 	Sync  bool   `json:"sync,omitempty"`
+}
+
+// releaseBody is the request of PUT /v1/release.
+type releaseBody struct {
+	Cursor *kernwick.Cursor `json:"cursor"`
 }
 
 // verdictBody is the request of PUT /v1/verdicts/{id}.

@@ -27,6 +27,7 @@ type Server struct {
 	node         *kernwick.Node
 	decoders     *Decoders
 	handoffCount atomic.Uint64
+	readKeyword  readKeyword
 	// commitMutex makes a commit or a subscription one step with the check of its client. One that a client has given up
 	// thus takes effect before that client's next request, or never.
 	commitMutex sync.Mutex
@@ -34,7 +35,7 @@ type Server struct {
 
 // NewServer returns a server of node. The options of decoders must have been passed to kernwick.Open.
 func NewServer(node *kernwick.Node, decoders *Decoders) *Server {
-	return &Server{node: node, decoders: decoders}
+	return &Server{node: node, decoders: decoders, readKeyword: newReadKeyword()}
 }
 
 // HandoffCount returns the number of entries that subscribers have been sent.
@@ -52,7 +53,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	mux.HandleFunc("PUT /v1/stalls/{id}", s.handleStall)
 	mux.HandleFunc("GET /v1/commit", s.handleGetCommit)
 	mux.HandleFunc("PUT /v1/commit", s.handlePutCommit)
-	mux.HandleFunc("PUT /v1/release", handleRelease)
+	mux.HandleFunc("PUT /v1/release", s.handleRelease)
 	mux.HandleFunc("POST /v1/decode", s.decoders.handleDecode)
 	mux.HandleFunc("PUT /v1/verdicts/{id}", s.decoders.handleVerdict)
 	server := &http.Server{
@@ -100,17 +101,18 @@ func (s *Server) handleSubscribe(writer http.ResponseWriter, request *http.Reque
 		writeProblem(writer, http.StatusServiceUnavailable, err)
 		return
 	}
+	positions, err := newPositionBuilder(&body, s.readKeyword)
+	if err != nil {
+		writeProblem(writer, http.StatusBadRequest, err)
+		return
+	}
 	writer.Header().Set("Content-Type", frameContentType)
 	for http.NewResponseController(writer).Flush() == nil {
 		entry, err := subscription.Next(request.Context())
 		if errors.Is(err, kernwick.ErrReplaced) {
 			return
 		}
-		// The node knows that the program has got the earlier frames, and not whether it has handled them.
-		position := body.Cursor.Select(entry.ID.Sender)
-		position.Advance(entry.ID)
-		body.Cursor.Skip(entry.ID)
-		if err != nil || writeFrame(writer, entry, position) != nil {
+		if err != nil || writeFrame(writer, entry, positions.addEntry(entry)) != nil {
 			// A body that ends properly means "replaced". This one must not.
 			panic(http.ErrAbortHandler)
 		}
@@ -127,17 +129,21 @@ func (s *Server) startSubscription(request *http.Request, body *subscribeBody) (
 	}
 	if body.Cursor == nil {
 		committed, _ := s.node.Committed()
-		body.Cursor = &committed
+		body.Cursor = &cursorText{Cursor: committed}
+	}
+	cursor, err := s.readKeyword.resolveCursor(body.Cursor)
+	if err != nil {
+		return nil, err
 	}
 	if body.OnePerSender {
-		return s.node.SubscribeOnePerSender(*body.Cursor)
+		return s.node.SubscribeOnePerSender(cursor)
 	}
-	return s.node.Subscribe(*body.Cursor)
+	return s.node.Subscribe(cursor)
 }
 
 func (s *Server) handleGetCommit(writer http.ResponseWriter, _ *http.Request) {
 	cursor, state := s.getCommitted()
-	writeJSON(writer, http.StatusOK, commitBody{Cursor: &cursor, State: state})
+	writeJSON(writer, http.StatusOK, commitBody{Cursor: &cursorText{Cursor: cursor}, State: state})
 }
 
 func (s *Server) handlePutCommit(writer http.ResponseWriter, request *http.Request) {
@@ -171,15 +177,19 @@ func (s *Server) getCommitted() (kernwick.Cursor, []byte) {
 }
 
 func (s *Server) executeCommit(request *http.Request, body *commitBody) error {
+	cursor, err := s.readKeyword.resolveCursor(body.Cursor)
+	if err != nil {
+		return err
+	}
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
 	switch {
 	case isAbandoned(request):
 		return errAbandoned
 	case body.State == nil:
-		return s.node.Commit(*body.Cursor)
+		return s.node.Commit(cursor)
 	default:
-		return s.node.CommitState(*body.Cursor, body.State)
+		return s.node.CommitState(cursor, body.State)
 	}
 }
 
@@ -222,8 +232,27 @@ func writeEntryProblem(writer http.ResponseWriter, err error) {
 	writeProblem(writer, status, err)
 }
 
-func handleRelease(writer http.ResponseWriter, _ *http.Request) {
-	writeProblem(writer, http.StatusGone, errors.New("to free a message without reporting it as applied, send its ID:skipped to PUT /v1/commit"))
+func (s *Server) handleRelease(writer http.ResponseWriter, request *http.Request) {
+	var body releaseBody
+	if !readJSON(writer, request, &body) {
+		return
+	}
+	if body.Cursor == nil {
+		writeProblem(writer, http.StatusBadRequest, errors.New("cursor is required"))
+	} else if err := s.executeRelease(request, *body.Cursor); err != nil {
+		writeProblem(writer, http.StatusServiceUnavailable, err)
+	} else {
+		writer.WriteHeader(http.StatusNoContent)
+	}
+}
+
+func (s *Server) executeRelease(request *http.Request, cursor kernwick.Cursor) error {
+	s.commitMutex.Lock()
+	defer s.commitMutex.Unlock()
+	if isAbandoned(request) {
+		return errAbandoned
+	}
+	return s.node.Release(cursor)
 }
 
 // readJSON decodes the body, which may be empty. If it reports false, it has answered the request.

@@ -1,0 +1,143 @@
+package local
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/kernwick/kernwick"
+	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/model/message"
+)
+
+// socketProgram keeps its cursor as text, like a program in another language.
+type socketProgram struct {
+	*fleettest.Fleet
+	t        *testing.T
+	path     string
+	client   *Client
+	stopNode func()
+}
+
+func startSocketProgram(t *testing.T) *socketProgram {
+	t.Parallel()
+	p := &socketProgram{Fleet: fleettest.Start(t, "{}"), t: t, path: filepath.Join(t.TempDir(), "socket")}
+	p.startNode()
+	return p
+}
+
+func (p *socketProgram) startNode() {
+	node, err := kernwick.Open(p.DeviceConfig, kernwick.WithLogger(fleettest.NewLogger(p.t)))
+	fleettest.RequireSuccess(p.t, err)
+	listener, err := Listen(p.path)
+	fleettest.RequireSuccess(p.t, err)
+	p.client = NewClient(p.path)
+	p.t.Cleanup(p.client.Close)
+	p.stopNode = p.RunInBackground(func(ctx context.Context) error {
+		defer node.Close()
+		return NewServer(node, NewDecoders(ctx)).Serve(ctx, listener)
+	})
+}
+
+// receiveFrames subscribes from cursor, and publishes and reads count messages.
+func (p *socketProgram) receiveFrames(cursor string, count int) (ids []message.ID, frames []Description) {
+	body, err := sendJSON(p.Context, p.client, http.MethodPost, "/v1/subscribe", map[string]string{"cursor": cursor})
+	fleettest.RequireSuccess(p.t, err)
+	defer body.Close()
+	decoder, frames := json.NewDecoder(body), make([]Description, count)
+	for index := range frames {
+		ids = append(ids, p.Publish(ledger.Publish{}, nil))
+		fleettest.RequireSuccess(p.t, decoder.Decode(&frames[index]))
+	}
+	return ids, frames
+}
+
+func (p *socketProgram) putCursor(path string, elements ...string) {
+	fleettest.RequireSuccess(p.t, putJSON(p.Context, p.client, path, map[string]string{"cursor": strings.Join(elements, ",")}))
+}
+
+// requireApplied waits for the last of ids, and compares the receipts of all of them.
+func (p *socketProgram) requireApplied(ids []message.ID, expected ...bool) {
+	p.t.Helper()
+	p.WaitUntilApplied(ids[len(ids)-1])
+	var actual []bool
+	for _, id := range ids {
+		actual = append(actual, p.GetPeer(id).Applied)
+	}
+	if !slices.Equal(actual, expected) {
+		p.t.Errorf("applied = %v, expected %v", actual, expected)
+	}
+}
+
+func TestCommitOfAPositionAppliesTheEarlierFrames(t *testing.T) {
+	p := startSocketProgram(t)
+	ids, frames := p.receiveFrames("", 3)
+	laterIDs, frames := p.receiveFrames(frames[2].Position, 2)
+	p.putCursor("/v1/commit", frames[1].Position)
+	p.requireApplied(append(ids, laterIDs...), true, true, true, true, true)
+	for index, frame := range frames {
+		if expected := frame.Sequence - 1; frame.PreviousSequence != expected {
+			t.Errorf("previous_sequence of frame %d = %d, expected %d", index, frame.PreviousSequence, expected)
+		}
+	}
+}
+
+func TestCommitOfAPositionAppliesNoFrameThatTheProgramExcludes(t *testing.T) {
+	// Each function returns the elements that the program keeps next to a later position.
+	for name, excludeFrame := range map[string]func(*socketProgram, Description) string{
+		"release": func(p *socketProgram, f Description) string { p.putCursor("/v1/release", f.Position); return "" },
+		"skip": func(p *socketProgram, f Description) string {
+			p.putCursor("/v1/commit", f.ID.String()+":skipped")
+			return ""
+		},
+		"later ID": func(p *socketProgram, f Description) string {
+			f.ID.Sequence++
+			p.putCursor("/v1/commit", f.ID.String())
+			return ""
+		},
+		"ID:released": func(_ *socketProgram, f Description) string { return f.ID.String() + ":released" },
+		"ID:skipped":  func(_ *socketProgram, f Description) string { return f.ID.String() + ":skipped" },
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := startSocketProgram(t)
+			ids, frames := p.receiveFrames("", 3)
+			p.putCursor("/v1/commit", excludeFrame(p, frames[0]), frames[2].Position)
+			p.requireApplied(ids, false, true, true)
+		})
+	}
+}
+
+func TestStoredPositionDoesNotApplyAReleasedFrameAfterAWipe(t *testing.T) {
+	p := startSocketProgram(t)
+	ids, frames := p.receiveFrames("", 2)
+	p.putCursor("/v1/release", frames[0].Position)
+	laterIDs, frames := p.receiveFrames(frames[1].Position, 1)
+	p.stopNode()
+	fleettest.RequireSuccess(t, os.RemoveAll(filepath.Join(filepath.Dir(p.DeviceConfig), "data")))
+	p.startNode()
+	p.putCursor("/v1/commit", frames[0].Position)
+	p.requireApplied(append(ids, laterIDs...), false, true, true)
+}
+
+func TestPositionStaysBoundedAcrossSubscriptions(t *testing.T) {
+	const subscriptionCount = 4 * maxStartElementCount
+	keyword, position := newReadKeyword(), ""
+	for index := range uint64(subscriptionCount) {
+		body := subscribeBody{Cursor: &cursorText{}}
+		fleettest.RequireSuccess(t, body.Cursor.UnmarshalText([]byte(position)))
+		builder, err := newPositionBuilder(&body, keyword)
+		fleettest.RequireSuccess(t, err)
+		for offset := range uint64(2) {
+			position = builder.addEntry(kernwick.Entry{ID: kernwick.ID{Sender: "s/a", Epoch: 1, Sequence: 2*index + offset + 1}}).Position
+		}
+	}
+	if count := len(splitElements(position)); count != 2*maxStartElementCount+2 {
+		t.Errorf("the position has %d elements: %s", count, position)
+	}
+}
