@@ -176,6 +176,7 @@ func (r *Replica) advanceLeadership(now monotonic.Time) monotonic.Time {
 			return now
 		}
 		if r.state.hasEpoch() {
+			r.announceVoterContact(now)
 			r.advanceExclusions(now)
 			r.finishVoterChange(now)
 			deadline = min(deadline, r.advanceClearPeriods(now), r.proposeGrants(now), r.advanceFacts(now), r.advanceResolvers(now), r.proposeWithholdings(now), r.proposeTick(now))

@@ -22,6 +22,8 @@ func (r *Register) submit(s submission) *Error {
 			return s.state.newRefusedMachineError(r.Member, machineID)
 		}
 		r = &Register{Member: r.Member, Nonce: r.Nonce, Expected: r.Expected, Capabilities: r.Capabilities} // It is no witness.
+	} else {
+		s.recordRestart(r)
 	}
 	registration := *r
 	registration.LacksZoneState = !r.hasZoneState(s.config.Site)

@@ -24,6 +24,8 @@ type presenceTable struct {
 type memberPresence struct {
 	relay                                   string
 	seenAt, storageFailedAt, transferringAt monotonic.Time
+	// restartedAt and wipedAt are set by recordRestart.
+	restartedAt, wipedAt monotonic.Time
 	// stalls is from the report at seenAt.
 	stalls wire.Stalls
 }
@@ -35,6 +37,12 @@ func (t *presenceTable) getMember(index memberset.Index) memberPresence {
 	return memberPresence{}
 }
 
+func (t *presenceTable) growMembers(memberCount int) {
+	if missingCount := memberCount - len(t.members); missingCount > 0 {
+		t.members = append(t.members, make([]memberPresence, missingCount)...)
+	}
+}
+
 func isRecent(now, reportedAt monotonic.Time) bool {
 	return reportedAt != 0 && now.Sub(reportedAt) < presenceTimeout
 }
@@ -42,9 +50,7 @@ func isRecent(now, reportedAt monotonic.Time) bool {
 // ObservePresence records a relay's report about the members of the ledger's site.
 func (r *Replica) ObservePresence(now monotonic.Time, report Presence) {
 	own := r.Roster()
-	if missing := len(own.Members) - len(r.presence.members); missing > 0 {
-		r.presence.members = append(r.presence.members, make([]memberPresence, missing)...)
-	}
+	r.presence.growMembers(len(own.Members))
 	seen := report.Connected.Clone()
 	if index, found := own.Find(report.Relay); found {
 		seen.Add(index)

@@ -33,6 +33,7 @@ const (
 	proofRequestMessage
 	proofAnswerMessage
 	deviceAnchorsMessage
+	voterContactMessage
 )
 
 // pageLogName is the name of the log of a replica's pages.
@@ -53,6 +54,7 @@ type Replica struct {
 	// leadership is nil unless the group's leader is this node.
 	leadership *leadership
 	presence   presenceTable
+	contact    voterContact
 	// rejected is kept by followers too, since the successors of a rejected publish may reach the next leader.
 	rejected rejectedKeys
 	// offeredRosters has the genesis and gossiped rosters that are newer than the committed ones, sorted by site.
@@ -164,6 +166,8 @@ func (r *Replica) HandleMessage(now monotonic.Time, from string, data []byte) er
 		r.handleHistoryNotice(now, &reader)
 	case kind >= leafAnnouncementMessage && kind <= deviceAnchorsMessage:
 		return r.handleDeviceClockMessage(now, from, kind, &reader)
+	case kind == voterContactMessage:
+		r.handleVoterContact(&reader)
 	case kind == holdingsMessage:
 		return r.group.HandleHoldings(now, from, reader.Rest())
 	case kind == voterBoundMessage:

@@ -7,30 +7,60 @@ import (
 )
 
 // A silent voter may have been recovered as another history, which the robots have then joined. A robot that returns
-// from there halts this ledger, so one connected robot is a witness against that. This rule only stops a site.
+// from there halts this ledger, so one connected robot is a witness against that, unless its disk may have lost the
+// marker. This rule only stops a site. See journal/bug-k8-forced-recovery-forks.md.
 
 // silentVoterTimeout is the duration of the survey that precedes a recovery without the other voters.
 const silentVoterTimeout = 3 * time.Second
 
-// CausePossibleFork concerns the whole clearance: a voter is silent, and no robot that can move is connected.
+// CausePossibleFork concerns the whole clearance: a voter and robots are silent, and no connected robot is a witness.
 const CausePossibleFork Cause = "possible_fork"
 
-// computeForkTimeout returns for how long after now a clearance has every voter, a connected robot, or no robot that can move.
+// computeForkTimeout returns for how long after now a clearance has every voter, a witness, or no robot that can move.
 func (r *Replica) computeForkTimeout(now monotonic.Time) time.Duration {
-	timeout := silentVoterTimeout - r.group.GetLongestVoterSilence(now)
+	silence := r.group.GetLongestVoterSilence(now)
+	timeout := silentVoterTimeout - silence
 	if timeout >= MaxClearanceValidity {
 		return timeout
 	}
-	upper, immobilizedFor := r.clock.getUpper(now), MaxClearanceValidity
+	upper, contactAt := r.clock.getUpper(now), r.updateVoterContact(now)
+	isDuringSilence := func(at monotonic.Time) bool { return at != 0 && now.Sub(at) <= silence }
+	// Every robot is immobilized for immobilizedFor, and connected or immobilized for accountedFor.
+	immobilizedFor, accountedFor := MaxClearanceValidity, MaxClearanceValidity
+	var restartedConnectedFor time.Duration
 	for index := range r.state.selectRobots().All() {
-		if seenAt := r.presence.getMember(index).seenAt; seenAt != 0 {
-			timeout = max(timeout, presenceTimeout-now.Sub(seenAt))
+		known, member := r.presence.getMember(index), &r.state.members.states[index]
+		var connectedFor, statedFor time.Duration
+		if known.seenAt != 0 {
+			connectedFor = presenceTimeout - now.Sub(known.seenAt)
 		}
-		if statement := r.state.members.states[index].Immobilization; statement.isActive(upper) {
-			immobilizedFor = min(immobilizedFor, time.Duration(statement.Deadline-upper))
-		} else {
-			immobilizedFor = 0
+		if member.Immobilization.isActive(upper) {
+			statedFor = time.Duration(member.Immobilization.Deadline - upper)
+		}
+		immobilizedFor, accountedFor = min(immobilizedFor, statedFor), min(accountedFor, max(connectedFor, statedFor))
+		switch {
+		case isDuringSilence(known.wipedAt):
+		case member.RegisteredAt > contactAt || isDuringSilence(known.restartedAt):
+			// Its disk may be a backup from before the marker, so it counts only while no robot can be on another ledger.
+			restartedConnectedFor = max(restartedConnectedFor, connectedFor)
+		default:
+			timeout = max(timeout, connectedFor)
 		}
 	}
-	return max(timeout, immobilizedFor)
+	return max(timeout, immobilizedFor, min(restartedConnectedFor, accountedFor))
+}
+
+// recordRestart notes, ahead of the commit, that a member which has run before starts again, and whether it has lost
+// its zone state.
+func (s submission) recordRestart(request *Register) {
+	index, states := int(request.Member), s.state.members.states
+	if index >= len(states) || states[index].Lock.Latest == 0 || states[index].Nonce == request.Nonce {
+		return
+	}
+	s.presence.growMembers(index + 1)
+	known := &s.presence.members[index]
+	known.restartedAt = s.now
+	if s.state.zones.Subscribers.Contains(request.Member) && !request.hasZoneState(s.config.Site) {
+		known.wipedAt = s.now
+	}
 }

@@ -124,14 +124,13 @@ func TestRobotOfTheRecoveredLedgerHaltsTheOldMajorityOnContact(t *testing.T) {
 	}
 }
 
-// The only witness of the old majority has forgotten the recovered ledger. The position feed has left for that ledger.
+// The only witness of the old majority has forgotten the recovered ledger. A position feed still reports to the old one.
 func TestRestoredOrWipedRobotDoesNotLetTheOldMajorityClearAZone(t *testing.T) {
 	t.Parallel()
 	for _, isWiped := range []bool{false, true} {
 		f := startFleet(t, fleetOptions{sites: []string{"{gateway: 5, robot: 2}"}, zoneCount: 2, hasZoneState: true})
 		gateways, robots := f.listNodes("s00-gateway"), f.listNodes("s00-robot")
 		f.Run(settleTimeout)
-		f.mustCallGateway(gateways[0], &ledger.SetPositions{Positions: map[string][]string{robots[0]: {"z01"}, robots[1]: {"z01"}}, TTL: time.Minute})
 		backup, majority := f.GetDisk(robots[1]).Clone(), gateways[1:]
 		f.cutPaths(append(gateways[:1:1], robots...), majority)
 		f.recoverAndResume(gateways[0])
@@ -146,9 +145,10 @@ func TestRestoredOrWipedRobotDoesNotLetTheOldMajorityClearAZone(t *testing.T) {
 		restart()
 		f.mustCallGateway(majority[0], &ledger.CloseZone{Zone: "z00", Holder: "door"})
 		for _, step := range []string{"first", "second"} {
+			f.mustCallGateway(majority[0], &ledger.SetPositions{Positions: map[string][]string{robots[0]: {"z01"}, robots[1]: {"z01"}}, TTL: time.Minute})
 			f.Run(2 * settleTimeout)
-			if clearance := f.mustCallGateway(majority[0], &ledger.ClearanceQuery{Zone: "z00"}).Clearance; clearance.Clear {
-				t.Errorf("wiped=%t: the %s leader answers %+v", isWiped, step, clearance)
+			if clearance := f.mustCallGateway(majority[0], &ledger.ClearanceQuery{Zone: "z00"}).Clearance; clearance.Cause != ledger.CausePossibleFork {
+				t.Errorf("wiped=%t: the %s leader answers %+v, expected the cause %s", isWiped, step, clearance, ledger.CausePossibleFork)
 			}
 			leader := f.mustCallGateway(majority[0], &ledger.HealthQuery{}).Health.Leader
 			f.injectFault(scenario.ActionKill, leader)

@@ -1,0 +1,59 @@
+package ledger
+
+import (
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/codec"
+	"github.com/kernwick/kernwick/internal/model/message"
+)
+
+// voterContactInterval is the period of voterContactMessage.
+const voterContactInterval = time.Second
+
+// voterContact has the last ledger time after which a leader heard every voter, so that none had been recovered before it.
+// A follower hears only the leader, which therefore sends it that time. It is soft state.
+type voterContact struct {
+	// upper is a time of epoch, or 0 if none is known.
+	epoch message.Epoch
+	upper upperTime
+	// heardAt is the last result of GetOldestVoterContact that upper includes.
+	heardAt monotonic.Time
+	timer   monotonic.PeriodicTimer
+}
+
+func (r *Replica) getVoterContact() *voterContact {
+	if r.contact.epoch != r.state.Epoch {
+		r.contact = voterContact{epoch: r.state.Epoch}
+	}
+	return &r.contact
+}
+
+// updateVoterContact runs on the leader, and returns voterContact.upper.
+func (r *Replica) updateVoterContact(now monotonic.Time) upperTime {
+	contact := r.getVoterContact()
+	if heardAt := r.group.GetOldestVoterContact(now); heardAt > contact.heardAt {
+		contact.heardAt, contact.upper = heardAt, max(contact.upper, r.clock.getUpper(now)-upperTime(now.Sub(heardAt)))
+	}
+	return contact.upper
+}
+
+// announceVoterContact needs no deadline, because heartbeats wake the leader more often.
+func (r *Replica) announceVoterContact(now monotonic.Time) {
+	if !r.state.zones.isInUse() || !r.getVoterContact().timer.IsDue(now, voterContactInterval) {
+		return
+	}
+	data := codec.AppendUint(codec.AppendUint([]byte{voterContactMessage}, uint64(r.state.Epoch)), r.updateVoterContact(now))
+	for _, name := range r.QuorumVoters() {
+		if name != r.config.Self {
+			r.config.Host.SendToVoter(name, false, data)
+		}
+	}
+}
+
+func (r *Replica) handleVoterContact(reader *codec.Reader) {
+	epoch, upper := message.Epoch(reader.Uint()), upperTime(reader.Uint())
+	if contact := r.getVoterContact(); reader.Err() == nil && epoch == contact.epoch {
+		contact.upper = max(contact.upper, upper)
+	}
+}
