@@ -14,6 +14,8 @@ A checkpoint's element is unchanged while an application handles everything: its
 
 ## Options
 
+[A model review](review-cursors.md) later changed the choices for `position` and `Release`.
+
 | Question | Options | Choice |
 |---|---|---|
 | Sequences are sparse. What joins two `Advance` calls? | A predecessor in `ID`: exact, but `entry.ID` would no longer equal a parsed ID. Always joining: `Advance(1)`, `Advance(3)` would state 2. Never joining: a batch of over 16 sparse entries loses receipts. | Exact ranges, joined only beyond 32, and only where one call followed the other |

@@ -30,6 +30,10 @@ type fixture struct {
 
 // buildLeaf compiles the leaf so that a warning, a memory error or undefined behaviour fails the test.
 func buildLeaf(t *testing.T) string {
+	return buildProgram(t, "testdata/faults.c -Wl,--wrap=fsync")
+}
+
+func buildProgram(t *testing.T, linkerFlags string) string {
 	probe := exec.Command(fleettest.RequireProgram(t, "cc"), "-E", "-")
 	probe.Stdin = strings.NewReader("#include <openssl/evp.h>\n")
 	if probe.Run() != nil {
@@ -41,7 +45,7 @@ func buildLeaf(t *testing.T) string {
 	}
 	directory := t.TempDir()
 	output, err := exec.Command(fleettest.RequireProgram(t, "make"), "BUILD_DIRECTORY="+directory,
-		"CFLAGS=-O1 -g -Werror -fsanitize=address,undefined -fno-sanitize-recover=all", "LDFLAGS=testdata/faults.c -Wl,--wrap=fsync").CombinedOutput()
+		"CFLAGS=-O1 -g -Werror -fsanitize=address,undefined -fno-sanitize-recover=all", "LDFLAGS="+linkerFlags).CombinedOutput()
 	if err != nil {
 		t.Fatalf("make: %v\n%s", err, output)
 	}

@@ -1,10 +1,12 @@
 package inbox
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
+	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/storage/store"
 	"github.com/kernwick/kernwick/internal/storage/store/storetest"
 )
@@ -222,6 +224,23 @@ func TestJoinedRangeDoesNotApplyAnEntryThatAnEarlierCommitOmitted(t *testing.T) 
 		expected = append(expected, fmt.Sprintf("applied %d-%d", sequence, sequence))
 	}
 	f.expectClaims(strings.Join(expected, ", "))
+}
+
+func TestJoinedRangeDoesNotApplyAnEntryThatIsOmittedBetweenTwoCommits(t *testing.T) {
+	const lastSequence = 4 * MaxRangeCount
+	f := openInbox(t, store.NewMemFS())
+	f.sendOffers(newChain(closures, 1, lastSequence)...)
+	f.readEntries()
+	var ranges Ranges
+	for sequence := uint64(2); sequence <= lastSequence; sequence += 2 {
+		ranges = ranges.Add(stateOnly(sequence)[0])
+	}
+	f.commitRanges(ranges)
+	var symptom error
+	if f.inbox.streams.list[0].handled.containsSerial(newSerial(3)) {
+		symptom = errors.New("sequence 3 is applied, although the cursor was never advanced to it")
+	}
+	knownbug.ExpectFailure(t, "omitted-skip", symptom)
 }
 
 func TestLaterCommitDoesNotApplyASkippedEntry(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/kernwick/kernwick"
+	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -96,6 +97,33 @@ func TestMessageInAGapOfTheConsumerIsNotAppliedAfterTheLossOfNodeBridgeAndBroker
 	if f.GetPeer(ids[0]).Applied || f.GetPeer(ids[2]).Applied {
 		t.Error("a message is applied that the consumer skips because of its gap notice")
 	}
+}
+
+// The consumer sends the same bytes for a message that it handles and for one that it skips as not above its position.
+func TestBareAcknowledgementOfASkippedRepetitionIsNotApplied(t *testing.T) {
+	f := startFixture(t, CommitOnAck)
+	missed := f.publishRejected()
+	f.WaitUntilResolved(missed)
+	f.stopAndWipeNode()
+	f.startRejectingNode()
+	robot := f.connectConsumer("#")
+	f.startBridge()
+	robot.sendAck(robot.receiveEntry(missed).Properties.User.Get("id"))
+	f.stopBridge()
+	f.stopAndWipeNode()
+
+	robot, later := f.connectConsumer("#"), f.Publish(ledger.Publish{}, nil)
+	f.startNode()
+	f.startBridge()
+	for _, id := range []message.ID{missed, later} {
+		robot.sendAck(robot.receiveEntry(id).Properties.User.Get("id"))
+	}
+	f.WaitUntilApplied(later)
+	var symptom error
+	if f.GetPeer(missed).Applied {
+		symptom = errors.New("a message is applied that the consumer skips because of its gap notice")
+	}
+	knownbug.ExpectFailure(t, "bare-id", symptom)
 }
 
 func TestStoredCursorAppliesWhatTheConsumerHandledBeforeAWipe(t *testing.T) {

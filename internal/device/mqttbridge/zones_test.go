@@ -2,11 +2,15 @@ package mqttbridge
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/device/local"
+	"github.com/kernwick/kernwick/internal/gateway/api/apitest"
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
 	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/charter"
 )
 
 // waitForZones returns a valid notice that has the closed zones.
@@ -92,5 +96,42 @@ func TestBridgeForwardsThroughABrokerThatAllowsItOneConnection(t *testing.T) {
 			robot.sendAck(id.String())
 			f.WaitUntilApplied(id)
 		})
+	}
+}
+
+func TestHeldSitePermitsNoMotionThroughTheSocketOrTheBridge(t *testing.T) {
+	t.Parallel()
+	f := startDevice(t, fleettest.StartRobotWith(t, "{zone_state: true}"), CommitOnAck)
+	gateways, _ := f.ServeAPI()
+	robot := f.connectConsumer("kernwick/device/zones")
+	f.startBridge()
+	robot.waitForZones()
+	// Evidence of an unknown epoch halts the ledger, which permits a recovery.
+	for _, operation := range []ledger.Operation{
+		&ledger.FeedWitness{Site: "s00", Epoch: charter.FirstNumber.BaseEpoch() + 1<<20},
+		&ledger.BeginHistory{Request: charter.Request{Kind: charter.Recover}},
+	} {
+		fleettest.RequireSuccess(t, f.Gateway.Call(f.Context, "s00", &ledger.Request{Operation: operation}, func(*ledger.Response) bool { return false }))
+	}
+	_, err := gateways.CloseZone(f.Context, client.Closure{Site: "s00", Zone: fleettest.Zone, Holder: "door"})
+	fleettest.RequireSuccess(t, err)
+	f.WaitUntil("only the hold blocks the zone", func() bool {
+		notice := robot.latestZones.Load()
+		if len(notice.Closed) == 0 {
+			return false
+		}
+		if notice.Current || notice.isValid(t) {
+			t.Fatalf("notice = %+v, expected none that permits motion", notice)
+		}
+		robot.sendAck(notice.ID)
+		fleettest.RequireSuccess(t, apitest.MoveMember(f.Context, gateways, "s00", "device", fleettest.Zone))
+		clearance, err := gateways.GetZoneClearance(f.Context, "s00", fleettest.Zone, client.LevelApplied)
+		return err == nil && clearance.Cause == client.CauseHeld && len(clearance.Blocking) == 0 && strings.Contains(notice.Problem, "held")
+	})
+	socket := local.NewClient(f.config.SocketPath)
+	defer socket.Close()
+	zones, err := socket.GetZones(f.Context, "", 0)
+	if err != nil || zones.Current || zones.ValidForMilliseconds != 0 || !slices.Equal(zones.Closed, []string{fleettest.Zone}) {
+		t.Errorf("zones = %+v with error %v, expected the closure and no validity", zones, err)
 	}
 }
