@@ -32,6 +32,8 @@ func TestSummaryCopyThatMissedAnExpiryDoesNotKeepARobotUnready(t *testing.T) {
 	f.injectFault(scenario.ActionWipe, f.listNodes("s00-gateway")...)()
 	startFallbacks()
 	f.Run(2 * settleTimeout)
+	// All voters were down and one has an empty disk, so the ledger of s00 does not start unattended.
+	f.recoverAndResume("s00-gateway-0000")
 	startRobot()
 	f.Run(time.Minute)
 

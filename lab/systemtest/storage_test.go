@@ -65,6 +65,9 @@ func TestAcceptedMessageSurvivesPowerLossAndALostMachine(t *testing.T) {
 			restart := f.cutPower(f.listNodes("s00-gateway")...)
 			f.SetDisk(leader, store.NewMemFS())
 			restart()
+			// An empty disk counts in no cold start.
+			f.Run(settleTimeout)
+			f.recoverSite("s00")
 		},
 	}
 	for name, startFault := range tests {
