@@ -215,6 +215,8 @@ type Status struct {
 	HasUnverifiedSite bool
 	// UnverifiedDeliveredCount is the part of Required.Delivered in such sites.
 	UnverifiedDeliveredCount int
+	// HasLostHistory means that the cause of the failure is history_lost.
+	HasLostHistory bool `json:",omitempty"`
 }
 
 // Clearance is one answer to a clearance request about a zone of the sender's site.

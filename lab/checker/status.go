@@ -136,6 +136,13 @@ func (m *messageCheck) checkStatus(observation *Observation) {
 			m.reportViolation(RuleWrongOutcome, "%s has an unverified site that no fault explains", m.describeObservation(observation))
 		}
 	}
+	if status.HasLostHistory {
+		if !m.mayHaveLostTargets(observation) {
+			m.reportViolation(RuleWrongOutcome, "%s has the cause history_lost, which no recovery explains", m.describeObservation(observation))
+		} else if expected == OutcomePending {
+			expected = OutcomeFailed
+		}
+	}
 	if observation.Outcome != expected {
 		m.reportViolation(RuleWrongOutcome, "%s has outcome %s with required %+v and threshold %d",
 			m.describeObservation(observation), observation.Outcome, status.Required, threshold)
@@ -186,7 +193,8 @@ func (m *messageCheck) checkOutcomeAgainstStates(observation *Observation) {
 	isPossible := m.seenRequired.Delivered >= threshold.ComputeCount(total.low)
 	if observation.Outcome != OutcomeComplete {
 		isPossible = total.low-m.seenRequired.Refused < threshold.ComputeCount(total.high) ||
-			observation.End >= m.Start+m.traffic.Retention && m.mayLackVerification(observation)
+			observation.End >= m.Start+m.traffic.Retention && m.mayLackVerification(observation) ||
+			m.hasFailedByRecovery(observation)
 	}
 	if !isPossible {
 		m.reportViolation(RuleWrongOutcome, "%s has outcome %s, but %d of %d required peers are delivered and %d refused; the threshold is %v",

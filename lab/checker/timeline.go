@@ -13,6 +13,7 @@ func (t *Timeline) Merge(other *Timeline) {
 	}
 	t.End = min(t.End, other.End)
 	t.Faults, t.Moves, t.Audits = append(t.Faults, other.Faults...), append(t.Moves, other.Moves...), append(t.Audits, other.Audits...)
+	t.Recoveries = append(t.Recoveries, other.Recoveries...)
 	slices.SortStableFunc(t.Faults, func(a, b Fault) int { return cmp.Compare(a.Start, b.Start) })
 	slices.SortStableFunc(t.Moves, func(a, b Move) int { return cmp.Compare(a.Start, b.Start) })
 }
@@ -38,6 +39,14 @@ func (t *Timeline) Widen(tolerance time.Duration) *Timeline {
 	}
 	for index := range widened.Audits {
 		shift(&widened.Audits[index].End, -tolerance)
+	}
+	widened.Recoveries = slices.Clone(t.Recoveries)
+	for index := range widened.Recoveries {
+		recovery := &widened.Recoveries[index]
+		for _, interval := range []*Interval{&recovery.Outage, &recovery.Resume} {
+			shift(&interval.Start, -tolerance)
+			shift(&interval.End, tolerance)
+		}
 	}
 	return widened
 }

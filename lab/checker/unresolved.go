@@ -48,12 +48,15 @@ func (m *messageCheck) checkUnresolvedSites(observation *Observation) {
 	}
 }
 
-// dropExpiredSites leaves no targets in the sites that were still unresolved when the message expired.
+// dropExpiredSites leaves no targets in the sites that were still unresolved when the message expired, or
+// when a recovery failed it.
 func (m *messageCheck) dropExpiredSites() {
 	for index := range m.record.Observations {
 		if observation := &m.record.Observations[index]; observation.Outcome == OutcomeFailed {
 			for _, site := range observation.UnresolvedSites {
-				m.observeExpiry(observation)
+				if !m.hasFailedByRecovery(observation) {
+					m.observeExpiry(observation)
+				}
 				if m.findSite(site) != nil {
 					*m.findSite(site) = siteCheck{}
 				}

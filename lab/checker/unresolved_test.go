@@ -39,3 +39,40 @@ func TestTargetsThatAreFrozenLateAreChecked(t *testing.T) {
 		}},
 	})
 }
+
+// failLastByRecovery recovers the sender's site s01 from 6 s to 7 s, while s00 is unresolved for the last message.
+func (f *fixture) failLastByRecovery() []Observation {
+	steps := f.resolveLastLate()
+	f.Recoveries = []Recovery{{Site: 1, Outage: Interval{6 * second, 7 * second}, Resume: Interval{8 * second, 9 * second}}}
+	f.logs[robotA], f.logs[robotB] = f.logs[robotA][:2], nil
+	failed := steps[acceptanceStep]
+	failed.Interval, failed.Request, failed.Outcome = Interval{7100 * millisecond, 7200 * millisecond}, 4, OutcomeFailed
+	failed.Status = new(*failed.Status)
+	failed.Status.HasLostHistory = true
+	f.Messages[2].Observations = []Observation{steps[acceptanceStep], steps[snapshotStep], failed}
+	return f.Messages[2].Observations
+}
+
+func TestOnlyARecoveryOfItsSiteFailsAMessageWithHistoryLost(t *testing.T) {
+	f := newFixture(t)
+	f.failLastByRecovery()
+	if findings := f.checkRun().Violations.ListFindings(); len(findings) > 0 {
+		t.Errorf("a correct run has the findings %+v", findings)
+	}
+	changeRecovery := func(change func(*Recovery)) func(*fixture) {
+		return func(f *fixture) {
+			f.failLastByRecovery()
+			change(&f.Recoveries[0])
+		}
+	}
+	checkDefects(t, []defect{
+		{"another cause", RuleWrongOutcome, func(f *fixture) { f.failLastByRecovery()[2].Status.HasLostHistory = false }},
+		{"another site", RuleWrongOutcome, changeRecovery(func(r *Recovery) { r.Site = 0 })},
+		{"recovery before the publish", RuleWrongOutcome, changeRecovery(func(r *Recovery) { r.Outage = Interval{second, 2 * second} })},
+		{"recovery after the answer", RuleWrongOutcome, changeRecovery(func(r *Recovery) { r.Outage = Interval{7500 * millisecond, 8 * second} })},
+		{"zone of the own site", RuleWrongOutcome, func(f *fixture) {
+			f.Recoveries = []Recovery{{Outage: Interval{6 * second, 7 * second}, Resume: Interval{8 * second, 9 * second}}}
+			f.Messages[2].Observations[reviewStep].Status.HasLostHistory = true
+		}},
+	})
+}

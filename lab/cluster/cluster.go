@@ -27,8 +27,6 @@ type Cluster struct {
 	options Options
 	// operator has the fleet directory, but no client.
 	operator *operator.Operator
-	// stopOperator ends watchSites. It is nil unless that runs.
-	stopOperator func()
 	// state stays mapped after Stop, so that results remain readable.
 	state     *emulator.SharedState
 	portLocks []*os.File
@@ -87,9 +85,6 @@ func (c *Cluster) startFleet(ctx context.Context) (err error) {
 		if err := runInParallel(len(c.Nodes), runtime.GOMAXPROCS(0), c.SaveDisk); err != nil {
 			return err
 		}
-	}
-	if c.hasFault(scenario.ActionWipe) || c.hasFault(scenario.ActionRollback) {
-		c.watchSites()
 	}
 	// With several machines, one may really lose power, and must then find its configuration.
 	if c.options.Machines.GetCount() > 1 {
@@ -226,9 +221,6 @@ func (c *Cluster) ProcessCount() int { return len(c.processes) }
 
 // Stop ends every local node, paused ones too. Application logs are complete when it returns.
 func (c *Cluster) Stop() error {
-	if c.stopOperator != nil {
-		c.stopOperator()
-	}
 	err := runInParallel(len(c.processes), len(c.processes), func(index int) error { return c.processes[index].stop() })
 	closeFiles(c.portLocks)
 	return err

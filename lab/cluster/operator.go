@@ -5,11 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/gateway/operator"
+	"github.com/kernwick/kernwick/lab/scenario"
 )
 
 const inspectionInterval = 2 * time.Second
@@ -57,38 +57,43 @@ func (c *Cluster) operateSite(site string, run func(*operator.Operator) error) e
 	return run(c.operator.WithClient(api))
 }
 
-// watchSites runs watchSite for each site of this machine's operator, until Stop.
-func (c *Cluster) watchSites() {
-	ctx, cancel := context.WithCancel(context.Background())
-	var group sync.WaitGroup
-	c.stopOperator = func() { cancel(); group.Wait() }
-	for _, site := range c.spec.Sites {
-		if c.isOperatorOf(site.Name) {
-			group.Go(func() { c.watchSite(ctx, site.Name) })
+// WatchSite runs `kernwick sites recover` whenever site needs it and all its voters answer, until ctx ends. The site is
+// then held, and handleRecovery gets the last time at which it was known to be serving.
+func (c *Cluster) WatchSite(ctx context.Context, site string, handleRecovery func(servingAt time.Time)) error {
+	if !c.hasFault(scenario.ActionWipe) && !c.hasFault(scenario.ActionRollback) {
+		return nil // Any other fault must end without an operator.
+	}
+	api, err := c.NewClient(site)
+	if err != nil {
+		return err
+	}
+	defer api.Close()
+	siteOperator, servingAt := c.operator.WithClient(api), time.Now()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(inspectionInterval):
+		}
+		inspectedAt := time.Now()
+		switch status, err := api.GetSite(ctx, site); {
+		case err != nil:
+		case status.Phase == client.PhaseServing:
+			servingAt = inspectedAt
+		case status.Condition == client.ConditionNeedsRecovery || status.Condition == client.ConditionNeedsStart:
+			if recoverWithAllVoters(ctx, siteOperator, site) {
+				handleRecovery(servingAt)
+			}
 		}
 	}
 }
 
-// watchSite runs `kernwick sites recover` whenever site needs it and all its voters answer. The site then stays held.
-func (c *Cluster) watchSite(ctx context.Context, site string) {
-	api, err := c.NewClient(site)
-	if err != nil {
-		return // startSites has had the same error.
+// recoverWithAllVoters reports whether it has recovered site. The next inspection follows up on a failure.
+func recoverWithAllVoters(ctx context.Context, siteOperator *operator.Operator, site string) bool {
+	planned, err := siteOperator.RecoverSite(ctx, site, client.RecoveryOptions{DryRun: true})
+	if err != nil || len(planned.Excluded) > 0 {
+		return false
 	}
-	defer api.Close()
-	siteOperator := c.operator.WithClient(api)
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(inspectionInterval):
-		}
-		status, err := api.GetSite(ctx, site)
-		if err != nil || status.Condition != client.ConditionNeedsRecovery && status.Condition != client.ConditionNeedsStart {
-			continue
-		}
-		if planned, err := siteOperator.RecoverSite(ctx, site, client.RecoveryOptions{DryRun: true}); err == nil && len(planned.Excluded) == 0 {
-			_, _ = siteOperator.RecoverSite(ctx, site, client.RecoveryOptions{}) // The next inspection finds a failure.
-		}
-	}
+	_, err = siteOperator.RecoverSite(ctx, site, client.RecoveryOptions{})
+	return err == nil
 }

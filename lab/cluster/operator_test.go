@@ -1,7 +1,9 @@
 package cluster
 
 import (
+	"context"
 	"testing"
+	"time"
 
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/lab/scenario"
@@ -17,8 +19,18 @@ func TestOperatorRecoversASiteWhoseGatewaysAreWiped(t *testing.T) {
 		}
 	}
 	wipe := &scenario.Fault{Action: scenario.ActionWipe}
+	ctx, stopWatching := context.WithTimeout(t.Context(), DefaultStartTimeout)
+	defer stopWatching()
 	requireSuccess(t, running.Apply(wipe, gateways))
 	requireSuccess(t, running.Undo(wipe, gateways))
+	recoveryCount := 0
+	requireSuccess(t, running.WatchSite(ctx, running.Nodes[0].Site, func(time.Time) {
+		recoveryCount++
+		stopWatching()
+	}))
+	if recoveryCount != 1 {
+		t.Fatalf("the operator reported %d recoveries, expected 1", recoveryCount)
+	}
 	waitUntil(t, "the site is held", func() bool {
 		site, err := api.GetSite(t.Context(), running.Nodes[0].Site)
 		return err == nil && site.Phase == client.PhaseHeld

@@ -18,17 +18,35 @@ type Hold struct {
 
 // OperatorAPI is what an operator uses after a recovery.
 type OperatorAPI interface {
+	// DisablePositionLapse restores the lab's setting, which a recovery resets.
+	DisablePositionLapse(route Route, site int, done func(error))
 	// GetHold returns nil unless the site is held.
 	GetHold(route Route, site int, done func(*Hold, error))
 	ResumeSite(route Route, site int, absent []string, done func(error))
 }
 
-// ResumeSite follows the runbook after a recovery of site, which had no ledger from neededAt on: it has every position
-// reported, waits for the robots, and resumes. It closes no zone again, because no scenario may lose a closure.
+// ResumeSite follows the runbook after a recovery of site, which had no ledger from neededAt on: it restores the
+// settings, has every position reported, waits for the robots, and resumes. It closes no zone again, because no scenario
+// may lose a closure.
 func (d *Driver) ResumeSite(api OperatorAPI, site int, neededAt time.Duration) {
-	if d.phase == phaseFinished {
-		return
+	d.unfinishedFaultCount++ // The drain waits for the resume.
+	var restoreSettings func()
+	restoreSettings = func() {
+		api.DisablePositionLapse(d.drawRoute(site), site, func(err error) {
+			switch {
+			case d.phase == phaseFinished:
+			case err != nil:
+				d.Clock.Schedule(d.Clock.Now()+retryDelay, restoreSettings)
+			default:
+				d.endHold(api, site, neededAt)
+			}
+		})
 	}
+	restoreSettings()
+}
+
+// endHold records the recovery of site, and resumes it as soon as its hold allows that.
+func (d *Driver) endHold(api OperatorAPI, site int, neededAt time.Duration) {
 	index, recoveredAt := len(d.records.Recoveries), d.Clock.Now()
 	d.records.Recoveries = append(d.records.Recoveries, checker.Recovery{
 		Site: site, Outage: checker.Interval{Start: neededAt, End: recoveredAt},
@@ -44,6 +62,7 @@ func (d *Driver) ResumeSite(api OperatorAPI, site int, neededAt time.Duration) {
 			case d.phase == phaseFinished:
 			case err == nil && hold == nil:
 				resume.End = now
+				d.unfinishedFaultCount--
 			case err != nil || d.positionFeeds[site].needsEveryRobot || hold.RemainingWait > 0,
 				len(hold.AwaitedRobots) > 0 && now < recoveredAt+absenceTimeout:
 				d.Clock.Schedule(now+retryDelay, inspect)
@@ -55,6 +74,3 @@ func (d *Driver) ResumeSite(api OperatorAPI, site int, neededAt time.Duration) {
 	}
 	inspect()
 }
-
-// DrawRoute returns the route of an operator of site.
-func (d *Driver) DrawRoute(site int) Route { return d.drawRoute(site) }

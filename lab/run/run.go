@@ -123,7 +123,9 @@ func (e *execution) applyLoad(ctx context.Context) error {
 	}
 	loop.runCallback(func() {
 		environment := load.Environment{Clock: loop, API: api, Fleet: processFleet{loop, e.cluster}, Share: e.share, Voters: voters}
-		e.scheduleProgress(load.Start(environment, e.scenario, e.plan, hooks))
+		driver := load.Start(environment, e.scenario, e.plan, hooks)
+		e.scheduleProgress(driver)
+		e.watchSites(driver, api)
 		e.measureMachine()
 		if e.scenario.Trend.Window > 0 {
 			e.measureResources(0)

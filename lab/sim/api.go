@@ -94,6 +94,7 @@ func (a *engineAPI) convertStatus(response *ledger.Response, err error) (checker
 		ID: status.ID.String(), Sequence: status.ID.Serial.Sequence, Size: status.Size, SHA256: status.Digest.String(),
 		ThresholdCount: status.ThresholdCount, Targets: convertCounts(status.Targets), Required: convertCounts(status.Required),
 		IsExpired: status.Expired, HasUnverifiedSite: len(status.Unresolved.Unverified) > 0, UnverifiedDeliveredCount: unverifiedCount,
+		HasLostHistory: status.Cause == ledger.FailureHistoryLost,
 	}, UnresolvedSites: load.ConvertSites(status.Unresolved.Names, a.siteIndexes)}, nil
 }
 
@@ -219,6 +220,11 @@ func (a *engineAPI) ListVoters(route load.Route, site int, done func(map[int]boo
 		}
 		done(hasCaughtUp, err)
 	})
+}
+
+func (a *engineAPI) DisablePositionLapse(route load.Route, site int, done func(error)) {
+	settings := &ledger.SetSettings{Settings: a.sim.fleet.Rosters[site].Settings, PositionsNeverLapse: new(true)}
+	a.sendWithTicket(route, site, settings, done)
 }
 
 func (a *engineAPI) GetHold(route load.Route, site int, done func(*load.Hold, error)) {

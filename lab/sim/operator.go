@@ -130,21 +130,9 @@ func (o *siteOperator) inspectSite() {
 		}
 		o.recoverSite(response.Health.Diagnosis.HighestNumber, func(founded *charter.Charter) {
 			if founded != nil {
-				o.restoreSettings(func() { o.sim.driver.ResumeSite(o.sim.api, o.siteIndex, o.alertedAt) })
+				o.sim.driver.ResumeSite(o.sim.api, o.siteIndex, o.alertedAt)
 			}
 			inspectAgain()
 		})
-	})
-}
-
-// restoreSettings switches lapsing off again, as the lab has it. A recovery switches it on.
-func (o *siteOperator) restoreSettings(done func()) {
-	settings := &ledger.SetSettings{Settings: o.sim.fleet.Rosters[o.siteIndex].Settings, PositionsNeverLapse: new(true)}
-	o.sim.api.sendWithTicket(o.sim.driver.DrawRoute(o.siteIndex), o.siteIndex, settings, func(err error) {
-		if err != nil {
-			o.sim.scheduleAfter(startRetryDelay, func() { o.restoreSettings(done) })
-		} else {
-			done()
-		}
 	})
 }
