@@ -32,6 +32,7 @@ func TestBackupRestoresASiteWithTheCommands(t *testing.T) {
 
 	s.runCommandLine("kernwick sites backup rotterdam --output site.kwx", "1 closures")
 	s.runExpecting(exitCodeError, "cp site.kwx kept.kwx; kernwick sites backup nowhere --output site.kwx", "names no site")
+	s.runExpecting(exitCodeUsage, "kernwick sites backup rotterdam --output -", "name a file")
 	s.runCommandLine("cmp site.kwx kept.kwx; test -z \"$(ls | grep partial)\"; head -c 300000 site.kwx >short.kwx")
 	const restore = "kernwick sites recover rotterdam --accept-data-loss --dir fleet --from "
 	s.runExpecting(exitCodeError, restore+"site.kwx", "has a quorum")

@@ -28,7 +28,7 @@ const (
 	// offlineSiteCount brings the first fleet to 60 sites. Their gateways never start.
 	offlineSiteCount = 59
 
-	exitCodeError, exitCodePending = 1, 3
+	exitCodeError, exitCodeUsage, exitCodePending = 1, 2, 3
 )
 
 // operator changes one fleet, step by step.

@@ -150,6 +150,10 @@ func newSitesBackupCommand() *cobra.Command {
 
 // replaceFileWith leaves path unchanged unless write succeeds and its output is durable.
 func replaceFileWith(path string, write func(io.Writer) error) error {
+	if path == "-" {
+		// A pipeline would otherwise store the command's report as its backup.
+		return cli.ExitError{Code: cli.ExitCodeUsage, Err: errors.New("--output - is not supported: name a file, and copy it afterwards")}
+	}
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
 		return cli.ExitError{Code: cli.ExitCodeUsage, Err: fmt.Errorf("--output %s exists and is not a regular file", path)}
 	}
