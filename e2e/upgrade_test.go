@@ -44,7 +44,9 @@ sites:
     devices: [{name: remote, class: robot, zone: dock}]
 `
 	// ghent is added later, so that it lends no voter, and is upgraded last.
+	// Its robot has no zone state, and refuses the marker of the new history.
 	lastSiteFile = `
+classes: {robot: {content_types: [application/octet-stream]}}
 sites:
   - name: ghent
     zones: [quay]
@@ -53,19 +55,26 @@ sites:
 `
 	remoteGateway, remoteRobot, lastRobot, cLeaf = "antwerp-gateway-0000", "remote", "last", "firmware"
 
+	// releasedVersion distinguishes the released binary from the one under test.
+	releasedVersion = "v0.0.0-released"
+
 	// loadedMessageCount is published to all robots before the gateways are killed.
 	loadedMessageCount = 40
 	publishInterval    = 20 * time.Millisecond
-	maxRotationSkip    = time.Minute
-	listOldLogs        = "ls machines/*/data | grep -cE '^ledger~[a-z]+~(raft|history)' || true"
+	// holdDuration exceeds the time in which a serving ledger gives a marked robot its lease.
+	holdDuration    = 6 * time.Second
+	maxRotationSkip = time.Minute
+	listOldLogs     = "ls machines/*/data | grep -cE '^ledger~[a-z]+~(raft|history)' || true"
 )
 
 var (
 	firstGateways = []string{gateway0, gateway1, gateway2, remoteGateway}
+	firstRobots   = []string{robot0, robot1, cLeaf}
 	lastGateways  = []string{"ghent-gateway-0000", "ghent-gateway-0001", "ghent-gateway-0002"}
 )
 
-// upgradeTest upgrades the gateways of a released fleet. Its robots and its C leaf keep running that release.
+// upgradeTest upgrades the gateways of a released fleet. Its robots and its C leaf keep running that release,
+// except for robot0 at the end.
 type upgradeTest struct {
 	*shell
 	token string
@@ -95,7 +104,10 @@ func TestUpgrade(t *testing.T) {
 	u.startReleasedFleet()
 	u.fillLog()
 	closureID := u.changeReleasedFleet()
+	u.waitUntilMotion(true, firstRobots...)
 	u.killGatewaysUnderLoad()
+	u.waitUntilMotion(false, firstRobots...)
+	stopWatch := u.watchStandstill(firstRobots...)
 
 	u.startGateways(gateway0, gateway1, remoteGateway)
 	u.requireRefusal("antwerp", "kernwick-convert is neither beside", "packaging/converter/build")
@@ -106,7 +118,9 @@ func TestUpgrade(t *testing.T) {
 	u.runExpecting(128+int(syscall.SIGKILL), "timeout -s KILL 2 kernwick sites upgrade rotterdam --dir fleet; exit")
 	u.runCommandLine("kernwick sites upgrade rotterdam --dir fleet", "began history", "kernwick sites resume rotterdam")
 	u.runCommandLine("kernwick sites upgrade rotterdam --dir fleet", "already upgraded")
+	u.finishHold("rotterdam", stopWatch)
 	u.resumeSite("rotterdam", map[string]string{robot0: "storage", robot1: "storage", cLeaf: "storage"}, "--absent "+absentRobot)
+	u.waitUntilMotion(true, firstRobots...)
 	u.resumeSite("antwerp", map[string]string{remoteRobot: "dock"}, "")
 	u.checkZones(closureID)
 	u.upgradeLastSite()
@@ -114,7 +128,9 @@ func TestUpgrade(t *testing.T) {
 
 	u.startReleasedNode(absentRobot)
 	u.checkLedger()
+	u.upgradeRobot()
 	u.checkDeliveries()
+	u.checkFleetDirectory()
 }
 
 // logHealthAfterFailure shows the relays of each robot, which a released one does not log.
@@ -130,12 +146,16 @@ func (u *upgradeTest) logHealthAfterFailure() {
 // isFirstRelease reports whether the released fleet has no zone closures and no settings.
 func isFirstRelease() bool { return strings.HasPrefix(*releasedRevision, "77f2f04") }
 
+// hasMachineIDs reports whether the release binds a key to the first machine that uses it.
+func hasMachineIDs() bool { return strings.HasPrefix(*releasedRevision, "a102d81a") }
+
 // buildRelease keeps the converter out of PATH.
 func (u *upgradeTest) buildRelease() {
 	directory := u.TempDir()
 	build := exec.CommandContext(u.Context(), "bash", "-e", "-o", "pipefail", "-c", `packaging/converter/build "$2/kernwick-convert"
-		git archive "$0" | tar -x -C "$1"; cd "$1"; go build -trimpath -o kernwick-released ./cmd/kernwick
-		make -C examples/c-leaf BUILD_DIRECTORY="$1"`, *releasedRevision, directory, u.directory)
+		git archive "$0" | tar -x -C "$1"; cd "$1"; go build -trimpath -ldflags "$3" -o kernwick-released ./cmd/kernwick
+		make -C examples/c-leaf BUILD_DIRECTORY="$1"`, *releasedRevision, directory, u.directory,
+		"-X github.com/kernwick/kernwick/internal/base/buildinfo.releaseVersion="+releasedVersion)
 	build.Dir = ".."
 	if output, err := build.CombinedOutput(); err != nil {
 		u.Fatalf("build revision %s: %v\n%s", *releasedRevision, err, output)
@@ -178,9 +198,14 @@ func (u *upgradeTest) startReleasedFleet() {
 		classes = ""
 	}
 	u.writeFile("fleet.yaml", fmt.Sprintf(upgradeFleetFile, slices.Concat([]any{classes}, u.reserveAddresses(firstGateways))...))
-	u.writeFile("ghent.yaml", classes+fmt.Sprintf(lastSiteFile, u.reserveAddresses(lastGateways)...))
+	u.writeFile("ghent.yaml", fmt.Sprintf(lastSiteFile, u.reserveAddresses(lastGateways)...))
 	u.writeFile("closure.json", `{"closed": "storage"}`)
 	u.runCommandLine("kernwick-released init fleet.yaml --dir fleet; cp -r fleet/nodes/* machines/")
+	if hasMachineIDs() {
+		for _, name := range []string{robot0, robot1} {
+			u.runCommandLine(fmt.Sprintf(`cd machines/%s; echo SN-4711-%[1]s >serial; echo "machine_id_file: $PWD/serial" >>node.yaml`, name))
+		}
+	}
 	u.token = strings.TrimSpace(u.runCommandLine("cat fleet/admin.token"))
 	u.exportVariable("KERNWICK_API", u.listURLs(firstGateways))
 	u.exportVariable("KERNWICK_TOKEN", u.token)
@@ -188,7 +213,7 @@ func (u *upgradeTest) startReleasedFleet() {
 	for _, name := range names {
 		u.startReleasedNode(name)
 	}
-	u.startCommand(cLeaf, fmt.Sprintf("kernwick-leaf machines/%s/credentials.pem inbox-%[1]s %s=%s %s=%s >/dev/null",
+	u.startCommand(cLeaf, fmt.Sprintf("kernwick-leaf machines/%s/credentials.pem inbox-%[1]s %s=%s %s=%s >leaf-output",
 		cLeaf, gateway0, u.addresses[gateway0], gateway1, u.addresses[gateway1]))
 	u.waitUntilReady(names...)
 	u.runCommandLine("kernwick-released sites add ghent ghent.yaml --dir fleet")
@@ -343,7 +368,7 @@ func (u *upgradeTest) reportPositions(zones map[string]string) {
 	}
 }
 
-func (u *upgradeTest) resumeSite(site string, zones map[string]string, flags string) {
+func (u *upgradeTest) waitUntilMarked(site string) {
 	u.Helper()
 	u.runCommandLine("ls machines/*/data/ledger~"+site+"~raft-*", "gateway")
 	u.runCommandLine("kernwick sites | grep "+site+" || true", "held")
@@ -355,6 +380,18 @@ func (u *upgradeTest) resumeSite(site string, zones map[string]string, flags str
 			break
 		}
 	}
+}
+
+// finishHold lets the watch of watchStandstill see robots that have the marker.
+func (u *upgradeTest) finishHold(site string, stopWatch func()) {
+	u.waitUntilMarked(site)
+	time.Sleep(holdDuration)
+	stopWatch()
+}
+
+func (u *upgradeTest) resumeSite(site string, zones map[string]string, flags string) {
+	u.Helper()
+	u.waitUntilMarked(site)
 	u.reportPositions(zones)
 	u.runCommandLine("kernwick sites resume "+site+" "+flags, "serving again")
 }
@@ -384,9 +421,13 @@ func (u *upgradeTest) upgradeLastSite() {
 	for _, name := range lastGateways {
 		u.stopCommand(name, syscall.SIGTERM)
 	}
+	u.waitUntilMotion(false, lastRobot)
+	stopWatch := u.watchStandstill(lastRobot)
 	u.startGateways(lastGateways...)
 	u.runCommandLine("kernwick sites upgrade ghent --dir fleet", "began history")
+	u.finishHold("ghent", stopWatch)
 	u.resumeSite("ghent", map[string]string{lastRobot: "quay"}, "")
+	u.waitUntilMotion(true, lastRobot)
 }
 
 func (u *upgradeTest) checkLedger() {
@@ -400,6 +441,20 @@ func (u *upgradeTest) checkLedger() {
 	u.waitUntilPrinted(`kernwick audit export >audit; grep -o '"position":"[^"]*"' audit >positions; `+
 		`echo "missing $(grep -o '"position":"[^"]*"' released-audit | grep -cvxFf positions), gaps $(grep -c '"kind":"gap"' audit)."`,
 		"missing 0, gaps 0.")
+}
+
+// upgradeRobot restarts robot0 with this release, on a directory whose messages no application has read yet.
+func (u *upgradeTest) upgradeRobot() {
+	u.stopCommand(robot0, syscall.SIGTERM)
+	u.startNode(robot0)
+	u.waitUntilReady(robot0)
+	u.waitUntilPrinted(`echo "upgraded $(kernwick members list | grep -cF "$(kernwick version | cut -d' ' -f2)")."`,
+		fmt.Sprintf("upgraded %d.", len(firstGateways)+len(lastGateways)+1))
+	expected := releasedVersion
+	if isFirstRelease() {
+		expected = client.FirstReleaseVersion
+	}
+	u.runCommandLine("kernwick members list -l name="+robot1, expected)
 }
 
 // checkDeliveries requires that each robot's application gets exactly the accepted payloads, in the order of each sender.
@@ -419,7 +474,11 @@ func (u *upgradeTest) checkDeliveries() {
 		directory, prefix := filepath.Join(u.directory, "inbox-"+name), ""
 		if name != cLeaf {
 			prefix = "[0-9]*-"
-			u.startCommand("receive-"+name, fmt.Sprintf("kernwick-released receive --config machines/%s/node.yaml --output-directory %s", name, directory))
+			program := "kernwick-released"
+			if name == robot0 {
+				program = "kernwick"
+			}
+			u.startCommand("receive-"+name, fmt.Sprintf("%s receive --config machines/%s/node.yaml --output-directory %s", program, name, directory))
 		}
 		for sender, digests := range expected {
 			pattern := filepath.Join(directory, prefix+strings.Replace(sender, "/", "~", 1)+"~*")
@@ -434,4 +493,18 @@ func (u *upgradeTest) checkDeliveries() {
 		}
 	}
 	u.Logf("each robot got all %d messages", len(u.accepted))
+}
+
+// checkFleetDirectory takes the last upgrade step, and changes the fleet with the directory of the release.
+func (u *upgradeTest) checkFleetDirectory() {
+	if hasMachineIDs() {
+		for _, name := range []string{robot0, robot1} {
+			u.runCommandLine("kernwick members list -l name=" + name + " | grep connected | grep -v unbound")
+		}
+	}
+	u.runCommandLine("kernwick members bind --site rotterdam --dir fleet")
+	u.runCommandLine("kernwick members enroll added --site rotterdam --class robot --zone storage --dir fleet; cp -r fleet/nodes/added machines/")
+	u.startNode("added")
+	u.waitUntilReady("added")
+	u.runCommandLine("kernwick sites backup rotterdam --output rotterdam.kwx", "1 closures")
 }
