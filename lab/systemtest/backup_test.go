@@ -109,3 +109,85 @@ func TestBackupOfAnotherSiteOrFleetIsRefused(t *testing.T) {
 		}
 	}
 }
+
+// The restored ledger uses the sequences again that the robots have resolved in the lost history.
+func TestRobotsThatAreAheadOfABackupGetEachLaterMessage(t *testing.T) {
+	t.Parallel()
+	for _, wipedCount := range []int{2, 3} {
+		t.Run(fmt.Sprintf("%d wiped voters", wipedCount), func(t *testing.T) {
+			t.Parallel()
+			checkRestoreBehindRobots(t, wipedCount)
+		})
+	}
+}
+
+func checkRestoreBehindRobots(t *testing.T, wipedCount int) {
+	f := startFleet(t, fleetOptions{robotClass: fastRobotClass, hasZoneState: true})
+	robots, template := []string{robot1, robot2, robot3}, ledger.Publish{Priority: message.Safety, Size: 100}
+	ids := f.publishMany(2, template)
+	backup := f.writeBackup("s00")
+	ids = append(ids, f.publishMany(5, template)...)
+	f.waitUntilComplete(time.Minute, ids...)
+	for range 3 {
+		f.toggleZone(func() { f.Run(time.Second) })
+	}
+	returnRobot := f.injectFault(scenario.ActionKill, robot3)
+	f.injectFault(scenario.ActionWipe, f.listNodes("s00-gateway")[:wipedCount]...)()
+	f.Run(settleTimeout)
+	f.restoreBackup("s00", backup)
+
+	later := f.publishMany(2, template)
+	if later[0].Serial.Sequence != ids[2].Serial.Sequence {
+		t.Fatalf("the first message after the restore is %s, expected the sequence of the lost %s", later[0], ids[2])
+	}
+	f.waitUntilDelivered(time.Minute, later[1], robot1, robot2)
+	for _, id := range later {
+		f.requirePeerState(id, robot3, ledger.PeerPending, 0)
+	}
+	returnRobot()
+	f.waitUntilComplete(time.Minute, slices.Concat(ids[:2], later)...)
+	f.resumeSite("s00")
+	f.waitUntilReady(robots...)
+	var expected []string
+	for _, id := range slices.Concat(ids, later) {
+		expected = append(expected, id.String())
+	}
+	f.requireLog(expected, robots...)
+	f.mustCall("s00", ledger.Request{Operation: &ledger.CloseZone{Zone: "z00", Holder: "door"}})
+	for _, robot := range robots {
+		f.waitUntil(settleTimeout, robot+" has the closure", func() bool { return slices.Contains(f.readDeviceZones(robot).State.Closed, "z00") })
+	}
+}
+
+// The robot's claims of the second history must not confirm a message that the second history lacks.
+func TestNewerBackupAfterAnOlderOneConfirmsNoMessageThatARobotLacks(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{robotClass: fastRobotClass, hasZoneState: true})
+	template := ledger.Publish{Priority: message.Safety, Size: 100}
+	f.waitUntilComplete(time.Minute, f.publishMessage(template))
+	olderBackup := f.writeBackup("s00")
+	returnRobot := f.injectFault(scenario.ActionKill, robot3)
+	missed := f.publishMany(2, template)
+	newerBackup := f.writeBackup("s00")
+
+	f.wipeVoters("s00")
+	f.restoreBackup("s00", olderBackup)
+	returnRobot()
+	f.waitUntilComplete(time.Minute, f.publishMany(4, template)...)
+	f.wipeVoters("s00")
+	f.restoreBackup("s00", newerBackup)
+	// Without a fleet directory, nothing but the robots shows that the history's number has been used.
+	f.waitUntilPhase("s00", ledger.PhaseHalted)
+	f.recoverSite("s00")
+
+	last := f.publishMessage(template)
+	f.waitUntilComplete(time.Minute, last)
+	f.resumeSite("s00")
+	f.waitUntilReady(robot1, robot2, robot3)
+	for _, id := range missed {
+		isHandedOver := slices.Contains(f.readApplicationLog(robot3), id.String())
+		if state := f.getPeer(id, robot3).State; (state == ledger.PeerDelivered) != isHandedOver {
+			t.Errorf("%s is %v for %s, whose application got %v", id, state, robot3, f.readApplicationLog(robot3))
+		}
+	}
+}
