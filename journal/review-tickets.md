@@ -24,3 +24,25 @@ Each test failed before its fix.
 
 On the quick start's five processes, the shell door, sender and feed of that release's guide, and the three programs of its `client/example_test.go`, ran unchanged and without an error.
 Its door controller is today's. It closed the zone and waited for the robots' application, of which none ran. That release's Go feed exits on any error, so a 412 after a cold start ends it.
+
+## Changed checks
+
+The review compared names and the doubtful bodies, and not every line of the deleted files.
+
+| List | Verdict |
+|---|---|
+| [Tickets](tickets.md) | Each replacement exists. The bound of 3 s before an immobilization's ticket stays weaker, as argued above. |
+| [Position register](position-register.md) | The test of selectors was weaker. It has its negated selectors, its unknown position and its snapshot again, and merged entries too. |
+| [One rule set](one-rule-set.md) | The deleted tests need a ledger or a relay of an earlier release. Those of general properties (replay against snapshot, the largest settings, recorded bytes, postponed expiry) survive under other names. |
+| The same, `TestRostersAreReadFromAReleasedSnapshot` | It was the only direct test of `ReadStoredRosters`, which is still live. Restored as `TestRostersAreReadFromAStoredSnapshot`. |
+| The same, golden snapshots | **Weaker.** The schema does not cover a snapshot's hand-written frames, and a round trip passes if writer and reader change together. A release must record one, since the next may open it in place. |
+| `TestGuidesStayShort` | Looser in sum, 9,200 words where the same three parts had 8,000, by the manual's new budgets. Each part now has its own limit, and so has `docs/concepts`. |
+| `checkMetrics` ignores `HELP` lines | As strict. Their text is a constant of the metric's name, so only a sample can leak a robot's or a sender's name. |
+
+This review changed three tests:
+
+| Test | Change |
+|---|---|
+| `TestStatedTTLHoldsWhereOtherPositionsNeverLapse` | Its assertions remain in `TestReportFromBeforeTheSettingKeepsItsTTLButSwitchesNoLapsingOn` |
+| `TestClosureNeverWaitsForATicket` | Is `TestOnlyTheFirstSafetyPublishWaitsForATicket`. `CloseZone`, and a `safety` publish whose ticket is an hour old, still wait for none. |
+| `TestCopyOfAPurgedPublishOfTheGoClientIsRefused` | Publishes with `safety`. `TestConcurrentPublishesShareOneRecentTicket` covers the ticket of other priorities. |
