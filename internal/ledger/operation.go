@@ -56,6 +56,7 @@ var operations = map[uint64]Operation{
 	32: (*AcceptCharter)(nil),
 	33: (*SupersededLog)(nil),
 	34: (*RestoreRemovals)(nil),
+	35: (*ReportLostMembers)(nil),
 	40: (*CloseZone)(nil),
 	41: (*ReleaseZone)(nil),
 	42: (*ZonesQuery)(nil),

@@ -120,6 +120,7 @@ type PhaseStatus struct {
 	Reason string    `cbor:",omitempty"`
 	Since  time.Time `cbor:",omitzero"`
 	// Unmarked and Unpositioned name the robots that a Resume needs, unless it lists them as absent.
+	// Unmarked includes the devices whose enrollment is lost.
 	Unmarked, Unpositioned []string `cbor:",omitempty"`
 	// RemainingWait is the time until a Resume is possible, if no further robot joins.
 	RemainingWait time.Duration `cbor:",omitempty"`
@@ -134,6 +135,7 @@ func (s *zoneRegistry) describePhaseAt(now lowerTime) PhaseStatus {
 	case PhaseHeld:
 		unmarked, unpositioned := s.selectAwaitedRobots()
 		status.Unmarked, status.Unpositioned = s.listNames(unmarked), s.listNames(unpositioned)
+		status.Unmarked = append(status.Unmarked, s.listLostMembers()...)
 		status.RemainingWait = s.Phase.Hold.computeRemainingWait(now)
 	case PhaseHalted:
 		// A faulty device must not use up the site's history numbers.

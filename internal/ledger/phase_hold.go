@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -38,6 +39,8 @@ type hold struct {
 	// ReadyIndex is that of the command that began the hold or ended its wait. Until then another history may have let
 	// a person into a zone, so the operator's check, and thus the ticket of the Resume, must follow it.
 	ReadyIndex uint64 `cbor:"7,keyasint,omitempty"`
+	// LostMembers names the running devices that the roster lacked when they were reported. It is replaced, never modified.
+	LostMembers []string `cbor:"9,keyasint,omitempty"`
 }
 
 func (h *hold) restartWait(now lowerTime) {
@@ -70,6 +73,7 @@ func (s *state) beginHold(known charter.Continuity, reason string) {
 func (s *state) enterHold(needsWait bool, reason string) {
 	next := phaseState{Current: PhaseHeld, Reason: reason}
 	next.Hold = hold{LastNumber: s.LastNumber, StartIndex: s.Tickets.Index, NeedsWait: needsWait, ReadyIndex: s.Tickets.Index}
+	next.Hold.LostMembers = s.Phase.Hold.LostMembers
 	next.Hold.restartWait(s.Stamp.Lower)
 	s.enterPhase(next, audit.Event{})
 	s.invalidatePositions()
@@ -141,12 +145,14 @@ func (o *Resume) apply(s *state, c *command) result {
 	var absent memberset.Set
 	for _, name := range o.Absent {
 		index, isMember := s.own.index.FindLatest(name)
-		if !isMember || !s.selectRobots().Contains(index) {
+		if isMember && s.selectRobots().Contains(index) {
+			absent.Add(index)
+		} else if !slices.Contains(s.Phase.Hold.LostMembers, name) {
 			return result{err: errorf(Invalid, "absent", "absent %.100q is not a robot of site %s", name, s.siteName)}
 		}
-		absent.Add(index)
 	}
-	if err := s.checkResume(absent); err != nil {
+	lost := slices.DeleteFunc(s.listLostMembers(), func(name string) bool { return slices.Contains(o.Absent, name) })
+	if err := s.checkResume(absent, lost); err != nil {
 		return result{err: err}
 	}
 	if c.Request.Ticket.Index < s.Phase.Hold.ReadyIndex {
@@ -158,14 +164,18 @@ func (o *Resume) apply(s *state, c *command) result {
 	return result{event: &event}
 }
 
-func (s *zoneRegistry) checkResume(absent memberset.Set) *Error {
+func (s *zoneRegistry) checkResume(absent memberset.Set, lostNames []string) *Error {
 	var reasons []string
+	if len(lostNames) > 0 {
+		reasons = append(reasons, describeMembers("device", lostNames,
+			"an enrollment that this history lacks (enroll each again, or switch it off and name it in absent)"))
+	}
 	unmarked, unpositioned := s.selectAwaitedRobots()
 	if names := s.listNames(unmarked.Difference(absent)); names != nil {
-		reasons = append(reasons, describeRobots(names, "not reached this history (reconnect each, or switch it off and name it in absent)"))
+		reasons = append(reasons, describeMembers("robot", names, "not reached this history (reconnect each, or switch it off and name it in absent)"))
 	}
 	if names := s.listNames(unpositioned.Difference(absent)); names != nil {
-		reasons = append(reasons, describeRobots(names, "no position in this history (report each, or name it in absent)"))
+		reasons = append(reasons, describeMembers("robot", names, "no position in this history (report each, or name it in absent)"))
 	}
 	if remaining := s.Phase.Hold.computeRemainingWait(s.Stamp.Lower); remaining > 0 {
 		reasons = append(reasons, fmt.Sprintf("positions and leases of the replaced history may be valid for another %s",
@@ -177,13 +187,13 @@ func (s *zoneRegistry) checkResume(absent memberset.Set) *Error {
 	return errorf(Conflict, "site", "site %s cannot resume yet: %s", s.siteName, strings.Join(reasons, "; "))
 }
 
-func describeRobots(names []string, condition string) string {
+func describeMembers(noun string, names []string, condition string) string {
 	list := strings.Join(names[:min(len(names), maxListedRobotCount)], ", ")
 	if omittedCount := len(names) - maxListedRobotCount; omittedCount > 0 {
 		list += fmt.Sprintf(" and %d more", omittedCount)
 	}
 	if len(names) == 1 {
-		return "robot " + list + " has " + condition
+		return noun + " " + list + " has " + condition
 	}
-	return "robots " + list + " have " + condition
+	return noun + "s " + list + " have " + condition
 }

@@ -87,7 +87,7 @@ func (r *Router) isForwarded(caller *identity.Certificate, site string, operatio
 		return caller.Role == identity.Gateway && site == r.config.Self.Site && site != caller.Site
 	case *ledger.FeedWitness:
 		return caller.Role != identity.Gateway && site == caller.Site
-	case *ledger.Register, *ledger.StartReport, *ledger.PositionWitness:
+	case *ledger.Register, *ledger.StartReport, *ledger.PositionWitness, *ledger.ReportLostMembers:
 		return caller.Role != identity.Gateway && site == caller.Site
 	default:
 		return false

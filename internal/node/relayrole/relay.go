@@ -51,7 +51,8 @@ type relayRole struct {
 	fallbackFiles *namedlog.Log
 	feedPages     *replication.Pages
 	// unlisted has the links that carry only rosters. No other component sees them.
-	unlisted *directory.UnlistedGateways
+	unlisted    *directory.UnlistedGateways
+	lostMembers lostMembers
 	// links has every established link, for revocation.
 	links               []*link.Link
 	directoryGeneration uint64
@@ -169,6 +170,7 @@ func (r *relayRole) Advance(now monotonic.Time) monotonic.Time {
 		r.replicator.Tick(now)
 		r.payloads.Tick(now)
 		r.updatePartition(now)
+		r.reportLostMembers(now)
 	}
 	r.replicator.ForwardReceipts(now)
 	deadline := min(r.tickTimer.Deadline(), r.router.Advance(now), r.unlisted.Advance(now), r.directory.Advance(now))
@@ -232,7 +234,11 @@ func (r *relayRole) Authorize(certificate *identity.Certificate) error {
 	if r.overlay.IsFallback(certificate) || r.unlisted.AcceptsCertificate(certificate) {
 		return nil
 	}
-	return r.directory.Authorize(certificate)
+	err := r.directory.Authorize(certificate)
+	if err != nil && r.directory.IsLostDevice(certificate) {
+		r.lostMembers.addName(certificate.Name)
+	}
+	return err
 }
 
 func (r *relayRole) HandleUp(now monotonic.Time, peer *link.Link) {

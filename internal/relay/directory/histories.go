@@ -7,6 +7,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/kernwick/kernwick/internal/model/history"
+	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/storage/namedlog"
 	"github.com/kernwick/kernwick/internal/storage/store"
@@ -74,6 +75,18 @@ func (d *Directory) keepRemovals(other *roster.Roster) {
 	// The encoding of these types cannot fail.
 	data, _ := cbor.Marshal(lostRemovals{Site: other.Site, Removals: d.lost[other.Site]})
 	d.removalFiles.Put(other.Site, data)
+}
+
+// IsLostDevice reports whether certificate is that of a device of this node's site whose enrollment a replaced history
+// may have had. One that such a history has also removed does not count.
+func (d *Directory) IsLostDevice(certificate *identity.Certificate) bool {
+	own := d.Get(d.self.Site)
+	// The first history, which has number 1, replaces none.
+	if certificate.Site != own.Site || certificate.Role != identity.Leaf || own.History().Number <= 1 {
+		return false
+	}
+	member, removal := own.GetMember(certificate.Index), roster.RemovedMember{Index: certificate.Index, PublicKey: certificate.PublicKey}
+	return (member == nil || member.Name != certificate.Name) && !slices.Contains(d.lost[own.Site].Members, removal)
 }
 
 // ListRemovals returns every removal and revocation of site that this node has seen.
