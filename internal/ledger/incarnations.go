@@ -59,18 +59,27 @@ func (s *zoneRegistry) withdrawConfirmations(index memberset.Index) {
 }
 
 // selectHolders returns the members that made fact with the start that holds their key.
-func (s *memberRegistry) selectHolders(fact *receipt.Fact) (holders memberset.Set) {
+func (s *memberRegistry) selectHolders(fact *receipt.Fact) memberset.Set {
+	return s.selectClaimants(fact, false)
+}
+
+// selectClaimants is selectHolders, and adds those whose start waits for the key if includesWaiting.
+func (s *memberRegistry) selectClaimants(fact *receipt.Fact, includesWaiting bool) (claimants memberset.Set) {
 	position := 0
 	for index := range fact.Members.All() {
 		if int(index) >= len(s.members.states) {
 			break
 		}
-		if claimed := fact.Incarnations[position]; claimed != 0 && claimed == s.members.states[index].Lock.GetHolder() {
-			holders.Add(index)
+		start := s.members.states[index].Lock.GetHolder()
+		if includesWaiting {
+			start = s.members.states[index].Lock.Start
+		}
+		if start != 0 && start == fact.Incarnations[position] {
+			claimants.Add(index)
 		}
 		position++
 	}
-	return holders
+	return claimants
 }
 
 func (r *Register) hasZoneState(site string) bool {

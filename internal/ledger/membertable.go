@@ -50,7 +50,7 @@ type memberState struct {
 	RefusedMachineIDs []uint64 `cbor:"81,keyasint,omitempty"`
 	// CapabilitiesIncarnation is the start to which Capabilities belongs, or 0.
 	CapabilitiesIncarnation receipt.Incarnation `cbor:"82,keyasint,omitempty"`
-	// Withdrawals has the entry numbers of the closures that the holder has refused. It is immutable.
+	// Withdrawals has the entry numbers of the closures that Lock.Start has refused. It is immutable.
 	Withdrawals []uint64    `cbor:"19,keyasint,omitempty"`
 	Order       memberOrder `cbor:"44,keyasint,omitzero"`
 	// IsUnreachable is the state in the last connection event of the audit log.

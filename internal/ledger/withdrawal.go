@@ -21,7 +21,8 @@ func (s *memberRegistry) findNewWithdrawals(origin *sender, target *site, fact *
 		if target != s.own || !isWithdrawal(fact) {
 			return
 		}
-		holders := s.selectHolders(fact)
+		// A start that waits for its key counts, so that its withdrawal precedes its lease and its repeated confirmation.
+		claimants := s.selectClaimants(fact, true)
 		for _, tracked := range origin.closures {
 			local, isTargeted := tracked.entry.findDelivery(s.own)
 			if !isTargeted || !tracked.isCoveredBy(fact) {
@@ -29,7 +30,7 @@ func (s *memberRegistry) findNewWithdrawals(origin *sender, target *site, fact *
 			}
 			// Pending members count too, since a confirmation may be committed between the proposal of fact and its commit.
 			var members memberset.Set
-			for index := range holders.Intersection(local.record.Targets).All() {
+			for index := range claimants.Intersection(local.record.Targets).All() {
 				if !s.members.states[index].hasWithdrawn(tracked.entry) {
 					members.Add(index)
 				}

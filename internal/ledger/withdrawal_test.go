@@ -40,3 +40,14 @@ func TestWithdrawalConcernsOnlyItsOwnClosure(t *testing.T) {
 	}
 	expectEqual(t, "stored withdrawals", 1, len(f.members.states[robot0].Withdrawals))
 }
+
+// A relay repeats both claims when the start gets the key, and the ledger may commit the confirmation first.
+func TestRefusalOfAStartThatWaitsForItsKeyIsAWithdrawal(t *testing.T) {
+	f, query := newLapsingFixture(t)
+	f.mustSubmit(&Request{Operation: &Register{Member: robot0, Nonce: 2, Expected: firstStart}})
+	f.mergeFacts("s00", newFact(query.ID, receipt.Delivered, 2, robot0), newRefusal(query.ID, 2))
+	f.elapsed += silenceTimeout + time.Second
+	f.grantKey(robot0, 0)
+	f.mergeFacts("s00", newFact(query.ID, receipt.Delivered, 2, robot0))
+	f.expectClearance(query, "robot-0:refused")
+}
