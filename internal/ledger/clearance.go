@@ -77,8 +77,8 @@ func (s *state) readClearance(query *ClearanceQuery, now monotonic.Time, upper u
 			return CauseRefused, false
 		}
 		cause = evidence.findRobotCause(robot)
-		if leaseEnd := s.computeFormerLeaseEnd(robot); cause == "" && now < leaseEnd &&
-			awaitDeadline(robot, min(leaseEnd, s.computeMotionDeadline(evidence.appliedAt, robot))) {
+		if motionEnd := s.computeFormerMotionEnd(robot); cause == "" && now < motionEnd &&
+			awaitDeadline(robot, min(motionEnd, s.computeMotionDeadline(evidence.appliedAt, robot))) {
 			cause = CauseRestarted
 		}
 		return cause, provisionalRobots.Contains(robot)

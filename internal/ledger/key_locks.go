@@ -18,7 +18,7 @@ import (
 //
 //   - Relays give a lease only to the holder that the feed names (publishLeaseTerms).
 //   - Confirmations are only those of the present holder (withdrawConfirmations, selectHolders).
-//   - They count only once the lease of the former holder has ended (computeFormerLeaseEnd).
+//   - They count only once the former holder's lease and braking time have ended (computeFormerMotionEnd).
 
 // lockChanges is the leader's command about key locks.
 type lockChanges struct {
@@ -83,6 +83,9 @@ func (s *state) applyLockEvent(index memberset.Index, event keylock.Event, machi
 		s.withdrawConfirmations(index)
 	}
 	if next.Start != 0 && next.Start != previous.Start {
+		if machineID == 0 && member.CapabilitiesIncarnation == next.Start {
+			machineID = member.Capabilities.MachineID
+		}
 		member.ReportedMachineID = machineID
 		s.withdrawGuaranteeOfLaterStart(index)
 	}
@@ -151,8 +154,9 @@ func (s *siteTable) omitDuplicates(fact *receipt.Fact) {
 	}
 }
 
-// computeFormerLeaseEnd returns the time, on this replica's clock, until which a former holder of a robot's key may have a lease.
-func (s *zoneRegistry) computeFormerLeaseEnd(index memberset.Index) monotonic.Time {
+// computeFormerMotionEnd returns the time, on this replica's clock, until which a former holder of a robot's key may
+// have a lease or still brake.
+func (s *zoneRegistry) computeFormerMotionEnd(index memberset.Index) monotonic.Time {
 	revokedAt := s.members.states[index].RevokedAt
 	if revokedAt == nil {
 		return 0
@@ -160,7 +164,7 @@ func (s *zoneRegistry) computeFormerLeaseEnd(index memberset.Index) monotonic.Ti
 	maxStaleness := max(s.getLongestMaxStaleness(index), s.zones.getRobot(index).EarlierMaxStaleness)
 	// At appliedAt, at least that much real time had passed since the revocation.
 	elapsed := time.Duration(s.Stamp.Lower - *revokedAt)
-	return s.appliedAt.Add(addClockMargin(maxStaleness) - elapsed)
+	return s.appliedAt.Add(addClockMargin(maxStaleness+s.getLongestBrakingTime(index)) - elapsed)
 }
 
 // ConfirmOriginal is an operator's statement that only one machine still uses the key of a duplicate. It is answered with Member.

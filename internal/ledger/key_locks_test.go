@@ -139,13 +139,13 @@ func TestFormerLeaseLastsForTheLongestMaxStalenessAlsoInASnapshot(t *testing.T) 
 	f := newFixture(t)
 	class := roster.ClassSettings{ZoneState: true, StopGuarantee: &roster.StopGuarantee{MaxStaleness: maxStaleness, BrakingTime: time.Second}}
 	f.mustSubmit(&Request{Operation: &SetSettings{Settings: newZoneSettings(class)}})
-	expectEqual(t, "end of the lease before a first start", 0, f.computeFormerLeaseEnd(robot0))
+	expectEqual(t, "end of the lease before a first start", 0, f.computeFormerMotionEnd(robot0))
 	f.registerNextStartOfRobot0()
 	revokedAt := f.elapsed
 	f.advanceTime(5 * time.Second)
 	f.grantKey(robot0, revokedAt)
 	f.reloadSnapshot()
-	expectEqual(t, "remaining lease", addClockMargin(maxStaleness)-5*time.Second, f.computeFormerLeaseEnd(robot0).Sub(f.appliedAt))
+	expectEqual(t, "remaining motion", addClockMargin(maxStaleness+time.Second)-5*time.Second, f.computeFormerMotionEnd(robot0).Sub(f.appliedAt))
 }
 
 func TestMemberThatIsNoRobotGetsItsKeyWithoutAWait(t *testing.T) {

@@ -138,3 +138,15 @@ func TestCharterRestoresABindingThatTheLogLacks(t *testing.T) {
 		})
 	}
 }
+
+func TestConfirmedStartCanBeBoundToItsReportedMachine(t *testing.T) {
+	c, query := newLockCluster(t)
+	c.expectRegistration(ownMachine, true)
+	remaining := receipt.Start{Member: robot0, Incarnation: secondStart, MachineID: ownMachine}
+	c.runMachines(query, lockTimeout, receipt.Start{Member: robot0, Incarnation: firstStart, MachineID: otherMachine}, remaining)
+	c.expectClearance(query, "robot-0:duplicate")
+	c.confirmOriginal(secondStart)
+	c.runMachines(query, lockTimeout, remaining)
+	expectEqual(t, "bound machine", ownMachine, c.mustCall(&Request{Operation: &BindMachine{Name: robot0Name}}).Member.MachineID)
+	c.expectLeaseHolder(secondStart)
+}

@@ -30,8 +30,8 @@ func (s *zoneRegistry) readZoneClearance(name string, level Level, now monotonic
 		} else {
 			cause = s.findPayloadCause(z, index, level)
 		}
-		if leaseEnd := s.computeFormerLeaseEnd(index); cause == "" && now < leaseEnd {
-			if deadline := min(leaseEnd, s.computeEntryDeadline(z, index)); now < deadline {
+		if motionEnd := s.computeFormerMotionEnd(index); cause == "" && now < motionEnd {
+			if deadline := min(motionEnd, s.computeEntryDeadline(z, index)); now < deadline {
 				nextStopTime = min(nextStopTime, deadline)
 				return CauseRestarted
 			}

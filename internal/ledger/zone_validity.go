@@ -44,13 +44,17 @@ func (s *zoneRegistry) computeMotionDeadline(committedAt monotonic.Time, index m
 	if s.members.states[index].Lock.Latest == 0 && s.History.LossEpoch == 0 {
 		return 0 // It has never been ready.
 	}
-	var brakingTime time.Duration
+	return s.computeValidityEnd(committedAt, index, s.getLongestBrakingTime(index))
+}
+
+// getLongestBrakingTime considers the registered and the declared guarantee. It returns 0 if there is neither.
+func (s *zoneRegistry) getLongestBrakingTime(index memberset.Index) (brakingTime time.Duration) {
 	for _, guarantee := range [...]*roster.StopGuarantee{s.zones.getRobot(index).Guarantee, s.getDeclaredGuarantee(index)} {
 		if guarantee != nil {
 			brakingTime = max(brakingTime, guarantee.BrakingTime)
 		}
 	}
-	return s.computeValidityEnd(committedAt, index, brakingTime)
+	return brakingTime
 }
 
 // findAnnouncementTime returns since when the closure of z has existed in a form that a robot can read.

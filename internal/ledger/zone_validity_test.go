@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
@@ -117,4 +118,30 @@ func TestCopyThatRestartsStillWaitsUntilTheOriginalHasNoValidState(t *testing.T)
 	c.expectClearance(zoneQuery, "robot-0:restarted")
 	c.runFor(10 * time.Second)
 	c.expectClearance(zoneQuery, "clear")
+}
+
+func TestCopyClearsNoZoneWhileTheOriginalMayStillBrake(t *testing.T) {
+	const maxStaleness = 5 * time.Second
+	for _, form := range []string{"zone", "message"} {
+		t.Run(form, func(t *testing.T) {
+			class := newGuaranteedClass(maxStaleness)
+			c := newZoneCluster(t, class)
+			clone := c.registerStart()
+			revokedAt := c.now
+			c.waitForKey(robot0)
+			query := zoneQuery
+			if form == "zone" {
+				c.closeZone("door", "")
+				c.confirmOutsideZone(stateSender)
+				c.confirmLatestMessage(stateSender, 1, robot2)
+				c.confirmLatestMessage(stateSender, clone, robot0)
+			} else {
+				query = c.publishUnconfirmedClosure()
+				c.confirmDelivery(query.ID, robot1, robot2, robot3)
+				c.mergeFact(newFact(query.ID, receipt.Delivered, clone, robot0))
+			}
+			stopTime := addClockMargin(maxStaleness + class.StopGuarantee.BrakingTime)
+			c.expectClearAfter(*query, "robot-0:restarted", stopTime-c.now.Sub(revokedAt))
+		})
+	}
 }
