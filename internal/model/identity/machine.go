@@ -17,6 +17,7 @@ import (
 const minSerialNumberLength = 4
 
 // placeholderSerialNumbers are values that firmware reports on many machines, as it spells them.
+// The ledger's state machine consults them, so a change of the list is a change of its rules.
 var placeholderSerialNumbers = []string{
 	"03000200-0400-0500-0006-000700080009", "00020003-0004-0005-0006-000700080009",
 	"12345678-1234-5678-90AB-CDDEEFAABBCC", "78563412-3412-7856-90AB-CDDEEFAABBCC",
@@ -24,6 +25,10 @@ var placeholderSerialNumbers = []string{
 	"00112233-4455-6677-8899-AABBCCDDEEFF", "33221100-5544-7766-8899-AABBCCDDEEFF",
 	"4C4C4544-0000-2010-8020-80C04F202020", "44454C4C-0000-1020-8020-80C04F202020",
 	"11111111-2222-3333-4444-555555555555", "88888888-8887-8888-8888-878888888888",
+	"03020100-0504-0706-0809-0A0B0C0D0E0F", "00010203-0405-0607-0809-0A0B0C0D0E0F",
+	"02000100-0300-0400-0005-000600070008", "00010002-0003-0004-0005-000600070008",
+	"10000000-0000-8000-0040-000000000000", "01234567-8910-1112-1314-151617181920",
+	"FEFEFEFE-FEFE-FEFE-FEFE-FEFEFEFEFEFE", "12345678-1234-1234-1234-123456789ABC",
 	"00000000-0000-0000-0807-060504030201", "00:11:22:33:44:55",
 	"To be filled by O.E.M.", "To Be Filled By O.E.M.", "Default string", "System Serial Number",
 	"Base Board Serial Number", "Chassis Serial Number", "Type1 - SerialNumber", "Type2 - Board Serial Number",

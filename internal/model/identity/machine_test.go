@@ -7,6 +7,7 @@ func TestPlaceholdersAreNoSerialNumbers(t *testing.T) {
 		"", "\n", "0", "N/A", "none", "03000200-0400-0500-0006-000700080009\n", "{03000200-0400-0500-0006-000700080009}",
 		"00000000-0000-0000-0000-000000000000", "ffffffff-ffff-ffff-ffff-ffffffffffff", "FFFFFFFF-FFFF-0000-0000-000000000000",
 		"0000000000000000\x00", "0x00000000", "XXXXXXXX", "to be filled by o.e.m.", "Default string", "0123456789",
+		"03020100-0504-0706-0809-0a0b0c0d0e0f", "10000000-0000-8000-0040-000000000000", "fefefefe-fefe-fefe-fefe-fefefefefefe",
 		"00:00:00:00:00:00", "ff:ff:ff:ff:ff:ff", "02:42:ac:11:00:02", "7A-11-5C-90-3B-E1",
 	} {
 		if ValidateSerialNumber(placeholder) == nil {
