@@ -2,6 +2,7 @@ package checker
 
 import (
 	"testing"
+	"time"
 
 	"github.com/kernwick/kernwick/lab/scenario"
 )
@@ -40,6 +41,18 @@ func TestClearanceOfHealthyRobotsHasADeadline(t *testing.T) {
 	f.Zones.Closures[0].ClearAt = 14 * second
 	f.addFault(scenario.ActionPause, 10*second, 13*second, robotC)
 	checkDelays()
+}
+
+func TestClearanceAfterARestartHasADeadlineFromTheWaitForTheKey(t *testing.T) {
+	// The closure is at 10 s, and the robot has its key at 11.5 s.
+	for clearAt, expected := range map[time.Duration][]Rule{13400 * millisecond: nil, 14 * second: {RuleHealthyDelay}} {
+		f := newZoneFixture(t)
+		f.addFault(scenario.ActionKill, 7*second, 7500*millisecond, robotC)
+		f.Zones.Closures[0].ClearAt = clearAt
+		c := f.checkRun()
+		c.CheckClearanceDelays(&f.Zones)
+		requireRules(t, c, expected...)
+	}
 }
 
 func TestExpiryAfterAnOutageHasADeadline(t *testing.T) {
