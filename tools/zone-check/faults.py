@@ -1,7 +1,6 @@
 """Faults of robots, of gateways and of the whole site. Each ends before its method returns."""
 
 import contextlib
-import filecmp
 import os
 import random
 import shutil
@@ -40,25 +39,17 @@ def restart_processes(nodes):
         node.start_process()
 
 
-def back_up_data(nodes):
+def link_or_copy_file(source: str, destination: str) -> None:
+    """Keeps the inode of a provenance file, as a volume snapshot does. A voter recognises a copy by that file's birth time."""
+    (os.link if source.endswith("~provenance") else shutil.copy2)(source, destination)
+
+
+def back_up_data(nodes, copy_file=shutil.copy2):
     with pause_processes(nodes):
         time.sleep(0.05)  # SIGSTOP is asynchronous.
         for node in nodes:
             shutil.rmtree(node.directory / "backup", ignore_errors=True)
-            shutil.copytree(node.data_directory, node.directory / "backup")
-
-
-def restore_in_place(node: Node) -> None:
-    """Restores the backup of a stopped node as a volume snapshot does: files keep their inodes, and unchanged ones their times."""
-    def copy_changed_file(source: str, destination: str) -> None:
-        if not os.path.exists(destination) or not filecmp.cmp(source, destination, shallow=False):
-            shutil.copyfile(source, destination)
-
-    backup = node.directory / "backup"
-    for path in node.data_directory.rglob("*"):
-        if path.is_file() and not (backup / path.relative_to(node.data_directory)).exists():
-            path.unlink()
-    shutil.copytree(backup, node.data_directory, copy_function=copy_changed_file, dirs_exist_ok=True)
+            shutil.copytree(node.data_directory, node.directory / "backup", copy_function=copy_file)
 
 
 class FaultInjector:
@@ -289,22 +280,20 @@ class FaultInjector:
         self.set_voters([survivor, *lost])
         self.resume_site()
 
-    def roll_back_site(self, _: Node, is_in_place: bool = False) -> None:
+    def roll_back_site(self, _: Node, is_snapshot: bool = False) -> None:
         """Restores every gateway from a backup, so that only the robots know of the lost history."""
         with self.lose_history() as loss:
-            back_up_data(self.fleet.gateways)
+            back_up_data(self.fleet.gateways, link_or_copy_file if is_snapshot else shutil.copy2)
             time.sleep(4)
             loss["outage_start"] = time.monotonic()
             with restart_processes(self.fleet.gateways):
                 for node in self.fleet.gateways:
-                    if is_in_place:
-                        restore_in_place(node)
-                    else:
-                        node.replace_data(node.directory / "backup")
+                    node.replace_data()
+                    (node.directory / "backup").rename(node.data_directory)
         time.sleep(8)
         self.recover_site()
         self.resume_site()
 
     def roll_back_volumes(self, gateway: Node) -> None:
         """The voters cannot tell this from a power cut, so the robots must halt the site."""
-        self.roll_back_site(gateway, is_in_place=True)
+        self.roll_back_site(gateway, is_snapshot=True)
