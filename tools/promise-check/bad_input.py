@@ -103,7 +103,8 @@ class InputChecker:
             self.check_request([404, 422], "PUT", "/v1/sites/s00/positions", body={"positions": {name: ["z00"]}, **ticket})
         for labels in ({"class": "scanner"}, {"zone": "z01"}, {"a b": "c"}, {"team": 1}):
             self.check_request(BAD_INPUT, "PATCH", f"/v1/members/{robot}", body={"labels": labels})
-        self.check_request(BAD_INPUT, "PUT", f"/v1/members/{robot}/immobilization", body={"duration": "25h", "reason": "x"})
+        self.check_request(BAD_INPUT, "PUT", f"/v1/members/{robot}/immobilization", body={"duration": "25h", "reason": "x"},
+                           headers={"Kernwick-Ticket": ticket["as_of"]})
         self.check_request([404], "DELETE", "/v1/members/nobody")
 
     def check_commands(self):

@@ -7,16 +7,17 @@ import shutil
 import signal
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
-from fleet import POSITION_TTL, SITE, SITE_PATH, STATE_CLASS, ZONES, Node, wait_until
+from fleet import POSITION_TTL, RESUME_WAIT, SITE, SITE_PATH, STATE_CLASS, ZONES, Node, wait_until
 from transport import send_request
 
 NODE_FAULTS = ["pause_node", "kill_node", "wipe_node", "roll_back_node", "isolate_node", "cut_inbound_links"]
 ROBOT_FAULTS = NODE_FAULTS + ["install_foreign_disk"]
 SITE_FAULTS = NODE_FAULTS + ["install_foreign_disk", "partition_site", "cut_power", "cut_power_with_old_disk",
                              "replace_voter", "clone_robot", "clone_isolated_robot", "silence_feed", "force_recovery", "roll_back_site",
-                             "roll_back_volumes"]
+                             "roll_back_volumes", "clone_during_recovery"]
 
 
 @contextlib.contextmanager
@@ -69,8 +70,9 @@ class FaultInjector:
         with self.fleet.site_fault_lock if node.node_class == "gateway" else node.fault_lock:
             with self.record_period("fault", name=name, node=node.name):
                 getattr(self, name)(node)
-            wait_until(lambda: send_request(node.socket, "GET", "/v1/health").body.get("ready"), f"{node.name} to be ready after {name}",
-                       get_time=self.fleet.get_serving_time)
+            # No robot is ready in a hold, and its faults go on.
+            wait_until(lambda: self.fleet.is_held() or send_request(node.socket, "GET", "/v1/health").body.get("ready"),
+                       f"{node.name} to be ready after {name}")
 
     @contextlib.contextmanager
     def record_period(self, kind, **fields):
@@ -260,11 +262,28 @@ class FaultInjector:
                 self.acknowledge_states(original, 6)
                 self.stop_clone()
 
+    def clone_during_recovery(self, _: Node) -> None:
+        """A copy has the key when the history is lost, and its original returns in the hold. Both then run into the new history."""
+        with self.prepare_clone() as original, ThreadPoolExecutor() as executor:
+            with self.fleet.cut_links([original]):
+                self.start_clone()
+                self.acknowledge_states(original, 5)
+                self.recover_from_survivor()
+            with self.record_period("clone", node=original.name):
+                application = executor.submit(self.acknowledge_states, original, RESUME_WAIT + 20)
+                self.resume_site()
+                application.result()
+                self.stop_clone()
+
     def silence_feed(self, _):
         self.random.choice(self.feeds).silent_until = time.monotonic() + 2 * POSITION_TTL
         time.sleep(2 * POSITION_TTL)
 
-    def force_recovery(self, _):
+    def force_recovery(self, _: Node) -> None:
+        self.recover_from_survivor()
+        self.resume_site()
+
+    def recover_from_survivor(self) -> None:
         """Recovers from a voter that has missed the last 3 s. The two others return later, with or without their disks."""
         lost = self.wait_for_voters()
         survivor = lost.pop(self.random.randrange(2))  # The leader or a follower.
@@ -278,7 +297,6 @@ class FaultInjector:
             for node in lost[:self.random.randint(0, 2)]:
                 node.replace_data()
         self.set_voters([survivor, *lost])
-        self.resume_site()
 
     def roll_back_site(self, _: Node, is_snapshot: bool = False) -> None:
         """Restores every gateway from a backup, so that only the robots know of the lost history."""

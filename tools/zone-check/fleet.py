@@ -29,10 +29,10 @@ RESUME_WAIT = 61.0  # If the replaced history may still run.
 STATE_CLASS, PAYLOAD_CLASS = "robot", "tugger"
 
 
-def wait_until(condition, description, timeout=60, get_time=time.monotonic):
-    deadline = get_time() + timeout
+def wait_until(condition, description, timeout=60):
+    deadline = time.monotonic() + timeout
     while not (result := condition()):
-        if get_time() > deadline:
+        if time.monotonic() > deadline:
             raise TimeoutError(f"timeout of {timeout} s while waiting for {description}")
         time.sleep(0.05)
     return result
@@ -108,6 +108,9 @@ class Fleet(contextlib.AbstractContextManager):
         for node in self.nodes:
             node.kill_process()
         self.proxy.process.kill()
+
+    def is_held(self) -> bool:
+        return self.holds[1] is not None
 
     def get_serving_time(self) -> float:
         """Returns a monotonic time that stands still during exclude_hold."""
