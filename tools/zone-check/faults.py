@@ -10,7 +10,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
-from fleet import POSITION_TTL, RESUME_WAIT, SITE, SITE_PATH, STATE_CLASS, ZONES, Node, wait_until
+from fleet import POSITION_TTL, RESUME_WAIT, SECOND_SITE, SITE, SITE_PATH, STATE_CLASS, ZONES, Node, wait_until
 from transport import send_request
 
 NODE_FAULTS = ["pause_node", "kill_node", "wipe_node", "roll_back_node", "isolate_node", "cut_inbound_links"]
@@ -70,6 +70,8 @@ class FaultInjector:
         with self.fleet.site_fault_lock if node.node_class == "gateway" else node.fault_lock:
             with self.record_period("fault", name=name, node=node.name):
                 getattr(self, name)(node)
+            if node.node_class == "gateway" and self.fleet.has_second_site:
+                self.recover_second_site()
             # No robot is ready in a hold, and its faults go on.
             wait_until(lambda: self.fleet.is_held() or send_request(node.socket, "GET", "/v1/health").body.get("ready"),
                        f"{node.name} to be ready after {name}")
@@ -153,6 +155,18 @@ class FaultInjector:
         directory = self.random.choice([(), ("--dir", str(self.fleet.directory))])
         with self.record_period("recovery"):
             wait_until(lambda: self.fleet.run_command("sites", "recover", SITE, "--accept-data-loss", *directory, gateways=gateways), "a recovery")
+
+    def recover_second_site(self) -> None:
+        """Recovers the second site if it has had no quorum for 10 s. It shares voters with the first, and has no robots to resume."""
+        def has_quorum() -> bool:
+            site = self.fleet.call_api("GET", f"/v1/sites/{SECOND_SITE}").body
+            return bool(site.get("quorum")) and site["phase"] != "halted"
+
+        try:
+            wait_until(has_quorum, f"a quorum of {SECOND_SITE}", 10)
+        except TimeoutError:
+            wait_until(lambda: has_quorum() or self.fleet.run_command("sites", "recover", SECOND_SITE, "--accept-data-loss"),
+                       f"a recovery of {SECOND_SITE}")
 
     def resume_site(self) -> None:
         """Leaves the site held for 5 s, and runs `sites resume`."""

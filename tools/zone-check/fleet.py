@@ -17,7 +17,7 @@ from typing import Any, NamedTuple
 from proxy import SLOT_COUNT, Proxy
 from transport import Response, send_request
 
-SITE = "s00"
+SITE, SECOND_SITE = "s00", "s01"
 SITE_PATH = f"/v1/sites/{SITE}"
 ZONES = [f"z{index}" for index in range(6)]
 GATEWAY_COUNT = 4
@@ -84,6 +84,7 @@ class Fleet(contextlib.AbstractContextManager):
     def __init__(self, output_directory, recorder, binary, robots, local_gateway_count=GATEWAY_COUNT):
         self.directory, self.recorder, self.binary = output_directory / "fleet", recorder, binary
         self.proxy, self.nodes, self.site_fault_lock = Proxy(), [], threading.Lock()
+        self.has_second_site = local_gateway_count < GATEWAY_COUNT
         self.answered_calls: collections.deque[AnsweredCall] = collections.deque(maxlen=300)
         self.loss_count, self.is_losing_history = 0, False
         self.holds: tuple[float, float | None] = 0.0, None  # The duration of the ended holds, and the start of the current one.
@@ -134,8 +135,8 @@ class Fleet(contextlib.AbstractContextManager):
                     for node in self.gateways]
         devices = [{"name": node.name, "class": node.node_class} for node in self.robots]
         sites = [{"name": SITE, "zones": ZONES, "gateways": gateways[:local_gateway_count], "devices": devices}]
-        if local_gateway_count < GATEWAY_COUNT:
-            sites.append({"name": "s01", "zones": ZONES, "gateways": gateways[local_gateway_count:]})
+        if self.has_second_site:
+            sites.append({"name": SECOND_SITE, "zones": ZONES, "gateways": gateways[local_gateway_count:]})
         guarantee = {"max_staleness": f"{MAX_STALENESS}s", "braking_time": f"{BRAKING_TIME}s"}
         return {
             "classes": {

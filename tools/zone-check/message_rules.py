@@ -81,6 +81,7 @@ def check_p2_counts(history):
 def check_p4_once_in_order(history):
     """From its cursor on, an application gets intact messages once, and in the order of their publish calls."""
     publishes = {event["sha256"]: event for event in history.events["publish"]}
+    omitted = {(event["robot"], *split_id(event["entry"]["id"])) for event in history.events["entry"] if event["statement"] == "omitted"}
     serials, issue_times = ({robot: {} for robot in history.robots} for _ in range(2))
     for event in sorted(history.events["entry"] + history.events["resume"], key=lambda event: event["time"]):
         robot = event["robot"]
@@ -88,10 +89,12 @@ def check_p4_once_in_order(history):
             serials[robot], issue_times[robot] = dict(sorted(map(split_id, event["ids"]))), {}
             continue
         entry, publish = event["entry"], publishes.get(event["sha256"])
-        if entry.get("reason") == "passed":  # Such a notice lies before the cursor's position.
-            yield any(loss["start"] < event["time"] for loss in history.events["history_loss"]), event
-            continue
         sender, (epoch, sequence) = split_id(entry["id"])
+        if entry.get("reason") == "passed":  # It lies before the cursor's position, and covers what the cursor does not state.
+            sequences = range(entry["first_sequence"], sequence + 1)
+            yield (any(loss["start"] < event["time"] for loss in history.events["history_loss"])
+                   or all((robot, sender, (epoch, number)) in omitted for number in sequences)), event
+            continue
         is_kept = (epoch, entry.get("first_sequence", sequence)) > serials[robot].get(sender, (0, 0))
         serials[robot][sender] = epoch, sequence
         if not entry.get("gap"):

@@ -5,10 +5,10 @@ import random
 import time
 from typing import Any
 
-from fleet import SITE_PATH, ZONES, Fleet
+from fleet import SITE, SITE_PATH, ZONES, Fleet
 
 REPORT_COUNT = 100  # About 5 s of both feeds.
-MEMBERS_PATH = f"/v1/members?selector=zone%20in%20({','.join(ZONES)})"
+MEMBERS_PATH = f"/v1/members?selector=site={SITE},zone%20in%20({','.join(ZONES)})"
 
 
 class Replayer:
