@@ -104,7 +104,7 @@ func TestImportKeepsTheExportedFieldsOfScalarsAndMembers(t *testing.T) {
 	fillValue(reflect.ValueOf(member).Elem())
 	member.Lock = keylock.Lock{}.Apply(keylock.Event{Kind: keylock.InheritDuplicate}, 0)
 	// These describe a handshake, and no rule of the ledger reads them.
-	member.Capabilities.KeepsLostZonesClosed, member.Capabilities.HasStallReports = false, false
+	member.Capabilities.HasStallReports = false
 	f.AnsweredMembers = map[string]answeredMembers{f.siteName: {Fingerprints: []uint32{77}, ExtensionCount: 1}}
 	f.Replacements[0].Site = f.siteName
 

@@ -18,7 +18,7 @@ func drawMemberAndZoneStep(t *rapid.T, model *fixture) func(*fixture) {
 	robot, machineID := rapid.SampledFrom(allRobots[:2]).Draw(t, "robot"), rapid.SampledFrom([]uint64{ownMachine, otherMachine}).Draw(t, "machine")
 	member, name := model.members.states[robot], model.own.getRoster().GetMember(robot).Name
 	incarnation := member.Lock.Latest + receipt.Incarnation(rapid.IntRange(0, 1).Draw(t, "incarnation lead"))
-	capabilities := identity.Capabilities{SoftwareVersion: "third", KeepsLostZonesClosed: rapid.Bool().Draw(t, "keeps lost zones closed")}
+	capabilities := identity.Capabilities{SoftwareVersion: "third"}
 	if rapid.Bool().Draw(t, "has machine ID") {
 		capabilities.MachineID = machineID
 	}

@@ -31,8 +31,6 @@ type Capabilities struct {
 	SoftwareVersion string `cbor:",omitempty"`
 	// MachineID is a hash of the hardware's serial number, or zero. It is not part of Append.
 	MachineID uint64 `cbor:",omitempty"`
-	// KeepsLostZonesClosed means that the handshake had a MachineID, even a zero one. No node of an earlier release sends that field.
-	KeepsLostZonesClosed bool `cbor:",omitempty"`
 	// HasStallReports means that a device can send wire.Stalls, or that a relay takes them. It concerns only the link, and is not part of Append.
 	HasStallReports bool `cbor:"-"`
 }
@@ -124,6 +122,6 @@ func (c *Capabilities) AppendMachineID(buffer []byte) []byte {
 // ReadMachineID parses what AppendMachineID wrote.
 func (c *Capabilities) ReadMachineID(reader *codec.Reader) {
 	if reader.Len() > 0 {
-		c.MachineID, c.KeepsLostZonesClosed = reader.Uint(), true
+		c.MachineID = reader.Uint()
 	}
 }
