@@ -12,7 +12,7 @@ while the original still had a lease, unless a detection came in time. Receipts 
 
 1. Relays give a lease only to the holder that the site's own feed names.
 2. Confirmations are those of the holder, received while it held the key.
-3. They count once the former holder's lease has ended.
+3. They count once the former holder's lease has ended, and any braking time ([review](review-key-lock.md)).
 
 | Question | Options | Choice and reason |
 |---|---|---|
