@@ -39,7 +39,7 @@ func TestOperatorRecoversAndResumesASiteThatLostADiskInAnOutage(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if recoveries := recorded.Header.Timeline.Recoveries; len(recoveries) != 1 || recoveries[0].Resume.End == checker.Never {
+	if recoveries := recorded.Timeline.Recoveries; len(recoveries) != 1 || recoveries[0].Resume.End == checker.Never {
 		t.Fatalf("the recoveries are %+v, expected one that was resumed", recoveries)
 	}
 	result, err := recorded.Check(loaded)
