@@ -42,7 +42,7 @@ test of the encoding. No released device was run for it.
   are in `histories_test.go`, which asserts the new rule.
 - Tests that combine an empty voter with a cold start now run `sites recover`. `restartWithoutWAN` instead wipes its gateway after the cold start.
 - `TestRestoredOrWipedRobotDoesNotLetTheOldMajorityClearAZone` passed, and is now an expected failure of K8: the
-  rule `possible_fork` no longer discounts a wiped or restarted robot.
+  rule `possible_fork` no longer discounts a wiped or restarted robot. A [model review](review-histories.md) restored the rule and the test.
 - `TestRobotNeverUsesTheZoneStateOfARestoredSoleVoter` and `TestRelayDropsAFeedThatTheRestoredLedgerDoesNotContinue` expect a halt, and recover.
 - Sites start sooner in the simulator. `TestUnmarkedDirectoryOfAnotherRoleSiteOrFleetIsRefused` therefore waits longer
   for a relay list. `TestDownloadedSnapshotKeepsTheInlinePayloadsOfTheReplacedLog` uses the other follower; the first

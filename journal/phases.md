@@ -44,7 +44,7 @@ of that release then opens the zone. So the operator closes occupied zones with 
 - `sites resume` without a terminal waits and then resumes, so the operator's check precedes the wait. That matters only
   if excluded voters run.
 - The rule about a silent voter no longer tracks wiped or restored robots. With excluded voters running, such a robot, and a
-  feed that returns to them, the old side can clear a zone; the removed rule covered some of those cases.
+  feed that returns to them, the old side can clear a zone; the removed rule covered some of those cases. A [model review](review-histories.md) restored it, with its tests.
 - `FormerStopTime` still lengthens the first closures after a recovery. Only a recovery without a wait needs it.
 
 ## Changed checks

@@ -130,3 +130,23 @@ func TestRecoveryWithoutBorrowedVotersSurvivesAPowerCutAndTheirReturn(t *testing
 		})
 	}
 }
+
+func TestVoterThatOnlyTheRosterHasDroppedJoinsAColdStart(t *testing.T) {
+	t.Parallel()
+	isDropped := false
+	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 4}"}, configure: func(config *engine.Config, _ *fleet.Authority) {
+		if isDropped {
+			setInitialRoster(config, 9, 4, 0, 1, 3)
+		} else {
+			setInitialRoster(config, 1, 4, 0, 1, 2)
+		}
+	}})
+	gateways := f.listNodes("s00-gateway")
+	f.mustCallGateway(gateways[0], &ledger.CloseZone{Zone: "z00", Holder: "door"})
+	isDropped = true
+	f.injectFault(scenario.ActionKill, gateways...)()
+	f.Run(settleTimeout)
+	if f.getClosureIDs(gateways[0])["door"] == "" {
+		t.Error("the closure is lost")
+	}
+}
