@@ -1,10 +1,12 @@
 package systemtest
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/ledger/charter"
@@ -89,4 +91,20 @@ func TestRecoveryKeepsASiteThatOnlyOneGatewayKnows(t *testing.T) {
 	if status := f.getStatus(id); status.Outcome != ledger.OutcomePending {
 		t.Errorf("message %s is %s with the targets %+v, expected it to wait for the added site", id, status.Outcome, status.Targets)
 	}
+}
+
+// The robots know fallback gateways of the added site, but a recovery asks only gateways.
+func TestRecoveryWithoutTheFleetDirectoryDoesNotCompleteWithoutAnAddedSite(t *testing.T) {
+	t.Parallel()
+	f := startFleetWithAddedSite(t, defaultSite, defaultSite)
+	f.cutPaths(f.listNodes("s00"), f.listNodes("s01"))
+	f.injectFault(scenario.ActionWipe, f.listNodes("s00-gateway")...)()
+	f.recoverAndResume("s00-gateway-0000")
+	id := f.publishMessage(ledger.Publish{To: "class=robot"})
+	f.Run(settleTimeout)
+	var symptom error
+	if status := f.getStatus(id); status.Outcome == ledger.OutcomeComplete {
+		symptom = fmt.Errorf("message %s is complete with %d of 6 robots", id, status.Targets.Total)
+	}
+	knownbug.ExpectFailure(t, "operations2-1", symptom)
 }
