@@ -73,8 +73,18 @@ func (h *health) findDetectionTime(node int, clone *Fault) time.Duration {
 func (h *health) hasUndetectableClone(node int, since time.Duration, answer Interval) bool {
 	return slices.ContainsFunc(h.nodeFaults[node], func(clone *Fault) bool {
 		return clone.Action == scenario.ActionClone && (Interval{since, answer.End}).Overlaps(Interval{clone.Start, clone.UndoneAt}) &&
-			h.hasFault(node, getDetectionWindow(clone), silencesNode) && answer.Start < h.findDetectionTime(node, clone)
+			h.wasSilentBeforeDetection(node, clone, answer.End) && answer.Start < h.findDetectionTime(node, clone)
 	})
+}
+
+// wasSilentBeforeDetection reports whether the real node was silent during the detection window of clone. Only a ledger
+// detects a duplicate, so an outage in that window extends it until end.
+func (h *health) wasSilentBeforeDetection(node int, clone *Fault, end time.Duration) bool {
+	window := getDetectionWindow(clone)
+	if h.outages[h.scenario.Nodes[node].SiteIndex].overlaps(window) {
+		window.End = max(window.End, end)
+	}
+	return h.hasFault(node, window, silencesNode)
 }
 
 // hasClone reports whether a clone of node ran during window, before the ledger had to know of it.

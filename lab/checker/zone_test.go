@@ -94,6 +94,20 @@ func TestZoneRules(t *testing.T) {
 			f.addFault(scenario.ActionClone, 2*second, 15*second, robotC)
 			f.addFault(scenario.ActionPause, second, 3*second, robotC)
 		}, []Rule{RuleUnconfirmedRobot}},
+		"clone of a robot that falls silent soon after an outage": {14 * second, func(f *fixture) {
+			f.addFault(scenario.ActionClone, 4*second, 15*second, robotC)
+			f.addFault(scenario.ActionKill, 5*second, 7*second, gatewayA, gatewayB, gatewayC)
+			f.addFault(scenario.ActionPause, 9600*millisecond, 15*second, robotC)
+		}, nil},
+		"clone of a robot that keeps running after an outage": {14 * second, func(f *fixture) {
+			f.addFault(scenario.ActionClone, 4*second, 15*second, robotC)
+			f.addFault(scenario.ActionKill, 5*second, 11*second, gatewayA, gatewayB, gatewayC)
+		}, []Rule{RuleUnconfirmedRobot}},
+		"clone of a robot that falls silent long after an outage": {14 * second, func(f *fixture) {
+			f.addFault(scenario.ActionClone, second, 15*second, robotC)
+			f.addFault(scenario.ActionKill, 2*second, 3*second, gatewayA, gatewayB, gatewayC)
+			f.addFault(scenario.ActionPause, 9600*millisecond, 15*second, robotC)
+		}, []Rule{RuleUnconfirmedRobot}},
 		"clone with a valid open state": {11 * second, func(f *fixture) {
 			confirm(f)
 			f.Zones.Clones = []CloneViews{{Node: robotC, Views: []ZoneView{{Interval: Interval{9500 * millisecond, 9500 * millisecond}, ValidFor: 2 * second}}}}
