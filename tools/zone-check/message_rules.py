@@ -70,12 +70,12 @@ def check_p2_states_are_final(history):
 
 
 def check_p2_counts(history):
-    """The targets are frozen, each has a state, and `complete` means that all are delivered."""
+    """The targets are frozen, each has a state, and `complete` means that all are delivered and each site has answered."""
     for answer in history.events["status"]:
         if answer["status"] == 200:
             counts, total = answer["body"]["targets"], history.accepted[answer["id"]]["body"]["targets"]["total"]
             yield (counts["delivered"] + counts["pending"] + counts["refused"] == counts["total"] == total
-                   and (answer["body"]["outcome"] == "complete") == (counts["delivered"] == total)), answer
+                   and (answer["body"]["outcome"] == "complete") == (counts["delivered"] == total and "unverified_sites" not in answer["body"])), answer
 
 
 def check_p4_once_in_order(history):

@@ -1,6 +1,7 @@
 """The promises about zones. Each rule yields (is_kept, evidence) for each case that it can decide."""
 
 import bisect
+import collections
 import itertools
 from collections.abc import Iterator
 from typing import Any
@@ -9,8 +10,8 @@ from fleet import BRAKING_TIME, MAX_STALENESS, POSITION_TTL, RESUME_WAIT, ZONES
 from history import MAX_ANSWER_DELAY, History, covers_request, merge_periods
 
 ROUNDING_ERROR = 0.002
-# The key lock's 3.5 s, a relay's interval between two reports, and a commit.
-DUPLICATE_DETECTION_TIME = 4.5
+# Counted from the clone's connection. The manual has about 3 s from its registration.
+DUPLICATE_DETECTION_TIME = 4.0
 COLD_START_TIME = 5.0
 
 Cases = Iterator[tuple[bool, Any]]
@@ -113,12 +114,14 @@ def check_permit_has_closures(history):
 
 
 def check_clear_means_known(history):
-    """After a clear answer, the next permit of each robot in the zone has the closure."""
-    permits = {robot: [permit for permit in history.events["permit"] if permit["robot"] == robot] for robot in history.robots}
+    """After a clear answer, the next permit of each machine of the site has the closure, in the zone or outside it."""
+    permits = collections.defaultdict(list)
+    for permit in history.events["permit"]:
+        permits[permit["robot"], permit.get("is_clone")].append(permit)
     for answer in history.clear_answers:
-        for robot in history.list_robots_in_zone(answer):
-            index = bisect.bisect(permits[robot], answer["received"], key=lambda permit: permit["sent"])
-            for permit in permits[robot][index:index + 1]:
+        for (robot, _), machine_permits in permits.items():
+            index = bisect.bisect(machine_permits, answer["received"], key=lambda permit: permit["sent"])
+            for permit in machine_permits[index:index + 1]:
                 if any((closure.has_payload or history.robots[robot]["reads_state"]) and permit["received"] < closure.lost_at
                        for closure in history.list_standing_closures(answer["zone"], answer["sent"], permit["received"])):
                     yield answer["zone"] in permit["closed"], {"answer": answer, "permit": permit}
@@ -184,13 +187,13 @@ def check_unsupported_blocks(history):
 
 
 def check_clone_blocks(history: History) -> Cases:
-    """Two machines with one key are detected, and the robot's zone is then not clear until `members confirm`."""
+    """Two machines with one key are detected, and no zone is then clear until `members confirm`."""
     for clone in history.events["clone"]:
         blocker = {"name": clone["node"], "cause": "duplicate"}
         detected_at = min([clone["start"] + DUPLICATE_DETECTION_TIME] + [
             answer["received"] for answer in history.events["clearance"] if clone["start"] < answer["sent"] and blocker in answer["body"].get("blocking", [])])
         for answer in history.events["clearance"]:
-            if detected_at < answer["sent"] and answer["received"] < clone["time"] and clone["node"] in history.list_robots_in_zone(answer):
+            if detected_at < answer["sent"] and answer["received"] < clone["time"]:
                 yield not answer["body"].get("clear"), answer
 
 
