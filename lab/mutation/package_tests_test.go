@@ -49,7 +49,7 @@ func TestPackageTestReportsPlantedDefect(t *testing.T) {
 		{"stream resumes without a valid ticket", "TestSenderWatchSkipsNoSequenceThatALossHasReused",
 			replacement{"internal/ledger/senderwatch.go", "!s.Tickets.Contains(query.Ticket) ||", ""}},
 		{"passed message is applied", "TestAppliedIsClaimedOnlyForStatedEntries",
-			replacement{"internal/device/inbox/statement.go", "isHandled := s.stated[Handled].containsSerial(committed.serial)", "isHandled := true"}},
+			replacement{"internal/device/inbox/statement.go", "isHandled := !committed.isDeclined && s.stated[Handled].containsSerial(committed.serial)", "isHandled := true"}},
 		{"range covers its whole epoch", "TestAppliedIsClaimedOnlyForStatedEntries",
 			replacement{"internal/device/inbox/statement.go", "Sequence: max(stated.First, 1) - 1}", "Sequence: 0}"}},
 		{"committed cursor states a skipped message", "TestAppliedIsClaimedOnlyForStatedEntries",
