@@ -21,7 +21,8 @@ type defect struct {
 // scenarioSeeds has the seeds with which each scenario runs.
 var scenarioSeeds = map[string][]int{
 	"braking.yaml": {1, 2, 3}, "clones.yaml": {1, 2, 3, 4, 5, 6}, "cold-start.yaml": {1, 2}, "delay.yaml": {1}, "credit.yaml": {1}, "devices.yaml": {1, 2, 3, 4, 5, 6}, "gossip.yaml": {1}, "zones.yaml": {1, 2, 3},
-	"voters.yaml": {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20},
+	"voters.yaml":              {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20},
+	"cold-start-rollback.yaml": {1, 2}, "voters-rollback.yaml": {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20},
 }
 
 var defects = []defect{
@@ -88,7 +89,8 @@ var defects = []defect{
 	},
 	{
 		name: "double handoff", scenario: "devices.yaml", expectedRule: checker.RuleRepeatedHandoff,
-		replacements: []replacement{{"internal/device/inbox/subscription.go", "{ s.position = serial }", "{ s.position = s.deleted }"}},
+		replacements: []replacement{{"internal/device/inbox/subscription.go", "s.subscribed, s.position = ranges.GetPosition(), ranges.GetPosition()",
+			"s.subscribed, s.position = ranges.GetPosition(), s.deleted"}},
 	},
 	{
 		name: "reordered handoff", scenario: "devices.yaml", expectedRule: checker.RuleRepeatedHandoff,
@@ -122,7 +124,7 @@ var defects = []defect{
 		}},
 	},
 	{
-		name: "restarted voter votes at once", scenario: "voters.yaml", expectedRule: checker.RuleLostMessage,
+		name: "restarted voter votes at once", scenario: "voters-rollback.yaml", expectedRule: checker.RuleLostMessage,
 		replacements: []replacement{{"internal/ledger/consensus/identity.go", "g.random.Uint64N(math.MaxInt64-maxPlaceholderID)",
 			"uint64(g.replica.self[len(g.replica.self)-1])%math.MaxInt8"}},
 	},
@@ -135,7 +137,7 @@ var defects = []defect{
 			write.batch.notifyWaiters(now, nil)`}},
 	},
 	{
-		name: "a majority suffices for a cold start", scenario: "cold-start.yaml", expectedRule: checker.RuleLostMessage,
+		name: "a majority suffices for a cold start", scenario: "cold-start-rollback.yaml", expectedRule: checker.RuleLostMessage,
 		replacements: []replacement{{"internal/ledger/consensus/quorum.go", "return !slices.ContainsFunc(e.listVoters(),",
 			"return len(participants) >= computeMajority(len(e.listVoters())) || !slices.ContainsFunc(e.listVoters(),"}},
 	},
