@@ -23,6 +23,10 @@ import (
 func startGateways(t *testing.T, handlers ...http.HandlerFunc) *Client {
 	t.Parallel()
 	config := Config{FailoverDelay: 20 * time.Millisecond}
+	if len(handlers) == 1 {
+		// A single address gets copies too, since it may be a load balancer. Their number would depend on the machine's load.
+		config.FailoverDelay = time.Minute
+	}
 	for _, handler := range handlers {
 		server := httptest.NewUnstartedServer(answerAsGateway(handler))
 		server.Config.Protocols = new(http.Protocols)
