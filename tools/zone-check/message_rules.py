@@ -1,5 +1,6 @@
 """The promises P1, P2, P4 and P6. Each rule yields (is_kept, evidence) for each case that it can decide."""
 
+import collections
 import math
 
 from history import History
@@ -106,14 +107,25 @@ def check_p4_once_in_order(history):
 
 
 def check_p6_accepted_is_saved(history):
-    """After the faults, each accepted message outside a loss of history is complete, and every robot has had it."""
+    """After the faults, each accepted message outside a loss of history is complete, and every robot has had it.
+
+    A robot that omits a message from its commits may lose its receipt.
+    """
+    omitting_robots = collections.defaultdict(set)
+    for event in history.events["entry"]:
+        if event["statement"] == "omitted":
+            omitting_robots[event["entry"]["id"]].add(event["robot"])
+    unconfirmed_robots = {answer["id"]: {peer["name"] for peer in answer["body"].get("peers", []) if peer["state"] != "delivered"}
+                          for answer in history.events["peers"] if answer["sent"] > history.settled_at}
     handoff_times = index_handoff_times(history)
     statuses = {answer["id"]: answer["body"] for answer in history.events["status"] if answer["sent"] > history.settled_at}
     for message_id, publish in history.accepted.items():
         if not history.find_loss(publish):
             missing = [name for name, robot in history.robots.items() if robot["time"] < publish["sent"] and (name, message_id) not in handoff_times]
             status = statuses.get(message_id, {})
-            yield status.get("outcome") == "complete" and not missing, {"id": message_id, "missing": missing, "status": status}
+            unconfirmed = unconfirmed_robots.get(message_id, set())
+            is_excused = bool(status and unconfirmed) and unconfirmed <= omitting_robots[message_id]
+            yield (status.get("outcome") == "complete" or is_excused) and not missing, {"id": message_id, "missing": missing, "status": status}
 
 
 RULES = [check_p1_id_names_one_content, check_p1_receipt_is_true, check_p1_applied_is_stated, check_p1_no_receipt_while_unreachable,
