@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/gateway/api/apitest"
@@ -59,7 +60,9 @@ type lossyClient struct {
 
 func startLossyClient(t *testing.T, fleet *apitest.Fleet) *lossyClient {
 	lossy := &lossyClient{}
-	lossy.Client = startProxiedClient(t, fleet, func(writer http.ResponseWriter, request *http.Request, gateway http.Handler) {
+	// On a slow machine, a copy for the next gateway could arrive after loseAnswer has returned, and be forwarded.
+	config := client.Config{Token: fleet.AdminToken, FailoverDelay: time.Minute}
+	lossy.Client = startProxiedClientWith(t, config, fleet, func(writer http.ResponseWriter, request *http.Request, gateway http.Handler) {
 		isExempt := request.Header.Get(client.TicketHeader) == client.FetchTicket && !lossy.losesFetches.Load()
 		if handle := lossy.handleLost.Load(); handle != nil && request.Header.Get(client.CallIDHeader) != "" && !isExempt {
 			(*handle)(request, gateway)
