@@ -23,6 +23,7 @@ These replace the mechanisms that the entries marked *superseded* describe.
 - [`applied` is stated, never inferred](stated-cursors.md)
 - Model reviews of [histories](review-histories.md), [the key lock](review-key-lock.md), [tickets](review-tickets.md), [cursors](review-cursors.md), and [exports and upgrades](review-export-and-upgrade.md)
 - [Random simulations of these mechanisms](history-simulations.md), and [their independent promise check](history-promise-check.md)
+- [A model review of their changed checks](review-changed-checks.md)
 - [Two planted defects that need a rolled-back disk](history-mutants.md)
 
 ## Zones and clearance

@@ -352,3 +352,18 @@ The method and the kind of machine were the same. No run had a violation, and ea
 | Deliveries per CPU-second | 826, 891, 905 | 848, 847, 851 |
 | Gateways' CPU, s | 213, 199, 197 | 223, 224, 221 |
 | Steal, % | 0.7, 0.1, 0.1 | 0.1, 0.2, 1.1 |
+
+## Histories, tickets, locks and stated cursors against the third release
+
+Alternating runs on an otherwise idle machine with 32 cores, each with the scenario's own seed. All 18 passed without a violation. Cells list each run.
+
+| Workload | Commit | `a102d81a` | That commit |
+|---|---|---|---|
+| `site.yaml`, closure p99, ms | `c02c1f5e` | 95.5, 81.3, 82.5 | 85.2, 91.4, 84.0 |
+| `site.yaml`, closure p99, ms | `7db17a5c` | 104.2, 84.8, 82.6 | 89.9, 86.5, 87.8 |
+| `site.yaml`, gateway CPU, s | `7db17a5c` | 211, 180, 164 | 210, 192, 191 |
+| `site-zones.yaml`, clearance p99, ms | `4c849f78` | 3,093, 3,090, 3,087 | 3,097, 3,084, 3,083 |
+| `site-zones.yaml`, gateway CPU, s | `4c849f78` | 233, 227, 220 | 243, 230, 228 |
+
+Both medians of closure p99 are 3 ms higher, and inside the earlier release's range. Gateway CPU is higher in five of these six pairs, so a cost of a few percent is likely.
+The mechanisms were not timed one by one.
