@@ -74,3 +74,11 @@ Seeds 50197 and 50438 pass with the changed checker. Without the cause `history_
 | `TestOperatorRecoversASiteWhoseGatewaysAreWiped` | Calls `WatchSite` itself | The same assertion, and the count of recoveries |
 | Planted defect "double handoff" | New anchor | The same scenario and rule |
 | The two masked defects | Run `cold-start-rollback.yaml` and `voters-rollback.yaml` | The same rule and seeds. The unmodified product also still runs both scenarios with a wipe. |
+
+## 10,000 runs at `7db17a5c`
+
+Seeds 8100000 to 8109999, with the two exemptions above. 8 runs failed, and none was traced.
+
+- P5: 8100286, 8104609, 8105913 and 8106231 delay a large payload. 8103389, 8106527 and 8107233 delay a clearance.
+- P6 `lost_payload`: 8106135. All voters lose power and one its disk, 0.5 s after a patch for another site's zone. Two healthy targets end as `expired`.
+  A recovery expires messages whose targets were frozen late, which may be the cause.
