@@ -79,7 +79,7 @@ func WithCursor(cursor Cursor) Option {
 // a disk write that the kernel delays can stall every goroutine. [Node.Close] does not undo this.
 //
 // It is off by default. Use it in a program that does little besides running the node, and
-// never in one whose goroutines must stop a motor in time. journal/device-build.md has the measurements.
+// never in one whose goroutines must stop a motor in time. journal/decisions/device-build.md has the measurements.
 func WithRuntimeTuning() Option {
 	return func(options *settings) error {
 		options.TunesRuntime = true

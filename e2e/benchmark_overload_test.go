@@ -47,7 +47,7 @@ type overloadPhase struct {
 }
 
 // BenchmarkOverload times closures before, during and after three kinds of overload. The phase "after" starts 5 s after
-// the overload ends. Run it with -benchtime 1x under taskset; journal/admission.md has results.
+// the overload ends. Run it with -benchtime 1x under taskset; journal/decisions/admission.md has results.
 func BenchmarkOverload(b *testing.B) {
 	for _, flood := range [][2]string{{"site-flood", "site=s00,class!=gateway"}, {"ledger-flood", "name=s00-gateway-0002"}} {
 		b.Run(flood[0], func(b *testing.B) {

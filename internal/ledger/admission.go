@@ -14,7 +14,7 @@ import (
 )
 
 // The leader proposes every request at once, except normal and bulk publishes. Those wait in front of the
-// log, where they delay nothing else, until two rate limiters admit them. See journal/admission.md.
+// log, where they delay nothing else, until two rate limiters admit them. See journal/decisions/admission.md.
 const (
 	// A congested site refuses a publish that has waited this long. Both are below a client's failover delay.
 	maxNormalQueueingDelay = 200 * time.Millisecond

@@ -11,7 +11,7 @@ import (
 )
 
 // Safety publishes never wait for admission. A flood of them would delay every closure without a bound, so its senders are
-// refused while a gateway lacks the CPU time for safety data and most targets confirm late. See journal/bug-k18-collapse-under-overload.md.
+// refused while a gateway lacks the CPU time for safety data and most targets confirm late. See journal/bugs/k18-collapse-under-overload.md.
 const (
 	// lateSafetyLifetime spans the rounds without a sample.
 	lateSafetyLifetime = 2 * time.Second

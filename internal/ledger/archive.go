@@ -14,7 +14,7 @@ import (
 // neverDue follows every lowerTime.
 const neverDue lowerTime = math.MaxInt64
 
-// archive has the messages that are no longer recent, in pages. See journal/history-on-disk.md.
+// archive has the messages that are no longer recent, in pages. See journal/decisions/history-on-disk.md.
 // A method that reads a page panics with a paging.ReadError if it cannot.
 type archive struct {
 	// pages have disjoint ranges of numbers, and ascend.

@@ -6,7 +6,7 @@ import (
 
 // Devices confirm a message by its ID alone, so no ID may name two contents. A recovery, or a cold start from
 // old disks, can commit the tail of a deposed leader after its successor has used the same sequences. Each leader
-// therefore numbers its messages in an epoch of its own, counted up from the ledger's. See journal/message-epochs.md.
+// therefore numbers its messages in an epoch of its own, counted up from the ledger's. See journal/decisions/message-epochs.md.
 
 // maxUnseenElectionCount bounds the elections that a deposed leader misses while it still receives receipts.
 const maxUnseenElectionCount = 16

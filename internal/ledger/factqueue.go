@@ -11,7 +11,7 @@ import (
 )
 
 // Each round of consensus costs every voter a sync and several wake-ups, so the rounds of a busy site follow these
-// delays and not its receipt rate. journal/ledger-rounds.md has the measurements.
+// delays and not its receipt rate. journal/decisions/ledger-rounds.md has the measurements.
 const (
 	// factDelay is how long ordinary facts wait for others, and the longest that urgent ones wait for the commit of earlier ones.
 	factDelay = 10 * time.Millisecond

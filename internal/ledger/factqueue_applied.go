@@ -9,7 +9,7 @@ import (
 
 const (
 	// appliedFactSpacing separates the proposals of Applied facts while no caller waits for them.
-	// A proposal stalls the leader in proportion to it: 12 to 23 ms for one second (journal/closure-tail.md).
+	// A proposal stalls the leader in proportion to it: 12 to 23 ms for one second (journal/decisions/closure-tail.md).
 	appliedFactSpacing = 200 * time.Millisecond
 	// appliedPollTimeout is how long after a request at LevelApplied its caller is assumed to poll.
 	appliedPollTimeout = 10 * time.Second

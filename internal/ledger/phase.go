@@ -8,7 +8,7 @@ import (
 	"github.com/kernwick/kernwick/internal/model/memberset"
 )
 
-// Phase says whether a site's robots may move and its zones can be clear. journal/phases.md has the reasons.
+// Phase says whether a site's robots may move and its zones can be clear. journal/decisions/phases.md has the reasons.
 //
 //	serving -> held      a history replaces another, or an excluded voter turns out to have further entries
 //	held    -> serving   Resume

@@ -11,7 +11,7 @@ import (
 )
 
 // The state machine rejects a publish whose predecessor it lacks, which alone guarantees the order. The leader
-// avoids that rejection by holding a publish until its predecessor is proposed. See journal/ordered-publishes.md.
+// avoids that rejection by holding a publish until its predecessor is proposed. See journal/decisions/ordered-publishes.md.
 const (
 	// predecessorTimeout is how long a publish waits for the one that Publish.After names.
 	predecessorTimeout = time.Second

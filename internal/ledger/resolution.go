@@ -10,7 +10,7 @@ import (
 )
 
 // resolution belongs to a message that was accepted before some sites had evaluated
-// its selectors. It is immutable. See journal/unresolved-sites.md.
+// its selectors. It is immutable. See journal/decisions/unresolved-sites.md.
 type resolution struct {
 	selectors         Resolve
 	threshold         Threshold

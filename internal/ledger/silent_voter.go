@@ -8,7 +8,7 @@ import (
 
 // A silent voter may have been recovered as another history, which the robots have then joined. A robot that returns
 // from there halts this ledger, so one connected robot is a witness against that, unless its disk may have lost the
-// marker. This rule only stops a site. See journal/bug-k8-forced-recovery-forks.md.
+// marker. This rule only stops a site. See journal/bugs/k8-forced-recovery-forks.md.
 
 // silentVoterTimeout is the duration of the survey that precedes a recovery without the other voters.
 const silentVoterTimeout = 3 * time.Second

@@ -11,7 +11,7 @@ import (
 // A call can arrive after its caller has given up, and after another process has repeated and undone the change.
 // Its ticket says which commands the caller can have seen. The state keeps the index of the last command for each
 // member, for the settings and for the voters, and refuses an older ticket. Those indexes never decrease, so every
-// copy of a refused call is refused too. See journal/tickets.md.
+// copy of a refused call is refused too. See journal/decisions/tickets.md.
 
 // TicketParameter is the Error.Parameter of a call whose ticket is missing, lost or outdated.
 const TicketParameter = "Kernwick-Ticket"

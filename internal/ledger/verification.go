@@ -10,7 +10,7 @@ import (
 
 // A gossiped roster can be of any age, so only a site's own ledger can state that no further member matches.
 // If that ledger is silent, a message without a zone selector goes to the members of the gossiped roster,
-// and cannot complete until the site has verified them. See journal/bug-history-2-outdated-roster.md.
+// and cannot complete until the site has verified them. See journal/bugs/history-2-outdated-roster.md.
 
 // namedMembers has, by site, every member that a selector can match. It is nil if any site may have another.
 type namedMembers map[*site]memberset.Set

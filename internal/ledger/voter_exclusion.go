@@ -12,7 +12,7 @@ import (
 )
 
 // A removal closes a gateway's links at once, and a cold start needs every voter of the group.
-// So the group drops the voter first. See journal/bug-admin-10-cold-start-needs-removed-voter.md.
+// So the group drops the voter first. See journal/bugs/admin-10-cold-start-needs-removed-voter.md.
 const (
 	// exclusionTimeout bounds the delay of a removal, which may concern a stolen gateway.
 	exclusionTimeout = 3 * time.Second

@@ -10,7 +10,7 @@ import (
 
 // isWithdrawal reports whether fact is a refusal that names the start of each member. A device refuses a message that
 // it has confirmed when a cursor shows that the application got it only as a gap notice. The peer's state stays
-// delivered, but that start no longer counts for the message's clearance. See journal/cursor-gaps.md.
+// delivered, but that start no longer counts for the message's clearance. See journal/decisions/cursor-gaps.md.
 func isWithdrawal(fact *receipt.Fact) bool {
 	return fact.Outcome == receipt.Refused && namesEveryStart(fact)
 }

@@ -90,7 +90,7 @@ func (s *zoneRegistry) setGuarantee(index memberset.Index, declared *roster.Stop
 }
 
 // computeStopTime returns the time, on this replica's clock, from which a robot has the closure of z or
-// stands still, or Never if the robot has no guarantee. journal/zones.md has the argument.
+// stands still, or Never if the robot has no guarantee. journal/decisions/zones.md has the argument.
 func (s *zoneRegistry) computeStopTime(z *zone, index memberset.Index) monotonic.Time {
 	robot, declared := s.zones.getRobot(index), s.getDeclaredGuarantee(index)
 	if robot.Guarantee == nil || declared == nil || robot.IsGuaranteeSuspended {

@@ -11,7 +11,7 @@ import (
 	"github.com/kernwick/kernwick/internal/model/zonestate"
 )
 
-// journal/zones.md has the reasons for these bounds.
+// journal/decisions/zones.md has the reasons for these bounds.
 const (
 	// zoneBroadcastInterval is the longest that a change waits for others before the members outside its zone are sent it.
 	zoneBroadcastInterval = 120 * time.Millisecond

@@ -143,7 +143,7 @@ func (s *Session) mayHoldPayload(progress *cursor, next entry) bool {
 // deferPayload reports whether the device must fetch the payload of the next offer, and records that.
 //
 // After a loss, the stream data behind the hole occupies the device's window until the hole is repaired.
-// Chunks do not, so they keep such a link full, but cost more airtime. journal/catch-up.md has the measurements.
+// Chunks do not, so they keep such a link full, but cost more airtime. journal/decisions/catch-up.md has the measurements.
 func (s *Session) deferPayload(now monotonic.Time, progress *cursor, next entry) bool {
 	if next.header.Size < minDeferredBytes || !s.connection.IsWindowLimited() {
 		return false

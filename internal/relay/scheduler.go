@@ -42,7 +42,7 @@ const (
 // scheduler gives each live offer a release time and a deadline. Between a device's earliest of each, all its offers leave in one burst.
 //
 // A closure is as slow as the slowest device of its zone, so those devices should sync at the same time. Both times
-// therefore count from a message's arrival, which is nearly the same instant at every relay. journal/closure-tail.md has the measurements.
+// therefore count from a message's arrival, which is nearly the same instant at every relay. journal/decisions/closure-tail.md has the measurements.
 type scheduler struct {
 	congestion congestionEstimator
 	// closureAt and highFanoutClosureAt are the arrivals of the last safety message that required a device and of the last wide one, or 0.

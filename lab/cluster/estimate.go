@@ -8,7 +8,7 @@ import (
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
-// The CPU time of each kind of work (journal/several-machines.md). Only the ratios matter.
+// The CPU time of each kind of work (journal/measurements/several-machines.md). Only the ratios matter.
 const (
 	idleDeviceCostPerSecond  = 500 * time.Microsecond
 	idleGatewayCostPerSecond = 80 * time.Millisecond

@@ -11,7 +11,7 @@ import (
 // newAttributes keeps a node out of the terminal's process group, so that
 // Ctrl-C reaches only the lab. A node that is not detached dies with the lab.
 // A gateway gets a session, which Linux schedules as one group. Within the devices' group,
-// each device that wakes would preempt it whatever its niceness (journal/crowded-machines.md).
+// each device that wakes would preempt it whatever its niceness (journal/measurements/crowded-machines.md).
 func (p *process) newAttributes() *syscall.SysProcAttr {
 	if p.isDetached {
 		return &syscall.SysProcAttr{Setsid: true}

@@ -106,7 +106,7 @@ func (run *Run) measureWindow(start time.Duration, samples []checker.Sample, res
 }
 
 // measureClosures measures the closures around the faults of relays, and the others, separately. Failovers can delay about
-// 1% of all closures, whose p99 then says only whether it was a little more or less. journal/soak.md has the measurements.
+// 1% of all closures, whose p99 then says only whether it was a little more or less. journal/measurements/soak.md has the measurements.
 func (run *Run) measureClosures(samples []checker.Sample) map[string]float64 {
 	faults := run.listRelayFaults()
 	var undisturbed, disturbed []checker.Sample

@@ -45,7 +45,7 @@ var wallEpoch = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
 // Options selects what a run logs and measures. Only Tick changes its course.
 type Options struct {
 	// Tick is the resolution of virtual time, a divisor of MaxTick. Each hop and each job takes up to one more. The default is
-	// small, to keep latencies true. 1 ms is for tens of thousands of nodes, whose workers then wait less: see journal/scale.md.
+	// small, to keep latencies true. 1 ms is for tens of thousands of nodes, whose workers then wait less: see journal/measurements/scale.md.
 	Tick time.Duration
 	// Log receives the nodes' logs and the faults, with virtual times. Nil disables them.
 	Log      io.Writer

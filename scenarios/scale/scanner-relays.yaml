@@ -1,5 +1,5 @@
 # Four seconds of kestrel.yaml for the simulator, in which all 14,800 scanners are relays too.
-# It misses closure_p99, which is why scanners are not relays by default: see journal/scale.md.
+# It misses closure_p99, which is why scanners are not relays by default: see journal/measurements/scale.md.
 seed: 7
 duration: 4s
 drain: 20s

@@ -1,6 +1,6 @@
 // Package hashindex finds values by a key that they contain. It stores one
 // pointer and a part of its hash per slot, where a Go map would store the key again: 16 to 32 bytes
-// for each value instead of 50 to 90 with a 32-byte key (journal/ledger.md).
+// for each value instead of 50 to 90 with a 32-byte key (journal/decisions/ledger.md).
 package hashindex
 
 import "hash/maphash"

@@ -1,7 +1,7 @@
 // Package parallelism keeps a process on one Go processor, except while it has work for more.
 //
 // With an idle processor, each goroutine that becomes runnable wakes a thread that searches for work.
-// A process with many small events spends a third of its CPU time on that. See journal/event-cost.md.
+// A process with many small events spends a third of its CPU time on that. See journal/decisions/event-cost.md.
 package parallelism
 
 import (

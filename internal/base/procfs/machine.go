@@ -31,7 +31,7 @@ func (t CPUTimes) ComputeCapacity(earlier CPUTimes) time.Duration {
 }
 
 // ComputeBusyTime returns the time since earlier in which the cores were not idle. A tickless kernel measures
-// idle time, but only samples user and system time at its ticks, which undercounts short wake-ups (journal/scale.md).
+// idle time, but only samples user and system time at its ticks, which undercounts short wake-ups (journal/measurements/scale.md).
 func (t CPUTimes) ComputeBusyTime(earlier CPUTimes) time.Duration {
 	return max(0, t.ComputeCapacity(earlier)-(t.Idle+t.IOWait-earlier.Idle-earlier.IOWait))
 }

@@ -22,7 +22,7 @@ const (
 
 // refetch holds the messages of one sender that the disk lacks although the application has committed them, as after a
 // wipe. They are fetched only for their receipts, so later messages do not wait for them: a gap takes their position in
-// the sender's stream. journal/catch-up.md has the measurements.
+// the sender's stream. journal/decisions/catch-up.md has the measurements.
 type refetch struct {
 	// queue uses only the fields of receiveState that concern pending messages, and parent.
 	queue stream

@@ -16,7 +16,7 @@ import (
 //	nothing                                 Skipped. A Delivered claim that was already made stays, unless it is of a safety message.
 //
 // A message that the subscriber has got since Open counts as Skipped if the cursor states nothing.
-// See journal/stated-cursors.md.
+// See journal/decisions/stated-cursors.md.
 
 const (
 	// maxStatedRangeCount allows a range for each message of the largest default backlog.

@@ -26,7 +26,7 @@ type CopyOptions struct {
 	// MaxCount is the number of entries to write, or 0 for no limit.
 	MaxCount uint
 	// An entry waits until Interval has passed since the last batch. A safety message or a gap notice waits only for SafetyInterval.
-	// That is 0 by default, because it delays closures. One second halves the flash writes of a robot that can afford it (journal/file-batches.md).
+	// That is 0 by default, because it delays closures. One second halves the flash writes of a robot that can afford it (journal/decisions/file-batches.md).
 	Interval, SafetyInterval time.Duration
 	// ReportFile is called for each visible file. The next run makes a call that failed or that a crash prevented.
 	ReportFile func(entry local.Description, path string) error

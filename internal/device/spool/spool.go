@@ -3,7 +3,7 @@
 //
 // A batch of entries is synced under a hidden directory, the cursor that covers it is
 // stored, and then the entries are renamed into view. Recovery repeats each rename
-// that the stored cursor covers, and deletes the other entries. See journal/file-batches.md.
+// that the stored cursor covers, and deletes the other entries. See journal/decisions/file-batches.md.
 package spool
 
 import (

@@ -11,7 +11,7 @@ import (
 const searchBackoffGain = 4
 
 // computeSearchBackoff returns the least time between two polls of a search.
-// When all relays are overloaded, all devices search at once, and their polls must not keep it so (journal/receive-overload.md).
+// When all relays are overloaded, all devices search at once, and their polls must not keep it so (journal/decisions/receive-overload.md).
 func (c *choice) computeSearchBackoff(now monotonic.Time) time.Duration {
 	backoff := health.IdlePollInterval
 	for _, dialed := range c.dialed {

@@ -11,7 +11,7 @@ import (
 )
 
 // A commit needs only a majority, and each append costs its receiver a sync and several wake-ups. A busy leader therefore
-// sends at once only to the followers that completed the last commit. journal/gateway-events.md has the measurements.
+// sends at once only to the followers that completed the last commit. journal/decisions/gateway-events.md has the measurements.
 const (
 	// batchInterval is the least time between two appends to any other follower.
 	batchInterval = 50 * time.Millisecond

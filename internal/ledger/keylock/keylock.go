@@ -1,6 +1,6 @@
 // Package keylock is the lock on one member's key, which at most one start holds. Only the holder gets leases, and
 // only its claims count for clearance. The lock never decides which of two machines is the original: once two
-// starts have run together, nobody holds it until an operator confirms. See journal/key-lock.md.
+// starts have run together, nobody holds it until an operator confirms. See journal/decisions/key-lock.md.
 package keylock
 
 import (

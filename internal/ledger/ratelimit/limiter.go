@@ -1,5 +1,5 @@
 // Package ratelimit finds the rate of work that a site can do without a standing queue.
-// journal/admission.md has the measurements.
+// journal/decisions/admission.md has the measurements.
 package ratelimit
 
 import (

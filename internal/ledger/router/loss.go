@@ -8,7 +8,7 @@ import (
 )
 
 // A throttle without a queue drops datagrams and delays none, so round-trip times do not reveal it.
-// See journal/bug-relays3-6-throttle-without-queue.md.
+// See journal/bugs/relays3-6-throttle-without-queue.md.
 const (
 	lossInterval = 500 * time.Millisecond
 	// A sample is lossy if one in lossDivisor of at least minSampledPacketCount packets is lost.

@@ -10,7 +10,7 @@ import (
 
 // A lease is a peer age that a relay reports to a device. The site's own feed says who may get one. A relay learns
 // an age only together with every record that was committed before it, so each lease that a LeaseChange forbids
-// has an age from before that commit, however long the record is delayed. See journal/key-lock.md.
+// has an age from before that commit, however long the record is delayed. See journal/decisions/key-lock.md.
 
 // LeaseBlocks is a set of independent reasons for which no start gets a lease. They apply to a site or to one
 // member, and are apart from the holder so that a block can end without a new wait for the key.

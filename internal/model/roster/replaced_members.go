@@ -7,7 +7,7 @@ import (
 )
 
 // A history that has lost enrollments can assign their indexes again, so two rosters
-// of one site need not descend from each other. See journal/bug-review-1-forked-rosters.md.
+// of one site need not descend from each other. See journal/bugs/review-1-forked-rosters.md.
 
 // GetFingerprint returns 32 bits of the member's key, which tell two members with one index apart.
 func (m *Member) GetFingerprint() uint32 { return binary.LittleEndian.Uint32(m.PublicKey[:]) }

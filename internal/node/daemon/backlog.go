@@ -19,7 +19,7 @@ const (
 	backlogWarningInterval = time.Minute
 )
 
-// backlogTimer detects a standing queue in the socket. See journal/receive-overload.md.
+// backlogTimer detects a standing queue in the socket. See journal/decisions/receive-overload.md.
 type backlogTimer struct {
 	// startedAt is the time of the first of consecutive large batches, or 0.
 	startedAt    monotonic.Time

@@ -3,7 +3,7 @@
 // One lock guards the engine. Whichever goroutine has an event (the receiver, a
 // job worker, an API call, the application) takes the lock, hands the event to
 // the engine, advances it and sends the output, so an event costs no hand-off
-// between threads. journal/runtime.md has the measurements.
+// between threads. journal/measurements/runtime.md has the measurements.
 package daemon
 
 import (

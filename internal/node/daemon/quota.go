@@ -11,7 +11,7 @@ const (
 	minHandshakeCount, maxHandshakeCount = 2, 32
 )
 
-// computeLeafQuota returns the quota that follows a turn with receivedCount datagrams. See journal/bug-k18-collapse-under-overload.md.
+// computeLeafQuota returns the quota that follows a turn with receivedCount datagrams. See journal/bugs/k18-collapse-under-overload.md.
 func computeLeafQuota(receivedCount int) link.LeafQuota {
 	spareCount := turnDatagramCount - receivedCount
 	return link.LeafQuota{

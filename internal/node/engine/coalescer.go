@@ -26,7 +26,7 @@ const (
 )
 
 // readCoalescer decides when a device reads its socket next. A wake-up costs a
-// device far more than the datagram that causes it (journal/wake-ups.md).
+// device far more than the datagram that causes it (journal/decisions/wake-ups.md).
 type readCoalescer struct {
 	hasDatagram, hasBurstDatagram bool
 	// enabledAt follows the start-up period, in which a small window makes each late acknowledgement costly.

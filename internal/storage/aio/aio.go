@@ -4,7 +4,7 @@
 // about six more context switches than the call itself: the monitor wakes,
 // polls, and hands the processor to another thread. On Linux these functions
 // park only the goroutine, or return at once. Elsewhere, and whenever the kernel
-// lacks a feature, they make the ordinary call. journal/runtime.md has the measurements.
+// lacks a feature, they make the ordinary call. journal/measurements/runtime.md has the measurements.
 package aio
 
 import (
@@ -21,7 +21,7 @@ var allowsInlineWrites atomic.Bool
 // runtime, which saves about 40% of the CPU time of a small durable write. It
 // is off by default because a write that the kernel delays then stalls every
 // goroutine. Turn it on in a process that is only a leaf, which cannot confirm
-// anything during that delay anyway. See journal/runtime.md.
+// anything during that delay anyway. See journal/measurements/runtime.md.
 func AllowInlineWrites() { allowsInlineWrites.Store(true) }
 
 // WakeMonitor makes an ordinary system call, which wakes the runtime's monitor

@@ -3,7 +3,7 @@ package store
 import "github.com/kernwick/kernwick/internal/base/monotonic"
 
 // Zero filling ahead of small writes lets most syncs skip the file system's
-// metadata (journal/storage.md). Large writes amortize that cost themselves.
+// metadata (journal/decisions/storage.md). Large writes amortize that cost themselves.
 const (
 	zeroFillBytes      = 256 << 10
 	maxSmallWriteBytes = 32 << 10

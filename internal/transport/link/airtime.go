@@ -16,7 +16,7 @@ const (
 
 // patchClock paces the patches of a relay. Each packet of live data to a leaf stops it for a time, so patches fill
 // the gaps of live traffic and the sum stays near its mean. The peaks of all relays of a site coincide, so this needs
-// neither the radio's rate nor a queue that has already formed. journal/closure-tail.md has the measurements.
+// neither the radio's rate nor a queue that has already formed. journal/decisions/closure-tail.md has the measurements.
 type patchClock struct {
 	liveBytes, patchBytes, stoppedSeconds rate.Meter
 	// lag is the total of all stops, through stoppedUntil.

@@ -17,7 +17,7 @@ type baseline struct {
 }
 
 // baselines is by leaf name. Leaves that return together open their links on a congested radio. Each would take the
-// queue for part of its path, and the last to connect would starve the first. journal/catch-up.md has the measurements.
+// queue for part of its path, and the last to connect would starve the first. journal/decisions/catch-up.md has the measurements.
 type baselines map[string]baseline
 
 // saveBaseline is called when an established link closes.

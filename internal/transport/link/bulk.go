@@ -12,7 +12,7 @@ import (
 
 // While a node sends safety data to leaves, bulk data leaves part of each link unused. The delay window alone keeps
 // the radio, the receivers' disks and the node's own loop full, with a short queue in front of each.
-// journal/bulk-pacing.md has the measurements.
+// journal/decisions/bulk-pacing.md has the measurements.
 const (
 	safetyMemory = time.Second
 	// Bulk data then gets bulkShare of a leaf's rate, and toward all relays from initialRelayShare to bulkShare of this node's.

@@ -6,7 +6,7 @@ import (
 )
 
 // An outage of the path, however short, loses every packet in flight, and each keeps its credit for a packet lifetime.
-// A sender that had filled its window would stall for that long. journal/outages.md has the measurements.
+// A sender that had filled its window would stall for that long. journal/decisions/outages.md has the measurements.
 const (
 	// outageRunLength is the number of consecutive lost packets that counts as an outage. At 5% random loss, one packet in 160,000 starts such a run.
 	outageRunLength = 4

@@ -6,7 +6,7 @@ import (
 )
 
 // markUrgentDatagrams lets one turn of the Safety lane overtake other links' data on Wi-Fi. Links between gateways cross no radio.
-// Data of the same link would count as lost once it is overtaken, and then hold the window. See journal/priority-mark.md.
+// Data of the same link would count as lost once it is overtaken, and then hold the window. See journal/decisions/priority-mark.md.
 func (s *sender) markUrgentDatagrams(datagrams []datagram.Datagram) {
 	if s.connection.joinsGateways() || s.hasOrdinaryDataInFlight() {
 		return

@@ -10,7 +10,7 @@ import (
 
 // A quiet datagram has quietCodePoint in its IP header. The kernel steers it to a second socket on the
 // same port, which a leaf never waits for, so a burst wakes it only with its last datagram. On a
-// network that clears the code point, every datagram reaches the main socket. See journal/leaf-cpu.md.
+// network that clears the code point, every datagram reaches the main socket. See journal/decisions/leaf-cpu.md.
 const (
 	// quietCodePoint is a DSCP value for local use (RFC 2474, pool 2). Linux queues it in the band of unmarked
 	// packets. It would put 3 in a lower band, where the last datagram of a burst overtakes the others.

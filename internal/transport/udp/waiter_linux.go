@@ -19,7 +19,7 @@ import (
 // The Go runtime polls one epoll descriptor that contains the socket and a
 // timerfd. Given the socket itself, the runtime would also wake a thread for
 // each datagram sent (EPOLLOUT). Its own timers have a resolution of 1 ms, and
-// cost two wake-ups and one of the monitor thread. See journal/runtime.md.
+// cost two wake-ups and one of the monitor thread. See journal/measurements/runtime.md.
 type waiter struct {
 	epoll               *os.File
 	connection          syscall.RawConn

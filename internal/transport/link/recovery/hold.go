@@ -9,7 +9,7 @@ import (
 // A radio in power save holds datagrams until its next beacon. A window sends when an acknowledgement arrives, which is just
 // after a beacon, so each of its datagrams waits a whole interval, as if behind a standing queue. A hold probe tells the two apart:
 // it is one additional datagram, sent when half of that delay has passed. A hold releases it together with the first, so it has
-// half the delay. Behind a queue it has all of it, and on a slow link more. journal/power-save.md has the measurements.
+// half the delay. Behind a queue it has all of it, and on a slow link more. journal/decisions/power-save.md has the measurements.
 const (
 	// holdProbeCount consecutive probes exclude jitter and a queue that happens to drain.
 	holdProbeCount = 4

@@ -9,7 +9,7 @@ import (
 // A lasting delay is either a queue or a longer route, which RTT needs up to twice basePeriod to accept. To tell them apart,
 // every window that sees one pauses until the same wall-clock time, and then sends a route probe over the drained path.
 // Each pause removes at least the node's own queue, so the queue stays bounded if the clocks disagree.
-// journal/bug-relays3-4-longer-route.md has the measurements.
+// journal/bugs/relays3-4-longer-route.md has the measurements.
 const (
 	// A window pauses once a delay has lasted for minStandingDuration, so that it does so before any other raises its base after routeChangeTimeout.
 	minStandingDuration = 250 * time.Millisecond

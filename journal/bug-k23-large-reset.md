@@ -1,34 +1,0 @@
-# A feed with a million tombstones could not be copied (K23)
-
-A [model review](review.md) found it by reading.
-
-**Cause.** A `Reset` carried all tombstones in one message. Above 16 MiB the sender closed the link at every attempt, so no restarted relay got that feed.
-
-**Fix.** The tombstones of such a `Reset` precede it in `ResetPart` messages, which are produced as the link has room. The receiver keeps at most `max_message_memory` bytes of them.
-A smaller `Reset` is unchanged. A relay of an earlier release rejects a part, so it stays without the feed as before, and never omits a gap notice.
-
-**Not fixed.** Tombstones count toward no memory limit, and a `SafetySummary` is still one message.
-While a site is cut off, only each origin's own limit bounds its feed, so the site can exceed its limit when the WAN returns. Each alternative in
-the review either drops accepted messages or lets a cut-off site block publishes.
-
-**Failed attempt.** A relay stopped taking the records of a remote feed at the limit. In the expected failure's scenario, memory then stayed bounded, with 199 of 400 messages delivered.
-But a feed is ordered, so a `safety` message behind them was still pending 60 s after the WAN returned, while its robot was ready and fresh. Without the change it was complete.
-The `Expire` records that would free the memory wait in the same position. What is left to try is to keep the relay's index and payload locations on disk. That was not attempted.
-A limit at the origin was not built: it would refuse fleet-wide publishes because of one dead site, which P5 forbids, and the origins cannot see each other's backlogs.
-
-**Tests.** `TestResetAboveTheMessageLimitArrivesWhole`, and the expected failure `TestFeedToACutOffSiteStaysWithinThatSitesMemory`.
-
-**No limit can fix it.** Take two runs in which site a is cut off, and origin b publishes more than its equal share of a's memory, but less than half. In one, the other origins are idle; in the other, they are cut off from b too, and do the same.
-Site b gets the same packets in both. Accepting in both exceeds the limit. Refusing in both lets a cut-off site block messages to healthy ones that a connected site would have allowed, which P5 forbids.
-Once they are accepted, a relay that postpones or drops some delays healthy devices, as in the failed attempt. So only a relay that needs no memory for each message can keep both promises.
-
-## Considered again, and not built
-
-| Option | Why not |
-|---|---|
-| The origin keeps a cut-off site's last report, and refuses at what that site would allow a single origin | The expected failure would pass, but several origins together would still exceed the limit, which is the real case. |
-| Credit for feeds: the origin accepts the message, but keeps it in the sender's backlog until the site grants room | It keeps P5, and a `safety` message of another sender passes. It needs grants that the site's gateways divide and revoke, and backlogs that can be archived. This is the design to try first. |
-
-## Status
-
-The attempt failed. Fixes left to try: keep the relay's index (48 B for each message) and the payload store's (140 B) in pages on disk. That redesigns both, and was not attempted.

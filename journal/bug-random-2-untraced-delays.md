@@ -1,13 +1,0 @@
-# random-2: ten of 10,000 random simulations miss P5 (open)
-
-- **Found by:** `kernwick lab sim --random --seed 9600000 --runs 10000` at `e45d536`, with 74,852 faults and 3.5 million deliveries. No other promise was broken.
-- **Symptom:** a delivery is late by up to 0.9 s with the seeds 9601880, 9603068, 9603181, 9605869, 9606205 and 9608694. A zone is clear up to 0.5 s late with 9601059, 9603213, 9605033 and 9607905.
-  Seeds 202, 8300469, 8500750 and 8501590 missed it on earlier commits.
-- **Cause:** not traced. Some may be [random-1](bug-random-1-clearance-waits-for-dead-leaf.md) or [K28](bug-k28-lost-packets-hold-credit.md).
-- **Test:** `TestCombinedRandomFaultsAddAtMostTwoSeconds` is the expected failure. It needs one of these 14 seeds to miss P5, and to pass without its faults and changes of voters.
-  All 14 do at `cf77366`, with the same violations for a `GOMAXPROCS` of 1, 3 and 32, and with `GODEBUG=cpu.all=off`, on amd64.
-  A seed's outcome can change with unrelated commits, but 7 of the 14 also fail at `6ac1ff5`. If all pass, search new seeds before you take the bug for fixed.
-
-## Status
-
-Open, and no fix was tried.
