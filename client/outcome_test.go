@@ -7,67 +7,75 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
 func TestOnlyAFinalRejectionResolvesAnotherCopy(t *testing.T) {
 	for status, body := range map[int]string{400: "400 Bad Request", 404: `{"detail": "no site"}`, 413: `{"detail": "large"}`, 500: `{"detail": "bug"}`} {
 		t.Run(body, func(t *testing.T) {
-			client := startGateways(t, staySilent, respondWith(status, body))
-			if _, err := client.Publish(t.Context(), Publication{Sender: "s00/a"}); !errors.Is(err, ErrOutcomeUnknown) {
-				t.Errorf("error is %v, expected ErrOutcomeUnknown", err)
-			}
+			synctest.Test(t, func(t *testing.T) {
+				client := startGateways(t, staySilent, respondWith(status, body))
+				if _, err := client.Publish(t.Context(), Publication{Sender: "s00/a"}); !errors.Is(err, ErrOutcomeUnknown) {
+					t.Errorf("error is %v, expected ErrOutcomeUnknown", err)
+				}
+			})
 		})
 	}
 }
 
 func TestConcurrentPublishesRepeatEachUnresolvedOneOnce(t *testing.T) {
-	const callCount = 20
-	var requestCount atomic.Int32
-	outage, endOutage := context.WithCancel(t.Context())
-	client := startGateways(t, func(writer http.ResponseWriter, request *http.Request) {
-		count := requestCount.Add(1)
-		if count == callCount {
-			endOutage()
+	synctest.Test(t, func(t *testing.T) {
+		const callCount = 20
+		var requestCount atomic.Int32
+		outage, endOutage := context.WithCancel(t.Context())
+		client := startGateways(t, func(writer http.ResponseWriter, request *http.Request) {
+			count := requestCount.Add(1)
+			if count == callCount {
+				endOutage()
+			}
+			if count <= callCount {
+				staySilent(writer, request)
+				return
+			}
+			respondWith(http.StatusAccepted, `{}`)(writer, request)
+		})
+		client.failoverDelay = time.Hour // A stalled call would otherwise hold back those that end the outage.
+		for _, ctx := range []context.Context{outage, t.Context()} {
+			var calls sync.WaitGroup
+			for range callCount {
+				calls.Go(func() { _, _ = client.Publish(ctx, Publication{Sender: "s00/a"}) })
+			}
+			calls.Wait()
 		}
-		if count <= callCount {
-			staySilent(writer, request)
-			return
+		if actual := requestCount.Load(); actual != 3*callCount {
+			t.Errorf("the gateway got %d requests, expected %d", actual, 3*callCount)
 		}
-		respondWith(http.StatusAccepted, `{}`)(writer, request)
 	})
-	client.failoverDelay = time.Hour // A stalled call would otherwise hold back those that end the outage.
-	for _, ctx := range []context.Context{outage, t.Context()} {
-		var calls sync.WaitGroup
-		for range callCount {
-			calls.Go(func() { _, _ = client.Publish(ctx, Publication{Sender: "s00/a"}) })
-		}
-		calls.Wait()
-	}
-	if actual := requestCount.Load(); actual != 3*callCount {
-		t.Errorf("the gateway got %d requests, expected %d", actual, 3*callCount)
-	}
 }
 
 func TestGatewayIsNotTriedAgainBeforeItsRetryAfter(t *testing.T) {
-	var requestCount atomic.Int32
-	client := startGateways(t, func(writer http.ResponseWriter, _ *http.Request) {
-		requestCount.Add(1)
-		writer.Header().Set("Retry-After", "60")
-		writer.WriteHeader(http.StatusTooManyRequests)
+	synctest.Test(t, func(t *testing.T) {
+		var requestCount atomic.Int32
+		client := startGateways(t, func(writer http.ResponseWriter, _ *http.Request) {
+			requestCount.Add(1)
+			writer.Header().Set("Retry-After", "60")
+			writer.WriteHeader(http.StatusTooManyRequests)
+		})
+		client.retryTimeout = time.Second
+		if _, err := client.Publish(t.Context(), Publication{Sender: "s00/a"}); err == nil || requestCount.Load() > 1 {
+			t.Errorf("error is %v after %d requests, expected an error after 1", err, requestCount.Load())
+		}
 	})
-	client.retryTimeout = time.Second
-	client.failoverDelay = time.Hour // On a busy machine, a late first answer would otherwise start the other routes.
-	if _, err := client.Publish(t.Context(), Publication{Sender: "s00/a"}); err == nil || requestCount.Load() > 1 {
-		t.Errorf("error is %v after %d requests, expected an error after 1", err, requestCount.Load())
-	}
 }
 
 func TestPublishWithARandomKeyIsNeverAReplay(t *testing.T) {
-	client := startGateways(t, respondWith(http.StatusAccepted, `{"replayed": true}`))
-	for key, expected := range map[string]bool{"": false, "supplied": true} {
-		if status, err := client.Publish(t.Context(), Publication{Sender: "s00/a", IdempotencyKey: key}); err != nil || status.Replayed != expected {
-			t.Errorf("key %q has the status %+v and the error %v, expected replayed=%t", key, status, err, expected)
+	synctest.Test(t, func(t *testing.T) {
+		client := startGateways(t, respondWith(http.StatusAccepted, `{"replayed": true}`))
+		for key, expected := range map[string]bool{"": false, "supplied": true} {
+			if status, err := client.Publish(t.Context(), Publication{Sender: "s00/a", IdempotencyKey: key}); err != nil || status.Replayed != expected {
+				t.Errorf("key %q has the status %+v and the error %v, expected replayed=%t", key, status, err, expected)
+			}
 		}
-	}
+	})
 }

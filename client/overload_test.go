@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -13,50 +12,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/hedge"
-	"github.com/kernwick/kernwick/internal/base/monotonic"
 )
-
-// pipeListener accepts in-memory connections, on which the clock of a synctest bubble can advance.
-type pipeListener struct {
-	connections chan net.Conn
-	done        <-chan struct{}
-}
-
-func (l pipeListener) Accept() (net.Conn, error) {
-	select {
-	case connection := <-l.connections:
-		return connection, nil
-	case <-l.done:
-		return nil, net.ErrClosed
-	}
-}
-
-func (pipeListener) Close() error   { return nil }
-func (pipeListener) Addr() net.Addr { return &net.TCPAddr{} }
-
-// startVirtualGateways returns a client of three gateways that all run handler.
-func startVirtualGateways(t *testing.T, handler http.HandlerFunc) *Client {
-	client, err := New(Config{Addresses: []string{"127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3"}})
-	if err != nil {
-		t.Fatal(err)
-	}
-	listener, server := pipeListener{make(chan net.Conn), t.Context().Done()}, &http.Server{Handler: answerAsGateway(handler), Protocols: new(http.Protocols)}
-	server.Protocols.SetHTTP1(true)
-	server.Protocols.SetUnencryptedHTTP2(true)
-	go func() { _ = server.Serve(listener) }()
-	t.Cleanup(func() { client.Close(); _ = server.Close() })
-	client.readClock = func() monotonic.Time { return monotonic.Time(time.Since(client.createdAt)) }
-	client.dial = func(context.Context, string, string) (net.Conn, error) {
-		clientEnd, serverEnd := net.Pipe()
-		select {
-		case listener.connections <- serverEnd:
-			return clientEnd, nil
-		case <-listener.done: // The dial of an abandoned attempt can outlive the test.
-			return nil, net.ErrClosed
-		}
-	}
-	return withLastingTicket(client)
-}
 
 func TestRefusedPublishesShareARetryBudgetThatAClosureDoesNotNeed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

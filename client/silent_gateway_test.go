@@ -73,7 +73,6 @@ func TestUploadIsCopiedOnlyOnceItHasStalled(t *testing.T) {
 	const payloadBytes, bytesPerSecond = 8 << 20, 200 << 10
 	for acceptedBytes, expectedCount := range map[int]int64{payloadBytes: 1, payloadBytes / 8: 2} {
 		synctest.Test(t, func(t *testing.T) {
-			t.Cleanup(func() { time.Sleep(time.Minute) }) // The server lingers after a body that it has not read.
 			var requestCount atomic.Int64
 			client := startVirtualGateways(t, func(writer http.ResponseWriter, request *http.Request) {
 				if request.URL.Path == healthPath {

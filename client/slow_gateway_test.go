@@ -32,17 +32,19 @@ func TestCallAfterASlowUploadStartsAtAnotherGateway(t *testing.T) {
 }
 
 func TestSuppliedCallIDDoesNotBlockItsSender(t *testing.T) {
-	client := startGateways(t, func(writer http.ResponseWriter, request *http.Request) {
-		if request.Header.Get(CallIDHeader) == "supplied" {
-			respondWith(http.StatusForbidden, `{"detail": "outside the sites"}`)(writer, request)
-			return
+	synctest.Test(t, func(t *testing.T) {
+		client := startGateways(t, func(writer http.ResponseWriter, request *http.Request) {
+			if request.Header.Get(CallIDHeader) == "supplied" {
+				respondWith(http.StatusForbidden, `{"detail": "outside the sites"}`)(writer, request)
+				return
+			}
+			respondWith(http.StatusAccepted, `{}`)(writer, request)
+		})
+		if _, err := client.Publish(t.Context(), Publication{Sender: "s00/a", CallID: "supplied"}); !errors.Is(err, ErrOutcomeUnknown) {
+			t.Errorf("error is %v, expected ErrOutcomeUnknown", err)
 		}
-		respondWith(http.StatusAccepted, `{}`)(writer, request)
+		if _, err := client.Publish(t.Context(), Publication{Sender: "s00/a"}); err != nil {
+			t.Error(err)
+		}
 	})
-	if _, err := client.Publish(t.Context(), Publication{Sender: "s00/a", CallID: "supplied"}); !errors.Is(err, ErrOutcomeUnknown) {
-		t.Errorf("error is %v, expected ErrOutcomeUnknown", err)
-	}
-	if _, err := client.Publish(t.Context(), Publication{Sender: "s00/a"}); err != nil {
-		t.Error(err)
-	}
 }

@@ -5,30 +5,33 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 )
 
 func TestClearanceLapsesByTheClockThatCountsSuspendAndIsSilentOnlyLater(t *testing.T) {
-	client := startGateways(t, sendThenStaySilent("event: clearance\ndata: {\"clear\": true, \"valid_for_ms\": 100}\n\n"))
-	client.routes[0].streamTransport.HTTP2 = nil
-	var now atomic.Int64
-	client.readClock = func() monotonic.Time { return monotonic.Time(now.Load()) }
-	var causes []string
-	for clearance, err := range client.WatchClearance(t.Context(), "m1", "z01", LevelDelivered) {
-		if err != nil {
-			t.Fatal(err)
+	synctest.Test(t, func(t *testing.T) {
+		client := startGateways(t, sendThenStaySilent("event: clearance\ndata: {\"clear\": true, \"valid_for_ms\": 100}\n\n"))
+		client.routes[0].streamTransport.HTTP2 = nil
+		var now atomic.Int64
+		client.readClock = func() monotonic.Time { return monotonic.Time(now.Load()) }
+		var causes []string
+		for clearance, err := range client.WatchClearance(t.Context(), "m1", "z01", LevelDelivered) {
+			if err != nil {
+				t.Fatal(err)
+			}
+			causes = append(causes, clearance.Cause)
+			if clearance.Cause == CauseSilence {
+				break
+			}
+			now.Add(int64(300 * time.Millisecond))
 		}
-		causes = append(causes, clearance.Cause)
-		if clearance.Cause == CauseSilence {
-			break
+		if expected := []string{"", CauseLapsed, CauseSilence}; !slices.Equal(causes, expected) {
+			t.Errorf("causes are %q, expected %q", causes, expected)
 		}
-		now.Add(int64(300 * time.Millisecond))
-	}
-	if expected := []string{"", CauseLapsed, CauseSilence}; !slices.Equal(causes, expected) {
-		t.Errorf("causes are %q, expected %q", causes, expected)
-	}
+	})
 }
 
 func TestEventFromATimeThatThisClockMissedIsDiscarded(t *testing.T) {
