@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
 )
 
@@ -61,9 +62,7 @@ func TestDeviceProgramsImportOnlyDeviceCode(t *testing.T) {
 }
 
 func TestRobotExampleFitsItsSizeLimit(t *testing.T) {
-	if testing.Short() {
-		t.Skip("builds a program")
-	}
+	testtier.SkipUnlessFull(t)
 	t.Parallel()
 	path := filepath.Join(t.TempDir(), "robot")
 	build := exec.Command("go", "build", "-trimpath", "-ldflags=-s -w", "-o", path, "./examples/robot")

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/kernwick/kernwick/internal/base/testtier"
 )
 
 const backupFleetFile = `
@@ -16,9 +18,7 @@ sites:
 `
 
 func TestBackupRestoresASiteWithTheCommands(t *testing.T) {
-	if testing.Short() {
-		t.Skip("runs a fleet of processes")
-	}
+	testtier.SkipUnlessFull(t)
 	s, gateways := installBinary(t), []string{gateway0, gateway1, gateway2}
 	addresses := []string{s.reserveAddress(), s.reserveAddress(), s.reserveAddress()}
 	s.writeFile("fleet.yaml", fmt.Sprintf(backupFleetFile, addresses[0], addresses[1], addresses[2]))

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
 )
 
@@ -39,9 +40,7 @@ type operator struct {
 }
 
 func TestOperateAFleetWithTheInstalledBinary(t *testing.T) {
-	if testing.Short() {
-		t.Skip("runs a fleet of processes for about a minute")
-	}
+	testtier.SkipUnlessFull(t)
 	for _, program := range []string{"curl", "jq"} {
 		if _, err := exec.LookPath(program); err != nil && os.Getenv("CI") == "true" {
 			t.Fatal(err)

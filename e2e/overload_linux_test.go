@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/base/testtier"
 )
 
 const (
@@ -44,9 +45,7 @@ type publishResults struct {
 
 // TestOverloadedSiteRefusesWorkAndRecovers measures another release with -overload.binary.
 func TestOverloadedSiteRefusesWorkAndRecovers(t *testing.T) {
-	if testing.Short() {
-		t.Skip("floods 400 devices for 15 s")
-	}
+	testtier.SkipUnlessFull(t)
 	s := startConfinedSite(t)
 	atStart := s.readSchedulerTimes()
 	ctx, cancel := context.WithTimeout(t.Context(), confinedFloodDuration)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/base/testtier"
 )
 
 const (
@@ -49,9 +50,7 @@ type proxyTest struct {
 }
 
 func TestEveryCommandWorksBehindNginx(t *testing.T) {
-	if testing.Short() {
-		t.Skip("runs a fleet of processes")
-	}
+	testtier.SkipUnlessFull(t)
 	nginx, err := exec.LookPath("nginx")
 	if err != nil {
 		nginx, err = exec.LookPath("/usr/sbin/nginx")

@@ -7,14 +7,13 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/base/testtier"
 )
 
 const safetyFloodDuration, safetyFloodRate = 10 * time.Second, 150
 
 func TestSiteRecoversFromAFloodOfSafetyPublishes(t *testing.T) {
-	if testing.Short() {
-		t.Skip("floods 400 devices for 10 s")
-	}
+	testtier.SkipUnlessFull(t)
 	newPublication := func(index int) client.Publication {
 		publication := newFloodPublication(index)
 		publication.Priority, publication.Payload = "safety", publication.Payload[:8000]

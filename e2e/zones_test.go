@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/device/local"
 	"github.com/kernwick/kernwick/internal/gateway/api/apitest"
 )
@@ -46,9 +47,7 @@ type closureTest struct {
 }
 
 func TestClosureStandsUntilItIsReleased(t *testing.T) {
-	if testing.Short() {
-		t.Skip("runs a fleet of processes for about half a minute")
-	}
+	testtier.SkipUnlessFull(t)
 	c := &closureTest{shell: installBinary(t), robots: []string{absentRobot, wipedRobot}}
 	c.startFleet()
 	c.stopCommand(absentRobot, syscall.SIGKILL)

@@ -15,7 +15,7 @@ import (
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/base/boottime"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
-	"github.com/kernwick/kernwick/internal/base/testlock"
+	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/gateway/api/apitest"
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
 	"github.com/kernwick/kernwick/internal/ledger"
@@ -25,8 +25,6 @@ import (
 )
 
 const closedCommand = "stop: zone " + fleettest.Zone + " is closed"
-
-func TestMain(m *testing.M) { testlock.RunShared(m) }
 
 // fixture is a gateway, and the processes of one robot.
 type fixture struct {
@@ -42,6 +40,7 @@ type fixture struct {
 }
 
 func TestRobots(t *testing.T) {
+	testtier.SkipUnlessLong(t)
 	directory := t.TempDir()
 	// Reading the sources makes them part of the key of go test's cache.
 	for _, sources := range []string{"robot", "python"} {

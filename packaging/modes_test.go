@@ -1,11 +1,13 @@
 package packaging
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/kernwick/kernwick/internal/base/testtier"
+)
 
 func TestReleaseIgnoresTheModesOfTheCheckout(t *testing.T) {
-	if testing.Short() {
-		t.Skip("builds a release")
-	}
+	testtier.SkipUnlessFull(t)
 	requireProgram(t, "dpkg-deb")
 	runCommand(t, "..", []string{"sh", "-ec", `
 		export GIT_DIR="$(git rev-parse --absolute-git-dir)"

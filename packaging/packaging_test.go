@@ -8,6 +8,8 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+
+	"github.com/kernwick/kernwick/internal/base/testtier"
 )
 
 // architecture has the names of one target.
@@ -58,9 +60,7 @@ func requireProgram(t *testing.T, name string) {
 
 // TestUnpackedRelease builds for this machine, or with KERNWICK_TEST_ALL_ARCHITECTURES for all.
 func TestUnpackedRelease(t *testing.T) {
-	if testing.Short() {
-		t.Skip("builds a release")
-	}
+	testtier.SkipUnlessFull(t)
 	requireProgram(t, "dpkg-deb")
 	for goName, target := range architectures {
 		if isNative := goName == runtime.GOARCH; isNative || os.Getenv("KERNWICK_TEST_ALL_ARCHITECTURES") != "" {
@@ -150,6 +150,7 @@ func checkProgram(t *testing.T, directory string, expected program, target archi
 
 // TestAlertRules checks the syntax, and which alerts fire. The end-to-end test checks the metric names against a running gateway.
 func TestAlertRules(t *testing.T) {
+	testtier.SkipUnlessLong(t)
 	requireProgram(t, "promtool")
 	runCommand(t, ".", strings.Fields("promtool check rules alerts.yaml"), "SUCCESS")
 	runCommand(t, "testdata", strings.Fields("promtool test rules alerts_test.yaml"), "SUCCESS")

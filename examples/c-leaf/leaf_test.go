@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
@@ -34,6 +35,7 @@ func buildLeaf(t *testing.T) string {
 }
 
 func buildProgram(t *testing.T, linkerFlags string) string {
+	testtier.SkipUnlessLong(t)
 	probe := exec.Command(fleettest.RequireProgram(t, "cc"), "-E", "-")
 	probe.Stdin = strings.NewReader("#include <openssl/evp.h>\n")
 	if probe.Run() != nil {

@@ -10,12 +10,13 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/kernwick/kernwick/client"
-	"github.com/kernwick/kernwick/internal/base/testlock"
+	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/zonestate"
 	"github.com/kernwick/kernwick/lab/application"
@@ -27,8 +28,12 @@ const (
 	firstRobot  = 3
 )
 
-// testExecutable is the kernwick binary that TestMain builds.
-var testExecutable string
+// executablePath is in a temporary directory of TestMain.
+var executablePath string
+
+var buildOnce = sync.OnceValues(func() ([]byte, error) {
+	return exec.Command("go", "build", "-o", executablePath, "github.com/kernwick/kernwick/cmd/kernwick").CombinedOutput()
+})
 
 func TestMain(m *testing.M) {
 	directory, err := os.MkdirTemp("", "kernwick-test-")
@@ -36,11 +41,18 @@ func TestMain(m *testing.M) {
 		panic(err)
 	}
 	defer os.RemoveAll(directory)
-	testExecutable = filepath.Join(directory, "kernwick")
-	if output, err := exec.Command("go", "build", "-o", testExecutable, "github.com/kernwick/kernwick/cmd/kernwick").CombinedOutput(); err != nil {
-		panic(fmt.Sprintf("build the binary: %v\n%s", err, output))
+	executablePath = filepath.Join(directory, "kernwick")
+	m.Run()
+}
+
+// buildExecutable returns the path of the kernwick binary, which all tests share.
+func buildExecutable(t *testing.T) string {
+	t.Helper()
+	testtier.SkipUnlessLong(t)
+	if output, err := buildOnce(); err != nil {
+		t.Fatalf("build the binary: %v\n%s", err, output)
 	}
-	testlock.RunExclusive(m)
+	return executablePath
 }
 
 func requireSuccess(t *testing.T, errs ...error) {
@@ -78,7 +90,7 @@ func stopCluster(t *testing.T, running *Cluster) {
 
 func startCluster(t *testing.T, text string, options Options) (*Cluster, *client.Client) {
 	t.Helper()
-	options.Executable = testExecutable
+	options.Executable = buildExecutable(t)
 	if options.Directory == "" {
 		options.Directory = t.TempDir()
 	}
@@ -209,7 +221,7 @@ func TestOverlappingFaultsEndWithTheLastUndo(t *testing.T) {
 
 func TestUnexpectedExitIsACrash(t *testing.T) {
 	t.Parallel()
-	running, err := Start(t.Context(), parseScenario(t, testScenario), Options{Directory: t.TempDir(), Executable: testExecutable})
+	running, err := Start(t.Context(), parseScenario(t, testScenario), Options{Directory: t.TempDir(), Executable: buildExecutable(t)})
 	requireSuccess(t, err)
 	defer func() { requireSuccess(t, running.Stop()) }()
 	requireSuccess(t, syscall.Kill(running.Nodes[firstRobot].PID, syscall.SIGKILL))
@@ -244,9 +256,9 @@ func TestOneSiteSpansSeveralMachines(t *testing.T) {
 		machines.Addresses = append(machines.Addresses, address.String())
 	}
 	clusters := make([]*Cluster, len(machines.Addresses))
-	spec, directory := parseScenario(t, testScenario), t.TempDir()
+	spec, directory, executable := parseScenario(t, testScenario), t.TempDir(), buildExecutable(t)
 	err = runInParallel(len(clusters), len(clusters), func(index int) (err error) {
-		options := Options{Directory: filepath.Join(directory, fmt.Sprint(index)), Executable: testExecutable, Machines: machines}
+		options := Options{Directory: filepath.Join(directory, fmt.Sprint(index)), Executable: executable, Machines: machines}
 		options.Machines.Index = index
 		if clusters[index], err = Start(t.Context(), spec, options); err == nil {
 			t.Cleanup(func() { stopCluster(t, clusters[index]) })
@@ -269,7 +281,7 @@ func TestOneSiteSpansSeveralMachines(t *testing.T) {
 
 func TestMonitorReportsANodeThatGrantsMoreThanItsLimits(t *testing.T) {
 	t.Parallel()
-	running, err := Start(t.Context(), parseScenario(t, testScenario), Options{Directory: t.TempDir(), Executable: testExecutable})
+	running, err := Start(t.Context(), parseScenario(t, testScenario), Options{Directory: t.TempDir(), Executable: buildExecutable(t)})
 	requireSuccess(t, err)
 	defer func() { requireSuccess(t, running.Stop()) }()
 	api, err := running.NewClient("s00")

@@ -29,7 +29,7 @@ import (
 
 func runCommand(t *testing.T, arguments ...string) string {
 	t.Helper()
-	output, err := exec.Command(testExecutable, arguments...).CombinedOutput()
+	output, err := exec.Command(buildExecutable(t), arguments...).CombinedOutput()
 	if err != nil {
 		t.Fatalf("kernwick %v: %v\n%s", arguments, err, output)
 	}
@@ -214,7 +214,7 @@ func checkKillDuringTransfer(s *labSession, state *emulator.SharedState) (restar
 // startDemo returns the demo's process, its output, and the directory in which it creates its cluster.
 func startDemo(t *testing.T) (demo *exec.Cmd, output io.Reader, temporaryDirectory string) {
 	t.Helper()
-	demo, temporaryDirectory = exec.Command(testExecutable, "demo"), t.TempDir()
+	demo, temporaryDirectory = exec.Command(buildExecutable(t), "demo"), t.TempDir()
 	demo.Env = append(os.Environ(), "TMPDIR="+temporaryDirectory)
 	output, err := demo.StdoutPipe()
 	demo.Stderr = demo.Stdout

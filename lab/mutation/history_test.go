@@ -4,6 +4,8 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+
+	"github.com/kernwick/kernwick/internal/base/testtier"
 )
 
 // Each rule whose removal breaks the model in lab/historymodel is removed from the product here, and a test must fail.
@@ -54,9 +56,7 @@ func TestRemovedRuleOfTheHistoryProtocolIsReported(t *testing.T) {
 
 func requireFailingTest(t *testing.T, planted replacement, packagePath, testName string) {
 	overlayPath := writeOverlay(t, []replacement{planted})
-	if testing.Short() {
-		t.Skip("builds a package's tests")
-	}
+	testtier.SkipUnlessFull(t)
 	run := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlayPath, "-run", "^"+testName+"$", packagePath)
 	run.Dir = moduleRoot
 	if output, _ := run.CombinedOutput(); !strings.Contains(string(output), "--- FAIL: "+testName) {

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/lab/report"
 )
 
@@ -47,9 +48,7 @@ func writeOverlay(t *testing.T, replacements []replacement) string {
 func buildProduct(t *testing.T, replacements []replacement) string {
 	t.Helper()
 	overlayPath, binaryPath := writeOverlay(t, replacements), filepath.Join(t.TempDir(), "kernwick")
-	if testing.Short() {
-		t.Skip("builds the product")
-	}
+	testtier.SkipUnlessFull(t)
 	build := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-ldflags=-s -w", "-overlay", overlayPath, "-o", binaryPath, "./cmd/kernwick")
 	build.Dir = moduleRoot
 	if output, err := build.CombinedOutput(); err != nil {

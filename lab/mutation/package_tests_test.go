@@ -5,6 +5,8 @@ import (
 	"path"
 	"strings"
 	"testing"
+
+	"github.com/kernwick/kernwick/internal/base/testtier"
 )
 
 // No scenario makes the checker report these defects, so a test of the changed package must.
@@ -64,9 +66,7 @@ func TestPackageTestReportsPlantedDefect(t *testing.T) {
 		t.Run(planted.name, func(t *testing.T) {
 			t.Parallel()
 			overlayPath := writeOverlay(t, []replacement{planted.replacement})
-			if testing.Short() {
-				t.Skip("builds a package's tests")
-			}
+			testtier.SkipUnlessFull(t)
 			run := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlayPath, "-run", "^"+planted.testName+"$", "./"+path.Dir(planted.path))
 			run.Dir = moduleRoot
 			if output, _ := run.CombinedOutput(); !strings.Contains(string(output), "--- FAIL: "+planted.testName) {

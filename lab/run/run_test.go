@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/lab/cluster"
 	"github.com/kernwick/kernwick/lab/record"
 	"github.com/kernwick/kernwick/lab/report"
@@ -24,9 +25,7 @@ import (
 // prepareRun builds the binary, and loads the smallest shipped scenario.
 func prepareRun(t *testing.T) (*scenario.Scenario, cluster.Options) {
 	t.Helper()
-	if testing.Short() {
-		t.Skip("starts 60 processes")
-	}
+	testtier.SkipUnlessFull(t)
 	small, err := scenario.Load("../../scenarios/small.yaml")
 	if err != nil {
 		t.Fatal(err)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/kernwick/kernwick/internal/base/knownbug"
+	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/lab/checker"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
@@ -14,9 +15,7 @@ import (
 // The scenario of each expected failure shows its bug with over half of all seeds.
 func findLateDelivery(t *testing.T, path string, seeds ...uint64) error {
 	t.Parallel()
-	if testing.Short() {
-		t.Skip("simulates several seeds")
-	}
+	testtier.SkipUnlessFull(t)
 	for _, seed := range seeds {
 		loaded, err := scenario.Load(path)
 		if err != nil {
@@ -87,9 +86,7 @@ func TestReturningRobotsAndTwoPausedGatewaysAddAtMostTwoSeconds(t *testing.T) {
 // Only 1 of 1,000 seeds shows random-2, so the test has all that are known. A change of the protocol can make some of them pass.
 func TestCombinedRandomFaultsAddAtMostTwoSeconds(t *testing.T) {
 	t.Parallel()
-	if testing.Short() {
-		t.Skip("simulates several seeds")
-	}
+	testtier.SkipUnlessFull(t)
 	var symptom error
 	for _, seed := range []uint64{9606205, 9601880, 9601059, 9607905, 9603213, 8300469, 8501590, 9603068, 9603181, 9605033, 9605869, 9608694, 8500750, 202} {
 		result, err := executeGenerated(t.Context(), newGenerator(seed), Options{}, nil, func(*scenario.Plan, *noise, [][]int) {})

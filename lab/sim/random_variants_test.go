@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/transport/datagram"
 	"github.com/kernwick/kernwick/lab/checker"
 	"github.com/kernwick/kernwick/lab/scenario"
@@ -26,9 +27,7 @@ type randomVariant struct {
 
 func checkVariant(t *testing.T, variant randomVariant) {
 	t.Parallel()
-	if testing.Short() {
-		t.Skip("simulates several seeds")
-	}
+	testtier.SkipUnlessFull(t)
 	for seed := range *variantRunCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -11,6 +11,7 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
+	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/lab/checker"
 	"github.com/kernwick/kernwick/lab/record"
 	"github.com/kernwick/kernwick/lab/report"
@@ -120,6 +121,7 @@ func TestMergeGivesTheReportOfTheWholeRun(t *testing.T) {
 }
 
 func TestCondensingKeepsEveryLatency(t *testing.T) {
+	testtier.SkipUnlessLong(t)
 	t.Parallel()
 	for seed := range uint64(8) {
 		generator := newGenerator(seed)
@@ -151,6 +153,7 @@ func TestCondensingKeepsEveryLatency(t *testing.T) {
 }
 
 func TestMergeFindsAlteredRecords(t *testing.T) {
+	testtier.SkipUnlessLong(t)
 	t.Parallel()
 	simulation, plan, _ := simulateRecordedScenario(t)
 	for expected, alter := range map[string]func(last *record.Record){
@@ -183,6 +186,7 @@ func TestMergeFindsAlteredRecords(t *testing.T) {
 }
 
 func TestMergeRejectsMissingAndDamagedFiles(t *testing.T) {
+	testtier.SkipUnlessLong(t)
 	t.Parallel()
 	simulation, plan, _ := simulateRecordedScenario(t)
 	files := writeRecords(t, splitBySite(t, simulation, plan))

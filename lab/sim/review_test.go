@@ -3,15 +3,14 @@ package sim
 import (
 	"testing"
 
+	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/lab/load"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
 func TestFinalReadsMayOutlastTheirTimeoutWhileTheyAreAnswered(t *testing.T) {
 	t.Parallel()
-	if testing.Short() {
-		t.Skip("simulates 16,000 messages")
-	}
+	testtier.SkipUnlessFull(t)
 	// The latency between gateways makes each read slow.
 	parsed, err := scenario.Parse([]byte(`duration: 20s
 drain: 5s

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/lab/report"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
@@ -49,9 +50,7 @@ func executeScenario(t *testing.T, loaded *scenario.Scenario) *report.Report {
 // Each scenario runs with consecutive seeds, from its own on.
 func TestFaultScenariosPass(t *testing.T) {
 	t.Parallel()
-	if testing.Short() {
-		t.Skip("simulates large fleets")
-	}
+	testtier.SkipUnlessFull(t)
 	for name, defaultCount := range defaultSeedCounts {
 		for offset := range getSeedCount(t, defaultCount) {
 			loaded, err := scenario.Load("../../scenarios/" + name)

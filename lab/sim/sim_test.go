@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/lab/report"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
@@ -28,6 +29,7 @@ func TestSmallScenarioPasses(t *testing.T) {
 }
 
 func TestRandomRunsPass(t *testing.T) {
+	testtier.SkipUnlessLong(t)
 	t.Parallel()
 	runCount := 24
 	if testing.Short() {
@@ -44,6 +46,7 @@ func TestRandomRunsPass(t *testing.T) {
 }
 
 func TestSeedReproducesARun(t *testing.T) {
+	testtier.SkipUnlessLong(t)
 	t.Parallel()
 	execute := func(seed uint64) (*report.Report, string) {
 		var log strings.Builder
@@ -62,6 +65,7 @@ func TestSeedReproducesARun(t *testing.T) {
 }
 
 func TestWorkerCountDoesNotChangeARun(t *testing.T) {
+	testtier.SkipUnlessLong(t)
 	t.Parallel()
 	// Without jitter, many robots wake in the same tick.
 	parsed, err := scenario.Parse([]byte(`duration: 1s

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/model/history"
@@ -96,9 +97,7 @@ type testFleet struct {
 
 func startFleet(t *testing.T, options fleetOptions) *testFleet {
 	t.Helper()
-	if testing.Short() {
-		t.Skip("a simulated fleet runs in one goroutine, so the short run under the race detector gains nothing from it")
-	}
+	testtier.SkipUnlessFull(t)
 	text := fmt.Sprintf(scenarioTemplate, *fleetSeed, cmp.Or(options.wanLatency, defaultWANLatency), cmp.Or(options.wanRate, "200Mbit"),
 		cmp.Or(options.gatewayClass, defaultGatewayClass), cmp.Or(options.robotClass, defaultRobotClass))
 	if options.sites == nil {

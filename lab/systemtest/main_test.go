@@ -3,11 +3,9 @@ package systemtest
 import (
 	"os"
 	"testing"
-
-	"github.com/kernwick/kernwick/internal/base/testlock"
 )
 
 func TestMain(m *testing.M) {
-	testlock.RunShared(m)
+	m.Run()
 	_ = os.RemoveAll(converterDirectory) // It is a temporary directory, or none.
 }

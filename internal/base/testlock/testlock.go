@@ -13,9 +13,6 @@ import (
 	"testing"
 )
 
-// RunExclusive runs tests that start a large fleet, while no other test binary holds the lock.
-func RunExclusive(m *testing.M) { runWithLock(m, syscall.LOCK_EX) }
-
 // RunShared runs tests that use much CPU or disk time, while no large fleet is running.
 func RunShared(m *testing.M) { runWithLock(m, syscall.LOCK_SH) }
 

@@ -12,6 +12,7 @@ import (
 	cdpbrowser "github.com/chromedp/cdproto/browser"
 	"github.com/chromedp/chromedp"
 
+	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/gateway/api/apitest"
 )
 
@@ -31,9 +32,7 @@ func requireSuccess(t *testing.T, err error) {
 }
 
 func startBrowser(t *testing.T, extraOptions ...chromedp.ExecAllocatorOption) *browser {
-	if testing.Short() {
-		t.Skip("browser tests do not run with -short")
-	}
+	testtier.SkipUnlessFull(t)
 	path, err := exec.LookPath("chromium")
 	if err != nil && os.Getenv("CI") == "true" {
 		t.Fatalf("CI requires chromium: %v", err)

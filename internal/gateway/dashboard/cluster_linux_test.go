@@ -13,6 +13,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/gateway/api/apitest"
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
 )
@@ -31,6 +32,7 @@ type labCluster struct {
 }
 
 func startLabCluster(t *testing.T) (cluster labCluster) {
+	testtier.SkipUnlessFull(t)
 	executable, directory := filepath.Join(t.TempDir(), "kernwick"), t.TempDir()
 	run := func(name string, arguments ...string) {
 		if output, err := exec.Command(name, arguments...).CombinedOutput(); err != nil {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/storage/store"
 	"github.com/kernwick/kernwick/internal/storage/store/storetest"
 )
@@ -83,6 +84,7 @@ func TestVoterIsNotCaughtUpWhileIsolatedOrWhileItsDiskFails(t *testing.T) {
 }
 
 func TestCopyResumesAfterAPowerLossAtEveryOperation(t *testing.T) {
+	testtier.SkipUnlessLong(t)
 	source := startVoter(t)
 	for number := range uint64(8000) {
 		event := newEvent(number + 1)

@@ -3,6 +3,8 @@ package position
 import (
 	"slices"
 	"testing"
+
+	"github.com/kernwick/kernwick/internal/base/testtier"
 )
 
 // The model explores every interleaving of reportCount reports. Each takes a ticket, measures, and is then committed;
@@ -134,6 +136,7 @@ func (m model) searchStates() (stateCount int, unsafe *modelState) {
 }
 
 func TestLatestMeasurementSurvivesEveryOrder(t *testing.T) {
+	testtier.SkipUnlessLong(t)
 	t.Parallel()
 	for _, maxEntryCount := range []int{MaxEntryCount, 2, 1} {
 		stateCount, unsafe := newModel(maxEntryCount).searchStates()

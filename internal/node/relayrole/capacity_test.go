@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/ledger/charter"
@@ -143,6 +144,7 @@ func measureLiveHeap() float64 {
 }
 
 func TestPublishesAreRefusedBeforeTheirMemoryExceedsTheLimit(t *testing.T) {
+	testtier.SkipUnlessLong(t)
 	if build, _ := debug.ReadBuildInfo(); slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
 		t.Skip("the race detector pads each allocation below 16 bytes, so this heap is not that of the released binary")
 	}

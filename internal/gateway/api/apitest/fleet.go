@@ -16,6 +16,7 @@ import (
 
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/base/testlock"
+	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/gateway/api"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/gateway/operator"
@@ -81,6 +82,7 @@ func StartZoneFleet(test testing.TB) *Fleet {
 // StartFleetFrom is StartFleet for the text of another fleet file.
 func StartFleetFrom(test testing.TB, text string) *Fleet {
 	test.Helper()
+	testtier.SkipUnlessLong(test)
 	started := &Fleet{Directory: filepath.Join(test.TempDir(), "fleet"), test: test, nodes: map[string]*runningNode{}}
 	spec, err := fleet.LoadSpec(WriteFleetFile(test, text))
 	if err == nil {

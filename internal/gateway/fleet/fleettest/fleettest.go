@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/testlock"
+	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/ledger/charter"
@@ -67,6 +68,7 @@ func StartRobotWith(t *testing.T, robotClass string) *Fleet {
 
 func startFleet(t *testing.T, className, deviceClass string) *Fleet {
 	t.Helper()
+	testtier.SkipUnlessLong(t)
 	directory := t.TempDir()
 	specPath := filepath.Join(directory, "fleet.yaml")
 	text := fmt.Sprintf("classes: {%s: %s}\nsites: [{name: s00, gateways: [{name: gateway, address: %s}], zones: [%s], devices: [{name: device, class: %[1]s, zone: %[4]s}]}]",

@@ -1,9 +1,0 @@
-package e2e
-
-import (
-	"testing"
-
-	"github.com/kernwick/kernwick/internal/base/testlock"
-)
-
-func TestMain(m *testing.M) { testlock.RunShared(m) }
