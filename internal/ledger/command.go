@@ -31,6 +31,8 @@ type command struct {
 	// FullSites accompanies a publish, and names the sites that it must not target.
 	FullSites []string `cbor:"10,keyasint,omitempty"`
 	Freeze    *freeze  `cbor:"11,keyasint,omitempty"`
+	// AppliedFreezeCount, unless 0, is the number of late freezes that the leader had applied, and that were thus committed.
+	AppliedFreezeCount uint64 `cbor:"12,keyasint,omitempty"`
 	// Decision is a result of a clearance, for the audit log.
 	Decision     *audit.Event  `cbor:"20,keyasint,omitempty"`
 	ZoneDecision *zoneDecision `cbor:"40,keyasint,omitempty"`
@@ -88,6 +90,7 @@ func (s *state) applyCommand(c *command) (outcome result) {
 		s.lapseDeadlines()
 	}
 	s.startRetention(c.Stamp.LastNumber)
+	s.History.Freezes.markProven(c.AppliedFreezeCount)
 	voidNumber := s.History.VoidNumber
 	switch {
 	case c.Roster != nil:

@@ -26,7 +26,8 @@ func (s *stateCore) isCurrentEpoch(epoch message.Epoch) bool {
 }
 
 // applyResumption records that committed entries may be missing, so that the history needs a new epoch.
-func (s *stateCore) applyResumption() {
+func (s *messageStore) applyResumption() {
+	s.contestUnprovenFreezes()
 	if !s.NeedsEpoch {
 		s.InterruptedAt = s.Stamp.Wall
 	}

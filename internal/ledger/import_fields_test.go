@@ -36,7 +36,7 @@ var fieldClassesByType = map[reflect.Type]fieldClasses{
 		ended:    "Charters LeavingVoters Phase Timeline Tickets Order Withholdings",
 	},
 	reflect.TypeFor[inheritance](): {
-		exported: "VoidNumber ElectionCount", derived: "InheritedHeads InheritedNumber ResumedAt LossEpoch", ended: "EndedRuns ForgottenEpoch",
+		exported: "VoidNumber ElectionCount", derived: "InheritedHeads InheritedNumber ResumedAt LossEpoch Freezes", ended: "EndedRuns ForgottenEpoch",
 	},
 	reflect.TypeFor[answeredMembers](): {exported: "Fingerprints", derived: "ExtensionCount"},
 	reflect.TypeFor[Replacement]():     {exported: "Site RosterVersion AuditHead Names LastSequences LateSequences Fingerprints"},

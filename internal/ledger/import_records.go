@@ -175,6 +175,10 @@ func (m *importer) addMessage(record *export.Message) error {
 	origin := m.senders[e.header.Sender]
 	e.progress.isSuperseded = e.header.Subject != "" && origin.subjects[e.header.Subject] != e.getSerial()
 	m.indexEntry(origin, e.getView())
+	if e.progress.getResolution().freezesLate() {
+		// An export does not say which freezes were in the tail of a log.
+		m.History.Freezes.Contested = append(m.History.Freezes.Contested, e.number)
+	}
 	switch {
 	case e.progress.isExpired() && e.isAnnounced():
 		m.recent.expired = append(m.recent.expired, e)

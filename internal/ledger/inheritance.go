@@ -29,6 +29,7 @@ type inheritance struct {
 	VoidNumber uint64 `cbor:"VoidNumber"`
 	// ElectionCount is the number of elections since the epoch began.
 	ElectionCount message.Epoch `cbor:"ElectionCount,omitempty"`
+	Freezes       lateFreezes   `cbor:"Freezes,omitzero"`
 }
 
 type epochRange struct {
@@ -72,7 +73,7 @@ func (s *state) voidInheritedMessages() {
 func (s *messageStore) failLateTargets() {
 	end, _ := searchNumber(s.entries, s.History.VoidNumber+1)
 	for _, e := range s.entries[:end] {
-		if !e.progress.getResolution().freezesLate() {
+		if !s.mayHaveOtherTargets(e) {
 			continue
 		}
 		for _, d := range e.allDeliveries {

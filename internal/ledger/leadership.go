@@ -136,7 +136,7 @@ func (r *Replica) proposeCommand(now monotonic.Time, c *command, finish func(mon
 		ClockID: r.clock.id, Lower: r.clock.getLower(now), Upper: r.clock.getUpper(now), Wall: r.getWallTime(),
 		LastNumber: r.state.LastNumber, FollowsGap: r.clock.followsGap || r.clock.previousID != 0,
 	}
-	c.Proposal = lead.lastProposal + 1
+	c.Proposal, c.AppliedFreezeCount = lead.lastProposal+1, r.state.History.Freezes.getCountToProve()
 	if err := r.group.Propose(encodeCBOR(c)); err != nil {
 		lead.retryAt = now.Add(busyRetryDelay)
 		return r.convertGroupError(err)

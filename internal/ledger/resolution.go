@@ -158,6 +158,9 @@ func (s *messageStore) freezeTargets(e *entry, target *site, answer SiteTargets)
 	if e.progress.getResolution().searchSite(target) < 0 || s.isAnswerOutdated(answer) {
 		return
 	}
+	if e.progress.getResolution().freezesLate() {
+		s.History.Freezes.Unproven = append(s.History.Freezes.Unproven, e.number)
+	}
 	s.releaseUnrelatedSites(e, target, answer)
 	current := e.progress.getResolution()
 	index := current.searchSite(target)

@@ -219,3 +219,23 @@ func TestLateFreezingKeepsOrderAndLeavesOnlyPending(t *testing.T) {
 		expectEqual(t, "messages, backlogs, weight and payloads", []int{0, 0, 0, 0}, []int{len(f.entries), len(f.backlogs), int(f.recent.weight), f.payloads.retainedCount})
 	})
 }
+
+func TestReceiptsCountAfterALossOnlyIfTheFreezeIsProvenToBeCommitted(t *testing.T) {
+	for isProven, expected := range map[bool]Outcome{true: OutcomeComplete, false: OutcomeFailed} {
+		f := newMultiSiteFixture(t, 2)
+		id := f.mustPublish(newPublish(remoteZone))
+		f.freezeSite(id, "s01", memberset.Of(robot0), memberset.Of(robot0))
+		proveFreezes := func() { f.stampAndApply(&command{AppliedFreezeCount: 1}) }
+		if isProven {
+			proveFreezes()
+		}
+		// A cold start commits the tail, so its leader's commands prove nothing about the earlier history.
+		f.restartLedger(false)
+		proveFreezes()
+		f.stampAndApply(&command{Epoch: 8})
+		f.restartLedger(true)
+		f.stampAndApply(&command{Epoch: 9})
+		f.mergeFacts("s01", newFact(id, receipt.Delivered, 1, robot0))
+		expectEqual(t, "outcome", expected, f.mustFind(id).getOutcome(LevelDelivered))
+	}
+}

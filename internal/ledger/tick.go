@@ -27,10 +27,11 @@ func (s *stateCore) getIdleTickInterval() lowerTime {
 	return min(max((s.Stamp.Lower-s.History.ResumedAt)/idleTickDivisor, lowerTime(minIdleTickInterval)), lowerTime(idleTickInterval))
 }
 
-// proposeTick commits ledger time when retention has to start or end, history to be purged, or inherited deadlines to change.
+// proposeTick commits ledger time when retention has to start or end, history to be purged, inherited deadlines to change,
+// or a late freeze to be proven.
 func (r *Replica) proposeTick(now monotonic.Time) monotonic.Time {
 	lead := r.leadership
-	isUrgent := r.awaitsFirstCommand() || r.clock.isGapPending(&r.state.Stamp)
+	isUrgent := r.awaitsFirstCommand() || r.clock.isGapPending(&r.state.Stamp) || len(r.state.History.Freezes.Unproven) > 0
 	if lead.isTickInFlight || r.state.countMessages() == 0 && r.state.zones.Unpublished == nil && !r.state.Phase.Hold.IsWaiting && !isUrgent {
 		return monotonic.Never
 	}

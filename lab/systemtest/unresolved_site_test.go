@@ -85,3 +85,27 @@ func TestExpiryWithAnUnresolvedSiteReleasesLaterMessages(t *testing.T) {
 		t.Errorf("the audit log has %q, expected %q", states, expected)
 	}
 }
+
+// The targets were frozen after the acceptance, but long before the loss, so no other history can have frozen others.
+func TestLateFrozenTargetsConfirmAfterARecoveryWithAnEmptyDisk(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{sites: []string{defaultSite, defaultSite}})
+	restartRobots := f.injectFault(scenario.ActionKill, f.listNodes("s01-robot")...)
+	heal := f.Apply(scenario.Fault{Action: scenario.ActionPartitionSite}, "s01-robot-0000")
+	ids := f.publishMany(2, ledger.Publish{To: remoteZone})
+	if len(f.getStatus(ids[0]).Unresolved.Names) == 0 {
+		t.Fatal("the message is accepted without an unresolved site")
+	}
+	heal()
+	f.waitUntil(settleTimeout, "the targets are frozen", func() bool { return f.getStatus(ids[1]).Targets.Total == 3 })
+	f.Run(100 * time.Millisecond)
+	gateways := f.listNodes("s00-gateway")
+	restartGateways := f.cutPower(gateways[1:]...)
+	f.injectFault(scenario.ActionWipe, gateways[0])()
+	restartGateways()
+	f.Run(3 * time.Second)
+	f.recoverSite("s00")
+	restartRobots()
+	f.waitUntilComplete(settleTimeout, ids...)
+	f.requireLog(formatIDs(ids...), f.listNodes("s01-robot")...)
+}
