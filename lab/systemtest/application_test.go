@@ -9,6 +9,7 @@ import (
 	"github.com/kernwick/kernwick/internal/device/inbox"
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/zonestate"
 	"github.com/kernwick/kernwick/internal/node/engine"
 	"github.com/kernwick/kernwick/internal/node/relayrole"
 	"github.com/kernwick/kernwick/lab/cluster"
@@ -71,6 +72,9 @@ func (f *testFleet) listDurableMessages(name string) (ids []string) {
 	audit, err := cluster.AuditFiles(f.GetDisk(name).Crash(nil))
 	requireNoError(f.t, err)
 	for _, record := range audit.Records {
+		if sender := message.Sender(record.Sender); sender == zonestate.GetMarkerSender(sender.Site()) {
+			continue // A recovery has published it.
+		}
 		f.checkDigest(name, record.ID, record.SHA256)
 		ids = append(ids, record.ID)
 	}

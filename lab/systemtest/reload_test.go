@@ -64,20 +64,47 @@ func TestStalledFeedReloadDelaysNoCurrentRobot(t *testing.T) {
 	}
 }
 
-// restartWithoutWAN confirms a safety message from s01, cuts the WAN, wipes robot1 and the
-// nodes of wipedNames, and cuts the power of all of s00.
-func restartWithoutWAN(t *testing.T, publish ledger.Publish, delay time.Duration, wipedNames ...string) *testFleet {
+// cutPowerWithoutWAN confirms publish from s01, and after delay cuts the WAN and the power of all of s00, which starts again.
+func cutPowerWithoutWAN(t *testing.T, publish ledger.Publish, delay time.Duration) *testFleet {
 	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3, relay: 1, robot: 3}", "{gateway: 3}"}, manualApplications: []string{robot1}})
 	publish.Sender = "s01/orders"
 	f.waitUntilComplete(settleTimeout, f.publishMessage(publish))
 	f.Run(delay)
 	f.cutPaths(f.listNodes("s00"), f.listNodes("s01"))
 	f.cutPower(f.listNodes("s00")...)()
+	return f
+}
+
+// restartWithoutWAN is cutPowerWithoutWAN, and then wipes robot1 and the nodes of wipedNames.
+func restartWithoutWAN(t *testing.T, publish ledger.Publish, delay time.Duration, wipedNames ...string) *testFleet {
+	f := cutPowerWithoutWAN(t, publish, delay)
 	if slices.ContainsFunc(wipedNames, func(name string) bool { return strings.Contains(name, "gateway") }) {
-		f.Run(300 * time.Millisecond) // An empty voter only joins a running leader.
+		f.findLeader("s00") // An empty voter only joins a running leader.
 	}
 	f.injectFault(scenario.ActionWipe, append(wipedNames, robot1)...)()
 	return f
+}
+
+// restrictRobotWithoutWAN cuts the WAN, and lets robot1 reach only relay.
+func (f *testFleet) restrictRobotWithoutWAN(relay string) {
+	f.SetFilter(func(from, to *scenario.Node, _ []byte) bool {
+		return from.SiteIndex == to.SiteIndex && (from.Name != robot1 || to.Name == relay)
+	})
+}
+
+func (f *testFleet) requireRobotIsReadyOnlyWithWAN() {
+	f.t.Helper()
+	f.waitUntilReady(robot2, robot3)
+	closure := f.requireConfirmedWithin(isolationLimit, ledger.Publish{})
+	f.Run(settleTimeout)
+	if f.GetHealth(robot1).Ready {
+		f.t.Fatalf("the robot is ready with %v, expected also the message from s01 beside %s", f.listDurableMessages(robot1), closure)
+	}
+	f.SetFilter(nil)
+	f.waitUntilReady(robot1)
+	if count := len(f.listDurableMessages(robot1)); count != 2 {
+		f.t.Errorf("the robot is ready with %d of 2 retained safety messages", count)
+	}
 }
 
 func TestWipedRobotIsNotReadyWithoutTheSafetyMessageOfAnUnreachableSite(t *testing.T) {
@@ -86,20 +113,22 @@ func TestWipedRobotIsNotReadyWithoutTheSafetyMessageOfAnUnreachableSite(t *testi
 		t.Run("served by the wiped "+relay, func(t *testing.T) {
 			t.Parallel()
 			f := restartWithoutWAN(t, ledger.Publish{}, 0, relay)
-			f.SetFilter(func(from, to *scenario.Node, _ []byte) bool {
-				return from.SiteIndex == to.SiteIndex && (from.Name != robot1 || to.Name == relay)
-			})
-			f.waitUntilReady(robot2, robot3)
-			closure := f.requireConfirmedWithin(isolationLimit, ledger.Publish{})
-			f.Run(settleTimeout)
-			if f.GetHealth(robot1).Ready {
-				t.Fatalf("the robot is ready with %v, expected also the message from s01 beside %s", f.listDurableMessages(robot1), closure)
-			}
-			f.SetFilter(nil)
-			f.waitUntilReady(robot1)
-			if count := len(f.listDurableMessages(robot1)); count != 2 {
-				t.Errorf("the robot is ready with %d of 2 retained safety messages", count)
-			}
+			f.restrictRobotWithoutWAN(relay)
+			f.requireRobotIsReadyOnlyWithWAN()
+		})
+	}
+}
+
+func TestRecoveryWithoutTheWANMakesNoWipedRobotReadyWithoutARemoteSafetyMessage(t *testing.T) {
+	t.Parallel()
+	for _, gateway := range []string{"s00-gateway-0000", "s00-gateway-0001", "s00-gateway-0002"} {
+		t.Run("served by the wiped "+gateway, func(t *testing.T) {
+			t.Parallel()
+			f := cutPowerWithoutWAN(t, ledger.Publish{}, 0)
+			f.injectFault(scenario.ActionWipe, gateway, robot1)()
+			f.restrictRobotWithoutWAN(gateway)
+			f.recoverAndResume(gateway) // An empty voter counts in no cold start.
+			f.requireRobotIsReadyOnlyWithWAN()
 		})
 	}
 }

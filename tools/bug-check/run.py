@@ -60,6 +60,9 @@ def check_script(failure: ExpectedFailure, is_control: bool, environment: dict[s
         has_symptom = result.returncode == BUG_EXIT_CODE and "Traceback" not in result.stdout and re.search(failure.symptom_pattern, last_line)
         if result.returncode == HELD_EXIT_CODE if is_control else has_symptom:
             print(f"{'ok' if is_control else 'expected failure'}: {failure.bug_id}, attempt {attempt}: {last_line[:200]}", flush=True)
+            if list_path := os.environ.get("KERNWICK_TEST_EXPECTED_FAILURE_FILE"):
+                with open(list_path, "a") as list_file:
+                    print(failure.bug_id, failure.script, file=list_file)
             return True
     cause = "the bug did not show; if it is fixed, delete its script and its entries" if result.returncode == HELD_EXIT_CODE else "unexpected result"
     print(f"FAIL: {failure.bug_id}, {failure.script}, exit code {result.returncode}: {cause}\n{result.stdout[-3000:]}", flush=True)
