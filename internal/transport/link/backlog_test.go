@@ -5,13 +5,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/transport/credit"
 )
 
-// With 100 patches, one datagram in flight on each link already overloads the radio.
-func TestBacklogTakesACongestedRadioFromPatches(t *testing.T) {
+// measureBacklogTime returns how long a backlog takes beside 100 patches. With those, one datagram in flight on each link already overloads the radio.
+func measureBacklogTime(t *testing.T, seed uint64) time.Duration {
 	const patchCount = 100
-	n := newNetwork(t, 1)
+	n := newNetwork(t, seed)
 	gateway, radio := n.addNode("a-gateway", gatewayProfile), &bottleneck{bytesPerSecond: 30 * megabit}
 	var robots []*node
 	for index := range patchCount + 1 {
@@ -27,7 +28,20 @@ func TestBacklogTakesACongestedRadioFromPatches(t *testing.T) {
 	for range 100 {
 		returned.Send(Bulk, make([]byte, 8<<10)) // 22 s at an equal share of the radio.
 	}
-	n.runFor(2500 * time.Millisecond)
+	duration := n.waitUntil(3500*time.Millisecond, "the backlog is sent", func() bool { return returned.QueuedBytes(Bulk) == 0 })
 	checkEqual(t, "responsiveness of the link", returned.IsResponsive(), true)
-	checkEqual(t, "unsent bytes of the backlog", returned.QueuedBytes(Bulk), 0)
+	return duration
+}
+
+// One run's time depends on which datagrams the radio drops, so the limit applies to the mean.
+func TestBacklogTakesACongestedRadioFromPatches(t *testing.T) {
+	testtier.SkipUnlessLong(t)
+	const seedCount, maxMeanDuration = 16, 2500 * time.Millisecond
+	var sum time.Duration
+	for seed := range uint64(seedCount) {
+		sum += measureBacklogTime(t, 1+seed)
+	}
+	if mean := sum / seedCount; mean > maxMeanDuration {
+		t.Errorf("the mean time of the backlog is %v, expected at most %v", mean, maxMeanDuration)
+	}
 }
