@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/kernwick/kernwick"
@@ -165,5 +166,56 @@ func TestSyncWaitsForARelease(t *testing.T) {
 	fleettest.RequireSuccess(t, os.CopyFS(dataDirectory, os.DirFS(copyDirectory)))
 	if cursor, _ := openNode(t, fleet).Committed(); !cursor.Covers(id) {
 		t.Errorf("the stored cursor %q lacks the release", cursor)
+	}
+}
+
+func TestReleaseOutlastsAWipeInTheCursorThatItIsPassed(t *testing.T) {
+	t.Parallel()
+	fleet := fleettest.Start(t, "{}")
+	released, node := fleet.Publish(ledger.Publish{}, nil), openNode(t, fleet)
+	var cursor kernwick.Cursor
+	cursor.Advance(readEntry(t, fleet, subscribe(t, node, cursor), released).ID)
+	fleettest.RequireSuccess(t, node.Release(cursor))
+	closeAndWipe(t, fleet, node)
+	requireNeverApplied(t, fleet, openNode(t, fleet), parseCursor(t, cursor.String()), released)
+}
+
+func TestProgramThatOnlyReleasesGetsNothingAppliedAfterAWipe(t *testing.T) {
+	t.Parallel()
+	fleet := fleettest.Start(t, "{}")
+	first, second := fleet.Publish(ledger.Publish{}, nil), fleet.Publish(ledger.Publish{}, nil)
+	stored, node := parseCursor(t, first.String()+","+second.String()), openNode(t, fleet)
+	subscribe(t, node, stored)
+	fleettest.RequireSuccess(t, node.Release(stored))
+	requireNeverApplied(t, fleet, node, stored, first)
+}
+
+func TestOneCommitAppliesEveryHandledEntryBetweenManySkips(t *testing.T) {
+	t.Parallel()
+	fleet := fleettest.Start(t, "{}")
+	var cursor kernwick.Cursor
+	var ids []message.ID
+	node := openNode(t, fleet)
+	subscription := subscribe(t, node, cursor)
+	for index := range 81 {
+		ids = append(ids, fleet.Publish(ledger.Publish{}, nil))
+		if id := readEntry(t, fleet, subscription, ids[index]).ID; index%2 == 0 {
+			cursor.Advance(id)
+		} else if index < 40 {
+			cursor.Skip(id)
+		}
+	}
+	fleettest.RequireSuccess(t, node.Commit(cursor))
+	fleet.WaitUntilApplied(ids[80])
+	for index, id := range ids {
+		if peer := fleet.GetPeer(id); peer.Applied != (index%2 == 0) {
+			t.Errorf("message %d has the state %+v", index, peer)
+		}
+	}
+	continued := cursor
+	continued.Advance(readEntry(t, fleet, subscription, fleet.Publish(ledger.Publish{}, nil)).ID)
+	fleettest.RequireSuccess(t, errors.Join(node.Sync(fleet.Context), node.Commit(kernwick.NewCursor(cursor.IDs()...)), node.Commit(cursor)))
+	if text := continued.String(); strings.Count(text, ",")+strings.Count(text, "+") != 31 {
+		t.Errorf("the copy of the committed cursor is %s, expected 32 ranges", text)
 	}
 }

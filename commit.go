@@ -4,6 +4,8 @@ import (
 	"context"
 
 	"github.com/kernwick/kernwick/internal/device/inbox"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/node/daemon"
 )
 
 // MaxStateBytes bounds the state of [Node.CommitState].
@@ -16,11 +18,12 @@ type commitResult struct {
 }
 
 // Commit lets the node delete the entries up to the position of cursor. It never deletes a message before.
-// It reports as applied only those that cursor states as handled, so commit at least once in 16 calls of [Cursor.Skip] for a sender.
+// It reports as applied only those that cursor states as handled. It then shortens cursor in place: it joins the
+// ranges between which no message targeted the device, and keeps only the last 32 of each sender that a durable commit has.
 //
 // Commit does not block: the node batches commits and stores them within about
 // half a second. Call [Node.Sync] to wait for that. The state of [Node.CommitState] stays.
-func (n *Node) Commit(cursor Cursor) error { return n.storeCommit(cursor, nil) }
+func (n *Node) Commit(cursor Cursor) error { return n.storeCommit(cursor, daemon.Commit{}) }
 
 // CommitState is [Node.Commit], and stores the program's state in the same
 // record. After a crash, [Node.Committed] returns a state and a cursor that
@@ -29,32 +32,42 @@ func (n *Node) CommitState(cursor Cursor, state []byte) error {
 	if state == nil {
 		state = []byte{}
 	}
-	return n.storeCommit(cursor, state)
+	return n.storeCommit(cursor, daemon.Commit{State: state})
 }
 
-// Release is [Node.Commit] for a program that handles no entry of cursor since its last commit: none of them
-// becomes applied. A program that also stores a cursor must pass those entries to [Cursor.Skip] there.
+// Release is [Node.Commit] for a program that handles no entry of cursor since its last commit: none of them becomes applied.
+// cursor then has them as skipped. A program that stores its cursor before this call must pass those entries to [Cursor.Skip].
 func (n *Node) Release(cursor Cursor) error {
-	released := NewCursor(cursor.Gaps()...)
-	for _, id := range cursor.IDs() {
-		released.Skip(id)
-	}
-	return n.Commit(released)
+	return n.storeCommit(cursor, daemon.Commit{IsRelease: true})
 }
 
-// storeCommit keeps the stored state if state is nil.
-func (n *Node) storeCommit(cursor Cursor, state []byte) error {
+// storeCommit passes only the senders that have changed since the last commit, so that idle ones cost nothing.
+func (n *Node) storeCommit(cursor Cursor, commit daemon.Commit) error {
 	n.commitMutex.Lock()
 	defer n.commitMutex.Unlock()
+	var changes []*position
+	cursor.tree.visitChanges(n.committedTree, func(p *position) { changes = append(changes, p) })
+	if len(changes) == 0 && cursor.tree != nil {
+		changes = append(changes, &cursor.tree.position) // An empty cursor would mean to write at once.
+	}
+	commit.Cursor = make(inbox.Cursor, len(changes))
+	for _, p := range changes {
+		commit.Cursor[message.Sender(p.sender)] = p.ranges.listRanges()
+	}
 	result := &commitResult{done: make(chan struct{})}
-	err := n.daemon.Commit(importCursor(cursor), state, func(err error) {
+	err := n.daemon.Commit(commit, func(err error) {
 		result.err = err
 		close(result.done)
 	})
-	if err == nil {
-		n.lastCommit.Store(result)
+	if err != nil {
+		return err
 	}
-	return err
+	for _, p := range changes {
+		p.ranges.storeSummary(commit.Cursor[message.Sender(p.sender)])
+	}
+	n.committedTree = cursor.tree
+	n.lastCommit.Store(result)
+	return nil
 }
 
 // CountUncommitted returns the number of entries that the program has yet to commit, read
@@ -83,7 +96,7 @@ func (n *Node) Committed() (Cursor, []byte) {
 	committed, state := n.daemon.GetCommitted()
 	var cursor Cursor
 	for sender, ranges := range committed {
-		cursor.tree = cursor.tree.withPosition(position{string(sender), ranges})
+		cursor.tree = cursor.tree.withPosition(position{string(sender), newRangeList(ranges)})
 	}
 	return cursor, state
 }

@@ -11,8 +11,9 @@ import (
 // got as gap notices. It refers to no local file, so it stays valid on a replaced disk. A node reports only the handled
 // ranges as applied. The zero value precedes every entry. A copy advances independently of the original.
 //
-// Pass each entry to [Cursor.Advance] or [Cursor.Skip]. A sender's sequences are not consecutive, so a cursor that grows
-// beyond 32 ranges of a sender joins handled ones that no Skip or gap separates. If there are none, it forgets the oldest.
+// Pass each entry to [Cursor.Advance] or [Cursor.Skip]. A sender's sequences are not consecutive, so each call can add a range.
+// [Node.Commit] shortens the cursor that it is passed, and the copies that continue it. Without that, a cursor forgets
+// the oldest ranges of a sender beyond 16,384, or beyond 1,024 if it has just been parsed or merged.
 type Cursor struct {
 	_    [0]func() // Equal cursors may have different pointers, so == must not compile.
 	tree *positionTree
@@ -31,7 +32,7 @@ func NewCursor(ids ...ID) Cursor {
 
 func buildCursor(bySender map[string][]inbox.Range) (cursor Cursor) {
 	for sender, ranges := range bySender {
-		cursor.tree = cursor.tree.withPosition(position{sender, inbox.NewRanges(ranges...)})
+		cursor.tree = cursor.tree.withPosition(position{sender, restoreRangeList(inbox.NewRanges(ranges...))})
 	}
 	return cursor
 }
@@ -40,7 +41,7 @@ func buildCursor(bySender map[string][]inbox.Range) (cursor Cursor) {
 // notice it records the gap, whose messages never become applied. The position never moves back.
 func (c *Cursor) Advance(id ID) {
 	if id.Sequence > 0 {
-		c.tree = c.tree.withPosition(position{id.Sender, c.tree.findRanges(id.Sender).Add(id.getRange())})
+		c.tree = c.tree.withPosition(position{id.Sender, c.tree.findRanges(id.Sender).withRange(id.getRange())})
 	}
 }
 
@@ -57,15 +58,23 @@ func (c *Cursor) Release(id ID) { c.Skip(id) }
 // Merge adds all that other states, as for a program that stores one row per sender. It may forget the oldest ranges.
 func (c *Cursor) Merge(other Cursor) {
 	other.tree.visitPositions(func(p *position) {
-		merged := inbox.NewRanges(slices.Concat(c.tree.findRanges(p.sender), p.ranges)...)
-		merged = inbox.NewRanges(merged[max(0, len(merged)-max(inbox.MaxRangeCount, len(p.ranges))):]...)
+		merged := p.ranges
+		if own := c.tree.findRanges(p.sender); own != nil {
+			added := p.ranges.listRanges()
+			union := inbox.NewRanges(slices.Concat(own.listRanges(), added)...)
+			merged = restoreRangeList(keepLastRanges(union, max(maxRestoredRangeCount, len(added))))
+		}
 		c.tree = c.tree.withPosition(position{p.sender, merged})
 	})
 }
 
 // Covers reports whether the entry with id is at or before the position, so that a subscription omits it.
 func (c Cursor) Covers(id ID) bool {
-	return !importID(id).Serial.After(c.tree.findRanges(id.Sender).GetPosition())
+	var end message.Serial
+	if ranges := c.tree.findRanges(id.Sender); ranges != nil {
+		end = ranges.last.End()
+	}
+	return !importID(id).Serial.After(end)
 }
 
 // Clone returns a copy, as an assignment does.
@@ -75,7 +84,10 @@ func (c Cursor) Clone() Cursor { return c }
 // at the same entries, but lacks the earlier ranges: to keep them, store the cursor's text.
 func (c Cursor) IDs() []ID {
 	ids := []ID{}
-	c.tree.visitPositions(func(p *position) { ids = append(ids, exportRange(p.sender, p.ranges[len(p.ranges)-1])) })
+	c.tree.visitPositions(func(p *position) {
+		ranges := p.ranges.listRanges()
+		ids = append(ids, exportRange(p.sender, ranges[len(ranges)-1]))
+	})
 	return ids
 }
 
@@ -83,7 +95,7 @@ func (c Cursor) IDs() []ID {
 // that fetches their messages again, as after a wipe, refuses them instead of confirming them.
 func (c Cursor) Gaps() (gaps []ID) {
 	c.tree.visitPositions(func(p *position) {
-		for _, stated := range p.ranges {
+		for _, stated := range p.ranges.listRanges() {
 			if stated.Disposition == inbox.Missed {
 				gaps = append(gaps, exportRange(p.sender, stated))
 			}
@@ -94,7 +106,7 @@ func (c Cursor) Gaps() (gaps []ID) {
 
 // Select returns the part of the cursor that concerns sender, for a program that stores one row per sender.
 func (c Cursor) Select(sender string) (selected Cursor) {
-	if ranges := c.tree.findRanges(sender); len(ranges) > 0 {
+	if ranges := c.tree.findRanges(sender); ranges != nil {
 		selected.tree = selected.tree.withPosition(position{sender, ranges})
 	}
 	return selected
@@ -102,6 +114,6 @@ func (c Cursor) Select(sender string) (selected Cursor) {
 
 func importCursor(cursor Cursor) inbox.Cursor {
 	imported := inbox.Cursor{}
-	cursor.tree.visitPositions(func(p *position) { imported[message.Sender(p.sender)] = p.ranges })
+	cursor.tree.visitPositions(func(p *position) { imported[message.Sender(p.sender)] = p.ranges.listRanges() })
 	return imported
 }

@@ -43,7 +43,7 @@ func (e *senderElements) listRanges() []inbox.Range {
 	for _, gap := range e.gaps {
 		isGapEnd[gap.End()] = true
 	}
-	ranges, lastEnd := slices.Clone(e.gaps), inbox.NewRanges(slices.Clone(e.epochEnds)...).GetPosition()
+	ranges, lastEnd := slices.Clone(e.gaps), inbox.NewRanges(e.epochEnds...).GetPosition()
 	for _, stated := range e.stated {
 		ranges = e.appendUnlessEmpty(ranges, stated) // A program keeps ID:released next to a frame's position.
 	}
@@ -102,7 +102,7 @@ func (e *senderElements) appendUnlessEmpty(ranges []inbox.Range, part inbox.Rang
 		return ranges
 	}
 	if !part.End().After(e.released) {
-		part.Disposition, part.IsContinuation = inbox.Skipped, false
+		part.Disposition = inbox.Skipped
 	} else if part.Epoch == e.released.Epoch && part.First <= e.released.Sequence {
 		ranges = append(ranges, inbox.Range{Epoch: part.Epoch, First: part.First, Last: e.released.Sequence, Disposition: inbox.Skipped})
 		part.First = e.released.Sequence + 1

@@ -74,7 +74,7 @@ func TestCursorStatesOnlyTheEntriesThatItIsGiven(t *testing.T) {
 	cursor.Advance(kernwick.ID{Sender: "s/a", Epoch: 1, Sequence: 14, GapStart: 12})
 	cursor.Advance(newID(17))
 	cursor.Advance(newID(15))
-	const expected = "s~a~1~8:handled=3-5+8,s~a~1~11:skipped=9-11,s~a~1~014:12,s~a~1~15,s~a~1~17"
+	const expected = "s~a~1~8:handled=3-5+8,s~a~1~11:skipped=9+11,s~a~1~014:12,s~a~1~17:handled=15+17"
 	if cursor.String() != expected || parseCursor(t, expected).String() != expected {
 		t.Errorf("cursor = %s and parsed = %s, expected %s", cursor, parseCursor(t, expected), expected)
 	}
@@ -90,21 +90,28 @@ func TestTextOfAnIDKeepsWhatItStates(t *testing.T) {
 	}
 }
 
-func TestFullCursorJoinsOnlyRangesThatFollowedEachOther(t *testing.T) {
-	cursor := kernwick.NewCursor(newID(1), newID(3))
-	cursor.Skip(newID(5))
-	for sequence := uint64(10); sequence <= 1000; sequence += 2 {
+func TestCursorNeverJoinsSequencesByItself(t *testing.T) {
+	var cursor, parsed kernwick.Cursor
+	var sequences []string
+	for sequence := uint64(2); sequence <= 40_000; sequence += 2 {
 		cursor.Advance(newID(sequence))
-		cursor = parseCursor(t, cursor.String())
+		sequences = append(sequences, fmt.Sprint(sequence))
+		if len(sequences) <= 1100 {
+			parsed.Advance(newID(sequence))
+			parsed = parseCursor(t, parsed.String())
+		}
+		if len(sequences) == 16_384 && cursor.String() != "s~a~1~32768:handled="+strings.Join(sequences, "+") {
+			t.Fatal("the cursor does not list exactly the first 16,384 sequences")
+		}
 	}
-	if !strings.HasPrefix(cursor.String(), "s~a~1~1,s~a~1~3,s~a~1~5:skipped,s~a~1~1000:handled=10-944+946+") {
-		t.Errorf("cursor = %s, expected 3 separate entries, and 29 ranges from sequence 10", cursor)
+	if expected := "s~a~1~2200:handled=" + strings.Join(sequences[1100-1025:1100], "+"); parsed.String() != expected {
+		t.Errorf("the cursor that is parsed for each entry is %s, expected its last 1,025 sequences", parsed)
 	}
-	for sequence := uint64(1002); sequence <= 1100; sequence += 2 {
-		cursor.Advance(kernwick.ID{Sender: "s/a", Epoch: 1, Sequence: sequence, GapStart: sequence})
+	for sequence := uint64(40_002); sequence <= 200_000; sequence += 2 {
+		cursor.Advance(newID(sequence))
 	}
-	if gaps := cursor.Gaps(); len(gaps) != 32 || strings.Count(cursor.String(), ",") != 31 || gaps[0].GapStart != 1038 {
-		t.Errorf("cursor = %s, expected only the last 32 gaps", cursor)
+	if text := cursor.String(); strings.Contains(text, "-") || strings.Count(text, "+") > 2*16_384 {
+		t.Errorf("a cursor without commits has %d ranges or has joined some, expected at most 32,768 single sequences", strings.Count(text, "+")+1)
 	}
 }
 

@@ -23,22 +23,27 @@ const (
 //	ID                   that message is handled
 //	ID:handled=3-9+12    those sequences of the ID's epoch are handled; the last one is the ID's
 //	ID:skipped           that message is skipped
-//	ID:skipped=3-12      those sequences are skipped
+//	ID:skipped=3-9+12    those sequences are skipped
 //	ID:7                 a gap notice from sequence 7 through the ID's
 func (c Cursor) String() string {
 	var text []byte
 	c.tree.visitPositions(func(p *position) {
-		for start, end := 0, 1; start < len(p.ranges); start, end = end, end+1 {
-			for end < len(p.ranges) && p.ranges[end].IsContinuation {
+		ranges := p.ranges.listRanges()
+		for start, end := 0, 1; start < len(ranges); start, end = end, end+1 {
+			for end < len(ranges) && canShareElement(ranges[end-1], ranges[end]) {
 				end++
 			}
-			text = appendElement(append(text, ','), p.sender, p.ranges[start:end])
+			text = appendElement(append(text, ','), p.sender, ranges[start:end])
 		}
 	})
 	return strings.TrimPrefix(string(text), ",")
 }
 
-// appendElement appends a range and its continuations.
+func canShareElement(previous, next inbox.Range) bool {
+	return previous.Epoch == next.Epoch && previous.Disposition == next.Disposition && next.Disposition != inbox.Missed && previous.Last < next.First
+}
+
+// appendElement appends ranges for which canShareElement is true.
 func appendElement(text []byte, sender string, ranges inbox.Ranges) []byte {
 	last := ranges[len(ranges)-1]
 	id, keyword := exportRange(sender, last), handledKeyword
@@ -140,7 +145,7 @@ func (e *senderElements) addList(end inbox.Range, list string) error {
 		if cmp.Or(firstErr, lastErr) != nil || first <= next.Last || first > last {
 			return errors.New("must list ascending sequences, such as 3-9+12")
 		}
-		next.First, next.Last, next.IsContinuation = first, last, next.Last > 0 && next.Disposition == inbox.Handled
+		next.First, next.Last = first, last
 		e.stated = append(e.stated, next)
 	}
 	if next.Last != end.Last {

@@ -1,16 +1,12 @@
 package kernwick
 
-import (
-	"hash/maphash"
-
-	"github.com/kernwick/kernwick/internal/device/inbox"
-)
+import "hash/maphash"
 
 // position is the part of a cursor that concerns one sender.
 type position struct {
 	sender string
-	// ranges is not empty.
-	ranges inbox.Ranges
+	// ranges is not nil.
+	ranges *rangeList
 }
 
 // positionTree is an immutable treap, ordered by sender. An update copies one path, so
@@ -24,7 +20,7 @@ type positionTree struct {
 var prioritySeed = maphash.MakeSeed()
 
 // findRanges returns the ranges of sender, or nil.
-func (t *positionTree) findRanges(sender string) inbox.Ranges {
+func (t *positionTree) findRanges(sender string) *rangeList {
 	switch {
 	case t == nil:
 		return nil
@@ -69,5 +65,25 @@ func (t *positionTree) visitPositions(visit func(*position)) {
 		t.left.visitPositions(visit)
 		visit(&t.position)
 		t.right.visitPositions(visit)
+	}
+}
+
+// visitChanges calls visit for each position that differs from its sender's in base. It skips the subtrees that
+// the two share, so it takes logarithmic time for each change of a tree that is derived from base.
+func (t *positionTree) visitChanges(base *positionTree, visit func(*position)) {
+	switch {
+	case t == nil || t == base:
+	case base != nil && t.sender == base.sender:
+		t.left.visitChanges(base.left, visit)
+		if t.ranges != base.ranges {
+			visit(&t.position)
+		}
+		t.right.visitChanges(base.right, visit)
+	default:
+		t.visitPositions(func(p *position) {
+			if p.ranges != base.findRanges(p.sender) {
+				visit(p)
+			}
+		})
 	}
 }

@@ -49,6 +49,8 @@ type Node struct {
 	// commitMutex makes lastCommit that of the commit that the daemon got last.
 	commitMutex sync.Mutex
 	lastCommit  atomic.Pointer[commitResult]
+	// committedTree is the cursor of the last commit of this subscription, or nil. commitMutex guards it.
+	committedTree *positionTree
 }
 
 // Option is an optional argument of [Open].

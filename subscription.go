@@ -116,6 +116,9 @@ func (n *Node) wrapSubscription(inner *daemon.Subscription, err error) (*Subscri
 	if err != nil {
 		return nil, err
 	}
+	n.commitMutex.Lock()
+	defer n.commitMutex.Unlock()
+	n.committedTree = nil
 	return &Subscription{daemon: n.daemon, inner: inner}, nil
 }
 

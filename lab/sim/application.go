@@ -74,6 +74,7 @@ func (a *application) scheduleCommit(p *process) {
 		p.handleInput(func() {
 			a.isCommitScheduled = false
 			p.engine.Inbox().Commit(p.getTime(), a.cursor, nil, nil)
+			p.engine.Inbox().SummarizeCursor(a.cursor)
 		})
 	})
 }

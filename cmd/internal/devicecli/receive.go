@@ -164,7 +164,7 @@ func (r *receiver) receiveFromNode(ctx context.Context, node *kernwick.Node) err
 			subscription, err := node.Subscribe(cursor)
 			return func() (kernwick.Entry, error) { return subscription.Next(ctx) }, err
 		},
-		Commit: node.Commit,
+		Commit: func(cursor kernwick.Cursor) (kernwick.Cursor, error) { return cursor, node.Commit(cursor) },
 	})
 }
 
@@ -184,7 +184,7 @@ func (r *receiver) receiveFromSocket(ctx context.Context, path string) error {
 			stream, err := client.Subscribe(ctx, cursor)
 			return stream.Next, err
 		},
-		Commit: func(cursor kernwick.Cursor) error { return client.Commit(ctx, cursor) },
+		Commit: func(cursor kernwick.Cursor) (kernwick.Cursor, error) { return client.Commit(ctx, cursor) },
 	})
 }
 

@@ -59,6 +59,8 @@ func TestReceiveResumesInItsDirectoryAfterATransferToAnotherSite(t *testing.T) {
 		server := &httptest.Server{Listener: listener, Config: &http.Server{Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			if request.Method == http.MethodGet {
 				_ = json.NewEncoder(writer).Encode(local.Health{Name: "robot", Site: site, Fleet: "aa"})
+			} else if request.Method == http.MethodPut {
+				_, _ = io.WriteString(writer, `{"cursor": ""}`)
 			}
 		})}}
 		server.Start()

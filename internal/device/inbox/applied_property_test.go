@@ -89,6 +89,9 @@ func (m *statementModel) readSomeEntries(maxCount int) {
 			return
 		}
 		stated := next.GetRange()
+		if m.random.IntN(8) == 0 {
+			continue // The application omits the entry.
+		}
 		if next.Gap == nil && m.random.IntN(4) == 0 {
 			stated.Disposition = Skipped
 		} else if next.Gap == nil {
@@ -166,7 +169,10 @@ func (m *statementModel) runSteps(hasFaults bool) {
 		case 2:
 			m.readSomeEntries(m.random.IntN(8))
 		case 3:
-			m.inbox.Commit(m.Now, Cursor{closures: m.cursor}, nil, nil)
+			cursor := Cursor{closures: m.cursor}
+			m.inbox.Commit(m.Now, cursor, nil, nil)
+			m.inbox.SummarizeCursor(cursor)
+			m.cursor = cursor[closures]
 		case 4:
 			m.RunFor(commitDelay)
 		case 5:

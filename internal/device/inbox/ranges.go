@@ -7,9 +7,6 @@ import (
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
-// MaxRangeCount bounds the ranges of one sender that Ranges.Add keeps.
-const MaxRangeCount = 32
-
 // Disposition is what an application states about a range of entries.
 type Disposition uint8
 
@@ -30,9 +27,6 @@ type Range struct {
 	Epoch       message.Epoch
 	First, Last uint64
 	Disposition Disposition
-	// IsContinuation means that the preceding range is Handled like this one, in the same epoch, and that the application
-	// added this one next. It must state each entry that it gets, so the sequences between them targeted other nodes.
-	IsContinuation bool
 }
 
 // End returns the serial of the last message in the range.
@@ -49,12 +43,17 @@ type Ranges []Range
 // Cursor has the ranges of each sender.
 type Cursor map[message.Sender]Ranges
 
-// NewRanges sorts and joins ranges, which it overwrites. It neither drops one, nor adds a sequence.
+// NewRanges sorts and joins ranges. It neither drops one, nor adds a sequence.
 func NewRanges(ranges ...Range) Ranges {
-	sort.SliceStable(ranges, func(a, b int) bool { return ranges[b].End().After(ranges[a].End()) })
-	result := Ranges(ranges[:0])
-	for _, next := range ranges {
-		result = result.appendRange(next)
+	// All pointer types share one instantiation of the sort, which keeps a robot's program small.
+	pointers := make([]*Range, len(ranges))
+	for index := range ranges {
+		pointers[index] = &ranges[index]
+	}
+	slices.SortStableFunc(pointers, func(a, b *Range) int { return a.End().Compare(b.End()) })
+	var result Ranges
+	for _, next := range pointers {
+		result = result.appendRange(*next)
 	}
 	return result
 }
@@ -71,43 +70,33 @@ func (r Ranges) GetPosition() message.Serial {
 func (r Ranges) appendRange(added Range) Ranges {
 	for len(r) > 0 {
 		last := r[len(r)-1]
-		isAlike := last.Epoch == added.Epoch && last.Disposition == added.Disposition
-		if !isAlike || added.First-1 > last.Last {
-			added.IsContinuation = added.IsContinuation && isAlike
-			return append(r, added)
+		if last.Epoch != added.Epoch || last.Disposition != added.Disposition || added.First-1 > last.Last {
+			break
 		}
-		added.IsContinuation = last.IsContinuation && last.First <= added.First
 		added.First, r = min(added.First, last.First), r[:len(r)-1]
 	}
-	added.IsContinuation = false
 	return append(r, added)
 }
 
-// Add returns r with the application's next statement. Beyond MaxRangeCount,
-// it joins the oldest continuation to its predecessor, or else drops the oldest range.
+// Extend returns r followed by later, which must be in order and must not end before r. It neither drops a range, nor adds a sequence.
+func (r Ranges) Extend(later []Range) Ranges {
+	if len(later) == 0 {
+		return r
+	}
+	result := append(make(Ranges, 0, len(r)+min(len(later), 2)), r...)
+	for _, next := range later {
+		result = result.appendRange(next)
+	}
+	return result
+}
+
+// Add is Extend for one range at any position.
 func (r Ranges) Add(added Range) Ranges {
 	index := sort.Search(len(r), func(index int) bool { return !added.End().After(r[index].End()) })
 	if index < len(r) && r[index].containsRange(added) {
 		return r
 	}
-	isLast := index == len(r)
-	added.IsContinuation = isLast && added.Disposition == Handled
-	if isLast && index > 0 && added.Disposition == Skipped && r[index-1].Disposition == Skipped && r[index-1].Epoch == added.Epoch {
-		added.First = min(added.First, r[index-1].Last+1) // Neither range makes a message applied, so exactness gains nothing.
-	}
-	result := append(make(Ranges, 0, len(r)+1), r[:index]...).appendRange(added)
-	for _, later := range r[index:] {
-		result = result.appendRange(later)
-	}
-	for count := len(result); count > max(MaxRangeCount, len(r)); count-- {
-		if index := slices.IndexFunc(result, func(r Range) bool { return r.IsContinuation }); index > 0 {
-			result[index-1].Last = result[index].Last
-			result = append(result[:index], result[index+1:]...)
-		} else {
-			result = result[1:]
-		}
-	}
-	return result
+	return r[:index].Extend(append([]Range{added}, r[index:]...))
 }
 
 // GetRange returns the statement that the application has handled the entry: a message as Handled, and a gap notice as Missed.

@@ -97,7 +97,7 @@ func (c *senderCheckpoint) readFrom(reader *codec.Reader) {
 		c.sender = message.ReadSender(reader)
 	}
 	c.committed, c.deleted = message.ReadSerial(reader), message.ReadSerial(reader)
-	c.handled.addRange(serialRange{previous: message.ReadSerial(reader), last: c.deleted}, maxHandledRangeCount)
+	c.handled.addRange(serialRange{previous: message.ReadSerial(reader), last: c.deleted})
 	for runCount := reader.Count(); runCount > 0 && reader.Err() == nil; runCount-- {
 		run := receipt.ReadClaim(reader)
 		run.Sender = c.sender

@@ -213,7 +213,7 @@ func (r *recovery) recoverMissed(record *store.Record, body []byte) (isUsed bool
 			return false, err
 		}
 		if s := r.streams.findStream(refusal.Sender); s != nil && refusal.Outcome == receipt.Refused {
-			s.stated.addRanges(Ranges{{Epoch: refusal.Epoch, First: refusal.First, Last: refusal.Last, Disposition: Missed}}, message.Serial{})
+			s.stated.addRanges(Ranges{{Epoch: refusal.Epoch, First: refusal.First, Last: refusal.Last, Disposition: Missed}}, message.Serial{}, nil)
 		}
 	}
 	r.commits.superseded = append(r.commits.superseded, record)

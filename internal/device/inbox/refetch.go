@@ -2,6 +2,7 @@ package inbox
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
@@ -189,8 +190,8 @@ func (t *refetchTable) releaseOffers(now monotonic.Time, r *refetch, first, last
 
 // findRun returns the run that contains serial, or nil.
 func (s *stream) findRun(serial message.Serial) *receipt.Claim {
-	index := slices.IndexFunc(s.runs, func(run receipt.Claim) bool { return containsSerial(&run, serial) })
-	if index < 0 {
+	index := sort.Search(len(s.runs), func(index int) bool { return !serial.After(s.runs[index].End()) })
+	if index == len(s.runs) || !containsSerial(&s.runs[index], serial) {
 		return nil
 	}
 	return &s.runs[index]

@@ -23,8 +23,14 @@ func (s serialSet) containsSerial(serial message.Serial) bool {
 	return index < len(s) && serial.After(s[index].previous)
 }
 
-// addRange drops the oldest range if there would be more than maxCount.
-func (s *serialSet) addRange(added serialRange, maxCount int) {
+// containsRange is true for an empty range.
+func (s serialSet) containsRange(r serialRange) bool {
+	index := s.countBefore(r.last)
+	return !r.last.After(r.previous) || index < len(s) && !s[index].previous.After(r.previous)
+}
+
+// addRange drops the oldest range if there would be more than maxStatedRangeCount.
+func (s *serialSet) addRange(added serialRange) {
 	if !added.last.After(added.previous) {
 		return
 	}
@@ -45,7 +51,7 @@ func (s *serialSet) addRange(added serialRange, maxCount int) {
 		ranges = append(ranges[:start+1], ranges[end:]...)
 	}
 	ranges[start] = added
-	*s = ranges[max(0, len(ranges)-maxCount):]
+	*s = ranges[max(0, len(ranges)-maxStatedRangeCount):]
 }
 
 // selectAfter returns the ranges that end after serial, or nil.
@@ -54,6 +60,16 @@ func (s serialSet) selectAfter(serial message.Serial) serialSet {
 		return s[index:]
 	}
 	return nil
+}
+
+// selectThrough returns the parts at or before serial. It may overwrite s.
+func (s serialSet) selectThrough(serial message.Serial) serialSet {
+	count := s.countBefore(serial)
+	if count < len(s) && serial.After(s[count].previous) {
+		s[count].last = serial
+		count++
+	}
+	return s[:count]
 }
 
 func (s serialSet) appendTo(buffer []byte) []byte {
@@ -66,7 +82,7 @@ func (s serialSet) appendTo(buffer []byte) []byte {
 
 func readSerialSet(reader *codec.Reader) (set serialSet) {
 	for count := reader.Count(); count > 0 && reader.Err() == nil; count-- {
-		set.addRange(serialRange{previous: message.ReadSerial(reader), last: message.ReadSerial(reader)}, maxStatedRangeCount)
+		set.addRange(serialRange{previous: message.ReadSerial(reader), last: message.ReadSerial(reader)})
 	}
 	return set
 }

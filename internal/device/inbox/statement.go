@@ -21,7 +21,7 @@ import (
 const (
 	// maxStatedRangeCount allows a range for each message of the largest default backlog.
 	maxStatedRangeCount = maxDefaultBacklog
-	// maxHandledRangeCount bounds commitState.handled, which has a range for each run of handled messages between skipped ones.
+	// maxHandledRangeCount bounds the reported part of commitState.handled, which has a range for each run of handled messages between skipped ones.
 	maxHandledRangeCount = 1024
 )
 
@@ -35,23 +35,34 @@ const (
 // statement is the union of the ranges that the application has presented for one sender, by Disposition.
 type statement [dispositionCount]serialSet
 
-// addRanges adds the parts of a cursor that end after floor.
-func (s *statement) addRanges(ranges Ranges, floor message.Serial) {
+// addRanges adds the parts of a cursor that end after floor. backlog has the entries of the sender, or is nil.
+func (s *statement) addRanges(ranges Ranges, floor message.Serial, backlog []*entry) {
 	for index, stated := range ranges {
 		if !stated.End().After(floor) {
 			continue
 		}
 		previous := message.Serial{Epoch: stated.Epoch, Sequence: max(stated.First, 1) - 1}
-		s[stated.Disposition].addRange(serialRange{previous, stated.End()}, maxStatedRangeCount)
-		if index > 0 && ranges[index-1].Epoch < stated.Epoch {
+		s[stated.Disposition].addRange(serialRange{previous, stated.End()})
+		if index > 0 && ranges[index-1].Epoch < stated.Epoch && !hasLedTo(backlog, stated) {
 			// A ledger that has lost history can commit messages there. A gap notice names only the epoch of its end, so it covers them.
 			between := bypassed
 			if stated.Disposition == Missed {
 				between = Missed
 			}
-			s[between].addRange(serialRange{ranges[index-1].End(), message.Serial{Epoch: stated.Epoch}}, maxStatedRangeCount)
+			s[between].addRange(serialRange{ranges[index-1].End(), message.Serial{Epoch: stated.Epoch}})
 		}
 	}
+}
+
+// hasLedTo reports whether the application has reached stated, its first range of an epoch, through the entries of backlog.
+// It has then been handed every earlier one, so one that it does not state is omitted, and not bypassed or missed.
+func hasLedTo(backlog []*entry, stated Range) bool {
+	index, isFound := searchEntries(backlog, stated.End())
+	if stated.Disposition == Missed {
+		return isFound && backlog[index].gap != nil && backlog[index].isRead // Another disk may have had a wider gap.
+	}
+	index = countThrough(backlog, message.Serial{Epoch: stated.Epoch})
+	return index < len(backlog) && backlog[index].serial.Epoch == stated.Epoch // The epoch is not lost.
 }
 
 // findDisposition prefers Handled and Skipped, because a gap notice may be wider than what was missed.
@@ -107,7 +118,7 @@ func (s *stream) findPassedClaim(candidate *entry) (claim receipt.Claim, isPasse
 // presentRanges takes the statement of a cursor whose position s has just got. Confirmed entries through
 // previous have been checked against an earlier position, and a further statement cannot unconfirm them.
 func (in *Inbox) presentRanges(s *stream, ranges Ranges, previous message.Serial) {
-	s.stated.addRanges(ranges, s.getSettled())
+	s.stated.addRanges(ranges, s.getSettled(), s.backlog)
 	confirmed := s.backlog[:s.confirmedCount]
 	end := countThrough(confirmed, ranges.GetPosition())
 	for _, candidate := range confirmed[min(countThrough(confirmed, previous), end):end] {
@@ -126,7 +137,7 @@ func (in *Inbox) presentRanges(s *stream, ranges Ranges, previous message.Serial
 }
 
 // markDeclined makes the statement of a commit final for the read entries that it passes after previous. Otherwise
-// a later commit before the next checkpoint could state a skipped or omitted entry, by a range that it has joined over it.
+// a later commit before the next checkpoint could state a skipped entry, as a position of the socket does.
 func (s *stream) markDeclined(previous message.Serial) {
 	end := s.countCommitted()
 	for _, passed := range s.backlog[min(countThrough(s.backlog, previous), end):end] {
@@ -146,6 +157,9 @@ func (u *uplink) withdrawConfirmation(s *stream, refusal receipt.Claim) {
 
 // recordHandled moves the statement about the first count entries of the backlog, which are about to be deleted, to s.handled.
 func (s *stream) recordHandled(count int) {
+	if excess := len(s.handled) - maxHandledRangeCount; excess > 0 && !s.needsReplay && s.unsentThrough == (message.Serial{}) {
+		s.handled = s.handled[min(excess, s.handled.countBefore(s.reportedDeleted)):]
+	}
 	for index, committed := range s.backlog[:count] {
 		covered := serialRange{s.getSerialBefore(index), committed.serial}
 		isHandled := !committed.isDeclined && s.stated[Handled].containsSerial(committed.serial)
@@ -154,7 +168,7 @@ func (s *stream) recordHandled(count int) {
 			isHandled = len(s.handled) > 0 && s.handled[len(s.handled)-1].last == covered.previous
 		}
 		if isHandled {
-			s.handled.addRange(covered, maxHandledRangeCount)
+			s.handled.addRange(covered)
 		}
 	}
 }

@@ -1,12 +1,13 @@
 package inbox
 
 import (
-	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
-	"github.com/kernwick/kernwick/internal/base/knownbug"
+	"github.com/kernwick/kernwick/internal/model/receipt"
+	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/storage/store"
 	"github.com/kernwick/kernwick/internal/storage/store/storetest"
 )
@@ -206,41 +207,94 @@ func TestGapOfTheCursorWithdrawsAMessageThatWasHandedOver(t *testing.T) {
 	f.expectClaims("refused 2-2 " + missedDetail + ", applied 1-1, applied 3-3")
 }
 
-// A cursor joins its oldest ranges beyond MaxRangeCount, which a burst reaches before the next checkpoint.
-func TestJoinedRangeDoesNotApplyAnEntryThatAnEarlierCommitOmitted(t *testing.T) {
-	const lastSequence = 4 * MaxRangeCount
+// commitAndSummarize returns the cursor of an application after its commit.
+func (f *fixture) commitAndSummarize(ranges Ranges) Ranges {
+	f.commitRanges(ranges)
+	cursor := Cursor{closures: ranges}
+	f.inbox.SummarizeCursor(cursor)
+	return cursor[closures]
+}
+
+func TestOmittedEntriesAreNeverAppliedAndHandledOnesAlways(t *testing.T) {
+	const lastSequence = 4 * maxHandledRangeCount
 	f := openInbox(t, store.NewMemFS())
 	f.sendOffers(newChain(closures, 1, lastSequence)...)
 	f.readEntries()
 	f.claims = nil
 	var ranges Ranges
-	for sequence := uint64(2); sequence <= lastSequence; sequence += 2 {
-		ranges = ranges.Add(stateOnly(sequence)[0])
-		f.inbox.Commit(f.Now, Cursor{closures: ranges}, nil, nil)
-	}
-	f.RunFor(2*commitDelay + appliedDelay)
 	var expected []string
-	for sequence := 2; sequence <= lastSequence; sequence += 2 {
-		expected = append(expected, fmt.Sprintf("applied %d-%d", sequence, sequence))
+	for sequence := uint64(2); sequence <= lastSequence; sequence += 2 {
+		ranges, expected = ranges.Add(stateOnly(sequence)[0]), append(expected, fmt.Sprintf("applied %d-%d", sequence, sequence))
 	}
+	summary := f.commitAndSummarize(ranges)
 	f.expectClaims(strings.Join(expected, ", "))
+	if !slices.Equal(summary, ranges[len(ranges)-keptRangeCount:]) {
+		t.Errorf("summary = %v, expected the last %d ranges unchanged", summary, keptRangeCount)
+	}
 }
 
-func TestJoinedRangeDoesNotApplyAnEntryThatIsOmittedBetweenTwoCommits(t *testing.T) {
-	const lastSequence = 4 * MaxRangeCount
+func TestSummaryJoinsOnlyAcrossTheSequencesOfOtherNodes(t *testing.T) {
+	for name, isDeleted := range map[string]bool{"before the checkpoint": false, "after the checkpoint": true} {
+		t.Run(name, func(t *testing.T) {
+			f := openInbox(t, store.NewMemFS())
+			f.sendOffers(newOffer(closures, 0, 2, 1), newOffer(closures, 2, 5, 1), newOffer(closures, 5, 7, 1), newOffer(closures, 7, 9, 1))
+			f.sendGap(&wire.Gap{Previous: newSerial(9), Sender: closures, Epoch: 1, First: 11, Last: 11})
+			f.sendOffers(newOffer(closures, 11, 13, 1))
+			f.readEntries()
+			cursor := Cursor{closures: slices.Concat(stateOnly(2), stateOnly(5), stateOnly(9), stateOnly(13), stateOnly(20))}
+			if f.inbox.Commit(f.Now, cursor, nil, nil); isDeleted {
+				f.RunFor(2 * commitDelay)
+			}
+			f.inbox.SummarizeCursor(cursor)
+			if expected := slices.Concat(Ranges{{Epoch: 1, First: 2, Last: 5}}, stateOnly(9), stateOnly(13), stateOnly(20)); !slices.Equal(cursor[closures], expected) {
+				t.Errorf("summary = %v, expected %v", cursor[closures], expected)
+			}
+		})
+	}
+}
+
+func TestSummaryKeepsTheRangesThatNoDurableCheckpointHas(t *testing.T) {
 	f := openInbox(t, store.NewMemFS())
-	f.sendOffers(newChain(closures, 1, lastSequence)...)
-	f.readEntries()
-	var ranges Ranges
-	for sequence := uint64(2); sequence <= lastSequence; sequence += 2 {
-		ranges = ranges.Add(stateOnly(sequence)[0])
+	f.sendOffers(newChain(closures, 1, 4*keptRangeCount)...)
+	cursor := Cursor{}
+	for sequence := uint64(2); sequence <= 4*keptRangeCount; sequence += 2 {
+		cursor[closures] = cursor[closures].Add(stateOnly(sequence)[0])
 	}
-	f.commitRanges(ranges)
-	var symptom error
-	if f.inbox.streams.list[0].handled.containsSerial(newSerial(3)) {
-		symptom = errors.New("sequence 3 is applied, although the cursor was never advanced to it")
+	f.inbox.Commit(f.Now, cursor, nil, nil)
+	if f.inbox.SummarizeCursor(cursor); len(cursor[closures]) != 2*keptRangeCount {
+		t.Errorf("the summary has %d ranges, expected all %d", len(cursor[closures]), 2*keptRangeCount)
 	}
-	knownbug.ExpectFailure(t, "omitted-skip", symptom)
+}
+
+func TestOmittedLastMessageOfAnEpochIsNeitherRefusedNorNoticed(t *testing.T) {
+	for name, next := range map[string]Range{"message": {Epoch: 2, First: 3, Last: 3}, "gap": {Epoch: 2, First: 3, Last: 3, Disposition: Missed}} {
+		t.Run(name, func(t *testing.T) {
+			f, offer := openInbox(t, store.NewMemFS()), newOffer(closures, 2, 3, 1)
+			offer.Header.ID.Serial.Epoch = 2
+			if f.sendOffers(newChain(closures, 1, 2)...); next.Disposition == Missed {
+				f.sendGap(&wire.Gap{Previous: newSerial(2), Sender: closures, Epoch: 2, First: 3, Last: 3})
+			} else {
+				f.sendOffers(offer)
+			}
+			f.readEntries()
+			f.claims = nil
+			f.commitRanges(stateOnly(1).Add(next))
+			f.expectEntries("")
+			if slices.ContainsFunc(f.claims, func(claim receipt.Claim) bool { return claim.Outcome == receipt.Refused }) {
+				t.Errorf("claims = %v, expected no refusal", f.claims)
+			}
+		})
+	}
+}
+
+// A bridge reads a recovered message before it learns that its consumer is past it.
+func TestCursorOfALostEpochWithdrawsAMessageThatWasHandedOver(t *testing.T) {
+	f := openInbox(t, store.NewMemFS())
+	f.sendOffers(newChain(closures, 1, 2)...)
+	f.expectEntries("1 2")
+	f.claims = nil
+	f.commitRanges(lostRanges)
+	f.expectClaims("refused 2-2 " + bypassedDetail + ", applied 1-1")
 }
 
 func TestLaterCommitDoesNotApplyASkippedEntry(t *testing.T) {

@@ -52,7 +52,7 @@ func (sub *subscriber) queueStoredNotices(s *stream, ranges Ranges) {
 		return
 	}
 	var stated statement
-	stated.addRanges(ranges, message.Serial{})
+	stated.addRanges(ranges, message.Serial{}, nil)
 	for _, run := range s.runs {
 		if disposition, _ := stated.findDisposition(run.End()); disposition == bypassed {
 			sub.queueNotice(s, run)

@@ -90,9 +90,18 @@ func (c *Client) GetCommitted(ctx context.Context) (kernwick.Cursor, []byte, err
 	return cursor.Cursor, commit.State, err
 }
 
-// Commit is kernwick.Node.Commit.
-func (c *Client) Commit(ctx context.Context, cursor kernwick.Cursor) error {
-	return putJSON(ctx, c, "/v1/commit", commitBody{Cursor: &cursorText{Cursor: cursor}})
+// Commit is kernwick.Node.Commit. It returns the shortened cursor.
+func (c *Client) Commit(ctx context.Context, cursor kernwick.Cursor) (kernwick.Cursor, error) {
+	body, err := sendJSON(ctx, c, http.MethodPut, "/v1/commit", commitBody{Cursor: &cursorText{Cursor: cursor}, Summarize: true})
+	if err != nil {
+		return cursor, err
+	}
+	defer body.Close()
+	var summary cursorText
+	if err := json.NewDecoder(body).Decode(&commitBody{Cursor: &summary}); err != nil {
+		return cursor, fmt.Errorf("read the answer to a commit: %w", err)
+	}
+	return summary.Cursor, nil
 }
 
 // GetPayload returns the payload of an uncommitted message.

@@ -98,6 +98,8 @@ type commitBody struct {
 	// State is nil if the body has none, which keeps the stored one.
 	State []byte `json:"state,omitempty"`
 	Sync  bool   `json:"sync,omitempty"`
+	// Summarize requests a response with the shortened cursor.
+	Summarize bool `json:"summarize,omitempty"`
 }
 
 // releaseBody is the request of PUT /v1/release.

@@ -60,7 +60,8 @@ func TestStreamDeliversPayloadsAndEndsWhenReplaced(t *testing.T) {
 	if actual, err := io.ReadAll(entry.Message.Payload); err != nil || !bytes.Equal(actual, large) || entry.Message.Subject != "zone \"1\"" {
 		t.Errorf("message = %+v with %d bytes, %v", entry.Message, len(actual), err)
 	}
-	fleettest.RequireSuccess(t, client.Commit(fleet.Context, kernwick.NewCursor(entry.ID)))
+	_, err = client.Commit(fleet.Context, kernwick.NewCursor(entry.ID))
+	fleettest.RequireSuccess(t, err)
 	fleet.WaitUntilApplied(id)
 	cursor, _, err := client.GetCommitted(fleet.Context)
 	if err != nil || cursor.String() != id.String() {

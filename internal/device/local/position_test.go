@@ -126,18 +126,38 @@ func TestStoredPositionDoesNotApplyAReleasedFrameAfterAWipe(t *testing.T) {
 }
 
 func TestPositionStaysBoundedAcrossSubscriptions(t *testing.T) {
-	const subscriptionCount = 4 * maxStartElementCount
+	const subscriptionCount = 4 * keptRangeCount
 	keyword, position := newReadKeyword(), ""
 	for index := range uint64(subscriptionCount) {
 		body := subscribeBody{Cursor: &cursorText{}}
 		fleettest.RequireSuccess(t, body.Cursor.UnmarshalText([]byte(position)))
-		builder, err := newPositionBuilder(&body, keyword)
+		builder, err := newPositionBuilder(&body, keyword, nil)
 		fleettest.RequireSuccess(t, err)
 		for offset := range uint64(2) {
 			position = builder.addEntry(kernwick.Entry{ID: kernwick.ID{Sender: "s/a", Epoch: 1, Sequence: 2*index + offset + 1}}).Position
 		}
 	}
-	if count := len(splitElements(position)); count != 2*maxStartElementCount+2 {
-		t.Errorf("the position has %d elements: %s", count, position)
+	if count := len(splitElements(position)) + strings.Count(position, "+"); count != 2*keptRangeCount+2 {
+		t.Errorf("the position has %d ranges: %s", count, position)
+	}
+}
+
+func TestPositionKeepsEveryUncommittedFrame(t *testing.T) {
+	var committed kernwick.Cursor
+	positions, err := newPositionBuilder(&subscribeBody{Cursor: &cursorText{}}, ":read.x", func() (kernwick.Cursor, []byte) { return committed, nil })
+	fleettest.RequireSuccess(t, err)
+	addFrame := func(sequence uint64) []string {
+		id := kernwick.ID{Sender: "s/a", Epoch: 1, Sequence: sequence, GapStart: sequence * (1 - sequence%2)}
+		return splitElements(positions.addEntry(kernwick.Entry{ID: id}).Position)
+	}
+	for sequence := range uint64(100) {
+		if elements := addFrame(sequence + 1); len(elements) != int(sequence+1) {
+			t.Fatalf("position = %s, expected %d elements", elements, sequence+1)
+		}
+	}
+	committed.Advance(kernwick.ID{Sender: "s/a", Epoch: 1, Sequence: 100})
+	addFrame(101)
+	if elements := addFrame(102); len(elements) != keptRangeCount+1 {
+		t.Errorf("position after the commit = %s, expected %d elements", elements, keptRangeCount+1)
 	}
 }

@@ -101,7 +101,7 @@ func (s *Server) handleSubscribe(writer http.ResponseWriter, request *http.Reque
 		writeProblem(writer, http.StatusServiceUnavailable, err)
 		return
 	}
-	positions, err := newPositionBuilder(&body, s.readKeyword)
+	positions, err := newPositionBuilder(&body, s.readKeyword, s.node.Committed)
 	if err != nil {
 		writeProblem(writer, http.StatusBadRequest, err)
 		return
@@ -163,11 +163,14 @@ func (s *Server) handlePutCommit(writer http.ResponseWriter, request *http.Reque
 	if err == nil && body.Sync {
 		err = s.node.Sync(request.Context())
 	}
-	if err != nil {
+	switch {
+	case err != nil:
 		writeProblem(writer, http.StatusServiceUnavailable, err)
-		return
+	case body.Summarize: // The frames of a position stay skipped here, because a program may store the result.
+		writeJSON(writer, http.StatusOK, commitBody{Cursor: body.Cursor})
+	default:
+		writer.WriteHeader(http.StatusNoContent)
 	}
-	writer.WriteHeader(http.StatusNoContent)
 }
 
 func (s *Server) getCommitted() (kernwick.Cursor, []byte) {

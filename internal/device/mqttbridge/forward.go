@@ -140,8 +140,8 @@ func (s *session) forwardEntry(ctx context.Context, target *lane, entry kernwick
 	if err != nil {
 		return err
 	}
-	target.cursor = ack.addToCursor(target.cursor, entry.ID)
-	return s.node.Commit(ctx, target.cursor)
+	target.cursor, err = s.node.Commit(ctx, ack.addToCursor(target.cursor, entry.ID))
+	return err
 }
 
 func (c *Config) computeRetryDelay(entry kernwick.Entry, attemptCount int) time.Duration {

@@ -18,7 +18,8 @@ const maxBatchLength = 128
 type Source struct {
 	// Subscribe starts delivery after cursor. next must return once ctx has ended.
 	Subscribe func(ctx context.Context, cursor kernwick.Cursor) (next func() (kernwick.Entry, error), err error)
-	Commit    func(kernwick.Cursor) error
+	// Commit returns the shortened cursor.
+	Commit func(kernwick.Cursor) (kernwick.Cursor, error)
 }
 
 // CopyOptions configures Spool.CopyEntries.
@@ -87,9 +88,11 @@ func (s *Spool) commitBatches(stagedEntries <-chan stagedEntry, source Source, o
 	var lastBatchAt time.Time
 	for {
 		// The first commit covers the files that an earlier run wrote just before it was killed.
-		if err := source.Commit(s.Cursor()); err != nil {
+		summary, err := source.Commit(s.Cursor())
+		if err != nil {
 			return err
 		}
+		s.stored.Cursor = summary
 		batch := collectBatch(stagedEntries, lastBatchAt, options)
 		if len(batch) == 0 {
 			return nil

@@ -57,12 +57,12 @@ func TestCopyResumesAfterAnErrorWithEachFileOnce(t *testing.T) {
 				return buildMessage("s00/a", sequence, "", "payload"), ctx.Err()
 			}, nil
 		},
-		Commit: func(cursor kernwick.Cursor) error {
+		Commit: func(cursor kernwick.Cursor) (kernwick.Cursor, error) {
 			committedCount = getSequence(cursor)
 			if committedCount != countFiles() {
 				t.Errorf("cursor %s is committed with %d files", cursor, countFiles())
 			}
-			return nil
+			return cursor, nil
 		},
 	}
 	spool := openSpool(t, directory)

@@ -25,7 +25,7 @@ func TestNextRunReportsTheFilesThatWereNotReported(t *testing.T) {
 		Subscribe: func(context.Context, kernwick.Cursor) (func() (kernwick.Entry, error), error) {
 			return func() (kernwick.Entry, error) { return kernwick.Entry{}, io.EOF }, nil
 		},
-		Commit: func(kernwick.Cursor) error { return nil },
+		Commit: func(cursor kernwick.Cursor) (kernwick.Cursor, error) { return cursor, nil },
 	}
 	spool, batch := openSpool(t, directory), make(chan stagedEntry, 3)
 	for index, payload := range []string{"a", "b", "c"} {

@@ -130,13 +130,26 @@ func (o *Options) AddStartHook(hook func(*Daemon)) {
 	}
 }
 
-// Commit stores cursor and state in one record. A nil state keeps the stored one. Unless it returns an error, it calls done,
+// Commit is the argument of Daemon.Commit.
+type Commit struct {
+	// Cursor is overwritten by its summary.
+	Cursor inbox.Cursor
+	// State is nil to keep the stored one.
+	State []byte
+	// IsRelease selects inbox.Inbox.ReleaseCursor.
+	IsRelease bool
+}
+
+// Commit stores a cursor and a state in one record. Unless it returns an error, it calls done,
 // under the lock, when the record is durable or has failed, unless the node stops first.
-func (d *Daemon) Commit(cursor inbox.Cursor, state []byte, done func(error)) error {
+func (d *Daemon) Commit(commit Commit, done func(error)) error {
 	var argumentErr error
 	err := d.runTurn(func(now monotonic.Time) {
 		hasReturned := false
-		d.engine.Inbox().Commit(now, cursor, state, func(_ monotonic.Time, err error) {
+		if commit.IsRelease {
+			d.engine.Inbox().ReleaseCursor(commit.Cursor)
+		}
+		d.engine.Inbox().Commit(now, commit.Cursor, commit.State, func(_ monotonic.Time, err error) {
 			if hasReturned {
 				done(err)
 			} else {
@@ -144,6 +157,7 @@ func (d *Daemon) Commit(cursor inbox.Cursor, state []byte, done func(error)) err
 			}
 		})
 		hasReturned = true
+		d.engine.Inbox().SummarizeCursor(commit.Cursor)
 	})
 	return cmp.Or(err, argumentErr)
 }
