@@ -57,9 +57,10 @@ func TestReceiveResumesInItsDirectoryAfterATransferToAnotherSite(t *testing.T) {
 		fleettest.RequireSuccess(t, err)
 		// The node answers every request with its health, and ends the subscription without an entry.
 		server := &httptest.Server{Listener: listener, Config: &http.Server{Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			if request.Method == http.MethodGet {
+			switch request.Method {
+			case http.MethodGet:
 				_ = json.NewEncoder(writer).Encode(local.Health{Name: "robot", Site: site, Fleet: "aa"})
-			} else if request.Method == http.MethodPut {
+			case http.MethodPut:
 				_, _ = io.WriteString(writer, `{"cursor": ""}`)
 			}
 		})}}
