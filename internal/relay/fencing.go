@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"cmp"
+
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/memberset"
@@ -14,14 +16,54 @@ import (
 // maxReleasedClaimCount bounds the archived claims of one sender that reportAllClaims reports at once.
 const maxReleasedClaimCount = 128
 
-// GetLeaseTime is GetCurrentAt for a start that may get a lease, and otherwise 0. A device's peer age counts from it.
+// leaseFloors has, for each member, a time at which the server already had its present terms. The ledger clears zones
+// without a robot that can get no lease. When it gets one again, an older age could lack the closures of those zones.
+type leaseFloors struct {
+	// loadedAt is when the feed was first served.
+	loadedAt monotonic.Time
+	// changedAt is by member index, and may be shorter than the roster.
+	changedAt []monotonic.Time
+}
+
+func (f *leaseFloors) recordLoad(now monotonic.Time) { f.loadedAt = cmp.Or(f.loadedAt, now) }
+
+func (f *leaseFloors) recordChange(now monotonic.Time, change *feed.LeaseChange) {
+	if change.IsSiteWide {
+		return
+	}
+	if missingCount := int(change.Member) + 1 - len(f.changedAt); missingCount > 0 {
+		f.changedAt = append(f.changedAt, make([]monotonic.Time, missingCount)...)
+	}
+	f.changedAt[change.Member] = now
+}
+
+func (f *leaseFloors) getFloor(member memberset.Index) monotonic.Time {
+	if int(member) < len(f.changedAt) {
+		return max(f.loadedAt, f.changedAt[member])
+	}
+	return f.loadedAt
+}
+
+// GetLeaseTime returns the time from which the device's peer age counts, or 0 if its start may get no lease.
+// It is GetCurrentAt, unless only zones gate the member's motion.
 func (s *Session) GetLeaseTime() monotonic.Time {
 	// The server has every record that was committed before its currentAt, and so any revocation before that.
 	own := s.server.origins[s.server.config.Site]
 	if own == nil || !own.feed.Base.Leases.PermitsLease(s.member, s.incarnation) || s.isMachineRefused() {
 		return 0
 	}
-	return s.GetCurrentAt()
+	terms := own.feed.Base.Leases.GetTerms(s.member)
+	// A device that has lost stored messages takes its age for proof that the rest of them is no longer retained.
+	currentAt := s.computeCurrentAt(terms.IsZonesOnly && !s.hasLostMessages)
+	if canBlockZone := !terms.AdmitsUnnamedStart; canBlockZone && currentAt <= own.leaseFloors.getFloor(s.member) {
+		return 0
+	}
+	return currentAt
+}
+
+// isSuspended reports whether the session's start holds its key, and gets no lease until the ledger hears of it.
+func (s *Session) isSuspended() bool {
+	return s.holdsKey() && s.server.origins[s.server.config.Site].feed.Base.Leases.GetTerms(s.member).Blocks&feed.Suspended != 0
 }
 
 // IsSiteHeld reports whether the site's own feed suspends every lease.
@@ -65,8 +107,9 @@ func (s *Session) nameStart(now monotonic.Time, incarnation receipt.Incarnation)
 	}
 }
 
-// handleLeaseChange repeats the claims of a new holder, which count for clearance only from now on.
-func (s *Server) handleLeaseChange(now monotonic.Time, change *feed.LeaseChange) {
+// handleLeaseChange raises the member's floor, and repeats the claims of a new holder, which count for clearance only from now on.
+func (s *Server) handleLeaseChange(now monotonic.Time, own *origin, change *feed.LeaseChange) {
+	own.leaseFloors.recordChange(now, change)
 	session := s.findAttached(change.Member)
 	if !change.IsSiteWide && session != nil && session.incarnation == change.Terms.Holder && session.mayReportClaims() {
 		session.reportAllClaims(now)

@@ -5,11 +5,14 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/codec"
 	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/model/wire"
+	"github.com/kernwick/kernwick/internal/model/zonestate"
 	"github.com/kernwick/kernwick/internal/storage/store/storetest"
 )
 
@@ -44,9 +47,88 @@ func TestOnlyTheHolderOnAnAcceptedMachineGetsALease(t *testing.T) {
 		f := newFixture(t)
 		f.receive(wire.Attach{}.Append(nil))
 		f.grantKey(testIncarnation)
-		f.server.SetCurrentAt(f.now)
+		f.server.SetCurrentAt(f.now + 1)
 		if test.change(f); (f.session.GetLeaseTime() != 0) != test.hasLease {
 			t.Errorf("%s: the lease time is %v, expected a lease: %t", name, f.session.GetLeaseTime(), test.hasLease)
+		}
+	}
+}
+
+func (f *fixture) setBlocks(blocks feed.LeaseBlocks) {
+	f.changeLease(feed.LeaseChange{Member: testMember, Terms: feed.LeaseTerms{Holder: testIncarnation, Blocks: blocks}})
+}
+
+// confirmLeadership passes time, and makes the server current.
+func (f *fixture) confirmLeadership() {
+	f.now++
+	f.server.SetCurrentAt(f.now)
+	f.now++
+}
+
+func (f *fixture) expectLeaseTime(expected monotonic.Time) {
+	f.t.Helper()
+	if actual := f.session.GetLeaseTime(); actual != expected {
+		f.t.Fatalf("the lease time is %d, expected %d", actual, expected)
+	}
+}
+
+func TestLeaseAfterABlockNeedsEveryClosureOfTheBlock(t *testing.T) {
+	for _, blocks := range []feed.LeaseBlocks{feed.Suspended, feed.Parked} {
+		f := newFixture(t)
+		f.attach(0)
+		f.setBlocks(blocks)
+		f.confirmLeadership()
+		f.expectLeaseTime(0)
+		f.publishClosures(testMember)
+		f.setBlocks(0)
+		f.confirmLeadership()
+		if f.session.GetCurrentAt() == 0 {
+			t.Fatal("the device was never current, expected a time before the closure")
+		}
+		f.expectLeaseTime(0)
+		f.confirm(1, 1)
+		f.expectLeaseTime(f.server.CurrentAt())
+	}
+}
+
+func TestLeaseOfAReloadedFeedFollowsTheLoad(t *testing.T) {
+	f := newFixture(t)
+	f.attach(0)
+	f.setBlocks(0)
+	f.confirmLeadership()
+	f.server.Unload(f.now, testSite)
+	f.server.Load(f.now, testSite, f.feed)
+	f.server.SetCurrentAt(f.now - 1)
+	f.expectLeaseTime(0)
+	f.confirmLeadership()
+	f.expectLeaseTime(f.server.CurrentAt())
+}
+
+func TestZonesOnlyLeaseNeedsTheZoneStateAndNoOtherMessage(t *testing.T) {
+	f := newFixture(t)
+	f.attach(0)
+	f.changeLease(feed.LeaseChange{Member: testMember, Terms: feed.LeaseTerms{Holder: testIncarnation, IsZonesOnly: true}})
+	f.publishClosures(testMember)
+	f.confirmLeadership()
+	stateAt := f.server.CurrentAt()
+	f.expectLeaseTime(stateAt)
+	state := message.Header{ID: message.ID{Sender: zonestate.GetStateSender(testSite), Serial: newID(1).Serial}, Priority: message.Safety}
+	f.appendRecord(&feed.Record{Header: feed.NewHeader(&state), Audience: &feed.Audience{Targets: memberset.Of(testMember)}}, nil)
+	f.confirmLeadership()
+	f.expectLeaseTime(stateAt)
+	// A repeated Attach follows a loss of stored messages.
+	f.attach(0)
+	f.expectLeaseTime(0)
+}
+
+func TestOnlyASuspendedStartMakesItsReportUrgent(t *testing.T) {
+	f := newFixture(t)
+	f.attach(0)
+	for _, blocks := range []feed.LeaseBlocks{0, feed.Suspended, feed.Parked} {
+		f.server.TakeStarts()
+		f.setBlocks(blocks)
+		if f.session.SetStorageFailed(false); f.server.HasHeardSuspendedStart() != (blocks == feed.Suspended) {
+			t.Errorf("blocks %d: HasHeardSuspendedStart is %t", blocks, f.server.HasHeardSuspendedStart())
 		}
 	}
 }

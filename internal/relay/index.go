@@ -23,8 +23,9 @@ type origin struct {
 	// memoryBytes has entryBytes for each message, and estimatePayloadMemory for each retained one.
 	memoryBytes uint64
 	// recent has the entries with a header, by position.
-	recent queue.Queue[entry]
-	shared map[sharedKey]*details
+	recent      queue.Queue[entry]
+	shared      map[sharedKey]*details
+	leaseFloors leaseFloors
 }
 
 // entryBytes approximates the memory of an old entry, with its share of the details.
@@ -161,7 +162,7 @@ func (s *Server) Append(now monotonic.Time, originSite string, record *feed.Reco
 	case feed.Purge:
 		s.purgeEntries(now, purgedRecords)
 	case feed.Lease:
-		s.handleLeaseChange(now, record.Lease)
+		s.handleLeaseChange(now, loaded, record.Lease)
 	}
 	s.updateSummary(loaded, record)
 }

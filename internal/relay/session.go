@@ -12,6 +12,7 @@ import (
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/model/wire"
+	"github.com/kernwick/kernwick/internal/model/zonestate"
 	"github.com/kernwick/kernwick/internal/relay/transfer"
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
@@ -53,6 +54,8 @@ type Session struct {
 	skipsClaimed bool
 	// hasRepeatedAttach means that a claim which is not ordered with the last Attach may predate a loss.
 	hasRepeatedAttach bool
+	// hasLostMessages means that the last Attach followed a loss of stored messages.
+	hasLostMessages bool
 	// queues has the sendable cursors by class. An element counts only while its queuedClass matches.
 	queues  [link.ClassCount]queue.Queue[*cursor]
 	uploads *transfer.Uploads
@@ -164,12 +167,18 @@ func (s *Session) SetStorageFailed(isFailed bool) {
 }
 
 // GetCurrentAt returns the last time at which the device had every committed safety message that targets it, or 0.
-func (s *Session) GetCurrentAt() monotonic.Time {
-	if !s.isAttached() || !s.checkPositions() || s.lacksWithheldMessage() || s.holdsOutdatedZoneState() || s.mayBeUnknownToLedger() || s.checkInbox(s.uncheckedPositions) {
+func (s *Session) GetCurrentAt() monotonic.Time { return s.computeCurrentAt(false) }
+
+// computeCurrentAt considers only the senders of the site's own ledger if isZonesOnly.
+func (s *Session) computeCurrentAt(isZonesOnly bool) monotonic.Time {
+	if !s.isAttached() || !s.checkPositions() || !isZonesOnly && s.lacksWithheldMessage() || s.holdsOutdatedZoneState() || s.mayBeUnknownToLedger() || s.checkInbox(s.uncheckedPositions) {
 		return 0
 	}
 	currentAt := s.server.currentAt
 	for _, progress := range s.cursorList {
+		if isZonesOnly && (progress.sender.Site() != s.server.config.Site || !zonestate.IsReserved(progress.sender)) {
+			continue
+		}
 		if s.senders.mayWithholdPurgedSafety(progress, s.member) {
 			return 0
 		}
@@ -191,6 +200,7 @@ func (s *Session) handleAttach(now monotonic.Time, attach wire.Attach) {
 	s.server.setAttached(s.member, s)
 	s.witnessAttach(attach.Resolved)
 	s.attachedAt, s.lostSafety = now, attach.ListLostSafety()
+	s.hasLostMessages = isRepeated || len(s.lostSafety) > 0
 	s.senders.isUnlimited, s.skipsClaimed, s.hasRepeatedAttach = attach.IsPartial(), attach.IsPartial(), isRepeated
 	resolved := make(map[*cursor]message.Serial, len(attach.Resolved))
 	for _, id := range attach.Resolved {

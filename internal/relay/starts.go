@@ -20,6 +20,8 @@ const maxHeardStartCount = 1 << 16
 type heardStarts struct {
 	list []receipt.Start
 	set  map[receipt.Start]bool
+	// hasSuspended means that list has a start whose lease is suspended.
+	hasSuspended bool
 }
 
 // GetIncarnation returns the start to which the session belongs, or 0 if that is not known yet.
@@ -32,6 +34,7 @@ func (s *Session) noteStart() {
 	if (start.Incarnation != 0 || s.cannotNameStart()) && !heard.set[start] && len(heard.list) < maxHeardStartCount {
 		heard.set[start] = true
 		heard.list = append(heard.list, start)
+		heard.hasSuspended = heard.hasSuspended || s.isSuspended()
 	}
 }
 
@@ -41,9 +44,12 @@ func (s *Session) cannotNameStart() bool {
 	return s.isAttached() && !s.hasAskedToRegister && s.server.now.Sub(s.attachedAt) >= namingTimeout
 }
 
+// HasHeardSuspendedStart reports whether a robot stands still until the ledger gets the result of TakeStarts.
+func (s *Server) HasHeardSuspendedStart() bool { return s.starts.hasSuspended }
+
 // TakeStarts returns the starts that were heard since its last call.
 func (s *Server) TakeStarts() (starts []receipt.Start) {
-	starts, s.starts.list = s.starts.list, nil
+	starts, s.starts.list, s.starts.hasSuspended = s.starts.list, nil, false
 	clear(s.starts.set)
 	return starts
 }

@@ -100,6 +100,7 @@ func (s *Server) resumeIndex(now monotonic.Time, suspended *suspendedIndex) *ori
 	loaded := suspended.origin
 	delete(s.suspended, loaded.key.Origin)
 	s.origins[loaded.key.Origin], loaded.members = loaded, s.feedMembers[loaded.key.Origin]
+	loaded.leaseFloors.recordLoad(now)
 	for sender, kept := range suspended.streams {
 		*s.streams[sender] = *kept
 	}
@@ -112,6 +113,7 @@ func (s *Server) resumeIndex(now monotonic.Time, suspended *suspendedIndex) *ori
 		case feed.Purge:
 			s.purgeEntries(now, appended.purged)
 		case feed.Lease: // The feed's base has it, and all claims are repeated after a load.
+			loaded.leaseFloors.recordChange(now, appended.record.Lease)
 		}
 	}
 	return loaded

@@ -10,7 +10,9 @@ import (
 
 // A lease is a peer age that a relay reports to a device. The site's own feed says who may get one. A relay learns
 // an age only together with every record that was committed before it, so each lease that a LeaseChange forbids
-// has an age from before that commit, however long the record is delayed. See journal/decisions/key-lock.md.
+// has an age from before that commit, however long the record is delayed. And a relay gives a robot only
+// ages from after the commit of its present terms, so a lease that follows a block proves every change during the block.
+// See journal/decisions/key-lock.md and permits.md.
 
 // LeaseBlocks is a set of independent reasons for which no start gets a lease. They apply to a site or to one
 // member, and are apart from the holder so that a block can end without a new wait for the key.
@@ -19,8 +21,12 @@ type LeaseBlocks uint8
 const (
 	// Held means that the site's ledger is held or halted.
 	Held LeaseBlocks = 1 << iota
+	// Suspended means that the ledger has not heard the robot for longer than its last lease was valid.
+	Suspended
+	// Parked means that an operator has parked the robot, or that it has never had a lease or a position.
+	Parked
 
-	allLeaseBlocks = Held
+	allLeaseBlocks = Held | Suspended | Parked
 )
 
 // LeaseTerms says which start of one member may get a lease. The zero value permits none.
@@ -31,6 +37,8 @@ type LeaseTerms struct {
 	// AdmitsUnnamedStart extends Holder's lease to a link that has not named its start. Wire format v1 does that only
 	// with a claim, and only robots always have one. It is never set for a member that can block a zone.
 	AdmitsUnnamedStart bool
+	// IsZonesOnly means that a lease proves only the messages about the site's zones, and no other safety message.
+	IsZonesOnly bool
 }
 
 // LeaseChange replaces the terms of Member. If IsSiteWide, it replaces the site's blocks with Terms.Blocks instead.
@@ -105,12 +113,13 @@ func readLeaseTable(reader *codec.Reader) LeaseTable {
 }
 
 func (t LeaseTerms) appendTo(buffer []byte) []byte {
-	return codec.AppendBool(append(codec.AppendUint(buffer, t.Holder), byte(t.Blocks)), t.AdmitsUnnamedStart)
+	buffer = append(codec.AppendUint(buffer, t.Holder), byte(t.Blocks))
+	return codec.AppendBool(codec.AppendBool(buffer, t.AdmitsUnnamedStart), t.IsZonesOnly)
 }
 
 func readLeaseTerms(reader *codec.Reader) LeaseTerms {
 	return LeaseTerms{
-		Holder: receipt.Incarnation(reader.Uint32()), Blocks: readLeaseBlocks(reader), AdmitsUnnamedStart: reader.Bool(),
+		Holder: receipt.Incarnation(reader.Uint32()), Blocks: readLeaseBlocks(reader), AdmitsUnnamedStart: reader.Bool(), IsZonesOnly: reader.Bool(),
 	}
 }
 

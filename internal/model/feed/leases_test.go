@@ -58,8 +58,9 @@ func TestLeaseTableSurvivesPurgesPagesAndResets(t *testing.T) {
 				member := rapid.IntRange(0, len(expected)-1).Draw(t, "member")
 				expected[member] = LeaseTerms{
 					Holder:             receipt.Incarnation(rapid.Uint32().Draw(t, "holder")),
-					Blocks:             rapid.SampledFrom([]LeaseBlocks{0, Held}).Draw(t, "blocks"),
+					Blocks:             rapid.SampledFrom([]LeaseBlocks{0, Held, Suspended, Suspended | Parked}).Draw(t, "blocks"),
 					AdmitsUnnamedStart: rapid.Bool().Draw(t, "admits"),
+					IsZonesOnly:        rapid.Bool().Draw(t, "isZonesOnly"),
 				}
 				appendLeaseChange(source, LeaseChange{Member: memberset.Index(member), Terms: expected[member]})
 				source.SealPage(pager, 1)

@@ -70,7 +70,7 @@ func (r *registrar) CollectCapabilities(findCapabilities func(receipt.Start) *id
 	r.incompleteStarts = nil
 }
 
-func (r *registrar) ReportStarts(now monotonic.Time, takeStarts func() []receipt.Start) {
+func (r *registrar) ReportStarts(now monotonic.Time, isUrgent bool, takeStarts func() []receipt.Start) {
 	if r.timer.IsDue(now, ledger.StartReportInterval) {
 		// After a pause the socket has old packets, so without a response the date stays one period behind.
 		r.beginPeriod(r.nextSince, takeStarts())
@@ -80,6 +80,10 @@ func (r *registrar) ReportStarts(now monotonic.Time, takeStarts func() []receipt
 		for _, reject := range rejections {
 			reject()
 		}
+	} else if isUrgent && r.cancelReport == nil && len(r.periods) == 0 {
+		// While reports fail, further periods would displace the unanswered ones.
+		r.beginPeriod(r.since, takeStarts())
+		r.isReportDue = true
 	}
 	if r.cancelReport != nil || !r.isReportDue {
 		return

@@ -27,7 +27,7 @@ func TestNoSightingIsLostBeforeALeaderSettlesIt(t *testing.T) {
 	}}
 	runPeriod := func(incarnation receipt.Incarnation) {
 		now, heard = now.Add(ledger.StartReportInterval), []receipt.Start{{Incarnation: incarnation}}
-		r.ReportStarts(now, func() (starts []receipt.Start) {
+		r.ReportStarts(now, false, func() (starts []receipt.Start) {
 			starts, heard = heard, nil
 			return starts
 		})
@@ -48,5 +48,24 @@ func TestNoSightingIsLostBeforeALeaderSettlesIt(t *testing.T) {
 	runPeriod(6)
 	if difference := cmp.Diff(map[receipt.Incarnation]string{6: fmt.Sprint(second)}, dates); difference != "" {
 		t.Errorf("report after a settled one (-expected +actual):\n%s", difference)
+	}
+}
+
+func TestUrgentStartIsReportedBeforeThePeriodEnds(t *testing.T) {
+	reportCount := 0
+	r := &registrar{callLedger: func(_ monotonic.Time, _ string, _ *ledger.Request, respond func(*ledger.Response)) func() {
+		reportCount++
+		respond(&ledger.Response{Time: ledger.Time{Timeline: 1, Upper: 1}})
+		return func() {}
+	}}
+	now := monotonic.Time(ledger.StartReportInterval)
+	for i, step := range []struct {
+		isUrgent      bool
+		expectedCount int
+	}{{false, 1}, {false, 1}, {true, 2}, {false, 2}} {
+		r.ReportStarts(now+monotonic.Time(i), step.isUrgent, func() []receipt.Start { return nil })
+		if reportCount != step.expectedCount {
+			t.Fatalf("step %d: %d reports, expected %d", i, reportCount, step.expectedCount)
+		}
 	}
 }

@@ -49,8 +49,8 @@ type Registrar interface {
 	Register(now monotonic.Time, registration relay.Registration, respond func(wire.Registered)) (cancel func())
 	// CollectCapabilities adds to the next report the capabilities for which the ledger has asked.
 	CollectCapabilities(findCapabilities func(receipt.Start) *identity.Capabilities)
-	// ReportStarts reports the running starts, if a report is due.
-	ReportStarts(now monotonic.Time, takeStarts func() []receipt.Start)
+	// ReportStarts reports the running starts, if a report is due or isUrgent.
+	ReportStarts(now monotonic.Time, isUrgent bool, takeStarts func() []receipt.Start)
 	// Close cancels an unanswered report.
 	Close()
 }

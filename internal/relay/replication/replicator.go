@@ -261,7 +261,7 @@ func (r *Replicator) Tick(now monotonic.Time) {
 	for index, view := range r.views {
 		sites[index] = view.site
 		view.CollectCapabilities(view.server.FindCapabilities)
-		view.ReportStarts(now, view.server.TakeStarts)
+		view.ReportStarts(now, view.server.HasHeardSuspendedStart(), view.server.TakeStarts)
 		view.server.MarkDuplicates(r.config.Directory.Get(view.site).Duplicates)
 		for _, replica := range view.replicaList {
 			r.repairReplica(now, replica)
