@@ -44,6 +44,10 @@ var (
 
 // admission has the queues and the measurements of one period of leadership.
 type admission struct {
+	// store is only read. A replica steps down before it replaces its state.
+	store         *messageStore
+	submitPublish publishSubmitter
+
 	publishLimiter, deliveryLimiter ratelimit.Limiter
 	queues                          [message.Bulk + 1]queue.Queue[queuedPublish]
 	// deliveryCounts has the count of each sender's last message, which estimates the next. Targets are selected only after the commit.
@@ -80,33 +84,33 @@ func (e *Error) IsPriorityRefusal() bool {
 	return e != nil && e.Code == Overloaded && e.Parameter == "priority"
 }
 
-func (r *Replica) newPriorityRefusal(priority message.Priority) *Error {
-	return errorf(Overloaded, "priority", "priority %q is refused, because site %s is overloaded; retry later", priority, r.config.Site)
+func (a *admission) newPriorityRefusal(priority message.Priority) *Error {
+	return errorf(Overloaded, "priority", "priority %q is refused, because site %s is overloaded; retry later", priority, a.store.siteName)
 }
 
 // admitPublish submits a prepared publish now or later, or refuses it.
-func (r *Replica) admitPublish(now monotonic.Time, request *Request, c *call) *Error {
-	a, publish := &r.leadership.admission, request.AsPublish()
-	if publish.Priority == message.Safety && publish.After != "" && !r.state.mayHaveKey(computePredecessorKey(publish)) {
-		r.promoteSender(now, publish.Sender)
+func (a *admission) admitPublish(now monotonic.Time, request *Request, c *call) *Error {
+	publish := request.AsPublish()
+	if publish.Priority == message.Safety && publish.After != "" && !a.store.mayHaveKey(computePredecessorKey(publish)) {
+		a.promoteSender(now, publish.Sender)
 	}
 	waiting := &a.queues[publish.Priority]
 	isExempt := publish.Priority == message.Safety || now < a.urgentUntil[publish.Sender]
 	if isExempt {
-		if err := r.checkSafetyLoad(now, request); err != nil {
+		if err := a.checkSafetyLoad(now, request); err != nil {
 			return err
 		}
 	}
 	isNext := a.queues[message.Normal].Len()+waiting.Len() == 0
 	switch {
 	// A replay adds no delivery, and its answer ends an unknown outcome.
-	case isExempt || isNext && a.requestStart(now) == now || r.state.mayHaveKey(computeKey(request)):
-		r.startPublish(now, request, c)
+	case isExempt || isNext && a.requestStart(now) == now || a.store.mayHaveKey(computeKey(request)):
+		a.startPublish(now, request, c)
 	// The voters' confirmations of a large payload must still hold at its proposal, so it never waits.
 	case publish.Size > MaxInlinePayload && !a.deliveryLimiter.IsCongested(now):
-		r.startPublish(now, request, c)
+		a.startPublish(now, request, c)
 	case publish.Size > MaxInlinePayload || waiting.Len() >= maxQueuedPublishCount:
-		return r.newPriorityRefusal(publish.Priority)
+		return a.newPriorityRefusal(publish.Priority)
 	default:
 		waiting.Push(queuedPublish{request: request, call: c, queuedAt: now})
 	}
@@ -114,15 +118,14 @@ func (r *Replica) admitPublish(now monotonic.Time, request *Request, c *call) *E
 }
 
 // promoteSender lends the priority of a safety publish to the other publishes of its sender.
-func (r *Replica) promoteSender(now monotonic.Time, sender message.Sender) {
-	a := &r.leadership.admission
+func (a *admission) promoteSender(now monotonic.Time, sender message.Sender) {
 	a.urgentUntil[sender] = now.Add(inheritanceDuration)
 	for priority := range a.queues {
 		items := a.queues[priority].Items()
 		for index, queued := range items {
 			if queued.isWaiting() && queued.request.AsPublish().Sender == sender {
 				items[index].request = nil
-				r.startPublish(now, queued.request, queued.call)
+				a.startPublish(now, queued.request, queued.call)
 			}
 		}
 	}
@@ -135,9 +138,9 @@ func (a *admission) requestStart(now monotonic.Time) monotonic.Time {
 }
 
 // startPublish charges the estimated cost, and corrects it when the publish is answered, even if its caller has left.
-func (r *Replica) startPublish(now monotonic.Time, request *Request, c *call) {
-	a, publish := &r.leadership.admission, request.AsPublish()
-	isCharged, estimatedCount := publish.Priority != message.Safety, cmp.Or(a.deliveryCounts[publish.Sender], len(r.Roster().Members))
+func (a *admission) startPublish(now monotonic.Time, request *Request, c *call) {
+	publish := request.AsPublish()
+	isCharged, estimatedCount := publish.Priority != message.Safety, cmp.Or(a.deliveryCounts[publish.Sender], len(a.store.own.getRoster().Members))
 	if isCharged {
 		a.publishLimiter.RecordStart(1)
 		a.deliveryLimiter.RecordStart(estimatedCount)
@@ -161,7 +164,7 @@ func (r *Replica) startPublish(now monotonic.Time, request *Request, c *call) {
 			metered.sendResponse(&Response{})
 		}
 	}
-	if err := r.submitPublish(now, request, metered); err != nil {
+	if err := a.submitPublish(now, request, metered); err != nil {
 		metered.sendError(err)
 	} else if metered.release != nil {
 		proposedAt = 0
@@ -177,15 +180,14 @@ func countDeliveries(status *Status) (targetCount int) {
 }
 
 // advanceAdmission measures the delays, and submits or refuses the queued publishes in order of priority.
-func (r *Replica) advanceAdmission(now monotonic.Time) monotonic.Time {
-	r.measureDelays(now)
-	r.leadership.admission.publishLimiter.Advance(now)
-	r.leadership.admission.deliveryLimiter.Advance(now)
-	return min(r.advanceQueue(now, message.Normal, maxNormalQueueingDelay), r.advanceQueue(now, message.Bulk, maxBulkQueueingDelay))
+func (a *admission) advanceAdmission(now monotonic.Time) monotonic.Time {
+	a.measureDelays(now)
+	a.publishLimiter.Advance(now)
+	a.deliveryLimiter.Advance(now)
+	return min(a.advanceQueue(now, message.Normal, maxNormalQueueingDelay), a.advanceQueue(now, message.Bulk, maxBulkQueueingDelay))
 }
 
-func (r *Replica) advanceQueue(now monotonic.Time, priority message.Priority, maxCongestedDelay time.Duration) monotonic.Time {
-	a := &r.leadership.admission
+func (a *admission) advanceQueue(now monotonic.Time, priority message.Priority, maxCongestedDelay time.Duration) monotonic.Time {
 	for waiting := &a.queues[priority]; waiting.Len() > 0; {
 		oldest, startAt := waiting.Items()[0], a.requestStart(now)
 		// A sender that uses After slows down by itself while it waits, and a refusal would fail all that it has in flight.
@@ -199,18 +201,18 @@ func (r *Replica) advanceQueue(now monotonic.Time, priority message.Priority, ma
 		switch waiting.Drop(1); {
 		case !oldest.isWaiting():
 		case now >= oldest.queuedAt.Add(maxDelay):
-			r.refuseWithSuccessors(oldest)
+			a.refuseWithSuccessors(oldest)
 		default:
-			r.startPublish(now, oldest.request, oldest.call)
+			a.startPublish(now, oldest.request, oldest.call)
 		}
 	}
 	return monotonic.Never
 }
 
 // refuseWithSuccessors also refuses the queued publishes that could only wait for refused. They would all start at once after its retry.
-func (r *Replica) refuseWithSuccessors(refused queuedPublish) {
+func (a *admission) refuseWithSuccessors(refused queuedPublish) {
 	last := refused.request.AsPublish()
-	err, items := r.newPriorityRefusal(last.Priority), r.leadership.admission.queues[last.Priority].Items()
+	err, items := a.newPriorityRefusal(last.Priority), a.queues[last.Priority].Items()
 	calls := []*call{refused.call}
 	for index, queued := range items {
 		if !queued.isWaiting() {
@@ -226,15 +228,14 @@ func (r *Replica) refuseWithSuccessors(refused queuedPublish) {
 }
 
 // measureDelays reports a standing queue in the log, or between the log and the devices.
-func (r *Replica) measureDelays(now monotonic.Time) {
-	a := &r.leadership.admission
+func (a *admission) measureDelays(now monotonic.Time) {
 	a.responders.rotateGenerations(now)
 	for _, accepted := range a.accepted {
 		if delay := max(now.Sub(accepted.proposedAt), 1); accepted.proposedAt != 0 {
 			a.commitBaseline.AddDelay(now, delay)
 			a.fastestCommit = min(cmp.Or(a.fastestCommit, delay), delay)
 		}
-		r.sampleDelivery(now, accepted.status)
+		a.sampleDelivery(now, accepted.status)
 	}
 	clear(a.accepted)
 	a.accepted = a.accepted[:0]
@@ -268,7 +269,11 @@ func (r *Replica) measureDelays(now monotonic.Time) {
 	}
 }
 
-func newAdmission(now monotonic.Time, sites []*roster.Roster) admission {
+// publishSubmitter proposes an admitted publish. Unless it returns an error, it answers the call.
+type publishSubmitter func(monotonic.Time, *Request, *call) *Error
+
+// newAdmission derives the initial rates from the sizes of sites.
+func newAdmission(now monotonic.Time, sites []*roster.Roster, store *messageStore, submit publishSubmitter) admission {
 	limits := deliveryLimits
 	limits.IdleRate = limits.MinRate
 	for _, target := range sites {
@@ -276,6 +281,7 @@ func newAdmission(now monotonic.Time, sites []*roster.Roster) admission {
 		limits.IdleRate = max(limits.IdleRate, idleBroadcastRate*float64(len(target.Members)))
 	}
 	return admission{
+		store: store, submitPublish: submit,
 		publishLimiter: ratelimit.NewLimiter(now, publishLimits), deliveryLimiter: ratelimit.NewLimiter(now, limits),
 		deliveryCounts: map[message.Sender]int{}, urgentUntil: map[message.Sender]monotonic.Time{}, responders: responderTable{current: map[*site]memberset.Set{}},
 		safetyLoad: safetyLoad{senders: map[message.Sender]*senderLoad{}},

@@ -36,25 +36,25 @@ type deliverySample struct {
 }
 
 // sampleDelivery starts to time a small message in the site where it has the most responding targets, if a sample is due.
-func (r *Replica) sampleDelivery(now monotonic.Time, status *Status) {
+func (a *admission) sampleDelivery(now monotonic.Time, status *Status) {
 	if status.Priority == message.Bulk || status.Size > MaxInlinePayload || len(status.BlockedBy) > 0 {
 		return
 	}
-	meter := &r.leadership.admission.deliveries[status.Priority]
+	meter := &a.deliveries[status.Priority]
 	if !meter.sampleTimer.IsDue(now, ratelimit.RoundDuration) {
 		return
 	}
-	index, found := searchNumber(r.state.entries, status.Number)
+	index, found := searchNumber(a.store.entries, status.Number)
 	if !found {
 		return
 	}
-	sample := deliverySample{item: streamItem{entry: r.state.entries[index]}, acceptedAt: now}
+	sample := deliverySample{item: streamItem{entry: a.store.entries[index]}, acceptedAt: now}
 	for slot, d := range sample.item.entry.allDeliveries {
 		// A relay of another site merges its receipts for longer than a closure may queue.
-		if status.Priority == message.Safety && d.site != r.state.own {
+		if status.Priority == message.Safety && d.site != a.store.own {
 			continue
 		}
-		members := r.leadership.admission.responders.selectMembers(d.site, d.record.Required)
+		members := a.responders.selectMembers(d.site, d.record.Required)
 		if members.Len() > sample.members.Len() {
 			sample.item.slot, sample.members = slot, members
 		}
@@ -116,4 +116,9 @@ func (m *deliveryMeter) getQueueingDelay(now monotonic.Time) time.Duration {
 		return 0
 	}
 	return m.baseline.GetQueueingDelay(now.Sub(m.samples[0].acceptedAt))
+}
+
+// observeFacts records which members of target have sent a receipt.
+func (a *admission) observeFacts(target *site, facts []receipt.Fact) {
+	a.responders.addFacts(target, facts)
 }

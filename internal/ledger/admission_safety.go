@@ -44,10 +44,14 @@ type senderLoad struct{ publishes, datagrams rate.Meter }
 
 // ObserveSafetySaturation records that a gateway of this site lacks the CPU time for the safety messages that were accepted already.
 func (r *Replica) ObserveSafetySaturation(now monotonic.Time) {
-	if r.leadership == nil {
-		return
+	if r.leadership != nil {
+		r.leadership.admission.observeSafetySaturation(now)
 	}
-	load := &r.leadership.admission.safetyLoad
+}
+
+// observeSafetySaturation records that a gateway lacks the CPU time for safety messages.
+func (a *admission) observeSafetySaturation(now monotonic.Time) {
+	load := &a.safetyLoad
 	if load.isOverloaded(now) {
 		load.recordLateSample(now) // Refused publishes give no sample.
 	} else {
@@ -71,8 +75,8 @@ func (l *safetyLoad) getRefusalThreshold(now monotonic.Time) float64 {
 }
 
 // checkSafetyLoad counts an exempt publish, and refuses it if the site is overloaded and its sender is among the heaviest.
-func (r *Replica) checkSafetyLoad(now monotonic.Time, request *Request) *Error {
-	a, publish := &r.leadership.admission, request.AsPublish()
+func (a *admission) checkSafetyLoad(now monotonic.Time, request *Request) *Error {
+	publish := request.AsPublish()
 	load := &a.safetyLoad
 	sender := load.senders[publish.Sender]
 	if sender == nil {
@@ -82,11 +86,11 @@ func (r *Replica) checkSafetyLoad(now monotonic.Time, request *Request) *Error {
 	datagramCount := float64(cmp.Or(a.deliveryCounts[publish.Sender], 1)) * float64(publish.Size/loadDatagramBytes+1)
 	publishRate, datagramRate := sender.publishes.Add(now, 1), sender.datagrams.Add(now, datagramCount)
 	// A replay adds no delivery, and its answer ends an unknown outcome.
-	if !load.isOverloaded(now) || publishRate <= minFloodRate+1 || datagramRate < load.getRefusalThreshold(now) || r.state.mayHaveKey(computeKey(request)) {
+	if !load.isOverloaded(now) || publishRate <= minFloodRate+1 || datagramRate < load.getRefusalThreshold(now) || a.store.mayHaveKey(computeKey(request)) {
 		return nil
 	}
 	return errorf(Overloaded, "priority", "priority %q is refused for sender %s, which publishes faster than site %s delivers; retry later",
-		publish.Priority, publish.Sender, r.config.Site)
+		publish.Priority, publish.Sender, a.store.siteName)
 }
 
 func (l *safetyLoad) finishRound(now monotonic.Time) {

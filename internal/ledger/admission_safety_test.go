@@ -24,7 +24,7 @@ func TestOverloadRefusesNoSafetySenderWithANegligibleLoad(t *testing.T) {
 			checkPublish := func(sender message.Sender, deliveryCount int) *Error {
 				request := newPrioritizedRequest(message.Safety, "new", "")
 				request.AsPublish().Sender, admission.deliveryCounts[sender] = sender, deliveryCount
-				return leader.replica.checkSafetyLoad(leader.getTime(), request)
+				return leader.replica.leadership.admission.checkSafetyLoad(leader.getTime(), request)
 			}
 			for step := range 120 {
 				admission.safetyLoad.recordLateSample(leader.getTime())

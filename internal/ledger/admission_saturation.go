@@ -14,6 +14,11 @@ const saturationReportLifetime = 300 * time.Millisecond
 // Unlike a delay of receipts, this evidence cannot come from slow or cut-off devices, and needs no receipt to arrive.
 func (r *Replica) ObserveSaturation(now monotonic.Time) {
 	if r.leadership != nil {
-		r.leadership.admission.deliveryLimiter.Suspend(now, saturationReportLifetime)
+		r.leadership.admission.observeSaturation(now)
 	}
+}
+
+// observeSaturation suspends the normal and bulk publishes, because a gateway lacks the CPU time for the accepted ones.
+func (a *admission) observeSaturation(now monotonic.Time) {
+	a.deliveryLimiter.Suspend(now, saturationReportLifetime)
 }

@@ -231,7 +231,7 @@ func TestRefusalIncludesTheQueuedSuccessors(t *testing.T) {
 func TestMinimumRateCoversTheUsualLoadOfALargeSite(t *testing.T) {
 	const robotCount, interval = 2500, time.Second / 11
 	now := monotonic.Time(time.Hour)
-	limiter := newAdmission(now, []*roster.Roster{newTestRoster("s00", robotCount)}).deliveryLimiter
+	limiter := newAdmission(now, []*roster.Roster{newTestRoster("s00", robotCount)}, nil, nil).deliveryLimiter
 	for index := range 200 {
 		now = now.Add(interval)
 		limiter.ReportCongestion()

@@ -30,7 +30,7 @@ func startSteadyLedger(b *testing.B) *steadyLedger {
 	l := &steadyLedger{fixture: newSizedFixture(b, 60, 629), driver: storetest.NewDriver(), total: map[string]time.Duration{}, longest: map[string]time.Duration{}}
 	files, err := store.NewOSFS(b.TempDir())
 	storetest.Require(b, err)
-	l.store, err = pagestore.Open(store.Config{FS: files, Name: pageLogName, SegmentBytes: l.limits.GetPageSegmentBytes(), Submit: l.driver.Submit})
+	l.store, err = pagestore.Open(store.Config{FS: files, Name: "pages", SegmentBytes: l.limits.GetPageSegmentBytes(), Submit: l.driver.Submit})
 	storetest.Require(b, err)
 	l.driver.Advance = l.store.Advance
 	l.restoreSnapshot(serializeView(b, l.captureSnapshot()))
@@ -45,7 +45,7 @@ func (l *steadyLedger) restoreSnapshot(data []byte) {
 	config, view := l.getStateConfig(), l.store.NewView(false)
 	defer view.Close()
 	config.pages = l.store
-	decoded, err := restoreState(bytes.NewReader(data), config, view, &snapshotView{})
+	decoded, err := restoreState(bytes.NewReader(data), config, view, &messageView{})
 	if err != nil {
 		l.t.Fatalf("restore: %v", err)
 	}

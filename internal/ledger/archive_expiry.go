@@ -64,7 +64,7 @@ func (s *messageStore) expireArchived(origin *sender, m *archivedMessage) {
 	if m.outcome == OutcomePending {
 		s.updateArchivedOutcome(origin, m, true)
 	}
-	s.observer.releasePayload(&m.header)
+	s.messageObserver.releasePayload(&m.header)
 	s.notifyArchived(origin, m, inArchive)
 }
 

@@ -36,7 +36,7 @@ func TestPagesKeepTheirGoldenFormat(t *testing.T) {
 
 	snapshot := serializeView(t, view)
 	restored.pages = original.pages
-	decoded, err := restored.decodeSnapshot(snapshot, &snapshotView{})
+	decoded, err := restored.decodeSnapshot(snapshot, &messageView{})
 	storetest.Require(t, err)
 	restored.state = decoded.finishRestore()
 	describe := func(f *fixture) string {

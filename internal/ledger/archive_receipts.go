@@ -80,7 +80,7 @@ type runChange struct {
 // applyRunEffects records the audit events and outcomes that follow from change, and notifies watches.
 // It reads only the pages in which there can be any.
 func (s *messageStore) applyRunEffects(origin *sender, change *runChange) {
-	hasWatches := s.observer.hasWatches(origin.name)
+	hasWatches := s.messageObserver.hasWatches(origin.name)
 	start, end := searchRanges(origin.spans, change.run.serialRange)
 	for i := start; i < end; i++ {
 		if span := &origin.spans[i]; span.hasEffects || hasWatches {
@@ -131,9 +131,9 @@ func (s *messageStore) updateArchivedOutcome(origin *sender, m *archivedMessage,
 
 // notifyArchived passes a copy of m to the observer, if that has a watch for it.
 func (s *messageStore) notifyArchived(origin *sender, m *archivedMessage, current location) {
-	if s.observer.isWatched(m.header.GetID(), m.outcome != OutcomePending) {
+	if s.messageObserver.isWatched(m.header.GetID(), m.outcome != OutcomePending) {
 		e := origin.unpackMessage(m)
 		e.progress.location = current
-		s.observer.handleMessageChange(e)
+		s.messageObserver.handleMessageChange(e)
 	}
 }

@@ -31,7 +31,7 @@ func (c *testCluster) publishAndArchive(count int) (ids []message.ID) {
 		request := newPublish("class=robot", func(p *Publish) {
 			p.Retention, p.Payload = time.Hour, binary.LittleEndian.AppendUint64(make([]byte, payloadBytes-8), c.random.Uint64())
 			p.Size, p.Digest = payloadBytes, message.ComputeDigest(p.Payload)
-		}, c.waitForLeader().replica.state.addAnswers)
+		}, makeAnswerAdder(c.waitForLeader().replica.state.siteTable))
 		ids = append(ids, c.mustCall(&Request{Operation: request}).Status.ID)
 	}
 	c.waitUntil("all messages are archived", func() bool { return len(c.waitForLeader().replica.state.entries) == 0 })

@@ -87,18 +87,18 @@ func (r *restorer) readArchive(reader *codec.Reader) {
 	readRun := func(reader *codec.Reader) receiptRun {
 		return receiptRun{
 			serialRange: serialRange{epoch: message.Epoch(reader.Uint()), first: reader.Uint(), last: reader.Uint()},
-			targets:     r.state.interner.internSet(memberset.Read(reader)), receipts: r.state.interner.internReceipts(readReceipts(reader)),
+			targets:     r.store.interner.internSet(memberset.Read(reader)), receipts: r.store.interner.internReceipts(readReceipts(reader)),
 		}
 	}
 	for reader.Len() > 0 {
-		origin, target := r.findOrAddSender(message.ReadSender(reader)), r.state.findSite(string(reader.Bytes()))
+		origin, target := r.findOrAddSender(message.ReadSender(reader)), r.store.findSite(string(reader.Bytes()))
 		if target == nil {
 			reader.Fail("receipts belong to an unknown site")
 			return
 		}
 		messages := origin.findOrAddStream(target)
 		for i := range messages.runs {
-			r.state.archive.editRuns(&messages.runs[i], func(runs *receiptRuns) { *runs = codec.ReadList(reader, readRun) })
+			r.store.archive.editRuns(&messages.runs[i], func(runs *receiptRuns) { *runs = codec.ReadList(reader, readRun) })
 		}
 	}
 }
@@ -110,7 +110,7 @@ func (r *restorer) indexPages(pages pageReader) error {
 		return missing
 	}
 	const maxReservedCount = 1 << 20
-	r.state.archive.numbers = make(map[uint64]uint64, min(max(len(r.archivePageIDs)*r.state.PageLength, 0), maxReservedCount))
+	r.store.archive.numbers = make(map[uint64]uint64, min(max(len(r.archivePageIDs)*r.store.PageLength, 0), maxReservedCount))
 	var values []archivedMessage
 	for _, id := range r.archivePageIDs {
 		data, err := pages.ReadPage(id, r.frame)
@@ -119,9 +119,9 @@ func (r *restorer) indexPages(pages pageReader) error {
 			continue
 		}
 		r.frame = data
-		messages, err := archiveFormat{r.state.findSite}.decodeInto(data, &values)
+		messages, err := archiveFormat{r.store.findSite}.decodeInto(data, &values)
 		if err == nil {
-			err = r.state.appendPage(id, messages)
+			err = r.store.appendPage(id, messages)
 		}
 		if err != nil {
 			return fmt.Errorf("page %x: %w", id, err)

@@ -25,11 +25,11 @@ func (f *fixture) archiveAll(pageLength int) {
 
 // reloadSnapshot replaces the state by one that is read from its snapshot.
 func (f *fixture) reloadSnapshot() {
-	decoded, err := f.decodeSnapshot(serializeView(f.t, f.captureSnapshot()), &snapshotView{})
+	decoded, err := f.decodeSnapshot(serializeView(f.t, f.captureSnapshot()), &messageView{})
 	if err != nil {
 		f.t.Fatalf("restore: %v", err)
 	}
-	f.transferPayloads(decoded)
+	f.transferPayloads(decoded.restoredMessages)
 	f.state = decoded.finishRestore()
 }
 
@@ -115,7 +115,7 @@ func (m *archiveModel) drawMessage(t *rapid.T) *modelMessage {
 }
 
 func (m *archiveModel) Publish(t *rapid.T) {
-	template := newPublish(rapid.SampledFrom([]string{"class=robot", "site=s01,class=robot", "site=s00,zone=z0", "site=s00,zone=z1"}).Draw(t, "to"), m.plain.addAnswers)
+	template := newPublish(rapid.SampledFrom([]string{"class=robot", "site=s01,class=robot", "site=s00,zone=z0", "site=s00,zone=z1"}).Draw(t, "to"), makeAnswerAdder(m.plain.siteTable))
 	template.Sender, template.Subject = rapid.SampledFrom(modelSenders).Draw(t, "sender"), rapid.SampledFrom([]string{"", "z0", "other"}).Draw(t, "subject")
 	template.Priority, template.Retention = message.Priority(rapid.IntRange(0, 2).Draw(t, "priority")), time.Duration(rapid.IntRange(1, 30).Draw(t, "minutes"))*time.Minute
 	template.Threshold = rapid.SampledFrom([]Threshold{{}, {Count: 1}, {PartsPerMillion: 300_000}}).Draw(t, "threshold")
@@ -296,7 +296,7 @@ func TestAbsentDeviceCostsRunsAndItsReturnReadsNoPage(t *testing.T) {
 	var last message.ID
 	for i := range messageCount {
 		last = f.mustPublish(newPublish("class=robot", func(p *Publish) { p.Threshold, p.Retention = Threshold{Count: 1}, time.Duration(1+i%2)*time.Hour },
-			f.addAnswers))
+			makeAnswerAdder(f.siteTable)))
 	}
 	for _, target := range f.sites {
 		f.mergeFacts(target.name, newFact(last, receipt.Applied, 0, robot1, robot2, robot3))

@@ -98,7 +98,7 @@ func (s *messageStore) verifyArchived(origin *sender, m *archivedMessage, target
 	if m.outcome == OutcomeComplete && m.completedAt == 0 {
 		m.completedAt = s.getCompletionTime(&m.acceptance)
 	}
-	s.observer.handleMessageChange(origin.unpackMessage(m))
+	s.messageObserver.handleMessageChange(origin.unpackMessage(m))
 }
 
 // endArchivedResolution is endResolution for an archived message.

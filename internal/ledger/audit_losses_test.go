@@ -79,5 +79,5 @@ func TestWithdrawnEnrollmentKeepsItsNameInTheAuditLog(t *testing.T) {
 	if event == nil || event.Members.Len() != 1 || event.Detail != "enrollment of s00-robot-0 withdrawn" {
 		t.Errorf("the event is %+v, expected the member's index and name", event)
 	}
-	expectEqual(t, "former name", "s00-robot-0", f.listFormerNames()[0].Names[robot0])
+	expectEqual(t, "former name", "s00-robot-0", f.listAuditReplacements()[0].Names[robot0])
 }

@@ -16,15 +16,14 @@ import (
 // The events that every voter derives from the commands that it applies. Their numbers are
 // replicated state, so which events exist, and their order, must be the same on all voters.
 
-// auditScratch saves the allocations of an event. Consecutive messages usually have the same change of receipts.
-type auditScratch struct {
-	event             audit.Event
+// confirmationCache saves the allocations of an event. Consecutive messages usually have the same change of receipts.
+type confirmationCache struct {
 	previous, updated *receipts
 	// confirmed has the members that previous awaits and updated does not.
 	confirmed levelSets
 }
 
-func (a *auditScratch) getConfirmed(previous, newReceipts *receipts) *levelSets {
+func (a *confirmationCache) getConfirmed(previous, newReceipts *receipts) *levelSets {
 	if a.previous != previous || a.updated != newReceipts {
 		a.previous, a.updated = previous, newReceipts
 		for level, awaited := range previous.awaited {
@@ -46,8 +45,8 @@ func (s *stateCore) recordEvent(event audit.Event) {
 	}
 	s.AuditHead.Number++
 	event.Position, event.Time = s.AuditHead, audit.ConvertTime(s.Stamp.Wall.toTime())
-	s.audit.event = event
-	s.observer.handleAuditEvent(&s.audit.event)
+	s.lastEvent = event
+	s.observer.handleAuditEvent(&s.lastEvent)
 }
 
 // recordEpoch also records the positions with which the epoch begins.
@@ -132,10 +131,10 @@ func (s *siteTable) isAudited(header *feed.Header, messageTerms *terms) bool {
 }
 
 // recordReceipts records how the receipts of targets in one site change.
-func (s *siteTable) recordReceipts(id message.ID, target *site, targets memberset.Set, previous, newReceipts *receipts) {
+func (s *recentMessages) recordReceipts(id message.ID, target *site, targets memberset.Set, previous, newReceipts *receipts) {
 	if len(newReceipts.refusals) == 0 {
 		// The usual case, in which the members that are no longer awaited are exactly those that confirmed.
-		confirmed := s.audit.getConfirmed(previous, newReceipts)
+		confirmed := s.confirmations.getConfirmed(previous, newReceipts)
 		s.recordReceipt(id, target, audit.StateDelivered, "", confirmed[LevelDelivered])
 		s.recordReceipt(id, target, audit.StateApplied, "", confirmed[LevelApplied])
 		return
@@ -149,7 +148,7 @@ func (s *siteTable) recordReceipts(id message.ID, target *site, targets memberse
 	}
 }
 
-func (s *siteTable) recordReceipt(id message.ID, target *site, state, detail string, members memberset.Set) {
+func (s *recentMessages) recordReceipt(id message.ID, target *site, state, detail string, members memberset.Set) {
 	if members.IsEmpty() {
 		return
 	}
@@ -162,7 +161,7 @@ func (s *siteTable) recordReceipt(id message.ID, target *site, state, detail str
 
 // recordReconfirmations precedes the receipts of fact. It records the members that had
 // already confirmed a closure, and whose new incarnation now confirms it too.
-func (s *memberRegistry) recordReconfirmations(origin *sender, target *site, fact *receipt.Fact) {
+func (s *zoneRegistry) recordReconfirmations(origin *sender, target *site, fact *receipt.Fact) {
 	if target != s.own || !hasIncarnations(fact) {
 		return
 	}
@@ -207,8 +206,8 @@ func formatLabelChange(change *SetLabels) string {
 	return strings.Join(fields, " ")
 }
 
-// listFormerNames returns Replacements, and one for the own site if it has withdrawn enrollments. Its events have no Site.
-func (s *state) listFormerNames() []Replacement {
+// listAuditReplacements returns Replacements, and one for the own site if it has withdrawn enrollments. Its events have no Site.
+func (s *memberRegistry) listAuditReplacements() []Replacement {
 	withdrawn := Replacement{AuditHead: s.AuditHead, Names: map[memberset.Index]string{}}
 	for index := range s.own.index.Removed().All() {
 		if name := s.members.states[index].WithdrawnName; name != "" {

@@ -69,7 +69,7 @@ func (s *messageStore) announceDelivery(item streamItem) {
 		s.announceExpiry(e, item.slot)
 		s.startHistory(e)
 	}
-	s.observer.handleMessageChange(e)
+	s.messageObserver.handleMessageChange(e)
 }
 
 // refuseRemovedInBacklogs complements refuseRemoved, which finds only announced messages.

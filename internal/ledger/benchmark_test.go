@@ -88,7 +88,7 @@ func BenchmarkSnapshotOf100000Messages(b *testing.B) {
 	b.Run("write", func(b *testing.B) {
 		view := f.captureSnapshot()
 		for b.Loop() {
-			if err := view.writeTo(io.Discard); err != nil {
+			if err := view.writeSnapshot(io.Discard); err != nil {
 				b.Fatal(err)
 			}
 		}

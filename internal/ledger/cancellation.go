@@ -9,11 +9,7 @@ type CancelCall struct{}
 
 func (*CancelCall) validate(string, *Limits) *Error { return nil }
 
-func (*CancelCall) submit(s submission) *Error {
-	return s.proposeRequest(nil)
-}
-
-func (*CancelCall) apply(*state, *command) result {
+func (s *state) applyCancelCall() result {
 	return result{err: errorf(Conflict, callIDParameter, "the call with this %s was cancelled; use a new one", callIDParameter)}
 }
 

@@ -119,7 +119,7 @@ type lostLog struct {
 
 // applyLostLog holds the ledger, once for each voter and position: that voter's history may have closed a zone since
 // the operator's check.
-func (s *state) applyLostLog(lost lostLog) {
+func (s *zoneRegistry) applyLostLog(lost lostLog) {
 	known := s.Charters.LostLogs
 	if slices.Contains(known, lost) || s.Phase.Current == PhaseHalted {
 		return

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
@@ -39,7 +40,7 @@ func (r *Replica) evaluateClearance(now monotonic.Time, query *ClearanceQuery) (
 
 // readClearance evaluates a clearance of a message at one instant, which is now on this replica's clock and upper in ledger time.
 // nextDeadline is when a robot next stops blocking without a receipt, or Never. If the zone is clear, ValidFor ends no later than the retention.
-func (s *state) readClearance(query *ClearanceQuery, now monotonic.Time, upper upperTime) (clearance *Clearance, nextDeadline monotonic.Time, err *Error) {
+func (s *zoneRegistry) readClearance(query *ClearanceQuery, now monotonic.Time, upper upperTime) (clearance *Clearance, nextDeadline monotonic.Time, err *Error) {
 	nextDeadline = monotonic.Never
 	e, err := s.findEntry(query.ID)
 	if err != nil {
@@ -66,14 +67,14 @@ func (s *state) readClearance(query *ClearanceQuery, now monotonic.Time, upper u
 		return true
 	}
 	for robot := range targetsOutside.Intersection(s.selectRobots()).All() {
-		hasRefused := s.members.states[robot].hasWithdrawn(e) || evidence.receipts.findRefusal(robot) != nil
-		willRefuse := !evidence.confirmed[LevelDelivered].Contains(robot) && !s.members.states[robot].canAccept(e)
+		hasRefused := s.members.states[robot].hasWithdrawn(e.number) || evidence.receipts.findRefusal(robot) != nil
+		willRefuse := !evidence.confirmed[LevelDelivered].Contains(robot) && !s.members.states[robot].canAccept(&e.header)
 		if hasRefused || willRefuse || awaitDeadline(robot, s.computeMotionDeadline(evidence.appliedAt, robot)) {
 			siteWideRobots.Add(robot)
 		}
 	}
 	clearance = s.evaluateRobots(query.Zone, upper, siteWideRobots, func(robot memberset.Index) (cause Cause, isProvisional bool) {
-		if s.members.states[robot].hasWithdrawn(e) {
+		if s.members.states[robot].hasWithdrawn(e.number) {
 			return CauseRefused, false
 		}
 		cause = evidence.findRobotCause(robot)
@@ -90,9 +91,9 @@ func (s *state) readClearance(query *ClearanceQuery, now monotonic.Time, upper u
 	return clearance, nextDeadline, nil
 }
 
-// canAccept is false if the capabilities of the member's registered start exclude e.
-func (m *memberState) canAccept(e *entry) bool {
-	return m.Capabilities == nil || e.header.MinFormat <= max(m.Capabilities.MaxFormat, message.FormatV1) && m.Capabilities.AcceptsContentType(e.header.ContentType)
+// canAccept is false if the capabilities of the member's registered start exclude the message with header.
+func (m *memberState) canAccept(header *feed.Header) bool {
+	return m.Capabilities == nil || header.MinFormat <= max(m.Capabilities.MaxFormat, message.FormatV1) && m.Capabilities.AcceptsContentType(header.ContentType)
 }
 
 // findMessageCause returns why e cannot clear zone whatever the robots have confirmed, or "".

@@ -54,7 +54,7 @@ func (r *Replica) watchClearance(now, currentAt monotonic.Time, watch *clearance
 		return
 	}
 	if all.count == 0 {
-		all.watches, all.version, all.heartbeatAt, all.changeAt = nil, r.state.clearanceVersion, now.Add(ClearanceHeartbeatInterval), monotonic.Never
+		all.watches, all.version, all.heartbeatAt, all.changeAt = nil, r.state.getClearanceVersion(), now.Add(ClearanceHeartbeatInterval), monotonic.Never
 	}
 	all.watches, all.count = append(all.watches, watch), all.count+1
 	c.release = func() { all.count-- }
@@ -81,10 +81,10 @@ func (r *Replica) advanceClearanceWatches(now monotonic.Time, lead *leadership) 
 	if all.count == 0 || all.isReading {
 		return monotonic.Never
 	}
-	if all.awaitedProofAt != 0 && r.computeClockProofDeadline(all.awaitedProofAt) == 0 {
+	if all.awaitedProofAt != 0 && r.clock.computeClockProofDeadline(all.awaitedProofAt) == 0 {
 		all.awaitedProofAt, all.changeAt = 0, now
 	}
-	if dueAt := min(all.heartbeatAt, all.changeAt); now < dueAt && all.version == r.state.clearanceVersion {
+	if dueAt := min(all.heartbeatAt, all.changeAt); now < dueAt && all.version == r.state.getClearanceVersion() {
 		return dueAt
 	}
 	all.isReading = true
@@ -97,7 +97,7 @@ func (r *Replica) advanceClearanceWatches(now monotonic.Time, lead *leadership) 
 		if round.isHeartbeatDue {
 			all.heartbeatAt = now.Add(ClearanceHeartbeatInterval)
 		}
-		all.isReading, all.version, all.changeAt = false, r.state.clearanceVersion, monotonic.Never
+		all.isReading, all.version, all.changeAt = false, r.state.getClearanceVersion(), monotonic.Never
 		all.watches = slices.DeleteFunc(all.watches, func(watch *clearanceWatch) bool { return !watch.call.isActive() })
 		for _, watch := range all.watches {
 			r.reportClearance(round, watch)

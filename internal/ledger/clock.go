@@ -1,10 +1,14 @@
 package ledger
 
 import (
+	"log/slog"
+	"math/rand/v2"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger/consensus"
 	"github.com/kernwick/kernwick/internal/model/codec"
+	"github.com/kernwick/kernwick/internal/model/memberset"
 )
 
 // Ledger time is a pair of clocks, in nanoseconds. Within one period of leadership both
@@ -32,6 +36,7 @@ const (
 // from applying commands, since each was stamped earlier. It gets its upper bound
 // by asking the leader, since the answer was read after the question was sent.
 type clock struct {
+	clockConfig
 	// id is the stamp's ClockID while this replica leads. previousID is the one that declareGap has replaced in this period, or 0.
 	id, previousID           uint64
 	followsGap               bool
@@ -54,6 +59,53 @@ type clock struct {
 	probedAt      monotonic.Time
 	heldMessages  []heldMessage
 	leaderContact leaderContact
+}
+
+// clockHost is what a clock needs from its replica. The group and the state may be replaced between two calls.
+type clockHost interface {
+	getGroup() *consensus.Group
+	// Voters includes the voters that are joining or leaving.
+	Voters() []string
+	sendToVoter(name string, data []byte)
+	// isLeading is true from takeOver until the end of that period of leadership.
+	isLeading() bool
+	// getLastStamp, getTimeline and getLiveMembers describe the applied state.
+	getLastStamp() *stamp
+	getTimeline() uint64
+	getLiveMembers() memberset.Set
+	getLeafLinks() (links LeafLinks, hasLinks bool)
+	// noteNewWork reports that the group has received a message since it was last advanced.
+	noteNewWork()
+}
+
+// clockConfig connects a clock to the voter with the name self.
+type clockConfig struct {
+	self   string
+	host   clockHost
+	random *rand.ChaCha8
+	logger *slog.Logger
+}
+
+// newClock returns a clock whose lower time is 0 at now.
+func newClock(now monotonic.Time, config clockConfig) clock {
+	return clock{clockConfig: config, lowerOffset: -int64(now)}
+}
+
+// newStamp returns the stamp of a command that the leader proposes at now, having applied the messages through lastNumber.
+func (c *clock) newStamp(now monotonic.Time, wall wallTime, lastNumber uint64) stamp {
+	return stamp{
+		ClockID: c.id, Lower: c.getLower(now), Upper: c.getUpper(now), Wall: wall,
+		LastNumber: lastNumber, FollowsGap: c.followsGap || c.previousID != 0,
+	}
+}
+
+// getClockID returns the ClockID of this replica's next stamp.
+func (c *clock) getClockID() uint64 { return c.id }
+
+// observeRestore is observeStamp for a snapshot, whose stamps are never those of the present period of leadership.
+func (c *clock) observeRestore(now monotonic.Time, previous, restored *stamp) {
+	c.id = 0
+	c.observeStamp(now, previous, restored)
 }
 
 func (c *clock) getLower(now monotonic.Time) lowerTime { return lowerTime(int64(now) + c.lowerOffset) }
@@ -139,6 +191,7 @@ func (c *clock) observeLowerBound(now monotonic.Time, bound upperTime) {
 // takeOver continues both clocks under id. Without a bound from the previous leader, as after a cold
 // start, nothing reliable measures the time since last. Its first stamp then ends the deadlines in real time.
 func (c *clock) takeOver(now monotonic.Time, id uint64, last *stamp) {
+	c.leaderContact.recordContact(now)
 	c.adoptVoterBounds(now, last)
 	c.previousID = 0
 	c.id, c.followsGap = id, c.boundedID != last.ClockID || c.boundedID == 0 || !c.peers.isVerified() && !c.peers.isVerifying(now)

@@ -108,42 +108,42 @@ func (c *deviceClocks) findReachedTime(now monotonic.Time) upperTime {
 	return times[len(times)-witnessCount]
 }
 
-func (r *Replica) observeDeviceClocks(now monotonic.Time, report *StartReport) {
-	if report.SampledSince == (Time{}) || report.SampledSince.Timeline != r.state.Timeline {
+func (c *clock) observeDeviceClocks(now monotonic.Time, report *StartReport) {
+	if report.SampledSince == (Time{}) || report.SampledSince.Timeline != c.host.getTimeline() {
 		return
 	}
-	devices, hasLead := &r.clock.devices, false
+	devices, hasLead := &c.devices, false
 	for _, sample := range report.Samples {
-		if r.state.own.index.Live().Contains(sample.Member) {
+		if c.host.getLiveMembers().Contains(sample.Member) {
 			devices.recordSample(now, report.SampledSince, sample)
-			hasLead = hasLead || devices.byMember[sample.Member].reached > r.clock.getUpper(now)
+			hasLead = hasLead || devices.byMember[sample.Member].reached > c.getUpper(now)
 		}
 	}
 	if !hasLead {
 		return
 	}
-	if reached := devices.findReachedTime(now); reached > r.clock.getUpper(now) {
-		r.clock.observeLowerBound(now, reached)
+	if reached := devices.findReachedTime(now); reached > c.getUpper(now) {
+		c.observeLowerBound(now, reached)
 		// reached omits up to maxPollDelay and two reports, so a deadline beyond it may have passed too.
-		if !r.clock.isGapPending(&r.state.Stamp) {
-			r.config.Logger.Warn("the clocks of all voters have stood still, so positions and immobilizations end")
-			r.clock.declareGap(r.config.Random.Uint64() | 1)
-			devices.nextTimeline = r.clock.id
+		if !c.isGapPending(c.host.getLastStamp()) {
+			c.logger.Warn("the clocks of all voters have stood still, so positions and immobilizations end")
+			c.declareGap(c.random.Uint64() | 1)
+			devices.nextTimeline = c.id
 		}
 	}
 }
 
 // checkSoleDeviceClock declares a gap if the only witness is ahead of ledger time. Either the voters have lost time or that device's
 // clock has jumped. Adding the lead would then shorten waits such as the detection of duplicates, but a gap is safe in both cases.
-func (r *Replica) checkSoleDeviceClock(now monotonic.Time, report *StartReport) {
-	devices, upper := &r.clock.devices, r.clock.getUpper(now)
-	if devices.timeline != r.state.Timeline || r.clock.isGapPending(&r.state.Stamp) || !slices.ContainsFunc(report.Samples, func(sample ClockSample) bool {
+func (c *clock) checkSoleDeviceClock(now monotonic.Time, report *StartReport) {
+	devices, upper := &c.devices, c.getUpper(now)
+	if devices.timeline != c.host.getTimeline() || c.isGapPending(c.host.getLastStamp()) || !slices.ContainsFunc(report.Samples, func(sample ClockSample) bool {
 		return devices.byMember[sample.Member] != nil && devices.byMember[sample.Member].reached > upper
 	}) {
 		return
 	}
 	if times := devices.listReachedTimes(now); len(times) == 1 && times[0] > upper {
-		r.config.Logger.Warn("the clock of the only connected device is ahead of ledger time, so positions and immobilizations end", "lead", time.Duration(times[0]-upper))
-		r.clock.declareGap(r.config.Random.Uint64() | 1)
+		c.logger.Warn("the clock of the only connected device is ahead of ledger time, so positions and immobilizations end", "lead", time.Duration(times[0]-upper))
+		c.declareGap(c.random.Uint64() | 1)
 	}
 }

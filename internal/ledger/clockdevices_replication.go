@@ -28,12 +28,12 @@ type deviceAnchor struct {
 	Since, Reached upperTime
 }
 
-func (r *Replica) sendDeviceAnchors(now monotonic.Time, to string) {
-	if r.leadership == nil {
+func (c *clock) sendDeviceAnchors(now monotonic.Time, to string) {
+	if !c.host.isLeading() {
 		return
 	}
 	var anchors []deviceAnchor
-	for member, device := range r.clock.devices.byMember {
+	for member, device := range c.devices.byMember {
 		if device.isWitness(now) {
 			sample := ClockSample{Member: member, Incarnation: device.incarnation, Token: device.anchor.token}
 			anchors = append(anchors, deviceAnchor{Sample: sample, Since: device.anchor.since, Reached: device.reached})
@@ -43,19 +43,19 @@ func (r *Replica) sendDeviceAnchors(now monotonic.Time, to string) {
 		return
 	}
 	slices.SortFunc(anchors, func(a, b deviceAnchor) int { return cmp.Compare(a.Sample.Member, b.Sample.Member) })
-	body := encodeCBOR(&deviceAnchors{Timeline: r.clock.devices.timeline, Anchors: anchors[:min(len(anchors), maxSharedAnchorCount)]})
-	r.config.Host.SendToVoter(to, false, append([]byte{deviceAnchorsMessage}, body...))
+	body := encodeCBOR(&deviceAnchors{Timeline: c.devices.timeline, Anchors: anchors[:min(len(anchors), maxSharedAnchorCount)]})
+	c.host.sendToVoter(to, append([]byte{deviceAnchorsMessage}, body...))
 }
 
-func (r *Replica) handleDeviceAnchors(now monotonic.Time, from string, body []byte) error {
+func (c *clock) handleDeviceAnchors(now monotonic.Time, from string, body []byte) error {
 	shared, err := decodeCBOR[deviceAnchors](body)
-	if leader, _ := r.group.Leader(); err != nil || from != leader || shared.Timeline != r.state.Timeline {
+	if leader, _ := c.host.getGroup().Leader(); err != nil || from != leader || shared.Timeline != c.host.getTimeline() {
 		return err
 	}
-	r.clock.devices = deviceClocks{timeline: shared.Timeline, byMember: map[memberset.Index]*deviceClock{}}
+	c.devices = deviceClocks{timeline: shared.Timeline, byMember: map[memberset.Index]*deviceClock{}}
 	for _, anchor := range shared.Anchors {
 		token := datedToken{token: anchor.Sample.Token, since: anchor.Since}
-		r.clock.devices.byMember[anchor.Sample.Member] = &deviceClock{
+		c.devices.byMember[anchor.Sample.Member] = &deviceClock{
 			incarnation: anchor.Sample.Incarnation, latest: token, anchor: token,
 			consistentCount: minConsistentSampleCount, reached: anchor.Reached, sampledAt: now,
 		}

@@ -41,13 +41,13 @@ func hasRecentProof(now monotonic.Time, leaves LeafLinks) bool {
 }
 
 // computeClockProofDeadline returns until when a request from requestedAt waits for a proof, or 0.
-func (r *Replica) computeClockProofDeadline(requestedAt monotonic.Time) monotonic.Time {
-	leaves, hasLeaves := r.config.Host.(LeafLinks)
+func (c *clock) computeClockProofDeadline(requestedAt monotonic.Time) monotonic.Time {
+	leaves, hasLeaves := c.host.getLeafLinks()
 	if !hasLeaves {
 		return 0
 	}
-	provenAt := max(leaves.GetLeafProofTime(), r.clock.proofs.provenAt)
-	leafKnownAt := max(provenAt, r.clock.proofs.announcedAt)
+	provenAt := max(leaves.GetLeafProofTime(), c.proofs.provenAt)
+	leafKnownAt := max(provenAt, c.proofs.announcedAt)
 	if leafKnownAt == 0 || provenAt >= requestedAt {
 		return 0
 	}
@@ -67,18 +67,18 @@ func (c *leaderContact) recordContact(at monotonic.Time) {
 	c.knownAt = max(c.knownAt, at)
 }
 
-func (r *Replica) trackLeaderContact(now monotonic.Time) {
-	if leader, _ := r.group.Leader(); r.leadership != nil {
-		r.clock.leaderContact.recordContact(r.group.CurrentAt())
-	} else if leader != "" && leader != r.config.Self {
-		r.clock.leaderContact.recordContact(now)
+func (c *clock) trackLeaderContact(now monotonic.Time) {
+	if leader, _ := c.host.getGroup().Leader(); c.host.isLeading() {
+		c.leaderContact.recordContact(c.host.getGroup().CurrentAt())
+	} else if leader != "" && leader != c.self {
+		c.leaderContact.recordContact(now)
 	}
 }
 
 // computeReportsDueTime returns until when a leader that takes over at now accepts no proof, or 0.
 // It waits if the site has recently been without a leader, because a link's age then says nothing about the reports.
-func (r *Replica) computeReportsDueTime(now monotonic.Time) monotonic.Time {
-	if len(r.clock.devices.byMember) == 0 || now.Sub(r.clock.leaderContact.resumedAt) >= pauseRevealTime {
+func (c *clock) computeReportsDueTime(now monotonic.Time) monotonic.Time {
+	if len(c.devices.byMember) == 0 || now.Sub(c.leaderContact.resumedAt) >= pauseRevealTime {
 		return 0
 	}
 	return now.Add(firstReportsTime)
@@ -86,7 +86,7 @@ func (r *Replica) computeReportsDueTime(now monotonic.Time) monotonic.Time {
 
 // requestClockProof runs beside the linearizable read, and beside the delivery of a closure.
 func (r *Replica) requestClockProof(now monotonic.Time) {
-	if now < r.computeClockProofDeadline(now) && !r.state.members.expiring.IsEmpty() {
+	if now < r.clock.computeClockProofDeadline(now) && !r.state.members.expiring.IsEmpty() {
 		r.config.Host.(LeafLinks).RequestLeafProof(now, leafPingCount)
 	}
 }
@@ -94,7 +94,7 @@ func (r *Replica) requestClockProof(now monotonic.Time) {
 // awaitClockProof reports whether clearances must wait, and then schedules another round.
 func (r *Replica) awaitClockProof(now monotonic.Time, watch *clearanceWatch, clearances []*Clearance) bool {
 	all, reportsDueAt := &r.leadership.clearance, r.leadership.reportsDueAt
-	if now >= max(reportsDueAt, r.computeClockProofDeadline(watch.requestedAt)) || !slices.ContainsFunc(clearances, func(c *Clearance) bool {
+	if now >= max(reportsDueAt, r.clock.computeClockProofDeadline(watch.requestedAt)) || !slices.ContainsFunc(clearances, func(c *Clearance) bool {
 		return c.Clear && (len(c.Overrides) > 0 || !r.state.members.expiring.IsEmpty())
 	}) {
 		return false
@@ -108,7 +108,7 @@ func (r *Replica) awaitClockProof(now monotonic.Time, watch *clearanceWatch, cle
 		leaves := r.config.Host.(LeafLinks)
 		leaves.RequestLeafProof(now, leafPingCount)
 		if !hasRecentProof(now, leaves) || now.Sub(watch.requestedAt) >= leafPingInterval {
-			r.requestVoterProofs(now)
+			r.clock.requestVoterProofs(now)
 		}
 	}
 	all.changeAt = min(all.changeAt, all.pingAt)

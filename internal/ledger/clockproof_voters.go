@@ -54,35 +54,35 @@ func (p *peerClock) getLatestLinkOpenTime(now monotonic.Time) monotonic.Time {
 }
 
 // announceLeaves accompanies the answer to each clock probe.
-func (r *Replica) announceLeaves(now monotonic.Time, to string) {
-	if leaves, hasLeaves := r.config.Host.(LeafLinks); hasLeaves && hasRecentProof(now, leaves) {
-		r.config.Host.SendToVoter(to, false, []byte{leafAnnouncementMessage})
+func (c *clock) announceLeaves(now monotonic.Time, to string) {
+	if leaves, hasLeaves := c.host.getLeafLinks(); hasLeaves && hasRecentProof(now, leaves) {
+		c.host.sendToVoter(to, []byte{leafAnnouncementMessage})
 	}
 }
 
 // handleLeafAnnouncement ignores a voter whose proof would not be accepted.
-func (r *Replica) handleLeafAnnouncement(now monotonic.Time, from string) {
-	if peer := r.clock.peers.byName[from]; peer != nil && peer.getLatestLinkOpenTime(now) != 0 {
-		r.clock.proofs.announcedAt = now
+func (c *clock) handleLeafAnnouncement(now monotonic.Time, from string) {
+	if peer := c.peers.byName[from]; peer != nil && peer.getLatestLinkOpenTime(now) != 0 {
+		c.proofs.announcedAt = now
 	}
 }
 
-func (r *Replica) requestVoterProofs(now monotonic.Time) {
-	request := codec.AppendUint(codec.AppendUint([]byte{proofRequestMessage}, r.group.RunID()), now)
-	for _, name := range r.Voters() {
-		if name != r.config.Self {
-			r.config.Host.SendToVoter(name, false, request)
+func (c *clock) requestVoterProofs(now monotonic.Time) {
+	request := codec.AppendUint(codec.AppendUint([]byte{proofRequestMessage}, c.host.getGroup().RunID()), now)
+	for _, name := range c.host.Voters() {
+		if name != c.self {
+			c.host.sendToVoter(name, request)
 		}
 	}
 }
 
-func (r *Replica) handleProofRequest(now monotonic.Time, from string, reader *codec.Reader) error {
+func (c *clock) handleProofRequest(now monotonic.Time, from string, reader *codec.Reader) error {
 	request := proofRequest{name: from, runID: reader.Uint(), sentAt: readMonotonicTime(reader), receivedAt: now}
-	leaves, hasLeaves := r.config.Host.(LeafLinks)
+	leaves, hasLeaves := c.host.getLeafLinks()
 	if err := reader.Finish(); err != nil || !hasLeaves {
 		return err
 	}
-	proofs := &r.clock.proofs
+	proofs := &c.proofs
 	if len(proofs.pending) == maxPendingProofRequestCount {
 		proofs.pending = slices.Delete(proofs.pending, 0, 1)
 	}
@@ -92,31 +92,32 @@ func (r *Replica) handleProofRequest(now monotonic.Time, from string, reader *co
 }
 
 // answerProofRequests needs no deadline, because it follows each acknowledgement.
-func (r *Replica) answerProofRequests(now monotonic.Time) {
-	proofs := &r.clock.proofs
+func (c *clock) answerProofRequests(now monotonic.Time) {
+	proofs := &c.proofs
 	for len(proofs.pending) > 0 {
-		request, leaves := proofs.pending[0], r.config.Host.(LeafLinks)
+		request := proofs.pending[0]
+		leaves, _ := c.host.getLeafLinks()
 		if leaves.GetLeafProofTime() < request.receivedAt {
 			return
 		}
 		proofs.pending = slices.Delete(proofs.pending, 0, 1)
 		if openedAt := leaves.GetProvingLinkOpenTime(request.receivedAt); openedAt != monotonic.Never && now.Sub(request.receivedAt) < pauseRevealTime {
-			reading := codec.AppendUint(codec.AppendUint([]byte{proofAnswerMessage}, r.group.RunID()), now)
+			reading := codec.AppendUint(codec.AppendUint([]byte{proofAnswerMessage}, c.host.getGroup().RunID()), now)
 			answer := codec.AppendUint(codec.AppendUint(codec.AppendUint(reading, request.runID), request.sentAt), openedAt)
-			r.config.Host.SendToVoter(request.name, false, answer)
+			c.host.sendToVoter(request.name, answer)
 		}
 	}
 }
 
-func (r *Replica) handleProofAnswer(now monotonic.Time, from string, reader *codec.Reader) error {
+func (c *clock) handleProofAnswer(now monotonic.Time, from string, reader *codec.Reader) error {
 	reading := clockReading{name: from, runID: reader.Uint(), readAt: readMonotonicTime(reader)}
 	requesterID, sentAt, openedAt := reader.Uint(), readMonotonicTime(reader), readMonotonicTime(reader)
 	if err := reader.Finish(); err != nil {
 		return err
 	}
-	r.clock.observeReading(now, reading)
-	if requesterID == r.group.RunID() && openedAt < r.clock.peers.byName[from].getLatestLinkOpenTime(now) {
-		r.clock.proofs.provenAt = max(r.clock.proofs.provenAt, min(sentAt, now))
+	c.observeReading(now, reading)
+	if requesterID == c.host.getGroup().RunID() && openedAt < c.peers.byName[from].getLatestLinkOpenTime(now) {
+		c.proofs.provenAt = max(c.proofs.provenAt, min(sentAt, now))
 	}
 	return nil
 }

@@ -147,7 +147,7 @@ func (s *state) applyCommand(c *command) (outcome result) {
 func (s *state) applyRequestOnce(c *command) result {
 	request := c.Request
 	if registration, isRegistration := request.Operation.(*Register); isRegistration {
-		return registration.apply(s, c)
+		return s.registerIncarnation(registration)
 	}
 	err, isKnown := s.nonces.findResult(request.Nonce)
 	if !isKnown {
@@ -159,13 +159,8 @@ func (s *state) applyRequestOnce(c *command) result {
 	if err := s.checkPhase(request.Operation); err != nil {
 		return result{err: err}
 	}
-	var outcome result
-	if change, isMutation := request.Operation.(mutation); isMutation {
-		outcome = change.apply(s, c)
-		s.recordOrder(change, outcome.err)
-	} else {
-		outcome.err = newUnsupportedError()
-	}
+	outcome := s.applyMutation(c)
+	s.recordOrder(request.Operation, outcome.err)
 	if outcome.entry == nil && (outcome.err == nil || outcome.err.Code != Unavailable) {
 		s.recordCallResult(request, outcome.err)
 	}
@@ -174,4 +169,58 @@ func (s *state) applyRequestOnce(c *command) result {
 
 func newUnsupportedError() *Error {
 	return errorf(Invalid, "", "request has no operation that this version supports")
+}
+
+// applyMutation runs on every voter, and must be deterministic. applyRequestOnce handles a Register.
+func (s *state) applyMutation(c *command) result { //nolint:gocyclo // One case for each mutation.
+	switch operation := c.Request.Operation.(type) {
+	case *Publish:
+		return s.applyPublish(c)
+	case *Expire:
+		return s.applyExpire(operation, c)
+	case *SetPositions:
+		return s.applySetPositions(operation, c)
+	case *Immobilize:
+		return s.applyImmobilize(operation, c)
+	case *SetLabels:
+		return s.applySetLabels(operation, c)
+	case *Enroll:
+		return s.applyEnroll(operation, c)
+	case *Remove:
+		return s.applyRemove(operation, c)
+	case *DeclareZones:
+		return s.applyDeclareZones(operation, c)
+	case *SetVoters:
+		return s.applySetVoters(operation, c)
+	case *AddSite:
+		return s.applyAddSite(operation, c)
+	case *RevokeToken:
+		return s.applyRevokeToken(operation, c)
+	case *Resume:
+		return s.applyResume(operation, c)
+	case *RestoreRemovals:
+		return s.applyRestoreRemovals(operation)
+	case *ReportLostMembers:
+		return s.applyReportLostMembers(operation)
+	case *CloseZone:
+		return s.applyCloseZone(operation, c)
+	case *ReleaseZone:
+		return s.applyReleaseZone(operation, c)
+	case *SetSettings:
+		return s.applySetSettings(operation, c)
+	case *EnrollBatch:
+		return s.applyEnrollBatch(operation, c)
+	case *RecordConnections:
+		return s.applyRecordConnections(operation)
+	case *ConfirmOriginal:
+		return s.applyConfirmOriginal(operation, c)
+	case *BindMachine:
+		return s.applyBindMachine(operation, c)
+	case *BindSite:
+		return s.applyBindSite(c)
+	case *CancelCall:
+		return s.applyCancelCall()
+	default:
+		return result{err: newUnsupportedError()}
+	}
 }

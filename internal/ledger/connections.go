@@ -23,11 +23,11 @@ type RecordConnections struct {
 
 func (*RecordConnections) validate(string, *Limits) *Error { return nil }
 
-func (*RecordConnections) submit(submission) *Error {
+func (s submission) submitRecordConnections() *Error {
 	return errorf(Invalid, "", "only the leader records connections")
 }
 
-func (r *RecordConnections) apply(s *state, _ *command) result {
+func (s *state) applyRecordConnections(r *RecordConnections) result {
 	s.recordConnection(r.Unreachable, Unreachable)
 	s.recordConnection(r.Connected, Connected)
 	return result{}

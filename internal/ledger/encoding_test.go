@@ -12,7 +12,7 @@ func TestCBORKeysAreUnique(t *testing.T) {
 	for _, encoded := range []reflect.Type{reflect.TypeFor[Request](), reflect.TypeFor[Response](), reflect.TypeFor[command]()} {
 		fieldNames := map[string]string{}
 		if encoded == reflect.TypeFor[Request]() {
-			for key, operation := range operations {
+			for key, operation := range AllOperations() {
 				fieldNames[fmt.Sprint(key)] = fmt.Sprintf("%T", operation)
 			}
 		}

@@ -41,7 +41,7 @@ func (b *EnrollBatch) describeOrder() callOrder {
 	return order
 }
 
-func (b *EnrollBatch) submit(s submission) *Error {
+func (s submission) submitEnrollBatch(b *EnrollBatch) *Error {
 	return s.proposeRequest(func(now monotonic.Time, response *Response) {
 		response.Members = &MemberList{RosterVersion: s.Roster().Version, Members: s.describeEnrolledMembers(now, b.Members)}
 	})
@@ -72,7 +72,7 @@ func (s submission) describeEnrolledMembers(now monotonic.Time, enrollments []En
 	return members
 }
 
-func (b *EnrollBatch) apply(s *state, c *command) result {
+func (s *state) applyEnrollBatch(b *EnrollBatch, c *command) result {
 	added, err := s.enrollMembers(b, c.Request)
 	outcome := result{err: err}
 	for _, member := range added {

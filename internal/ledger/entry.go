@@ -195,12 +195,12 @@ func (s *recentMessages) setReceipts(e *entry, slot int, newReceipts *receipts) 
 		edited.otherSites.required.addCounts(before.receipts.countChanges(newReceipts, before.record.Required), 1)
 	}
 	if e.isZoneMessage() && len(newReceipts.refusals) > 0 && !edited.isExpired() {
-		s.clearanceVersion++
+		s.invalidateClearances()
 	}
 	if !newReceipts.awaited[LevelDelivered].Equal(before.receipts.awaited[LevelDelivered]) {
 		s.recordCompletion(e)
 	}
-	s.observer.handleMessageChange(e)
+	s.messageObserver.handleMessageChange(e)
 }
 
 func (s *recentMessages) recordCompletion(e *entry) {

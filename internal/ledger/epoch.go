@@ -11,9 +11,12 @@ import (
 // maxUnseenElectionCount bounds the elections that a deposed leader misses while it still receives receipts.
 const maxUnseenElectionCount = 16
 
-func (m machine) ApplyElection() {
-	if m.state.hasEpoch() {
-		m.state.History.ElectionCount++
+func (m machine) ApplyElection() { m.state.applyElection() }
+
+// applyElection gives the messages of the new leader an epoch of their own.
+func (s *stateCore) applyElection() {
+	if s.hasEpoch() {
+		s.History.ElectionCount++
 	}
 }
 
@@ -54,8 +57,7 @@ func (s *state) setEpoch(epoch message.Epoch) {
 	s.Epoch, s.History.ElectionCount = epoch, 0
 	s.recordEpoch()
 	// A robot may hold a later state from a history that is lost.
-	s.zones.State.Sent = nil
-	s.requestZoneBroadcast()
+	s.repeatState()
 	for _, target := range s.sites {
 		target.feed.SetEpoch(s.Epoch)
 		s.observer.handleFeedChange(target.name)

@@ -77,10 +77,10 @@ func (s *messageStore) expireDueMessages(restarted membersBySite) {
 	}
 }
 
-func (s *messageStore) expireNow(id message.ID) result {
+func (s *messageStore) expireNow(id message.ID) (*entry, *Error) {
 	e, err := s.findEntry(id)
 	if err == nil && e.isZoneMessage() {
-		return result{err: errorf(Conflict, "id", "message %s carries the state of zones, and expires when it is superseded", id)}
+		return nil, errorf(Conflict, "id", "message %s carries the state of zones, and expires when it is superseded", id)
 	}
 	switch {
 	case err != nil || e.progress.isExpired():
@@ -90,7 +90,7 @@ func (s *messageStore) expireNow(id message.ID) result {
 	default:
 		s.expireMessage(e)
 	}
-	return result{entry: e, err: err}
+	return e, err
 }
 
 func (s *messageStore) expireMessage(e *entry) {
@@ -111,8 +111,8 @@ func (s *messageStore) expireMessage(e *entry) {
 	s.startHistory(e)
 	s.recent.payloadBytes -= uint64(e.header.Size)
 	s.untrackClosure(s.senders[e.header.Sender], e)
-	s.observer.releasePayload(&e.header)
-	s.observer.handleMessageChange(e)
+	s.messageObserver.releasePayload(&e.header)
+	s.messageObserver.handleMessageChange(e)
 }
 
 func (s *messageStore) announceExpiry(e *entry, slot int) {
@@ -177,7 +177,7 @@ func (s *messageStore) purgeMessages(cutoff lowerTime) {
 		origin := s.senders[e.header.Sender]
 		origin.purgedNumber = max(origin.purgedNumber, e.number)
 		s.forgetSubject(origin, &e.header)
-		s.observer.handleMessageChange(e)
+		s.messageObserver.handleMessageChange(e)
 	}
 	s.recent.expired = slices.Delete(s.recent.expired, 0, count)
 }

@@ -48,10 +48,10 @@ func (r *Replica) CaptureState(now monotonic.Time, done func(*Capture, *Error)) 
 func (c *Capture) WriteExport(output io.Writer) error {
 	// The round trip gives the job a state of its own, whose caches the core does not use.
 	var snapshot bytes.Buffer
-	if err := c.view.writeTo(&snapshot); err != nil {
+	if err := c.view.writeSnapshot(&snapshot); err != nil {
 		return err
 	}
-	restored, err := restoreState(&snapshot, c.config, c.pages, &snapshotView{})
+	restored, err := restoreState(&snapshot, c.config, c.pages, &messageView{})
 	if err != nil {
 		return err
 	}

@@ -35,27 +35,32 @@ func (x *exporter) writeReadableState() {
 	for index := range x.members.states {
 		x.writeMember(memberset.Index(index))
 	}
-	for _, origin := range x.listSenders() {
-		x.writeSender(origin)
+	x.exportMessages(x.writeRecord)
+	x.exportZones(x.writeRecord)
+}
+
+// exportMessages writes the senders, the messages and the feeds. It panics with a paging.ReadError if a page is unreadable.
+func (s *messageStore) exportMessages(writeRecord func(export.Record)) {
+	for _, origin := range s.listSenders() {
+		writeRecord(exportSender(origin))
 	}
-	recent := x.entries
-	for _, page := range x.archive.pages {
-		for _, m := range x.archive.loadPage(page) {
+	recent := s.entries
+	for _, page := range s.archive.pages {
+		for _, m := range s.archive.loadPage(page) {
 			for ; len(recent) > 0 && recent[0].number < m.number; recent = recent[1:] {
-				x.writeMessage(recent[0])
+				writeRecord(s.exportMessage(recent[0]))
 			}
-			x.writeMessage(x.senders[m.header.Sender].unpackMessage(m))
+			writeRecord(s.exportMessage(s.senders[m.header.Sender].unpackMessage(m)))
 		}
 	}
 	for _, e := range recent {
-		x.writeMessage(e)
+		writeRecord(s.exportMessage(e))
 	}
-	for _, target := range x.sites {
+	for _, target := range s.sites {
 		for record := range target.feed.AllReadableAfter(0) {
-			x.writeFeedRecord(target, record)
+			writeRecord(exportFeedRecord(target, record))
 		}
 	}
-	x.writeZones()
 }
 
 func (x *exporter) writeHeader() {
@@ -130,7 +135,7 @@ func (x *exporter) writeMember(index memberset.Index) {
 	})
 }
 
-func (x *exporter) writeSender(origin *sender) {
+func exportSender(origin *sender) *export.Sender {
 	record := &export.Sender{Name: string(origin.name), LastSequence: origin.lastSequence, Subjects: map[string]export.Serial{}}
 	for subject, serial := range origin.subjects {
 		if subject == forgottenSubject {
@@ -139,10 +144,10 @@ func (x *exporter) writeSender(origin *sender) {
 			record.Subjects[subject] = exportSerial(serial)
 		}
 	}
-	x.writeRecord(record)
+	return record
 }
 
-func (x *exporter) writeMessage(e *entry) {
+func (s *messageStore) exportMessage(e *entry) *export.Message {
 	header, current := &e.header, e.progress
 	record := &export.Message{
 		Number: e.number, Sender: string(header.Sender), Serial: exportSerial(e.getSerial()),
@@ -150,7 +155,7 @@ func (x *exporter) writeMessage(e *entry) {
 		ContentType: header.ContentType, Subject: header.Subject, Key: e.key, Fingerprint: e.fingerprint,
 		Retention: e.retention, ThresholdCount: e.thresholdCount,
 		AcceptedAt: int64(e.acceptedAt), CompletedAt: int64(current.completedAt), ExpiresAt: int64(current.expiresAt),
-		ClearableUntil: int64(e.clearableUntil-x.Stamp.Upper) + int64(x.Stamp.Lower),
+		ClearableUntil: int64(e.clearableUntil-s.Stamp.Upper) + int64(s.Stamp.Lower),
 		Resolution:     exportResolution(current.getResolution()),
 	}
 	for _, attribute := range header.Attributes {
@@ -158,8 +163,8 @@ func (x *exporter) writeMessage(e *entry) {
 	}
 	if current.isExpired() {
 		record.IsExpired, record.ExpiredAt = true, int64(current.expiry.at)
-	} else if e.number > x.StartedThrough && !e.isZoneMessage() {
-		record.ExpiresAt = int64(x.Stamp.Lower) + int64(e.retention)
+	} else if e.number > s.StartedThrough && !e.isZoneMessage() {
+		record.ExpiresAt = int64(s.Stamp.Lower) + int64(e.retention)
 	}
 	for _, d := range e.getView().allSlots {
 		exported := export.Delivery{
@@ -173,7 +178,7 @@ func (x *exporter) writeMessage(e *entry) {
 		}
 		record.Deliveries = append(record.Deliveries, exported)
 	}
-	x.writeRecord(record)
+	return record
 }
 
 // compareRefusals makes an export independent of the order of arrival. A refusal by expiry stays the last.
@@ -206,7 +211,7 @@ func exportResolution(r *resolution) *export.Resolution {
 	return exported
 }
 
-func (x *exporter) writeFeedRecord(target *site, source *feed.Record) {
+func exportFeedRecord(target *site, source *feed.Record) *export.FeedRecord {
 	record := &export.FeedRecord{Site: target.name, Position: uint64(source.Position)}
 	switch source.Kind {
 	case feed.Publish:
@@ -221,12 +226,13 @@ func (x *exporter) writeFeedRecord(target *site, source *feed.Record) {
 	default:
 		// It ends with the history, and only its position stays.
 	}
-	x.writeRecord(record)
+	return record
 }
 
-func (x *exporter) writeZones() {
-	table := &x.zones
-	x.writeRecord(&export.ZoneTable{
+// exportZones writes the table of zones, and then each zone.
+func (s *zoneRegistry) exportZones(writeRecord func(export.Record)) {
+	table := &s.zones
+	writeRecord(&export.ZoneTable{
 		Subscribers: table.Subscribers, State: exportPublication(table.State), Superseded: table.Superseded,
 		Marker: exportPublication(table.Marker),
 	})
@@ -240,7 +246,7 @@ func (x *exporter) writeZones() {
 				Holder: c.Holder, ID: c.ID, Reason: c.Reason, Caller: c.Caller, ClosedAt: int64(c.ClosedAt), Payload: exportZonePayload(&c.Payload),
 			})
 		}
-		x.writeRecord(record)
+		writeRecord(record)
 	}
 }
 

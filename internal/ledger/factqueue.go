@@ -62,7 +62,7 @@ func (r *Replica) MergeFacts(now monotonic.Time, site string, facts []receipt.Fa
 	if target == nil || !r.IsLeader() {
 		return
 	}
-	r.leadership.admission.responders.addFacts(target, facts)
+	r.leadership.admission.observeFacts(target, facts)
 	for _, fact := range facts {
 		r.queueWithholding(target, &fact)
 		r.retainIfEarly(site, &fact, isUrgent)

@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"net/netip"
 	"slices"
 	"testing"
@@ -188,7 +189,7 @@ func (f *fixture) getStateConfig() stateConfig {
 }
 
 // decodeSnapshot decodes a snapshot that refers only to pages of f.
-func (f *fixture) decodeSnapshot(data []byte, replaced *snapshotView) (*restoredState, error) {
+func (f *fixture) decodeSnapshot(data []byte, replaced *messageView) (*restoredState, error) {
 	return restoreState(bytes.NewReader(data), f.getStateConfig(), f.pages, replaced)
 }
 
@@ -301,10 +302,10 @@ func (f *fixture) setPosition(name string, zones ...string) {
 	f.mustSubmit(&Request{Operation: &SetPositions{Positions: map[string][]string{name: zones}}})
 }
 
-func serializeView(t testingT, view *snapshotView) []byte {
+func serializeView(t testingT, view interface{ writeSnapshot(io.Writer) error }) []byte {
 	t.Helper()
 	var buffer bytes.Buffer
-	if err := view.writeTo(&buffer); err != nil {
+	if err := view.writeSnapshot(&buffer); err != nil {
 		t.Fatalf("write snapshot: %v", err)
 	}
 	return buffer.Bytes()

@@ -35,7 +35,7 @@ func FuzzRequest(f *testing.F) {
 		}
 		current := newBusyFixture(t)
 		current.submitRequest(request)
-		if _, err := current.decodeSnapshot(serializeView(t, current.captureSnapshot()), &snapshotView{}); err != nil {
+		if _, err := current.decodeSnapshot(serializeView(t, current.captureSnapshot()), &messageView{}); err != nil {
 			t.Fatal(err)
 		}
 	})

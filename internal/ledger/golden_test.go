@@ -37,11 +37,20 @@ func (s cborSchema) addType(encoded reflect.Type) string {
 		return fmt.Sprintf("map[%s]%s", s.addType(encoded.Key()), s.addType(encoded.Elem()))
 	case reflect.Struct:
 		s.addFields(encoded)
-		return encoded.String()
+		return formatTypeName(encoded)
 	case reflect.Uint8:
 		s.addValueNames(encoded)
 	}
 	return encoded.Kind().String()
+}
+
+// formatTypeName is the same in whichever of the ledger's own packages a type is declared, exported or not.
+func formatTypeName(encoded reflect.Type) string {
+	packageName, name, _ := strings.Cut(encoded.String(), ".")
+	if slices.Contains(strings.Fields("ledger ledgertime protocol fsm core messages members zones"), packageName) {
+		return "ledger." + strings.ToUpper(name[:1]) + name[1:]
+	}
+	return encoded.String()
 }
 
 func (s cborSchema) addFields(encoded reflect.Type) {
@@ -58,7 +67,7 @@ func (s cborSchema) addFields(encoded reflect.Type) {
 		fields = []string{"[" + strings.Join(fields, ", ") + "]"}
 	}
 	for _, field := range fields {
-		s[encoded.String()+" "+field] = true
+		s[formatTypeName(encoded)+" "+field] = true
 	}
 }
 
@@ -68,7 +77,7 @@ func (s cborSchema) addValueNames(encoded reflect.Type) {
 	for number := range uint64(256) {
 		value.SetUint(number)
 		if name := fmt.Sprint(value); !strings.Contains(name, fmt.Sprint(number)) {
-			s[fmt.Sprintf("%s %d %q", encoded, number, name)] = true
+			s[fmt.Sprintf("%s %d %q", formatTypeName(encoded), number, name)] = true
 		}
 	}
 }
@@ -82,7 +91,7 @@ func TestCBORSchemaKeepsItsRecordedLines(t *testing.T) {
 	} {
 		schema.addType(encoded)
 	}
-	for key, operation := range operations {
+	for key, operation := range AllOperations() {
 		schema[fmt.Sprint("ledger.Request operation ", key, " ", schema.addType(reflect.TypeOf(operation)))] = true
 	}
 	const path = "testdata/cbor-schema.txt"

@@ -32,7 +32,7 @@ func (s *memberRegistry) immobilizeMember(envelope *Request, request *Immobilize
 			Reason: request.Reason, Caller: envelope.Caller, Deadline: deadline, Until: s.Stamp.Wall + wallTime(deadline-s.Stamp.Upper),
 		}
 	}
-	s.clearanceVersion++
+	s.invalidateClearances()
 	return nil
 }
 

@@ -27,8 +27,7 @@ var fieldClassesByType = map[reflect.Type]fieldClasses{
 	reflect.TypeFor[snapshotHeader](): {
 		exported: "Scalars Members Zones", derived: "Version SiteCount EntryCount SenderCount", ended: "Nonces NonceFloors",
 	},
-	reflect.TypeFor[snapshotView](): {exported: "header sites entries senders", derived: "expired archive feedPager generation"},
-	reflect.TypeFor[siteView]():     {exported: "roster feed", derived: "site"},
+	reflect.TypeFor[snapshotView](): {exported: "header View"},
 	// Withholdings postpone an expiry by a few seconds.
 	reflect.TypeFor[scalars](): {
 		exported: "Epoch Stamp History LastNumber AuditHead Losses AnsweredMembers Replacements",
@@ -46,42 +45,55 @@ var fieldClassesByType = map[reflect.Type]fieldClasses{
 		ended: "RevokedAt Nonce Position Immobilization RegisteredAt EmptyStartEpoch ReportedMachineID RefusedMachineIDs " +
 			"CapabilitiesIncarnation Withdrawals Order",
 	},
-	reflect.TypeFor[sender]():         {exported: "name lastSequence subjects", derived: "entries spans closures streams", ended: "purgedNumber"},
-	reflect.TypeFor[closure]():        {derived: "entry appliedAt", ended: "confirmed"},
-	reflect.TypeFor[entry]():          {exported: "header record acceptance terms progress"},
-	reflect.TypeFor[message.Header](): {exported: "ID Priority MinFormat Size Digest ContentType Subject Attributes"},
-	reflect.TypeFor[acceptance]():     {exported: "number key fingerprint acceptedAt clearableUntil"},
-	reflect.TypeFor[terms]():          {exported: "retention thresholdCount firstSite firstRosterVersion", derived: "requiredCount"},
-	reflect.TypeFor[progress](): {
-		exported: "expiresAt completedAt receipts expiry otherSites", derived: "generation unsharedUnits isSuperseded location",
-	},
-	reflect.TypeFor[expiry]():     {exported: "record at"},
-	reflect.TypeFor[otherSites](): {exported: "deliveries resolution", derived: "required"},
-	reflect.TypeFor[delivery]():   {exported: "site record receipts rosterVersion expirePosition"},
-	reflect.TypeFor[receipts]():   {exported: "awaited refusals"},
-	reflect.TypeFor[Refusal]():    {exported: "Reason Detail Members"},
-	reflect.TypeFor[resolution](): {
-		exported: "selectors threshold allowEmptyRequire unresolved endCause isVerification siteCount mayHaveExcess",
-	},
-	reflect.TypeFor[unresolvedSite](): {exported: "slot canRequire isOutdated confirmed hasEveryTarget transfer", derived: "site"},
-	reflect.TypeFor[transferCheck]():  {exported: "named mayBeRequired isAwaitedForTransfer isRequiredForTransfer"},
-	reflect.TypeFor[feed.Base]():      {exported: "PurgedThrough Tombstones earlierEnds", derived: "Epoch", ended: "Leases"},
-	reflect.TypeFor[feed.Audience]():  {exported: "Targets Required"},
 }
 
 func TestEveryStoredFieldIsClassifiedForTheExport(t *testing.T) {
-	for structType, classes := range fieldClassesByType {
-		classified := strings.Fields(classes.exported + " " + classes.derived + " " + classes.ended)
+	expectClassifiedFields(t, fieldClassesByType)
+}
+
+func TestEveryStoredFieldOfAMessageIsClassifiedForTheExport(t *testing.T) {
+	expectClassifiedFields(t, map[reflect.Type]fieldClasses{
+		reflect.TypeFor[messageView]():    {exported: "sites entries senders", derived: "expired archive feedPager generation"},
+		reflect.TypeFor[siteView]():       {exported: "roster feed", derived: "site"},
+		reflect.TypeFor[sender]():         {exported: "name lastSequence subjects", derived: "entries spans closures streams", ended: "purgedNumber"},
+		reflect.TypeFor[closure]():        {derived: "entry appliedAt", ended: "confirmed"},
+		reflect.TypeFor[entry]():          {exported: "header record acceptance terms progress"},
+		reflect.TypeFor[message.Header](): {exported: "ID Priority MinFormat Size Digest ContentType Subject Attributes"},
+		reflect.TypeFor[acceptance]():     {exported: "number key fingerprint acceptedAt clearableUntil"},
+		reflect.TypeFor[terms]():          {exported: "retention thresholdCount firstSite firstRosterVersion", derived: "requiredCount"},
+		reflect.TypeFor[progress](): {
+			exported: "expiresAt completedAt receipts expiry otherSites", derived: "generation unsharedUnits isSuperseded location",
+		},
+		reflect.TypeFor[expiry]():     {exported: "record at"},
+		reflect.TypeFor[otherSites](): {exported: "deliveries resolution", derived: "required"},
+		reflect.TypeFor[delivery]():   {exported: "site record receipts rosterVersion expirePosition"},
+		reflect.TypeFor[receipts]():   {exported: "awaited refusals"},
+		reflect.TypeFor[Refusal]():    {exported: "Reason Detail Members"},
+		reflect.TypeFor[resolution](): {
+			exported: "selectors threshold allowEmptyRequire unresolved endCause isVerification siteCount mayHaveExcess",
+		},
+		reflect.TypeFor[unresolvedSite](): {exported: "slot canRequire isOutdated confirmed hasEveryTarget transfer", derived: "site"},
+		reflect.TypeFor[transferCheck]():  {exported: "named mayBeRequired isAwaitedForTransfer isRequiredForTransfer"},
+		reflect.TypeFor[feed.Base]():      {exported: "PurgedThrough Tombstones earlierEnds", derived: "Epoch", ended: "Leases"},
+		reflect.TypeFor[feed.Audience]():  {exported: "Targets Required"},
+	})
+}
+
+// expectClassifiedFields fails unless each field of each type is in one class. Letter case does not matter.
+func expectClassifiedFields(t *testing.T, classesByType map[reflect.Type]fieldClasses) {
+	t.Helper()
+	for structType, classes := range classesByType {
+		classified := strings.Fields(strings.ToLower(classes.exported + " " + classes.derived + " " + classes.ended))
 		var declared []string
 		for field := range structType.Fields() {
 			declared = append(declared, field.Name)
-			if field.Name != "_" && !slices.Contains(classified, field.Name) {
+			if field.Name != "_" && !slices.Contains(classified, strings.ToLower(field.Name)) {
 				t.Errorf("a backup drops %v.%s: add it to the exporter and the importer unless it is derived or ends with "+
-					"the history, and classify it in fieldClassesByType", structType, field.Name)
+					"the history, and classify it in this test", structType, field.Name)
 			}
 		}
 		if len(classified) > len(declared) {
-			t.Errorf("%v has the fields %v, but fieldClassesByType lists %v", structType, declared, classified)
+			t.Errorf("%v has the fields %v, but this test lists %v", structType, declared, classified)
 		}
 	}
 }

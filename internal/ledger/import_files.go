@@ -69,7 +69,7 @@ func WriteImportedLog(config ImportConfig, input io.Reader) (summary *export.Sum
 	if err := cmp.Or(pages.syncPages(), events.Flush()); err != nil {
 		return nil, err
 	}
-	return summary, consensus.WriteImportedSnapshot(config.Log, imported.listStayingVoters(), view.writeTo)
+	return summary, consensus.WriteImportedSnapshot(config.Log, imported.listStayingVoters(), view.writeSnapshot)
 }
 
 // blockingPages is a page store that runs its jobs on the caller's goroutine.

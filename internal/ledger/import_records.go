@@ -21,8 +21,14 @@ import (
 // both with the charter that names it. Equal records and limits give equal states and pages on every voter.
 type importer struct {
 	*state
-	cacheBytes uint64
-	pageLength int
+	messages messageImporter
+}
+
+// messageImporter fills a store from the records of an export.
+type messageImporter struct {
+	*messageStore
+	cacheBytes         uint64
+	importedPageLength int
 	// nextArchived is the first message that no archival has examined.
 	nextArchived uint64
 	// missingSiteNumber is that of the export's header.
@@ -30,7 +36,18 @@ type importer struct {
 }
 
 func newImporter(config stateConfig, limits *Limits) *importer {
-	return &importer{state: newState(config), cacheBytes: limits.MessageCacheBytes, pageLength: limits.GetPageLength()}
+	s := newState(config)
+	return &importer{state: s, messages: newMessageImporter(s.messageStore, limits)}
+}
+
+// newMessageImporter returns an importer that archives messages as a leader with limits does.
+func newMessageImporter(store *messageStore, limits *Limits) messageImporter {
+	return messageImporter{messageStore: store, cacheBytes: limits.MessageCacheBytes, importedPageLength: limits.GetPageLength()}
+}
+
+// finishMessages follows the last record.
+func (m *messageImporter) finishMessages() {
+	slices.SortStableFunc(m.recent.expired, func(a, b *entry) int { return cmp.Compare(a.progress.expiresAt, b.progress.expiresAt) })
 }
 
 // silentObserver belongs to a state that no replica serves.
@@ -60,18 +77,18 @@ func (m *importer) addRecord(record export.Record) (err error) {
 	case *export.Site:
 		return m.addSite(record)
 	case *export.Member:
-		m.addMember(record)
+		m.importMember(record)
+		m.importRobot(record)
 	case *export.Sender:
-		m.addExportedSender(record)
+		m.messages.addExportedSender(record)
 	case *export.Message:
-		return m.addMessage(record)
+		return m.messages.addMessage(record)
 	case *export.FeedRecord:
-		m.addFeedRecord(record)
+		m.messages.addFeedRecord(record)
 	case *export.ZoneTable:
-		m.zones.Subscribers, m.zones.State, m.zones.Superseded = record.Subscribers, importPublication(record.State), record.Superseded
-		m.zones.Marker = importPublication(record.Marker)
+		m.importZoneTable(record)
 	case *export.Zone:
-		m.addZone(record)
+		m.importZone(record)
 	}
 	return nil
 }
@@ -81,7 +98,7 @@ func (m *importer) finishState() error {
 	if m.own == nil || m.own.getRoster().Settings.IsZero() {
 		return fmt.Errorf("%w: it lacks the roster or the settings of site %s", export.ErrDamaged, m.siteName)
 	}
-	slices.SortStableFunc(m.recent.expired, func(a, b *entry) int { return cmp.Compare(a.progress.expiresAt, b.progress.expiresAt) })
+	m.messages.finishMessages()
 	return nil
 }
 
@@ -92,7 +109,7 @@ func (m *importer) addHeader(header *export.Header) error {
 	m.Epoch, m.NeedsEpoch = message.Epoch(header.Epoch), true
 	m.Stamp = stamp{Lower: lowerTime(header.Time), Upper: upperTime(header.Time), Wall: wallTime(header.WallTime)}
 	m.LastNumber, m.StartedThrough = header.LastNumber, header.LastNumber
-	m.History.VoidNumber, m.missingSiteNumber = header.VoidNumber, header.MissingSiteNumber
+	m.History.VoidNumber, m.messages.missingSiteNumber = header.VoidNumber, header.MissingSiteNumber
 	m.AuditHead = importAuditPosition(header.AuditHead)
 	for _, loss := range header.AuditLosses {
 		m.Losses = append(m.Losses, audit.Loss{Since: audit.Time(loss.Since), Until: audit.Time(loss.Until), Epoch: message.Epoch(loss.Epoch)})
@@ -137,25 +154,30 @@ func (m *importer) addSite(record *export.Site) error {
 	return nil
 }
 
-func (m *importer) addMember(record *export.Member) {
+// importMember adopts what outlives a history of one member.
+func (s *memberRegistry) importMember(record *export.Member) {
 	index := memberset.Index(record.Index)
-	member := &m.members.states[index]
+	member := &s.members.states[index]
 	member.Capabilities, member.IsUnreachable = importCapabilities(record.Capabilities), record.IsUnreachable
 	member.IsOffSite, member.WithdrawnName = record.IsOffSite, record.WithdrawnName
 	if len(record.LastZones) > 0 {
-		m.declarePosition(index, record.LastZones, position.Lapsed)
+		s.declarePosition(index, record.LastZones, position.Lapsed)
 	}
 	if record.IsDuplicate {
 		member.Lock = member.Lock.Apply(keylock.Event{Kind: keylock.InheritDuplicate}, 0)
 	}
+}
+
+// importRobot adopts the guarantee and the refusal of one member.
+func (s *zoneRegistry) importRobot(record *export.Member) {
 	if record.StopGuarantee != nil || record.EarlierMaxStaleness != 0 || record.RefusedSequence != 0 {
-		robot := m.zones.editRobot(index)
+		robot := s.zones.editRobot(memberset.Index(record.Index))
 		robot.Guarantee = (*roster.StopGuarantee)(record.StopGuarantee)
 		robot.EarlierMaxStaleness, robot.RefusedSequence = record.EarlierMaxStaleness, record.RefusedSequence
 	}
 }
 
-func (m *importer) addExportedSender(record *export.Sender) {
+func (m *messageImporter) addExportedSender(record *export.Sender) {
 	origin := m.addSender(message.Sender(record.Name))
 	origin.lastSequence = record.LastSequence
 	for subject, serial := range record.Subjects {
@@ -167,7 +189,7 @@ func (m *importer) addExportedSender(record *export.Sender) {
 	m.subjectCount += len(origin.subjects)
 }
 
-func (m *importer) addMessage(record *export.Message) error {
+func (m *messageImporter) addMessage(record *export.Message) error {
 	e, err := m.buildEntry(record)
 	if err != nil {
 		return fmt.Errorf("%w: message %d: %w", export.ErrDamaged, record.Number, err)
@@ -192,7 +214,7 @@ func (m *importer) addMessage(record *export.Message) error {
 	return nil
 }
 
-func (m *importer) buildEntry(record *export.Message) (*entry, error) {
+func (m *messageImporter) buildEntry(record *export.Message) (*entry, error) {
 	header := message.Header{
 		ID:       message.ID{Sender: message.Sender(record.Sender), Serial: importSerial(record.Serial)},
 		Priority: message.Priority(record.Priority), MinFormat: message.Format(record.MinFormat), Size: record.Size,
@@ -230,7 +252,7 @@ func (m *importer) buildEntry(record *export.Message) (*entry, error) {
 	return e, nil
 }
 
-func (m *importer) addDelivery(builder *entryBuilder, record *export.Delivery) error {
+func (m *messageImporter) addDelivery(builder *entryBuilder, record *export.Delivery) error {
 	target := m.findSite(record.Site)
 	if target == nil {
 		return errors.New("it has a target in the unknown site " + record.Site)
@@ -276,26 +298,26 @@ func importResolution(record *export.Resolution, view entryView) *resolution {
 }
 
 // archiveOldMessages keeps the recent messages within the cache, as a leader does.
-func (m *importer) archiveOldMessages() {
+func (m *messageImporter) archiveOldMessages() {
 	start, _ := searchNumber(m.entries, m.nextArchived)
-	if m.recent.memoryBytes <= m.cacheBytes || len(m.entries)-start < m.pageLength {
+	if m.recent.memoryBytes <= m.cacheBytes || len(m.entries)-start < m.importedPageLength {
 		return
 	}
-	order := &archival{PageLength: m.pageLength}
-	for _, e := range m.entries[start : start+m.pageLength] {
+	order := &archival{PageLength: m.importedPageLength}
+	for _, e := range m.entries[start : start+m.importedPageLength] {
 		order.Numbers, m.nextArchived = append(order.Numbers, e.number), e.number+1
 	}
 	m.applyArchival(order)
 }
 
-func (m *importer) addFeedRecord(record *export.FeedRecord) {
+func (m *messageImporter) addFeedRecord(record *export.FeedRecord) {
 	// A Purge through position 0 has no effect, so it also stands for a record without content.
 	imported := &feed.Record{Position: feed.Position(record.Position), Kind: feed.Purge, Reference: feed.Position(record.PurgesThrough)}
 	target := m.findSite(record.Site)
 	if published := record.Publish; published != nil {
 		imported.Kind = feed.Publish
 		imported.Header = m.findHeader(message.ID{Sender: message.Sender(published.Sender), Serial: importSerial(published.Serial)})
-		imported.Audience, _ = m.interner.internAudience(feed.Audience{Targets: published.Targets, Required: published.Required})
+		imported.Audience, _ = m.interner.internTargets(feed.Audience{Targets: published.Targets, Required: published.Required})
 	} else if record.Expires != 0 {
 		imported.Kind, imported.Reference = feed.Expire, feed.Position(record.Expires)
 	}
@@ -304,8 +326,15 @@ func (m *importer) addFeedRecord(record *export.FeedRecord) {
 	}
 }
 
-func (m *importer) addZone(record *export.Zone) {
-	z := m.zones.findOrAddZone(record.Name)
+// importZoneTable adopts the record that precedes the zones of an export.
+func (s *zoneRegistry) importZoneTable(record *export.ZoneTable) {
+	s.zones.Subscribers, s.zones.State, s.zones.Superseded = record.Subscribers, importPublication(record.State), record.Superseded
+	s.zones.Marker = importPublication(record.Marker)
+}
+
+// importZone adds one zone of an export.
+func (s *zoneRegistry) importZone(record *export.Zone) {
+	z := s.zones.findOrAddZone(record.Name)
 	z.Reopening = importZonePayload(record.Reopening)
 	z.IsInClearPeriod, z.IsInAppliedPeriod = record.IsInClearPeriod, record.IsInAppliedPeriod
 	for _, c := range record.Closures {
@@ -315,7 +344,7 @@ func (m *importer) addZone(record *export.Zone) {
 	}
 	if z.isClosed() {
 		// Only a state of the new history can confirm the closure.
-		m.startClosedPeriod(z)
+		s.startClosedPeriod(z)
 	}
 }
 

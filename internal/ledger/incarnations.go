@@ -31,12 +31,8 @@ func (s *state) registerIncarnation(request *Register) result {
 			event.Kind = keylock.RegisterFirst
 		}
 		s.applyLockEvent(index, event, machineID)
-		member.Nonce, member.RefusedMachineIDs = request.Nonce, nil
-		member.Capabilities, member.CapabilitiesIncarnation = &request.Capabilities, event.Start
+		s.recordStart(request, event.Start)
 		s.registerGuarantee(index)
-		if request.LacksZoneState {
-			member.EmptyStartEpoch = s.Epoch
-		}
 		isAccepted = true
 	}
 	return result{registered: &wire.Registered{Accepted: isAccepted, Incarnation: member.Lock.Latest}}
@@ -44,18 +40,8 @@ func (s *state) registerIncarnation(request *Register) result {
 
 // withdrawConfirmations voids everything that the member has confirmed, since another start's disk may be old or empty.
 func (s *zoneRegistry) withdrawConfirmations(index memberset.Index) {
-	s.members.states[index].Withdrawals = nil
-	restarted := memberset.Of(index)
-	s.resetZoneRobots(restarted)
-	for _, origin := range s.senders {
-		for i := range origin.closures {
-			for level, confirmed := range origin.closures[i].confirmed {
-				if confirmed.Contains(index) {
-					origin.closures[i].confirmed[level] = confirmed.Difference(restarted)
-				}
-			}
-		}
-	}
+	s.resetZoneRobots(memberset.Of(index))
+	s.withdrawFromClosures(index)
 }
 
 // selectHolders returns the members that made fact with the start that holds their key.
@@ -84,4 +70,14 @@ func (s *memberRegistry) selectClaimants(fact *receipt.Fact, includesWaiting boo
 
 func (r *Register) hasZoneState(site string) bool {
 	return slices.ContainsFunc(r.Resolved, func(id message.ID) bool { return id.Sender == zonestate.GetStateSender(site) && id.Serial.Epoch != 0 })
+}
+
+// recordStart keeps what the accepted request says about the incarnation start.
+func (s *memberRegistry) recordStart(request *Register, start receipt.Incarnation) {
+	member := &s.members.states[request.Member]
+	member.Nonce, member.RefusedMachineIDs = request.Nonce, nil
+	member.Capabilities, member.CapabilitiesIncarnation = &request.Capabilities, start
+	if request.LacksZoneState {
+		member.EmptyStartEpoch = s.Epoch
+	}
 }

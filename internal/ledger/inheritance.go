@@ -61,7 +61,7 @@ func (h *inheritance) hasEndedRunOf(epoch message.Epoch) bool {
 }
 
 // voidInheritedMessages follows a resumption at which entries may have been lost.
-func (s *state) voidInheritedMessages() {
+func (s *messageStore) voidInheritedMessages() {
 	s.recordEvent(audit.Event{Kind: audit.KindHistoryLost})
 	s.recordLoss()
 	s.History.VoidNumber = s.History.InheritedNumber

@@ -35,7 +35,7 @@ func (n *interner) internSiteAudience(target *site, value feed.Audience) (latest
 	if latest.audience != nil && latest.audience.Equal(&value) {
 		return latest, 0
 	}
-	latest.audience, addedBytes = n.internAudience(value)
+	latest.audience, addedBytes = n.internTargets(value)
 	latest.pending, latest.requiredCount = n.internReceipts(newReceipts(value.Targets)), value.Required.Len()
 	if n.latest == nil {
 		n.latest = map[*site]siteAudience{}
@@ -55,7 +55,7 @@ func (n *interner) internSet(set memberset.Set) memberset.Set {
 	return *slot
 }
 
-func (n *interner) internAudience(value feed.Audience) (shared *feed.Audience, addedBytes int) {
+func (n *interner) internTargets(value feed.Audience) (shared *feed.Audience, addedBytes int) {
 	return n.InternAudience(feed.Audience{Targets: n.internSet(value.Targets), Required: n.internSet(value.Required)})
 }
 

@@ -59,35 +59,49 @@ func (s *state) applyLockChanges(changes *lockChanges) {
 	}
 	for _, granted := range changes.Grants {
 		if s.applyLockEvent(granted.Member, keylock.Event{Kind: keylock.Grant, Start: granted.Incarnation}, 0) {
-			s.members.states[granted.Member].RevokedAt = &granted.RevokedAt
+			s.recordGrant(granted.Member, granted.RevokedAt)
 		}
 	}
 }
 
 // applyLockEvent is the only function that changes a lock. machineID is that of event.Start, or 0 if it is unknown.
 func (s *state) applyLockEvent(index memberset.Index, event keylock.Event, machineID uint64) (isChanged bool) {
-	member := &s.members.states[index]
-	previous := member.Lock
-	member.Lock = previous.Apply(event, keylock.Time(s.Stamp.Upper))
-	next := member.Lock
+	previous, next := s.changeLock(index, event, machineID)
 	if next == previous {
 		return false
 	}
+	if next.Start != previous.Start {
+		s.withdrawConfirmations(index)
+		if next.Start != 0 {
+			s.withdrawGuaranteeOfLaterStart(index)
+		}
+	}
+	s.publishLeaseTerms(index)
+	s.listAsDuplicate(index, next.State == keylock.Duplicate)
+	return true
+}
+
+// changeLock applies event to the member's own state. Its caller must apply the effects on zones, leases and the roster.
+func (s *memberRegistry) changeLock(index memberset.Index, event keylock.Event, machineID uint64) (previous, next keylock.Lock) {
+	member := &s.members.states[index]
+	previous, next = member.Lock, member.Lock.Apply(event, keylock.Time(s.Stamp.Upper))
+	if next == previous {
+		return previous, next
+	}
+	member.Lock = next
 	if next.Latest != previous.Latest {
 		member.Nonce, member.RegisteredAt = 0, s.Stamp.Upper
 		s.recordRegistration(index)
 		s.endImmobilization(index, "the robot started again")
 	}
 	if next.Start != previous.Start {
-		member.ReportedMachineID = 0
-		s.withdrawConfirmations(index)
+		member.ReportedMachineID, member.Withdrawals = 0, nil
 	}
 	if next.Start != 0 && next.Start != previous.Start {
 		if machineID == 0 && member.CapabilitiesIncarnation == next.Start {
 			machineID = member.Capabilities.MachineID
 		}
 		member.ReportedMachineID = machineID
-		s.withdrawGuaranteeOfLaterStart(index)
 	}
 	if next.State == keylock.Duplicate && previous.State != keylock.Duplicate {
 		s.recordEvent(audit.Event{
@@ -95,11 +109,14 @@ func (s *state) applyLockEvent(index memberset.Index, event keylock.Event, machi
 			Detail: fmt.Sprintf("incarnation %d runs beside incarnation %d", event.Start, previous.Start),
 		})
 	}
-	s.publishLeaseTerms(index)
-	s.listAsDuplicate(index, next.State == keylock.Duplicate)
 	s.members.lockVersion++
-	s.clearanceVersion++
-	return true
+	s.invalidateClearances()
+	return previous, next
+}
+
+// recordGrant follows the grant of a key, whose former holder was revoked at revokedAt.
+func (s *memberRegistry) recordGrant(index memberset.Index, revokedAt lowerTime) {
+	s.members.states[index].RevokedAt = &revokedAt
 }
 
 func (s *memberRegistry) isRobot(index memberset.Index) bool {
@@ -180,9 +197,7 @@ func (o *ConfirmOriginal) describeOrder() callOrder {
 	return callOrder{requiresTicket: true, members: []string{o.Name}}
 }
 
-func (o *ConfirmOriginal) submit(s submission) *Error { return s.proposeMemberChange(o.Name) }
-
-func (o *ConfirmOriginal) apply(s *state, c *command) result {
+func (s *state) applyConfirmOriginal(o *ConfirmOriginal, c *command) result {
 	event := audit.Event{Kind: audit.KindDuplicate, State: "confirmed", Detail: "the remaining start"}
 	if o.Incarnation != 0 {
 		event.Detail = fmt.Sprintf("incarnation %d", o.Incarnation)

@@ -75,14 +75,14 @@ func (m *lockMonitor) isRefusingMachine(now monotonic.Time, index memberset.Inde
 	return refusedAt != 0 && now.Sub(refusedAt) < silenceTimeout
 }
 
-func (report *StartReport) submit(s submission) *Error {
+func (s submission) submitStartReport(report *StartReport) *Error {
 	s.proposeCapabilities(s.now, report)
 	response := &Response{IncompleteStarts: s.state.listIncompleteStarts(report)}
 	// A leader that has just resumed from a pause may yet read old packets, so it states only a time that a quorum has confirmed.
 	if confirmedAt := s.group.CurrentAt(); confirmedAt != 0 {
-		s.observeDeviceClocks(s.now, report)
+		s.clock.observeDeviceClocks(s.now, report)
 		s.observeStarts(s.now, report.Periods)
-		s.checkSoleDeviceClock(s.now, report)
+		s.clock.checkSoleDeviceClock(s.now, report)
 		response.Time = s.readTime(confirmedAt)
 	}
 	s.call.sendResponse(response)

@@ -77,13 +77,13 @@ func (r *Replica) getWallTime() wallTime { return wallTime(r.config.WallTime().U
 
 func (r *Replica) takeOver(now monotonic.Time) {
 	r.clock.takeOver(now, r.config.Random.Uint64()|1, &r.state.Stamp)
-	r.clock.leaderContact.recordContact(now)
 	r.leadership = &leadership{
-		startedAt: now, admission: newAdmission(now, r.listKnownRosters()), clearPeriods: newClearPeriods(),
-		order:     publishOrder{proposedCounts: map[idempotencyKey]int{}, successors: map[idempotencyKey][]*heldPublish{}},
-		feedLoads: map[string]feedLoad{}, resolvers: map[string]*siteResolver{},
+		startedAt: now, admission: newAdmission(now, r.listKnownRosters(), r.state.messageStore, r.submitPublish),
+		clearPeriods: newClearPeriods(),
+		order:        publishOrder{proposedCounts: map[idempotencyKey]int{}, successors: map[idempotencyKey][]*heldPublish{}},
+		feedLoads:    map[string]feedLoad{}, resolvers: map[string]*siteResolver{},
 		rosterComparisons: map[string]rosterComparison{},
-		reportsDueAt:      r.computeReportsDueTime(now),
+		reportsDueAt:      r.clock.computeReportsDueTime(now),
 	}
 }
 
@@ -132,10 +132,7 @@ func (r *Replica) convertGroupError(err error) *Error {
 // proposeCommand stamps and proposes c. Unless it returns an error, it calls finish later, if that is set.
 func (r *Replica) proposeCommand(now monotonic.Time, c *command, finish func(monotonic.Time, result)) *Error {
 	lead := r.leadership
-	c.Stamp = stamp{
-		ClockID: r.clock.id, Lower: r.clock.getLower(now), Upper: r.clock.getUpper(now), Wall: r.getWallTime(),
-		LastNumber: r.state.LastNumber, FollowsGap: r.clock.followsGap || r.clock.previousID != 0,
-	}
+	c.Stamp = r.clock.newStamp(now, r.getWallTime(), r.state.LastNumber)
 	c.Proposal, c.AppliedFreezeCount = lead.lastProposal+1, r.state.History.Freezes.getCountToProve()
 	if err := r.group.Propose(encodeCBOR(c)); err != nil {
 		lead.retryAt = now.Add(busyRetryDelay)
@@ -185,7 +182,7 @@ func (r *Replica) advanceLeadership(now monotonic.Time) monotonic.Time {
 		}
 	}
 	lead.uptime.recordTurn(now)
-	deadline = min(deadline, r.advanceAdmission(now), r.advanceHeldPublishes(now), r.advanceDeferredWatches(now))
+	deadline = min(deadline, lead.admission.advanceAdmission(now), r.advanceHeldPublishes(now), r.advanceDeferredWatches(now))
 	if now < lead.retryAt {
 		return min(deadline, lead.retryAt)
 	}

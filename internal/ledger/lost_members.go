@@ -30,7 +30,7 @@ func (o *ReportLostMembers) validate(string, *Limits) *Error {
 	return nil
 }
 
-func (o *ReportLostMembers) submit(s submission) *Error {
+func (s submission) submitReportLostMembers(o *ReportLostMembers) *Error {
 	if s.state.Phase.Current != PhaseHeld || slices.Equal(s.state.mergeLostMembers(o.Names), s.state.Phase.Hold.LostMembers) {
 		s.call.sendResponse(&Response{})
 		return nil
@@ -38,7 +38,7 @@ func (o *ReportLostMembers) submit(s submission) *Error {
 	return s.proposeRequest(nil)
 }
 
-func (o *ReportLostMembers) apply(s *state, _ *command) result {
+func (s *state) applyReportLostMembers(o *ReportLostMembers) result {
 	if s.Phase.Current == PhaseHeld {
 		s.Phase.Hold.LostMembers = s.mergeLostMembers(o.Names)
 	}
@@ -46,7 +46,7 @@ func (o *ReportLostMembers) apply(s *state, _ *command) result {
 }
 
 // mergeLostMembers returns the sorted union of hold.LostMembers and names, without those that are enrolled again.
-func (s *zoneRegistry) mergeLostMembers(names []string) []string {
+func (s *siteTable) mergeLostMembers(names []string) []string {
 	merged := slices.DeleteFunc(slices.Concat(s.Phase.Hold.LostMembers, names), func(name string) bool {
 		index, isMember := s.own.index.FindLatest(name)
 		return isMember && s.own.index.Live().Contains(index)
@@ -57,4 +57,4 @@ func (s *zoneRegistry) mergeLostMembers(names []string) []string {
 }
 
 // listLostMembers returns the devices that a Resume needs to be enrolled again, unless it lists them as absent.
-func (s *zoneRegistry) listLostMembers() []string { return s.mergeLostMembers(nil) }
+func (s *siteTable) listLostMembers() []string { return s.mergeLostMembers(nil) }

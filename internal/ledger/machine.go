@@ -27,7 +27,7 @@ func (m machine) Apply(now monotonic.Time, index uint64, data []byte) {
 		outcome.err = errorf(Invalid, "", "the ledger cannot decode the request: %v", err)
 	} else {
 		m.clock.observeStamp(now, &m.state.Stamp, &applied.Stamp)
-		m.state.appliedAt = now
+		m.state.setApplyTime(now)
 		outcome = m.state.applyCommand(applied)
 		if request := applied.Request; outcome.err != nil && request != nil && request.AsPublish() != nil {
 			m.rejected.recordOutcome(now, computeKey(request), request.AsPublish(), outcome.err)
@@ -50,7 +50,8 @@ func (m machine) ApplyResumption(now monotonic.Time, index uint64, resumption co
 	if err != nil {
 		panic(fmt.Sprintf("the charter at index %d, which a voter has encoded, is malformed: %v", index, err))
 	}
-	m.state.appliedAt, m.desiredVoters = now, nil
+	m.desiredVoters = nil
+	m.state.setApplyTime(now)
 	m.state.applyCharter(*founded, resumption.Base)
 }
 
@@ -58,7 +59,7 @@ func (m machine) Snapshot() func(io.Writer) error {
 	view := m.state.captureSnapshot()
 	m.pages.StartGeneration(view.listPages())
 	m.snapshotMemoryBytes = m.state.recent.memoryBytes
-	return view.writeTo
+	return view.writeSnapshot
 }
 
 // PrepareCompaction makes the audit events, the pages and the payloads durable.
@@ -101,15 +102,13 @@ func (m machine) PrepareRestore() consensus.Restorer {
 
 func (m machine) installState(now monotonic.Time, decoded *restoredState) {
 	m.stepDown()
-	m.state.transferPayloads(decoded)
+	m.state.transferPayloads(decoded.restoredMessages)
 	m.pages.StartGeneration(decoded.pageIDs)
 	m.snapshotMemoryBytes = decoded.state.recent.memoryBytes
 	replaced, restored := m.state, decoded.finishRestore()
-	m.state, m.clock.id = restored, 0
-	restored.appliedAt = now
-	restored.zones.setAppliedAt(now)
-	restored.setClosuresAppliedAt(now)
-	m.clock.observeStamp(now, &replaced.Stamp, &restored.Stamp)
+	m.state = restored
+	restored.setRestoredAt(now)
+	m.clock.observeRestore(now, &replaced.Stamp, &restored.Stamp)
 	for _, target := range slices.Concat(restored.sites, replaced.sites) {
 		m.handleFeedChange(target.name)
 	}

@@ -106,9 +106,7 @@ func (s *state) setBindings(members memberset.Set, machineIDs map[memberset.Inde
 	if err := s.growRoster(next); err != nil {
 		return err
 	}
-	for index := range members.All() {
-		s.members.states[index].RefusedMachineIDs = nil
-	}
+	s.forgetRefusedMachines(members)
 	s.evictRefusedMachines()
 	return nil
 }
@@ -130,9 +128,7 @@ func (o *BindMachine) describeOrder() callOrder {
 	return callOrder{requiresTicket: true, members: []string{o.Name}}
 }
 
-func (o *BindMachine) submit(s submission) *Error { return s.proposeMemberChange(o.Name) }
-
-func (o *BindMachine) apply(s *state, c *command) result {
+func (s *state) applyBindMachine(o *BindMachine, c *command) result {
 	var machineID uint64
 	index, err := s.findLiveMember(o.Name)
 	if err == nil && !o.IsRemoval {
@@ -151,9 +147,7 @@ func (*BindSite) validate(string, *Limits) *Error { return nil }
 
 func (*BindSite) describeOrder() callOrder { return callOrder{requiresTicket: true} }
 
-func (*BindSite) submit(s submission) *Error { return s.proposeRequest(nil) }
-
-func (*BindSite) apply(s *state, c *command) result {
+func (s *state) applyBindSite(c *command) result {
 	var members memberset.Set
 	machineIDs := map[memberset.Index]uint64{}
 	for index := range s.own.index.Live().All() {
@@ -167,4 +161,11 @@ func (*BindSite) apply(s *state, c *command) result {
 	}
 	event := audit.Event{Kind: audit.KindBind, Members: members, Detail: fmt.Sprintf("the reported machines of %d members", members.Len())}
 	return s.recordChange(c, s.setBindings(members, machineIDs), event)
+}
+
+// forgetRefusedMachines follows a change of the bindings of members.
+func (s *memberRegistry) forgetRefusedMachines(members memberset.Set) {
+	for index := range members.All() {
+		s.members.states[index].RefusedMachineIDs = nil
+	}
 }

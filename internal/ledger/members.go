@@ -42,9 +42,7 @@ func (s *state) removeMember(request *Remove) *Error {
 		err = s.removeFromRoster(index, request)
 	}
 	if err == nil && request.IsOffSite {
-		s.forgetPosition(index)
-		s.members.states[index].IsOffSite = true
-		s.clearanceVersion++
+		s.declareOffSite(index)
 	}
 	return err
 }
@@ -60,8 +58,8 @@ func (s *state) removeFromRoster(index memberset.Index, request *Remove) *Error 
 	}
 	next := s.own.getRoster().CloneNextVersion()
 	if request.IsWithdrawal {
-		next.Members[index], s.Order.UnknownNameIndex = roster.Member{}, s.Tickets.Index
-		s.members.states[index].WithdrawnName = name
+		next.Members[index] = roster.Member{}
+		s.recordWithdrawnName(index, name)
 	}
 	next.Members[index].Removed = true
 	if slices.Contains(next.Voters, asVoter) {
@@ -145,4 +143,16 @@ func (s *memberRegistry) selectMembers(query *MembersQuery) (memberset.Set, *Err
 		return nil, err
 	}
 	return selector.Select(s.own.index, s.members.byZone, selected), nil
+}
+
+// declareOffSite states that a removed member has left the site, so that it blocks no zone.
+func (s *memberRegistry) declareOffSite(index memberset.Index) {
+	s.forgetPosition(index)
+	s.members.states[index].IsOffSite = true
+	s.invalidateClearances()
+}
+
+// recordWithdrawnName keeps, for the audit log, the name that the withdrawal of an enrollment erases from the roster.
+func (s *memberRegistry) recordWithdrawnName(index memberset.Index, name string) {
+	s.members.states[index].WithdrawnName, s.Order.UnknownNameIndex = name, s.Tickets.Index
 }

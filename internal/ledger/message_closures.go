@@ -48,7 +48,7 @@ func (s *recentMessages) setClosuresAppliedAt(now monotonic.Time) {
 func (s *stateCore) untrackClosure(origin *sender, e *entry) {
 	if index := origin.searchClosure(e); index >= 0 {
 		origin.closures = slices.Delete(origin.closures, index, index+1)
-		s.clearanceVersion++
+		s.invalidateClearances()
 	}
 }
 
@@ -78,13 +78,31 @@ func (s *memberRegistry) findNewConfirmations(origin *sender, fact *receipt.Fact
 	}
 }
 
-func (s *memberRegistry) confirmMessageClosures(origin *sender, fact *receipt.Fact) {
+func (s *zoneRegistry) confirmMessageClosures(origin *sender, fact *receipt.Fact) {
 	for tracked, members := range s.findNewConfirmations(origin, fact) {
-		for level := range getFactLevel(fact) + 1 {
-			union := tracked.confirmed[level].Clone()
-			union.AddAll(members)
-			tracked.confirmed[level] = union
+		s.confirmClosure(tracked, getFactLevel(fact), members)
+	}
+}
+
+// confirmClosure records that the holders of the keys of members have confirmed tracked at highest and the levels below it.
+func (s *recentMessages) confirmClosure(tracked *closure, highest Level, members memberset.Set) {
+	for level := range highest + 1 {
+		union := tracked.confirmed[level].Clone()
+		union.AddAll(members)
+		tracked.confirmed[level] = union
+	}
+	s.invalidateClearances()
+}
+
+// withdrawFromClosures voids the member's confirmations of all closures.
+func (s *recentMessages) withdrawFromClosures(index memberset.Index) {
+	for _, origin := range s.senders {
+		for i := range origin.closures {
+			for level, confirmed := range origin.closures[i].confirmed {
+				if confirmed.Contains(index) {
+					origin.closures[i].confirmed[level] = confirmed.Difference(memberset.Of(index))
+				}
+			}
 		}
-		s.clearanceVersion++
 	}
 }

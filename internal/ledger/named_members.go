@@ -66,11 +66,11 @@ func (l selection) selectNamedMembers(home *site) (named memberset.Set) {
 	return named
 }
 
-// listPresentMembers returns members that home had when it gave the answer t.
-func (t SiteTargets) listPresentMembers(home *site) memberset.Set {
+// listPresentMembers returns members that the site had when it gave the answer t.
+func (s *site) listPresentMembers(t SiteTargets) memberset.Set {
 	present := t.Targets.Union(t.NamedMembers)
-	if t.RosterVersion == home.getRoster().Version {
-		return present.Union(home.index.Live())
+	if t.RosterVersion == s.getRoster().Version {
+		return present.Union(s.index.Live())
 	}
 	return present
 }
@@ -132,7 +132,7 @@ func (r *resolution) withNamedMembersOf(home *site, answer SiteTargets) (updated
 	updated = new(*r)
 	updated.unresolved = slices.Clone(r.unresolved)
 	updated.unresolved[index].transfer = transferCheck{}
-	present := answer.listPresentMembers(home)
+	present := home.listPresentMembers(answer)
 	hasNamed, hasRequired := check.named.IsSubsetOf(present), check.mayBeRequired.IsSubsetOf(present)
 	awaitsNamed := slices.ContainsFunc(updated.unresolved, func(u unresolvedSite) bool { return !u.transfer.named.IsEmpty() })
 	awaitsRequired := slices.ContainsFunc(updated.unresolved, func(u unresolvedSite) bool { return !u.transfer.mayBeRequired.IsEmpty() })

@@ -126,7 +126,7 @@ func (s *state) recordReplayedCall(e *entry, request *Request) {
 }
 
 // isAcceptedPublish reports whether request is a publish whose key belongs to a message that is not purged.
-func (s *state) isAcceptedPublish(request *Request) bool {
+func (s *messageStore) isAcceptedPublish(request *Request) bool {
 	return request.AsPublish() != nil && s.findKey(computeKey(request)) != nil
 }
 

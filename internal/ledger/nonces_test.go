@@ -21,7 +21,7 @@ func TestPositionUpdatesEvictNoResultOfACommand(t *testing.T) {
 }
 
 func (f *fixture) restoreFromSnapshot() {
-	decoded, err := f.decodeSnapshot(serializeView(f.t, f.captureSnapshot()), &snapshotView{})
+	decoded, err := f.decodeSnapshot(serializeView(f.t, f.captureSnapshot()), &messageView{})
 	if err != nil {
 		f.t.Fatalf("decode snapshot: %v", err)
 	}

@@ -4,24 +4,21 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"iter"
+	"maps"
 	"reflect"
 
 	"github.com/fxamacker/cbor/v2"
 )
 
 // Operation is what a Request asks for: a pointer to one of the types in the table operations.
-type Operation interface {
-	// submit starts the operation on the leader. The caller gets the error, if there is one.
-	submit(s submission) *Error
-}
+type Operation interface{ isOperation() }
 
 // mutation is an Operation that passes through the consensus log.
 type mutation interface {
 	Operation
-	// validate checks what does not depend on the state. apply relies on it.
+	// validate checks what does not depend on the state. The state machine relies on it.
 	validate(siteName string, limits *Limits) *Error
-	// apply runs on every voter, as part of c, and must be deterministic.
-	apply(s *state, c *command) result
 }
 
 // operations lists every Operation under its key in an encoded Request. Logs store the keys, so they never change.
@@ -71,6 +68,9 @@ var operations = map[uint64]Operation{
 	85: (*Transfer)(nil),
 	90: (*CancelCall)(nil),
 }
+
+// AllOperations yields each key of the table, with a nil pointer to the type of its operation.
+func AllOperations() iter.Seq2[uint64, Operation] { return maps.All(operations) }
 
 // encodedKeys is the inverse of operations.
 var encodedKeys = func() map[reflect.Type][]byte {
@@ -161,3 +161,48 @@ func (r *Request) getWatchQuery() *StatusQuery {
 	}
 	return nil
 }
+
+func (*Publish) isOperation()           {}
+func (*Expire) isOperation()            {}
+func (*Register) isOperation()          {}
+func (*SetPositions) isOperation()      {}
+func (*Immobilize) isOperation()        {}
+func (*SetLabels) isOperation()         {}
+func (*Enroll) isOperation()            {}
+func (*Remove) isOperation()            {}
+func (*DeclareZones) isOperation()      {}
+func (*SetVoters) isOperation()         {}
+func (*AddSite) isOperation()           {}
+func (*RevokeToken) isOperation()       {}
+func (*Resolve) isOperation()           {}
+func (*StatusQuery) isOperation()       {}
+func (*ListQuery) isOperation()         {}
+func (*PeersQuery) isOperation()        {}
+func (*EventsQuery) isOperation()       {}
+func (*ClearanceQuery) isOperation()    {}
+func (*MembersQuery) isOperation()      {}
+func (*HealthQuery) isOperation()       {}
+func (*FeedWitness) isOperation()       {}
+func (*AuditQuery) isOperation()        {}
+func (*Ping) isOperation()              {}
+func (*Resume) isOperation()            {}
+func (*PositionWitness) isOperation()   {}
+func (*ExcludeVoter) isOperation()      {}
+func (*BeginHistory) isOperation()      {}
+func (*AcceptCharter) isOperation()     {}
+func (*SupersededLog) isOperation()     {}
+func (*RestoreRemovals) isOperation()   {}
+func (*ReportLostMembers) isOperation() {}
+func (*CloseZone) isOperation()         {}
+func (*ReleaseZone) isOperation()       {}
+func (*ZonesQuery) isOperation()        {}
+func (*TicketQuery) isOperation()       {}
+func (*SetSettings) isOperation()       {}
+func (*EnrollBatch) isOperation()       {}
+func (*RecordConnections) isOperation() {}
+func (*ConfirmOriginal) isOperation()   {}
+func (*BindMachine) isOperation()       {}
+func (*BindSite) isOperation()          {}
+func (*StartReport) isOperation()       {}
+func (*Transfer) isOperation()          {}
+func (*CancelCall) isOperation()        {}

@@ -19,14 +19,12 @@ type BeginHistory struct {
 	Rosters []*roster.Roster `cbor:"3,keyasint,omitempty"`
 }
 
-func (*BeginHistory) submit(submission) *Error { return newUnsupportedError() }
-
 // AcceptCharter gives a charter to one of its voters, which need not lead. It is answered once the charter is durable.
 type AcceptCharter struct {
 	Charter charter.Charter `cbor:"1,keyasint"`
 }
 
-func (a *AcceptCharter) submit(s submission) *Error {
+func (s submission) submitAcceptCharter(a *AcceptCharter) *Error {
 	return s.acceptCharter(s.now, &a.Charter, s.call)
 }
 
@@ -39,7 +37,7 @@ type SupersededLog struct {
 	Latest history.Identity `cbor:"3,keyasint"`
 }
 
-func (l *SupersededLog) submit(s submission) *Error {
+func (s submission) submitSupersededLog(l *SupersededLog) *Error {
 	s.ObserveHistory(s.now, l.Latest)
 	switch {
 	case !s.IsLeader():
@@ -60,8 +58,6 @@ type RestoreRemovals struct {
 
 func (*RestoreRemovals) validate(string, *Limits) *Error { return nil }
 
-func (*RestoreRemovals) submit(s submission) *Error { return s.proposeRequest(nil) }
-
-func (o *RestoreRemovals) apply(s *state, _ *command) result {
+func (s *state) applyRestoreRemovals(o *RestoreRemovals) result {
 	return result{err: s.restoreRemovals(o.Removals)}
 }

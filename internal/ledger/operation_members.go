@@ -14,7 +14,7 @@ import (
 
 func (*Register) validate(string, *Limits) *Error { return nil }
 
-func (r *Register) submit(s submission) *Error {
+func (s submission) submitRegister(r *Register) *Error {
 	machineID := r.Capabilities.MachineID
 	if enrolled := s.Roster().GetMember(r.Member); enrolled != nil && !enrolled.Removed && !enrolled.AcceptsMachine(machineID) {
 		s.leadership.locks.editKey(r.Member).machineRefusedAt = s.now
@@ -35,8 +35,6 @@ func (r *Register) submit(s submission) *Error {
 	return s.proposeRequest(nil)
 }
 
-func (r *Register) apply(s *state, _ *command) result { return s.registerIncarnation(r) }
-
 func (e *Enroll) validate(string, *Limits) *Error {
 	return newError(Invalid, "member", new(e.toMember()).Validate())
 }
@@ -45,7 +43,7 @@ func (e *Enroll) describeOrder() callOrder {
 	return (&EnrollBatch{Members: []Enroll{*e}}).describeOrder()
 }
 
-func (e *Enroll) submit(s submission) *Error {
+func (s submission) submitEnroll(e *Enroll) *Error {
 	return s.proposeRequest(func(now monotonic.Time, response *Response) {
 		if members := s.describeEnrolledMembers(now, []Enroll{*e}); len(members) > 0 {
 			response.Member = &members[0]
@@ -55,7 +53,7 @@ func (e *Enroll) submit(s submission) *Error {
 	})
 }
 
-func (e *Enroll) apply(s *state, c *command) result {
+func (s *state) applyEnroll(e *Enroll, c *command) result {
 	_, err := s.enrollMembers(&EnrollBatch{Members: []Enroll{*e}}, c.Request)
 	return s.recordMemberChange(c, err, e.Name, audit.Event{Kind: audit.KindEnroll, Zones: e.Zones, Detail: e.Class})
 }
@@ -67,9 +65,7 @@ func (l *SetLabels) describeOrder() callOrder {
 	return callOrder{members: []string{l.Name}, memberRule: changesLabels, labels: keys}
 }
 
-func (l *SetLabels) submit(s submission) *Error { return s.proposeMemberChange(l.Name) }
-
-func (l *SetLabels) apply(s *state, c *command) result {
+func (s *state) applySetLabels(l *SetLabels, c *command) result {
 	return s.recordMemberChange(c, s.setLabels(l), l.Name, audit.Event{Kind: audit.KindLabels, Detail: formatLabelChange(l)})
 }
 
@@ -85,7 +81,7 @@ func (r *Remove) describeOrder() callOrder {
 	return callOrder{members: []string{r.Name}, memberRule: removesMember}
 }
 
-func (r *Remove) submit(s submission) *Error {
+func (s submission) submitRemove(r *Remove) *Error {
 	if err := cmp.Or(s.checkWorkingQuorumWithout(s.now, r.Name), s.checkVoterRemoval(s.now, r.Name)); err != nil {
 		return err
 	}
@@ -100,7 +96,7 @@ func (r *Remove) submit(s submission) *Error {
 	return err
 }
 
-func (r *Remove) apply(s *state, c *command) result {
+func (s *state) applyRemove(r *Remove, c *command) result {
 	event := audit.Event{Kind: audit.KindRemove}
 	if r.IsOffSite {
 		event.Detail = "off site"
@@ -127,7 +123,7 @@ func (s submission) makeMemberWriter(name string) responseWriter {
 	}
 }
 
-func (q *MembersQuery) submit(s submission) *Error {
+func (s submission) submitMembersQuery(q *MembersQuery) *Error {
 	list := func(now monotonic.Time, response *Response) { response.Members, response.Err = s.listMembers(now, q) }
 	if !q.PresenceOnly {
 		return s.answerQuery(list)

@@ -4,29 +4,26 @@ import "github.com/kernwick/kernwick/internal/base/monotonic"
 
 // The operations on messages.
 
-func (p *Publish) submit(s submission) *Error {
+func (s submission) submitPublish(p *Publish) *Error {
 	if _, err := s.state.parseSelection(p.To, p.Require); err != nil {
 		return err
 	}
-	return s.admitPublish(s.now, s.request, s.call)
+	return s.leadership.admission.admitPublish(s.now, s.request, s.call)
 }
 
-func (*Publish) apply(s *state, c *command) result {
+func (s *state) applyPublish(c *command) result {
 	return s.publishMessage(c.Request, c.Capacity, c.FullSites)
 }
 
 func (*Expire) validate(string, *Limits) *Error { return nil }
 
-func (*Expire) submit(s submission) *Error { return s.proposeRequest(nil) }
-
-func (e *Expire) apply(s *state, c *command) result {
+func (s *state) applyExpire(e *Expire, c *command) result {
 	event := s.recordExpiry(e.ID, c.Request.Caller)
-	outcome := s.expireNow(e.ID)
-	outcome.event = event
-	return outcome
+	expired, err := s.expireNow(e.ID)
+	return result{entry: expired, err: err, event: event}
 }
 
-func (q *Resolve) submit(s submission) *Error {
+func (s submission) submitResolve(q *Resolve) *Error {
 	return s.answerQuery(func(_ monotonic.Time, response *Response) {
 		response.Resolved, response.Err = s.state.resolveTargets(q)
 		if response.Err == nil {
@@ -35,7 +32,7 @@ func (q *Resolve) submit(s submission) *Error {
 	})
 }
 
-func (q *StatusQuery) submit(s submission) *Error {
+func (s submission) submitStatusQuery(q *StatusQuery) *Error {
 	if q.Watch {
 		return s.startMessageWatch()
 	}
@@ -51,7 +48,7 @@ func (q *StatusQuery) submit(s submission) *Error {
 	})
 }
 
-func (s *state) findKeyStatus(query *StatusQuery) (*Status, *Error) {
+func (s *messageStore) findKeyStatus(query *StatusQuery) (*Status, *Error) {
 	e := s.findKey(computeKey(&Request{Operation: &Publish{Sender: query.ID.Sender, IdempotencyKey: query.IdempotencyKey}}))
 	if e == nil {
 		return nil, errorf(NotFound, "resend_key", "sender %s has no message with the Idempotency-Key %q", query.ID.Sender, query.IdempotencyKey)
@@ -59,13 +56,11 @@ func (s *state) findKeyStatus(query *StatusQuery) (*Status, *Error) {
 	return s.getStatus(e), nil
 }
 
-func (*EventsQuery) submit(s submission) *Error { return s.startMessageWatch() }
-
-func (q *ListQuery) submit(s submission) *Error {
+func (s submission) submitListQuery(q *ListQuery) *Error {
 	return s.answerFromPages(s.state.findListedPages(q), func(_ monotonic.Time, response *Response) { response.List, response.Err = s.state.listMessages(q) })
 }
 
-func (q *PeersQuery) submit(s submission) *Error {
+func (s submission) submitPeersQuery(q *PeersQuery) *Error {
 	return s.answerFromPages(s.state.findPagesOf(q.ID), func(_ monotonic.Time, response *Response) { response.Peers, response.Err = s.state.listPeers(q) })
 }
 

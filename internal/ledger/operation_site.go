@@ -19,11 +19,7 @@ func (*SetSettings) describeOrder() callOrder {
 	return callOrder{requiresTicket: true, subject: settingsSubject}
 }
 
-func (*SetSettings) submit(s submission) *Error {
-	return s.proposeRequest(nil)
-}
-
-func (o *SetSettings) apply(s *state, c *command) result {
+func (s *state) applySetSettings(o *SetSettings, c *command) result {
 	err := s.setSettings(o)
 	return s.recordChange(c, err, audit.Event{Kind: audit.KindSettings, Detail: s.getSettings().String()})
 }
@@ -32,7 +28,7 @@ func (*SetVoters) validate(string, *Limits) *Error { return nil }
 
 func (*SetVoters) describeOrder() callOrder { return callOrder{subject: votersSubject} }
 
-func (v *SetVoters) submit(s submission) *Error {
+func (s submission) submitSetVoters(v *SetVoters) *Error {
 	plan, err := s.planVoterChange(v.Names)
 	if err != nil {
 		return err
@@ -41,7 +37,7 @@ func (v *SetVoters) submit(s submission) *Error {
 	return s.proposeVoterChange(s.now, &command{Request: s.request}, s.makeResultHandler(nil))
 }
 
-func (v *SetVoters) apply(s *state, c *command) result {
+func (s *state) applySetVoters(v *SetVoters, c *command) result {
 	return s.recordChange(c, s.setVoters(v), audit.Event{Kind: audit.KindVoters, Detail: strings.Join(v.Names, " ")})
 }
 
@@ -52,9 +48,7 @@ func (a *AddSite) validate(string, *Limits) *Error {
 	return cmp.Or(newError(Invalid, "roster", a.Roster.Validate()), checkRosterSize(a.Roster))
 }
 
-func (*AddSite) submit(s submission) *Error { return s.proposeRequest(nil) }
-
-func (a *AddSite) apply(s *state, c *command) result {
+func (s *state) applyAddSite(a *AddSite, c *command) result {
 	return s.recordChange(c, s.addSite(a.Roster), audit.Event{Kind: audit.KindAddSite, Detail: a.Roster.Site})
 }
 
@@ -65,9 +59,7 @@ func (t *RevokeToken) validate(string, *Limits) *Error {
 	return checkText("id", t.ID, roster.MaxTokenIDLength)
 }
 
-func (*RevokeToken) submit(s submission) *Error { return s.proposeRequest(nil) }
-
-func (t *RevokeToken) apply(s *state, c *command) result {
+func (s *state) applyRevokeToken(t *RevokeToken, c *command) result {
 	// A client repeats the call through further gateways while the first waits for a silent site.
 	if s.own.getRoster().IsTokenRevoked(t.ID) {
 		return result{}
@@ -75,20 +67,16 @@ func (t *RevokeToken) apply(s *state, c *command) result {
 	return s.recordChange(c, s.revokeToken(roster.RevokedToken(*t)), audit.Event{Kind: audit.KindRevokeToken, Detail: t.ID})
 }
 
-func (w *FeedWitness) submit(s submission) *Error {
-	return s.checkWitnessedFeed(w)
-}
-
-func (*Ping) submit(s submission) *Error {
+func (s submission) submitPing() *Error {
 	s.call.sendResponse(&Response{Time: s.readTime(s.now)})
 	return nil
 }
 
-func (q *HealthQuery) submit(s submission) *Error {
+func (s submission) submitHealthQuery(q *HealthQuery) *Error {
 	return s.answerQuery(func(now monotonic.Time, response *Response) { response.Health = s.getHealth(now, q) })
 }
 
-func (q *AuditQuery) submit(s submission) *Error {
+func (s submission) submitAuditQuery(q *AuditQuery) *Error {
 	s.readAuditLog(q, s.call)
 	return nil
 }

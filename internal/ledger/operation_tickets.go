@@ -5,6 +5,6 @@ import "github.com/kernwick/kernwick/internal/base/monotonic"
 // TicketQuery is a linearizable read of nothing but Response.Ticket, which then follows every acknowledged command.
 type TicketQuery struct{}
 
-func (*TicketQuery) submit(s submission) *Error {
+func (s submission) submitTicketQuery() *Error {
 	return s.answerQuery(func(monotonic.Time, *Response) {})
 }

@@ -27,8 +27,6 @@ type Transfer struct {
 	Settings TransferSettings          `cbor:"8,keyasint,omitzero"`
 }
 
-func (*Transfer) submit(submission) *Error { return newUnsupportedError() }
-
 // TransferAction is the kind of a step.
 type TransferAction uint8
 

@@ -12,21 +12,19 @@ import (
 
 // The operations on zones, positions and clearance.
 
-func (*CloseZone) submit(s submission) *Error {
+func (s submission) submitCloseZone() *Error {
 	return s.proposeZoneChange(func(_ monotonic.Time, response *Response) {
 		response.ClosureID = formatClosureID(s.request.Nonce, s.state.nonces.results[s.request.Nonce].Index)
 	})
 }
 
-func (z *CloseZone) apply(s *state, c *command) result {
+func (s *state) applyCloseZone(z *CloseZone, c *command) result {
 	return result{err: s.closeZone(c.Request, z, c.Capacity)}
 }
 
 func (z *ReleaseZone) validate(string, *Limits) *Error { return z.Payload.validateFields() }
 
-func (*ReleaseZone) submit(s submission) *Error { return s.proposeZoneChange(nil) }
-
-func (z *ReleaseZone) apply(s *state, c *command) result {
+func (s *state) applyReleaseZone(z *ReleaseZone, c *command) result {
 	return result{err: s.releaseZone(c.Request, z, c.Capacity)}
 }
 
@@ -36,12 +34,12 @@ func (s submission) proposeZoneChange(complete responseWriter) *Error {
 	return s.proposeCommand(s.now, change, s.makeResultHandler(complete))
 }
 
-func (q *ClearanceQuery) submit(s submission) *Error {
+func (s submission) submitClearanceQuery(q *ClearanceQuery) *Error {
 	s.requestClockProof(s.now)
 	return s.readState(func(now monotonic.Time) { s.watchClearance(now, s.now, s.newClearanceWatch(now, *q, false)) })
 }
 
-func (q *ZonesQuery) submit(s submission) *Error {
+func (s submission) submitZonesQuery(q *ZonesQuery) *Error {
 	query := ClearanceQuery{Level: q.Level, Watch: q.Watch}
 	return s.readState(func(now monotonic.Time) { s.watchClearance(now, s.now, s.newClearanceWatch(now, query, true)) })
 }
@@ -54,9 +52,7 @@ func (z *DeclareZones) validate(string, *Limits) *Error {
 	return newError(Invalid, "zones", roster.ValidateZones(z.Zones))
 }
 
-func (*DeclareZones) submit(s submission) *Error { return s.proposeRequest(nil) }
-
-func (z *DeclareZones) apply(s *state, c *command) result {
+func (s *state) applyDeclareZones(z *DeclareZones, c *command) result {
 	return s.recordChange(c, s.declareZones(z.Zones), audit.Event{Kind: audit.KindZones, Zones: z.Zones})
 }
 
@@ -71,7 +67,7 @@ func (p *SetPositions) describeOrder() callOrder {
 	return callOrder{requiresTicket: len(p.Positions) > 0, needsTicketTime: true}
 }
 
-func (p *SetPositions) submit(s submission) *Error {
+func (s submission) submitSetPositions(p *SetPositions) *Error {
 	listLapsed := func(now monotonic.Time, response *Response) {
 		response.Lapsed = s.state.listLapsedRobots(s.clock.getUpper(now))
 	}
@@ -81,7 +77,7 @@ func (p *SetPositions) submit(s submission) *Error {
 	return s.proposeRequest(listLapsed)
 }
 
-func (p *SetPositions) apply(s *state, c *command) result {
+func (s *state) applySetPositions(p *SetPositions, c *command) result {
 	return result{err: s.setPositions(c.Request, p)}
 }
 
@@ -102,9 +98,7 @@ func (i *Immobilize) describeOrder() callOrder {
 	return callOrder{requiresTicket: true, needsTicketTime: true, members: []string{i.Name}, memberRule: immobilizesMember}
 }
 
-func (i *Immobilize) submit(s submission) *Error { return s.proposeMemberChange(i.Name) }
-
-func (i *Immobilize) apply(s *state, c *command) result {
+func (s *state) applyImmobilize(i *Immobilize, c *command) result {
 	err := s.immobilizeMember(c.Request, i)
 	return s.recordMemberChange(c, err, i.Name, audit.Event{Kind: audit.KindImmobilize, Duration: i.Duration, Detail: i.Reason})
 }

@@ -81,9 +81,8 @@ func (s *zoneRegistry) enterPhase(next phaseState, event audit.Event) {
 	}
 	s.setSiteHold(!next.isServing())
 	// The state's max_staleness depends on the phase.
-	s.zones.State.Sent = nil
-	s.requestZoneBroadcast()
-	s.clearanceVersion++
+	s.repeatState()
+	s.invalidateClearances()
 }
 
 // applyHalt keeps the first evidence, unless later evidence names a higher history, above which a recovery must begin.

@@ -58,7 +58,7 @@ func (h *hold) computeRemainingWait(now lowerTime) time.Duration {
 }
 
 // beginHold follows the first epoch of a history that replaces another. reason is for the operator.
-func (s *state) beginHold(known charter.Continuity, reason string) {
+func (s *zoneRegistry) beginHold(known charter.Continuity, reason string) {
 	if known != charter.ContinuityComplete {
 		s.voidInheritedMessages()
 	}
@@ -70,7 +70,7 @@ func (s *state) beginHold(known charter.Continuity, reason string) {
 }
 
 // enterHold forgets what clearance relies on and another history may have changed.
-func (s *state) enterHold(needsWait bool, reason string) {
+func (s *zoneRegistry) enterHold(needsWait bool, reason string) {
 	next := phaseState{Current: PhaseHeld, Reason: reason}
 	next.Hold = hold{LastNumber: s.LastNumber, StartIndex: s.Tickets.Index, NeedsWait: needsWait, ReadyIndex: s.Tickets.Index}
 	next.Hold.LostMembers = s.Phase.Hold.LostMembers
@@ -138,7 +138,7 @@ func (*Resume) validate(string, *Limits) *Error { return nil }
 
 func (*Resume) describeOrder() callOrder { return callOrder{requiresTicket: true} }
 
-func (o *Resume) apply(s *state, c *command) result {
+func (s *state) applyResume(o *Resume, c *command) result {
 	if s.Phase.isServing() {
 		return result{}
 	}

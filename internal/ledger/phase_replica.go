@@ -2,8 +2,6 @@ package ledger
 
 import "github.com/kernwick/kernwick/internal/base/monotonic"
 
-func (*Resume) submit(s submission) *Error { return s.proposeRequest(nil) }
-
 // getPhase is that of the state, except that a leader acts on evidence before it is committed.
 func (r *Replica) getPhase() Phase {
 	if r.leadership != nil && r.leadership.haltsInFlight > 0 {

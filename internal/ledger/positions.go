@@ -82,7 +82,7 @@ func (s *memberRegistry) changePositions(change func(position.Register) position
 	for i := range s.members.states {
 		s.members.setPosition(memberset.Index(i), change(s.members.states[i].Position))
 	}
-	s.clearanceVersion++
+	s.invalidateClearances()
 }
 
 // getPositionDeadline returns when the position of a member lapses.
@@ -166,31 +166,7 @@ func (s *state) setPositions(request *Request, batch *SetPositions) *Error {
 	if err != nil {
 		return err
 	}
-	// A stated ttl holds even if a later setting has switched lapsing off.
-	entry := position.Entry{Deadline: position.Never, Index: s.Tickets.Index}
-	if batch.TTL != 0 || !s.getSettings().PositionsNeverLapse {
-		entry.Deadline = position.Time(computeTicketDeadline(request, cmp.Or(batch.TTL, DefaultPositionTTL)))
-	}
-	for _, report := range reports {
-		member := &s.members.states[report.index]
-		entry.Zones = report.zones
-		// A move within the union of concurrent reports changes no zone of the position.
-		differsFromLatest := !slices.Equal(entry.Zones, member.Position.Latest.Zones)
-		hasChanged := s.members.setPosition(report.index, member.Position.AddReport(entry, request.Ticket.Index))
-		if hasChanged {
-			s.recordEvent(audit.Event{
-				Kind: audit.KindPosition, Caller: request.Caller, Members: memberset.Of(report.index), Zones: member.Zones,
-				Detail: batch.Source,
-			})
-		}
-		if hasChanged || differsFromLatest {
-			s.endImmobilization(report.index, "the robot changed zone")
-		}
-		if member.IsOffSite && len(entry.Zones) > 0 {
-			member.IsOffSite, member.Order.ChangedIndex = false, s.Tickets.Index
-		}
-	}
-	s.clearanceVersion++
+	s.addReports(request, batch, reports)
 	return nil
 }
 
@@ -218,4 +194,33 @@ func (s *memberRegistry) checkZones(parameter, name string, zones []string) *Err
 		return errorf(Invalid, parameter, "position of %s: %v", name, err)
 	}
 	return nil
+}
+
+// addReports applies reports, the result of listMemberReports for batch, which is the operation of request.
+func (s *memberRegistry) addReports(request *Request, batch *SetPositions, reports []memberReport) {
+	// A stated ttl holds even if a later setting has switched lapsing off.
+	entry := position.Entry{Deadline: position.Never, Index: s.Tickets.Index}
+	if batch.TTL != 0 || !s.getSettings().PositionsNeverLapse {
+		entry.Deadline = position.Time(computeTicketDeadline(request, cmp.Or(batch.TTL, DefaultPositionTTL)))
+	}
+	for _, report := range reports {
+		member := &s.members.states[report.index]
+		entry.Zones = report.zones
+		// A move within the union of concurrent reports changes no zone of the position.
+		differsFromLatest := !slices.Equal(entry.Zones, member.Position.Latest.Zones)
+		hasChanged := s.members.setPosition(report.index, member.Position.AddReport(entry, request.Ticket.Index))
+		if hasChanged {
+			s.recordEvent(audit.Event{
+				Kind: audit.KindPosition, Caller: request.Caller, Members: memberset.Of(report.index), Zones: member.Zones,
+				Detail: batch.Source,
+			})
+		}
+		if hasChanged || differsFromLatest {
+			s.endImmobilization(report.index, "the robot changed zone")
+		}
+		if member.IsOffSite && len(entry.Zones) > 0 {
+			member.IsOffSite, member.Order.ChangedIndex = false, s.Tickets.Index
+		}
+	}
+	s.invalidateClearances()
 }

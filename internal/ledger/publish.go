@@ -141,7 +141,7 @@ func (s *messageStore) acceptMessage(request *Publish, targets []SiteTargets, ke
 		Priority: request.Priority, MinFormat: request.MinFormat, Size: request.Size, Digest: request.Digest,
 		ContentType: request.ContentType, Subject: request.Subject, Attributes: request.Attributes,
 	}, len(targets))
-	s.observer.retainPayload(&builder.entry.header, getInlinePayload(request))
+	s.messageObserver.retainPayload(&builder.entry.header, getInlinePayload(request))
 	var unresolved []unresolvedSite
 	for slot, inSite := range targets {
 		target := s.findSite(inSite.Site)
@@ -168,7 +168,7 @@ func (s *messageStore) acceptMessage(request *Publish, targets []SiteTargets, ke
 	s.indexEntry(origin, e.getView())
 	s.recordCompletion(e)
 	s.setLatest(origin, e)
-	s.observer.handleMessageChange(e)
+	s.messageObserver.handleMessageChange(e)
 	return e
 }
 
@@ -195,14 +195,14 @@ func (s *messageStore) setLatest(origin *sender, e *entry) {
 	if previous := origin.findLatest(e.header.Subject); previous != nil {
 		s.editProgress(previous).isSuperseded = true
 		s.untrackClosure(origin, previous)
-		s.observer.handleMessageChange(previous)
+		s.messageObserver.handleMessageChange(previous)
 	}
 	previousID := message.ID{Sender: origin.name, Serial: origin.subjects[e.header.Subject]}
 	origin.subjects[e.header.Subject] = e.getSerial()
 	if previousID.Serial.Sequence == 0 {
 		s.subjectCount++
 	}
-	if s.observer.isWatched(previousID, false) {
+	if s.messageObserver.isWatched(previousID, false) {
 		if m := s.archive.findSequence(origin, previousID.Serial.Sequence); m != nil {
 			s.notifyArchived(origin, m, inArchive)
 		}

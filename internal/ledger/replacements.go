@@ -194,7 +194,7 @@ func (r *Replica) listReplacementsThrough(head audit.Position) []Replacement {
 	if r.state.own == nil {
 		return nil
 	}
-	replacements := slices.Clip(r.state.listFormerNames())
+	replacements := slices.Clip(r.state.listAuditReplacements())
 	for _, offered := range r.offeredRosters {
 		target := r.state.findSite(offered.Site)
 		if target == nil || target == r.state.own || !r.state.isNewerRoster(offered) {

@@ -136,7 +136,7 @@ func (r *Replica) openState(now monotonic.Time) error {
 	if err != nil {
 		return err
 	}
-	r.pages, r.clock, r.isOpening = pages, clock{lowerOffset: -int64(now)}, true
+	r.pages, r.clock, r.isOpening = pages, newClock(now, r.getClockConfig()), true
 	r.state, r.desiredVoters = newState(r.getStateConfig()), nil
 	r.offerGenesisRosters()
 	group, err := consensus.Open(now, groupConfig)
@@ -164,24 +164,16 @@ func (r *Replica) HandleMessage(now monotonic.Time, from string, data []byte) er
 		return r.filterConsensusMessage(now, from, &reader)
 	case kind == historyNoticeMessage:
 		r.handleHistoryNotice(now, &reader)
-	case kind >= leafAnnouncementMessage && kind <= deviceAnchorsMessage:
-		return r.handleDeviceClockMessage(now, from, kind, &reader)
+	case isClockMessage(kind):
+		return r.clock.handleMessage(now, from, kind, &reader)
 	case kind == voterContactMessage:
 		r.handleVoterContact(&reader)
 	case kind == holdingsMessage:
 		return r.group.HandleHoldings(now, from, reader.Rest())
-	case kind == voterBoundMessage:
-		return r.handleVoterBound(now, from, &reader)
-	case kind == clockProbeMessage || kind == clockEchoMessage:
-		return r.handleClockReading(now, from, kind, &reader)
 	case kind == auditMessage:
 		return r.handleAuditExchange(from, reader.Rest())
-	case kind == clockQueryMessage:
-		r.config.Host.SendToVoter(from, false, r.clock.answerQuery(now, &reader))
-	case kind == clockAnswerMessage && r.leadership == nil:
-		r.clock.handleAnswer(now, &reader, &r.state.Stamp)
 	default:
-		// An answer that arrived after an election, or a message of a later version.
+		// A message of a later version.
 		return nil
 	}
 	return reader.Finish()
@@ -215,7 +207,7 @@ func (r *Replica) advanceRounds(now monotonic.Time) monotonic.Time {
 	for range maxAdvanceRounds {
 		r.hasNewWork = false
 		deadline := r.group.Advance(now)
-		deadline = min(deadline, r.advanceLeadership(now), r.advanceClock(now), r.auditLog.Advance(now))
+		deadline = min(deadline, r.advanceLeadership(now), r.clock.advanceClock(now), r.auditLog.Advance(now))
 		deadline = min(deadline, r.proposeArchival(now), r.advanceFetch(now), r.pages.Advance(now))
 		r.advanceStanding(now)
 		r.removeReleasedLog()

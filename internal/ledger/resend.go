@@ -43,7 +43,7 @@ func (p *Publish) AddAnswer(answer SiteTargets) {
 	}
 }
 
-func (p *Publish) getMissedMembers(target *site) memberset.Set {
+func getMissedMembers(p *Publish, target *site) memberset.Set {
 	if inSite := findAnswer(p.Resolved, target); inSite != nil {
 		return inSite.Targets
 	}
@@ -55,7 +55,7 @@ func (s *siteTable) needsResendAnswer(request *Publish, selectors selection, tar
 	if target == s.own || !selectors.to.AllowsSite(target.name) {
 		return false
 	}
-	missed := request.getMissedMembers(target).Difference(target.index.Removed())
+	missed := getMissedMembers(request, target).Difference(target.index.Removed())
 	return !missed.IsEmpty() && (selectors.usesLabels() || !missed.IsSubsetOf(target.index.Live()))
 }
 
@@ -65,7 +65,7 @@ func (s *siteTable) selectMissedTargets(request *Publish, selectors selection) (
 		return nil, errorf(Invalid, "resend_of", "resend_of %q cannot be combined with a selector that uses zone", request.ResendOf)
 	}
 	for _, target := range s.sites {
-		missed := request.getMissedMembers(target)
+		missed := getMissedMembers(request, target)
 		inSite := selectors.selectAmong(target, nil, missed.Intersection(target.index.Live()))
 		if s.needsResendAnswer(request, selectors, target) {
 			answer := findAnswer(request.ResendAnswers, target)
@@ -75,7 +75,7 @@ func (s *siteTable) selectMissedTargets(request *Publish, selectors selection) (
 			}
 			inSite = *answer
 			inSite.Targets = inSite.Targets.Intersection(missed)
-			inSite = inSite.withoutRemoved(target)
+			inSite = inSite.withoutRemoved(target.index.Removed())
 		}
 		if !inSite.Targets.IsEmpty() {
 			selected = append(selected, inSite)

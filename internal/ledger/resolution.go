@@ -175,7 +175,7 @@ func (s *messageStore) freezeTargets(e *entry, target *site, answer SiteTargets)
 	others := s.editProgress(e).otherSites
 	resolved := current.unresolved[index]
 	others.resolution = current.withoutSite(target)
-	answer = answer.withoutRemoved(target)
+	answer = answer.withoutRemoved(target.index.Removed())
 	if !resolved.canRequire {
 		// The outcome may already be decided, so a member that only the site's newer roster has cannot be required.
 		answer.Required = nil
@@ -184,7 +184,7 @@ func (s *messageStore) freezeTargets(e *entry, target *site, answer SiteTargets)
 		s.backlogs.removeEntry(e, target)
 	} else {
 		d := &others.deliveries[resolved.slot-1]
-		audience, _ := s.interner.internAudience(answer.getAudience())
+		audience, _ := s.interner.internTargets(answer.getAudience())
 		d.record, d.rosterVersion = &feed.Record{Kind: feed.Publish, Header: &e.header, Audience: audience}, answer.RosterVersion
 		d.receipts = s.interner.internReceipts(newReceipts(answer.Targets))
 		others.required.addCounts(d.receipts.countStates(answer.Required), 1)
@@ -194,8 +194,8 @@ func (s *messageStore) freezeTargets(e *entry, target *site, answer SiteTargets)
 	s.recordResolution(e, target, audit.StateFrozen)
 	s.drainBacklog(e.header.Sender, target)
 	s.recordCompletion(e)
-	s.clearanceVersion++
-	s.observer.handleMessageChange(e)
+	s.invalidateClearances()
+	s.messageObserver.handleMessageChange(e)
 }
 
 // releaseUnrelatedSites ends the wait of e for the sites that the answer of home shows to have no further target.
@@ -229,7 +229,7 @@ func (s *messageStore) endResolution(e *entry, cause FailureCause) {
 		s.backlogs.removeEntry(e, u.site)
 		s.drainBacklog(e.header.Sender, u.site)
 	}
-	s.observer.handleMessageChange(e)
+	s.messageObserver.handleMessageChange(e)
 }
 
 // endLostResolutions follows a loss of history, which may have frozen other targets. A device that

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/base/paging"
 	"github.com/kernwick/kernwick/internal/model/codec"
 	"github.com/kernwick/kernwick/internal/model/feed"
@@ -22,11 +23,11 @@ import (
 // restorer builds a state from a snapshot. The checksum is verified only
 // afterwards, so no input may make it panic.
 type restorer struct {
-	restoredState
+	restoredMessages
 	source *bufio.Reader
 	frame  []byte
 	// reusable has the sites and the remaining messages of the state that the snapshot replaces.
-	reusable    snapshotView
+	reusable    messageView
 	siteNumbers map[*site]int
 	encoded     []byte
 	// records collects the records of each feed.
@@ -38,31 +39,42 @@ type restorer struct {
 	err      error
 }
 
-// restoredState shares its unchanged messages and its sites with the state that it replaces, so that a
+// restoredMessages shares its unchanged messages and its sites with the state that it replaces, so that a
 // follower does not hold both in full. Until finishRestore, their changing fields are still those of that state.
-type restoredState struct {
-	state *state
-	// sites and entries have the values for state.sites and state.entries.
+type restoredMessages struct {
+	store *messageStore
+	// sites and entries have the values for store.sites and store.entries.
 	sites   []site
 	entries []entryView
 	// pageIDs has the pages of the archive and the feeds.
 	pageIDs []paging.ID
 }
 
-// finishRestore makes the replaced state invalid.
-func (r *restoredState) finishRestore() *state {
-	for i, target := range r.state.sites {
+// takeSharedValues makes the replaced store invalid.
+func (r *restoredMessages) takeSharedValues() {
+	for i, target := range r.store.sites {
 		target.index, target.feed = r.sites[i].index, r.sites[i].feed
 	}
 	for _, view := range r.entries {
 		view.entry.progress = view.progress
 	}
+}
+
+// restoredState is a decoded snapshot. Only finishRestore makes its state usable.
+type restoredState struct {
+	state *state
+	*restoredMessages
+}
+
+// finishRestore makes the replaced state invalid.
+func (r *restoredState) finishRestore() *state {
+	r.takeSharedValues()
 	return r.state
 }
 
 // transferPayloads moves the references to payloads from this state to the messages of another.
-func (s *messageStore) transferPayloads(restored *restoredState) {
-	restored.state.archive.visitRetainedHeaders(s.archive.flushPages(), func(header *feed.Header) { s.observer.retainPayload(header, nil) })
+func (s *messageStore) transferPayloads(restored *restoredMessages) {
+	restored.store.archive.visitRetainedHeaders(s.archive.flushPages(), func(header *feed.Header) { s.messageObserver.retainPayload(header, nil) })
 	var released []*entry
 	remaining := s.entries
 	for _, view := range restored.entries {
@@ -72,33 +84,64 @@ func (s *messageStore) transferPayloads(restored *restoredState) {
 		if len(remaining) > 0 && remaining[0].getView() == view {
 			remaining = remaining[1:]
 		} else if !view.progress.isExpired() {
-			s.observer.retainPayload(&view.entry.header, nil)
+			s.messageObserver.retainPayload(&view.entry.header, nil)
 		}
 	}
 	// Releasing last keeps the payloads that both states have.
-	s.archive.visitRetainedHeaders(restored.state.archive.flushPages(), s.observer.releasePayload)
+	s.archive.visitRetainedHeaders(restored.store.archive.flushPages(), s.messageObserver.releasePayload)
 	for _, e := range append(released, remaining...) {
 		if !e.progress.isExpired() {
-			s.observer.releasePayload(&e.header)
+			s.messageObserver.releasePayload(&e.header)
 		}
 	}
 }
 
-// restoreState reads what snapshotView.writeTo wrote. It uses neither the observer nor the pages of config.
-func restoreState(source io.Reader, config stateConfig, pages pageReader, replaced *snapshotView) (*restoredState, error) {
-	r := restorer{
-		source: bufio.NewReaderSize(source, 64<<10), reusable: *replaced, siteNumbers: map[*site]int{}, records: map[*site][]*feed.Record{},
-		previous: map[*site]delivery{},
-	}
-	r.state = newState(config)
-	r.state.generation = replaced.generation + 1
+// restoreState reads what snapshotView.writeSnapshot wrote. It uses neither the observer nor the pages of config.
+func restoreState(source io.Reader, config stateConfig, pages pageReader, replaced *messageView) (*restoredState, error) {
+	r, s := newRestorer(source), newState(config)
 	var header snapshotHeader
 	r.readFrames(1, func(reader *codec.Reader) { header = readSnapshotHeader(reader) })
-	r.state.scalars, r.state.zones, r.isPaged = header.Scalars, header.Zones, header.isPaged()
-	r.readFrames(header.SiteCount, r.readSite)
-	r.reserveEntries(header.EntryCount)
-	r.readFrames(header.EntryCount, r.readEntry)
-	r.readFrames(header.SenderCount, r.readSender)
+	s.scalars, s.zones = header.Scalars, header.Zones
+	counts := frameCounts{sites: header.SiteCount, entries: header.EntryCount, senders: header.SenderCount}
+	restored, err := r.restoreMessages(s.messageStore, counts, pages, replaced)
+	if err != nil {
+		return nil, fmt.Errorf("ledger snapshot of site %s: %w", config.siteName, err)
+	}
+	s.members.restoreStates(header.Members)
+	for _, known := range header.Nonces {
+		s.nonces.addResult(known)
+	}
+	s.nonces.floors = header.NonceFloors
+	return &restoredState{state: s, restoredMessages: restored}, nil
+}
+
+// restoreStates fills an empty table from a snapshot.
+func (t *memberTable) restoreStates(states []memberState) {
+	t.states = states
+	for i, member := range states {
+		t.setPosition(memberset.Index(i), member.Position)
+	}
+}
+
+// frameCounts has the number of a snapshot's frames of each kind.
+type frameCounts struct{ sites, entries, senders int }
+
+// newRestorer returns a restorer at the first frame of source.
+func newRestorer(source io.Reader) *restorer {
+	return &restorer{
+		source: bufio.NewReaderSize(source, 64<<10), siteNumbers: map[*site]int{}, records: map[*site][]*feed.Record{},
+		previous: map[*site]delivery{},
+	}
+}
+
+// restoreMessages reads the frames after the header into store, which has only the snapshot's scalars.
+func (r *restorer) restoreMessages(store *messageStore, counts frameCounts, pages pageReader, replaced *messageView) (*restoredMessages, error) {
+	r.store, r.reusable, r.isPaged = store, *replaced, store.PageLength > 0
+	store.generation = replaced.generation + 1
+	r.readFrames(counts.sites, r.readSite)
+	r.reserveEntries(counts.entries)
+	r.readFrames(counts.entries, r.readEntry)
+	r.readFrames(counts.senders, r.readSender)
 	r.readFrames(1, r.readExpiryOrder)
 	if r.isPaged {
 		r.readFrames(1, r.readArchive)
@@ -107,19 +150,14 @@ func restoreState(source io.Reader, config stateConfig, pages pageReader, replac
 		r.err = cmp.Or(r.rebuildFeeds(), r.indexPages(pages))
 	}
 	if r.err != nil {
-		return nil, fmt.Errorf("ledger snapshot of site %s: %w", config.siteName, r.err)
+		return nil, r.err
 	}
-	r.state.members.states = header.Members
-	for i, member := range header.Members {
-		r.state.members.setPosition(memberset.Index(i), member.Position)
-	}
-	for _, known := range header.Nonces {
-		r.state.nonces.addResult(known)
-	}
-	r.state.nonces.floors = header.NonceFloors
 	r.rebuildExpiries()
-	return new(r.restoredState), nil
+	return new(r.restoredMessages), nil
 }
+
+// getError returns the first error of readFrames.
+func (r *restorer) getError() error { return r.err }
 
 func (r *restorer) readFrames(count int, parse func(*codec.Reader)) {
 	for ; count > 0 && r.err == nil; count-- {
@@ -142,8 +180,8 @@ func (r *restorer) reserveEntries(count int) {
 	count = min(max(count, 0), maxReservedCount)
 	// The headroom takes the first publishes after the restore.
 	count += count / 16
-	r.entries, r.state.entries = make([]entryView, 0, count), make([]*entry, 0, count)
-	if own := r.state.own; own != nil {
+	r.entries, r.store.entries = make([]entryView, 0, count), make([]*entry, 0, count)
+	if own := r.store.own; own != nil {
 		r.records[own] = slices.Grow(r.records[own], count)
 	}
 }
@@ -184,9 +222,9 @@ func (r *restorer) readSite(reader *codec.Reader) {
 	for reader.Len() > 0 {
 		r.records[target] = append(r.records[target], feed.ReadRecord(reader))
 	}
-	r.state.sites = append(r.state.sites, target)
-	if target.name == r.state.siteName {
-		r.state.own = target
+	r.store.sites = append(r.store.sites, target)
+	if target.name == r.store.siteName {
+		r.store.own = target
 	}
 }
 
@@ -195,16 +233,16 @@ func (r *restorer) readFeed(reader *codec.Reader) *feed.Feed {
 	if !r.isPaged {
 		return &feed.Feed{Base: feed.ReadBase(reader)}
 	}
-	parsed, pageIDs := r.state.feedPager.ReadFeed(reader)
+	parsed, pageIDs := r.store.feedPager.ReadFeed(reader)
 	r.pageIDs = append(r.pageIDs, pageIDs...)
 	return parsed
 }
 
 func (r *restorer) findOrAddSender(name message.Sender) *sender {
-	if origin := r.state.senders[name]; origin != nil {
+	if origin := r.store.senders[name]; origin != nil {
 		return origin
 	}
-	return r.state.addSender(name)
+	return r.store.addSender(name)
 }
 
 func (r *restorer) readEntry(reader *codec.Reader) {
@@ -224,7 +262,7 @@ func (r *restorer) readEntry(reader *codec.Reader) {
 		}
 	}
 	r.entries = append(r.entries, view)
-	r.state.indexEntry(r.findOrAddSender(header.ID.Sender), view)
+	r.store.indexEntry(r.findOrAddSender(header.ID.Sender), view)
 }
 
 // findUnchangedEntry returns the message of the replaced state whose encoding equals the current frame of an unpaged snapshot.
@@ -251,12 +289,12 @@ func (r *restorer) readNewEntry(reader *codec.Reader, header *message.Header, nu
 	fingerprint, acceptedAt, retention := reader.Uint(), wallTime(reader.Uint()), time.Duration(reader.Uint())
 	clearableUntil, threshold := upperTime(reader.Uint()), reader.Uint()
 	expiresAt, completedAt, expiredAt := lowerTime(reader.Uint()), wallTime(reader.Uint()), wallTime(reader.Uint())
-	isExpired, isSuperseded, siteCount := reader.Bool(), reader.Bool(), int(reader.Bounded(uint64(len(r.state.sites)+1)))
-	if siteCount == 0 || len(r.state.sites) == 0 {
+	isExpired, isSuperseded, siteCount := reader.Bool(), reader.Bool(), int(reader.Bounded(uint64(len(r.store.sites)+1)))
+	if siteCount == 0 || len(r.store.sites) == 0 {
 		reader.Fail("message has no target site")
 		return entryView{}
 	}
-	builder := r.state.newEntryBuilder(header, siteCount)
+	builder := r.store.newEntryBuilder(header, siteCount)
 	builder.terms.retention = retention
 	builder.terms.thresholdCount = int32(threshold)
 	firstExpirePosition := r.readDelivery(reader, &builder)
@@ -298,16 +336,16 @@ func readResolution(reader *codec.Reader, slotCount int, getSite func(slot int) 
 }
 
 func (r *restorer) readDelivery(reader *codec.Reader, builder *entryBuilder) (expirePosition feed.Position) {
-	d := delivery{site: r.state.sites[reader.Bounded(uint64(len(r.state.sites)-1))], rosterVersion: reader.Uint()}
+	d := delivery{site: r.store.sites[reader.Bounded(uint64(len(r.store.sites)-1))], rosterVersion: reader.Uint()}
 	position := feed.Position(reader.Uint())
 	d.expirePosition = feed.Position(reader.Uint())
 	var audience feed.Audience
 	if last := r.previous[d.site]; r.isPaged && reader.Bool() && last.record != nil {
 		audience, d.receipts = *last.record.Audience, last.receipts
 	} else {
-		audience, d.receipts = feed.ReadAudience(reader), r.state.interner.internReceipts(readReceipts(reader))
+		audience, d.receipts = feed.ReadAudience(reader), r.store.interner.internReceipts(readReceipts(reader))
 	}
-	if d.site == r.state.own {
+	if d.site == r.store.own {
 		builder.addInboxMemory(r.sites[r.siteNumbers[d.site]].index, audience.Targets)
 	}
 	d.record = builder.addDelivery(d, audience)
@@ -336,7 +374,7 @@ func (r *restorer) readSender(reader *codec.Reader) {
 		subject := reader.Text(message.MaxSubjectLength)
 		origin.subjects[subject] = message.ReadSerial(reader)
 	}
-	r.state.subjectCount += len(origin.subjects)
+	r.store.subjectCount += len(origin.subjects)
 	for reader.Len() > 0 {
 		origin.closures = append(origin.closures, closure{entry: r.readEntryNumber(reader), confirmed: readLevelSets(reader)})
 	}
@@ -344,24 +382,24 @@ func (r *restorer) readSender(reader *codec.Reader) {
 
 func (r *restorer) readExpiryOrder(reader *codec.Reader) {
 	for reader.Len() > 0 {
-		r.state.recent.expired = append(r.state.recent.expired, r.readEntryNumber(reader))
+		r.store.recent.expired = append(r.store.recent.expired, r.readEntryNumber(reader))
 	}
 }
 
 func (r *restorer) readEntryNumber(reader *codec.Reader) *entry {
-	position, found := searchNumber(r.state.entries, reader.Uint())
+	position, found := searchNumber(r.store.entries, reader.Uint())
 	if !found {
 		reader.Fail("reference to a missing message")
 		return nil
 	}
-	return r.state.entries[position]
+	return r.store.entries[position]
 }
 
 func (r *restorer) rebuildFeeds() error {
 	if r.isPaged {
 		return nil
 	}
-	for i, target := range r.state.sites {
+	for i, target := range r.store.sites {
 		records := r.records[target]
 		slices.SortFunc(records, func(a, b *feed.Record) int { return cmp.Compare(a.Position, b.Position) })
 		for j := 1; j < len(records); j++ {
@@ -378,13 +416,20 @@ func (r *restorer) rebuildFeeds() error {
 func (r *restorer) rebuildExpiries() {
 	running := make([]int32, 0, len(r.entries))
 	for i, view := range r.entries {
-		if !view.progress.isExpired() && view.entry.number <= r.state.StartedThrough && !view.entry.isZoneMessage() {
+		if !view.progress.isExpired() && view.entry.number <= r.store.StartedThrough && !view.entry.isZoneMessage() {
 			running = append(running, int32(i))
 		}
 	}
 	slices.SortFunc(running, func(a, b int32) int { return compareExpiries(r.entries[a], r.entries[b]) })
-	r.state.recent.expiries = make(expiryHeap, len(running), cap(r.entries))
+	r.store.recent.expiries = make(expiryHeap, len(running), cap(r.entries))
 	for position, i := range running {
-		r.state.recent.expiries[position] = r.entries[i].entry
+		r.store.recent.expiries[position] = r.entries[i].entry
 	}
+}
+
+// setRestoredAt follows a restore, after which this replica knows only that everything was committed before now.
+func (s *state) setRestoredAt(now monotonic.Time) {
+	s.setApplyTime(now)
+	s.zones.setAppliedAt(now)
+	s.setClosuresAppliedAt(now)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger/consensus"
 	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
@@ -42,31 +43,36 @@ func (s *state) importRoster(newRoster *roster.Roster) {
 
 // installRoster makes next the roster of its site and refuses the pending messages of newly removed members.
 func (s *state) installRoster(next *roster.Roster) {
-	index := roster.NewLabelIndex(next)
-	siteIndex, found := s.searchSite(next.Site)
-	if !found {
-		s.sites = slices.Insert(s.sites, siteIndex, &site{name: next.Site, index: index, feed: &feed.Feed{Base: feed.Base{Epoch: s.Epoch}}})
-	}
-	s.observer.handleFeedChange(next.Site) // For a known site, the result of findFeedRoster changes.
-	target := s.sites[siteIndex]
-	removed := index.Removed().Difference(target.index.Removed())
-	if target == s.own {
+	if s.own != nil && next.Site == s.siteName {
 		s.noteRecipientChange(&next.Settings)
 	}
-	target.index = index
-	if next.Site == s.siteName {
-		s.own = target
-		for len(s.members.states) < len(next.Members) {
-			s.members.states = append(s.members.states, memberState{})
-		}
+	target, removed := s.setRoster(next)
+	if target == s.own {
+		s.members.growStates(len(next.Members))
 		s.publishAllLeaseTerms()
-		s.clearanceVersion++
+		s.invalidateClearances()
 	}
 	if !removed.IsEmpty() {
 		s.refuseRemoved(target, removed)
 		s.refuseRemovedInBacklogs(target, removed)
 	}
 	s.observer.handleRosterChange()
+}
+
+// setRoster adds the site of next or replaces its roster, and returns the newly removed members. Its caller must apply the effects on the other parts.
+func (s *siteTable) setRoster(next *roster.Roster) (target *site, removed memberset.Set) {
+	index := roster.NewLabelIndex(next)
+	siteIndex, found := s.searchSite(next.Site)
+	if !found {
+		s.sites = slices.Insert(s.sites, siteIndex, &site{name: next.Site, index: index, feed: &feed.Feed{Base: feed.Base{Epoch: s.Epoch}}})
+	}
+	s.observer.handleFeedChange(next.Site) // For a known site, the result of findFeedRoster changes.
+	target = s.sites[siteIndex]
+	removed, target.index = index.Removed().Difference(target.index.Removed()), index
+	if next.Site == s.siteName {
+		s.own = target
+	}
+	return target, removed
 }
 
 // growRoster installs next, a version of the own roster that may be larger, unless it is too large.
@@ -219,4 +225,11 @@ func (s *state) revokeToken(token roster.RevokedToken) *Error {
 
 func (s *stateCore) isTokenExpired(token roster.RevokedToken) bool {
 	return token.NotAfter != 0 && token.NotAfter < s.Stamp.Wall.toTime().Unix()
+}
+
+// growStates follows a change of the own roster, which has memberCount members.
+func (t *memberTable) growStates(memberCount int) {
+	for len(t.states) < memberCount {
+		t.states = append(t.states, memberState{})
+	}
 }

@@ -43,7 +43,7 @@ type senderWatch struct {
 
 // findWatchStart returns the first sequence of a watch. A ledger that has lost entries gives their sequences to other
 // messages, so a watch skips sequences only if its ticket proves that they name the same messages here.
-func (s *state) findWatchStart(query *SenderQuery) (first uint64, isRewound bool) {
+func (s *messageStore) findWatchStart(query *SenderQuery) (first uint64, isRewound bool) {
 	first = max(query.FirstSequence, 1)
 	if first == 1 && query.Ticket.IsZero() {
 		return 1, false

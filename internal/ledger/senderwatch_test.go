@@ -63,7 +63,7 @@ func TestSenderWatchSkipsNoSequenceThatALossHasReused(t *testing.T) {
 	kept, snapshot := f.takeTicket(), serializeView(t, f.captureSnapshot())
 	f.mustPublish(newPublish("class=robot"))
 	lost := f.takeTicket()
-	decoded, err := f.decodeSnapshot(snapshot, &snapshotView{})
+	decoded, err := f.decodeSnapshot(snapshot, &messageView{})
 	expectEqual(t, "error", nil, err)
 	f.state = decoded.finishRestore()
 	f.setEpoch(f.Epoch + 1<<20)
@@ -92,7 +92,7 @@ func TestSenderWatchSkipsNoSequenceThatALossHasReused(t *testing.T) {
 func TestSenderWatchIsRewoundByTheRecoveredTailOfADeposedLeader(t *testing.T) {
 	deposed, elected := newFixture(t), newFixture(t)
 	shared := deposed.takeTicket()
-	machine{&Replica{state: elected.state}}.ApplyElection()
+	elected.applyElection()
 	for _, f := range []*fixture{deposed, elected} {
 		f.mustPublish(newPublish("class=robot"))
 	}

@@ -30,16 +30,20 @@ type snapshotHeader struct {
 	NonceFloors [nonceClassCount]uint64 `cbor:"NonceFloors"`
 }
 
-func (h *snapshotHeader) isPaged() bool { return h.Scalars.PageLength > 0 }
-
 // snapshotView refers only to values that later commands do not modify.
 type snapshotView struct {
-	header    snapshotHeader
-	sites     []siteView
-	entries   []entryView
-	senders   []sender
-	expired   []*entry
-	archive   archiveView
+	header snapshotHeader
+	*messageView
+}
+
+// messageView is the part of a snapshot that has the sites and the messages.
+type messageView struct {
+	sites   []siteView
+	entries []entryView
+	senders []sender
+	expired []*entry
+	archive archiveView
+	// feedPager is nil unless the state has pages.
 	feedPager *feed.Pager
 	// generation is at least that of each progress in entries.
 	generation uint32
@@ -52,8 +56,8 @@ type siteView struct {
 }
 
 // captureEntries returns a view of only the messages and the identities of the sites.
-func (s *recentMessages) captureEntries() *snapshotView {
-	view := &snapshotView{sites: make([]siteView, len(s.sites)), entries: make([]entryView, len(s.entries)), generation: s.generation}
+func (s *recentMessages) captureEntries() *messageView {
+	view := &messageView{sites: make([]siteView, len(s.sites)), entries: make([]entryView, len(s.entries)), generation: s.generation}
 	s.generation++
 	for i, target := range s.sites {
 		view.sites[i].site = target
@@ -64,14 +68,20 @@ func (s *recentMessages) captureEntries() *snapshotView {
 	return view
 }
 
-// captureSnapshot copies pointers only. Serialization happens in writeTo, on any goroutine.
+// captureSnapshot copies pointers only. Serialization happens in writeSnapshot, on any goroutine.
 func (s *state) captureSnapshot() *snapshotView {
-	view := s.captureEntries()
+	view := &snapshotView{messageView: s.captureMessages()}
 	view.header = snapshotHeader{
 		Version: snapshotVersion, Scalars: s.scalars, Members: slices.Clone(s.members.states), Nonces: s.nonces.listResults(),
 		SiteCount: len(s.sites), EntryCount: len(s.entries), SenderCount: len(s.senders), Zones: s.zones.cloneTable(),
 		NonceFloors: s.nonces.floors,
 	}
+	return view
+}
+
+// captureMessages copies pointers only.
+func (s *messageStore) captureMessages() *messageView {
+	view := s.captureEntries()
 	view.expired = slices.Clone(s.recent.expired)
 	if s.PageLength > 0 {
 		view.archive, view.feedPager = s.captureArchive(), s.feedPager
@@ -89,7 +99,7 @@ func (s *state) captureSnapshot() *snapshotView {
 }
 
 // listPages returns the pages to which the snapshot refers.
-func (v *snapshotView) listPages() []paging.ID {
+func (v *messageView) listPages() []paging.ID {
 	lists := [][]paging.ID{v.archive.pageIDs}
 	for i := range v.sites {
 		lists = append(lists, v.sites[i].feed.PageIDs)
@@ -97,7 +107,12 @@ func (v *snapshotView) listPages() []paging.ID {
 	return slices.Concat(lists...)
 }
 
-func (v *snapshotView) writeTo(destination io.Writer) error {
+func (v *snapshotView) writeSnapshot(destination io.Writer) error {
+	return v.writeFrames(destination, encodeCBOR(&v.header))
+}
+
+// writeFrames writes the frame header, and then those of v.
+func (v *messageView) writeFrames(destination io.Writer, header []byte) error {
 	writer := bufio.NewWriterSize(destination, 64<<10)
 	var frame []byte
 	writeFrame := func(data []byte) {
@@ -106,14 +121,14 @@ func (v *snapshotView) writeTo(destination io.Writer) error {
 		_, _ = writer.Write(data)
 		frame = data[:0]
 	}
-	writeFrame(encodeCBOR(&v.header))
+	writeFrame(header)
 	siteNumbers := make(map[*site]int, len(v.sites))
 	for i := range v.sites {
 		siteNumbers[v.sites[i].site] = i
 		writeFrame(v.sites[i].appendTo(frame, v.feedPager))
 	}
 	var previous []delivery
-	if v.header.isPaged() {
+	if v.feedPager != nil {
 		previous = make([]delivery, len(v.sites))
 	}
 	for _, view := range v.entries {
@@ -126,7 +141,7 @@ func (v *snapshotView) writeTo(destination io.Writer) error {
 		frame = codec.AppendUint(frame, e.number)
 	}
 	writeFrame(frame)
-	if v.header.isPaged() {
+	if v.feedPager != nil {
 		writeFrame(v.archive.appendTo(frame))
 	}
 	return writer.Flush()

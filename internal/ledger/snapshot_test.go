@@ -81,7 +81,7 @@ func TestRestoredSnapshotBehavesLikeTheOriginal(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		restored.transferPayloads(decoded)
+		restored.transferPayloads(decoded.restoredMessages)
 		restored.state, restored.elapsed = decoded.finishRestore(), original.elapsed
 		for range rapid.IntRange(0, 60).Draw(t, "steps after") {
 			step := drawStep(t, original.LastNumber)

@@ -64,7 +64,7 @@ func (s *memberRegistry) applyCapabilities(starts []StartCapabilities) {
 			member := &s.members.states[start.Member]
 			member.Capabilities, member.CapabilitiesIncarnation = &start.Capabilities, start.Incarnation
 			member.ReportedMachineID = start.Capabilities.MachineID
-			s.clearanceVersion++
+			s.invalidateClearances()
 		}
 	}
 }

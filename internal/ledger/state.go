@@ -17,18 +17,28 @@ import (
 
 // observer receives the effects of applied commands. It must not change the state.
 type observer interface {
-	retainPayload(header *feed.Header, inline []byte)
-	releasePayload(header *feed.Header)
+	siteObserver
+	messageObserver
+}
+
+// siteObserver receives the changes of feeds and rosters, and the audit events.
+type siteObserver interface {
 	handleFeedChange(site string)
-	handleMessageChange(*entry)
-	// An archived message reaches handleMessageChange only if both of these are true. isDecided is for LevelDelivered.
-	hasWatches(message.Sender) bool
-	isWatched(id message.ID, isDecided bool) bool
 	handleRosterChange()
 	// shareRoster returns an equal roster, which may be one that is in memory anyway.
 	shareRoster(*roster.Roster) *roster.Roster
 	// handleAuditEvent must not retain the pointer.
 	handleAuditEvent(*audit.Event)
+}
+
+// messageObserver receives the changes of messages.
+type messageObserver interface {
+	retainPayload(header *feed.Header, inline []byte)
+	releasePayload(header *feed.Header)
+	handleMessageChange(*entry)
+	// An archived message reaches handleMessageChange only if both of these are true. isDecided is for LevelDelivered.
+	hasWatches(message.Sender) bool
+	isWatched(id message.ID, isDecided bool) bool
 }
 
 // state is the deterministic state machine. Only applyCommand, applyResumption and applyCharter change what a snapshot holds.
@@ -68,7 +78,8 @@ type messageStore struct {
 // recentMessages has the senders, and the messages that are in memory.
 type recentMessages struct {
 	*siteTable
-	senders map[message.Sender]*sender
+	messageObserver messageObserver
+	senders         map[message.Sender]*sender
 	// subjectCount sums the subjects of senders.
 	subjectCount int
 	// entries is sorted by number.
@@ -78,8 +89,9 @@ type recentMessages struct {
 	// unverified has, for each site, the messages whose targets it has yet to verify. They delay no other message.
 	unverified backlogTable
 	// generation counts snapshots. A progress of an earlier generation is shared with one and is copied on write.
-	generation uint32
-	interner   interner
+	generation    uint32
+	interner      interner
+	confirmations confirmationCache
 }
 
 // siteTable has the rosters of all sites, and the selectors over them.
@@ -96,12 +108,13 @@ type siteTable struct {
 type stateCore struct {
 	scalars
 	siteName string
-	observer observer
+	observer siteObserver
 	// appliedAt is the time of the command in progress on this replica's clock. Nothing replicated depends on it.
 	appliedAt monotonic.Time
 	// clearanceVersion changes whenever the result of a clearance may have.
 	clearanceVersion uint64
-	audit            auditScratch
+	// lastEvent saves the allocation of each audit event.
+	lastEvent audit.Event
 }
 
 // scalars is the part of the state that a snapshot copies by value.
@@ -173,22 +186,39 @@ type stateConfig struct {
 	cacheBytes int
 }
 
+// newState returns a state without rosters and without an epoch.
 func newState(config stateConfig) *state {
-	sites := &siteTable{
-		stateCore: &stateCore{siteName: config.siteName, observer: config.observer},
+	sites := newSiteTable(config.siteName, config.observer)
+	store := newMessageStore(sites, config.observer, config.pages, config.cacheBytes)
+	return &state{zoneRegistry: &zoneRegistry{memberRegistry: &memberRegistry{siteTable: sites}, messageStore: store}}
+}
+
+// newSiteTable returns the empty table of the ledger of siteName.
+func newSiteTable(siteName string, observer siteObserver) *siteTable {
+	return &siteTable{
+		stateCore: &stateCore{siteName: siteName, observer: observer},
 		selectors: selectorCache{}, allowedSites: map[allowedSitesKey][]*site{},
 	}
+}
+
+// newMessageStore returns a store without messages, whose caches of pages follow from cacheBytes.
+func newMessageStore(sites *siteTable, observer messageObserver, pages paging.Store, cacheBytes int) *messageStore {
 	recent := &recentMessages{
-		siteTable: sites, senders: map[message.Sender]*sender{}, backlogs: backlogTable{}, unverified: backlogTable{},
+		siteTable: sites, messageObserver: observer, senders: map[message.Sender]*sender{}, backlogs: backlogTable{}, unverified: backlogTable{},
 		recent: recentIndex{keys: hashindex.New(func(e *entry) idempotencyKey { return e.key })},
 	}
-	messages := &messageStore{recentMessages: recent, archive: archive{numbers: map[uint64]uint64{}, nextExpiry: neverDue, nextPurge: neverDue}}
-	s := &state{zoneRegistry: &zoneRegistry{memberRegistry: &memberRegistry{siteTable: sites}, messageStore: messages}}
-	s.archive.cache = paging.NewCache[[]*archivedMessage](config.pages, archiveFormat{s.findSite}, config.cacheBytes/2)
+	s := &messageStore{recentMessages: recent, archive: archive{numbers: map[uint64]uint64{}, nextExpiry: neverDue, nextPurge: neverDue}}
+	s.archive.cache = paging.NewCache[[]*archivedMessage](pages, archiveFormat{s.findSite}, cacheBytes/2)
 	// A purge works on two pages of each feed.
-	s.feedPager = feed.NewPager(config.pages, 2*config.cacheBytes, s.findHeader)
+	s.feedPager = feed.NewPager(pages, 2*cacheBytes, s.findHeader)
 	return s
 }
+
+// invalidateClearances must follow each change that can alter a clearance. The leader then evaluates all of them again.
+func (s *stateCore) invalidateClearances() { s.clearanceVersion++ }
+
+// getClearanceVersion returns a value that changes with each invalidateClearances.
+func (s *stateCore) getClearanceVersion() uint64 { return s.clearanceVersion }
 
 // getReadError is not nil once a page could not be read. The state is then unusable.
 func (s *messageStore) getReadError() error { return cmp.Or(s.archive.cache.Err(), s.feedPager.Err()) }
@@ -291,3 +321,6 @@ func (s *messageStore) sealFeedPage(target *site) {
 func (s *recentMessages) listSenders() []*sender {
 	return slices.SortedFunc(maps.Values(s.senders), func(a, b *sender) int { return cmp.Compare(a.name, b.name) })
 }
+
+// setApplyTime precedes each command. now is on this replica's clock, and follows the commit of that command.
+func (s *stateCore) setApplyTime(now monotonic.Time) { s.appliedAt = now }

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bufio"
 	"fmt"
 	"io"
 
@@ -48,12 +47,12 @@ func ReadStoredRosters(files store.FS) (rosters []*roster.Roster, err error) {
 }
 
 func readSnapshotRosters(snapshot io.Reader) (rosters []*roster.Roster, err error) {
-	r := restorer{source: bufio.NewReader(snapshot)}
+	r := newRestorer(snapshot)
 	var header snapshotHeader
 	r.readFrames(1, func(reader *codec.Reader) { header = readSnapshotHeader(reader) })
 	r.readFrames(header.SiteCount, func(reader *codec.Reader) {
 		rosters = append(rosters, roster.Read(reader))
 		reader.Rest() // The site's feed.
 	})
-	return rosters, r.err
+	return rosters, r.getError()
 }

@@ -67,7 +67,7 @@ func (r *Replica) submitRequest(now monotonic.Time, request *Request, c *call) *
 	s := submission{Replica: r, now: now, request: prepared, call: c}
 	switch {
 	case err == nil:
-		return prepared.Operation.submit(s)
+		return s.submitOperation()
 	case r.isRejectedByOwnLimits(prepared):
 		return r.proposeCommand(now, &command{Request: prepared, Rejection: err}, s.makeResultHandler(nil))
 	default:
@@ -172,4 +172,81 @@ func (r *Replica) logChange(event *audit.Event, response *Response) {
 		level, attributes = slog.LevelWarn, append(attributes, slog.Duration("duration", event.Duration))
 	}
 	r.config.Logger.LogAttrs(context.Background(), level, "audit: "+event.Kind.String(), attributes...)
+}
+
+// submitOperation starts the operation on the leader. The caller gets the error, if there is one.
+func (s submission) submitOperation() *Error { //nolint:gocyclo // One case for each operation.
+	switch operation := s.request.Operation.(type) {
+	case *Publish:
+		return s.submitPublish(operation)
+	case *Expire, *DeclareZones, *AddSite, *RevokeToken, *Resume,
+		*RestoreRemovals, *SetSettings, *BindSite, *CancelCall:
+		return s.proposeRequest(nil)
+	case *Register:
+		return s.submitRegister(operation)
+	case *SetPositions:
+		return s.submitSetPositions(operation)
+	case *Immobilize:
+		return s.proposeMemberChange(operation.Name)
+	case *SetLabels:
+		return s.proposeMemberChange(operation.Name)
+	case *Enroll:
+		return s.submitEnroll(operation)
+	case *Remove:
+		return s.submitRemove(operation)
+	case *SetVoters:
+		return s.submitSetVoters(operation)
+	case *Resolve:
+		return s.submitResolve(operation)
+	case *StatusQuery:
+		return s.submitStatusQuery(operation)
+	case *ListQuery:
+		return s.submitListQuery(operation)
+	case *PeersQuery:
+		return s.submitPeersQuery(operation)
+	case *EventsQuery:
+		return s.startMessageWatch()
+	case *ClearanceQuery:
+		return s.submitClearanceQuery(operation)
+	case *MembersQuery:
+		return s.submitMembersQuery(operation)
+	case *HealthQuery:
+		return s.submitHealthQuery(operation)
+	case *FeedWitness:
+		return s.checkWitnessedFeed(operation)
+	case *AuditQuery:
+		return s.submitAuditQuery(operation)
+	case *Ping:
+		return s.submitPing()
+	case *PositionWitness:
+		return s.submitPositionWitness(operation)
+	case *ExcludeVoter:
+		return s.submitExcludeVoter(operation)
+	case *AcceptCharter:
+		return s.submitAcceptCharter(operation)
+	case *SupersededLog:
+		return s.submitSupersededLog(operation)
+	case *ReportLostMembers:
+		return s.submitReportLostMembers(operation)
+	case *CloseZone:
+		return s.submitCloseZone()
+	case *ReleaseZone:
+		return s.proposeZoneChange(nil)
+	case *ZonesQuery:
+		return s.submitZonesQuery(operation)
+	case *TicketQuery:
+		return s.submitTicketQuery()
+	case *EnrollBatch:
+		return s.submitEnrollBatch(operation)
+	case *RecordConnections:
+		return s.submitRecordConnections()
+	case *ConfirmOriginal:
+		return s.proposeMemberChange(operation.Name)
+	case *BindMachine:
+		return s.proposeMemberChange(operation.Name)
+	case *StartReport:
+		return s.submitStartReport(operation)
+	default: // The router carries out BeginHistory and Transfer.
+		return newUnsupportedError()
+	}
 }

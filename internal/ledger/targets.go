@@ -109,8 +109,8 @@ func (t SiteTargets) getAudience() feed.Audience {
 }
 
 // withoutRemoved omits the members whose removal is already imported, which would stay pending until expiry.
-func (t SiteTargets) withoutRemoved(target *site) SiteTargets {
-	t.Targets = t.Targets.Difference(target.index.Removed())
+func (t SiteTargets) withoutRemoved(removed memberset.Set) SiteTargets {
+	t.Targets = t.Targets.Difference(removed)
 	t.Required = t.Required.Intersection(t.Targets)
 	return t
 }

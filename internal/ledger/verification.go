@@ -25,7 +25,7 @@ func (s *siteTable) locateNames(names []string, answers []SiteTargets) namedMemb
 	for _, home := range s.sites {
 		members := home.index.Live()
 		if answer := findAnswer(answers, home); answer != nil {
-			members = members.Intersection(answer.listPresentMembers(home))
+			members = members.Intersection(home.listPresentMembers(*answer))
 		}
 		var named memberset.Set
 		for i, name := range names {
@@ -90,7 +90,7 @@ func (s *siteTable) newRemoteSelection(selectors selection, answers []SiteTarget
 
 func (l *remoteSelection) selectRemoteTargets(target *site, threshold Threshold) SiteTargets {
 	if answer := findAnswer(l.answers, target); answer != nil {
-		return answer.withoutRemoved(target)
+		return answer.withoutRemoved(target.index.Removed())
 	}
 	if l.usesZone() {
 		if canRequire := l.mayLackRequired(target, nil); canRequire || l.to.UsesZone() && l.namedTargets.mayExceed(target, nil) {
@@ -159,7 +159,7 @@ func (r *resolution) matchesAnswer(target *site, answer SiteTargets, frozen memb
 	if !r.threshold.requiresAll() && states.countStates(frozen.Difference(answer.Required)).Delivered > 0 {
 		return false
 	}
-	required := answer.withoutRemoved(target).Required
+	required := answer.withoutRemoved(target.index.Removed()).Required
 	return (r.hasCountThreshold() || required.IsSubsetOf(frozen)) && (r.threshold.requiresAll() || frozen.Difference(target.index.Removed()).IsSubsetOf(required))
 }
 
@@ -179,7 +179,7 @@ func (r *resolution) hasOnlyOutdatedSites() bool {
 
 // revealsTarget reports whether answer has a target that is not among those that were frozen on rosterVersion.
 func (s *messageStore) revealsTarget(target *site, answer SiteTargets, rosterVersion uint64, frozen memberset.Set) bool {
-	return !answer.withoutRemoved(target).Targets.IsSubsetOf(s.omitReplaced(target, rosterVersion, frozen))
+	return !answer.withoutRemoved(target.index.Removed()).Targets.IsSubsetOf(s.omitReplaced(target, rosterVersion, frozen))
 }
 
 // compareAnswer returns current after the answer of the site of d, or nil if that shows a further required target which the threshold depends on.
@@ -190,7 +190,7 @@ func (s *messageStore) compareAnswer(current *resolution, d destination, answer 
 		return current.withoutSite(d.site)
 	case isMatch:
 		return current.withVerifiedRequired(d.site)
-	case !current.mayHaveExcess || !current.hasCountThreshold() && !answer.withoutRemoved(d.site).Required.IsSubsetOf(frozen):
+	case !current.mayHaveExcess || !current.hasCountThreshold() && !answer.withoutRemoved(d.site.index.Removed()).Required.IsSubsetOf(frozen):
 		return nil
 	}
 	updated := current.withVerifiedRequired(d.site)
@@ -230,6 +230,6 @@ func (s *messageStore) verifyTargets(e *entry, target *site, answer SiteTargets)
 		s.recent.addEntry(e.getView())
 	}
 	s.recordCompletion(e)
-	s.clearanceVersion++
-	s.observer.handleMessageChange(e)
+	s.invalidateClearances()
+	s.messageObserver.handleMessageChange(e)
 }

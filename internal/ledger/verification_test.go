@@ -55,7 +55,7 @@ func TestMessageToASilentSiteCompletesOnlyOnceItsTargetsAreVerified(t *testing.T
 		f.confirmInEverySite(later)
 		expectEqual(t, "outcome of a message to a named member", "complete [] ", f.describeVerification(later))
 
-		restored, err := f.decodeSnapshot(serializeView(t, f.captureSnapshot()), &snapshotView{})
+		restored, err := f.decodeSnapshot(serializeView(t, f.captureSnapshot()), &messageView{})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -90,11 +90,13 @@ func TestPublishIsUnavailableWhileAnAnswerRevealsAnUnknownSite(t *testing.T) {
 	f.mustPublish(newPublish("site in (s00,s01)", addAnswer))
 }
 
-// addAnswers gives request the answers of other sites whose gossiped rosters are current, as the router does.
-func (s *state) addAnswers(request *Publish) {
-	selectors, _ := s.parseSelection(request.To, request.Require)
-	for _, name := range s.listSitesToResolve(request) {
-		request.Resolved = append(request.Resolved, selectors.selectSiteTargets(s.findSite(name), nil))
+// makeAnswerAdder returns an option that gives a request the answers of other sites whose gossiped rosters are current, as the router does.
+func makeAnswerAdder(s *siteTable) func(*Publish) {
+	return func(request *Publish) {
+		selectors, _ := s.parseSelection(request.To, request.Require)
+		for _, name := range s.listSitesToResolve(request) {
+			request.Resolved = append(request.Resolved, selectors.selectSiteTargets(s.findSite(name), nil))
+		}
 	}
 }
 
@@ -117,6 +119,6 @@ func TestSilentSiteOfANamedMemberDoesNotExcludeOtherSites(t *testing.T) {
 	f := newMultiSiteFixture(t, 3)
 	id := f.mustPublish(newPublish("zone=z0,name in (s00-robot-0,s01-robot-0)"))
 	expectEqual(t, "without an answer", "pending 1/1 [s01 s02] ", f.describeOutcome(id))
-	id = f.mustPublish(newPublish("zone=z0,name in (s00-robot-0,s01-robot-0)", f.addAnswers))
+	id = f.mustPublish(newPublish("zone=z0,name in (s00-robot-0,s01-robot-0)", makeAnswerAdder(f.siteTable)))
 	expectEqual(t, "with the answer of s01", "pending 1/1 [] ", f.describeOutcome(id))
 }

@@ -68,7 +68,7 @@ func (s *siteTable) selectUnconfirmable(target *site, item streamItem) memberset
 func (s *messageStore) markUnconfirmable(e *entry) {
 	if current := e.progress.getResolution(); current.endCause == "" {
 		s.editProgress(e).otherSites.resolution = current.withEndCause(FailureHistoryLost)
-		s.observer.handleMessageChange(e)
+		s.messageObserver.handleMessageChange(e)
 	}
 }
 

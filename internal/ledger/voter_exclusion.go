@@ -58,7 +58,7 @@ func (r *Replica) isBeingRemoved(name string) bool {
 	return r.leadership.findExclusion(name) != nil || slices.Contains(r.leadership.removalsInFlight, name) || !r.isRosterVoter(name)
 }
 
-func (e *ExcludeVoter) submit(s submission) *Error {
+func (s submission) submitExcludeVoter(e *ExcludeVoter) *Error {
 	if e.IsAborted {
 		if exclusion := s.leadership.findExclusion(e.Name); exclusion != nil {
 			exclusion.attemptIDs, s.hasNewWork = slices.DeleteFunc(exclusion.attemptIDs, func(id uint64) bool { return id == e.AttemptID }), true

@@ -43,7 +43,7 @@ func (r *Replica) filterConsensusMessage(now monotonic.Time, from string, reader
 		return reader.Err()
 	}
 	if other == record.Charter.History && record.takesPart() {
-		return r.handleConsensusMessage(now, from, reader.Rest())
+		return r.clock.handleConsensusMessage(now, from, reader.Rest())
 	}
 	r.observeVoterHistory(now, other)
 	r.sendHistoryNotice(from)

@@ -31,7 +31,7 @@ func (s *memberRegistry) findNewWithdrawals(origin *sender, target *site, fact *
 			// Pending members count too, since a confirmation may be committed between the proposal of fact and its commit.
 			var members memberset.Set
 			for index := range claimants.Intersection(local.record.Targets).All() {
-				if !s.members.states[index].hasWithdrawn(tracked.entry) {
+				if !s.members.states[index].hasWithdrawn(tracked.entry.number) {
 					members.Add(index)
 				}
 			}
@@ -42,14 +42,20 @@ func (s *memberRegistry) findNewWithdrawals(origin *sender, target *site, fact *
 	}
 }
 
-func (s *state) applyWithdrawals(origin *sender, target *site, fact *receipt.Fact) {
+// applyWithdrawals records each withdrawal that findNewWithdrawals yields.
+func (s *zoneRegistry) applyWithdrawals(origin *sender, target *site, fact *receipt.Fact) {
 	for e, members := range s.findNewWithdrawals(origin, target, fact) {
-		for index := range members.All() {
-			member := &s.members.states[index]
-			member.Withdrawals = append(slices.DeleteFunc(slices.Clone(member.Withdrawals), s.isClosureUntracked), e.number)
-		}
-		s.clearanceVersion++
+		s.addWithdrawals(members, e.number, s.isClosureUntracked)
 	}
+}
+
+// addWithdrawals records that members have refused the closure with number, and forgets the closures that isUntracked selects.
+func (s *memberRegistry) addWithdrawals(members memberset.Set, number uint64, isUntracked func(number uint64) bool) {
+	for index := range members.All() {
+		member := &s.members.states[index]
+		member.Withdrawals = append(slices.DeleteFunc(slices.Clone(member.Withdrawals), isUntracked), number)
+	}
+	s.invalidateClearances()
 }
 
 func (s *recentMessages) isClosureUntracked(number uint64) bool {
@@ -57,4 +63,4 @@ func (s *recentMessages) isClosureUntracked(number uint64) bool {
 	return e == nil || s.senders[e.header.Sender].searchClosure(e) < 0
 }
 
-func (m *memberState) hasWithdrawn(e *entry) bool { return slices.Contains(m.Withdrawals, e.number) }
+func (m *memberState) hasWithdrawn(number uint64) bool { return slices.Contains(m.Withdrawals, number) }

@@ -21,7 +21,7 @@ func (r *Replica) checkWitnessedMessage(now monotonic.Time, id message.ID, membe
 	}
 }
 
-func (w *PositionWitness) submit(s submission) *Error {
+func (s submission) submitPositionWitness(w *PositionWitness) *Error {
 	var unexplained *message.ID
 	for _, id := range w.Positions {
 		if s.state.lacksMessage(id) && (unexplained == nil || id.Serial.Epoch > unexplained.Serial.Epoch) {

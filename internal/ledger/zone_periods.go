@@ -89,10 +89,10 @@ func describeZoneDecision(clearance *Clearance, level Level) audit.Event {
 // advanceClearPeriods returns when it must run again, unless the state changes.
 func (r *Replica) advanceClearPeriods(now monotonic.Time) monotonic.Time {
 	periods := &r.leadership.clearPeriods
-	if now < periods.dueAt && periods.version == r.state.clearanceVersion {
+	if now < periods.dueAt && periods.version == r.state.getClearanceVersion() {
 		return periods.dueAt
 	}
-	periods.version, periods.dueAt = r.state.clearanceVersion, monotonic.Never
+	periods.version, periods.dueAt = r.state.getClearanceVersion(), monotonic.Never
 	for i := range r.state.zones.Zones {
 		z := &r.state.zones.Zones[i]
 		for _, level := range []Level{LevelDelivered, LevelApplied} {

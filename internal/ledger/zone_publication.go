@@ -55,7 +55,7 @@ func (s *zoneRegistry) getNextStateSequence() uint64 {
 func (s *zoneRegistry) noteZoneChange(name string) {
 	s.zones.State.Sent = nil
 	s.zones.urgent.AddAll(s.members.byZone[name])
-	s.clearanceVersion++
+	s.invalidateClearances()
 	s.requestZoneBroadcast()
 }
 
@@ -226,10 +226,16 @@ func (r *Replica) getZonesPublishedAt(confirmedAt monotonic.Time) monotonic.Time
 		return 0
 	case first == nil:
 		return confirmedAt
-	case first.ClockID != r.clock.id:
+	case first.ClockID != r.clock.getClockID():
 		// The lower clock would put the stamp of an earlier leader too late.
 		return 0
 	default:
 		return min(confirmedAt, r.clock.toLocal(first.Lower))
 	}
+}
+
+// repeatState has the state sent to every subscriber again.
+func (s *zoneRegistry) repeatState() {
+	s.zones.State.Sent = nil
+	s.requestZoneBroadcast()
 }

@@ -44,7 +44,7 @@ func (s *zoneRegistry) recordStateRefusals(e *entry) {
 		for index := range refusal.Members.All() {
 			if robot := s.zones.getRobot(index); refusal.Reason == ReasonVersion && sequence > max(robot.RefusedSequence, robot.Confirmed[LevelDelivered]) {
 				s.zones.editRobot(index).RefusedSequence = sequence
-				s.clearanceVersion++
+				s.invalidateClearances()
 			}
 		}
 	}

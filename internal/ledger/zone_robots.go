@@ -136,7 +136,7 @@ func (s *zoneRegistry) confirmZones(fact *receipt.Fact) {
 			if refusers := confirmation.payload.Refusers; refusers.Intersects(confirmation.members) {
 				confirmation.payload.Refusers = refusers.Difference(confirmation.members)
 			}
-			s.clearanceVersion++
+			s.invalidateClearances()
 		}
 	}
 }
@@ -152,11 +152,11 @@ func (s *zoneRegistry) confirmState(members memberset.Set, level Level, sequence
 	for index := range members.All() {
 		robot := s.zones.editRobot(index)
 		if robot.Confirmed[level] < lastClosure {
-			s.clearanceVersion++
+			s.invalidateClearances()
 		}
 		if robot.RefusedSequence != 0 && robot.RefusedSequence <= sequence {
 			robot.RefusedSequence = 0
-			s.clearanceVersion++
+			s.invalidateClearances()
 		}
 		robot.Confirmed[level], robot.IsGuaranteeSuspended = max(robot.Confirmed[level], sequence), false
 	}

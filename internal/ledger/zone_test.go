@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -325,7 +326,7 @@ func TestZonesSurviveASnapshotAndAColdStart(t *testing.T) {
 	original := c.waitForLeader().replica.state
 	view := original.captureSnapshot()
 	data := serializeView(t, view)
-	decoded, err := newFixture(t).decodeSnapshot(data, &snapshotView{})
+	decoded, err := restoreState(bytes.NewReader(data), stateConfig{siteName: "s00", observer: silentObserver{}, pages: memoryPages{}}, memoryPages{}, &messageView{})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,9 +1,0 @@
-package ledger
-
-import (
-	"testing"
-
-	"github.com/kernwick/kernwick/internal/base/testlock"
-)
-
-func TestMain(m *testing.M) { testlock.RunShared(m) }
