@@ -10,7 +10,7 @@ import (
 	"github.com/kernwick/kernwick"
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
@@ -33,7 +33,7 @@ func TestAdvanceStatesNoEarlierEntry(t *testing.T) {
 	node := openNode(t, fleet)
 	subscription := subscribe(t, node, cursor)
 	for index := range 4 {
-		ids = append(ids, fleet.Publish(ledger.Publish{Priority: message.Safety}, nil))
+		ids = append(ids, fleet.Publish(protocol.Publish{Priority: message.Safety}, nil))
 		if entry := readEntry(t, fleet, subscription, ids[index]); index%2 == 1 {
 			cursor.Advance(entry.ID)
 		}
@@ -41,7 +41,7 @@ func TestAdvanceStatesNoEarlierEntry(t *testing.T) {
 	fleettest.RequireSuccess(t, node.Commit(cursor))
 	fleet.WaitUntilApplied(ids[3])
 	for index, id := range ids {
-		if peer := fleet.GetPeer(id); peer.State != ledger.PeerDelivered || peer.Applied != (index%2 == 1) {
+		if peer := fleet.GetPeer(id); peer.State != protocol.PeerDelivered || peer.Applied != (index%2 == 1) {
 			t.Errorf("message %d has the state %+v", index, peer)
 		}
 	}
@@ -50,12 +50,12 @@ func TestAdvanceStatesNoEarlierEntry(t *testing.T) {
 func TestSkippedMessageIsNotAppliedAfterAWipeBeforeItsCommit(t *testing.T) {
 	t.Parallel()
 	fleet := fleettest.Start(t, "{}")
-	skipped, node := fleet.Publish(ledger.Publish{}, nil), openNode(t, fleet)
+	skipped, node := fleet.Publish(protocol.Publish{}, nil), openNode(t, fleet)
 	var cursor kernwick.Cursor
 	cursor.Skip(readEntry(t, fleet, subscribe(t, node, cursor), skipped).ID)
 	closeAndWipe(t, fleet, node)
 	requireNeverApplied(t, fleet, openNode(t, fleet), parseCursor(t, cursor.String()), skipped)
-	if peer := fleet.GetPeer(skipped); peer.State != ledger.PeerDelivered {
+	if peer := fleet.GetPeer(skipped); peer.State != protocol.PeerDelivered {
 		t.Errorf("the skipped message is %s, expected delivered", peer.State)
 	}
 }
@@ -63,7 +63,7 @@ func TestSkippedMessageIsNotAppliedAfterAWipeBeforeItsCommit(t *testing.T) {
 func TestCommittedCursorDoesNotApplyASkippedMessageAfterAWipe(t *testing.T) {
 	t.Parallel()
 	fleet := fleettest.Start(t, "{}")
-	skipped, node := fleet.Publish(ledger.Publish{}, nil), openNode(t, fleet)
+	skipped, node := fleet.Publish(protocol.Publish{}, nil), openNode(t, fleet)
 	var cursor kernwick.Cursor
 	cursor.Skip(readEntry(t, fleet, subscribe(t, node, cursor), skipped).ID)
 	fleettest.RequireSuccess(t, errors.Join(node.Commit(cursor), node.Close()))
@@ -86,7 +86,7 @@ func TestLateCursorEndsTheClearanceOfItsGapAndNeverAppliesIt(t *testing.T) {
 	fleet := fleettest.StartRobotWith(t, "{zone_state: false}")
 	gateways, _ := fleet.ServeAPI()
 	node := openNode(t, fleet)
-	missed := fleet.Publish(ledger.Publish{Priority: message.Safety, Subject: fleettest.Zone}, nil)
+	missed := fleet.Publish(protocol.Publish{Priority: message.Safety, Subject: fleettest.Zone}, nil)
 	getClearance := func() *client.Clearance {
 		clearance, err := gateways.GetClearance(fleet.Context, missed.String(), fleettest.Zone, client.LevelDelivered)
 		fleettest.RequireSuccess(t, err)
@@ -97,7 +97,7 @@ func TestLateCursorEndsTheClearanceOfItsGapAndNeverAppliesIt(t *testing.T) {
 	subscribe(t, node, cursor)
 	fleet.WaitUntil("the robot blocks the zone as refused", func() bool {
 		blocking := getClearance().Blocking
-		return len(blocking) == 1 && blocking[0].Cause == string(ledger.CauseRefused)
+		return len(blocking) == 1 && blocking[0].Cause == string(protocol.CauseRefused)
 	})
 	requireNeverApplied(t, fleet, node, cursor, missed)
 }
@@ -105,11 +105,11 @@ func TestLateCursorEndsTheClearanceOfItsGapAndNeverAppliesIt(t *testing.T) {
 func TestHandledMessageIsAppliedAfterAWipeBeforeItsCommit(t *testing.T) {
 	t.Parallel()
 	fleet := fleettest.Start(t, "{}")
-	handled, node := fleet.Publish(ledger.Publish{}, nil), openNode(t, fleet)
+	handled, node := fleet.Publish(protocol.Publish{}, nil), openNode(t, fleet)
 	var cursor kernwick.Cursor
 	cursor.Advance(readEntry(t, fleet, subscribe(t, node, cursor), handled).ID)
 	closeAndWipe(t, fleet, node)
-	node, later := openNode(t, fleet), fleet.Publish(ledger.Publish{}, nil)
+	node, later := openNode(t, fleet), fleet.Publish(protocol.Publish{}, nil)
 	cursor = parseCursor(t, cursor.String())
 	cursor.Advance(readEntry(t, fleet, subscribe(t, node, cursor), later).ID)
 	fleettest.RequireSuccess(t, node.Commit(cursor))
@@ -120,14 +120,14 @@ func TestHandledMessageIsAppliedAfterAWipeBeforeItsCommit(t *testing.T) {
 func TestPositionDoesNotApplyAnEarlierEpochAfterAWipe(t *testing.T) {
 	t.Parallel()
 	fleet := fleettest.Start(t, "{}")
-	handled, bypassed := fleet.Publish(ledger.Publish{}, nil), fleet.Publish(ledger.Publish{}, nil)
+	handled, bypassed := fleet.Publish(protocol.Publish{}, nil), fleet.Publish(protocol.Publish{}, nil)
 	lost := bypassed
 	lost.Serial.Epoch++
 	cursor := parseCursor(t, handled.String()+":handled,"+lost.String()+":handled")
 	node := openNode(t, fleet, kernwick.WithCursor(cursor))
 	fleettest.RequireSuccess(t, node.Commit(cursor))
 	fleet.WaitUntilApplied(handled)
-	if peer := fleet.WaitUntilResolved(bypassed); peer.State != ledger.PeerRefused || peer.Applied {
+	if peer := fleet.WaitUntilResolved(bypassed); peer.State != protocol.PeerRefused || peer.Applied {
 		t.Errorf("the bypassed message has the state %+v, expected a refusal", peer)
 	}
 	if gap := readEntry(t, fleet, subscribe(t, node, cursor), bypassed).Gap; gap == nil || gap.Reason != kernwick.GapPassed {
@@ -138,7 +138,7 @@ func TestPositionDoesNotApplyAnEarlierEpochAfterAWipe(t *testing.T) {
 func TestReleasedMessageIsFreedAndNotAppliedByALaterCommit(t *testing.T) {
 	t.Parallel()
 	fleet := fleettest.Start(t, "{}")
-	released, later, node := fleet.Publish(ledger.Publish{}, nil), fleet.Publish(ledger.Publish{}, nil), openNode(t, fleet)
+	released, later, node := fleet.Publish(protocol.Publish{}, nil), fleet.Publish(protocol.Publish{}, nil), openNode(t, fleet)
 	var cursor kernwick.Cursor
 	subscription := subscribe(t, node, cursor)
 	cursor.Advance(readEntry(t, fleet, subscription, released).ID)
@@ -150,7 +150,7 @@ func TestReleasedMessageIsFreedAndNotAppliedByALaterCommit(t *testing.T) {
 	cursor.Advance(laterID)
 	fleettest.RequireSuccess(t, node.Commit(cursor))
 	fleet.WaitUntilApplied(later)
-	if peer := fleet.GetPeer(released); peer.State != ledger.PeerDelivered || peer.Applied {
+	if peer := fleet.GetPeer(released); peer.State != protocol.PeerDelivered || peer.Applied {
 		t.Errorf("the released message has the state %+v", peer)
 	}
 }
@@ -172,7 +172,7 @@ func TestSyncWaitsForARelease(t *testing.T) {
 func TestReleaseOutlastsAWipeInTheCursorThatItIsPassed(t *testing.T) {
 	t.Parallel()
 	fleet := fleettest.Start(t, "{}")
-	released, node := fleet.Publish(ledger.Publish{}, nil), openNode(t, fleet)
+	released, node := fleet.Publish(protocol.Publish{}, nil), openNode(t, fleet)
 	var cursor kernwick.Cursor
 	cursor.Advance(readEntry(t, fleet, subscribe(t, node, cursor), released).ID)
 	fleettest.RequireSuccess(t, node.Release(cursor))
@@ -183,7 +183,7 @@ func TestReleaseOutlastsAWipeInTheCursorThatItIsPassed(t *testing.T) {
 func TestProgramThatOnlyReleasesGetsNothingAppliedAfterAWipe(t *testing.T) {
 	t.Parallel()
 	fleet := fleettest.Start(t, "{}")
-	first, second := fleet.Publish(ledger.Publish{}, nil), fleet.Publish(ledger.Publish{}, nil)
+	first, second := fleet.Publish(protocol.Publish{}, nil), fleet.Publish(protocol.Publish{}, nil)
 	stored, node := parseCursor(t, first.String()+","+second.String()), openNode(t, fleet)
 	subscribe(t, node, stored)
 	fleettest.RequireSuccess(t, node.Release(stored))
@@ -198,7 +198,7 @@ func TestOneCommitAppliesEveryHandledEntryBetweenManySkips(t *testing.T) {
 	node := openNode(t, fleet)
 	subscription := subscribe(t, node, cursor)
 	for index := range 81 {
-		ids = append(ids, fleet.Publish(ledger.Publish{}, nil))
+		ids = append(ids, fleet.Publish(protocol.Publish{}, nil))
 		if id := readEntry(t, fleet, subscription, ids[index]).ID; index%2 == 0 {
 			cursor.Advance(id)
 		} else if index < 40 {
@@ -213,7 +213,7 @@ func TestOneCommitAppliesEveryHandledEntryBetweenManySkips(t *testing.T) {
 		}
 	}
 	continued := cursor
-	continued.Advance(readEntry(t, fleet, subscription, fleet.Publish(ledger.Publish{}, nil)).ID)
+	continued.Advance(readEntry(t, fleet, subscription, fleet.Publish(protocol.Publish{}, nil)).ID)
 	fleettest.RequireSuccess(t, errors.Join(node.Sync(fleet.Context), node.Commit(kernwick.NewCursor(cursor.IDs()...)), node.Commit(cursor)))
 	if text := continued.String(); strings.Count(text, ",")+strings.Count(text, "+") != 31 {
 		t.Errorf("the copy of the committed cursor is %s, expected 32 ranges", text)

@@ -9,7 +9,7 @@ import (
 
 	"github.com/kernwick/kernwick"
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
@@ -31,7 +31,7 @@ func TestCommitKeepsTheStoredState(t *testing.T) {
 // readGapAndWipe returns a closure that another program has discarded, and the stored cursor
 // of a program that then got it as a gap notice. It leaves the device with an empty disk.
 func readGapAndWipe(t *testing.T, fleet *fleettest.Fleet) (id message.ID, restored kernwick.Cursor) {
-	id, node := fleet.Publish(ledger.Publish{ContentType: "text/plain"}, []byte("closed")), openNode(t, fleet)
+	id, node := fleet.Publish(protocol.Publish{ContentType: "text/plain"}, []byte("closed")), openNode(t, fleet)
 	discarded := readEntry(t, fleet, subscribe(t, node, kernwick.Cursor{}), id)
 	var skipping kernwick.Cursor
 	skipping.Skip(discarded.ID)
@@ -46,7 +46,7 @@ func readGapAndWipe(t *testing.T, fleet *fleettest.Fleet) (id message.ID, restor
 // requireNeverApplied commits a later message after cursor, and requires that only that one is applied.
 func requireNeverApplied(t *testing.T, fleet *fleettest.Fleet, node *kernwick.Node, cursor kernwick.Cursor, missedID message.ID) {
 	t.Helper()
-	later := fleet.Publish(ledger.Publish{}, nil)
+	later := fleet.Publish(protocol.Publish{}, nil)
 	cursor.Advance(readEntry(t, fleet, subscribe(t, node, cursor), later).ID)
 	fleettest.RequireSuccess(t, node.Commit(cursor))
 	fleet.WaitUntilApplied(later)
@@ -74,11 +74,11 @@ func TestEmptyDiskDoesNotConfirmAGapOfTheCursor(t *testing.T) {
 func TestWithCursorPresentsTheGapsBeforeAnyReceipt(t *testing.T) {
 	t.Parallel()
 	fleet := fleettest.Start(t, "{}")
-	missed := fleet.Publish(ledger.Publish{}, nil)
+	missed := fleet.Publish(protocol.Publish{}, nil)
 	var cursor kernwick.Cursor
 	fleettest.RequireSuccess(t, cursor.UnmarshalText([]byte(missed.String()+":1")))
 	openNode(t, fleet, kernwick.WithCursor(cursor))
-	if peer := fleet.WaitUntilResolved(missed); peer.State != ledger.PeerRefused {
+	if peer := fleet.WaitUntilResolved(missed); peer.State != protocol.PeerRefused {
 		t.Errorf("peer = %+v, expected a refusal", peer)
 	}
 }

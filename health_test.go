@@ -9,7 +9,7 @@ import (
 
 	"github.com/kernwick/kernwick"
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
 func TestWaitUntilReadyEndsOnReadinessTimeoutAndClose(t *testing.T) {
@@ -38,8 +38,8 @@ func TestRemovedNodeReportsItsRemoval(t *testing.T) {
 	fleet := fleettest.StartRobot(t)
 	node := openNode(t, fleet)
 	fleettest.RequireSuccess(t, node.WaitUntilReady(fleet.Context))
-	removal := &ledger.Request{Operation: &ledger.Remove{Name: node.Name()}}
-	fleettest.RequireSuccess(t, fleet.Gateway.Call(fleet.Context, node.Site(), removal, func(*ledger.Response) bool { return false }))
+	removal := &protocol.Request{Operation: &protocol.Remove{Name: node.Name()}}
+	fleettest.RequireSuccess(t, fleet.Gateway.Call(fleet.Context, node.Site(), removal, func(*protocol.Response) bool { return false }))
 	fleet.WaitUntil("Health.Removed is set", func() bool { return node.Health().Removed })
 	if err := node.WaitUntilReady(fleet.Context); !errors.Is(err, kernwick.ErrRemoved) {
 		t.Errorf("WaitUntilReady = %v, expected %v", err, kernwick.ErrRemoved)

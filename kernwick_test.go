@@ -18,7 +18,7 @@ import (
 
 	"github.com/kernwick/kernwick"
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
@@ -51,7 +51,7 @@ func TestMessagesArriveInOrderWithTheirFieldsAndBytes(t *testing.T) {
 	t.Parallel()
 	fleet := fleettest.Start(t, "{}")
 	subscription := subscribe(t, openNode(t, fleet), kernwick.Cursor{})
-	publish := ledger.Publish{
+	publish := protocol.Publish{
 		Priority: message.Normal, ContentType: "application/x-map", Subject: "z01", Attributes: []message.Attribute{{Key: "k", Value: "v"}},
 	}
 	var payloads [][]byte
@@ -83,7 +83,7 @@ func TestUnreadPayloadSurvivesTheReuseOfOthers(t *testing.T) {
 	fleet := fleettest.Start(t, "{}")
 	subscription := subscribe(t, openNode(t, fleet), kernwick.Cursor{})
 	publishAndRead := func(text string) io.Reader {
-		return readEntry(t, fleet, subscription, fleet.Publish(ledger.Publish{Priority: message.Normal}, []byte(text))).Message.Payload
+		return readEntry(t, fleet, subscription, fleet.Publish(protocol.Publish{Priority: message.Normal}, []byte(text))).Message.Payload
 	}
 	partial := publishAndRead("first payload")
 	if _, err := io.ReadFull(partial, make([]byte, len("first "))); err != nil {
@@ -106,7 +106,7 @@ func TestUnreadPayloadSurvivesTheReuseOfOthers(t *testing.T) {
 func TestRestartResumesAtTheCommittedCursorWithItsState(t *testing.T) {
 	t.Parallel()
 	fleet := fleettest.Start(t, "{}")
-	first, second := fleet.Publish(ledger.Publish{}, []byte("1")), fleet.Publish(ledger.Publish{}, []byte("2"))
+	first, second := fleet.Publish(protocol.Publish{}, []byte("1")), fleet.Publish(protocol.Publish{}, []byte("2"))
 	node := openNode(t, fleet)
 	subscription := subscribe(t, node, kernwick.Cursor{})
 	cursor := kernwick.NewCursor(readEntry(t, fleet, subscription, first).ID)
@@ -139,7 +139,7 @@ func TestRestartResumesAtTheCommittedCursorWithItsState(t *testing.T) {
 func TestCursorStaysValidOnAnEmptyDisk(t *testing.T) {
 	t.Parallel()
 	fleet := fleettest.Start(t, "{}")
-	first, second := fleet.Publish(ledger.Publish{}, []byte("1")), fleet.Publish(ledger.Publish{}, []byte("2"))
+	first, second := fleet.Publish(protocol.Publish{}, []byte("1")), fleet.Publish(protocol.Publish{}, []byte("2"))
 	node := openNode(t, fleet)
 	cursor := kernwick.NewCursor(readEntry(t, fleet, subscribe(t, node, kernwick.Cursor{}), first).ID)
 	fleettest.RequireSuccess(t, errors.Join(node.Close(), os.RemoveAll(filepath.Join(filepath.Dir(fleet.DeviceConfig), "data"))))
@@ -158,15 +158,15 @@ func TestDecoderDecidesBeforeTheReceipt(t *testing.T) {
 		}
 		return json.NewDecoder(message.Payload).Decode(&struct{}{})
 	}))
-	publish := ledger.Publish{ContentType: "application/json; charset=utf-8"}
+	publish := protocol.Publish{ContentType: "application/json; charset=utf-8"}
 	valid := fleet.Publish(publish, []byte("{}"))
 	fleet.WaitUntil("the decoder runs", func() bool { return len(entered) > 0 })
-	if peer := fleet.GetPeer(valid); peer.State != ledger.PeerPending {
+	if peer := fleet.GetPeer(valid); peer.State != protocol.PeerPending {
 		t.Errorf("state before the verdict = %s", peer.State)
 	}
 	close(release)
-	invalid, other := fleet.Publish(publish, []byte("{")), fleet.Publish(ledger.Publish{ContentType: "text/plain"}, []byte("{"))
-	if peer := fleet.WaitUntilResolved(invalid); peer.State != ledger.PeerRefused || !strings.Contains(peer.Detail, "unexpected EOF") {
+	invalid, other := fleet.Publish(publish, []byte("{")), fleet.Publish(protocol.Publish{ContentType: "text/plain"}, []byte("{"))
+	if peer := fleet.WaitUntilResolved(invalid); peer.State != protocol.PeerRefused || !strings.Contains(peer.Detail, "unexpected EOF") {
 		t.Errorf("peer = %+v", peer)
 	}
 	subscription := subscribe(t, node, kernwick.Cursor{})

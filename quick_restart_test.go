@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/transport/credit"
 )
 
@@ -29,7 +29,7 @@ func TestStartWaitsForTheLargeGrantOfATransfer(t *testing.T) {
 	earliest := time.Now().Add(credit.ReclaimDelay).Truncate(time.Second)
 	payload := make([]byte, 2<<20)
 	_, _ = rand.Read(payload)
-	fleet.WaitUntilResolved(fleet.Publish(ledger.Publish{}, payload))
+	fleet.WaitUntilResolved(fleet.Publish(protocol.Publish{}, payload))
 	fleettest.RequireSuccess(t, node.Close())
 	openNode(t, fleet)
 	if remaining := time.Until(earliest); remaining > 0 {

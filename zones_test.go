@@ -11,7 +11,7 @@ import (
 
 	"github.com/kernwick/kernwick"
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
@@ -42,29 +42,29 @@ func TestZonesFollowAClosureWhileEntriesWait(t *testing.T) {
 	t.Parallel()
 	fleet := fleettest.StartRobotWith(t, zoneStateClass)
 	node := openNode(t, fleet)
-	fleet.WaitUntilResolved(fleet.Publish(ledger.Publish{Priority: message.Normal, ContentType: "text/plain"}, nil))
+	fleet.WaitUntilResolved(fleet.Publish(protocol.Publish{Priority: message.Normal, ContentType: "text/plain"}, nil))
 	zones := waitForZones(fleet, node, "the robot may move", func(zones kernwick.Zones) bool { return zones.AllowsMotion(fleettest.Zone) })
 	if zones.SafetyWaiting || node.CountUncommitted() != 1 {
 		t.Errorf("zones = %+v with %d uncommitted entries", zones, node.CountUncommitted())
 	}
-	closureID := fleet.CloseZone("door", ledger.ZonePayload{})
+	closureID := fleet.CloseZone("door", protocol.ZonePayload{})
 	waitUntilChanged(t, fleet, zones)
-	fleet.WaitUntil("the zone is clear", func() bool { return fleet.GetZoneClearance(ledger.LevelDelivered).Clear })
+	fleet.WaitUntil("the zone is clear", func() bool { return fleet.GetZoneClearance(protocol.LevelDelivered).Clear })
 	zones = node.Zones()
-	if zones.AllowsMotion("z02", fleettest.Zone) || fleet.GetZoneClearance(ledger.LevelApplied).Clear {
+	if zones.AllowsMotion("z02", fleettest.Zone) || fleet.GetZoneClearance(protocol.LevelApplied).Clear {
 		t.Fatalf("the robot may move in a clear zone, or the unacknowledged state %+v is applied", zones)
 	}
 	waitForZones(fleet, node, "the robot may move elsewhere", func(zones kernwick.Zones) bool { return zones.AllowsMotion("z02") })
 	fleettest.RequireSuccess(t, node.AcknowledgeZones(zones.ID))
-	fleet.WaitUntil("the state is applied", func() bool { return fleet.GetZoneClearance(ledger.LevelApplied).Clear })
-	fleet.ReleaseZone("door", closureID, ledger.ZonePayload{})
+	fleet.WaitUntil("the state is applied", func() bool { return fleet.GetZoneClearance(protocol.LevelApplied).Clear })
+	fleet.ReleaseZone("door", closureID, protocol.ZonePayload{})
 	waitForZones(fleet, node, "the zone is open", func(zones kernwick.Zones) bool { return zones.AllowsMotion(fleettest.Zone) })
 }
 
 func TestNewRestartedOrWipedRobotIsReadyOnlyWithTheStandingClosure(t *testing.T) {
 	t.Parallel()
 	fleet := fleettest.StartRobotWith(t, zoneStateClass)
-	fleet.CloseZone("door", ledger.ZonePayload{ContentType: "text/plain", Data: []byte("spill")})
+	fleet.CloseZone("door", protocol.ZonePayload{ContentType: "text/plain", Data: []byte("spill")})
 	for _, start := range []string{"new", "restarted", "wiped"} {
 		if start == "wiped" {
 			fleettest.RequireSuccess(t, os.RemoveAll(filepath.Join(filepath.Dir(fleet.DeviceConfig), "data")))

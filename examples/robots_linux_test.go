@@ -18,8 +18,8 @@ import (
 	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/gateway/api/apitest"
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
-	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/ledger/charter"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/node/config"
 )
@@ -133,9 +133,9 @@ func (f *fixture) waitUntilClear() {
 func testStandingClosure(f *fixture) {
 	f.killRobot()
 	release := f.closeZone()
-	_, err := f.gateways.Expire(f.Context, f.Publish(ledger.Publish{Priority: message.Safety}, nil).String())
+	_, err := f.gateways.Expire(f.Context, f.Publish(protocol.Publish{Priority: message.Safety}, nil).String())
 	fleettest.RequireSuccess(f.t, err)
-	unhandled := f.Publish(ledger.Publish{Priority: message.Safety}, nil)
+	unhandled := f.Publish(protocol.Publish{Priority: message.Safety}, nil)
 	for _, isWiped := range []bool{false, false, true} {
 		f.killRobot()
 		if isWiped {
@@ -160,11 +160,11 @@ func testRecovery(f *fixture) {
 	f.killRobot()
 	fleettest.RequireSuccess(f.t, os.RemoveAll(f.device.DataDirectory))
 	// Evidence of an unknown epoch halts the ledger, which permits a recovery.
-	for _, operation := range []ledger.Operation{
-		&ledger.FeedWitness{Site: "s00", Epoch: charter.FirstNumber.BaseEpoch() + 1},
-		&ledger.BeginHistory{Request: charter.Request{Kind: charter.Recover}},
+	for _, operation := range []protocol.Operation{
+		&protocol.FeedWitness{Site: "s00", Epoch: charter.FirstNumber.BaseEpoch() + 1},
+		&protocol.BeginHistory{Request: charter.Request{Kind: charter.Recover}},
 	} {
-		fleettest.RequireSuccess(f.t, f.Gateway.Call(f.Context, "s00", &ledger.Request{Operation: operation}, func(*ledger.Response) bool { return false }))
+		fleettest.RequireSuccess(f.t, f.Gateway.Call(f.Context, "s00", &protocol.Request{Operation: operation}, func(*protocol.Response) bool { return false }))
 	}
 	f.closeZone()
 	f.startRobot()

@@ -11,7 +11,7 @@ import (
 
 	"github.com/kernwick/kernwick/cmd/internal/cli"
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/node/config"
 )
 
@@ -28,7 +28,7 @@ func TestReceiveRunsALeafWithRuntimeTuning(t *testing.T) {
 	t.Setenv("GOMAXPROCS", "")
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
 	fleet, directory := fleettest.StartRobot(t), t.TempDir()
-	id := fleet.Publish(ledger.Publish{}, []byte("payload"))
+	id := fleet.Publish(protocol.Publish{}, []byte("payload"))
 	if code, output := runCommand(fleet.Context, "receive", "--config", fleet.DeviceConfig, "--output-directory", directory, "--count", "1"); code != 0 {
 		t.Fatalf("receive exited with %d: %q", code, output)
 	}

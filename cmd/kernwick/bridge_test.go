@@ -11,7 +11,7 @@ import (
 
 	"github.com/kernwick/kernwick/cmd/internal/cli"
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
 // The consumer is Mosquitto's own client with MQTT 3.1.1, so it takes the ID from the topic.
@@ -32,7 +32,7 @@ func TestBridgeServesAnMQTT311Consumer(t *testing.T) {
 		return fmt.Errorf("bridge exited with %d: %s", code, output)
 	})
 
-	id := fleet.Publish(ledger.Publish{Subject: "order"}, []byte("payload"))
+	id := fleet.Publish(protocol.Publish{Subject: "order"}, []byte("payload"))
 	var received []byte
 	fleet.WaitUntil("the consumer has a message", func() bool {
 		received, _ = runClient(subscriber, "-t", "robot/order/+", "-C", "1", "-v") // It fails until the broker listens.

@@ -15,7 +15,7 @@ import (
 	"github.com/kernwick/kernwick/cmd/internal/cli"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/gateway/token"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/node/config"
@@ -91,13 +91,13 @@ func (o *issuerOptions) openIssuer(api *connection) (*fleet.Issuer, error) {
 
 // loadLimits never falls back to the defaults: the limits name the classes that
 // must confirm a closure, so a leader with other limits could clear a zone wrongly.
-func (o *issuerOptions) loadLimits(rosters []*roster.Roster) (ledger.Limits, error) {
+func (o *issuerOptions) loadLimits(rosters []*roster.Roster) (protocol.Limits, error) {
 	if o.limitsPath != "" {
 		node, err := config.Load(o.limitsPath)
 		if err != nil {
-			return ledger.Limits{}, fmt.Errorf("--limits-from: %w", err)
+			return protocol.Limits{}, fmt.Errorf("--limits-from: %w", err)
 		} else if certificate := &node.Credentials.Certificate; certificate.Role != identity.Gateway {
-			return ledger.Limits{}, fmt.Errorf("--limits-from %s configures %s, which is not a gateway", o.limitsPath, certificate.Name)
+			return protocol.Limits{}, fmt.Errorf("--limits-from %s configures %s, which is not a gateway", o.limitsPath, certificate.Name)
 		}
 		return node.Limits, nil
 	}
@@ -111,7 +111,7 @@ func (o *issuerOptions) loadLimits(rosters []*roster.Roster) (ledger.Limits, err
 			}
 		}
 	}
-	return ledger.Limits{}, fmt.Errorf("--dir %s has no current gateway's configuration to take the limits from: name one with --limits-from", o.fleetDirectory)
+	return protocol.Limits{}, fmt.Errorf("--dir %s has no current gateway's configuration to take the limits from: name one with --limits-from", o.fleetDirectory)
 }
 
 func (c *connection) fetchRosters() ([]*roster.Roster, error) {

@@ -10,7 +10,7 @@ import (
 
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/roster"
@@ -149,7 +149,7 @@ func (o *importOptions) selectNewMembers(list *fleet.DeviceList, staging *fleet.
 		return true, classErrors[classKey]
 	})
 	for _, site := range slices.Sorted(maps.Keys(addedBySite)) {
-		if err := ledger.CheckRosterCapacity(roster.FindSite(site, rosters), addedBySite[site]); err != nil {
+		if err := protocol.CheckRosterCapacity(roster.FindSite(site, rosters), addedBySite[site]); err != nil {
 			list.Errors = append(list.Errors, err)
 		}
 	}

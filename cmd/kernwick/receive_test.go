@@ -12,7 +12,7 @@ import (
 	"github.com/kernwick/kernwick/cmd/internal/cli"
 	"github.com/kernwick/kernwick/internal/device/local"
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/node/config"
 )
 
@@ -51,7 +51,7 @@ func TestReceiveWritesEachMessageOnceEmbeddedAndThroughTheSocket(t *testing.T) {
 	fleet, directory := fleettest.Start(t, "{}"), t.TempDir()
 	payloads := []string{"first", strings.Repeat("second", 50_000), "third"}
 	for index, payload := range payloads {
-		id := fleet.Publish(ledger.Publish{ContentType: "text/plain"}, []byte(payload))
+		id := fleet.Publish(protocol.Publish{ContentType: "text/plain"}, []byte(payload))
 		if index == 1 {
 			startNodeCommand(t, fleet)
 		}
@@ -74,13 +74,13 @@ func TestNodeDiscardsMessagesOnRequest(t *testing.T) {
 	t.Setenv("GOMAXPROCS", "2")
 	fleet := fleettest.Start(t, "{}")
 	startNodeCommand(t, fleet, "--discard")
-	id, directory := fleet.Publish(ledger.Publish{ContentType: "text/plain"}, []byte("unread")), t.TempDir()
+	id, directory := fleet.Publish(protocol.Publish{ContentType: "text/plain"}, []byte("unread")), t.TempDir()
 	fleet.WaitUntilResolved(id)
 	ctx, cancel := context.WithTimeout(fleet.Context, time.Second)
 	defer cancel()
 	_, output := runInProcess(ctx, "receive", "--config", fleet.DeviceConfig, "--output-directory", directory)
 	paths, _ := filepath.Glob(filepath.Join(directory, "*.txt"))
-	if peer := fleet.GetPeer(id); len(paths) > 0 || peer.State != ledger.PeerDelivered || peer.Applied {
+	if peer := fleet.GetPeer(id); len(paths) > 0 || peer.State != protocol.PeerDelivered || peer.Applied {
 		t.Errorf("the device is %+v and receive wrote %v, expected delivered, not applied and no file: %s", peer, paths, output)
 	}
 }

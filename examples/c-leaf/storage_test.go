@@ -10,7 +10,7 @@ import (
 
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 )
@@ -22,7 +22,7 @@ func (f *fixture) getFaultPath(name string) string {
 
 func (f *fixture) expectPending(publication published) {
 	f.t.Helper()
-	if peer := f.GetPeer(publication.id); peer.State != ledger.PeerPending {
+	if peer := f.GetPeer(publication.id); peer.State != protocol.PeerPending {
 		f.t.Fatalf("message %s is %s, expected pending", publication.ID, peer.State)
 	}
 }
@@ -105,11 +105,11 @@ func testManySenders(f *fixture) {
 	for range 2 {
 		var ids []message.ID
 		for index := range senderCount {
-			ids = append(ids, f.Publish(ledger.Publish{Sender: message.Sender(fmt.Sprintf("s00/door-%d", index)), Priority: message.Safety}, []byte("closure")))
+			ids = append(ids, f.Publish(protocol.Publish{Sender: message.Sender(fmt.Sprintf("s00/door-%d", index)), Priority: message.Safety}, []byte("closure")))
 		}
 		device := f.startLeaf(f.getRelay())
 		for _, id := range ids {
-			if peer := f.WaitUntilResolved(id); peer.State != ledger.PeerDelivered {
+			if peer := f.WaitUntilResolved(id); peer.State != protocol.PeerDelivered {
 				f.t.Fatalf("message %s is %s", id, peer.State)
 			}
 		}
@@ -143,7 +143,7 @@ func testCombinedClaimsFile(f *fixture) {
 	f.startLeaf(f.getRelay())
 	f.expectDelivered(next)
 	paths, err := filepath.Glob(filepath.Join(f.outputDirectory, "*.bin"))
-	if peer := f.WaitUntilResolved(claimed.id); err != nil || len(paths) != 1 || peer.State != ledger.PeerDelivered {
+	if peer := f.WaitUntilResolved(claimed.id); err != nil || len(paths) != 1 || peer.State != protocol.PeerDelivered {
 		f.t.Errorf("files = %q and the claimed message is %s, expected one file and delivered (%v)", paths, peer.State, err)
 	}
 }
@@ -204,7 +204,7 @@ func testOverflowDuringTransfer(f *fixture) {
 	for range 30 {
 		f.publish(client.Publication{Priority: "bulk"}, 1)
 	}
-	closure := ledger.Publish{Sender: "s00/door", Priority: message.Safety}
+	closure := protocol.Publish{Sender: "s00/door", Priority: message.Safety}
 	device := f.startLeaf(f.getRelay())
 	f.WaitUntil("the table is full", func() bool {
 		_, err := os.Stat(filepath.Join(f.outputDirectory, ".kernwick", "spool-8"))

@@ -8,8 +8,8 @@ import (
 	"github.com/kernwick/kernwick/internal/base/boottime"
 	"github.com/kernwick/kernwick/internal/gateway/api/apitest"
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
-	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/ledger/charter"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
 // waitForZones returns the name of a valid state that has the closed zones.
@@ -84,11 +84,11 @@ func (f *fixture) closeManyZones() []string {
 
 func testHeldSite(f *fixture) {
 	// Evidence of an unknown epoch halts the ledger, which permits a recovery.
-	for _, operation := range []ledger.Operation{
-		&ledger.FeedWitness{Site: "s00", Epoch: charter.FirstNumber.BaseEpoch() + 1},
-		&ledger.BeginHistory{Request: charter.Request{Kind: charter.Recover}},
+	for _, operation := range []protocol.Operation{
+		&protocol.FeedWitness{Site: "s00", Epoch: charter.FirstNumber.BaseEpoch() + 1},
+		&protocol.BeginHistory{Request: charter.Request{Kind: charter.Recover}},
 	} {
-		fleettest.RequireSuccess(f.t, f.Gateway.Call(f.Context, "s00", &ledger.Request{Operation: operation}, func(*ledger.Response) bool { return false }))
+		fleettest.RequireSuccess(f.t, f.Gateway.Call(f.Context, "s00", &protocol.Request{Operation: operation}, func(*protocol.Response) bool { return false }))
 	}
 	f.closeZone(fleettest.Zone)
 	device := f.startLeaf(f.getRelay())

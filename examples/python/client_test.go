@@ -11,14 +11,14 @@ import (
 	"github.com/kernwick/kernwick"
 	"github.com/kernwick/kernwick/internal/device/local"
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
 func TestClientDecodesReportsGapsAndKeepsState(t *testing.T) {
 	// Reading the sources makes them part of the key of go test's cache.
 	fleettest.RequireSuccess(t, os.CopyFS(t.TempDir(), os.DirFS(".")))
 	fleet, socketPath := fleettest.StartRobot(t), filepath.Join(t.TempDir(), "socket")
-	publish, decoders := ledger.Publish{ContentType: "application/json"}, local.NewDecoders(fleet.Context)
+	publish, decoders := protocol.Publish{ContentType: "application/json"}, local.NewDecoders(fleet.Context)
 	node, err := kernwick.Open(fleet.DeviceConfig, kernwick.WithLogger(fleettest.NewLogger(t)), kernwick.WithDecoder(publish.ContentType, decoders.Decode))
 	fleettest.RequireSuccess(t, err)
 	listener, err := local.Listen(socketPath)
@@ -32,7 +32,7 @@ func TestClientDecodesReportsGapsAndKeepsState(t *testing.T) {
 	}
 
 	output, kill := startApplication()
-	if peer := fleet.WaitUntilResolved(fleet.Publish(publish, []byte("{broken"))); peer.State != ledger.PeerRefused || !strings.Contains(peer.Detail, "Expecting") {
+	if peer := fleet.WaitUntilResolved(fleet.Publish(publish, []byte("{broken"))); peer.State != protocol.PeerRefused || !strings.Contains(peer.Detail, "Expecting") {
 		t.Errorf("peer = %+v, expected a refusal with the decoder's error", peer)
 	}
 	fleet.WaitUntilLastLine(output, "1 version") // No frame follows the gap notice yet.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/knownbug"
+	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
@@ -22,16 +23,16 @@ func (s *loadedSite) runSaturated(duration time.Duration, rates publishRates) (l
 func TestSaturatedGatewayCausesRefusalsBelowTheMinimumRate(t *testing.T) {
 	s, rates := newLoadedSite(t, 0), publishRates{10, 50, 5}
 	results := s.runSaturated(2*time.Second, rates)
-	expectEqual(t, "accepted publishes", [3]int{message.Safety: 2}, results.acceptedCounts)
-	expectEqual(t, "refused publishes", [3]int{0, 10, 1}, results.refusedCounts)
+	ledgertest.ExpectEqual(t, "accepted publishes", [3]int{message.Safety: 2}, results.acceptedCounts)
+	ledgertest.ExpectEqual(t, "refused publishes", [3]int{0, 10, 1}, results.refusedCounts)
 	s.runLoad(time.Second, rates)
-	expectEqual(t, "refusals after the saturation", [3]int{}, s.runLoad(time.Second, rates).refusedCounts)
+	ledgertest.ExpectEqual(t, "refusals after the saturation", [3]int{}, s.runLoad(time.Second, rates).refusedCounts)
 }
 
 func TestShortSaturationOnlyDelaysPublishes(t *testing.T) {
 	s, rates := newLoadedSite(t, 0), publishRates{10, 50, 5}
-	expectEqual(t, "refusals", [3]int{}, s.runSaturated(400*time.Millisecond, rates).refusedCounts)
-	expectEqual(t, "later refusals", [3]int{}, s.runLoad(2*time.Second, rates).refusedCounts)
+	ledgertest.ExpectEqual(t, "refusals", [3]int{}, s.runSaturated(400*time.Millisecond, rates).refusedCounts)
+	ledgertest.ExpectEqual(t, "later refusals", [3]int{}, s.runLoad(2*time.Second, rates).refusedCounts)
 }
 
 // runWithSafetyReports reports a saturation whenever the backlog needs 300 ms, as a gateway does whose CPU is the bottleneck.
@@ -53,7 +54,7 @@ func TestSiteRecoversWithinFiveSecondsOfAFloodOfClosures(t *testing.T) {
 	s.runWithSafetyReports(5*time.Second, usualRates)
 	results := s.runLoad(time.Second, usualRates)
 	expectLatencyAtMost(t, results.maxLatencies[message.Safety], time.Second)
-	expectEqual(t, "refusals after the flood", [3]int{}, results.refusedCounts)
+	ledgertest.ExpectEqual(t, "refusals after the flood", [3]int{}, results.refusedCounts)
 }
 
 func TestFloodOfClosuresRefusesNoOtherSender(t *testing.T) {
@@ -71,7 +72,7 @@ func TestFailedTargetsCauseNoRefusalOfClosures(t *testing.T) {
 	s, rates := newLoadedSite(t, 0), publishRates{message.Safety: 200}
 	s.runLoad(time.Second, rates)
 	s.answering = s.answering[:10]
-	expectEqual(t, "refusals", [3]int{}, s.runLoad(4*time.Second, rates).refusedCounts)
+	ledgertest.ExpectEqual(t, "refusals", [3]int{}, s.runLoad(4*time.Second, rates).refusedCounts)
 }
 
 func TestSaturatedGatewayRefusesNoClosureWhileMostTargetsAreTimely(t *testing.T) {
@@ -79,7 +80,7 @@ func TestSaturatedGatewayRefusesNoClosureWhileMostTargetsAreTimely(t *testing.T)
 	leader := s.waitForLeader()
 	for range 20 {
 		leader.replica.ObserveSafetySaturation(leader.getTime())
-		expectEqual(t, "refusals", [3]int{}, s.runLoad(100*time.Millisecond, publishRates{message.Safety: 200}).refusedCounts)
+		ledgertest.ExpectEqual(t, "refusals", [3]int{}, s.runLoad(100*time.Millisecond, publishRates{message.Safety: 200}).refusedCounts)
 	}
 }
 

@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger/admission"
+	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/roster"
@@ -27,7 +30,7 @@ type loadedSite struct {
 }
 
 type timedPublish struct {
-	status *Status
+	status *protocol.Status
 	sentAt monotonic.Time
 }
 
@@ -40,31 +43,31 @@ type loadResults struct {
 type publishRates [message.Bulk + 1]int
 
 func newLoadedSite(t *testing.T, pausedCount int) *loadedSite {
-	s := &loadedSite{testCluster: &testCluster{t: t, now: 1, random: rand.NewChaCha8([32]byte{}), rosters: []*roster.Roster{newTestRoster("s00", loadedRobotCount)}}}
+	s := &loadedSite{testCluster: &testCluster{t: t, now: 1, random: rand.NewChaCha8([32]byte{}), rosters: []*roster.Roster{ledgertest.NewTestRoster("s00", loadedRobotCount)}}}
 	s.rosters[0].Settings = roster.Settings{RobotClasses: []string{"robot"}}
 	for _, name := range s.rosters[0].ListVoterNames(nil) {
 		s.addNode(name)
 	}
 	s.startSite()
 	for index := range memberset.Index(loadedRobotCount) {
-		s.connected.Add(robot0 + index)
-		s.answering = append(s.answering, robot0+index)
+		s.connected.Add(ledgertest.Robot0 + index)
+		s.answering = append(s.answering, ledgertest.Robot0+index)
 	}
 	s.answering = s.answering[pausedCount:]
 	return s
 }
 
-func newPrioritizedRequest(priority message.Priority, key, after string) *Request {
-	return &Request{Operation: newPublish("class=robot", func(p *Publish) { p.Priority, p.IdempotencyKey, p.After = priority, key, after })}
+func newPrioritizedRequest(priority message.Priority, key, after string) *protocol.Request {
+	return &protocol.Request{Operation: ledgertest.NewPublish("class=robot", func(p *protocol.Publish) { p.Priority, p.IdempotencyKey, p.After = priority, key, after })}
 }
 
 func (s *loadedSite) startPublish(leader *testNode, priority message.Priority) {
 	request, sentAt := newPrioritizedRequest(priority, "", ""), s.now
 	request.AsPublish().Sender = message.Sender("s00/" + priority.String())
 	leader.deadline = 0
-	leader.replica.Submit(leader.getTime(), request, func(response *Response) {
+	leader.replica.Submit(leader.getTime(), request, func(response *protocol.Response) {
 		if response.Err != nil {
-			expectError(s.t, response.Err, Overloaded, "priority")
+			ledgertest.ExpectError(s.t, response.Err, protocol.Overloaded, "priority")
 			s.results.refusedCounts[priority]++
 			return
 		}
@@ -105,38 +108,38 @@ func TestTenfoldOverloadRefusesBulkThenNormalAndKeepsClosuresTimely(t *testing.T
 	s, usualRates := newLoadedSite(t, 0), publishRates{10, 50, 1}
 	s.runLoad(2*time.Second, usualRates)
 	results := s.runLoad(10*time.Second, publishRates{10, 10 * deliveryCapacity, 50})
-	expectEqual(t, "refused closures", 0, results.refusedCounts[message.Safety])
+	ledgertest.ExpectEqual(t, "refused closures", 0, results.refusedCounts[message.Safety])
 	expectLatencyAtMost(t, results.maxLatencies[message.Safety], 500*time.Millisecond)
 	if normalCount, bulkCount := results.acceptedCounts[message.Normal], results.acceptedCounts[message.Bulk]; normalCount < 6*deliveryCapacity || bulkCount > 10 {
 		t.Errorf("%d normal and %d bulk publishes are accepted, expected 60%% of the capacity and at most 10", normalCount, bulkCount)
 	}
 	s.runLoad(time.Second, usualRates)
 	results = s.runLoad(3*time.Second, usualRates)
-	expectEqual(t, "refusals after the overload", [3]int{}, results.refusedCounts)
+	ledgertest.ExpectEqual(t, "refusals after the overload", [3]int{}, results.refusedCounts)
 	expectLatencyAtMost(t, results.maxLatencies[message.Normal], 30*time.Millisecond)
 }
 
 func TestBacklogOfDevicesLimitsPublishesWithoutAnyClosure(t *testing.T) {
 	s := newLoadedSite(t, 0)
 	results := s.runLoad(30*time.Second, publishRates{message.Normal: 10 * deliveryCapacity})
-	expectLatencyAtMost(t, results.maxLatencies[message.Normal], maxUncongestedQueueingDelay+3*time.Second)
+	expectLatencyAtMost(t, results.maxLatencies[message.Normal], admission.MaxUncongestedQueueingDelay+3*time.Second)
 }
 
 func TestPausedDevicesCauseNoRefusal(t *testing.T) {
 	// The load is above deliveryLimits.MinRate, which is admitted in any case.
 	results := newLoadedSite(t, loadedRobotCount/20).runLoad(20*time.Second, publishRates{10, 200, 1})
-	expectEqual(t, "refusals", [3]int{}, results.refusedCounts)
+	ledgertest.ExpectEqual(t, "refusals", [3]int{}, results.refusedCounts)
 }
 
 func TestSilentTargetsCauseNoRefusal(t *testing.T) {
 	results := newLoadedSite(t, loadedRobotCount).runLoad(10*time.Second, publishRates{10, 200, 1})
-	expectEqual(t, "refusals", [3]int{}, results.refusedCounts)
+	ledgertest.ExpectEqual(t, "refusals", [3]int{}, results.refusedCounts)
 }
 
 func TestUsualLoadIsAdmittedHoweverLateDevicesAre(t *testing.T) {
 	results := newLoadedSite(t, 0).runLoad(10*time.Second, publishRates{2 * deliveryCapacity, 80, 1})
-	expectEqual(t, "refusals of normal and bulk publishes", []int{0, 0}, results.refusedCounts[message.Normal:])
-	if latency := results.maxLatencies[message.Normal]; latency <= maxDeliveryQueueingDelays[message.Normal] {
+	ledgertest.ExpectEqual(t, "refusals of normal and bulk publishes", []int{0, 0}, results.refusedCounts[message.Normal:])
+	if latency := results.maxLatencies[message.Normal]; latency <= admission.MaxDeliveryQueueingDelays[message.Normal] {
 		t.Errorf("the devices were only %v late, which is no congestion", latency)
 	}
 }
@@ -148,7 +151,7 @@ func TestUsualLoadIsAdmittedWhileDevicesAreFiveSecondsLate(t *testing.T) {
 		s.startPublish(s.waitForLeader(), message.Safety)
 	}
 	results := s.runLoad(10*time.Second, publishRates{0, 80, 1})
-	expectEqual(t, "refusals", [3]int{}, results.refusedCounts)
+	ledgertest.ExpectEqual(t, "refusals", [3]int{}, results.refusedCounts)
 	if latency := results.maxLatencies[message.Normal]; latency < 4900*time.Millisecond {
 		t.Errorf("the devices were only %v late", latency)
 	}
@@ -180,7 +183,7 @@ func TestClosureLendsItsPriorityToItsPredecessors(t *testing.T) {
 func TestStagedPayloadDoesNotWaitInTheQueue(t *testing.T) {
 	s := newLoadedSite(t, 0)
 	request := newPrioritizedRequest(message.Bulk, "", "")
-	request.AsPublish().Payload, request.AsPublish().Size = nil, MaxInlinePayload+1
+	request.AsPublish().Payload, request.AsPublish().Size = nil, protocol.MaxInlinePayload+1
 	log := s.fillQueue().submitRequest(request)
 	s.runFor(50 * time.Millisecond)
 	if log.getLast().Status == nil {
@@ -192,11 +195,11 @@ func TestQueuedPublishEndsWithItsCallerOrItsLeader(t *testing.T) {
 	s := newLoadedSite(t, 0)
 	s.fillQueue().submitRequest(newPrioritizedRequest(message.Normal, "cancelled", "")).cancel()
 	s.runFor(5 * time.Second)
-	expectEqual(t, "sequence", 1, s.mustCall(newPrioritizedRequest(message.Normal, "", "")).Status.ID.Serial.Sequence)
+	ledgertest.ExpectEqual(t, "sequence", 1, s.mustCall(newPrioritizedRequest(message.Normal, "", "")).Status.ID.Serial.Sequence)
 	leader := s.fillQueue()
 	queued := leader.submitRequest(newPrioritizedRequest(message.Normal, "", ""))
-	expectEqual(t, "error of Close", nil, leader.replica.Close())
-	expectError(t, queued.getLast().Err, NotLeader, "")
+	ledgertest.ExpectEqual(t, "error of Close", nil, leader.replica.Close())
+	ledgertest.ExpectError(t, queued.getLast().Err, protocol.NotLeader, "")
 }
 
 func expectLatencyAtMost(t *testing.T, actual, limit time.Duration) {
@@ -209,7 +212,7 @@ func expectLatencyAtMost(t *testing.T, actual, limit time.Duration) {
 func TestBacklogOfOneDeviceCausesNoRefusal(t *testing.T) {
 	s := newLoadedSite(t, loadedRobotCount-1)
 	s.runLoad(2*time.Second, publishRates{message.Normal: 200})
-	expectEqual(t, "refusals", [3]int{}, s.runLoad(15*time.Second, publishRates{message.Normal: deliveryCapacity + 50}).refusedCounts)
+	ledgertest.ExpectEqual(t, "refusals", [3]int{}, s.runLoad(15*time.Second, publishRates{message.Normal: deliveryCapacity + 50}).refusedCounts)
 }
 
 func TestRefusalIncludesTheQueuedSuccessors(t *testing.T) {
@@ -222,22 +225,8 @@ func TestRefusalIncludesTheQueuedSuccessors(t *testing.T) {
 	s.runFor(time.Second)
 	second := leader.submitRequest(newPrioritizedRequest(message.Normal, "b", "a"))
 	unrelated := leader.submitRequest(newPrioritizedRequest(message.Normal, "d", "c"))
-	s.runFor(maxUncongestedQueueingDelay - time.Second + 10*time.Millisecond)
-	expectError(t, first.getLast().Err, Overloaded, "priority")
-	expectError(t, second.getLast().Err, Overloaded, "priority")
-	expectEqual(t, "error of another chain", nil, unrelated.getLast().Err)
-}
-
-func TestMinimumRateCoversTheUsualLoadOfALargeSite(t *testing.T) {
-	const robotCount, interval = 2500, time.Second / 11
-	now := monotonic.Time(time.Hour)
-	limiter := newAdmission(now, []*roster.Roster{newTestRoster("s00", robotCount)}, nil, nil).deliveryLimiter
-	for index := range 200 {
-		now = now.Add(interval)
-		limiter.ReportCongestion()
-		if wait := limiter.RequestStart(now).Sub(now); wait > 0 {
-			t.Fatalf("broadcast %d waits for %v, expected 0", index, wait)
-		}
-		limiter.RecordStart(robotCount)
-	}
+	s.runFor(admission.MaxUncongestedQueueingDelay - time.Second + 10*time.Millisecond)
+	ledgertest.ExpectError(t, first.getLast().Err, protocol.Overloaded, "priority")
+	ledgertest.ExpectError(t, second.getLast().Err, protocol.Overloaded, "priority")
+	ledgertest.ExpectEqual(t, "error of another chain", nil, unrelated.getLast().Err)
 }

@@ -12,6 +12,11 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/ledger/consensus"
+	"github.com/kernwick/kernwick/internal/ledger/fsm"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
+	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
+	"github.com/kernwick/kernwick/internal/ledger/voterrecord"
 	"github.com/kernwick/kernwick/internal/model/codec"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/receipt"
@@ -21,20 +26,20 @@ import (
 // newArchivingCluster returns a cluster that archives every message, in pages of four.
 func newArchivingCluster(t *testing.T) *testCluster {
 	t.Parallel()
-	return newTestCluster(t, Limits{MessageCacheBytes: 1})
+	return newTestCluster(t, protocol.Limits{MessageCacheBytes: 1})
 }
 
 // publishAndArchive publishes distinct messages. 100 of them cause a snapshot.
 func (c *testCluster) publishAndArchive(count int) (ids []message.ID) {
 	const payloadBytes = 512
 	for range count {
-		request := newPublish("class=robot", func(p *Publish) {
+		request := ledgertest.NewPublish("class=robot", func(p *protocol.Publish) {
 			p.Retention, p.Payload = time.Hour, binary.LittleEndian.AppendUint64(make([]byte, payloadBytes-8), c.random.Uint64())
 			p.Size, p.Digest = payloadBytes, message.ComputeDigest(p.Payload)
-		}, makeAnswerAdder(c.waitForLeader().replica.state.siteTable))
-		ids = append(ids, c.mustCall(&Request{Operation: request}).Status.ID)
+		}, ledgertest.MakeAnswerAdder(c.waitForLeader().replica.state.SiteTable))
+		ids = append(ids, c.mustCall(&protocol.Request{Operation: request}).Status.ID)
 	}
-	c.waitUntil("all messages are archived", func() bool { return len(c.waitForLeader().replica.state.entries) == 0 })
+	c.waitUntil("all messages are archived", func() bool { return len(c.waitForLeader().replica.state.Entries) == 0 })
 	c.runFor(2 * time.Second)
 	return ids
 }
@@ -52,9 +57,9 @@ func (c *testCluster) waitUntilEqual() {
 			return n.replica.hasFailed() || !n.replica.GetProgress(n.getTime()).IsCurrent || n.replica.AppliedIndex() != c.nodes[0].replica.AppliedIndex()
 		})
 	})
-	expected := serializeView(c.t, c.nodes[0].replica.state.captureSnapshot())
+	expected := ledgertest.SerializeView(c.t, c.nodes[0].replica.state.CaptureSnapshot())
 	for _, node := range c.nodes[1:] {
-		expectEqual(c.t, "equal snapshot on "+node.name, true, bytes.Equal(expected, serializeView(c.t, node.replica.state.captureSnapshot())))
+		ledgertest.ExpectEqual(c.t, "equal snapshot on "+node.name, true, bytes.Equal(expected, ledgertest.SerializeView(c.t, node.replica.state.CaptureSnapshot())))
 	}
 }
 
@@ -63,13 +68,15 @@ func (n *testNode) listPageFiles() []string {
 	if err != nil {
 		n.cluster.t.Fatal(err)
 	}
-	return slices.DeleteFunc(names, func(name string) bool { return !store.IsSegmentName(logNamePrefix+"1"+logSeparator+pageLogName, name) })
+	return slices.DeleteFunc(names, func(name string) bool {
+		return !store.IsSegmentName(voterrecord.LogNamePrefix+"1"+voterrecord.LogSeparator+pageLogName, name)
+	})
 }
 
 func (c *testCluster) expectDeliveredCounts(ids []message.ID, expected int) {
 	c.t.Helper()
 	for _, id := range ids {
-		expectEqual(c.t, "delivered count", expected, c.mustCall(&Request{Operation: &StatusQuery{ID: id}}).Status.Targets.Delivered)
+		ledgertest.ExpectEqual(c.t, "delivered count", expected, c.mustCall(&protocol.Request{Operation: &protocol.StatusQuery{ID: id}}).Status.Targets.Delivered)
 	}
 }
 
@@ -88,7 +95,7 @@ func TestReturningVoterFetchesOnlyThePagesThatItLacks(t *testing.T) {
 		t.Errorf("the follower fetches %d pages, expected about half of the %d of its 1200 messages", count, storedCount)
 	}
 	c.waitUntilEqual()
-	expectEqual(t, "references to payloads", c.waitForLeader().payloads, follower.payloads)
+	ledgertest.ExpectEqual(t, "references to payloads", c.waitForLeader().payloads, follower.payloads)
 }
 
 func TestVoterRecoversFromDamagedPages(t *testing.T) {
@@ -103,7 +110,7 @@ func TestVoterRecoversFromDamagedPages(t *testing.T) {
 			ids := c.publishAndArchive(40)
 			damaged := c.waitForLeader()
 			backup := damaged.disk.Clone()
-			c.mergeFact(newFact(ids[39], receipt.Delivered, 1, robot0))
+			c.mergeFact(ledgertest.NewFact(ids[39], receipt.Delivered, 1, ledgertest.Robot0))
 			c.publishAndArchive(600)
 			for _, node := range c.nodes {
 				node.cutPower()
@@ -126,18 +133,18 @@ func TestLeaderThatCannotReadAPageAnswersNothingAndReopens(t *testing.T) {
 	damaged := c.waitForLeader()
 	damaged.disk.SetUnreadable(damaged.listPageFiles()[0], 0)
 	// Every voter needs the page to apply this command.
-	log := damaged.submitRequest(&Request{Operation: &Expire{ID: ids[0]}})
+	log := damaged.submitRequest(&protocol.Request{Operation: &protocol.Expire{ID: ids[0]}})
 	c.waitUntil("the request fails", func() bool { return len(log.responses) > 0 })
-	expectError(t, log.getLast().Err, NotLeader, "")
+	ledgertest.ExpectError(t, log.getLast().Err, protocol.NotLeader, "")
 	c.waitUntilEqual()
 	c.runFor(time.Second)
-	expectEqual(t, "expired", true, c.mustCall(&Request{Operation: &StatusQuery{ID: ids[0]}}).Status.Expired)
+	ledgertest.ExpectEqual(t, "expired", true, c.mustCall(&protocol.Request{Operation: &protocol.StatusQuery{ID: ids[0]}}).Status.Expired)
 	leakedCount := 0
 	for digest, count := range c.nodes[(slices.Index(c.nodes, damaged)+1)%3].payloads {
-		expectEqual(t, "keeps each retained payload", true, damaged.payloads[digest] >= count)
+		ledgertest.ExpectEqual(t, "keeps each retained payload", true, damaged.payloads[digest] >= count)
 		leakedCount += damaged.payloads[digest] - count
 	}
-	expectEqual(t, "leaks only the references of unreadable pages", true, leakedCount < len(ids))
+	ledgertest.ExpectEqual(t, "leaks only the references of unreadable pages", true, leakedCount < len(ids))
 }
 
 func TestSnapshotIsNotStoredBeforeItsPagesAreDurable(t *testing.T) {
@@ -153,7 +160,7 @@ func TestSnapshotIsNotStoredBeforeItsPagesAreDurable(t *testing.T) {
 			if header := readStoredHeader(t, crashed.disk); header.Scalars.LastNumber > 0 {
 				crashed.startReplica()
 				crashed.replica.Advance(crashed.getTime())
-				expectEqual(t, "snapshot is usable after a crash", true, crashed.replica.state.countMessages() >= len(ids))
+				ledgertest.ExpectEqual(t, "snapshot is usable after a crash", true, crashed.replica.state.CountMessages() >= len(ids))
 				checkedCount++
 			}
 		}
@@ -165,7 +172,7 @@ func TestSnapshotIsNotStoredBeforeItsPagesAreDurable(t *testing.T) {
 	follower.disk.SetHook(checkCrash)
 	follower.startReplica()
 	c.waitUntilEqual()
-	expectEqual(t, "a crash followed a snapshot", true, checkedCount > 0)
+	ledgertest.ExpectEqual(t, "a crash followed a snapshot", true, checkedCount > 0)
 }
 
 func TestPagesSurviveFailedSyncs(t *testing.T) {
@@ -191,30 +198,30 @@ func TestPagesSurviveFailedSyncs(t *testing.T) {
 }
 
 func TestWatchesFollowArchivedMessages(t *testing.T) {
-	c := newTestCluster(t, Limits{MessageCacheBytes: 1, History: time.Second})
-	id := c.mustCall(&Request{Operation: newPublish("site=s00,class=robot", func(p *Publish) { p.Retention, p.Subject = 10*time.Second, "map" })}).Status.ID
-	status := c.callLeader(&Request{Operation: &StatusQuery{ID: id, Watch: true}})
+	c := newTestCluster(t, protocol.Limits{MessageCacheBytes: 1, History: time.Second})
+	id := c.mustCall(&protocol.Request{Operation: ledgertest.NewPublish("site=s00,class=robot", func(p *protocol.Publish) { p.Retention, p.Subject = 10*time.Second, "map" })}).Status.ID
+	status := c.callLeader(&protocol.Request{Operation: &protocol.StatusQuery{ID: id, Watch: true}})
 	c.publishAndArchive(0)
-	outcomes := c.callLeader(&Request{Operation: &StatusQuery{Watch: true, Sender: &SenderQuery{Sender: testSender}}})
-	expectEqual(t, "first outcome", OutcomePending, outcomes.getLast().Sender.Messages[0].Outcome)
+	outcomes := c.callLeader(&protocol.Request{Operation: &protocol.StatusQuery{Watch: true, Sender: &protocol.SenderQuery{Sender: ledgertest.TestSender}}})
+	ledgertest.ExpectEqual(t, "first outcome", protocol.OutcomePending, outcomes.getLast().Sender.Messages[0].Outcome)
 
-	c.mergeFact(newFact(id, receipt.Delivered, 1, robot0))
+	c.mergeFact(ledgertest.NewFact(id, receipt.Delivered, 1, ledgertest.Robot0))
 	c.waitUntil("the receipt is reported", func() bool { return status.getLast().Status.Targets.Delivered == 1 })
-	c.mergeFact(newFact(id, receipt.Delivered, 1, allRobots...))
-	c.waitUntil("the outcome is reported", func() bool { return outcomes.getLast().Sender.Messages[0].Outcome == OutcomeComplete })
-	c.mustCall(&Request{Operation: newPublish("site=s00,class=robot", func(p *Publish) { p.Subject = "map" })})
+	c.mergeFact(ledgertest.NewFact(id, receipt.Delivered, 1, ledgertest.AllRobots...))
+	c.waitUntil("the outcome is reported", func() bool { return outcomes.getLast().Sender.Messages[0].Outcome == protocol.OutcomeComplete })
+	c.mustCall(&protocol.Request{Operation: ledgertest.NewPublish("site=s00,class=robot", func(p *protocol.Publish) { p.Subject = "map" })})
 	c.runFor(time.Second)
-	expectEqual(t, "superseded", true, status.getLast().Status.Superseded)
+	ledgertest.ExpectEqual(t, "superseded", true, status.getLast().Status.Superseded)
 	c.waitUntil("the watch ends", func() bool { return status.getLast().Err != nil })
-	expectError(t, status.getLast().Err, Gone, "id")
+	ledgertest.ExpectError(t, status.getLast().Err, protocol.Gone, "id")
 }
 
 func TestPurgedPagesLeaveTheDisk(t *testing.T) {
-	c := newTestCluster(t, Limits{MessageCacheBytes: 1, History: time.Second})
+	c := newTestCluster(t, protocol.Limits{MessageCacheBytes: 1, History: time.Second})
 	var counts []int
 	for range 8 {
 		for _, id := range c.publishAndArchive(300) {
-			c.mustCall(&Request{Operation: &Expire{ID: id}})
+			c.mustCall(&protocol.Request{Operation: &protocol.Expire{ID: id}})
 		}
 		counts = append(counts, c.waitForLeader().replica.pages.CountPages())
 	}
@@ -258,17 +265,17 @@ func TestSnapshotFollowsTheArchivalOfItsMessages(t *testing.T) {
 	follower.isIsolated = true
 	follower.startReplica()
 	c.runStep()
-	expectEqual(t, "memory of the recent messages in the snapshot", 0, follower.replica.snapshotMemoryBytes)
-	expectEqual(t, "messages", 100, follower.replica.state.countMessages())
+	ledgertest.ExpectEqual(t, "memory of the recent messages in the snapshot", 0, follower.replica.snapshotMemoryBytes)
+	ledgertest.ExpectEqual(t, "messages", 100, follower.replica.state.CountMessages())
 }
 
-func readStoredHeader(t *testing.T, disk store.FS) snapshotHeader {
-	var header snapshotHeader
-	_, err := consensus.ReadStored(selectLog(disk, logNamePrefix+"1"), func(snapshot io.Reader) error {
-		r := restorer{source: bufio.NewReader(snapshot)}
-		r.readFrames(1, func(reader *codec.Reader) { header = readSnapshotHeader(reader) })
-		return r.err
+func readStoredHeader(t *testing.T, disk store.FS) fsm.SnapshotHeader {
+	var header fsm.SnapshotHeader
+	_, err := consensus.ReadStored(voterrecord.SelectLog(disk, voterrecord.LogNamePrefix+"1"), func(snapshot io.Reader) error {
+		r := messages.Restorer{Source: bufio.NewReader(snapshot)}
+		r.ReadFrames(1, func(reader *codec.Reader) { header = fsm.ReadSnapshotHeader(reader) })
+		return r.Err
 	})
-	expectEqual(t, "error", nil, err)
+	ledgertest.ExpectEqual(t, "error", nil, err)
 	return header
 }

@@ -9,6 +9,9 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/ledger/audit"
+	"github.com/kernwick/kernwick/internal/ledger/fsm"
+	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/storage/store"
@@ -18,9 +21,9 @@ import (
 func (c *testCluster) exportAudit(voters []*testNode, kinds ...audit.Kind) (lines []string) {
 	c.t.Helper()
 	merge := audit.Merge{
-		Head: &c.mustCall(&Request{Operation: &HealthQuery{}}).Health.AuditHead, Filter: audit.Filter{Kinds: kinds},
+		Head: &c.mustCall(&protocol.Request{Operation: &protocol.HealthQuery{}}).Health.AuditHead, Filter: audit.Filter{Kinds: kinds},
 		Fetch: func(voter string, query audit.Query) (*audit.Page, error) {
-			return c.mustCall(&Request{Operation: &AuditQuery{Voter: voter, Query: query}}).Audit, nil
+			return c.mustCall(&protocol.Request{Operation: &protocol.AuditQuery{Voter: voter, Query: query}}).Audit, nil
 		},
 		HandleEvents: func(events []audit.Event) error {
 			for _, event := range events {
@@ -52,28 +55,28 @@ func (c *testCluster) listRunningNodes() []*testNode {
 }
 
 func TestEveryVoterDerivesTheSameAuditEvents(t *testing.T) {
-	c := newTestCluster(t, Limits{})
+	c := newTestCluster(t, protocol.Limits{})
 	initialCount := len(c.exportAudit(c.nodes))
-	c.confirmDelivery(c.mustCall(&Request{Caller: "maps", Operation: newPublish("site=s00", func(p *Publish) { p.Sender = "s00/maps" })}).Status.ID, robot0)
-	closure := &Request{Caller: "door", Nonce: 1, Operation: newClosure("z0")}
+	c.confirmDelivery(c.mustCall(&protocol.Request{Caller: "maps", Operation: ledgertest.NewPublish("site=s00", func(p *protocol.Publish) { p.Sender = "s00/maps" })}).Status.ID, ledgertest.Robot0)
+	closure := &protocol.Request{Caller: "door", Nonce: 1, Operation: ledgertest.NewClosure("z0")}
 	id := c.mustCall(closure).Status.ID
 	c.mustCall(closure)
-	c.confirmDelivery(id, robot0, robot1)
+	c.confirmDelivery(id, ledgertest.Robot0, ledgertest.Robot1)
 	c.runFor(time.Second)
-	c.mustCall(&Request{Operation: &Register{Member: robot0, Nonce: 2, Expected: firstStart}})
-	c.waitForKey(robot0)
+	c.mustCall(&protocol.Request{Operation: &protocol.Register{Member: ledgertest.Robot0, Nonce: 2, Expected: ledgertest.FirstStart}})
+	c.waitForKey(ledgertest.Robot0)
 	leader := c.waitForLeader()
-	leader.replica.MergeFacts(leader.getTime(), "s00", []receipt.Fact{newFact(id, receipt.Applied, 2, robot0)}, true)
+	leader.replica.MergeFacts(leader.getTime(), "s00", []receipt.Fact{ledgertest.NewFact(id, receipt.Applied, 2, ledgertest.Robot0)}, true)
 	c.runFor(time.Second)
-	c.mustCall(&Request{Caller: "feed", Operation: &SetPositions{Positions: map[string][]string{"s00-robot-0": {"z0"}, "s00-robot-1": {"z1", "z0"}}}})
-	c.mustCall(&Request{Caller: "admin", Operation: &Immobilize{Name: "s00-robot-2", Reason: "parked", Duration: time.Hour}})
-	c.mustCall(&Request{Caller: "door", Operation: &ClearanceQuery{ID: id, Zone: "z0"}})
-	c.callLeader(&Request{Caller: "admin", Operation: &Remove{Name: "unknown"}})
-	c.mustCall(&Request{Caller: "admin", Operation: &Remove{Name: "s00-robot-3"}})
+	c.mustCall(&protocol.Request{Caller: "feed", Operation: &protocol.SetPositions{Positions: map[string][]string{"s00-robot-0": {"z0"}, "s00-robot-1": {"z1", "z0"}}}})
+	c.mustCall(&protocol.Request{Caller: "admin", Operation: &protocol.Immobilize{Name: "s00-robot-2", Reason: "parked", Duration: time.Hour}})
+	c.mustCall(&protocol.Request{Caller: "door", Operation: &protocol.ClearanceQuery{ID: id, Zone: "z0"}})
+	c.callLeader(&protocol.Request{Caller: "admin", Operation: &protocol.Remove{Name: "unknown"}})
+	c.mustCall(&protocol.Request{Caller: "admin", Operation: &protocol.Remove{Name: "s00-robot-3"}})
 	for range 2 {
-		c.mustCall(&Request{Caller: "admin", Operation: &Expire{ID: id}})
+		c.mustCall(&protocol.Request{Caller: "admin", Operation: &protocol.Expire{ID: id}})
 	}
-	c.confirmDelivery(id, robot2)
+	c.confirmDelivery(id, ledgertest.Robot2)
 	c.runFor(time.Second)
 	expected := []string{
 		"publish maps", "publish door", "receipt delivered [4 5]", "register [4]", "receipt reconfirmed [4]", "receipt applied [4]",
@@ -81,44 +84,44 @@ func TestEveryVoterDerivesTheSameAuditEvents(t *testing.T) {
 		"receipt refused removed [7]", "remove admin [7]", "expire admin", "receipt refused expired [6]", "receipt late [6]",
 	}
 	for _, voter := range c.nodes {
-		expectEqual(t, "events of "+voter.name, expected, c.exportAudit([]*testNode{voter})[initialCount:])
+		ledgertest.ExpectEqual(t, "events of "+voter.name, expected, c.exportAudit([]*testNode{voter})[initialCount:])
 	}
 }
 
 func TestClearAnswerIsRecordedEvenIfTheLeaderIsLostAtOnce(t *testing.T) {
 	for _, isWatch := range []bool{false, true} {
-		c := newTestCluster(t, Limits{})
-		id := c.mustCall(&Request{Operation: newClosure("z0")}).Status.ID
-		c.confirmDelivery(id, allRobots...)
+		c := newTestCluster(t, protocol.Limits{})
+		id := c.mustCall(&protocol.Request{Operation: ledgertest.NewClosure("z0")}).Status.ID
+		c.confirmDelivery(id, ledgertest.AllRobots...)
 		c.runFor(time.Second)
 		leader, isAnswered := c.waitForLeader(), false
-		leader.replica.Submit(leader.getTime(), &Request{Caller: "door", Operation: &ClearanceQuery{ID: id, Zone: "z0", Watch: isWatch}}, func(response *Response) {
+		leader.replica.Submit(leader.getTime(), &protocol.Request{Caller: "door", Operation: &protocol.ClearanceQuery{ID: id, Zone: "z0", Watch: isWatch}}, func(response *protocol.Response) {
 			isAnswered, leader.isIsolated = response.Clearance.Clear, true
 		})
 		leader.deadline = 0
 		c.waitUntil("the zone is clear", func() bool { return isAnswered })
 		leader.cutPower()
-		expectEqual(t, "decisions", []string{"clearance door [4 6] [z0] clear=true blockers=0"}, c.exportAudit(c.listRunningNodes(), audit.KindClearance))
+		ledgertest.ExpectEqual(t, "decisions", []string{"clearance door [4 6] [z0] clear=true blockers=0"}, c.exportAudit(c.listRunningNodes(), audit.KindClearance))
 	}
 }
 
 func TestWatchRecordsChangesAndNoHeartbeats(t *testing.T) {
-	c := newTestCluster(t, Limits{})
-	id := c.mustCall(&Request{Operation: newClosure("z0")}).Status.ID
+	c := newTestCluster(t, protocol.Limits{})
+	id := c.mustCall(&protocol.Request{Operation: ledgertest.NewClosure("z0")}).Status.ID
 	c.runFor(3 * time.Second) // The robots outside the zone no longer block.
-	c.callLeader(&Request{Operation: &ClearanceQuery{ID: id, Zone: "z0", Watch: true}})
+	c.callLeader(&protocol.Request{Operation: &protocol.ClearanceQuery{ID: id, Zone: "z0", Watch: true}})
 	for _, change := range []func(){
-		func() { c.confirmDelivery(id, robot0, robot1) },
-		func() { c.confirmDelivery(id, robot2) },
+		func() { c.confirmDelivery(id, ledgertest.Robot0, ledgertest.Robot1) },
+		func() { c.confirmDelivery(id, ledgertest.Robot2) },
 		func() {
-			c.mustCall(&Request{Operation: &SetPositions{Positions: map[string][]string{"s00-robot-0": {"z1"}, "s00-robot-1": {"z0"}}}})
+			c.mustCall(&protocol.Request{Operation: &protocol.SetPositions{Positions: map[string][]string{"s00-robot-0": {"z1"}, "s00-robot-1": {"z0"}}}})
 		},
-		func() { c.mustCall(&Request{Operation: newClosure("z0")}) },
+		func() { c.mustCall(&protocol.Request{Operation: ledgertest.NewClosure("z0")}) },
 	} {
 		change()
 		c.runFor(3 * time.Second)
 	}
-	expectEqual(t, "decisions", []string{
+	ledgertest.ExpectEqual(t, "decisions", []string{
 		"clearance [4 6] [z0] clear=false blockers=2", "clearance [4 6] [z0] clear=false blockers=1", "clearance [4 6] [z0] clear=true blockers=0",
 		"clearance [5 6] [z0] clear=true blockers=0", "clearance [5 6] [z0] clear=false blockers=0",
 	}, c.exportAudit(c.nodes, audit.KindClearance))
@@ -126,49 +129,33 @@ func TestWatchRecordsChangesAndNoHeartbeats(t *testing.T) {
 
 func TestAuditLogSurvivesAWipedVoterAndAPowerCutAfterASnapshot(t *testing.T) {
 	const publishCount = 800
-	c := newTestCluster(t, Limits{})
+	c := newTestCluster(t, protocol.Limits{})
 	wiped := c.nodes[(slices.Index(c.nodes, c.waitForLeader())+1)%3]
 	wiped.cutPower()
 	wiped.disk = store.NewMemFS()
-	payload := bytes.Repeat([]byte{1}, MaxInlinePayload)
-	publish := newPublish("class=robot", func(p *Publish) {
-		p.Payload, p.Size, p.Digest = payload, MaxInlinePayload, message.ComputeDigest(payload)
+	payload := bytes.Repeat([]byte{1}, protocol.MaxInlinePayload)
+	publish := ledgertest.NewPublish("class=robot", func(p *protocol.Publish) {
+		p.Payload, p.Size, p.Digest = payload, protocol.MaxInlinePayload, message.ComputeDigest(payload)
 	})
 	for range publishCount {
-		c.mustCall(&Request{Operation: publish})
+		c.mustCall(&protocol.Request{Operation: publish})
 	}
 	c.restartAll(time.Second)
 	c.recoverIfRequired()
 	c.waitForLeader()
 	c.runFor(10 * time.Second)
-	expectEqual(t, "merged log", slices.Repeat([]string{"publish"}, publishCount), c.exportAudit(append([]*testNode{wiped}, c.nodes...), audit.KindPublish))
-	expectEqual(t, "log of the wiped voter", slices.Repeat([]string{"publish"}, publishCount), c.exportAudit([]*testNode{wiped}, audit.KindPublish))
-	expectEqual(t, "missing events", 0, wiped.replica.countMissingAuditEvents())
+	ledgertest.ExpectEqual(t, "merged log", slices.Repeat([]string{"publish"}, publishCount), c.exportAudit(append([]*testNode{wiped}, c.nodes...), audit.KindPublish))
+	ledgertest.ExpectEqual(t, "log of the wiped voter", slices.Repeat([]string{"publish"}, publishCount), c.exportAudit([]*testNode{wiped}, audit.KindPublish))
+	ledgertest.ExpectEqual(t, "missing events", 0, wiped.replica.countMissingAuditEvents())
 }
 
 func TestStartAndRecoveryAreRecordedWithTheirCaller(t *testing.T) {
-	c := newTestCluster(t, Limits{})
+	c := newTestCluster(t, protocol.Limits{})
 	c.nodes[0].cutPower()
 	c.nodes[1].cutPower()
 	c.runFor(5 * time.Second)
 	planned := c.recoverSite(c.nodes[2])
 	started := "start admin history " + planned.Base.History.String() + " with voters s00-gateway-0 s00-gateway-1 s00-gateway-2"
-	expectEqual(t, "events", []string{"epoch", started, "epoch", "recovery admin " + describeCharter(planned), "history_lost"},
+	ledgertest.ExpectEqual(t, "events", []string{"epoch", started, "epoch", "recovery admin " + fsm.DescribeCharter(planned), "history_lost"},
 		c.exportAudit(c.nodes[2:], audit.KindEpoch, audit.KindStart, audit.KindRecovery, audit.KindHistoryLost))
-}
-
-// BenchmarkConfirmedClosure applies a closure and its receipts from 629 robots in 17 facts. The first case records no receipts.
-func BenchmarkConfirmedClosure(b *testing.B) {
-	for _, priority := range []message.Priority{message.Normal, message.Safety} {
-		b.Run(priority.String(), func(b *testing.B) {
-			f := newSizedFixture(b, 1, 629)
-			members := f.listAnsweringMembers()
-			for b.Loop() {
-				id := f.mustPublish(newPublish("class=robot", func(p *Publish) { p.Priority = priority }))
-				for group := range slices.Chunk(members, 38) {
-					f.mergeFacts("s00", newFact(id, receipt.Delivered, 1, group...))
-				}
-			}
-		})
-	}
 }

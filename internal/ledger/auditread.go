@@ -5,18 +5,11 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/audit"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
 // maxForwardedReadCount bounds the audit queries that wait for other voters.
 const maxForwardedReadCount = 64
-
-// AuditQuery reads a page of one voter's audit log. Any replica, leader or not, passes it on to that voter.
-type AuditQuery struct {
-	Voter string
-	Query audit.Query
-	// IncludeReplacements asks for the Health.Replacements of the replica that gets the request. They need no quorum.
-	IncludeReplacements bool `cbor:",omitempty"`
-}
 
 // auditExchange is a forwarded query, or its answer. An answer without a page means that the voter is busy.
 type auditExchange struct {
@@ -27,7 +20,7 @@ type auditExchange struct {
 
 func (r *Replica) openAuditLog() {
 	config := &r.config
-	r.forwardedReads = map[uint64]*call{}
+	r.forwardedReads = map[uint64]*protocol.Call{}
 	r.auditLog = audit.NewLog(audit.Config{
 		FS: config.FS, Submit: config.Submit, WallTime: config.WallTime, Logger: config.Logger,
 		Retention: config.Limits.AuditRetention, MaxBytes: int64(config.Limits.MaxAuditBytes),
@@ -47,14 +40,14 @@ func (r *Replica) openAuditLog() {
 // countMissingAuditEvents is 0 once this voter has copied the audit history that the reachable voters hold.
 func (r *Replica) countMissingAuditEvents() uint64 { return r.auditLog.CountMissingEvents() }
 
-func (m machine) handleAuditEvent(event *audit.Event) { m.auditLog.Append(event) }
+func (m machine) HandleAuditEvent(event *audit.Event) { m.auditLog.Append(event) }
 
 // readAuditLog leaves the timeout to the caller, since messages between voters may be lost.
-func (r *Replica) readAuditLog(request *AuditQuery, c *call) {
-	if respond := c.respond; request.IncludeReplacements {
-		c.respond = func(response *Response) {
+func (r *Replica) readAuditLog(request *protocol.AuditQuery, c *protocol.Call) {
+	if respond := c.Respond; request.IncludeReplacements {
+		c.Respond = func(response *protocol.Response) {
 			if response.Err == nil {
-				response.Health = &Health{Replacements: r.listReplacementsWithoutQuorum()}
+				response.Health = &protocol.Health{Replacements: r.listReplacementsWithoutQuorum()}
 			}
 			respond(response)
 		}
@@ -66,7 +59,7 @@ func (r *Replica) readAuditLog(request *AuditQuery, c *call) {
 		answerAuditQuery(c, nil)
 	default:
 		id := r.config.Random.Uint64()
-		r.forwardedReads[id], c.release = c, func() { delete(r.forwardedReads, id) }
+		r.forwardedReads[id], c.Release = c, func() { delete(r.forwardedReads, id) }
 		r.sendAuditExchange(request.Voter, &auditExchange{ID: id, Query: &request.Query})
 	}
 }
@@ -77,20 +70,20 @@ func (r *Replica) readOwnAuditLog(query audit.Query, done func(*audit.Page)) {
 	}
 }
 
-func answerAuditQuery(c *call, page *audit.Page) {
+func answerAuditQuery(c *protocol.Call, page *audit.Page) {
 	if page == nil {
-		c.sendError(newError(Overloaded, "", audit.ErrBusy))
+		c.SendError(protocol.NewError(protocol.Overloaded, "", audit.ErrBusy))
 		return
 	}
-	c.sendResponse(&Response{Audit: page})
+	c.SendResponse(&protocol.Response{Audit: page})
 }
 
 func (r *Replica) sendAuditExchange(voter string, exchange *auditExchange) {
-	r.config.Host.SendToVoter(voter, true, append([]byte{auditMessage}, encodeCBOR(exchange)...))
+	r.config.Host.SendToVoter(voter, true, append([]byte{protocol.AuditMessage}, protocol.EncodeCBOR(exchange)...))
 }
 
 func (r *Replica) handleAuditExchange(from string, data []byte) error {
-	exchange, err := decodeCBOR[auditExchange](data)
+	exchange, err := protocol.DecodeCBOR[auditExchange](data)
 	if err != nil {
 		return err
 	}

@@ -5,11 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 )
 
 func TestVoterWithoutAQuorumNamesNoUnverifiedMemberInUnappliedEvents(t *testing.T) {
-	c := newTestCluster(t, Limits{})
+	c := newTestCluster(t, protocol.Limits{})
 	survivor := c.waitForLeader()
 	c.runFor(time.Second)
 	for _, node := range c.nodes {
@@ -18,13 +20,13 @@ func TestVoterWithoutAQuorumNamesNoUnverifiedMemberInUnappliedEvents(t *testing.
 		}
 	}
 	c.runFor(5 * time.Second)
-	next := survivor.replica.state.findSite("s01").getRoster().CloneNextVersion()
-	addedIndex, added := memberset.Index(len(next.Members)), next.Members[robot0]
+	next := survivor.replica.state.FindSite("s01").GetRoster().CloneNextVersion()
+	addedIndex, added := memberset.Index(len(next.Members)), next.Members[ledgertest.Robot0]
 	added.Name, added.PublicKey[9] = "added", 2
 	next.Members = append(next.Members, added)
-	next.Members[robot0].Name, next.Members[robot0].PublicKey[0] = "successor", 0xee
+	next.Members[ledgertest.Robot0].Name, next.Members[ledgertest.Robot0].PublicKey[0] = "successor", 0xee
 	survivor.replica.ImportRoster(survivor.getTime(), next)
-	log := survivor.submitRequest(&Request{Operation: &AuditQuery{Voter: survivor.name, IncludeReplacements: true}})
+	log := survivor.submitRequest(&protocol.Request{Operation: &protocol.AuditQuery{Voter: survivor.name, IncludeReplacements: true}})
 	c.runFor(time.Second)
 	unappliedNames := map[memberset.Index]string{}
 	for _, replacement := range log.getLast().Health.Replacements {
@@ -33,6 +35,6 @@ func TestVoterWithoutAQuorumNamesNoUnverifiedMemberInUnappliedEvents(t *testing.
 			break
 		}
 	}
-	expected := map[memberset.Index]string{robot0: fmt.Sprintf("s01#%d", robot0), addedIndex: fmt.Sprintf("s01#%d", addedIndex)}
-	expectEqual(t, "names in unapplied events", expected, unappliedNames)
+	expected := map[memberset.Index]string{ledgertest.Robot0: fmt.Sprintf("s01#%d", ledgertest.Robot0), addedIndex: fmt.Sprintf("s01#%d", addedIndex)}
+	ledgertest.ExpectEqual(t, "names in unapplied events", expected, unappliedNames)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
 // clearanceWatches has the watches of clearances and zone lists of one period of leadership.
@@ -24,16 +25,16 @@ type clearanceWatches struct {
 
 // clearanceWatch is a stream, or a single read until it is answered.
 type clearanceWatch struct {
-	call *call
+	call *protocol.Call
 	// query has no Zone in the watch of a zone list.
-	query     ClearanceQuery
+	query     protocol.ClearanceQuery
 	isList    bool
 	caller    string
 	startedAt monotonic.Time
 	// requestedAt precedes the first linearizable read whose result may be sent. It is 0 while a single read waits for a cause to end.
 	requestedAt monotonic.Time
 	// reported has the clearances of the last response, which other watches may share.
-	reported []*Clearance
+	reported []*protocol.Clearance
 	// awaitedZones has the zones for which the last result is withheld, until the start of their clear period is committed.
 	awaitedZones map[string]bool
 	// record is used for the clearance of a message.
@@ -44,61 +45,59 @@ type clearanceWatch struct {
 type clearanceRound struct {
 	now, currentAt monotonic.Time
 	isHeartbeatDue bool
-	results        map[ClearanceQuery]*Clearance
+	results        map[protocol.ClearanceQuery]*protocol.Clearance
 }
 
 func (r *Replica) watchClearance(now, currentAt monotonic.Time, watch *clearanceWatch) {
 	all, c := &r.leadership.clearance, watch.call
 	if err := r.checkClearanceWatch(watch); err != nil {
-		c.sendError(err)
+		c.SendError(err)
 		return
 	}
 	if all.count == 0 {
-		all.watches, all.version, all.heartbeatAt, all.changeAt = nil, r.state.getClearanceVersion(), now.Add(ClearanceHeartbeatInterval), monotonic.Never
+		all.watches, all.version, all.heartbeatAt, all.changeAt = nil, r.state.GetClearanceVersion(), now.Add(protocol.ClearanceHeartbeatInterval), monotonic.Never
 	}
 	all.watches, all.count = append(all.watches, watch), all.count+1
-	c.release = func() { all.count-- }
+	c.Release = func() { all.count-- }
 	r.reportClearance(&clearanceRound{now: now, currentAt: currentAt, isHeartbeatDue: true}, watch)
 }
 
-func (r *Replica) checkClearanceWatch(watch *clearanceWatch) *Error {
-	if level := watch.query.Level; level > LevelApplied {
-		return errorf(Invalid, "level", "level %s must be delivered or applied", level)
+func (r *Replica) checkClearanceWatch(watch *clearanceWatch) *protocol.Error {
+	if level := watch.query.Level; level > protocol.LevelApplied {
+		return protocol.Errorf(protocol.Invalid, "level", "level %s must be delivered or applied", level)
 	}
 	if err := r.checkWatchCount(); err != nil && watch.query.Watch {
 		return err
 	}
-	if !watch.isList && watch.query.isOfZone() {
-		return r.state.checkZoneDeclared(watch.query.Zone)
+	if !watch.isList && watch.query.IsOfZone() {
+		return r.state.CheckZoneDeclared(watch.query.Zone)
 	}
 	return nil
 }
-
-func (q *ClearanceQuery) isOfZone() bool { return q.ID.Sender == "" }
 
 func (r *Replica) advanceClearanceWatches(now monotonic.Time, lead *leadership) monotonic.Time {
 	all := &lead.clearance
 	if all.count == 0 || all.isReading {
 		return monotonic.Never
 	}
-	if all.awaitedProofAt != 0 && r.clock.computeClockProofDeadline(all.awaitedProofAt) == 0 {
+	if all.awaitedProofAt != 0 && r.clock.ComputeClockProofDeadline(all.awaitedProofAt) == 0 {
 		all.awaitedProofAt, all.changeAt = 0, now
 	}
-	if dueAt := min(all.heartbeatAt, all.changeAt); now < dueAt && all.version == r.state.getClearanceVersion() {
+	if dueAt := min(all.heartbeatAt, all.changeAt); now < dueAt && all.version == r.state.GetClearanceVersion() {
 		return dueAt
 	}
 	all.isReading = true
-	fail := func(err *Error) {
+	fail := func(err *protocol.Error) {
 		all.isReading = false
 		all.endAll(err)
 	}
 	r.readLinearizably(now, fail, func(confirmedAt monotonic.Time) {
 		round := &clearanceRound{now: confirmedAt, currentAt: now, isHeartbeatDue: confirmedAt >= all.heartbeatAt}
 		if round.isHeartbeatDue {
-			all.heartbeatAt = now.Add(ClearanceHeartbeatInterval)
+			all.heartbeatAt = now.Add(protocol.ClearanceHeartbeatInterval)
 		}
-		all.isReading, all.version, all.changeAt = false, r.state.getClearanceVersion(), monotonic.Never
-		all.watches = slices.DeleteFunc(all.watches, func(watch *clearanceWatch) bool { return !watch.call.isActive() })
+		all.isReading, all.version, all.changeAt = false, r.state.GetClearanceVersion(), monotonic.Never
+		all.watches = slices.DeleteFunc(all.watches, func(watch *clearanceWatch) bool { return !watch.call.IsActive() })
 		for _, watch := range all.watches {
 			r.reportClearance(round, watch)
 		}
@@ -123,38 +122,38 @@ func (r *Replica) reportWithheldClearances(now, currentAt monotonic.Time, zone s
 
 // reportClearance sends the result if it has changed or a heartbeat is due.
 func (r *Replica) reportClearance(round *clearanceRound, watch *clearanceWatch) {
-	if !watch.call.isActive() {
+	if !watch.call.IsActive() {
 		return
 	}
 	clearances, err := r.evaluateWatch(round, watch)
 	if err != nil {
-		watch.call.sendError(err)
+		watch.call.SendError(err)
 		return
 	}
 	if !r.admitResult(round, watch, clearances) {
 		return
 	}
-	isUnchanged := watch.reported != nil && slices.EqualFunc(clearances, watch.reported, (*Clearance).hasSameResult)
+	isUnchanged := watch.reported != nil && slices.EqualFunc(clearances, watch.reported, (*protocol.Clearance).HasSameResult)
 	if round.isHeartbeatDue || !isUnchanged {
 		watch.reported = clearances
 		response := watch.describeResult(round, isUnchanged)
-		response.Ticket = r.state.issueTicket(r.state.Stamp.Upper) // It names the history.
-		watch.call.sendResponse(response)
+		response.Ticket = r.state.IssueTicket(r.state.Stamp.Upper) // It names the history.
+		watch.call.SendResponse(response)
 	}
 }
 
 // evaluateWatch returns one clearance, or one for each zone of a list.
-func (r *Replica) evaluateWatch(round *clearanceRound, watch *clearanceWatch) ([]*Clearance, *Error) {
+func (r *Replica) evaluateWatch(round *clearanceRound, watch *clearanceWatch) ([]*protocol.Clearance, *protocol.Error) {
 	zones := []string{watch.query.Zone}
 	if watch.isList {
 		zones = r.Roster().Zones
 	}
 	if round.results == nil {
-		round.results = map[ClearanceQuery]*Clearance{}
+		round.results = map[protocol.ClearanceQuery]*protocol.Clearance{}
 	}
-	all, clearances := &r.leadership.clearance, make([]*Clearance, len(zones))
+	all, clearances := &r.leadership.clearance, make([]*protocol.Clearance, len(zones))
 	for i, zone := range zones {
-		query := ClearanceQuery{ID: watch.query.ID, Zone: zone, Level: watch.query.Level}
+		query := protocol.ClearanceQuery{ID: watch.query.ID, Zone: zone, Level: watch.query.Level}
 		if round.results[query] == nil {
 			clearance, changeAt, err := r.evaluateClearance(round.now, &query)
 			if err != nil {
@@ -168,10 +167,10 @@ func (r *Replica) evaluateWatch(round *clearanceRound, watch *clearanceWatch) ([
 }
 
 // admitResult reports whether clearances may be sent now. If not, the watch has failed, or a later round reports it.
-func (r *Replica) admitResult(round *clearanceRound, watch *clearanceWatch, clearances []*Clearance) bool {
+func (r *Replica) admitResult(round *clearanceRound, watch *clearanceWatch, clearances []*protocol.Clearance) bool {
 	// A single read waits for a cause that ends by itself, so that a first boot does not look like a stale feed.
 	if !watch.isList && !watch.query.Watch &&
-		(clearances[0].isProvisional || clearances[0].Cause == CausePositionsStale && r.isResumptionRecent(round.now)) {
+		(clearances[0].IsProvisional || clearances[0].Cause == protocol.CausePositionsStale && r.isResumptionRecent(round.now)) {
 		watch.requestedAt = 0
 		return false
 	}
@@ -179,7 +178,7 @@ func (r *Replica) admitResult(round *clearanceRound, watch *clearanceWatch, clea
 	if r.awaitClockProof(round.now, watch, clearances) {
 		return false
 	}
-	if !watch.query.isOfZone() {
+	if !watch.query.IsOfZone() {
 		return r.recordDecision(round, watch, clearances[0])
 	}
 	watch.awaitedZones = map[string]bool{}
@@ -192,8 +191,8 @@ func (r *Replica) admitResult(round *clearanceRound, watch *clearanceWatch, clea
 }
 
 // describeResult returns the response for w.reported.
-func (w *clearanceWatch) describeResult(round *clearanceRound, isHeartbeat bool) *Response {
-	validFor, copies := MaxClearanceValidity-round.now.Sub(round.currentAt), make([]Clearance, len(w.reported))
+func (w *clearanceWatch) describeResult(round *clearanceRound, isHeartbeat bool) *protocol.Response {
+	validFor, copies := protocol.MaxClearanceValidity-round.now.Sub(round.currentAt), make([]protocol.Clearance, len(w.reported))
 	for _, clearance := range w.reported {
 		validFor = min(validFor, clearance.ValidFor)
 	}
@@ -202,20 +201,20 @@ func (w *clearanceWatch) describeResult(round *clearanceRound, isHeartbeat bool)
 		copies[i] = *clearance
 		copies[i].ValidFor, copies[i].IsHeartbeat = validFor, isHeartbeat
 	}
-	response := &Response{More: w.query.Watch}
+	response := &protocol.Response{More: w.query.Watch}
 	if w.query.Watch {
 		response.Elapsed = round.now.Sub(w.startedAt)
 	}
 	if w.isList {
-		response.Zones = &ZoneList{Zones: copies, ValidFor: validFor, IsHeartbeat: isHeartbeat}
+		response.Zones = &protocol.ZoneList{Zones: copies, ValidFor: validFor, IsHeartbeat: isHeartbeat}
 	} else {
 		response.Clearance = &copies[0]
 	}
 	return response
 }
 
-func (w *clearanceWatches) endAll(err *Error) {
+func (w *clearanceWatches) endAll(err *protocol.Error) {
 	for _, watch := range w.watches {
-		watch.call.sendError(err)
+		watch.call.SendError(err)
 	}
 }

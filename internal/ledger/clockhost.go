@@ -1,29 +1,48 @@
 package ledger
 
 import (
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger/clock"
 	"github.com/kernwick/kernwick/internal/ledger/consensus"
+	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 )
 
-// replicaClockHost implements clockHost.
-type replicaClockHost struct{ *Replica }
-
-func (r *Replica) getClockConfig() clockConfig {
-	return clockConfig{self: r.config.Self, host: replicaClockHost{r}, random: r.config.Random, logger: r.config.Logger}
+// isClockMessage reports whether a message between voters with the first byte kind belongs to the clock.
+func isClockMessage(kind byte) bool {
+	switch kind {
+	case protocol.ClockQueryMessage, protocol.ClockAnswerMessage, protocol.ClockProbeMessage, protocol.ClockEchoMessage, protocol.VoterBoundMessage,
+		protocol.LeafAnnouncementMessage, protocol.ProofRequestMessage, protocol.ProofAnswerMessage, protocol.DeviceAnchorsMessage:
+		return true
+	}
+	return false
 }
 
-func (h replicaClockHost) getGroup() *consensus.Group    { return h.group }
-func (h replicaClockHost) isLeading() bool               { return h.leadership != nil }
-func (h replicaClockHost) getLastStamp() *stamp          { return &h.state.Stamp }
-func (h replicaClockHost) getTimeline() uint64           { return h.state.Timeline }
-func (h replicaClockHost) getLiveMembers() memberset.Set { return h.state.own.index.Live() }
-func (h replicaClockHost) noteNewWork()                  { h.hasNewWork = true }
+// replicaClockHost implements Host.
+type replicaClockHost struct{ *Replica }
 
-func (h replicaClockHost) sendToVoter(name string, data []byte) {
+func (r *Replica) getClockConfig() clock.Config {
+	return clock.Config{Self: r.config.Self, Host: replicaClockHost{r}, Random: r.config.Random, Logger: r.config.Logger}
+}
+
+func (h replicaClockHost) GetGroup() *consensus.Group      { return h.group }
+func (h replicaClockHost) IsLeading() bool                 { return h.leadership != nil }
+func (h replicaClockHost) GetLastStamp() *ledgertime.Stamp { return &h.state.Stamp }
+func (h replicaClockHost) GetTimeline() uint64             { return h.state.Timeline }
+func (h replicaClockHost) GetLiveMembers() memberset.Set   { return h.state.Own.Index.Live() }
+func (h replicaClockHost) NoteNewWork()                    { h.hasNewWork = true }
+
+func (h replicaClockHost) SendToVoter(name string, data []byte) {
 	h.config.Host.SendToVoter(name, false, data)
 }
 
-func (h replicaClockHost) getLeafLinks() (links LeafLinks, hasLinks bool) {
-	links, hasLinks = h.config.Host.(LeafLinks)
+func (h replicaClockHost) GetLeafLinks() (links clock.LeafLinks, hasLinks bool) {
+	links, hasLinks = h.config.Host.(clock.LeafLinks)
 	return links, hasLinks
+}
+
+// readTime converts a local time of the leader.
+func (r *Replica) readTime(local monotonic.Time) protocol.Time {
+	return protocol.Time{Timeline: r.state.Timeline, Upper: r.clock.GetUpper(local)}
 }

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/codec"
 )
 
@@ -21,7 +23,7 @@ func TestVoterProofNeedsALinkThatPrecedesAnOldProbe(t *testing.T) {
 		"restarted voter":                   {linkAge: 4 * time.Second, isVoterRestarted: true},
 		"request of an earlier run":         {linkAge: 4 * time.Second, isForOtherRun: true},
 	} {
-		c := newTestCluster(t, Limits{})
+		c := newTestCluster(t, protocol.Limits{})
 		c.runFor(20 * time.Second)
 		leader, voter := c.waitForLeader(), c.nodes[0]
 		if voter == leader {
@@ -35,12 +37,12 @@ func TestVoterProofNeedsALinkThatPrecedesAnOldProbe(t *testing.T) {
 		if test.isForOtherRun {
 			requesterID++
 		}
-		answer := codec.AppendUint(codec.AppendUint([]byte{proofAnswerMessage}, voterID), voterTime)
+		answer := codec.AppendUint(codec.AppendUint([]byte{protocol.ProofAnswerMessage}, voterID), voterTime)
 		answer = codec.AppendUint(codec.AppendUint(codec.AppendUint(answer, requesterID), now), voterTime.Add(-test.linkAge))
-		upper := leader.replica.clock.getUpper(now)
-		expectEqual(t, name+": error", nil, leader.replica.HandleMessage(now, voter.name, answer))
-		expectEqual(t, name+": is accepted", test.expected, leader.replica.clock.proofs.provenAt != monotonic.Time(0))
-		if added := time.Duration(leader.replica.clock.getUpper(now) - upper); added < test.leaderPause-100*time.Millisecond {
+		upper := leader.replica.clock.GetUpper(now)
+		ledgertest.ExpectEqual(t, name+": error", nil, leader.replica.HandleMessage(now, voter.name, answer))
+		ledgertest.ExpectEqual(t, name+": is accepted", test.expected, leader.replica.clock.Proofs.ProvenAt != monotonic.Time(0))
+		if added := time.Duration(leader.replica.clock.GetUpper(now) - upper); added < test.leaderPause-100*time.Millisecond {
 			t.Errorf("%s: the upper clock gains %v, expected about %v", name, added, test.leaderPause)
 		}
 	}

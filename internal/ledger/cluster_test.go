@@ -9,6 +9,9 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/job"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
+	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/history"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -22,7 +25,7 @@ type testCluster struct {
 	now     monotonic.Time
 	random  *rand.ChaCha8
 	rosters []*roster.Roster
-	limits  Limits
+	limits  protocol.Limits
 	nodes   []*testNode
 	// historyCounter is that of the fleet directory.
 	historyCounter history.Number
@@ -50,25 +53,25 @@ type testNode struct {
 }
 
 // newTestCluster returns a cluster whose positions do not lapse.
-func newTestCluster(t *testing.T, limits Limits) *testCluster {
+func newTestCluster(t *testing.T, limits protocol.Limits) *testCluster {
 	return startTestCluster(t, limits, roster.Settings{RobotClasses: []string{"robot"}, History: limits.History, PositionsNeverLapse: true})
 }
 
 // startTestCluster returns a cluster with genesis settings. If those are zero, the ledger takes them from limits.
-func startTestCluster(t *testing.T, limits Limits, settings roster.Settings) *testCluster {
+func startTestCluster(t *testing.T, limits protocol.Limits, settings roster.Settings) *testCluster {
 	c := &testCluster{
 		t: t, now: 1, random: rand.NewChaCha8([32]byte{}), limits: limits,
-		rosters: []*roster.Roster{newTestRoster("s00", 4), newTestRoster("s01", 4)},
+		rosters: []*roster.Roster{ledgertest.NewTestRoster("s00", 4), ledgertest.NewTestRoster("s01", 4)},
 	}
 	c.rosters[0].Settings = settings
 	for _, name := range c.rosters[0].ListVoterNames(nil) {
 		c.addNode(name)
 	}
 	c.startSite()
-	for _, robot := range allRobots {
-		c.mustCall(&Request{Operation: &Register{Member: robot, Nonce: 1}})
+	for _, robot := range ledgertest.AllRobots {
+		c.mustCall(&protocol.Request{Operation: &protocol.Register{Member: robot, Nonce: 1}})
 	}
-	c.runFor(witnessTimeout)
+	c.runFor(core.WitnessTimeout)
 	return c
 }
 
@@ -128,11 +131,11 @@ func (n *testNode) SyncPayloads(done func(monotonic.Time, error))           { do
 func (*testNode) HandleFeedChange(string)                                   {}
 
 // CallLedger acts as if every other site were cut off.
-func (n *testNode) CallLedger(_ monotonic.Time, site string, request *Request, respond func(monotonic.Time, *Response)) func() {
+func (n *testNode) CallLedger(_ monotonic.Time, site string, request *protocol.Request, respond func(monotonic.Time, *protocol.Response)) func() {
 	if site != "s00" {
 		return func() {}
 	}
-	return n.callOwnLedger(request, func(response *Response) { respond(n.getTime(), response) })
+	return n.callOwnLedger(request, func(response *protocol.Response) { respond(n.getTime(), response) })
 }
 
 // runStep advances only the replicas that have an event or a deadline, as an engine does.
@@ -182,38 +185,38 @@ func (c *testCluster) waitForLeader() *testNode {
 
 // responseLog collects the responses to one request.
 type responseLog struct {
-	responses []*Response
+	responses []*protocol.Response
 	cancel    func()
 }
 
-func (l *responseLog) getLast() *Response {
+func (l *responseLog) getLast() *protocol.Response {
 	if len(l.responses) == 0 {
-		return &Response{}
+		return &protocol.Response{}
 	}
 	return l.responses[len(l.responses)-1]
 }
 
 // submitRequest gives a new ticket to a request that needs one and has none.
-func (n *testNode) submitRequest(request *Request) *responseLog {
+func (n *testNode) submitRequest(request *protocol.Request) *responseLog {
 	if request.RequiresTicket() && request.Ticket.IsZero() {
 		request = new(*request)
-		request.Ticket = n.replica.state.issueTicket(n.replica.clock.getUpper(n.getTime()))
+		request.Ticket = n.replica.state.IssueTicket(n.replica.clock.GetUpper(n.getTime()))
 	}
 	log := &responseLog{}
-	log.cancel = n.replica.Submit(n.getTime(), request, func(response *Response) { log.responses = append(log.responses, response) })
+	log.cancel = n.replica.Submit(n.getTime(), request, func(response *protocol.Response) { log.responses = append(log.responses, response) })
 	n.deadline = 0
 	return log
 }
 
 // callLeader submits request to the leader and waits for the first response.
-func (c *testCluster) callLeader(request *Request) *responseLog {
+func (c *testCluster) callLeader(request *protocol.Request) *responseLog {
 	c.t.Helper()
 	log := c.waitForLeader().submitRequest(request)
 	c.waitUntil("the request is answered", func() bool { return len(log.responses) > 0 })
 	return log
 }
 
-func (c *testCluster) mustCall(request *Request) *Response {
+func (c *testCluster) mustCall(request *protocol.Request) *protocol.Response {
 	c.t.Helper()
 	response := c.callLeader(request).getLast()
 	if response.Err != nil {
@@ -222,6 +225,6 @@ func (c *testCluster) mustCall(request *Request) *Response {
 	return response
 }
 
-func (c *testCluster) getHealth() *Health {
-	return c.mustCall(&Request{Operation: &HealthQuery{}}).Health
+func (c *testCluster) getHealth() *protocol.Health {
+	return c.mustCall(&protocol.Request{Operation: &protocol.HealthQuery{}}).Health
 }

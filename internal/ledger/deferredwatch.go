@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
 // maxWatchDelay is how long a watch waits for a proposal before it starts with a read of its own.
@@ -17,17 +18,17 @@ type deferredWatches struct {
 }
 
 type deferredWatch struct {
-	request *Request
-	call    *call
+	request *protocol.Request
+	call    *protocol.Call
 }
 
 // deferWatch reports whether request is a watch that now waits for the next proposal.
-func (r *Replica) deferWatch(now monotonic.Time, request *Request, c *call) bool {
-	query := request.getWatchQuery()
+func (r *Replica) deferWatch(now monotonic.Time, request *protocol.Request, c *protocol.Call) bool {
+	query := request.GetWatchQuery()
 	if query == nil {
 		return false
 	}
-	if e, _ := r.state.findEntry(query.ID); e == nil || e.getOutcome(LevelDelivered) != OutcomePending {
+	if e, _ := r.state.FindEntry(query.ID); e == nil || e.GetOutcome(protocol.LevelDelivered) != protocol.OutcomePending {
 		return false
 	}
 	deferred := &r.leadership.deferredWatches
@@ -45,15 +46,15 @@ func (d *deferredWatches) takeAll() (waiting []deferredWatch) {
 
 func (r *Replica) startWatches(watches []deferredWatch) {
 	for _, watch := range watches {
-		if watch.call.isActive() {
+		if watch.call.IsActive() {
 			r.watchMessage(watch.request, watch.call)
 		}
 	}
 }
 
-func failWatches(watches []deferredWatch, err *Error) {
+func failWatches(watches []deferredWatch, err *protocol.Error) {
 	for _, watch := range watches {
-		watch.call.sendError(err)
+		watch.call.SendError(err)
 	}
 }
 
@@ -66,6 +67,6 @@ func (r *Replica) advanceDeferredWatches(now monotonic.Time) monotonic.Time {
 		return deferred.dueAt
 	}
 	watches := deferred.takeAll()
-	r.readLinearizably(now, func(err *Error) { failWatches(watches, err) }, func(monotonic.Time) { r.startWatches(watches) })
+	r.readLinearizably(now, func(err *protocol.Error) { failWatches(watches, err) }, func(monotonic.Time) { r.startWatches(watches) })
 	return monotonic.Never
 }

@@ -9,34 +9,37 @@ import (
 	"github.com/kernwick/kernwick/internal/base/paging"
 	"github.com/kernwick/kernwick/internal/ledger/audit"
 	"github.com/kernwick/kernwick/internal/ledger/export"
+	"github.com/kernwick/kernwick/internal/ledger/fsm"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/storage/pagestore"
 )
 
 // Capture is a ledger's state at one instant, which a job can export while the ledger continues.
 type Capture struct {
-	view   *snapshotView
+	view   *fsm.SnapshotView
 	pages  *pagestore.View
-	config stateConfig
+	config fsm.Config
 	audit  audit.Config
 }
 
 // CaptureState calls done, possibly before it returns, with a state that has everything that was committed before now.
 // From the call on, the Host must keep each payload that the replica releases.
-func (r *Replica) CaptureState(now monotonic.Time, done func(*Capture, *Error)) {
+func (r *Replica) CaptureState(now monotonic.Time, done func(*Capture, *protocol.Error)) {
 	if !r.IsLeader() {
 		done(nil, r.newNotLeaderError())
 		return
 	}
-	r.readLinearizably(now, func(err *Error) { done(nil, err) }, func(monotonic.Time) {
+	r.readLinearizably(now, func(err *protocol.Error) { done(nil, err) }, func(monotonic.Time) {
 		captured := &Capture{
-			view: r.state.captureSnapshot(), config: r.getStateConfig(), audit: audit.Config{FS: r.config.FS, Logger: r.config.Logger},
+			view: r.state.CaptureSnapshot(), config: r.getStateConfig(), audit: audit.Config{FS: r.config.FS, Logger: r.config.Logger},
 		}
 		captured.pages = r.pages.NewView(false)
-		captured.config.observer, captured.config.pages = silentObserver{}, capturedPages{captured.pages}
+		captured.config.Observer, captured.config.Pages = fsm.SilentObserver{}, capturedPages{captured.pages}
 		r.auditLog.Flush(func(monotonic.Time) {
 			if r.auditLog.GetUsage().IsFailing || r.countMissingAuditEvents() > 0 {
 				captured.Close()
-				done(nil, errorf(Unavailable, "site", "leader %s cannot write its audit log, or is still copying it", r.config.Self))
+				done(nil, protocol.Errorf(protocol.Unavailable, "site", "leader %s cannot write its audit log, or is still copying it", r.config.Self))
 				return
 			}
 			done(captured, nil)
@@ -48,16 +51,16 @@ func (r *Replica) CaptureState(now monotonic.Time, done func(*Capture, *Error)) 
 func (c *Capture) WriteExport(output io.Writer) error {
 	// The round trip gives the job a state of its own, whose caches the core does not use.
 	var snapshot bytes.Buffer
-	if err := c.view.writeSnapshot(&snapshot); err != nil {
+	if err := c.view.WriteSnapshot(&snapshot); err != nil {
 		return err
 	}
-	restored, err := restoreState(&snapshot, c.config, c.pages, &messageView{})
+	restored, err := fsm.RestoreState(&snapshot, c.config, c.pages, &messages.View{})
 	if err != nil {
 		return err
 	}
 	writer := export.NewWriter(output)
-	exported := exporter{state: restored.finishRestore(), writeRecord: writer.WriteRecord}
-	if err := exported.writeState(); err != nil {
+	exported := fsm.Exporter{State: restored.FinishRestore(), WriteRecord: writer.WriteRecord}
+	if err := exported.WriteState(); err != nil {
 		return err
 	}
 	err = audit.VisitEncodedEvents(c.audit, exported.AuditHead, func(encoded []byte) { writer.WriteRecord(&export.AuditEvent{Encoded: encoded}) })

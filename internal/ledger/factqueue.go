@@ -5,6 +5,10 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger/fsm"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/zones"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/model/zonestate"
@@ -37,13 +41,13 @@ type factQueue struct {
 }
 
 type queuedFacts struct {
-	target *site
+	target *core.Site
 	batch  receipt.Batch
 }
 
 func (q *factQueue) isEmpty() bool { return len(q.sites) == 0 }
 
-func (q *factQueue) getBatch(now monotonic.Time, target *site) *receipt.Batch {
+func (q *factQueue) getBatch(now monotonic.Time, target *core.Site) *receipt.Batch {
 	if q.isEmpty() {
 		q.queuedAt = now
 	}
@@ -58,11 +62,11 @@ func (q *factQueue) getBatch(now monotonic.Time, target *site) *receipt.Batch {
 
 // MergeFacts queues facts about members of site. It drops them unless IsLeader.
 func (r *Replica) MergeFacts(now monotonic.Time, site string, facts []receipt.Fact, isUrgent bool) {
-	target := r.state.findSite(site)
+	target := r.state.FindSite(site)
 	if target == nil || !r.IsLeader() {
 		return
 	}
-	r.leadership.admission.observeFacts(target, facts)
+	r.leadership.admission.ObserveFacts(target, facts)
 	for _, fact := range facts {
 		r.queueWithholding(target, &fact)
 		r.retainIfEarly(site, &fact, isUrgent)
@@ -70,23 +74,23 @@ func (r *Replica) MergeFacts(now monotonic.Time, site string, facts []receipt.Fa
 	}
 }
 
-func (r *Replica) queueFact(now monotonic.Time, target *site, fact receipt.Fact, isUrgent bool) {
+func (r *Replica) queueFact(now monotonic.Time, target *core.Site, fact receipt.Fact, isUrgent bool) {
 	const factBytes, incarnationBytes = 160, 16
 	queue := r.leadership.selectFactQueue(&fact, isUrgent)
 	if queue.byteCount >= maxQueuedFactBytes {
 		return
 	}
-	if target == r.state.own {
+	if target == r.state.Own {
 		r.checkWitnessedMessage(now, message.ID{Sender: fact.Sender, Serial: fact.End()}, fact.Members)
 	}
-	if !namesEveryStart(&fact) {
+	if !zones.NamesEveryStart(&fact) {
 		fact.Incarnations = nil
 	}
-	if target == r.state.own {
-		r.state.omitDuplicates(&fact)
+	if target == r.state.Own {
+		r.state.OmitDuplicates(&fact)
 	}
 	fact.Detail = fact.Detail[:min(len(fact.Detail), receipt.MaxDetailLength)]
-	for _, later := range r.state.splitAtReplacements(target, &fact) {
+	for _, later := range r.state.SplitAtReplacements(target, &fact) {
 		r.queueFact(now, target, later, isUrgent)
 	}
 	queue.getBatch(now, target).AddFact(&fact)
@@ -141,10 +145,10 @@ func (r *Replica) advanceFactQueue(now monotonic.Time, queue *factQueue, extraSp
 // proposeFacts empties queue, and proposes the part that changes the state. If the group
 // becomes busy meanwhile, the rest is lost until relays repeat it.
 func (r *Replica) proposeFacts(now monotonic.Time, queue *factQueue) {
-	var batches []siteFacts
+	var batches []messages.SiteFacts
 	byteCount := 0
 	proposeBatches := func() {
-		if r.proposeCommand(now, &command{Facts: batches}, func(monotonic.Time, result) { queue.inFlightCount-- }) == nil {
+		if r.proposeCommand(now, &fsm.Command{Facts: batches}, func(monotonic.Time, fsm.Result) { queue.inFlightCount-- }) == nil {
 			queue.inFlightCount, queue.proposedAt = queue.inFlightCount+1, now
 		}
 		batches, byteCount = nil, 0
@@ -153,11 +157,11 @@ func (r *Replica) proposeFacts(now monotonic.Time, queue *factQueue) {
 		target, facts := queue.sites[i].target, queue.sites[i].batch.Take()
 		if queue == &r.leadership.appliedFacts.factQueue {
 			// Each of these reaches back over seconds of messages, which the reduction then visits only once.
-			facts = splitOverlaps(facts)
+			facts = fsm.SplitOverlaps(facts)
 		}
-		for _, narrowed := range r.state.reduceFacts(target, facts) {
-			if len(batches) == 0 || batches[len(batches)-1].Site != target.name {
-				batches = append(batches, siteFacts{Site: target.name})
+		for _, narrowed := range r.state.ReduceFacts(target, facts) {
+			if len(batches) == 0 || batches[len(batches)-1].Site != target.Name {
+				batches = append(batches, messages.SiteFacts{Site: target.Name})
 			}
 			data := &batches[len(batches)-1].Data
 			byteCount -= len(*data)

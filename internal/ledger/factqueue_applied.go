@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
 const (
@@ -20,40 +21,27 @@ const (
 type appliedFactQueue struct {
 	factQueue
 	// calls has every request in progress that depends on these facts, and some that have ended.
-	calls       []*call
+	calls       []*protocol.Call
 	polledUntil monotonic.Time
 }
 
-func (q *appliedFactQueue) noteRequest(now monotonic.Time, request *Request, c *call) {
-	if !request.needsAppliedFacts() {
+func (q *appliedFactQueue) noteRequest(now monotonic.Time, request *protocol.Request, c *protocol.Call) {
+	if !request.NeedsAppliedFacts() {
 		return
 	}
 	if len(q.calls) == cap(q.calls) {
-		q.calls = slices.DeleteFunc(q.calls, func(other *call) bool { return !other.isActive() })
+		q.calls = slices.DeleteFunc(q.calls, func(other *protocol.Call) bool { return !other.IsActive() })
 		q.calls = slices.Grow(q.calls, len(q.calls))
 	}
 	q.calls, q.polledUntil = append(q.calls, c), now.Add(appliedPollTimeout)
 }
 
 func (q *appliedFactQueue) getExtraSpacing(now monotonic.Time) time.Duration {
-	for len(q.calls) > 0 && !q.calls[len(q.calls)-1].isActive() {
+	for len(q.calls) > 0 && !q.calls[len(q.calls)-1].IsActive() {
 		q.calls = slices.Delete(q.calls, len(q.calls)-1, len(q.calls))
 	}
 	if len(q.calls) > 0 || now < q.polledUntil {
 		return 0
 	}
 	return appliedFactSpacing
-}
-
-// needsAppliedFacts includes every watch of a status, which has both levels.
-func (r *Request) needsAppliedFacts() bool {
-	switch query := r.Operation.(type) {
-	case *EventsQuery:
-		return !query.SkipApplied
-	case *StatusQuery:
-		return query.Watch && (query.Sender == nil || query.Sender.Level == LevelApplied)
-	case *ClearanceQuery:
-		return query.Level == LevelApplied
-	}
-	return false
 }

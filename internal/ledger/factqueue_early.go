@@ -24,7 +24,7 @@ func (r *Replica) retainIfEarly(site string, fact *receipt.Fact, isUrgent bool) 
 	if commitIndex <= r.group.AppliedIndex() || early.Len() >= maxEarlyFactCount {
 		return
 	}
-	if origin := r.state.senders[fact.Sender]; origin == nil || fact.Last > origin.lastSequence {
+	if origin := r.state.Senders[fact.Sender]; origin == nil || fact.Last > origin.LastSequence {
 		early.Push(earlyFact{site: site, fact: *fact, isUrgent: isUrgent, commitIndex: commitIndex})
 	}
 }
@@ -32,7 +32,7 @@ func (r *Replica) retainIfEarly(site string, fact *receipt.Fact, isUrgent bool) 
 func (r *Replica) mergeEarlyFacts(now monotonic.Time) {
 	for early := &r.leadership.earlyFacts; early.Len() > 0 && early.Items()[0].commitIndex <= r.group.AppliedIndex(); {
 		next := early.Pop()
-		if target := r.state.findSite(next.site); target != nil {
+		if target := r.state.FindSite(next.site); target != nil {
 			r.queueFact(now, target, next.fact, next.isUrgent)
 		}
 	}

@@ -15,7 +15,7 @@ type feedLoad struct {
 
 // ObserveFeedLoad records a report of site. It lapses unless it is repeated, so a site that is cut off blocks no publish.
 func (r *Replica) ObserveFeedLoad(now monotonic.Time, site string, percent int) {
-	if r.leadership != nil && r.state.findSite(site) != nil {
+	if r.leadership != nil && r.state.FindSite(site) != nil {
 		r.leadership.feedLoads[site] = feedLoad{percent: percent, reportedAt: now}
 	}
 }
@@ -33,14 +33,4 @@ func (r *Replica) listFullSites(now monotonic.Time, priority message.Priority) (
 	}
 	slices.Sort(sites)
 	return sites
-}
-
-func (s *stateCore) checkFullSites(request *Publish, targets []SiteTargets, fullSites []string) *Error {
-	for _, inSite := range targets {
-		if (inSite.isUnresolved || !inSite.Targets.IsEmpty()) && slices.Contains(fullSites, inSite.Site) {
-			return errorf(NoCapacity, "to", "the relays of site %s have no memory for more %s messages from site %s; shorten retention, or raise max_message_memory there",
-				inSite.Site, request.Priority, s.siteName)
-		}
-	}
-	return nil
 }

@@ -11,11 +11,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/google/go-cmp/cmp"
 
-	"github.com/kernwick/kernwick/internal/model/codec"
+	"github.com/kernwick/kernwick/internal/ledger/fsm"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
 // cborSchema has one line for each field, array layout and enumeration value that the CBOR encoding depends on.
@@ -87,11 +87,11 @@ func (s cborSchema) addValueNames(encoded reflect.Type) {
 func TestCBORSchemaKeepsItsRecordedLines(t *testing.T) {
 	schema := cborSchema{}
 	for _, encoded := range []reflect.Type{
-		reflect.TypeFor[command](), reflect.TypeFor[snapshotHeader](), reflect.TypeFor[Response](), reflect.TypeFor[auditExchange](),
+		reflect.TypeFor[fsm.Command](), reflect.TypeFor[fsm.SnapshotHeader](), reflect.TypeFor[protocol.Response](), reflect.TypeFor[auditExchange](),
 	} {
 		schema.addType(encoded)
 	}
-	for key, operation := range AllOperations() {
+	for key, operation := range protocol.AllOperations() {
 		schema[fmt.Sprint("ledger.Request operation ", key, " ", schema.addType(reflect.TypeOf(operation)))] = true
 	}
 	const path = "testdata/cbor-schema.txt"
@@ -105,16 +105,5 @@ func TestCBORSchemaKeepsItsRecordedLines(t *testing.T) {
 	}
 	if difference := cmp.Diff(strings.Split(strings.TrimSpace(string(recorded)), "\n"), actual); difference != "" {
 		t.Errorf("%s differs. After a release, a change needs a new relay protocol version (-recorded +actual):\n%s", path, difference)
-	}
-}
-
-func TestMessagesBetweenVotersKeepTheirRecordedBytes(t *testing.T) {
-	var querier clock
-	query := querier.makeQuery(300)
-	reader := codec.NewReader(query[1:])
-	leader := clock{boundedID: 7, upperOffset: int64(time.Microsecond)}
-	actual := fmt.Sprintf("%x %x %x", []byte{consensusMessage, auditMessage}, query, leader.answerQuery(24, &reader))
-	if expected := "0003 01ac02 02ac02078008"; actual != expected {
-		t.Errorf("the other kinds, the clock query and its answer are %s, expected %s", actual, expected)
 	}
 }

@@ -1,12 +1,12 @@
 package ledger
 
 import (
-	"strconv"
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/ledger/charter"
-	"github.com/kernwick/kernwick/internal/model/history"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
+	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/storage/store"
@@ -17,7 +17,7 @@ const allPositionsUnknown = "robot-0:unknown_position robot-1:unknown_position r
 // lostHistory is what relays and devices know of the time before a cold start.
 type lostHistory struct {
 	lastID message.ID
-	feed   FeedWitness
+	feed   protocol.FeedWitness
 }
 
 // restartFromDisks moves robot 1 into the zone "empty", publishes a message, and restarts every voter from prepareDisk's result.
@@ -26,9 +26,9 @@ func (c *testCluster) restartFromDisks(prepareDisk func(*testNode) *store.MemFS)
 	for _, node := range c.nodes {
 		disks = append(disks, prepareDisk(node))
 	}
-	c.mustCall(&Request{Operation: &SetPositions{Positions: map[string][]string{"s00-robot-1": {"empty"}}}})
-	lastID := c.mustCall(&Request{Operation: newPublish("class=robot")}).Status.ID
-	witness := FeedWitness{Site: "s01", Epoch: lastID.Serial.Epoch, Head: c.waitForLeader().replica.Feed("s01").Head()}
+	c.mustCall(&protocol.Request{Operation: &protocol.SetPositions{Positions: map[string][]string{"s00-robot-1": {"empty"}}}})
+	lastID := c.mustCall(&protocol.Request{Operation: ledgertest.NewPublish("class=robot")}).Status.ID
+	witness := protocol.FeedWitness{Site: "s01", Epoch: lastID.Serial.Epoch, Head: c.waitForLeader().replica.Feed("s01").Head()}
 	c.runFor(2 * time.Second)
 	for i, node := range c.nodes {
 		node.cutPower()
@@ -41,61 +41,33 @@ func (c *testCluster) restartFromDisks(prepareDisk func(*testNode) *store.MemFS)
 	return lostHistory{lastID: lastID, feed: witness}
 }
 
-func (c *testCluster) publishClosure(zone string) *ClearanceQuery {
-	return &ClearanceQuery{ID: c.mustCall(&Request{Operation: newClosure(zone)}).Status.ID, Zone: zone}
+func (c *testCluster) publishClosure(zone string) *protocol.ClearanceQuery {
+	return &protocol.ClearanceQuery{ID: c.mustCall(&protocol.Request{Operation: ledgertest.NewClosure(zone)}).Status.ID, Zone: zone}
 }
 
 func createEmptyDisk(*testNode) *store.MemFS { return store.NewMemFS() }
 
 func TestRecoveryFromEmptyDisksIsHeldBeforeAnyRobotIsHeard(t *testing.T) {
-	c := newTestCluster(t, Limits{})
+	c := newTestCluster(t, protocol.Limits{})
 	c.restartFromDisks(createEmptyDisk)
 	leader := c.waitForLeader()
-	c.runFor(witnessTimeout)
-	leader.replica.ObservePresence(leader.getTime(), Presence{Connected: memberset.Of(robot1)})
+	c.runFor(core.WitnessTimeout)
+	leader.replica.ObservePresence(leader.getTime(), Presence{Connected: memberset.Of(ledgertest.Robot1)})
 	query := c.publishClosure("empty")
 	c.expectClearance(query, "held "+allPositionsUnknown)
-	c.confirmDelivery(query.ID, robot1)
+	c.confirmDelivery(query.ID, ledgertest.Robot1)
 	c.runFor(100 * time.Millisecond)
 	c.expectClearance(query, "held "+allPositionsUnknown)
 }
 
 func TestEpochOfARecoveryExceedsALostOneAfterTheWallClockWentBack(t *testing.T) {
-	c := newTestCluster(t, Limits{})
+	c := newTestCluster(t, protocol.Limits{})
 	for _, node := range c.nodes {
 		node.wallOffset = -time.Hour
 	}
 	lost := c.restartFromDisks(createEmptyDisk)
-	c.mustCall(&Request{Operation: &lost.feed})
+	c.mustCall(&protocol.Request{Operation: &lost.feed})
 	if query := c.publishClosure("empty"); !query.ID.Serial.After(lost.lastID.Serial) {
 		t.Fatalf("serial %v does not follow the lost serial %v", query.ID.Serial, lost.lastID.Serial)
 	}
-}
-
-func TestLedgerThatIsRecoveredWithoutALogHasNoPositions(t *testing.T) {
-	s := newState(stateConfig{siteName: "s00", observer: &payloadCounter{}})
-	s.applyCharter(charter.Charter{History: history.Identity{Number: 2, ID: 1}, Kind: charter.Recover, Roster: newTestRoster("s00", 4)}, history.Position{})
-	s.applyCommand(&command{Epoch: 1})
-	expectEqual(t, "positioned members", 0, s.members.positioned.Len())
-}
-
-func TestDelayedCopyOfACallChangesNothing(t *testing.T) {
-	f := newFixture(t)
-	newCall := func(callID string, request Request) *Request {
-		request.Nonce = ComputeNonce(callID, &request)
-		return &request
-	}
-	publish := Request{Operation: newPublish("site=s00,zone=empty", func(p *Publish) { p.IdempotencyKey = "key" })}
-	moveTo := func(zone string) Request {
-		return Request{Operation: &SetPositions{Positions: map[string][]string{"s00-robot-0": {zone}}}}
-	}
-	expectError(t, f.submitRequest(newCall("first", publish)).err, Invalid, "to")
-	f.mustSubmit(newCall("first", moveTo("z1")))
-	f.mustSubmit(newCall("first", moveTo("empty")))
-	for number := range maxNonceCount {
-		f.mustSubmit(newCall(strconv.Itoa(number), Request{Operation: &DeclareZones{Zones: []string{"z0"}}}))
-	}
-	f.mustSubmit(newCall("first", moveTo("z1")))
-	expectError(t, f.submitRequest(newCall("first", publish)).err, Invalid, "to")
-	expectEqual(t, "targets of a retry with the same key", 1, f.mustSubmit(newCall("second", publish)).entry.requiredCount)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/kernwick/kernwick/internal/base/job"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/consensus"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/roster"
@@ -30,7 +31,7 @@ type Host interface {
 	// HandleFeedChange reports that the feed for a target site grew or was replaced.
 	HandleFeedChange(site string)
 	// CallLedger sends request to the ledger of another site until it is answered or cancelled. It may call respond before it returns.
-	CallLedger(now monotonic.Time, site string, request *Request, respond func(monotonic.Time, *Response)) (cancel func())
+	CallLedger(now monotonic.Time, site string, request *protocol.Request, respond func(monotonic.Time, *protocol.Response)) (cancel func())
 }
 
 // ReplicaConfig configures one voter's replica of one site's ledger.
@@ -44,7 +45,7 @@ type ReplicaConfig struct {
 	Random   *rand.ChaCha8
 	WallTime func() time.Time
 	Logger   *slog.Logger
-	Limits   Limits
+	Limits   protocol.Limits
 	Host     Host
 	// GetPayloadHoldings says which of the retained payloads are durable. Nil means all.
 	GetPayloadHoldings func() consensus.Holdings

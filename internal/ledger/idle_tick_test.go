@@ -3,11 +3,14 @@ package ledger
 import (
 	"testing"
 	"time"
+
+	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
 func TestRepeatedColdStartsDoNotStopRetention(t *testing.T) {
-	c := newTestCluster(t, Limits{})
-	id := c.mustCall(&Request{Operation: newPublish("site=s00", func(p *Publish) { p.Retention = 40 * time.Second })}).Status.ID
+	c := newTestCluster(t, protocol.Limits{})
+	id := c.mustCall(&protocol.Request{Operation: ledgertest.NewPublish("site=s00", func(p *protocol.Publish) { p.Retention = 40 * time.Second })}).Status.ID
 	for range 4 {
 		c.runFor(22 * time.Second)
 		for _, node := range c.nodes {
@@ -16,5 +19,5 @@ func TestRepeatedColdStartsDoNotStopRetention(t *testing.T) {
 		}
 		c.waitForLeader()
 	}
-	expectEqual(t, "expired", true, c.mustCall(&Request{Operation: &StatusQuery{ID: id}}).Status.Expired)
+	ledgertest.ExpectEqual(t, "expired", true, c.mustCall(&protocol.Request{Operation: &protocol.StatusQuery{ID: id}}).Status.Expired)
 }

@@ -12,6 +12,9 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger/audit"
 	"github.com/kernwick/kernwick/internal/ledger/consensus"
 	"github.com/kernwick/kernwick/internal/ledger/export"
+	"github.com/kernwick/kernwick/internal/ledger/fsm"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
+	"github.com/kernwick/kernwick/internal/ledger/voterrecord"
 	"github.com/kernwick/kernwick/internal/storage/pagestore"
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
@@ -25,7 +28,7 @@ type ImportConfig struct {
 	// Files are those of the site's replica, which may be running. Log is empty, and is the only part that changes.
 	Files, Log store.FS
 	// Limits decide which messages are archived, so MessageCacheBytes must be equal on all voters.
-	Limits Limits
+	Limits protocol.Limits
 	Logger *slog.Logger
 }
 
@@ -46,13 +49,13 @@ func WriteImportedLog(config ImportConfig, input io.Reader) (summary *export.Sum
 	if err != nil {
 		return nil, err
 	}
-	imported := newImporter(stateConfig{siteName: config.Site, observer: silentObserver{}, pages: pages, cacheBytes: int(limits.MessageCacheBytes)}, &limits)
+	imported := fsm.NewImporter(fsm.Config{SiteName: config.Site, Observer: fsm.SilentObserver{}, Pages: pages, CacheBytes: int(limits.MessageCacheBytes)}, &limits)
 	summary = &export.Summary{}
 	for record, err := range export.ReadRecords(input) {
 		if event, isEvent := record.(*export.AuditEvent); isEvent {
 			err = events.AddEvent(event.Encoded)
 		} else if err == nil {
-			err = imported.addRecord(record)
+			err = imported.AddRecord(record)
 		}
 		if err == nil && pages.BufferedBytes() > maxUnsyncedImportBytes {
 			err = pages.syncPages()
@@ -62,14 +65,14 @@ func WriteImportedLog(config ImportConfig, input io.Reader) (summary *export.Sum
 		}
 		summary.AddRecord(record)
 	}
-	if err := imported.finishState(); err != nil {
+	if err := imported.FinishState(); err != nil {
 		return nil, err
 	}
-	view := imported.captureSnapshot()
+	view := imported.CaptureSnapshot()
 	if err := cmp.Or(pages.syncPages(), events.Flush()); err != nil {
 		return nil, err
 	}
-	return summary, consensus.WriteImportedSnapshot(config.Log, imported.listStayingVoters(), view.writeSnapshot)
+	return summary, consensus.WriteImportedSnapshot(config.Log, imported.ListStayingVoters(), view.WriteSnapshot)
 }
 
 // blockingPages is a page store that runs its jobs on the caller's goroutine.
@@ -99,12 +102,12 @@ func (p *blockingPages) syncPages() (err error) {
 
 // UsesImport reports whether a charter has made the import with importID the replica's log, or an earlier one that it keeps.
 func (r *Replica) UsesImport(importID uint64) bool {
-	name := formatImportName(importID)
-	return slices.Contains(r.standing.record.listLogs(), name) || slices.Contains(r.standing.stored.listLogs(), name)
+	name := voterrecord.FormatImportName(importID)
+	return slices.Contains(r.standing.record.ListLogs(), name) || slices.Contains(r.standing.stored.ListLogs(), name)
 }
 
 // HasState reports whether the replica has loaded the log that its charter names, and so retains its payloads.
-func (r *Replica) HasState() bool { return !r.hasFailed() && r.state.own != nil }
+func (r *Replica) HasState() bool { return !r.hasFailed() && r.state.Own != nil }
 
 // installImportedAudit precedes the opening of the log that the record names. No job may be running.
 func (r *Replica) installImportedAudit() error {
@@ -112,7 +115,7 @@ func (r *Replica) installImportedAudit() error {
 	if logName == "" {
 		return nil
 	}
-	movedCount, err := audit.InstallImported(r.config.FS, logName+logSeparator)
+	movedCount, err := audit.InstallImported(r.config.FS, logName+voterrecord.LogSeparator)
 	if movedCount > 0 {
 		r.auditLog.Reload()
 	}

@@ -7,6 +7,8 @@ import (
 
 	"github.com/kernwick/kernwick/internal/ledger/audit"
 	"github.com/kernwick/kernwick/internal/ledger/keylock"
+	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/receipt"
@@ -16,30 +18,24 @@ import (
 	"github.com/kernwick/kernwick/internal/transport/datagram"
 )
 
-const (
-	robot0Name = "s00-robot-0"
-	// lockTimeout covers a confirmation of a duplicate, the wait for silence, and the reports.
-	lockTimeout = keylock.OverlapTimeout + silenceTimeout + 4*StartReportInterval
-)
-
 // runMachines reports for duration, as a relay does, that the given starts of robot0 run and confirm the closure of query.
-func (c *testCluster) runMachines(query *ClearanceQuery, duration time.Duration, starts ...receipt.Start) {
-	period := SightingPeriod{Starts: starts}
-	for range duration / StartReportInterval {
-		period.Since = c.mustCall(&Request{Operation: &StartReport{Periods: []SightingPeriod{period}}}).Time
+func (c *testCluster) runMachines(query *protocol.ClearanceQuery, duration time.Duration, starts ...receipt.Start) {
+	period := protocol.SightingPeriod{Starts: starts}
+	for range duration / protocol.StartReportInterval {
+		period.Since = c.mustCall(&protocol.Request{Operation: &protocol.StartReport{Periods: []protocol.SightingPeriod{period}}}).Time
 		leader := c.waitForLeader()
 		for _, start := range starts {
-			leader.replica.MergeFacts(leader.getTime(), "s00", []receipt.Fact{newFact(query.ID, receipt.Delivered, start.Incarnation, robot0)}, true)
+			leader.replica.MergeFacts(leader.getTime(), "s00", []receipt.Fact{ledgertest.NewFact(query.ID, receipt.Delivered, start.Incarnation, ledgertest.Robot0)}, true)
 		}
-		c.runFor(StartReportInterval)
+		c.runFor(protocol.StartReportInterval)
 	}
 }
 
 // runStarts is runMachines for starts without a machine ID.
-func (c *testCluster) runStarts(query *ClearanceQuery, duration time.Duration, incarnations ...receipt.Incarnation) {
+func (c *testCluster) runStarts(query *protocol.ClearanceQuery, duration time.Duration, incarnations ...receipt.Incarnation) {
 	var starts []receipt.Start
 	for _, incarnation := range incarnations {
-		starts = append(starts, receipt.Start{Member: robot0, Incarnation: incarnation})
+		starts = append(starts, receipt.Start{Member: ledgertest.Robot0, Incarnation: incarnation})
 	}
 	c.runMachines(query, duration, starts...)
 }
@@ -47,24 +43,24 @@ func (c *testCluster) runStarts(query *ClearanceQuery, duration time.Duration, i
 // reportRobots reports that each robot runs as incarnation, until they hold their keys.
 func (c *testCluster) reportRobots(incarnation receipt.Incarnation) {
 	var starts []receipt.Start
-	for _, robot := range allRobots {
+	for _, robot := range ledgertest.AllRobots {
 		starts = append(starts, receipt.Start{Member: robot, Incarnation: incarnation})
 	}
-	c.runMachines(&ClearanceQuery{}, silenceTimeout+3*StartReportInterval, starts...)
+	c.runMachines(&protocol.ClearanceQuery{}, protocol.SilenceTimeout+3*protocol.StartReportInterval, starts...)
 }
 
 func (c *testCluster) getLock(member memberset.Index) keylock.Lock {
-	return c.waitForLeader().replica.state.members.states[member].Lock
+	return c.waitForLeader().replica.state.Members.States[member].Lock
 }
 
-func (c *testCluster) requestRegistration(member memberset.Index, machineID uint64) *Response {
-	return c.callLeader(&Request{Operation: &Register{
+func (c *testCluster) requestRegistration(member memberset.Index, machineID uint64) *protocol.Response {
+	return c.callLeader(&protocol.Request{Operation: &protocol.Register{
 		Member: member, Nonce: c.random.Uint64(), Expected: c.getLock(member).Latest, Capabilities: identity.Capabilities{MachineID: machineID},
 	}}).getLast()
 }
 
 func (c *testCluster) registerStart() receipt.Incarnation {
-	return c.requestRegistration(robot0, 0).Registered.Incarnation
+	return c.requestRegistration(ledgertest.Robot0, 0).Registered.Incarnation
 }
 
 func (c *testCluster) waitForKey(member memberset.Index) {
@@ -75,89 +71,69 @@ func (c *testCluster) waitForKey(member memberset.Index) {
 // expectLeaseHolder checks the start of robot0 to which the site's feed permits a lease.
 func (c *testCluster) expectLeaseHolder(expected receipt.Incarnation) {
 	c.t.Helper()
-	expectEqual(c.t, "holder in the feed", expected, c.waitForLeader().replica.Feed("s00").Base.Leases.GetTerms(robot0).Holder)
+	ledgertest.ExpectEqual(c.t, "holder in the feed", expected, c.waitForLeader().replica.Feed("s00").Base.Leases.GetTerms(ledgertest.Robot0).Holder)
 }
 
 func (c *testCluster) confirmOriginal(incarnation receipt.Incarnation) {
 	c.t.Helper()
-	c.mustCall(&Request{Operation: &ConfirmOriginal{Name: robot0Name, Incarnation: incarnation}})
+	c.mustCall(&protocol.Request{Operation: &protocol.ConfirmOriginal{Name: ledgertest.Robot0Name, Incarnation: incarnation}})
 }
 
-// grantKey gives member's key to its waiting start, as a leader does that applied the revocation at revokedAt.
-func (f *fixture) grantKey(member memberset.Index, revokedAt time.Duration) {
-	granted := grant{Member: member, Incarnation: f.members.states[member].Lock.Start, RevokedAt: lowerTime(revokedAt)}
-	f.stampAndApply(&command{Locks: &lockChanges{Grants: []grant{granted}}})
-}
-
-// newLockCluster returns a cluster in which firstStart of robot0 has just been heard, and has confirmed the closure of the query.
-func newLockCluster(t *testing.T) (*testCluster, *ClearanceQuery) {
-	c := newTestCluster(t, Limits{})
+// newLockCluster returns a cluster in which FirstStart of robot0 has just been heard, and has confirmed the closure of the query.
+func newLockCluster(t *testing.T) (*testCluster, *protocol.ClearanceQuery) {
+	c := newTestCluster(t, protocol.Limits{})
 	query := c.publishConfirmedClosure()
 	query.Watch = true
-	c.runStarts(query, 2*StartReportInterval, firstStart)
+	c.runStarts(query, 2*protocol.StartReportInterval, ledgertest.FirstStart)
 	return c, query
 }
 
-// newDuplicateCluster is newLockCluster after firstStart and secondStart have run together.
-func newDuplicateCluster(t *testing.T) (*testCluster, *ClearanceQuery) {
+// newDuplicateCluster is newLockCluster after FirstStart and SecondStart have run together.
+func newDuplicateCluster(t *testing.T) (*testCluster, *protocol.ClearanceQuery) {
 	c, query := newLockCluster(t)
-	c.runStarts(query, silenceTimeout, firstStart, c.registerStart())
+	c.runStarts(query, protocol.SilenceTimeout, ledgertest.FirstStart, c.registerStart())
 	c.expectClearance(query, "robot-0:duplicate")
 	c.expectLeaseHolder(0)
-	expectEqual(t, "duplicates", []string{robot0Name}, c.getHealth().Duplicates)
+	ledgertest.ExpectEqual(t, "duplicates", []string{ledgertest.Robot0Name}, c.getHealth().Duplicates)
 	return c, query
 }
 
 func TestRestartRevokesTheLeaseAtOnceAndGetsTheKeyAfterTheSilence(t *testing.T) {
 	c, query := newLockCluster(t)
-	c.expectLeaseHolder(firstStart)
+	c.expectLeaseHolder(ledgertest.FirstStart)
 	restarted := c.registerStart()
-	c.runStarts(query, silenceTimeout-3*StartReportInterval, restarted)
+	c.runStarts(query, protocol.SilenceTimeout-3*protocol.StartReportInterval, restarted)
 	c.expectLeaseHolder(0)
 	c.expectClearance(query, "robot-0:restarted")
-	c.runStarts(query, 4*StartReportInterval, restarted)
+	c.runStarts(query, 4*protocol.StartReportInterval, restarted)
 	c.expectLeaseHolder(restarted)
 	c.expectClearance(query, "clear")
 }
 
 func TestStartAfterALongSilenceWaitsOnlyForTheFormerLease(t *testing.T) {
 	c, _ := newLockCluster(t)
-	c.runFor(silenceTimeout)
+	c.runFor(protocol.SilenceTimeout)
 	query := c.publishUnconfirmedClosure()
-	c.confirmDelivery(query.ID, robot1, robot2, robot3)
+	c.confirmDelivery(query.ID, ledgertest.Robot1, ledgertest.Robot2, ledgertest.Robot3)
 	query.Watch = true
 	restarted := c.registerStart()
-	c.runStarts(query, 3*StartReportInterval, restarted)
+	c.runStarts(query, 3*protocol.StartReportInterval, restarted)
 	c.expectLeaseHolder(restarted)
 	c.expectClearance(query, "robot-0:restarted")
-	c.runStarts(query, 2*StartReportInterval, restarted)
+	c.runStarts(query, 2*protocol.StartReportInterval, restarted)
 	c.expectClearance(query, "clear")
 }
 
-func TestFormerLeaseLastsForTheLongestMaxStalenessAlsoInASnapshot(t *testing.T) {
-	const maxStaleness = 20 * time.Second
-	f := newFixture(t)
-	class := roster.ClassSettings{ZoneState: true, StopGuarantee: &roster.StopGuarantee{MaxStaleness: maxStaleness, BrakingTime: time.Second}}
-	f.mustSubmit(&Request{Operation: &SetSettings{Settings: newZoneSettings(class)}})
-	expectEqual(t, "end of the lease before a first start", 0, f.computeFormerMotionEnd(robot0))
-	f.registerNextStartOfRobot0()
-	revokedAt := f.elapsed
-	f.advanceTime(5 * time.Second)
-	f.grantKey(robot0, revokedAt)
-	f.reloadSnapshot()
-	expectEqual(t, "remaining motion", addClockMargin(maxStaleness+time.Second)-5*time.Second, f.computeFormerMotionEnd(robot0).Sub(f.appliedAt))
-}
-
 func TestMemberThatIsNoRobotGetsItsKeyWithoutAWait(t *testing.T) {
-	c := newTestCluster(t, Limits{})
+	c := newTestCluster(t, protocol.Limits{})
 	for range 2 {
-		start := c.requestRegistration(scanner, 0).Registered.Incarnation
+		start := c.requestRegistration(ledgertest.Scanner, 0).Registered.Incarnation
 		c.runFor(100 * time.Millisecond)
 		leases := &c.waitForLeader().replica.Feed("s00").Base.Leases
-		expectEqual(t, "leases of the start and of an unnamed one", []bool{true, true}, []bool{leases.PermitsLease(scanner, start), leases.PermitsLease(scanner, 0)})
+		ledgertest.ExpectEqual(t, "leases of the start and of an unnamed one", []bool{true, true}, []bool{leases.PermitsLease(ledgertest.Scanner, start), leases.PermitsLease(ledgertest.Scanner, 0)})
 	}
-	c.mustCall(&Request{Operation: &SetSettings{Settings: roster.Settings{RobotClasses: []string{"robot", "scanner"}}}})
-	expectEqual(t, "lease of an unnamed robot", false, c.waitForLeader().replica.Feed("s00").Base.Leases.PermitsLease(scanner, 0))
+	c.mustCall(&protocol.Request{Operation: &protocol.SetSettings{Settings: roster.Settings{RobotClasses: []string{"robot", "scanner"}}}})
+	ledgertest.ExpectEqual(t, "lease of an unnamed robot", false, c.waitForLeader().replica.Feed("s00").Base.Leases.PermitsLease(ledgertest.Scanner, 0))
 }
 
 func TestCrashLoopIsNoDuplicate(t *testing.T) {
@@ -165,19 +141,19 @@ func TestCrashLoopIsNoDuplicate(t *testing.T) {
 	for _, lifetime := range []time.Duration{0, 0, time.Second, 2 * time.Second, 0, 4 * time.Second, time.Second, 0} {
 		c.runStarts(query, lifetime, c.registerStart())
 	}
-	c.runStarts(query, lockTimeout, c.getLock(robot0).Latest)
+	c.runStarts(query, ledgertest.LockTimeout, c.getLock(ledgertest.Robot0).Latest)
 	c.expectClearance(query, "clear")
-	expectEqual(t, "events", nil, c.exportAudit(c.nodes, audit.KindDuplicate))
+	ledgertest.ExpectEqual(t, "events", nil, c.exportAudit(c.nodes, audit.KindDuplicate))
 }
 
 func TestDelayedPacketOrReportFromBeforeARestartIsNoDuplicate(t *testing.T) {
 	c, query := newLockCluster(t)
 	restarted := c.registerStart()
 	c.runFor(datagram.MaxLifetime)
-	late := SightingPeriod{Since: c.mustCall(&Request{Operation: &StartReport{}}).Time, Starts: []receipt.Start{{Member: robot0, Incarnation: firstStart}}}
+	late := protocol.SightingPeriod{Since: c.mustCall(&protocol.Request{Operation: &protocol.StartReport{}}).Time, Starts: []receipt.Start{{Member: ledgertest.Robot0, Incarnation: ledgertest.FirstStart}}}
 	for range 3 {
-		c.mustCall(&Request{Operation: &StartReport{Periods: []SightingPeriod{late, {Starts: late.Starts}}}})
-		c.runStarts(query, silenceTimeout, restarted)
+		c.mustCall(&protocol.Request{Operation: &protocol.StartReport{Periods: []protocol.SightingPeriod{late, {Starts: late.Starts}}}})
+		c.runStarts(query, protocol.SilenceTimeout, restarted)
 	}
 	c.expectClearance(query, "clear")
 }
@@ -185,14 +161,14 @@ func TestDelayedPacketOrReportFromBeforeARestartIsNoDuplicate(t *testing.T) {
 func TestWaitForTheKeyOutlastsALeaderChange(t *testing.T) {
 	for name, interrupt := range map[string]func(*testCluster){
 		"the leader fails": func(c *testCluster) {
-			c.runFor(silenceTimeout / 2)
+			c.runFor(protocol.SilenceTimeout / 2)
 			c.waitForLeader().cutPower()
 		},
 		"the quorum is lost": func(c *testCluster) {
 			for _, node := range c.nodes {
 				node.isIsolated = true
 			}
-			c.runFor(2 * silenceTimeout)
+			c.runFor(2 * protocol.SilenceTimeout)
 			for _, node := range c.nodes {
 				node.isIsolated = false
 			}
@@ -200,13 +176,13 @@ func TestWaitForTheKeyOutlastsALeaderChange(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, query := newLockCluster(t)
-			c.runStarts(query, StartReportInterval, c.registerStart())
+			c.runStarts(query, protocol.StartReportInterval, c.registerStart())
 			interrupt(c)
 			c.waitForLeader()
-			c.runStarts(query, firstReportsTimeout-StartReportInterval, secondStart)
+			c.runStarts(query, protocol.FirstReportsTimeout-protocol.StartReportInterval, ledgertest.SecondStart)
 			c.expectLeaseHolder(0)
-			c.runStarts(query, silenceTimeout, secondStart)
-			c.expectLeaseHolder(secondStart)
+			c.runStarts(query, protocol.SilenceTimeout, ledgertest.SecondStart)
+			c.expectLeaseHolder(ledgertest.SecondStart)
 		})
 	}
 }
@@ -216,35 +192,41 @@ func TestCopyGetsNoKeyWhileTheOriginalDialsAgain(t *testing.T) {
 	c.runStarts(query, credit.Lease, c.registerStart())
 	for range 2 {
 		c.expectLeaseHolder(0)
-		c.runStarts(query, 2*StartReportInterval, firstStart, secondStart)
+		c.runStarts(query, 2*protocol.StartReportInterval, ledgertest.FirstStart, ledgertest.SecondStart)
 	}
 	c.expectClearance(query, "robot-0:duplicate")
 }
 
 func TestOriginalThatReturnsAfterItsCopyGotTheKeyIsADuplicate(t *testing.T) {
 	c, query := newLockCluster(t)
-	c.runStarts(query, lockTimeout, c.registerStart())
-	c.expectLeaseHolder(secondStart)
-	c.runStarts(query, 2*StartReportInterval, firstStart)
+	c.runStarts(query, ledgertest.LockTimeout, c.registerStart())
+	c.expectLeaseHolder(ledgertest.SecondStart)
+	c.runStarts(query, 2*protocol.StartReportInterval, ledgertest.FirstStart)
 	c.expectClearance(query, "robot-0:duplicate")
 	c.expectLeaseHolder(0)
 }
 
 func TestDuplicateBlocksEveryZoneUntilItIsConfirmed(t *testing.T) {
-	for name, continueRunning := range map[string]func(*testCluster, *ClearanceQuery){
-		"the first start runs alone":  func(c *testCluster, query *ClearanceQuery) { c.runStarts(query, 40*time.Second, firstStart) },
-		"the second start runs alone": func(c *testCluster, query *ClearanceQuery) { c.runStarts(query, 40*time.Second, secondStart) },
-		"one machine restarts":        func(c *testCluster, query *ClearanceQuery) { c.runStarts(query, lockTimeout, c.registerStart()) },
-		"both machines restart": func(c *testCluster, query *ClearanceQuery) {
-			c.runStarts(query, lockTimeout, c.registerStart(), c.registerStart())
+	for name, continueRunning := range map[string]func(*testCluster, *protocol.ClearanceQuery){
+		"the first start runs alone": func(c *testCluster, query *protocol.ClearanceQuery) {
+			c.runStarts(query, 40*time.Second, ledgertest.FirstStart)
 		},
-		"the ledger restarts": func(c *testCluster, query *ClearanceQuery) {
+		"the second start runs alone": func(c *testCluster, query *protocol.ClearanceQuery) {
+			c.runStarts(query, 40*time.Second, ledgertest.SecondStart)
+		},
+		"one machine restarts": func(c *testCluster, query *protocol.ClearanceQuery) {
+			c.runStarts(query, ledgertest.LockTimeout, c.registerStart())
+		},
+		"both machines restart": func(c *testCluster, query *protocol.ClearanceQuery) {
+			c.runStarts(query, ledgertest.LockTimeout, c.registerStart(), c.registerStart())
+		},
+		"the ledger restarts": func(c *testCluster, query *protocol.ClearanceQuery) {
 			c.restartAll(time.Second)
-			c.runStarts(query, lockTimeout, secondStart)
+			c.runStarts(query, ledgertest.LockTimeout, ledgertest.SecondStart)
 		},
-		"the robot is in another zone": func(c *testCluster, _ *ClearanceQuery) {
-			c.mustCall(newReport("feed", map[string][]string{robot0Name: {"z1"}}))
-			c.runFor(lockTimeout)
+		"the robot is in another zone": func(c *testCluster, _ *protocol.ClearanceQuery) {
+			c.mustCall(ledgertest.NewReport("feed", map[string][]string{ledgertest.Robot0Name: {"z1"}}))
+			c.runFor(ledgertest.LockTimeout)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -258,27 +240,27 @@ func TestDuplicateBlocksEveryZoneUntilItIsConfirmed(t *testing.T) {
 
 func TestConfirmationGivesTheKeyToTheRemainingStart(t *testing.T) {
 	for _, test := range []struct{ named, remaining receipt.Incarnation }{
-		{0, firstStart}, {0, secondStart}, {firstStart, firstStart}, {secondStart, secondStart},
+		{0, ledgertest.FirstStart}, {0, ledgertest.SecondStart}, {ledgertest.FirstStart, ledgertest.FirstStart}, {ledgertest.SecondStart, ledgertest.SecondStart},
 	} {
 		c, query := newDuplicateCluster(t)
-		expectEqual(t, "the roster lists robot-0", true, c.waitForLeader().replica.Roster().Duplicates.Contains(robot0))
+		ledgertest.ExpectEqual(t, "the roster lists robot-0", true, c.waitForLeader().replica.Roster().Duplicates.Contains(ledgertest.Robot0))
 		c.confirmOriginal(test.named)
-		c.runStarts(query, lockTimeout, test.remaining)
+		c.runStarts(query, ledgertest.LockTimeout, test.remaining)
 		c.expectClearance(query, "clear")
 		c.expectLeaseHolder(test.remaining)
-		expectEqual(t, "the roster lists robot-0", false, c.waitForLeader().replica.Roster().Duplicates.Contains(robot0))
-		detected := fmt.Sprintf("duplicate detected incarnation %d runs beside incarnation %d [4]", firstStart, secondStart)
-		expectEqual(t, "first event", detected, c.exportAudit(c.nodes, audit.KindDuplicate)[0])
-		expectEqual(t, "next incarnation", secondStart+1, c.registerStart())
+		ledgertest.ExpectEqual(t, "the roster lists robot-0", false, c.waitForLeader().replica.Roster().Duplicates.Contains(ledgertest.Robot0))
+		detected := fmt.Sprintf("duplicate detected incarnation %d runs beside incarnation %d [4]", ledgertest.FirstStart, ledgertest.SecondStart)
+		ledgertest.ExpectEqual(t, "first event", detected, c.exportAudit(c.nodes, audit.KindDuplicate)[0])
+		ledgertest.ExpectEqual(t, "next incarnation", ledgertest.SecondStart+1, c.registerStart())
 	}
 }
 
 func TestDuplicateReturnsIfTheCopyStillRunsAfterTheConfirmation(t *testing.T) {
-	for _, named := range []receipt.Incarnation{0, firstStart} {
+	for _, named := range []receipt.Incarnation{0, ledgertest.FirstStart} {
 		c, query := newDuplicateCluster(t)
 		c.confirmOriginal(named)
-		for range lockTimeout / StartReportInterval / 2 {
-			c.runStarts(query, 2*StartReportInterval, firstStart, secondStart)
+		for range ledgertest.LockTimeout / protocol.StartReportInterval / 2 {
+			c.runStarts(query, 2*protocol.StartReportInterval, ledgertest.FirstStart, ledgertest.SecondStart)
 			c.expectLeaseHolder(0)
 		}
 		c.expectClearance(query, "robot-0:duplicate")
@@ -288,24 +270,24 @@ func TestDuplicateReturnsIfTheCopyStillRunsAfterTheConfirmation(t *testing.T) {
 func TestConfirmationOfAnUnknownOrSupersededStartFails(t *testing.T) {
 	c, _ := newLockCluster(t)
 	c.registerStart()
-	for _, incarnation := range []receipt.Incarnation{firstStart, secondStart + 1} {
-		expectError(t, c.callLeader(&Request{Operation: &ConfirmOriginal{Name: robot0Name, Incarnation: incarnation}}).getLast().Err, Conflict, "incarnation")
+	for _, incarnation := range []receipt.Incarnation{ledgertest.FirstStart, ledgertest.SecondStart + 1} {
+		ledgertest.ExpectError(t, c.callLeader(&protocol.Request{Operation: &protocol.ConfirmOriginal{Name: ledgertest.Robot0Name, Incarnation: incarnation}}).getLast().Err, protocol.Conflict, "incarnation")
 	}
 }
 
 func TestNoClaimOfADuplicateCounts(t *testing.T) {
 	for _, outcome := range []receipt.Outcome{receipt.Delivered, receipt.Refused} {
 		c, query := newDuplicateCluster(t)
-		id := c.mustCall(&Request{Operation: newClosure("z1")}).Status.ID
+		id := c.mustCall(&protocol.Request{Operation: ledgertest.NewClosure("z1")}).Status.ID
 		expectPending := func(expected ...bool) {
-			c.mergeFact(newFact(id, outcome, firstStart, robot0, robot1))
-			e, _ := c.waitForLeader().replica.state.findEntry(id)
-			pending := e.progress.receipts.getPending()
-			expectEqual(t, "robot0 and robot1 are pending", expected, []bool{pending.Contains(robot0), pending.Contains(robot1)})
+			c.mergeFact(ledgertest.NewFact(id, outcome, ledgertest.FirstStart, ledgertest.Robot0, ledgertest.Robot1))
+			e, _ := c.waitForLeader().replica.state.FindEntry(id)
+			pending := e.Progress.Receipts.GetPending()
+			ledgertest.ExpectEqual(t, "robot0 and robot1 are pending", expected, []bool{pending.Contains(ledgertest.Robot0), pending.Contains(ledgertest.Robot1)})
 		}
 		expectPending(true, false)
-		c.confirmOriginal(firstStart)
-		c.runStarts(query, StartReportInterval, firstStart)
+		c.confirmOriginal(ledgertest.FirstStart)
+		c.runStarts(query, protocol.StartReportInterval, ledgertest.FirstStart)
 		expectPending(false, false)
 	}
 }
@@ -322,22 +304,25 @@ func TestEarlierStartGetsNeitherTheGuaranteeNorTheCapabilitiesOfItsCopy(t *testi
 			}
 			c := newZoneCluster(t, initial)
 			query := c.publishConfirmedClosure()
-			c.mustCall(&Request{Operation: &SetSettings{Settings: newZoneSettings(guaranteed)}})
-			c.runStarts(query, lockTimeout, firstStart, c.registerStart())
+			c.mustCall(&protocol.Request{Operation: &protocol.SetSettings{Settings: ledgertest.NewZoneSettings(guaranteed)}})
+			c.runStarts(query, ledgertest.LockTimeout, ledgertest.FirstStart, c.registerStart())
 			c.confirmOriginal(0)
-			c.runStarts(query, lockTimeout, firstStart)
+			c.runStarts(query, ledgertest.LockTimeout, ledgertest.FirstStart)
 			c.closeZone("door", "")
 			c.runFor(5 * time.Second)
-			c.confirmLatestMessage(stateSender, 1, robot2)
+			c.confirmLatestMessage(stateSender, 1, ledgertest.Robot2)
 			c.expectClearance(zoneQuery, test.expected)
 
-			original, capabilities := receipt.Start{Member: robot0, Incarnation: firstStart}, identity.Capabilities{SoftwareVersion: "original"}
-			report := &StartReport{Periods: []SightingPeriod{{Starts: []receipt.Start{original}}}}
-			expectEqual(t, "incomplete starts", 1, len(c.mustCall(&Request{Operation: report}).IncompleteStarts))
-			report.Capabilities = []StartCapabilities{{robot0, firstStart, capabilities}, {robot0, secondStart, identity.Capabilities{}}}
-			c.mustCall(&Request{Operation: report})
+			original, capabilities := receipt.Start{Member: ledgertest.Robot0, Incarnation: ledgertest.FirstStart}, identity.Capabilities{SoftwareVersion: "original"}
+			report := &protocol.StartReport{Periods: []protocol.SightingPeriod{{Starts: []receipt.Start{original}}}}
+			ledgertest.ExpectEqual(t, "incomplete starts", 1, len(c.mustCall(&protocol.Request{Operation: report}).IncompleteStarts))
+			report.Capabilities = []protocol.StartCapabilities{
+				{Member: ledgertest.Robot0, Incarnation: ledgertest.FirstStart, Capabilities: capabilities},
+				{Member: ledgertest.Robot0, Incarnation: ledgertest.SecondStart},
+			}
+			c.mustCall(&protocol.Request{Operation: report})
 			c.runFor(time.Second)
-			expectEqual(t, "capabilities", &capabilities, c.waitForLeader().replica.state.members.states[robot0].Capabilities)
+			ledgertest.ExpectEqual(t, "capabilities", &capabilities, c.waitForLeader().replica.state.Members.States[ledgertest.Robot0].Capabilities)
 		})
 	}
 }
@@ -369,61 +354,48 @@ func (c *testCluster) loseRegistration(needsRecovery bool) receipt.Incarnation {
 }
 
 func TestRunningStartOfAnEarlierHistoryAcquiresTheKey(t *testing.T) {
-	c := newTestCluster(t, Limits{})
+	c := newTestCluster(t, protocol.Limits{})
 	running := c.loseRegistration(true)
-	c.runStarts(&ClearanceQuery{}, 2*StartReportInterval, running)
+	c.runStarts(&protocol.ClearanceQuery{}, 2*protocol.StartReportInterval, running)
 	c.expectLeaseHolder(0)
 	for range 2 {
-		c.runStarts(&ClearanceQuery{}, lockTimeout, running)
+		c.runStarts(&protocol.ClearanceQuery{}, ledgertest.LockTimeout, running)
 		c.expectLeaseHolder(running)
-		expectEqual(t, "phase", PhaseHeld, c.getHealth().Phase.Phase)
+		ledgertest.ExpectEqual(t, "phase", protocol.PhaseHeld, c.getHealth().Phase.Phase)
 		c.restartAll(time.Second)
 	}
 }
 
 func TestCopyThatRegistersAfterARecoveryIsADuplicateOfTheRunningStart(t *testing.T) {
-	c := newTestCluster(t, Limits{})
+	c := newTestCluster(t, protocol.Limits{})
 	running := c.loseRegistration(true)
 	copied := c.registerStart()
-	c.runStarts(&ClearanceQuery{}, lockTimeout, running, copied)
-	expectEqual(t, "the copy has another incarnation", true, copied > running)
-	expectEqual(t, "duplicates", []string{robot0Name}, c.getHealth().Duplicates)
+	c.runStarts(&protocol.ClearanceQuery{}, ledgertest.LockTimeout, running, copied)
+	ledgertest.ExpectEqual(t, "the copy has another incarnation", true, copied > running)
+	ledgertest.ExpectEqual(t, "duplicates", []string{ledgertest.Robot0Name}, c.getHealth().Duplicates)
 }
 
 func TestLostRegistrationHaltsOnlyItsOwnHistory(t *testing.T) {
-	c := newTestCluster(t, Limits{})
+	c := newTestCluster(t, protocol.Limits{})
 	running := c.loseRegistration(false)
-	c.runStarts(&ClearanceQuery{}, 4*StartReportInterval, running)
-	expectEqual(t, "phase after the rollback", PhaseHalted, c.getPhase().Phase)
+	c.runStarts(&protocol.ClearanceQuery{}, 4*protocol.StartReportInterval, running)
+	ledgertest.ExpectEqual(t, "phase after the rollback", protocol.PhaseHalted, c.getPhase().Phase)
 	c.recoverSite(c.nodes...)
 	c.resumeSite(allRobotNames...)
 	// The voters restart before they hear the robot again.
 	for range 2 {
 		c.restartAll(time.Second)
-		c.runStarts(&ClearanceQuery{}, lockTimeout, running)
-		expectEqual(t, "phase after a cold start", PhaseServing, c.getPhase().Phase)
+		c.runStarts(&protocol.ClearanceQuery{}, ledgertest.LockTimeout, running)
+		ledgertest.ExpectEqual(t, "phase after a cold start", protocol.PhaseServing, c.getPhase().Phase)
 		c.expectLeaseHolder(running)
 	}
 }
 
-func TestLeaseRecordsStayBoundedWithoutMessages(t *testing.T) {
-	f := newFixture(t)
-	for range 2 * keptLeaseRecordCount {
-		f.registerNextStartOfRobot0()
-		f.grantKey(robot0, 0)
-	}
-	f.reloadSnapshot()
-	own := f.own.feed
-	expectEqual(t, "the feed is bounded", true, own.Head()-own.Base.PurgedThrough <= 2*keptLeaseRecordCount)
-	expectEqual(t, "holders", []receipt.Incarnation{firstStart + 2*keptLeaseRecordCount, firstStart},
-		[]receipt.Incarnation{own.Base.Leases.GetTerms(robot0).Holder, own.Base.Leases.GetTerms(robot1).Holder})
-}
-
 func TestOnlyARobotThatCannotNameItsStartGetsAMarkerInAFirstHistory(t *testing.T) {
-	c := newTestCluster(t, Limits{})
-	c.runMachines(&ClearanceQuery{}, 2*time.Second, receipt.Start{Member: robot0}, receipt.Start{Member: scanner}, receipt.Start{Member: robot1, Incarnation: firstStart})
+	c := newTestCluster(t, protocol.Limits{})
+	c.runMachines(&protocol.ClearanceQuery{}, 2*time.Second, receipt.Start{Member: ledgertest.Robot0}, receipt.Start{Member: ledgertest.Scanner}, receipt.Start{Member: ledgertest.Robot1, Incarnation: ledgertest.FirstStart})
 	s := c.waitForLeader().replica.state
-	expectEqual(t, "message count", 1, s.countMessages())
-	expectEqual(t, "targets", memberset.Of(robot0), s.entries[0].record.Targets)
-	c.expectLeaseHolder(firstStart)
+	ledgertest.ExpectEqual(t, "message count", 1, s.CountMessages())
+	ledgertest.ExpectEqual(t, "targets", memberset.Of(ledgertest.Robot0), s.Entries[0].Record.Targets)
+	c.expectLeaseHolder(ledgertest.FirstStart)
 }

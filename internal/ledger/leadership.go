@@ -8,7 +8,13 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/base/queue"
+	"github.com/kernwick/kernwick/internal/ledger/admission"
 	"github.com/kernwick/kernwick/internal/ledger/consensus"
+	"github.com/kernwick/kernwick/internal/ledger/fsm"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
+	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
@@ -30,7 +36,7 @@ type leadership struct {
 	rostersInFlight                 []string
 	isEpochInFlight, isTickInFlight bool
 	startedAt                       monotonic.Time
-	// reportsDueAt is the result of computeReportsDueTime at startedAt.
+	// reportsDueAt is the result of ComputeReportsDueTime at startedAt.
 	reportsDueAt monotonic.Time
 	// voterChangesInFlight counts the commands with SetVoters that are proposed and not yet applied.
 	voterChangesInFlight int
@@ -44,7 +50,7 @@ type leadership struct {
 	// isCheckingRoster means that checkGossipedRoster waits for a read.
 	isCheckingRoster bool
 	// rosterComparisons is by site.
-	rosterComparisons map[string]rosterComparison
+	rosterComparisons map[string]core.RosterComparison
 
 	urgentFacts, ordinaryFacts factQueue
 	earlyFacts                 queue.Queue[earlyFact]
@@ -56,7 +62,7 @@ type leadership struct {
 	uptime                     leaderUptime
 	deferredWatches            deferredWatches
 	order                      publishOrder
-	admission                  admission
+	admission                  admission.Controller
 	// feedLoads and resolvers are by target site.
 	feedLoads map[string]feedLoad
 	resolvers map[string]*siteResolver
@@ -68,28 +74,30 @@ type leadership struct {
 type proposal struct {
 	number uint64
 	// finish receives the result, or a NotLeader error. It may be nil.
-	finish func(now monotonic.Time, outcome result)
+	finish func(now monotonic.Time, outcome fsm.Result)
 	// watches start when the proposal is applied.
 	watches []deferredWatch
 }
 
-func (r *Replica) getWallTime() wallTime { return wallTime(r.config.WallTime().UnixNano()) }
+func (r *Replica) getWallTime() ledgertime.Wall {
+	return ledgertime.Wall(r.config.WallTime().UnixNano())
+}
 
 func (r *Replica) takeOver(now monotonic.Time) {
-	r.clock.takeOver(now, r.config.Random.Uint64()|1, &r.state.Stamp)
+	r.clock.TakeOver(now, r.config.Random.Uint64()|1, &r.state.Stamp)
 	r.leadership = &leadership{
-		startedAt: now, admission: newAdmission(now, r.listKnownRosters(), r.state.messageStore, r.submitPublish),
+		startedAt: now, admission: admission.New(now, r.listKnownRosters(), r.state.Store, r.submitPublish),
 		clearPeriods: newClearPeriods(),
-		order:        publishOrder{proposedCounts: map[idempotencyKey]int{}, successors: map[idempotencyKey][]*heldPublish{}},
+		order:        publishOrder{proposedCounts: map[messages.IdempotencyKey]int{}, successors: map[messages.IdempotencyKey][]*heldPublish{}},
 		feedLoads:    map[string]feedLoad{}, resolvers: map[string]*siteResolver{},
-		rosterComparisons: map[string]rosterComparison{},
-		reportsDueAt:      r.clock.computeReportsDueTime(now),
+		rosterComparisons: map[string]core.RosterComparison{},
+		reportsDueAt:      r.clock.ComputeReportsDueTime(now),
 	}
 }
 
 // awaitsFirstCommand reports whether the state has deadlines that this leader's first command will change.
 func (r *Replica) awaitsFirstCommand() bool {
-	return r.clock.isGapOpen(&r.state.Stamp)
+	return r.clock.IsGapOpen(&r.state.Stamp)
 }
 
 func (r *Replica) stepDown() {
@@ -102,39 +110,39 @@ func (r *Replica) stepDown() {
 	err := r.newNotLeaderError()
 	for _, pending := range ended.proposals {
 		if pending.finish != nil {
-			pending.finish(0, result{err: err})
+			pending.finish(0, fsm.Result{Err: err})
 		}
 		failWatches(pending.watches, err)
 	}
 	failWatches(ended.deferredWatches.takeAll(), err)
 	r.endExclusions(ended, err)
 	ended.order.endAll(err)
-	ended.admission.endAll(err)
+	ended.admission.EndAll(err)
 	ended.watches.endAll(err)
 	ended.clearance.endAll(err)
 }
 
-func (r *Replica) newNotLeaderError() *Error {
-	return errorf(NotLeader, "", "%s does not lead the ledger of site %s", r.config.Self, r.config.Site)
+func (r *Replica) newNotLeaderError() *protocol.Error {
+	return protocol.Errorf(protocol.NotLeader, "", "%s does not lead the ledger of site %s", r.config.Self, r.config.Site)
 }
 
-func (r *Replica) convertGroupError(err error) *Error {
+func (r *Replica) convertGroupError(err error) *protocol.Error {
 	switch {
 	case errors.Is(err, consensus.ErrNotLeader):
 		return r.newNotLeaderError()
 	case errors.Is(err, consensus.ErrBusy):
-		return errorf(Overloaded, "", "the ledger of site %s has too many requests in progress", r.config.Site)
+		return protocol.Errorf(protocol.Overloaded, "", "the ledger of site %s has too many requests in progress", r.config.Site)
 	default:
-		return newError(TooLarge, "", err)
+		return protocol.NewError(protocol.TooLarge, "", err)
 	}
 }
 
 // proposeCommand stamps and proposes c. Unless it returns an error, it calls finish later, if that is set.
-func (r *Replica) proposeCommand(now monotonic.Time, c *command, finish func(monotonic.Time, result)) *Error {
+func (r *Replica) proposeCommand(now monotonic.Time, c *fsm.Command, finish func(monotonic.Time, fsm.Result)) *protocol.Error {
 	lead := r.leadership
-	c.Stamp = r.clock.newStamp(now, r.getWallTime(), r.state.LastNumber)
-	c.Proposal, c.AppliedFreezeCount = lead.lastProposal+1, r.state.History.Freezes.getCountToProve()
-	if err := r.group.Propose(encodeCBOR(c)); err != nil {
+	c.Stamp = r.clock.NewStamp(now, r.getWallTime(), r.state.LastNumber)
+	c.Proposal, c.AppliedFreezeCount = lead.lastProposal+1, r.state.History.Freezes.GetCountToProve()
+	if err := r.group.Propose(protocol.EncodeCBOR(c)); err != nil {
 		lead.retryAt = now.Add(busyRetryDelay)
 		return r.convertGroupError(err)
 	}
@@ -145,7 +153,7 @@ func (r *Replica) proposeCommand(now monotonic.Time, c *command, finish func(mon
 	return nil
 }
 
-func (r *Replica) finishProposal(now monotonic.Time, number uint64, outcome result) {
+func (r *Replica) finishProposal(now monotonic.Time, number uint64, outcome fsm.Result) {
 	lead := r.leadership
 	if len(lead.proposals) > 0 && lead.proposals[0].number == number {
 		applied := lead.proposals[0]
@@ -172,7 +180,7 @@ func (r *Replica) advanceLeadership(now monotonic.Time) monotonic.Time {
 		if r.checkGossipedRoster(now); r.hasFailed() {
 			return now
 		}
-		if r.state.hasEpoch() {
+		if r.state.HasEpoch() {
 			r.announceVoterContact(now)
 			r.advanceExclusions(now)
 			r.finishVoterChange(now)
@@ -182,7 +190,7 @@ func (r *Replica) advanceLeadership(now monotonic.Time) monotonic.Time {
 		}
 	}
 	lead.uptime.recordTurn(now)
-	deadline = min(deadline, lead.admission.advanceAdmission(now), r.advanceHeldPublishes(now), r.advanceDeferredWatches(now))
+	deadline = min(deadline, lead.admission.Advance(now), r.advanceHeldPublishes(now), r.advanceDeferredWatches(now))
 	if now < lead.retryAt {
 		return min(deadline, lead.retryAt)
 	}
@@ -205,7 +213,7 @@ func (r *Replica) offerGenesisRosters() {
 }
 
 func (r *Replica) offerRoster(newRoster *roster.Roster) {
-	if !r.state.isNewerRoster(newRoster) {
+	if !r.state.IsNewerRoster(newRoster) {
 		return
 	}
 	position, found := slices.BinarySearchFunc(r.offeredRosters, newRoster.Site, func(currentRoster *roster.Roster, name string) int {
@@ -214,7 +222,7 @@ func (r *Replica) offerRoster(newRoster *roster.Roster) {
 	switch {
 	case found && newRoster.Version > r.offeredRosters[position].Version:
 		r.offeredRosters[position] = newRoster
-	case !found && len(r.offeredRosters) < MaxSiteCount:
+	case !found && len(r.offeredRosters) < protocol.MaxSiteCount:
 		r.offeredRosters = slices.Insert(r.offeredRosters, position, newRoster)
 	}
 }
@@ -226,10 +234,10 @@ func (r *Replica) proposeRosters(now monotonic.Time) {
 		if slices.Contains(lead.rostersInFlight, offered.Site) {
 			continue
 		}
-		proposal := &command{Roster: offered}
-		err := r.proposeCommand(now, proposal, func(monotonic.Time, result) { lead.rostersInFlight = lead.rostersInFlight[1:] })
+		proposal := &fsm.Command{Roster: offered}
+		err := r.proposeCommand(now, proposal, func(monotonic.Time, fsm.Result) { lead.rostersInFlight = lead.rostersInFlight[1:] })
 		if err != nil {
-			if err.Code == TooLarge {
+			if err.Code == protocol.TooLarge {
 				r.config.Logger.Error("cannot import a roster", "site", offered.Site, "version", offered.Version, "error", err)
 				r.offeredRosters = slices.Delete(r.offeredRosters, i, i+1)
 			}
@@ -242,14 +250,14 @@ func (r *Replica) proposeRosters(now monotonic.Time) {
 // proposeEpoch follows the offered rosters, so that the first publish sees every site.
 func (r *Replica) proposeEpoch(now monotonic.Time) {
 	lead := r.leadership
-	if lead.isEpochInFlight || len(r.offeredRosters) > 0 || !r.state.hasCharterSites() {
+	if lead.isEpochInFlight || len(r.offeredRosters) > 0 || !r.state.HasCharterSites() {
 		return
 	}
-	epoch, isValid := r.state.getHistory().Number.NextEpoch(r.state.getMessageEpoch(), r.config.Random.Uint64())
+	epoch, isValid := r.state.GetHistory().Number.NextEpoch(r.state.GetMessageEpoch(), r.config.Random.Uint64())
 	if !isValid {
 		r.config.Logger.Error("this history has used all its epochs; run `kernwick sites recover`")
 		lead.retryAt = now.Add(adviceInterval)
 		return
 	}
-	lead.isEpochInFlight = r.proposeCommand(now, &command{Epoch: epoch}, func(monotonic.Time, result) { lead.isEpochInFlight = false }) == nil
+	lead.isEpochInFlight = r.proposeCommand(now, &fsm.Command{Epoch: epoch}, func(monotonic.Time, fsm.Result) { lead.isEpochInFlight = false }) == nil
 }

@@ -2,31 +2,68 @@ package ledger
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
-	"github.com/kernwick/kernwick/internal/ledger/audit"
+	"github.com/kernwick/kernwick/internal/ledger/fsm"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 )
 
+func (s submission) submitEnrollBatch(b *protocol.EnrollBatch) *protocol.Error {
+	return s.proposeRequest(func(now monotonic.Time, response *protocol.Response) {
+		response.Members = &protocol.MemberList{RosterVersion: s.Roster().Version, Members: s.describeEnrolledMembers(now, b.Members)}
+	})
+}
+
+// describeEnrolledMembers returns the members that successful enrollments have created, without the withdrawn ones.
+// By the time of a copy of the call, a member may be removed, and its name may belong to another.
+func (s submission) describeEnrolledMembers(now monotonic.Time, enrollments []protocol.Enroll) []protocol.Member {
+	remaining, indexes := make(map[string]*protocol.Enroll, len(enrollments)), make(map[string]memberset.Index, len(enrollments))
+	for i := range enrollments {
+		remaining[enrollments[i].Name] = &enrollments[i]
+	}
+	stored := s.state.Own.GetRoster().Members
+	for index := len(stored) - 1; index >= 0 && len(remaining) > 0; index-- {
+		delete(remaining, s.state.Members.States[index].WithdrawnName)
+		if request := remaining[stored[index].Name]; request != nil && request.IsRepetitionOf(&stored[index]) {
+			indexes[request.Name] = memberset.Index(index)
+			delete(remaining, request.Name)
+		}
+	}
+	members := make([]protocol.Member, 0, len(indexes))
+	for i := range enrollments {
+		if index, found := indexes[enrollments[i].Name]; found {
+			members = append(members, s.state.DescribeMember(index, s.clock.GetUpper(now)))
+			s.addPresence(now, &members[len(members)-1])
+		}
+	}
+	return members
+}
+
+func (s submission) submitReportLostMembers(o *protocol.ReportLostMembers) *protocol.Error {
+	if s.state.Phase.Current != protocol.PhaseHeld || slices.Equal(s.state.MergeLostMembers(o.Names), s.state.Phase.Hold.LostMembers) {
+		s.call.SendResponse(&protocol.Response{})
+		return nil
+	}
+	return s.proposeRequest(nil)
+}
+
 // The operations on members.
 
-func (*Register) validate(string, *Limits) *Error { return nil }
-
-func (s submission) submitRegister(r *Register) *Error {
+func (s submission) submitRegister(r *protocol.Register) *protocol.Error {
 	machineID := r.Capabilities.MachineID
 	if enrolled := s.Roster().GetMember(r.Member); enrolled != nil && !enrolled.Removed && !enrolled.AcceptsMachine(machineID) {
 		s.leadership.locks.editKey(r.Member).machineRefusedAt = s.now
-		if !s.state.members.states[r.Member].isNewRefusedMachine(machineID) {
-			return s.state.newRefusedMachineError(r.Member, machineID)
+		if !s.state.Members.States[r.Member].IsNewRefusedMachine(machineID) {
+			return s.state.NewRefusedMachineError(r.Member, machineID)
 		}
-		r = &Register{Member: r.Member, Nonce: r.Nonce, Expected: r.Expected, Capabilities: r.Capabilities} // It is no witness.
+		r = &protocol.Register{Member: r.Member, Nonce: r.Nonce, Expected: r.Expected, Capabilities: r.Capabilities} // It is no witness.
 	} else {
 		s.recordRestart(r)
 	}
 	registration := *r
-	registration.LacksZoneState = !r.hasZoneState(s.config.Site)
+	registration.LacksZoneState = !r.HasZoneState(s.config.Site)
 	for _, id := range r.Resolved {
 		s.checkWitnessedMessage(s.now, id, memberset.Of(r.Member))
 	}
@@ -35,58 +72,22 @@ func (s submission) submitRegister(r *Register) *Error {
 	return s.proposeRequest(nil)
 }
 
-func (e *Enroll) validate(string, *Limits) *Error {
-	return newError(Invalid, "member", new(e.toMember()).Validate())
-}
-
-func (e *Enroll) describeOrder() callOrder {
-	return (&EnrollBatch{Members: []Enroll{*e}}).describeOrder()
-}
-
-func (s submission) submitEnroll(e *Enroll) *Error {
-	return s.proposeRequest(func(now monotonic.Time, response *Response) {
-		if members := s.describeEnrolledMembers(now, []Enroll{*e}); len(members) > 0 {
+func (s submission) submitEnroll(e *protocol.Enroll) *protocol.Error {
+	return s.proposeRequest(func(now monotonic.Time, response *protocol.Response) {
+		if members := s.describeEnrolledMembers(now, []protocol.Enroll{*e}); len(members) > 0 {
 			response.Member = &members[0]
 		} else {
-			response.Err = errorf(Conflict, "name", "name %q was enrolled in another site at the same time", e.Name)
+			response.Err = protocol.Errorf(protocol.Conflict, "name", "name %q was enrolled in another site at the same time", e.Name)
 		}
 	})
 }
 
-func (s *state) applyEnroll(e *Enroll, c *command) result {
-	_, err := s.enrollMembers(&EnrollBatch{Members: []Enroll{*e}}, c.Request)
-	return s.recordMemberChange(c, err, e.Name, audit.Event{Kind: audit.KindEnroll, Zones: e.Zones, Detail: e.Class})
-}
-
-func (*SetLabels) validate(string, *Limits) *Error { return nil }
-
-func (l *SetLabels) describeOrder() callOrder {
-	keys := slices.Concat(slices.Sorted(maps.Keys(l.Set)), l.Delete)
-	return callOrder{members: []string{l.Name}, memberRule: changesLabels, labels: keys}
-}
-
-func (s *state) applySetLabels(l *SetLabels, c *command) result {
-	return s.recordMemberChange(c, s.setLabels(l), l.Name, audit.Event{Kind: audit.KindLabels, Detail: formatLabelChange(l)})
-}
-
-func (*Remove) validate(string, *Limits) *Error { return nil }
-
-func (r *Remove) describeOrder() callOrder {
-	switch {
-	case r.IsWithdrawal: // It is part of its enrollment's call.
-		return callOrder{}
-	case r.IsOffSite:
-		return callOrder{requiresTicket: true, members: []string{r.Name}, memberRule: removesMemberOffSite}
-	}
-	return callOrder{members: []string{r.Name}, memberRule: removesMember}
-}
-
-func (s submission) submitRemove(r *Remove) *Error {
+func (s submission) submitRemove(r *protocol.Remove) *protocol.Error {
 	if err := cmp.Or(s.checkWorkingQuorumWithout(s.now, r.Name), s.checkVoterRemoval(s.now, r.Name)); err != nil {
 		return err
 	}
 	lead, respond := s.leadership, s.makeResultHandler(s.makeMemberWriter(r.Name))
-	err := s.proposeCommand(s.now, &command{Request: s.request}, func(now monotonic.Time, outcome result) {
+	err := s.proposeCommand(s.now, &fsm.Command{Request: s.request}, func(now monotonic.Time, outcome fsm.Result) {
 		lead.removalsInFlight = lead.removalsInFlight[1:]
 		respond(now, outcome)
 	})
@@ -96,35 +97,24 @@ func (s submission) submitRemove(r *Remove) *Error {
 	return err
 }
 
-func (s *state) applyRemove(r *Remove, c *command) result {
-	event := audit.Event{Kind: audit.KindRemove}
-	if r.IsOffSite {
-		event.Detail = "off site"
-	}
-	if index, found := s.own.index.FindLatest(r.Name); found && r.IsWithdrawal {
-		// A withdrawal erases the name from the roster, so it cannot be looked up afterwards.
-		event.Members, event.Detail = memberset.Of(index), "enrollment of "+r.Name+" withdrawn"
-		return s.recordChange(c, s.removeMember(r), event)
-	}
-	return s.recordMemberChange(c, s.removeMember(r), r.Name, event)
-}
-
 // proposeMemberChange answers with the latest member of that name.
-func (s submission) proposeMemberChange(name string) *Error {
+func (s submission) proposeMemberChange(name string) *protocol.Error {
 	return s.proposeRequest(s.makeMemberWriter(name))
 }
 
 func (s submission) makeMemberWriter(name string) responseWriter {
-	return func(now monotonic.Time, response *Response) {
-		if index, found := s.state.own.index.FindLatest(name); found {
-			response.Member = new(s.state.describeMember(index, s.clock.getUpper(now)))
+	return func(now monotonic.Time, response *protocol.Response) {
+		if index, found := s.state.Own.Index.FindLatest(name); found {
+			response.Member = new(s.state.DescribeMember(index, s.clock.GetUpper(now)))
 			s.addPresence(now, response.Member)
 		}
 	}
 }
 
-func (s submission) submitMembersQuery(q *MembersQuery) *Error {
-	list := func(now monotonic.Time, response *Response) { response.Members, response.Err = s.listMembers(now, q) }
+func (s submission) submitMembersQuery(q *protocol.MembersQuery) *protocol.Error {
+	list := func(now monotonic.Time, response *protocol.Response) {
+		response.Members, response.Err = s.listMembers(now, q)
+	}
 	if !q.PresenceOnly {
 		return s.answerQuery(list)
 	}

@@ -1,75 +1,64 @@
 package ledger
 
-import "github.com/kernwick/kernwick/internal/base/monotonic"
+import (
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
+)
 
 // The operations on messages.
 
-func (s submission) submitPublish(p *Publish) *Error {
-	if _, err := s.state.parseSelection(p.To, p.Require); err != nil {
+func (s submission) submitPublish(p *protocol.Publish) *protocol.Error {
+	if _, err := s.state.ParseSelection(p.To, p.Require); err != nil {
 		return err
 	}
-	return s.leadership.admission.admitPublish(s.now, s.request, s.call)
+	return s.leadership.admission.AdmitPublish(s.now, s.request, s.call)
 }
 
-func (s *state) applyPublish(c *command) result {
-	return s.publishMessage(c.Request, c.Capacity, c.FullSites)
-}
-
-func (*Expire) validate(string, *Limits) *Error { return nil }
-
-func (s *state) applyExpire(e *Expire, c *command) result {
-	event := s.recordExpiry(e.ID, c.Request.Caller)
-	expired, err := s.expireNow(e.ID)
-	return result{entry: expired, err: err, event: event}
-}
-
-func (s submission) submitResolve(q *Resolve) *Error {
-	return s.answerQuery(func(_ monotonic.Time, response *Response) {
-		response.Resolved, response.Err = s.state.resolveTargets(q)
+func (s submission) submitResolve(q *protocol.Resolve) *protocol.Error {
+	return s.answerQuery(func(_ monotonic.Time, response *protocol.Response) {
+		response.Resolved, response.Err = s.state.ResolveTargets(q)
 		if response.Err == nil {
-			response.Resolved.identifyTargets(s.Roster(), q.KnownMemberCount)
+			response.Resolved.IdentifyTargets(s.Roster(), q.KnownMemberCount)
 		}
 	})
 }
 
-func (s submission) submitStatusQuery(q *StatusQuery) *Error {
+func (s submission) submitStatusQuery(q *protocol.StatusQuery) *protocol.Error {
 	if q.Watch {
 		return s.startMessageWatch()
 	}
 	if q.IdempotencyKey != "" {
-		return s.answerQuery(func(_ monotonic.Time, response *Response) { response.Status, response.Err = s.state.findKeyStatus(q) })
+		return s.answerQuery(func(_ monotonic.Time, response *protocol.Response) {
+			response.Status, response.Err = s.state.FindKeyStatus(q)
+		})
 	}
-	return s.answerFromPages(s.state.findPagesOf(q.ID), func(_ monotonic.Time, response *Response) {
-		e, err := s.state.findEntry(q.ID)
+	return s.answerFromPages(s.state.FindPagesOf(q.ID), func(_ monotonic.Time, response *protocol.Response) {
+		e, err := s.state.FindEntry(q.ID)
 		if err == nil {
-			response.Status = s.state.getStatus(e)
+			response.Status = s.state.GetStatus(e)
 		}
 		response.Err = err
 	})
 }
 
-func (s *messageStore) findKeyStatus(query *StatusQuery) (*Status, *Error) {
-	e := s.findKey(computeKey(&Request{Operation: &Publish{Sender: query.ID.Sender, IdempotencyKey: query.IdempotencyKey}}))
-	if e == nil {
-		return nil, errorf(NotFound, "resend_key", "sender %s has no message with the Idempotency-Key %q", query.ID.Sender, query.IdempotencyKey)
-	}
-	return s.getStatus(e), nil
+func (s submission) submitListQuery(q *protocol.ListQuery) *protocol.Error {
+	return s.answerFromPages(s.state.FindListedPages(q), func(_ monotonic.Time, response *protocol.Response) {
+		response.List, response.Err = s.state.ListMessages(q)
+	})
 }
 
-func (s submission) submitListQuery(q *ListQuery) *Error {
-	return s.answerFromPages(s.state.findListedPages(q), func(_ monotonic.Time, response *Response) { response.List, response.Err = s.state.listMessages(q) })
+func (s submission) submitPeersQuery(q *protocol.PeersQuery) *protocol.Error {
+	return s.answerFromPages(s.state.FindPagesOf(q.ID), func(_ monotonic.Time, response *protocol.Response) {
+		response.Peers, response.Err = s.state.ListPeers(q)
+	})
 }
 
-func (s submission) submitPeersQuery(q *PeersQuery) *Error {
-	return s.answerFromPages(s.state.findPagesOf(q.ID), func(_ monotonic.Time, response *Response) { response.Peers, response.Err = s.state.listPeers(q) })
-}
-
-func (s submission) startMessageWatch() *Error {
-	pages := s.state.findPagesOf(s.request.getWatchQuery().ID)
+func (s submission) startMessageWatch() *protocol.Error {
+	pages := s.state.FindPagesOf(s.request.GetWatchQuery().ID)
 	if pages == nil && s.deferWatch(s.now, s.request, s.call) {
 		return nil
 	}
-	return s.submitAfterPrefetch(pages, func() *Error {
+	return s.submitAfterPrefetch(pages, func() *protocol.Error {
 		return s.readState(func(monotonic.Time) { s.watchMessage(s.request, s.call) })
 	})
 }

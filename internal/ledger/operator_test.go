@@ -5,31 +5,10 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/ledger/charter"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/history"
-	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
-
-// The tests' operator does what a gateway's router does for BeginHistory.
-
-// recoverHistory applies the charter of a recovery that has excluded every voter but the gateway with survivorIndex.
-func (f *fixture) recoverHistory(survivorIndex int) {
-	own := f.own.getRoster()
-	f.applyResumption()
-	f.applyCharter(charter.Charter{
-		History: history.Identity{Number: max(f.getHistory().Number, charter.FirstNumber) + 1, ID: 1}, Kind: charter.Recover, Roster: own,
-		Voters: []charter.Voter{{Name: own.Members[survivorIndex].Name, Member: roster.Voter{Site: own.Site, Index: memberset.Index(survivorIndex)}}},
-	}, history.Position{})
-}
-
-// restartLedger applies the entry of a recovery or of a cold start. An epoch must follow.
-func (f *fixture) restartLedger(isRecovery bool) {
-	if isRecovery {
-		f.recoverHistory(0)
-	} else {
-		f.applyResumption()
-	}
-}
 
 // surveyNodes returns the reports of nodes, with the newest roster that one of them has.
 func (c *testCluster) surveyNodes(nodes []*testNode) *charter.Survey {
@@ -51,7 +30,7 @@ func (c *testCluster) planHistory(request charter.Request, nodes ...*testNode) *
 	if err != nil {
 		c.t.Fatal(err)
 	}
-	planned.Caller, planned.Roster = "admin", AddMissingSettings(planned.Roster, c.limits)
+	planned.Caller, planned.Roster = "admin", protocol.AddMissingSettings(planned.Roster, c.limits)
 	return planned
 }
 
@@ -59,7 +38,7 @@ func (c *testCluster) planHistory(request charter.Request, nodes ...*testNode) *
 func (c *testCluster) sendCharter(planned *charter.Charter, nodes ...*testNode) {
 	c.t.Helper()
 	for _, n := range nodes {
-		answer := n.submitRequest(&Request{Operation: &AcceptCharter{Charter: *planned}})
+		answer := n.submitRequest(&protocol.Request{Operation: &protocol.AcceptCharter{Charter: *planned}})
 		c.waitUntil(n.name+" has the charter", func() bool { return len(answer.responses) > 0 })
 		if err := answer.getLast().Err; err != nil {
 			c.t.Fatal(err)
@@ -82,7 +61,7 @@ func (c *testCluster) recoverIfRequired() {
 	if c.surveyNodes(c.nodes).Diagnose().RequiresRecovery() {
 		c.recoverSite(c.nodes...)
 		if c.rosters[0].Settings.PositionsNeverLapse {
-			c.mustCall(&Request{Operation: &SetSettings{Settings: c.waitForLeader().replica.Roster().Settings, PositionsNeverLapse: new(true)}})
+			c.mustCall(&protocol.Request{Operation: &protocol.SetSettings{Settings: c.waitForLeader().replica.Roster().Settings, PositionsNeverLapse: new(true)}})
 		}
 	}
 }
@@ -117,18 +96,18 @@ func (c *testCluster) gossipRoster() {
 }
 
 // callOwnLedger is Host.CallLedger for site s00. It fails at once if no leader is reachable.
-func (n *testNode) callOwnLedger(request *Request, respond func(*Response)) (cancel func()) {
+func (n *testNode) callOwnLedger(request *protocol.Request, respond func(*protocol.Response)) (cancel func()) {
 	for _, leader := range n.cluster.nodes {
 		if leader.replica != nil && leader.replica.IsLeader() && !leader.isIsolated && !n.isIsolated {
 			caller := n.replica
 			leader.deadline = 0
-			return leader.replica.Submit(leader.getTime(), request, func(response *Response) {
+			return leader.replica.Submit(leader.getTime(), request, func(response *protocol.Response) {
 				if n.replica == caller {
 					n.events = append(n.events, func() { respond(response) })
 				}
 			})
 		}
 	}
-	respond(&Response{Err: errorf(Unavailable, "", "no leader")})
+	respond(&protocol.Response{Err: protocol.Errorf(protocol.Unavailable, "", "no leader")})
 	return func() {}
 }

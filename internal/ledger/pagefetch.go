@@ -8,6 +8,8 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/base/paging"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/codec"
 	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/storage/pagestore"
@@ -31,7 +33,7 @@ var errFetchCancelled = errors.New("the source of the snapshot no longer leads")
 type pageRestore struct {
 	view *pagestore.View
 	// missing is set by the job, or is nil.
-	missing *missingPagesError
+	missing *messages.MissingPagesError
 }
 
 type pageFetch struct {
@@ -55,11 +57,11 @@ func (m machine) FinishRestore() {
 
 func (m machine) FetchAttachments(now monotonic.Time, source string, isNeeded func() bool, done func(monotonic.Time, error)) {
 	missing := m.restore.missing
-	for _, id := range missing.unreadable {
+	for _, id := range missing.Unreadable {
 		m.pages.ForgetPage(id)
 	}
 	isListed := map[paging.ID]bool{}
-	remaining := slices.DeleteFunc(slices.Concat(missing.absent, missing.unreadable), func(id paging.ID) bool {
+	remaining := slices.DeleteFunc(slices.Concat(missing.Absent, missing.Unreadable), func(id paging.ID) bool {
 		isRepeated := isListed[id]
 		isListed[id] = true
 		return isRepeated || m.pages.HasPage(id)
@@ -103,7 +105,7 @@ func (f *pageFetch) makeRequest(now monotonic.Time) []byte {
 	}
 	f.isSent, f.requestAt = true, now.Add(f.timeout)
 	ids := f.remaining[:min(len(f.remaining), maxRequestedPageCount)]
-	request := codec.AppendUint(codec.AppendUint(codec.AppendUint([]byte{pageRequestMessage}, f.tag), len(f.partial)), len(ids))
+	request := codec.AppendUint(codec.AppendUint(codec.AppendUint([]byte{protocol.PageRequestMessage}, f.tag), len(f.partial)), len(ids))
 	for _, id := range ids {
 		request = append(request, id[:]...)
 	}
@@ -130,7 +132,7 @@ func (r *Replica) handlePageRequest(from string, reader *codec.Reader) error {
 		if err != nil && !errors.Is(err, pagestore.ErrUnknownPage) {
 			r.reopening.readErr = err
 		}
-		r.config.Host.SendToVoter(from, true, append(codec.AppendUint([]byte{pageResponseMessage}, tag), content[:min(len(content), maxPageResponseBytes)]...))
+		r.config.Host.SendToVoter(from, true, append(codec.AppendUint([]byte{protocol.PageResponseMessage}, tag), content[:min(len(content), maxPageResponseBytes)]...))
 	})
 	return nil
 }

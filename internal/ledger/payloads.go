@@ -4,13 +4,12 @@ import (
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger/fsm"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
 // What the Host needs to manage the disk space of payloads.
-
-// FirstHostMessage is the lowest first byte of a message between voters that belongs to their hosts. A Replica ignores those.
-const FirstHostMessage = 128
 
 // SetPayloadStoreFailed moves the leadership away from a node that cannot store payloads, if another voter can.
 func (r *Replica) SetPayloadStoreFailed(now monotonic.Time, isFailed bool) {
@@ -40,21 +39,21 @@ func (r *Replica) ListRetainedPayloads() []message.Digest {
 	if r.hasFailed() {
 		return nil
 	}
-	return slices.Concat(r.state.listRetainedPayloads(), r.reopening.heldPayloads, r.listReplacedPayloads())
+	return slices.Concat(r.state.ListRetainedPayloads(), r.reopening.heldPayloads, r.listReplacedPayloads())
 }
 
 // ConfirmCurrency calls done once the Host has a reference to the payload of each retained message that was committed
 // before now. It never does unless this replica leads.
 func (r *Replica) ConfirmCurrency(now monotonic.Time, done func(monotonic.Time)) {
 	if r.IsLeader() {
-		r.readLinearizably(now, func(*Error) {}, done)
+		r.readLinearizably(now, func(*protocol.Error) {}, done)
 	}
 }
 
 // RejectBeforeStaging is Submit for a publish that is invalid or exceeds the capacity, and otherwise returns nil. stagedBytes is
 // the size of other payloads that the voters store without a message. A rejection passes through the log, which still answers a replay.
-func (r *Replica) RejectBeforeStaging(now monotonic.Time, request *Request, stagedBytes uint64, respond func(*Response)) (cancel func()) {
-	prepared, err := prepareRequest(request, r.config.Site, &r.config.Limits)
+func (r *Replica) RejectBeforeStaging(now monotonic.Time, request *protocol.Request, stagedBytes uint64, respond func(*protocol.Response)) (cancel func()) {
+	prepared, err := protocol.PrepareRequest(request, r.config.Site, &r.config.Limits)
 	if err != nil {
 		return r.Submit(now, request, respond)
 	}
@@ -62,20 +61,20 @@ func (r *Replica) RejectBeforeStaging(now monotonic.Time, request *Request, stag
 	if rejection == nil {
 		return nil
 	}
-	s := submission{Replica: r, now: now, request: prepared, call: &call{respond: respond}}
-	if err := r.proposeCommand(now, &command{Request: prepared, Rejection: rejection}, s.makeResultHandler(nil)); err != nil {
-		s.call.sendError(err)
+	s := submission{Replica: r, now: now, request: prepared, call: &protocol.Call{Respond: respond}}
+	if err := r.proposeCommand(now, &fsm.Command{Request: prepared, Rejection: rejection}, s.makeResultHandler(nil)); err != nil {
+		s.call.SendError(err)
 	}
-	return s.call.cancelCall
+	return s.call.CancelCall
 }
 
-func (r *Replica) checkStagingCapacity(publish *Publish, stagedBytes uint64) *Error {
-	limit := r.state.computeCapacity(&r.config.Limits, publish.Priority)
-	if err := r.state.checkCapacity(publish, limit); err != nil {
+func (r *Replica) checkStagingCapacity(publish *protocol.Publish, stagedBytes uint64) *protocol.Error {
+	limit := r.state.ComputeCapacity(&r.config.Limits, publish.Priority)
+	if err := r.state.CheckCapacity(publish, limit); err != nil {
 		return err
 	}
-	if retainedBytes := r.state.getRetainedBytes(); retainedBytes+stagedBytes+uint64(publish.Size) > limit.RetainedBytes {
-		return errorf(NoCapacity, "retention",
+	if retainedBytes := r.state.GetRetainedBytes(); retainedBytes+stagedBytes+uint64(publish.Size) > limit.RetainedBytes {
+		return protocol.Errorf(protocol.NoCapacity, "retention",
 			"site %s retains %d bytes and stores %d for unfinished or rejected publishes, and %d more exceed the limit of %d for priority %s",
 			r.config.Site, retainedBytes, stagedBytes, publish.Size, limit.RetainedBytes, publish.Priority)
 	}

@@ -1,12 +1,14 @@
 package ledger
 
 import (
-	"encoding/binary"
 	"slices"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/base/paging"
+	"github.com/kernwick/kernwick/internal/ledger/fsm"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
@@ -22,9 +24,9 @@ const (
 // publishOrder has the publishes in progress of one period of leadership.
 type publishOrder struct {
 	// proposedCounts counts, by key, the publishes that are proposed and not yet applied.
-	proposedCounts map[idempotencyKey]int
+	proposedCounts map[messages.IdempotencyKey]int
 	// successors has the held publishes by the key of their predecessor.
-	successors map[idempotencyKey][]*heldPublish
+	successors map[messages.IdempotencyKey][]*heldPublish
 	// byDeadline may also have publishes that are no longer held.
 	byDeadline []*heldPublish
 	heldCounts [message.Bulk + 1]int
@@ -32,67 +34,23 @@ type publishOrder struct {
 
 type heldPublish struct {
 	// request is nil once the publish is no longer held.
-	request     *Request
-	call        *call
-	predecessor idempotencyKey
+	request     *protocol.Request
+	call        *protocol.Call
+	predecessor messages.IdempotencyKey
 	deadline    monotonic.Time
 }
 
-func computePredecessorKey(request *Publish) idempotencyKey {
-	return computeKey(&Request{Operation: &Publish{Sender: request.Sender, IdempotencyKey: request.After}})
-}
-
-func (s *state) checkPredecessor(request *Publish) *Error {
-	if request.After == "" {
-		return nil
-	}
-	predecessor := computePredecessorKey(request)
-	switch {
-	case s.findKey(predecessor) == nil:
-		return errorf(PreconditionFailed, "after", "after is %q, but sender %s has no accepted message with that Idempotency-Key", request.After, request.Sender)
-	case !s.hasPublisherReached(request, predecessor):
-		return errorf(PreconditionFailed, "after", "after is %q, but sender %s has that Idempotency-Key from another Kernwick-Publisher-Id; repeat that publish first",
-			request.After, request.Sender)
-	}
-	return nil
-}
-
-// computeStepNonce mixes two values that are hashes already.
-func computeStepNonce(request *Publish, key idempotencyKey) uint64 {
-	return max(request.PublisherID^binary.LittleEndian.Uint64(key[:]), 1)
-}
-
-// hasPublisherReached reports whether the publisher of request has succeeded with key and its predecessors. It is true without a publisher.
-// A message that an earlier run left under key does not suffice, because this run's may have other content and be rejected.
-func (s *state) hasPublisherReached(request *Publish, key idempotencyKey) bool {
-	if request.PublisherID == 0 {
-		return true
-	}
-	if _, isReplayed := s.nonces.findResult(computeStepNonce(request, key)); isReplayed {
-		return true
-	}
-	e := s.findKey(key)
-	return e != nil && (e.fingerprint^request.PublisherID)&publisherMask == 0
-}
-
-// recordPublisherStep follows the replay of request, whose key is key.
-func (s *state) recordPublisherStep(request *Publish, key idempotencyKey) {
-	if !s.hasPublisherReached(request, key) && (request.After == "" || s.hasPublisherReached(request, computePredecessorKey(request))) {
-		s.nonces.addResult(nonceResult{Nonce: computeStepNonce(request, key), Class: publisherSteps})
-	}
-}
-
 // submitPublish proposes a prepared publish, or holds it while its predecessor is unknown.
-func (r *Replica) submitPublish(now monotonic.Time, request *Request, c *call) *Error {
+func (r *Replica) submitPublish(now monotonic.Time, request *protocol.Request, c *protocol.Call) *protocol.Error {
 	order, publish := &r.leadership.order, request.AsPublish()
 	if publish.After != "" {
-		predecessor := computePredecessorKey(publish)
+		predecessor := messages.ComputePredecessorKey(publish)
 		isExpected := order.proposedCounts[predecessor] == 0 && !r.rejected.containsKey(now, predecessor)
-		isReached := func(key idempotencyKey) bool {
+		isReached := func(key messages.IdempotencyKey) bool {
 			defer paging.Recover()
-			return r.state.mayHaveKey(key) && r.state.hasPublisherReached(publish, key)
+			return r.state.MayHaveKey(key) && r.state.HasPublisherReached(publish, key)
 		}
-		if isExpected && !isReached(predecessor) && !isReached(computeKey(request)) {
+		if isExpected && !isReached(predecessor) && !isReached(messages.ComputeKey(request)) {
 			return order.holdPublish(&heldPublish{request: request, call: c, predecessor: predecessor, deadline: now.Add(predecessorTimeout)})
 		}
 	}
@@ -101,10 +59,10 @@ func (r *Replica) submitPublish(now monotonic.Time, request *Request, c *call) *
 }
 
 // proposeChain proposes request, and then each held publish that waits for it directly or indirectly.
-func (r *Replica) proposeChain(now monotonic.Time, request *Request, c *call) {
+func (r *Replica) proposeChain(now monotonic.Time, request *protocol.Request, c *protocol.Call) {
 	order := &r.leadership.order
 	for ready := []heldPublish{{request: request, call: c}}; len(ready) > 0; ready = ready[1:] {
-		key := computeKey(ready[0].request)
+		key := messages.ComputeKey(ready[0].request)
 		if !r.proposePublish(now, key, ready[0].request, ready[0].call) {
 			continue
 		}
@@ -115,19 +73,19 @@ func (r *Replica) proposeChain(now monotonic.Time, request *Request, c *call) {
 }
 
 // proposePublish answers c itself if it cannot propose request.
-func (r *Replica) proposePublish(now monotonic.Time, key idempotencyKey, request *Request, c *call) (isProposed bool) {
+func (r *Replica) proposePublish(now monotonic.Time, key messages.IdempotencyKey, request *protocol.Request, c *protocol.Call) (isProposed bool) {
 	order, priority := &r.leadership.order, request.AsPublish().Priority
 	counts := order.proposedCounts
-	proposed := &command{Request: request, Capacity: r.state.computeCapacity(&r.config.Limits, priority), FullSites: r.listFullSites(now, priority)}
-	err := r.proposeCommand(now, proposed, func(_ monotonic.Time, outcome result) {
+	proposed := &fsm.Command{Request: request, Capacity: r.state.ComputeCapacity(&r.config.Limits, priority), FullSites: r.listFullSites(now, priority)}
+	err := r.proposeCommand(now, proposed, func(_ monotonic.Time, outcome fsm.Result) {
 		counts[key]--
 		if counts[key] == 0 {
 			delete(counts, key)
 		}
-		c.sendResponse(r.describeResult(outcome))
+		c.SendResponse(r.describeResult(outcome))
 	})
 	if err != nil {
-		c.sendError(err)
+		c.SendError(err)
 		return false
 	}
 	counts[key]++
@@ -143,20 +101,20 @@ func (r *Replica) advanceHeldPublishes(now monotonic.Time) monotonic.Time {
 			return oldest.deadline
 		default:
 			taken := order.takePublish(oldest)
-			r.proposePublish(now, computeKey(taken.request), taken.request, taken.call)
+			r.proposePublish(now, messages.ComputeKey(taken.request), taken.request, taken.call)
 		}
 	}
 	return monotonic.Never
 }
 
-func (o *publishOrder) holdPublish(successor *heldPublish) *Error {
+func (o *publishOrder) holdPublish(successor *heldPublish) *protocol.Error {
 	priority := successor.request.AsPublish().Priority
 	if o.heldCounts[priority] >= maxHeldPublishCount {
-		return errorf(Overloaded, "after", "the limit of %d %s publishes that wait for a predecessor is reached", maxHeldPublishCount, priority)
+		return protocol.Errorf(protocol.Overloaded, "after", "the limit of %d %s publishes that wait for a predecessor is reached", maxHeldPublishCount, priority)
 	}
 	o.heldCounts[priority]++
 	o.successors[successor.predecessor], o.byDeadline = append(o.successors[successor.predecessor], successor), append(o.byDeadline, successor)
-	successor.call.release = func() { o.takePublish(successor) }
+	successor.call.Release = func() { o.takePublish(successor) }
 	return nil
 }
 
@@ -168,14 +126,14 @@ func (o *publishOrder) takePublish(successor *heldPublish) heldPublish {
 	if len(o.successors[successor.predecessor]) == 0 {
 		delete(o.successors, successor.predecessor)
 	}
-	successor.call.release, *successor = nil, heldPublish{}
+	successor.call.Release, *successor = nil, heldPublish{}
 	return taken
 }
 
-func (o *publishOrder) endAll(err *Error) {
+func (o *publishOrder) endAll(err *protocol.Error) {
 	for _, held := range o.byDeadline {
 		if held.request != nil {
-			held.call.sendError(err)
+			held.call.SendError(err)
 		}
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/wire"
 )
@@ -104,25 +106,25 @@ func (r *Replica) getUptimeStart(now monotonic.Time) monotonic.Time {
 }
 
 // getConnection calls a member unreachable only if this leader would have heard of it.
-func (r *Replica) getConnection(now monotonic.Time, index memberset.Index) Connection {
+func (r *Replica) getConnection(now monotonic.Time, index memberset.Index) protocol.Connection {
 	switch {
 	case isRecent(now, r.presence.getMember(index).seenAt):
-		return Connected
+		return protocol.Connected
 	case now.Sub(r.getUptimeStart(now)) < presenceTimeout:
-		return ConnectionUnknown
+		return protocol.ConnectionUnknown
 	}
-	return Unreachable
+	return protocol.Unreachable
 }
 
-func (r *Replica) addPresence(now monotonic.Time, member *Member) {
+func (r *Replica) addPresence(now monotonic.Time, member *protocol.Member) {
 	known := r.presence.getMember(member.Index)
 	member.Connection = r.getConnection(now, member.Index)
-	if member.Connection == Connected {
+	if member.Connection == protocol.Connected {
 		member.Stalls = known.stalls
 	}
 	member.StorageFailed, member.Transferring = isRecent(now, known.storageFailedAt), isRecent(now, known.transferringAt)
 	// After an older report, another leader may have seen the member.
-	if known.seenAt != 0 && (member.Connection == Connected || known.seenAt >= r.getUptimeStart(now)) {
-		member.Relay, member.LastSeenAt = known.relay, (r.getWallTime() - wallTime(now.Sub(known.seenAt))).toTime()
+	if known.seenAt != 0 && (member.Connection == protocol.Connected || known.seenAt >= r.getUptimeStart(now)) {
+		member.Relay, member.LastSeenAt = known.relay, (r.getWallTime() - ledgertime.Wall(now.Sub(known.seenAt))).ToTime()
 	}
 }

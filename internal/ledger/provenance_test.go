@@ -10,6 +10,9 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/ledger/charter"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/zones"
+	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
@@ -48,17 +51,17 @@ func (c *testCluster) hasLeader() bool {
 }
 
 func TestCopiedFilesOnlyJoinARunningLeader(t *testing.T) {
-	c := newTestCluster(t, Limits{})
-	expectEqual(t, "leader after the first start with birth times", true, c.restartVoters(1, c.nodes...))
-	expectEqual(t, "leader after a cold start", true, c.restartVoters(1, c.nodes...))
+	c := newTestCluster(t, protocol.Limits{})
+	ledgertest.ExpectEqual(t, "leader after the first start with birth times", true, c.restartVoters(1, c.nodes...))
+	ledgertest.ExpectEqual(t, "leader after a cold start", true, c.restartVoters(1, c.nodes...))
 	for _, n := range c.nodes {
-		expectEqual(t, "leader after one voter is restored", true, c.restartVoters(2, n))
+		ledgertest.ExpectEqual(t, "leader after one voter is restored", true, c.restartVoters(2, n))
 	}
-	expectEqual(t, "leader after a cold start of voters that had caught up", true, c.restartVoters(2, c.nodes...))
-	expectEqual(t, "leader after all voters are restored", false, c.restartVoters(3, c.nodes...))
-	expectEqual(t, "leader after the next start of those copies", false, c.restartVoters(3, c.nodes...))
-	expectEqual(t, "continuity", charter.ContinuityUnknown, c.recoverSite(c.nodes...).Continuity)
-	expectEqual(t, "leader after a cold start of the recovered history", true, c.restartVoters(3, c.nodes...))
+	ledgertest.ExpectEqual(t, "leader after a cold start of voters that had caught up", true, c.restartVoters(2, c.nodes...))
+	ledgertest.ExpectEqual(t, "leader after all voters are restored", false, c.restartVoters(3, c.nodes...))
+	ledgertest.ExpectEqual(t, "leader after the next start of those copies", false, c.restartVoters(3, c.nodes...))
+	ledgertest.ExpectEqual(t, "continuity", charter.ContinuityUnknown, c.recoverSite(c.nodes...).Continuity)
+	ledgertest.ExpectEqual(t, "leader after a cold start of the recovered history", true, c.restartVoters(3, c.nodes...))
 }
 
 func TestColdStartWithoutOneOriginalDiskNeedsARecoveryThatLosesNothing(t *testing.T) {
@@ -68,9 +71,9 @@ func TestColdStartWithoutOneOriginalDiskNeedsARecoveryThatLosesNothing(t *testin
 	} {
 		for damagedCount, expected := range map[int]charter.Continuity{1: charter.ContinuityMajority, 2: charter.ContinuityUnknown} {
 			t.Run(fmt.Sprint(damagedCount, name), func(t *testing.T) {
-				c := newTestCluster(t, Limits{})
+				c := newTestCluster(t, protocol.Limits{})
 				c.restartVoters(1, c.nodes...)
-				c.mustCall(&Request{Operation: &CloseZone{Zone: "z1", Holder: "door"}})
+				c.mustCall(&protocol.Request{Operation: &protocol.CloseZone{Zone: "z1", Holder: "door"}})
 				c.runFor(time.Second)
 				for _, n := range c.nodes {
 					n.cutPower()
@@ -82,34 +85,34 @@ func TestColdStartWithoutOneOriginalDiskNeedsARecoveryThatLosesNothing(t *testin
 					n.startReplica()
 				}
 				c.runFor(time.Minute)
-				expectEqual(t, "leader", false, c.hasLeader())
-				expectEqual(t, "condition", charter.NeedsRecovery, c.surveyNodes(c.nodes).Diagnose().Condition)
+				ledgertest.ExpectEqual(t, "leader", false, c.hasLeader())
+				ledgertest.ExpectEqual(t, "condition", charter.NeedsRecovery, c.surveyNodes(c.nodes).Diagnose().Condition)
 				planned := c.recoverSite(c.nodes...)
-				expectEqual(t, "continuity", expected, planned.Continuity)
-				expectEqual(t, "voters", 3, len(planned.Voters))
+				ledgertest.ExpectEqual(t, "continuity", expected, planned.Continuity)
+				ledgertest.ExpectEqual(t, "voters", 3, len(planned.Voters))
 				recovered := c.waitForLeader().replica.state
-				expectEqual(t, "phase", PhaseHeld, recovered.Phase.Current)
-				expectEqual(t, "closure", true, slices.ContainsFunc(recovered.zones.Zones, func(z zone) bool { return z.isClosed() }))
+				ledgertest.ExpectEqual(t, "phase", protocol.PhaseHeld, recovered.Phase.Current)
+				ledgertest.ExpectEqual(t, "closure", true, slices.ContainsFunc(recovered.Zones.Zones, func(z zones.Zone) bool { return z.IsClosed() }))
 			})
 		}
 	}
 }
 
 func TestCopiedSoleVoterResumesOnlyInARecovery(t *testing.T) {
-	c := newTestCluster(t, Limits{})
+	c := newTestCluster(t, protocol.Limits{})
 	sole := c.nodes[0]
 	c.nodes[1].cutPower()
 	c.nodes[2].cutPower()
 	c.runFor(5 * time.Second)
 	c.recoverSite(sole)
 	for _, birthTime := range []int64{1, 1, 2} {
-		expectEqual(t, "IsLeader", birthTime == 1, c.restartVoters(birthTime, sole))
+		ledgertest.ExpectEqual(t, "IsLeader", birthTime == 1, c.restartVoters(birthTime, sole))
 	}
 	c.recoverSite(sole)
 }
 
 func TestProvenanceFileIsModifiedAlongWithTheLog(t *testing.T) {
-	c, directory := newTestCluster(t, Limits{}), t.TempDir()
+	c, directory := newTestCluster(t, protocol.Limits{}), t.TempDir()
 	path, backedUpAt := filepath.Join(directory, provenanceFileName), time.Unix(1_000_000_000, 0)
 	files, err := store.NewOSFS(directory)
 	if err = errors.Join(err, os.WriteFile(path, []byte{1}, 0o600), os.Chtimes(path, backedUpAt, backedUpAt)); err != nil {
@@ -117,13 +120,13 @@ func TestProvenanceFileIsModifiedAlongWithTheLog(t *testing.T) {
 	}
 	replica := c.waitForLeader().replica
 	replica.config.FS, replica.provenance.hasBirthTime = files, true
-	c.mustCall(&Request{Operation: newPublish("site=s00")})
+	c.mustCall(&protocol.Request{Operation: ledgertest.NewPublish("site=s00")})
 	c.runFor(2 * provenanceTouchInterval)
 	status, err := os.Stat(path)
 	if err = errors.Join(err, files.Close()); err != nil {
 		t.Fatal(err)
 	}
-	expectEqual(t, "the modification time has changed", true, status.ModTime().After(backedUpAt))
+	ledgertest.ExpectEqual(t, "the modification time has changed", true, status.ModTime().After(backedUpAt))
 }
 
 // inodeFS gives each new file a later birth time, which a rename keeps.
@@ -149,14 +152,14 @@ func (f *inodeFS) Rename(oldName, newName string) error {
 func (f *inodeFS) GetBirthTime(name string) (int64, error) { return f.birthTimes[name], nil }
 
 func TestProvenanceRevealsABackupThatIsRestoredInPlace(t *testing.T) {
-	c, files := newTestCluster(t, Limits{}), &inodeFS{FS: store.NewMemFS(), birthTimes: map[string]int64{}}
+	c, files := newTestCluster(t, protocol.Limits{}), &inodeFS{FS: store.NewMemFS(), birthTimes: map[string]int64{}}
 	writeErr := writeProvenance(files)
 	backup, readErr := store.ReadFile(files, provenanceFileName)
 	replica := c.waitForLeader().replica
 	replica.config.FS, replica.provenance.hasBirthTime = files, true
-	c.mustCall(&Request{Operation: newPublish("site=s00")})
+	c.mustCall(&protocol.Request{Operation: ledgertest.NewPublish("site=s00")})
 	c.runFor(2 * provenanceTouchInterval)
-	expectEqual(t, "isCopy before the restore", false, readProvenance(files).isCopy)
+	ledgertest.ExpectEqual(t, "isCopy before the restore", false, readProvenance(files).isCopy)
 	file, err := files.Create(provenanceFileName)
 	if err == nil {
 		_, err = file.WriteAt(backup, 0)
@@ -164,5 +167,5 @@ func TestProvenanceRevealsABackupThatIsRestoredInPlace(t *testing.T) {
 	if err = errors.Join(writeErr, readErr, err); err != nil {
 		t.Fatal(err)
 	}
-	expectEqual(t, "isCopy after the restore", true, readProvenance(files).isCopy)
+	ledgertest.ExpectEqual(t, "isCopy after the restore", true, readProvenance(files).isCopy)
 }

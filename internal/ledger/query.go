@@ -2,21 +2,23 @@ package ledger
 
 import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 )
 
-func (r *Replica) listMembers(now monotonic.Time, query *MembersQuery) (*MemberList, *Error) {
-	selected, err := r.state.selectMembers(query)
+func (r *Replica) listMembers(now monotonic.Time, query *protocol.MembersQuery) (*protocol.MemberList, *protocol.Error) {
+	selected, err := r.state.SelectMembers(query)
 	if err != nil {
 		return nil, err
 	}
-	limit := clampLimit(query.Limit, MaxMemberLimit, MaxMemberLimit)
-	page, isTruncated := selectPage(selected, limit, func(index memberset.Index) bool { return index >= query.Start })
-	list := &MemberList{RosterVersion: r.Roster().Version, Members: make([]Member, 0, page.Len())}
+	limit := messages.ClampLimit(query.Limit, protocol.MaxMemberLimit, protocol.MaxMemberLimit)
+	page, isTruncated := messages.SelectPage(selected, limit, func(index memberset.Index) bool { return index >= query.Start })
+	list := &protocol.MemberList{RosterVersion: r.Roster().Version, Members: make([]protocol.Member, 0, page.Len())}
 	for index := range page.All() {
-		member := Member{Index: index}
+		member := protocol.Member{Index: index}
 		if !query.PresenceOnly {
-			member = r.state.describeMember(index, r.clock.getUpper(now))
+			member = r.state.DescribeMember(index, r.clock.GetUpper(now))
 		}
 		r.addPresence(now, &member)
 		list.Members = append(list.Members, member)
@@ -27,24 +29,24 @@ func (r *Replica) listMembers(now monotonic.Time, query *MembersQuery) (*MemberL
 	return list, nil
 }
 
-func (r *Replica) getHealth(now monotonic.Time, query *HealthQuery) *Health {
-	current, live := r.state, r.state.own.index.Live()
-	health := &Health{
-		Site: r.config.Site, History: current.getHistory(), Epoch: current.Epoch,
+func (r *Replica) getHealth(now monotonic.Time, query *protocol.HealthQuery) *protocol.Health {
+	current, live := r.state, r.state.Own.Index.Live()
+	health := &protocol.Health{
+		Site: r.config.Site, History: current.GetHistory(), Epoch: current.Epoch,
 		RosterVersion: r.Roster().Version, Zones: r.Roster().Zones, MemberCount: live.Len(),
-		UnknownPositionCount: current.selectRobots().Difference(current.members.positioned).Len(),
-		LapsedPositionCount:  len(current.listLapsedRobots(r.clock.getUpper(now))),
-		RemovedRobotCount:    current.selectRobots().Difference(live).Len(),
-		SenderCount:          len(current.senders), MessageCount: current.countMessages(),
-		RetainedCount: current.countRetainedMessages(), RetainedBytes: current.getRetainedBytes(), MessageMemoryBytes: current.estimateMemory(),
+		UnknownPositionCount: current.SelectRobots().Difference(current.Members.Positioned).Len(),
+		LapsedPositionCount:  len(current.ListLapsedRobots(r.clock.GetUpper(now))),
+		RemovedRobotCount:    current.SelectRobots().Difference(live).Len(),
+		SenderCount:          len(current.Senders), MessageCount: current.CountMessages(),
+		RetainedCount: current.CountRetainedMessages(), RetainedBytes: current.GetRetainedBytes(), MessageMemoryBytes: current.EstimateMemory(),
 		Settings: r.Roster().Settings, AuditHead: current.AuditHead, AuditUsage: r.auditLog.GetUsage(),
 	}
 	health.LapsedPositionCount -= health.UnknownPositionCount
-	health.UnboundRobotCount = current.selectUnboundRobots().Len()
+	health.UnboundRobotCount = current.SelectUnboundRobots().Len()
 	health.PositionsStale = health.LapsedPositionCount > 0
-	for i := range current.members.states {
-		member := &current.members.states[i]
-		if member.Immobilization.isActive(r.clock.getUpper(now)) {
+	for i := range current.Members.States {
+		member := &current.Members.States[i]
+		if member.Immobilization.IsActive(r.clock.GetUpper(now)) {
 			health.ImmobilizedCount++
 		}
 		if index := memberset.Index(i); (r.Roster().Duplicates.Contains(index) || r.leadership != nil && r.leadership.locks.isRefusingMachine(now, index)) && live.Contains(index) {
@@ -55,19 +57,19 @@ func (r *Replica) getHealth(now monotonic.Time, query *HealthQuery) *Health {
 		health.Replacements, health.Losses = r.listReplacements(), current.Losses
 	}
 	if query.IncludeMessages {
-		health.SoftwareVersions = current.countSoftwareVersions()
-		health.Messages = current.computeMessageStatistics(r.getWallTime())
+		health.SoftwareVersions = current.CountSoftwareVersions()
+		health.Messages = current.ComputeMessageStatistics(r.getWallTime())
 	}
 	health.Leader, health.Term = r.Leader()
 	for index := range live.All() {
 		switch r.getConnection(now, index) {
-		case Connected:
+		case protocol.Connected:
 			health.ConnectedCount++
-		case ConnectionUnknown:
+		case protocol.ConnectionUnknown:
 			health.UnknownConnectionCount++
-		case Unreachable:
+		case protocol.Unreachable:
 		}
 	}
-	health.Voters, health.Phase = r.listVoterHealth(now), current.describePhaseAt(r.clock.getLower(now))
+	health.Voters, health.Phase = r.listVoterHealth(now), current.DescribePhaseAt(r.clock.GetLower(now))
 	return health
 }

@@ -4,6 +4,9 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
 func TestReadErrorsOnEveryVoterLoseNoMessage(t *testing.T) {
@@ -23,7 +26,7 @@ func TestReadErrorsOnEveryVoterLoseNoMessage(t *testing.T) {
 			c.runFor(2 * reopenInterval)
 			c.waitUntilEqual()
 			for _, id := range ids {
-				expectEqual(t, "ID", id, c.mustCall(&Request{Operation: &StatusQuery{ID: id}}).Status.ID)
+				ledgertest.ExpectEqual(t, "ID", id, c.mustCall(&protocol.Request{Operation: &protocol.StatusQuery{ID: id}}).Status.ID)
 			}
 		})
 	}

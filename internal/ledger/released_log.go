@@ -7,6 +7,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/job"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger/voterrecord"
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
@@ -14,11 +15,11 @@ import (
 
 // AwaitsUpgrade reports whether the replica's files have such a log, and its state no history that has replaced it.
 // The Host must keep every stored payload meanwhile, since no state refers to them.
-func (r *Replica) AwaitsUpgrade() bool { return r.standing.hasReleasedLog && !r.state.hasEpoch() }
+func (r *Replica) AwaitsUpgrade() bool { return r.standing.hasReleasedLog && !r.state.HasEpoch() }
 
 // removeReleasedLog makes one attempt in each process.
 func (r *Replica) removeReleasedLog() {
-	if !r.standing.hasReleasedLog || !r.state.hasEpoch() || !r.state.Phase.isServing() {
+	if !r.standing.hasReleasedLog || !r.state.HasEpoch() || !r.state.Phase.IsServing() {
 		return
 	}
 	r.standing.hasReleasedLog = false
@@ -26,7 +27,9 @@ func (r *Replica) removeReleasedLog() {
 	files := r.config.FS
 	r.config.Submit(job.Job{
 		// The Raft log goes last, because it is what shows that files remain.
-		Run: func() { err = cmp.Or(RemoveFiles(files, pageLogName+"-"), RemoveFiles(files, releasedLogPrefix)) },
+		Run: func() {
+			err = cmp.Or(RemoveFiles(files, pageLogName+"-"), RemoveFiles(files, voterrecord.ReleasedLogPrefix))
+		},
 		Finish: func(monotonic.Time) {
 			if err != nil {
 				r.config.Logger.Warn("cannot delete the log of the earlier release; the next start tries again", "error", err)

@@ -7,7 +7,6 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/job"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
-	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
@@ -16,7 +15,7 @@ import (
 const reopenInterval = time.Second
 
 // reopening restarts a replica that could not read a page, and so may have applied only a part of a command,
-// or whose voterRecord names another log or history.
+// or whose Record names another log or history.
 // As after a crash, the new run verifies its files, and votes once it has copied what they lack.
 type reopening struct {
 	// readErr is that of a page that a job could not read.
@@ -51,7 +50,7 @@ func (o *reopening) countJobs(submit job.Submit) job.Submit {
 }
 
 func (r *Replica) hasFailed() bool {
-	return r.reopening.isPending || r.reopening.hasNewLog || r.reopening.readErr != nil || r.state.getReadError() != nil
+	return r.reopening.isPending || r.reopening.hasNewLog || r.reopening.readErr != nil || r.state.GetReadError() != nil
 }
 
 func (r *Replica) advanceReopening(now monotonic.Time) monotonic.Time {
@@ -96,31 +95,15 @@ func (r *Replica) reopenState(now monotonic.Time) (err error) {
 }
 
 func (r *Replica) endFailedRun() {
-	err := cmp.Or(r.reopening.readErr, r.state.getReadError())
+	err := cmp.Or(r.reopening.readErr, r.state.GetReadError())
 	r.reopening.isPending, r.reopening.hasStarted, r.fetch = true, false, nil
-	r.reopening.heldPayloads = append(r.reopening.heldPayloads, r.state.listRetainedPayloads()...)
+	r.reopening.heldPayloads = append(r.reopening.heldPayloads, r.state.ListRetainedPayloads()...)
 	if closeErr := r.Close(); err != nil {
 		r.config.Logger.Error("reopening the ledger, because stored messages are unreadable", "error", errors.Join(err, closeErr))
 	}
-	for _, target := range r.state.sites {
-		r.config.Host.HandleFeedChange(target.name)
+	for _, target := range r.state.Sites {
+		r.config.Host.HandleFeedChange(target.Name)
 	}
-}
-
-// listRetainedPayloads omits those of unreadable pages, which therefore stay on the disk until the node restarts.
-func (s *messageStore) listRetainedPayloads() (digests []message.Digest) {
-	s.archive.visitRetainedHeaders(nil, func(header *feed.Header) {
-		// An interrupted archival leaves a message in both places.
-		if _, isRecent := s.senders[header.Sender].searchSequence(header.Sequence); !isRecent {
-			digests = append(digests, header.Digest)
-		}
-	})
-	for _, e := range s.entries {
-		if !e.progress.isExpired() {
-			digests = append(digests, e.header.Digest)
-		}
-	}
-	return digests
 }
 
 // finishStart drops the references that a run needs only until it is current.

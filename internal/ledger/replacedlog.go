@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger/fsm"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
@@ -16,7 +18,7 @@ func (m machine) PrepareReplacement(proposals [][]byte, done func(monotonic.Time
 		m.reopening.replacedPayloads = map[message.Digest]message.Digest{}
 	}
 	for _, proposal := range proposals {
-		logged, err := decodeCBOR[command](proposal)
+		logged, err := protocol.DecodeCBOR[fsm.Command](proposal)
 		if err != nil || logged.Request == nil {
 			continue
 		}

@@ -4,37 +4,33 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/base/paging"
 	"github.com/kernwick/kernwick/internal/ledger/audit"
+	"github.com/kernwick/kernwick/internal/ledger/clock"
 	"github.com/kernwick/kernwick/internal/ledger/consensus"
+	"github.com/kernwick/kernwick/internal/ledger/fsm"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/codec"
 	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/roster"
+	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/storage/pagestore"
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
-// The first byte of a message between voters.
-const (
-	consensusMessage = iota
-	clockQueryMessage
-	clockAnswerMessage
-	auditMessage
-	clockProbeMessage
-	clockEchoMessage
-	voterBoundMessage
-	holdingsMessage
-	pageRequestMessage
-	pageResponseMessage
-	historyNoticeMessage
-	leafAnnouncementMessage
-	proofRequestMessage
-	proofAnswerMessage
-	deviceAnchorsMessage
-	voterContactMessage
-)
+// FindFeedRoster describes the members of the feed for a site. It returns known, which may be nil, unless it has a later description.
+func (r *Replica) FindFeedRoster(siteName string, known *wire.FeedRoster) *wire.FeedRoster {
+	return r.state.FindFeedRoster(siteName, known)
+}
+
+// SetTimeoutExtension passes this node's lag to consensus.Group.SetTimeoutExtension.
+func (r *Replica) SetTimeoutExtension(extension time.Duration) {
+	r.group.SetTimeoutExtension(extension)
+}
 
 // pageLogName is the name of the log of a replica's pages.
 const pageLogName = "history"
@@ -49,8 +45,8 @@ const maxAdvanceRounds = 4
 type Replica struct {
 	config ReplicaConfig
 	group  *consensus.Group
-	state  *state
-	clock  clock
+	state  *fsm.State
+	clock  clock.Clock
 	// leadership is nil unless the group's leader is this node.
 	leadership *leadership
 	presence   presenceTable
@@ -82,7 +78,7 @@ type Replica struct {
 
 	auditLog *audit.Log
 	// forwardedReads has the audit queries that wait for another voter, by a random ID.
-	forwardedReads map[uint64]*call
+	forwardedReads map[uint64]*protocol.Call
 }
 
 // OpenReplica loads the replica from config.FS. It serves once Advance has brought it up to date and it leads.
@@ -102,7 +98,7 @@ func OpenReplica(now monotonic.Time, config ReplicaConfig) (*Replica, error) {
 	r := &Replica{config: config, servedVoters: map[string]bool{}}
 	r.config.Submit = r.reopening.countJobs(config.Submit)
 	r.openAuditLog()
-	r.standing.gossiped, r.standing.gossipedVoters = own, listDesiredVoters(own, config.Rosters)
+	r.standing.gossiped, r.standing.gossipedVoters = own, core.ListDesiredVoters(own, config.Rosters)
 	err := r.loadStanding(now)
 	if err == nil {
 		err = r.openState(now)
@@ -114,8 +110,8 @@ func OpenReplica(now monotonic.Time, config ReplicaConfig) (*Replica, error) {
 	return r, nil
 }
 
-func (r *Replica) getStateConfig() stateConfig {
-	return stateConfig{siteName: r.config.Site, observer: machine{r}, pages: r.pages, cacheBytes: int(r.config.Limits.MessageCacheBytes)}
+func (r *Replica) getStateConfig() fsm.Config {
+	return fsm.Config{SiteName: r.config.Site, Observer: machine{r}, Pages: r.pages, CacheBytes: int(r.config.Limits.MessageCacheBytes)}
 }
 
 // openState replaces the pages, the state and the group by those on the disk.
@@ -136,8 +132,8 @@ func (r *Replica) openState(now monotonic.Time) error {
 	if err != nil {
 		return err
 	}
-	r.pages, r.clock, r.isOpening = pages, newClock(now, r.getClockConfig()), true
-	r.state, r.desiredVoters = newState(r.getStateConfig()), nil
+	r.pages, r.clock, r.isOpening = pages, clock.New(now, r.getClockConfig()), true
+	r.state, r.desiredVoters = fsm.NewState(r.getStateConfig()), nil
 	r.offerGenesisRosters()
 	group, err := consensus.Open(now, groupConfig)
 	if err != nil {
@@ -156,21 +152,21 @@ func (r *Replica) HandleMessage(now monotonic.Time, from string, data []byte) er
 	case reader.Err() != nil:
 	case r.reopening.isPending || r.reopening.hasNewLog:
 		return nil
-	case kind == pageRequestMessage:
+	case kind == protocol.PageRequestMessage:
 		return r.handlePageRequest(from, &reader)
-	case kind == pageResponseMessage:
+	case kind == protocol.PageResponseMessage:
 		return r.handlePageResponse(now, from, &reader)
-	case kind == consensusMessage:
+	case kind == protocol.ConsensusMessage:
 		return r.filterConsensusMessage(now, from, &reader)
-	case kind == historyNoticeMessage:
+	case kind == protocol.HistoryNoticeMessage:
 		r.handleHistoryNotice(now, &reader)
 	case isClockMessage(kind):
-		return r.clock.handleMessage(now, from, kind, &reader)
-	case kind == voterContactMessage:
+		return r.clock.HandleMessage(now, from, kind, &reader)
+	case kind == protocol.VoterContactMessage:
 		r.handleVoterContact(&reader)
-	case kind == holdingsMessage:
+	case kind == protocol.HoldingsMessage:
 		return r.group.HandleHoldings(now, from, reader.Rest())
-	case kind == auditMessage:
+	case kind == protocol.AuditMessage:
 		return r.handleAuditExchange(from, reader.Rest())
 	default:
 		// A message of a later version.
@@ -207,7 +203,7 @@ func (r *Replica) advanceRounds(now monotonic.Time) monotonic.Time {
 	for range maxAdvanceRounds {
 		r.hasNewWork = false
 		deadline := r.group.Advance(now)
-		deadline = min(deadline, r.advanceLeadership(now), r.clock.advanceClock(now), r.auditLog.Advance(now))
+		deadline = min(deadline, r.advanceLeadership(now), r.clock.Advance(now), r.auditLog.Advance(now))
 		deadline = min(deadline, r.proposeArchival(now), r.advanceFetch(now), r.pages.Advance(now))
 		r.advanceStanding(now)
 		r.removeReleasedLog()
@@ -235,7 +231,7 @@ func (r *Replica) Leader() (name string, term uint64) {
 
 // IsLeader reports whether this replica leads and is able to serve.
 func (r *Replica) IsLeader() bool {
-	return r.leadership != nil && !r.hasFailed() && r.state.hasEpoch() && !r.awaitsFirstCommand()
+	return r.leadership != nil && !r.hasFailed() && r.state.HasEpoch() && !r.awaitsFirstCommand()
 }
 
 // CurrentAt returns an instant such that the feeds hold everything that was committed before it, or 0 unless IsLeader.
@@ -252,19 +248,19 @@ func (r *Replica) Feed(site string) *feed.Feed {
 	if r.hasFailed() {
 		return &feed.Feed{}
 	}
-	if target := r.state.findSite(site); target != nil {
-		return target.feed
+	if target := r.state.FindSite(site); target != nil {
+		return target.Feed
 	}
 	return &feed.Feed{Base: feed.Base{Epoch: r.state.Epoch}}
 }
 
 // Roster returns the committed roster of the ledger's site, or the gossiped one until there is one.
 func (r *Replica) Roster() *roster.Roster {
-	if r.state.own == nil {
+	if r.state.Own == nil {
 		return r.standing.gossiped
 	}
-	return r.state.own.getRoster()
+	return r.state.Own.GetRoster()
 }
 
 // Rosters returns the committed roster of every site, including those that AddSite brought.
-func (r *Replica) Rosters() []*roster.Roster { return r.state.listRosters() }
+func (r *Replica) Rosters() []*roster.Roster { return r.state.ListRosters() }

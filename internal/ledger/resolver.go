@@ -3,21 +3,17 @@ package ledger
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger/fsm"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
-const (
-	// One round for one site has at most maxResolveCallCount distinct selectors, from the first maxResolveScanCount messages of its backlogs.
-	maxResolveCallCount = 64
-	maxResolveScanCount = 4096
-	// resolveRetryDelay follows a round in which a call or a proposal failed.
-	resolveRetryDelay = 100 * time.Millisecond
-)
-
-// EmptySelector matches no member.
-const EmptySelector = "!site"
+// NewResolve returns the request with which site evaluates the selectors of a publish.
+func (r *Replica) NewResolve(site, to, require string) *protocol.Resolve {
+	return &protocol.Resolve{To: to, Require: require, KnownMemberCount: len(r.state.FindSite(site).GetRoster().Members)}
+}
 
 // siteResolver is the leader's effort to freeze the targets of accepted messages in one other site.
 type siteResolver struct {
@@ -27,14 +23,6 @@ type siteResolver struct {
 	openCount int
 	cancels   []func()
 	retryAt   monotonic.Time
-}
-
-// resolveBatch is messages that have the same selectors.
-type resolveBatch struct {
-	selectors Resolve
-	numbers   []uint64
-	// needsRoster means that an answer counts only with the roster on which it was given, which tells removed members from former matches.
-	needsRoster bool
 }
 
 func (l *leadership) getResolver(site string) *siteResolver {
@@ -57,8 +45,8 @@ func (l *leadership) cancelResolvers() {
 }
 
 // ListSitesToResolve returns the other sites that must evaluate the selectors of request, except those that are silent. It requires IsLeader.
-func (r *Replica) ListSitesToResolve(request *Publish) []string {
-	return slices.DeleteFunc(r.state.listSitesToResolve(request), r.leadership.isSiteSilent)
+func (r *Replica) ListSitesToResolve(request *protocol.Publish) []string {
+	return slices.DeleteFunc(r.state.ListSitesToResolve(request), r.leadership.isSiteSilent)
 }
 
 // MarkSiteSilent makes publishes skip site until it answers again. It requires IsLeader.
@@ -67,27 +55,27 @@ func (r *Replica) MarkSiteSilent(site string) { r.leadership.getResolver(site).i
 // advanceResolvers starts a round for each unresolved, unverified or silent site that has none in progress. A call has no timeout.
 func (r *Replica) advanceResolvers(now monotonic.Time) monotonic.Time {
 	deadline := monotonic.Never
-	if len(r.state.backlogs)+len(r.state.unverified)+len(r.state.archive.unverifiedPageCounts)+len(r.leadership.resolvers) == 0 {
+	if len(r.state.Backlogs)+len(r.state.Unverified)+len(r.state.Archive.UnverifiedPageCounts)+len(r.leadership.resolvers) == 0 {
 		return deadline
 	}
-	for _, target := range r.state.sites {
-		if r.state.backlogs[target] == nil && r.state.unverified[target] == nil && r.state.archive.unverifiedPageCounts[target] == 0 && !r.leadership.isSiteSilent(target.name) {
-			if idle := r.leadership.resolvers[target.name]; idle != nil && idle.openCount == 0 {
-				delete(r.leadership.resolvers, target.name)
+	for _, target := range r.state.Sites {
+		if r.state.Backlogs[target] == nil && r.state.Unverified[target] == nil && r.state.Archive.UnverifiedPageCounts[target] == 0 && !r.leadership.isSiteSilent(target.Name) {
+			if idle := r.leadership.resolvers[target.Name]; idle != nil && idle.openCount == 0 {
+				delete(r.leadership.resolvers, target.Name)
 			}
 			continue
 		}
-		resolver := r.leadership.getResolver(target.name)
+		resolver := r.leadership.getResolver(target.Name)
 		if resolver.openCount == 0 && now >= resolver.retryAt {
 			resolver.cancels = nil
-			batches := append(r.state.backlogs.listResolveBatches(target), r.state.unverified.listResolveBatches(target)...)
-			batches = append(batches, r.state.archive.listResolveBatches(target)...)
+			batches := append(r.state.Backlogs.ListResolveBatches(target), r.state.Unverified.ListResolveBatches(target)...)
+			batches = append(batches, r.state.Archive.ListResolveBatches(target)...)
 			if len(batches) == 0 {
 				// No message waits for the site, but publishes skip it until it has answered.
-				batches = []resolveBatch{{selectors: Resolve{To: EmptySelector}}}
+				batches = []messages.ResolveBatch{{Selectors: protocol.Resolve{To: protocol.EmptySelector}}}
 			}
 			for _, batch := range batches {
-				r.startResolveCall(now, resolver, target.name, batch)
+				r.startResolveCall(now, resolver, target.Name, batch)
 			}
 		}
 		if resolver.openCount == 0 {
@@ -97,44 +85,18 @@ func (r *Replica) advanceResolvers(now monotonic.Time) monotonic.Time {
 	return deadline
 }
 
-func (r *Replica) startResolveCall(now monotonic.Time, resolver *siteResolver, site string, batch resolveBatch) {
+func (r *Replica) startResolveCall(now monotonic.Time, resolver *siteResolver, site string, batch messages.ResolveBatch) {
 	resolver.openCount++
-	finish := func(monotonic.Time, result) { resolver.openCount-- }
-	cancel := r.config.Host.CallLedger(now, site, &Request{Operation: r.NewResolve(site, batch.selectors.To, batch.selectors.Require)}, func(now monotonic.Time, response *Response) {
+	finish := func(monotonic.Time, fsm.Result) { resolver.openCount-- }
+	cancel := r.config.Host.CallLedger(now, site, &protocol.Request{Operation: r.NewResolve(site, batch.Selectors.To, batch.Selectors.Require)}, func(now monotonic.Time, response *protocol.Response) {
 		if response.Resolved != nil {
 			resolver.isSilent = false
-			lacksRoster := batch.needsRoster && response.Resolved.RosterVersion > r.state.findSite(site).getRoster().Version
-			if len(batch.numbers) > 0 && !r.state.isAnswerOutdated(*response.Resolved) && !lacksRoster && r.proposeCommand(now, &command{Freeze: &freeze{Numbers: batch.numbers, Answer: *response.Resolved}}, finish) == nil {
+			lacksRoster := batch.NeedsRoster && response.Resolved.RosterVersion > r.state.FindSite(site).GetRoster().Version
+			if len(batch.Numbers) > 0 && !r.state.IsAnswerOutdated(*response.Resolved) && !lacksRoster && r.proposeCommand(now, &fsm.Command{Freeze: &messages.Freeze{Numbers: batch.Numbers, Answer: *response.Resolved}}, finish) == nil {
 				return
 			}
 		}
-		resolver.openCount, resolver.retryAt = resolver.openCount-1, now.Add(resolveRetryDelay)
+		resolver.openCount, resolver.retryAt = resolver.openCount-1, now.Add(messages.ResolveRetryDelay)
 	})
 	resolver.cancels = append(resolver.cancels, cancel)
-}
-
-// listResolveBatches returns the oldest messages of each sender for which target is unresolved.
-func (t backlogTable) listResolveBatches(target *site) (batches []resolveBatch) {
-	backlogs := t[target]
-	scanCount := max(maxResolveScanCount/max(len(backlogs), 1), 1)
-	for _, name := range backlogs.listSenders() {
-		for _, item := range backlogs[name][:min(len(backlogs[name]), scanCount)] {
-			if current := item.entry.progress.getResolution(); current.searchSite(target) >= 0 {
-				batches = addToBatch(batches, current, item.entry.number)
-			}
-		}
-	}
-	return batches
-}
-
-func addToBatch(batches []resolveBatch, current *resolution, number uint64) []resolveBatch {
-	needsRoster := current.isVerification && !current.threshold.requiresAll()
-	if index := slices.IndexFunc(batches, func(batch resolveBatch) bool {
-		return batch.selectors == current.selectors && batch.needsRoster == needsRoster
-	}); index >= 0 {
-		batches[index].numbers = append(batches[index].numbers, number)
-	} else if len(batches) < maxResolveCallCount {
-		batches = append(batches, resolveBatch{selectors: current.selectors, numbers: []uint64{number}, needsRoster: needsRoster})
-	}
-	return batches
 }

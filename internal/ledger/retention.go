@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/paging"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
@@ -13,14 +14,14 @@ func (r *Replica) GetRemainingRetention(id message.ID) (remaining time.Duration,
 		return 0, false
 	}
 	defer paging.Recover()
-	switch e, err := r.state.findEntry(id); {
+	switch e, err := r.state.FindEntry(id); {
 	case err != nil:
-		return 0, err.Code == Gone
-	case e.progress.isExpired():
+		return 0, err.Code == protocol.Gone
+	case e.Progress.IsExpired():
 		return 0, true
-	case e.number > r.state.StartedThrough:
-		return e.retention, true
+	case e.Number > r.state.StartedThrough:
+		return e.Retention, true
 	default:
-		return max(0, time.Duration(e.progress.expiresAt-r.state.Stamp.Lower)), true
+		return max(0, time.Duration(e.Progress.ExpiresAt-r.state.Stamp.Lower)), true
 	}
 }

@@ -1,19 +1,17 @@
 package ledger
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
+)
 
 func TestLedgerRefusesATokenThatItsGatewayStillAccepts(t *testing.T) {
-	c := newTestCluster(t, Limits{})
-	c.mustCall(&Request{Operation: &RevokeToken{ID: "revoked"}})
-	for _, operation := range []Operation{newPublish("class=robot"), &HealthQuery{}} {
-		c.mustCall(&Request{TokenID: "valid", Operation: operation})
-		expectError(t, c.callLeader(&Request{TokenID: "revoked", Operation: operation}).getLast().Err, Unavailable, TokenParameter)
-	}
-}
-
-func TestRepeatedRevocationWritesNoAuditEvent(t *testing.T) {
-	f := newMultiSiteFixture(t, 2)
-	for _, expected := range []bool{true, false} {
-		expectEqual(t, "has an audit event", expected, f.mustSubmit(&Request{Operation: &RevokeToken{ID: "revoked"}}).event != nil)
+	c := newTestCluster(t, protocol.Limits{})
+	c.mustCall(&protocol.Request{Operation: &protocol.RevokeToken{ID: "revoked"}})
+	for _, operation := range []protocol.Operation{ledgertest.NewPublish("class=robot"), &protocol.HealthQuery{}} {
+		c.mustCall(&protocol.Request{TokenID: "valid", Operation: operation})
+		ledgertest.ExpectError(t, c.callLeader(&protocol.Request{TokenID: "revoked", Operation: operation}).getLast().Err, protocol.Unavailable, protocol.TokenParameter)
 	}
 }

@@ -7,6 +7,9 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger/fsm"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
@@ -24,16 +27,16 @@ type senderWatches struct {
 }
 
 type senderWatch struct {
-	call  *call
-	state *state
-	query SenderQuery
+	call  *protocol.Call
+	state *fsm.State
+	query protocol.SenderQuery
 	// isCallerBacklogged may be nil.
 	isCallerBacklogged func() bool
 	// nextSequence is the first that is not reported, and resumeSequence the first whose outcome is not.
 	nextSequence, resumeSequence uint64
 	// undecided has the sequences that were last reported as pending. The value is true once the message is in decided.
 	undecided map[uint64]bool
-	decided   []*entry
+	decided   []*messages.Entry
 
 	isChanged, hasReported bool
 	// isRewound means that the next page may use reported sequences for other messages.
@@ -41,40 +44,23 @@ type senderWatch struct {
 	nextPageAt monotonic.Time
 }
 
-// findWatchStart returns the first sequence of a watch. A ledger that has lost entries gives their sequences to other
-// messages, so a watch skips sequences only if its ticket proves that they name the same messages here.
-func (s *messageStore) findWatchStart(query *SenderQuery) (first uint64, isRewound bool) {
-	first = max(query.FirstSequence, 1)
-	if first == 1 && query.Ticket.IsZero() {
-		return 1, false
-	}
-	var lastSequence uint64
-	if origin := s.senders[query.Sender]; origin != nil {
-		lastSequence = origin.lastSequence
-	}
-	if !s.Tickets.Contains(query.Ticket) || first > lastSequence+1 {
-		return 1, true
-	}
-	return first, false
-}
-
-func (r *Replica) watchSender(query *SenderQuery, isCallerBacklogged func() bool, c *call) {
+func (r *Replica) watchSender(query *protocol.SenderQuery, isCallerBacklogged func() bool, c *protocol.Call) {
 	if err := r.checkWatchCount(); err != nil {
-		c.sendError(err)
+		c.SendError(err)
 		return
 	}
 	all, name := &r.leadership.watches.senders, query.Sender
 	if all.bySender == nil {
 		all.bySender = map[message.Sender][]*senderWatch{}
 	}
-	first, isRewound := r.state.findWatchStart(query)
+	first, isRewound := r.state.FindWatchStart(query)
 	watch := &senderWatch{
 		call: c, state: r.state, query: *query, isCallerBacklogged: isCallerBacklogged,
 		nextSequence: first, resumeSequence: first, undecided: map[uint64]bool{}, isChanged: true,
 		isRewound: isRewound,
 	}
 	all.bySender[name], all.changed, all.count = append(all.bySender[name], watch), append(all.changed, watch), all.count+1
-	c.release = func() {
+	c.Release = func() {
 		all.bySender[name] = slices.DeleteFunc(all.bySender[name], func(other *senderWatch) bool { return other == watch })
 		all.count--
 		if len(all.bySender[name]) == 0 {
@@ -91,11 +77,11 @@ func (s *senderWatches) isUndecided(id message.ID) bool {
 	})
 }
 
-func (s *senderWatches) markChanged(e *entry) {
-	for _, watch := range s.bySender[e.header.Sender] {
-		if isQueued, found := watch.undecided[e.header.Sequence]; found && !isQueued && watch.isDecided(e) {
-			watch.undecided[e.header.Sequence], watch.decided = true, append(watch.decided, e)
-		} else if e.header.Sequence < watch.nextSequence {
+func (s *senderWatches) markChanged(e *messages.Entry) {
+	for _, watch := range s.bySender[e.Header.Sender] {
+		if isQueued, found := watch.undecided[e.Header.Sequence]; found && !isQueued && watch.isDecided(e) {
+			watch.undecided[e.Header.Sequence], watch.decided = true, append(watch.decided, e)
+		} else if e.Header.Sequence < watch.nextSequence {
 			continue
 		}
 		if !watch.isChanged {
@@ -113,14 +99,14 @@ func (s *senderWatches) notifyChanged(now monotonic.Time) monotonic.Time {
 	for _, watch := range changed {
 		queue := &s.changed
 		switch {
-		case !watch.call.isActive() || now < watch.nextPageAt:
+		case !watch.call.IsActive() || now < watch.nextPageAt:
 		case watch.isCallerBacklogged != nil && watch.isCallerBacklogged():
 			watch.nextPageAt = now.Add(senderPageInterval)
 		default:
 			watch.sendPage(now)
 			queue = &served
 		}
-		if watch.call.isActive() && watch.isChanged {
+		if watch.call.IsActive() && watch.isChanged {
 			deadline, *queue = min(deadline, watch.nextPageAt), append(*queue, watch)
 		}
 	}
@@ -128,39 +114,39 @@ func (s *senderWatches) notifyChanged(now monotonic.Time) monotonic.Time {
 	return deadline
 }
 
-func (s *senderWatches) endAll(err *Error) {
+func (s *senderWatches) endAll(err *protocol.Error) {
 	for _, name := range slices.Sorted(maps.Keys(s.bySender)) {
 		for _, watch := range slices.Clone(s.bySender[name]) {
-			watch.call.sendError(err)
+			watch.call.SendError(err)
 		}
 	}
 }
 
 // isDecided covers a purge, because a message can stay pending at LevelApplied after its expiry.
-func (w *senderWatch) isDecided(e *entry) bool {
-	return e.isPurged() || e.getOutcome(w.query.Level) != OutcomePending
+func (w *senderWatch) isDecided(e *messages.Entry) bool {
+	return e.IsPurged() || e.GetOutcome(w.query.Level) != protocol.OutcomePending
 }
 
 func (w *senderWatch) sendPage(now monotonic.Time) {
-	page := &SenderEvents{
+	page := &protocol.SenderEvents{
 		IsInitial: !w.hasReported, IsRewound: w.isRewound,
-		Ticket: w.state.issueTicket(w.state.Stamp.Upper),
+		Ticket: w.state.IssueTicket(w.state.Stamp.Upper),
 	}
 	for ; len(w.decided) > 0 && len(page.Messages) < senderPageLength; w.decided = w.decided[1:] {
-		delete(w.undecided, w.decided[0].header.Sequence)
-		page.Messages = append(page.Messages, w.decided[0].summarizeStatus(nil))
+		delete(w.undecided, w.decided[0].Header.Sequence)
+		page.Messages = append(page.Messages, w.decided[0].SummarizeStatus(nil))
 	}
 	for _, e := range w.listUnreported(senderPageLength - len(page.Messages)) {
-		w.skipPurged(page, e.header.Sequence)
+		w.skipPurged(page, e.Header.Sequence)
 		w.nextSequence++
-		page.Messages = append(page.Messages, e.summarizeStatus(nil))
+		page.Messages = append(page.Messages, e.SummarizeStatus(nil))
 		if !w.isDecided(e) {
-			w.undecided[e.header.Sequence] = false
+			w.undecided[e.Header.Sequence] = false
 		}
 	}
 	w.isChanged = len(page.Messages) == senderPageLength
-	if origin := w.state.senders[w.query.Sender]; origin != nil && !w.isChanged {
-		w.skipPurged(page, origin.lastSequence+1)
+	if origin := w.state.Senders[w.query.Sender]; origin != nil && !w.isChanged {
+		w.skipPurged(page, origin.LastSequence+1)
 	}
 	for ; w.resumeSequence < w.nextSequence; w.resumeSequence++ {
 		if _, found := w.undecided[w.resumeSequence]; found {
@@ -172,12 +158,12 @@ func (w *senderWatch) sendPage(now monotonic.Time) {
 	}
 	page.ResumeSequence, w.hasReported, w.isRewound = w.resumeSequence, true, false
 	if page.IsInitial || page.IsRewound || len(page.Messages)+len(page.Purged) > 0 {
-		w.call.sendResponse(&Response{Sender: page, More: true})
+		w.call.SendResponse(&protocol.Response{Sender: page, More: true})
 	}
 }
 
 // skipPurged advances nextSequence to end, and records the sequences before it in page.
-func (w *senderWatch) skipPurged(page *SenderEvents, end uint64) {
+func (w *senderWatch) skipPurged(page *protocol.SenderEvents, end uint64) {
 	if w.nextSequence < end {
 		page.Purged, w.nextSequence = append(page.Purged, [2]uint64{w.nextSequence, end - 1}), end
 	}
@@ -186,16 +172,16 @@ func (w *senderWatch) skipPurged(page *SenderEvents, end uint64) {
 	}
 }
 
-func (w *senderWatch) listUnreported(limit int) []*entry {
-	origin := w.state.senders[w.query.Sender]
+func (w *senderWatch) listUnreported(limit int) []*messages.Entry {
+	origin := w.state.Senders[w.query.Sender]
 	if origin == nil {
 		return nil
 	}
-	start, _ := origin.searchSequence(w.nextSequence)
-	entries := origin.entries[start:min(start+limit, len(origin.entries))]
-	if origin.hasArchivedFrom(w.nextSequence) {
-		entries = append(w.state.archive.listArchivedFrom(origin, w.nextSequence, limit), entries...)
-		slices.SortFunc(entries, func(a, b *entry) int { return cmp.Compare(a.number, b.number) })
+	start, _ := origin.SearchSequence(w.nextSequence)
+	entries := origin.Entries[start:min(start+limit, len(origin.Entries))]
+	if origin.HasArchivedFrom(w.nextSequence) {
+		entries = append(w.state.Archive.ListArchivedFrom(origin, w.nextSequence, limit), entries...)
+		slices.SortFunc(entries, func(a, b *messages.Entry) int { return cmp.Compare(a.Number, b.Number) })
 	}
 	return entries[:min(limit, len(entries))]
 }

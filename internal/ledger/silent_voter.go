@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
 // A silent voter may have been recovered as another history, which the robots have then joined. A robot that returns
@@ -13,28 +14,25 @@ import (
 // silentVoterTimeout is the duration of the survey that precedes a recovery without the other voters.
 const silentVoterTimeout = 3 * time.Second
 
-// CausePossibleFork concerns the whole clearance: a voter and robots are silent, and no connected robot is a witness.
-const CausePossibleFork Cause = "possible_fork"
-
 // computeForkTimeout returns for how long after now a clearance has every voter, a witness, or no robot that can move.
 func (r *Replica) computeForkTimeout(now monotonic.Time) time.Duration {
 	silence := r.group.GetLongestVoterSilence(now)
 	timeout := silentVoterTimeout - silence
-	if timeout >= MaxClearanceValidity {
+	if timeout >= protocol.MaxClearanceValidity {
 		return timeout
 	}
-	upper, contactAt := r.clock.getUpper(now), r.updateVoterContact(now)
+	upper, contactAt := r.clock.GetUpper(now), r.updateVoterContact(now)
 	isDuringSilence := func(at monotonic.Time) bool { return at != 0 && now.Sub(at) <= silence }
 	// Every robot is immobilized for immobilizedFor, and connected or immobilized for accountedFor.
-	immobilizedFor, accountedFor := MaxClearanceValidity, MaxClearanceValidity
+	immobilizedFor, accountedFor := protocol.MaxClearanceValidity, protocol.MaxClearanceValidity
 	var restartedConnectedFor time.Duration
-	for index := range r.state.selectRobots().All() {
-		known, member := r.presence.getMember(index), &r.state.members.states[index]
+	for index := range r.state.SelectRobots().All() {
+		known, member := r.presence.getMember(index), &r.state.Members.States[index]
 		var connectedFor, statedFor time.Duration
 		if known.seenAt != 0 {
 			connectedFor = presenceTimeout - now.Sub(known.seenAt)
 		}
-		if member.Immobilization.isActive(upper) {
+		if member.Immobilization.IsActive(upper) {
 			statedFor = time.Duration(member.Immobilization.Deadline - upper)
 		}
 		immobilizedFor, accountedFor = min(immobilizedFor, statedFor), min(accountedFor, max(connectedFor, statedFor))
@@ -52,15 +50,15 @@ func (r *Replica) computeForkTimeout(now monotonic.Time) time.Duration {
 
 // recordRestart notes, ahead of the commit, that a member which has run before starts again, and whether it has lost
 // its zone state.
-func (s submission) recordRestart(request *Register) {
-	index, states := int(request.Member), s.state.members.states
+func (s submission) recordRestart(request *protocol.Register) {
+	index, states := int(request.Member), s.state.Members.States
 	if index >= len(states) || states[index].Lock.Latest == 0 || states[index].Nonce == request.Nonce {
 		return
 	}
 	s.presence.growMembers(index + 1)
 	known := &s.presence.members[index]
 	known.restartedAt = s.now
-	if s.state.zones.Subscribers.Contains(request.Member) && !request.hasZoneState(s.config.Site) {
+	if s.state.Zones.Subscribers.Contains(request.Member) && !request.HasZoneState(s.config.Site) {
 		known.wipedAt = s.now
 	}
 }

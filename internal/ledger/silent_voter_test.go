@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
@@ -11,12 +13,12 @@ import (
 func (c *testCluster) immobilizeRobots(duration time.Duration, robots ...memberset.Index) {
 	c.t.Helper()
 	for _, index := range robots {
-		c.mustCall(&Request{Operation: &Immobilize{Name: c.rosters[0].Members[index].Name, Duration: duration, Reason: "switched off"}})
+		c.mustCall(&protocol.Request{Operation: &protocol.Immobilize{Name: c.rosters[0].Members[index].Name, Duration: duration, Reason: "switched off"}})
 	}
 }
 
 func TestClearanceNeedsEveryVoterOrOneRobot(t *testing.T) {
-	c := newTestCluster(t, Limits{})
+	c := newTestCluster(t, protocol.Limits{})
 	query := c.publishConfirmedClosure()
 	expectLater := func(expected string) {
 		t.Helper()
@@ -26,11 +28,11 @@ func TestClearanceNeedsEveryVoterOrOneRobot(t *testing.T) {
 	expectLater("clear")
 	c.nodes[0].cutPower()
 	expectLater("possible_fork")
-	c.connected = memberset.Of(robot3)
+	c.connected = memberset.Of(ledgertest.Robot3)
 	expectLater("clear")
 	c.connected = nil
 	expectLater("possible_fork")
-	c.immobilizeRobots(5*time.Second, allRobots...)
+	c.immobilizeRobots(5*time.Second, ledgertest.AllRobots...)
 	expectLater("clear")
 	expectLater("possible_fork")
 	c.nodes[0].startReplica()
@@ -41,29 +43,29 @@ func TestOnlyARobotThatWouldRevealARecoveryPermitsAClearance(t *testing.T) {
 	c := newZoneCluster(t, newGuaranteedClass(2*time.Second))
 	c.closeZone("door", "")
 	c.nodes[0].cutPower()
-	expectWith := func(connected memberset.Index, expected Cause) {
+	expectWith := func(connected memberset.Index, expected protocol.Cause) {
 		t.Helper()
 		c.connected = memberset.Of(connected)
 		c.runFor(5 * time.Second)
-		if clearance := c.mustCall(&Request{Operation: zoneQuery}).Clearance; clearance.Cause != expected || clearance.Clear != (expected == "") {
+		if clearance := c.mustCall(&protocol.Request{Operation: zoneQuery}).Clearance; clearance.Cause != expected || clearance.Clear != (expected == "") {
 			t.Errorf("with member %d the clearance is %+v, expected the cause %q", connected, clearance, expected)
 		}
 	}
 	restartRobot := func(nonce uint64, resolved ...message.ID) {
-		latest := c.waitForLeader().replica.state.members.states[robot1].Lock.Latest
-		c.mustCall(&Request{Operation: &Register{Member: robot1, Nonce: nonce, Expected: latest, Resolved: resolved}})
+		latest := c.waitForLeader().replica.state.Members.States[ledgertest.Robot1].Lock.Latest
+		c.mustCall(&protocol.Request{Operation: &protocol.Register{Member: ledgertest.Robot1, Nonce: nonce, Expected: latest, Resolved: resolved}})
 		c.runFor(5 * time.Second) // The new start waits for the key, and for the end of the former lease.
 	}
-	expectWith(robot1, "")
-	restartRobot(2, c.findLatestMessage(stateSender, robot1).getID())
-	expectWith(robot1, CausePossibleFork)
-	expectWith(robot2, "")
-	c.immobilizeRobots(17*time.Second, robot0, robot2, robot3)
-	expectWith(robot1, "")
+	expectWith(ledgertest.Robot1, "")
+	restartRobot(2, c.findLatestMessage(stateSender, ledgertest.Robot1).GetID())
+	expectWith(ledgertest.Robot1, protocol.CausePossibleFork)
+	expectWith(ledgertest.Robot2, "")
+	c.immobilizeRobots(17*time.Second, ledgertest.Robot0, ledgertest.Robot2, ledgertest.Robot3)
+	expectWith(ledgertest.Robot1, "")
 	restartRobot(3)
-	expectWith(robot1, CausePossibleFork)
+	expectWith(ledgertest.Robot1, protocol.CausePossibleFork)
 	c.nodes[0].startReplica()
-	expectWith(robot1, "")
+	expectWith(ledgertest.Robot1, "")
 	c.nodes[0].cutPower()
-	expectWith(robot1, "")
+	expectWith(ledgertest.Robot1, "")
 }

@@ -5,6 +5,10 @@ import (
 	"io"
 
 	"github.com/kernwick/kernwick/internal/ledger/consensus"
+	"github.com/kernwick/kernwick/internal/ledger/fsm"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
+	"github.com/kernwick/kernwick/internal/ledger/voterrecord"
 	"github.com/kernwick/kernwick/internal/model/codec"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/storage/ledgerfiles"
@@ -23,13 +27,13 @@ func ReadStoredRosters(files store.FS) (rosters []*roster.Roster, err error) {
 		return nil, err
 	}
 	for _, site := range ledgerfiles.ListSites(names) {
-		record, err := readVoterRecord(SelectFiles(files, site), nil)
+		record, err := voterrecord.Read(SelectFiles(files, site), nil)
 		if err != nil {
 			return nil, fmt.Errorf("read the ledger of site %s: %w", site, err)
 		} else if record.LogName == "" {
 			continue
 		}
-		proposals, err := consensus.ReadStored(selectLog(SelectFiles(files, site), record.LogName), func(snapshot io.Reader) error {
+		proposals, err := consensus.ReadStored(voterrecord.SelectLog(SelectFiles(files, site), record.LogName), func(snapshot io.Reader) error {
 			found, err := readSnapshotRosters(snapshot)
 			rosters = append(rosters, found...)
 			return err
@@ -38,7 +42,7 @@ func ReadStoredRosters(files store.FS) (rosters []*roster.Roster, err error) {
 			return nil, fmt.Errorf("read the ledger of site %s: %w", site, err)
 		}
 		for _, data := range proposals {
-			if stored, err := decodeCBOR[command](data); err == nil && stored.Roster != nil {
+			if stored, err := protocol.DecodeCBOR[fsm.Command](data); err == nil && stored.Roster != nil {
 				rosters = append(rosters, stored.Roster)
 			}
 		}
@@ -47,12 +51,12 @@ func ReadStoredRosters(files store.FS) (rosters []*roster.Roster, err error) {
 }
 
 func readSnapshotRosters(snapshot io.Reader) (rosters []*roster.Roster, err error) {
-	r := newRestorer(snapshot)
-	var header snapshotHeader
-	r.readFrames(1, func(reader *codec.Reader) { header = readSnapshotHeader(reader) })
-	r.readFrames(header.SiteCount, func(reader *codec.Reader) {
+	r := messages.NewRestorer(snapshot)
+	var header fsm.SnapshotHeader
+	r.ReadFrames(1, func(reader *codec.Reader) { header = fsm.ReadSnapshotHeader(reader) })
+	r.ReadFrames(header.SiteCount, func(reader *codec.Reader) {
 		rosters = append(rosters, roster.Read(reader))
 		reader.Rest() // The site's feed.
 	})
-	return rosters, r.getError()
+	return rosters, r.GetError()
 }

@@ -6,53 +6,25 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/audit"
+	"github.com/kernwick/kernwick/internal/ledger/fsm"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
-
-// call is a request in progress.
-type call struct {
-	// respond is nil once the call has ended or is cancelled.
-	respond func(*Response)
-	// release, if set, unregisters a watch.
-	release func()
-}
-
-func (c *call) isActive() bool { return c.respond != nil }
-
-func (c *call) sendResponse(response *Response) {
-	respond := c.respond
-	if !response.More {
-		c.cancelCall()
-	}
-	if respond != nil {
-		respond(response)
-	}
-}
-
-func (c *call) sendError(err *Error) { c.sendResponse(&Response{Err: err}) }
-
-func (c *call) cancelCall() {
-	release := c.release
-	c.respond, c.release = nil, nil
-	if release != nil {
-		release()
-	}
-}
 
 // Submit starts request, which it does not modify. It calls respond, possibly before it
 // returns, until a response has More unset or cancel is called. Cancelling does not undo a mutation.
-func (r *Replica) Submit(now monotonic.Time, request *Request, respond func(*Response)) (cancel func()) {
-	c := &call{respond: respond}
+func (r *Replica) Submit(now monotonic.Time, request *protocol.Request, respond func(*protocol.Response)) (cancel func()) {
+	c := &protocol.Call{Respond: respond}
 	if err := r.submitRequest(now, request, c); err != nil {
-		c.sendError(err)
+		c.SendError(err)
 	}
-	return c.cancelCall
+	return c.CancelCall
 }
 
-func (r *Replica) submitRequest(now monotonic.Time, request *Request, c *call) *Error {
+func (r *Replica) submitRequest(now monotonic.Time, request *protocol.Request, c *protocol.Call) *protocol.Error {
 	switch request.Operation.(type) {
 	case nil:
-		return newUnsupportedError()
-	case *AcceptCharter, *AuditQuery:
+		return fsm.NewUnsupportedError()
+	case *protocol.AcceptCharter, *protocol.AuditQuery:
 		// Any voter serves these.
 	default:
 		if !r.IsLeader() {
@@ -60,16 +32,17 @@ func (r *Replica) submitRequest(now monotonic.Time, request *Request, c *call) *
 		}
 		r.leadership.appliedFacts.noteRequest(now, request, c)
 	}
-	if err := r.state.checkToken(request.TokenID); err != nil {
+	if err := r.state.CheckToken(request.TokenID); err != nil {
 		return err
 	}
-	prepared, err := prepareRequest(request, r.config.Site, &r.config.Limits)
+	prepared, err := protocol.PrepareRequest(request, r.config.Site, &r.config.Limits)
 	s := submission{Replica: r, now: now, request: prepared, call: c}
 	switch {
 	case err == nil:
 		return s.submitOperation()
-	case r.isRejectedByOwnLimits(prepared):
-		return r.proposeCommand(now, &command{Request: prepared, Rejection: err}, s.makeResultHandler(nil))
+	case prepared.IsValidUnderHighestLimits(r.config.Site):
+		// A leader with other limits could accept a delayed copy, or may have accepted an earlier one, so the rejection must pass through the log.
+		return r.proposeCommand(now, &fsm.Command{Request: prepared, Rejection: err}, s.makeResultHandler(nil))
 	default:
 		return err
 	}
@@ -80,46 +53,46 @@ type submission struct {
 	*Replica
 	now monotonic.Time
 	// request is a copy if it is a mutation, so that the leader can complete it.
-	request *Request
-	call    *call
+	request *protocol.Request
+	call    *protocol.Call
 }
 
 // responseWriter fills in the fields of response that belong to an operation.
-type responseWriter func(now monotonic.Time, response *Response)
+type responseWriter func(now monotonic.Time, response *protocol.Response)
 
 // proposeRequest commits the request and answers the call. complete may be nil.
-func (s submission) proposeRequest(complete responseWriter) *Error {
-	return s.proposeCommand(s.now, &command{Request: s.request}, s.makeResultHandler(complete))
+func (s submission) proposeRequest(complete responseWriter) *protocol.Error {
+	return s.proposeCommand(s.now, &fsm.Command{Request: s.request}, s.makeResultHandler(complete))
 }
 
-func (s submission) makeResultHandler(complete responseWriter) func(monotonic.Time, result) {
-	return func(now monotonic.Time, outcome result) {
+func (s submission) makeResultHandler(complete responseWriter) func(monotonic.Time, fsm.Result) {
+	return func(now monotonic.Time, outcome fsm.Result) {
 		response := s.describeResult(outcome)
-		if outcome.err == nil && complete != nil {
+		if outcome.Err == nil && complete != nil {
 			complete(now, response)
 		}
-		if outcome.event != nil {
-			s.logChange(outcome.event, response)
+		if outcome.Event != nil {
+			s.logChange(outcome.Event, response)
 		}
-		s.call.sendResponse(response)
+		s.call.SendResponse(response)
 	}
 }
 
 // answerQuery answers the call from a linearizable read.
-func (s submission) answerQuery(answer responseWriter) *Error {
+func (s submission) answerQuery(answer responseWriter) *protocol.Error {
 	return s.readState(func(now monotonic.Time) { s.sendAnswer(now, answer) })
 }
 
 func (s submission) sendAnswer(now monotonic.Time, answer responseWriter) {
-	response := &Response{Ticket: s.state.issueTicket(s.clock.getUpper(now))}
+	response := &protocol.Response{Ticket: s.state.IssueTicket(s.clock.GetUpper(now))}
 	answer(now, response)
-	s.call.sendResponse(response)
+	s.call.SendResponse(response)
 }
 
 // readState is readLinearizably for a call that may be cancelled meanwhile. A failure goes to the call, so it returns nil.
-func (s submission) readState(read func(now monotonic.Time)) *Error {
-	s.readLinearizably(s.now, s.call.sendError, func(now monotonic.Time) {
-		if s.call.isActive() {
+func (s submission) readState(read func(now monotonic.Time)) *protocol.Error {
+	s.readLinearizably(s.now, s.call.SendError, func(now monotonic.Time) {
+		if s.call.IsActive() {
 			read(now)
 		}
 	})
@@ -127,7 +100,7 @@ func (s submission) readState(read func(now monotonic.Time)) *Error {
 }
 
 // readLinearizably calls read once the state holds everything that was committed before now.
-func (r *Replica) readLinearizably(now monotonic.Time, fail func(*Error), read func(now monotonic.Time)) {
+func (r *Replica) readLinearizably(now monotonic.Time, fail func(*protocol.Error), read func(now monotonic.Time)) {
 	lead := r.leadership
 	r.hasNewWork = true
 	r.group.Read(now, func(now monotonic.Time, err error) {
@@ -142,25 +115,25 @@ func (r *Replica) readLinearizably(now monotonic.Time, fail func(*Error), read f
 	})
 }
 
-func (r *Replica) describeResult(outcome result) *Response {
-	if outcome.err != nil && (outcome.err.Code == NotLeader || outcome.err.Code == Unavailable) {
-		return &Response{Err: outcome.err}
+func (r *Replica) describeResult(outcome fsm.Result) *protocol.Response {
+	if outcome.Err != nil && (outcome.Err.Code == protocol.NotLeader || outcome.Err.Code == protocol.Unavailable) {
+		return &protocol.Response{Err: outcome.Err}
 	}
-	response := &Response{Ticket: r.state.issueTicket(r.state.Stamp.Upper)}
-	if outcome.err != nil {
-		response.Err, response.IsRecorded = outcome.err, outcome.err.Code != TicketRequired
+	response := &protocol.Response{Ticket: r.state.IssueTicket(r.state.Stamp.Upper)}
+	if outcome.Err != nil {
+		response.Err, response.IsRecorded = outcome.Err, outcome.Err.Code != protocol.TicketRequired
 		return response
 	}
-	response.Registered = outcome.registered
-	if outcome.entry != nil {
-		response.Status = r.state.getStatus(outcome.entry)
-		response.Status.Replayed = outcome.isReplay
+	response.Registered = outcome.Registered
+	if outcome.Entry != nil {
+		response.Status = r.state.GetStatus(outcome.Entry)
+		response.Status.Replayed = outcome.IsReplay
 	}
 	return response
 }
 
 // logChange logs who changed the membership, ended a retention or overrode a clearance.
-func (r *Replica) logChange(event *audit.Event, response *Response) {
+func (r *Replica) logChange(event *audit.Event, response *protocol.Response) {
 	level, attributes := slog.LevelInfo, []slog.Attr{slog.String("caller", event.Caller), slog.String("detail", event.Detail)}
 	if response.Member != nil {
 		attributes = append(attributes, slog.String("name", response.Member.Name))
@@ -175,78 +148,78 @@ func (r *Replica) logChange(event *audit.Event, response *Response) {
 }
 
 // submitOperation starts the operation on the leader. The caller gets the error, if there is one.
-func (s submission) submitOperation() *Error { //nolint:gocyclo // One case for each operation.
+func (s submission) submitOperation() *protocol.Error { //nolint:gocyclo // One case for each operation.
 	switch operation := s.request.Operation.(type) {
-	case *Publish:
+	case *protocol.Publish:
 		return s.submitPublish(operation)
-	case *Expire, *DeclareZones, *AddSite, *RevokeToken, *Resume,
-		*RestoreRemovals, *SetSettings, *BindSite, *CancelCall:
+	case *protocol.Expire, *protocol.DeclareZones, *protocol.AddSite, *protocol.RevokeToken, *protocol.Resume,
+		*protocol.RestoreRemovals, *protocol.SetSettings, *protocol.BindSite, *protocol.CancelCall:
 		return s.proposeRequest(nil)
-	case *Register:
+	case *protocol.Register:
 		return s.submitRegister(operation)
-	case *SetPositions:
+	case *protocol.SetPositions:
 		return s.submitSetPositions(operation)
-	case *Immobilize:
+	case *protocol.Immobilize:
 		return s.proposeMemberChange(operation.Name)
-	case *SetLabels:
+	case *protocol.SetLabels:
 		return s.proposeMemberChange(operation.Name)
-	case *Enroll:
+	case *protocol.Enroll:
 		return s.submitEnroll(operation)
-	case *Remove:
+	case *protocol.Remove:
 		return s.submitRemove(operation)
-	case *SetVoters:
+	case *protocol.SetVoters:
 		return s.submitSetVoters(operation)
-	case *Resolve:
+	case *protocol.Resolve:
 		return s.submitResolve(operation)
-	case *StatusQuery:
+	case *protocol.StatusQuery:
 		return s.submitStatusQuery(operation)
-	case *ListQuery:
+	case *protocol.ListQuery:
 		return s.submitListQuery(operation)
-	case *PeersQuery:
+	case *protocol.PeersQuery:
 		return s.submitPeersQuery(operation)
-	case *EventsQuery:
+	case *protocol.EventsQuery:
 		return s.startMessageWatch()
-	case *ClearanceQuery:
+	case *protocol.ClearanceQuery:
 		return s.submitClearanceQuery(operation)
-	case *MembersQuery:
+	case *protocol.MembersQuery:
 		return s.submitMembersQuery(operation)
-	case *HealthQuery:
+	case *protocol.HealthQuery:
 		return s.submitHealthQuery(operation)
-	case *FeedWitness:
+	case *protocol.FeedWitness:
 		return s.checkWitnessedFeed(operation)
-	case *AuditQuery:
+	case *protocol.AuditQuery:
 		return s.submitAuditQuery(operation)
-	case *Ping:
+	case *protocol.Ping:
 		return s.submitPing()
-	case *PositionWitness:
+	case *protocol.PositionWitness:
 		return s.submitPositionWitness(operation)
-	case *ExcludeVoter:
+	case *protocol.ExcludeVoter:
 		return s.submitExcludeVoter(operation)
-	case *AcceptCharter:
+	case *protocol.AcceptCharter:
 		return s.submitAcceptCharter(operation)
-	case *SupersededLog:
+	case *protocol.SupersededLog:
 		return s.submitSupersededLog(operation)
-	case *ReportLostMembers:
+	case *protocol.ReportLostMembers:
 		return s.submitReportLostMembers(operation)
-	case *CloseZone:
+	case *protocol.CloseZone:
 		return s.submitCloseZone()
-	case *ReleaseZone:
+	case *protocol.ReleaseZone:
 		return s.proposeZoneChange(nil)
-	case *ZonesQuery:
+	case *protocol.ZonesQuery:
 		return s.submitZonesQuery(operation)
-	case *TicketQuery:
+	case *protocol.TicketQuery:
 		return s.submitTicketQuery()
-	case *EnrollBatch:
+	case *protocol.EnrollBatch:
 		return s.submitEnrollBatch(operation)
-	case *RecordConnections:
+	case *protocol.RecordConnections:
 		return s.submitRecordConnections()
-	case *ConfirmOriginal:
+	case *protocol.ConfirmOriginal:
 		return s.proposeMemberChange(operation.Name)
-	case *BindMachine:
+	case *protocol.BindMachine:
 		return s.proposeMemberChange(operation.Name)
-	case *StartReport:
+	case *protocol.StartReport:
 		return s.submitStartReport(operation)
 	default: // The router carries out BeginHistory and Transfer.
-		return newUnsupportedError()
+		return fsm.NewUnsupportedError()
 	}
 }

@@ -1,65 +1,45 @@
 package ledger
 
 import (
-	"time"
-
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger/fsm"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
+	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
 )
-
-const (
-	// tickDelay is how long a due change of ledger time waits for a command that would carry it anyway.
-	tickDelay = 25 * time.Millisecond
-	// idleTickInterval bounds the ledger time that a cold start loses while messages exist.
-	idleTickInterval = 30 * time.Second
-	// After a cold start, the interval is the uptime divided by idleTickDivisor, so that the losses of frequent ones stay small.
-	idleTickDivisor     = 16
-	minIdleTickInterval = time.Second
-	// maxPurgeDelay bounds the batching of purges. At 150 messages a second to 60 sites, each occupies the core for about a millisecond.
-	maxPurgeDelay = 250 * time.Millisecond
-	// maxPurgedPeriod bounds the period of expiries that one command purges.
-	maxPurgedPeriod = 2 * time.Second
-)
-
-func (s *stateCore) getIdleTickInterval() lowerTime {
-	if s.History.InheritedNumber == 0 {
-		return lowerTime(idleTickInterval)
-	}
-	return min(max((s.Stamp.Lower-s.History.ResumedAt)/idleTickDivisor, lowerTime(minIdleTickInterval)), lowerTime(idleTickInterval))
-}
 
 // proposeTick commits ledger time when retention has to start or end, history to be purged, inherited deadlines to change,
 // or a late freeze to be proven.
 func (r *Replica) proposeTick(now monotonic.Time) monotonic.Time {
 	lead := r.leadership
-	isUrgent := r.awaitsFirstCommand() || r.clock.isGapPending(&r.state.Stamp) || len(r.state.History.Freezes.Unproven) > 0
-	if lead.isTickInFlight || r.state.countMessages() == 0 && r.state.zones.Unpublished == nil && !r.state.Phase.Hold.IsWaiting && !isUrgent {
+	isUrgent := r.awaitsFirstCommand() || r.clock.IsGapPending(&r.state.Stamp) || len(r.state.History.Freezes.Unproven) > 0
+	if lead.isTickInFlight || r.state.CountMessages() == 0 && r.state.Zones.Unpublished == nil && !r.state.Phase.Hold.IsWaiting && !isUrgent {
 		return monotonic.Never
 	}
-	history := lowerTime(r.state.getSettings().GetHistory())
-	due, purgeBefore := r.state.Stamp.Lower+r.state.getIdleTickInterval(), lowerTime(0)
+	history := ledgertime.Lower(r.state.GetSettings().GetHistory())
+	due, purgeBefore := r.state.Stamp.Lower+r.state.GetIdleTickInterval(), ledgertime.Lower(0)
 	if r.state.StartedThrough < r.state.LastNumber {
-		due = r.state.Stamp.Lower + lowerTime(tickDelay)
+		due = r.state.Stamp.Lower + ledgertime.Lower(core.TickDelay)
 	}
-	if r.state.zones.Unpublished != nil {
-		due = min(due, r.state.zones.NextBroadcastAt)
+	if r.state.Zones.Unpublished != nil {
+		due = min(due, r.state.Zones.NextBroadcastAt)
 	}
 	if hold := &r.state.Phase.Hold; hold.IsWaiting {
 		due = min(due, hold.WaitEndsAt)
 	}
-	if expiresAt := r.state.getNextExpiry(); expiresAt != neverDue {
-		due = min(due, expiresAt+lowerTime(tickDelay))
+	if expiresAt := r.state.GetNextExpiry(); expiresAt != ledgertime.NeverDue {
+		due = min(due, expiresAt+ledgertime.Lower(core.TickDelay))
 	}
-	if startedAt := r.state.getOldestHistoryStart(); startedAt != neverDue {
-		purgeAt := startedAt + history + min(history/8+1, lowerTime(maxPurgeDelay))
+	if startedAt := r.state.GetOldestHistoryStart(); startedAt != ledgertime.NeverDue {
+		purgeAt := startedAt + history + min(history/8+1, ledgertime.Lower(core.MaxPurgeDelay))
 		due = min(due, purgeAt)
-		if r.clock.getLower(now) >= purgeAt {
+		if r.clock.GetLower(now) >= purgeAt {
 			// After the history was shortened, several commands share the work.
-			purgeBefore = min(r.clock.getLower(now)-history, startedAt+lowerTime(maxPurgedPeriod))
+			purgeBefore = min(r.clock.GetLower(now)-history, startedAt+ledgertime.Lower(core.MaxPurgedPeriod))
 		}
 	}
-	if deadline := r.clock.toLocal(due); now < deadline && !isUrgent {
+	if deadline := r.clock.ToLocal(due); now < deadline && !isUrgent {
 		return deadline
 	}
-	lead.isTickInFlight = r.proposeCommand(now, &command{PurgeBefore: purgeBefore}, func(monotonic.Time, result) { lead.isTickInFlight = false }) == nil
+	lead.isTickInFlight = r.proposeCommand(now, &fsm.Command{PurgeBefore: purgeBefore}, func(monotonic.Time, fsm.Result) { lead.isTickInFlight = false }) == nil
 	return monotonic.Never
 }

@@ -4,11 +4,13 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/codec"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
-// voterContactInterval is the period of voterContactMessage.
+// voterContactInterval is the period of VoterContactMessage.
 const voterContactInterval = time.Second
 
 // voterContact has the last ledger time after which a leader heard every voter, so that none had been recovered before it.
@@ -16,7 +18,7 @@ const voterContactInterval = time.Second
 type voterContact struct {
 	// upper is a time of epoch, or 0 if none is known.
 	epoch message.Epoch
-	upper upperTime
+	upper ledgertime.Upper
 	// heardAt is the last result of GetOldestVoterContact that upper includes.
 	heardAt monotonic.Time
 	timer   monotonic.PeriodicTimer
@@ -30,20 +32,20 @@ func (r *Replica) getVoterContact() *voterContact {
 }
 
 // updateVoterContact runs on the leader, and returns voterContact.upper.
-func (r *Replica) updateVoterContact(now monotonic.Time) upperTime {
+func (r *Replica) updateVoterContact(now monotonic.Time) ledgertime.Upper {
 	contact := r.getVoterContact()
 	if heardAt := r.group.GetOldestVoterContact(now); heardAt > contact.heardAt {
-		contact.heardAt, contact.upper = heardAt, max(contact.upper, r.clock.getUpper(now)-upperTime(now.Sub(heardAt)))
+		contact.heardAt, contact.upper = heardAt, max(contact.upper, r.clock.GetUpper(now)-ledgertime.Upper(now.Sub(heardAt)))
 	}
 	return contact.upper
 }
 
 // announceVoterContact needs no deadline, because heartbeats wake the leader more often.
 func (r *Replica) announceVoterContact(now monotonic.Time) {
-	if !r.state.zones.isInUse() || !r.getVoterContact().timer.IsDue(now, voterContactInterval) {
+	if !r.state.Zones.IsInUse() || !r.getVoterContact().timer.IsDue(now, voterContactInterval) {
 		return
 	}
-	data := codec.AppendUint(codec.AppendUint([]byte{voterContactMessage}, uint64(r.state.Epoch)), r.updateVoterContact(now))
+	data := codec.AppendUint(codec.AppendUint([]byte{protocol.VoterContactMessage}, uint64(r.state.Epoch)), r.updateVoterContact(now))
 	for _, name := range r.QuorumVoters() {
 		if name != r.config.Self {
 			r.config.Host.SendToVoter(name, false, data)
@@ -52,7 +54,7 @@ func (r *Replica) announceVoterContact(now monotonic.Time) {
 }
 
 func (r *Replica) handleVoterContact(reader *codec.Reader) {
-	epoch, upper := message.Epoch(reader.Uint()), upperTime(reader.Uint())
+	epoch, upper := message.Epoch(reader.Uint()), ledgertime.Upper(reader.Uint())
 	if contact := r.getVoterContact(); reader.Err() == nil && epoch == contact.epoch {
 		contact.upper = max(contact.upper, upper)
 	}

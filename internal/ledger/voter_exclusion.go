@@ -7,6 +7,9 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/consensus"
+	"github.com/kernwick/kernwick/internal/ledger/fsm"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/transport/health"
 )
@@ -20,18 +23,6 @@ const (
 	exclusionLifetime = 15 * time.Second
 )
 
-// ExcludeVoter precedes the Remove of a gateway. It is answered once the consensus group
-// has dropped that voter, or after exclusionTimeout. It changes neither the state nor the roster.
-type ExcludeVoter struct {
-	Name string
-	// RemovalNonce is that of the Remove, if a removed member had Name. The home site refuses with PreconditionFailed if that call may have meant the earlier member.
-	RemovalNonce uint64 `cbor:",omitempty"`
-	// AttemptID is random for each attempt at the removal. The copies of one call are separate attempts.
-	AttemptID uint64 `cbor:",omitempty"`
-	// IsAborted means that the attempt will send no Remove. The voter is added again once every attempt is aborted.
-	IsAborted bool `cbor:",omitempty"`
-}
-
 // voterExclusion lasts until the roster lacks the voter or every attempt is aborted, for at most exclusionLifetime and one period of leadership.
 type voterExclusion struct {
 	name      string
@@ -39,7 +30,7 @@ type voterExclusion struct {
 	// attemptIDs has the attempts that are not aborted.
 	attemptIDs []uint64
 	// calls wait for the group.
-	calls []*call
+	calls []*protocol.Call
 }
 
 func (l *leadership) findExclusion(name string) *voterExclusion {
@@ -50,7 +41,7 @@ func (l *leadership) findExclusion(name string) *voterExclusion {
 }
 
 func (r *Replica) isRosterVoter(name string) bool {
-	return slices.Contains(listVoterNames(r.desiredVoters), name) || slices.Contains(listVoterNames(listDesiredVoters(r.Roster(), r.Rosters())), name)
+	return slices.Contains(listVoterNames(r.desiredVoters), name) || slices.Contains(listVoterNames(core.ListDesiredVoters(r.Roster(), r.Rosters())), name)
 }
 
 // isBeingRemoved reports whether a voter of the group is about to lose its vote or its links.
@@ -58,28 +49,28 @@ func (r *Replica) isBeingRemoved(name string) bool {
 	return r.leadership.findExclusion(name) != nil || slices.Contains(r.leadership.removalsInFlight, name) || !r.isRosterVoter(name)
 }
 
-func (s submission) submitExcludeVoter(e *ExcludeVoter) *Error {
+func (s submission) submitExcludeVoter(e *protocol.ExcludeVoter) *protocol.Error {
 	if e.IsAborted {
 		if exclusion := s.leadership.findExclusion(e.Name); exclusion != nil {
 			exclusion.attemptIDs, s.hasNewWork = slices.DeleteFunc(exclusion.attemptIDs, func(id uint64) bool { return id == e.AttemptID }), true
 		}
-		s.call.sendResponse(&Response{})
+		s.call.SendResponse(&protocol.Response{})
 		return nil
 	}
 	if e.RemovalNonce != 0 {
-		_, hasResult := s.state.nonces.findResult(e.RemovalNonce)
-		removal := &Request{Ticket: s.request.Ticket, Operation: &Remove{Name: e.Name}}
-		if hasResult || s.state.checkTicket(removal) != nil {
-			return errorf(PreconditionFailed, callIDParameter, "the removal of %q was executed, or precedes a change of that member", e.Name)
+		_, hasResult := s.state.Nonces.FindResult(e.RemovalNonce)
+		removal := &protocol.Request{Ticket: s.request.Ticket, Operation: &protocol.Remove{Name: e.Name}}
+		if hasResult || s.state.CheckTicket(removal) != nil {
+			return protocol.Errorf(protocol.PreconditionFailed, protocol.CallIDParameter, "the removal of %q was executed, or precedes a change of that member", e.Name)
 		}
 	}
 	home, index := roster.FindMember(e.Name, s.Rosters())
 	if home == nil || !s.isRosterVoter(e.Name) {
-		s.call.sendResponse(&Response{})
+		s.call.SendResponse(&protocol.Response{})
 		return nil
 	}
 	err := cmp.Or(s.checkWorkingQuorum(s.now, e.Name), s.checkVoterRemoval(s.now, e.Name),
-		s.state.checkQuorumsWithout(roster.Voter{Site: home.Site, Index: index}, e.Name))
+		s.state.CheckQuorumsWithout(roster.Voter{Site: home.Site, Index: index}, e.Name))
 	if err != nil && s.now.Sub(s.leadership.startedAt) < health.MaxSilenceTimeout {
 		// The successor of an excluded leader may not have heard every voter yet. The router repeats the call.
 		return s.newNotLeaderError()
@@ -131,9 +122,9 @@ func (r *Replica) advanceExclusions(now monotonic.Time) {
 // answerExclusion waits for one more entry, with which the remaining voters store that the change is committed.
 func (r *Replica) answerExclusion(now monotonic.Time, exclusion *voterExclusion) {
 	calls := exclusion.calls
-	err := r.proposeCommand(now, &command{}, func(_ monotonic.Time, outcome result) {
+	err := r.proposeCommand(now, &fsm.Command{}, func(_ monotonic.Time, outcome fsm.Result) {
 		for _, waiting := range calls {
-			waiting.sendResponse(&Response{Err: outcome.err})
+			waiting.SendResponse(&protocol.Response{Err: outcome.Err})
 		}
 	})
 	if err == nil {
@@ -142,13 +133,13 @@ func (r *Replica) answerExclusion(now monotonic.Time, exclusion *voterExclusion)
 }
 
 // endExclusions follows the end of a period of leadership.
-func (r *Replica) endExclusions(ended *leadership, err *Error) {
+func (r *Replica) endExclusions(ended *leadership, err *protocol.Error) {
 	if len(ended.exclusions) > 0 {
 		r.updateDesiredVoters()
 	}
 	for _, exclusion := range ended.exclusions {
 		for _, waiting := range exclusion.calls {
-			waiting.sendError(err)
+			waiting.SendError(err)
 		}
 	}
 }

@@ -6,12 +6,14 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/charter"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/codec"
 	"github.com/kernwick/kernwick/internal/model/history"
 )
 
 // Each Raft message names its history, and reaches only the group of that history. A voter answers any other with a
-// historyNoticeMessage, from which the sender learns of a later or a conflicting history, or of a leader to join.
+// HistoryNoticeMessage, from which the sender learns of a later or a conflicting history, or of a leader to join.
 
 func appendIdentity(buffer []byte, identity history.Identity) []byte {
 	return codec.AppendUint(codec.AppendUint(buffer, uint64(identity.Number)), uint64(identity.ID))
@@ -26,13 +28,13 @@ func (r *Replica) sendConsensusMessage(name string, isBulk bool, data []byte) {
 	if record.Standing == charter.Stopped {
 		r.sendHistoryNotice(name)
 	} else if !r.reopening.hasNewLog {
-		r.scratch = append(appendIdentity(append(r.scratch[:0], consensusMessage), record.Charter.History), data...)
+		r.scratch = append(appendIdentity(append(r.scratch[:0], protocol.ConsensusMessage), record.Charter.History), data...)
 		r.config.Host.SendToVoter(name, isBulk, r.scratch)
 	}
 }
 
 func (r *Replica) sendHistoryNotice(name string) {
-	data := appendIdentity([]byte{historyNoticeMessage}, r.standing.record.Latest)
+	data := appendIdentity([]byte{protocol.HistoryNoticeMessage}, r.standing.record.Latest)
 	r.config.Host.SendToVoter(name, false, codec.AppendBool(data, r.group.IsLeader()))
 }
 
@@ -42,8 +44,8 @@ func (r *Replica) filterConsensusMessage(now monotonic.Time, from string, reader
 	if reader.Err() != nil {
 		return reader.Err()
 	}
-	if other == record.Charter.History && record.takesPart() {
-		return r.clock.handleConsensusMessage(now, from, reader.Rest())
+	if other == record.Charter.History && record.TakesPart() {
+		return r.clock.HandleConsensusMessage(now, from, reader.Rest())
 	}
 	r.observeVoterHistory(now, other)
 	r.sendHistoryNotice(from)
@@ -77,12 +79,12 @@ func (r *Replica) reportSupersededLog(now monotonic.Time) {
 		return
 	}
 	isAnswered := false
-	report := &SupersededLog{Voter: r.config.Self, End: r.getLogEnd(now), Latest: v.record.Latest}
-	cancel := r.config.Host.CallLedger(now, r.config.Site, &Request{Operation: report}, func(now monotonic.Time, response *Response) {
+	report := &protocol.SupersededLog{Voter: r.config.Self, End: r.getLogEnd(now), Latest: v.record.Latest}
+	cancel := r.config.Host.CallLedger(now, r.config.Site, &protocol.Request{Operation: report}, func(now monotonic.Time, response *protocol.Response) {
 		isAnswered, v.cancelReport, v.reportAt = true, nil, now.Add(reopenInterval)
 		if response.Err == nil {
 			r.config.Logger.Warn("moving the log of a superseded history aside", "history", report.End.History, "log", v.record.LogName)
-			r.setRecord(now, v.record.withoutLog(true))
+			r.setRecord(now, v.record.WithoutLog(true))
 		}
 	})
 	if !isAnswered {
@@ -95,27 +97,27 @@ func (r *Replica) reportSupersededLog(now monotonic.Time) {
 func (r *Replica) checkGossipedRoster(now monotonic.Time) {
 	lead, gossiped := r.leadership, r.standing.gossiped
 	isAhead := func() bool {
-		own := r.state.own.getRoster()
+		own := r.state.Own.GetRoster()
 		return gossiped.History() == own.History() && gossiped.Version > own.Version
 	}
-	if lead.isCheckingRoster || r.getPhase() == PhaseHalted || !isAhead() {
+	if lead.isCheckingRoster || r.getPhase() == protocol.PhaseHalted || !isAhead() {
 		return
 	}
 	if r.standing.gossipedVoters != nil && len(r.QuorumVoters()) == 1 &&
 		!slices.Equal(listVoterNames(r.standing.gossipedVoters), r.QuorumVoters()) {
 		// Only this disk is old, and the later voters have the history.
 		r.config.Logger.Error("moving the log aside, because it predates the other voters", "roster_version", gossiped.Version)
-		r.setRecord(now, r.standing.record.withoutLog(true))
+		r.setRecord(now, r.standing.record.WithoutLog(true))
 		return
 	}
-	if !r.state.hasEpoch() {
+	if !r.state.HasEpoch() {
 		return
 	}
 	lead.isCheckingRoster = true
 	// A deposed leader also hears of newer rosters, but its read fails.
-	r.readLinearizably(now, func(*Error) { lead.isCheckingRoster = false }, func(now monotonic.Time) {
+	r.readLinearizably(now, func(*protocol.Error) { lead.isCheckingRoster = false }, func(now monotonic.Time) {
 		if lead.isCheckingRoster = false; isAhead() {
-			r.haltOnEvidence(now, evidence{Detail: fmt.Sprintf("has roster version %d, which the ledger never wrote", gossiped.Version)})
+			r.haltOnEvidence(now, core.Evidence{Detail: fmt.Sprintf("has roster version %d, which the ledger never wrote", gossiped.Version)})
 		}
 	})
 }

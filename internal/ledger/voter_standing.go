@@ -10,13 +10,17 @@ import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/charter"
 	"github.com/kernwick/kernwick/internal/ledger/consensus"
+	"github.com/kernwick/kernwick/internal/ledger/fsm"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
+	"github.com/kernwick/kernwick/internal/ledger/voterrecord"
 	"github.com/kernwick/kernwick/internal/model/history"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
 // A voter continues only the history of its charter. It gets one from an operator's command (AcceptCharter), or from
-// the running leader of the latest history. This file moves its voterRecord between the standings:
+// the running leader of the latest history. This file moves its Record between the standings:
 //
 //	any      -> Founding  an operator's charter
 //	NoLog    -> Joining   a leader of the history whose roster lists this voter
@@ -34,14 +38,14 @@ const (
 // voterStanding is a replica's record, and the work that follows from it.
 type voterStanding struct {
 	// record is in force at once. A change of the log or the history also reopens the replica, once it is durable.
-	record, stored voterRecord
+	record, stored voterrecord.Record
 	// version counts the changes of record, of which storedVersion are durable.
 	version, storedVersion uint64
 	// writeErr is that of the last write, which is repeated at retryAt.
 	writeErr error
 	retryAt  monotonic.Time
 	// acceptances wait until record is durable.
-	acceptances []*call
+	acceptances []*protocol.Call
 
 	// gossiped is the newest roster of the site that is known from outside the log, and gossipedVoters its voters.
 	gossiped       *roster.Roster
@@ -62,14 +66,14 @@ func (r *Replica) loadStanding(now monotonic.Time) error {
 	if err != nil {
 		return err
 	}
-	if v.stored, err = readVoterRecord(files, names); err != nil {
+	if v.stored, err = voterrecord.Read(files, names); err != nil {
 		return err
 	}
 	v.record, v.adviseAt = v.stored, now.Add(adviceDelay)
-	v.hasReleasedLog = slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, releasedLogPrefix) })
+	v.hasReleasedLog = slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, voterrecord.ReleasedLogPrefix) })
 	if r.provenance = readProvenance(files); r.provenance.isCopy && v.record.Standing.CountsInColdStart() {
 		r.config.Logger.Warn("the ledger's files are a copy, so this voter counts only once it has joined a running leader")
-		v.record = v.record.withStanding(charter.Joining)
+		v.record = v.record.WithStanding(charter.Joining)
 	}
 	if r.provenance.isCopy || !r.provenance.hasBirthTime && v.record.Standing != charter.NoLog {
 		v.version++
@@ -82,20 +86,20 @@ func (r *Replica) configureLog(config *consensus.Config) {
 	record := &r.standing.record
 	config.FS, config.History = store.NewMemFS(), record.Charter.History.Number
 	if record.LogName != "" {
-		config.FS = selectLog(r.config.FS, record.LogName)
+		config.FS = voterrecord.SelectLog(r.config.FS, record.LogName)
 	}
 	if config.Voters = r.standing.gossipedVoters; len(config.Voters) == 0 {
 		config.Voters = []consensus.Voter{{Name: r.config.Self}}
 	}
 	if record.Standing == charter.Founding {
-		config.Founding = &consensus.Founding{Base: record.Charter.Base.Position, Data: encodeCBOR(&record.Charter)}
+		config.Founding = &consensus.Founding{Base: record.Charter.Base.Position, Data: protocol.EncodeCBOR(&record.Charter)}
 		for _, voter := range record.Charter.Voters {
 			config.Founding.Voters = append(config.Founding.Voters, consensus.Voter{Name: voter.Name, IsRemote: voter.Member.Site != r.config.Site})
 		}
 	}
 }
 
-func (r *Replica) setRecord(now monotonic.Time, next voterRecord) {
+func (r *Replica) setRecord(now monotonic.Time, next voterrecord.Record) {
 	v := &r.standing
 	previous := v.record
 	v.record, v.retryAt, r.hasNewWork = next, 0, true
@@ -121,7 +125,7 @@ func (r *Replica) setRecord(now monotonic.Time, next voterRecord) {
 
 // ObserveHistory reports that other, a history of the site, exists. An ID of 0 stands for two with that number.
 func (r *Replica) ObserveHistory(now monotonic.Time, other history.Identity) {
-	if next := r.standing.record.withObserved(other); next.Latest != r.standing.record.Latest {
+	if next := r.standing.record.WithObserved(other); next.Latest != r.standing.record.Latest {
 		r.setRecord(now, next)
 	}
 }
@@ -134,7 +138,7 @@ func (r *Replica) observeOwnRoster(now monotonic.Time, gossiped *roster.Roster) 
 		v.gossiped, v.gossipedVoters = gossiped, nil
 	}
 	if v.gossipedVoters == nil {
-		v.gossipedVoters = listDesiredVoters(v.gossiped, append([]*roster.Roster{v.gossiped}, r.listKnownRosters()...))
+		v.gossipedVoters = core.ListDesiredVoters(v.gossiped, append([]*roster.Roster{v.gossiped}, r.listKnownRosters()...))
 		r.group.SetRosterVoters(v.gossipedVoters)
 	}
 }
@@ -153,11 +157,11 @@ func (r *Replica) reportRemovedVoter() {
 		}
 	}
 	r.group.SetRemovedVoter(removed, func(proposal []byte) bool {
-		proposed, err := decodeCBOR[command](proposal)
+		proposed, err := protocol.DecodeCBOR[fsm.Command](proposal)
 		if err != nil || proposed.Request == nil {
 			return false
 		}
-		request, isRemoval := proposed.Request.Operation.(*Remove)
+		request, isRemoval := proposed.Request.Operation.(*protocol.Remove)
 		return isRemoval && request.Name == removed
 	})
 }
@@ -170,7 +174,7 @@ func (r *Replica) isListed() bool {
 // isDemoted reports whether a roster of this voter's history has dropped it. The roster does so only after the group.
 func (r *Replica) isDemoted() bool {
 	v := &r.standing
-	return v.record.takesPart() && v.gossiped.History() == v.record.Charter.History &&
+	return v.record.TakesPart() && v.gossiped.History() == v.record.Charter.History &&
 		v.gossiped.Version > v.record.ListedVersion && v.gossipedVoters != nil && !r.isListed()
 }
 
@@ -185,28 +189,28 @@ func (r *Replica) joinLeader(now monotonic.Time, leaderHistory history.Identity)
 	v := &r.standing
 	if v.record.Standing == charter.NoLog && leaderHistory == v.record.Latest && leaderHistory == v.gossiped.History() && r.isListed() {
 		r.config.Logger.Info("joining the running ledger", "history", leaderHistory)
-		r.setRecord(now, v.record.withJoined(v.gossiped.Version))
+		r.setRecord(now, v.record.WithJoined(v.gossiped.Version))
 	}
 }
 
 // acceptCharter answers c once accepted is durable. A repetition has no further effect.
-func (r *Replica) acceptCharter(now monotonic.Time, accepted *charter.Charter, c *call) *Error {
+func (r *Replica) acceptCharter(now monotonic.Time, accepted *charter.Charter, c *protocol.Call) *protocol.Error {
 	v, self := &r.standing, accepted.FindVoter(r.config.Self)
 	switch {
 	case self == nil || accepted.Roster == nil || accepted.Roster.Site != r.config.Site:
-		return errorf(Invalid, "", "the charter of history %s does not make %s a voter of site %s", accepted.History, r.config.Self, r.config.Site)
+		return protocol.Errorf(protocol.Invalid, "", "the charter of history %s does not make %s a voter of site %s", accepted.History, r.config.Self, r.config.Site)
 	case accepted.History != v.record.Latest && accepted.History.RelateTo(v.record.Latest) != history.Later:
-		return errorf(Conflict, "site", "voter %s knows history %s, so it refuses history %s; repeat the command",
+		return protocol.Errorf(protocol.Conflict, "site", "voter %s knows history %s, so it refuses history %s; repeat the command",
 			r.config.Self, v.record.Latest, accepted.History)
 	case accepted.History != v.record.Charter.History:
 		r.config.Logger.Warn("audit: begin a history", "history", accepted.History, "caller", accepted.Caller,
 			"voters", accepted.ListVoterNames(), "excluded", accepted.Excluded, "keeps_log", self.KeepsLog)
-		r.setRecord(now, v.record.withAccepted(accepted, self.KeepsLog))
+		r.setRecord(now, v.record.WithAccepted(accepted, self.KeepsLog))
 	}
 	if v.isStored() {
-		c.sendResponse(&Response{})
+		c.SendResponse(&protocol.Response{})
 	} else {
-		v.acceptances = append(slices.DeleteFunc(v.acceptances, func(waiting *call) bool { return !waiting.isActive() }), c)
+		v.acceptances = append(slices.DeleteFunc(v.acceptances, func(waiting *protocol.Call) bool { return !waiting.IsActive() }), c)
 	}
 	return nil
 }
@@ -221,12 +225,12 @@ func (r *Replica) advanceStanding(now monotonic.Time) {
 		r.releaseHeldPayloads()
 	case r.isDemoted():
 		r.config.Logger.Info("giving up the log, because this gateway is no longer a voter", "roster_version", r.standing.gossiped.Version)
-		r.setRecord(now, record.withoutLog(false))
+		r.setRecord(now, record.WithoutLog(false))
 	case (standing == charter.Founding || standing == charter.Joining) && r.group.IsAdmitted():
-		r.setRecord(now, record.withStanding(charter.Original))
+		r.setRecord(now, record.WithStanding(charter.Original))
 	case r.group.HasLostEntries() && standing.CountsInColdStart() || standing == charter.Original && !r.hasOwnEntry(now):
 		r.config.Logger.Error("the ledger's files have lost entries, so this voter counts only once it has joined a running leader")
-		r.setRecord(now, record.withStanding(charter.Joining))
+		r.setRecord(now, record.WithStanding(charter.Joining))
 	}
 	r.reportRemovedVoter()
 	r.adviseOperator(now)
@@ -252,7 +256,7 @@ func (r *Replica) storeRecord(now monotonic.Time) {
 	r.provenance.isWriting = true
 	r.config.Submit(job.Job{Run: func() {
 		// The record comes first: it is what remembers that the files were a copy.
-		if err = writeVoterRecord(files, record, previous); err == nil {
+		if err = voterrecord.Write(files, record, previous); err == nil {
 			provenanceErr = writeProvenance(files)
 		}
 	}, Finish: func(now monotonic.Time) {
@@ -269,16 +273,16 @@ func (r *Replica) storeRecord(now monotonic.Time) {
 }
 
 func (r *Replica) answerAcceptances() {
-	v, response := &r.standing, Response{}
+	v, response := &r.standing, protocol.Response{}
 	if v.writeErr != nil {
-		response.Err = errorf(Unavailable, "site", "voter %s cannot write the charter: %v", r.config.Self, v.writeErr)
+		response.Err = protocol.Errorf(protocol.Unavailable, "site", "voter %s cannot write the charter: %v", r.config.Self, v.writeErr)
 	} else if !v.isStored() {
 		return
 	}
 	acceptances := v.acceptances
 	v.acceptances = nil
 	for _, waiting := range acceptances {
-		waiting.sendResponse(new(response))
+		waiting.SendResponse(new(response))
 	}
 }
 
@@ -317,7 +321,7 @@ func (r *Replica) BuildReport(now monotonic.Time) charter.Report {
 	report := charter.Report{
 		Name: r.config.Self, Standing: record.Standing, History: record.Charter.History, Base: record.Charter.Base,
 		HighestNumber: record.Latest.Number, HasReleasedLog: v.hasReleasedLog,
-		HasQuorum:     record.takesPart() && !r.hasFailed() && progress.IsCurrent && r.state.hasEpoch(),
+		HasQuorum:     record.TakesPart() && !r.hasFailed() && progress.IsCurrent && r.state.HasEpoch(),
 		IsUnusedStart: record.Standing == charter.Founding && record.Charter.Kind == charter.Start && !r.group.HasPromised(),
 		// While the replica reopens, the group does not describe the log that the record names.
 		IsStorageFailed: progress.IsStorageFailed || v.writeErr != nil || r.hasFailed(),
@@ -325,8 +329,8 @@ func (r *Replica) BuildReport(now monotonic.Time) charter.Report {
 	if report.Log = r.getLogEnd(now); !report.Log.IsEmpty() {
 		report.LogVoters = listVoterNames(r.group.ListColdStartVoters())
 	}
-	if r.state.own != nil && r.getPhase() == PhaseHalted {
-		witnessed := r.state.describePhaseAt(r.state.Stamp.Lower).WitnessedHistory
+	if r.state.Own != nil && r.getPhase() == protocol.PhaseHalted {
+		witnessed := r.state.DescribePhaseAt(r.state.Stamp.Lower).WitnessedHistory
 		report.IsHalted, report.HighestNumber = true, max(report.HighestNumber, witnessed)
 	}
 	return report

@@ -1,12 +1,14 @@
 package ledger
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/consensus"
+	"github.com/kernwick/kernwick/internal/ledger/fsm"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
@@ -55,40 +57,25 @@ func (r *Replica) getHoldings() consensus.Holdings {
 }
 
 func (r *Replica) sendHoldings(name string, data []byte) {
-	r.scratch = append(append(r.scratch[:0], holdingsMessage), data...)
+	r.scratch = append(append(r.scratch[:0], protocol.HoldingsMessage), data...)
 	r.config.Host.SendToVoter(name, false, r.scratch)
 }
 
-// listStayingVoters returns the voters of the roster that are not leaving.
-func (s *siteTable) listStayingVoters() []consensus.Voter {
-	voters := listDesiredVoters(s.own.getRoster(), s.listRosters())
-	return slices.DeleteFunc(voters, func(voter consensus.Voter) bool { return slices.Contains(s.LeavingVoters, voter.Name) })
-}
-
-// forgetRemovedVoter cancels the departure of the leaving voters if one that was to stay is removed.
-func (s *stateCore) forgetRemovedVoter(name string) {
-	if index := slices.Index(s.LeavingVoters, name); index >= 0 {
-		s.LeavingVoters = slices.Concat(s.LeavingVoters[:index], s.LeavingVoters[index+1:])
-	} else {
-		s.LeavingVoters = nil
-	}
-}
-
 // planVoterChange returns the first command of a change to names.
-func (r *Replica) planVoterChange(names []string) (*SetVoters, *Error) {
-	current := listVoterNames(listDesiredVoters(r.Roster(), r.Rosters()))
+func (r *Replica) planVoterChange(names []string) (*protocol.SetVoters, *protocol.Error) {
+	current := listVoterNames(core.ListDesiredVoters(r.Roster(), r.Rosters()))
 	leaving := slices.DeleteFunc(current, func(name string) bool { return slices.Contains(names, name) })
 	if len(names) <= roster.MaxVoterCount && len(names)+len(leaving) > roster.MaxVoterCount {
-		return nil, errorf(Invalid, "voters", "voters has %d names and replaces %d others, which exceeds the limit of %d together; replace fewer at a time",
+		return nil, protocol.Errorf(protocol.Invalid, "voters", "voters has %d names and replaces %d others, which exceeds the limit of %d together; replace fewer at a time",
 			len(names), len(leaving), roster.MaxVoterCount)
 	}
-	return &SetVoters{Names: slices.Concat(names, leaving), Leaving: leaving}, nil
+	return &protocol.SetVoters{Names: slices.Concat(names, leaving), Leaving: leaving}, nil
 }
 
 // proposeVoterChange is proposeCommand for a command with SetVoters.
-func (r *Replica) proposeVoterChange(now monotonic.Time, change *command, finish func(monotonic.Time, result)) *Error {
+func (r *Replica) proposeVoterChange(now monotonic.Time, change *fsm.Command, finish func(monotonic.Time, fsm.Result)) *protocol.Error {
 	lead := r.leadership
-	err := r.proposeCommand(now, change, func(now monotonic.Time, outcome result) {
+	err := r.proposeCommand(now, change, func(now monotonic.Time, outcome fsm.Result) {
 		lead.voterChangesInFlight--
 		finish(now, outcome)
 	})
@@ -106,9 +93,9 @@ func (r *Replica) finishVoterChange(now monotonic.Time) {
 		return
 	}
 	names := listVoterNames(r.desiredVoters)
-	err := r.proposeVoterChange(now, &command{Request: &Request{Operation: &SetVoters{Names: names}}}, func(_ monotonic.Time, outcome result) {
-		if outcome.err != nil && outcome.err.Code != NotLeader {
-			r.config.Logger.Error("cannot finish the change of voters", "voters", names, "error", outcome.err)
+	err := r.proposeVoterChange(now, &fsm.Command{Request: &protocol.Request{Operation: &protocol.SetVoters{Names: names}}}, func(_ monotonic.Time, outcome fsm.Result) {
+		if outcome.Err != nil && outcome.Err.Code != protocol.NotLeader {
+			r.config.Logger.Error("cannot finish the change of voters", "voters", names, "error", outcome.Err)
 		}
 	})
 	if err == nil {
@@ -116,62 +103,22 @@ func (r *Replica) finishVoterChange(now monotonic.Time) {
 	}
 }
 
-func (r *Replica) listVoterHealth(now monotonic.Time) (voters []VoterHealth) {
+func (r *Replica) listVoterHealth(now monotonic.Time) (voters []protocol.VoterHealth) {
 	for _, voter := range r.group.GetHealth(now) {
-		voters = append(voters, VoterHealth{
+		voters = append(voters, protocol.VoterHealth{
 			Name: voter.Name, Reachable: voter.IsReachable, Recovering: voter.IsRecovering || voter.IsLearner || voter.IsIncomplete,
 			StorageFailed: voter.IsStorageFailed || r.hasPayloadStoreFailed(now, voter.Name), Lag: voter.LagEntries, MissingBytes: voter.MissingBytes,
 			Leaving: slices.Contains(r.state.LeavingVoters, voter.Name),
 		})
 	}
 	for _, name := range r.state.LeavingVoters {
-		if !slices.ContainsFunc(voters, func(voter VoterHealth) bool { return voter.Name == name }) {
-			voters = append(voters, VoterHealth{Name: name, Reachable: r.group.IsReachable(now, name), Leaving: true})
+		if !slices.ContainsFunc(voters, func(voter protocol.VoterHealth) bool { return voter.Name == name }) {
+			voters = append(voters, protocol.VoterHealth{Name: name, Reachable: r.group.IsReachable(now, name), Leaving: true})
 		}
 	}
 	return voters
 }
 
-func (r *Replica) checkVoterRemoval(now monotonic.Time, name string) *Error {
-	return CheckVoterRemoval(r.config.Site, r.listVoterHealth(now), name)
-}
-
-// CheckBorrowedQuorum refuses to remove a reachable voter of site unless a majority is active without it.
-func CheckBorrowedQuorum(site string, voters []VoterHealth, name string) *Error {
-	if !slices.ContainsFunc(voters, func(voter VoterHealth) bool { return voter.Name == name && voter.Reachable }) {
-		return nil
-	}
-	activeCount := 0
-	for _, voter := range voters {
-		if voter.Name != name && voter.Reachable && !voter.Recovering && !voter.StorageFailed {
-			activeCount++
-		}
-	}
-	return checkQuorum(name, site, activeCount, len(voters))
-}
-
-// CheckVoterRemoval refuses to remove a running voter of site while fewer than a majority of the staying voters have all that it may have.
-func CheckVoterRemoval(site string, voters []VoterHealth, name string) *Error {
-	var isSource bool
-	var stayingCount, completeCount int
-	var incomplete *VoterHealth
-	for _, voter := range voters {
-		if !voter.Leaving {
-			stayingCount++
-		}
-		switch {
-		case voter.Name == name:
-			isSource = voter.Reachable && !voter.Recovering
-		case voter.Leaving || !voter.Reachable:
-		case voter.Recovering:
-			incomplete = cmp.Or(incomplete, &voter)
-		default:
-			completeCount++
-		}
-	}
-	if isSource && incomplete != nil && completeCount <= stayingCount/2 {
-		return errorf(Conflict, "name", "removing %q could lose messages of site %s, because voter %s is catching up and lacks %d bytes of payloads; try again when it is active",
-			name, site, incomplete.Name, incomplete.MissingBytes)
-	}
-	return nil
+func (r *Replica) checkVoterRemoval(now monotonic.Time, name string) *protocol.Error {
+	return protocol.CheckVoterRemoval(r.config.Site, r.listVoterHealth(now), name)
 }

@@ -6,6 +6,9 @@ import (
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger/fsm"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
@@ -24,7 +27,7 @@ type messageWatches struct {
 
 type watchedMessage struct {
 	// entry is replaced with each change of an archived message.
-	entry                  *entry
+	entry                  *messages.Entry
 	watches                []*messageWatch
 	isChanged, isPostponed bool
 	// outcomes is as of notifiedAt.
@@ -33,32 +36,32 @@ type watchedMessage struct {
 }
 
 type messageWatch struct {
-	call *call
+	call *protocol.Call
 	// report returns what is new since its last result, or nil.
-	report func(*entry) *Response
+	report func(*messages.Entry) *protocol.Response
 }
 
-func (r *Replica) checkWatchCount() *Error {
+func (r *Replica) checkWatchCount() *protocol.Error {
 	if limit := r.config.Limits.MaxWatchCount; r.leadership.watches.count+r.leadership.watches.senders.count+r.leadership.clearance.count >= limit {
-		return errorf(Overloaded, "", "the ledger of site %s has reached its limit of %d watches", r.config.Site, limit)
+		return protocol.Errorf(protocol.Overloaded, "", "the ledger of site %s has reached its limit of %d watches", r.config.Site, limit)
 	}
 	return nil
 }
 
-func (r *Replica) watchMessage(request *Request, c *call) {
-	query := request.getWatchQuery()
+func (r *Replica) watchMessage(request *protocol.Request, c *protocol.Call) {
+	query := request.GetWatchQuery()
 	if query.Sender != nil {
 		r.watchSender(query.Sender, request.IsCallerBacklogged, c)
 		return
 	}
-	e, err := r.state.findEntry(query.ID)
+	e, err := r.state.FindEntry(query.ID)
 	if err = cmp.Or(err, r.checkWatchCount()); err != nil {
-		c.sendError(err)
+		c.SendError(err)
 		return
 	}
 	watch := &messageWatch{call: c}
-	if events, isEvents := request.Operation.(*EventsQuery); isEvents {
-		watch.report = r.state.addFormerNames(newEventReporter(e, events.SkipApplied))
+	if events, isEvents := request.Operation.(*protocol.EventsQuery); isEvents {
+		watch.report = r.state.AddFormerNames(messages.NewEventReporter(e, events.SkipApplied))
 	} else {
 		watch.report = newStatusReporter(r.state, query.OutcomeOnly)
 	}
@@ -66,42 +69,29 @@ func (r *Replica) watchMessage(request *Request, c *call) {
 	watch.sendChanges(e)
 }
 
-func newEventReporter(e *entry, skipsApplied bool) func(*entry) *Response {
-	reported, isInitial := make([]*receipts, e.progress.countDeliveries()), true
-	var reportedResolution *resolution
-	return func(e *entry) *Response {
-		events, current := diffEvents(e, reported, skipsApplied), e.progress.getResolution()
-		if len(events.Sites) == 0 && current == reportedResolution {
-			return nil
-		}
-		events.IsInitial, isInitial, reportedResolution = isInitial, false, current
-		return &Response{Events: events, Unresolved: current.describeSites(), More: true}
-	}
-}
-
-func newStatusReporter(current *state, isOutcomeOnly bool) func(*entry) *Response {
-	var reported *Status
-	return func(e *entry) *Response {
+func newStatusReporter(current *fsm.State, isOutcomeOnly bool) func(*messages.Entry) *protocol.Response {
+	var reported *protocol.Status
+	return func(e *messages.Entry) *protocol.Response {
 		if isOutcomeOnly && reported != nil &&
-			reported.Outcome == e.getOutcome(LevelDelivered) && reported.AppliedOutcome == e.getOutcome(LevelApplied) {
+			reported.Outcome == e.GetOutcome(protocol.LevelDelivered) && reported.AppliedOutcome == e.GetOutcome(protocol.LevelApplied) {
 			return nil
 		}
-		reported = current.getStatus(e)
-		return &Response{Status: reported, More: true}
+		reported = current.GetStatus(e)
+		return &protocol.Response{Status: reported, More: true}
 	}
 }
 
-func (w *messageWatch) sendChanges(e *entry) {
+func (w *messageWatch) sendChanges(e *messages.Entry) {
 	if response := w.report(e); response != nil {
-		w.call.sendResponse(response)
+		w.call.SendResponse(response)
 	}
 }
 
-func (m *messageWatches) addWatch(e *entry, watch *messageWatch) {
+func (m *messageWatches) addWatch(e *messages.Entry, watch *messageWatch) {
 	if m.byNumber == nil {
 		m.byNumber, m.bySender = map[uint64]*watchedMessage{}, map[message.Sender]map[uint64]*watchedMessage{}
 	}
-	watched, number, id := m.byNumber[e.number], e.number, e.getID()
+	watched, number, id := m.byNumber[e.Number], e.Number, e.GetID()
 	if watched == nil {
 		if m.bySender[id.Sender] == nil {
 			m.bySender[id.Sender] = map[uint64]*watchedMessage{}
@@ -111,7 +101,7 @@ func (m *messageWatches) addWatch(e *entry, watch *messageWatch) {
 	}
 	watched.watches = append(watched.watches, watch)
 	m.count++
-	watch.call.release = func() {
+	watch.call.Release = func() {
 		watched.watches = slices.DeleteFunc(watched.watches, func(other *messageWatch) bool { return other == watch })
 		m.count--
 		if len(watched.watches) == 0 {
@@ -121,17 +111,17 @@ func (m *messageWatches) addWatch(e *entry, watch *messageWatch) {
 	}
 }
 
-func (m *messageWatches) hasWatches(name message.Sender) bool {
+func (m *messageWatches) HasWatches(name message.Sender) bool {
 	return len(m.bySender[name])+len(m.senders.bySender[name]) > 0
 }
 
-func (m *messageWatches) isWatched(id message.ID, isDecided bool) bool {
+func (m *messageWatches) IsWatched(id message.ID, isDecided bool) bool {
 	return m.bySender[id.Sender][id.Serial.Sequence] != nil || isDecided && m.senders.isUndecided(id)
 }
 
-func (m *messageWatches) markChanged(e *entry) {
+func (m *messageWatches) markChanged(e *messages.Entry) {
 	m.senders.markChanged(e)
-	watched := m.byNumber[e.number]
+	watched := m.byNumber[e.Number]
 	if watched == nil {
 		return
 	}
@@ -144,14 +134,14 @@ func (m *messageWatches) markChanged(e *entry) {
 
 // outcomes is what a client may be waiting for.
 type outcomes struct {
-	delivered, applied         Outcome
+	delivered, applied         protocol.Outcome
 	hasPending, canGainTargets bool
 }
 
-func summarizeOutcomes(e *entry) outcomes {
-	summary := outcomes{delivered: e.getOutcome(LevelDelivered), applied: e.getOutcome(LevelApplied), canGainTargets: e.progress.getResolution().isOpen()}
-	for slot := 0; slot < e.progress.countDeliveries() && !summary.hasPending; slot++ {
-		summary.hasPending = !e.progress.getReceipts(slot).getPending().IsEmpty()
+func summarizeOutcomes(e *messages.Entry) outcomes {
+	summary := outcomes{delivered: e.GetOutcome(protocol.LevelDelivered), applied: e.GetOutcome(protocol.LevelApplied), canGainTargets: e.Progress.GetResolution().IsOpen()}
+	for slot := 0; slot < e.Progress.CountDeliveries() && !summary.hasPending; slot++ {
+		summary.hasPending = !e.Progress.GetReceipts(slot).GetPending().IsEmpty()
 	}
 	return summary
 }
@@ -160,20 +150,20 @@ func (w *watchedMessage) notifyWatches(now monotonic.Time) {
 	w.isPostponed, w.notifiedAt, w.outcomes = false, now, summarizeOutcomes(w.entry)
 	// A callback may cancel any watch.
 	for _, watch := range slices.Clone(w.watches) {
-		if w.entry.isPurged() {
-			watch.call.sendError(newGoneError(w.entry.getID()))
+		if w.entry.IsPurged() {
+			watch.call.SendError(messages.NewGoneError(w.entry.GetID()))
 		} else {
 			watch.sendChanges(w.entry)
 		}
 	}
 }
 
-func (m *messageWatches) endAll(err *Error) {
+func (m *messageWatches) endAll(err *protocol.Error) {
 	m.senders.endAll(err)
-	all := slices.SortedFunc(maps.Values(m.byNumber), func(a, b *watchedMessage) int { return cmp.Compare(a.entry.number, b.entry.number) })
+	all := slices.SortedFunc(maps.Values(m.byNumber), func(a, b *watchedMessage) int { return cmp.Compare(a.entry.Number, b.entry.Number) })
 	for _, watched := range all {
 		for _, watch := range slices.Clone(watched.watches) {
-			watch.call.sendError(err)
+			watch.call.SendError(err)
 		}
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
@@ -26,7 +28,7 @@ func (m *messageWatches) notifyChanged(now monotonic.Time) monotonic.Time {
 		watched.isChanged = false
 		if watched.notifiedAt == 0 {
 			watched.notifiedAt = now.Add(firstProgressDelay - progressInterval)
-			watched.outcomes = outcomes{delivered: OutcomePending, applied: OutcomePending, hasPending: true}
+			watched.outcomes = outcomes{delivered: protocol.OutcomePending, applied: protocol.OutcomePending, hasPending: true}
 		}
 		switch {
 		case watched.isUrgent(now):
@@ -56,14 +58,14 @@ func (m *messageWatches) notifyChanged(now monotonic.Time) monotonic.Time {
 // isUrgent is false only for the progress of an ordinary message that was reported recently.
 func (w *watchedMessage) isUrgent(now monotonic.Time) bool {
 	e := w.entry
-	return e.header.Priority == message.Safety || e.isPurged() || now.Sub(w.notifiedAt) >= progressInterval ||
+	return e.Header.Priority == message.Safety || e.IsPurged() || now.Sub(w.notifiedAt) >= progressInterval ||
 		summarizeOutcomes(e) != w.outcomes || hasFewPendingTargets(e)
 }
 
-func hasFewPendingTargets(e *entry) bool {
+func hasFewPendingTargets(e *messages.Entry) bool {
 	pendingCount, targetCount := 0, 0
-	for _, d := range e.allDeliveries {
-		pendingCount, targetCount = pendingCount+d.receipts.getPending().Len(), targetCount+d.record.Targets.Len()
+	for _, d := range e.AllDeliveries {
+		pendingCount, targetCount = pendingCount+d.Receipts.GetPending().Len(), targetCount+d.Record.Targets.Len()
 	}
 	return pendingCount > 0 && pendingCount <= (targetCount+lastTargetsDivisor-1)/lastTargetsDivisor
 }

@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger/fsm"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
+	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 )
@@ -20,15 +23,6 @@ const (
 	withholdingRenewalAge = time.Second
 )
 
-// withholding has members of another site that have withheld a receipt. It is immutable.
-type withholding struct {
-	_       struct{} `cbor:",toarray"`
-	Site    string
-	Members memberset.Set
-	// ReportedAt is the time of its command.
-	ReportedAt upperTime
-}
-
 // withholdingQueue has what the leader has yet to propose.
 type withholdingQueue struct {
 	// members is by site.
@@ -37,15 +31,15 @@ type withholdingQueue struct {
 }
 
 // queueWithholding ignores a fact that is not Skipped.
-func (r *Replica) queueWithholding(target *site, fact *receipt.Fact) {
-	if fact.Outcome != receipt.Skipped || target == r.state.own {
+func (r *Replica) queueWithholding(target *core.Site, fact *receipt.Fact) {
+	if fact.Outcome != receipt.Skipped || target == r.state.Own {
 		return
 	}
 	queue := &r.leadership.withholdings
 	if queue.members == nil {
 		queue.members = map[string]memberset.Set{}
 	}
-	queue.members[target.name] = queue.members[target.name].Union(fact.Members)
+	queue.members[target.Name] = queue.members[target.Name].Union(fact.Members)
 }
 
 func (r *Replica) proposeWithholdings(now monotonic.Time) monotonic.Time {
@@ -56,32 +50,22 @@ func (r *Replica) proposeWithholdings(now monotonic.Time) monotonic.Time {
 	if now < queue.proposeAt {
 		return queue.proposeAt
 	}
-	var proposed []withholding
+	var proposed []core.Withholding
 	for _, name := range slices.Sorted(maps.Keys(queue.members)) {
 		members := queue.members[name]
 		for _, known := range r.state.Withholdings {
-			if known.Site == name && r.clock.getUpper(now) < known.ReportedAt+upperTime(withholdingRenewalAge) {
+			if known.Site == name && r.clock.GetUpper(now) < known.ReportedAt+ledgertime.Upper(withholdingRenewalAge) {
 				members = members.Difference(known.Members)
 			}
 		}
 		if !members.IsEmpty() {
-			proposed = append(proposed, withholding{Site: name, Members: members})
+			proposed = append(proposed, core.Withholding{Site: name, Members: members})
 		}
 	}
 	queue.proposeAt = now.Add(withholdingSpacing)
-	if len(proposed) > 0 && r.proposeCommand(now, &command{Withholdings: proposed}, nil) != nil {
+	if len(proposed) > 0 && r.proposeCommand(now, &fsm.Command{Withholdings: proposed}, nil) != nil {
 		return queue.proposeAt
 	}
 	queue.members = nil
 	return monotonic.Never
-}
-
-// applyWithholdings also drops those that no longer count.
-func (s *siteTable) applyWithholdings(added []withholding) {
-	kept := slices.DeleteFunc(slices.Clone(s.Withholdings), func(known withholding) bool { return !s.mayStillWithhold(known.ReportedAt) })
-	for _, reported := range added {
-		reported.ReportedAt = s.Stamp.Upper
-		kept = append(kept, reported)
-	}
-	s.Withholdings = kept
 }

@@ -6,6 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
+	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/history"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -17,36 +20,36 @@ func cloneDisk(node *testNode) *store.MemFS { return node.disk.Clone() }
 func keepDisk(*testNode) *store.MemFS       { return nil }
 
 var witnessReports = map[string]func(*testCluster, lostHistory){
-	"feed":  func(c *testCluster, lost lostHistory) { c.mustCall(&Request{Operation: &lost.feed}) },
-	"claim": func(c *testCluster, lost lostHistory) { c.confirmDelivery(lost.lastID, robot1) },
+	"feed":  func(c *testCluster, lost lostHistory) { c.mustCall(&protocol.Request{Operation: &lost.feed}) },
+	"claim": func(c *testCluster, lost lostHistory) { c.confirmDelivery(lost.lastID, ledgertest.Robot1) },
 	"position": func(c *testCluster, lost lostHistory) {
-		c.callLeader(&Request{Operation: &PositionWitness{Member: robot1, Positions: []message.ID{lost.lastID}}})
+		c.callLeader(&protocol.Request{Operation: &protocol.PositionWitness{Member: ledgertest.Robot1, Positions: []message.ID{lost.lastID}}})
 	},
 	"registration": func(c *testCluster, lost lostHistory) {
-		c.callLeader(&Request{Operation: &Register{Member: scanner, Nonce: 2, Resolved: []message.ID{lost.lastID}}})
+		c.callLeader(&protocol.Request{Operation: &protocol.Register{Member: ledgertest.Scanner, Nonce: 2, Resolved: []message.ID{lost.lastID}}})
 	},
 }
 
 func TestEvidenceOfARollbackHaltsBeforeAnyClearance(t *testing.T) {
 	for name, report := range witnessReports {
 		t.Run(name, func(t *testing.T) {
-			c := newTestCluster(t, Limits{})
+			c := newTestCluster(t, protocol.Limits{})
 			lost := c.restartFromDisks(cloneDisk)
 			// The rolled-back ledger has no robot in this zone.
-			read := c.waitForLeader().submitRequest(&Request{Operation: c.publishClosure("empty")})
-			c.runFor(witnessTimeout / 2)
+			read := c.waitForLeader().submitRequest(&protocol.Request{Operation: c.publishClosure("empty")})
+			c.runFor(core.WitnessTimeout / 2)
 			report(c, lost)
-			c.runFor(witnessTimeout)
-			expectEqual(t, "read before the evidence", CauseHalted, read.getLast().Clearance.Cause)
+			c.runFor(core.WitnessTimeout)
+			ledgertest.ExpectEqual(t, "read before the evidence", protocol.CauseHalted, read.getLast().Clearance.Cause)
 			c.restartAll(time.Second)
-			expectEqual(t, "phase after a cold start", PhaseHalted, c.getPhase().Phase)
+			ledgertest.ExpectEqual(t, "phase after a cold start", protocol.PhaseHalted, c.getPhase().Phase)
 
 			c.recoverSite(c.nodes...)
 			c.resumeSite(allRobotNames...)
 			c.restartAll(time.Second)
 			report(c, lost)
-			c.runFor(witnessTimeout)
-			expectEqual(t, "phase after the same evidence in the next history", PhaseServing, c.getPhase().Phase)
+			c.runFor(core.WitnessTimeout)
+			ledgertest.ExpectEqual(t, "phase after the same evidence in the next history", protocol.PhaseServing, c.getPhase().Phase)
 		})
 	}
 }
@@ -54,21 +57,21 @@ func TestEvidenceOfARollbackHaltsBeforeAnyClearance(t *testing.T) {
 func TestWhatTheLedgerHasOrAHoldHasCoveredIsNoEvidence(t *testing.T) {
 	for name, report := range witnessReports {
 		t.Run(name, func(t *testing.T) {
-			c := newTestCluster(t, Limits{})
+			c := newTestCluster(t, protocol.Limits{})
 			kept := c.restartFromDisks(keepDisk)
 			c.restartAll(time.Second)
 			report(c, kept)
 			c.runFor(time.Second)
-			expectEqual(t, "phase after two cold starts", PhaseServing, c.getPhase().Phase)
+			ledgertest.ExpectEqual(t, "phase after two cold starts", protocol.PhaseServing, c.getPhase().Phase)
 			report(c, c.restartFromDisks(createEmptyDisk))
 			c.runFor(time.Second)
-			expectEqual(t, "phase after a recovery from empty disks", PhaseHeld, c.getPhase().Phase)
+			ledgertest.ExpectEqual(t, "phase after a recovery from empty disks", protocol.PhaseHeld, c.getPhase().Phase)
 		})
 	}
 }
 
 func TestLacksMessage(t *testing.T) {
-	c := newTestCluster(t, Limits{})
+	c := newTestCluster(t, protocol.Limits{})
 	first := c.publishClosure("z0").ID
 	c.restartAll(time.Second)
 	emptyEpoch := c.getHealth().Epoch
@@ -93,63 +96,63 @@ func TestLacksMessage(t *testing.T) {
 		"an impossible epoch":                  {message.Serial{Epoch: math.MaxUint64, Sequence: 1}, false},
 		"an impossible sequence":               {message.Serial{Epoch: first.Serial.Epoch, Sequence: math.MaxUint64}, false},
 	} {
-		expectEqual(t, name, test.isLacking, s.lacksMessage(message.ID{Sender: first.Sender, Serial: test.serial}))
+		ledgertest.ExpectEqual(t, name, test.isLacking, s.LacksMessage(message.ID{Sender: first.Sender, Serial: test.serial}))
 	}
-	expectEqual(t, "an unknown sender", true, s.lacksMessage(message.ID{Sender: "s00/lost", Serial: first.Serial}))
-	expectEqual(t, "an impossible sender", false, s.lacksMessage(message.ID{Sender: "s00/\xff", Serial: first.Serial}))
-	expectEqual(t, "a sender of another site", false, s.lacksMessage(message.ID{Sender: "s01/lost", Serial: first.Serial}))
+	ledgertest.ExpectEqual(t, "an unknown sender", true, s.LacksMessage(message.ID{Sender: "s00/lost", Serial: first.Serial}))
+	ledgertest.ExpectEqual(t, "an impossible sender", false, s.LacksMessage(message.ID{Sender: "s00/\xff", Serial: first.Serial}))
+	ledgertest.ExpectEqual(t, "a sender of another site", false, s.LacksMessage(message.ID{Sender: "s01/lost", Serial: first.Serial}))
 }
 
 func TestFaultyDeviceHaltsOnlyItsOwnSiteAndOnlyUntilItIsRemoved(t *testing.T) {
-	c := newTestCluster(t, Limits{})
+	c := newTestCluster(t, protocol.Limits{})
 	invented := c.publishClosure("z0").ID
 	invented.Serial.Epoch = history.MaxNumber.BaseEpoch() + 1
-	claim := newFact(invented, receipt.Delivered, 1, robot0)
+	claim := ledgertest.NewFact(invented, receipt.Delivered, 1, ledgertest.Robot0)
 	leader := c.waitForLeader()
 	leader.replica.MergeFacts(leader.getTime(), "s01", []receipt.Fact{claim}, true)
 	c.runFor(time.Second)
-	expectEqual(t, "phase after the claim of another site's device", PhaseServing, c.getPhase().Phase)
+	ledgertest.ExpectEqual(t, "phase after the claim of another site's device", protocol.PhaseServing, c.getPhase().Phase)
 
 	c.mergeFact(claim)
-	if status := c.getPhase(); status.Phase != PhaseHalted || !strings.Contains(status.Reason, "s00-robot-0") || status.WitnessedHistory != history.MaxNumber {
+	if status := c.getPhase(); status.Phase != protocol.PhaseHalted || !strings.Contains(status.Reason, "s00-robot-0") || status.WitnessedHistory != history.MaxNumber {
 		t.Fatalf("the status is %+v, expected a halt that names the device and its history", status)
 	}
-	c.mustCall(&Request{Operation: &Remove{Name: "s00-robot-0"}})
+	c.mustCall(&protocol.Request{Operation: &protocol.Remove{Name: "s00-robot-0"}})
 	c.runFor(time.Second)
-	expectEqual(t, "history of the recovery", 2, c.recoverSite(c.nodes...).History.Number)
+	ledgertest.ExpectEqual(t, "history of the recovery", 2, c.recoverSite(c.nodes...).History.Number)
 	c.mergeFact(claim)
-	expectEqual(t, "phase after the claim of the removed device", PhaseHeld, c.getPhase().Phase)
+	ledgertest.ExpectEqual(t, "phase after the claim of the removed device", protocol.PhaseHeld, c.getPhase().Phase)
 }
 
 func TestRecoveryOfAHaltedLedgerExceedsTheWitnessedHistory(t *testing.T) {
-	c := newTestCluster(t, Limits{})
+	c := newTestCluster(t, protocol.Limits{})
 	id := c.publishClosure("z0").ID
-	for member, number := range map[memberset.Index]history.Number{robot0: 3, robot1: 7} {
+	for member, number := range map[memberset.Index]history.Number{ledgertest.Robot0: 3, ledgertest.Robot1: 7} {
 		id.Serial.Epoch = number.BaseEpoch() + 1
 		c.confirmDelivery(id, member)
 		c.runFor(time.Second)
 	}
-	expectEqual(t, "history of the recovery", 8, c.recoverSite(c.nodes...).History.Number)
+	ledgertest.ExpectEqual(t, "history of the recovery", 8, c.recoverSite(c.nodes...).History.Number)
 }
 
 func TestHaltedLedgerAcceptsOnlyRemovalsAndPublishesNoState(t *testing.T) {
 	c := newZoneCluster(t, stateReader)
 	closureID := c.closeZone("door", "")
 	c.runFor(time.Second)
-	published := c.findLatestMessage(stateSender, robot1).getID()
-	c.confirmDelivery(message.ID{Sender: stateSender, Serial: message.Serial{Epoch: history.Number(2).BaseEpoch() + 1, Sequence: 1}}, robot0)
+	published := c.findLatestMessage(stateSender, ledgertest.Robot1).GetID()
+	c.confirmDelivery(message.ID{Sender: stateSender, Serial: message.Serial{Epoch: history.Number(2).BaseEpoch() + 1, Sequence: 1}}, ledgertest.Robot0)
 	c.runFor(time.Second)
-	for _, refused := range []*Request{
-		{Operation: newPublish("site=s00")}, {Operation: &CloseZone{Zone: "z1", Holder: "door"}}, newRelease("door", closureID, ""),
-		newReport("feed", getInitialPositions()), {Operation: &Immobilize{Name: "s00-robot-0", Duration: time.Hour, Reason: "off"}},
-		{Operation: &Enroll{Name: "s00-new", Class: "scanner"}}, c.newResume(allRobotNames...),
+	for _, refused := range []*protocol.Request{
+		{Operation: ledgertest.NewPublish("site=s00")}, {Operation: &protocol.CloseZone{Zone: "z1", Holder: "door"}}, newRelease("door", closureID, ""),
+		ledgertest.NewReport("feed", ledgertest.GetInitialPositions()), {Operation: &protocol.Immobilize{Name: "s00-robot-0", Duration: time.Hour, Reason: "off"}},
+		{Operation: &protocol.Enroll{Name: "s00-new", Class: "scanner"}}, c.newResume(allRobotNames...),
 	} {
-		expectError(t, c.callLeader(refused).getLast().Err, Halted, "site")
+		ledgertest.ExpectError(t, c.callLeader(refused).getLast().Err, protocol.Halted, "site")
 	}
-	c.mustCall(&Request{Operation: &Remove{Name: "s00-robot-3"}})
-	c.mustCall(&Request{Operation: &RevokeToken{ID: "stolen"}})
+	c.mustCall(&protocol.Request{Operation: &protocol.Remove{Name: "s00-robot-3"}})
+	c.mustCall(&protocol.Request{Operation: &protocol.RevokeToken{ID: "stolen"}})
 	c.runFor(time.Second)
-	expectEqual(t, "latest state", published, c.findLatestMessage(stateSender, robot1).getID())
-	expectEqual(t, "cause", CauseHalted, c.mustCall(&Request{Operation: zoneQuery}).Clearance.Cause)
-	expectEqual(t, "leases are suspended", true, c.areLeasesSuspended())
+	ledgertest.ExpectEqual(t, "latest state", published, c.findLatestMessage(stateSender, ledgertest.Robot1).GetID())
+	ledgertest.ExpectEqual(t, "cause", protocol.CauseHalted, c.mustCall(&protocol.Request{Operation: zoneQuery}).Clearance.Cause)
+	ledgertest.ExpectEqual(t, "leases are suspended", true, c.areLeasesSuspended())
 }

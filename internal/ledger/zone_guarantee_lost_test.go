@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
@@ -14,25 +16,25 @@ func TestLostHistoryKeepsTheWaitOfAShortenedGuarantee(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := newZoneCluster(t, newGuaranteedClass(limits[0]))
 			for _, limit := range limits[1:] {
-				c.mustCall(&Request{Operation: &SetSettings{Settings: newZoneSettings(newGuaranteedClass(limit))}})
+				c.mustCall(&protocol.Request{Operation: &protocol.SetSettings{Settings: ledgertest.NewZoneSettings(newGuaranteedClass(limit))}})
 			}
 			gossiped := &roster.Roster{}
-			expectEqual(t, "error", nil, gossiped.UnmarshalBinary(c.waitForLeader().replica.Roster().Append(nil)))
+			ledgertest.ExpectEqual(t, "error", nil, gossiped.UnmarshalBinary(c.waitForLeader().replica.Roster().Append(nil)))
 			c.rosters[0] = gossiped
 			c.restartFromDisks(func(*testNode) *store.MemFS { return store.NewMemFS() })
 			c.runFor(time.Second)
-			c.reportRobots(firstStart)
-			c.mustCall(newReport("feed", getInitialPositions()))
-			c.confirmLatestMessage(stateSender, 1, robot0, robot2, robot3)
+			c.reportRobots(ledgertest.FirstStart)
+			c.mustCall(ledgertest.NewReport("feed", ledgertest.GetInitialPositions()))
+			c.confirmLatestMessage(stateSender, 1, ledgertest.Robot0, ledgertest.Robot2, ledgertest.Robot3)
 			c.runFor(time.Second)
-			c.confirmLatestMessage(stateSender, 1, robot0, robot2, robot3)
+			c.confirmLatestMessage(stateSender, 1, ledgertest.Robot0, ledgertest.Robot2, ledgertest.Robot3)
 			c.closeZone("door", "")
 			c.runFor(time.Second)
-			c.confirmLatestMessage(stateSender, 1, robot0, robot2, robot3)
+			c.confirmLatestMessage(stateSender, 1, ledgertest.Robot0, ledgertest.Robot2, ledgertest.Robot3)
 			c.runFor(long + time.Second)
 			c.expectClearance(zoneQuery, "held")
 			c.resumeSite("s00-robot-1")
-			c.mustCall(newReport("feed", getInitialPositions()))
+			c.mustCall(ledgertest.NewReport("feed", ledgertest.GetInitialPositions()))
 			c.expectClearance(zoneQuery, "clear")
 		})
 	}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
@@ -13,16 +14,16 @@ import (
 func (c *testCluster) closeZoneAfterReinstallation(incarnation receipt.Incarnation) {
 	c.t.Helper()
 	c.restartFromDisks(func(*testNode) *store.MemFS { return store.NewMemFS() })
-	c.reportRobots(firstStart - 1 + incarnation)
+	c.reportRobots(ledgertest.FirstStart - 1 + incarnation)
 	for range 2 {
-		c.confirmLatestMessage(stateSender, incarnation, robot0, robot1, robot2, robot3)
+		c.confirmLatestMessage(stateSender, incarnation, ledgertest.Robot0, ledgertest.Robot1, ledgertest.Robot2, ledgertest.Robot3)
 		c.runFor(time.Second)
 	}
-	c.mustCall(newReport("feed", getInitialPositions()))
+	c.mustCall(ledgertest.NewReport("feed", ledgertest.GetInitialPositions()))
 	c.resumeSite()
 	c.closeZone("door", "")
 	c.runFor(time.Second)
-	c.confirmLatestMessage(stateSender, incarnation, robot1, robot2, robot3)
+	c.confirmLatestMessage(stateSender, incarnation, ledgertest.Robot1, ledgertest.Robot2, ledgertest.Robot3)
 	c.runFor(time.Minute)
 }
 
@@ -31,7 +32,7 @@ func TestRunningRobotRegainsItsGuaranteeAfterAReinstallationByRestarting(t *test
 	c := newZoneCluster(t, newGuaranteedClass(time.Second))
 	c.closeZoneAfterReinstallation(1)
 	c.expectClearance(zoneQuery, "robot-0:pending")
-	c.restartRobot(robot0)
+	c.restartRobot(ledgertest.Robot0)
 	c.runFor(5 * time.Second)
 	c.expectClearance(zoneQuery, "clear")
 }
@@ -39,7 +40,7 @@ func TestRunningRobotRegainsItsGuaranteeAfterAReinstallationByRestarting(t *test
 func TestStartWithoutAGuaranteeGainsNoneFromAReinstallation(t *testing.T) {
 	c := newZoneCluster(t, newGuaranteedClass(time.Second))
 	c.declareRobotClass(stateReader)
-	for _, robot := range allRobots {
+	for _, robot := range ledgertest.AllRobots {
 		c.restartRobot(robot)
 	}
 	c.declareRobotClass(newGuaranteedClass(time.Second))

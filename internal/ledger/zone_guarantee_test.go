@@ -4,12 +4,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/ledger/fsm/zones"
+	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
 func (c *testCluster) declareRobotClass(class roster.ClassSettings) {
 	c.t.Helper()
-	c.mustCall(&Request{Operation: &SetSettings{Settings: newZoneSettings(class)}})
+	c.mustCall(&protocol.Request{Operation: &protocol.SetSettings{Settings: ledgertest.NewZoneSettings(class)}})
 }
 
 func TestGuaranteeThatIsDeclaredAgainNeedsAStart(t *testing.T) {
@@ -17,11 +20,11 @@ func TestGuaranteeThatIsDeclaredAgainNeedsAStart(t *testing.T) {
 		c := newZoneCluster(t, newGuaranteedClass(time.Second))
 		c.declareRobotClass(intermediate)
 		c.declareRobotClass(newGuaranteedClass(time.Second))
-		c.restartRobot(robot2)
+		c.restartRobot(ledgertest.Robot2)
 		c.runFor(time.Minute)
 		c.closeZone("door", "")
 		c.runFor(5 * time.Second)
-		c.confirmLatestMessage(stateSender, 1, robot1, robot3)
+		c.confirmLatestMessage(stateSender, 1, ledgertest.Robot1, ledgertest.Robot3)
 		c.expectClearance(zoneQuery, "robot-0:pending")
 	}
 }
@@ -30,6 +33,6 @@ func TestWithdrawnGuaranteeRestoresTheDefaultMaxStaleness(t *testing.T) {
 	c := newZoneCluster(t, newGuaranteedClass(time.Minute))
 	c.runFor(time.Second)
 	c.declareRobotClass(stateReader)
-	c.runFor(2 * zoneBroadcastInterval)
-	c.expectLatestMessage(stateSender, robot0, openState)
+	c.runFor(2 * zones.ZoneBroadcastInterval)
+	c.expectLatestMessage(stateSender, ledgertest.Robot0, openState)
 }

@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/ledger/fsm/zones"
+	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/model/zonestate"
 )
@@ -14,8 +17,8 @@ func TestPayloadOfAReleaseThatLeavesTheZoneClosedIsNeverSent(t *testing.T) {
 	first, second := c.closeZone("first", ""), c.closeZone("second", "")
 	c.mustCall(newRelease("first", first, "open"))
 	c.mustCall(newRelease("second", second, ""))
-	c.runFor(2 * zoneBroadcastInterval)
-	expectEqual(t, "payload messages", 0, len(c.listRetained(payloadSender, robot0)))
+	c.runFor(2 * zones.ZoneBroadcastInterval)
+	ledgertest.ExpectEqual(t, "payload messages", 0, len(c.listRetained(payloadSender, ledgertest.Robot0)))
 }
 
 func TestNewSubscriberGetsTheStandingPayloadsAgain(t *testing.T) {
@@ -24,7 +27,7 @@ func TestNewSubscriberGetsTheStandingPayloadsAgain(t *testing.T) {
 	c.runFor(time.Second)
 	c.declareRobotClass(stateReader)
 	c.runFor(time.Second)
-	expectEqual(t, "payload messages", 2, len(c.listRetained(payloadSender, robot0)))
+	ledgertest.ExpectEqual(t, "payload messages", 2, len(c.listRetained(payloadSender, ledgertest.Robot0)))
 }
 
 func TestCloseMayUseTheBytesOfTheReopeningThatItWithdraws(t *testing.T) {
@@ -33,14 +36,14 @@ func TestCloseMayUseTheBytesOfTheReopeningThatItWithdraws(t *testing.T) {
 	for i := range zones {
 		zones[i] = fmt.Sprint("zone-", i)
 	}
-	c.mustCall(&Request{Operation: &DeclareZones{Zones: zones}})
-	payload := ZonePayload{Data: make([]byte, zonestate.MaxPayloadBytes)}
+	c.mustCall(&protocol.Request{Operation: &protocol.DeclareZones{Zones: zones}})
+	payload := protocol.ZonePayload{Data: make([]byte, zonestate.MaxPayloadBytes)}
 	for _, name := range zones {
-		id := c.mustCall(&Request{Operation: &CloseZone{Zone: name, Holder: "door"}}).ClosureID
-		c.mustCall(&Request{Operation: &ReleaseZone{Zone: name, Holder: "door", ClosureID: id, Payload: payload}})
+		id := c.mustCall(&protocol.Request{Operation: &protocol.CloseZone{Zone: name, Holder: "door"}}).ClosureID
+		c.mustCall(&protocol.Request{Operation: &protocol.ReleaseZone{Zone: name, Holder: "door", ClosureID: id, Payload: payload}})
 	}
-	expectError(t, c.callLeader(&Request{Operation: &CloseZone{Zone: "z0", Holder: "door", Payload: payload}}).getLast().Err, NoCapacity, "body")
-	c.mustCall(&Request{Operation: &CloseZone{Zone: zones[0], Holder: "door", Payload: payload}})
+	ledgertest.ExpectError(t, c.callLeader(&protocol.Request{Operation: &protocol.CloseZone{Zone: "z0", Holder: "door", Payload: payload}}).getLast().Err, protocol.NoCapacity, "body")
+	c.mustCall(&protocol.Request{Operation: &protocol.CloseZone{Zone: zones[0], Holder: "door", Payload: payload}})
 }
 
 func TestDeferredPublicationLeavesNoStateOutsideSnapshots(t *testing.T) {
@@ -48,8 +51,8 @@ func TestDeferredPublicationLeavesNoStateOutsideSnapshots(t *testing.T) {
 	c.runFor(time.Second)
 	c.restartAll(0)
 	c.closeZone("door", "")
-	zones := &c.waitForLeader().replica.state.zones
-	if zones.Unpublished == nil || !zones.urgent.IsEmpty() {
-		t.Fatalf("Unpublished is %v and urgent is %v, expected a deferred change and no urgent members", zones.Unpublished, zones.urgent)
+	zones := &c.waitForLeader().replica.state.Zones
+	if zones.Unpublished == nil || !zones.Urgent.IsEmpty() {
+		t.Fatalf("Unpublished is %v and urgent is %v, expected a deferred change and no urgent members", zones.Unpublished, zones.Urgent)
 	}
 }

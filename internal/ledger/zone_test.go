@@ -9,6 +9,13 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/ledger/audit"
+	"github.com/kernwick/kernwick/internal/ledger/fsm"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/zones"
+	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
+	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -20,39 +27,35 @@ import (
 
 var (
 	stateSender, payloadSender = zonestate.GetStateSender("s00"), zonestate.GetPayloadSender("s00")
-	zoneQuery                  = &ClearanceQuery{Zone: "z0"}
+	zoneQuery                  = &protocol.ClearanceQuery{Zone: "z0"}
 	stateReader                = roster.ClassSettings{ZoneState: true}
 )
-
-func newZoneSettings(robot roster.ClassSettings) roster.Settings {
-	return roster.Settings{RobotClasses: []string{"robot"}, PositionsNeverLapse: true, Classes: map[string]roster.ClassSettings{"robot": robot}}
-}
 
 func newGuaranteedClass(maxStaleness time.Duration) roster.ClassSettings {
 	return roster.ClassSettings{ZoneState: true, StopGuarantee: &roster.StopGuarantee{MaxStaleness: maxStaleness, BrakingTime: time.Second}}
 }
 
 func newZoneCluster(t *testing.T, robot roster.ClassSettings) *testCluster {
-	return startTestCluster(t, Limits{}, newZoneSettings(robot))
+	return startTestCluster(t, protocol.Limits{}, ledgertest.NewZoneSettings(robot))
 }
 
 func (c *testCluster) closeZone(holder, payload string) (closureID string) {
 	c.t.Helper()
-	return c.mustCall(&Request{Caller: "door", Operation: &CloseZone{Zone: "z0", Holder: holder, Payload: ZonePayload{Data: []byte(payload)}}}).ClosureID
+	return c.mustCall(&protocol.Request{Caller: "door", Operation: &protocol.CloseZone{Zone: "z0", Holder: holder, Payload: protocol.ZonePayload{Data: []byte(payload)}}}).ClosureID
 }
 
-func newRelease(holder, closureID, payload string) *Request {
-	return &Request{Caller: "door", Operation: &ReleaseZone{Zone: "z0", Holder: holder, ClosureID: closureID, Payload: ZonePayload{Data: []byte(payload)}}}
+func newRelease(holder, closureID, payload string) *protocol.Request {
+	return &protocol.Request{Caller: "door", Operation: &protocol.ReleaseZone{Zone: "z0", Holder: holder, ClosureID: closureID, Payload: protocol.ZonePayload{Data: []byte(payload)}}}
 }
 
 // listRetained returns the unexpired messages of sender that target member, oldest first.
-func (c *testCluster) listRetained(sender message.Sender, member memberset.Index) []*entry {
-	return slices.DeleteFunc(slices.Clone(c.waitForLeader().replica.state.entries), func(e *entry) bool {
-		return e.header.Sender != sender || e.progress.isExpired() || !e.record.Targets.Contains(member)
+func (c *testCluster) listRetained(sender message.Sender, member memberset.Index) []*messages.Entry {
+	return slices.DeleteFunc(slices.Clone(c.waitForLeader().replica.state.Entries), func(e *messages.Entry) bool {
+		return e.Header.Sender != sender || e.Progress.IsExpired() || !e.Record.Targets.Contains(member)
 	})
 }
 
-func (c *testCluster) findLatestMessage(sender message.Sender, member memberset.Index) *entry {
+func (c *testCluster) findLatestMessage(sender message.Sender, member memberset.Index) *messages.Entry {
 	c.t.Helper()
 	retained := c.listRetained(sender, member)
 	if len(retained) == 0 {
@@ -63,7 +66,7 @@ func (c *testCluster) findLatestMessage(sender message.Sender, member memberset.
 
 func (c *testCluster) expectLatestMessage(sender message.Sender, member memberset.Index, expected string) {
 	c.t.Helper()
-	if c.findLatestMessage(sender, member).header.Digest != message.ComputeDigest([]byte(expected)) {
+	if c.findLatestMessage(sender, member).Header.Digest != message.ComputeDigest([]byte(expected)) {
 		c.t.Fatalf("the latest message of %s to member %d is not %s", sender, member, expected)
 	}
 }
@@ -77,12 +80,12 @@ func (c *testCluster) mergeFact(fact receipt.Fact) {
 
 func (c *testCluster) confirmLatestMessage(sender message.Sender, incarnation receipt.Incarnation, members ...memberset.Index) {
 	for _, member := range members {
-		c.mergeFact(newFact(c.findLatestMessage(sender, member).getID(), receipt.Delivered, incarnation, member))
+		c.mergeFact(ledgertest.NewFact(c.findLatestMessage(sender, member).GetID(), receipt.Delivered, incarnation, member))
 	}
 }
 
 func (c *testCluster) restartRobot(member memberset.Index) {
-	c.mustCall(&Request{Operation: &Register{Member: member, Nonce: 2, Expected: firstStart}})
+	c.mustCall(&protocol.Request{Operation: &protocol.Register{Member: member, Nonce: 2, Expected: ledgertest.FirstStart}})
 }
 
 const closedState, openState = `{"max_staleness_ms":2000,"closed":["z0"]}`, `{"max_staleness_ms":2000,"closed":[]}`
@@ -93,41 +96,41 @@ func TestZoneStaysClosedUntilItsLastHolderReleasesIt(t *testing.T) {
 	first := c.closeZone("first", "")
 	c.confirmOutsideZone(stateSender)
 	c.expectClearance(zoneQuery, "robot-0:pending robot-2:pending")
-	c.confirmLatestMessage(stateSender, 1, robot0, robot2)
-	c.expectClearance(&ClearanceQuery{Zone: "z0", Level: LevelApplied}, "robot-0:not_applied robot-1:not_applied robot-2:not_applied robot-3:not_applied")
+	c.confirmLatestMessage(stateSender, 1, ledgertest.Robot0, ledgertest.Robot2)
+	c.expectClearance(&protocol.ClearanceQuery{Zone: "z0", Level: protocol.LevelApplied}, "robot-0:not_applied robot-1:not_applied robot-2:not_applied robot-3:not_applied")
 	replaced, second := c.closeZone("second", ""), c.closeZone("second", "")
 	c.mustCall(newRelease("first", first, ""))
-	expectError(t, c.callLeader(newRelease("second", replaced, "")).getLast().Err, PreconditionFailed, "closure_id")
+	ledgertest.ExpectError(t, c.callLeader(newRelease("second", replaced, "")).getLast().Err, protocol.PreconditionFailed, "closure_id")
 	c.expectClearance(zoneQuery, "clear")
-	c.expectLatestMessage(stateSender, robot0, closedState)
+	c.expectLatestMessage(stateSender, ledgertest.Robot0, closedState)
 	c.mustCall(newRelease("second", second, ""))
 	c.expectClearance(zoneQuery, "open")
-	c.expectLatestMessage(stateSender, robot0, openState)
-	c.confirmLatestMessage(stateSender, 1, robot0)
+	c.expectLatestMessage(stateSender, ledgertest.Robot0, openState)
+	c.confirmLatestMessage(stateSender, 1, ledgertest.Robot0)
 	c.closeZone("first", "")
 	c.confirmOutsideZone(stateSender)
 	c.expectClearance(zoneQuery, "robot-0:pending robot-2:pending")
-	expectError(t, c.callLeader(&Request{Operation: &ClearanceQuery{Zone: "unknown"}}).getLast().Err, Invalid, "zone")
+	ledgertest.ExpectError(t, c.callLeader(&protocol.Request{Operation: &protocol.ClearanceQuery{Zone: "unknown"}}).getLast().Err, protocol.Invalid, "zone")
 }
 
 func TestOnlyItsTokenOrAnAdministratorChangesAClosure(t *testing.T) {
 	c := newZoneCluster(t, stateReader)
 	release := newRelease("door", c.closeZone("door", ""), "")
 	release.Caller = "other"
-	expectError(t, c.callLeader(release).getLast().Err, Conflict, "holder")
-	expectError(t, c.callLeader(&Request{Caller: "other", Operation: &CloseZone{Zone: "z0", Holder: "door"}}).getLast().Err, Conflict, "holder")
-	expectError(t, c.callLeader(&Request{Operation: &Expire{ID: c.findLatestMessage(stateSender, robot0).getID()}}).getLast().Err, Conflict, "id")
-	expectError(t, c.callLeader(&Request{Operation: newPublish("site=s00", func(p *Publish) { p.Sender = stateSender })}).getLast().Err, Invalid, "sender")
-	release.Operation.(*ReleaseZone).IsAdministrator = true
+	ledgertest.ExpectError(t, c.callLeader(release).getLast().Err, protocol.Conflict, "holder")
+	ledgertest.ExpectError(t, c.callLeader(&protocol.Request{Caller: "other", Operation: &protocol.CloseZone{Zone: "z0", Holder: "door"}}).getLast().Err, protocol.Conflict, "holder")
+	ledgertest.ExpectError(t, c.callLeader(&protocol.Request{Operation: &protocol.Expire{ID: c.findLatestMessage(stateSender, ledgertest.Robot0).GetID()}}).getLast().Err, protocol.Conflict, "id")
+	ledgertest.ExpectError(t, c.callLeader(&protocol.Request{Operation: ledgertest.NewPublish("site=s00", func(p *protocol.Publish) { p.Sender = stateSender })}).getLast().Err, protocol.Invalid, "sender")
+	release.Operation.(*protocol.ReleaseZone).IsAdministrator = true
 	c.mustCall(release)
 }
 
 func TestDelayedCopyOfACloseChangesNothing(t *testing.T) {
 	c := newZoneCluster(t, stateReader)
-	request := &Request{Nonce: 7, Caller: "door", Operation: &CloseZone{Zone: "z0", Holder: "door"}}
+	request := &protocol.Request{Nonce: 7, Caller: "door", Operation: &protocol.CloseZone{Zone: "z0", Holder: "door"}}
 	id := c.mustCall(request).ClosureID
 	c.mustCall(newRelease("door", id, ""))
-	expectEqual(t, "ID of the copy", id, c.mustCall(request).ClosureID)
+	ledgertest.ExpectEqual(t, "ID of the copy", id, c.mustCall(request).ClosureID)
 	c.expectClearance(zoneQuery, "open")
 }
 
@@ -135,18 +138,18 @@ func TestRestartedAndEnrolledRobotsGetTheStateAgain(t *testing.T) {
 	c := newZoneCluster(t, stateReader)
 	c.closeZone("door", "")
 	c.confirmOutsideZone(stateSender)
-	c.confirmLatestMessage(stateSender, 1, robot0, robot2)
-	before := c.findLatestMessage(stateSender, robot0).getID()
-	c.restartRobot(robot0)
-	c.runFor(silenceTimeout)
-	c.mergeFact(newFact(before, receipt.Delivered, 2, robot0))
-	c.runFor(zoneBroadcastInterval)
-	c.confirmLatestMessage(stateSender, 1, robot0)
+	c.confirmLatestMessage(stateSender, 1, ledgertest.Robot0, ledgertest.Robot2)
+	before := c.findLatestMessage(stateSender, ledgertest.Robot0).GetID()
+	c.restartRobot(ledgertest.Robot0)
+	c.runFor(protocol.SilenceTimeout)
+	c.mergeFact(ledgertest.NewFact(before, receipt.Delivered, 2, ledgertest.Robot0))
+	c.runFor(zones.ZoneBroadcastInterval)
+	c.confirmLatestMessage(stateSender, 1, ledgertest.Robot0)
 	c.expectClearance(zoneQuery, "robot-0:restarted")
-	c.confirmLatestMessage(stateSender, 2, robot0)
+	c.confirmLatestMessage(stateSender, 2, ledgertest.Robot0)
 	c.expectClearance(zoneQuery, "clear")
-	enrolled := c.mustCall(&Request{Operation: &Enroll{Name: "new", Class: "robot", PublicKey: identity.PublicKey{1}, Zones: []string{"z1"}}}).Member
-	c.runFor(2 * zoneBroadcastInterval)
+	enrolled := c.mustCall(&protocol.Request{Operation: &protocol.Enroll{Name: "new", Class: "robot", PublicKey: identity.PublicKey{1}, Zones: []string{"z1"}}}).Member
+	c.runFor(2 * zones.ZoneBroadcastInterval)
 	c.expectLatestMessage(stateSender, enrolled.Index, closedState)
 }
 
@@ -155,13 +158,13 @@ func TestLedgerIsNotCurrentPastAChangeThatARobotWasNotSent(t *testing.T) {
 	c.runFor(time.Second)
 	leader, heldStepCount := c.waitForLeader(), 0
 	for range 5 {
-		c.runFor(2*zoneBroadcastInterval + 7*stepDuration)
+		c.runFor(2*zones.ZoneBroadcastInterval + 7*stepDuration)
 		id := c.closeZone("door", "")
 		c.mustCall(newRelease("door", id, ""))
 		releasedAt := leader.getTime()
-		for c.findLatestMessage(stateSender, robot1).header.Digest != message.ComputeDigest([]byte(openState)) {
+		for c.findLatestMessage(stateSender, ledgertest.Robot1).Header.Digest != message.ComputeDigest([]byte(openState)) {
 			heldStepCount++
-			if leader.replica.CurrentAt() >= releasedAt || leader.getTime().Sub(releasedAt) > 2*zoneBroadcastInterval {
+			if leader.replica.CurrentAt() >= releasedAt || leader.getTime().Sub(releasedAt) > 2*zones.ZoneBroadcastInterval {
 				t.Fatalf("the ledger is current at %d, and a change from before %d is not published at %d", leader.replica.CurrentAt(), releasedAt, leader.getTime())
 			}
 			c.runStep()
@@ -181,8 +184,8 @@ func TestAbsentRobotHasABoundedBacklog(t *testing.T) {
 	c.closeZone("door", "")
 	c.runFor(time.Minute)
 	current := c.waitForLeader().replica.state
-	expectEqual(t, "retained states", maxSupersededCount+len(current.zones.State.Messages), current.countRetainedMessages())
-	c.expectLatestMessage(stateSender, robot0, closedState)
+	ledgertest.ExpectEqual(t, "retained states", zones.MaxSupersededCount+len(current.Zones.State.Messages), current.CountRetainedMessages())
+	c.expectLatestMessage(stateSender, ledgertest.Robot0, closedState)
 }
 
 func TestRobotWithoutZoneStateNeedsThePayload(t *testing.T) {
@@ -192,28 +195,28 @@ func TestRobotWithoutZoneStateNeedsThePayload(t *testing.T) {
 	door := c.closeZone("door", "closed")
 	c.confirmOutsideZone(payloadSender)
 	c.expectClearance(zoneQuery, "robot-0:pending robot-2:pending")
-	c.confirmLatestMessage(payloadSender, 1, robot0, robot2)
+	c.confirmLatestMessage(payloadSender, 1, ledgertest.Robot0, ledgertest.Robot2)
 	c.expectClearance(zoneQuery, "clear")
-	before := c.findLatestMessage(payloadSender, robot0).getID()
-	c.restartRobot(robot0)
-	c.runFor(silenceTimeout)
-	c.runFor(2 * zoneBroadcastInterval)
-	c.mergeFact(newFact(before, receipt.Delivered, 2, robot0))
+	before := c.findLatestMessage(payloadSender, ledgertest.Robot0).GetID()
+	c.restartRobot(ledgertest.Robot0)
+	c.runFor(protocol.SilenceTimeout)
+	c.runFor(2 * zones.ZoneBroadcastInterval)
+	c.mergeFact(ledgertest.NewFact(before, receipt.Delivered, 2, ledgertest.Robot0))
 	c.expectClearance(zoneQuery, "robot-0:pending")
-	c.confirmLatestMessage(payloadSender, 2, robot0)
+	c.confirmLatestMessage(payloadSender, 2, ledgertest.Robot0)
 	c.expectClearance(zoneQuery, "clear")
 	c.mustCall(newRelease("door", door, "released"))
-	c.expectLatestMessage(payloadSender, robot0, "closed")
+	c.expectLatestMessage(payloadSender, ledgertest.Robot0, "closed")
 	c.mustCall(newRelease("bare", bare, "open"))
-	c.runFor(2 * zoneBroadcastInterval)
-	c.expectLatestMessage(payloadSender, robot1, "open")
-	expectEqual(t, "states", 0, len(c.listRetained(stateSender, robot0)))
+	c.runFor(2 * zones.ZoneBroadcastInterval)
+	c.expectLatestMessage(payloadSender, ledgertest.Robot1, "open")
+	ledgertest.ExpectEqual(t, "states", 0, len(c.listRetained(stateSender, ledgertest.Robot0)))
 }
 
 // measureTimeUntilClear returns the time from now until a watch reports z0 as clear.
-func (c *testCluster) measureTimeUntilClear() (time.Duration, *Clearance) {
+func (c *testCluster) measureTimeUntilClear() (time.Duration, *protocol.Clearance) {
 	start := c.now
-	log := c.callLeader(&Request{Operation: &ClearanceQuery{Zone: "z0", Watch: true}})
+	log := c.callLeader(&protocol.Request{Operation: &protocol.ClearanceQuery{Zone: "z0", Watch: true}})
 	c.waitUntil("the zone is clear", func() bool { return log.getLast().Clearance.Clear })
 	return c.now.Sub(start), log.getLast().Clearance
 }
@@ -227,22 +230,22 @@ func expectDurationBetween(t *testing.T, actual, minimum, maximum time.Duration)
 
 func TestStopGuaranteeCountsFromTheCommit(t *testing.T) {
 	c := newZoneCluster(t, newGuaranteedClass(2*time.Second))
-	c.connected = memberset.Of(robot2)
+	c.connected = memberset.Of(ledgertest.Robot2)
 	c.closeZone("door", "")
 	closedAt := c.now
-	c.confirmLatestMessage(stateSender, 1, robot2)
+	c.confirmLatestMessage(stateSender, 1, ledgertest.Robot2)
 	c.waitForLeader().cutPower()
 	_, clearance := c.measureTimeUntilClear()
 	expectDurationBetween(t, c.now.Sub(closedAt), 3060*time.Millisecond, 3120*time.Millisecond)
-	expectEqual(t, "stopped", []BlockingRobot{{Name: "s00-robot-0", Index: robot0, Cause: CausePending}}, clearance.Stopped)
-	c.mergeFact(newFact(c.findLatestMessage(stateSender, robot0).getID(), receipt.Refused, 1, robot0))
+	ledgertest.ExpectEqual(t, "stopped", []protocol.BlockingRobot{{Name: "s00-robot-0", Index: ledgertest.Robot0, Cause: protocol.CausePending}}, clearance.Stopped)
+	c.mergeFact(ledgertest.NewFact(c.findLatestMessage(stateSender, ledgertest.Robot0).GetID(), receipt.Refused, 1, ledgertest.Robot0))
 	c.expectClearance(zoneQuery, "robot-0:refused")
 }
 
 func TestChangedStopGuaranteeNeverAppliesEarly(t *testing.T) {
 	c := newZoneCluster(t, newGuaranteedClass(10*time.Second))
 	declare := func(class roster.ClassSettings) {
-		c.mustCall(&Request{Operation: &SetSettings{Settings: newZoneSettings(class)}})
+		c.mustCall(&protocol.Request{Operation: &protocol.SetSettings{Settings: ledgertest.NewZoneSettings(class)}})
 	}
 	expectClearAfter := func(minimum time.Duration) {
 		t.Helper()
@@ -254,14 +257,14 @@ func TestChangedStopGuaranteeNeverAppliesEarly(t *testing.T) {
 	}
 	declare(newGuaranteedClass(time.Second))
 	expectClearAfter(11 * time.Second)
-	c.restartRobot(robot0)
-	c.restartRobot(robot2)
+	c.restartRobot(ledgertest.Robot0)
+	c.restartRobot(ledgertest.Robot2)
 	expectClearAfter(11 * time.Second)
 	expectClearAfter(2 * time.Second)
 	c.closeZone("door", "")
 	c.runFor(time.Minute)
-	c.expectLatestMessage(stateSender, robot0, `{"max_staleness_ms":1000,"closed":["z0"]}`)
-	c.expectLatestMessage(stateSender, robot1, `{"max_staleness_ms":10000,"closed":["z0"]}`)
+	c.expectLatestMessage(stateSender, ledgertest.Robot0, `{"max_staleness_ms":1000,"closed":["z0"]}`)
+	c.expectLatestMessage(stateSender, ledgertest.Robot1, `{"max_staleness_ms":10000,"closed":["z0"]}`)
 	c.confirmOutsideZone(stateSender)
 	declare(stateReader)
 	c.expectClearance(zoneQuery, "robot-0:pending robot-2:pending")
@@ -271,41 +274,41 @@ func TestStopGuaranteeCoversARobotThatHasJustRestarted(t *testing.T) {
 	c := newZoneCluster(t, newGuaranteedClass(2*time.Second))
 	query := c.publishConfirmedClosure()
 	c.closeZone("door", "")
-	c.runStarts(query, 4*time.Second, firstStart)
-	c.restartRobot(robot0)
-	c.confirmLatestMessage(stateSender, 2, robot0)
-	c.expectClearance(&ClearanceQuery{Zone: "z0", Watch: true}, "clear")
-	expectEqual(t, "cause", CauseRestarted, c.mustCall(&Request{Operation: zoneQuery}).Clearance.Stopped[0].Cause)
+	c.runStarts(query, 4*time.Second, ledgertest.FirstStart)
+	c.restartRobot(ledgertest.Robot0)
+	c.confirmLatestMessage(stateSender, 2, ledgertest.Robot0)
+	c.expectClearance(&protocol.ClearanceQuery{Zone: "z0", Watch: true}, "clear")
+	ledgertest.ExpectEqual(t, "cause", protocol.CauseRestarted, c.mustCall(&protocol.Request{Operation: zoneQuery}).Clearance.Stopped[0].Cause)
 }
 
 func TestRemovedRobotIsStillSentTheState(t *testing.T) {
 	c := newZoneCluster(t, stateReader)
-	c.mustCall(&Request{Operation: &Remove{Name: "s00-robot-1"}})
+	c.mustCall(&protocol.Request{Operation: &protocol.Remove{Name: "s00-robot-1"}})
 	c.closeZone("door", "")
-	c.runFor(2 * zoneBroadcastInterval)
-	c.expectLatestMessage(stateSender, robot1, closedState)
+	c.runFor(2 * zones.ZoneBroadcastInterval)
+	c.expectLatestMessage(stateSender, ledgertest.Robot1, closedState)
 }
 
 func TestNothingIsPublishedWhileWitnessesAreAwaited(t *testing.T) {
 	c := newZoneCluster(t, stateReader)
 	c.runFor(time.Second)
-	before := c.findLatestMessage(stateSender, robot0).getID()
+	before := c.findLatestMessage(stateSender, ledgertest.Robot0).GetID()
 	c.restartAll(0)
 	c.closeZone("door", "")
-	c.runFor(witnessTimeout / 2)
-	expectEqual(t, "latest state", before, c.findLatestMessage(stateSender, robot0).getID())
-	c.runFor(witnessTimeout)
-	c.expectLatestMessage(stateSender, robot1, closedState)
+	c.runFor(core.WitnessTimeout / 2)
+	ledgertest.ExpectEqual(t, "latest state", before, c.findLatestMessage(stateSender, ledgertest.Robot0).GetID())
+	c.runFor(core.WitnessTimeout)
+	c.expectLatestMessage(stateSender, ledgertest.Robot1, closedState)
 }
 
 func TestClearPeriodsAreAuditedWithoutAWatch(t *testing.T) {
 	c := newZoneCluster(t, stateReader)
 	id := c.closeZone("door", "")
-	c.confirmLatestMessage(stateSender, 1, robot0, robot2)
-	c.runFor(addClockMargin(zonestate.DefaultMaxStaleness))
-	c.mustCall(&Request{Operation: &SetPositions{Positions: map[string][]string{"s00-robot-1": {"z0"}}}})
+	c.confirmLatestMessage(stateSender, 1, ledgertest.Robot0, ledgertest.Robot2)
+	c.runFor(ledgertime.AddClockMargin(zonestate.DefaultMaxStaleness))
+	c.mustCall(&protocol.Request{Operation: &protocol.SetPositions{Positions: map[string][]string{"s00-robot-1": {"z0"}}}})
 	c.runFor(time.Second)
-	c.confirmLatestMessage(stateSender, 1, robot1)
+	c.confirmLatestMessage(stateSender, 1, ledgertest.Robot1)
 	c.mustCall(newRelease("door", id, ""))
 	c.runFor(time.Second)
 	kinds := []audit.Kind{audit.KindZoneClose, audit.KindZoneClear, audit.KindZoneClearEnd, audit.KindZoneClear, audit.KindZoneRelease, audit.KindZoneClearEnd}
@@ -322,52 +325,52 @@ func TestZonesSurviveASnapshotAndAColdStart(t *testing.T) {
 	}
 	c.closeZone("door", "closed")
 	c.confirmOutsideZone(stateSender)
-	c.confirmLatestMessage(stateSender, 1, robot0, robot2)
+	c.confirmLatestMessage(stateSender, 1, ledgertest.Robot0, ledgertest.Robot2)
 	original := c.waitForLeader().replica.state
-	view := original.captureSnapshot()
-	data := serializeView(t, view)
-	decoded, err := restoreState(bytes.NewReader(data), stateConfig{siteName: "s00", observer: silentObserver{}, pages: memoryPages{}}, memoryPages{}, &messageView{})
+	view := original.CaptureSnapshot()
+	data := ledgertest.SerializeView(t, view)
+	decoded, err := fsm.RestoreState(bytes.NewReader(data), fsm.Config{SiteName: "s00", Observer: fsm.SilentObserver{}, Pages: ledgertest.MemoryPages{}}, ledgertest.MemoryPages{}, &messages.View{})
 	if err != nil {
 		t.Fatal(err)
 	}
-	restored := decoded.finishRestore()
-	expectEqual(t, "snapshot of the restored state", data, serializeView(t, restored.captureSnapshot()))
-	expectEqual(t, "messages that expire by time", 0, len(restored.recent.expiries))
-	clearance, _ := restored.readZoneClearance("z0", LevelDelivered, 0, 0)
-	expectEqual(t, "restored clearance", "clear", describeClearance(clearance))
+	restored := decoded.FinishRestore()
+	ledgertest.ExpectEqual(t, "snapshot of the restored state", data, ledgertest.SerializeView(t, restored.CaptureSnapshot()))
+	ledgertest.ExpectEqual(t, "messages that expire by time", 0, len(restored.Recent.Expiries))
+	clearance, _ := restored.ReadZoneClearance("z0", protocol.LevelDelivered, 0, 0)
+	ledgertest.ExpectEqual(t, "restored clearance", "clear", ledgertest.DescribeClearance(clearance))
 	c.closeZone("door", "changed")
-	c.restartRobot(robot1)
-	expectEqual(t, "snapshot after later changes", data, serializeView(t, view))
-	c.runFor(2 * zoneBroadcastInterval)
-	c.waitForKey(robot1)
-	c.runFor(silenceTimeout)
-	c.confirmLatestMessage(stateSender, 2, robot1)
+	c.restartRobot(ledgertest.Robot1)
+	ledgertest.ExpectEqual(t, "snapshot after later changes", data, ledgertest.SerializeView(t, view))
+	c.runFor(2 * zones.ZoneBroadcastInterval)
+	c.waitForKey(ledgertest.Robot1)
+	c.runFor(protocol.SilenceTimeout)
+	c.confirmLatestMessage(stateSender, 2, ledgertest.Robot1)
 	c.restartAll(72 * time.Hour)
 	c.expectClearance(zoneQuery, "clear")
-	expectEqual(t, "robots without a confirmation", 0, len(c.mustCall(&Request{Operation: zoneQuery}).Clearance.Stopped))
+	ledgertest.ExpectEqual(t, "robots without a confirmation", 0, len(c.mustCall(&protocol.Request{Operation: zoneQuery}).Clearance.Stopped))
 }
 
 func TestRobotThatRefusedThePayloadBlocksFromAnywhere(t *testing.T) {
 	c := newZoneCluster(t, roster.ClassSettings{})
 	c.closeZone("door", "closed")
-	c.confirmLatestMessage(payloadSender, 1, robot0, robot2)
-	c.runFor(addClockMargin(zonestate.DefaultMaxStaleness))
-	watch := c.callLeader(&Request{Operation: &ClearanceQuery{Zone: "z0", Watch: true}})
-	expectEqual(t, "before the refusal", "clear", describeClearance(watch.getLast().Clearance))
-	c.mergeFact(newFact(c.findLatestMessage(payloadSender, robot1).getID(), receipt.Refused, 1, robot1))
-	expectEqual(t, "after the refusal", "robot-1:refused", describeClearance(watch.getLast().Clearance))
+	c.confirmLatestMessage(payloadSender, 1, ledgertest.Robot0, ledgertest.Robot2)
+	c.runFor(ledgertime.AddClockMargin(zonestate.DefaultMaxStaleness))
+	watch := c.callLeader(&protocol.Request{Operation: &protocol.ClearanceQuery{Zone: "z0", Watch: true}})
+	ledgertest.ExpectEqual(t, "before the refusal", "clear", ledgertest.DescribeClearance(watch.getLast().Clearance))
+	c.mergeFact(ledgertest.NewFact(c.findLatestMessage(payloadSender, ledgertest.Robot1).GetID(), receipt.Refused, 1, ledgertest.Robot1))
+	ledgertest.ExpectEqual(t, "after the refusal", "robot-1:refused", ledgertest.DescribeClearance(watch.getLast().Clearance))
 }
 
 func TestFreshPositionsDoNotEndTheWaitForWitnesses(t *testing.T) {
 	c := newZoneCluster(t, stateReader)
 	c.closeZone("door", "")
 	c.confirmOutsideZone(stateSender)
-	c.confirmLatestMessage(stateSender, 1, robot0, robot2)
+	c.confirmLatestMessage(stateSender, 1, ledgertest.Robot0, ledgertest.Robot2)
 	messageQuery := c.publishConfirmedClosure()
-	c.mergeFact(newFact(messageQuery.ID, receipt.Delivered, 1, robot1, robot3))
+	c.mergeFact(ledgertest.NewFact(messageQuery.ID, receipt.Delivered, 1, ledgertest.Robot1, ledgertest.Robot3))
 	c.restartFromDisks(func(node *testNode) *store.MemFS { return node.disk.Clone() })
-	c.mustCall(newReport("feed", getInitialPositions()))
-	for _, query := range []ClearanceQuery{*zoneQuery, *messageQuery} {
+	c.mustCall(ledgertest.NewReport("feed", ledgertest.GetInitialPositions()))
+	for _, query := range []protocol.ClearanceQuery{*zoneQuery, *messageQuery} {
 		query.Watch = true
 		c.expectClearance(&query, "positions_stale")
 	}

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/lab/checker"
 	"github.com/kernwick/kernwick/lab/cluster"
 	"github.com/kernwick/kernwick/lab/load"
@@ -82,7 +82,7 @@ func (a *httpAPI) ListPeers(route load.Route, id string, done func(checker.Obser
 	gateways := a.getClient(route)
 	startCall(a.loop, func() (checker.Observation, error) {
 		observation := checker.Observation{IsSnapshot: true, HasRequired: true}
-		for filter := (client.PeerFilter{Limit: ledger.MaxPeerLimit}); ; {
+		for filter := (client.PeerFilter{Limit: protocol.MaxPeerLimit}); ; {
 			page, err := gateways.ListPeers(a.loop.ctx, id, filter)
 			for index := 0; err == nil && index < len(page.Peers); index++ {
 				err = a.addPeer(&observation, &page.Peers[index])

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/kernwick/kernwick/client"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/lab/checker"
 	"github.com/kernwick/kernwick/lab/load"
@@ -38,7 +38,7 @@ func (c *converter) convertStatus(status *client.Status, err error) (checker.Obs
 		ID: status.ID, Sequence: status.Sequence, Size: uint32(status.Size), SHA256: status.SHA256, ThresholdCount: status.ThresholdCount,
 		Targets: convertCounts(status.Targets), Required: convertCounts(status.Required), IsExpired: status.Expired,
 		HasUnverifiedSite: len(status.UnverifiedSites) > 0, UnverifiedDeliveredCount: unverifiedCount,
-		HasLostHistory: status.Cause == string(ledger.FailureHistoryLost),
+		HasLostHistory: status.Cause == string(protocol.FailureHistoryLost),
 	}, UnresolvedSites: load.ConvertSites(status.UnresolvedSites, c.siteIndexes)}, nil
 }
 

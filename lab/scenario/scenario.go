@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
@@ -317,7 +317,7 @@ func (s *Scenario) ListSiteNodes(siteIndex int) []Node {
 
 // GetMinLifetime returns the least time from a publish of traffic until the ledger may purge its status.
 func (s *Scenario) GetMinLifetime(traffic *Traffic) time.Duration {
-	return traffic.Retention + ledger.Limits{History: s.History}.WithDefaults().History
+	return traffic.Retention + protocol.Limits{History: s.History}.WithDefaults().History
 }
 
 // ClosesZones reports whether any traffic entry closes zones.

@@ -5,7 +5,7 @@ import (
 	"strconv"
 
 	"github.com/kernwick/kernwick/internal/base/hedge"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/ledger/ticket"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -33,20 +33,20 @@ func newEngineAPI(sim *simulation) *engineAPI {
 }
 
 // sendRequest starts a call that has one response.
-func (a *engineAPI) sendRequest(route load.Route, site string, request ledger.Request, done func(*ledger.Response, error)) {
-	a.openStream(route, site, request, func(response *ledger.Response, err error) bool {
+func (a *engineAPI) sendRequest(route load.Route, site string, request protocol.Request, done func(*protocol.Response, error)) {
+	a.openStream(route, site, request, func(response *protocol.Response, err error) bool {
 		done(response, err)
 		return false
 	})
 }
 
-func (a *engineAPI) openStream(route load.Route, site string, request ledger.Request, handle func(*ledger.Response, error) bool) *call {
+func (a *engineAPI) openStream(route load.Route, site string, request protocol.Request, handle func(*protocol.Response, error) bool) *call {
 	request.Caller = caller
 	// The driver repeats a request only while its outcome is unknown, and the real client then keeps the call ID.
 	if request.Nonce == 0 {
-		request.Nonce = ledger.ComputeNonce(caller, &request)
+		request.Nonce = protocol.ComputeNonce(caller, &request)
 	}
-	started := &call{sim: a.sim, copier: a.copier, route: route, site: site, class: classifyRequest(&request), handle: handle, buildRequest: func() *ledger.Request {
+	started := &call{sim: a.sim, copier: a.copier, route: route, site: site, class: classifyRequest(&request), handle: handle, buildRequest: func() *protocol.Request {
 		copied := request
 		if request.AsPublish() != nil {
 			publish := *request.AsPublish()
@@ -72,16 +72,16 @@ func mustParseID(text string) message.ID {
 
 func (a *engineAPI) GetStatus(route load.Route, idText string, done func(checker.Observation, error)) {
 	id := mustParseID(idText)
-	a.sendRequest(route, id.Sender.Site(), ledger.Request{Operation: &ledger.StatusQuery{ID: id}},
-		func(response *ledger.Response, err error) { done(a.convertStatus(response, err)) })
+	a.sendRequest(route, id.Sender.Site(), protocol.Request{Operation: &protocol.StatusQuery{ID: id}},
+		func(response *protocol.Response, err error) { done(a.convertStatus(response, err)) })
 }
 
-func (a *engineAPI) convertStatus(response *ledger.Response, err error) (checker.Observation, error) {
+func (a *engineAPI) convertStatus(response *protocol.Response, err error) (checker.Observation, error) {
 	if err != nil {
 		return checker.Observation{}, err
 	}
 	status := response.Status
-	convertCounts := func(counts ledger.Counts) checker.Counts {
+	convertCounts := func(counts protocol.Counts) checker.Counts {
 		return checker.Counts{Total: counts.Total, Delivered: counts.Delivered, Pending: counts.Pending, Refused: counts.Refused}
 	}
 	unverifiedCount := 0
@@ -94,7 +94,7 @@ func (a *engineAPI) convertStatus(response *ledger.Response, err error) (checker
 		ID: status.ID.String(), Sequence: status.ID.Serial.Sequence, Size: status.Size, SHA256: status.Digest.String(),
 		ThresholdCount: status.ThresholdCount, Targets: convertCounts(status.Targets), Required: convertCounts(status.Required),
 		IsExpired: status.Expired, HasUnverifiedSite: len(status.Unresolved.Unverified) > 0, UnverifiedDeliveredCount: unverifiedCount,
-		HasLostHistory: status.Cause == ledger.FailureHistoryLost,
+		HasLostHistory: status.Cause == protocol.FailureHistoryLost,
 	}, UnresolvedSites: load.ConvertSites(status.Unresolved.Names, a.siteIndexes)}, nil
 }
 
@@ -102,7 +102,7 @@ func (a *engineAPI) ListPeers(route load.Route, idText string, done func(checker
 	id, observation := mustParseID(idText), checker.Observation{IsSnapshot: true, HasRequired: true}
 	var readPage func(after string)
 	readPage = func(after string) {
-		a.sendRequest(route, id.Sender.Site(), ledger.Request{Operation: &ledger.PeersQuery{ID: id, After: after}}, func(response *ledger.Response, err error) {
+		a.sendRequest(route, id.Sender.Site(), protocol.Request{Operation: &protocol.PeersQuery{ID: id, After: after}}, func(response *protocol.Response, err error) {
 			if err != nil {
 				done(checker.Observation{}, err)
 				return
@@ -124,7 +124,7 @@ func (a *engineAPI) ListPeers(route load.Route, idText string, done func(checker
 
 func (a *engineAPI) Watch(route load.Route, idText string, handle func(load.Step, error)) {
 	id := mustParseID(idText)
-	a.openStream(route, id.Sender.Site(), ledger.Request{Operation: &ledger.EventsQuery{ID: id}}, func(response *ledger.Response, err error) bool {
+	a.openStream(route, id.Sender.Site(), protocol.Request{Operation: &protocol.EventsQuery{ID: id}}, func(response *protocol.Response, err error) bool {
 		if err != nil {
 			handle(load.Step{}, err)
 			return false
@@ -135,7 +135,7 @@ func (a *engineAPI) Watch(route load.Route, idText string, handle func(load.Step
 	})
 }
 
-func (a *engineAPI) convertEvents(events *ledger.Events, unresolved ledger.UnresolvedSites) load.Step {
+func (a *engineAPI) convertEvents(events *protocol.Events, unresolved protocol.UnresolvedSites) load.Step {
 	step := load.Step{IsLast: events.PendingCount == 0 && !unresolved.IsOpen}
 	step.UnresolvedSites = load.ConvertSites(unresolved.Names, a.siteIndexes)
 	step.IsSnapshot, step.HasRequired, step.Outcome = events.IsInitial, events.IsInitial, checker.Outcome(events.Outcome.String())
@@ -150,7 +150,7 @@ func (a *engineAPI) convertEvents(events *ledger.Events, unresolved ledger.Unres
 		addGroup(checker.StateDelivered, changes.Delivered)
 		for _, refusal := range changes.Refusals {
 			pending.RemoveAll(refusal.Members)
-			addGroup(checker.ParseState(ledger.PeerRefused.String(), refusal.Reason.String()), refusal.Members)
+			addGroup(checker.ParseState(protocol.PeerRefused.String(), refusal.Reason.String()), refusal.Members)
 		}
 		addGroup(checker.StatePending, pending)
 		if !changes.Targets.IsEmpty() {
@@ -163,13 +163,13 @@ func (a *engineAPI) convertEvents(events *ledger.Events, unresolved ledger.Unres
 
 func (a *engineAPI) GetClearance(route load.Route, idText, zone string, done func(bool, error)) {
 	id := mustParseID(idText)
-	a.sendRequest(route, id.Sender.Site(), ledger.Request{Operation: &ledger.ClearanceQuery{ID: id, Zone: zone}},
-		func(response *ledger.Response, err error) { done(err == nil && response.Clearance.Clear, err) })
+	a.sendRequest(route, id.Sender.Site(), protocol.Request{Operation: &protocol.ClearanceQuery{ID: id, Zone: zone}},
+		func(response *protocol.Response, err error) { done(err == nil && response.Clearance.Clear, err) })
 }
 
 func (a *engineAPI) GetTicket(route load.Route, site int, done func(string, error)) {
 	name := a.sim.scenario.Sites[site].Name
-	a.sendRequest(route, name, ledger.Request{Operation: &ledger.TicketQuery{}}, func(response *ledger.Response, err error) {
+	a.sendRequest(route, name, protocol.Request{Operation: &protocol.TicketQuery{}}, func(response *protocol.Response, err error) {
 		if err != nil {
 			done("", err)
 			return
@@ -179,23 +179,23 @@ func (a *engineAPI) GetTicket(route load.Route, site int, done func(string, erro
 }
 
 func (a *engineAPI) SetPositions(route load.Route, site int, batch load.PositionBatch, done func(error)) {
-	request := ledger.Request{Caller: caller, Operation: &ledger.SetPositions{Positions: batch.Positions, TTL: batch.TTL}}
-	request.Nonce = ledger.ComputeNonce(strconv.FormatUint(batch.CallNumber, 10), &request)
+	request := protocol.Request{Caller: caller, Operation: &protocol.SetPositions{Positions: batch.Positions, TTL: batch.TTL}}
+	request.Nonce = protocol.ComputeNonce(strconv.FormatUint(batch.CallNumber, 10), &request)
 	var err error
 	if _, request.Ticket, err = ticket.Parse(batch.Ticket); err != nil {
 		panic(err)
 	}
-	a.sendRequest(route, a.sim.scenario.Sites[site].Name, request, func(_ *ledger.Response, err error) { done(err) })
+	a.sendRequest(route, a.sim.scenario.Sites[site].Name, request, func(_ *protocol.Response, err error) { done(err) })
 }
 
 func (a *engineAPI) RemoveMember(route load.Route, index int, done func(error)) {
 	removed := a.sim.nodes[index]
 	a.sim.logger.Info("fault starts", "action", "remove", "target", removed.Name)
-	a.sendRequest(route, removed.Site, ledger.Request{Operation: &ledger.Remove{Name: removed.Name}}, func(_ *ledger.Response, err error) { done(err) })
+	a.sendRequest(route, removed.Site, protocol.Request{Operation: &protocol.Remove{Name: removed.Name}}, func(_ *protocol.Response, err error) { done(err) })
 }
 
 func (a *engineAPI) FindLeader(route load.Route, site int, done func(int, error)) {
-	a.sendRequest(route, a.sim.scenario.Sites[site].Name, ledger.Request{Operation: &ledger.HealthQuery{}}, func(response *ledger.Response, err error) {
+	a.sendRequest(route, a.sim.scenario.Sites[site].Name, protocol.Request{Operation: &protocol.HealthQuery{}}, func(response *protocol.Response, err error) {
 		if err != nil {
 			done(0, err)
 			return
@@ -207,11 +207,11 @@ func (a *engineAPI) FindLeader(route load.Route, site int, done func(int, error)
 func (a *engineAPI) SetVoters(route load.Route, site int, voters []int, done func(error)) {
 	names := a.sim.listNames(voters)
 	a.sim.logger.Info("voter change starts", "voters", names)
-	a.sendRequest(route, a.sim.scenario.Sites[site].Name, ledger.Request{Operation: &ledger.SetVoters{Names: names}}, func(_ *ledger.Response, err error) { done(err) })
+	a.sendRequest(route, a.sim.scenario.Sites[site].Name, protocol.Request{Operation: &protocol.SetVoters{Names: names}}, func(_ *protocol.Response, err error) { done(err) })
 }
 
 func (a *engineAPI) ListVoters(route load.Route, site int, done func(map[int]bool, error)) {
-	a.sendRequest(route, a.sim.scenario.Sites[site].Name, ledger.Request{Operation: &ledger.HealthQuery{}}, func(response *ledger.Response, err error) {
+	a.sendRequest(route, a.sim.scenario.Sites[site].Name, protocol.Request{Operation: &protocol.HealthQuery{}}, func(response *protocol.Response, err error) {
 		hasCaughtUp := map[int]bool{}
 		if err == nil {
 			for _, voter := range response.Health.Voters {
@@ -223,13 +223,13 @@ func (a *engineAPI) ListVoters(route load.Route, site int, done func(map[int]boo
 }
 
 func (a *engineAPI) DisablePositionLapse(route load.Route, site int, done func(error)) {
-	settings := &ledger.SetSettings{Settings: a.sim.fleet.Rosters[site].Settings, PositionsNeverLapse: new(true)}
+	settings := &protocol.SetSettings{Settings: a.sim.fleet.Rosters[site].Settings, PositionsNeverLapse: new(true)}
 	a.sendWithTicket(route, site, settings, done)
 }
 
 func (a *engineAPI) GetHold(route load.Route, site int, done func(*load.Hold, error)) {
-	a.sendRequest(route, a.sim.scenario.Sites[site].Name, ledger.Request{Operation: &ledger.HealthQuery{}}, func(response *ledger.Response, err error) {
-		if err != nil || response.Health.Phase.Phase == ledger.PhaseServing {
+	a.sendRequest(route, a.sim.scenario.Sites[site].Name, protocol.Request{Operation: &protocol.HealthQuery{}}, func(response *protocol.Response, err error) {
+		if err != nil || response.Health.Phase.Phase == protocol.PhaseServing {
 			done(nil, err)
 			return
 		}
@@ -240,18 +240,18 @@ func (a *engineAPI) GetHold(route load.Route, site int, done func(*load.Hold, er
 
 func (a *engineAPI) ResumeSite(route load.Route, site int, absent []string, done func(error)) {
 	a.sim.logger.Info("the operator resumes a site", "site", site, "absent", absent)
-	a.sendWithTicket(route, site, &ledger.Resume{Absent: absent}, done)
+	a.sendWithTicket(route, site, &protocol.Resume{Absent: absent}, done)
 }
 
 // sendWithTicket sends operation as a new call, with a ticket that it takes first.
-func (a *engineAPI) sendWithTicket(route load.Route, site int, operation ledger.Operation, done func(error)) {
+func (a *engineAPI) sendWithTicket(route load.Route, site int, operation protocol.Operation, done func(error)) {
 	name := a.sim.scenario.Sites[site].Name
-	a.sendRequest(route, name, ledger.Request{Operation: &ledger.TicketQuery{}}, func(response *ledger.Response, err error) {
+	a.sendRequest(route, name, protocol.Request{Operation: &protocol.TicketQuery{}}, func(response *protocol.Response, err error) {
 		if err != nil {
 			done(err)
 			return
 		}
-		request := ledger.Request{Operation: operation, Ticket: response.Ticket, Nonce: a.sim.random.Uint64() | 1}
-		a.sendRequest(route, name, request, func(_ *ledger.Response, err error) { done(err) })
+		request := protocol.Request{Operation: operation, Ticket: response.Ticket, Nonce: a.sim.random.Uint64() | 1}
+		a.sendRequest(route, name, request, func(_ *protocol.Response, err error) { done(err) })
 	})
 }

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/hedge"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/ledger/ticket"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/lab/load"
@@ -38,9 +38,9 @@ type call struct {
 	route  load.Route
 	site   string
 	// buildRequest returns a new request for each attempt, because the engine modifies it.
-	buildRequest func() *ledger.Request
+	buildRequest func() *protocol.Request
 	// handle gets each response, or one error. It returns whether it expects another response.
-	handle func(*ledger.Response, error) (keepGoing bool)
+	handle func(*protocol.Response, error) (keepGoing bool)
 	// uploadTime is added to the time that an attempt may take.
 	uploadTime time.Duration
 	class      hedge.Class
@@ -140,7 +140,7 @@ func (c *call) startAttempt(position int) {
 	})
 	// A paused gateway reads the request when it resumes, even if the client has left by then.
 	gateway.handleInput(func() {
-		started.cancel = gateway.engine.Call(gateway.getTime(), c.site, c.buildRequest(), func(response *ledger.Response) {
+		started.cancel = gateway.engine.Call(gateway.getTime(), c.site, c.buildRequest(), func(response *protocol.Response) {
 			gateway.scheduleAfter(0, func() { started.handleResponse(response) })
 		})
 		if started.isClosed {
@@ -164,7 +164,7 @@ func (c *call) closeAttempts(kept *attempt) {
 	}
 }
 
-func (a *attempt) handleResponse(response *ledger.Response) {
+func (a *attempt) handleResponse(response *protocol.Response) {
 	c := a.call
 	switch {
 	case a.isClosed:
@@ -180,14 +180,14 @@ func (a *attempt) handleResponse(response *ledger.Response) {
 			c.finishCall()
 		}
 	case isTransient(response.Err.Code):
-		a.failAttempt(hedge.Failure{RetryAfter: retryAfter, IsOverload: response.Err.Code == ledger.Overloaded, IsSiteWide: response.Err.Parameter == "priority"})
+		a.failAttempt(hedge.Failure{RetryAfter: retryAfter, IsOverload: response.Err.Code == protocol.Overloaded, IsSiteWide: response.Err.Parameter == "priority"})
 	default:
 		c.finishCall()
 		var err error = &load.Rejection{
-			IsMissing: response.Err.Code == ledger.NotFound || response.Err.Code == ledger.Gone, Detail: response.Err.Detail,
-			IsTicketRefused: response.Err.Parameter == ledger.TicketParameter,
+			IsMissing: response.Err.Code == protocol.NotFound || response.Err.Code == protocol.Gone, Detail: response.Err.Detail,
+			IsTicketRefused: response.Err.Parameter == protocol.TicketParameter,
 		}
-		if response.Err.Code == ledger.PreconditionFailed {
+		if response.Err.Code == protocol.PreconditionFailed {
 			err = fmt.Errorf("%w: %w", errPreconditionFailed, err)
 		}
 		c.handle(nil, err)
@@ -195,24 +195,24 @@ func (a *attempt) handleResponse(response *ledger.Response) {
 }
 
 // classifyRequest returns the class that the real client gives to the HTTP request.
-func classifyRequest(request *ledger.Request) hedge.Class {
+func classifyRequest(request *protocol.Request) hedge.Class {
 	switch operation := request.Operation.(type) {
-	case *ledger.Publish:
+	case *protocol.Publish:
 		if operation.Priority != message.Safety {
 			return hedge.Background
 		}
-	case *ledger.ClearanceQuery:
+	case *protocol.ClearanceQuery:
 		if !operation.Watch {
 			return hedge.Query
 		}
-	case *ledger.StatusQuery, *ledger.PeersQuery, *ledger.HealthQuery, *ledger.TicketQuery:
+	case *protocol.StatusQuery, *protocol.PeersQuery, *protocol.HealthQuery, *protocol.TicketQuery:
 		return hedge.Query
 	}
 	return hedge.Urgent
 }
 
-func isTransient(code ledger.Code) bool {
-	return code == ledger.Unavailable || code == ledger.NotLeader || code == ledger.Overloaded
+func isTransient(code protocol.Code) bool {
+	return code == protocol.Unavailable || code == protocol.NotLeader || code == protocol.Overloaded
 }
 
 // failAttempt ends the attempt without a definite answer, and lets the call try the next gateway.

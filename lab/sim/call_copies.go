@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/ledger/ticket"
 )
 
@@ -26,7 +26,7 @@ func newCallCopier(seed uint64, maxDelay time.Duration) *callCopier {
 }
 
 // scheduleCopy follows the successful response to c.
-func (c *call) scheduleCopy(response *ledger.Response) {
+func (c *call) scheduleCopy(response *protocol.Response) {
 	copier := c.copier
 	if copier.maxDelay == 0 || response.Ticket.IsZero() {
 		return
@@ -37,14 +37,14 @@ func (c *call) scheduleCopy(response *ledger.Response) {
 		copied.Ticket = c.earlierTicket
 	}
 	// The upload of a large payload would be a load that the plan lacks.
-	isLarge := copied.AsPublish() != nil && copied.AsPublish().Size > ledger.MaxInlinePayload
+	isLarge := copied.AsPublish() != nil && copied.AsPublish().Size > protocol.MaxInlinePayload
 	if !copied.IsMutation() || copied.Ticket.IsZero() || isLarge || copier.random.IntN(copiedCallInterval) != 0 {
 		return
 	}
 	target := c.sim.nodes[c.route[copier.random.IntN(len(c.route))]]
 	c.sim.scheduleAfter(time.Duration(copier.random.Int64N(int64(copier.maxDelay))), func() {
 		if gateway := target.process; gateway != nil {
-			gateway.handleInput(func() { gateway.engine.Call(gateway.getTime(), c.site, copied, func(*ledger.Response) {}) })
+			gateway.handleInput(func() { gateway.engine.Call(gateway.getTime(), c.site, copied, func(*protocol.Response) {}) })
 		}
 	})
 }

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/ledger/charter"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/ledger/router"
 	"github.com/kernwick/kernwick/internal/model/history"
 )
@@ -51,12 +51,12 @@ func (s *simulation) createOperators() {
 }
 
 // callGateway sends operation through one of the running gateways, each in turn. done gets nil if there is no answer.
-func (o *siteOperator) callGateway(operation ledger.Operation, done func(*ledger.Response)) {
-	o.sendRequest(&ledger.Request{Operation: operation}, done)
+func (o *siteOperator) callGateway(operation protocol.Operation, done func(*protocol.Response)) {
+	o.sendRequest(&protocol.Request{Operation: operation}, done)
 }
 
 // sendRequest is callGateway for a request that may have a ticket.
-func (o *siteOperator) sendRequest(request *ledger.Request, done func(*ledger.Response)) {
+func (o *siteOperator) sendRequest(request *protocol.Request, done func(*protocol.Response)) {
 	request.Caller = operatorName
 	running := slices.DeleteFunc(slices.Clone(o.gateways), func(n *node) bool { return n.process == nil || n.process.isPaused })
 	if len(running) == 0 {
@@ -65,14 +65,14 @@ func (o *siteOperator) sendRequest(request *ledger.Request, done func(*ledger.Re
 	}
 	p, isDone := running[o.callCount%len(running)].process, false
 	o.callCount++
-	finish := func(response *ledger.Response) {
+	finish := func(response *protocol.Response) {
 		if !isDone {
 			isDone = true
 			done(response)
 		}
 	}
 	p.handleInput(func() {
-		p.engine.Call(p.getTime(), o.site, request, func(response *ledger.Response) {
+		p.engine.Call(p.getTime(), o.site, request, func(response *protocol.Response) {
 			p.scheduleAfter(0, func() { finish(response) })
 		})
 	})
@@ -82,8 +82,8 @@ func (o *siteOperator) sendRequest(request *ledger.Request, done func(*ledger.Re
 // startSite is `kernwick sites start`.
 func (o *siteOperator) startSite() {
 	o.counter = charter.FirstNumber
-	o.callGateway(&ledger.BeginHistory{Request: charter.Request{Kind: charter.Start}}, func(response *ledger.Response) {
-		if response == nil || response.Err != nil && response.Err.Code == ledger.Unavailable {
+	o.callGateway(&protocol.BeginHistory{Request: charter.Request{Kind: charter.Start}}, func(response *protocol.Response) {
+		if response == nil || response.Err != nil && response.Err.Code == protocol.Unavailable {
 			o.sim.scheduleAfter(startRetryDelay, o.startSite)
 		}
 	})
@@ -94,10 +94,10 @@ func (o *siteOperator) recoverSite(highestKnown history.Number, done func(*chart
 	o.counter = max(o.counter, highestKnown) + 1
 	o.sim.logger.Info("the operator recovers a site", "site", o.site, "history", o.counter)
 	request := charter.Request{Kind: charter.Recover, MinNumber: o.counter, MaxNumber: o.counter}
-	o.callGateway(&ledger.BeginHistory{Request: request}, func(response *ledger.Response) {
+	o.callGateway(&protocol.BeginHistory{Request: request}, func(response *protocol.Response) {
 		if response == nil || response.Err != nil {
 			o.sim.logger.Info("the recovery failed", "site", o.site, "response", response)
-			response = &ledger.Response{}
+			response = &protocol.Response{}
 		}
 		done(response.Charter)
 	})
@@ -123,7 +123,7 @@ func (s *simulation) alertOperators(n *node) {
 // inspectSite is `kernwick sites`. Every fault of a scenario ends, so the operator gives up on no voter.
 func (o *siteOperator) inspectSite() {
 	inspectAgain := func() { o.sim.scheduleAfter(inspectionInterval, o.inspectSite) }
-	o.callGateway(&ledger.HealthQuery{IsSurvey: true}, func(response *ledger.Response) {
+	o.callGateway(&protocol.HealthQuery{IsSurvey: true}, func(response *protocol.Response) {
 		if response == nil || response.Err != nil || !response.Health.Diagnosis.RequiresRecovery() {
 			inspectAgain()
 			return

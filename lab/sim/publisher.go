@@ -4,7 +4,7 @@ import (
 	"errors"
 	"strconv"
 
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/lab/checker"
 	"github.com/kernwick/kernwick/lab/load"
@@ -31,13 +31,13 @@ func (p *enginePublisher) Submit(publication *load.Publication, done func(checke
 	previous, current := p.last, &predecessor{publication.IdempotencyKey}
 	p.last = current
 	traffic, payload := publication.Traffic, p.sim.scenario.BuildPayload(publication.Publish)
-	p.sendAfter(previous, ledger.Publish{
+	p.sendAfter(previous, protocol.Publish{
 		Sender: publication.Sender.Name, To: publication.To, Require: publication.Require, AllowEmptyRequire: traffic.RequiresZone,
-		Threshold: ledger.Threshold{Count: uint32(traffic.Threshold.Count), PartsPerMillion: uint32(traffic.Threshold.PartsPerMillion)},
+		Threshold: protocol.Threshold{Count: uint32(traffic.Threshold.Count), PartsPerMillion: uint32(traffic.Threshold.PartsPerMillion)},
 		Priority:  traffic.Priority, Retention: traffic.Retention, MinFormat: traffic.MinFormat,
 		ContentType: traffic.Payload.GetContentType(), Subject: publication.Subject, IdempotencyKey: publication.IdempotencyKey,
 		Size: uint32(len(payload)), Digest: message.ComputeDigest(payload), Payload: payload,
-	}, func(response *ledger.Response, err error) {
+	}, func(response *protocol.Response, err error) {
 		p.hasFailed = p.hasFailed || err != nil
 		if err == nil {
 			current.key = ""
@@ -47,12 +47,12 @@ func (p *enginePublisher) Submit(publication *load.Publication, done func(checke
 }
 
 // sendAfter sends publish again, as a new call, for as long as the ledger lacks previous and no publish has failed.
-func (p *enginePublisher) sendAfter(previous *predecessor, publish ledger.Publish, done func(*ledger.Response, error)) {
+func (p *enginePublisher) sendAfter(previous *predecessor, publish protocol.Publish, done func(*protocol.Response, error)) {
 	publish.After = previous.key
 	p.publishCallCount++
-	request := ledger.Request{Caller: caller, Operation: &publish}
-	request.Nonce = ledger.ComputeNonce(strconv.Itoa(p.publishCallCount), &request)
-	p.sendRequest(p.route, publish.Sender.Site(), request, func(response *ledger.Response, err error) {
+	request := protocol.Request{Caller: caller, Operation: &publish}
+	request.Nonce = protocol.ComputeNonce(strconv.Itoa(p.publishCallCount), &request)
+	p.sendRequest(p.route, publish.Sender.Site(), request, func(response *protocol.Response, err error) {
 		if errors.Is(err, errPreconditionFailed) && !p.hasFailed {
 			p.sendAfter(previous, publish, done)
 		} else {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/device/inbox"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/zonestate"
 	"github.com/kernwick/kernwick/internal/node/engine"
@@ -91,7 +91,7 @@ func (f *testFleet) waitUntilDurable(name string, ids ...message.ID) {
 
 // traffic is a stream of publishes that does not wait for responses.
 type traffic struct {
-	template ledger.Publish
+	template protocol.Publish
 	gateway  string
 	interval time.Duration
 	// receivers are the devices whose latency counts. They get no other message.
@@ -121,10 +121,10 @@ func (f *testFleet) runTraffic(stream *traffic, duration time.Duration) (maxLate
 }
 
 // startPublish publishes without waiting, and fails the test if the response is an error.
-func (f *testFleet) startPublish(gateway string, template ledger.Publish) {
+func (f *testFleet) startPublish(gateway string, template protocol.Publish) {
 	publish := f.buildPublish(template)
 	f.Enter(gateway, func(now monotonic.Time, target *engine.Engine) {
-		relayrole.Engine{Engine: target}.Call(now, publish.Sender.Site(), &ledger.Request{Operation: publish}, func(response *ledger.Response) {
+		relayrole.Engine{Engine: target}.Call(now, publish.Sender.Site(), &protocol.Request{Operation: publish}, func(response *protocol.Response) {
 			if response.Err != nil {
 				f.t.Errorf("t=%v: publish through %s: %v", f.Now(), gateway, response.Err)
 			}

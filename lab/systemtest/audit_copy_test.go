@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/ledger/audit"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
@@ -16,9 +16,9 @@ func (f *testFleet) countAuditedPublishes(voter string) (count int) {
 	f.t.Helper()
 	merge := audit.Merge{
 		Voters: []string{voter}, Filter: audit.Filter{Kinds: []audit.Kind{audit.KindPublish}},
-		Head: &f.mustCall("s00", ledger.Request{Operation: &ledger.HealthQuery{}}).Health.AuditHead,
+		Head: &f.mustCall("s00", protocol.Request{Operation: &protocol.HealthQuery{}}).Health.AuditHead,
 		Fetch: func(voter string, query audit.Query) (*audit.Page, error) {
-			return f.mustCall("s00", ledger.Request{Operation: &ledger.AuditQuery{Voter: voter, Query: query}}).Audit, nil
+			return f.mustCall("s00", protocol.Request{Operation: &protocol.AuditQuery{Voter: voter, Query: query}}).Audit, nil
 		},
 		HandleEvents: func(events []audit.Event) error {
 			count += len(slices.DeleteFunc(events, func(event audit.Event) bool { return event.Message.Sender != defaultSender }))
@@ -38,11 +38,11 @@ func TestAuditLogSurvivesTheReplacementOfEveryVoter(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := startFleet(t, fleetOptions{sites: []string{"{gateway: 6, robot: 1}"}, gatewayClass: slowDiskGatewayClass})
-			gateways, payload := f.listNodes("s00-gateway"), f.generatePayload(ledger.MaxInlinePayload)
+			gateways, payload := f.listNodes("s00-gateway"), f.generatePayload(protocol.MaxInlinePayload)
 			f.changeVoters(settleTimeout, "s00", gateways[:3]...)
 			startNewVoters := f.injectFault(scenario.ActionWipe, gateways[3:]...)
 			f.injectFault(scenario.ActionKill, robot1)
-			f.publishMany(publishCount, ledger.Publish{Payload: payload})
+			f.publishMany(publishCount, protocol.Publish{Payload: payload})
 			startNewVoters()
 			stoppedCount := 0
 			for _, first := range firstVoterIndexes {

@@ -10,8 +10,8 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
-	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/ledger/export"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/storage/store"
 	"github.com/kernwick/kernwick/lab/scenario"
@@ -30,32 +30,32 @@ func TestBackupRestoresASiteWhoseDisksAreLost(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, fleetOptions{robotClass: fastRobotClass, limits: smallCacheLimits, hasZoneState: true})
 	returnRobot := f.injectFault(scenario.ActionKill, robot3)
-	ids := f.publishMany(200, ledger.Publish{Priority: message.Normal, Size: 100})
-	keyed := ledger.Publish{Priority: message.Bulk, IdempotencyKey: "map", Payload: f.generatePayload(3*export.MaxPartBytes + 1)}
+	ids := f.publishMany(200, protocol.Publish{Priority: message.Normal, Size: 100})
+	keyed := protocol.Publish{Priority: message.Bulk, IdempotencyKey: "map", Payload: f.generatePayload(3*export.MaxPartBytes + 1)}
 	ids = append(ids, f.publishMessage(keyed))
-	closure := &ledger.CloseZone{Zone: "z00", Holder: "door", Payload: ledger.ZonePayload{ContentType: "text/plain", Data: []byte("closed")}}
-	closureID := f.mustCall("s00", ledger.Request{Operation: closure}).ClosureID
+	closure := &protocol.CloseZone{Zone: "z00", Holder: "door", Payload: protocol.ZonePayload{ContentType: "text/plain", Data: []byte("closed")}}
+	closureID := f.mustCall("s00", protocol.Request{Operation: closure}).ClosureID
 	f.waitUntilDelivered(time.Minute, ids[len(ids)-1], robot1, robot2)
 	f.Run(settleTimeout)
 	describe := func() string {
 		return f.describeMessage(ids[0]) + f.describeMessage(ids[len(ids)-1]) + strings.Join(slices.Collect(strings.Lines(f.describeAuditLog("s00", "s00-gateway-0001")))[:10], "")
 	}
 	expected, backup := describe(), f.writeBackup("s00")
-	lost := f.publishMessage(ledger.Publish{Sender: "s00/later", Size: 10})
+	lost := f.publishMessage(protocol.Publish{Sender: "s00/later", Size: 10})
 	f.wipeVoters("s00")
 	f.restoreBackup("s00", backup)
 
 	if difference := cmp.Diff(expected, describe()); difference != "" {
 		t.Fatalf("the restored ledger differs (-expected +actual):\n%s", difference)
 	}
-	if err := f.callLedger("s00", ledger.Request{Operation: &ledger.StatusQuery{ID: lost}}).Err; err == nil {
+	if err := f.callLedger("s00", protocol.Request{Operation: &protocol.StatusQuery{ID: lost}}).Err; err == nil {
 		t.Errorf("%s, which follows the backup, has a status", lost)
 	}
-	if status := f.mustCall("s00", ledger.Request{Operation: f.buildPublish(keyed)}).Status; !status.Replayed {
+	if status := f.mustCall("s00", protocol.Request{Operation: f.buildPublish(keyed)}).Status; !status.Replayed {
 		t.Errorf("the idempotency key was forgotten: the message is now %s", status.ID)
 	}
-	holders := f.mustCall("s00", ledger.Request{Operation: &ledger.ZonesQuery{}}).Zones.Zones[0].Holders
-	if phase := f.getPhase("s00"); phase.Phase != ledger.PhaseHeld || phase.RemainingWait == 0 || len(holders) != 1 || holders[0].ClosureID != closureID {
+	holders := f.mustCall("s00", protocol.Request{Operation: &protocol.ZonesQuery{}}).Zones.Zones[0].Holders
+	if phase := f.getPhase("s00"); phase.Phase != protocol.PhaseHeld || phase.RemainingWait == 0 || len(holders) != 1 || holders[0].ClosureID != closureID {
 		t.Errorf("the phase is %+v and the holders are %+v, expected a hold with a wait, and closure %s", phase, holders, closureID)
 	}
 	// Only the backup has the payloads that this robot lacks.
@@ -68,12 +68,12 @@ func TestBackupRestoresASiteWhoseDisksAreLost(t *testing.T) {
 func TestBackupHasThePayloadOfAMessageThatExpiresMeanwhile(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, fleetOptions{})
-	id := f.publishMessage(ledger.Publish{To: "name=s00-gateway-0000", Size: 100_000})
+	id := f.publishMessage(protocol.Publish{To: "name=s00-gateway-0000", Size: 100_000})
 	session, isExpired := f.openMigration(f.selectGateway("s00"), "s00"), false
 	sendStep := session.SendStep
-	session.SendStep = func(step *ledger.Transfer) (*ledger.TransferResult, error) {
-		if step.Action == ledger.TransferReadPayloads && !isExpired {
-			isExpired = f.mustCall("s00", ledger.Request{Operation: &ledger.Expire{ID: id}}).Status.Expired
+	session.SendStep = func(step *protocol.Transfer) (*protocol.TransferResult, error) {
+		if step.Action == protocol.TransferReadPayloads && !isExpired {
+			isExpired = f.mustCall("s00", protocol.Request{Operation: &protocol.Expire{ID: id}}).Status.Expired
 			// A relay deletes a payload a minute after its last reference.
 			f.Run(90 * time.Second)
 		}
@@ -123,7 +123,7 @@ func TestRobotsThatAreAheadOfABackupGetEachLaterMessage(t *testing.T) {
 
 func checkRestoreBehindRobots(t *testing.T, wipedCount int) {
 	f := startFleet(t, fleetOptions{robotClass: fastRobotClass, hasZoneState: true})
-	robots, template := []string{robot1, robot2, robot3}, ledger.Publish{Priority: message.Safety, Size: 100}
+	robots, template := []string{robot1, robot2, robot3}, protocol.Publish{Priority: message.Safety, Size: 100}
 	ids := f.publishMany(2, template)
 	backup := f.writeBackup("s00")
 	ids = append(ids, f.publishMany(5, template)...)
@@ -142,7 +142,7 @@ func checkRestoreBehindRobots(t *testing.T, wipedCount int) {
 	}
 	f.waitUntilDelivered(time.Minute, later[1], robot1, robot2)
 	for _, id := range later {
-		f.requirePeerState(id, robot3, ledger.PeerPending, 0)
+		f.requirePeerState(id, robot3, protocol.PeerPending, 0)
 	}
 	returnRobot()
 	f.waitUntilComplete(time.Minute, slices.Concat(ids[:2], later)...)
@@ -153,7 +153,7 @@ func checkRestoreBehindRobots(t *testing.T, wipedCount int) {
 		expected = append(expected, id.String())
 	}
 	f.requireLog(expected, robots...)
-	f.mustCall("s00", ledger.Request{Operation: &ledger.CloseZone{Zone: "z00", Holder: "door"}})
+	f.mustCall("s00", protocol.Request{Operation: &protocol.CloseZone{Zone: "z00", Holder: "door"}})
 	for _, robot := range robots {
 		f.waitUntil(settleTimeout, robot+" has the closure", func() bool { return slices.Contains(f.readDeviceZones(robot).State.Closed, "z00") })
 	}
@@ -163,7 +163,7 @@ func checkRestoreBehindRobots(t *testing.T, wipedCount int) {
 func TestNewerBackupAfterAnOlderOneConfirmsNoMessageThatARobotLacks(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, fleetOptions{robotClass: fastRobotClass, hasZoneState: true})
-	template := ledger.Publish{Priority: message.Safety, Size: 100}
+	template := protocol.Publish{Priority: message.Safety, Size: 100}
 	f.waitUntilComplete(time.Minute, f.publishMessage(template))
 	olderBackup := f.writeBackup("s00")
 	returnRobot := f.injectFault(scenario.ActionKill, robot3)
@@ -177,7 +177,7 @@ func TestNewerBackupAfterAnOlderOneConfirmsNoMessageThatARobotLacks(t *testing.T
 	f.wipeVoters("s00")
 	f.restoreBackup("s00", newerBackup)
 	// Without a fleet directory, nothing but the robots shows that the history's number has been used.
-	f.waitUntilPhase("s00", ledger.PhaseHalted)
+	f.waitUntilPhase("s00", protocol.PhaseHalted)
 	f.recoverSite("s00")
 
 	last := f.publishMessage(template)
@@ -186,7 +186,7 @@ func TestNewerBackupAfterAnOlderOneConfirmsNoMessageThatARobotLacks(t *testing.T
 	f.waitUntilReady(robot1, robot2, robot3)
 	for _, id := range missed {
 		isHandedOver := slices.Contains(f.readApplicationLog(robot3), id.String())
-		if state := f.getPeer(id, robot3).State; (state == ledger.PeerDelivered) != isHandedOver {
+		if state := f.getPeer(id, robot3).State; (state == protocol.PeerDelivered) != isHandedOver {
 			t.Errorf("%s is %v for %s, whose application got %v", id, state, robot3, f.readApplicationLog(robot3))
 		}
 	}

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
@@ -16,7 +16,7 @@ func TestOldClaimsOutlastTheLossOfTheirRelayDuringAWANCut(t *testing.T) {
 	startRobot := f.injectFault(scenario.ActionKill, robot1)
 	var ids []message.ID
 	for range 10 {
-		ids = append(ids, f.publishMessage(ledger.Publish{Sender: "s01/orders"}), f.publishMessage(ledger.Publish{Sender: "s01/orders", MinFormat: message.FormatV2}))
+		ids = append(ids, f.publishMessage(protocol.Publish{Sender: "s01/orders"}), f.publishMessage(protocol.Publish{Sender: "s01/orders", MinFormat: message.FormatV2}))
 	}
 	f.Run(time.Second)
 	f.cutPaths(f.listNodes("s00"), f.listNodes("s01"))

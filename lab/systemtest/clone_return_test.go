@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
@@ -16,10 +16,10 @@ func TestCopyThatStartsAsItsOriginalReturnsIsADuplicate(t *testing.T) {
 			t.Run(fmt.Sprintf("outage of %v, leader fails after %v", outage, leaderLifetime), func(t *testing.T) {
 				t.Parallel()
 				f := startFleet(t, fleetOptions{manualApplications: []string{robot1}})
-				f.waitUntilClear(settleTimeout, f.publishMessage(ledger.Publish{Subject: "z00"}))
+				f.waitUntilClear(settleTimeout, f.publishMessage(protocol.Publish{Subject: "z00"}))
 				reconnect := f.injectFault(scenario.ActionIsolate, robot1)
 				f.Run(outage)
-				closure := f.publishMessage(ledger.Publish{Subject: "z00"})
+				closure := f.publishMessage(protocol.Publish{Subject: "z00"})
 				reconnect()
 				cloneName := f.StartClone(robot1)
 				leader := f.findLeader("s00")
@@ -38,7 +38,7 @@ func TestCopyThatStartsAsItsOriginalReturnsIsADuplicate(t *testing.T) {
 func TestCopyThatRanBesideItsOriginalOnlyDuringAnOutageLeavesThatNoLease(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, fleetOptions{manualApplications: []string{robot1}})
-	f.waitUntilClear(settleTimeout, f.publishMessage(ledger.Publish{Subject: "z00"}))
+	f.waitUntilClear(settleTimeout, f.publishMessage(protocol.Publish{Subject: "z00"}))
 	f.SetFilter(func(from, to *scenario.Node, _ []byte) bool { return !from.Class.IsRelay || !to.Class.IsRelay })
 	cloneName := f.StartClone(robot1)
 	f.Run(5 * time.Second)
@@ -46,7 +46,7 @@ func TestCopyThatRanBesideItsOriginalOnlyDuringAnOutageLeavesThatNoLease(t *test
 	f.Run(10 * time.Second)
 	f.SetFilter(nil)
 	f.waitUntilReady(cloneName)
-	closure := f.publishMessage(ledger.Publish{Subject: "z00"})
+	closure := f.publishMessage(protocol.Publish{Subject: "z00"})
 	f.Run(10 * time.Second)
 	resume()
 	f.runWithCopy(closure, cloneName)

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/zonestate"
 	"github.com/kernwick/kernwick/internal/node/engine"
@@ -20,9 +20,9 @@ func (f *testFleet) readDeviceZones(name string) (zones engine.Zones) {
 
 // toggleZone closes and releases z00 once. It calls observe after each change.
 func (f *testFleet) toggleZone(observe func()) {
-	closureID := f.mustCall("s00", ledger.Request{Operation: &ledger.CloseZone{Zone: "z00", Holder: "door"}}).ClosureID
+	closureID := f.mustCall("s00", protocol.Request{Operation: &protocol.CloseZone{Zone: "z00", Holder: "door"}}).ClosureID
 	observe()
-	f.mustCall("s00", ledger.Request{Operation: &ledger.ReleaseZone{Zone: "z00", Holder: "door", ClosureID: closureID}})
+	f.mustCall("s00", protocol.Request{Operation: &protocol.ReleaseZone{Zone: "z00", Holder: "door", ClosureID: closureID}})
 	observe()
 }
 
@@ -34,7 +34,7 @@ func TestReturningRobotHasTheStateWithoutTheMissedChanges(t *testing.T) {
 	for range changeCount / 2 {
 		f.toggleZone(func() {})
 	}
-	f.mustCall("s00", ledger.Request{Operation: &ledger.CloseZone{Zone: "z00", Holder: "door"}})
+	f.mustCall("s00", protocol.Request{Operation: &protocol.CloseZone{Zone: "z00", Holder: "door"}})
 	// A robot that was only paused may use a recent earlier state, but never beyond max_staleness after the closure.
 	stopAt := map[string]time.Duration{robot1: f.Now() + zonestate.DefaultMaxStaleness}
 	// The earlier start of a restarted robot may be another machine, so the robot blocks until that one has no valid state.
@@ -54,8 +54,8 @@ func TestReturningRobotHasTheStateWithoutTheMissedChanges(t *testing.T) {
 		}
 		f.waitUntil(max(returnedAt+time.Second, blocksUntil[name])-f.Now(), name+" no longer blocks", func() bool {
 			isCurrent()
-			blocking := f.mustCall("s00", ledger.Request{Operation: &ledger.ClearanceQuery{Zone: "z00"}}).Clearance.Blocking
-			return !slices.ContainsFunc(blocking, func(robot ledger.BlockingRobot) bool { return robot.Name == name })
+			blocking := f.mustCall("s00", protocol.Request{Operation: &protocol.ClearanceQuery{Zone: "z00"}}).Clearance.Blocking
+			return !slices.ContainsFunc(blocking, func(robot protocol.BlockingRobot) bool { return robot.Name == name })
 		})
 		blockedFor := f.Now() - returnedAt
 		f.waitUntil(isolationLimit, name+" is current", isCurrent)
@@ -67,10 +67,10 @@ func TestRobotStaysCurrentWithUnreadEntriesTransfersAndZoneChanges(t *testing.T)
 	t.Parallel()
 	f := startFleet(t, fleetOptions{hasZoneState: true, manualApplications: []string{robot1}})
 	f.waitUntil(settleTimeout, "the robot is current", func() bool { return f.readDeviceZones(robot1).ValidFor > 0 })
-	f.publishMessage(ledger.Publish{Sender: "s00/maps", Priority: message.Bulk, Size: 4 << 20})
+	f.publishMessage(protocol.Publish{Sender: "s00/maps", Priority: message.Bulk, Size: 4 << 20})
 	leastValidity := time.Hour
 	for endAt := f.Now() + 50*time.Second; f.Now() < endAt; {
-		f.publishMessage(ledger.Publish{Priority: message.Normal})
+		f.publishMessage(protocol.Publish{Priority: message.Normal})
 		f.toggleZone(func() {
 			for range 10 {
 				f.Run(pollInterval)

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/node/engine"
 	"github.com/kernwick/kernwick/internal/storage/store"
@@ -77,7 +77,7 @@ func TestDirectoryThatStartsOnAFailingDiskGetsItsOwnerFirst(t *testing.T) {
 	disk := store.NewMemFS()
 	disk.SetReadOnly(true)
 	requireNoError(t, f.RestartOnDisk(robot1, disk))
-	id := f.publishMessage(ledger.Publish{})
+	id := f.publishMessage(protocol.Publish{})
 	disk.SetReadOnly(false)
 	f.waitUntil(settleTimeout, "the inbox has a segment", func() bool {
 		return slices.ContainsFunc(f.listFiles(disk), func(name string) bool { return store.IsSegmentName("inbox", name) })
@@ -89,7 +89,7 @@ func TestDirectoryThatStartsOnAFailingDiskGetsItsOwnerFirst(t *testing.T) {
 func TestOwnDirectoryWithoutAnIntactOwnerIsAdopted(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, fleetOptions{sites: []string{siteWithEveryRole}})
-	id := f.requireConfirmedWithin(settleTimeout, ledger.Publish{To: "site=s00"})
+	id := f.requireConfirmedWithin(settleTimeout, protocol.Publish{To: "site=s00"})
 	for _, name := range []string{robot1, "s00-relay-0000", "s00-gateway-0000"} {
 		content, damaged := storetest.ReadFile(t, f.GetDisk(name), engine.OwnerFileName), f.GetDisk(name).Clone()
 		content[0]++
@@ -119,7 +119,7 @@ func TestUnmarkedDirectoryOfAnotherRoleSiteOrFleetIsRefused(t *testing.T) {
 	const gateway, relay = "s00-gateway-0000", "s00-relay-0000"
 	onlyLedger := f.copyUnmarkedDisk(gateway)
 	for _, site := range []string{"s00", "s01"} { // Nodes store a roster or a relay list only after a change.
-		f.mustCall(site, ledger.Request{Operation: &ledger.DeclareZones{Zones: []string{"added"}}})
+		f.mustCall(site, protocol.Request{Operation: &protocol.DeclareZones{Zones: []string{"added"}}})
 	}
 	f.Run(settleTimeout) // A relay announces its first list 5 s after its start.
 	relayDisk := f.copyUnmarkedDisk(relay)

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/identity"
 )
 
@@ -30,7 +30,7 @@ func TestRobotsLeaveADisplacedFallbackBeforeAListOmitsIt(t *testing.T) {
 	if countUsers() == 0 {
 		t.Fatalf("no robot stayed on %s", displaced)
 	}
-	f.mustCall("s01", ledger.Request{Operation: &ledger.Enroll{
+	f.mustCall("s01", protocol.Request{Operation: &protocol.Enroll{
 		Name: "s01-gateway-0001", Class: "gateway", Role: identity.Gateway, PublicKey: identity.PublicKey{1},
 		Address: netip.MustParseAddrPort("192.0.2.1:7400"), BytesPerSecond: 1 << 27,
 	}})

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
@@ -14,11 +14,11 @@ func TestCopyCannotConfirmTheMessageOfAnotherSite(t *testing.T) {
 	cloneName := f.StartClone(robot1)
 	f.Run(5 * time.Second)
 	resume := f.injectFault(scenario.ActionPause, robot1)
-	id := f.publishMessage(ledger.Publish{Sender: "s01/orders"})
+	id := f.publishMessage(protocol.Publish{Sender: "s01/orders"})
 	f.waitUntilDelivered(settleTimeout, id, robot2, robot3)
 	f.Run(settleTimeout)
 	f.requireLog(formatIDs(id), cloneName)
-	f.requirePeerState(id, robot1, ledger.PeerPending, ledger.ReasonNone)
+	f.requirePeerState(id, robot1, protocol.PeerPending, protocol.ReasonNone)
 	f.injectFault(scenario.ActionKill, cloneName)
 	resume()
 	f.confirmRobot1()

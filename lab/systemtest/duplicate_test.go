@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/zonestate"
 	"github.com/kernwick/kernwick/internal/transport/health"
@@ -17,7 +17,7 @@ import (
 func startClonedFleet(t *testing.T) (f *testFleet, cloneName string) {
 	t.Parallel()
 	f = startFleet(t, fleetOptions{manualApplications: []string{robot1}})
-	f.waitUntilClear(settleTimeout, f.publishMessage(ledger.Publish{Subject: "z00"}))
+	f.waitUntilClear(settleTimeout, f.publishMessage(protocol.Publish{Subject: "z00"}))
 	cloneName = f.StartClone(robot1)
 	return f, cloneName
 }
@@ -36,7 +36,7 @@ func (f *testFleet) hasLease(name string) bool {
 // requireClosureOrNoLease checks the invariant of a key's lock for the running machines with one key.
 func (f *testFleet) requireClosureOrNoLease(closure message.ID, machines ...string) {
 	f.t.Helper()
-	if !f.mustCall("s00", ledger.Request{Operation: &ledger.ClearanceQuery{ID: closure, Zone: "z00", Watch: true}}).Clearance.Clear {
+	if !f.mustCall("s00", protocol.Request{Operation: &protocol.ClearanceQuery{ID: closure, Zone: "z00", Watch: true}}).Clearance.Clear {
 		return
 	}
 	for _, name := range machines {
@@ -59,11 +59,11 @@ func (f *testFleet) runWithCopy(closure message.ID, cloneName string) {
 
 func (f *testFleet) confirmRobot1() {
 	f.t.Helper()
-	f.mustCall("s00", ledger.Request{Operation: &ledger.ConfirmOriginal{Name: robot1}})
+	f.mustCall("s00", protocol.Request{Operation: &protocol.ConfirmOriginal{Name: robot1}})
 }
 
 func (f *testFleet) isBlockedByDuplicate(closure message.ID) bool {
-	return slices.ContainsFunc(f.getClearance(closure).Blocking, func(robot ledger.BlockingRobot) bool {
+	return slices.ContainsFunc(f.getClearance(closure).Blocking, func(robot protocol.BlockingRobot) bool {
 		return robot.Name == robot1 && robot.Cause == "duplicate"
 	})
 }
@@ -72,7 +72,7 @@ func TestClonedRobotBlocksItsZoneUntilAnOperatorConfirms(t *testing.T) {
 	f, cloneName := startClonedFleet(t)
 	clonedAt, detectedAt := f.Now(), time.Duration(0)
 	for range 60 {
-		closure := f.publishMessage(ledger.Publish{Subject: "z00"})
+		closure := f.publishMessage(protocol.Publish{Subject: "z00"})
 		f.Run(100 * time.Millisecond)
 		if f.getClearance(closure).Clear && !slices.Contains(f.listDurableMessages(robot1), closure.String()) {
 			t.Fatalf("t=%v: the zone is clear although only the copy has %s", f.Now(), closure)
@@ -88,11 +88,11 @@ func TestClonedRobotBlocksItsZoneUntilAnOperatorConfirms(t *testing.T) {
 	}
 	f.injectFault(scenario.ActionKill, cloneName)
 	f.Run(3 * settleTimeout)
-	if closure := f.publishMessage(ledger.Publish{Subject: "z00"}); !f.isBlockedByDuplicate(closure) || f.hasLease(robot1) {
+	if closure := f.publishMessage(protocol.Publish{Subject: "z00"}); !f.isBlockedByDuplicate(closure) || f.hasLease(robot1) {
 		t.Fatal("the duplicate has ended without an operator")
 	}
 	f.confirmRobot1()
-	recoveryTime := f.waitUntilClear(2*settleTimeout, f.publishMessage(ledger.Publish{Subject: "z00"}))
+	recoveryTime := f.waitUntilClear(2*settleTimeout, f.publishMessage(protocol.Publish{Subject: "z00"}))
 	t.Logf("detection took %v and recovery %v", detectedAt-clonedAt, recoveryTime)
 }
 
@@ -100,14 +100,14 @@ func TestCopyCannotClearTheZoneOfAPausedRobot(t *testing.T) {
 	f, cloneName := startClonedFleet(t)
 	f.Run(5 * time.Second)
 	resume := f.injectFault(scenario.ActionPause, robot1)
-	closure := f.publishMessage(ledger.Publish{Subject: "z00"})
+	closure := f.publishMessage(protocol.Publish{Subject: "z00"})
 	f.waitUntilDelivered(settleTimeout, closure, robot2, robot3)
 	f.injectFault(scenario.ActionKill, f.findLeader("s00"))
 	f.Run(30 * time.Second)
 	if !f.isBlockedByDuplicate(closure) {
 		t.Fatalf("clearance is %+v while only the copy runs, expected the cause duplicate", f.getClearance(closure))
 	}
-	f.requirePeerState(closure, robot1, ledger.PeerPending, ledger.ReasonNone)
+	f.requirePeerState(closure, robot1, protocol.PeerPending, protocol.ReasonNone)
 	f.injectFault(scenario.ActionKill, cloneName)
 	resume()
 	f.confirmRobot1()
@@ -117,7 +117,7 @@ func TestCopyCannotClearTheZoneOfAPausedRobot(t *testing.T) {
 func TestRestartsAreNotDuplicates(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, fleetOptions{})
-	closure := f.publishMessage(ledger.Publish{Subject: "z00"})
+	closure := f.publishMessage(protocol.Publish{Subject: "z00"})
 	for round := range 6 {
 		// A paused relay reads the packets of the ended start after the next one has registered.
 		resume := f.injectFault(scenario.ActionPause, f.GetHealth(robot1).Primary)
@@ -142,7 +142,7 @@ func TestWithheldClaimsCountAsSoonAsTheKeyIsGranted(t *testing.T) {
 			f, cloneName := startClonedFleet(t)
 			f.Run(overlap)
 			f.injectFault(scenario.ActionKill, cloneName)
-			closure := f.publishMessage(ledger.Publish{Subject: "z00"})
+			closure := f.publishMessage(protocol.Publish{Subject: "z00"})
 			f.confirmRobot1()
 			f.waitUntil(2*settleTimeout, "the robot has its key", func() bool { return f.hasLease(robot1) })
 			f.waitUntilClear(400*time.Millisecond, closure)
@@ -153,7 +153,7 @@ func TestWithheldClaimsCountAsSoonAsTheKeyIsGranted(t *testing.T) {
 func TestCrashLoopsRoamingAndFailoversAreNotDuplicates(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, fleetOptions{})
-	closure := f.publishMessage(ledger.Publish{Subject: "z00"})
+	closure := f.publishMessage(protocol.Publish{Subject: "z00"})
 	for round := range 12 {
 		restart := f.injectFault(scenario.ActionKill, []string{f.findLeader("s00"), f.GetHealth(robot2).Primary}[round%2])
 		for step := range 4 {
@@ -177,10 +177,10 @@ func TestRestartedRobotConfirmsWhileItWaitsForItsKey(t *testing.T) {
 	restart := f.injectFault(scenario.ActionKill, robot1)
 	f.SetAddress(robot1, netip.MustParseAddrPort("192.0.2.1:7400"))
 	restart()
-	ids := []message.ID{f.publishMessage(ledger.Publish{Subject: "z00"}), f.publishMessage(ledger.Publish{Sender: "s01/closures"})}
+	ids := []message.ID{f.publishMessage(protocol.Publish{Subject: "z00"}), f.publishMessage(protocol.Publish{Sender: "s01/closures"})}
 	f.Run(health.PromisedDelay - 500*time.Millisecond)
 	for _, id := range ids {
-		f.requirePeerState(id, robot1, ledger.PeerDelivered, ledger.ReasonNone)
+		f.requirePeerState(id, robot1, protocol.PeerDelivered, protocol.ReasonNone)
 	}
 	if f.hasLease(robot1) {
 		t.Errorf("%s has a lease before its former start is silent", robot1)
@@ -191,7 +191,7 @@ func TestRestartedRobotConfirmsWhileItWaitsForItsKey(t *testing.T) {
 func TestZoneIsClearWithinFiveSecondsOfAPowerCut(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3, relay: 2, robot: 20}"}})
-	closure := f.publishMessage(ledger.Publish{Subject: "z00"})
+	closure := f.publishMessage(protocol.Publish{Subject: "z00"})
 	f.waitUntilClear(settleTimeout, closure)
 	restore := f.cutPower(f.listNodes("s00-")...)
 	f.Run(time.Minute)
@@ -210,11 +210,11 @@ func TestClaimsOfACopyDoNotCountAfterTheConfirmation(t *testing.T) {
 	f.Run(5 * time.Second)
 	f.injectFault(scenario.ActionPause, robot1)
 	f.Run(3 * time.Second)
-	id := f.publishMessage(ledger.Publish{})
+	id := f.publishMessage(protocol.Publish{})
 	f.waitUntil(settleTimeout, "the copy has the message", func() bool { return slices.Contains(f.listDurableMessages(cloneName), id.String()) })
 	f.Run(100 * time.Millisecond)
 	f.injectFault(scenario.ActionKill, cloneName)
 	f.confirmRobot1()
 	f.Run(2 * settleTimeout)
-	f.requirePeerState(id, robot1, ledger.PeerPending, ledger.ReasonNone)
+	f.requirePeerState(id, robot1, protocol.PeerPending, protocol.ReasonNone)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/storage/store/storetest"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
@@ -15,11 +16,11 @@ import (
 func TestReceiptAfterAFailedSyncAndARestartSurvivesPowerLoss(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, fleetOptions{manualApplications: []string{robot1}})
-	earlier := f.requireConfirmedWithin(settleTimeout, ledger.Publish{})
+	earlier := f.requireConfirmedWithin(settleTimeout, protocol.Publish{})
 	f.GetDisk(robot1).SetSyncError(syscall.EIO)
-	id := f.publishMessage(ledger.Publish{})
+	id := f.publishMessage(protocol.Publish{})
 	f.Run(time.Second)
-	f.requirePeerState(id, robot1, ledger.PeerPending, ledger.ReasonNone)
+	f.requirePeerState(id, robot1, protocol.PeerPending, protocol.ReasonNone)
 	requireNoError(t, f.RestartOnDisk(robot1, f.GetDisk(robot1).Clone()))
 	f.waitUntilDelivered(settleTimeout, id, robot1)
 	f.cutPower(robot1)
@@ -37,9 +38,9 @@ func TestEveryRoleStartsOnAReadOnlyDisk(t *testing.T) {
 		disk := f.GetDisk(name).Clone()
 		disk.SetReadOnly(true)
 		requireNoError(t, f.RestartOnDisk(name, disk))
-		id := f.publishMessage(ledger.Publish{To: "site=s00"})
+		id := f.publishMessage(protocol.Publish{To: "site=s00"})
 		f.Run(3 * time.Second)
-		f.requirePeerState(id, name, ledger.PeerPending, ledger.ReasonNone)
+		f.requirePeerState(id, name, protocol.PeerPending, protocol.ReasonNone)
 		if problem := f.GetHealth(name).Problem; !strings.Contains(problem, "disk") {
 			t.Errorf("the problem of %s is %q, expected the disk", name, problem)
 		}
@@ -51,7 +52,7 @@ func TestEveryRoleStartsOnAReadOnlyDisk(t *testing.T) {
 func TestEveryRoleStartsWithAnUnreadableSectorInEachFile(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, fleetOptions{sites: []string{siteWithEveryRole}, manualApplications: nodeOfEachRole})
-	ids := f.publishMany(10, ledger.Publish{To: "site=s00"})
+	ids := f.publishMany(10, protocol.Publish{To: "site=s00"})
 	f.Run(settleTimeout)
 	for _, name := range nodeOfEachRole {
 		disk := f.GetDisk(name).Clone()
@@ -75,12 +76,12 @@ func TestMessageAcceptedAfterFailedSyncsOfTheRaftLogSurvivesPowerLoss(t *testing
 	for _, name := range gateways {
 		f.GetDisk(name).SetSyncError(syscall.EIO)
 	}
-	f.tryCall(leader, "s00", ledger.Request{Operation: f.buildPublish(ledger.Publish{})}, 20*time.Millisecond)
+	f.tryCall(leader, "s00", protocol.Request{Operation: f.buildPublish(protocol.Publish{})}, 20*time.Millisecond)
 	// The restarted voters read the frames of the failed syncs from the page cache.
 	for _, name := range gateways {
 		requireNoError(t, f.RestartOnDisk(name, f.GetDisk(name).Clone()))
 	}
-	id := f.publishMessage(ledger.Publish{})
+	id := f.publishMessage(protocol.Publish{})
 	if id.Serial.Sequence != 2 {
 		t.Fatalf("the next message is %s, expected it to follow the one whose sync failed", id)
 	}

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
@@ -20,7 +20,7 @@ func TestGatewayOfAnotherSiteReportsTheFirstClaimsOfADeviceAtOnce(t *testing.T) 
 			f.SetFilter(func(from, to *scenario.Node, _ []byte) bool {
 				return to.Name != gateway || !strings.Contains(from.Name, "robot")
 			})
-			id := f.publishMessage(ledger.Publish{Sender: "s01/orders"})
+			id := f.publishMessage(protocol.Publish{Sender: "s01/orders"})
 			f.Run(50 * time.Millisecond)
 			f.injectFault(scenario.ActionKill, gateway)
 			f.waitUntilComplete(isolationLimit*2/3, id)

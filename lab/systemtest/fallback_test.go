@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
@@ -14,7 +14,7 @@ import (
 func startBusyFleet(t *testing.T) (f *testFleet, robots []string) {
 	f = startFleet(t, fleetOptions{sites: []string{"{gateway: 5, robot: 16}", defaultSite}, robotClass: fastRobotClass})
 	f.Run(5 * time.Second)
-	f.publishMany(4, ledger.Publish{Size: 4 << 20, Priority: message.Bulk})
+	f.publishMany(4, protocol.Publish{Size: 4 << 20, Priority: message.Bulk})
 	f.Run(time.Second)
 	return f, f.listNodes("s00-robot")
 }

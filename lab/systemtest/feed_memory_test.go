@@ -7,7 +7,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/node/engine"
 	"github.com/kernwick/kernwick/lab/scenario"
@@ -22,13 +22,13 @@ func TestFeedToACutOffSiteStaysWithinThatSitesMemory(t *testing.T) {
 		}
 	}
 	f := startFleet(t, fleetOptions{sites: []string{defaultSite, "{gateway: 3}"}, configure: configure})
-	template := ledger.Publish{Sender: "s01/orders", Priority: message.Normal}
+	template := protocol.Publish{Sender: "s01/orders", Priority: message.Normal}
 	f.publishMessage(template)
 	heal := f.Apply(scenario.Fault{Action: scenario.ActionPartitionSite}, robot1)
 	f.Run(5 * time.Second)
 	var ids []message.ID
 	for range 2 * maxMessageCount {
-		if status := f.callLedger("s01", ledger.Request{Operation: f.buildPublish(template)}).Status; status != nil {
+		if status := f.callLedger("s01", protocol.Request{Operation: f.buildPublish(template)}).Status; status != nil {
 			ids = append(ids, status.ID)
 		}
 	}

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/identity"
 )
 
@@ -16,14 +16,14 @@ func TestEnrollmentDoesNotDelaySafetyMessagesToASlowRelay(t *testing.T) {
 	f := startFleet(t, fleetOptions{sites: append([]string{"{gateway: 3, slowrelay: 1}"}, slices.Repeat([]string{"{gateway: 1}"}, originCount)...)})
 	enrolledCount := 0
 	enrollMembers := func(count int) {
-		batch := &ledger.EnrollBatch{}
+		batch := &protocol.EnrollBatch{}
 		for range count {
 			enrolledCount++
-			batch.Members = append(batch.Members, ledger.Enroll{
+			batch.Members = append(batch.Members, protocol.Enroll{
 				Name: fmt.Sprint("door-", enrolledCount), Class: "door", PublicKey: identity.PublicKey{1, byte(enrolledCount), byte(enrolledCount >> 8)},
 			})
 		}
-		f.mustCall("s00", ledger.Request{Operation: batch})
+		f.mustCall("s00", protocol.Request{Operation: batch})
 	}
 	for range memberCount / 500 {
 		enrollMembers(500)
@@ -31,7 +31,7 @@ func TestEnrollmentDoesNotDelaySafetyMessagesToASlowRelay(t *testing.T) {
 	f.Run(settleTimeout)
 	relays := f.listNodes("s00-slowrelay")
 	stream := &traffic{
-		template: ledger.Publish{To: "name=" + relays[0], Size: 16}, gateway: f.listNodes("s00-gateway")[0], interval: 20 * time.Millisecond, receivers: relays,
+		template: protocol.Publish{To: "name=" + relays[0], Size: 16}, gateway: f.listNodes("s00-gateway")[0], interval: 20 * time.Millisecond, receivers: relays,
 	}
 	// A lost packet delays some rounds, so the best one counts.
 	measureLatency := func(enrollmentCount int) time.Duration {

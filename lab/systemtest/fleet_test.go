@@ -14,7 +14,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/history"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/node/engine"
@@ -68,7 +68,7 @@ type fleetOptions struct {
 	gatewayClass, robotClass string
 	wanLatency               time.Duration
 	wanRate                  string
-	limits                   ledger.Limits
+	limits                   protocol.Limits
 	manualApplications       []string
 	configure                func(*engine.Config, *fleet.Authority)
 	// zoneCount is the number of zones of each site, z00 and on. The default is 1.

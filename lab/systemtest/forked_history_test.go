@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/device/inbox"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/lab/checker"
@@ -21,17 +21,17 @@ func TestReceiptFromALostHistoryDoesNotConfirmTheRecoveredTail(t *testing.T) {
 			t.Run(fmt.Sprintf("excluded=%t lost=%d", areVotersExcluded, lostCount), func(t *testing.T) {
 				t.Parallel()
 				f := startFleet(t, fleetOptions{})
-				first := f.requireConfirmedWithin(time.Second, ledger.Publish{})
+				first := f.requireConfirmedWithin(time.Second, protocol.Publish{})
 				formerLeader := f.findLeader("s00")
 				successors := excludeNames(f.listNodes("s00-gateway"), formerLeader)
 				startRobot := f.injectFault(scenario.ActionKill, robot3)
 				f.cutPaths([]string{formerLeader}, excludeNames(f.listNodes(""), formerLeader))
 				f.faultCounts[formerLeader]++
-				uncommitted := f.buildPublish(ledger.Publish{IdempotencyKey: "tail"})
-				if response := f.tryCall(formerLeader, "s00", ledger.Request{Operation: uncommitted}, time.Second); response != nil && response.Err == nil {
+				uncommitted := f.buildPublish(protocol.Publish{IdempotencyKey: "tail"})
+				if response := f.tryCall(formerLeader, "s00", protocol.Request{Operation: uncommitted}, time.Second); response != nil && response.Err == nil {
 					t.Fatalf("the isolated leader accepted %s", response.Status.ID)
 				}
-				lost := f.publishMany(lostCount, ledger.Publish{})
+				lost := f.publishMany(lostCount, protocol.Publish{})
 				f.waitUntilDelivered(settleTimeout, lost[lostCount-1], robot1, robot2)
 				restartRobot := f.cutPower(robot2)
 				startEmpty := f.injectFault(scenario.ActionWipe, successors...)
@@ -39,12 +39,12 @@ func TestReceiptFromALostHistoryDoesNotConfirmTheRecoveredTail(t *testing.T) {
 				f.faultCounts[formerLeader]--
 				if areVotersExcluded {
 					f.Run(3 * time.Second)
-					f.mustCall("s00", ledger.Request{Operation: newRecovery()})
+					f.mustCall("s00", protocol.Request{Operation: newRecovery()})
 				} else {
 					startEmpty()
 					f.recoverWipedSite("s00")
 				}
-				tail, next := f.publishMessage(*uncommitted), f.publishMessage(ledger.Publish{})
+				tail, next := f.publishMessage(*uncommitted), f.publishMessage(protocol.Publish{})
 				if slices.Contains(lost, tail) || tail.Serial.Epoch != first.Serial.Epoch {
 					t.Errorf("the recovered message has ID %s, expected the epoch of %s and none of %v", tail, first, lost)
 				}
@@ -52,9 +52,9 @@ func TestReceiptFromALostHistoryDoesNotConfirmTheRecoveredTail(t *testing.T) {
 				restartRobot()
 				f.waitUntilComplete(settleTimeout, next)
 				f.Run(settleTimeout)
-				f.requirePeerState(tail, robot1, ledger.PeerPending, ledger.ReasonNone)
-				f.requirePeerState(tail, robot2, ledger.PeerPending, ledger.ReasonNone)
-				f.requirePeerState(tail, robot3, ledger.PeerDelivered, ledger.ReasonNone)
+				f.requirePeerState(tail, robot1, protocol.PeerPending, protocol.ReasonNone)
+				f.requirePeerState(tail, robot2, protocol.PeerPending, protocol.ReasonNone)
+				f.requirePeerState(tail, robot3, protocol.PeerDelivered, protocol.ReasonNone)
 				f.requireLog(slices.Concat(formatIDs(first), formatIDs(lost...), []string{formatGap(2, 2, inbox.GapExpired), next.String()}), robot1, robot2)
 				f.requireLog(formatIDs(first, tail, next), robot3)
 			})
@@ -65,15 +65,15 @@ func TestReceiptFromALostHistoryDoesNotConfirmTheRecoveredTail(t *testing.T) {
 func TestLostMessagesOfALaterLeaderCauseNoGapForReceivedMessages(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, fleetOptions{})
-	first := f.requireConfirmedWithin(time.Second, ledger.Publish{})
+	first := f.requireConfirmedWithin(time.Second, protocol.Publish{})
 	formerLeader := f.findLeader("s00")
 	restart := f.injectFault(scenario.ActionKill, formerLeader)
-	lost := f.requireConfirmedWithin(settleTimeout, ledger.Publish{})
+	lost := f.requireConfirmedWithin(settleTimeout, protocol.Publish{})
 	f.injectFault(scenario.ActionWipe, excludeNames(f.listNodes("s00-gateway"), formerLeader)...)
 	restart()
 	f.Run(settleTimeout)
-	f.mustCall("s00", ledger.Request{Operation: newRecovery()})
-	next := f.requireConfirmedWithin(settleTimeout, ledger.Publish{})
+	f.mustCall("s00", protocol.Request{Operation: newRecovery()})
+	next := f.requireConfirmedWithin(settleTimeout, protocol.Publish{})
 	f.Run(time.Second)
 	f.requireLog(formatIDs(first, lost, next), robot1, robot2, robot3)
 }
@@ -83,7 +83,7 @@ func TestZoneStateFromALostHistoryIsNotCurrent(t *testing.T) {
 	f := startFleet(t, fleetOptions{})
 	declareZoneState := func() {
 		settings := roster.Settings{RobotClasses: []string{"robot"}, Classes: map[string]roster.ClassSettings{"robot": {ZoneState: true}}}
-		f.mustCall("s00", ledger.Request{Operation: &ledger.SetSettings{Settings: settings}})
+		f.mustCall("s00", protocol.Request{Operation: &protocol.SetSettings{Settings: settings}})
 	}
 	isCurrent := func() bool { return f.readDeviceZones(robot1).ValidFor > 0 }
 	declareZoneState()
@@ -92,7 +92,7 @@ func TestZoneStateFromALostHistoryIsNotCurrent(t *testing.T) {
 	f.injectFault(scenario.ActionWipe, f.listNodes("s00-gateway")...)()
 	f.recoverWipedSite("s00")
 	f.resumeSite("s00")
-	f.mustCall("s00", ledger.Request{Operation: &ledger.CloseZone{Zone: "z00", Holder: "door"}})
+	f.mustCall("s00", protocol.Request{Operation: &protocol.CloseZone{Zone: "z00", Holder: "door"}})
 	f.requireStandstill(settleTimeout, true, robot1)
 	declareZoneState()
 	f.waitUntil(settleTimeout, "the robot is current", isCurrent)
@@ -104,19 +104,19 @@ func TestZoneStateFromALostHistoryIsNotCurrent(t *testing.T) {
 // recoverTailBehindWipedRobot1 returns a recovered message that precedes the cursor of robot1, whose application never got it.
 func recoverTailBehindWipedRobot1(t *testing.T) (*testFleet, message.ID) {
 	f := startFleet(t, fleetOptions{})
-	f.requireConfirmedWithin(time.Second, ledger.Publish{})
+	f.requireConfirmedWithin(time.Second, protocol.Publish{})
 	formerLeader := f.findLeader("s00")
 	f.cutPaths([]string{formerLeader}, excludeNames(f.listNodes(""), formerLeader))
 	f.faultCounts[formerLeader]++
-	uncommitted := f.buildPublish(ledger.Publish{IdempotencyKey: "tail"})
-	f.tryCall(formerLeader, "s00", ledger.Request{Operation: uncommitted}, time.Second)
-	f.waitUntilDelivered(settleTimeout, f.publishMessage(ledger.Publish{}), robot1)
+	uncommitted := f.buildPublish(protocol.Publish{IdempotencyKey: "tail"})
+	f.tryCall(formerLeader, "s00", protocol.Request{Operation: uncommitted}, time.Second)
+	f.waitUntilDelivered(settleTimeout, f.publishMessage(protocol.Publish{}), robot1)
 	startRobot := f.injectFault(scenario.ActionWipe, robot1)
 	f.injectFault(scenario.ActionWipe, excludeNames(f.listNodes("s00-gateway"), formerLeader)...)()
 	f.SetFilter(nil)
 	f.faultCounts[formerLeader]--
 	f.recoverWipedSite("s00")
-	tail, next := f.publishMessage(*uncommitted), f.publishMessage(ledger.Publish{})
+	tail, next := f.publishMessage(*uncommitted), f.publishMessage(protocol.Publish{})
 	startRobot()
 	f.waitUntilComplete(settleTimeout, next)
 	f.Run(settleTimeout)
@@ -126,7 +126,7 @@ func recoverTailBehindWipedRobot1(t *testing.T) (*testFleet, message.ID) {
 func TestWipedRobotWithACursorOfALostHistoryDoesNotConfirmTheRecoveredTail(t *testing.T) {
 	t.Parallel()
 	f, tail := recoverTailBehindWipedRobot1(t)
-	f.requirePeerState(tail, robot1, ledger.PeerRefused, ledger.ReasonVersion)
+	f.requirePeerState(tail, robot1, protocol.PeerRefused, protocol.ReasonVersion)
 }
 
 func TestWipedRobotWithACursorOfALostHistoryGetsAGapNotice(t *testing.T) {

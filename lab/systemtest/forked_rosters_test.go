@@ -8,7 +8,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -18,14 +18,14 @@ import (
 )
 
 func (f *testFleet) enrollScanner(site, name string) {
-	enrollment := &ledger.Enroll{Name: name, Class: "scanner"}
+	enrollment := &protocol.Enroll{Name: name, Class: "scanner"}
 	copy(enrollment.PublicKey[:], name)
-	f.mustCall(site, ledger.Request{Operation: enrollment})
+	f.mustCall(site, protocol.Request{Operation: enrollment})
 }
 
 func (f *testFleet) labelRepeatedly(name, key string, count int) {
 	for i := range count {
-		f.mustCall("s00", ledger.Request{Operation: &ledger.SetLabels{Name: name, Set: map[string]string{key: fmt.Sprint(i)}}})
+		f.mustCall("s00", protocol.Request{Operation: &protocol.SetLabels{Name: name, Set: map[string]string{key: fmt.Sprint(i)}}})
 	}
 }
 
@@ -43,18 +43,18 @@ func TestLaterHistoryTakesOnlyTheRemovalsOfALostRoster(t *testing.T) {
 			local, remote := f.listNodes("s00"), f.listNodes("s01")
 			f.enrollScanner("s00", "lost")
 			f.enrollScanner("s00", "restored")
-			f.mustCall("s00", ledger.Request{Operation: &ledger.Remove{Name: robot1}})
-			f.mustCall("s00", ledger.Request{Operation: &ledger.RevokeToken{ID: "leaked"}})
+			f.mustCall("s00", protocol.Request{Operation: &protocol.Remove{Name: robot1}})
+			f.mustCall("s00", protocol.Request{Operation: &protocol.RevokeToken{ID: "leaked"}})
 			f.labelRepeatedly(robot3, "lost", test.lostCount)
 			f.Run(time.Second)
-			id := f.publishMessage(ledger.Publish{Sender: "s01/safety", To: "name=lost"})
+			id := f.publishMessage(protocol.Publish{Sender: "s01/safety", To: "name=lost"})
 
 			f.cutPaths(local, remote)
 			f.injectFault(scenario.ActionWipe, f.listNodes("s00-gateway")...)()
 			f.recoverSite("s00")
 			f.Run(settleTimeout)
 			f.enrollScanner("s00", "successor")
-			f.mustCall("s00", ledger.Request{Operation: &ledger.Remove{Name: robot2}})
+			f.mustCall("s00", protocol.Request{Operation: &protocol.Remove{Name: robot2}})
 			f.labelRepeatedly(robot3, "new", test.newCount)
 			f.SetFilter(nil)
 			f.Run(settleTimeout)
@@ -71,7 +71,7 @@ func TestLaterHistoryTakesOnlyTheRemovalsOfALostRoster(t *testing.T) {
 			if labels := f.getMember("s00", robot3).Labels; labels["new"] == "" || labels["lost"] != "" {
 				t.Errorf("%s has the labels %v, expected only that of the later history", robot3, labels)
 			}
-			f.requirePeerState(id, "lost", ledger.PeerRefused, ledger.ReasonRemoved)
+			f.requirePeerState(id, "lost", protocol.PeerRefused, protocol.ReasonRemoved)
 		})
 	}
 }
@@ -89,7 +89,7 @@ func listLeafNames(site *roster.Roster) (names []string) {
 func reuseIndexOfRobot3(t *testing.T) (*testFleet, message.ID) {
 	return reuseIndexAfterPublish(t, func(f *testFleet) message.ID {
 		f.Run(time.Second)
-		return f.publishMessage(ledger.Publish{Sender: "s01/safety", To: "name=lost"})
+		return f.publishMessage(protocol.Publish{Sender: "s01/safety", To: "name=lost"})
 	})
 }
 
@@ -125,7 +125,7 @@ func reuseIndexAfterPublish(t *testing.T, publishMessage func(*testFleet) messag
 	f.cutPaths(f.listNodes("s00"), f.listNodes("s01"))
 	f.injectFault(scenario.ActionWipe, f.listNodes("s00-gateway")...)()
 	f.recoverSite("s00")
-	f.mustCall("s00", ledger.Request{Operation: &ledger.Enroll{Name: robot3, Class: successor.Class, PublicKey: successor.PublicKey}})
+	f.mustCall("s00", protocol.Request{Operation: &protocol.Enroll{Name: robot3, Class: successor.Class, PublicKey: successor.PublicKey}})
 	startSuccessor()
 	f.resumeThrough("s00-gateway-0000")
 	f.waitUntilReady(robot3)
@@ -137,8 +137,8 @@ func reuseIndexAfterPublish(t *testing.T, publishMessage func(*testFleet) messag
 func TestRunningSuccessorDoesNotConfirmForTheLostMember(t *testing.T) {
 	t.Parallel()
 	f, id := reuseIndexOfRobot3(t)
-	f.requirePeerState(id, "lost", ledger.PeerRefused, ledger.ReasonRemoved)
-	f.requireConfirmedWithin(settleTimeout, ledger.Publish{Sender: "s01/safety", To: "name=" + robot3})
+	f.requirePeerState(id, "lost", protocol.PeerRefused, protocol.ReasonRemoved)
+	f.requireConfirmedWithin(settleTimeout, protocol.Publish{Sender: "s01/safety", To: "name=" + robot3})
 }
 
 func TestSuccessorGetsNoMessageOfAMemberWhoseRosterNeverLeftItsSite(t *testing.T) {
@@ -149,7 +149,7 @@ func TestSuccessorGetsNoMessageOfAMemberWhoseRosterNeverLeftItsSite(t *testing.T
 		f.Schedule(5*time.Millisecond, func() {
 			f.SetFilter(func(from, to *scenario.Node, _ []byte) bool { return from.Name[:3] != "s01" || to.Name[:3] != "s00" })
 		})
-		id := f.publishMessage(ledger.Publish{Sender: "s01/safety", To: "name=lost"})
+		id := f.publishMessage(protocol.Publish{Sender: "s01/safety", To: "name=lost"})
 		lostIndex := len(f.getGossipedRoster("s00-gateway-0000", "s00").Members) - 1
 		lostName = fmt.Sprint("s00#", lostIndex)
 		return id
@@ -157,8 +157,8 @@ func TestSuccessorGetsNoMessageOfAMemberWhoseRosterNeverLeftItsSite(t *testing.T
 	if count := len(f.ListHandoffs(robot3)); count > 0 {
 		t.Errorf("%s was handed %d messages, although %s is for another member", robot3, count, id)
 	}
-	f.requirePeerState(id, lostName, ledger.PeerRefused, ledger.ReasonRemoved)
-	f.requireConfirmedWithin(settleTimeout, ledger.Publish{Sender: "s01/safety", To: "name=" + robot3})
+	f.requirePeerState(id, lostName, protocol.PeerRefused, protocol.ReasonRemoved)
+	f.requireConfirmedWithin(settleTimeout, protocol.Publish{Sender: "s01/safety", To: "name=" + robot3})
 }
 
 func TestSuccessorIsNotHandedTheMessagesOfTheLostMember(t *testing.T) {
@@ -167,7 +167,7 @@ func TestSuccessorIsNotHandedTheMessagesOfTheLostMember(t *testing.T) {
 	if count := len(f.ListHandoffs(robot3)); count > 0 {
 		t.Fatalf("%s was handed %d messages, although %s is for another member", robot3, count, id)
 	}
-	later := f.requireConfirmedWithin(settleTimeout, ledger.Publish{Sender: "s01/safety", To: "name=" + robot3})
+	later := f.requireConfirmedWithin(settleTimeout, protocol.Publish{Sender: "s01/safety", To: "name=" + robot3})
 	f.cutPower(f.listNodes("s00")...)()
 	f.injectFault(scenario.ActionWipe, robot3)()
 	f.waitUntilReady(robot3)
@@ -184,7 +184,7 @@ func TestRelayWithALostRosterHonorsALaterRemoval(t *testing.T) {
 	f.recoverSite("s00")
 	f.resumeSite("s00")
 	f.pinRelay(robot1, relay)
-	f.mustCall("s00", ledger.Request{Operation: &ledger.Remove{Name: robot1}})
+	f.mustCall("s00", protocol.Request{Operation: &protocol.Remove{Name: robot1}})
 	f.Run(2 * settleTimeout)
 	if !f.GetHealth(robot1).Removed {
 		t.Errorf("%s is removed, and %s has not rejected it", robot1, relay)
@@ -204,7 +204,7 @@ func TestRelayWithALostRosterDoesNotKeepTheLostMemberFresh(t *testing.T) {
 		}
 	}})
 	f.labelRepeatedly(robot1, "lost", 5)
-	f.requireConfirmedWithin(time.Second, ledger.Publish{})
+	f.requireConfirmedWithin(time.Second, protocol.Publish{})
 	f.Run(time.Second)
 	isReplaced = true
 	f.injectFault(scenario.ActionWipe, f.listNodes("s00-gateway")...)()

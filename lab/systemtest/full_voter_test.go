@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/storage/payload"
 	"github.com/kernwick/kernwick/internal/storage/store"
@@ -19,11 +19,11 @@ func TestRejectedPublishesDoNotFillTheDisks(t *testing.T) {
 	for name, selector := range map[string]string{"beyond the capacity": firstRobots, "without a target": "name=absent"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := startFleet(t, fleetOptions{limits: ledger.Limits{MaxRetainedBytes: maxRetainedBytes}})
-			first := ledger.Publish{Sender: "s00/maps", Priority: message.Bulk, Payload: f.generatePayload(size), IdempotencyKey: "first"}
+			f := startFleet(t, fleetOptions{limits: protocol.Limits{MaxRetainedBytes: maxRetainedBytes}})
+			first := protocol.Publish{Sender: "s00/maps", Priority: message.Bulk, Payload: f.generatePayload(size), IdempotencyKey: "first"}
 			firstID := f.publishMessage(first)
 			for range 60 {
-				f.callLedger("s00", ledger.Request{Operation: f.buildPublish(ledger.Publish{Sender: "s00/maps", To: selector, Priority: message.Bulk, Size: size})})
+				f.callLedger("s00", protocol.Request{Operation: f.buildPublish(protocol.Publish{Sender: "s00/maps", To: selector, Priority: message.Bulk, Size: size})})
 			}
 			for _, gateway := range f.listNodes("s00-gateway") {
 				// The calling gateway also has up to two segments of garbage.
@@ -34,7 +34,7 @@ func TestRejectedPublishesDoNotFillTheDisks(t *testing.T) {
 			if replayedID := f.publishMessage(first); replayedID != firstID {
 				t.Errorf("the replay returned %s, expected %s", replayedID, firstID)
 			}
-			f.publishMessage(ledger.Publish{Size: 20_000})
+			f.publishMessage(protocol.Publish{Size: 20_000})
 		})
 	}
 }
@@ -47,7 +47,7 @@ func TestVoterWithAFullDiskDeletesOnlyExpiredPayloads(t *testing.T) {
 			f, gateways := startTwoSites(t, "{gateway: 3}")
 			full := excludeNames(gateways, f.findLeader("s00"))[1]
 			requireDelivery := f.publishToStoppedSite(1, 1<<20)
-			f.publishMany(50, ledger.Publish{Sender: "s00/maps", To: "site=s01,class=gateway", Priority: message.Bulk, Size: 1 << 20, Retention: 10 * time.Second})
+			f.publishMany(50, protocol.Publish{Sender: "s00/maps", To: "site=s01,class=gateway", Priority: message.Bulk, Size: 1 << 20, Retention: 10 * time.Second})
 			f.Run(time.Second)
 			initialBytes := f.GetDisk(full).Size()
 			freeSpace := f.injectFault(scenario.ActionDiskFull, full)
@@ -69,18 +69,18 @@ func TestVoterWithAFullDiskDeletesOnlyExpiredPayloads(t *testing.T) {
 func TestSnapshotPrecedesTheBacklogOfPayloads(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, fleetOptions{
-		sites: []string{"{gateway: 3, robot: 1}"}, limits: ledger.Limits{MessageCacheBytes: 1 << 20},
+		sites: []string{"{gateway: 3, robot: 1}"}, limits: protocol.Limits{MessageCacheBytes: 1 << 20},
 		gatewayClass: "{formats: [1, 2], rate: 50Mbit, buffer: 1MiB, latency: 200us, fsync: 1ms}",
 	})
 	followers := excludeNames(f.listNodes("s00-gateway"), f.findLeader("s00"))
 	resume := f.injectFault(scenario.ActionPause, followers[0])
-	f.publishMany(60, ledger.Publish{Sender: "s00/maps", Priority: message.Normal, Size: 1 << 20})
-	f.publishMany(100, ledger.Publish{Sender: "s00/maps", Priority: message.Normal, Size: 12_000})
+	f.publishMany(60, protocol.Publish{Sender: "s00/maps", Priority: message.Normal, Size: 1 << 20})
+	f.publishMany(100, protocol.Publish{Sender: "s00/maps", Priority: message.Normal, Size: 12_000})
 	resume()
 	f.Run(2 * time.Second)
 	f.injectFault(scenario.ActionKill, followers[1])
 	startedAt := f.Now()
-	f.publishMessage(ledger.Publish{})
+	f.publishMessage(protocol.Publish{})
 	if elapsed := f.Now() - startedAt; elapsed > isolationLimit {
 		t.Errorf("a safety publish took %v, expected at most %v", elapsed, isolationLimit)
 	}
@@ -91,7 +91,7 @@ func TestLeaderResignsWhileOnlyItsPayloadStoreIsFull(t *testing.T) {
 	f := startFleet(t, fleetOptions{})
 	fillPayloadStore := func(name string) {
 		f.fillPayloadStore(name)
-		f.publishMessage(ledger.Publish{})
+		f.publishMessage(protocol.Publish{})
 		f.Run(isolationLimit)
 	}
 	full := f.findLeader("s00")
@@ -102,9 +102,9 @@ func TestLeaderResignsWhileOnlyItsPayloadStoreIsFull(t *testing.T) {
 	for _, other := range excludeNames(f.listNodes("s00-gateway"), full) {
 		fillPayloadStore(other)
 	}
-	epoch := f.publishMessage(ledger.Publish{}).Serial.Epoch
+	epoch := f.publishMessage(protocol.Publish{}).Serial.Epoch
 	f.Run(time.Minute)
-	if id := f.requireConfirmedWithin(isolationLimit, ledger.Publish{}); id.Serial.Epoch != epoch {
+	if id := f.requireConfirmedWithin(isolationLimit, protocol.Publish{}); id.Serial.Epoch != epoch {
 		t.Errorf("the epoch changed from %d to %d while every payload store was full", epoch, id.Serial.Epoch)
 	}
 }
@@ -115,10 +115,10 @@ func TestHealthReportsAFullPayloadStore(t *testing.T) {
 	full := excludeNames(f.listNodes("s00-gateway"), f.findLeader("s00"))[0]
 	expectFailedVoters := func(expected ...string) {
 		t.Helper()
-		f.publishMessage(ledger.Publish{})
+		f.publishMessage(protocol.Publish{})
 		f.Run(5 * time.Second)
 		var actual []string
-		for _, voter := range f.mustCall("s00", ledger.Request{Operation: &ledger.HealthQuery{}}).Health.Voters {
+		for _, voter := range f.mustCall("s00", protocol.Request{Operation: &protocol.HealthQuery{}}).Health.Voters {
 			if voter.StorageFailed {
 				actual = append(actual, voter.Name)
 			}

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
-	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/ledger/audit"
 	"github.com/kernwick/kernwick/internal/ledger/charter"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/history"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/zonestate"
@@ -55,24 +55,24 @@ func (f *testFleet) describeRosters() string {
 	return text.String()
 }
 
-func (f *testFleet) listGoldenMessages(site string) []ledger.Status {
-	messages := f.mustCall(site, ledger.Request{Operation: &ledger.ListQuery{Limit: ledger.MaxListLimit}}).List.Messages
+func (f *testFleet) listGoldenMessages(site string) []protocol.Status {
+	messages := f.mustCall(site, protocol.Request{Operation: &protocol.ListQuery{Limit: protocol.MaxListLimit}}).List.Messages
 	// A new history adds its markers, and sends the payloads of closures again.
-	return slices.DeleteFunc(messages, func(status ledger.Status) bool {
+	return slices.DeleteFunc(messages, func(status protocol.Status) bool {
 		return zonestate.IsReserved(status.ID.Sender) && history.OfEpoch(status.ID.Serial.Epoch) > charter.FirstNumber
 	})
 }
 
 func (f *testFleet) describeLedgers() string {
 	var text strings.Builder
-	sites, healths := []string{"s00", "s01"}, map[string]*ledger.Health{}
+	sites, healths := []string{"s00", "s01"}, map[string]*protocol.Health{}
 	for _, site := range sites {
-		healths[site] = f.mustCall(site, ledger.Request{Operation: &ledger.HealthQuery{}}).Health
+		healths[site] = f.mustCall(site, protocol.Request{Operation: &protocol.HealthQuery{}}).Health
 	}
 	for _, site := range sites {
 		health := healths[site]
 		fmt.Fprintln(&text, "ledger", site, health.RosterVersion, health.Zones, health.SenderCount, health.RetainedCount, health.RetainedBytes)
-		for _, member := range f.mustCall(site, ledger.Request{Operation: &ledger.MembersQuery{IncludeRemoved: true}}).Members.Members {
+		for _, member := range f.mustCall(site, protocol.Request{Operation: &protocol.MembersQuery{IncludeRemoved: true}}).Members.Members {
 			fmt.Fprintln(&text, "  member", member.Index, member.Name, member.Class, member.Role, member.Labels, member.Zones, member.Removed, member.IsVoter)
 			if member.Class == "robot" {
 				fmt.Fprintln(&text, "    registered", member.Incarnation, member.Capabilities.BufferBytes, member.Capabilities.BytesPerSecond)
@@ -100,7 +100,7 @@ func (f *testFleet) describeMessage(id message.ID) string {
 	s := f.getStatus(id)
 	text := fmt.Sprintln("  message", id, s.Number, s.Priority, s.MinFormat, s.Size, s.Digest, s.ContentType, s.Subject, s.Attributes,
 		s.Outcome, s.AppliedOutcome, s.ThresholdCount, s.Required.Total, s.AcceptedAt.UnixNano(), s.CompletedAt.Unix(), s.Expired, s.Superseded)
-	for _, peer := range f.mustCall(id.Sender.Site(), ledger.Request{Operation: &ledger.PeersQuery{ID: id}}).Peers.Peers {
+	for _, peer := range f.mustCall(id.Sender.Site(), protocol.Request{Operation: &protocol.PeersQuery{ID: id}}).Peers.Peers {
 		text += fmt.Sprintln("    peer", peer.Name, peer.State, peer.Required, peer.Reason, peer.Detail, peer.LateReceipt, peer.Applied)
 	}
 	return text
@@ -110,10 +110,10 @@ func (f *testFleet) describeMessage(id message.ID) string {
 func (f *testFleet) describeAuditLog(site, voter string) string {
 	var text strings.Builder
 	merge := audit.Merge{
-		Voters: []string{voter}, Head: &f.mustCall(site, ledger.Request{Operation: &ledger.HealthQuery{}}).Health.AuditHead,
+		Voters: []string{voter}, Head: &f.mustCall(site, protocol.Request{Operation: &protocol.HealthQuery{}}).Health.AuditHead,
 		Filter: audit.Filter{Until: audit.ConvertTime(f.GetWallTime().Add(upgradeOutage / 2))},
 		Fetch: func(voter string, query audit.Query) (*audit.Page, error) {
-			return f.mustCall(site, ledger.Request{Operation: &ledger.AuditQuery{Voter: voter, Query: query}}).Audit, nil
+			return f.mustCall(site, protocol.Request{Operation: &protocol.AuditQuery{Voter: voter, Query: query}}).Audit, nil
 		},
 		HandleEvents: func(events []audit.Event) error {
 			for _, e := range events {

@@ -16,7 +16,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/node/config"
 	"github.com/kernwick/kernwick/internal/node/engine"
@@ -39,7 +39,7 @@ const upgradeOutage = 24 * time.Hour
 func getGoldenOptions() fleetOptions {
 	return fleetOptions{
 		sites: []string{"{gateway: 3, relay: 1, scanner: 1, robot: 4}", "{gateway: 3, robot: 1}"}, robotClass: fastRobotClass,
-		limits: ledger.Limits{History: time.Minute}, manualApplications: []string{robot1, goldenScanner},
+		limits: protocol.Limits{History: time.Minute}, manualApplications: []string{robot1, goldenScanner},
 	}
 }
 
@@ -108,12 +108,12 @@ func (f *goldenFleet) requireGoldenFleetContinues() {
 		}
 	}
 	for _, round := range goldenRounds {
-		if status := f.mustCall("s00", ledger.Request{Operation: f.buildPublish(buildGoldenClosure(round))}).Status; !status.Replayed {
+		if status := f.mustCall("s00", protocol.Request{Operation: f.buildPublish(buildGoldenClosure(round))}).Status; !status.Replayed {
 			f.t.Errorf("the idempotency key of round %s was forgotten: the closure is now %s", round, status.ID)
 		}
 	}
-	f.requirePublishError(ledger.Publish{Subject: "z00", IfLatest: retained[0].String()}, ledger.PreconditionFailed)
-	next := f.publishMessage(ledger.Publish{})
+	f.requirePublishError(protocol.Publish{Subject: "z00", IfLatest: retained[0].String()}, protocol.PreconditionFailed)
+	next := f.publishMessage(protocol.Publish{})
 	if !next.Serial.After(retained[len(retained)-1].Serial) {
 		f.t.Errorf("%s does not follow %s", next, retained[len(retained)-1])
 	}

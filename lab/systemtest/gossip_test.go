@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
@@ -59,7 +59,7 @@ func (f *testFleet) requireReceipts(senders []message.Sender, size int, targets 
 	startedAt := f.Now()
 	var ids []message.ID
 	for _, sender := range senders {
-		ids = append(ids, f.publishMessage(ledger.Publish{Sender: sender, To: "site=s00", Size: uint32(size)}))
+		ids = append(ids, f.publishMessage(protocol.Publish{Sender: sender, To: "site=s00", Size: uint32(size)}))
 	}
 	for _, id := range ids {
 		f.waitUntilDelivered(startedAt+isolationLimit-f.Now(), id, targets...)
@@ -121,7 +121,7 @@ func startReversedChain(t *testing.T) (f *testFleet, chain []string) {
 func TestRobotRegistersAndIsClearedThroughADetour(t *testing.T) {
 	t.Parallel()
 	f, chain := startReversedChain(t)
-	id := f.requireConfirmedWithin(500*time.Millisecond, ledger.Publish{Require: "zone=z00", Subject: "z00"})
+	id := f.requireConfirmedWithin(500*time.Millisecond, protocol.Publish{Require: "zone=z00", Subject: "z00"})
 	f.injectFault(scenario.ActionWipe, chain[:2]...)()
 	f.waitUntilReady(robot1)
 	f.waitUntil(isolationLimit, "the closure is clear", func() bool { return f.getClearance(id).Clear })
@@ -149,7 +149,7 @@ func TestGatewayPullsFromAVoterOfASiteWithoutALeader(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, fleetOptions{sites: []string{defaultSite, "{gateway: 3}"}})
 	f.cutPaths(f.listNodes("s00"), f.listNodes("s01"))
-	id, leader := f.publishMessage(ledger.Publish{Sender: "s01/orders"}), f.findLeader("s01")
+	id, leader := f.publishMessage(protocol.Publish{Sender: "s01/orders"}), f.findLeader("s01")
 	f.Run(time.Second)
 	restart := f.injectFault(scenario.ActionKill, leader, excludeNames(f.listNodes("s01"), leader)[0])
 	f.SetFilter(nil)

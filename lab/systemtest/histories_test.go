@@ -10,8 +10,8 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
-	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/ledger/charter"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/node/engine"
 	"github.com/kernwick/kernwick/internal/node/relayrole"
 	"github.com/kernwick/kernwick/internal/storage/store"
@@ -20,13 +20,13 @@ import (
 
 func (f *testFleet) closeZoneAs(gateway, holder string) {
 	f.t.Helper()
-	f.mustCallGateway(gateway, &ledger.CloseZone{Zone: "z00", Holder: holder})
+	f.mustCallGateway(gateway, &protocol.CloseZone{Zone: "z00", Holder: holder})
 }
 
 // requireState checks the phase and the holders of z00 that gateway reports.
-func (f *testFleet) requireState(gateway string, expectedPhase ledger.Phase, expectedHolders ...string) {
+func (f *testFleet) requireState(gateway string, expectedPhase protocol.Phase, expectedHolders ...string) {
 	f.t.Helper()
-	phase := f.mustCallGateway(gateway, &ledger.HealthQuery{}).Health.Phase
+	phase := f.mustCallGateway(gateway, &protocol.HealthQuery{}).Health.Phase
 	holders := slices.Sorted(maps.Keys(f.getClosureIDs(gateway)))
 	if phase.Phase != expectedPhase || !slices.Equal(holders, expectedHolders) {
 		f.t.Fatalf("t=%v: %s reports the phase %s (%s) and the holders %v, expected %s and %v",
@@ -37,7 +37,7 @@ func (f *testFleet) requireState(gateway string, expectedPhase ledger.Phase, exp
 // requireNoLedger checks that no ledger answers through gateway, and what `kernwick sites` says there.
 func (f *testFleet) requireNoLedger(gateway string, expected charter.Condition) {
 	f.t.Helper()
-	if response := f.tryCall(gateway, "s00", ledger.Request{Operation: &ledger.HealthQuery{}}, settleTimeout); response != nil {
+	if response := f.tryCall(gateway, "s00", protocol.Request{Operation: &protocol.HealthQuery{}}, settleTimeout); response != nil {
 		f.t.Fatalf("t=%v: a ledger answers through %s with %+v", f.Now(), gateway, response.Health)
 	}
 	if diagnosis := f.diagnoseSite(gateway, "s00"); diagnosis.Condition != expected {
@@ -48,8 +48,8 @@ func (f *testFleet) requireNoLedger(gateway string, expected charter.Condition) 
 // requireRefusedHistory checks that request fails through gateway with a conflict that has expectedText.
 func (f *testFleet) requireRefusedHistory(gateway string, request charter.Request, expectedText string) {
 	f.t.Helper()
-	response := f.tryCall(gateway, "s00", ledger.Request{Operation: &ledger.BeginHistory{Request: request}}, settleTimeout)
-	if response == nil || response.Err == nil || response.Err.Code != ledger.Conflict || !strings.Contains(response.Err.Detail, expectedText) {
+	response := f.tryCall(gateway, "s00", protocol.Request{Operation: &protocol.BeginHistory{Request: request}}, settleTimeout)
+	if response == nil || response.Err == nil || response.Err.Code != protocol.Conflict || !strings.Contains(response.Err.Detail, expectedText) {
 		f.t.Fatalf("%s answers %+v with %+v, expected a conflict with %q", gateway, request, response, expectedText)
 	}
 }
@@ -73,7 +73,7 @@ func startTwoRecoveries(t *testing.T, recoveryCounts [2]int, hasDirectory bool) 
 		f.recoverAndResume(survivor)
 		for range recoveryCounts[index] - 1 {
 			startThird()
-			f.mustCallGateway(survivor, &ledger.SetVoters{Names: []string{survivor, gateways[2]}})
+			f.mustCallGateway(survivor, &protocol.SetVoters{Names: []string{survivor, gateways[2]}})
 			f.Run(settleTimeout)
 			startThird = f.injectFault(scenario.ActionWipe, gateways[2])
 			f.recoverAndResume(survivor)
@@ -82,7 +82,7 @@ func startTwoRecoveries(t *testing.T, recoveryCounts [2]int, hasDirectory bool) 
 		if index == 0 {
 			// The earlier history has the newer roster and the longer log.
 			for tokenIndex := range 5 {
-				f.mustCallGateway(survivor, &ledger.RevokeToken{ID: fmt.Sprint("token", tokenIndex)})
+				f.mustCallGateway(survivor, &protocol.RevokeToken{ID: fmt.Sprint("token", tokenIndex)})
 			}
 			f.Run(time.Second)
 			startFirst = f.injectFault(scenario.ActionKill, survivor)
@@ -101,7 +101,7 @@ func (f *testFleet) requireHeldHistoryOf(expected string) {
 	for range 2 {
 		f.Run(2 * settleTimeout)
 		for _, gateway := range f.listNodes("s00-gateway")[:2] {
-			f.requireState(gateway, ledger.PhaseHeld, expected)
+			f.requireState(gateway, protocol.PhaseHeld, expected)
 		}
 		f.injectFault(scenario.ActionKill, expected)()
 	}
@@ -125,7 +125,7 @@ var meetings = map[string]func(f *testFleet, gateways []string, startFirst func(
 		f.cutPaths(gateways[:1], gateways[1:])
 		startFirst()
 		f.Run(settleTimeout)
-		f.mustCallGateway(gateways[0], f.buildPublish(ledger.Publish{To: "class=gateway"}))
+		f.mustCallGateway(gateways[0], f.buildPublish(protocol.Publish{To: "class=gateway"}))
 		f.SetFilter(nil)
 	},
 	"after the first has run alone for minutes": func(f *testFleet, gateways []string, startFirst func()) {
@@ -145,7 +145,7 @@ func TestLaterRecoveryContinuesWhereverItMeetsAnEarlierOne(t *testing.T) {
 					t.Parallel()
 					f, startFirst := startTwoRecoveries(t, recoveryCounts, true)
 					gateways := f.listNodes("s00-gateway")
-					f.mustCallGateway(gateways[1], &ledger.SetVoters{Names: []string{gateways[1], gateways[3], gateways[4]}[:voterCount]})
+					f.mustCallGateway(gateways[1], &protocol.SetVoters{Names: []string{gateways[1], gateways[3], gateways[4]}[:voterCount]})
 					f.Run(settleTimeout)
 					meet(f, gateways, startFirst)
 					f.requireHeldHistoryOf(gateways[1])
@@ -201,7 +201,7 @@ func TestTwoRecoveriesWithOneNumberStopBothUntilAnOperatorChooses(t *testing.T) 
 				}
 				f.Run(settleTimeout)
 				for _, gateway := range gateways[:2] {
-					f.requireState(gateway, ledger.PhaseHeld, source)
+					f.requireState(gateway, protocol.PhaseHeld, source)
 				}
 			})
 		}
@@ -246,16 +246,16 @@ func TestClosureOfAnExcludedMajorityHoldsTheSiteOnceTheyMeet(t *testing.T) {
 				f.Run(time.Second)
 				endFork(f, leader, followers[1])
 				f.Run(settleTimeout)
-				f.requireState(survivor, ledger.PhaseServing)
+				f.requireState(survivor, protocol.PhaseServing)
 				f.SetFilter(nil)
 				f.Run(settleTimeout)
-				f.requireState(survivor, ledger.PhaseHeld)
-				f.requireState(followers[1], ledger.PhaseHeld)
+				f.requireState(survivor, protocol.PhaseHeld)
+				f.requireState(followers[1], protocol.PhaseHeld)
 				// Each voter and position holds the site once.
 				f.resumeThrough(survivor)
 				f.injectFault(scenario.ActionKill, followers[1])()
 				f.Run(settleTimeout)
-				f.requireState(followers[1], ledger.PhaseServing)
+				f.requireState(followers[1], protocol.PhaseServing)
 			})
 		}
 	}
@@ -263,7 +263,7 @@ func TestClosureOfAnExcludedMajorityHoldsTheSiteOnceTheyMeet(t *testing.T) {
 
 func TestExcludedVotersHoldTheSiteOnlyIfTheyHaveFurtherEntries(t *testing.T) {
 	t.Parallel()
-	for hasFurtherEntries, expected := range map[bool]ledger.Phase{false: ledger.PhaseServing, true: ledger.PhaseHeld} {
+	for hasFurtherEntries, expected := range map[bool]protocol.Phase{false: protocol.PhaseServing, true: protocol.PhaseHeld} {
 		t.Run(fmt.Sprint(hasFurtherEntries), func(t *testing.T) {
 			t.Parallel()
 			f := startFleet(t, fleetOptions{})
@@ -305,7 +305,7 @@ func TestBackupOfAnEarlierHistoryDoesNotReplaceAReinstalledLedger(t *testing.T) 
 	requireNoError(t, f.RestartOnDisk(gateways[0], backup))
 	f.Run(settleTimeout)
 	f.waitUntilRedundant(settleTimeout)
-	f.requireState(gateways[0], ledger.PhaseHeld, "door")
+	f.requireState(gateways[0], protocol.PhaseHeld, "door")
 }
 
 func TestColdStartIsUnattendedOnlyWithEveryOriginalDisk(t *testing.T) {
@@ -317,7 +317,7 @@ func TestColdStartIsUnattendedOnlyWithEveryOriginalDisk(t *testing.T) {
 	f.cutPower(f.listNodes("")...)()
 	restartedAt := f.Now()
 	f.waitUntil(settleTimeout, "the zone is clear", func() bool {
-		return f.mustCallGateway(gateways[0], &ledger.ClearanceQuery{Zone: "z00"}).Clearance.Clear
+		return f.mustCallGateway(gateways[0], &protocol.ClearanceQuery{Zone: "z00"}).Clearance.Clear
 	})
 	if elapsed := f.Now() - restartedAt; elapsed > 5*time.Second {
 		t.Errorf("the zone was clear %v after a power cut, expected at most 5s", elapsed)
@@ -336,13 +336,13 @@ func TestColdStartIsUnattendedOnlyWithEveryOriginalDisk(t *testing.T) {
 	if planned := f.recoverThrough(gateways[2], "s00", charter.Request{}); planned.Continuity != charter.ContinuityMajority || len(planned.Voters) != 3 {
 		t.Errorf("the recovery has the charter %+v, expected three voters of which a majority has its disk", planned)
 	}
-	f.requireState(gateways[2], ledger.PhaseHeld, "door")
+	f.requireState(gateways[2], protocol.PhaseHeld, "door")
 }
 
 // interruptCommand sends request through gateway, and cuts the power of victims after delay.
 func (f *testFleet) interruptCommand(gateway string, request charter.Request, delay time.Duration, victims []string) {
 	f.Enter(gateway, func(now monotonic.Time, target *engine.Engine) {
-		relayrole.Engine{Engine: target}.Call(now, "s00", &ledger.Request{Operation: &ledger.BeginHistory{Request: request}}, func(*ledger.Response) {})
+		relayrole.Engine{Engine: target}.Call(now, "s00", &protocol.Request{Operation: &protocol.BeginHistory{Request: request}}, func(*protocol.Response) {})
 	})
 	f.Run(delay)
 	f.cutPower(victims...)()
@@ -363,11 +363,11 @@ func TestInterruptedStartIsCompletedByARepetition(t *testing.T) {
 				start := charter.Request{Kind: charter.Start}
 				f.interruptCommand(gateways[0], start, delay, gateways[:victimCount])
 				if condition := f.diagnoseSite(gateways[1], "s00").Condition; condition == charter.NeedsStart {
-					f.mustCallGateway(gateways[1], &ledger.BeginHistory{Request: start})
+					f.mustCallGateway(gateways[1], &protocol.BeginHistory{Request: start})
 				} else {
 					f.requireRefusedHistory(gateways[1], start, "has had a history")
 				}
-				f.requireState(gateways[2], ledger.PhaseServing)
+				f.requireState(gateways[2], protocol.PhaseServing)
 			})
 		}
 	}
@@ -393,7 +393,7 @@ func TestInterruptedRecoveryIsCompletedByARepetition(t *testing.T) {
 				if f.diagnoseSite(gateways[0], "s00").Condition != charter.Running {
 					f.recoverThrough(gateways[0], "s00", charter.Request{})
 				}
-				f.requireState(gateways[1], ledger.PhaseHeld, "door")
+				f.requireState(gateways[1], protocol.PhaseHeld, "door")
 				if wait := f.getPhase("s00").RemainingWait; wait == 0 {
 					t.Error("the hold has no wait, although a voter was excluded")
 				}
@@ -411,8 +411,8 @@ func TestRecoveryNeedsNoOtherSite(t *testing.T) {
 	f.cutPaths(f.listNodes("s00"), f.listNodes("s01"))
 	f.cutPower(gateway)()
 	f.recoverAndResume(gateway)
-	f.requireState(gateway, ledger.PhaseServing, "door")
-	f.requireConfirmedWithin(isolationLimit, ledger.Publish{})
+	f.requireState(gateway, protocol.PhaseServing, "door")
+	f.requireConfirmedWithin(isolationLimit, protocol.Publish{})
 
 	f.SetFilter(nil)
 	f.Run(settleTimeout)
@@ -422,7 +422,7 @@ func TestRecoveryNeedsNoOtherSite(t *testing.T) {
 			t.Errorf("%s follows history %v, expected the recovered one, %v", other, actual, own)
 		}
 	}
-	f.requireConfirmedWithin(settleTimeout, ledger.Publish{Sender: "s01/safety"})
+	f.requireConfirmedWithin(settleTimeout, protocol.Publish{Sender: "s01/safety"})
 }
 
 func TestSiteWhoseVotersAreAllLostIsRecoveredOnItsOtherGateways(t *testing.T) {
@@ -455,7 +455,7 @@ func TestReplacedVoterGivesUpItsLog(t *testing.T) {
 	f.changeVoters(settleTimeout, "s00", gateways[:3]...)
 	f.cutPower(gateways...)()
 	f.Run(settleTimeout)
-	f.requireState(gateways[0], ledger.PhaseServing, "door")
+	f.requireState(gateways[0], protocol.PhaseServing, "door")
 }
 
 // The old disk has a quorum by itself, so it begins an epoch before it hears of the others. They cannot explain that epoch.
@@ -471,9 +471,9 @@ func TestSoleVoterWhoseDiskPredatesTheOthersHaltsThemWithoutALoss(t *testing.T) 
 	f.closeZoneAs(gateways[0], "door")
 	requireNoError(t, f.RestartOnDisk(gateways[0], volume))
 	f.Run(settleTimeout)
-	f.requireState(gateways[0], ledger.PhaseHalted, "door")
+	f.requireState(gateways[0], protocol.PhaseHalted, "door")
 	f.recoverAndResume(gateways[0])
-	f.requireState(gateways[0], ledger.PhaseServing, "door")
+	f.requireState(gateways[0], protocol.PhaseServing, "door")
 }
 
 func TestNewerRosterHaltsVotersThatWereRolledBack(t *testing.T) {
@@ -484,7 +484,7 @@ func TestNewerRosterHaltsVotersThatWereRolledBack(t *testing.T) {
 	for _, voter := range gateways[:3] {
 		volumes = append(volumes, f.GetDisk(voter).Clone())
 	}
-	f.mustCallGateway(gateways[0], &ledger.RevokeToken{ID: "leaked"})
+	f.mustCallGateway(gateways[0], &protocol.RevokeToken{ID: "leaked"})
 	f.Run(time.Second)
 	restart := f.injectFault(scenario.ActionKill, gateways[:3]...)
 	for index, volume := range volumes {
@@ -492,11 +492,11 @@ func TestNewerRosterHaltsVotersThatWereRolledBack(t *testing.T) {
 	}
 	restart()
 	f.Run(settleTimeout)
-	f.requireState(gateways[0], ledger.PhaseHalted)
+	f.requireState(gateways[0], protocol.PhaseHalted)
 	if planned := f.recoverSite("s00"); planned.Continuity != charter.ContinuityUnknown {
 		t.Errorf("the recovery of a halted ledger has the continuity %d", planned.Continuity)
 	}
-	f.requireState(gateways[0], ledger.PhaseHeld)
+	f.requireState(gateways[0], protocol.PhaseHeld)
 	if !f.getGossipedRoster(gateways[0], "s00").IsTokenRevoked("leaked") {
 		t.Error("the recovery has revived the token")
 	}

@@ -6,14 +6,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/storage/store"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
 // smallCacheLimits move every message to the disk after 2 s.
-var smallCacheLimits = ledger.Limits{MessageCacheBytes: 1}
+var smallCacheLimits = protocol.Limits{MessageCacheBytes: 1}
 
 func (f *testFleet) listFilesContaining(name, part string) []string {
 	return slices.DeleteFunc(f.listFiles(f.GetDisk(name)), func(fileName string) bool { return !strings.Contains(fileName, part) })
@@ -22,14 +22,14 @@ func (f *testFleet) listFilesContaining(name, part string) []string {
 // In memory, each of these messages takes over 1 KiB, so the limit would refuse the 900th.
 func TestMemoryLimitAdmitsMoreMessagesThanFitInMemory(t *testing.T) {
 	t.Parallel()
-	f := startFleet(t, fleetOptions{sites: slices.Repeat([]string{"{gateway: 3, robot: 1}"}, 6), limits: ledger.Limits{MaxMessageMemoryBytes: 1 << 20}})
+	f := startFleet(t, fleetOptions{sites: slices.Repeat([]string{"{gateway: 3, robot: 1}"}, 6), limits: protocol.Limits{MaxMessageMemoryBytes: 1 << 20}})
 	start := f.injectFault(scenario.ActionKill, "s05-robot-0000")
 	var ids []message.ID
 	for range 15 {
-		ids = append(ids, f.publishMany(100, ledger.Publish{To: "class=robot", Priority: message.Normal, Size: 16})...)
+		ids = append(ids, f.publishMany(100, protocol.Publish{To: "class=robot", Priority: message.Normal, Size: 16})...)
 		f.Run(time.Second)
 	}
-	f.requirePeerState(ids[0], "s05-robot-0000", ledger.PeerPending, ledger.ReasonNone)
+	f.requirePeerState(ids[0], "s05-robot-0000", protocol.PeerPending, protocol.ReasonNone)
 	start()
 	f.waitUntilComplete(time.Minute, ids[0], ids[len(ids)-1])
 	f.requireLog(formatIDs(ids...), "s05-robot-0000")
@@ -49,7 +49,7 @@ func TestReturningRobotGetsEveryMessageDespiteUnreadablePages(t *testing.T) {
 			start := f.injectFault(scenario.ActionKill, robot1)
 			var ids []message.ID
 			for range 3 {
-				ids = append(ids, f.publishMany(60, ledger.Publish{})...)
+				ids = append(ids, f.publishMany(60, protocol.Publish{})...)
 				f.Run(6 * time.Second)
 			}
 			damaged := relay
@@ -76,11 +76,11 @@ func TestColdStartDoesNotSendAnUnchangedFeedAgain(t *testing.T) {
 	const messageCount, remoteRobot = 200, "s01-robot-0000"
 	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3}", "{gateway: 3, relay: 1, robot: 1}"}, limits: smallCacheLimits})
 	start := f.injectFault(scenario.ActionKill, remoteRobot)
-	template := ledger.Publish{To: "class=robot", Priority: message.Normal, Size: 16}
+	template := protocol.Publish{To: "class=robot", Priority: message.Normal, Size: 16}
 	ids := f.publishMany(messageCount, template)
 	f.Run(settleTimeout)
 	f.cutPower(f.listNodes("s00")...)()
-	f.waitUntilComplete(time.Minute, f.publishMessage(ledger.Publish{Sender: "s00/probes", To: "site=s01,class!=robot"}))
+	f.waitUntilComplete(time.Minute, f.publishMessage(protocol.Publish{Sender: "s00/probes", To: "site=s01,class!=robot"}))
 	for _, name := range f.listNodes("s01") {
 		if f.countLogLines(name, "copying a feed from its start") > 0 {
 			t.Errorf("%s has copied the whole feed again", name)
@@ -97,7 +97,7 @@ func TestRelayDropsAFeedThatTheRestoredLedgerDoesNotContinue(t *testing.T) {
 	const remoteRobot = "s01-robot-0000"
 	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3}", "{gateway: 3, robot: 1}"}, limits: smallCacheLimits})
 	start := f.injectFault(scenario.ActionKill, remoteRobot)
-	template := ledger.Publish{To: "class=robot"}
+	template := protocol.Publish{To: "class=robot"}
 	var ids []message.ID
 	for range 2 {
 		ids = append(ids, f.publishMany(50, template)...)
@@ -126,12 +126,12 @@ func TestRelayDropsAFeedThatTheRestoredLedgerDoesNotContinue(t *testing.T) {
 func TestRestartedRelaysIndexALongFeedWhileItChanges(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, fleetOptions{
-		sites: []string{"{gateway: 3, relay: 1, robot: 3}"}, robotClass: fastRobotClass, limits: ledger.Limits{MessageCacheBytes: 256 << 10, History: time.Second},
+		sites: []string{"{gateway: 3, relay: 1, robot: 3}"}, robotClass: fastRobotClass, limits: protocol.Limits{MessageCacheBytes: 256 << 10, History: time.Second},
 	})
 	start := f.injectFault(scenario.ActionKill, robot1)
-	template := ledger.Publish{To: "name=" + robot1, Size: 16}
+	template := protocol.Publish{To: "name=" + robot1, Size: 16}
 	ids := f.publishMany(9000, template)
-	f.publishMany(500, ledger.Publish{Sender: "s00/brief", To: "name=" + robot2, Size: 16, Retention: time.Second})
+	f.publishMany(500, protocol.Publish{Sender: "s00/brief", To: "name=" + robot2, Size: 16, Retention: time.Second})
 	f.cutPower(excludeNames(f.listNodes(""), f.listNodes("s00-robot")...)...)()
 	start()
 	ids = append(ids, f.publishMany(500, template)...)

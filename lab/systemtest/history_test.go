@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
@@ -25,7 +25,7 @@ func TestWipedVotersDoNotReturnToTheInitialPositions(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
 			f := startFleet(t, fleetOptions{sites: test.sites})
-			f.requireConfirmedWithin(settleTimeout, ledger.Publish{To: test.to})
+			f.requireConfirmedWithin(settleTimeout, protocol.Publish{To: test.to})
 			restarts := []func(){f.injectFault(scenario.ActionWipe, f.listNodes("s00-gateway")...)}
 			for prefix, action := range test.faults {
 				restarts = append(restarts, f.injectFault(action, f.listNodes(prefix)...))
@@ -35,7 +35,7 @@ func TestWipedVotersDoNotReturnToTheInitialPositions(t *testing.T) {
 				restart()
 			}
 			f.recoverWipedSite("s00")
-			closure := f.publishMessage(ledger.Publish{To: "site=s00,class=robot", Subject: "z00", Retention: time.Hour})
+			closure := f.publishMessage(protocol.Publish{To: "site=s00,class=robot", Subject: "z00", Retention: time.Hour})
 			for end := f.Now() + settleTimeout; f.Now() < end; f.Run(pollInterval) {
 				if clearance := f.getClearance(closure); clearance.Clear {
 					t.Fatalf("t=%v: clearance is %+v before the positions were sent again", f.Now(), clearance)
@@ -50,12 +50,12 @@ func TestWipedVotersDoNotReturnToTheInitialPositions(t *testing.T) {
 func TestAnotherSiteServesARelayWhoseGatewayIsDead(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 1, relay: 2, robot: 1}", defaultSite}})
-	remote := ledger.Publish{Sender: "s01/orders", To: "site=s00,class!=gateway"}
+	remote := protocol.Publish{Sender: "s01/orders", To: "site=s00,class!=gateway"}
 	f.requireConfirmedWithin(time.Second, remote)
 	restart := f.injectFault(scenario.ActionKill, f.listNodes("s00-gateway")...)
 	f.requireConfirmedWithin(isolationLimit, remote)
 	remote.Size = 100_000
 	f.requireConfirmedWithin(isolationLimit, remote)
 	restart()
-	f.requireConfirmedWithin(settleTimeout, ledger.Publish{To: "site=s00"})
+	f.requireConfirmedWithin(settleTimeout, protocol.Publish{To: "site=s00"})
 }

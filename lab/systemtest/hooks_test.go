@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/node/engine"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
@@ -14,10 +14,10 @@ import (
 // changeVoters makes names the voters of site, and waits until the ledger reports all of them as caught up.
 func (f *testFleet) changeVoters(timeout time.Duration, site string, names ...string) {
 	f.t.Helper()
-	f.mustCall(site, ledger.Request{Operation: &ledger.SetVoters{Names: names}})
+	f.mustCall(site, protocol.Request{Operation: &protocol.SetVoters{Names: names}})
 	f.waitUntil(timeout, "the new voters of "+site+" are in force", func() bool {
-		voters := f.mustCall(site, ledger.Request{Operation: &ledger.HealthQuery{}}).Health.Voters
-		return len(voters) == len(names) && !slices.ContainsFunc(voters, func(voter ledger.VoterHealth) bool {
+		voters := f.mustCall(site, protocol.Request{Operation: &protocol.HealthQuery{}}).Health.Voters
+		return len(voters) == len(names) && !slices.ContainsFunc(voters, func(voter protocol.VoterHealth) bool {
 			return voter.Recovering || !slices.Contains(names, voter.Name)
 		})
 	})
@@ -29,7 +29,7 @@ func TestLedgerWorksWithoutAReplacedVoter(t *testing.T) {
 	gateways := f.listNodes("s00-gateway")
 	f.changeVoters(settleTimeout, "s00", gateways[1:]...)
 	f.injectFault(scenario.ActionKill, gateways[:2]...)
-	f.requireConfirmedWithin(settleTimeout, ledger.Publish{})
+	f.requireConfirmedWithin(settleTimeout, protocol.Publish{})
 }
 
 func TestStopClockFaultStopsTheMonotonicClock(t *testing.T) {

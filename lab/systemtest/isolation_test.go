@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/node/engine"
 	"github.com/kernwick/kernwick/internal/node/relayrole"
@@ -16,7 +16,7 @@ import (
 
 // newTraffic returns 50 messages a second to the first site's robots.
 func newTraffic(gateway string, receivers ...string) *traffic {
-	return &traffic{template: ledger.Publish{Size: 256}, gateway: gateway, interval: 20 * time.Millisecond, receivers: receivers}
+	return &traffic{template: protocol.Publish{Size: 256}, gateway: gateway, interval: 20 * time.Millisecond, receivers: receivers}
 }
 
 func TestPausedRobotCostsNoMemoryAndLosesNothing(t *testing.T) {
@@ -24,7 +24,7 @@ func TestPausedRobotCostsNoMemoryAndLosesNothing(t *testing.T) {
 	publishBacklog := func(isPaused bool) (f *testFleet, ids []message.ID, resume func(), heapBytes int64) {
 		before := measureHeap()
 		f = startFleet(t, fleetOptions{robotClass: fastRobotClass, discardsLog: true})
-		template := ledger.Publish{To: "name=" + robot2, Size: messageBytes, Priority: message.Normal}
+		template := protocol.Publish{To: "name=" + robot2, Size: messageBytes, Priority: message.Normal}
 		resume = f.injectFault(scenario.ActionPause, robot1)
 		if isPaused {
 			template.To = "name in (" + robot1 + "," + robot2 + ")"
@@ -39,7 +39,7 @@ func TestPausedRobotCostsNoMemoryAndLosesNothing(t *testing.T) {
 	if limit := int64(messageCount * messageBytes / 2); heapBytes-baselineBytes > limit {
 		t.Errorf("the paused target costs %d B, expected at most %d", heapBytes-baselineBytes, limit)
 	}
-	f.requirePeerState(ids[0], robot1, ledger.PeerPending, ledger.ReasonNone)
+	f.requirePeerState(ids[0], robot1, protocol.PeerPending, protocol.ReasonNone)
 	resume()
 	f.waitUntilComplete(time.Minute, ids[messageCount-1], ids[0])
 	f.requireLog(formatIDs(ids...), robot1, robot2)
@@ -47,12 +47,12 @@ func TestPausedRobotCostsNoMemoryAndLosesNothing(t *testing.T) {
 
 func TestExhaustedRetentionRejectsPublishesAndKeepsTheSafetyReserve(t *testing.T) {
 	t.Parallel()
-	f := startFleet(t, fleetOptions{limits: ledger.Limits{MaxRetainedBytes: 100_000}})
+	f := startFleet(t, fleetOptions{limits: protocol.Limits{MaxRetainedBytes: 100_000}})
 	resume := f.injectFault(scenario.ActionPause, robot1)
-	bulk := ledger.Publish{Size: 10_000, Priority: message.Bulk}
+	bulk := protocol.Publish{Size: 10_000, Priority: message.Bulk}
 	ids := f.publishMany(9, bulk)
-	f.requirePublishError(bulk, ledger.NoCapacity)
-	ids = append(ids, f.publishMessage(ledger.Publish{}))
+	f.requirePublishError(bulk, protocol.NoCapacity)
+	ids = append(ids, f.publishMessage(protocol.Publish{}))
 	resume()
 	f.waitUntilComplete(settleTimeout, ids...)
 	f.requireLog(formatIDs(ids...), robot1)
@@ -104,26 +104,26 @@ func TestStreamThroughAGatewayWithSlowRepliesEnds(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, fleetOptions{})
 	f.injectFault(scenario.ActionPause, robot1)
-	id := f.publishMessage(ledger.Publish{})
+	id := f.publishMessage(protocol.Publish{})
 	followers := excludeNames(f.listNodes("s00-gateway"), f.findLeader("s00"))
-	errs := map[string]*ledger.Error{}
+	errs := map[string]*protocol.Error{}
 	for _, gateway := range followers {
 		f.Enter(gateway, func(now monotonic.Time, target *engine.Engine) {
-			request := &ledger.Request{Operation: &ledger.StatusQuery{ID: id, Watch: true}}
-			relayrole.Engine{Engine: target}.Call(now, "s00", request, func(response *ledger.Response) { errs[gateway] = response.Err })
+			request := &protocol.Request{Operation: &protocol.StatusQuery{ID: id, Watch: true}}
+			relayrole.Engine{Engine: target}.Call(now, "s00", request, func(response *protocol.Response) { errs[gateway] = response.Err })
 		})
 	}
 	f.Run(time.Second)
 	// Acknowledgements pass, so the link stays responsive while the replies wait behind a large one.
 	slow, healthy := followers[0], followers[1]
 	f.SetFilter(func(_, to *scenario.Node, data []byte) bool { return to.Name != slow || len(data) < 200 })
-	f.publishMessage(ledger.Publish{Size: 1000})
+	f.publishMessage(protocol.Publish{Size: 1000})
 	f.Enter(slow, func(now monotonic.Time, target *engine.Engine) {
-		relayrole.Engine{Engine: target}.Call(now, "s00", &ledger.Request{Operation: &ledger.HealthQuery{}}, func(*ledger.Response) {})
+		relayrole.Engine{Engine: target}.Call(now, "s00", &protocol.Request{Operation: &protocol.HealthQuery{}}, func(*protocol.Response) {})
 	})
 	f.waitUntil(1200*time.Millisecond, "the stream ends", func() bool { return errs[slow] != nil })
 	f.Run(time.Second)
-	if errs[slow].Code != ledger.Unavailable || errs[healthy] != nil {
+	if errs[slow].Code != protocol.Unavailable || errs[healthy] != nil {
 		t.Errorf("the streams ended with %v and %v, expected Unavailable and no error", errs[slow], errs[healthy])
 	}
 }
@@ -149,7 +149,7 @@ func TestLeafThatLosesBothRelaysFindsAThird(t *testing.T) {
 			}
 			gateway := excludeNames(f.listNodes("s00-gateway"), relays...)[0]
 			f.requireIsolation(newTraffic(gateway, robot1, robot2, robot3), 4*time.Second, func() { f.injectFault(action, relays...) })
-			f.waitUntilComplete(isolationLimit, f.publishMessage(ledger.Publish{}))
+			f.waitUntilComplete(isolationLimit, f.publishMessage(protocol.Publish{}))
 		})
 	}
 }

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/knownbug"
-	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/ledger/charter"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
@@ -33,7 +33,7 @@ func TestCutOffGatewayGivesNoAnswerWithoutALaterClosure(t *testing.T) {
 			f.recoverThrough(gateways[0], "s00", charter.Request{})
 		}
 		f.closeZoneAs(gateways[1], "door")
-		response := f.tryCall(gateways[0], "s00", ledger.Request{Operation: &ledger.ZonesQuery{}}, 2*settleTimeout)
+		response := f.tryCall(gateways[0], "s00", protocol.Request{Operation: &protocol.ZonesQuery{}}, 2*settleTimeout)
 		if response != nil && response.Err == nil && len(response.Zones.Zones[0].Holders) == 0 {
 			return fmt.Errorf("%s answers that z00 has no holder", gateways[0])
 		}
@@ -47,19 +47,19 @@ func TestRecoveredTailOfADeposedLeaderReachesItsTarget(t *testing.T) {
 		leader := f.findLeader("s00")
 		followers := excludeNames(f.listNodes("s00-gateway"), leader)
 		f.cutPaths([]string{leader}, f.listNodes(""))
-		recovered := f.buildPublish(ledger.Publish{Priority: message.Normal})
-		if response := f.tryCall(leader, "s00", ledger.Request{Operation: recovered}, 2*time.Second); response != nil && response.Err == nil {
+		recovered := f.buildPublish(protocol.Publish{Priority: message.Normal})
+		if response := f.tryCall(leader, "s00", protocol.Request{Operation: recovered}, 2*time.Second); response != nil && response.Err == nil {
 			t.Fatalf("the cut-off leader has accepted %s", response.Status.ID)
 		}
 		if isSequenceReused {
-			f.mustCallGateway(followers[0], f.buildPublish(ledger.Publish{Priority: message.Normal}))
+			f.mustCallGateway(followers[0], f.buildPublish(protocol.Publish{Priority: message.Normal}))
 			f.waitUntil(settleTimeout, "the robot has the message of the new leader", func() bool { return len(f.ListHandoffs(robot1)) > 0 })
 		}
 		f.injectFault(scenario.ActionKill, followers...)
 		f.SetFilter(nil)
 		f.recoverThrough(leader, "s00", charter.Request{})
 		f.Run(15 * time.Second)
-		if list := f.mustCallGateway(leader, &ledger.ListQuery{Sender: defaultSender}).List; len(list.Messages) != 1 {
+		if list := f.mustCallGateway(leader, &protocol.ListQuery{Sender: defaultSender}).List; len(list.Messages) != 1 {
 			t.Fatalf("the recovered ledger has %d messages of %s, expected 1", len(list.Messages), defaultSender)
 		}
 		for _, handoff := range f.ListHandoffs(robot1) {
@@ -80,7 +80,7 @@ func TestLedgerServesWhileTwoOfThreeVotersRun(t *testing.T) {
 			f.injectFault(scenario.ActionKill, gateways[1])()
 		}
 		f.Run(2 * settleTimeout)
-		response := f.tryCall(gateways[2], "s00", ledger.Request{Operation: &ledger.CloseZone{Zone: "z00", Holder: "door"}}, 2*settleTimeout)
+		response := f.tryCall(gateways[2], "s00", protocol.Request{Operation: &protocol.CloseZone{Zone: "z00", Holder: "door"}}, 2*settleTimeout)
 		if response == nil || response.Err != nil {
 			return fmt.Errorf("the response to a close is %+v", response)
 		}
@@ -91,9 +91,9 @@ func TestLedgerServesWhileTwoOfThreeVotersRun(t *testing.T) {
 func TestPurgedSendersLeaveRoomForNewOnes(t *testing.T) {
 	const maxSenderCount = 4096
 	expectFailureOnlyWithTrigger(t, "K21", func(areNamesUnique bool) error {
-		f := startFleet(t, fleetOptions{robotClass: fastRobotClass, limits: ledger.Limits{History: 2 * time.Second}, discardsLog: true})
-		newOrder := func(number int) ledger.Publish {
-			return ledger.Publish{Sender: message.Sender(fmt.Sprint("s00/order-", number)), To: "name=" + robot1, Size: 8, Retention: time.Second}
+		f := startFleet(t, fleetOptions{robotClass: fastRobotClass, limits: protocol.Limits{History: 2 * time.Second}, discardsLog: true})
+		newOrder := func(number int) protocol.Publish {
+			return protocol.Publish{Sender: message.Sender(fmt.Sprint("s00/order-", number)), To: "name=" + robot1, Size: 8, Retention: time.Second}
 		}
 		for number := range maxSenderCount {
 			if !areNamesUnique {
@@ -102,12 +102,12 @@ func TestPurgedSendersLeaveRoomForNewOnes(t *testing.T) {
 			f.publishMessage(newOrder(number))
 		}
 		f.waitUntil(time.Minute, "every message is purged", func() bool {
-			return len(f.mustCall("s00", ledger.Request{Operation: &ledger.ListQuery{}}).List.Messages) == 0
+			return len(f.mustCall("s00", protocol.Request{Operation: &protocol.ListQuery{}}).List.Messages) == 0
 		})
-		err := f.callLedger("s00", ledger.Request{Operation: f.buildPublish(newOrder(maxSenderCount))}).Err
+		err := f.callLedger("s00", protocol.Request{Operation: f.buildPublish(newOrder(maxSenderCount))}).Err
 		if err == nil {
 			return nil
-		} else if err.Code != ledger.NoCapacity {
+		} else if err.Code != protocol.NoCapacity {
 			t.Fatal(err)
 		}
 		return err
@@ -120,7 +120,7 @@ func TestEveryGatewayRefusesARevokedToken(t *testing.T) {
 		if isCutOff {
 			f.cutPaths(f.listNodes("s00"), f.listNodes("s01"))
 		}
-		f.mustCall("s00", ledger.Request{Operation: &ledger.RevokeToken{ID: "leaked"}})
+		f.mustCall("s00", protocol.Request{Operation: &protocol.RevokeToken{ID: "leaked"}})
 		f.Run(5 * time.Second)
 		unaware := slices.DeleteFunc(f.listNodes("s01-gateway"), func(gateway string) bool {
 			return f.getGossipedRoster(gateway, "s00").IsTokenRevoked("leaked")

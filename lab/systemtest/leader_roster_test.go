@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/node/engine"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
@@ -16,7 +16,7 @@ func TestWipedGatewayLoadsRevocationsBeforeItAuthorizes(t *testing.T) {
 	f := startFleet(t, fleetOptions{sites: []string{defaultSite, defaultSite}})
 	sites := []string{"s00", "s01"}
 	for _, site := range sites {
-		f.mustCall(site, ledger.Request{Operation: &ledger.RevokeToken{ID: site}})
+		f.mustCall(site, protocol.Request{Operation: &protocol.RevokeToken{ID: site}})
 	}
 	f.Run(time.Second)
 	isLoaded := func() bool { return !f.GetHealth(gateway).IsLoadingRosters }

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/node/engine"
 	"github.com/kernwick/kernwick/internal/node/relayrole"
@@ -21,16 +21,18 @@ const streamEndLimit = 700 * time.Millisecond
 // statusStream is a watch of one message through one gateway.
 type statusStream struct {
 	eventCount int
-	err        *ledger.Error
+	err        *protocol.Error
 }
 
-func (s *statusStream) isUnavailable() bool { return s.err != nil && s.err.Code == ledger.Unavailable }
+func (s *statusStream) isUnavailable() bool {
+	return s.err != nil && s.err.Code == protocol.Unavailable
+}
 
 func (f *testFleet) openStatusStream(gateway string, id message.ID) *statusStream {
 	stream := &statusStream{}
 	f.Enter(gateway, func(now monotonic.Time, target *engine.Engine) {
-		request := &ledger.Request{Operation: &ledger.StatusQuery{ID: id, Watch: true}}
-		relayrole.Engine{Engine: target}.Call(now, id.Sender.Site(), request, func(response *ledger.Response) {
+		request := &protocol.Request{Operation: &protocol.StatusQuery{ID: id, Watch: true}}
+		relayrole.Engine{Engine: target}.Call(now, id.Sender.Site(), request, func(response *protocol.Response) {
 			stream.eventCount, stream.err = stream.eventCount+1, response.Err
 		})
 	})
@@ -40,7 +42,7 @@ func (f *testFleet) openStatusStream(gateway string, id message.ID) *statusStrea
 // publishPendingMessage returns a message whose streams do not end by themselves.
 func (f *testFleet) publishPendingMessage() message.ID {
 	f.injectFault(scenario.ActionPause, robot1)
-	return f.publishMessage(ledger.Publish{})
+	return f.publishMessage(protocol.Publish{})
 }
 
 func TestStreamThroughAnIsolatedLeaderEndsAndOthersOutlastTheElection(t *testing.T) {
@@ -86,9 +88,9 @@ func TestStreamOfADistantLedgerStaysOpen(t *testing.T) {
 
 // startSerialPublisher keeps one publish of size bytes in flight through gateway, as a sender does.
 func (f *testFleet) startSerialPublisher(gateway string, sender message.Sender, size uint32) {
-	publish := f.buildPublish(ledger.Publish{Sender: sender, To: "name=" + robot1, Size: size})
+	publish := f.buildPublish(protocol.Publish{Sender: sender, To: "name=" + robot1, Size: size})
 	f.Enter(gateway, func(now monotonic.Time, target *engine.Engine) {
-		relayrole.Engine{Engine: target}.Call(now, sender.Site(), &ledger.Request{Operation: publish}, func(*ledger.Response) {
+		relayrole.Engine{Engine: target}.Call(now, sender.Site(), &protocol.Request{Operation: publish}, func(*protocol.Response) {
 			f.Schedule(10*time.Millisecond, func() { f.startSerialPublisher(gateway, sender, size) })
 		})
 	})
@@ -171,11 +173,11 @@ func TestRestartedVoterCountsWithinASecond(t *testing.T) {
 			f.runTraffic(stream, 2*time.Second)
 			restart()
 			t.Log("admitted after", f.waitUntil(time.Second, "the voter is admitted", func() bool {
-				voters := f.mustCall("s00", ledger.Request{Operation: &ledger.HealthQuery{}}).Health.Voters
-				return !slices.ContainsFunc(voters, func(voter ledger.VoterHealth) bool { return !voter.Reachable || voter.Recovering })
+				voters := f.mustCall("s00", protocol.Request{Operation: &protocol.HealthQuery{}}).Health.Voters
+				return !slices.ContainsFunc(voters, func(voter protocol.VoterHealth) bool { return !voter.Reachable || voter.Recovering })
 			}))
 			f.injectFault(scenario.ActionPause, leader)
-			f.requireConfirmedWithin(isolationLimit, ledger.Publish{})
+			f.requireConfirmedWithin(isolationLimit, protocol.Publish{})
 		})
 	}
 }

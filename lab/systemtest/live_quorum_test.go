@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
@@ -17,8 +17,8 @@ func TestRecoveryIsRefusedWhileARelayReachesTheQuorum(t *testing.T) {
 	isolated := excludeNames(majority, f.findLeader("s00"))[0]
 	f.cutPaths([]string{isolated}, excludeNames(majority, isolated))
 	f.Run(settleTimeout)
-	response := f.tryCall(isolated, "s00", ledger.Request{Operation: newRecovery()}, settleTimeout)
-	if response == nil || response.Err == nil || response.Err.Code != ledger.Conflict {
+	response := f.tryCall(isolated, "s00", protocol.Request{Operation: newRecovery()}, settleTimeout)
+	if response == nil || response.Err == nil || response.Err.Code != protocol.Conflict {
 		t.Errorf("the recovery on %s was answered with %+v, expected a conflict", isolated, response)
 	}
 }
@@ -35,8 +35,8 @@ func TestRecoveryIsRefusedWhileAnotherSurvivorHearsOfTheQuorum(t *testing.T) {
 		return !isCut(from.Name, to.Name) && !isCut(to.Name, from.Name)
 	})
 	f.Run(settleTimeout)
-	response := f.tryCall(called, "s00", ledger.Request{Operation: newRecovery()}, settleTimeout)
-	if response == nil || response.Err == nil || response.Err.Code != ledger.Conflict {
+	response := f.tryCall(called, "s00", protocol.Request{Operation: newRecovery()}, settleTimeout)
+	if response == nil || response.Err == nil || response.Err.Code != protocol.Conflict {
 		t.Errorf("the recovery on %s was answered with %+v, expected a conflict", called, response)
 	}
 }
@@ -48,17 +48,17 @@ func TestOldMajorityClearsNoZoneForARobotOfTheRecoveredLedger(t *testing.T) {
 	f.cutPaths([]string{gateways[0], robot1}, gateways[1:])
 	f.recoverAndResume(gateways[0])
 	for _, name := range gateways[1:] {
-		f.mustCallGateway(gateways[0], &ledger.Remove{Name: name})
+		f.mustCallGateway(gateways[0], &protocol.Remove{Name: name})
 	}
-	f.mustCallGateway(gateways[1], &ledger.SetPositions{Positions: map[string][]string{robot1: {"z01"}}, TTL: time.Minute})
-	f.mustCallGateway(gateways[1], &ledger.CloseZone{Zone: "z00", Holder: "door"})
+	f.mustCallGateway(gateways[1], &protocol.SetPositions{Positions: map[string][]string{robot1: {"z01"}}, TTL: time.Minute})
+	f.mustCallGateway(gateways[1], &protocol.CloseZone{Zone: "z00", Holder: "door"})
 	f.Run(settleTimeout)
-	clearance := f.mustCallGateway(gateways[1], &ledger.ClearanceQuery{Zone: "z00"}).Clearance
+	clearance := f.mustCallGateway(gateways[1], &protocol.ClearanceQuery{Zone: "z00"}).Clearance
 	if zones := f.readDeviceZones(robot1); zones.ValidFor <= 0 || slices.Contains(zones.State.Closed, "z00") {
 		t.Fatalf("the robot has the zones %+v, expected a current state in which z00 is open", zones)
 	}
-	if clearance.Clear || clearance.Cause != ledger.CausePossibleFork {
-		t.Errorf("the old majority answers %+v, expected the cause %s", clearance, ledger.CausePossibleFork)
+	if clearance.Clear || clearance.Cause != protocol.CausePossibleFork {
+		t.Errorf("the old majority answers %+v, expected the cause %s", clearance, protocol.CausePossibleFork)
 	}
 }
 
@@ -66,18 +66,18 @@ func TestConfirmationEndsWhenTheRobotLeavesForARecoveredLedger(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3, robot: 1}"}, zoneCount: 2, hasZoneState: true})
 	gateways := f.listNodes("s00-gateway")
-	f.mustCallGateway(gateways[1], &ledger.SetPositions{Positions: map[string][]string{robot1: {"z00"}}, TTL: time.Minute})
-	f.mustCallGateway(gateways[1], &ledger.CloseZone{Zone: "z00", Holder: "door"})
+	f.mustCallGateway(gateways[1], &protocol.SetPositions{Positions: map[string][]string{robot1: {"z00"}}, TTL: time.Minute})
+	f.mustCallGateway(gateways[1], &protocol.CloseZone{Zone: "z00", Holder: "door"})
 	f.Run(settleTimeout)
-	query := &ledger.ClearanceQuery{Zone: "z00"}
+	query := &protocol.ClearanceQuery{Zone: "z00"}
 	if clearance := f.mustCallGateway(gateways[1], query).Clearance; !clearance.Clear {
 		t.Fatalf("the clearance before the partition is %+v, expected clear", clearance)
 	}
 	f.cutPaths([]string{gateways[0], robot1}, gateways[1:])
 	f.recoverAndResume(gateways[0])
-	f.mustCallGateway(gateways[1], &ledger.SetPositions{Positions: map[string][]string{robot1: {"z00"}}, TTL: time.Minute})
-	if clearance := f.mustCallGateway(gateways[1], query).Clearance; clearance.Cause != ledger.CausePossibleFork {
-		t.Errorf("the old majority answers %+v, expected the cause %s", clearance, ledger.CausePossibleFork)
+	f.mustCallGateway(gateways[1], &protocol.SetPositions{Positions: map[string][]string{robot1: {"z00"}}, TTL: time.Minute})
+	if clearance := f.mustCallGateway(gateways[1], query).Clearance; clearance.Cause != protocol.CausePossibleFork {
+		t.Errorf("the old majority answers %+v, expected the cause %s", clearance, protocol.CausePossibleFork)
 	}
 }
 
@@ -89,9 +89,9 @@ func startForkWithSplitRobots(t *testing.T) (f *testFleet) {
 	f.Run(settleTimeout)
 	f.mustCallGateway(gateways[0], newRecovery())
 	for _, gateway := range gateways[:2] {
-		f.mustCallGateway(gateway, &ledger.SetPositions{Positions: map[string][]string{robots[0]: {"z01"}, robots[1]: {"z01"}}, TTL: time.Minute})
+		f.mustCallGateway(gateway, &protocol.SetPositions{Positions: map[string][]string{robots[0]: {"z01"}, robots[1]: {"z01"}}, TTL: time.Minute})
 	}
-	f.mustCallGateway(gateways[1], &ledger.CloseZone{Zone: "z00", Holder: "door"})
+	f.mustCallGateway(gateways[1], &protocol.CloseZone{Zone: "z00", Holder: "door"})
 	f.Run(settleTimeout)
 	return f
 }
@@ -102,10 +102,10 @@ func TestRecoveredLedgerNeitherClearsNorResumesWithoutARobotOfTheOldMajority(t *
 	recovered, cutOff := f.listNodes("s00-gateway")[0], f.listNodes("s00-robot")[1]
 	f.closeZoneAs(recovered, "door")
 	f.Run(2 * time.Minute)
-	if clearance := f.mustCallGateway(recovered, &ledger.ClearanceQuery{Zone: "z00"}).Clearance; clearance.Cause != ledger.CauseHeld {
-		t.Errorf("the recovered ledger answers %+v, expected the cause %s", clearance, ledger.CauseHeld)
+	if clearance := f.mustCallGateway(recovered, &protocol.ClearanceQuery{Zone: "z00"}).Clearance; clearance.Cause != protocol.CauseHeld {
+		t.Errorf("the recovered ledger answers %+v, expected the cause %s", clearance, protocol.CauseHeld)
 	}
-	response := f.tryCall(recovered, "s00", ledger.Request{Operation: &ledger.Resume{}}, settleTimeout)
+	response := f.tryCall(recovered, "s00", protocol.Request{Operation: &protocol.Resume{}}, settleTimeout)
 	if response == nil || response.Err == nil || !strings.Contains(response.Err.Detail, cutOff+" has not reached") {
 		t.Errorf("the resume was answered with %+v, expected a refusal that names %s", response, cutOff)
 	}
@@ -119,8 +119,8 @@ func TestRobotOfTheRecoveredLedgerHaltsTheOldMajorityOnContact(t *testing.T) {
 	f.resumeThrough(gateways[0])
 	f.cutPaths(gateways[:1], append(robots, gateways[1:]...))
 	f.Run(settleTimeout)
-	if clearance := f.mustCallGateway(gateways[1], &ledger.ClearanceQuery{Zone: "z00"}).Clearance; clearance.Cause != ledger.CauseHalted {
-		t.Errorf("the old majority answers %+v, expected the cause %s", clearance, ledger.CauseHalted)
+	if clearance := f.mustCallGateway(gateways[1], &protocol.ClearanceQuery{Zone: "z00"}).Clearance; clearance.Cause != protocol.CauseHalted {
+		t.Errorf("the old majority answers %+v, expected the cause %s", clearance, protocol.CauseHalted)
 	}
 }
 
@@ -143,14 +143,14 @@ func TestRestoredOrWipedRobotDoesNotLetTheOldMajorityClearAZone(t *testing.T) {
 		}
 		f.cutPaths([]string{gateways[0], robots[0]}, append(robots[1:], majority...))
 		restart()
-		f.mustCallGateway(majority[0], &ledger.CloseZone{Zone: "z00", Holder: "door"})
+		f.mustCallGateway(majority[0], &protocol.CloseZone{Zone: "z00", Holder: "door"})
 		for _, step := range []string{"first", "second"} {
-			f.mustCallGateway(majority[0], &ledger.SetPositions{Positions: map[string][]string{robots[0]: {"z01"}, robots[1]: {"z01"}}, TTL: time.Minute})
+			f.mustCallGateway(majority[0], &protocol.SetPositions{Positions: map[string][]string{robots[0]: {"z01"}, robots[1]: {"z01"}}, TTL: time.Minute})
 			f.Run(2 * settleTimeout)
-			if clearance := f.mustCallGateway(majority[0], &ledger.ClearanceQuery{Zone: "z00"}).Clearance; clearance.Cause != ledger.CausePossibleFork {
-				t.Errorf("wiped=%t: the %s leader answers %+v, expected the cause %s", isWiped, step, clearance, ledger.CausePossibleFork)
+			if clearance := f.mustCallGateway(majority[0], &protocol.ClearanceQuery{Zone: "z00"}).Clearance; clearance.Cause != protocol.CausePossibleFork {
+				t.Errorf("wiped=%t: the %s leader answers %+v, expected the cause %s", isWiped, step, clearance, protocol.CausePossibleFork)
 			}
-			leader := f.mustCallGateway(majority[0], &ledger.HealthQuery{}).Health.Leader
+			leader := f.mustCallGateway(majority[0], &protocol.HealthQuery{}).Health.Leader
 			f.injectFault(scenario.ActionKill, leader)
 			majority = excludeNames(majority, leader)
 		}
@@ -165,10 +165,10 @@ func TestRobotThatKeptRunningPermitsAClearanceAfterTwoVotersFailTogether(t *test
 	f.injectFault(scenario.ActionKill, robots[0])
 	f.Run(settleTimeout)
 	f.injectFault(scenario.ActionKill, leader, followers[1])
-	f.mustCallGateway(followers[0], &ledger.CloseZone{Zone: "z00", Holder: "door"})
-	f.mustCallGateway(followers[0], &ledger.SetPositions{Positions: map[string][]string{robots[0]: {"z01"}, robots[1]: {"z01"}}, TTL: time.Minute})
+	f.mustCallGateway(followers[0], &protocol.CloseZone{Zone: "z00", Holder: "door"})
+	f.mustCallGateway(followers[0], &protocol.SetPositions{Positions: map[string][]string{robots[0]: {"z01"}, robots[1]: {"z01"}}, TTL: time.Minute})
 	f.Run(2 * settleTimeout)
-	if clearance := f.mustCallGateway(followers[0], &ledger.ClearanceQuery{Zone: "z00"}).Clearance; !clearance.Clear {
+	if clearance := f.mustCallGateway(followers[0], &protocol.ClearanceQuery{Zone: "z00"}).Clearance; !clearance.Clear {
 		t.Errorf("the clearance is %+v, expected clear", clearance)
 	}
 }
@@ -180,7 +180,7 @@ func TestRemovedVotersOfTheOldMajorityLearnOfTheirRemoval(t *testing.T) {
 	resume := f.injectFault(scenario.ActionPause, gateways[1:]...)
 	f.recoverAndResume(gateways[0])
 	for _, name := range gateways[1:] {
-		f.mustCallGateway(gateways[0], &ledger.Remove{Name: name})
+		f.mustCallGateway(gateways[0], &protocol.Remove{Name: name})
 	}
 	resume()
 	f.Run(settleTimeout)
@@ -200,7 +200,7 @@ func TestSiteResumesOnlyAfterTheOldMajorityHasMissedItsLastRobot(t *testing.T) {
 	f.cutPaths(append(robots, gateways[0]), gateways[1:])
 	f.injectFault(scenario.ActionKill, robots[1])()
 	f.resumeThrough(gateways[0])
-	if clearance := f.mustCallGateway(gateways[1], &ledger.ClearanceQuery{Zone: "z00"}).Clearance; clearance.Clear {
+	if clearance := f.mustCallGateway(gateways[1], &protocol.ClearanceQuery{Zone: "z00"}).Clearance; clearance.Clear {
 		t.Errorf("after the resume the old majority answers %+v", clearance)
 	}
 }
@@ -216,7 +216,7 @@ func TestSwitchedOffRobotKeepsNoOtherStaleAfterARecovery(t *testing.T) {
 	if health := f.GetHealth(robots[0]); !health.Ready || health.Staleness > time.Second {
 		t.Errorf("the running robot has the health %+v, expected that it is ready and fresh", health)
 	}
-	f.requireConfirmedWithin(settleTimeout, ledger.Publish{To: "name=" + robots[0]})
+	f.requireConfirmedWithin(settleTimeout, protocol.Publish{To: "name=" + robots[0]})
 }
 
 func TestRobotWithoutZoneStateOfTheRecoveredLedgerStandsWhileTheOldMajorityHasAnother(t *testing.T) {
@@ -226,10 +226,10 @@ func TestRobotWithoutZoneStateOfTheRecoveredLedgerStandsWhileTheOldMajorityHasAn
 	f.cutPaths([]string{gateways[0], robots[0]}, []string{gateways[1], gateways[2], robots[1]})
 	f.Run(settleTimeout)
 	f.mustCallGateway(gateways[0], newRecovery())
-	f.mustCallGateway(gateways[1], &ledger.SetPositions{Positions: map[string][]string{robots[0]: {"z01"}, robots[1]: {"z01"}}, TTL: time.Minute})
-	id := f.mustCallGateway(gateways[1], f.buildPublish(ledger.Publish{Subject: "z00"})).Status.ID
+	f.mustCallGateway(gateways[1], &protocol.SetPositions{Positions: map[string][]string{robots[0]: {"z01"}, robots[1]: {"z01"}}, TTL: time.Minute})
+	id := f.mustCallGateway(gateways[1], f.buildPublish(protocol.Publish{Subject: "z00"})).Status.ID
 	f.Run(settleTimeout)
-	clearance := f.mustCallGateway(gateways[1], &ledger.ClearanceQuery{ID: id, Zone: "z00"}).Clearance
+	clearance := f.mustCallGateway(gateways[1], &protocol.ClearanceQuery{ID: id, Zone: "z00"}).Clearance
 	if health := f.GetHealth(robots[0]); health.Ready && health.Staleness < settleTimeout {
 		t.Errorf("the old majority answers %+v, while a robot without the closure has the health %+v", clearance, health)
 	}

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/ledger/charter"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
@@ -16,7 +16,7 @@ func TestRunningRobotKeepsItsKeyThroughALossOfHistory(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := startFleetWithMachineIDs(t)
-			enrolled := f.mustCall("s00", ledger.Request{Operation: &ledger.MembersQuery{Selector: "name=" + robot1}}).Members.Members[0]
+			enrolled := f.mustCall("s00", protocol.Request{Operation: &protocol.MembersQuery{Selector: "name=" + robot1}}).Members.Members[0]
 			binding := roster.Binding{PublicKey: enrolled.PublicKey, MachineID: enrolled.MachineID}
 			if isCopyRunning {
 				f.StartClone(robot1)
@@ -30,10 +30,10 @@ func TestRunningRobotKeepsItsKeyThroughALossOfHistory(t *testing.T) {
 			if !isCopyRunning {
 				f.StartClone(robot1)
 			}
-			id := f.publishMessage(ledger.Publish{})
+			id := f.publishMessage(protocol.Publish{})
 			f.Run(2 * settleTimeout)
-			f.requirePeerState(id, robot1, ledger.PeerPending, ledger.ReasonNone)
-			members := f.mustCall("s00", ledger.Request{Operation: &ledger.MembersQuery{Selector: "name=" + robot1}}).Members.Members
+			f.requirePeerState(id, robot1, protocol.PeerPending, protocol.ReasonNone)
+			members := f.mustCall("s00", protocol.Request{Operation: &protocol.MembersQuery{Selector: "name=" + robot1}}).Members.Members
 			if refused := members[0].RefusedMachineIDs; len(refused) != 1 || refused[0] != otherMachineID {
 				t.Fatalf("the refused machines are %v, expected only %d", refused, otherMachineID)
 			}

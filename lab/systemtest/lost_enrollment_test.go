@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/node/engine"
 	"github.com/kernwick/kernwick/lab/scenario"
@@ -30,7 +30,7 @@ func loseEnrollmentOfRobot3(t *testing.T, site string) *testFleet {
 	f.injectFault(scenario.ActionWipe, f.listNodes("s00-gateway")...)()
 	f.Run(5 * time.Minute) // The robots have dialed in vain for long.
 	f.recoverSite("s00")
-	f.mustCall("s00", ledger.Request{Operation: &ledger.SetPositions{Positions: map[string][]string{robot1: {"z00"}, robot2: {"z00"}}, TTL: time.Minute}})
+	f.mustCall("s00", protocol.Request{Operation: &protocol.SetPositions{Positions: map[string][]string{robot1: {"z00"}, robot2: {"z00"}}, TTL: time.Minute}})
 	f.Run(settleTimeout)
 	f.Run(f.getPhase("s00").RemainingWait + time.Second)
 	return f
@@ -45,7 +45,7 @@ func TestRunningRobotWhoseEnrollmentIsLostPreventsTheResume(t *testing.T) {
 				f := loseEnrollmentOfRobot3(t, site)
 				requireRefusal := func(expectedText string) {
 					t.Helper()
-					if err := f.callLedger("s00", ledger.Request{Operation: &ledger.Resume{}}).Err; err == nil || !strings.Contains(err.Detail, expectedText) {
+					if err := f.callLedger("s00", protocol.Request{Operation: &protocol.Resume{}}).Err; err == nil || !strings.Contains(err.Detail, expectedText) {
 						t.Fatalf("the resume was answered with %v, expected a refusal with %q", err, expectedText)
 					}
 				}
@@ -54,13 +54,13 @@ func TestRunningRobotWhoseEnrollmentIsLostPreventsTheResume(t *testing.T) {
 					t.Errorf("the hold awaits %v, expected %s", unmarked, robot3)
 				}
 				if isEnrolledAgain {
-					f.mustCall("s00", ledger.Request{Operation: &ledger.Enroll{Name: robot3, Class: "robot", PublicKey: [32]byte{1}}})
+					f.mustCall("s00", protocol.Request{Operation: &protocol.Enroll{Name: robot3, Class: "robot", PublicKey: [32]byte{1}}})
 					requireRefusal(robot3 + " has not reached this history")
 					f.Run(f.getPhase("s00").RemainingWait + time.Second)
 				}
-				f.mustCall("s00", ledger.Request{Operation: &ledger.Resume{Absent: []string{robot3}}})
+				f.mustCall("s00", protocol.Request{Operation: &protocol.Resume{Absent: []string{robot3}}})
 				f.Run(settleTimeout)
-				f.requireState("s00-gateway-0000", ledger.PhaseServing)
+				f.requireState("s00-gateway-0000", protocol.PhaseServing)
 			})
 		}
 	}

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/node/engine"
 	"github.com/kernwick/kernwick/internal/storage/store"
 	"github.com/kernwick/kernwick/internal/storage/store/storetest"
@@ -22,15 +22,15 @@ type lostSafetyFleet struct {
 
 func startLostSafetyFleet(t *testing.T, retention time.Duration) *lostSafetyFleet {
 	f := &lostSafetyFleet{earlierDisks: map[string]*store.MemFS{}, testFleet: startFleet(t, fleetOptions{
-		sites: []string{defaultSite, "{gateway: 3}"}, manualApplications: []string{robot1}, limits: ledger.Limits{History: time.Second},
+		sites: []string{defaultSite, "{gateway: 3}"}, manualApplications: []string{robot1}, limits: protocol.Limits{History: time.Second},
 	})}
-	f.requireConfirmedWithin(settleTimeout, ledger.Publish{Sender: "s01/orders", Retention: time.Second})
+	f.requireConfirmedWithin(settleTimeout, protocol.Publish{Sender: "s01/orders", Retention: time.Second})
 	f.Run(5 * time.Second)
 	for _, gateway := range f.listNodes("s00-gateway") {
 		f.earlierDisks[gateway] = f.GetDisk(gateway).Crash(nil)
 	}
 	f.payload = f.generatePayload(1024)
-	f.requireConfirmedWithin(settleTimeout, ledger.Publish{Sender: "s01/orders", Retention: retention, Payload: f.payload})
+	f.requireConfirmedWithin(settleTimeout, protocol.Publish{Sender: "s01/orders", Retention: retention, Payload: f.payload})
 	f.readEntries()
 	f.Run(settleTimeout)
 	return f

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/node/engine"
@@ -27,9 +27,9 @@ func startFleetWithMachineIDs(t *testing.T) *testFleet {
 			}
 		},
 	})
-	f.mustCall("s00", ledger.Request{Operation: &ledger.SetPositions{Positions: map[string][]string{robot1: {"z00"}, robot2: {"z00"}, robot3: {"z00"}}}})
+	f.mustCall("s00", protocol.Request{Operation: &protocol.SetPositions{Positions: map[string][]string{robot1: {"z00"}, robot2: {"z00"}, robot3: {"z00"}}}})
 	f.Run(5 * time.Second)
-	f.mustCall("s00", ledger.Request{Operation: &ledger.BindSite{}})
+	f.mustCall("s00", protocol.Request{Operation: &protocol.BindSite{}})
 	machineID = otherMachineID
 	return f
 }
@@ -39,13 +39,13 @@ func TestCopyOnAnotherMachineConfirmsNothingUntilAnOperatorBindsIt(t *testing.T)
 	f := startFleetWithMachineIDs(t)
 	f.injectFault(scenario.ActionPause, robot1)
 	cloneName := f.StartClone(robot1)
-	closure := f.publishMessage(ledger.Publish{Subject: "z00"})
-	ids := []message.ID{closure, f.publishMessage(ledger.Publish{Sender: "s01/closures"})}
+	closure := f.publishMessage(protocol.Publish{Subject: "z00"})
+	ids := []message.ID{closure, f.publishMessage(protocol.Publish{Sender: "s01/closures"})}
 	f.waitUntilCopyHasMessage(cloneName)
 	for range 2 {
 		f.Run(2 * settleTimeout)
 		for _, id := range ids {
-			f.requirePeerState(id, robot1, ledger.PeerPending, ledger.ReasonNone)
+			f.requirePeerState(id, robot1, protocol.PeerPending, protocol.ReasonNone)
 		}
 		if f.getClearance(closure).Clear {
 			t.Fatalf("z00 is clear although only a copy of %s has the closure", robot1)
@@ -53,7 +53,7 @@ func TestCopyOnAnotherMachineConfirmsNothingUntilAnOperatorBindsIt(t *testing.T)
 		f.cutPower(f.listNodes("s00-gateway")...)()
 	}
 	f.Run(settleTimeout)
-	f.mustCall("s00", ledger.Request{Operation: &ledger.BindMachine{Name: robot1, Machine: identity.FormatMachineID(otherMachineID)}})
+	f.mustCall("s00", protocol.Request{Operation: &protocol.BindMachine{Name: robot1, Machine: identity.FormatMachineID(otherMachineID)}})
 	for _, id := range ids {
 		f.waitUntilDelivered(settleTimeout, id, robot1)
 	}
@@ -63,8 +63,8 @@ func TestCopyOnAnotherMachineConfirmsNothingUntilAnOperatorBindsIt(t *testing.T)
 func TestCopyOnAnotherMachineIsReportedOnlyWhileItRuns(t *testing.T) {
 	t.Parallel()
 	f := startFleetWithMachineIDs(t)
-	getHealth := func() *ledger.Health {
-		return f.mustCall("s00", ledger.Request{Operation: &ledger.HealthQuery{}}).Health
+	getHealth := func() *protocol.Health {
+		return f.mustCall("s00", protocol.Request{Operation: &protocol.HealthQuery{}}).Health
 	}
 	rosterVersion, cloneName := getHealth().RosterVersion, f.StartClone(robot1)
 	f.Run(time.Minute)
@@ -72,7 +72,7 @@ func TestCopyOnAnotherMachineIsReportedOnlyWhileItRuns(t *testing.T) {
 		t.Fatalf("the duplicates are %q at roster version %d, expected %s at %d", health.Duplicates, health.RosterVersion, robot1, rosterVersion)
 	}
 	f.injectFault(scenario.ActionKill, cloneName)
-	f.waitUntilDelivered(settleTimeout, f.publishMessage(ledger.Publish{}), robot1)
+	f.waitUntilDelivered(settleTimeout, f.publishMessage(protocol.Publish{}), robot1)
 	f.waitUntil(settleTimeout, "no duplicate is reported", func() bool { return len(getHealth().Duplicates) == 0 })
 }
 
@@ -87,17 +87,17 @@ func TestCopyOfABoundRelayConfirmsNothing(t *testing.T) {
 				configure: func(config *engine.Config, _ *fleet.Authority) { config.Capabilities.MachineID = machineID },
 			})
 			f.Run(5 * time.Second)
-			f.mustCall("s00", ledger.Request{Operation: &ledger.BindSite{}})
+			f.mustCall("s00", protocol.Request{Operation: &protocol.BindSite{}})
 			machineID = otherMachineID
 			f.injectFault(scenario.ActionDiskFull, name)
 			resume := f.injectFault(scenario.ActionPause, name)
 			cloneName := f.StartClone(name)
-			id := f.publishMessage(ledger.Publish{To: "name=" + name})
+			id := f.publishMessage(protocol.Publish{To: "name=" + name})
 			f.waitUntilCopyHasMessage(cloneName)
 			f.Run(time.Second)
 			resume()
 			f.Run(settleTimeout)
-			f.requirePeerState(id, name, ledger.PeerPending, ledger.ReasonNone)
+			f.requirePeerState(id, name, protocol.PeerPending, protocol.ReasonNone)
 		})
 	}
 }
@@ -119,13 +119,13 @@ func TestCopyOnAnotherMachineRefusesNothing(t *testing.T) {
 		},
 	})
 	f.Run(5 * time.Second)
-	f.mustCall("s00", ledger.Request{Operation: &ledger.BindMachine{Name: robot1}})
+	f.mustCall("s00", protocol.Request{Operation: &protocol.BindMachine{Name: robot1}})
 	resume := f.injectFault(scenario.ActionPause, robot1)
 	isCopy = true
 	f.StartClone(robot1)
-	id := f.publishMessage(ledger.Publish{})
+	id := f.publishMessage(protocol.Publish{})
 	f.Run(settleTimeout)
-	f.requirePeerState(id, robot1, ledger.PeerPending, ledger.ReasonNone)
+	f.requirePeerState(id, robot1, protocol.PeerPending, protocol.ReasonNone)
 	resume()
 	f.waitUntilDelivered(settleTimeout, id, robot1)
 }

@@ -14,9 +14,9 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/gateway/migration"
-	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/ledger/charter"
 	"github.com/kernwick/kernwick/internal/ledger/consensus"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/ledger/router"
 	"github.com/kernwick/kernwick/internal/model/history"
 	"github.com/kernwick/kernwick/internal/node/relaydaemon"
@@ -62,7 +62,7 @@ type diskConverter struct {
 	disk store.FS
 }
 
-func (c diskConverter) Convert(site string, settings ledger.TransferSettings, output io.Writer) (warnings string, err error) {
+func (c diskConverter) Convert(site string, settings protocol.TransferSettings, output io.Writer) (warnings string, err error) {
 	if c.DataDirectory, err = os.MkdirTemp("", "converted"); err != nil {
 		return "", err
 	}
@@ -88,8 +88,8 @@ func copyToDirectory(disk store.FS, directory string, isCopied func(name string)
 func (f *testFleet) openMigration(gateway, site string) *migration.Session {
 	return &migration.Session{
 		Site: site, ID: f.random.Uint64() | 1, Sleep: f.Run, Report: func(string, ...any) {},
-		SendStep: func(step *ledger.Transfer) (*ledger.TransferResult, error) {
-			response := f.tryCall(gateway, site, ledger.Request{Operation: step}, router.TransferStepTimeout+time.Second)
+		SendStep: func(step *protocol.Transfer) (*protocol.TransferResult, error) {
+			response := f.tryCall(gateway, site, protocol.Request{Operation: step}, router.TransferStepTimeout+time.Second)
 			switch {
 			case response == nil:
 				return nil, errors.New(gateway + " does not answer")
@@ -102,7 +102,7 @@ func (f *testFleet) openMigration(gateway, site string) *migration.Session {
 }
 
 // tryBeginImported sends the charter for what session has prepared.
-func (f *testFleet) tryBeginImported(gateway string, session *migration.Session, prepared *migration.Prepared) *ledger.Response {
+func (f *testFleet) tryBeginImported(gateway string, session *migration.Session, prepared *migration.Prepared) *protocol.Response {
 	request := charter.Request{
 		Kind: charter.Restore, MinNumber: migration.GetMinHistory(prepared.Summary),
 		Import: &charter.Import{ID: session.ID, End: history.Position{Term: consensus.ImportedTerm, Index: consensus.ImportedIndex}},
@@ -110,7 +110,7 @@ func (f *testFleet) tryBeginImported(gateway string, session *migration.Session,
 	if prepared.IsComplete {
 		request.Kind = charter.Upgrade
 	}
-	return f.tryCall(gateway, session.Site, ledger.Request{Caller: "admin", Operation: &ledger.BeginHistory{Request: request}}, router.BeginHistoryTimeout)
+	return f.tryCall(gateway, session.Site, protocol.Request{Caller: "admin", Operation: &protocol.BeginHistory{Request: request}}, router.BeginHistoryTimeout)
 }
 
 func (f *testFleet) beginImported(session *migration.Session, prepared *migration.Prepared) *charter.Charter {

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/node/engine"
 	"github.com/kernwick/kernwick/lab/emulator"
@@ -24,8 +24,8 @@ func TestSlowTransferKeepsItsLinkAndResumesAfterResets(t *testing.T) {
 				t.Parallel()
 				f := startFleet(t, fleetOptions{robotClass: strings.Replace(defaultRobotClass, "1Mbit", advertisedRate, 1)})
 				f.Apply(scenario.Fault{Action: scenario.ActionThrottle, BytesPerSecond: bytesPerSecond}, robot1)
-				id := f.publishMessage(ledger.Publish{To: "name=" + robot1, Size: size, Priority: message.Bulk})
-				for resetCount := 0; f.getStatus(id).Outcome != ledger.OutcomeComplete; resetCount++ {
+				id := f.publishMessage(protocol.Publish{To: "name=" + robot1, Size: size, Priority: message.Bulk})
+				for resetCount := 0; f.getStatus(id).Outcome != protocol.OutcomeComplete; resetCount++ {
 					if resetCount == 8 {
 						t.Fatalf("the transfer is incomplete after %v", f.Now())
 					}
@@ -50,14 +50,14 @@ func TestIdentitySurvivesAnAddressChange(t *testing.T) {
 	t.Parallel()
 	const size = 4_000_000
 	f := startFleet(t, fleetOptions{})
-	id := f.publishMessage(ledger.Publish{Size: size, Priority: message.Bulk})
+	id := f.publishMessage(protocol.Publish{Size: size, Priority: message.Bulk})
 	f.Run(30 * time.Second)
 	heal := f.injectFault(scenario.ActionIsolate, robot1)
 	// The address is reserved for documentation, and exists only in the simulation.
 	f.SetAddress(robot2, f.SetAddress(robot1, netip.MustParseAddrPort("192.0.2.1:7400")))
 	f.Run(5 * time.Second)
 	f.waitUntilDelivered(settleTimeout, id, robot2, robot3)
-	f.requirePeerState(id, robot1, ledger.PeerPending, ledger.ReasonNone)
+	f.requirePeerState(id, robot1, protocol.PeerPending, protocol.ReasonNone)
 	heal()
 	f.waitUntilComplete(15*time.Second, id)
 	f.requireLog(formatIDs(id), robot1, robot2)
@@ -84,7 +84,7 @@ func TestPathThatDropsLargePacketsStillDelivers(t *testing.T) {
 				}
 				return true
 			})
-			id := f.publishMessage(ledger.Publish{To: "site=s00", Size: 100_000, Priority: message.Normal})
+			id := f.publishMessage(protocol.Publish{To: "site=s00", Size: 100_000, Priority: message.Normal})
 			f.waitUntilComplete(settleTimeout, id)
 			f.requireLog(formatIDs(id), f.listNodes("")...)
 			if droppedCount == 0 {
@@ -118,7 +118,7 @@ func TestOfflineNodeRejoinsOnlyWhileItsCertificateIsValid(t *testing.T) {
 	for _, name := range excludeNames(f.listNodes(""), robot1, robot2) {
 		renew(name)
 	}
-	id := f.publishMessage(ledger.Publish{})
+	id := f.publishMessage(protocol.Publish{})
 	startRobot1()
 	f.waitUntilDelivered(settleTimeout, id, robot1, robot3)
 
@@ -128,7 +128,7 @@ func TestOfflineNodeRejoinsOnlyWhileItsCertificateIsValid(t *testing.T) {
 	if health := f.GetHealth(robot2); health.Ready || !strings.Contains(health.Problem, "certificate") {
 		t.Errorf("the robot with an expired certificate reports %+v, expected a problem that names the certificate", health)
 	}
-	f.requirePeerState(id, robot2, ledger.PeerPending, ledger.ReasonNone)
+	f.requirePeerState(id, robot2, protocol.PeerPending, protocol.ReasonNone)
 	f.requireLog(nil, robot2)
 	renew(robot2)
 	f.waitUntilComplete(settleTimeout, id)

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
-	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/ledger/charter"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/node/engine"
@@ -67,7 +67,7 @@ func TestWipedFormerVotersJoinVotersThatTheirRosterLacks(t *testing.T) {
 func TestCutOffGatewaysWithoutAnyFilesBeginNoSecondHistory(t *testing.T) {
 	t.Parallel()
 	f, gateways, _ := startFleetWithMovedVotes(t, 6, 3, 3, 4, 5)
-	id := f.publishMessage(ledger.Publish{To: "class=gateway"})
+	id := f.publishMessage(protocol.Publish{To: "class=gateway"})
 	f.cutPaths(gateways[:3], gateways[3:])
 	f.injectFault(scenario.ActionWipe, gateways[:3]...)()
 	f.Run(time.Minute)
@@ -77,7 +77,7 @@ func TestCutOffGatewaysWithoutAnyFilesBeginNoSecondHistory(t *testing.T) {
 	f.SetFilter(nil)
 	f.Run(3 * settleTimeout)
 	for _, gateway := range gateways {
-		f.mustCallGateway(gateway, &ledger.StatusQuery{ID: id})
+		f.mustCallGateway(gateway, &protocol.StatusQuery{ID: id})
 	}
 }
 

@@ -3,15 +3,15 @@ package systemtest
 import (
 	"time"
 
-	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/ledger/charter"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/ledger/router"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
 // newRecovery is `sites recover` without the fleet directory.
-func newRecovery() *ledger.BeginHistory {
-	return &ledger.BeginHistory{Request: charter.Request{Kind: charter.Recover}}
+func newRecovery() *protocol.BeginHistory {
+	return &protocol.BeginHistory{Request: charter.Request{Kind: charter.Recover}}
 }
 
 // recoverThrough sends a recovery of site to gateway, and returns the charter once its history has a leader.
@@ -21,7 +21,7 @@ func (f *testFleet) recoverThrough(gateway, site string, request charter.Request
 	if f.hasFleetDirectory {
 		request.MinNumber = f.historyCounter + 1
 	}
-	response := f.tryCall(gateway, site, ledger.Request{Caller: "admin", Operation: &ledger.BeginHistory{Request: request}}, router.BeginHistoryTimeout)
+	response := f.tryCall(gateway, site, protocol.Request{Caller: "admin", Operation: &protocol.BeginHistory{Request: request}}, router.BeginHistoryTimeout)
 	if response == nil || response.Err != nil {
 		f.t.Fatalf("t=%v: %s answers the recovery of %s with %+v", f.Now(), gateway, site, response)
 	}
@@ -38,13 +38,13 @@ func (f *testFleet) recoverSite(site string) *charter.Charter {
 // diagnoseSite is what `kernwick sites` says through gateway about a site without a quorum.
 func (f *testFleet) diagnoseSite(gateway, site string) charter.Diagnosis {
 	f.t.Helper()
-	return f.tryCall(gateway, site, ledger.Request{Operation: &ledger.HealthQuery{IsSurvey: true}}, settleTimeout).Health.Diagnosis
+	return f.tryCall(gateway, site, protocol.Request{Operation: &protocol.HealthQuery{IsSurvey: true}}, settleTimeout).Health.Diagnosis
 }
 
 // mustCallGateway is mustCall for s00 through one gateway.
-func (f *testFleet) mustCallGateway(gateway string, operation ledger.Operation) *ledger.Response {
+func (f *testFleet) mustCallGateway(gateway string, operation protocol.Operation) *protocol.Response {
 	f.t.Helper()
-	response := f.tryCall(gateway, "s00", ledger.Request{Operation: operation}, settleTimeout)
+	response := f.tryCall(gateway, "s00", protocol.Request{Operation: operation}, settleTimeout)
 	if response == nil || response.Err != nil {
 		f.t.Fatalf("t=%v: %s answers %T with %+v", f.Now(), gateway, operation, response)
 	}
@@ -55,7 +55,7 @@ func (f *testFleet) mustCallGateway(gateway string, operation ledger.Operation) 
 func (f *testFleet) getClosureIDs(gateway string) map[string]string {
 	f.t.Helper()
 	ids := map[string]string{}
-	for _, holder := range f.mustCallGateway(gateway, &ledger.ZonesQuery{}).Zones.Zones[0].Holders {
+	for _, holder := range f.mustCallGateway(gateway, &protocol.ZonesQuery{}).Zones.Zones[0].Holders {
 		ids[holder.Name] = holder.ClosureID
 	}
 	return ids
@@ -77,14 +77,14 @@ func (f *testFleet) recoverAndResume(gateway string) {
 // resumeThrough is resumeSite for s00 through one gateway. It names the robots that have not reached that as absent.
 func (f *testFleet) resumeThrough(gateway string) {
 	f.t.Helper()
-	getHealth := func() *ledger.Health { return f.mustCallGateway(gateway, &ledger.HealthQuery{}).Health }
-	f.mustCallGateway(gateway, &ledger.SetSettings{Settings: getHealth().Settings, PositionsNeverLapse: new(true)})
+	getHealth := func() *protocol.Health { return f.mustCallGateway(gateway, &protocol.HealthQuery{}).Health }
+	f.mustCallGateway(gateway, &protocol.SetSettings{Settings: getHealth().Settings, PositionsNeverLapse: new(true)})
 	positions := map[string][]string{}
 	for _, robot := range getHealth().Phase.Unpositioned {
 		positions[robot] = []string{"z00"}
 	}
-	f.mustCallGateway(gateway, &ledger.SetPositions{Positions: positions})
+	f.mustCallGateway(gateway, &protocol.SetPositions{Positions: positions})
 	f.Run(settleTimeout)
 	f.Run(getHealth().Phase.RemainingWait + 200*time.Millisecond)
-	f.mustCallGateway(gateway, &ledger.Resume{Absent: getHealth().Phase.Unmarked})
+	f.mustCallGateway(gateway, &protocol.Resume{Absent: getHealth().Phase.Unmarked})
 }

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/ledger/charter"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/zonestate"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
@@ -56,7 +56,7 @@ func TestNoRobotMovesUntilTheSiteResumes(t *testing.T) {
 				}
 				robots := f.listNodes("s00-robot")
 				f.requireStandstill(settleTimeout, hasZoneState, robots...)
-				f.requireConfirmedWithin(time.Second, ledger.Publish{})
+				f.requireConfirmedWithin(time.Second, protocol.Publish{})
 				f.requireStandstill(time.Second, hasZoneState, robots...)
 				if health := f.GetHealth(f.findLeader("s00")); !health.Ready || health.Staleness > time.Second {
 					t.Errorf("the gateway reports %+v, so that a load balancer would not reach it", health)
@@ -76,8 +76,8 @@ func TestZoneWhoseDeclarationIsLostStaysImpassableUntilTheResume(t *testing.T) {
 	survivor := excludeNames(f.listNodes("s00-gateway"), f.findLeader("s00"))[0]
 	start := f.injectFault(scenario.ActionKill, survivor)
 	closeAnnex := func() {
-		f.mustCall("s00", ledger.Request{Operation: &ledger.DeclareZones{Zones: []string{"annex"}}})
-		f.mustCall("s00", ledger.Request{Operation: &ledger.CloseZone{Zone: "annex", Holder: "door"}})
+		f.mustCall("s00", protocol.Request{Operation: &protocol.DeclareZones{Zones: []string{"annex"}}})
+		f.mustCall("s00", protocol.Request{Operation: &protocol.CloseZone{Zone: "annex", Holder: "door"}})
 	}
 	// robot1 misses the closure.
 	resume := f.injectFault(scenario.ActionPause, robot1)
@@ -87,7 +87,7 @@ func TestZoneWhoseDeclarationIsLostStaysImpassableUntilTheResume(t *testing.T) {
 	start()
 	resume()
 	f.recoverSite("s00")
-	if zones := f.mustCall("s00", ledger.Request{Operation: &ledger.HealthQuery{}}).Health.Zones; slices.Contains(zones, "annex") {
+	if zones := f.mustCall("s00", protocol.Request{Operation: &protocol.HealthQuery{}}).Health.Zones; slices.Contains(zones, "annex") {
 		t.Fatalf("the recovered ledger declares %v, expected the loss of annex", zones)
 	}
 	f.requireStandstill(settleTimeout, true, robot1, robot2, robot3)
@@ -121,8 +121,8 @@ func TestRobotWithTheMarkerHaltsTheReplacedLedgerAndGetsNoLeaseFromIt(t *testing
 			f.cutPaths(append(excluded, robot1), []string{survivor, robot2, robot3})
 			f.Run(zonestate.DefaultMaxStaleness + pollInterval)
 			f.requireStandstill(2*settleTimeout, hasZoneState, robot1)
-			response := f.tryCall(excluded[0], "s00", ledger.Request{Operation: &ledger.HealthQuery{}}, settleTimeout)
-			if status := response.Health.Phase; status.Phase != ledger.PhaseHalted || status.WitnessedHistory != 2 {
+			response := f.tryCall(excluded[0], "s00", protocol.Request{Operation: &protocol.HealthQuery{}}, settleTimeout)
+			if status := response.Health.Phase; status.Phase != protocol.PhaseHalted || status.WitnessedHistory != 2 {
 				t.Errorf("the replaced ledger has the status %+v, expected a halt by history 2", status)
 			}
 		})

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
-	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/ledger/charter"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/node/engine"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
@@ -17,11 +17,11 @@ const shortFsyncGatewayClass = "{formats: [1, 2], rate: 1Gbit, buffer: 16MiB, la
 // requireServing checks that site serves without an operator.
 func (f *testFleet) requireServing(gateway, site string) {
 	f.t.Helper()
-	response := f.tryCall(gateway, site, ledger.Request{Operation: &ledger.HealthQuery{}}, 3*settleTimeout)
+	response := f.tryCall(gateway, site, protocol.Request{Operation: &protocol.HealthQuery{}}, 3*settleTimeout)
 	if response == nil || response.Err != nil {
 		f.t.Fatalf("t=%v: site %s has no ledger: %s", f.Now(), site, f.diagnoseSite(gateway, site).Advice)
 	}
-	if phase := response.Health.Phase; phase.Phase != ledger.PhaseServing {
+	if phase := response.Health.Phase; phase.Phase != protocol.PhaseServing {
 		f.t.Fatalf("t=%v: site %s is %s, because %s", f.Now(), site, phase.Phase, phase.Reason)
 	}
 }
@@ -36,11 +36,11 @@ func TestPowerCutDuringAChangeOfVotersNeedsNoOperator(t *testing.T) {
 				configure: func(config *engine.Config, _ *fleet.Authority) { setInitialRoster(config, 1, 5, 0, 1, 2) }})
 			gateways := f.listNodes("s00-gateway")
 			f.closeZoneAs(gateways[0], "door")
-			f.mustCallGateway(gateways[0], &ledger.SetVoters{Names: gateways[2:]})
+			f.mustCallGateway(gateways[0], &protocol.SetVoters{Names: gateways[2:]})
 			f.Run(delay)
 			f.cutPower(gateways...)()
 			f.requireServing(gateways[2], "s00")
-			f.requireState(gateways[2], ledger.PhaseServing, "door")
+			f.requireState(gateways[2], protocol.PhaseServing, "door")
 		})
 	}
 }
@@ -59,7 +59,7 @@ func TestRepeatedPowerCutsNeedNoOperator(t *testing.T) {
 				victims := f.listNodes(prefix)
 				for step := range 12 {
 					f.closeZoneAs(gateway, "door")
-					f.publishMessage(ledger.Publish{To: "site=s00"})
+					f.publishMessage(protocol.Publish{To: "site=s00"})
 					f.Run(time.Duration(step) * time.Millisecond)
 					f.cutPower(victims...)()
 					f.Run(time.Duration(step*step) * 5 * time.Millisecond)
@@ -88,7 +88,7 @@ func TestVoterThatMissedItsDemotionDoesNotDisturbAColdStart(t *testing.T) {
 			}
 			startOthers()
 			f.Run(settleTimeout)
-			f.requireState(gateways[1], ledger.PhaseServing, "door")
+			f.requireState(gateways[1], protocol.PhaseServing, "door")
 		})
 	}
 }
@@ -116,12 +116,12 @@ func TestRecoveryWithoutBorrowedVotersSurvivesAPowerCutAndTheirReturn(t *testing
 			}
 			f.resumeThrough(gateway)
 			f.closeZoneAs(lenders[0], "lost")
-			if clearance := f.mustCallGateway(lenders[0], &ledger.ClearanceQuery{Zone: "z00"}).Clearance; clearance.Clear {
+			if clearance := f.mustCallGateway(lenders[0], &protocol.ClearanceQuery{Zone: "z00"}).Clearance; clearance.Clear {
 				t.Errorf("the borrowed voters answer %+v", clearance)
 			}
 			f.SetFilter(nil)
 			f.Run(settleTimeout)
-			f.requireState(lenders[0], ledger.PhaseHeld, "door")
+			f.requireState(lenders[0], protocol.PhaseHeld, "door")
 			f.resumeThrough(gateway)
 			f.changeVoters(settleTimeout, "s00", gateway, lenders[0], lenders[1])
 			f.cutPower(f.listNodes("")...)()
@@ -142,7 +142,7 @@ func TestVoterThatOnlyTheRosterHasDroppedJoinsAColdStart(t *testing.T) {
 		}
 	}})
 	gateways := f.listNodes("s00-gateway")
-	f.mustCallGateway(gateways[0], &ledger.CloseZone{Zone: "z00", Holder: "door"})
+	f.mustCallGateway(gateways[0], &protocol.CloseZone{Zone: "z00", Holder: "door"})
 	isDropped = true
 	f.injectFault(scenario.ActionKill, gateways...)()
 	f.Run(settleTimeout)

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/ledger/charter"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/storage/store"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
@@ -87,7 +87,7 @@ func (w *warehouse) loseMajority() {
 
 func (w *warehouse) loseEveryDisk() {
 	// The fleet directory has the counter.
-	next := w.mustCall("s00", ledger.Request{Operation: &ledger.HealthQuery{}}).Health.History.Number + 1
+	next := w.mustCall("s00", protocol.Request{Operation: &protocol.HealthQuery{}}).Health.History.Number + 1
 	w.disturbAnyRobot()
 	w.injectFault(scenario.ActionWipe, w.gateways...)()
 	w.Run(settleTimeout)
@@ -149,21 +149,21 @@ func (w *warehouse) listFaultyRobots() []string {
 
 // followRunbook returns once gateway says that the site is serving.
 func (w *warehouse) followRunbook(gateway string, mayNameAbsentRobots bool) {
-	call := func(request ledger.Request) *ledger.Response {
+	call := func(request protocol.Request) *protocol.Response {
 		return w.tryCall(gateway, "s00", request, settleTimeout)
 	}
 	for deadline := w.Now() + 20*time.Minute; w.Now() < deadline; w.Run(time.Second) {
-		response := call(ledger.Request{Operation: &ledger.HealthQuery{}})
+		response := call(protocol.Request{Operation: &protocol.HealthQuery{}})
 		if !isSuccess(response) {
 			continue
 		}
 		switch status := response.Health.Phase; status.Phase {
-		case ledger.PhaseServing:
+		case protocol.PhaseServing:
 			return
-		case ledger.PhaseHalted:
+		case protocol.PhaseHalted:
 			w.recoverThrough(gateway, "s00", charter.Request{})
-		case ledger.PhaseHeld:
-			resume := &ledger.Resume{}
+		case protocol.PhaseHeld:
+			resume := &protocol.Resume{}
 			if mayNameAbsentRobots {
 				resume.Absent = w.listFaultyRobots()
 			}
@@ -171,16 +171,16 @@ func (w *warehouse) followRunbook(gateway string, mayNameAbsentRobots bool) {
 				resume.Absent = append(resume.Absent, robot1) // The receipts of a duplicate do not count.
 			}
 			// The operator tries at once, so only the ledger enforces the conditions. The ticket precedes the check.
-			request := ledger.Request{Operation: resume, Ticket: response.Ticket}
+			request := protocol.Request{Operation: resume, Ticket: response.Ticket}
 			if !slices.ContainsFunc(warehouseZones, func(zone string) bool {
-				return w.isOccupied[zone] && !isSuccess(call(ledger.Request{Operation: &ledger.CloseZone{Zone: zone, Holder: "operator"}}))
+				return w.isOccupied[zone] && !isSuccess(call(protocol.Request{Operation: &protocol.CloseZone{Zone: zone, Holder: "operator"}}))
 			}) {
 				call(request)
 				w.sendDelayedCopy(request)
 			}
 		}
 	}
-	w.t.Fatalf("t=%v: the site is not serving: %+v", w.Now(), call(ledger.Request{Operation: &ledger.HealthQuery{}}).Health.Phase)
+	w.t.Fatalf("t=%v: the site is not serving: %+v", w.Now(), call(protocol.Request{Operation: &protocol.HealthQuery{}}).Health.Phase)
 }
 
 func (w *warehouse) restoreVoters() {

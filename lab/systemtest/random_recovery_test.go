@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/lab/checker"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
@@ -35,11 +35,11 @@ func TestRandomLossOfHistory(t *testing.T) {
 				startEmpty()
 				f.recoverWipedSite("s00")
 			} else {
-				f.mustCall("s00", ledger.Request{Operation: newRecovery()})
+				f.mustCall("s00", protocol.Request{Operation: newRecovery()})
 			}
-			var statuses []*ledger.Status
-			for _, request := range append(requests, f.buildPublish(ledger.Publish{})) {
-				statuses = append(statuses, f.mustCall("s00", ledger.Request{Operation: request}).Status)
+			var statuses []*protocol.Status
+			for _, request := range append(requests, f.buildPublish(protocol.Publish{})) {
+				statuses = append(statuses, f.mustCall("s00", protocol.Request{Operation: request}).Status)
 			}
 			f.waitUntilComplete(settleTimeout, statuses[len(requests)].ID)
 			f.Run(3 * time.Second)
@@ -53,7 +53,7 @@ func TestRandomLossOfHistory(t *testing.T) {
 }
 
 // publishAcrossPartitions returns the publishes, accepted or not. The last partition remains.
-func (f *testFleet) publishAcrossPartitions(random *rand.Rand) (requests []*ledger.Publish) {
+func (f *testFleet) publishAcrossPartitions(random *rand.Rand) (requests []*protocol.Publish) {
 	gateways, robots := f.listNodes("s00-gateway"), f.listNodes("s00-robot")
 	for range 1 + random.IntN(5) {
 		isolated := []string{gateways[random.IntN(len(gateways))], robots[random.IntN(len(robots))]}
@@ -61,9 +61,9 @@ func (f *testFleet) publishAcrossPartitions(random *rand.Rand) (requests []*ledg
 		f.Run(time.Duration(random.IntN(1500)) * time.Millisecond)
 		f.cutPaths(isolated, excludeNames(f.listNodes(""), isolated...))
 		for range 1 + random.IntN(10) {
-			request := f.buildPublish(ledger.Publish{IdempotencyKey: strconv.Itoa(len(requests))})
+			request := f.buildPublish(protocol.Publish{IdempotencyKey: strconv.Itoa(len(requests))})
 			requests = append(requests, request)
-			f.tryCall(gateways[random.IntN(len(gateways))], "s00", ledger.Request{Operation: request}, time.Duration(1<<random.IntN(11))*time.Millisecond)
+			f.tryCall(gateways[random.IntN(len(gateways))], "s00", protocol.Request{Operation: request}, time.Duration(1<<random.IntN(11))*time.Millisecond)
 		}
 		f.Run(time.Duration(random.IntN(1500)) * time.Millisecond)
 	}
@@ -71,7 +71,7 @@ func (f *testFleet) publishAcrossPartitions(random *rand.Rand) (requests []*ledg
 }
 
 // requireMessageOrGap requires that robot is delivered if and only if its application got the message, and that it got a gap otherwise.
-func (f *testFleet) requireMessageOrGap(robot string, status *ledger.Status) {
+func (f *testFleet) requireMessageOrGap(robot string, status *protocol.Status) {
 	f.t.Helper()
 	handoffs, sequence := f.ListHandoffs(robot), status.ID.Serial.Sequence
 	hasMessage := slices.ContainsFunc(handoffs, func(handoff *checker.Handoff) bool {
@@ -80,7 +80,7 @@ func (f *testFleet) requireMessageOrGap(robot string, status *ledger.Status) {
 	hasGap := slices.ContainsFunc(handoffs, func(handoff *checker.Handoff) bool {
 		return handoff.IsGap && handoff.FirstSequence <= sequence && sequence <= handoff.LastSequence
 	})
-	if state := f.getPeer(status.ID, robot).State; hasMessage != (state == ledger.PeerDelivered) || hasMessage == hasGap {
+	if state := f.getPeer(status.ID, robot).State; hasMessage != (state == protocol.PeerDelivered) || hasMessage == hasGap {
 		f.t.Errorf("%s is %v for %s, with hasMessage %t and hasGap %t", robot, state, status.ID, hasMessage, hasGap)
 	}
 }

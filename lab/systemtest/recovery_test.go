@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/device/inbox"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
@@ -27,24 +27,24 @@ func TestReturningDeviceGetsGapNoticesForPurgedMessages(t *testing.T) {
 			t.Run(name+" "+sender.Site(), func(t *testing.T) {
 				t.Parallel()
 				f := startFleet(t, fleetOptions{
-					sites: []string{"{gateway: 3, relay: 1, robot: 3}", "{gateway: 3}"}, limits: ledger.Limits{History: time.Second},
+					sites: []string{"{gateway: 3, relay: 1, robot: 3}", "{gateway: 3}"}, limits: protocol.Limits{History: time.Second},
 				})
-				retained, brief := ledger.Publish{Sender: sender}, ledger.Publish{Sender: sender, Retention: 2 * time.Second}
+				retained, brief := protocol.Publish{Sender: sender}, protocol.Publish{Sender: sender, Retention: 2 * time.Second}
 				first := f.requireConfirmedWithin(time.Second, brief)
 				start := f.injectFault(scenario.ActionKill, robot1)
 				ids := slices.Concat([]message.ID{first}, f.publishMany(3, brief), f.publishMany(1, retained), f.publishMany(2, brief))
 				brief.To = "name=" + robot2
 				last := f.publishMessage(brief)
 				f.waitUntil(time.Minute, "the messages are purged", func() bool {
-					err := f.callLedger(sender.Site(), ledger.Request{Operation: &ledger.StatusQuery{ID: last}}).Err
-					return err != nil && err.Code == ledger.Gone
+					err := f.callLedger(sender.Site(), protocol.Request{Operation: &protocol.StatusQuery{ID: last}}).Err
+					return err != nil && err.Code == protocol.Gone
 				})
 				f.Run(time.Second)
 				restartRelays(f)
 				start()
 				f.pinRelay(robot1, relay)
 				next := f.requireConfirmedWithin(settleTimeout, retained)
-				f.requirePeerState(ids[4], robot1, ledger.PeerDelivered, ledger.ReasonNone)
+				f.requirePeerState(ids[4], robot1, protocol.PeerDelivered, protocol.ReasonNone)
 				f.requireLog([]string{
 					first.String(), formatGap(2, 4, inbox.GapExpired), ids[4].String(), formatGap(6, 7, inbox.GapExpired), next.String(),
 				}, robot1)
@@ -66,16 +66,16 @@ func TestForcedRecoveryKeepsAcceptedMessages(t *testing.T) {
 			}
 			const remoteRobot = "s01-robot-0000"
 			resume := f.injectFault(scenario.ActionPause, robot1, remoteRobot)
-			ids := []message.ID{f.publishMessage(ledger.Publish{To: "class=robot", Subject: "z00"}), f.publishMessage(ledger.Publish{To: "class=robot", Size: 100_000})}
+			ids := []message.ID{f.publishMessage(protocol.Publish{To: "class=robot", Subject: "z00"}), f.publishMessage(protocol.Publish{To: "class=robot", Size: 100_000})}
 			f.waitUntilDelivered(settleTimeout, ids[1], robot2)
 			f.injectFault(scenario.ActionWipe, excludeNames(gateways, survivor)...)
-			if response := f.tryCall(survivor, "s00", ledger.Request{Operation: &ledger.StatusQuery{ID: ids[0]}}, 3*time.Second); response != nil {
+			if response := f.tryCall(survivor, "s00", protocol.Request{Operation: &protocol.StatusQuery{ID: ids[0]}}, 3*time.Second); response != nil {
 				t.Fatalf("a ledger without a quorum answered %+v", response)
 			}
-			f.mustCall("s00", ledger.Request{Operation: newRecovery()})
-			f.requirePeerState(ids[1], robot2, ledger.PeerDelivered, ledger.ReasonNone)
-			f.requirePeerState(ids[1], robot1, ledger.PeerPending, ledger.ReasonNone)
-			closure := f.publishMessage(ledger.Publish{To: "class=robot", Require: "site=s00", Subject: "z00", Retention: time.Hour})
+			f.mustCall("s00", protocol.Request{Operation: newRecovery()})
+			f.requirePeerState(ids[1], robot2, protocol.PeerDelivered, protocol.ReasonNone)
+			f.requirePeerState(ids[1], robot1, protocol.PeerPending, protocol.ReasonNone)
+			closure := f.publishMessage(protocol.Publish{To: "class=robot", Require: "site=s00", Subject: "z00", Retention: time.Hour})
 			if closure.Serial.Epoch <= ids[1].Serial.Epoch {
 				t.Errorf("%s is not in a later epoch than %s", closure, ids[1])
 			}
@@ -103,9 +103,9 @@ func TestWipedRobotIsReadyOnlyWithEveryRetainedSafetyMessage(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := startFleet(t, fleetOptions{sites: []string{defaultSite, "{gateway: 3}"}, manualApplications: []string{robot1}})
-			ids := f.publishMany(100, ledger.Publish{})
-			closure := f.publishMessage(ledger.Publish{Size: 100_000, Subject: "z00"})
-			ids = append(ids, closure, f.publishMessage(ledger.Publish{Sender: "s01/orders", Size: 300_000}))
+			ids := f.publishMany(100, protocol.Publish{})
+			closure := f.publishMessage(protocol.Publish{Size: 100_000, Subject: "z00"})
+			ids = append(ids, closure, f.publishMessage(protocol.Publish{Sender: "s01/orders", Size: 300_000}))
 			f.waitUntilComplete(2*settleTimeout, ids...)
 			incarnation := f.getMember("s00", robot1).Incarnation
 			f.injectFault(scenario.ActionWipe, robot1)()
@@ -135,14 +135,14 @@ func TestIsolatedRelayCannotKeepItsDevicesFresh(t *testing.T) {
 			followers := excludeNames(f.listNodes("s00-gateway"), leader)
 			relay := map[string]string{"leader": leader, "follower": followers[0], "relay": "s00-relay-0000"}[role]
 			f.pinRelay(robot1, relay)
-			closure := f.requireConfirmedWithin(time.Second, ledger.Publish{Subject: "z00"})
+			closure := f.requireConfirmedWithin(time.Second, protocol.Publish{Subject: "z00"})
 			isolatedNodes := []string{robot1, relay}
 			f.cutPaths(isolatedNodes, excludeNames(f.listNodes(""), isolatedNodes...))
 			f.faultCounts[relay]++
 			f.Run(pollInterval) // Datagrams that are already on their path arrive.
 			cutAt := f.Now()
-			reopening := f.publishMessage(ledger.Publish{Subject: "z00"})
-			if response := f.tryCall(relay, "s00", ledger.Request{Operation: &ledger.ClearanceQuery{ID: closure, Zone: "z00"}}, time.Second); response != nil && response.Err == nil {
+			reopening := f.publishMessage(protocol.Publish{Subject: "z00"})
+			if response := f.tryCall(relay, "s00", protocol.Request{Operation: &protocol.ClearanceQuery{ID: closure, Zone: "z00"}}, time.Second); response != nil && response.Err == nil {
 				t.Errorf("the isolated relay answered %+v for a superseded closure", response.Clearance)
 			}
 			for f.Now() < cutAt+settleTimeout {
@@ -165,19 +165,19 @@ func TestIsolatedRelayCannotKeepItsDevicesFresh(t *testing.T) {
 
 func TestDiskAndMemoryStayFlat(t *testing.T) {
 	const period, sampleInterval = 90 * time.Second, 10 * time.Second
-	f := startFleet(t, fleetOptions{robotClass: fastRobotClass, limits: ledger.Limits{History: 2 * time.Second}, discardsLog: true})
+	f := startFleet(t, fleetOptions{robotClass: fastRobotClass, limits: protocol.Limits{History: 2 * time.Second}, discardsLog: true})
 	// A dead target keeps every message pending until it expires.
 	f.injectFault(scenario.ActionKill, robot2, robot3)
 	gateway := f.selectGateway("s00")
 	measurePeaks := func() map[string]int64 {
 		peaks := map[string]int64{}
 		for range period / sampleInterval {
-			template := ledger.Publish{Size: 12_000, Retention: 2 * time.Second, Priority: message.Normal}
+			template := protocol.Publish{Size: 12_000, Retention: 2 * time.Second, Priority: message.Normal}
 			f.runTraffic(&traffic{template: template, gateway: gateway, interval: 40 * time.Millisecond, receivers: []string{robot1}}, sampleInterval)
 			f.DiscardHandoffs()
 			for name, value := range map[string]int64{
 				"heap bytes": measureHeap(), "gateway disk bytes": f.GetDisk(gateway).Size(), "robot disk bytes": f.GetDisk(robot1).Size(),
-				"ledger messages": int64(f.mustCall("s00", ledger.Request{Operation: &ledger.HealthQuery{}}).Health.MessageCount),
+				"ledger messages": int64(f.mustCall("s00", protocol.Request{Operation: &protocol.HealthQuery{}}).Health.MessageCount),
 			} {
 				peaks[name] = max(peaks[name], value)
 			}

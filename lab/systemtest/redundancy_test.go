@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
@@ -22,16 +22,16 @@ func (f *testFleet) throttleNodes(names ...string) (undo func()) {
 	return f.Apply(scenario.Fault{Action: scenario.ActionThrottle, BytesPerSecond: slowLinkBytesPerSecond}, names...)
 }
 
-func (f *testFleet) listVoterHealth() []ledger.VoterHealth {
+func (f *testFleet) listVoterHealth() []protocol.VoterHealth {
 	f.t.Helper()
-	return f.mustCall("s00", ledger.Request{Operation: &ledger.HealthQuery{}}).Health.Voters
+	return f.mustCall("s00", protocol.Request{Operation: &protocol.HealthQuery{}}).Health.Voters
 }
 
 func (f *testFleet) waitUntilRedundant(timeout time.Duration) time.Duration {
 	f.t.Helper()
 	return f.waitUntil(timeout, "every voter of s00 is active", func() bool {
 		f.Run(50 * time.Millisecond)
-		return !slices.ContainsFunc(f.listVoterHealth(), func(voter ledger.VoterHealth) bool { return !voter.Reachable || voter.Recovering || voter.Lag > 100 })
+		return !slices.ContainsFunc(f.listVoterHealth(), func(voter protocol.VoterHealth) bool { return !voter.Reachable || voter.Recovering || voter.Lag > 100 })
 	})
 }
 
@@ -40,7 +40,7 @@ func (f *testFleet) waitUntilRedundant(timeout time.Duration) time.Duration {
 func (f *testFleet) publishToStoppedSite(count int, size uint32) (requireDelivery func()) {
 	f.t.Helper()
 	startSite := f.injectFault(scenario.ActionKill, f.listNodes("s01")...)
-	ids := f.publishMany(count, ledger.Publish{To: "site=s01,class=scanner", Size: size, Priority: message.Normal})
+	ids := f.publishMany(count, protocol.Publish{To: "site=s01,class=scanner", Size: size, Priority: message.Normal})
 	return func() {
 		f.t.Helper()
 		startSite()
@@ -65,7 +65,7 @@ func TestVoterChangeSurvivesTheLossOfAnyMachine(t *testing.T) {
 		},
 		"old voters restart during the change": func(f *testFleet, staying string, leaving, voters []string) {
 			startNewVoters := f.injectFault(scenario.ActionKill, excludeNames(voters, staying)...)
-			f.mustCall("s00", ledger.Request{Operation: &ledger.SetVoters{Names: voters}})
+			f.mustCall("s00", protocol.Request{Operation: &protocol.SetVoters{Names: voters}})
 			f.Run(2 * time.Second)
 			f.cutPower(leaving...)()
 			f.Run(longOutage)
@@ -74,7 +74,7 @@ func TestVoterChangeSurvivesTheLossOfAnyMachine(t *testing.T) {
 			f.changeVoters(transferTimeout, "s00", voters...)
 		},
 		"power is cut during the transfer": func(f *testFleet, staying string, leaving, voters []string) {
-			f.mustCall("s00", ledger.Request{Operation: &ledger.SetVoters{Names: voters}})
+			f.mustCall("s00", protocol.Request{Operation: &protocol.SetVoters{Names: voters}})
 			f.Run(2 * time.Second)
 			f.injectFault(scenario.ActionWipe, staying)()
 			f.cutPower(slices.Concat(leaving, excludeNames(voters, staying))...)()
@@ -99,7 +99,7 @@ func TestVoterChangeSurvivesTheLossOfAnyMachine(t *testing.T) {
 func TestWipedVoterIsActiveOnlyWithEveryPayload(t *testing.T) {
 	t.Parallel()
 	// The small payloads are in log entries that a snapshot has replaced.
-	for name, size := range map[string]uint32{"large payloads": 2 << 20, "small payloads": ledger.MaxInlinePayload} {
+	for name, size := range map[string]uint32{"large payloads": 2 << 20, "small payloads": protocol.MaxInlinePayload} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f, gateways := startTwoSites(t, "{gateway: 3}")
@@ -141,7 +141,7 @@ func TestForcedRecoveryContinuesFromTheBestSurvivor(t *testing.T) {
 	f.cutPower(current)()
 	startLagging()
 	f.Run(longOutage)
-	if response := f.tryCall(lagging, "s00", ledger.Request{Operation: newRecovery()}, settleTimeout); response == nil || response.Err != nil {
+	if response := f.tryCall(lagging, "s00", protocol.Request{Operation: newRecovery()}, settleTimeout); response == nil || response.Err != nil {
 		t.Fatalf("the recovery returned %+v", response)
 	}
 	requireDelivery()

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/device/inbox"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
@@ -20,16 +20,16 @@ func TestRefusalFollowsTheSafetyReceiptThatOvertookIt(t *testing.T) {
 	var expectedLog []string
 	overtakenCount := 0
 	for offset := time.Duration(0); offset < 100*time.Millisecond; offset += 2 * time.Millisecond {
-		catalog := f.publishMessage(ledger.Publish{Priority: message.Normal, MinFormat: 2})
+		catalog := f.publishMessage(protocol.Publish{Priority: message.Normal, MinFormat: 2})
 		f.Run(offset)
-		closure := f.publishMessage(ledger.Publish{Priority: message.Safety})
+		closure := f.publishMessage(protocol.Publish{Priority: message.Safety})
 		f.waitUntilDelivered(settleTimeout, closure, robot1)
-		if f.getPeer(catalog, robot1).State == ledger.PeerPending {
+		if f.getPeer(catalog, robot1).State == protocol.PeerPending {
 			overtakenCount++
 		}
 		f.waitUntil(isolationLimit, "no target of the catalog is pending", func() bool { return f.getStatus(catalog).Required.Pending == 0 })
 		for _, robot := range robots {
-			f.requirePeerState(catalog, robot, ledger.PeerRefused, ledger.ReasonVersion)
+			f.requirePeerState(catalog, robot, protocol.PeerRefused, protocol.ReasonVersion)
 		}
 		expectedLog = append(expectedLog, formatGap(catalog.Serial.Sequence, catalog.Serial.Sequence, inbox.GapVersion), closure.String())
 		f.Run(time.Second)

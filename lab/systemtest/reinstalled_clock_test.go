@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
@@ -21,7 +21,7 @@ func (f *testFleet) reinstallWithSlowClocks(outage time.Duration) (id message.ID
 	f.setClockOffset(-time.Hour-outage, gateways...)
 	start()
 	f.recoverWipedSite("s00")
-	request := ledger.Request{Operation: f.buildPublish(ledger.Publish{To: "class=robot", IdempotencyKey: "first", Retention: time.Hour})}
+	request := protocol.Request{Operation: f.buildPublish(protocol.Publish{To: "class=robot", IdempotencyKey: "first", Retention: time.Hour})}
 	f.waitUntil(settleTimeout, "the publish is accepted", func() bool {
 		response := f.tryCall(gateways[0], "s00", request, settleTimeout)
 		if response != nil && response.Err == nil {
@@ -39,7 +39,7 @@ func TestFirstMessageAfterAReinstallationWithSlowClocksReachesConnectedRobots(t 
 		t.Run(fmt.Sprint("outage=", outage), func(t *testing.T) {
 			t.Parallel()
 			f := startFleet(t, fleetOptions{})
-			f.requireConfirmedWithin(time.Second, ledger.Publish{})
+			f.requireConfirmedWithin(time.Second, protocol.Publish{})
 			f.waitUntilComplete(settleTimeout, f.reinstallWithSlowClocks(outage))
 		})
 	}
@@ -48,13 +48,13 @@ func TestFirstMessageAfterAReinstallationWithSlowClocksReachesConnectedRobots(t 
 func TestFirstMessageAfterAReinstallationWithSlowClocksReachesCutOffRobots(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, fleetOptions{})
-	f.requireConfirmedWithin(time.Second, ledger.Publish{})
+	f.requireConfirmedWithin(time.Second, protocol.Publish{})
 	gateways := f.listNodes("s00-gateway")
 	f.cutPaths(gateways, excludeNames(f.listNodes(""), gateways...))
 	id := f.reinstallWithSlowClocks(0)
 	f.SetFilter(nil)
 	f.Run(settleTimeout)
-	f.waitUntilComplete(settleTimeout, f.publishMessage(ledger.Publish{}))
+	f.waitUntilComplete(settleTimeout, f.publishMessage(protocol.Publish{}))
 	if log := f.readApplicationLog(robot1); !slices.Contains(log, id.String()) {
 		t.Errorf("%s has %v, expected %s too", robot1, log, id)
 	}

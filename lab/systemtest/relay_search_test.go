@@ -8,7 +8,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/node/engine"
 	"github.com/kernwick/kernwick/internal/node/relayrole"
 	"github.com/kernwick/kernwick/lab/scenario"
@@ -23,7 +23,7 @@ const (
 // measureDeliveryDelay publishes a safety message through gateway, and returns the time until every robot has it.
 func (f *testFleet) measureDeliveryDelay(gateway string) time.Duration {
 	f.t.Helper()
-	f.startPublish(gateway, ledger.Publish{})
+	f.startPublish(gateway, protocol.Publish{})
 	pending := f.listNodes("s00-robot")
 	delay := f.waitUntil(time.Minute, "every robot has the message", func() bool {
 		pending = slices.DeleteFunc(pending, func(name string) bool { return f.GetCounters(name).DistinctPayloadBytes > 0 })
@@ -72,9 +72,9 @@ func TestRobotsFindAFallbackWithinTwoSecondsOfAnElection(t *testing.T) {
 	const gateway = "s01-gateway-0000"
 	f := startFleetAndCutOffRelays(t, 20*time.Millisecond)
 	isAccepted := false
-	publish := f.buildPublish(ledger.Publish{})
+	publish := f.buildPublish(protocol.Publish{})
 	f.Enter(gateway, func(now monotonic.Time, target *engine.Engine) {
-		relayrole.Engine{Engine: target}.Call(now, "s00", &ledger.Request{Operation: publish}, func(response *ledger.Response) { isAccepted = response.Err == nil })
+		relayrole.Engine{Engine: target}.Call(now, "s00", &protocol.Request{Operation: publish}, func(response *protocol.Response) { isAccepted = response.Err == nil })
 	})
 	f.waitUntil(settleTimeout, "the publish is accepted", func() bool { return isAccepted })
 	var symptom error

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
@@ -15,7 +15,7 @@ func TestRestartedRelaysDoNotFetchThePayloadsOnTheirDisks(t *testing.T) {
 	const messageCount, messageBytes = 600, 4096
 	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3, slowrelay: 24}"}})
 	relays := f.listNodes("s00-slowrelay")
-	ids := f.publishMany(messageCount, ledger.Publish{To: "class=slowrelay", Size: messageBytes, Priority: message.Normal})
+	ids := f.publishMany(messageCount, protocol.Publish{To: "class=slowrelay", Size: messageBytes, Priority: message.Normal})
 	f.waitUntilComplete(time.Minute, ids[messageCount-1])
 	f.Run(5 * time.Second)
 	// Some of these are the parents of others.

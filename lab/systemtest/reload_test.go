@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/node/engine"
 	"github.com/kernwick/kernwick/lab/scenario"
@@ -17,9 +17,9 @@ import (
 // The feed has one retained safety message for the robots.
 func stallFeedReload(t *testing.T) *testFleet {
 	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3, relay: 1, robot: 3}", "{gateway: 3}"}, manualApplications: []string{robot1}})
-	f.waitUntilComplete(settleTimeout, f.publishMessage(ledger.Publish{Sender: "s01/orders"}))
+	f.waitUntilComplete(settleTimeout, f.publishMessage(protocol.Publish{Sender: "s01/orders"}))
 	for range 2000 {
-		f.startPublish("s01-gateway-0000", ledger.Publish{Sender: "s01/notices", To: "name=s00-gateway-0000", Priority: message.Normal, Size: 1})
+		f.startPublish("s01-gateway-0000", protocol.Publish{Sender: "s01/notices", To: "name=s00-gateway-0000", Priority: message.Normal, Size: 1})
 		f.Run(time.Millisecond)
 	}
 	f.Run(time.Second)
@@ -65,7 +65,7 @@ func TestStalledFeedReloadDelaysNoCurrentRobot(t *testing.T) {
 }
 
 // cutPowerWithoutWAN confirms publish from s01, and after delay cuts the WAN and the power of all of s00, which starts again.
-func cutPowerWithoutWAN(t *testing.T, publish ledger.Publish, delay time.Duration) *testFleet {
+func cutPowerWithoutWAN(t *testing.T, publish protocol.Publish, delay time.Duration) *testFleet {
 	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3, relay: 1, robot: 3}", "{gateway: 3}"}, manualApplications: []string{robot1}})
 	publish.Sender = "s01/orders"
 	f.waitUntilComplete(settleTimeout, f.publishMessage(publish))
@@ -76,7 +76,7 @@ func cutPowerWithoutWAN(t *testing.T, publish ledger.Publish, delay time.Duratio
 }
 
 // restartWithoutWAN is cutPowerWithoutWAN, and then wipes robot1 and the nodes of wipedNames.
-func restartWithoutWAN(t *testing.T, publish ledger.Publish, delay time.Duration, wipedNames ...string) *testFleet {
+func restartWithoutWAN(t *testing.T, publish protocol.Publish, delay time.Duration, wipedNames ...string) *testFleet {
 	f := cutPowerWithoutWAN(t, publish, delay)
 	if slices.ContainsFunc(wipedNames, func(name string) bool { return strings.Contains(name, "gateway") }) {
 		f.findLeader("s00") // An empty voter only joins a running leader.
@@ -95,7 +95,7 @@ func (f *testFleet) restrictRobotWithoutWAN(relay string) {
 func (f *testFleet) requireRobotIsReadyOnlyWithWAN() {
 	f.t.Helper()
 	f.waitUntilReady(robot2, robot3)
-	closure := f.requireConfirmedWithin(isolationLimit, ledger.Publish{})
+	closure := f.requireConfirmedWithin(isolationLimit, protocol.Publish{})
 	f.Run(settleTimeout)
 	if f.GetHealth(robot1).Ready {
 		f.t.Fatalf("the robot is ready with %v, expected also the message from s01 beside %s", f.listDurableMessages(robot1), closure)
@@ -112,7 +112,7 @@ func TestWipedRobotIsNotReadyWithoutTheSafetyMessageOfAnUnreachableSite(t *testi
 	for _, relay := range []string{"s00-gateway-0000", "s00-gateway-0001", "s00-gateway-0002", "s00-relay-0000"} {
 		t.Run("served by the wiped "+relay, func(t *testing.T) {
 			t.Parallel()
-			f := restartWithoutWAN(t, ledger.Publish{}, 0, relay)
+			f := restartWithoutWAN(t, protocol.Publish{}, 0, relay)
 			f.restrictRobotWithoutWAN(relay)
 			f.requireRobotIsReadyOnlyWithWAN()
 		})
@@ -124,7 +124,7 @@ func TestRecoveryWithoutTheWANMakesNoWipedRobotReadyWithoutARemoteSafetyMessage(
 	for _, gateway := range []string{"s00-gateway-0000", "s00-gateway-0001", "s00-gateway-0002"} {
 		t.Run("served by the wiped "+gateway, func(t *testing.T) {
 			t.Parallel()
-			f := cutPowerWithoutWAN(t, ledger.Publish{}, 0)
+			f := cutPowerWithoutWAN(t, protocol.Publish{}, 0)
 			f.injectFault(scenario.ActionWipe, gateway, robot1)()
 			f.restrictRobotWithoutWAN(gateway)
 			f.recoverAndResume(gateway) // An empty voter counts in no cold start.
@@ -135,7 +135,7 @@ func TestRecoveryWithoutTheWANMakesNoWipedRobotReadyWithoutARemoteSafetyMessage(
 
 func TestUnreachableSiteDelaysNoRobotThatLacksNoSafetyMessage(t *testing.T) {
 	t.Parallel()
-	for name, publish := range map[string]ledger.Publish{
+	for name, publish := range map[string]protocol.Publish{
 		"expired": {Retention: time.Second}, "normal": {Priority: message.Normal}, "other target": {To: "name=" + robot2},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -154,7 +154,7 @@ func TestSummaryOfALostHistoryDoesNotKeepARobotFromBeingReady(t *testing.T) {
 		config.WallTime = func() time.Time { return getWallTime().Add(clockOffset) }
 	}
 	f := startFleet(t, fleetOptions{sites: []string{defaultSite, "{gateway: 3}"}, configure: configure})
-	f.waitUntilComplete(settleTimeout, f.publishMessage(ledger.Publish{Sender: "s01/orders"}))
+	f.waitUntilComplete(settleTimeout, f.publishMessage(protocol.Publish{Sender: "s01/orders"}))
 	// Only the summaries remember the lost epoch of s01.
 	restartGateways := f.cutPower(f.listNodes("s00-gateway")...)
 	restartOthers := f.injectFault(scenario.ActionWipe, append(f.listNodes("s01"), f.listNodes("s00-robot")...)...)
@@ -163,13 +163,13 @@ func TestSummaryOfALostHistoryDoesNotKeepARobotFromBeingReady(t *testing.T) {
 	restartOthers()
 	f.recoverWipedSite("s01")
 	f.waitUntilReady(f.listNodes("")...)
-	f.requireConfirmedWithin(isolationLimit, ledger.Publish{Sender: "s01/orders"})
+	f.requireConfirmedWithin(isolationLimit, protocol.Publish{Sender: "s01/orders"})
 }
 
 func TestGatewayOfAnotherSiteKnowsWhichSafetyMessageARobotLacks(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, fleetOptions{sites: []string{defaultSite, "{gateway: 3}", "{gateway: 3}"}})
-	f.waitUntilComplete(settleTimeout, f.publishMessage(ledger.Publish{Sender: "s02/orders", To: "name=" + robot1}))
+	f.waitUntilComplete(settleTimeout, f.publishMessage(protocol.Publish{Sender: "s02/orders", To: "name=" + robot1}))
 	restart := f.injectFault(scenario.ActionKill, f.listNodes("s02")...)
 	f.cutPaths([]string{robot1, robot2}, f.listNodes("s00-gateway"))
 	f.injectFault(scenario.ActionWipe, robot1, robot2)()

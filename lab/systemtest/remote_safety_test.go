@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/knownbug"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
@@ -15,7 +15,7 @@ const remoteRetention = 20 * time.Second
 
 func TestWipedRobotIsReadyWhenTheRetentionOfAnUnreachableSiteEnds(t *testing.T) {
 	t.Parallel()
-	f := restartWithoutWAN(t, ledger.Publish{Retention: remoteRetention}, 0, "s00-gateway-0000", "s00-relay-0000")
+	f := restartWithoutWAN(t, protocol.Publish{Retention: remoteRetention}, 0, "s00-gateway-0000", "s00-relay-0000")
 	f.Run(remoteRetention - time.Second)
 	if f.GetHealth(robot1).Ready {
 		t.Fatal("the robot is ready without a retained safety message")
@@ -29,7 +29,7 @@ func TestInterruptedSafetyPayloadStopsARobotOnlyForItsRetention(t *testing.T) {
 	f.SetFilter(func(from, to *scenario.Node, data []byte) bool {
 		return from.SiteIndex == to.SiteIndex || len(data) < 1000
 	})
-	f.publishMessage(ledger.Publish{Sender: "s01/orders", Retention: remoteRetention, Size: 1 << 20})
+	f.publishMessage(protocol.Publish{Sender: "s01/orders", Retention: remoteRetention, Size: 1 << 20})
 	f.Run(time.Second)
 	f.cutPaths(f.listNodes("s00"), f.listNodes("s01"))
 	f.Run(remoteRetention - 2*time.Second)
@@ -48,12 +48,12 @@ func TestWipedRobotIsNotReadyWithoutAConfirmedMessageThatNoRelayCouldStore(t *te
 	for _, gateway := range f.listNodes("s00-gateway") {
 		f.GetDisk(gateway).SetSyncError(syscall.EIO)
 	}
-	id := f.publishMessage(ledger.Publish{Sender: "s01/orders"})
+	id := f.publishMessage(protocol.Publish{Sender: "s01/orders"})
 	f.Run(time.Second)
 	if len(f.listDurableMessages(robot1)) != 1 {
 		t.Fatal("the message has not reached the robot")
 	}
-	isConfirmed := f.getPeer(id, robot1).State == ledger.PeerDelivered
+	isConfirmed := f.getPeer(id, robot1).State == protocol.PeerDelivered
 	f.cutPaths(f.listNodes("s00"), f.listNodes("s01"))
 	f.cutPower(f.listNodes("s00")...)()
 	f.injectFault(scenario.ActionWipe, robot1)()
@@ -72,7 +72,7 @@ func TestRemoteReceiptIsReportedWhenOneDiskOfItsSiteRecovers(t *testing.T) {
 			for _, gateway := range f.listNodes("s00-gateway") {
 				f.GetDisk(gateway).SetSyncError(syscall.EIO)
 			}
-			id := f.publishMessage(ledger.Publish{Sender: "s01/orders"})
+			id := f.publishMessage(protocol.Publish{Sender: "s01/orders"})
 			f.Run(settleTimeout)
 			if count := f.getStatus(id).Targets.Delivered; count > 0 {
 				t.Fatalf("%d targets are delivered, although no relay has stored the summary", count)
@@ -107,7 +107,7 @@ func TestBorrowedVotersStoreTheSummaryOfAGatewayWithAFailingDisk(t *testing.T) {
 	for _, gateway := range f.listNodes("s00-gateway") {
 		f.GetDisk(gateway).SetSyncError(syscall.EIO)
 	}
-	f.requireConfirmedWithin(isolationLimit, ledger.Publish{Sender: "s02/orders", To: "name=" + robot1, Retention: time.Minute})
+	f.requireConfirmedWithin(isolationLimit, protocol.Publish{Sender: "s02/orders", To: "name=" + robot1, Retention: time.Minute})
 	f.requireWipedRobotWaitsForOrigin(t, f.cutPower(f.listNodes("s00-gateway")...))
 }
 
@@ -117,7 +117,7 @@ func TestFallbackGatewaysStoreTheSummaryOfASiteWithoutRelays(t *testing.T) {
 	f.cutPaths(f.listNodes("s00"), f.listNodes("s02"))
 	startGateways := f.cutPower(f.listNodes("s00-gateway")...)
 	f.Run(settleTimeout)
-	id := f.publishMessage(ledger.Publish{Sender: "s02/orders", To: "name=" + robot1, Retention: time.Minute})
+	id := f.publishMessage(protocol.Publish{Sender: "s02/orders", To: "name=" + robot1, Retention: time.Minute})
 	f.waitUntilDelivered(settleTimeout, id, robot1)
 	f.requireWipedRobotWaitsForOrigin(t, startGateways)
 }
@@ -127,7 +127,7 @@ func TestWipedRobotOfAnIsolatedSiteIsNotReadyWithoutAMessageFromAFallback(t *tes
 	f := startFleet(t, fleetOptions{sites: []string{defaultSite, "{gateway: 3}"}, manualApplications: []string{robot1}})
 	startGateways := f.cutPower(f.listNodes("s00-gateway")...)
 	f.Run(settleTimeout)
-	f.waitUntilDelivered(settleTimeout, f.publishMessage(ledger.Publish{Sender: "s01/orders", To: "name=" + robot1}), robot1)
+	f.waitUntilDelivered(settleTimeout, f.publishMessage(protocol.Publish{Sender: "s01/orders", To: "name=" + robot1}), robot1)
 	f.cutPaths(f.listNodes("s00"), f.listNodes("s01"))
 	f.injectFault(scenario.ActionWipe, robot1)()
 	startGateways()
@@ -142,17 +142,17 @@ func TestWipedRobotOfAnIsolatedSiteIsNotReadyWithoutAMessageFromAFallback(t *tes
 func TestSummaryCopyOfAFormerFallbackOmitsAnExpiredMessage(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 1, robot: 3}", "{gateway: 3}", "{gateway: 3}"}, manualApplications: []string{robot1}})
-	f.mustCall("s00", ledger.Request{Operation: &ledger.SetVoters{Names: []string{"s00-gateway-0000", "s01-gateway-0001", "s01-gateway-0002"}}})
+	f.mustCall("s00", protocol.Request{Operation: &protocol.SetVoters{Names: []string{"s00-gateway-0000", "s01-gateway-0001", "s01-gateway-0002"}}})
 	f.Run(settleTimeout)
 	startGateway := f.cutPower(f.listNodes("s00-gateway")...)
 	f.Run(settleTimeout)
-	id := f.publishMessage(ledger.Publish{Sender: "s02/orders", To: "name=" + robot1, Retention: time.Hour})
+	id := f.publishMessage(protocol.Publish{Sender: "s02/orders", To: "name=" + robot1, Retention: time.Hour})
 	f.waitUntilDelivered(settleTimeout, id, robot1)
 	startGateway()
 	f.Run(90 * time.Second)
 	f.cutPower(f.listNodes("s01")...)()
 	f.Run(2 * settleTimeout)
-	f.mustCall("s02", ledger.Request{Operation: &ledger.Expire{ID: id}})
+	f.mustCall("s02", protocol.Request{Operation: &protocol.Expire{ID: id}})
 	f.Run(settleTimeout)
 	f.cutPaths(append(f.listNodes("s00"), f.listNodes("s01")...), f.listNodes("s02"))
 	startRobot := f.injectFault(scenario.ActionWipe, robot1)

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
 // robot1 reaches only its fallback gateways in s01, whose roster of s00 lacks its removal.
@@ -14,15 +14,15 @@ func TestReceiptOfAMemberRemovedBeforeThePublishMeetsNoCount(t *testing.T) {
 	cutOff := slices.DeleteFunc(f.listNodes("s00"), func(name string) bool { return name == robot1 })
 	f.cutPaths(cutOff, append(f.listNodes("s01"), robot1))
 	f.Run(settleTimeout)
-	f.mustCall("s00", ledger.Request{Operation: &ledger.Remove{Name: robot1, IsOffSite: true}})
+	f.mustCall("s00", protocol.Request{Operation: &protocol.Remove{Name: robot1, IsOffSite: true}})
 	f.Run(settleTimeout)
-	id := f.publishMessage(ledger.Publish{Sender: "s01/orders", To: "site=s00,class=robot", Threshold: ledger.Threshold{Count: 1}})
+	id := f.publishMessage(protocol.Publish{Sender: "s01/orders", To: "site=s00,class=robot", Threshold: protocol.Threshold{Count: 1}})
 	f.Run(settleTimeout)
 	status := f.getStatus(id)
 	if status.Required.Delivered > 1 {
 		t.Fatalf("required targets are %+v, expected no receipt except that of %s", status.Required, robot1)
 	}
-	if status.Outcome != ledger.OutcomePending {
+	if status.Outcome != protocol.OutcomePending {
 		t.Errorf("message %s is %s while only the removed %s has it, expected pending", id, status.Outcome, robot1)
 	}
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/node/engine"
 	"github.com/kernwick/kernwick/internal/node/relayrole"
@@ -31,8 +31,8 @@ func restartAfterRemoval(t *testing.T, isLeaderRemoved, isDiskOld bool) (hasResu
 		removed, running = followers[1], []string{leader, followers[0]}
 		f.injectFault(scenario.ActionKill, removed)
 	}
-	f.mustCallGateway(leader, &ledger.CloseZone{Zone: "z00", Holder: "door"})
-	f.mustCallGateway(leader, &ledger.Remove{Name: removed})
+	f.mustCallGateway(leader, &protocol.CloseZone{Zone: "z00", Holder: "door"})
+	f.mustCallGateway(leader, &protocol.Remove{Name: removed})
 	if !isLeaderRemoved {
 		f.cutPaths([]string{leader}, followers) // The group cannot commit its own change.
 	}
@@ -44,7 +44,7 @@ func restartAfterRemoval(t *testing.T, isLeaderRemoved, isDiskOld bool) (hasResu
 	f.SetFilter(nil)
 	restart()
 	f.Run(settleTimeout)
-	response := f.tryCall(followers[0], "s00", ledger.Request{Operation: &ledger.ZonesQuery{}}, settleTimeout)
+	response := f.tryCall(followers[0], "s00", protocol.Request{Operation: &protocol.ZonesQuery{}}, settleTimeout)
 	hasResumed = response != nil && response.Err == nil
 	if hasResumed && f.getClosureIDs(followers[0])["door"] == "" {
 		t.Error("the closure is lost")
@@ -78,14 +78,14 @@ func TestColdStartDoesNotNeedAVoterThatWasExcludedBeforeItsRemoval(t *testing.T)
 		f := startFleet(t, fleetOptions{sites: []string{site, "{gateway: 3}"}})
 		removed := f.findLeader("s00")
 		remaining := excludeNames(f.listNodes("s00-gateway"), removed)
-		for _, voter := range f.mustCallGateway(remaining[0], &ledger.HealthQuery{}).Health.Voters {
+		for _, voter := range f.mustCallGateway(remaining[0], &protocol.HealthQuery{}).Health.Voters {
 			if strings.HasPrefix(voter.Name, "s01") {
 				removed = voter.Name
-				f.mustCall("s01", ledger.Request{Operation: &ledger.ExcludeVoter{Name: removed}})
+				f.mustCall("s01", protocol.Request{Operation: &protocol.ExcludeVoter{Name: removed}})
 			}
 		}
-		f.mustCallGateway(remaining[0], &ledger.CloseZone{Zone: "z00", Holder: "door"})
-		f.mustCallGateway(remaining[0], &ledger.ExcludeVoter{Name: removed})
+		f.mustCallGateway(remaining[0], &protocol.CloseZone{Zone: "z00", Holder: "door"})
+		f.mustCallGateway(remaining[0], &protocol.ExcludeVoter{Name: removed})
 		// No restart after the removal can find the logs in an earlier state than this one.
 		f.injectFault(scenario.ActionKill, removed)
 		f.injectFault(scenario.ActionPowerLoss, excludeNames(f.listNodes(""), removed)...)()
@@ -101,10 +101,10 @@ func TestExcludedVoterReturnsUnlessItIsRemoved(t *testing.T) {
 	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3}"}})
 	leader := f.findLeader("s00")
 	followers := excludeNames(f.listNodes("s00-gateway"), leader)
-	f.tryCall(leader, "s00", ledger.Request{Operation: &ledger.ExcludeVoter{Name: followers[0]}}, 0)
+	f.tryCall(leader, "s00", protocol.Request{Operation: &protocol.ExcludeVoter{Name: followers[0]}}, 0)
 	for range 2 {
-		for _, operation := range []ledger.Operation{&ledger.Remove{Name: followers[1]}, &ledger.ExcludeVoter{Name: followers[1]}} {
-			if response := f.tryCall(leader, "s00", ledger.Request{Operation: operation}, settleTimeout); response == nil || response.Err == nil || response.Err.Code != ledger.Conflict {
+		for _, operation := range []protocol.Operation{&protocol.Remove{Name: followers[1]}, &protocol.ExcludeVoter{Name: followers[1]}} {
+			if response := f.tryCall(leader, "s00", protocol.Request{Operation: operation}, settleTimeout); response == nil || response.Err == nil || response.Err.Code != protocol.Conflict {
 				t.Fatalf("%T of a second voter is answered with %+v, expected a conflict", operation, response)
 			}
 		}
@@ -112,7 +112,7 @@ func TestExcludedVoterReturnsUnlessItIsRemoved(t *testing.T) {
 	}
 	f.Run(20 * time.Second)
 	f.injectFault(scenario.ActionKill, leader)
-	f.mustCallGateway(followers[0], &ledger.CloseZone{Zone: "z00", Holder: "door"})
+	f.mustCallGateway(followers[0], &protocol.CloseZone{Zone: "z00", Holder: "door"})
 }
 
 func TestTwoLossyFollowersOfFiveCauseNoElection(t *testing.T) {
@@ -124,7 +124,7 @@ func TestTwoLossyFollowersOfFiveCauseNoElection(t *testing.T) {
 		return !slices.Contains(lossy, from.Name) && !slices.Contains(lossy, to.Name) || random.IntN(2) == 0
 	})
 	for endAt := f.Now() + time.Minute; f.Now() < endAt; f.Run(20 * time.Millisecond) {
-		f.mustCallGateway(leader, f.buildPublish(ledger.Publish{To: "class=gateway"}))
+		f.mustCallGateway(leader, f.buildPublish(protocol.Publish{To: "class=gateway"}))
 	}
 	if count := f.countLogLines(leader, "Raft leader changed"); count != 1 {
 		t.Errorf("the site has had %d leaders, of which the first has resigned %d times, expected 1 leader", count, f.countLogLines(leader, "Raft leader resigns"))
@@ -144,7 +144,7 @@ func TestFormerVotersResumeNoHistoryWithOneOldDisk(t *testing.T) {
 	volume := f.GetDisk(gateways[0]).Clone()
 	startSecond := f.injectFault(scenario.ActionKill, gateways[1])
 	f.changeVoters(settleTimeout, "s00", gateways[0], gateways[3], gateways[4])
-	f.mustCallGateway(gateways[0], &ledger.CloseZone{Zone: "z00", Holder: "door"})
+	f.mustCallGateway(gateways[0], &protocol.CloseZone{Zone: "z00", Holder: "door"})
 	f.Run(settleTimeout)
 	f.Enter(gateways[3], func(_ monotonic.Time, target *engine.Engine) {
 		rosters = slices.Clone(relayrole.Engine{Engine: target}.GetRosters())
@@ -156,7 +156,7 @@ func TestFormerVotersResumeNoHistoryWithOneOldDisk(t *testing.T) {
 	startFirst()
 	startSecond()
 	f.Run(settleTimeout)
-	if response := f.tryCall(gateways[0], "s00", ledger.Request{Operation: &ledger.ZonesQuery{}}, settleTimeout); response != nil {
+	if response := f.tryCall(gateways[0], "s00", protocol.Request{Operation: &protocol.ZonesQuery{}}, settleTimeout); response != nil {
 		t.Fatalf("without its current voters, the ledger answers %+v", response.Zones)
 	}
 	startNewVoters()

@@ -3,7 +3,7 @@ package systemtest
 import (
 	"testing"
 
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
@@ -17,7 +17,7 @@ func TestRobotLearnsThatItsFallbackGatewaysWereRemoved(t *testing.T) {
 			f.cutPaths([]string{robot}, append(excludeNames(siteRelays, relay), remoteGateways...))
 			f.changeVoters(settleTimeout, "s01", remoteGateways[3:]...)
 			for _, name := range remoteGateways[:3] {
-				f.tryCall(remoteGateways[3], "s01", ledger.Request{Operation: &ledger.Remove{Name: name}}, settleTimeout)
+				f.tryCall(remoteGateways[3], "s01", protocol.Request{Operation: &protocol.Remove{Name: name}}, settleTimeout)
 			}
 			f.Run(settleTimeout)
 			f.injectFault(scenario.ActionKill, append(siteRelays, remoteGateways[:3]...)...)
@@ -36,7 +36,7 @@ func TestRestartedRelayKnowsTheGatewaysThatReplacedItsFallbacks(t *testing.T) {
 		f.changeVoters(settleTimeout, site, remoteGateways[3:]...)
 	}
 	for _, name := range remoteGateways[:3] {
-		f.tryCall(remoteGateways[3], "s01", ledger.Request{Operation: &ledger.Remove{Name: name}}, settleTimeout)
+		f.tryCall(remoteGateways[3], "s01", protocol.Request{Operation: &protocol.Remove{Name: name}}, settleTimeout)
 	}
 	f.Run(settleTimeout)
 	f.injectFault(scenario.ActionKill, append(f.listNodes("s00-gateway"), remoteGateways[:3]...)...)
@@ -53,7 +53,7 @@ func TestRestartedRelayPassesItsStoredFallbacksToAWipedRobot(t *testing.T) {
 		f.changeVoters(settleTimeout, site, remoteGateways[3:]...)
 	}
 	for _, name := range remoteGateways[:3] {
-		f.tryCall(remoteGateways[3], "s01", ledger.Request{Operation: &ledger.Remove{Name: name}}, settleTimeout)
+		f.tryCall(remoteGateways[3], "s01", protocol.Request{Operation: &protocol.Remove{Name: name}}, settleTimeout)
 	}
 	f.Run(settleTimeout)
 	f.injectFault(scenario.ActionKill, append(f.listNodes("s00-gateway"), remoteGateways[:3]...)...)

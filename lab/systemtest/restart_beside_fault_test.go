@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
@@ -24,7 +24,7 @@ func TestRestartBesideAFaultRegainsTheLeaseAndIsNoDuplicate(t *testing.T) {
 				// A negative delay puts the fault before the restart.
 				for _, delay := range []time.Duration{-100 * time.Millisecond, 100 * time.Millisecond, 2 * time.Second, 3700 * time.Millisecond} {
 					for _, duration := range []time.Duration{time.Second, 4 * time.Second} {
-						closure, victims := f.publishMessage(ledger.Publish{Subject: "z00"}), listVictims(f)
+						closure, victims := f.publishMessage(protocol.Publish{Subject: "z00"}), listVictims(f)
 						if delay > 0 {
 							f.injectFault(scenario.ActionKill, robot1)()
 							f.Run(delay)

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/storage/store"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
@@ -19,7 +19,7 @@ func TestRobotNeverUsesTheZoneStateOfRestoredVoters(t *testing.T) {
 	for _, name := range gateways {
 		backups = append(backups, f.GetDisk(name).Crash(nil))
 	}
-	f.mustCall("s00", ledger.Request{Operation: &ledger.CloseZone{Zone: "z00", Holder: "door"}})
+	f.mustCall("s00", protocol.Request{Operation: &protocol.CloseZone{Zone: "z00", Holder: "door"}})
 	f.Run(time.Second)
 	for index, name := range gateways {
 		requireNoError(t, f.RestartOnDisk(name, backups[index]))
@@ -49,7 +49,7 @@ func TestRobotHaltsALedgerOnRolledBackVolumesBeforeItUsesItsState(t *testing.T) 
 			for _, name := range gateways {
 				volumes[name] = f.GetDisk(name).Clone()
 			}
-			f.mustCall("s00", ledger.Request{Operation: &ledger.CloseZone{Zone: "z00", Holder: "door"}})
+			f.mustCall("s00", protocol.Request{Operation: &protocol.CloseZone{Zone: "z00", Holder: "door"}})
 			f.Run(time.Second)
 			// The witnesses return only after the wait for them.
 			returnRobots, restart := f.injectFault(robotFault, robots...), f.injectFault(scenario.ActionKill, gateways...)
@@ -60,7 +60,7 @@ func TestRobotHaltsALedgerOnRolledBackVolumesBeforeItUsesItsState(t *testing.T) 
 			f.Run(2 * settleTimeout)
 			returnRobots()
 			f.requireStandstill(settleTimeout, true, robots...)
-			f.waitUntilPhase("s00", ledger.PhaseHalted)
+			f.waitUntilPhase("s00", protocol.PhaseHalted)
 			f.recoverSite("s00")
 			f.resumeSite("s00")
 			f.waitUntil(settleTimeout, "the robot is current", func() bool { return f.mayMove(robot1, true) })

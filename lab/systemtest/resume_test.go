@@ -3,15 +3,15 @@ package systemtest
 import (
 	"time"
 
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
-func (f *testFleet) getPhase(site string) ledger.PhaseStatus {
+func (f *testFleet) getPhase(site string) protocol.PhaseStatus {
 	f.t.Helper()
-	return f.mustCall(site, ledger.Request{Operation: &ledger.HealthQuery{}}).Health.Phase
+	return f.mustCall(site, protocol.Request{Operation: &protocol.HealthQuery{}}).Health.Phase
 }
 
-func (f *testFleet) waitUntilPhase(site string, expected ledger.Phase) {
+func (f *testFleet) waitUntilPhase(site string, expected protocol.Phase) {
 	f.t.Helper()
 	f.waitUntil(settleTimeout, "the site is "+expected.String(), func() bool { return f.getPhase(site).Phase == expected })
 }
@@ -32,16 +32,16 @@ func (f *testFleet) reportPositions(site string) {
 	for _, robot := range f.listNodes(site + "-robot") {
 		positions[robot] = []string{"z00"}
 	}
-	f.mustCall(site, ledger.Request{Operation: &ledger.SetPositions{Positions: positions}})
+	f.mustCall(site, protocol.Request{Operation: &protocol.SetPositions{Positions: positions}})
 }
 
 // resumeSite follows the runbook: it switches lapsing off again, reports the positions, waits, and runs `sites resume`.
 func (f *testFleet) resumeSite(site string, absent ...string) {
 	f.t.Helper()
-	settings := f.mustCall(site, ledger.Request{Operation: &ledger.HealthQuery{}}).Health.Settings
-	f.mustCall(site, ledger.Request{Operation: &ledger.SetSettings{Settings: settings, PositionsNeverLapse: new(true)}})
+	settings := f.mustCall(site, protocol.Request{Operation: &protocol.HealthQuery{}}).Health.Settings
+	f.mustCall(site, protocol.Request{Operation: &protocol.SetSettings{Settings: settings, PositionsNeverLapse: new(true)}})
 	f.reportPositions(site)
 	f.waitUntil(settleTimeout, "the robots have the marker", func() bool { return len(f.getPhase(site).Unmarked) <= len(absent) })
 	f.Run(f.getPhase(site).RemainingWait + 200*time.Millisecond)
-	f.mustCall(site, ledger.Request{Operation: &ledger.Resume{Absent: absent}})
+	f.mustCall(site, protocol.Request{Operation: &protocol.Resume{Absent: absent}})
 }

@@ -9,7 +9,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/node/engine"
 	"github.com/kernwick/kernwick/lab/scenario"
@@ -24,7 +24,7 @@ func TestAnotherSiteServesDevicesWhoseGatewaysAreDead(t *testing.T) {
 	})
 	t.Run("by class", func(t *testing.T) {
 		f := startFleet(t, fleetOptions{sites: []string{defaultSite, defaultSite}})
-		f.checkFallbackDelivery(firstRobots, func(limit time.Duration, template ledger.Publish) message.ID {
+		f.checkFallbackDelivery(firstRobots, func(limit time.Duration, template protocol.Publish) message.ID {
 			deadline := f.Now() + limit
 			id := f.publishMessage(template)
 			if status := f.waitUntilSettled(id); f.Now() > deadline || status.Targets.Delivered != len(f.listNodes("s00-robot")) {
@@ -36,8 +36,8 @@ func TestAnotherSiteServesDevicesWhoseGatewaysAreDead(t *testing.T) {
 }
 
 // checkFallbackDelivery kills the gateways of s00, whose robots match selector. confirmWithin publishes a message and checks its receipts.
-func (f *testFleet) checkFallbackDelivery(selector string, confirmWithin func(time.Duration, ledger.Publish) message.ID) {
-	robots, remote := f.listNodes("s00-robot"), ledger.Publish{Sender: "s01/orders", To: selector}
+func (f *testFleet) checkFallbackDelivery(selector string, confirmWithin func(time.Duration, protocol.Publish) message.ID) {
+	robots, remote := f.listNodes("s00-robot"), protocol.Publish{Sender: "s01/orders", To: selector}
 	first := f.requireConfirmedWithin(time.Second, remote)
 	restart := f.injectFault(scenario.ActionKill, f.listNodes("s00-gateway")...)
 	second := confirmWithin(isolationLimit+200*time.Millisecond, remote)
@@ -51,7 +51,7 @@ func (f *testFleet) checkFallbackDelivery(selector string, confirmWithin func(ti
 		}
 	}
 	restart()
-	fourth := f.requireConfirmedWithin(settleTimeout, ledger.Publish{})
+	fourth := f.requireConfirmedWithin(settleTimeout, protocol.Publish{})
 	f.requireLog(formatIDs(first, second, third, fourth), robots...)
 	f.waitUntil(settleTimeout, "the robots have returned to their own site", func() bool {
 		return !slices.ContainsFunc(robots, func(name string) bool { return !strings.HasPrefix(f.GetHealth(name).Primary, "s00") })
@@ -74,7 +74,7 @@ func TestMessagesAndReceiptsUseAThirdSite(t *testing.T) {
 			f.SetFilter(func(from, to *scenario.Node, _ []byte) bool {
 				return !slices.Contains(cuts, [2]int{from.SiteIndex, to.SiteIndex})
 			})
-			remote := ledger.Publish{Sender: "s02/orders"}
+			remote := protocol.Publish{Sender: "s02/orders"}
 			ids := []message.ID{f.requireConfirmedWithin(isolationLimit+200*time.Millisecond, remote)}
 			// New links must find the route too, and so must a large payload and a zone selector.
 			f.injectFault(scenario.ActionKill, f.listNodes("s00-gateway")...)()
@@ -110,15 +110,15 @@ func publishInRing(t *testing.T, siteCount int) error {
 		return to.SiteIndex == from.SiteIndex || to.SiteIndex == (from.SiteIndex+1)%siteCount
 	})
 	f.Run(settleTimeout)
-	remote := f.publishMessage(ledger.Publish{Sender: "s02/orders"})
-	closure := f.requireConfirmedWithin(500*time.Millisecond, ledger.Publish{Subject: "z00"})
+	remote := f.publishMessage(protocol.Publish{Sender: "s02/orders"})
+	closure := f.requireConfirmedWithin(500*time.Millisecond, protocol.Publish{Subject: "z00"})
 	f.Run(settleTimeout)
 	if clearance := f.getClearance(closure); !clearance.Clear {
 		t.Errorf("the clearance of a local closure is %+v", clearance)
 	}
 	var symptom error
-	if status := f.getStatus(remote); status.Outcome != ledger.OutcomeComplete {
-		f.requirePeerState(remote, robot1, ledger.PeerPending, ledger.ReasonNone)
+	if status := f.getStatus(remote); status.Outcome != protocol.OutcomeComplete {
+		f.requirePeerState(remote, robot1, protocol.PeerPending, protocol.ReasonNone)
 		symptom = fmt.Errorf("the message from s02 is %v with the targets %+v", status.Outcome, status.Targets)
 	}
 	f.SetFilter(nil)
@@ -138,7 +138,7 @@ func TestEstablishedLinksSurviveInARingOfOneWayLinks(t *testing.T) {
 	// A call links its gateway to the leader of its site.
 	for _, site := range []string{"s00", "s01", "s02"} {
 		for _, gateway := range slices.Concat(f.listNodes("s00-gateway"), f.listNodes("s01-gateway"), f.listNodes("s02-gateway")) {
-			if f.tryCall(gateway, site, ledger.Request{Operation: &ledger.HealthQuery{}}, settleTimeout) == nil {
+			if f.tryCall(gateway, site, protocol.Request{Operation: &protocol.HealthQuery{}}, settleTimeout) == nil {
 				t.Fatalf("%s did not reach site %s", gateway, site)
 			}
 		}
@@ -146,8 +146,8 @@ func TestEstablishedLinksSurviveInARingOfOneWayLinks(t *testing.T) {
 	f.Run(settleTimeout)
 	f.SetFilter(isAlongRing)
 	f.Run(settleTimeout)
-	remote := f.publishMessage(ledger.Publish{Sender: "s02/orders"})
-	closure := f.requireConfirmedWithin(500*time.Millisecond, ledger.Publish{Subject: "z00"})
+	remote := f.publishMessage(protocol.Publish{Sender: "s02/orders"})
+	closure := f.requireConfirmedWithin(500*time.Millisecond, protocol.Publish{Subject: "z00"})
 	f.Run(settleTimeout)
 	if clearance := f.getClearance(closure); !clearance.Clear {
 		t.Errorf("the clearance of a local closure is %+v", clearance)
@@ -166,8 +166,8 @@ func TestRingOfOneWayLinksCarriesMessagesAfterAnIdleStart(t *testing.T) {
 			f.Run(outage)
 			f.SetFilter(isAlongRing)
 			f.Run(settleTimeout)
-			f.requireConfirmedWithin(500*time.Millisecond, ledger.Publish{Subject: "z00"})
-			for _, publish := range []ledger.Publish{{Sender: "s00/orders"}, {Sender: "s01/orders"}, {Sender: "s02/orders"}} {
+			f.requireConfirmedWithin(500*time.Millisecond, protocol.Publish{Subject: "z00"})
+			for _, publish := range []protocol.Publish{{Sender: "s00/orders"}, {Sender: "s01/orders"}, {Sender: "s02/orders"}} {
 				publish.To = "class=robot"
 				f.requireConfirmedWithin(2*settleTimeout, publish)
 			}
@@ -179,9 +179,9 @@ func TestSiteWithoutWANConfirmsLocalClosures(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, fleetOptions{sites: []string{defaultSite, defaultSite}})
 	heal := f.Apply(scenario.Fault{Action: scenario.ActionPartitionSite}, robot1)
-	remote := f.publishMessage(ledger.Publish{Sender: "s01/orders"})
+	remote := f.publishMessage(protocol.Publish{Sender: "s01/orders"})
 	confirmClosure := func(limit time.Duration) message.ID {
-		id := f.requireConfirmedWithin(limit, ledger.Publish{Require: "zone=z00", Subject: "z00"})
+		id := f.requireConfirmedWithin(limit, protocol.Publish{Require: "zone=z00", Subject: "z00"})
 		if clearance := f.getClearance(id); !clearance.Clear {
 			t.Errorf("t=%v: clearance of %s is %+v", f.Now(), id, clearance)
 		}
@@ -194,7 +194,7 @@ func TestSiteWithoutWANConfirmsLocalClosures(t *testing.T) {
 	ids = append(ids, confirmClosure(500*time.Millisecond))
 	f.injectFault(scenario.ActionKill, f.findLeader("s00"))
 	ids = append(ids, confirmClosure(isolationLimit))
-	f.requirePeerState(remote, robot1, ledger.PeerPending, ledger.ReasonNone)
+	f.requirePeerState(remote, robot1, protocol.PeerPending, protocol.ReasonNone)
 	heal()
 	f.waitUntilComplete(settleTimeout, remote)
 	f.requireLog(formatIDs(append(ids, remote)...), robot1, robot2, robot3)
@@ -209,7 +209,7 @@ func TestRelayThatReachesNoParentConfirmsThroughANeighbor(t *testing.T) {
 	f.cutPaths([]string{cutRelay}, slices.Concat(f.listNodes("s00-gateway"), f.listNodes("s01")))
 	f.Run(settleTimeout)
 	var ids []message.ID
-	for _, template := range []ledger.Publish{{}, {Size: 100_000}, {Sender: "s01/orders"}} {
+	for _, template := range []protocol.Publish{{}, {Size: 100_000}, {Sender: "s01/orders"}} {
 		template.To = "site=s00"
 		ids = append(ids, f.publishMessage(template))
 		f.waitUntil(isolationLimit, "the relay has pulled the message", func() bool { return len(f.ListHandoffs(cutRelay)) == len(ids) })
@@ -222,7 +222,7 @@ func TestRelayThatResumesAfterThePurgeSpreadsNothing(t *testing.T) {
 	t.Parallel()
 	// The pause outlasts retention, history, and the longest lifetime of any cached state.
 	const pause, window = 11 * time.Minute, 10 * time.Second
-	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3, relay: 2, robot: 3}"}, limits: ledger.Limits{History: 5 * time.Second}})
+	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3, relay: 2, robot: 3}"}, limits: protocol.Limits{History: 5 * time.Second}})
 	sumCounters := func() (payloadBytes, sentBytes uint64) {
 		for _, name := range f.listNodes("") {
 			counters := f.GetCounters(name)
@@ -237,9 +237,9 @@ func TestRelayThatResumesAfterThePurgeSpreadsNothing(t *testing.T) {
 		_, after := sumCounters()
 		return after - before
 	}
-	first := f.requireConfirmedWithin(time.Second, ledger.Publish{To: "site=s00"})
+	first := f.requireConfirmedWithin(time.Second, protocol.Publish{To: "site=s00"})
 	idleBytes := measureSentBytes()
-	id := f.requireConfirmedWithin(time.Second, ledger.Publish{To: "site=s00", Retention: 5 * time.Second})
+	id := f.requireConfirmedWithin(time.Second, protocol.Publish{To: "site=s00", Retention: 5 * time.Second})
 	resume := f.injectFault(scenario.ActionPause, "s00-relay-0000", f.findLeader("s00"))
 	f.Run(pause)
 	payloadBytes, _ := sumCounters()
@@ -250,7 +250,7 @@ func TestRelayThatResumesAfterThePurgeSpreadsNothing(t *testing.T) {
 	if laterBytes, _ := sumCounters(); laterBytes != payloadBytes {
 		t.Errorf("%d payload bytes were received after the relays resumed", laterBytes-payloadBytes)
 	}
-	next := f.requireConfirmedWithin(time.Second, ledger.Publish{To: "site=s00"})
+	next := f.requireConfirmedWithin(time.Second, protocol.Publish{To: "site=s00"})
 	f.requireLog(formatIDs(first, id, next), f.listNodes("")...)
 }
 
@@ -258,7 +258,7 @@ func TestRestartedRelaysWaitForTheFeedOfASlowSite(t *testing.T) {
 	t.Parallel()
 	const wanDelay = 3 * time.Second
 	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3, relay: 1, robot: 3}", "{gateway: 3}"}, manualApplications: []string{robot1}})
-	f.waitUntilComplete(settleTimeout, f.publishMessage(ledger.Publish{Sender: "s01/orders"}))
+	f.waitUntilComplete(settleTimeout, f.publishMessage(protocol.Publish{Sender: "s01/orders"}))
 	f.cutPaths(f.listNodes("s00"), f.listNodes("s01"))
 	f.injectFault(scenario.ActionWipe, robot1)()
 	f.cutPower(f.listNodes("s00")...)()
@@ -283,20 +283,20 @@ func TestFullSiteRefusesTheBusyOriginOnly(t *testing.T) {
 		}
 	}
 	f := startFleet(t, fleetOptions{
-		sites: []string{defaultSite, "{gateway: 3}", "{gateway: 3}"}, limits: ledger.Limits{History: time.Second}, configure: configure,
+		sites: []string{defaultSite, "{gateway: 3}", "{gateway: 3}"}, limits: protocol.Limits{History: time.Second}, configure: configure,
 	})
 	const reportDelay = 1500 * time.Millisecond
-	safety := ledger.Publish{Sender: "s01/orders", Retention: 20 * time.Second}
+	safety := protocol.Publish{Sender: "s01/orders", Retention: 20 * time.Second}
 	normal, keyed := safety, safety
 	normal.Priority, keyed.IdempotencyKey, keyed.Payload = message.Normal, "key", []byte("close")
 	f.publishMessage(keyed)
 	f.publishMany(94, normal)
 	f.Run(reportDelay)
-	f.requirePublishError(normal, ledger.NoCapacity)
+	f.requirePublishError(normal, protocol.NoCapacity)
 	f.publishMany(10, safety)
 	f.Run(reportDelay)
-	f.requirePublishError(safety, ledger.NoCapacity)
-	for _, accepted := range []ledger.Publish{keyed, {Sender: "s01/orders", To: "site=s02"}, {Sender: "s02/orders"}, {}} {
+	f.requirePublishError(safety, protocol.NoCapacity)
+	for _, accepted := range []protocol.Publish{keyed, {Sender: "s01/orders", To: "site=s02"}, {Sender: "s02/orders"}, {}} {
 		f.publishMessage(accepted)
 	}
 	f.Run(30 * time.Second)
@@ -312,7 +312,7 @@ func TestFirstZoneSelectorOfARemoteSiteTakesOneRoundTrip(t *testing.T) {
 	f.Run(settleTimeout)
 	for _, target := range []string{"s01", "s02", "s03"} {
 		startedAt := f.Now()
-		f.publishMessage(ledger.Publish{To: "site=" + target + ",class=robot,zone=z00"})
+		f.publishMessage(protocol.Publish{To: "site=" + target + ",class=robot,zone=z00"})
 		if elapsed := f.Now() - startedAt; elapsed >= 2*wanRoundTrip {
 			t.Errorf("the publish to %s was accepted after %v, expected less than %v", target, elapsed, 2*wanRoundTrip)
 		}

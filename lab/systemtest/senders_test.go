@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
@@ -15,9 +15,9 @@ func TestAccumulatedSenderNamesDoNotLockARobotOut(t *testing.T) {
 	for senderCount, priority := range map[int]message.Priority{3600: message.Safety, 20_000: message.Normal} {
 		t.Run(fmt.Sprint(senderCount, " ", priority), func(t *testing.T) {
 			t.Parallel()
-			f := startFleet(t, fleetOptions{robotClass: fastRobotClass, limits: ledger.Limits{MaxSenderCount: 2 * senderCount}})
+			f := startFleet(t, fleetOptions{robotClass: fastRobotClass, limits: protocol.Limits{MaxSenderCount: 2 * senderCount}})
 			for index := range senderCount {
-				f.publishMessage(ledger.Publish{Sender: message.Sender(fmt.Sprintf("s00/%063d", index)), To: "name=" + robot1, Priority: priority, Size: 8})
+				f.publishMessage(protocol.Publish{Sender: message.Sender(fmt.Sprintf("s00/%063d", index)), To: "name=" + robot1, Priority: priority, Size: 8})
 			}
 			f.Run(settleTimeout)
 			for _, action := range []scenario.Action{scenario.ActionPause, scenario.ActionKill} {
@@ -25,7 +25,7 @@ func TestAccumulatedSenderNamesDoNotLockARobotOut(t *testing.T) {
 				f.Run(4 * time.Second)
 				resume()
 				resumedAt := f.Now()
-				f.requireConfirmedWithin(isolationLimit, ledger.Publish{})
+				f.requireConfirmedWithin(isolationLimit, protocol.Publish{})
 				confirmedAt := f.Now()
 				f.waitUntil(settleTimeout, "the robot is current", func() bool {
 					health := f.GetHealth(robot1)

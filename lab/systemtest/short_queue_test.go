@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
@@ -30,7 +30,7 @@ func measureDelayOfLeaderFault(t *testing.T, startFault func(f *testFleet, leade
 	f := startFleet(t, fleetOptions{sites: []string{defaultSite, "{gateway: 3}"}})
 	leader, gateways := f.findLeader("s01"), f.listNodes("s01")
 	stream := &traffic{
-		template: ledger.Publish{Sender: "s01/orders", Priority: message.Normal},
+		template: protocol.Publish{Sender: "s01/orders", Priority: message.Normal},
 		gateway:  gateways[0], interval: 25 * time.Millisecond, receivers: f.listNodes("s00-robot"),
 	}
 	if stream.gateway == leader {

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
@@ -17,7 +17,7 @@ func TestWipedRobotConfirmsAMessageWithAShortRetention(t *testing.T) {
 			f := startFleet(t, fleetOptions{sites: []string{defaultSite, defaultSite}, manualApplications: []string{robot}})
 			f.injectFault(scenario.ActionWipe, robot)()
 			f.waitUntilReady(robot)
-			id := f.publishMessage(ledger.Publish{To: "name=" + robot, Retention: 2 * time.Second})
+			id := f.publishMessage(protocol.Publish{To: "name=" + robot, Retention: 2 * time.Second})
 			f.Run(10 * time.Second)
 			if targets := f.getStatus(id).Targets; targets.Delivered != 1 {
 				t.Errorf("targets are %+v, expected 1 delivered", targets)

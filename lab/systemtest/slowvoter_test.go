@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
@@ -14,7 +14,7 @@ func (f *testFleet) publishBacklog(gateway string, count int) {
 	const batchSize = 40
 	for range count / batchSize {
 		for range batchSize {
-			f.startPublish(gateway, ledger.Publish{Size: 256, Priority: message.Normal})
+			f.startPublish(gateway, protocol.Publish{Size: 256, Priority: message.Normal})
 		}
 		f.Run(10 * time.Millisecond)
 	}
@@ -33,7 +33,7 @@ func TestVoterOnASlowLinkCatchesUpInTheTimeOfItsBytes(t *testing.T) {
 			f.publishBacklog(leader, 40_000)
 			var publishContinuously func()
 			publishContinuously = func() {
-				f.startPublish(leader, ledger.Publish{Priority: message.Normal})
+				f.startPublish(leader, protocol.Publish{Priority: message.Normal})
 				f.Schedule(time.Second/150, publishContinuously)
 			}
 			publishContinuously()
@@ -75,7 +75,7 @@ func TestVotersCopyFromTheSourceThatHasThePayloads(t *testing.T) {
 	f.publishBacklog(local, 20_000)
 	f.Run(time.Second)
 	voters := append(excludeNames(f.listNodes("s01-gateway"), oldVoters...), local)
-	f.mustCall("s00", ledger.Request{Operation: &ledger.SetVoters{Names: voters}})
+	f.mustCall("s00", protocol.Request{Operation: &protocol.SetVoters{Names: voters}})
 	f.injectFault(scenario.ActionWipe, local)()
 	startedAt := f.Now()
 	f.changeVoters(30*time.Second, "s00", voters...)

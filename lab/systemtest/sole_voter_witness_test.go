@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
@@ -17,7 +17,7 @@ func TestRobotNeverUsesTheZoneStateOfARestoredSoleVoter(t *testing.T) {
 		f.Run(settleTimeout)
 		startUninformed := f.injectFault(scenario.ActionKill, robots[0])
 		volume := f.GetDisk(gateway).Clone()
-		f.mustCallGateway(gateway, &ledger.CloseZone{Zone: "z00", Holder: "door"})
+		f.mustCallGateway(gateway, &protocol.CloseZone{Zone: "z00", Holder: "door"})
 		f.Run(time.Second)
 		startGateway := f.injectFault(scenario.ActionKill, gateway)
 		f.SetDisk(gateway, volume)
@@ -29,7 +29,7 @@ func TestRobotNeverUsesTheZoneStateOfARestoredSoleVoter(t *testing.T) {
 				t.Fatalf("after a downtime of %v, %s is current without the closure that only %s has seen", downtime, robots[0], robots[1])
 			}
 		}
-		f.requireState(gateway, ledger.PhaseHalted)
+		f.requireState(gateway, protocol.PhaseHalted)
 		f.recoverAndResume(gateway)
 		f.Run(settleTimeout)
 		if zones := f.readDeviceZones(robots[0]); zones.ValidFor == 0 {

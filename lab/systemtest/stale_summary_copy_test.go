@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/knownbug"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
@@ -15,17 +15,17 @@ func TestSummaryCopyThatMissedAnExpiryDoesNotKeepARobotUnready(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 1, robot: 3}", "{gateway: 3}", "{gateway: 3}"}, manualApplications: []string{robot1}})
 	siteNodes, fallbacks, origins := f.listNodes("s00"), f.listNodes("s01"), f.listNodes("s02")
-	f.mustCall("s00", ledger.Request{Operation: &ledger.SetVoters{Names: []string{"s00-gateway-0000", fallbacks[1], fallbacks[2]}}})
+	f.mustCall("s00", protocol.Request{Operation: &protocol.SetVoters{Names: []string{"s00-gateway-0000", fallbacks[1], fallbacks[2]}}})
 	f.Run(settleTimeout)
 	startGateway := f.cutPower(f.listNodes("s00-gateway")...)
 	f.Run(settleTimeout)
-	id := f.publishMessage(ledger.Publish{Sender: "s02/orders", To: "name=" + robot1, Retention: time.Hour})
+	id := f.publishMessage(protocol.Publish{Sender: "s02/orders", To: "name=" + robot1, Retention: time.Hour})
 	f.waitUntilDelivered(settleTimeout, id, robot1)
 	startGateway()
 	f.Run(90 * time.Second)
 
 	startFallbacks := f.cutPower(fallbacks...)
-	f.mustCall("s02", ledger.Request{Operation: &ledger.Expire{ID: id}})
+	f.mustCall("s02", protocol.Request{Operation: &protocol.Expire{ID: id}})
 	f.Run(settleTimeout)
 	f.cutPaths(slices.Concat(siteNodes, fallbacks), origins)
 	startRobot := f.injectFault(scenario.ActionWipe, robot1)

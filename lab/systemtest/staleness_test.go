@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
@@ -20,7 +20,7 @@ func TestResumedRelayDoesNotReportARobotCurrentWithoutAnotherSitesSafetyMessage(
 				f.pinRelay(robot1, relay)
 				resume := f.injectFault(scenario.ActionPause, relay)
 				f.Run(pause - time.Second)
-				id := f.publishMessage(ledger.Publish{Sender: "s01/orders", To: "site=s00,class=robot"})
+				id := f.publishMessage(protocol.Publish{Sender: "s01/orders", To: "site=s00,class=robot"})
 				f.waitUntilDelivered(settleTimeout, id, robot2)
 				reachedAt := f.Now()
 				f.SetFilter(func(from, to *scenario.Node, _ []byte) bool {

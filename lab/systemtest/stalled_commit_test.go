@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
@@ -19,11 +19,11 @@ func TestPausedLeaderKeepsThePayloadOfAnUncommittedEntry(t *testing.T) {
 				sites: []string{"{gateway: 1, robot: 1}"}, gatewayClass: "{formats: [1, 2], rate: 1Gbit, buffer: 16MiB, latency: 200us, fsync: 10ms}",
 			})
 			leader := f.findLeader("s00")
-			f.tryCall(leader, "s00", ledger.Request{Operation: f.buildPublish(ledger.Publish{Size: 17_000})}, delay)
+			f.tryCall(leader, "s00", protocol.Request{Operation: f.buildPublish(protocol.Publish{Size: 17_000})}, delay)
 			resume := f.injectFault(scenario.ActionPause, leader)
 			f.Run(time.Minute)
 			resume()
-			f.requireConfirmedWithin(settleTimeout, ledger.Publish{})
+			f.requireConfirmedWithin(settleTimeout, protocol.Publish{})
 		})
 	}
 }

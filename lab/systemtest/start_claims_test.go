@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
@@ -23,7 +23,7 @@ func TestCopyBesideItsOriginalConfirmsNothingOnceItIsDetected(t *testing.T) {
 			f.Run(4 * time.Second)
 			var ids []message.ID
 			for range 40 {
-				ids = append(ids, f.publishMessage(ledger.Publish{Sender: sender}))
+				ids = append(ids, f.publishMessage(protocol.Publish{Sender: sender}))
 				f.Run(200 * time.Millisecond)
 			}
 			if len(f.ListHandoffs(cloneName))+len(f.listDurableMessages(cloneName)) == 0 {
@@ -31,7 +31,7 @@ func TestCopyBesideItsOriginalConfirmsNothingOnceItIsDetected(t *testing.T) {
 			}
 			for _, id := range ids {
 				if !slices.Contains(f.listDurableMessages(robot1), id.String()) {
-					f.requirePeerState(id, robot1, ledger.PeerPending, ledger.ReasonNone)
+					f.requirePeerState(id, robot1, protocol.PeerPending, protocol.ReasonNone)
 				}
 			}
 		})
@@ -44,11 +44,11 @@ func TestDuplicateThatRefusesAClosureBlocksFromAnotherZone(t *testing.T) {
 		t.Run(overlap.String(), func(t *testing.T) {
 			t.Parallel()
 			f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3, robot: 1}"}, zoneCount: 2, manualApplications: []string{robot1}})
-			f.mustCall("s00", ledger.Request{Operation: &ledger.SetPositions{Positions: map[string][]string{robot1: {"z01"}}}})
+			f.mustCall("s00", protocol.Request{Operation: &protocol.SetPositions{Positions: map[string][]string{robot1: {"z01"}}}})
 			f.Run(5 * time.Second)
 			cloneName := f.StartClone(robot1)
 			f.Run(overlap)
-			closure := f.publishMessage(ledger.Publish{Subject: "z00", MinFormat: message.FormatV2})
+			closure := f.publishMessage(protocol.Publish{Subject: "z00", MinFormat: message.FormatV2})
 			for step := range 1500 {
 				if step == 500 {
 					f.injectFault(scenario.ActionKill, cloneName)
@@ -68,11 +68,11 @@ func TestRobotThatRestartsWithoutItsLedgerConfirmsOnceThatReturns(t *testing.T) 
 	restartGateways := f.injectFault(scenario.ActionKill, f.listNodes("s00-gateway")...)
 	f.injectFault(scenario.ActionKill, robot1)()
 	f.Run(settleTimeout)
-	id := f.publishMessage(ledger.Publish{Sender: "s01/closures"})
+	id := f.publishMessage(protocol.Publish{Sender: "s01/closures"})
 	f.waitUntilDelivered(settleTimeout, id, robot2, robot3)
 	f.waitUntilDurable(robot1, id)
 	f.Run(settleTimeout)
-	f.requirePeerState(id, robot1, ledger.PeerPending, ledger.ReasonNone)
+	f.requirePeerState(id, robot1, protocol.PeerPending, protocol.ReasonNone)
 	restartGateways()
 	f.waitUntilDelivered(settleTimeout, id, robot1)
 }

@@ -8,7 +8,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/node/engine"
 	"github.com/kernwick/kernwick/internal/node/relayrole"
 	"github.com/kernwick/kernwick/lab/scenario"
@@ -53,16 +53,16 @@ func TestReadThatWaitsAcrossStoppedClocksCountsNoEndedImmobilization(t *testing.
 	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3, robot: 8}"}})
 	f.clearByImmobilization(30 * time.Second)
 	leader := f.findLeader("s00")
-	f.mustCall("s00", ledger.Request{Operation: &ledger.DeclareZones{Zones: []string{"z01"}}})
-	f.mustCall("s00", ledger.Request{Operation: &ledger.SetPositions{Positions: map[string][]string{robot2: {"z01"}}}})
+	f.mustCall("s00", protocol.Request{Operation: &protocol.DeclareZones{Zones: []string{"z01"}}})
+	f.mustCall("s00", protocol.Request{Operation: &protocol.SetPositions{Positions: map[string][]string{robot2: {"z01"}}}})
 	f.injectFault(scenario.ActionKill, robot2)
-	id := f.publishMessage(ledger.Publish{Subject: "z00"})
-	var response *ledger.Response
+	id := f.publishMessage(protocol.Publish{Subject: "z00"})
+	var response *protocol.Response
 	f.waitUntil(settleTimeout, "a read waits for the robot outside the zone to stop", func() bool {
 		response = nil
 		f.Enter(leader, func(now monotonic.Time, target *engine.Engine) {
-			request := &ledger.Request{Operation: &ledger.ClearanceQuery{ID: id, Zone: "z00"}}
-			relayrole.Engine{Engine: target}.Call(now, "s00", request, func(answer *ledger.Response) { response = answer })
+			request := &protocol.Request{Operation: &protocol.ClearanceQuery{ID: id, Zone: "z00"}}
+			relayrole.Engine{Engine: target}.Call(now, "s00", request, func(answer *protocol.Response) { response = answer })
 		})
 		f.Run(300 * time.Millisecond)
 		return response == nil
@@ -130,8 +130,8 @@ func TestFirstAnswersOfALeaderThatResumedEarlierCountNoEndedImmobilization(t *te
 		answerCount, clearCount := 0, 0
 		for range 100 {
 			f.Enter(gateways[firstIndex], func(now monotonic.Time, target *engine.Engine) {
-				request := &ledger.Request{Operation: &ledger.ClearanceQuery{ID: id, Zone: "z00"}}
-				relayrole.Engine{Engine: target}.Call(now, "s00", request, func(answer *ledger.Response) {
+				request := &protocol.Request{Operation: &protocol.ClearanceQuery{ID: id, Zone: "z00"}}
+				relayrole.Engine{Engine: target}.Call(now, "s00", request, func(answer *protocol.Response) {
 					if answer.Err == nil {
 						answerCount++
 					}
@@ -195,7 +195,7 @@ func TestSecondPauseOfAllVotersIsRevealedSoonAfterTheFirst(t *testing.T) {
 	}
 	stopClocks()
 	f.Run(2500 * time.Millisecond)
-	f.mustCall("s00", ledger.Request{Operation: &ledger.Immobilize{Name: robot1, Reason: "test", Duration: 30 * time.Second}})
+	f.mustCall("s00", protocol.Request{Operation: &protocol.Immobilize{Name: robot1, Reason: "test", Duration: 30 * time.Second}})
 	stopClocks()
 	if f.Run(5 * time.Second); f.getClearance(id).Clear {
 		t.Error("the zone is clear 35 s after the end of the second immobilization")

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
@@ -13,9 +13,9 @@ import (
 func (f *testFleet) clearByImmobilization(duration time.Duration) (id message.ID, endedAt time.Duration) {
 	f.t.Helper()
 	f.injectFault(scenario.ActionKill, robot1)
-	id = f.publishMessage(ledger.Publish{Subject: "z00"})
+	id = f.publishMessage(protocol.Publish{Subject: "z00"})
 	f.Run(settleTimeout)
-	f.mustCall("s00", ledger.Request{Operation: &ledger.Immobilize{Name: robot1, Reason: "test", Duration: duration}})
+	f.mustCall("s00", protocol.Request{Operation: &protocol.Immobilize{Name: robot1, Reason: "test", Duration: duration}})
 	endedAt = f.Now() + duration
 	if !f.getClearance(id).Clear {
 		f.t.Fatal("the zone is not clear during the immobilization")

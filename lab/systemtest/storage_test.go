@@ -9,7 +9,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/device/inbox"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/node/engine"
 	"github.com/kernwick/kernwick/internal/storage/store"
@@ -45,7 +45,7 @@ func TestDeliveredMessageSurvivesPowerLoss(t *testing.T) {
 	var ids []message.ID
 	for _, size := range []uint32{1024, 100_000} {
 		for _, priority := range []message.Priority{message.Safety, message.Normal, message.Bulk} {
-			ids = append(ids, f.publishMessage(ledger.Publish{Size: size, Priority: priority}))
+			ids = append(ids, f.publishMessage(protocol.Publish{Size: size, Priority: priority}))
 			f.waitUntilDelivered(settleTimeout, ids[len(ids)-1], robot1)
 			restart := f.cutPower(robot1)
 			if durable := f.listDurableMessages(robot1); !slices.Equal(durable, formatIDs(ids...)) {
@@ -77,7 +77,7 @@ func TestAcceptedMessageSurvivesPowerLossAndALostMachine(t *testing.T) {
 				f := startFleet(t, fleetOptions{gatewayClass: slowDiskGatewayClass})
 				robots, leader := f.listNodes("s00-robot"), f.findLeader("s00")
 				heal := f.injectFault(scenario.ActionIsolate, robots...)
-				id := f.publishMessage(ledger.Publish{Size: size})
+				id := f.publishMessage(protocol.Publish{Size: size})
 				startFault(f, leader)
 				if status := f.getStatus(id); status.Targets.Pending != len(robots) || status.Digest != f.digests[id.String()] {
 					t.Fatalf("status is %+v, expected the accepted message with %d pending targets", status, len(robots))
@@ -93,7 +93,7 @@ func TestAcceptedMessageSurvivesPowerLossAndALostMachine(t *testing.T) {
 func TestApplicationCommitsEachMessageOnceAcrossCrashes(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, fleetOptions{manualApplications: []string{robot1}})
-	ids := f.publishMany(10, ledger.Publish{})
+	ids := f.publishMany(10, protocol.Publish{})
 	f.waitUntilComplete(settleTimeout, ids...)
 	// The application's log is the state that the node stores with its cursor.
 	var cursor inbox.Cursor
@@ -156,10 +156,10 @@ func TestApplicationCommitsEachMessageOnceAcrossCrashes(t *testing.T) {
 func TestTornTailLosesNoAcknowledgedMessage(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, fleetOptions{manualApplications: []string{robot1}})
-	ids := f.publishMany(3, ledger.Publish{})
+	ids := f.publishMany(3, protocol.Publish{})
 	f.waitUntilComplete(settleTimeout, ids...)
 	payload := f.generatePayload(16)
-	ids = append(ids, f.publishMessage(ledger.Publish{Payload: payload}))
+	ids = append(ids, f.publishMessage(protocol.Publish{Payload: payload}))
 	var fileName string
 	var written []byte
 	f.waitUntil(settleTimeout, "the last message is written", func() bool {
@@ -201,7 +201,7 @@ func TestFlippedBitIsReportedAndRepaired(t *testing.T) {
 			f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3, relay: 1, robot: 3}"}, manualApplications: []string{robot1}})
 			startRobot2 := f.injectFault(scenario.ActionKill, robot2)
 			payload := f.generatePayload(1024)
-			ids := slices.Concat(f.publishMany(49, ledger.Publish{}), f.publishMany(1, ledger.Publish{Payload: payload}), f.publishMany(50, ledger.Publish{}))
+			ids := slices.Concat(f.publishMany(49, protocol.Publish{}), f.publishMany(1, protocol.Publish{Payload: payload}), f.publishMany(50, protocol.Publish{}))
 			f.waitUntilDelivered(settleTimeout, ids[99], robot1)
 			f.Run(5 * time.Second)
 			corrupt := func(name string) {
@@ -235,13 +235,13 @@ func TestRobotWithAFailingDiskStaysPendingAndRecovers(t *testing.T) {
 			t.Parallel()
 			const size = 4_000_000
 			f := startFleet(t, fleetOptions{robotClass: fastRobotClass, manualApplications: []string{robot1}})
-			earlier := f.requireConfirmedWithin(time.Second, ledger.Publish{})
-			id := f.publishMessage(ledger.Publish{Size: size, Priority: message.Bulk})
+			earlier := f.requireConfirmedWithin(time.Second, protocol.Publish{})
+			id := f.publishMessage(protocol.Publish{Size: size, Priority: message.Bulk})
 			f.waitUntil(settleTimeout, "half of the payload has arrived", func() bool { return f.GetCounters(robot1).PayloadBytes > size/2 })
 			repair := f.injectFault(action, robot1)
 			for range 2 {
 				f.Run(settleTimeout)
-				f.requirePeerState(id, robot1, ledger.PeerPending, ledger.ReasonNone)
+				f.requirePeerState(id, robot1, protocol.PeerPending, protocol.ReasonNone)
 				if health := f.GetHealth(robot1); !strings.Contains(health.Problem, "disk") || !f.getMember("s00", robot1).StorageFailed {
 					t.Errorf("t=%v: neither the robot (%+v) nor the ledger may hide the failing disk", f.Now(), health)
 				}
@@ -267,14 +267,14 @@ func TestLedgerWithFailingDisksAcceptsNothingAndRecovers(t *testing.T) {
 			t.Parallel()
 			f := startFleet(t, fleetOptions{robotClass: fastRobotClass})
 			gateways := f.listNodes("s00-gateway")
-			ids := []message.ID{f.requireConfirmedWithin(time.Second, ledger.Publish{})}
+			ids := []message.ID{f.requireConfirmedWithin(time.Second, protocol.Publish{})}
 			repair := f.injectFault(action, gateways...)
-			templates := []ledger.Publish{
+			templates := []protocol.Publish{
 				{Payload: f.generatePayload(4_000_000), IdempotencyKey: "patch"}, {Payload: f.generatePayload(1024), IdempotencyKey: "closure"},
 			}
 			for _, template := range templates {
 				// The HTTP server turns a call without a response into an error.
-				response := f.tryCall(gateways[0], "s00", ledger.Request{Operation: f.buildPublish(template)}, 5*time.Second)
+				response := f.tryCall(gateways[0], "s00", protocol.Request{Operation: f.buildPublish(template)}, 5*time.Second)
 				if response != nil && response.Err == nil {
 					t.Fatalf("%s was accepted while no disk works", response.Status.ID)
 				}

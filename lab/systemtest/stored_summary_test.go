@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
@@ -13,7 +13,7 @@ import (
 func TestSummariesInTheReleasedRetentionsLogKeepTheirEffect(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, fleetOptions{sites: []string{defaultSite, "{gateway: 3}"}, manualApplications: []string{robot1}})
-	f.waitUntilComplete(settleTimeout, f.publishMessage(ledger.Publish{Sender: "s01/orders", Retention: remoteRetention}))
+	f.waitUntilComplete(settleTimeout, f.publishMessage(protocol.Publish{Sender: "s01/orders", Retention: remoteRetention}))
 	f.cutPaths(f.listNodes("s00"), f.listNodes("s01"))
 	restart := f.cutPower(f.listNodes("s00")...)
 	for _, gateway := range f.listNodes("s00-gateway") {

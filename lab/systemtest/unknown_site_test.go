@@ -8,8 +8,8 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
-	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/ledger/charter"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/node/engine"
@@ -41,7 +41,7 @@ func TestWipedSiteLearnsASiteThatItsRostersFileLacks(t *testing.T) {
 			if addedSite != defaultSite { // It has borrowed two of the wiped gateways as voters.
 				f.recoverWipedSite("s01")
 			}
-			id := f.requireConfirmedWithin(settleTimeout, ledger.Publish{To: "class=robot"})
+			id := f.requireConfirmedWithin(settleTimeout, protocol.Publish{To: "class=robot"})
 			if count := f.getStatus(id).Targets.Total; count != 6 {
 				t.Errorf("message %s is complete with %d targets, expected the 6 robots of both sites", id, count)
 			}
@@ -63,9 +63,9 @@ func TestWipedSiteDoesNotCompleteWithoutAnUnreachableAddedSite(t *testing.T) {
 			f.requireNoLedger("s00-gateway-0000", charter.NeedsStart)
 			f.mustCallGateway("s00-gateway-0000", recovery)
 			f.cutPower(f.listNodes("s00-gateway")...)()
-			id := f.publishMessage(ledger.Publish{To: "class=robot"})
+			id := f.publishMessage(protocol.Publish{To: "class=robot"})
 			f.Run(settleTimeout)
-			if status := f.getStatus(id); status.Outcome != ledger.OutcomePending || status.Targets.Delivered != 3 {
+			if status := f.getStatus(id); status.Outcome != protocol.OutcomePending || status.Targets.Delivered != 3 {
 				t.Errorf("message %s is %s with the targets %+v, expected it to wait for the added site", id, status.Outcome, status.Targets)
 			}
 			f.SetFilter(nil)
@@ -86,9 +86,9 @@ func TestRecoveryKeepsASiteThatOnlyOneGatewayKnows(t *testing.T) {
 	if sites := f.recoverThrough("s00-gateway-0000", "s00", charter.Request{}).Sites; len(sites) != 2 {
 		t.Fatalf("the charter lists the sites %v, expected both", sites)
 	}
-	id := f.publishMessage(ledger.Publish{To: "class=robot"})
+	id := f.publishMessage(protocol.Publish{To: "class=robot"})
 	f.Run(settleTimeout)
-	if status := f.getStatus(id); status.Outcome != ledger.OutcomePending {
+	if status := f.getStatus(id); status.Outcome != protocol.OutcomePending {
 		t.Errorf("message %s is %s with the targets %+v, expected it to wait for the added site", id, status.Outcome, status.Targets)
 	}
 }
@@ -100,10 +100,10 @@ func TestRecoveryWithoutTheFleetDirectoryDoesNotCompleteWithoutAnAddedSite(t *te
 	f.cutPaths(f.listNodes("s00"), f.listNodes("s01"))
 	f.injectFault(scenario.ActionWipe, f.listNodes("s00-gateway")...)()
 	f.recoverAndResume("s00-gateway-0000")
-	id := f.publishMessage(ledger.Publish{To: "class=robot"})
+	id := f.publishMessage(protocol.Publish{To: "class=robot"})
 	f.Run(settleTimeout)
 	var symptom error
-	if status := f.getStatus(id); status.Outcome == ledger.OutcomeComplete {
+	if status := f.getStatus(id); status.Outcome == protocol.OutcomeComplete {
 		symptom = fmt.Errorf("message %s is complete with %d of 6 robots", id, status.Targets.Total)
 	}
 	knownbug.ExpectFailure(t, "operations2-1", symptom)

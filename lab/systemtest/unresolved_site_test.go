@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/device/inbox"
-	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/ledger/audit"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
@@ -26,18 +26,18 @@ func TestPublishDoesNotWaitForACutOffSite(t *testing.T) {
 			f := startFleet(t, fleetOptions{sites: []string{defaultSite, defaultSite, defaultSite}, zoneCount: 2, robotClass: fastRobotClass})
 			heal := f.Apply(scenario.Fault{Action: scenario.ActionPartitionSite}, "s01-robot-0000")
 			cutAt := f.Now()
-			closures := f.publishMany(10, ledger.Publish{To: remoteZone, Size: 20_000})
-			expiring := f.publishMessage(ledger.Publish{To: remoteRobots, Retention: time.Second})
-			later := f.publishMessage(ledger.Publish{To: "class=robot"})
+			closures := f.publishMany(10, protocol.Publish{To: remoteZone, Size: 20_000})
+			expiring := f.publishMessage(protocol.Publish{To: remoteRobots, Retention: time.Second})
+			later := f.publishMessage(protocol.Publish{To: "class=robot"})
 			f.waitUntilDelivered(time.Second, later, "s02-robot-0000", robot1)
 			if f.Now()-cutAt > 600*time.Millisecond {
 				t.Errorf("the other sites confirmed %v after the cut, expected one timeout for all publishes", f.Now()-cutAt)
 			}
 			positions := map[string][]string{"s01-robot-0000": {"z01"}, "s01-robot-0001": {"z00"}}
-			f.mustCall("s01", ledger.Request{Operation: &ledger.SetPositions{Positions: positions}})
+			f.mustCall("s01", protocol.Request{Operation: &protocol.SetPositions{Positions: positions}})
 			disturb(f)
 			f.Run(settleTimeout)
-			if status := f.getStatus(closures[0]); status.Outcome != ledger.OutcomePending || !slices.Equal(status.Unresolved.Names, []string{"s01"}) {
+			if status := f.getStatus(closures[0]); status.Outcome != protocol.OutcomePending || !slices.Equal(status.Unresolved.Names, []string{"s01"}) {
 				t.Fatalf("status is %+v, expected pending with s01 unresolved", status)
 			}
 			heal()
@@ -53,24 +53,24 @@ func TestExpiryWithAnUnresolvedSiteReleasesLaterMessages(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, fleetOptions{sites: []string{defaultSite, defaultSite}})
 	f.injectFault(scenario.ActionKill, f.listNodes("s01-gateway")[:2]...)
-	closure := f.publishMessage(ledger.Publish{To: remoteZone, Retention: 5 * time.Second})
-	byClass := f.publishMessage(ledger.Publish{To: remoteRobots})
-	later := f.publishMessage(ledger.Publish{To: "name in (" + strings.Join(f.listNodes("s01-robot"), ",") + ")"})
+	closure := f.publishMessage(protocol.Publish{To: remoteZone, Retention: 5 * time.Second})
+	byClass := f.publishMessage(protocol.Publish{To: remoteRobots})
+	later := f.publishMessage(protocol.Publish{To: "name in (" + strings.Join(f.listNodes("s01-robot"), ",") + ")"})
 	f.Run(4 * time.Second)
 	f.requireLog(nil, f.listNodes("s01-robot")...)
 	f.waitUntilComplete(settleTimeout, later)
 	f.requireLog(formatIDs(byClass, later), f.listNodes("s01-robot")...)
-	if status := f.getStatus(byClass); status.Outcome != ledger.OutcomePending || status.Targets.Pending != 0 {
+	if status := f.getStatus(byClass); status.Outcome != protocol.OutcomePending || status.Targets.Pending != 0 {
 		t.Errorf("status is %+v, expected no pending target, and the outcome pending until s01 verifies the targets", status)
 	}
-	if status := f.getStatus(closure); status.Outcome != ledger.OutcomeFailed || status.Cause != ledger.FailureExpiredUnresolved {
+	if status := f.getStatus(closure); status.Outcome != protocol.OutcomeFailed || status.Cause != protocol.FailureExpiredUnresolved {
 		t.Errorf("status is %+v, expected failed as expired_unresolved", status)
 	}
 	var states []string
 	merge := audit.Merge{
 		Voters: []string{f.findLeader("s00")}, Filter: audit.Filter{Kinds: []audit.Kind{audit.KindResolve}},
 		Fetch: func(voter string, query audit.Query) (*audit.Page, error) {
-			return f.mustCall("s00", ledger.Request{Operation: &ledger.AuditQuery{Voter: voter, Query: query}}).Audit, nil
+			return f.mustCall("s00", protocol.Request{Operation: &protocol.AuditQuery{Voter: voter, Query: query}}).Audit, nil
 		},
 		HandleEvents: func(events []audit.Event) error {
 			for _, event := range events {
@@ -92,7 +92,7 @@ func TestLateFrozenTargetsConfirmAfterARecoveryWithAnEmptyDisk(t *testing.T) {
 	f := startFleet(t, fleetOptions{sites: []string{defaultSite, defaultSite}})
 	restartRobots := f.injectFault(scenario.ActionKill, f.listNodes("s01-robot")...)
 	heal := f.Apply(scenario.Fault{Action: scenario.ActionPartitionSite}, "s01-robot-0000")
-	ids := f.publishMany(2, ledger.Publish{To: remoteZone})
+	ids := f.publishMany(2, protocol.Publish{To: remoteZone})
 	if len(f.getStatus(ids[0]).Unresolved.Names) == 0 {
 		t.Fatal("the message is accepted without an unresolved site")
 	}

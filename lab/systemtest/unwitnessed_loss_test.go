@@ -3,7 +3,7 @@ package systemtest
 import (
 	"testing"
 
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/storage/store"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
@@ -16,7 +16,7 @@ func TestRolledBackVolumesHaltTheLedgerOnceAWitnessReturns(t *testing.T) {
 	for _, name := range voters {
 		volumes[name] = f.GetDisk(name).Clone()
 	}
-	f.requireConfirmedWithin(settleTimeout, ledger.Publish{Subject: "z00"})
+	f.requireConfirmedWithin(settleTimeout, protocol.Publish{Subject: "z00"})
 	startRobots := f.injectFault(scenario.ActionKill, f.listNodes("s00-robot")...)
 	restart := f.injectFault(scenario.ActionKill, voters...)
 	for _, name := range voters {
@@ -24,7 +24,7 @@ func TestRolledBackVolumesHaltTheLedgerOnceAWitnessReturns(t *testing.T) {
 	}
 	restart()
 	f.Run(settleTimeout)
-	f.waitUntilPhase("s00", ledger.PhaseServing)
+	f.waitUntilPhase("s00", protocol.PhaseServing)
 	startRobots()
-	f.waitUntilPhase("s00", ledger.PhaseHalted)
+	f.waitUntilPhase("s00", protocol.PhaseHalted)
 }

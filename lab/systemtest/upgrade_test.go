@@ -16,8 +16,8 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"github.com/kernwick/kernwick/internal/gateway/migration"
-	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/ledger/charter"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/ledger/router"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/storage/payload"
@@ -55,7 +55,7 @@ func (f *goldenFleet) requireGoldenLedgers(archivePath string) {
 	if difference := cmp.Diff("ledger s00"+expected, omitEndedParts(f.describeLedgers())); difference != "" {
 		f.t.Fatalf("the ledgers differ (-expected +actual):\n%s", difference)
 	}
-	fillers := slices.DeleteFunc(f.listGoldenMessages("s00"), func(status ledger.Status) bool { return status.ID.Sender != fillerSender })
+	fillers := slices.DeleteFunc(f.listGoldenMessages("s00"), func(status protocol.Status) bool { return status.ID.Sender != fillerSender })
 	if len(fillers) != goldenFillerCount {
 		f.t.Fatalf("%s has %d messages, expected %d", fillerSender, len(fillers), goldenFillerCount)
 	}
@@ -183,14 +183,14 @@ func TestReleasedLedgerStartsOnlyByAnUpgradeAndIsThenHeld(t *testing.T) {
 		t.Fatalf("the diagnosis is %+v, and the robot has %+v", diagnosis, f.GetHealth(robot2))
 	}
 	for _, kind := range []charter.Kind{charter.Start, charter.Recover} {
-		command := ledger.Request{Operation: &ledger.BeginHistory{Request: charter.Request{Kind: kind}}}
+		command := protocol.Request{Operation: &protocol.BeginHistory{Request: charter.Request{Kind: kind}}}
 		if err := f.tryCall(goldenVoter0, "s00", command, router.BeginHistoryTimeout).Err; err == nil || !strings.Contains(err.Detail, "sites upgrade s00") {
 			t.Fatalf("a history of kind %d has the error %v, expected one that names the upgrade", kind, err)
 		}
 	}
 	f.upgradeSites("s00", "s01")
 	f.Run(settleTimeout)
-	if phase := f.getPhase("s00"); phase.Phase != ledger.PhaseHeld || phase.RemainingWait != 0 {
+	if phase := f.getPhase("s00"); phase.Phase != protocol.PhaseHeld || phase.RemainingWait != 0 {
 		t.Fatalf("the phase is %+v, expected a hold without a wait", phase)
 	}
 	if difference := cmp.Diff(before, f.hashReleasedLog(goldenVoter0)); difference != "" || len(before) < 3 {
@@ -202,7 +202,7 @@ func TestReleasedLedgerStartsOnlyByAnUpgradeAndIsThenHeld(t *testing.T) {
 	})
 	f.startNodes([]string{robot3})
 	var closed []string
-	for _, zone := range f.mustCall("s00", ledger.Request{Operation: &ledger.ZonesQuery{}}).Zones.Zones {
+	for _, zone := range f.mustCall("s00", protocol.Request{Operation: &protocol.ZonesQuery{}}).Zones.Zones {
 		for _, holder := range zone.Holders {
 			closed = append(closed, fmt.Sprint(holder.Name, " ", holder.Reason, " ", holder.PayloadSize))
 		}
@@ -304,12 +304,12 @@ func TestInterruptedUpgradeCanBeRepeated(t *testing.T) {
 	t.Parallel()
 	const archivePath = "testdata/data-v3-paged.zip"
 	errInterrupted := errors.New("the command is interrupted")
-	actions := []ledger.TransferAction{ledger.TransferConvert, ledger.TransferWrite, ledger.TransferImport, ledger.TransferListLacked}
+	actions := []protocol.TransferAction{protocol.TransferConvert, protocol.TransferWrite, protocol.TransferImport, protocol.TransferListLacked}
 	f := startGoldenRelays(t, archivePath)
 	for _, action := range actions {
 		session := f.openMigration(goldenVoter0, "s00")
 		sendStep := session.SendStep
-		session.SendStep = func(step *ledger.Transfer) (*ledger.TransferResult, error) {
+		session.SendStep = func(step *protocol.Transfer) (*protocol.TransferResult, error) {
 			result, err := sendStep(step)
 			if step.Action == action && step.Gateway == goldenVoter1 {
 				return nil, errInterrupted

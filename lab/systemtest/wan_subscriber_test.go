@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
@@ -17,9 +17,9 @@ func TestRosterChangesDoNotKeepAThrottledWANSubscriber(t *testing.T) {
 	changeCount := 0
 	runLoad := func(duration time.Duration) {
 		for deadline := f.Now() + duration; f.Now() < deadline; changeCount++ {
-			f.mustCall("s01", ledger.Request{Operation: &ledger.SetLabels{Name: "s01-robot-0000", Set: map[string]string{"shift": strconv.Itoa(changeCount)}}})
+			f.mustCall("s01", protocol.Request{Operation: &protocol.SetLabels{Name: "s01-robot-0000", Set: map[string]string{"shift": strconv.Itoa(changeCount)}}})
 			for range 20 {
-				f.startPublish(leader, ledger.Publish{Sender: "s01/orders", To: "site=s00", Priority: message.Normal})
+				f.startPublish(leader, protocol.Publish{Sender: "s01/orders", To: "site=s00", Priority: message.Normal})
 				f.Run(5 * time.Millisecond)
 			}
 		}
@@ -28,10 +28,10 @@ func TestRosterChangesDoNotKeepAThrottledWANSubscriber(t *testing.T) {
 		f.Run(2 * settleTimeout)
 		undo := f.Apply(scenario.Fault{Action: scenario.ActionThrottle, BytesPerSecond: 64_000}, throttled)
 		runLoad(5 * time.Second)
-		id := f.publishMessage(ledger.Publish{Sender: "s01/doors", To: "site=s00"})
+		id := f.publishMessage(protocol.Publish{Sender: "s01/doors", To: "site=s00"})
 		runLoad(isolationLimit)
 		for _, healthy := range excludeNames(gateways, throttled) {
-			f.requirePeerState(id, healthy, ledger.PeerDelivered, ledger.ReasonNone)
+			f.requirePeerState(id, healthy, protocol.PeerDelivered, protocol.ReasonNone)
 		}
 		undo()
 	}

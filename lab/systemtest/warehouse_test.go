@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/history"
 	"github.com/kernwick/kernwick/internal/node/engine"
 	"github.com/kernwick/kernwick/internal/node/relayrole"
@@ -87,16 +87,16 @@ type actor struct {
 }
 
 // callAnyGateway passes the answer to done, or nil after a timeout. Some changes arrive again much later.
-func (a *actor) callAnyGateway(request ledger.Request, done func(*ledger.Response)) {
+func (a *actor) callAnyGateway(request protocol.Request, done func(*protocol.Response)) {
 	request.Caller, request.Nonce = "actor", a.draw.Uint64()|1
 	isDone := false
-	finish := func(response *ledger.Response) {
+	finish := func(response *protocol.Response) {
 		if !isDone {
 			isDone = true
 			done(response)
 		}
 	}
-	a.sendRequest(request, func(response *ledger.Response) {
+	a.sendRequest(request, func(response *protocol.Response) {
 		if number := history.OfEpoch(response.Ticket.Epoch); number >= a.highestHistory {
 			a.highestHistory = number
 			a.Schedule(motionInterval, func() { finish(response) })
@@ -108,11 +108,11 @@ func (a *actor) callAnyGateway(request ledger.Request, done func(*ledger.Respons
 	}
 }
 
-func (w *warehouse) sendDelayedCopy(request ledger.Request) {
-	w.Schedule(w.drawDuration(maxCopyDelay), func() { w.sendRequest(request, func(*ledger.Response) {}) })
+func (w *warehouse) sendDelayedCopy(request protocol.Request) {
+	w.Schedule(w.drawDuration(maxCopyDelay), func() { w.sendRequest(request, func(*protocol.Response) {}) })
 }
 
-func (w *warehouse) sendRequest(request ledger.Request, respond func(*ledger.Response)) {
+func (w *warehouse) sendRequest(request protocol.Request, respond func(*protocol.Response)) {
 	gateway := w.gateways[w.draw.IntN(len(w.gateways))]
 	w.Enter(gateway, func(now monotonic.Time, target *engine.Engine) {
 		cancel := relayrole.Engine{Engine: target}.Call(now, "s00", &request, respond)
@@ -126,20 +126,20 @@ func (w *warehouse) sendRequest(request ledger.Request, respond func(*ledger.Res
 	})
 }
 
-func isSuccess(response *ledger.Response) bool { return response != nil && response.Err == nil }
+func isSuccess(response *protocol.Response) bool { return response != nil && response.Err == nil }
 
 func (w *warehouse) runFeed(feed *actor) {
-	repeat := func(*ledger.Response) { w.Schedule(500*time.Millisecond, func() { w.runFeed(feed) }) }
-	feed.callAnyGateway(ledger.Request{Operation: &ledger.TicketQuery{}}, func(response *ledger.Response) {
+	repeat := func(*protocol.Response) { w.Schedule(500*time.Millisecond, func() { w.runFeed(feed) }) }
+	feed.callAnyGateway(protocol.Request{Operation: &protocol.TicketQuery{}}, func(response *protocol.Response) {
 		if !isSuccess(response) {
 			repeat(nil)
 			return
 		}
-		report := &ledger.SetPositions{Positions: map[string][]string{}, TTL: time.Minute}
+		report := &protocol.SetPositions{Positions: map[string][]string{}, TTL: time.Minute}
 		for index, robot := range w.listNodes("s00-robot") {
 			report.Positions[robot] = []string{warehouseZones[index%len(warehouseZones)]}
 		}
-		feed.callAnyGateway(ledger.Request{Operation: report, Ticket: response.Ticket}, repeat)
+		feed.callAnyGateway(protocol.Request{Operation: report, Ticket: response.Ticket}, repeat)
 	})
 }
 
@@ -150,7 +150,7 @@ type door struct {
 }
 
 func (d *door) closeZone() {
-	d.callAnyGateway(ledger.Request{Operation: &ledger.CloseZone{Zone: d.zone, Holder: "door"}}, func(response *ledger.Response) {
+	d.callAnyGateway(protocol.Request{Operation: &protocol.CloseZone{Zone: d.zone, Holder: "door"}}, func(response *protocol.Response) {
 		if !isSuccess(response) {
 			d.Schedule(actorRetryDelay, d.closeZone)
 			return
@@ -161,8 +161,8 @@ func (d *door) closeZone() {
 }
 
 func (d *door) awaitClearance() {
-	d.callAnyGateway(ledger.Request{Operation: &ledger.ClearanceQuery{Zone: d.zone}}, func(response *ledger.Response) {
-		isOwn := func(holder ledger.Holder) bool { return holder.ClosureID == d.closureID }
+	d.callAnyGateway(protocol.Request{Operation: &protocol.ClearanceQuery{Zone: d.zone}}, func(response *protocol.Response) {
+		isOwn := func(holder protocol.Holder) bool { return holder.ClosureID == d.closureID }
 		switch {
 		case isSuccess(response) && !slices.ContainsFunc(response.Clearance.Holders, isOwn):
 			d.closeZone()
@@ -186,8 +186,8 @@ func (d *door) admitPerson() {
 
 // releaseZone releases every holder, the operator's included.
 func (d *door) releaseZone() {
-	retry := func(*ledger.Response) { d.Schedule(actorRetryDelay, d.releaseZone) }
-	d.callAnyGateway(ledger.Request{Operation: &ledger.ClearanceQuery{Zone: d.zone}}, func(response *ledger.Response) {
+	retry := func(*protocol.Response) { d.Schedule(actorRetryDelay, d.releaseZone) }
+	d.callAnyGateway(protocol.Request{Operation: &protocol.ClearanceQuery{Zone: d.zone}}, func(response *protocol.Response) {
 		switch {
 		case !isSuccess(response):
 			retry(nil)
@@ -195,8 +195,8 @@ func (d *door) releaseZone() {
 			d.Schedule(d.drawDuration(3*time.Second), d.closeZone)
 		default:
 			holder := response.Clearance.Holders[0]
-			release := &ledger.ReleaseZone{Zone: d.zone, Holder: holder.Name, ClosureID: holder.ClosureID, IsAdministrator: true}
-			d.callAnyGateway(ledger.Request{Operation: release}, retry)
+			release := &protocol.ReleaseZone{Zone: d.zone, Holder: holder.Name, ClosureID: holder.ClosureID, IsAdministrator: true}
+			d.callAnyGateway(protocol.Request{Operation: release}, retry)
 		}
 	})
 }

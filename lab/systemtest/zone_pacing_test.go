@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/knownbug"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
 // changeLargeState changes a state of 6 KB 20 times a second, and returns why a robot with the given rate first had to stop, or nil.
@@ -14,7 +14,7 @@ func changeLargeState(t *testing.T, rate string) (problem error) {
 	f := startFleet(t, fleetOptions{hasZoneState: true, zoneCount: 2, robotClass: "{formats: [1], rate: " + rate + ", buffer: 64KiB, latency: 5ms}"})
 	for number := range 60 {
 		holder := fmt.Sprint("worker-", number)
-		f.mustCall("s00", ledger.Request{Operation: &ledger.CloseZone{Zone: "z01", Holder: holder, Payload: ledger.ZonePayload{Data: []byte(holder)}}})
+		f.mustCall("s00", protocol.Request{Operation: &protocol.CloseZone{Zone: "z01", Holder: holder, Payload: protocol.ZonePayload{Data: []byte(holder)}}})
 	}
 	f.Run(5 * time.Second)
 	f.waitUntil(time.Minute, "the robot is current", func() bool { return f.readDeviceZones(robot1).ValidFor > 0 })

@@ -11,7 +11,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/device/local"
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/node/config"
 	"github.com/kernwick/kernwick/internal/node/engine"
 	"github.com/kernwick/kernwick/internal/storage/store"
@@ -53,14 +53,14 @@ func TestReceiveYieldsToTheNodeAndOutlastsItsRestart(t *testing.T) {
 	fleet := fleettest.Start(t, "{}")
 	socketPath, output := loadSettings(t, fleet).Socket, &fleettest.Output{}
 	result := startReceive(t, fleet, "3", output, io.Discard)
-	fleet.WaitUntilApplied(fleet.Publish(ledger.Publish{}, nil))
+	fleet.WaitUntilApplied(fleet.Publish(protocol.Publish{}, nil))
 
 	stopNode := startNode(t, fleet, socketPath)
-	fleet.WaitUntilApplied(fleet.Publish(ledger.Publish{}, nil))
+	fleet.WaitUntilApplied(fleet.Publish(protocol.Publish{}, nil))
 	stopNode()
 
 	startNode(t, fleet, socketPath)
-	fleet.WaitUntilApplied(fleet.Publish(ledger.Publish{}, nil))
+	fleet.WaitUntilApplied(fleet.Publish(protocol.Publish{}, nil))
 	fleettest.RequireSuccess(t, <-result)
 	if paths := output.GetLines("/"); len(paths) != 3 {
 		t.Errorf("receive printed %q, expected 3 paths", paths)
@@ -84,7 +84,7 @@ func TestReceiveWaitsInsteadOfRunningTheNodeOfAnotherUser(t *testing.T) {
 		t.Errorf("Stat of the data directory = %v, expected that it does not exist", err)
 	}
 	startNode(t, fleet, settings.Socket)
-	fleet.Publish(ledger.Publish{}, nil)
+	fleet.Publish(protocol.Publish{}, nil)
 	fleettest.RequireSuccess(t, <-result)
 }
 

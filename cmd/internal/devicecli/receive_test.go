@@ -14,7 +14,7 @@ import (
 	"github.com/kernwick/kernwick"
 	"github.com/kernwick/kernwick/internal/device/local"
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
 func TestReceiveWritesFilesWhileItsLogIsNotRead(t *testing.T) {
@@ -28,7 +28,7 @@ func TestReceiveWritesFilesWhileItsLogIsNotRead(t *testing.T) {
 	command.SetOut(io.Discard)
 	command.SetErr(writer)
 	go func() { result <- command.ExecuteContext(fleet.Context) }()
-	fleet.WaitUntilApplied(fleet.Publish(ledger.Publish{}, nil))
+	fleet.WaitUntilApplied(fleet.Publish(protocol.Publish{}, nil))
 	fleettest.RequireSuccess(t, <-result)
 }
 
@@ -41,7 +41,7 @@ func TestInterruptedReceiveFailsOnlyWithACount(t *testing.T) {
 		command.SetOut(io.Discard)
 		command.SetErr(io.Discard)
 		go func() { result <- command.ExecuteContext(ctx) }()
-		fleet.WaitUntilApplied(fleet.Publish(ledger.Publish{}, nil))
+		fleet.WaitUntilApplied(fleet.Publish(protocol.Publish{}, nil))
 		interrupt()
 		if err := <-result; (err != nil) != isErrorExpected {
 			t.Errorf("with --count %s, the error after one file is %v", count, err)

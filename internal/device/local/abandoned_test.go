@@ -10,7 +10,7 @@ import (
 
 	"github.com/kernwick/kernwick"
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
 // closeReportingListener sends to connectionClosed when the server closes a connection.
@@ -85,7 +85,7 @@ func TestSubscriptionOfAClosedConnectionReplacesNoOther(t *testing.T) {
 	live, err := node.Subscribe(kernwick.Cursor{})
 	fleettest.RequireSuccess(t, err)
 	serveQueuedRequest(t, fleet, node, "POST /v1/subscribe", "{}", (*net.UnixConn).Close)
-	fleet.Publish(ledger.Publish{}, nil)
+	fleet.Publish(protocol.Publish{}, nil)
 	_, err = live.Next(fleet.Context)
 	fleettest.RequireSuccess(t, err)
 }

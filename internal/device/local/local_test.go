@@ -14,10 +14,10 @@ import (
 
 	"github.com/kernwick/kernwick"
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
-var jsonPublish = ledger.Publish{ContentType: "application/json"}
+var jsonPublish = protocol.Publish{ContentType: "application/json"}
 
 // startServer runs the device with a socket decoder for JSON.
 func startServer(t *testing.T, path string) *fleettest.Fleet {
@@ -49,8 +49,8 @@ func TestStreamDeliversPayloadsAndEndsWhenReplaced(t *testing.T) {
 	fleet, client := startServer(t, path), NewClient(path)
 	defer client.Close()
 	large := bytes.Repeat([]byte("line\n"), 100_000)
-	fleet.Publish(ledger.Publish{}, []byte("not read"))
-	id := fleet.Publish(ledger.Publish{Subject: "zone \"1\""}, large)
+	fleet.Publish(protocol.Publish{}, []byte("not read"))
+	id := fleet.Publish(protocol.Publish{Subject: "zone \"1\""}, large)
 	stream, err := client.Subscribe(fleet.Context, kernwick.Cursor{})
 	fleettest.RequireSuccess(t, err)
 	defer stream.Close()
@@ -147,7 +147,7 @@ func TestFramesCarryTheGapsOfTheirSender(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "socket")
 	fleet, client := startServer(t, path), NewClient(path)
 	defer client.Close()
-	rejected, later := fleet.Publish(jsonPublish, nil).String(), fleet.Publish(ledger.Publish{}, nil).String()
+	rejected, later := fleet.Publish(jsonPublish, nil).String(), fleet.Publish(protocol.Publish{}, nil).String()
 	send := func(method, path, text string) io.Reader {
 		body, err := client.sendRequest(fleet.Context, method, path, strings.NewReader(text))
 		fleettest.RequireSuccess(t, err)

@@ -12,7 +12,7 @@ import (
 
 	"github.com/kernwick/kernwick"
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
@@ -52,7 +52,7 @@ func (p *socketProgram) receiveFrames(cursor string, count int) (ids []message.I
 	defer body.Close()
 	decoder, frames := json.NewDecoder(body), make([]Description, count)
 	for index := range frames {
-		ids = append(ids, p.Publish(ledger.Publish{}, nil))
+		ids = append(ids, p.Publish(protocol.Publish{}, nil))
 		fleettest.RequireSuccess(p.t, decoder.Decode(&frames[index]))
 	}
 	return ids, frames

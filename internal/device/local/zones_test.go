@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
 func TestSocketServesZonesPayloadsAndAcknowledgements(t *testing.T) {
@@ -34,7 +34,7 @@ func TestSocketServesZonesPayloadsAndAcknowledgements(t *testing.T) {
 	_, err := client.GetZones(fleet.Context, zones.Version, time.Millisecond)
 	fleettest.RequireSuccess(t, err)
 
-	closureID := fleet.CloseZone("door", ledger.ZonePayload{ContentType: "text/plain", Data: []byte("spill")})
+	closureID := fleet.CloseZone("door", protocol.ZonePayload{ContentType: "text/plain", Data: []byte("spill")})
 	waitUntil(func() bool {
 		return slices.Equal(zones.Closed, []string{fleettest.Zone}) && zones.Payloads[0].Available
 	})
@@ -43,9 +43,9 @@ func TestSocketServesZonesPayloadsAndAcknowledgements(t *testing.T) {
 		t.Errorf("payload %+v = %q with error %v", listed, data, err)
 	}
 	fleettest.RequireSuccess(t, client.AcknowledgeZones(fleet.Context, zones.ID))
-	fleet.WaitUntil("the state is applied", func() bool { return fleet.GetZoneClearance(ledger.LevelApplied).Clear })
+	fleet.WaitUntil("the state is applied", func() bool { return fleet.GetZoneClearance(protocol.LevelApplied).Clear })
 
-	fleet.ReleaseZone("door", closureID, ledger.ZonePayload{})
+	fleet.ReleaseZone("door", closureID, protocol.ZonePayload{})
 	waitUntil(func() bool { return len(zones.Closed) == 0 })
 	if _, err := client.GetZonePayload(fleet.Context, listed.SHA256); err == nil || !strings.Contains(err.Error(), ": 404 Not Found: ") {
 		t.Errorf("the payload of a released closure gave %v", err)

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
 func TestBridgeForwardsWithoutReadAccessToItsOwnTopics(t *testing.T) {
@@ -16,7 +16,7 @@ func TestBridgeForwardsWithoutReadAccessToItsOwnTopics(t *testing.T) {
 	fleettest.RequireSuccess(t, os.WriteFile(path, []byte(rules), 0o600))
 	f.killBroker()
 	f.startBroker("allow_anonymous true\nacl_file " + path)
-	robot, id := f.connectConsumer("kernwick/device/messages/#"), f.Publish(ledger.Publish{}, nil)
+	robot, id := f.connectConsumer("kernwick/device/messages/#"), f.Publish(protocol.Publish{}, nil)
 	f.startBridge()
 	robot.consumeThrough(storedCursors{}, id)
 	f.WaitUntilApplied(id)

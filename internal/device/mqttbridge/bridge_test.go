@@ -15,7 +15,7 @@ import (
 	"github.com/kernwick/kernwick"
 	"github.com/kernwick/kernwick/internal/device/local"
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
@@ -26,8 +26,8 @@ func TestOnlyTheApplicationsAckIsReportedAsApplied(t *testing.T) {
 	robot.waitForStatus("the bridge is ready", isReady)
 	patch := make([]byte, 4<<20)
 	_, _ = rand.Read(patch)
-	first := f.Publish(ledger.Publish{Subject: "a/#+ $\uffff", ContentType: "application/json"}, []byte("{}"))
-	second := f.Publish(ledger.Publish{}, patch)
+	first := f.Publish(protocol.Publish{Subject: "a/#+ $\uffff", ContentType: "application/json"}, []byte("{}"))
+	second := f.Publish(protocol.Publish{}, patch)
 	f.WaitUntilResolved(second)
 
 	received := robot.receiveEntry(first)
@@ -59,7 +59,7 @@ func TestOnlyTheApplicationsAckIsReportedAsApplied(t *testing.T) {
 func TestBrokerModeWaitsForASubscriberAndNeverReportsApplied(t *testing.T) {
 	f := startFixture(t, CommitOnBroker)
 	f.config.TopicTemplate = "uagv/v2/acme/{node}/{subject}"
-	released := f.Publish(ledger.Publish{Subject: "instantActions"}, []byte("{}"))
+	released := f.Publish(protocol.Publish{Subject: "instantActions"}, []byte("{}"))
 	// A bridge that has once seen a ready node without entries no longer reports the problem below.
 	f.WaitUntil("the node has the message", func() bool { return f.node.CountUncommitted() == 1 })
 	stop := f.startBridge()
@@ -77,11 +77,11 @@ func TestBrokerModeWaitsForASubscriberAndNeverReportsApplied(t *testing.T) {
 	f.config.CommitMode = CommitOnAck
 	robot := f.connectConsumer("uagv/#")
 	f.startBridge()
-	acknowledged := f.Publish(ledger.Publish{Subject: "order"}, []byte("{}"))
+	acknowledged := f.Publish(protocol.Publish{Subject: "order"}, []byte("{}"))
 	robot.receiveEntry(acknowledged)
 	robot.sendAck(acknowledged.String())
 	f.WaitUntilApplied(acknowledged)
-	if peer := f.GetPeer(released); peer.State != ledger.PeerDelivered || peer.Applied {
+	if peer := f.GetPeer(released); peer.State != protocol.PeerDelivered || peer.Applied {
 		t.Errorf("the released message has the state %+v", peer)
 	}
 }
@@ -109,7 +109,7 @@ func TestRestartsLoseAndReorderNothing(t *testing.T) {
 	}
 	var ids []message.ID
 	for range restarts {
-		ids = append(ids, f.Publish(ledger.Publish{}, []byte("payload")))
+		ids = append(ids, f.Publish(protocol.Publish{}, []byte("payload")))
 	}
 	for index, restart := range restarts {
 		robot.receiveEntry(ids[index])
@@ -125,7 +125,7 @@ func TestRestartsLoseAndReorderNothing(t *testing.T) {
 func TestGapNoticeIsRetained(t *testing.T) {
 	f := startFixture(t, CommitOnBroker)
 	f.stopNode()
-	expired := f.Publish(ledger.Publish{}, []byte("payload"))
+	expired := f.Publish(protocol.Publish{}, []byte("payload"))
 	gateways, _ := f.ServeAPI()
 	_, err := gateways.Expire(f.Context, expired.String())
 	fleettest.RequireSuccess(t, err)
@@ -169,7 +169,7 @@ func TestBridgeEndsWhenAnotherProgramSubscribes(t *testing.T) {
 		result <- Run(ctx, f.config)
 		return nil
 	})
-	robot.receiveEntry(f.Publish(ledger.Publish{}, nil))
+	robot.receiveEntry(f.Publish(protocol.Publish{}, nil))
 	_, err := f.node.Subscribe(kernwick.Cursor{})
 	fleettest.RequireSuccess(t, err)
 	if err := <-result; !errors.Is(err, kernwick.ErrReplaced) {

@@ -10,18 +10,18 @@ import (
 	"github.com/kernwick/kernwick"
 	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
 func TestAcknowledgedGapNoticeUnblocksLaterMessages(t *testing.T) {
 	f := startFixture(t, CommitOnAck)
 	f.stopNode()
-	expired := f.Publish(ledger.Publish{}, []byte("payload"))
+	expired := f.Publish(protocol.Publish{}, []byte("payload"))
 	gateways, _ := f.ServeAPI()
 	_, err := gateways.Expire(f.Context, expired.String())
 	fleettest.RequireSuccess(t, err)
-	later := f.Publish(ledger.Publish{}, []byte("payload"))
+	later := f.Publish(protocol.Publish{}, []byte("payload"))
 	robot := f.connectConsumer("#")
 	f.startBridge()
 	f.startNode()
@@ -39,7 +39,7 @@ func (f *fixture) startRejectingNode() {
 }
 
 func (f *fixture) publishRejected() message.ID {
-	return f.Publish(ledger.Publish{ContentType: "text/csv"}, []byte("payload"))
+	return f.Publish(protocol.Publish{ContentType: "text/csv"}, []byte("payload"))
 }
 
 func (f *fixture) stopAndWipeNode() {
@@ -73,7 +73,7 @@ func (c *consumer) consumeThrough(stored storedCursors, last message.ID) (handle
 
 func TestMessageInAGapOfTheConsumerIsNotAppliedAfterTheLossOfNodeBridgeAndBroker(t *testing.T) {
 	f, stored := startFixture(t, CommitOnAck), storedCursors{}
-	ids := []message.ID{f.publishRejected(), f.Publish(ledger.Publish{}, nil), f.publishRejected(), f.Publish(ledger.Publish{}, nil)}
+	ids := []message.ID{f.publishRejected(), f.Publish(protocol.Publish{}, nil), f.publishRejected(), f.Publish(protocol.Publish{}, nil)}
 	// A refusal that is the first receipt would be final.
 	f.WaitUntilResolved(ids[3])
 	f.stopAndWipeNode()
@@ -87,7 +87,7 @@ func TestMessageInAGapOfTheConsumerIsNotAppliedAfterTheLossOfNodeBridgeAndBroker
 	f.killBroker()
 
 	f.startBroker("allow_anonymous true")
-	robot, later := f.connectConsumer("#"), f.Publish(ledger.Publish{}, nil)
+	robot, later := f.connectConsumer("#"), f.Publish(protocol.Publish{}, nil)
 	f.startNode()
 	f.startBridge()
 	if handled := robot.consumeThrough(stored, later); len(handled) != 1 {
@@ -112,7 +112,7 @@ func TestBareAcknowledgementOfASkippedRepetitionIsNotApplied(t *testing.T) {
 	f.stopBridge()
 	f.stopAndWipeNode()
 
-	robot, later := f.connectConsumer("#"), f.Publish(ledger.Publish{}, nil)
+	robot, later := f.connectConsumer("#"), f.Publish(protocol.Publish{}, nil)
 	f.startNode()
 	f.startBridge()
 	for _, id := range []message.ID{missed, later} {
@@ -128,13 +128,13 @@ func TestBareAcknowledgementOfASkippedRepetitionIsNotApplied(t *testing.T) {
 
 func TestStoredCursorAppliesWhatTheConsumerHandledBeforeAWipe(t *testing.T) {
 	f, stored := startFixture(t, CommitOnAck), storedCursors{}
-	robot, handled := f.connectConsumer("#"), f.Publish(ledger.Publish{}, nil)
+	robot, handled := f.connectConsumer("#"), f.Publish(protocol.Publish{}, nil)
 	f.startBridge()
 	var cursor kernwick.Cursor
 	fleettest.RequireSuccess(t, cursor.UnmarshalText([]byte(robot.receiveEntry(handled).Properties.User.Get("cursor"))))
 	stored[string(handled.Sender)] = cursor
 	f.stopAndWipeNode()
-	later := f.Publish(ledger.Publish{}, nil)
+	later := f.Publish(protocol.Publish{}, nil)
 	f.startNode()
 	robot.consumeThrough(stored, later)
 	f.WaitUntilApplied(handled)
@@ -142,13 +142,13 @@ func TestStoredCursorAppliesWhatTheConsumerHandledBeforeAWipe(t *testing.T) {
 
 func TestSkippedAcknowledgementFreesAMessageWithoutApplyingIt(t *testing.T) {
 	f := startFixture(t, CommitOnAck)
-	robot, skipped, later := f.connectConsumer("#"), f.Publish(ledger.Publish{}, nil), f.Publish(ledger.Publish{}, nil)
+	robot, skipped, later := f.connectConsumer("#"), f.Publish(protocol.Publish{}, nil), f.Publish(protocol.Publish{}, nil)
 	f.startBridge()
 	robot.receiveEntry(skipped)
 	robot.sendAck(skipped.String() + ":skipped")
 	robot.consumeThrough(storedCursors{string(skipped.Sender): kernwick.NewCursor(parseID(t, skipped.String()+":skipped"))}, later)
 	f.WaitUntilApplied(later)
-	if peer := f.GetPeer(skipped); peer.State != ledger.PeerDelivered || peer.Applied {
+	if peer := f.GetPeer(skipped); peer.State != protocol.PeerDelivered || peer.Applied {
 		t.Errorf("the skipped message has the state %+v", peer)
 	}
 }
@@ -162,7 +162,7 @@ func parseID(t *testing.T, text string) kernwick.ID {
 // A reset consumer has no copy of an acknowledged notice to skip, so no late acknowledgement can commit the repeated one.
 func TestResetConsumerGetsAGapNoticeOnlyFromTheBridge(t *testing.T) {
 	f := startFixture(t, CommitOnAck)
-	gap, later := f.publishRejected(), f.Publish(ledger.Publish{}, nil)
+	gap, later := f.publishRejected(), f.Publish(protocol.Publish{}, nil)
 	f.WaitUntilResolved(later)
 	f.stopAndWipeNode()
 	f.startRejectingNode()

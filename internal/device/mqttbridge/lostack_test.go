@@ -11,7 +11,7 @@ import (
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
 // closureFixture is a robot in a closed zone. Its consumer has not acknowledged any zone state.
@@ -54,7 +54,7 @@ func (f *closureFixture) loseZoneAck() (lostID string) {
 	}
 	entryConsumer := f.connectConsumer("kernwick/device/messages/#")
 	f.startBridge()
-	entryID := f.Publish(ledger.Publish{}, nil)
+	entryID := f.Publish(protocol.Publish{}, nil)
 	entryConsumer.receiveEntry(entryID)
 	entryConsumer.sendAck(entryID.String())
 	f.WaitUntilApplied(entryID)

@@ -14,7 +14,7 @@ import (
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/device/local"
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
@@ -75,7 +75,7 @@ func TestEntryThatCannotBeTakenBlocksOnlyItsSenderAndShowsTheCause(t *testing.T)
 				})
 			}
 			robot, zones := f.connectConsumer(test.filter), f.connectConsumer("kernwick/device/zones")
-			blocked, later := f.Publish(ledger.Publish{}, make([]byte, 200_000)), f.Publish(ledger.Publish{}, nil)
+			blocked, later := f.Publish(protocol.Publish{}, make([]byte, 200_000)), f.Publish(protocol.Publish{}, nil)
 			f.startBridge()
 			f.waitForCause(gateways, blocked, client.CauseApplicationBlocked, test.expectedDetail)
 			if peer := f.waitForCause(gateways, later, client.CauseApplicationBlocked, ""); peer.BlockedBy != blocked.String() {
@@ -107,7 +107,7 @@ func TestCauseEndsWithTheAcknowledgement(t *testing.T) {
 	f := startFixture(t, CommitOnAck)
 	gateways, _ := f.ServeAPI()
 	payload := bytes.Repeat([]byte("x"), 2*maxHeldBytes)
-	first, second := f.Publish(ledger.Publish{}, payload), f.Publish(ledger.Publish{}, nil)
+	first, second := f.Publish(protocol.Publish{}, payload), f.Publish(protocol.Publish{}, nil)
 	f.startBridge()
 	f.waitForCause(gateways, second, client.CauseApplicationBlocked, "no consumer subscribes")
 	robot := f.connectConsumer("kernwick/device/messages/#")
@@ -124,7 +124,7 @@ func TestUnreachableBrokerShowsInThePeersStatus(t *testing.T) {
 	gateways, _ := f.ServeAPI()
 	f.killBroker()
 	f.startBridge()
-	id := f.Publish(ledger.Publish{}, nil)
+	id := f.Publish(protocol.Publish{}, nil)
 	f.waitForCause(gateways, id, client.CauseApplicationBlocked, "cannot connect")
 	f.startBroker("allow_anonymous true")
 	f.connectConsumer("#").consumeThrough(storedCursors{}, id)
@@ -150,7 +150,7 @@ func TestBrokerModeDeletesNothingIfTheBrokerOmitsTheReasonCode(t *testing.T) {
 		}
 		return true
 	})
-	id := f.Publish(ledger.Publish{}, nil)
+	id := f.Publish(protocol.Publish{}, nil)
 	f.startBridge()
 	f.waitForCause(gateways, id, client.CauseApplicationBlocked, "use --commit ack")
 	if count := f.node.CountUncommitted(); count != 1 {

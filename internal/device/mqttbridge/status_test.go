@@ -11,7 +11,7 @@ import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/device/local"
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
 // isValid applies the rule of docs/integrate/mqtt.md.
@@ -69,10 +69,10 @@ func TestStalenessIncludesASuspendUntilTheEntriesAreForwarded(t *testing.T) {
 	robot := f.connectConsumer("#")
 	f.startBridge()
 	robot.waitForStatus("the bridge is ready", isReady)
-	f.Publish(ledger.Publish{}, nil)
+	f.Publish(protocol.Publish{}, nil)
 	robot.waitForStatus("one entry waits", func(current *status) bool { return current.UncommittedCount == 1 })
 	suspendTime.Store(int64(time.Hour))
-	f.Publish(ledger.Publish{}, nil)
+	f.Publish(protocol.Publish{}, nil)
 	robot.waitForStatus("two entries wait", func(current *status) bool { return current.UncommittedCount == 2 })
 	if actual := robot.latestStatus.Load(); actual.StalenessMilliseconds < time.Hour.Milliseconds() {
 		t.Errorf("status = %+v, expected a staleness of at least 1 h", actual)

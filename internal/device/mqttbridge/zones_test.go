@@ -9,8 +9,8 @@ import (
 	"github.com/kernwick/kernwick/internal/device/local"
 	"github.com/kernwick/kernwick/internal/gateway/api/apitest"
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
-	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/ledger/charter"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
 // waitForZones returns a valid notice that has the closed zones.
@@ -32,7 +32,7 @@ func TestRebootedRobotLearnsAndAcknowledgesAStandingClosure(t *testing.T) {
 		fleettest.RequireSuccess(t, err)
 		return clearance.Clear
 	}
-	f.Publish(ledger.Publish{}, nil) // An entry that is never acknowledged must not delay the zone state.
+	f.Publish(protocol.Publish{}, nil) // An entry that is never acknowledged must not delay the zone state.
 	robot, stopBridge := f.connectConsumer("kernwick/device/zones"), f.startBridge()
 	openState := robot.waitForZones().ID
 	_, err := gateways.CloseZone(f.Context, client.Closure{Site: "s00", Zone: fleettest.Zone, Holder: "door"})
@@ -91,7 +91,7 @@ func TestBridgeForwardsThroughABrokerThatAllowsItOneConnection(t *testing.T) {
 			f.config.Username, f.bridgeUsername = "robot", "bridge"
 			robot := f.connectConsumer("kernwick/device/messages/#")
 			f.startBridge()
-			id := f.Publish(ledger.Publish{}, nil)
+			id := f.Publish(protocol.Publish{}, nil)
 			robot.receiveEntry(id)
 			robot.sendAck(id.String())
 			f.WaitUntilApplied(id)
@@ -107,11 +107,11 @@ func TestHeldSitePermitsNoMotionThroughTheSocketOrTheBridge(t *testing.T) {
 	f.startBridge()
 	robot.waitForZones()
 	// Evidence of an unknown epoch halts the ledger, which permits a recovery.
-	for _, operation := range []ledger.Operation{
-		&ledger.FeedWitness{Site: "s00", Epoch: charter.FirstNumber.BaseEpoch() + 1<<20},
-		&ledger.BeginHistory{Request: charter.Request{Kind: charter.Recover}},
+	for _, operation := range []protocol.Operation{
+		&protocol.FeedWitness{Site: "s00", Epoch: charter.FirstNumber.BaseEpoch() + 1<<20},
+		&protocol.BeginHistory{Request: charter.Request{Kind: charter.Recover}},
 	} {
-		fleettest.RequireSuccess(t, f.Gateway.Call(f.Context, "s00", &ledger.Request{Operation: operation}, func(*ledger.Response) bool { return false }))
+		fleettest.RequireSuccess(t, f.Gateway.Call(f.Context, "s00", &protocol.Request{Operation: operation}, func(*protocol.Response) bool { return false }))
 	}
 	_, err := gateways.CloseZone(f.Context, client.Closure{Site: "s00", Zone: fleettest.Zone, Holder: "door"})
 	fleettest.RequireSuccess(t, err)

@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
-	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/ledger/audit"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/roster"
@@ -30,7 +30,7 @@ type auditExport struct {
 	*exchange
 	output *bufio.Writer
 	// replacements are those of the site that is being exported.
-	replacements []ledger.Replacement
+	replacements []protocol.Replacement
 }
 
 // exportAudit cannot report an error once the response has begun, so only a finished export has the last line.
@@ -139,8 +139,8 @@ func (e *auditExport) writeSite(site *roster.Roster, filter audit.Filter) error 
 	}
 	hasReplacements := false
 	merge.Fetch = func(voter string, query audit.Query) (*audit.Page, error) {
-		request := &ledger.AuditQuery{Voter: voter, Query: query, IncludeReplacements: merge.Head == nil && !hasReplacements}
-		response, err := e.callLedger(site.Site, &ledger.Request{Operation: request}, auditTimeout)
+		request := &protocol.AuditQuery{Voter: voter, Query: query, IncludeReplacements: merge.Head == nil && !hasReplacements}
+		response, err := e.callLedger(site.Site, &protocol.Request{Operation: request}, auditTimeout)
 		if err != nil {
 			return nil, err
 		}
@@ -157,7 +157,7 @@ func (e *auditExport) writeSite(site *roster.Roster, filter audit.Filter) error 
 		return merge.Fetch(voter, query)
 	}
 	e.replacements = nil
-	if response, err := e.callLedger(site.Site, &ledger.Request{Operation: &ledger.HealthQuery{IncludeReplacements: true}}, auditTimeout); err == nil {
+	if response, err := e.callLedger(site.Site, &protocol.Request{Operation: &protocol.HealthQuery{IncludeReplacements: true}}, auditTimeout); err == nil {
 		merge.Head, merge.Voters, e.replacements = &response.Health.AuditHead, rankVoters(response.Health), response.Health.Replacements
 		addFormerMembers(&filter, e.replacements)
 		merge.Filter, merge.Losses = filter, response.Health.Losses
@@ -166,7 +166,7 @@ func (e *auditExport) writeSite(site *roster.Roster, filter audit.Filter) error 
 }
 
 // rankVoters puts healthy followers before the leader, which has other work, and unreachable voters last.
-func rankVoters(health *ledger.Health) []string {
+func rankVoters(health *protocol.Health) []string {
 	var followers, others []string
 	for _, voter := range health.Voters {
 		switch {

@@ -9,13 +9,13 @@ import (
 	"strings"
 
 	"github.com/kernwick/kernwick/client"
-	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/ledger/audit"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
 // convertAuditEvent names members by the current rosters, which keep removed members, unless another site has lost them.
-func convertAuditEvent(site string, event *audit.Event, rosters []*roster.Roster, replacements []ledger.Replacement) *client.AuditEvent {
+func convertAuditEvent(site string, event *audit.Event, rosters []*roster.Roster, replacements []protocol.Replacement) *client.AuditEvent {
 	result := &client.AuditEvent{
 		Time: event.Time.ToUTC(), Kind: event.Kind.String(), Site: site, Caller: event.Caller, Message: event.Message.String(),
 		Position: fmt.Sprintf("%s~%d", strconv.FormatUint(uint64(event.Position.Epoch), 36), event.Position.Number),

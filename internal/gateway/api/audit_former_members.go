@@ -4,14 +4,14 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/ledger/audit"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
 // findFormerName returns the name that index had at the time of event, or "" if that is its current one.
-func findFormerName(replacements []ledger.Replacement, event *audit.Event, index memberset.Index) string {
+func findFormerName(replacements []protocol.Replacement, event *audit.Event, index memberset.Index) string {
 	for _, replacement := range replacements {
 		if name := replacement.Names[index]; name != "" && replacement.Site == event.Site && !event.Position.After(replacement.AuditHead) {
 			return name
@@ -21,7 +21,7 @@ func findFormerName(replacements []ledger.Replacement, event *audit.Event, index
 }
 
 // addFormerMembers adds the indexes that the member of filter had in lost rosters.
-func addFormerMembers(filter *audit.Filter, replacements []ledger.Replacement) {
+func addFormerMembers(filter *audit.Filter, replacements []protocol.Replacement) {
 	for _, replacement := range replacements {
 		for index, name := range replacement.Names {
 			if filter.Members != nil && name == filter.MemberName {
@@ -35,7 +35,7 @@ func addFormerMembers(filter *audit.Filter, replacements []ledger.Replacement) {
 
 // omitOtherMembers removes from events the indexes that then had another member than name, unless name is empty.
 // It keeps an index whose member of that time is unknown.
-func omitOtherMembers(events []audit.Event, name string, replacements []ledger.Replacement, rosters []*roster.Roster) []audit.Event {
+func omitOtherMembers(events []audit.Event, name string, replacements []protocol.Replacement, rosters []*roster.Roster) []audit.Event {
 	if name == "" || len(replacements) == 0 {
 		return events
 	}

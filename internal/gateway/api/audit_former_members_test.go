@@ -5,8 +5,8 @@ import (
 	"io"
 	"testing"
 
-	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/ledger/audit"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
@@ -19,15 +19,15 @@ func (singleVoterGateway) GetRosters() []*roster.Roster {
 
 func TestExportWithoutAQuorumSearchesTheFormerIndexOfAMember(t *testing.T) {
 	var searched memberset.Set
-	x := newScriptedExchange(func(operation ledger.Operation) *ledger.Response {
-		query, isAudit := operation.(*ledger.AuditQuery)
+	x := newScriptedExchange(func(operation protocol.Operation) *protocol.Response {
+		query, isAudit := operation.(*protocol.AuditQuery)
 		if !isAudit {
-			return &ledger.Response{Err: &ledger.Error{Code: ledger.Unavailable}}
+			return &protocol.Response{Err: &protocol.Error{Code: protocol.Unavailable}}
 		}
 		searched = query.Query.Filter.Members["s01"]
-		response := &ledger.Response{Audit: &audit.Page{}}
+		response := &protocol.Response{Audit: &audit.Page{}}
 		if query.IncludeReplacements {
-			response.Health = &ledger.Health{Replacements: []ledger.Replacement{{Site: "s01", Names: map[memberset.Index]string{7: "lost"}}}}
+			response.Health = &protocol.Health{Replacements: []protocol.Replacement{{Site: "s01", Names: map[memberset.Index]string{7: "lost"}}}}
 		}
 		return response
 	})

@@ -11,7 +11,7 @@ import (
 
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/gateway/token"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/labelselector"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/roster"
@@ -160,7 +160,7 @@ func (x *exchange) getSiteRoster() (*roster.Roster, error) {
 
 // revokeToken commits the revocation in the gateway's own site, whose roster then spreads it.
 func (x *exchange) revokeToken() error {
-	revocation := &ledger.RevokeToken{ID: x.request.PathValue("token_id")}
+	revocation := &protocol.RevokeToken{ID: x.request.PathValue("token_id")}
 	revocation.NotAfter = parseParameter(&x.query, "expires_at", 0, func(text string) (int64, error) {
 		expiresAt, err := time.Parse(time.RFC3339, text)
 		if err != nil || expiresAt.Before(time.Now()) {
@@ -174,7 +174,7 @@ func (x *exchange) revokeToken() error {
 	if !token.IsValidID(revocation.ID) {
 		return newProblem(http.StatusBadRequest, "token_id", revocation.ID, "must have %s", token.IDFormat)
 	}
-	if _, err := x.callLedger(x.site, &ledger.Request{Operation: revocation}, ledgerTimeout); err != nil {
+	if _, err := x.callLedger(x.site, &protocol.Request{Operation: revocation}, ledgerTimeout); err != nil {
 		return err
 	}
 	rosters := x.waitForRosters(func(rosters []*roster.Roster) bool { return isTokenRevoked(revocation.ID, rosters) })
@@ -195,11 +195,11 @@ func (x *exchange) revokeToken() error {
 // waitForRevocation reports whether the ledger of site refuses the token with id within fanOutTimeout.
 func (x *exchange) waitForRevocation(site, id string) bool {
 	for deadline := time.Now().Add(fanOutTimeout); time.Now().Before(deadline); time.Sleep(rosterPollInterval) {
-		probe := &ledger.Request{Operation: &ledger.Resolve{To: ledger.EmptySelector}, TokenID: id}
-		err := x.watchLedger(x.request.Context(), site, probe, time.Until(deadline), func(*ledger.Response) bool { return false })
+		probe := &protocol.Request{Operation: &protocol.Resolve{To: protocol.EmptySelector}, TokenID: id}
+		err := x.watchLedger(x.request.Context(), site, probe, time.Until(deadline), func(*protocol.Response) bool { return false })
 		if err != nil {
 			problem, isProblem := errors.AsType[*client.Problem](err)
-			return isProblem && problem.Parameter == ledger.TokenParameter
+			return isProblem && problem.Parameter == protocol.TokenParameter
 		}
 	}
 	return false

@@ -13,7 +13,7 @@ import (
 	"testing"
 
 	"github.com/kernwick/kernwick/internal/gateway/token"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/node/config"
@@ -23,7 +23,7 @@ import (
 // lendingGateway belongs to s00, whose member "lent" votes in s01.
 type lendingGateway struct {
 	Gateway
-	borrowerResponse ledger.Response
+	borrowerResponse protocol.Response
 	isRemoved        bool
 }
 
@@ -33,30 +33,30 @@ func (*lendingGateway) GetRosters() []*roster.Roster {
 	return []*roster.Roster{{Site: "s00", Members: []roster.Member{{Name: "lent"}}}, {Site: "s01", Voters: []roster.Voter{{Site: "s00"}}}}
 }
 
-func (g *lendingGateway) Call(_ context.Context, site string, request *ledger.Request, handle func(*ledger.Response) bool) error {
-	_, isRemoval := request.Operation.(*ledger.Remove)
+func (g *lendingGateway) Call(_ context.Context, site string, request *protocol.Request, handle func(*protocol.Response) bool) error {
+	_, isRemoval := request.Operation.(*protocol.Remove)
 	g.isRemoved = g.isRemoved || isRemoval
 	if site == "s01" {
 		handle(&g.borrowerResponse)
 	} else {
-		handle(&ledger.Response{Member: &ledger.Member{}})
+		handle(&protocol.Response{Member: &protocol.Member{}})
 	}
 	return nil
 }
 
 func TestBorrowedVoterStaysWhileAnotherSiteNeedsItsPayloads(t *testing.T) {
-	describeVoters := func(isRecovering bool) ledger.Response {
-		return ledger.Response{Health: &ledger.Health{Voters: []ledger.VoterHealth{
+	describeVoters := func(isRecovering bool) protocol.Response {
+		return protocol.Response{Health: &protocol.Health{Voters: []protocol.VoterHealth{
 			{Name: "lent", Reachable: true}, {Name: "own", Reachable: true}, {Name: "wiped", Reachable: true, Recovering: isRecovering},
 		}}}
 	}
 	for name, test := range map[string]struct {
-		response       ledger.Response
+		response       protocol.Response
 		expectedStatus int
 	}{
 		"missing payloads": {describeVoters(true), http.StatusConflict},
 		"complete voters":  {describeVoters(false), http.StatusOK},
-		"no quorum":        {ledger.Response{Err: &ledger.Error{Code: ledger.Unavailable}}, http.StatusOK},
+		"no quorum":        {protocol.Response{Err: &protocol.Error{Code: protocol.Unavailable}}, http.StatusOK},
 	} {
 		authority, gateway := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), &lendingGateway{borrowerResponse: test.response}
 		credentials := identity.Credentials{Authority: authority.Public().(ed25519.PublicKey), Certificate: identity.Certificate{Site: "s00"}}
@@ -72,7 +72,7 @@ func TestBorrowedVoterStaysWhileAnotherSiteNeedsItsPayloads(t *testing.T) {
 // excludingGateway is a lendingGateway whose member also votes in s00. It answers ExcludeVoter with exclusionError.
 type excludingGateway struct {
 	lendingGateway
-	exclusionError *ledger.Error
+	exclusionError *protocol.Error
 	calls          []string
 }
 
@@ -82,10 +82,10 @@ func (g *excludingGateway) GetRosters() []*roster.Roster {
 	return rosters
 }
 
-func (g *excludingGateway) Call(_ context.Context, site string, request *ledger.Request, handle func(*ledger.Response) bool) error {
+func (g *excludingGateway) Call(_ context.Context, site string, request *protocol.Request, handle func(*protocol.Response) bool) error {
 	g.calls = append(g.calls, fmt.Sprintf("%s %T", site, request.Operation))
-	response := &ledger.Response{Member: &ledger.Member{}, Health: &ledger.Health{}}
-	if _, isExclusion := request.Operation.(*ledger.ExcludeVoter); isExclusion {
+	response := &protocol.Response{Member: &protocol.Member{}, Health: &protocol.Health{}}
+	if _, isExclusion := request.Operation.(*protocol.ExcludeVoter); isExclusion {
 		response.Err = g.exclusionError
 	}
 	handle(response)
@@ -93,14 +93,14 @@ func (g *excludingGateway) Call(_ context.Context, site string, request *ledger.
 }
 
 func TestEveryLedgerExcludesAVoterBeforeItsRemoval(t *testing.T) {
-	calls := []string{"s01 *ledger.HealthQuery", "s00 *ledger.ExcludeVoter", "s01 *ledger.ExcludeVoter", "s00 *ledger.Remove"}
+	calls := []string{"s01 *protocol.HealthQuery", "s00 *protocol.ExcludeVoter", "s01 *protocol.ExcludeVoter", "s00 *protocol.Remove"}
 	for name, test := range map[string]struct {
-		err           *ledger.Error
+		err           *protocol.Error
 		expectedCalls []string
 	}{
 		"success":     {nil, calls},
-		"other error": {&ledger.Error{Code: ledger.Invalid}, calls},
-		"refusal":     {&ledger.Error{Code: ledger.Conflict}, calls[:2]},
+		"other error": {&protocol.Error{Code: protocol.Invalid}, calls},
+		"refusal":     {&protocol.Error{Code: protocol.Conflict}, calls[:2]},
 	} {
 		authority, gateway := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), &excludingGateway{exclusionError: test.err}
 		credentials := identity.Credentials{Authority: authority.Public().(ed25519.PublicKey), Certificate: identity.Certificate{Site: "s00"}}
@@ -123,13 +123,13 @@ func (g *disconnectedGateway) GetHealth() engine.Health {
 	return engine.Health{Removed: g.isRejected.Load()}
 }
 
-func (g *disconnectedGateway) Call(ctx context.Context, _ string, request *ledger.Request, handle func(*ledger.Response) bool) error {
-	if _, isRemoval := request.Operation.(*ledger.Remove); isRemoval {
+func (g *disconnectedGateway) Call(ctx context.Context, _ string, request *protocol.Request, handle func(*protocol.Response) bool) error {
+	if _, isRemoval := request.Operation.(*protocol.Remove); isRemoval {
 		g.isRejected.Store(true)
 		<-ctx.Done()
 		return ctx.Err()
 	}
-	handle(&ledger.Response{Health: &ledger.Health{}, Members: &ledger.MemberList{Members: []ledger.Member{{Site: "s00", Name: "lent"}}}})
+	handle(&protocol.Response{Health: &protocol.Health{}, Members: &protocol.MemberList{Members: []protocol.Member{{Site: "s00", Name: "lent"}}}})
 	return nil
 }
 
@@ -148,17 +148,17 @@ func TestGatewayConfirmsItsOwnRemoval(t *testing.T) {
 type abortRecordingGateway struct {
 	excludingGateway
 	mutex      sync.Mutex
-	exclusions map[string][]ledger.ExcludeVoter
+	exclusions map[string][]protocol.ExcludeVoter
 }
 
-func (g *abortRecordingGateway) Call(_ context.Context, site string, request *ledger.Request, handle func(*ledger.Response) bool) error {
+func (g *abortRecordingGateway) Call(_ context.Context, site string, request *protocol.Request, handle func(*protocol.Response) bool) error {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	response := &ledger.Response{Health: &ledger.Health{}}
-	if exclusion, isExclusion := request.Operation.(*ledger.ExcludeVoter); isExclusion {
+	response := &protocol.Response{Health: &protocol.Health{}}
+	if exclusion, isExclusion := request.Operation.(*protocol.ExcludeVoter); isExclusion {
 		g.exclusions[site] = append(g.exclusions[site], *exclusion)
 		if site == "s01" && !exclusion.IsAborted {
-			response.Err = &ledger.Error{Code: ledger.Conflict}
+			response.Err = &protocol.Error{Code: protocol.Conflict}
 		}
 	}
 	handle(response)
@@ -166,13 +166,13 @@ func (g *abortRecordingGateway) Call(_ context.Context, site string, request *le
 }
 
 func TestRefusalOfABorrowingSiteAbortsTheExclusion(t *testing.T) {
-	authority, gateway := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), &abortRecordingGateway{exclusions: map[string][]ledger.ExcludeVoter{}}
+	authority, gateway := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), &abortRecordingGateway{exclusions: map[string][]protocol.ExcludeVoter{}}
 	credentials := identity.Credentials{Authority: authority.Public().(ed25519.PublicKey), Certificate: identity.Certificate{Site: "s00"}}
 	request, recorder := httptest.NewRequestWithContext(t.Context(), http.MethodDelete, "/v1/members/lent", nil), httptest.NewRecorder()
 	request.Header.Set("Authorization", "Bearer "+token.Issue(authority, token.Claims{ID: "1", Name: "test", Actions: []token.Action{token.Admin}}))
 	newServer(gateway, &config.Node{Credentials: credentials}, slog.Default()).buildHandler().ServeHTTP(recorder, request)
 	actual := gateway.exclusions["s00"]
-	expected := []ledger.ExcludeVoter{{Name: "lent", AttemptID: actual[0].AttemptID}, {Name: "lent", AttemptID: actual[0].AttemptID, IsAborted: true}}
+	expected := []protocol.ExcludeVoter{{Name: "lent", AttemptID: actual[0].AttemptID}, {Name: "lent", AttemptID: actual[0].AttemptID, IsAborted: true}}
 	if recorder.Code != http.StatusConflict || !slices.Equal(actual, expected) {
 		t.Errorf("the status is %d and s00 has received %+v, expected 409 and %+v", recorder.Code, actual, expected)
 	}

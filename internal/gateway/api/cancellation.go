@@ -9,7 +9,7 @@ import (
 	"strconv"
 
 	"github.com/kernwick/kernwick/client"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
@@ -46,10 +46,10 @@ func (x *exchange) readBodyParameters(allowedNames []string) error {
 }
 
 // cancelCall commits the cancellation of call. It returns errCallCancelled on success.
-func (x *exchange) cancelCall(ctx context.Context, site string, call *ledger.Request) error {
-	var response *ledger.Response
-	request := &ledger.Request{Nonce: call.Nonce, Caller: x.claims.Name, Operation: &ledger.CancelCall{}}
-	err := x.gateway.Call(ctx, site, request, func(first *ledger.Response) bool {
+func (x *exchange) cancelCall(ctx context.Context, site string, call *protocol.Request) error {
+	var response *protocol.Response
+	request := &protocol.Request{Nonce: call.Nonce, Caller: x.claims.Name, Operation: &protocol.CancelCall{}}
+	err := x.gateway.Call(ctx, site, request, func(first *protocol.Response) bool {
 		response = first
 		return false
 	})
@@ -63,14 +63,14 @@ func (x *exchange) cancelCall(ctx context.Context, site string, call *ledger.Req
 }
 
 // cancelPublish takes the payload's size and digest from the query, so that it needs no upload.
-func (x *exchange) cancelPublish(publish *ledger.Publish) error {
+func (x *exchange) cancelPublish(publish *protocol.Publish) error {
 	x.query.requireParameters("payload_size", "payload_sha256")
 	publish.Size = uint32(parseParameter(&x.query, "payload_size", 0, func(text string) (uint64, error) { return strconv.ParseUint(text, 10, 32) }))
 	publish.Digest = parseParameter(&x.query, "payload_sha256", message.Digest{}, parseDigest)
 	if x.query.err != nil {
 		return x.query.err
 	}
-	_, err := x.callLedger(publish.Sender.Site(), &ledger.Request{Operation: publish}, ledgerTimeout)
+	_, err := x.callLedger(publish.Sender.Site(), &protocol.Request{Operation: publish}, ledgerTimeout)
 	return err
 }
 

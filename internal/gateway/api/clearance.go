@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
-func (x *exchange) parseClearanceQuery() (query ledger.ClearanceQuery, err error) {
+func (x *exchange) parseClearanceQuery() (query protocol.ClearanceQuery, err error) {
 	x.query.requireParameters("zone")
 	query.Zone, query.Level = x.query.getText("zone"), x.query.getLevel()
 	query.ID, err = x.getMessageID()
@@ -31,9 +31,9 @@ func (x *exchange) getClearance() error {
 }
 
 // readClearance asks the ledger. Unless wait is nil, it waits that long for a clear or final answer.
-func (x *exchange) readClearance(query ledger.ClearanceQuery, wait *time.Duration) (*client.Clearance, error) {
+func (x *exchange) readClearance(query protocol.ClearanceQuery, wait *time.Duration) (*client.Clearance, error) {
 	startedAt := time.Now()
-	response, err := x.callLedger(x.getClearanceSite(query), &ledger.Request{Operation: &query}, ledgerTimeout)
+	response, err := x.callLedger(x.getClearanceSite(query), &protocol.Request{Operation: &query}, ledgerTimeout)
 	if err != nil {
 		return nil, err
 	}
@@ -47,7 +47,7 @@ func (x *exchange) readClearance(query ledger.ClearanceQuery, wait *time.Duratio
 }
 
 // getClearanceSite returns the site in the path of a zone's request, or that of the message's sender.
-func (x *exchange) getClearanceSite(query ledger.ClearanceQuery) string {
+func (x *exchange) getClearanceSite(query protocol.ClearanceQuery) string {
 	return cmp.Or(x.request.PathValue("site"), query.ID.Sender.Site())
 }
 
@@ -56,7 +56,7 @@ func isSettled(clearance *client.Clearance) bool {
 }
 
 // convertOwnClearance is convertClearance that also requires the closure which this request has made, if any.
-func (x *exchange) convertOwnClearance(clearance *ledger.Clearance) *client.Clearance {
+func (x *exchange) convertOwnClearance(clearance *protocol.Clearance) *client.Clearance {
 	if x.closureID == "" {
 		return convertClearance(clearance)
 	}
@@ -68,14 +68,14 @@ func newSilentClearance(zone string) *client.Clearance {
 }
 
 // waitForClearance returns the first settled clearance at once, so what it returns when ctx ends is never clear.
-func (x *exchange) waitForClearance(ctx context.Context, query ledger.ClearanceQuery, latest *client.Clearance) *client.Clearance {
+func (x *exchange) waitForClearance(ctx context.Context, query protocol.ClearanceQuery, latest *client.Clearance) *client.Clearance {
 	answeredAt := time.Now()
 	for {
-		err := x.watchClearance(ctx, query, func(clearance *ledger.Clearance) bool {
+		err := x.watchClearance(ctx, query, func(clearance *protocol.Clearance) bool {
 			// A single read claims no period of validity, so it works at any distance. It also proves that no clock has stopped
 			// since the watch began, which the client of a stream would deduct itself.
 			if isClear := x.convertOwnClearance(clearance).Clear; isClear || clearance.Cause == causeLedgerDistant {
-				if response, err := x.callLedger(x.getClearanceSite(query), &ledger.Request{Operation: &query}, ledgerTimeout); err == nil {
+				if response, err := x.callLedger(x.getClearanceSite(query), &protocol.Request{Operation: &query}, ledgerTimeout); err == nil {
 					clearance = response.Clearance
 				} else if isClear {
 					return true
@@ -86,23 +86,23 @@ func (x *exchange) waitForClearance(ctx context.Context, query ledger.ClearanceQ
 		})
 		if client.GetStatusCode(err) == http.StatusTooManyRequests {
 			// A single read needs no watch.
-			if response, err := x.callLedger(x.getClearanceSite(query), &ledger.Request{Operation: &query}, ledgerTimeout); err == nil {
+			if response, err := x.callLedger(x.getClearanceSite(query), &protocol.Request{Operation: &query}, ledgerTimeout); err == nil {
 				latest, answeredAt = x.convertOwnClearance(response.Clearance), time.Now()
 			}
 		}
 		if !isSettled(latest) && shouldWatchAgain(ctx, err) {
 			continue
 		}
-		if x.closureID != "" && !isSettled(latest) && time.Since(answeredAt) > ledger.MaxClearanceValidity {
+		if x.closureID != "" && !isSettled(latest) && time.Since(answeredAt) > protocol.MaxClearanceValidity {
 			return newSilentClearance(query.Zone)
 		}
 		return latest
 	}
 }
 
-func (x *exchange) watchClearance(ctx context.Context, query ledger.ClearanceQuery, handle func(*ledger.Clearance) (keepGoing bool)) error {
+func (x *exchange) watchClearance(ctx context.Context, query protocol.ClearanceQuery, handle func(*protocol.Clearance) (keepGoing bool)) error {
 	query.Watch = true
-	return x.watchValidResponses(ctx, x.getClearanceSite(query), ledger.Request{Operation: &query}, func(response *ledger.Response, _ time.Time) bool { return handle(response.Clearance) })
+	return x.watchValidResponses(ctx, x.getClearanceSite(query), protocol.Request{Operation: &query}, func(response *protocol.Response, _ time.Time) bool { return handle(response.Clearance) })
 }
 
 func (x *exchange) streamClearance() error {
@@ -113,13 +113,13 @@ func (x *exchange) streamClearance() error {
 	return x.serveClearanceStream(query)
 }
 
-func (x *exchange) serveClearanceStream(query ledger.ClearanceQuery) error {
+func (x *exchange) serveClearanceStream(query protocol.ClearanceQuery) error {
 	stream := newEventStream(x)
 	query.Watch = true
-	return stream.finishStream(x.watchValidResponses(stream.startWatch(), x.getClearanceSite(query), ledger.Request{Operation: &query}, stream.sendClearance))
+	return stream.finishStream(x.watchValidResponses(stream.startWatch(), x.getClearanceSite(query), protocol.Request{Operation: &query}, stream.sendClearance))
 }
 
-func (s *eventStream) sendClearance(response *ledger.Response, validFrom time.Time) (keepGoing bool) {
+func (s *eventStream) sendClearance(response *protocol.Response, validFrom time.Time) (keepGoing bool) {
 	event, name := convertClearance(response.Clearance), client.EventClearance
 	event.ValidForMillis, event.ElapsedMillis = response.Clearance.ValidFor.Milliseconds(), s.getElapsedMillis(validFrom)
 	event.History = s.answerTicket.formatHistory()
@@ -130,7 +130,7 @@ func (s *eventStream) sendClearance(response *ledger.Response, validFrom time.Ti
 	return !event.IsFinal() && s.flushRenewal(response.Clearance.ValidFor)
 }
 
-func convertClearance(clearance *ledger.Clearance) *client.Clearance {
+func convertClearance(clearance *protocol.Clearance) *client.Clearance {
 	result := &client.Clearance{
 		Clear: clearance.Clear, Cause: string(clearance.Cause), Total: clearance.Total, Blocking: make([]client.Blocker, len(clearance.Blocking)),
 	}
@@ -143,6 +143,6 @@ func convertClearance(clearance *ledger.Clearance) *client.Clearance {
 	return addZoneFields(result, clearance)
 }
 
-func convertOverride(override ledger.Override) client.Override {
+func convertOverride(override protocol.Override) client.Override {
 	return client.Override{Name: override.Name, Reason: override.Reason, Caller: override.Caller, Until: override.Until.UTC()}
 }

@@ -7,17 +7,17 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
 // outdatedWatchGateway reports clear in a watch, as a leader does whose clock has stopped since the watch began.
 type outdatedWatchGateway struct {
 	Gateway
-	singleRead *ledger.Response
+	singleRead *protocol.Response
 }
 
-func (g outdatedWatchGateway) Call(ctx context.Context, site string, request *ledger.Request, handle func(*ledger.Response) bool) error {
-	if request.Operation.(*ledger.ClearanceQuery).Watch {
+func (g outdatedWatchGateway) Call(ctx context.Context, site string, request *protocol.Request, handle func(*protocol.Response) bool) error {
+	if request.Operation.(*protocol.ClearanceQuery).Watch {
 		return distantGateway{}.Call(ctx, site, request, handle)
 	}
 	handle(g.singleRead)
@@ -25,16 +25,16 @@ func (g outdatedWatchGateway) Call(ctx context.Context, site string, request *le
 }
 
 func TestClearanceWaitIsClearOnlyByASingleRead(t *testing.T) {
-	for name, singleRead := range map[string]*ledger.Response{
-		"clear":   {Clearance: &ledger.Clearance{Clear: true}},
-		"blocked": {Clearance: &ledger.Clearance{}},
-		"failed":  {Err: &ledger.Error{Code: ledger.Overloaded}},
+	for name, singleRead := range map[string]*protocol.Response{
+		"clear":   {Clearance: &protocol.Clearance{Clear: true}},
+		"blocked": {Clearance: &protocol.Clearance{}},
+		"failed":  {Err: &protocol.Error{Code: protocol.Overloaded}},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			x := newTestExchange(&server{gateway: outdatedWatchGateway{singleRead: singleRead}}, nil, 0)
 			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 			defer cancel()
-			if clearance := x.waitForClearance(ctx, ledger.ClearanceQuery{}, &client.Clearance{}); clearance.Clear != (name == "clear") {
+			if clearance := x.waitForClearance(ctx, protocol.ClearanceQuery{}, &client.Clearance{}); clearance.Clear != (name == "clear") {
 				t.Errorf("with a single read that is %s, the wait returns %+v", name, clearance)
 			}
 		})

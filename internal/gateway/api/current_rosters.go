@@ -5,18 +5,18 @@ import (
 	"net/http"
 	"slices"
 
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
 // refreshRosters makes x.rosters include every change that the ledgers of sites have committed, and every site that they know.
 // A gossiped roster can be of any age, so only then does it prove an absence. It fails with status 503 if a site is silent.
 func (x *exchange) refreshRosters(sites []*roster.Roster) error {
-	answers := fanOut(sites, func(site *roster.Roster) (*ledger.Response, error) {
-		return x.callLedger(site.Site, &ledger.Request{Operation: &ledger.Resolve{To: ledger.EmptySelector}}, fanOutTimeout)
+	answers := fanOut(sites, func(site *roster.Roster) (*protocol.Response, error) {
+		return x.callLedger(site.Site, &protocol.Request{Operation: &protocol.Resolve{To: protocol.EmptySelector}}, fanOutTimeout)
 	})
 	isCurrent := func(rosters []*roster.Roster) bool {
-		return !slices.ContainsFunc(answers, func(answer siteResult[*ledger.Response]) bool {
+		return !slices.ContainsFunc(answers, func(answer siteResult[*protocol.Response]) bool {
 			return answer.err == nil && (len(rosters) < answer.value.Resolved.SiteCount ||
 				roster.FindSite(answer.value.Resolved.Site, rosters).Version < answer.value.Resolved.RosterVersion)
 		})

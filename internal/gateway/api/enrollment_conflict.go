@@ -7,7 +7,7 @@ import (
 	"sync"
 
 	"github.com/kernwick/kernwick/client"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
@@ -17,11 +17,11 @@ import (
 // at least one of the two sees the other, and withdraws. A site that does not answer is skipped, so that it delays
 // nobody; directory.Authorize and GET /v1/sites handle a duplicate that results from that.
 // getQuery returns, for each site, a query that finds every member that may have the name of one of members.
-func (x *exchange) confirmUniqueNames(memberSite string, members []ledger.Member, getQuery func(site string) ledger.MembersQuery) (conflict error) {
+func (x *exchange) confirmUniqueNames(memberSite string, members []protocol.Member, getQuery func(site string) protocol.MembersQuery) (conflict error) {
 	sites := x.gateway.GetRosters()
 	otherSites := map[string]string{}
 	var withdrawn memberset.Set
-	for i, result := range fanOut(sites, func(site *roster.Roster) ([]ledger.Member, error) {
+	for i, result := range fanOut(sites, func(site *roster.Roster) ([]protocol.Member, error) {
 		return x.fetchMembers(site.Site, getQuery(site.Site), fanOutTimeout)
 	}) {
 		if sites[i].Site != memberSite {
@@ -45,7 +45,7 @@ func (x *exchange) confirmUniqueNames(memberSite string, members []ledger.Member
 			}
 		}
 		if name := members[i].Name; otherSites[name] != "" {
-			withdrawal := &ledger.Request{Operation: &ledger.Remove{Name: name, IsWithdrawal: true}}
+			withdrawal := &protocol.Request{Operation: &protocol.Remove{Name: name, IsWithdrawal: true}}
 			if _, err := x.callLedger(memberSite, withdrawal, ledgerTimeout); isUnavailable(err) {
 				return err
 			}
@@ -58,41 +58,41 @@ func (x *exchange) confirmUniqueNames(memberSite string, members []ledger.Member
 }
 
 // isRemovedWithName tells the removal of a member that is no longer listed from its withdrawal, which erases the name.
-func (x *exchange) isRemovedWithName(site string, member *ledger.Member) (bool, error) {
-	namesakes, err := x.fetchMembers(site, ledger.MembersQuery{Selector: "name=" + member.Name, IncludeRemoved: true}, ledgerTimeout)
-	return slices.ContainsFunc(namesakes, func(other ledger.Member) bool { return other.Index == member.Index }), err
+func (x *exchange) isRemovedWithName(site string, member *protocol.Member) (bool, error) {
+	namesakes, err := x.fetchMembers(site, protocol.MembersQuery{Selector: "name=" + member.Name, IncludeRemoved: true}, ledgerTimeout)
+	return slices.ContainsFunc(namesakes, func(other protocol.Member) bool { return other.Index == member.Index }), err
 }
 
 // isEnrollmentCopy reports whether an earlier copy of this call has succeeded with operation, which enrolls enrollments in site.
 // The present owners of their names are then no reason to refuse it. Otherwise the caller must refuse the call, which may be cancelled now.
-func (x *exchange) isEnrollmentCopy(site string, operation ledger.Operation, enrollments []ledger.Enroll) (bool, error) {
+func (x *exchange) isEnrollmentCopy(site string, operation protocol.Operation, enrollments []protocol.Enroll) (bool, error) {
 	callID := x.request.Header.Get(client.CallIDHeader)
 	if callID == "" || !hasEnrolledAll(roster.FindSite(site, x.gateway.GetRosters()), enrollments) {
 		return false, nil
 	}
 	// A cancellation returns the result of a known call. Unlike operation, it enrolls nobody in a ledger whose rosters are behind.
-	cancellation := &ledger.Request{Caller: x.claims.Name, Operation: operation}
-	cancellation.Nonce = ledger.ComputeNonce(callID, cancellation)
-	cancellation.Operation = &ledger.CancelCall{}
+	cancellation := &protocol.Request{Caller: x.claims.Name, Operation: operation}
+	cancellation.Nonce = protocol.ComputeNonce(callID, cancellation)
+	cancellation.Operation = &protocol.CancelCall{}
 	ctx, cancel := context.WithTimeout(x.request.Context(), ledgerTimeout)
 	defer cancel()
-	var response *ledger.Response
-	err := x.gateway.Call(ctx, site, cancellation, func(first *ledger.Response) bool {
+	var response *protocol.Response
+	err := x.gateway.Call(ctx, site, cancellation, func(first *protocol.Response) bool {
 		response = first
 		return false
 	})
 	switch {
 	case response == nil:
 		return false, newProblem(http.StatusServiceUnavailable, "site", site, "did not report whether an earlier copy of this call has succeeded: %v", err)
-	case response.Err != nil && response.Err.Code == ledger.Unavailable:
+	case response.Err != nil && response.Err.Code == protocol.Unavailable:
 		return false, x.convertLedgerError(response.Err)
 	}
 	return response.Err == nil, nil
 }
 
 // hasEnrolledAll reports whether site has a member, removed or not, for each of enrollments.
-func hasEnrolledAll(site *roster.Roster, enrollments []ledger.Enroll) bool {
-	remaining := make(map[string]*ledger.Enroll, len(enrollments))
+func hasEnrolledAll(site *roster.Roster, enrollments []protocol.Enroll) bool {
+	remaining := make(map[string]*protocol.Enroll, len(enrollments))
 	for i := range enrollments {
 		remaining[enrollments[i].Name] = &enrollments[i]
 	}
@@ -104,7 +104,7 @@ func hasEnrolledAll(site *roster.Roster, enrollments []ledger.Enroll) bool {
 	return len(remaining) == 0
 }
 
-func collectIndexes(members []ledger.Member) (indexes memberset.Set) {
+func collectIndexes(members []protocol.Member) (indexes memberset.Set) {
 	for i := range members {
 		indexes.Add(members[i].Index)
 	}

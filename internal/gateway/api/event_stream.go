@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
 // tokenCheckInterval sets how soon a revoked or expired token ends an open stream.
@@ -96,8 +96,8 @@ func (s *eventStream) flushRenewal(validFor time.Duration) bool {
 	if !s.flushEvents() {
 		return false
 	}
-	timeout := ledger.MaxClearanceValidity
-	if validFor < ledger.MaxClearanceValidity-maxClearanceDelay {
+	timeout := protocol.MaxClearanceValidity
+	if validFor < protocol.MaxClearanceValidity-maxClearanceDelay {
 		timeout = ledgerTimeout // The events of a distant ledger are a round trip apart.
 	}
 	s.renewalTimer = time.AfterFunc(timeout, func() {

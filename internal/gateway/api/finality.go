@@ -5,13 +5,13 @@ import (
 	"strings"
 
 	"github.com/kernwick/kernwick/client"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
 // markFinal sets problem.Final if every copy of the request gets the error of response.
 // The codes also cover a leader of a version that does not set IsRecorded, except for retention, whose limit is the leader's own.
-func markFinal(problem *client.Problem, response *ledger.Response) *client.Problem {
-	problem.Final = response.IsRecorded || response.Err.Code == ledger.Invalid && response.Err.Parameter != "retention" || response.Err.Code == ledger.PreconditionFailed
+func markFinal(problem *client.Problem, response *protocol.Response) *client.Problem {
+	problem.Final = response.IsRecorded || response.Err.Code == protocol.Invalid && response.Err.Parameter != "retention" || response.Err.Code == protocol.PreconditionFailed
 	return problem
 }
 

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/kernwick/kernwick/client"
-	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/ledger/charter"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/ledger/router"
 	"github.com/kernwick/kernwick/internal/model/history"
 	"github.com/kernwick/kernwick/internal/model/identity"
@@ -36,14 +36,14 @@ func (x *exchange) beginHistory(request charter.Request) error {
 		return err
 	}
 	request.MinNumber, request.MaxNumber = x.parseHistoryNumber("min_history"), x.parseHistoryNumber("max_history")
-	command := &ledger.BeginHistory{Request: request, IsDryRun: x.query.getFlag("dry_run")}
+	command := &protocol.BeginHistory{Request: request, IsDryRun: x.query.getFlag("dry_run")}
 	if x.query.err != nil {
 		return x.query.err
 	}
 	if err := x.readFleetRecords(command); err != nil {
 		return err
 	}
-	response, err := x.callLedger(site.Site, &ledger.Request{Operation: command}, router.BeginHistoryTimeout)
+	response, err := x.callLedger(site.Site, &protocol.Request{Operation: command}, router.BeginHistoryTimeout)
 	if err != nil {
 		return err
 	}
@@ -55,7 +55,7 @@ func (x *exchange) parseHistoryNumber(name string) history.Number {
 }
 
 // readFleetRecords adds to command the client.FleetRecords in the body, which may be empty.
-func (x *exchange) readFleetRecords(command *ledger.BeginHistory) error {
+func (x *exchange) readFleetRecords(command *protocol.BeginHistory) error {
 	body, release, err := x.readBody(controlPool, maxJSONBodyBytes)
 	if err != nil {
 		return err
@@ -121,8 +121,8 @@ func convertCharter(planned *charter.Charter) client.Charter {
 }
 
 // surveySite asks the voters of a site about themselves. It returns nil if this gateway cannot.
-func (x *exchange) surveySite(site string) *ledger.Health {
-	response, err := x.callLedger(site, &ledger.Request{Operation: &ledger.HealthQuery{IsSurvey: true}}, fanOutTimeout)
+func (x *exchange) surveySite(site string) *protocol.Health {
+	response, err := x.callLedger(site, &protocol.Request{Operation: &protocol.HealthQuery{IsSurvey: true}}, fanOutTimeout)
 	if err != nil {
 		return nil
 	}

@@ -4,17 +4,17 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
 // A request that the leader cannot decode closes the link between two gateways.
 func TestEveryAcceptedBodyCanBeDecodedByTheLedger(t *testing.T) {
-	decodeZones := func(count int) (*ledger.DeclareZones, error) {
-		return decodeJSON[ledger.DeclareZones]([]byte(`{"zones": [` + strings.Repeat(`"z",`, count-1) + `"z"]}`))
+	decodeZones := func(count int) (*protocol.DeclareZones, error) {
+		return decodeJSON[protocol.DeclareZones]([]byte(`{"zones": [` + strings.Repeat(`"z",`, count-1) + `"z"]}`))
 	}
 	longest, err := decodeZones(maxJSONElementCount)
 	if err == nil {
-		_, err = ledger.DecodeRequest(ledger.EncodeRequest(&ledger.Request{Operation: longest}))
+		_, err = protocol.DecodeRequest(protocol.EncodeRequest(&protocol.Request{Operation: longest}))
 	}
 	if err != nil {
 		t.Errorf("a body with %d elements: %v", maxJSONElementCount, err)

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
@@ -26,18 +26,18 @@ const (
 var errLedgerTimeout = errors.New("the ledger did not answer")
 
 // callLedger sends a request that has one response.
-func (x *exchange) callLedger(site string, request *ledger.Request, timeout time.Duration) (response *ledger.Response, err error) {
+func (x *exchange) callLedger(site string, request *protocol.Request, timeout time.Duration) (response *protocol.Response, err error) {
 	request.TokenID = x.claims.ID // A watch may be shared with other tokens.
 	if request.IsMutation() && !x.isCancellation {
 		if err := x.attachTicket(site, request); err != nil {
 			return nil, err
 		}
 	}
-	err = x.watchLedger(x.request.Context(), site, request, timeout, func(first *ledger.Response) bool {
+	err = x.watchLedger(x.request.Context(), site, request, timeout, func(first *protocol.Response) bool {
 		response = first
 		return false
 	})
-	if problem, _ := errors.AsType[*client.Problem](err); problem != nil && problem.Parameter == ledger.TokenParameter && !request.IsMutation() {
+	if problem, _ := errors.AsType[*client.Problem](err); problem != nil && problem.Parameter == protocol.TokenParameter && !request.IsMutation() {
 		return nil, newTokenProblem(http.StatusUnauthorized, "%s", problem.Detail)
 	}
 	return response, err
@@ -46,7 +46,7 @@ func (x *exchange) callLedger(site string, request *ledger.Request, timeout time
 // watchLedger passes each successful response to handle. It fails with status
 // 503 if the first takes longer than timeout, or when ctx is done.
 func (x *exchange) watchLedger(
-	ctx context.Context, site string, request *ledger.Request, timeout time.Duration, handle func(*ledger.Response) (keepGoing bool),
+	ctx context.Context, site string, request *protocol.Request, timeout time.Duration, handle func(*protocol.Response) (keepGoing bool),
 ) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -54,13 +54,13 @@ func (x *exchange) watchLedger(
 	defer timer.Stop()
 	request.Caller = x.claims.Name
 	if callID := x.request.Header.Get(client.CallIDHeader); callID != "" {
-		request.Nonce = ledger.ComputeNonce(callID, request)
+		request.Nonce = protocol.ComputeNonce(callID, request)
 	}
 	if x.isCancellation && request.IsMutation() {
 		return x.cancelCall(ctx, site, request)
 	}
 	var rejection *client.Problem
-	err := x.gateway.Call(ctx, site, request, func(response *ledger.Response) bool {
+	err := x.gateway.Call(ctx, site, request, func(response *protocol.Response) bool {
 		timer.Stop()
 		x.answerTicket.recordTicket(site, response.Ticket, request.IsMutation())
 		if request.AsPublish() != nil {
@@ -68,7 +68,7 @@ func (x *exchange) watchLedger(
 		}
 		if response.Err != nil {
 			rejection = markFinal(x.convertLedgerError(response.Err), response)
-			if response.Err.Parameter == ledger.TicketParameter {
+			if response.Err.Parameter == protocol.TicketParameter {
 				rejection.Ticket = response.Ticket.Format(site)
 			}
 		}
@@ -90,34 +90,34 @@ func (x *exchange) watchLedger(
 	return nil
 }
 
-func (x *exchange) convertLedgerError(err *ledger.Error) *client.Problem {
+func (x *exchange) convertLedgerError(err *protocol.Error) *client.Problem {
 	problem := newGeneralProblem(convertErrorCode(err.Code), "%.1000s", err.Detail)
 	problem.Parameter = err.Parameter
-	if err.Parameter != "" && err.Parameter != ledger.TokenParameter {
+	if err.Parameter != "" && err.Parameter != protocol.TokenParameter {
 		problem.Value = truncateValue(cmp.Or(x.query.values.Get(err.Parameter), x.request.PathValue(err.Parameter), x.request.Header.Get(err.Parameter)))
 	}
 	return problem
 }
 
-func convertErrorCode(code ledger.Code) int {
+func convertErrorCode(code protocol.Code) int {
 	switch code {
-	case ledger.Invalid:
+	case protocol.Invalid:
 		return http.StatusUnprocessableEntity
-	case ledger.NotFound:
+	case protocol.NotFound:
 		return http.StatusNotFound
-	case ledger.Gone:
+	case protocol.Gone:
 		return http.StatusGone
-	case ledger.Conflict:
+	case protocol.Conflict:
 		return http.StatusConflict
-	case ledger.PreconditionFailed:
+	case protocol.PreconditionFailed:
 		return http.StatusPreconditionFailed
-	case ledger.TicketRequired:
+	case protocol.TicketRequired:
 		return http.StatusPreconditionRequired
-	case ledger.TooLarge:
+	case protocol.TooLarge:
 		return http.StatusRequestEntityTooLarge
-	case ledger.NoCapacity:
+	case protocol.NoCapacity:
 		return http.StatusInsufficientStorage
-	case ledger.Overloaded:
+	case protocol.Overloaded:
 		return http.StatusTooManyRequests
 	default:
 		return http.StatusServiceUnavailable
@@ -154,7 +154,7 @@ func (x *exchange) waitForRosters(isCurrent func([]*roster.Roster) bool) []*rost
 
 // commitRosterChange answers once the change is committed and, if gossip is
 // timely, visible to the next request through this gateway.
-func (x *exchange) commitRosterChange(site string, request *ledger.Request, isVisible func([]*roster.Roster) bool) error {
+func (x *exchange) commitRosterChange(site string, request *protocol.Request, isVisible func([]*roster.Roster) bool) error {
 	if _, err := x.callLedger(site, request, ledgerTimeout); err != nil {
 		return err
 	}

@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/kernwick/kernwick/client"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
@@ -52,16 +52,16 @@ func (x *exchange) enrollMembers() error {
 }
 
 // parseBatch reports every invalid enrollment. The ledger checks them again, but stops at the first. It returns the batch with an error too.
-func parseBatch(enrollments []client.Enrollment, site *roster.Roster, rosters []*roster.Roster) (*ledger.EnrollBatch, error) {
+func parseBatch(enrollments []client.Enrollment, site *roster.Roster, rosters []*roster.Roster) (*protocol.EnrollBatch, error) {
 	if len(enrollments) == 0 {
-		return &ledger.EnrollBatch{}, newProblem(http.StatusUnprocessableEntity, "members", "[]", "must list at least one member")
+		return &protocol.EnrollBatch{}, newProblem(http.StatusUnprocessableEntity, "members", "[]", "must list at least one member")
 	}
 	names := make([]string, len(enrollments))
 	for i := range enrollments {
 		names[i] = enrollments[i].Name
 	}
 	existing, isListed := roster.LocateMembers(names, rosters), map[string]bool{}
-	batch := &ledger.EnrollBatch{Members: make([]ledger.Enroll, len(enrollments))}
+	batch := &protocol.EnrollBatch{Members: make([]protocol.Enroll, len(enrollments))}
 	var failures []string
 	for i, name := range names {
 		member, err := convertEnrollment(&enrollments[i])
@@ -89,8 +89,8 @@ func parseBatch(enrollments []client.Enrollment, site *roster.Roster, rosters []
 }
 
 // commitBatch enrolls batch, whose names no other site has in x.rosters.
-func (x *exchange) commitBatch(site *roster.Roster, batch *ledger.EnrollBatch) ([]ledger.Member, error) {
-	response, err := x.callLedger(site.Site, &ledger.Request{Operation: batch}, ledgerTimeout)
+func (x *exchange) commitBatch(site *roster.Roster, batch *protocol.EnrollBatch) ([]protocol.Member, error) {
+	response, err := x.callLedger(site.Site, &protocol.Request{Operation: batch}, ledgerTimeout)
 	if err != nil {
 		return nil, err
 	}
@@ -102,14 +102,14 @@ func (x *exchange) commitBatch(site *roster.Roster, batch *ledger.EnrollBatch) (
 	for i := range enrolled {
 		firstIndex = min(firstIndex, enrolled[i].Index)
 	}
-	err = x.confirmUniqueNames(site.Site, enrolled, func(otherSite string) ledger.MembersQuery {
+	err = x.confirmUniqueNames(site.Site, enrolled, func(otherSite string) protocol.MembersQuery {
 		switch checked := roster.FindSite(otherSite, x.rosters); {
 		case otherSite == site.Site:
-			return ledger.MembersQuery{Start: firstIndex, PresenceOnly: true}
+			return protocol.MembersQuery{Start: firstIndex, PresenceOnly: true}
 		case checked == nil:
-			return ledger.MembersQuery{}
+			return protocol.MembersQuery{}
 		default:
-			return ledger.MembersQuery{Start: memberset.Index(min(len(checked.Members), int(memberset.MaxIndex)))}
+			return protocol.MembersQuery{Start: memberset.Index(min(len(checked.Members), int(memberset.MaxIndex)))}
 		}
 	})
 	x.waitForRosters(func(rosters []*roster.Roster) bool {

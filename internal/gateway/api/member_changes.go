@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/node/config"
@@ -22,7 +22,7 @@ func (x *exchange) patchMember() error {
 	if err != nil {
 		return err
 	}
-	change := &ledger.SetLabels{Name: x.getMemberName(), Set: map[string]string{}}
+	change := &protocol.SetLabels{Name: x.getMemberName(), Set: map[string]string{}}
 	for _, key := range slices.Sorted(maps.Keys(patch.Labels)) {
 		if value := patch.Labels[key]; value == nil {
 			change.Delete = append(change.Delete, key)
@@ -30,11 +30,11 @@ func (x *exchange) patchMember() error {
 			change.Set[key] = *value
 		}
 	}
-	return x.changeMember(&ledger.Request{Operation: change})
+	return x.changeMember(&protocol.Request{Operation: change})
 }
 
 func (x *exchange) removeMember() error {
-	removal := &ledger.Remove{Name: x.getMemberName(), IsOffSite: x.query.getFlag("off_site")}
+	removal := &protocol.Remove{Name: x.getMemberName(), IsOffSite: x.query.getFlag("off_site")}
 	if x.query.err != nil {
 		return x.query.err
 	}
@@ -45,7 +45,7 @@ func (x *exchange) removeMember() error {
 		return err
 	}
 	// A removal that lacks its ticket must not exclude the voter either.
-	request := &ledger.Request{Operation: removal}
+	request := &protocol.Request{Operation: removal}
 	if err := x.attachTicket(home, request); err != nil {
 		return err
 	}
@@ -66,8 +66,8 @@ func (x *exchange) removeMember() error {
 func (x *exchange) refuseEarlierEnrollments(name string) error {
 	results := fanOut(x.listSitesOfMemberName(), func(site *roster.Roster) (struct{}, error) {
 		// The call removes nobody, so it needs no ticket, which callLedger would require of a request that states one.
-		request := &ledger.Request{Operation: &ledger.Remove{Name: name, IsNameUnknown: true}}
-		return struct{}{}, x.watchLedger(x.request.Context(), site.Site, request, fanOutTimeout, func(*ledger.Response) bool { return false })
+		request := &protocol.Request{Operation: &protocol.Remove{Name: name, IsNameUnknown: true}}
+		return struct{}{}, x.watchLedger(x.request.Context(), site.Site, request, fanOutTimeout, func(*protocol.Response) bool { return false })
 	})
 	for _, result := range results {
 		if client.GetStatusCode(result.err) != http.StatusNotFound {
@@ -78,7 +78,7 @@ func (x *exchange) refuseEarlierEnrollments(name string) error {
 }
 
 // removeOwnGateway also takes the rejection of this gateway's links as success, because the leader closes them before it sends its response.
-func (x *exchange) removeOwnGateway(request *ledger.Request) error {
+func (x *exchange) removeOwnGateway(request *protocol.Request) error {
 	member, err := x.fetchNamedMember()
 	if err != nil {
 		return err
@@ -122,14 +122,14 @@ func (x *exchange) checkBorrowingSites(name string) (sites []string, err error) 
 		if !x.claims.AllowsSite(site.Site) {
 			return nil, newTokenProblem(http.StatusForbidden, "token %q is limited to the sites %v, and %s also votes in site %s", x.claims.Name, x.claims.Sites, name, site.Site)
 		}
-		response, err := x.callLedger(site.Site, &ledger.Request{Operation: &ledger.HealthQuery{}}, ledgerTimeout)
+		response, err := x.callLedger(site.Site, &protocol.Request{Operation: &protocol.HealthQuery{}}, ledgerTimeout)
 		if isUnavailable(err) {
 			continue
 		} else if err != nil {
 			return nil, err
 		}
 		voters := response.Health.Voters
-		if refusal := cmp.Or(ledger.CheckVoterRemoval(site.Site, voters, name), ledger.CheckBorrowedQuorum(site.Site, voters, name)); refusal != nil {
+		if refusal := cmp.Or(protocol.CheckVoterRemoval(site.Site, voters, name), protocol.CheckBorrowedQuorum(site.Site, voters, name)); refusal != nil {
 			return nil, x.convertLedgerError(refusal)
 		}
 		sites = append(sites, site.Site)
@@ -138,18 +138,18 @@ func (x *exchange) checkBorrowingSites(name string) (sites []string, err error) 
 }
 
 // excludeVoter has the gateway's own ledger, and then those of borrowingSites, drop its vote while it still has links.
-func (x *exchange) excludeVoter(removal *ledger.Remove, borrowingSites []string) error {
+func (x *exchange) excludeVoter(removal *protocol.Remove, borrowingSites []string) error {
 	home, index, err := x.resolveMember()
 	if err != nil {
 		return err
 	}
-	own, exclusion := roster.FindSite(home, x.gateway.GetRosters()), &ledger.ExcludeVoter{Name: removal.Name, AttemptID: rand.Uint64()}
+	own, exclusion := roster.FindSite(home, x.gateway.GetRosters()), &protocol.ExcludeVoter{Name: removal.Name, AttemptID: rand.Uint64()}
 	isPredecessor := func(member roster.Member) bool { return member.Removed && member.Name == removal.Name }
 	if callID := x.request.Header.Get(client.CallIDHeader); callID != "" && own != nil && slices.ContainsFunc(own.Members, isPredecessor) {
-		exclusion.RemovalNonce = ledger.ComputeNonce(callID, &ledger.Request{Caller: x.claims.Name, Operation: removal})
+		exclusion.RemovalNonce = protocol.ComputeNonce(callID, &protocol.Request{Caller: x.claims.Name, Operation: removal})
 	}
-	excludeIn := func(site string) (*ledger.Response, error) {
-		return x.callLedger(site, &ledger.Request{Ticket: x.tickets.bySite[site], Operation: exclusion}, ledgerTimeout)
+	excludeIn := func(site string) (*protocol.Response, error) {
+		return x.callLedger(site, &protocol.Request{Ticket: x.tickets.bySite[site], Operation: exclusion}, ledgerTimeout)
 	}
 	if exclusion.RemovalNonce != 0 || own != nil && slices.Contains(own.Voters, roster.Voter{Site: home, Index: index}) {
 		if _, err := excludeIn(home); isUnavailable(err) || client.GetStatusCode(err) == http.StatusConflict {
@@ -168,10 +168,10 @@ func (x *exchange) excludeVoter(removal *ledger.Remove, borrowingSites []string)
 }
 
 // abortExclusion has the ledgers of sites add the voter again. One that misses the request does so at the end of the exclusion's lifetime.
-func (x *exchange) abortExclusion(exclusion *ledger.ExcludeVoter, sites []string) {
-	aborted := &ledger.ExcludeVoter{Name: exclusion.Name, AttemptID: exclusion.AttemptID, IsAborted: true}
-	fanOut(sites, func(site string) (*ledger.Response, error) {
-		return x.callLedger(site, &ledger.Request{Operation: aborted}, fanOutTimeout)
+func (x *exchange) abortExclusion(exclusion *protocol.ExcludeVoter, sites []string) {
+	aborted := &protocol.ExcludeVoter{Name: exclusion.Name, AttemptID: exclusion.AttemptID, IsAborted: true}
+	fanOut(sites, func(site string) (*protocol.Response, error) {
+		return x.callLedger(site, &protocol.Request{Operation: aborted}, fanOutTimeout)
 	})
 }
 
@@ -180,13 +180,13 @@ func (x *exchange) immobilizeMember() error {
 	if err != nil {
 		return err
 	}
-	return x.changeMember(&ledger.Request{Operation: &ledger.Immobilize{
+	return x.changeMember(&protocol.Request{Operation: &protocol.Immobilize{
 		Name: x.getMemberName(), Reason: statement.Reason, Duration: time.Duration(statement.Duration),
 	}})
 }
 
 // changeMember sends request to the site of the member that the path names.
-func (x *exchange) changeMember(request *ledger.Request) error {
+func (x *exchange) changeMember(request *protocol.Request) error {
 	site, _, err := x.resolveMember()
 	if err != nil {
 		return err
@@ -210,18 +210,18 @@ func (x *exchange) enrollMember() error {
 	member, err := x.parseEnrollment(site.Site, enrollment)
 	if client.GetStatusCode(err) == http.StatusConflict {
 		operation := buildEnrollOperation(&member)
-		if isCopy, queryErr := x.isEnrollmentCopy(site.Site, operation, []ledger.Enroll{*operation}); !isCopy {
+		if isCopy, queryErr := x.isEnrollmentCopy(site.Site, operation, []protocol.Enroll{*operation}); !isCopy {
 			return cmp.Or(queryErr, err)
 		}
 	} else if err != nil {
 		return err
 	}
-	response, err := x.callLedger(site.Site, &ledger.Request{Operation: buildEnrollOperation(&member)}, ledgerTimeout)
+	response, err := x.callLedger(site.Site, &protocol.Request{Operation: buildEnrollOperation(&member)}, ledgerTimeout)
 	if err != nil {
 		return err
 	}
-	queryName := func(string) ledger.MembersQuery { return ledger.MembersQuery{Selector: "name=" + member.Name} }
-	if err := x.confirmUniqueNames(site.Site, []ledger.Member{*response.Member}, queryName); err != nil {
+	queryName := func(string) protocol.MembersQuery { return protocol.MembersQuery{Selector: "name=" + member.Name} }
+	if err := x.confirmUniqueNames(site.Site, []protocol.Member{*response.Member}, queryName); err != nil {
 		return err
 	}
 	x.waitForRosters(func(rosters []*roster.Roster) bool {
@@ -230,8 +230,8 @@ func (x *exchange) enrollMember() error {
 	return writeJSON(x, http.StatusOK, convertMember(response.Member))
 }
 
-func buildEnrollOperation(member *roster.Member) *ledger.Enroll {
-	return &ledger.Enroll{
+func buildEnrollOperation(member *roster.Member) *protocol.Enroll {
+	return &protocol.Enroll{
 		Name: member.Name, Class: member.Class, Role: member.Role, PublicKey: member.PublicKey, Labels: member.Labels,
 		Zones: member.InitialZones, Address: member.Address, BytesPerSecond: member.BytesPerSecond, MachineID: member.MachineID,
 	}

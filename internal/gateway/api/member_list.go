@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/labelselector"
 	"github.com/kernwick/kernwick/internal/model/memberset"
@@ -44,8 +44,8 @@ func (x *exchange) listMembers() error {
 		timeout = ledgerTimeout
 	}
 	list := client.MemberList{Members: []client.Member{}}
-	for i, result := range fanOut(sites, func(site *roster.Roster) ([]ledger.Member, error) {
-		return x.fetchMembers(site.Site, ledger.MembersQuery{Selector: selectorText, IncludeRemoved: includeRemoved}, timeout)
+	for i, result := range fanOut(sites, func(site *roster.Roster) ([]protocol.Member, error) {
+		return x.fetchMembers(site.Site, protocol.MembersQuery{Selector: selectorText, IncludeRemoved: includeRemoved}, timeout)
 	}) {
 		if isUnavailable(result.err) && !selector.UsesZone() {
 			list.UnreachableSites = append(list.UnreachableSites, sites[i].Site)
@@ -61,10 +61,10 @@ func (x *exchange) listMembers() error {
 }
 
 // fetchMembers reads every page of query. timeout applies to each.
-func (x *exchange) fetchMembers(site string, query ledger.MembersQuery, timeout time.Duration) ([]ledger.Member, error) {
-	var members []ledger.Member
+func (x *exchange) fetchMembers(site string, query protocol.MembersQuery, timeout time.Duration) ([]protocol.Member, error) {
+	var members []protocol.Member
 	for {
-		response, err := x.callLedger(site, &ledger.Request{Operation: new(query)}, timeout)
+		response, err := x.callLedger(site, &protocol.Request{Operation: new(query)}, timeout)
 		if err != nil {
 			return nil, err
 		}
@@ -76,12 +76,12 @@ func (x *exchange) fetchMembers(site string, query ledger.MembersQuery, timeout 
 	}
 }
 
-func listGossipedMembers(site *roster.Roster, selector *labelselector.Selector) []ledger.Member {
-	var members []ledger.Member
+func listGossipedMembers(site *roster.Roster, selector *labelselector.Selector) []protocol.Member {
+	var members []protocol.Member
 	labelIndex := roster.NewLabelIndex(site)
 	for index := range selector.SelectIgnoringZone(labelIndex, labelIndex.Live()).All() {
 		member := site.GetMember(index)
-		members = append(members, ledger.Member{
+		members = append(members, protocol.Member{
 			Index: index, Site: site.Site, Name: member.Name, Class: member.Class, Role: member.Role, Labels: member.Labels, Address: member.Address,
 			IsVoter: slices.Contains(site.Voters, roster.Voter{Site: site.Site, Index: index}),
 		})
@@ -98,12 +98,12 @@ func (x *exchange) getMember() error {
 }
 
 // fetchNamedMember reads the member that the path names, even if it is removed.
-func (x *exchange) fetchNamedMember() (*ledger.Member, error) {
+func (x *exchange) fetchNamedMember() (*protocol.Member, error) {
 	site, index, err := x.resolveMember()
 	if err != nil {
 		return nil, err
 	}
-	members, err := x.fetchMembers(site, ledger.MembersQuery{Indexes: memberset.Of(index), IncludeRemoved: true}, ledgerTimeout)
+	members, err := x.fetchMembers(site, protocol.MembersQuery{Indexes: memberset.Of(index), IncludeRemoved: true}, ledgerTimeout)
 	if err != nil {
 		return nil, err
 	} else if len(members) == 0 {
@@ -122,7 +122,7 @@ func newUnknownMemberProblem(name string) error {
 	return newProblem(http.StatusNotFound, "name", name, "is not a member of this fleet; GET /v1/members lists them")
 }
 
-func convertMember(member *ledger.Member) client.Member {
+func convertMember(member *protocol.Member) client.Member {
 	result := client.Member{
 		Name: member.Name, Site: member.Site, Index: int(member.Index), Class: member.Class, Role: member.Role.String(),
 		Labels: member.Labels, Zones: append([]string{}, member.Zones...), Voter: member.IsVoter, Removed: member.Removed,

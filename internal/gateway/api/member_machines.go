@@ -4,7 +4,7 @@ import (
 	"net/http"
 
 	"github.com/kernwick/kernwick/client"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 )
@@ -14,8 +14,8 @@ func (x *exchange) confirmOriginal() error {
 	if err != nil {
 		return err
 	}
-	operation := &ledger.ConfirmOriginal{Name: x.getMemberName(), Incarnation: receipt.Incarnation(original.Incarnation)}
-	return x.changeMember(&ledger.Request{Operation: operation})
+	operation := &protocol.ConfirmOriginal{Name: x.getMemberName(), Incarnation: receipt.Incarnation(original.Incarnation)}
+	return x.changeMember(&protocol.Request{Operation: operation})
 }
 
 func (x *exchange) bindMember() error {
@@ -23,11 +23,11 @@ func (x *exchange) bindMember() error {
 	if err != nil {
 		return err
 	}
-	return x.changeMember(&ledger.Request{Operation: &ledger.BindMachine{Name: x.getMemberName(), Machine: binding.Machine}})
+	return x.changeMember(&protocol.Request{Operation: &protocol.BindMachine{Name: x.getMemberName(), Machine: binding.Machine}})
 }
 
 func (x *exchange) unbindMember() error {
-	return x.changeMember(&ledger.Request{Operation: &ledger.BindMachine{Name: x.getMemberName(), IsRemoval: true}})
+	return x.changeMember(&protocol.Request{Operation: &protocol.BindMachine{Name: x.getMemberName(), IsRemoval: true}})
 }
 
 func (x *exchange) bindSite() error {
@@ -35,10 +35,10 @@ func (x *exchange) bindSite() error {
 	if err != nil {
 		return err
 	}
-	if _, err := x.callLedger(site.Site, &ledger.Request{Operation: &ledger.BindSite{}}, ledgerTimeout); err != nil {
+	if _, err := x.callLedger(site.Site, &protocol.Request{Operation: &protocol.BindSite{}}, ledgerTimeout); err != nil {
 		return err
 	}
-	members, err := x.fetchMembers(site.Site, ledger.MembersQuery{}, ledgerTimeout)
+	members, err := x.fetchMembers(site.Site, protocol.MembersQuery{}, ledgerTimeout)
 	if err != nil {
 		return err
 	}
@@ -55,7 +55,7 @@ func parseSerialNumber(key identity.PublicKey, serialNumber string) (uint64, err
 		return 0, nil
 	}
 	if err := identity.ValidateSerialNumber(serialNumber); err != nil {
-		return 0, wrapProblem(http.StatusUnprocessableEntity, ledger.MachineParameter, serialNumber, err)
+		return 0, wrapProblem(http.StatusUnprocessableEntity, protocol.MachineParameter, serialNumber, err)
 	}
 	return identity.ComputeMachineID(key, serialNumber), nil
 }

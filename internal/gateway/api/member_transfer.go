@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"github.com/kernwick/kernwick/client"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
@@ -28,11 +28,11 @@ func (x *exchange) transferMember() error {
 	if err != nil {
 		return err
 	}
-	enrollment := ledger.Enroll{
+	enrollment := protocol.Enroll{
 		Name: member.Name, Class: member.Class, PublicKey: member.PublicKey, Labels: member.Labels, Zones: transfer.Zones, MachineID: member.MachineID,
 	}
-	removal := &ledger.Request{Operation: &ledger.Remove{Name: member.Name, IsOffSite: true}}
-	batch := &ledger.EnrollBatch{Members: []ledger.Enroll{enrollment}, RemovedFrom: member.Site}
+	removal := &protocol.Request{Operation: &protocol.Remove{Name: member.Name, IsOffSite: true}}
+	batch := &protocol.EnrollBatch{Members: []protocol.Enroll{enrollment}, RemovedFrom: member.Site}
 	if destination, err = x.findRosterForZones(destination.Site, transfer.Zones); err != nil {
 		return err
 	}
@@ -59,8 +59,8 @@ func (x *exchange) transferMember() error {
 }
 
 // checkDeparture protects against a mistyped name: a transfer ends the member's part in its site's clearances.
-func checkDeparture(member *ledger.Member, transfer *client.Transfer) error {
-	if member.Removed || member.Incarnation == 0 || member.Connection == ledger.Unreachable || transfer.OffSite {
+func checkDeparture(member *protocol.Member, transfer *client.Transfer) error {
+	if member.Removed || member.Incarnation == 0 || member.Connection == protocol.Unreachable || transfer.OffSite {
 		return nil
 	}
 	return newProblem(http.StatusConflict, "name", member.Name,
@@ -68,7 +68,7 @@ func checkDeparture(member *ledger.Member, transfer *client.Transfer) error {
 }
 
 // checkDestination finds, before the removal, each reason for which destination must not or would not enroll member.
-func (x *exchange) checkDestination(member *ledger.Member, enrollment *ledger.Enroll, destination *roster.Roster) error {
+func (x *exchange) checkDestination(member *protocol.Member, enrollment *protocol.Enroll, destination *roster.Roster) error {
 	origin := roster.FindSite(member.Site, x.rosters)
 	siteRoster, index := roster.FindMember(member.Name, x.rosters)
 	switch zoneErr := destination.CheckZonesDeclared(enrollment.Zones); {
@@ -86,7 +86,7 @@ func (x *exchange) checkDestination(member *ledger.Member, enrollment *ledger.En
 	case siteRoster != nil && siteRoster != destination && (siteRoster != origin || index != member.Index):
 		return newProblem(http.StatusConflict, "name", member.Name, "already belongs to a member of site %s", siteRoster.Site)
 	}
-	namesakes, err := x.fetchMembers(destination.Site, ledger.MembersQuery{Selector: "name=" + member.Name, IncludeRemoved: true}, ledgerTimeout)
+	namesakes, err := x.fetchMembers(destination.Site, protocol.MembersQuery{Selector: "name=" + member.Name, IncludeRemoved: true}, ledgerTimeout)
 	for _, other := range namesakes {
 		isBlocking := !other.OffSite && slices.Contains(destination.Settings.RobotClasses, other.Class)
 		isRepetition := enrollment.IsRepetitionOf(&roster.Member{Class: other.Class, Role: other.Role, PublicKey: other.PublicKey, MachineID: other.MachineID})

@@ -9,7 +9,7 @@ import (
 	"strings"
 
 	"github.com/kernwick/kernwick/client"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
@@ -17,24 +17,24 @@ import (
 // siteCursor is the position of a listing in one site's ledger.
 type siteCursor struct {
 	site string
-	// before is ledger.ListQuery.Before.
+	// before is protocol.ListQuery.Before.
 	before uint64
 }
 
 // siteListing is the part of one site's page that the merge has not yet taken.
 type siteListing struct {
 	site string
-	ledger.MessageList
+	protocol.MessageList
 }
 
 // listMessages merges the pages of the sites concerned, newest first. Its cursor
 // has the position in each site that has further messages.
 func (x *exchange) listMessages() error {
-	filter := ledger.ListQuery{
+	filter := protocol.ListQuery{
 		Sender:  parseParameter(&x.query, "sender", "", message.ParseSender),
 		Peer:    x.query.getText("peer"),
-		Outcome: parseOptional(&x.query, "outcome", ledger.ParseOutcome),
-		Limit:   cmp.Or(x.query.getInteger("limit", ledger.MaxListLimit), ledger.DefaultListLimit),
+		Outcome: parseOptional(&x.query, "outcome", protocol.ParseOutcome),
+		Limit:   cmp.Or(x.query.getInteger("limit", protocol.MaxListLimit), protocol.DefaultListLimit),
 	}
 	cursors, err := x.selectCursors(filter.Sender)
 	if err != nil {
@@ -44,10 +44,10 @@ func (x *exchange) listMessages() error {
 	if len(cursors) == 1 {
 		timeout = ledgerTimeout
 	}
-	results := fanOut(cursors, func(cursor siteCursor) (*ledger.Response, error) {
+	results := fanOut(cursors, func(cursor siteCursor) (*protocol.Response, error) {
 		siteFilter := filter
 		siteFilter.Before = cursor.before
-		return x.callLedger(cursor.site, &ledger.Request{Operation: &siteFilter}, timeout)
+		return x.callLedger(cursor.site, &protocol.Request{Operation: &siteFilter}, timeout)
 	})
 	if err := x.verifyUnknownPeer(filter.Peer, results); err != nil {
 		return err
@@ -64,11 +64,11 @@ func (x *exchange) listMessages() error {
 			return result.err
 		}
 	}
-	var peers []ledger.Peer
+	var peers []protocol.Peer
 	var peerResults []*client.Peer
 	for range filter.Limit {
 		if status := takeNewest(listings); status != nil && x.claims.AllowsSender(status.ID.Sender) && (status.Peer == nil || x.claims.AllowsSite(status.Peer.Site)) {
-			result := convertStatus(status, ledger.LevelDelivered)
+			result := convertStatus(status, protocol.LevelDelivered)
 			if status.Peer != nil {
 				result.Peer = &client.Peer{}
 				peers, peerResults = append(peers, *status.Peer), append(peerResults, result.Peer)
@@ -86,8 +86,8 @@ func (x *exchange) listMessages() error {
 
 // verifyUnknownPeer checks the rejections of peer in results against current rosters.
 // If the member exists, it marks each ledger that has not yet imported it as unavailable.
-func (x *exchange) verifyUnknownPeer(peer string, results []siteResult[*ledger.Response]) error {
-	rejectsPeer := func(result siteResult[*ledger.Response]) bool {
+func (x *exchange) verifyUnknownPeer(peer string, results []siteResult[*protocol.Response]) error {
+	rejectsPeer := func(result siteResult[*protocol.Response]) bool {
 		return client.GetStatusCode(result.err) == http.StatusUnprocessableEntity && x.convertError(result.err).Parameter == "peer"
 	}
 	if !slices.ContainsFunc(results, rejectsPeer) {
@@ -145,7 +145,7 @@ func (x *exchange) selectCursors(sender message.Sender) ([]siteCursor, error) {
 }
 
 // takeNewest removes and returns the latest message of all listings, or nil.
-func takeNewest(listings []*siteListing) *ledger.Status {
+func takeNewest(listings []*siteListing) *protocol.Status {
 	var newest *siteListing
 	for _, listing := range listings {
 		if len(listing.Messages) > 0 && (newest == nil || listing.Messages[0].AcceptedAt.After(newest.Messages[0].AcceptedAt)) {
@@ -172,7 +172,7 @@ func formatCursors(listings []*siteListing) string {
 	return strings.Join(fields, "~")
 }
 
-// parseCursors returns ledger.ListQuery.Before by site.
+// parseCursors returns protocol.ListQuery.Before by site.
 func parseCursors(text string) (map[string]uint64, error) {
 	cursors := map[string]uint64{}
 	for rest, hasMore := text, true; hasMore; {
@@ -180,7 +180,7 @@ func parseCursors(text string) (map[string]uint64, error) {
 		site, rest, _ = strings.Cut(rest, "~")
 		number, rest, hasMore = strings.Cut(rest, "~")
 		before, err := strconv.ParseUint(number, 10, 64)
-		if err != nil || len(cursors) >= ledger.MaxSiteCount {
+		if err != nil || len(cursors) >= protocol.MaxSiteCount {
 			return nil, fmt.Errorf(`after %q is not the "next" of a previous page`, text)
 		}
 		cursors[site] = before

@@ -15,7 +15,7 @@ import (
 
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/base/buildinfo"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
 
@@ -27,8 +27,8 @@ type ledgerSample struct {
 	mutex   sync.Mutex
 	takenAt time.Time
 	// health and zones are nil if the ledger did not answer.
-	health *ledger.Health
-	zones  *ledger.ZoneList
+	health *protocol.Health
+	zones  *protocol.ZoneList
 }
 
 func writeGauge[T int | int64 | uint64 | float64](output io.Writer, name string, value T) {
@@ -96,29 +96,29 @@ func (s *server) writeCertificateMetrics(output io.Writer) {
 }
 
 // sampleLedger does not use the request's context, so that a scrape that leaves early cannot record a lost quorum.
-func (s *server) sampleLedger() (*ledger.Health, *ledger.ZoneList) {
+func (s *server) sampleLedger() (*protocol.Health, *protocol.ZoneList) {
 	sample := &s.metrics.ledger
 	sample.mutex.Lock()
 	defer sample.mutex.Unlock()
 	if time.Since(sample.takenAt) >= ledgerMetricsLifetime {
-		requests := []*ledger.Request{{Operation: &ledger.HealthQuery{IncludeMessages: true}}, {Operation: &ledger.ZonesQuery{}}}
+		requests := []*protocol.Request{{Operation: &protocol.HealthQuery{IncludeMessages: true}}, {Operation: &protocol.ZonesQuery{}}}
 		results := fanOut(requests, s.queryOwnLedger)
 		sample.health, sample.zones, sample.takenAt = results[0].value.Health, results[1].value.Zones, time.Now()
 	}
 	return sample.health, sample.zones
 }
 
-func (s *server) queryOwnLedger(request *ledger.Request) (response ledger.Response, err error) {
+func (s *server) queryOwnLedger(request *protocol.Request) (response protocol.Response, err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), fanOutTimeout)
 	defer cancel()
-	err = s.gateway.Call(ctx, s.site, request, func(first *ledger.Response) bool {
+	err = s.gateway.Call(ctx, s.site, request, func(first *protocol.Response) bool {
 		response = *first
 		return false
 	})
 	return response, err
 }
 
-func writeZoneMetrics(output io.Writer, zones []ledger.Clearance) {
+func writeZoneMetrics(output io.Writer, zones []protocol.Clearance) {
 	for _, zone := range zones {
 		label := fmt.Sprintf("{zone=%q}", zone.Zone)
 		writeFlag(output, "kernwick_zone_closed"+label, len(zone.Holders) > 0)

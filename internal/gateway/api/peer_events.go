@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/kernwick/kernwick/client"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
@@ -15,10 +15,10 @@ import (
 type peerStream struct {
 	*eventStream
 	format client.PeerFormat
-	level  ledger.Level
+	level  protocol.Level
 	sites  map[string]*siteState
 	// unresolved is as of the last progress event.
-	unresolved ledger.UnresolvedSites
+	unresolved protocol.UnresolvedSites
 }
 
 // siteState is what a stream remembers of one target site, to give each change its whole state.
@@ -29,7 +29,7 @@ type siteState struct {
 	formerNames map[memberset.Index]string
 
 	required, delivered, applied memberset.Set
-	refusals                     []ledger.Refusal
+	refusals                     []protocol.Refusal
 }
 
 func (x *exchange) streamPeers() error {
@@ -43,7 +43,7 @@ func (x *exchange) streamPeers() error {
 	if err != nil {
 		return err
 	}
-	request := &ledger.Request{Operation: &ledger.EventsQuery{ID: id, SkipApplied: stream.level != ledger.LevelApplied}}
+	request := &protocol.Request{Operation: &protocol.EventsQuery{ID: id, SkipApplied: stream.level != protocol.LevelApplied}}
 	return stream.finishStream(x.watchLedger(stream.startWatch(), id.Sender.Site(), request, ledgerTimeout, stream.handleResponse))
 }
 
@@ -54,7 +54,7 @@ func parsePeerFormat(text string) (client.PeerFormat, error) {
 	return "", fmt.Errorf("format %q must be names or ranges", text)
 }
 
-func (s *peerStream) handleResponse(response *ledger.Response) (keepGoing bool) {
+func (s *peerStream) handleResponse(response *protocol.Response) (keepGoing bool) {
 	events, hasChanges := response.Events, false
 	for i := range events.Sites {
 		changes := &events.Sites[i]
@@ -74,7 +74,7 @@ func (s *peerStream) handleResponse(response *ledger.Response) (keepGoing bool) 
 	}
 	s.unresolved = response.Unresolved
 	outcome := events.Outcome
-	if s.level == ledger.LevelApplied {
+	if s.level == protocol.LevelApplied {
 		outcome = events.AppliedOutcome
 	}
 	appendEvent(s.eventStream, client.EventProgress, client.Progress{
@@ -84,7 +84,7 @@ func (s *peerStream) handleResponse(response *ledger.Response) (keepGoing bool) 
 }
 
 // findRoster returns a roster that names every target, unless gossip is late.
-func (s *peerStream) findRoster(changes *ledger.SiteEvents) (found *roster.Roster) {
+func (s *peerStream) findRoster(changes *protocol.SiteEvents) (found *roster.Roster) {
 	if s.format == client.PeerRanges {
 		return nil
 	}
@@ -98,7 +98,7 @@ func (s *peerStream) findRoster(changes *ledger.SiteEvents) (found *roster.Roste
 	return found
 }
 
-func (s *peerStream) appendChanges(site *siteState, changes *ledger.SiteEvents) {
+func (s *peerStream) appendChanges(site *siteState, changes *protocol.SiteEvents) {
 	site.delivered.AddAll(changes.Delivered)
 	site.refusals = append(site.refusals, changes.Refusals...)
 	pending := changes.Targets.Difference(changes.Delivered)
@@ -108,7 +108,7 @@ func (s *peerStream) appendChanges(site *siteState, changes *ledger.SiteEvents) 
 	s.appendGroups(site, pending, client.PeerState{State: client.StatePending})
 
 	var applied memberset.Set
-	if s.level == ledger.LevelApplied {
+	if s.level == protocol.LevelApplied {
 		applied = changes.Applied.Intersection(site.delivered)
 		site.applied.AddAll(applied)
 	}
@@ -125,7 +125,7 @@ func (s *peerStream) appendChanges(site *siteState, changes *ledger.SiteEvents) 
 	}
 }
 
-func describeRefusal(refusal ledger.Refusal, hasLateReceipt bool) client.PeerState {
+func describeRefusal(refusal protocol.Refusal, hasLateReceipt bool) client.PeerState {
 	return client.PeerState{State: client.StateRefused, Reason: refusal.Reason.String(), Detail: refusal.Detail, LateReceipt: hasLateReceipt}
 }
 
@@ -168,7 +168,7 @@ func listRanges(members memberset.Set) []client.IndexRange {
 }
 
 func (s *peerStream) isAwaitingApplied() bool {
-	if s.level != ledger.LevelApplied {
+	if s.level != protocol.LevelApplied {
 		return false
 	}
 	for _, site := range s.sites {

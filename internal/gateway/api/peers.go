@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/roster"
@@ -21,21 +21,21 @@ import (
 const presenceTimeout = 400 * time.Millisecond
 
 func (x *exchange) listPeers() error {
-	query := &ledger.PeersQuery{
-		State:        parseOptional(&x.query, "state", ledger.ParsePeerState),
+	query := &protocol.PeersQuery{
+		State:        parseOptional(&x.query, "state", protocol.ParsePeerState),
 		RequiredOnly: x.query.getFlag("required_only"),
-		Limit:        x.query.getInteger("limit", ledger.MaxPeerLimit),
+		Limit:        x.query.getInteger("limit", protocol.MaxPeerLimit),
 		After:        x.query.values.Get("after"),
 	}
 	var err error
 	if query.ID, err = x.getMessageID(); err != nil {
 		return err
 	}
-	response, err := x.callLedger(query.ID.Sender.Site(), &ledger.Request{Operation: query}, ledgerTimeout)
+	response, err := x.callLedger(query.ID.Sender.Site(), &protocol.Request{Operation: query}, ledgerTimeout)
 	if err != nil {
 		return err
 	}
-	peers := slices.DeleteFunc(slices.Clone(response.Peers.Peers), func(peer ledger.Peer) bool { return !x.claims.AllowsSite(peer.Site) })
+	peers := slices.DeleteFunc(slices.Clone(response.Peers.Peers), func(peer protocol.Peer) bool { return !x.claims.AllowsSite(peer.Site) })
 	presence := x.fetchPresence(peers)
 	page := client.PeerPage{Peers: make([]client.Peer, len(peers)), Next: response.Peers.Next, UnresolvedSites: response.Peers.Unresolved.Names}
 	for i := range peers {
@@ -49,19 +49,19 @@ func (x *exchange) listPeers() error {
 }
 
 // fetchPresence returns the members, by index, of each site that has pending or unapplied peers and answers in time.
-func (x *exchange) fetchPresence(peers []ledger.Peer) map[string][]ledger.Member {
+func (x *exchange) fetchPresence(peers []protocol.Peer) map[string][]protocol.Member {
 	pending := map[string]memberset.Set{}
 	for i := range peers {
-		if peer := &peers[i]; peer.State == ledger.PeerPending || peer.State == ledger.PeerDelivered && !peer.Applied {
+		if peer := &peers[i]; peer.State == protocol.PeerPending || peer.State == protocol.PeerDelivered && !peer.Applied {
 			members := pending[peer.Site]
 			members.Add(peer.Index)
 			pending[peer.Site] = members
 		}
 	}
 	sites := slices.Collect(maps.Keys(pending))
-	presence := map[string][]ledger.Member{}
-	for i, result := range fanOut(sites, func(site string) ([]ledger.Member, error) {
-		return x.fetchMembers(site, ledger.MembersQuery{Indexes: pending[site], PresenceOnly: true, IncludeRemoved: true}, presenceTimeout)
+	presence := map[string][]protocol.Member{}
+	for i, result := range fanOut(sites, func(site string) ([]protocol.Member, error) {
+		return x.fetchMembers(site, protocol.MembersQuery{Indexes: pending[site], PresenceOnly: true, IncludeRemoved: true}, presenceTimeout)
 	}) {
 		if result.err == nil {
 			presence[sites[i]] = result.value
@@ -70,12 +70,12 @@ func (x *exchange) fetchPresence(peers []ledger.Peer) map[string][]ledger.Member
 	return presence
 }
 
-func convertPeer(peer *ledger.Peer, sitePresence []ledger.Member) client.Peer {
+func convertPeer(peer *protocol.Peer, sitePresence []protocol.Member) client.Peer {
 	result := client.Peer{Name: peer.Name, Site: peer.Site, Index: int(peer.Index), PeerState: client.PeerState{
 		State: client.State(peer.State.String()), Required: peer.Required, Reason: peer.Reason.String(), Detail: peer.Detail,
 		LateReceipt: peer.LateReceipt, Applied: peer.Applied,
 	}}
-	if peer.State != ledger.PeerPending {
+	if peer.State != protocol.PeerPending {
 		return result
 	}
 	if peer.BlockedBy != nil {
@@ -88,7 +88,7 @@ func convertPeer(peer *ledger.Peer, sitePresence []ledger.Member) client.Peer {
 	}
 	result.LastSeenAt = member.LastSeenAt.UTC()
 	switch {
-	case member.Connection == ledger.Unreachable:
+	case member.Connection == protocol.Unreachable:
 		result.Cause = client.CauseUnreachable
 	case member.StorageFailed:
 		result.Cause, result.Detail = client.CauseStorageFull, "the device's disk is full or failing"
@@ -101,8 +101,8 @@ func convertPeer(peer *ledger.Peer, sitePresence []ledger.Member) client.Peer {
 }
 
 // findMember returns the member with index, or nil.
-func findMember(sitePresence []ledger.Member, index memberset.Index) *ledger.Member {
-	position, isFound := slices.BinarySearchFunc(sitePresence, index, func(m ledger.Member, index memberset.Index) int { return cmp.Compare(m.Index, index) })
+func findMember(sitePresence []protocol.Member, index memberset.Index) *protocol.Member {
+	position, isFound := slices.BinarySearchFunc(sitePresence, index, func(m protocol.Member, index memberset.Index) int { return cmp.Compare(m.Index, index) })
 	if !isFound {
 		return nil
 	}
@@ -110,7 +110,7 @@ func findMember(sitePresence []ledger.Member, index memberset.Index) *ledger.Mem
 }
 
 // addStall explains the state of peer for the message with id, if member, which may be nil, is stalled at or before it.
-func addStall(peer *client.Peer, id message.ID, member *ledger.Member) {
+func addStall(peer *client.Peer, id message.ID, member *protocol.Member) {
 	if member == nil {
 		return
 	}

@@ -6,7 +6,7 @@ import (
 	"net/http"
 
 	"github.com/kernwick/kernwick/client"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
 func (x *exchange) resumeSite() error {
@@ -18,19 +18,19 @@ func (x *exchange) resumeSite() error {
 	if err != nil {
 		return err
 	}
-	request := &ledger.Request{Operation: &ledger.Resume{Absent: resumption.Absent}}
+	request := &protocol.Request{Operation: &protocol.Resume{Absent: resumption.Absent}}
 	if _, err := x.callLedger(site.Site, request, ledgerTimeout); err != nil {
 		return err
 	}
 	return writeJSON(x, http.StatusOK, struct{}{})
 }
 
-func convertPhase(status *ledger.PhaseStatus) client.SitePhase {
+func convertPhase(status *protocol.PhaseStatus) client.SitePhase {
 	converted := client.SitePhase{Phase: status.Phase.String(), PhaseReason: status.Reason}
-	if status.Phase != ledger.PhaseServing {
+	if status.Phase != protocol.PhaseServing {
 		converted.PhaseSince = status.Since.UTC()
 	}
-	if status.Phase == ledger.PhaseHeld {
+	if status.Phase == protocol.PhaseHeld {
 		converted.Hold = &client.Hold{
 			UnmarkedRobots:     append([]string{}, status.Unmarked...),
 			UnpositionedRobots: append([]string{}, status.Unpositioned...),
@@ -40,8 +40,8 @@ func convertPhase(status *ledger.PhaseStatus) client.SitePhase {
 	return converted
 }
 
-func writePhaseMetrics(output io.Writer, current ledger.Phase) {
-	for _, phase := range []ledger.Phase{ledger.PhaseServing, ledger.PhaseHeld, ledger.PhaseHalted} {
+func writePhaseMetrics(output io.Writer, current protocol.Phase) {
+	for _, phase := range []protocol.Phase{protocol.PhaseServing, protocol.PhaseHeld, protocol.PhaseHalted} {
 		writeFlag(output, fmt.Sprintf("kernwick_ledger_phase{phase=%q}", phase), phase == current)
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
 // asOfParameter carries the ticket of a position report.
@@ -24,7 +24,7 @@ func (x *exchange) setPositions() error {
 		return writeJSON(x, http.StatusOK, result)
 	}
 	if problem, _ := errors.AsType[*client.Problem](err); problem != nil && !isUnavailable(err) {
-		if problem.Parameter == ledger.TicketParameter {
+		if problem.Parameter == protocol.TicketParameter {
 			problem.Parameter, problem.Detail = asOfParameter, asOfParameter+": "+problem.Detail
 		}
 		if problem.LedgerTime = x.answerTicket.formatTicket(); problem.LedgerTime == "" {
@@ -39,15 +39,15 @@ func (x *exchange) reportPositions(site string) (*client.PositionsResult, error)
 	if err != nil {
 		return nil, err
 	}
-	report := &ledger.SetPositions{Positions: body.Positions, Source: body.Source}
+	report := &protocol.SetPositions{Positions: body.Positions, Source: body.Source}
 	if body.TTL != nil {
 		// The ledger takes zero for the default, which a computed ttl of zero does not mean.
-		if report.TTL = time.Duration(*body.TTL); report.TTL <= 0 || report.TTL > ledger.MaxPositionTTL {
+		if report.TTL = time.Duration(*body.TTL); report.TTL <= 0 || report.TTL > protocol.MaxPositionTTL {
 			return nil, newProblem(http.StatusUnprocessableEntity, "ttl", report.TTL.String(), "must be positive and at most %s; "+
-				"a site without a feed needs `kernwick sites settings %s --positions-never-lapse`", ledger.MaxPositionTTL, site)
+				"a site without a feed needs `kernwick sites settings %s --positions-never-lapse`", protocol.MaxPositionTTL, site)
 		}
 	}
-	request := &ledger.Request{Operation: report}
+	request := &protocol.Request{Operation: report}
 	if body.AsOf != "" && request.RequiresTicket() {
 		if request.Ticket, err = parseSiteTicket(site, asOfParameter, body.AsOf); err != nil {
 			return nil, err

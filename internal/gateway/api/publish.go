@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
@@ -55,15 +55,15 @@ func (x *exchange) publishMessage() error {
 	return writeWaitResult(x, result)
 }
 
-func (x *exchange) parsePublish() (*ledger.Publish, error) {
+func (x *exchange) parsePublish() (*protocol.Publish, error) {
 	query := &x.query
 	query.requireParameters("sender", "to")
-	publish := &ledger.Publish{
+	publish := &protocol.Publish{
 		Sender:            parseParameter(query, "sender", "", message.ParseSender),
 		To:                query.getText("to"),
 		Require:           query.getText("require"),
 		AllowEmptyRequire: query.getFlag("allow_empty_require"),
-		Threshold:         parseParameter(query, "threshold", ledger.Threshold{}, ledger.ParseThreshold),
+		Threshold:         parseParameter(query, "threshold", protocol.Threshold{}, protocol.ParseThreshold),
 		Priority:          parseParameter(query, "priority", message.Normal, message.ParsePriority),
 		MinFormat:         message.Format(query.getInteger("min_format", int(message.FormatV2))),
 		Subject:           query.getText("subject"),
@@ -125,7 +125,7 @@ func parseAttributes(texts []string) ([]message.Attribute, error) {
 }
 
 // submitPayload reads the body and publishes it. It holds the memory only until the ledger has answered.
-func (x *exchange) submitPayload(template *ledger.Publish) (*ledger.Status, error) {
+func (x *exchange) submitPayload(template *protocol.Publish) (*protocol.Status, error) {
 	payload, release, err := x.readBody(pool(template.Priority), int64(x.limits.MaxPayloadBytes))
 	if err != nil {
 		return nil, err
@@ -150,9 +150,9 @@ func (x *exchange) expireMessage() error {
 	if err != nil {
 		return err
 	}
-	response, err := x.callLedger(id.Sender.Site(), &ledger.Request{Operation: &ledger.Expire{ID: id}}, ledgerTimeout)
+	response, err := x.callLedger(id.Sender.Site(), &protocol.Request{Operation: &protocol.Expire{ID: id}}, ledgerTimeout)
 	if err != nil {
 		return err
 	}
-	return writeJSON(x, http.StatusOK, convertStatus(response.Status, ledger.LevelDelivered))
+	return writeJSON(x, http.StatusOK, convertStatus(response.Status, protocol.LevelDelivered))
 }

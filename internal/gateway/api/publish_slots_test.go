@@ -13,7 +13,7 @@ import (
 	"testing/synctest"
 
 	"github.com/kernwick/kernwick/internal/gateway/token"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/node/config"
@@ -39,9 +39,9 @@ func (g *stalledGateway) GetRosters() (rosters []*roster.Roster) {
 	return rosters
 }
 
-func (g *stalledGateway) Call(ctx context.Context, _ string, request *ledger.Request, handle func(*ledger.Response) bool) error {
+func (g *stalledGateway) Call(ctx context.Context, _ string, request *protocol.Request, handle func(*protocol.Response) bool) error {
 	if request.AsPublish() != nil && g.acceptsPublishes {
-		handle(&ledger.Response{Status: &ledger.Status{Outcome: ledger.OutcomePending}})
+		handle(&protocol.Response{Status: &protocol.Status{Outcome: protocol.OutcomePending}})
 		return nil
 	}
 	<-ctx.Done()

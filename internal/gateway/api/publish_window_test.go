@@ -8,7 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
@@ -18,11 +18,11 @@ type refusingGateway struct {
 	refusalCount atomic.Int32
 }
 
-func (g *refusingGateway) Call(ctx context.Context, site string, request *ledger.Request, handle func(*ledger.Response) bool) error {
+func (g *refusingGateway) Call(ctx context.Context, site string, request *protocol.Request, handle func(*protocol.Response) bool) error {
 	if g.refusalCount.Add(-1) < 0 {
 		return g.stalledGateway.Call(ctx, site, request, handle)
 	}
-	handle(&ledger.Response{Err: &ledger.Error{Code: ledger.Overloaded, Parameter: "priority"}})
+	handle(&protocol.Response{Err: &protocol.Error{Code: protocol.Overloaded, Parameter: "priority"}})
 	return nil
 }
 

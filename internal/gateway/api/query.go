@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
 const (
@@ -114,6 +114,6 @@ func (q *queryReader) getDuration(name string, minimum, maximum time.Duration) *
 
 func (q *queryReader) getWait() *time.Duration { return q.getDuration("wait", 0, maxWait) }
 
-func (q *queryReader) getLevel() ledger.Level {
-	return parseParameter(q, "level", ledger.LevelDelivered, ledger.ParseLevel)
+func (q *queryReader) getLevel() protocol.Level {
+	return parseParameter(q, "level", protocol.LevelDelivered, protocol.ParseLevel)
 }

@@ -4,7 +4,7 @@ import (
 	"maps"
 
 	"github.com/kernwick/kernwick/client"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
 // reportedStatuses is what a sender stream has written. A watch that is issued again starts at the oldest
@@ -15,7 +15,7 @@ type reportedStatuses struct {
 }
 
 // selectUnreported returns the statuses of page that differ from the reported ones in their outcome at level, and records them.
-func (r *reportedStatuses) selectUnreported(page *ledger.SenderEvents, level ledger.Level) []client.Status {
+func (r *reportedStatuses) selectUnreported(page *protocol.SenderEvents, level protocol.Level) []client.Status {
 	if r.pending == nil {
 		r.pending = map[uint64]bool{}
 	}
@@ -25,7 +25,7 @@ func (r *reportedStatuses) selectUnreported(page *ledger.SenderEvents, level led
 	statuses := make([]client.Status, 0, len(page.Messages))
 	for i := range page.Messages {
 		status := &page.Messages[i]
-		sequence, isPending := status.ID.Serial.Sequence, status.GetOutcome(level) == ledger.OutcomePending
+		sequence, isPending := status.ID.Serial.Sequence, status.GetOutcome(level) == protocol.OutcomePending
 		if sequence <= r.lastSequence && isPending == r.pending[sequence] {
 			continue
 		}

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/ledger/ticket"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/roster"
@@ -18,27 +18,27 @@ import (
 // overflowingGateway answers each call with one page, and then finds its reader too slow.
 type overflowingGateway struct {
 	restartedGateway
-	pages []*ledger.SenderEvents
+	pages []*protocol.SenderEvents
 }
 
-func (g *overflowingGateway) Call(_ context.Context, _ string, _ *ledger.Request, handle func(*ledger.Response) bool) error {
-	handle(&ledger.Response{More: true, Sender: g.pages[0]})
+func (g *overflowingGateway) Call(_ context.Context, _ string, _ *protocol.Request, handle func(*protocol.Response) bool) error {
+	handle(&protocol.Response{More: true, Sender: g.pages[0]})
 	if g.pages = g.pages[1:]; len(g.pages) == 0 {
 		return nil
 	}
 	return relaydaemon.ErrSlowReader
 }
 
-func (g *overflowingGateway) addPage(epoch message.Epoch, outcomes ...ledger.Outcome) {
-	page := &ledger.SenderEvents{IsInitial: true, ResumeSequence: 1, Ticket: ticket.Ticket{Epoch: epoch}}
+func (g *overflowingGateway) addPage(epoch message.Epoch, outcomes ...protocol.Outcome) {
+	page := &protocol.SenderEvents{IsInitial: true, ResumeSequence: 1, Ticket: ticket.Ticket{Epoch: epoch}}
 	for i, outcome := range outcomes {
-		page.Messages = append(page.Messages, ledger.Status{ID: message.ID{Sender: "s00/a", Serial: message.Serial{Epoch: epoch, Sequence: uint64(i + 1)}}, Outcome: outcome})
+		page.Messages = append(page.Messages, protocol.Status{ID: message.ID{Sender: "s00/a", Serial: message.Serial{Epoch: epoch, Sequence: uint64(i + 1)}}, Outcome: outcome})
 	}
 	g.pages = append(g.pages, page)
 }
 
 func TestSlowReaderOfASenderStreamGetsEachStatusOnceInAnEpoch(t *testing.T) {
-	const pending, complete = ledger.OutcomePending, ledger.OutcomeComplete
+	const pending, complete = protocol.OutcomePending, protocol.OutcomeComplete
 	gateway, recorder := &overflowingGateway{}, httptest.NewRecorder()
 	gateway.addPage(7, pending, complete, pending)
 	gateway.addPage(7, pending, complete, complete, complete)

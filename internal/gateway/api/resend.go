@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
@@ -17,12 +17,12 @@ const (
 	resendScopeParameter = "resend_to"
 )
 
-var resendScopes = map[client.ResendScope]ledger.ResendScope{
-	client.ResendRefused: ledger.ResendRefused, client.ResendUndelivered: ledger.ResendUndelivered, client.ResendUnapplied: ledger.ResendUnapplied,
+var resendScopes = map[client.ResendScope]protocol.ResendScope{
+	client.ResendRefused: protocol.ResendRefused, client.ResendUndelivered: protocol.ResendUndelivered, client.ResendUnapplied: protocol.ResendUnapplied,
 }
 
-func (x *exchange) getResendScope() ledger.ResendScope {
-	return parseParameter(&x.query, resendScopeParameter, ledger.ResendRefused, func(text string) (ledger.ResendScope, error) {
+func (x *exchange) getResendScope() protocol.ResendScope {
+	return parseParameter(&x.query, resendScopeParameter, protocol.ResendRefused, func(text string) (protocol.ResendScope, error) {
 		scope, isKnown := resendScopes[client.ResendScope(text)]
 		if !isKnown {
 			return 0, fmt.Errorf("%s %q must be refused, undelivered or unapplied", resendScopeParameter, text)
@@ -32,7 +32,7 @@ func (x *exchange) getResendScope() ledger.ResendScope {
 }
 
 // parseResend applies the parameter resend_of, if it is set.
-func (x *exchange) parseResend(publish *ledger.Publish) error {
+func (x *exchange) parseResend(publish *protocol.Publish) error {
 	id := parseOptional(&x.query, resendParameter, message.ParseID)
 	x.getResendScope()
 	if id == nil && x.query.values.Has(resendScopeParameter) {
@@ -59,12 +59,12 @@ func (x *exchange) parseResend(publish *ledger.Publish) error {
 }
 
 // submitPublish submits a resend without targets if it cannot have any, so that the ledger answers only a replay.
-func (x *exchange) submitPublish(publish *ledger.Publish, timeout time.Duration) (*ledger.Response, error) {
+func (x *exchange) submitPublish(publish *protocol.Publish, timeout time.Duration) (*protocol.Response, error) {
 	readErr := x.limitToMissedTargets(publish)
 	if status := client.GetStatusCode(readErr); readErr != nil && status != http.StatusGone && status != http.StatusPreconditionFailed {
 		return nil, readErr
 	}
-	response, err := x.callLedger(publish.Sender.Site(), &ledger.Request{Operation: publish}, timeout)
+	response, err := x.callLedger(publish.Sender.Site(), &protocol.Request{Operation: publish}, timeout)
 	if rejection, found := errors.AsType[*client.Problem](err); found && readErr != nil && rejection.Parameter == resendParameter {
 		problem := x.convertError(readErr)
 		problem.Final = rejection.Final
@@ -73,7 +73,7 @@ func (x *exchange) submitPublish(publish *ledger.Publish, timeout time.Duration)
 	return response, err
 }
 
-func (x *exchange) limitToMissedTargets(publish *ledger.Publish) error {
+func (x *exchange) limitToMissedTargets(publish *protocol.Publish) error {
 	if publish.ResendOf == "" {
 		return nil
 	}
@@ -95,8 +95,8 @@ func (x *exchange) limitToMissedTargets(publish *ledger.Publish) error {
 	return nil
 }
 
-func (x *exchange) fetchEvents(id message.ID) (*ledger.Events, error) {
-	response, err := x.callLedger(id.Sender.Site(), &ledger.Request{Operation: &ledger.EventsQuery{ID: id}}, ledgerTimeout)
+func (x *exchange) fetchEvents(id message.ID) (*protocol.Events, error) {
+	response, err := x.callLedger(id.Sender.Site(), &protocol.Request{Operation: &protocol.EventsQuery{ID: id}}, ledgerTimeout)
 	if err != nil {
 		return nil, err
 	}

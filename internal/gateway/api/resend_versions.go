@@ -4,7 +4,7 @@ import (
 	"net/http"
 	"slices"
 
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
@@ -20,7 +20,7 @@ func newVersionProblem(original message.ID, format string, arguments ...any) err
 
 // excludeNewerVersions removes those devices from missed. Unless the caller has set another precondition, it makes publish
 // depend on the latest version that it has examined, so that the ledger rejects the copy if a further one arrives first.
-func (x *exchange) excludeNewerVersions(publish *ledger.Publish, original message.ID, missed []ledger.SiteTargets) error {
+func (x *exchange) excludeNewerVersions(publish *protocol.Publish, original message.ID, missed []protocol.SiteTargets) error {
 	versions, err := x.listLaterVersions(original, publish.Subject)
 	if err != nil || len(versions) == 0 {
 		return err
@@ -28,7 +28,7 @@ func (x *exchange) excludeNewerVersions(publish *ledger.Publish, original messag
 	if publish.IfLatest == publish.ResendOf {
 		publish.IfLatest = versions[0].ID.String()
 	}
-	hasTarget := func(inSite ledger.SiteTargets) bool { return !inSite.Targets.IsEmpty() }
+	hasTarget := func(inSite protocol.SiteTargets) bool { return !inSite.Targets.IsEmpty() }
 	for _, version := range versions {
 		if version.Digest == publish.Digest || !slices.ContainsFunc(missed, hasTarget) {
 			continue
@@ -60,9 +60,9 @@ func (x *exchange) excludeNewerVersions(publish *ledger.Publish, original messag
 
 // listLaterVersions returns the sender's messages on subject that follow original, the newest first.
 // It fails if one of them may have been purged, because its targets are then unknown.
-func (x *exchange) listLaterVersions(original message.ID, subject string) (versions []ledger.Status, err error) {
+func (x *exchange) listLaterVersions(original message.ID, subject string) (versions []protocol.Status, err error) {
 	site := original.Sender.Site()
-	response, err := x.callLedger(site, &ledger.Request{Operation: &ledger.StatusQuery{ID: original}}, ledgerTimeout)
+	response, err := x.callLedger(site, &protocol.Request{Operation: &protocol.StatusQuery{ID: original}}, ledgerTimeout)
 	if err != nil || !response.Status.Superseded {
 		return nil, err
 	}
@@ -70,8 +70,8 @@ func (x *exchange) listLaterVersions(original message.ID, subject string) (versi
 		"publish the current version to the devices that need it", subject)
 	var previousSequence uint64
 	for before, count := uint64(0), 0; count < maxLaterMessageCount; {
-		query := &ledger.ListQuery{Sender: original.Sender, Before: before, Limit: ledger.MaxListLimit}
-		if response, err = x.callLedger(site, &ledger.Request{Operation: query}, ledgerTimeout); err != nil {
+		query := &protocol.ListQuery{Sender: original.Sender, Before: before, Limit: protocol.MaxListLimit}
+		if response, err = x.callLedger(site, &protocol.Request{Operation: query}, ledgerTimeout); err != nil {
 			return nil, err
 		}
 		for _, status := range response.List.Messages {

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
@@ -23,15 +23,15 @@ func (g *laggingLedgerGateway) GetRosters() []*roster.Roster {
 	return []*roster.Roster{{Site: "s00", RevokedTokens: []roster.RevokedToken{{ID: g.tokenID}}}, {Site: "s01"}, {Site: "s02"}}
 }
 
-func (g *laggingLedgerGateway) Call(ctx context.Context, site string, request *ledger.Request, handle func(*ledger.Response) bool) error {
-	response := &ledger.Response{}
+func (g *laggingLedgerGateway) Call(ctx context.Context, site string, request *protocol.Request, handle func(*protocol.Response) bool) error {
+	response := &protocol.Response{}
 	switch {
 	case site == "s02":
 		<-ctx.Done()
 		return ctx.Err()
 	case site == "s01" && request.TokenID == g.tokenID:
 		if g.remainingCallCount--; g.remainingCallCount <= 0 {
-			response.Err = &ledger.Error{Code: ledger.Unavailable, Parameter: ledger.TokenParameter}
+			response.Err = &protocol.Error{Code: protocol.Unavailable, Parameter: protocol.TokenParameter}
 		}
 	}
 	handle(response)

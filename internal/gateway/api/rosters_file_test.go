@@ -7,7 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/node/config"
 )
@@ -27,8 +27,8 @@ func (g laggingGateway) GetRosters() []*roster.Roster {
 
 func TestRostersFileHasTheCommittedChanges(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		x := newScriptedExchange(func(ledger.Operation) *ledger.Response {
-			return &ledger.Response{Resolved: &ledger.SiteTargets{Site: "s00", RosterVersion: 2, SiteCount: 1}}
+		x := newScriptedExchange(func(protocol.Operation) *protocol.Response {
+			return &protocol.Response{Resolved: &protocol.SiteTargets{Site: "s00", RosterVersion: 2, SiteCount: 1}}
 		})
 		recorder := httptest.NewRecorder()
 		x.gateway, x.writer = laggingGateway{x.gateway.(answeringGateway), time.Now().Add(time.Second)}, recorder

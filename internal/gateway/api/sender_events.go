@@ -6,14 +6,14 @@ import (
 	"net/http"
 
 	"github.com/kernwick/kernwick/client"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/node/relaydaemon"
 )
 
 func (x *exchange) streamSender() error {
 	x.query.requireParameters("sender")
-	query := ledger.SenderQuery{
+	query := protocol.SenderQuery{
 		Sender:        parseParameter(&x.query, "sender", "", message.ParseSender),
 		FirstSequence: uint64(x.query.getInteger("first_sequence", math.MaxInt)),
 		Level:         x.query.getLevel(),
@@ -32,8 +32,8 @@ func (x *exchange) streamSender() error {
 	var reported reportedStatuses
 	for ctx := stream.startWatch(); ; {
 		sent, isReissued := query, false
-		request := &ledger.Request{Operation: &ledger.StatusQuery{Watch: true, Sender: &sent}}
-		err := x.watchLedger(ctx, query.Sender.Site(), request, ledgerTimeout, func(response *ledger.Response) bool {
+		request := &protocol.Request{Operation: &protocol.StatusQuery{Watch: true, Sender: &sent}}
+		err := x.watchLedger(ctx, query.Sender.Site(), request, ledgerTimeout, func(response *protocol.Response) bool {
 			// A new leader gets the original request, and would repeat every message since then.
 			isReissued = response.Sender.IsInitial && query != sent
 			if isReissued {

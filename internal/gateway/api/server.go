@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/gateway/token"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/node/config"
 	"github.com/kernwick/kernwick/internal/node/daemon"
@@ -34,7 +34,7 @@ const (
 
 // Gateway is the running node behind the server. *daemon.Daemon implements it.
 type Gateway interface {
-	Call(ctx context.Context, site string, request *ledger.Request, handle func(*ledger.Response) (keepGoing bool)) error
+	Call(ctx context.Context, site string, request *protocol.Request, handle func(*protocol.Response) (keepGoing bool)) error
 	GetHealth() engine.Health
 	GetRosters() []*roster.Roster
 	GetCounters() engine.Counters
@@ -48,7 +48,7 @@ type server struct {
 	// site is the gateway's own site.
 	site           string
 	dataDirectory  string
-	limits         ledger.Limits
+	limits         protocol.Limits
 	logger         *slog.Logger
 	verifier       *token.Verifier
 	uploads        *uploadBudget

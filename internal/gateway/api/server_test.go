@@ -14,7 +14,7 @@ import (
 
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/gateway/token"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/node/engine"
@@ -62,12 +62,12 @@ type pausedGateway struct {
 	callCount int
 }
 
-func (g *pausedGateway) Call(ctx context.Context, _ string, _ *ledger.Request, handle func(*ledger.Response) bool) error {
+func (g *pausedGateway) Call(ctx context.Context, _ string, _ *protocol.Request, handle func(*protocol.Response) bool) error {
 	g.callCount++
-	handle(&ledger.Response{More: true, Clearance: &ledger.Clearance{}})
+	handle(&protocol.Response{More: true, Clearance: &protocol.Clearance{}})
 	if g.callCount == 1 {
 		time.Sleep(10 * time.Second)
-		if !handle(&ledger.Response{More: true, Clearance: &ledger.Clearance{Clear: true}}) {
+		if !handle(&protocol.Response{More: true, Clearance: &protocol.Clearance{Clear: true}}) {
 			return nil
 		}
 	}
@@ -81,7 +81,7 @@ func TestAClearanceWaitDiscardsResponsesThatWereQueuedDuringAPause(t *testing.T)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		x := newTestExchange(&server{gateway: gateway, logger: slog.Default()}, nil, 0)
-		if clearance := x.waitForClearance(ctx, ledger.ClearanceQuery{}, &client.Clearance{}); clearance.Clear || gateway.callCount != 2 {
+		if clearance := x.waitForClearance(ctx, protocol.ClearanceQuery{}, &client.Clearance{}); clearance.Clear || gateway.callCount != 2 {
 			t.Errorf("clearance is %+v after %d watches, expected not clear after 2", clearance, gateway.callCount)
 		}
 	})
@@ -136,17 +136,17 @@ type distantGateway struct {
 	roundTrip time.Duration
 }
 
-func (g distantGateway) Call(ctx context.Context, _ string, request *ledger.Request, handle func(*ledger.Response) bool) error {
-	response := &ledger.Response{Clearance: &ledger.Clearance{Clear: true, ValidFor: ledger.MaxClearanceValidity}, More: request.Operation.(*ledger.ClearanceQuery).Watch}
+func (g distantGateway) Call(ctx context.Context, _ string, request *protocol.Request, handle func(*protocol.Response) bool) error {
+	response := &protocol.Response{Clearance: &protocol.Clearance{Clear: true, ValidFor: protocol.MaxClearanceValidity}, More: request.Operation.(*protocol.ClearanceQuery).Watch}
 	for time.Sleep(g.roundTrip); ctx.Err() == nil && handle(response) && response.More; {
-		time.Sleep(ledger.ClearanceHeartbeatInterval)
-		response.Elapsed += ledger.ClearanceHeartbeatInterval
+		time.Sleep(protocol.ClearanceHeartbeatInterval)
+		response.Elapsed += protocol.ClearanceHeartbeatInterval
 	}
 	return ctx.Err()
 }
 
 func TestClearanceWatchOfADistantLedgerIsShortenedOrSaysWhyNot(t *testing.T) {
-	for roundTrip, expected := range map[time.Duration]ledger.Clearance{
+	for roundTrip, expected := range map[time.Duration]protocol.Clearance{
 		100 * time.Millisecond: {Clear: true, ValidFor: 900 * time.Millisecond},
 		600 * time.Millisecond: {Clear: true, ValidFor: 400 * time.Millisecond},
 		900 * time.Millisecond: {Cause: causeLedgerDistant, ValidFor: 100 * time.Millisecond},
@@ -156,14 +156,14 @@ func TestClearanceWatchOfADistantLedgerIsShortenedOrSaysWhyNot(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
 			eventCount := 0
-			err := x.watchClearance(ctx, ledger.ClearanceQuery{}, func(actual *ledger.Clearance) bool {
+			err := x.watchClearance(ctx, protocol.ClearanceQuery{}, func(actual *protocol.Clearance) bool {
 				if actual.Clear != expected.Clear || actual.Cause != expected.Cause || actual.ValidFor != expected.ValidFor {
 					t.Errorf("round trip %s: clearance is %+v, expected %+v", roundTrip, actual, expected)
 				}
 				eventCount++
 				return eventCount < 5
 			})
-			if waited := x.waitForClearance(ctx, ledger.ClearanceQuery{}, &client.Clearance{}); err != nil || !waited.Clear {
+			if waited := x.waitForClearance(ctx, protocol.ClearanceQuery{}, &client.Clearance{}); err != nil || !waited.Clear {
 				t.Errorf("round trip %s: error of the watch is %v and result of a wait is %+v, expected nil and clear", roundTrip, err, waited)
 			}
 		})
@@ -171,7 +171,7 @@ func TestClearanceWatchOfADistantLedgerIsShortenedOrSaysWhyNot(t *testing.T) {
 }
 
 func TestClosureFitsBesideTheLargestSafetyUpload(t *testing.T) {
-	shared := &server{gateway: restartedGateway{}, uploads: &uploadBudget{}, limits: ledger.Limits{}.WithDefaults()}
+	shared := &server{gateway: restartedGateway{}, uploads: &uploadBudget{}, limits: protocol.Limits{}.WithDefaults()}
 	shared.uploads.usedBytes[message.Safety] = int64(shared.limits.MaxPayloadBytes)
 	if _, _, err := newTestExchange(shared, strings.NewReader("body"), 4).readBody(pool(message.Safety), client.MaxZonePayloadBytes); err != nil {
 		t.Error(err)

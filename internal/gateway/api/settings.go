@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
@@ -19,7 +19,7 @@ func (x *exchange) getSettings() error {
 	if err != nil {
 		return err
 	}
-	response, err := x.callLedger(site.Site, &ledger.Request{Operation: &ledger.HealthQuery{}}, ledgerTimeout)
+	response, err := x.callLedger(site.Site, &protocol.Request{Operation: &protocol.HealthQuery{}}, ledgerTimeout)
 	if err != nil {
 		return err
 	}
@@ -43,11 +43,11 @@ func (x *exchange) setSettings() error {
 	if err != nil {
 		return err
 	}
-	change := &ledger.SetSettings{IfRosterVersion: body.RosterVersion, PositionsNeverLapse: body.PositionsNeverLapse}
+	change := &protocol.SetSettings{IfRosterVersion: body.RosterVersion, PositionsNeverLapse: body.PositionsNeverLapse}
 	if change.Settings, err = parseSettings(&body.Settings, site); err != nil {
 		return err
 	}
-	if _, err := x.callLedger(site.Site, &ledger.Request{Operation: change}, ledgerTimeout); err != nil {
+	if _, err := x.callLedger(site.Site, &protocol.Request{Operation: change}, ledgerTimeout); err != nil {
 		return err
 	}
 	x.waitForRosters(func(rosters []*roster.Roster) bool {
@@ -69,7 +69,7 @@ func (x *exchange) addGenesisSettings(genesis *roster.Roster, newSettings *clien
 
 // InheritSettings adds the robot classes of every site of the fleet to settings and, unless
 // settings has one, the longest history. limits stands for a site that has no settings yet.
-func InheritSettings(settings roster.Settings, fleet []*roster.Roster, limits ledger.Limits) roster.Settings {
+func InheritSettings(settings roster.Settings, fleet []*roster.Roster, limits protocol.Limits) roster.Settings {
 	robotClasses, isHistoryStated := slices.Clone(settings.RobotClasses), settings.History != 0
 	for _, site := range fleet {
 		other := site.Settings

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
 const (
@@ -15,26 +15,26 @@ const (
 	// one restarts for new watchers, which interrupts the others for a round trip to the leader.
 	maxUnsharedWatchCount = 256
 	// minRenewalInterval is the least time between two unchanged responses to the watchers of a shared watch.
-	minRenewalInterval = ledger.ClearanceHeartbeatInterval / 2
+	minRenewalInterval = protocol.ClearanceHeartbeatInterval / 2
 )
 
 // watchKey is equal for watchers that get the same responses. The audit log records decisions by caller.
 type watchKey struct {
 	site, caller string
-	clearance    ledger.ClearanceQuery
-	zones        ledger.ZonesQuery
+	clearance    protocol.ClearanceQuery
+	zones        protocol.ZonesQuery
 }
 
-func newWatchKey(site, caller string, request *ledger.Request) watchKey {
-	if zones, isList := request.Operation.(*ledger.ZonesQuery); isList {
+func newWatchKey(site, caller string, request *protocol.Request) watchKey {
+	if zones, isList := request.Operation.(*protocol.ZonesQuery); isList {
 		return watchKey{site: site, caller: caller, zones: *zones}
 	}
-	return watchKey{site: site, caller: caller, clearance: *request.Operation.(*ledger.ClearanceQuery)}
+	return watchKey{site: site, caller: caller, clearance: *request.Operation.(*protocol.ClearanceQuery)}
 }
 
 // timedResponse is a response and the earliest time at which the leader may have made it.
 type timedResponse struct {
-	*ledger.Response
+	*protocol.Response
 	madeAt time.Time
 	// maxAge is the age above which the response is discarded.
 	maxAge time.Duration
@@ -59,7 +59,7 @@ type sharedWatch struct {
 	// stopSource ends the current run of the source, and hasAnswered means that this run has had a response.
 	stopSource  context.CancelFunc
 	hasAnswered bool
-	latest      *ledger.Response
+	latest      *protocol.Response
 	// version counts the changes of the result.
 	version   uint64
 	renewedAt time.Time

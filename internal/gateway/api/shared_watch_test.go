@@ -8,17 +8,17 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
 // watchedGateway reports state at each heartbeat. Clearance.Zone carries the time at which the response was made.
 type watchedGateway struct {
 	Gateway
-	state      atomic.Pointer[ledger.Response]
+	state      atomic.Pointer[protocol.Response]
 	watchCount atomic.Int64
 }
 
-func (g *watchedGateway) Call(ctx context.Context, _ string, _ *ledger.Request, handle func(*ledger.Response) bool) error {
+func (g *watchedGateway) Call(ctx context.Context, _ string, _ *protocol.Request, handle func(*protocol.Response) bool) error {
 	const latency = 10 * time.Millisecond
 	g.watchCount.Add(1)
 	defer g.watchCount.Add(-1)
@@ -26,7 +26,7 @@ func (g *watchedGateway) Call(ctx context.Context, _ string, _ *ledger.Request, 
 		response := *g.state.Load()
 		response.Elapsed = time.Since(startedAt)
 		if response.Err == nil {
-			response.Clearance = &ledger.Clearance{Clear: response.Clearance.Clear, ValidFor: ledger.MaxClearanceValidity, Zone: time.Now().Format(time.RFC3339Nano)}
+			response.Clearance = &protocol.Clearance{Clear: response.Clearance.Clear, ValidFor: protocol.MaxClearanceValidity, Zone: time.Now().Format(time.RFC3339Nano)}
 		}
 		time.Sleep(latency)
 		if !handle(&response) {
@@ -35,13 +35,13 @@ func (g *watchedGateway) Call(ctx context.Context, _ string, _ *ledger.Request, 
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-time.After(ledger.ClearanceHeartbeatInterval - latency):
+		case <-time.After(protocol.ClearanceHeartbeatInterval - latency):
 		}
 	}
 }
 
 func (g *watchedGateway) setClear(isClear bool) {
-	g.state.Store(&ledger.Response{More: true, Clearance: &ledger.Clearance{Clear: isClear}})
+	g.state.Store(&protocol.Response{More: true, Clearance: &protocol.Clearance{Clear: isClear}})
 }
 
 // watcherGroup is many equal watchers of a zone that is clear at first, in a synctest bubble.
@@ -66,7 +66,7 @@ func startWatcherGroup(t *testing.T, count int) *watcherGroup {
 	for range count {
 		c.startWatcher(t, 0)
 	}
-	time.Sleep(time.Second + ledger.ClearanceHeartbeatInterval/2)
+	time.Sleep(time.Second + protocol.ClearanceHeartbeatInterval/2)
 	return c
 }
 
@@ -74,9 +74,9 @@ func startWatcherGroup(t *testing.T, count int) *watcherGroup {
 func (c *watcherGroup) startWatcher(t *testing.T, writeDuration time.Duration) {
 	c.watchers.Go(func() {
 		wasClear := false
-		err := c.x.watchClearance(t.Context(), ledger.ClearanceQuery{}, func(event *ledger.Clearance) bool {
+		err := c.x.watchClearance(t.Context(), protocol.ClearanceQuery{}, func(event *protocol.Clearance) bool {
 			madeAt, _ := time.Parse(time.RFC3339Nano, event.Zone)
-			if validity := time.Since(madeAt) + event.ValidFor; validity != ledger.MaxClearanceValidity || event.IsHeartbeat && event.Clear != wasClear {
+			if validity := time.Since(madeAt) + event.ValidFor; validity != protocol.MaxClearanceValidity || event.IsHeartbeat && event.Clear != wasClear {
 				t.Errorf("event %+v holds until %v after the ledger made it, and follows clear=%t", event, validity, wasClear)
 			}
 			if event.Clear && !wasClear {
@@ -102,10 +102,10 @@ func TestEqualWatchersShareOneLedgerWatchThatASlowOneCannotDelay(t *testing.T) {
 			t.Errorf("%d watchers are clear through %d ledger watches, expected %d through %d", c.clearCount.Load(), c.watchCount.Load(), watcherCount, maxUnsharedWatchCount+1)
 		}
 		c.startWatcher(t, 1100*time.Millisecond)
-		time.Sleep(2 * ledger.ClearanceHeartbeatInterval)
+		time.Sleep(2 * protocol.ClearanceHeartbeatInterval)
 		c.setClear(false)
 		for _, expectedCount := range []int64{1, 0} {
-			time.Sleep(2 * ledger.ClearanceHeartbeatInterval)
+			time.Sleep(2 * protocol.ClearanceHeartbeatInterval)
 			if c.clearCount.Load() != expectedCount {
 				t.Errorf("%d watchers are clear, expected %d", c.clearCount.Load(), expectedCount)
 			}
@@ -120,7 +120,7 @@ func TestJoiningWatcherGetsNoStateFromBeforeItsRequest(t *testing.T) {
 		c.startWatcher(t, 0)
 		synctest.Wait()
 		c.setClear(false)
-		err := c.x.watchClearance(t.Context(), ledger.ClearanceQuery{}, func(event *ledger.Clearance) bool {
+		err := c.x.watchClearance(t.Context(), protocol.ClearanceQuery{}, func(event *protocol.Clearance) bool {
 			if event.Clear || event.IsHeartbeat {
 				t.Errorf("first event is %+v, expected a change to not clear", event)
 			}
@@ -136,7 +136,7 @@ func TestErrorOfASharedWatchEndsAllItsWatchers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const watcherCount = maxUnsharedWatchCount + 100
 		c := startWatcherGroup(t, watcherCount)
-		c.state.Store(&ledger.Response{Err: &ledger.Error{Code: ledger.Unavailable}})
+		c.state.Store(&protocol.Response{Err: &protocol.Error{Code: protocol.Unavailable}})
 		time.Sleep(time.Second)
 		if c.failedCount.Load() != watcherCount {
 			t.Errorf("%d watchers have failed, expected %d", c.failedCount.Load(), watcherCount)

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
 func TestWatchersOfAZoneListShareOneLedgerWatch(t *testing.T) {
@@ -18,7 +18,7 @@ func TestWatchersOfAZoneListShareOneLedgerWatch(t *testing.T) {
 			<-ctx.Done()
 			return ctx.Err()
 		}
-		key := newWatchKey("s00", "dashboard", &ledger.Request{Operation: &ledger.ZonesQuery{Watch: true}})
+		key := newWatchKey("s00", "dashboard", &protocol.Request{Operation: &protocol.ZonesQuery{Watch: true}})
 		for range 3 {
 			go func() { _ = watches.watchResponses(t.Context(), key, source, func(timedResponse) bool { return true }) }()
 		}

@@ -9,14 +9,14 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
 // cutOffGateway loses its ledger after the first response of a watch.
 type cutOffGateway struct{ restartedGateway }
 
-func (cutOffGateway) Call(ctx context.Context, _ string, _ *ledger.Request, handle func(*ledger.Response) bool) error {
-	handle(&ledger.Response{More: true, Clearance: &ledger.Clearance{ValidFor: ledger.MaxClearanceValidity}})
+func (cutOffGateway) Call(ctx context.Context, _ string, _ *protocol.Request, handle func(*protocol.Response) bool) error {
+	handle(&protocol.Response{More: true, Clearance: &protocol.Clearance{ValidFor: protocol.MaxClearanceValidity}})
 	<-ctx.Done()
 	return ctx.Err()
 }
@@ -28,8 +28,8 @@ func TestClearanceWatchEndsWhenItsLedgerFallsSilent(t *testing.T) {
 		x, startedAt := newTestExchange(&server{gateway: cutOffGateway{}, metrics: newServerMetrics(&uploadBudget{})}, nil, 0), time.Now()
 		recorder := httptest.NewRecorder()
 		x.request, x.writer = x.request.WithContext(ctx), recorder
-		err := x.serveClearanceStream(ledger.ClearanceQuery{})
-		if err != nil || !strings.Contains(recorder.Body.String(), `"status":503`) || time.Since(startedAt) != ledger.MaxClearanceValidity {
+		err := x.serveClearanceStream(protocol.ClearanceQuery{})
+		if err != nil || !strings.Contains(recorder.Body.String(), `"status":503`) || time.Since(startedAt) != protocol.MaxClearanceValidity {
 			t.Errorf("error is %v after %s and the events %.300q, expected an event with status 503 after 1s", err, time.Since(startedAt), recorder.Body)
 		}
 		if actual := recorder.Header().Get(client.HeartbeatHeader); actual != "250ms" {

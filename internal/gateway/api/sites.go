@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"github.com/kernwick/kernwick/client"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/node/config"
@@ -52,7 +52,7 @@ func (x *exchange) addDuplicateNames(sites []client.Site) {
 
 // describeSite falls back to the gossiped roster and a survey of the voters if the site's ledger does not answer.
 func (x *exchange) describeSite(siteRoster *roster.Roster) (client.Site, error) {
-	response, err := x.callLedger(siteRoster.Site, &ledger.Request{Operation: &ledger.HealthQuery{}}, fanOutTimeout)
+	response, err := x.callLedger(siteRoster.Site, &protocol.Request{Operation: &protocol.HealthQuery{}}, fanOutTimeout)
 	if err == nil {
 		site := convertHealth(response.Health)
 		site.IncompatibleRelays = listIncompatibleRelays(response.Health)
@@ -69,14 +69,14 @@ func (x *exchange) describeSite(siteRoster *roster.Roster) (client.Site, error) 
 	return site, nil
 }
 
-func listIncompatibleRelays(health *ledger.Health) (relays []client.IncompatibleRelay) {
+func listIncompatibleRelays(health *protocol.Health) (relays []client.IncompatibleRelay) {
 	for _, name := range slices.Sorted(maps.Keys(health.IncompatibleRelays)) {
 		relays = append(relays, client.IncompatibleRelay{Name: name, Protocol: uint32(health.IncompatibleRelays[name])})
 	}
 	return relays
 }
 
-func listAddressMismatches(health *ledger.Health, site *roster.Roster) (mismatches []client.AddressMismatch) {
+func listAddressMismatches(health *protocol.Health, site *roster.Roster) (mismatches []client.AddressMismatch) {
 	for _, name := range slices.Sorted(maps.Keys(health.ObservedAddresses)) {
 		if index, found := site.Find(name); found {
 			mismatches = append(mismatches, client.AddressMismatch{
@@ -87,7 +87,7 @@ func listAddressMismatches(health *ledger.Health, site *roster.Roster) (mismatch
 	return mismatches
 }
 
-func convertHealth(health *ledger.Health) client.Site {
+func convertHealth(health *protocol.Health) client.Site {
 	site := client.Site{
 		Name: health.Site, Condition: client.ConditionRunning, History: int(health.History.Number), SitePhase: convertPhase(&health.Phase),
 		Quorum: true, Leader: health.Leader, Term: health.Term, RosterVersion: health.RosterVersion,
@@ -117,7 +117,7 @@ func (x *exchange) addSite() error {
 	if err != nil {
 		return err
 	}
-	err = x.commitRosterChange(x.site, &ledger.Request{Operation: &ledger.AddSite{Roster: genesis}},
+	err = x.commitRosterChange(x.site, &protocol.Request{Operation: &protocol.AddSite{Roster: genesis}},
 		func(rosters []*roster.Roster) bool { return roster.FindSite(site.Name, rosters) != nil })
 	if problem, found := errors.AsType[*client.Problem](err); found {
 		problem.Final = false // A copy through a gateway of another site reaches another ledger.
@@ -154,7 +154,7 @@ func (x *exchange) declareZones() error {
 	if err != nil {
 		return err
 	}
-	return x.commitRosterChange(site.Site, &ledger.Request{Operation: &ledger.DeclareZones{Zones: list.Zones}},
+	return x.commitRosterChange(site.Site, &protocol.Request{Operation: &protocol.DeclareZones{Zones: list.Zones}},
 		func(rosters []*roster.Roster) bool {
 			return roster.FindSite(site.Site, rosters).CheckZonesDeclared(list.Zones) == nil
 		})

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
@@ -20,7 +20,7 @@ func (x *exchange) getStatus() error {
 		return err
 	}
 	startedAt := time.Now()
-	response, err := x.callLedger(id.Sender.Site(), &ledger.Request{Operation: &ledger.StatusQuery{ID: id, IdempotencyKey: key}}, ledgerTimeout)
+	response, err := x.callLedger(id.Sender.Site(), &protocol.Request{Operation: &protocol.StatusQuery{ID: id, IdempotencyKey: key}}, ledgerTimeout)
 	if err != nil {
 		return err
 	}
@@ -31,8 +31,8 @@ func (x *exchange) getStatus() error {
 	return writeWaitResult(x, convertStatus(x.waitForOutcome(status, level, *wait-time.Since(startedAt)), level))
 }
 
-func (x *exchange) readStatus(id message.ID, timeout time.Duration) (*ledger.Status, error) {
-	response, err := x.callLedger(id.Sender.Site(), &ledger.Request{Operation: &ledger.StatusQuery{ID: id}}, timeout)
+func (x *exchange) readStatus(id message.ID, timeout time.Duration) (*protocol.Status, error) {
+	response, err := x.callLedger(id.Sender.Site(), &protocol.Request{Operation: &protocol.StatusQuery{ID: id}}, timeout)
 	if err != nil {
 		return nil, err
 	}
@@ -41,16 +41,16 @@ func (x *exchange) readStatus(id message.ID, timeout time.Duration) (*ledger.Sta
 
 // waitForOutcome returns the latest status that it could obtain. If the ledger
 // does not answer, that status is pending, which no caller can take for success.
-func (x *exchange) waitForOutcome(status *ledger.Status, level ledger.Level, wait time.Duration) *ledger.Status {
-	isPending := func() bool { return status.GetOutcome(level) == ledger.OutcomePending }
+func (x *exchange) waitForOutcome(status *protocol.Status, level protocol.Level, wait time.Duration) *protocol.Status {
+	isPending := func() bool { return status.GetOutcome(level) == protocol.OutcomePending }
 	if !isPending() || wait <= 0 {
 		return status
 	}
 	ctx, cancel := context.WithTimeout(x.request.Context(), wait)
 	defer cancel()
 	for {
-		request := &ledger.Request{Operation: &ledger.StatusQuery{ID: status.ID, Watch: true, OutcomeOnly: true}}
-		err := x.watchLedger(ctx, status.ID.Sender.Site(), request, wait, func(response *ledger.Response) bool {
+		request := &protocol.Request{Operation: &protocol.StatusQuery{ID: status.ID, Watch: true, OutcomeOnly: true}}
+		err := x.watchLedger(ctx, status.ID.Sender.Site(), request, wait, func(response *protocol.Response) bool {
 			status = response.Status
 			return isPending()
 		})
@@ -103,14 +103,14 @@ func (x *exchange) streamStatus() error {
 	if err != nil {
 		return err
 	}
-	request := &ledger.Request{Operation: &ledger.StatusQuery{ID: id, Watch: true, OutcomeOnly: isOutcomeOnly}}
-	return stream.finishStream(x.watchLedger(stream.startWatch(), id.Sender.Site(), request, ledgerTimeout, func(response *ledger.Response) bool {
+	request := &protocol.Request{Operation: &protocol.StatusQuery{ID: id, Watch: true, OutcomeOnly: isOutcomeOnly}}
+	return stream.finishStream(x.watchLedger(stream.startWatch(), id.Sender.Site(), request, ledgerTimeout, func(response *protocol.Response) bool {
 		appendEvent(stream, client.EventStatus, convertStatus(response.Status, level))
-		return response.Status.GetOutcome(level) == ledger.OutcomePending && stream.flushEvents()
+		return response.Status.GetOutcome(level) == protocol.OutcomePending && stream.flushEvents()
 	}))
 }
 
-func convertStatus(status *ledger.Status, level ledger.Level) *client.Status {
+func convertStatus(status *protocol.Status, level protocol.Level) *client.Status {
 	result := &client.Status{
 		ID:              status.ID.String(),
 		Sender:          string(status.ID.Sender),
@@ -152,6 +152,6 @@ func convertStatus(status *ledger.Status, level ledger.Level) *client.Status {
 	return result
 }
 
-func convertCounts(counts ledger.Counts) client.Counts {
+func convertCounts(counts protocol.Counts) client.Counts {
 	return client.Counts{Total: counts.Total, Delivered: counts.Delivered, Pending: counts.Pending, Refused: counts.Refused, Applied: counts.Applied}
 }

@@ -8,7 +8,7 @@ import (
 	"sync"
 
 	"github.com/kernwick/kernwick/client"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/ledger/ticket"
 	"github.com/kernwick/kernwick/internal/model/history"
 )
@@ -69,7 +69,7 @@ func parseSiteTicket(site, parameter, text string) (ticket.Ticket, error) {
 }
 
 // attachTicket gives a change the request's ticket of site.
-func (x *exchange) attachTicket(site string, change *ledger.Request) error {
+func (x *exchange) attachTicket(site string, change *protocol.Request) error {
 	if !change.Ticket.IsZero() || !x.tickets.isStated && !change.RequiresTicket() {
 		return nil
 	}
@@ -90,13 +90,13 @@ func (x *exchange) requireTickets(sites ...string) error {
 			return err
 		}
 	}
-	problem := x.convertLedgerError(ledger.NewTicketRequiredError(sites[missing]))
+	problem := x.convertLedgerError(protocol.NewTicketRequiredError(sites[missing]))
 	problem.Ticket = strings.Join(texts, ",")
 	return problem
 }
 
 func (x *exchange) fetchTicket(site string) (string, error) {
-	response, err := x.callLedger(site, &ledger.Request{Operation: &ledger.TicketQuery{}}, ledgerTimeout)
+	response, err := x.callLedger(site, &protocol.Request{Operation: &protocol.TicketQuery{}}, ledgerTimeout)
 	if err != nil {
 		return "", err
 	}

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
-	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/ledger/charter"
 	"github.com/kernwick/kernwick/internal/ledger/consensus"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/ledger/router"
 	"github.com/kernwick/kernwick/internal/model/history"
 )
@@ -27,21 +27,21 @@ func (x *exchange) runTransferStep() error {
 	if err != nil {
 		return err
 	}
-	request, err := ledger.DecodeRequest(body.Data)
+	request, err := protocol.DecodeRequest(body.Data)
 	if err == nil {
-		if step, isTransfer := request.Operation.(*ledger.Transfer); isTransfer {
+		if step, isTransfer := request.Operation.(*protocol.Transfer); isTransfer {
 			return x.forwardTransferStep(site.Site, step)
 		}
 	}
 	return newProblem(http.StatusBadRequest, "data", "", "is not a step of this release; use the kernwick command of the gateway's release")
 }
 
-func (x *exchange) forwardTransferStep(site string, step *ledger.Transfer) error {
-	response, err := x.callLedger(site, &ledger.Request{Operation: step}, router.TransferStepTimeout+time.Second)
+func (x *exchange) forwardTransferStep(site string, step *protocol.Transfer) error {
+	response, err := x.callLedger(site, &protocol.Request{Operation: step}, router.TransferStepTimeout+time.Second)
 	if err != nil {
 		return err
 	}
-	return writeJSON(x, http.StatusOK, client.TransferStep{Data: ledger.EncodeResponse(response)})
+	return writeJSON(x, http.StatusOK, client.TransferStep{Data: protocol.EncodeResponse(response)})
 }
 
 // parseImport turns a recovery into a restore or an upgrade, if the parameters import and upgrade say so.

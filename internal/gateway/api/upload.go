@@ -12,14 +12,14 @@ import (
 
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/base/parallelism"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
 const (
 	// minPoolBytes keeps concurrent uploads possible under a low payload limit.
 	minPoolBytes = 16 << 20
-	// smallBodyReserveBytes is the part of each pool that only bodies up to ledger.MaxInlinePayload may use.
+	// smallBodyReserveBytes is the part of each pool that only bodies up to protocol.MaxInlinePayload may use.
 	smallBodyReserveBytes = 8 << 20
 	// mediumBodyReserveBytes keeps one slow upload of the maximum size from excluding bodies up to maxMediumBodyBytes.
 	mediumBodyReserveBytes = 4 << 20
@@ -58,7 +58,7 @@ func (b *uploadBudget) resizeReservation(pool pool, oldSize, newSize, capacity i
 	if newSize <= maxMediumBodyBytes {
 		capacity += mediumBodyReserveBytes
 	}
-	if newSize <= ledger.MaxInlinePayload {
+	if newSize <= protocol.MaxInlinePayload {
 		capacity += smallBodyReserveBytes
 	}
 	b.mutex.Lock()
@@ -155,7 +155,7 @@ func (u *upload) readUnknownSize() error {
 	// One byte beyond the limit tells a body of the maximum size from a larger one.
 	for int64(len(u.body)) <= u.limit {
 		if len(u.body) == cap(u.body) {
-			if err := u.growBody(min(max(2*int64(len(u.body)), ledger.MaxInlinePayload), u.limit+1)); err != nil {
+			if err := u.growBody(min(max(2*int64(len(u.body)), protocol.MaxInlinePayload), u.limit+1)); err != nil {
 				return err
 			}
 		}

@@ -6,24 +6,24 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
 const (
 	// maxUsualAge is the age of a response above which a new watch measures the delay again.
-	maxUsualAge = 2 * ledger.ClearanceHeartbeatInterval
+	maxUsualAge = 2 * protocol.ClearanceHeartbeatInterval
 	// maxAgeGrowth is how much older than the first a response of a distant ledger may be.
 	maxAgeGrowth = 50 * time.Millisecond
 	// maxClearanceDelay is the longest delay after which a response is still valid until the next one.
-	maxClearanceDelay = ledger.MaxClearanceValidity - ledger.ClearanceHeartbeatInterval - maxAgeGrowth
+	maxClearanceDelay = protocol.MaxClearanceValidity - protocol.ClearanceHeartbeatInterval - maxAgeGrowth
 
-	causeLedgerDistant = ledger.Cause(client.CauseLedgerDistant)
+	causeLedgerDistant = protocol.Cause(client.CauseLedgerDistant)
 )
 
 // watchValidResponses watches a clearance or a zone list, and passes responses whose ValidFor counts from validFrom.
 // A handler must not use a later reading of the clock instead, since the process may be paused at any time.
 func (x *exchange) watchValidResponses(
-	ctx context.Context, site string, request ledger.Request, handle func(response *ledger.Response, validFrom time.Time) (keepGoing bool),
+	ctx context.Context, site string, request protocol.Request, handle func(response *protocol.Response, validFrom time.Time) (keepGoing bool),
 ) error {
 	source := func(ctx context.Context, handle func(timedResponse) bool) error {
 		return x.watchTimedResponses(ctx, site, request, handle)
@@ -39,11 +39,11 @@ func (x *exchange) watchValidResponses(
 // The leader made each response no earlier than its Elapsed after the request was sent, which bounds
 // its age whatever has delayed it. A response that is older than usual is discarded, and a new watch
 // starts. A long first delay counts only if it recurs, since an election causes one too.
-func (x *exchange) watchTimedResponses(ctx context.Context, site string, request ledger.Request, handle func(timedResponse) (keepGoing bool)) error {
+func (x *exchange) watchTimedResponses(ctx context.Context, site string, request protocol.Request, handle func(timedResponse) (keepGoing bool)) error {
 	var firstAge time.Duration
 	for {
 		sentAt, isFirst, shouldRestart := time.Now(), true, false
-		err := x.watchLedger(ctx, site, new(request), ledgerTimeout, func(response *ledger.Response) bool {
+		err := x.watchLedger(ctx, site, new(request), ledgerTimeout, func(response *protocol.Response) bool {
 			now := time.Now()
 			age := max(now.Sub(sentAt)-response.Elapsed, 0)
 			if isFirst {
@@ -65,7 +65,7 @@ func (x *exchange) watchTimedResponses(ctx context.Context, site string, request
 }
 
 // deductAge copies what it changes, because a ledger on this gateway retains the response.
-func deductAge(response ledger.Response, age time.Duration) *ledger.Response {
+func deductAge(response protocol.Response, age time.Duration) *protocol.Response {
 	if response.Clearance != nil {
 		response.Clearance = new(*response.Clearance)
 		shortenClearance(response.Clearance, age)
@@ -81,7 +81,7 @@ func deductAge(response ledger.Response, age time.Duration) *ledger.Response {
 	return &response
 }
 
-func shortenClearance(clearance *ledger.Clearance, age time.Duration) {
+func shortenClearance(clearance *protocol.Clearance, age time.Duration) {
 	clearance.ValidFor = max(clearance.ValidFor-age, 0)
 	if clearance.Clear && age > maxClearanceDelay {
 		clearance.Clear, clearance.Cause = false, causeLedgerDistant

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
-	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/ledger/charter"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
@@ -21,7 +21,7 @@ const (
 	reconfigurationPollInterval = 50 * time.Millisecond
 )
 
-func convertVoters(voters []ledger.VoterHealth) (converted []client.Voter) {
+func convertVoters(voters []protocol.VoterHealth) (converted []client.Voter) {
 	for _, voter := range voters {
 		converted = append(converted, client.Voter{
 			Name: voter.Name, Reachable: voter.Reachable, Lag: voter.Lag, Recovering: voter.Recovering, StorageFailed: voter.StorageFailed,
@@ -65,12 +65,12 @@ func (x *exchange) setVoters() error {
 	if err != nil {
 		return err
 	}
-	if _, err := x.callLedger(site.Site, &ledger.Request{Operation: &ledger.SetVoters{Names: list.Voters}}, ledgerTimeout); err != nil {
+	if _, err := x.callLedger(site.Site, &protocol.Request{Operation: &protocol.SetVoters{Names: list.Voters}}, ledgerTimeout); err != nil {
 		return err
 	}
 	startedAt, progressAt, previousBytes := time.Now(), time.Now(), uint64(0)
 	for ; ; time.Sleep(reconfigurationPollInterval) {
-		response, err := x.callLedger(site.Site, &ledger.Request{Operation: &ledger.HealthQuery{}}, ledgerTimeout)
+		response, err := x.callLedger(site.Site, &protocol.Request{Operation: &protocol.HealthQuery{}}, ledgerTimeout)
 		if err != nil {
 			return err
 		}
@@ -91,7 +91,7 @@ func (x *exchange) setVoters() error {
 }
 
 // listPendingReasons says why names are not the complete and only voters yet, and how many bytes they lack.
-func listPendingReasons(voters []ledger.VoterHealth, names []string) (obstacles []string, missingBytes uint64) {
+func listPendingReasons(voters []protocol.VoterHealth, names []string) (obstacles []string, missingBytes uint64) {
 	for _, voter := range voters {
 		switch {
 		case !slices.Contains(names, voter.Name):
@@ -104,7 +104,7 @@ func listPendingReasons(voters []ledger.VoterHealth, names []string) (obstacles 
 		}
 	}
 	for _, name := range names {
-		if !slices.ContainsFunc(voters, func(voter ledger.VoterHealth) bool { return voter.Name == name && !voter.Leaving }) {
+		if !slices.ContainsFunc(voters, func(voter protocol.VoterHealth) bool { return voter.Name == name && !voter.Leaving }) {
 			obstacles = append(obstacles, "a later change drops "+name)
 		}
 	}

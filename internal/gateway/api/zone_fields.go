@@ -2,11 +2,11 @@ package api
 
 import (
 	"github.com/kernwick/kernwick/client"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
 // addZoneFields sets the fields that only the clearance of a zone has, and returns result.
-func addZoneFields(result *client.Clearance, clearance *ledger.Clearance) *client.Clearance {
+func addZoneFields(result *client.Clearance, clearance *protocol.Clearance) *client.Clearance {
 	result.Zone = clearance.Zone
 	for _, robot := range clearance.Stopped {
 		result.Stopped = append(result.Stopped, client.Blocker{Name: robot.Name, Cause: string(robot.Cause)})

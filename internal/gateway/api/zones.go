@@ -8,7 +8,7 @@ import (
 
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/gateway/token"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
@@ -19,12 +19,12 @@ func (x *exchange) getZoneSite() (string, error) {
 	return x.request.PathValue("site"), cmp.Or(err, x.query.err)
 }
 
-func (x *exchange) parseZoneClearanceQuery() ledger.ClearanceQuery {
-	return ledger.ClearanceQuery{Zone: x.request.PathValue("zone"), Level: x.query.getLevel()}
+func (x *exchange) parseZoneClearanceQuery() protocol.ClearanceQuery {
+	return protocol.ClearanceQuery{Zone: x.request.PathValue("zone"), Level: x.query.getLevel()}
 }
 
 // commitZoneChange reads the body into payload, which is a field of request, and sends request to the site in the path.
-func (x *exchange) commitZoneChange(request *ledger.Request, payload *ledger.ZonePayload) (*ledger.Response, error) {
+func (x *exchange) commitZoneChange(request *protocol.Request, payload *protocol.ZonePayload) (*protocol.Response, error) {
 	site, err := x.getZoneSite()
 	if err != nil {
 		return nil, err
@@ -35,7 +35,7 @@ func (x *exchange) commitZoneChange(request *ledger.Request, payload *ledger.Zon
 	}
 	defer release()
 	if len(body) > 0 {
-		*payload = ledger.ZonePayload{ContentType: x.getPayloadContentType(), Data: body}
+		*payload = protocol.ZonePayload{ContentType: x.getPayloadContentType(), Data: body}
 	}
 	response, err := x.callLedger(site, request, ledgerTimeout)
 	// The ledger has no code for a closure that belongs to another token.
@@ -47,10 +47,10 @@ func (x *exchange) commitZoneChange(request *ledger.Request, payload *ledger.Zon
 
 func (x *exchange) closeZone() error {
 	wait, query := x.query.getWait(), x.parseZoneClearanceQuery()
-	closure := &ledger.CloseZone{
+	closure := &protocol.CloseZone{
 		Zone: query.Zone, Holder: x.request.PathValue("holder"), Reason: x.query.values.Get("reason"), IsAdministrator: x.claims.AllowsAction(token.Admin),
 	}
-	response, err := x.commitZoneChange(&ledger.Request{Operation: closure}, &closure.Payload)
+	response, err := x.commitZoneChange(&protocol.Request{Operation: closure}, &closure.Payload)
 	if err != nil {
 		return err
 	}
@@ -64,7 +64,7 @@ func (x *exchange) closeZone() error {
 
 // readHolderClearance never fails, because the closure is committed and the caller needs its ID. The zone is
 // not clear for a closure that has been released or replaced meanwhile, since the other holders may reopen it at any time.
-func (x *exchange) readHolderClearance(query ledger.ClearanceQuery, wait *time.Duration) *client.Clearance {
+func (x *exchange) readHolderClearance(query protocol.ClearanceQuery, wait *time.Duration) *client.Clearance {
 	clearance, err := x.readClearance(query, wait)
 	if err != nil {
 		return newSilentClearance(query.Zone)
@@ -73,12 +73,12 @@ func (x *exchange) readHolderClearance(query ledger.ClearanceQuery, wait *time.D
 }
 
 func (x *exchange) releaseZone() error {
-	release := &ledger.ReleaseZone{
+	release := &protocol.ReleaseZone{
 		Zone: x.request.PathValue("zone"), Holder: x.request.PathValue("holder"), ClosureID: x.query.getText("closure_id"),
 		IsAdministrator: x.claims.AllowsAction(token.Admin),
 	}
 	x.query.requireParameters("closure_id")
-	if _, err := x.commitZoneChange(&ledger.Request{Operation: release}, &release.Payload); err != nil {
+	if _, err := x.commitZoneChange(&protocol.Request{Operation: release}, &release.Payload); err != nil {
 		return err
 	}
 	return writeJSON(x, http.StatusOK, struct{}{})
@@ -105,12 +105,12 @@ func (x *exchange) streamZoneClearance() error {
 }
 
 func (x *exchange) listZones() error {
-	query := &ledger.ZonesQuery{Level: x.query.getLevel(), AcceptsPackedList: true}
+	query := &protocol.ZonesQuery{Level: x.query.getLevel(), AcceptsPackedList: true}
 	site, err := x.getZoneSite()
 	if err != nil {
 		return err
 	}
-	response, err := x.callLedger(site, &ledger.Request{Operation: query}, ledgerTimeout)
+	response, err := x.callLedger(site, &protocol.Request{Operation: query}, ledgerTimeout)
 	if err != nil {
 		return err
 	}
@@ -118,16 +118,16 @@ func (x *exchange) listZones() error {
 }
 
 func (x *exchange) streamZones() error {
-	query := &ledger.ZonesQuery{Level: x.query.getLevel(), Watch: true, AcceptsPackedList: true}
+	query := &protocol.ZonesQuery{Level: x.query.getLevel(), Watch: true, AcceptsPackedList: true}
 	site, err := x.getZoneSite()
 	if err != nil {
 		return err
 	}
 	stream := newEventStream(x)
-	return stream.finishStream(x.watchValidResponses(stream.startWatch(), site, ledger.Request{Operation: query}, stream.sendZones))
+	return stream.finishStream(x.watchValidResponses(stream.startWatch(), site, protocol.Request{Operation: query}, stream.sendZones))
 }
 
-func (s *eventStream) sendZones(response *ledger.Response, validFrom time.Time) (keepGoing bool) {
+func (s *eventStream) sendZones(response *protocol.Response, validFrom time.Time) (keepGoing bool) {
 	event, name := convertZones(response.Zones), client.EventZones
 	event.ValidForMillis, event.ElapsedMillis = response.Zones.ValidFor.Milliseconds(), s.getElapsedMillis(validFrom)
 	event.History = s.answerTicket.formatHistory()
@@ -138,7 +138,7 @@ func (s *eventStream) sendZones(response *ledger.Response, validFrom time.Time) 
 	return s.flushRenewal(response.Zones.ValidFor)
 }
 
-func convertZones(list *ledger.ZoneList) *client.ZoneStates {
+func convertZones(list *protocol.ZoneList) *client.ZoneStates {
 	result := &client.ZoneStates{Zones: make([]client.ZoneState, len(list.Zones))}
 	for i := range list.Zones {
 		result.Zones[i] = client.ZoneState{Clearance: *convertClearance(&list.Zones[i]), Closed: len(list.Zones[i].Holders) > 0}

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/gateway/token"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/roster"
@@ -44,7 +44,7 @@ type Issuer struct {
 	Authority Authority
 	// Rosters must include the member's site. A gateway needs every site.
 	Rosters []*roster.Roster
-	Limits  ledger.Limits
+	Limits  protocol.Limits
 	// NotAfter is when certificates expire.
 	NotAfter time.Time
 	// NotAfterBySite overrides NotAfter.

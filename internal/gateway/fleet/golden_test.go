@@ -14,7 +14,7 @@ import (
 	"github.com/google/go-cmp/cmp/cmpopts"
 
 	"github.com/kernwick/kernwick/internal/gateway/token"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/model/wire"
@@ -57,7 +57,7 @@ func TestGoldenNodeDirectoriesLoadWhole(t *testing.T) {
 	expectedNodes := []config.Node{{
 		Listen: wildcardAddress, API: config.API{Listen: wildcardAddress}, Rosters: []*roster.Roster{site},
 		Capabilities: identity.Capabilities{MaxFormat: 2, BufferBytes: 16 << 20, BytesPerSecond: 125_000_000, DatagramBytes: 1452},
-		Limits: ledger.Limits{
+		Limits: protocol.Limits{
 			MaxPayloadBytes: 1 << 20, MaxRetainedBytes: 2 << 30, MaxMessageCount: 3000, MaxMessageMemoryBytes: 64 << 20, SafetyReservePercent: 20,
 			MaxSenderCount: 50, MaxRetention: 48 * time.Hour, History: time.Minute, MaxWatchCount: 700, RobotClasses: []string{"robot", "scanner"},
 			AuditRetention: 240 * time.Hour, MaxAuditBytes: 1 << 30,

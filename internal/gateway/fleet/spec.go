@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/yamlfile"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/roster"
@@ -29,7 +29,7 @@ type Spec struct {
 	// PositionsNeverLapse is for test fleets without a position feed.
 	PositionsNeverLapse bool
 	// Limits applies to every gateway.
-	Limits ledger.Limits
+	Limits protocol.Limits
 	// CertificateLifetime is DefaultCertificateLifetime if it is zero.
 	CertificateLifetime time.Duration
 	// Notes describes what LoadSpec ignored, for the user.

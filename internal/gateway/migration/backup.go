@@ -5,13 +5,13 @@ import (
 	"io"
 	"slices"
 
-	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/ledger/export"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
 // WriteBackup writes the export of a running site, with everything that was committed before the call.
 func (s *Session) WriteBackup(leader string, voters []string, output io.Writer) (*export.Summary, error) {
-	if _, err := s.runJobs([]string{leader}, ledger.Transfer{Action: ledger.TransferCapture}); err != nil {
+	if _, err := s.runJobs([]string{leader}, protocol.Transfer{Action: protocol.TransferCapture}); err != nil {
 		return nil, err
 	}
 	writer, summary := export.NewWriter(output), &export.Summary{}

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/ledger/export"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
 // maxBatchLength bounds the payloads or parts of one step.
@@ -39,7 +39,7 @@ func (s *Session) fetchPayloads(
 // selectBatch returns the first payloads, of which one step can read at least a part.
 func selectBatch(payloads []export.PayloadReference) []export.PayloadReference {
 	count := 1
-	for totalBytes := 0; count < min(len(payloads), maxBatchLength) && totalBytes < ledger.MaxTransferBytes; count++ {
+	for totalBytes := 0; count < min(len(payloads), maxBatchLength) && totalBytes < protocol.MaxTransferBytes; count++ {
 		totalBytes += int(payloads[count].Size)
 	}
 	return payloads[:count]
@@ -48,7 +48,7 @@ func selectBatch(payloads []export.PayloadReference) []export.PayloadReference {
 // readParts moves the source that has answered to the front. It fails only if a silent source may have the payload.
 func (s *Session) readParts(sources []string, batch []export.PayloadReference, offset uint32) (_ []export.PayloadPart, err error) {
 	for i, source := range sources {
-		result, readErr := s.sendStep(source, ledger.Transfer{Action: ledger.TransferReadPayloads, Payloads: batch, Offset: uint64(offset)})
+		result, readErr := s.sendStep(source, protocol.Transfer{Action: protocol.TransferReadPayloads, Payloads: batch, Offset: uint64(offset)})
 		if readErr != nil {
 			err = fmt.Errorf("no voter that answers has the payload with sha256 %x: %w", batch[0].Digest, readErr)
 		} else if len(result.Parts) > 0 {
@@ -65,11 +65,11 @@ func (s *Session) completePayloads(voters []string) (lost []export.PayloadRefere
 	for _, voter := range voters {
 		others := slices.DeleteFunc(slices.Clone(voters), func(name string) bool { return name == voter })
 		writeParts := func(parts []export.PayloadPart) error {
-			return s.sendToAll([]string{voter}, ledger.Transfer{Action: ledger.TransferWritePayloads, Parts: parts})
+			return s.sendToAll([]string{voter}, protocol.Transfer{Action: protocol.TransferWritePayloads, Parts: parts})
 		}
 		// What the last voter still lacks, every voter lacks.
 		lost = nil
-		for step := (ledger.Transfer{Action: ledger.TransferListLacked}); ; {
+		for step := (protocol.Transfer{Action: protocol.TransferListLacked}); ; {
 			result, err := s.sendStep(voter, step)
 			if err == nil && len(result.Lacked) > 0 {
 				if _, err = s.fetchPayloads(others, result.Lacked, writeParts); err == nil {

@@ -9,8 +9,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/ledger/export"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/history"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
@@ -31,7 +31,7 @@ func GetMinHistory(summary *export.Summary) history.Number {
 
 // PrepareRestore imports a backup on each of voters, which are those that the charter will have.
 func (s *Session) PrepareRestore(voters []string, input io.Reader) (*Prepared, error) {
-	described := map[string]*ledger.TransferVoter{}
+	described := map[string]*protocol.TransferVoter{}
 	for _, name := range voters {
 		voter, err := s.describeVoter(name)
 		if err != nil {
@@ -43,10 +43,10 @@ func (s *Session) PrepareRestore(voters []string, input io.Reader) (*Prepared, e
 }
 
 // importExport sends the state as a file, and the payloads straight to the voters' stores.
-func (s *Session) importExport(described map[string]*ledger.TransferVoter, input io.Reader) (*Prepared, error) {
+func (s *Session) importExport(described map[string]*protocol.TransferVoter, input io.Reader) (*Prepared, error) {
 	voters := slices.Sorted(maps.Keys(described))
 	s.Report("importing on %d voters", len(voters))
-	upload := bufio.NewWriterSize(&exportUploader{session: s, voters: voters}, ledger.MaxTransferBytes)
+	upload := bufio.NewWriterSize(&exportUploader{session: s, voters: voters}, protocol.MaxTransferBytes)
 	writer, summary, batch := export.NewWriter(upload), &export.Summary{}, partBatch{session: s, voters: voters}
 	finishUpload := sync.OnceValue(func() error { return cmp.Or(writer.Finish(), upload.Flush()) })
 	for record, err := range export.ReadRecords(input) {
@@ -68,7 +68,7 @@ func (s *Session) importExport(described map[string]*ledger.TransferVoter, input
 	if err := cmp.Or(finishUpload(), batch.sendParts()); err != nil {
 		return nil, err
 	}
-	if _, err := s.runJobs(voters, ledger.Transfer{Action: ledger.TransferImport, Settings: combineSettings(described)}); err != nil {
+	if _, err := s.runJobs(voters, protocol.Transfer{Action: protocol.TransferImport, Settings: combineSettings(described)}); err != nil {
 		return nil, err
 	}
 	lost, err := s.completePayloads(voters)
@@ -84,7 +84,7 @@ type partBatch struct {
 }
 
 func (b *partBatch) addPart(part *export.PayloadPart) (err error) {
-	if b.totalBytes+len(part.Data) > ledger.MaxTransferBytes || len(b.parts) == maxBatchLength {
+	if b.totalBytes+len(part.Data) > protocol.MaxTransferBytes || len(b.parts) == maxBatchLength {
 		err = b.sendParts()
 	}
 	b.parts, b.totalBytes = append(b.parts, *part), b.totalBytes+len(part.Data)
@@ -96,5 +96,5 @@ func (b *partBatch) sendParts() error {
 	if b.parts, b.totalBytes = nil, 0; len(parts) == 0 {
 		return nil
 	}
-	return b.session.sendToAll(b.voters, ledger.Transfer{Action: ledger.TransferWritePayloads, Parts: parts})
+	return b.session.sendToAll(b.voters, protocol.Transfer{Action: protocol.TransferWritePayloads, Parts: parts})
 }

@@ -1,5 +1,5 @@
 // Package migration moves a site's ledger between an export and its voters: out of a running site, out of the logs of
-// an earlier release, and into the log with which a later history begins. It drives the steps of ledger.Transfer from
+// an earlier release, and into the log with which a later history begins. It drives the steps of protocol.Transfer from
 // the operator's machine, and begins no history itself, so an interruption at any step changes nothing.
 package migration
 
@@ -11,7 +11,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
 const (
@@ -27,7 +27,7 @@ type Session struct {
 	// ID is random and not 0.
 	ID uint64
 	// SendStep carries out a step, and repeats it after a transient failure.
-	SendStep func(*ledger.Transfer) (*ledger.TransferResult, error)
+	SendStep func(*protocol.Transfer) (*protocol.TransferResult, error)
 	Sleep    func(time.Duration)
 	// Report gets a sentence for the operator at each stage.
 	Report func(format string, arguments ...any)
@@ -37,35 +37,35 @@ type Session struct {
 	stepCount int
 }
 
-func (s *Session) sendStep(gateway string, step ledger.Transfer) (*ledger.TransferResult, error) {
+func (s *Session) sendStep(gateway string, step protocol.Transfer) (*protocol.TransferResult, error) {
 	if s.stepCount++; s.stepCount%keepAliveStepCount == 0 {
-		s.notifyGateways(ledger.TransferKeepAlive)
+		s.notifyGateways(protocol.TransferKeepAlive)
 	}
 	step.Gateway, step.ID = gateway, s.ID
 	result, err := s.SendStep(&step)
-	if err == nil && step.Action != ledger.TransferDescribe && !slices.Contains(s.gateways, gateway) {
+	if err == nil && step.Action != protocol.TransferDescribe && !slices.Contains(s.gateways, gateway) {
 		s.gateways = append(s.gateways, gateway)
 	}
 	return result, err
 }
 
 // notifyGateways forgets a gateway that fails. If the session needs it, the next step that does so reports that.
-func (s *Session) notifyGateways(action ledger.TransferAction) {
+func (s *Session) notifyGateways(action protocol.TransferAction) {
 	s.gateways = slices.DeleteFunc(s.gateways, func(gateway string) bool {
-		_, err := s.SendStep(&ledger.Transfer{Gateway: gateway, Action: action, ID: s.ID})
+		_, err := s.SendStep(&protocol.Transfer{Gateway: gateway, Action: action, ID: s.ID})
 		return err != nil
 	})
 }
 
 // Close has the gateways delete what no charter has adopted. Without it they do so after a timeout.
 func (s *Session) Close() {
-	s.notifyGateways(ledger.TransferClose)
+	s.notifyGateways(protocol.TransferClose)
 	s.gateways = nil
 }
 
 // runJobs starts the job of step on each of gateways, and returns their results once all have finished.
-func (s *Session) runJobs(gateways []string, step ledger.Transfer) (map[string]*ledger.TransferResult, error) {
-	results := map[string]*ledger.TransferResult{}
+func (s *Session) runJobs(gateways []string, step protocol.Transfer) (map[string]*protocol.TransferResult, error) {
+	results := map[string]*protocol.TransferResult{}
 	for ; ; s.Sleep(pollInterval) {
 		for _, gateway := range gateways {
 			if results[gateway] != nil {
@@ -85,8 +85,8 @@ func (s *Session) runJobs(gateways []string, step ledger.Transfer) (map[string]*
 	}
 }
 
-func (s *Session) describeVoter(name string) (*ledger.TransferVoter, error) {
-	result, err := s.sendStep(name, ledger.Transfer{Action: ledger.TransferDescribe})
+func (s *Session) describeVoter(name string) (*protocol.TransferVoter, error) {
+	result, err := s.sendStep(name, protocol.Transfer{Action: protocol.TransferDescribe})
 	if err != nil {
 		return nil, err
 	} else if result.Voter == nil {
@@ -96,7 +96,7 @@ func (s *Session) describeVoter(name string) (*ledger.TransferVoter, error) {
 }
 
 // combineSettings returns every robot class, the longest history and the smallest cache of voters.
-func combineSettings(voters map[string]*ledger.TransferVoter) (combined ledger.TransferSettings) {
+func combineSettings(voters map[string]*protocol.TransferVoter) (combined protocol.TransferSettings) {
 	for _, voter := range voters {
 		own := &voter.Settings
 		combined.RobotClasses = append(combined.RobotClasses, own.RobotClasses...)
@@ -117,7 +117,7 @@ type exportReader struct {
 
 func (r *exportReader) Read(buffer []byte) (int, error) {
 	if len(r.unread) == 0 {
-		result, err := r.session.sendStep(r.gateway, ledger.Transfer{Action: ledger.TransferRead, Offset: r.offset})
+		result, err := r.session.sendStep(r.gateway, protocol.Transfer{Action: protocol.TransferRead, Offset: r.offset})
 		if err != nil {
 			return 0, err
 		} else if len(result.Data) == 0 {
@@ -138,8 +138,8 @@ type exportUploader struct {
 }
 
 func (u *exportUploader) Write(data []byte) (int, error) {
-	for part := range slices.Chunk(data, ledger.MaxTransferBytes) {
-		if err := u.session.sendToAll(u.voters, ledger.Transfer{Action: ledger.TransferWrite, Offset: u.offset, Data: part}); err != nil {
+	for part := range slices.Chunk(data, protocol.MaxTransferBytes) {
+		if err := u.session.sendToAll(u.voters, protocol.Transfer{Action: protocol.TransferWrite, Offset: u.offset, Data: part}); err != nil {
 			return 0, err
 		}
 		u.offset += uint64(len(part))
@@ -147,7 +147,7 @@ func (u *exportUploader) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-func (s *Session) sendToAll(gateways []string, step ledger.Transfer) (err error) {
+func (s *Session) sendToAll(gateways []string, step protocol.Transfer) (err error) {
 	for i := 0; i < len(gateways) && err == nil; i++ {
 		_, err = s.sendStep(gateways[i], step)
 	}

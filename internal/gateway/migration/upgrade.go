@@ -8,8 +8,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/ledger/export"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/history"
 )
 
@@ -48,13 +48,13 @@ func (l convertedLog) describeState() string {
 type upgrade struct {
 	*Session
 	options UpgradeOptions
-	voters  map[string]*ledger.TransferVoter
+	voters  map[string]*protocol.TransferVoter
 	logs    []convertedLog
 }
 
 // PrepareUpgrade converts the log of every voter, and imports the best one on all of them. voters are those of the roster.
 func (s *Session) PrepareUpgrade(voters []string, options UpgradeOptions) (*Prepared, error) {
-	u := &upgrade{Session: s, options: options, voters: map[string]*ledger.TransferVoter{}}
+	u := &upgrade{Session: s, options: options, voters: map[string]*protocol.TransferVoter{}}
 	// A log can name voters that the roster does not, whose logs can name further ones.
 	for len(voters) > 0 {
 		if err := u.describeVoters(voters); err != nil {
@@ -117,7 +117,7 @@ func (u *upgrade) convertLogs(names []string) error {
 		return nil
 	}
 	u.Report("converting the logs of %s", strings.Join(names, ", "))
-	results, err := u.runJobs(names, ledger.Transfer{Action: ledger.TransferConvert, Settings: combineSettings(u.voters)})
+	results, err := u.runJobs(names, protocol.Transfer{Action: protocol.TransferConvert, Settings: combineSettings(u.voters)})
 	if err != nil {
 		return fmt.Errorf("%w\nif that voter's files are damaged, start it with an empty data directory, and repeat the command", err)
 	}

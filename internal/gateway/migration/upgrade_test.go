@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/ledger/charter"
 	"github.com/kernwick/kernwick/internal/ledger/export"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
 // fakeVoters answers the steps of an upgrade with one converted export for each voter.
@@ -32,13 +32,13 @@ func (v *fakeVoters) encodeExport(voter string) []byte {
 	return file.Bytes()
 }
 
-func (v *fakeVoters) sendStep(step *ledger.Transfer) (*ledger.TransferResult, error) {
+func (v *fakeVoters) sendStep(step *protocol.Transfer) (*protocol.TransferResult, error) {
 	file := v.encodeExport(step.Gateway)
-	result := &ledger.TransferResult{Voter: &ledger.TransferVoter{Report: charter.Report{HasReleasedLog: true}}, Size: uint64(len(file))}
+	result := &protocol.TransferResult{Voter: &protocol.TransferVoter{Report: charter.Report{HasReleasedLog: true}}, Size: uint64(len(file))}
 	switch step.Action {
-	case ledger.TransferRead:
+	case protocol.TransferRead:
 		result.Data = file[step.Offset:]
-	case ledger.TransferWrite:
+	case protocol.TransferWrite:
 		v.uploads[step.Gateway] = append(v.uploads[step.Gateway], step.Data...)
 	default:
 	}
@@ -90,9 +90,9 @@ func TestOperatorChoosesBetweenDivergedVoters(t *testing.T) {
 }
 
 func TestSettingsCombineThoseOfAllVoters(t *testing.T) {
-	combined := combineSettings(map[string]*ledger.TransferVoter{
-		"a": {Settings: ledger.TransferSettings{RobotClasses: []string{"robot"}, History: time.Hour, MessageCacheBytes: 8}},
-		"b": {Settings: ledger.TransferSettings{RobotClasses: []string{"agv", "robot"}, History: time.Minute, MessageCacheBytes: 4}},
+	combined := combineSettings(map[string]*protocol.TransferVoter{
+		"a": {Settings: protocol.TransferSettings{RobotClasses: []string{"robot"}, History: time.Hour, MessageCacheBytes: 8}},
+		"b": {Settings: protocol.TransferSettings{RobotClasses: []string{"agv", "robot"}, History: time.Minute, MessageCacheBytes: 4}},
 	})
 	if strings.Join(combined.RobotClasses, ",") != "agv,robot" || combined.History != time.Hour || combined.MessageCacheBytes != 4 {
 		t.Fatalf("the settings are %+v", combined)

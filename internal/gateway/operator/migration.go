@@ -13,8 +13,8 @@ import (
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/gateway/migration"
-	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/ledger/export"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
@@ -35,12 +35,12 @@ func (o *Operator) openSession(ctx context.Context, site string) *migration.Sess
 	if o.ReportProgress != nil {
 		session.Report = o.ReportProgress
 	}
-	session.SendStep = func(step *ledger.Transfer) (*ledger.TransferResult, error) {
-		answer, err := o.api.RunTransferStep(ctx, site, client.TransferStep{Data: ledger.EncodeRequest(&ledger.Request{Operation: step})})
+	session.SendStep = func(step *protocol.Transfer) (*protocol.TransferResult, error) {
+		answer, err := o.api.RunTransferStep(ctx, site, client.TransferStep{Data: protocol.EncodeRequest(&protocol.Request{Operation: step})})
 		if err != nil {
 			return nil, err
 		}
-		response, err := ledger.DecodeResponse(answer.Data)
+		response, err := protocol.DecodeResponse(answer.Data)
 		if err != nil || response.Transfer == nil {
 			return nil, errors.Join(errors.New("the gateway runs another release than this command"), err)
 		}

@@ -3,17 +3,17 @@ package router
 import (
 	"net/netip"
 
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/wire"
 )
 
 // addObservedAddresses wraps respond, if request is a HealthQuery, so that it fills Health.ObservedAddresses and
 // IncompatibleRelays from this node's links. Both the leader and the calling gateway do that, because no node observes its own address.
-func (r *Router) addObservedAddresses(site string, request *ledger.Request, respond func(*ledger.Response)) func(*ledger.Response) {
-	if _, isHealth := request.Operation.(*ledger.HealthQuery); !isHealth {
+func (r *Router) addObservedAddresses(site string, request *protocol.Request, respond func(*protocol.Response)) func(*protocol.Response) {
+	if _, isHealth := request.Operation.(*protocol.HealthQuery); !isHealth {
 		return respond
 	}
-	return func(response *ledger.Response) {
+	return func(response *protocol.Response) {
 		health, siteRoster := response.Health, r.config.Directory.Get(site)
 		for _, neighbor := range r.peers {
 			certificate, observed := neighbor.link.Peer(), neighbor.link.Address()
@@ -34,7 +34,7 @@ func (r *Router) addObservedAddresses(site string, request *ledger.Request, resp
 	}
 }
 
-func (r *Router) addIncompatibleRelays(site string, health *ledger.Health) {
+func (r *Router) addIncompatibleRelays(site string, health *protocol.Health) {
 	for _, mismatch := range r.config.Pool.ListIncompatiblePeers(r.now) {
 		if mismatch.Site != site {
 			continue

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/storage/payload"
@@ -16,8 +16,8 @@ import (
 type call struct {
 	id      uint64
 	route   *route
-	request ledger.Request
-	respond func(*ledger.Response)
+	request protocol.Request
+	respond func(*protocol.Response)
 	// blob holds a large payload until the leader has pulled it.
 	blob *payload.Blob
 
@@ -38,15 +38,15 @@ func (c *call) isStream() bool { return c.request.IsMessageWatch() }
 // Call sends request to the leader of site until it is answered or cancelled.
 // The responses never have the code NotLeader. A stream of states ends with
 // Unavailable when no leader is reachable, or when its replies lag by health.StreamTimeout.
-func (r *Router) Call(now monotonic.Time, site string, request *ledger.Request, respond func(*ledger.Response)) (cancel func()) {
+func (r *Router) Call(now monotonic.Time, site string, request *protocol.Request, respond func(*protocol.Response)) (cancel func()) {
 	r.now = now
 	if r.config.Directory.Get(site) == nil {
-		return rejectRequest(respond, ledger.NotFound, "site", fmt.Sprintf("site %q does not exist", site))
+		return rejectRequest(respond, protocol.NotFound, "site", fmt.Sprintf("site %q does not exist", site))
 	}
-	if command, isBeginning := request.Operation.(*ledger.BeginHistory); isBeginning {
+	if command, isBeginning := request.Operation.(*protocol.BeginHistory); isBeginning {
 		return r.beginHistory(now, site, request.Caller, command, respond)
 	}
-	if step, isTransfer := request.Operation.(*ledger.Transfer); isTransfer {
+	if step, isTransfer := request.Operation.(*protocol.Transfer); isTransfer {
 		return r.forwardTransfer(now, site, step, respond)
 	}
 	respond = r.addObservedAddresses(site, request, respond)
@@ -54,7 +54,7 @@ func (r *Router) Call(now monotonic.Time, site string, request *ledger.Request, 
 		return r.startSurvey(now, site, respond)
 	}
 	// An audit query needs no leader, so a voter can export while the ledger has no quorum.
-	_, isAudit := request.Operation.(*ledger.AuditQuery)
+	_, isAudit := request.Operation.(*protocol.AuditQuery)
 	if replica := r.FindReplica(site); isAudit && replica != nil && slices.Contains(replica.Voters(), r.config.Self.Name) {
 		return replica.Submit(now, request, respond)
 	}
@@ -64,14 +64,14 @@ func (r *Router) Call(now monotonic.Time, site string, request *ledger.Request, 
 	return r.startCall(now, site, request, respond)
 }
 
-func (r *Router) startCall(now monotonic.Time, site string, request *ledger.Request, respond func(*ledger.Response)) (cancel func()) {
+func (r *Router) startCall(now monotonic.Time, site string, request *protocol.Request, respond func(*protocol.Response)) (cancel func()) {
 	r.lastID++
 	newCall := &call{id: r.lastID, route: r.getRoute(now, site), request: *request, respond: respond, abort: func() {}}
 	if newCall.request.Nonce == 0 {
 		newCall.request.Nonce = r.config.Random.Uint64()
 	}
 	if err := r.storeLargePayload(newCall); err != nil {
-		return rejectRequest(respond, ledger.Unavailable, "", fmt.Sprintf("gateway %s cannot store the payload: %v", r.config.Self.Name, err))
+		return rejectRequest(respond, protocol.Unavailable, "", fmt.Sprintf("gateway %s cannot store the payload: %v", r.config.Self.Name, err))
 	}
 	newCall.route.calls[newCall.id] = newCall
 	if newCall.isStream() {
@@ -79,7 +79,7 @@ func (r *Router) startCall(now monotonic.Time, site string, request *ledger.Requ
 	}
 	if newCall.route.leader != (Leader{}) {
 		r.dispatchCall(now, newCall, newCall.route.leader)
-	} else if _, isResolve := request.Operation.(*ledger.Resolve); isResolve && site != r.config.Self.Site {
+	} else if _, isResolve := request.Operation.(*protocol.Resolve); isResolve && site != r.config.Self.Site {
 		r.dispatchThroughNeighbor(now, newCall)
 	}
 	return func() {
@@ -89,14 +89,14 @@ func (r *Router) startCall(now monotonic.Time, site string, request *ledger.Requ
 	}
 }
 
-func rejectRequest(respond func(*ledger.Response), code ledger.Code, parameter, detail string) (cancel func()) {
-	respond(&ledger.Response{Err: &ledger.Error{Code: code, Parameter: parameter, Detail: detail}})
+func rejectRequest(respond func(*protocol.Response), code protocol.Code, parameter, detail string) (cancel func()) {
+	respond(&protocol.Response{Err: &protocol.Error{Code: code, Parameter: parameter, Detail: detail}})
 	return func() {}
 }
 
 // storeLargePayload moves a payload that does not fit a ledger entry from the request to the payload store.
 func (r *Router) storeLargePayload(newCall *call) error {
-	if newCall.request.AsPublish() == nil || len(newCall.request.AsPublish().Payload) <= ledger.MaxInlinePayload {
+	if newCall.request.AsPublish() == nil || len(newCall.request.AsPublish().Payload) <= protocol.MaxInlinePayload {
 		return nil
 	}
 	payloads := r.config.Payloads
@@ -151,13 +151,13 @@ func (r *Router) dispatchCall(now monotonic.Time, pendingCall *call, leader Lead
 	attempt, site := r.lastID, pendingCall.route.site
 	pendingCall.attempt, pendingCall.leader, pendingCall.isRepeated = attempt, leader, pendingCall.attempt != 0
 	if leader.Replica != nil {
-		pendingCall.abort = r.serveRequest(now, site, &pendingCall.request, nil, func(response *ledger.Response) {
+		pendingCall.abort = r.serveRequest(now, site, &pendingCall.request, nil, func(response *protocol.Response) {
 			r.handleResponse(pendingCall, attempt, response)
 		})
 		return
 	}
 	r.outgoing[attempt] = pendingCall
-	r.sendEnvelope(leader.Link, link.Control, wire.TypeCall, wire.Envelope{Site: site, Call: attempt, Body: ledger.EncodeRequest(&pendingCall.request)})
+	r.sendEnvelope(leader.Link, link.Control, wire.TypeCall, wire.Envelope{Site: site, Call: attempt, Body: protocol.EncodeRequest(&pendingCall.request)})
 	pendingCall.abort = func() { r.sendEnvelope(leader.Link, link.Control, wire.TypeCancel, wire.Envelope{Call: attempt}) }
 }
 
@@ -169,24 +169,24 @@ func (r *Router) handleReply(from *link.Link, reply wire.Envelope) error {
 	if pendingCall.leader.Link != from {
 		return nil
 	}
-	response, err := ledger.DecodeResponse(reply.Body)
+	response, err := protocol.DecodeResponse(reply.Body)
 	if err == nil {
 		r.handleResponse(pendingCall, reply.Call, response)
 	}
 	return err
 }
 
-func (r *Router) handleResponse(pendingCall *call, attempt uint64, response *ledger.Response) {
+func (r *Router) handleResponse(pendingCall *call, attempt uint64, response *protocol.Response) {
 	if pendingCall.attempt != attempt {
 		return
 	}
-	if response.Err != nil && response.Err.Code == ledger.NotLeader {
+	if response.Err != nil && response.Err.Code == protocol.NotLeader {
 		pendingCall.leader, pendingCall.route.needsDispatch = Leader{}, true
 		return
 	}
-	if response.Err != nil && response.Err.Code == ledger.Overloaded && pendingCall.isRepeated {
+	if response.Err != nil && response.Err.Code == protocol.Overloaded && pendingCall.isRepeated {
 		// Overloaded would tell the caller that nothing has changed.
-		response = &ledger.Response{Err: &ledger.Error{Code: ledger.Unavailable, Detail: response.Err.Detail}}
+		response = &protocol.Response{Err: &protocol.Error{Code: protocol.Unavailable, Detail: response.Err.Detail}}
 	}
 	if !response.More {
 		pendingCall.isRejected = response.Err != nil

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
 
@@ -19,7 +19,7 @@ func getQueueingDelay(peerLink *link.Link) time.Duration {
 
 // handleRaftMessage keeps the messages of a leader that sends, but receives nothing, from postponing the election.
 func (h *hostedLedger) handleRaftMessage(now monotonic.Time, from *link.Link, body []byte) error {
-	if len(body) > 0 && body[0] >= ledger.FirstHostMessage {
+	if len(body) > 0 && body[0] >= protocol.FirstHostMessage {
 		return h.handleReclaimMessage(now, from.Peer().Name, body)
 	}
 	err := h.replica.HandleMessage(now, from.Peer().Name, body)

@@ -12,7 +12,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/job"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/roster"
@@ -128,19 +128,19 @@ func (f *fixture) announceLeader(voter *scriptedNode, term uint64) {
 	f.sendMessage(voter, wire.Leadership{Site: testSite, Term: term, IsLeader: true}.Append(nil))
 }
 
-func (f *fixture) sendReply(from *scriptedNode, callID uint64, response ledger.Response) {
-	f.sendMessage(from, wire.Envelope{Call: callID}.AppendPrefix(nil, wire.TypeReply), ledger.EncodeResponse(&response))
+func (f *fixture) sendReply(from *scriptedNode, callID uint64, response protocol.Response) {
+	f.sendMessage(from, wire.Envelope{Call: callID}.AppendPrefix(nil, wire.TypeReply), protocol.EncodeResponse(&response))
 }
 
 // startedCall collects the responses to a call of the router.
 type startedCall struct {
-	responses []*ledger.Response
+	responses []*protocol.Response
 	cancel    func()
 }
 
-func (f *fixture) startCall(operation ledger.Operation) *startedCall {
+func (f *fixture) startCall(operation protocol.Operation) *startedCall {
 	started := &startedCall{}
-	started.cancel = f.router.Call(f.now, testSite, &ledger.Request{Operation: operation}, func(response *ledger.Response) {
+	started.cancel = f.router.Call(f.now, testSite, &protocol.Request{Operation: operation}, func(response *protocol.Response) {
 		started.responses = append(started.responses, response)
 	})
 	f.exchangeMessages()
@@ -148,14 +148,14 @@ func (f *fixture) startCall(operation ledger.Operation) *startedCall {
 }
 
 // requireCall removes and returns the oldest call that receiver has got.
-func (f *fixture) requireCall(receiver *scriptedNode) (callID uint64, request *ledger.Request) {
+func (f *fixture) requireCall(receiver *scriptedNode) (callID uint64, request *protocol.Request) {
 	f.t.Helper()
 	calls := receiver.envelopes[wire.TypeCall]
 	if len(calls) == 0 {
 		f.t.Fatalf("%s has received no call", receiver.Name)
 	}
 	receiver.envelopes[wire.TypeCall] = calls[1:]
-	request, err := ledger.DecodeRequest(calls[0].Body)
+	request, err := protocol.DecodeRequest(calls[0].Body)
 	f.requireSuccess(err)
 	return calls[0].Call, request
 }

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
-	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/ledger/charter"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/history"
 	"github.com/kernwick/kernwick/internal/model/identity"
 )
@@ -30,8 +30,8 @@ type founding struct {
 	router  *Router
 	site    string
 	caller  string
-	command *ledger.BeginHistory
-	respond func(*ledger.Response)
+	command *protocol.BeginHistory
+	respond func(*protocol.Response)
 	// poll is the survey in progress.
 	poll *gatewayPoll
 	// planned is nil until the charter is being sent. From then on, the command continues even if it is cancelled.
@@ -40,7 +40,7 @@ type founding struct {
 	deadline monotonic.Time
 }
 
-func (r *Router) beginHistory(now monotonic.Time, site, caller string, command *ledger.BeginHistory, respond func(*ledger.Response)) (cancel func()) {
+func (r *Router) beginHistory(now monotonic.Time, site, caller string, command *protocol.BeginHistory, respond func(*protocol.Response)) (cancel func()) {
 	if !command.IsDryRun {
 		for _, offered := range command.Rosters {
 			r.config.Directory.Update(offered)
@@ -53,7 +53,7 @@ func (r *Router) beginHistory(now monotonic.Time, site, caller string, command *
 		f.gatherGateways(now)
 	}
 	return func() {
-		f.respond = func(*ledger.Response) {}
+		f.respond = func(*protocol.Response) {}
 		f.poll.cancel()
 	}
 }
@@ -67,7 +67,7 @@ func (f *founding) gatherGateways(startedAt monotonic.Time) {
 			names = append(names, gateway.Name)
 		}
 	}
-	f.poll = r.startPoll(startedAt, f.site, names, &ledger.HealthQuery{IsSurvey: true}, gatherTimeout, func(now monotonic.Time, targets []pollTarget) {
+	f.poll = r.startPoll(startedAt, f.site, names, &protocol.HealthQuery{IsSurvey: true}, gatherTimeout, func(now monotonic.Time, targets []pollTarget) {
 		for _, report := range r.buildSurvey(f.site, targets).Reports {
 			names = append(names, report.LogVoters...)
 		}
@@ -84,7 +84,7 @@ func (f *founding) collectReports(now, startedAt monotonic.Time, names []string)
 			names = append(names, neighbor.link.Peer().Name)
 		}
 	}
-	query := &ledger.HealthQuery{IsSurvey: true, IsForPlan: true, QuorumWindow: now.Sub(startedAt)}
+	query := &protocol.HealthQuery{IsSurvey: true, IsForPlan: true, QuorumWindow: now.Sub(startedAt)}
 	f.poll = r.startPoll(now, f.site, append(names, r.config.Self.Name), query, reportTimeout, f.planCharter)
 }
 
@@ -93,17 +93,17 @@ func (f *founding) planCharter(now monotonic.Time, targets []pollTarget) {
 	planned, err := charter.Plan(r.buildSurvey(f.site, targets), f.command.Request, history.ID(r.config.Random.Uint64()|1))
 	switch {
 	case errors.Is(err, charter.ErrVotersAbsent):
-		rejectRequest(f.respond, ledger.Unavailable, "site", err.Error())
+		rejectRequest(f.respond, protocol.Unavailable, "site", err.Error())
 	case err != nil:
-		rejectRequest(f.respond, ledger.Conflict, "site", err.Error())
+		rejectRequest(f.respond, protocol.Conflict, "site", err.Error())
 	case f.command.IsDryRun:
-		f.respond(&ledger.Response{Charter: planned})
+		f.respond(&protocol.Response{Charter: planned})
 	case slices.ContainsFunc(r.foundings, func(other *founding) bool { return other.site == f.site }):
-		rejectRequest(f.respond, ledger.Unavailable, "site", fmt.Sprintf("another command is beginning a history of site %s", f.site))
+		rejectRequest(f.respond, protocol.Unavailable, "site", fmt.Sprintf("another command is beginning a history of site %s", f.site))
 	default:
-		planned.Caller, planned.Roster = f.caller, ledger.AddMissingSettings(planned.Roster, r.config.Limits)
+		planned.Caller, planned.Roster = f.caller, protocol.AddMissingSettings(planned.Roster, r.config.Limits)
 		f.planned, r.foundings = planned, append(r.foundings, f)
-		r.startPoll(now, f.site, planned.ListVoterNames(), &ledger.AcceptCharter{Charter: *planned}, foundingTimeout, f.checkAcceptances)
+		r.startPoll(now, f.site, planned.ListVoterNames(), &protocol.AcceptCharter{Charter: *planned}, foundingTimeout, f.checkAcceptances)
 	}
 }
 
@@ -126,7 +126,7 @@ func (r *Router) advanceFoundings(now monotonic.Time) {
 		switch {
 		case f.deadline == 0:
 		case history.OfTerm(r.FindLeader(now, f.site).Term) == f.planned.History.Number:
-			f.finish(&ledger.Response{Charter: f.planned})
+			f.finish(&protocol.Response{Charter: f.planned})
 		case now >= f.deadline:
 			f.fail(fmt.Sprintf("its voters have the charter, but no leader after %s", foundingTimeout))
 		}
@@ -136,26 +136,26 @@ func (r *Router) advanceFoundings(now monotonic.Time) {
 func (f *founding) fail(cause string) {
 	detail := fmt.Sprintf("history %d of site %s has not begun: %s; check `kernwick sites`, and repeat the command if the site has no quorum",
 		f.planned.History.Number, f.site, cause)
-	f.finish(&ledger.Response{Err: &ledger.Error{Code: ledger.Unavailable, Parameter: "site", Detail: detail}})
+	f.finish(&protocol.Response{Err: &protocol.Error{Code: protocol.Unavailable, Parameter: "site", Detail: detail}})
 }
 
-func (f *founding) finish(response *ledger.Response) {
+func (f *founding) finish(response *protocol.Response) {
 	f.router.foundings = slices.DeleteFunc(f.router.foundings, func(other *founding) bool { return other == f })
 	f.respond(response)
 }
 
 // acceptCharter passes a charter that was planned for this process to the replica, which it opens if needed.
-func (r *Router) acceptCharter(now monotonic.Time, site string, request *ledger.Request, respond func(*ledger.Response)) (cancel func()) {
-	self := request.Operation.(*ledger.AcceptCharter).Charter.FindVoter(r.config.Self.Name)
+func (r *Router) acceptCharter(now monotonic.Time, site string, request *protocol.Request, respond func(*protocol.Response)) (cancel func()) {
+	self := request.Operation.(*protocol.AcceptCharter).Charter.FindVoter(r.config.Self.Name)
 	if self == nil || self.RunNonce != r.runNonce || r.config.Directory.Get(site) == nil {
-		return rejectRequest(respond, ledger.Conflict, "site", fmt.Sprintf("gateway %s has restarted since the survey", r.config.Self.Name))
+		return rejectRequest(respond, protocol.Conflict, "site", fmt.Sprintf("gateway %s has restarted since the survey", r.config.Self.Name))
 	}
-	if err := r.checkImport(site, request.Operation.(*ledger.AcceptCharter).Charter.ImportID); err != nil {
+	if err := r.checkImport(site, request.Operation.(*protocol.AcceptCharter).Charter.ImportID); err != nil {
 		return rejectRequest(respond, err.Code, err.Parameter, err.Detail)
 	}
 	if r.findHosted(site) == nil {
 		if err := r.openLedger(now, site, r.config.Payloads.Store().ListUnreferenced); err != nil {
-			return rejectRequest(respond, ledger.Unavailable, "site", fmt.Sprintf("gateway %s: %v", r.config.Self.Name, err))
+			return rejectRequest(respond, protocol.Unavailable, "site", fmt.Sprintf("gateway %s: %v", r.config.Self.Name, err))
 		}
 	}
 	r.needsAdvance = true
@@ -184,8 +184,8 @@ func (r *Router) restoreRemovals(now monotonic.Time) {
 			if current.cancel != nil {
 				current.cancel()
 			}
-			request := &ledger.Request{Operation: &ledger.RestoreRemovals{Removals: revived}}
-			current.cancel = r.Call(now, site.Site, request, func(response *ledger.Response) {
+			request := &protocol.Request{Operation: &protocol.RestoreRemovals{Removals: revived}}
+			current.cancel = r.Call(now, site.Site, request, func(response *protocol.Response) {
 				if response.Err != nil {
 					r.config.Logger.Error("cannot restore the removals of a lost history", "site", site.Site, "error", response.Err)
 				}

@@ -2,10 +2,10 @@ package router
 
 import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/clock"
 )
 
-var _ ledger.LeafLinks = (*hostedLedger)(nil)
+var _ clock.LeafLinks = (*hostedLedger)(nil)
 
 func (h *hostedLedger) GetLeafProofTime() monotonic.Time {
 	return h.router.config.Pool.GetLeafProofTime()

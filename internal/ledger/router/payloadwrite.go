@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/storage/payload"
 )
@@ -18,8 +18,8 @@ const maxUnsyncedBytes = 8 << 20
 // payloadWrite copies the payload of a publish to the payload store, one slice in each Advance, and then starts the call.
 type payloadWrite struct {
 	site    string
-	request ledger.Request
-	respond func(*ledger.Response)
+	request protocol.Request
+	respond func(*protocol.Response)
 	blob    *payload.Blob
 	offset  int
 	// cancelCall is set once the call has started.
@@ -27,7 +27,7 @@ type payloadWrite struct {
 	isCancelled bool
 }
 
-func (r *Router) startPayloadWrite(site string, request *ledger.Request, respond func(*ledger.Response)) (cancel func()) {
+func (r *Router) startPayloadWrite(site string, request *protocol.Request, respond func(*protocol.Response)) (cancel func()) {
 	blob := r.config.Payloads.Store().Retain(request.AsPublish().Digest, request.AsPublish().Size)
 	started := &payloadWrite{site: site, request: *request, respond: respond, blob: blob}
 	r.payloadWrites, r.needsAdvance = append(r.payloadWrites, started), true
@@ -49,7 +49,7 @@ func (r *Router) advancePayloadWrites(now monotonic.Time) {
 		if !running.isCancelled {
 			running.cancelCall = r.startCall(now, running.site, &running.request, running.respond)
 		}
-		running.request = ledger.Request{}
+		running.request = protocol.Request{}
 		r.config.Payloads.Delete(running.blob.Digest())
 	}
 }

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/storage/payload"
 )
 
@@ -52,7 +52,7 @@ func (h *hostedLedger) pinPayload(now monotonic.Time, blob *payload.Blob, isStag
 // pinStoredPayloads pins what an earlier run may have confirmed.
 func (h *hostedLedger) pinStoredPayloads(now monotonic.Time, blobs []*payload.Blob) {
 	for _, blob := range blobs {
-		if blob.Size() > ledger.MaxInlinePayload && blob.IsComplete() {
+		if blob.Size() > protocol.MaxInlinePayload && blob.IsComplete() {
 			h.pinPayload(now, blob, false)
 		}
 	}

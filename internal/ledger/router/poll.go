@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/transport/dial"
 	"github.com/kernwick/kernwick/internal/transport/link"
@@ -15,7 +15,7 @@ import (
 type gatewayPoll struct {
 	callID  uint64
 	site    string
-	request *ledger.Request
+	request *protocol.Request
 	// targets is sorted by name.
 	targets  []pollTarget
 	dialSet  dial.Set
@@ -31,26 +31,26 @@ type pollTarget struct {
 	// askedLink is the link on which the request was sent, or nil.
 	askedLink *link.Link
 	// response is nil until the gateway has answered.
-	response *ledger.Response
+	response *protocol.Response
 }
 
 func (p *gatewayPoll) cancel() { p.finish = nil }
 
 // startPoll calls finish once each gateway of names has answered, or after timeout.
 func (r *Router) startPoll(
-	now monotonic.Time, site string, names []string, operation ledger.Operation, timeout time.Duration, finish func(monotonic.Time, []pollTarget),
+	now monotonic.Time, site string, names []string, operation protocol.Operation, timeout time.Duration, finish func(monotonic.Time, []pollTarget),
 ) *gatewayPoll {
 	names = slices.Compact(slices.Sorted(slices.Values(names)))
 	r.lastID++
 	started := &gatewayPoll{
-		callID: r.lastID, site: site, request: &ledger.Request{Operation: operation}, targets: make([]pollTarget, len(names)),
+		callID: r.lastID, site: site, request: &protocol.Request{Operation: operation}, targets: make([]pollTarget, len(names)),
 		deadline: now.Add(timeout), finish: finish,
 	}
 	r.config.Pool.Update(now, &started.dialSet, r.config.Directory.ListGateways(names))
 	r.polls, r.needsAdvance = append(r.polls, started), true
 	for i, name := range names {
 		if started.targets[i].name = name; name == r.config.Self.Name {
-			r.serveRequest(now, site, started.request, nil, func(response *ledger.Response) {
+			r.serveRequest(now, site, started.request, nil, func(response *protocol.Response) {
 				started.targets[i].response, r.needsAdvance = response, true
 			})
 		}
@@ -84,7 +84,7 @@ func (r *Router) askTargets(current *gatewayPoll) (isComplete bool) {
 		isComplete = false
 		if found := r.config.Pool.Find(target.name); found != nil && found != target.askedLink {
 			target.askedLink = found
-			envelope := wire.Envelope{Site: current.site, Call: current.callID, Body: ledger.EncodeRequest(current.request)}
+			envelope := wire.Envelope{Site: current.site, Call: current.callID, Body: protocol.EncodeRequest(current.request)}
 			r.sendEnvelope(found, link.Control, wire.TypeCall, envelope)
 		}
 	}
@@ -95,7 +95,7 @@ func (r *Router) handlePollReply(from *link.Link, reply wire.Envelope) (err erro
 	for _, current := range r.polls {
 		index := slices.IndexFunc(current.targets, func(target pollTarget) bool { return target.askedLink == from })
 		if current.callID == reply.Call && index >= 0 {
-			current.targets[index].response, err = ledger.DecodeResponse(reply.Body)
+			current.targets[index].response, err = protocol.DecodeResponse(reply.Body)
 		}
 	}
 	return err

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/transport/health"
 )
 
@@ -34,7 +34,7 @@ func (r *Router) tickProbe(now monotonic.Time, siteRoute *route) (isOverdue bool
 	case now.Sub(state.sentAt) >= health.HeartbeatInterval:
 		// The ping also waits while there is no leader, because a throttled gateway keeps losing and finding it.
 		state.sentAt, state.isPending, state.unconfirmedSince = now, true, cmp.Or(state.unconfirmedSince, now)
-		r.Call(now, siteRoute.site, &ledger.Request{Operation: &ledger.Ping{}}, func(*ledger.Response) { state.isPending, state.unconfirmedSince = false, 0 })
+		r.Call(now, siteRoute.site, &protocol.Request{Operation: &protocol.Ping{}}, func(*protocol.Response) { state.isPending, state.unconfirmedSince = false, 0 })
 	}
 	// The clients of a congested gateway leave with its devices.
 	if r.config.Pool.LocalCongestion().IsShedding(now) {

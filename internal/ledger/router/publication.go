@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/wire"
@@ -30,8 +30,8 @@ const (
 // a large payload must be on the disks of a majority of voters (promise P6).
 type publication struct {
 	hosted  *hostedLedger
-	request ledger.Request
-	respond func(*ledger.Response)
+	request protocol.Request
+	respond func(*protocol.Response)
 	caller  *link.Link
 
 	unresolvedSites []string
@@ -52,8 +52,8 @@ type confirmation struct {
 	receivedAt monotonic.Time
 }
 
-func (r *Router) startPublication(now monotonic.Time, hosted *hostedLedger, request *ledger.Request, remoteSites []string,
-	caller *link.Link, respond func(*ledger.Response),
+func (r *Router) startPublication(now monotonic.Time, hosted *hostedLedger, request *protocol.Request, remoteSites []string,
+	caller *link.Link, respond func(*protocol.Response),
 ) (cancel func()) {
 	publish := *request.AsPublish()
 	started := &publication{
@@ -63,8 +63,8 @@ func (r *Router) startPublication(now monotonic.Time, hosted *hostedLedger, requ
 	started.request.Operation = &publish
 	r.publications = append(r.publications, started)
 	for _, site := range remoteSites {
-		resolve := &ledger.Request{Operation: hosted.replica.NewResolve(site, publish.To, publish.Require)}
-		started.cancels = append(started.cancels, r.Call(now, site, resolve, func(response *ledger.Response) {
+		resolve := &protocol.Request{Operation: hosted.replica.NewResolve(site, publish.To, publish.Require)}
+		started.cancels = append(started.cancels, r.Call(now, site, resolve, func(response *protocol.Response) {
 			started.handleResolved(site, response)
 			r.needsAdvance = true
 		}))
@@ -74,7 +74,7 @@ func (r *Router) startPublication(now monotonic.Time, hosted *hostedLedger, requ
 }
 
 // chooseStagePriority raises a bulk payload whose sender also sends safety messages, because the next of those will wait for it.
-func (h *hostedLedger) chooseStagePriority(publish *ledger.Publish) message.Priority {
+func (h *hostedLedger) chooseStagePriority(publish *protocol.Publish) message.Priority {
 	local := h.replica.Feed(h.site)
 	if publish.Priority != message.Bulk || local == nil {
 		return publish.Priority
@@ -87,7 +87,7 @@ func (h *hostedLedger) chooseStagePriority(publish *ledger.Publish) message.Prio
 	return publish.Priority
 }
 
-func (p *publication) handleResolved(site string, response *ledger.Response) {
+func (p *publication) handleResolved(site string, response *protocol.Response) {
 	p.unresolvedSites = slices.DeleteFunc(p.unresolvedSites, func(other string) bool { return other == site })
 	if publish := p.request.AsPublish(); response.Resolved != nil {
 		publish.AddAnswer(*response.Resolved)
@@ -128,7 +128,7 @@ func (r *Router) advancePublication(now monotonic.Time, pendingPublish *publicat
 	replica := pendingPublish.hosted.replica
 	if !replica.IsLeader() {
 		pendingPublish.cancel()
-		rejectRequest(pendingPublish.respond, ledger.NotLeader, "", "leadership changed before the publish was ordered")
+		rejectRequest(pendingPublish.respond, protocol.NotLeader, "", "leadership changed before the publish was ordered")
 		return
 	}
 	r.checkResolveTimeouts(now, pendingPublish)
@@ -163,10 +163,10 @@ func (r *Router) estimateRoundTrip(site string) (roundTrip time.Duration) {
 }
 
 // CallLedger carries the calls with which the ledger resolves a site after it has accepted a message.
-func (h *hostedLedger) CallLedger(now monotonic.Time, site string, request *ledger.Request, respond func(monotonic.Time, *ledger.Response)) (cancel func()) {
+func (h *hostedLedger) CallLedger(now monotonic.Time, site string, request *protocol.Request, respond func(monotonic.Time, *protocol.Response)) (cancel func()) {
 	// This node may host the other ledger too, and have advanced it already.
 	h.router.needsAdvance = true
-	return h.router.Call(now, site, request, func(response *ledger.Response) {
+	return h.router.Call(now, site, request, func(response *protocol.Response) {
 		h.router.needsAdvance = true
 		respond(h.router.now, response)
 	})
@@ -175,7 +175,7 @@ func (h *hostedLedger) CallLedger(now monotonic.Time, site string, request *ledg
 // stageOnMajority asks the voters for the payload's storage and reports whether a majority has confirmed it.
 func (r *Router) stageOnMajority(now monotonic.Time, pendingPublish *publication) bool {
 	publish := pendingPublish.request.AsPublish()
-	if publish.Size <= ledger.MaxInlinePayload {
+	if publish.Size <= protocol.MaxInlinePayload {
 		return true
 	}
 	voters := pendingPublish.hosted.replica.QuorumVoters()

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/codec"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/transport/health"
@@ -14,7 +14,7 @@ import (
 // A voter with a full disk cannot append the entries that would release its payloads. It asks the leader instead.
 // Both messages have the ID of the query and then digests.
 const (
-	reclaimQueryMessage = ledger.FirstHostMessage + iota
+	reclaimQueryMessage = protocol.FirstHostMessage + iota
 	// reclaimAnswerMessage has those digests of the query that no committed message retains.
 	reclaimAnswerMessage
 	// storeFailureMessage tells the leader that the sender cannot store payloads. It has the ID 0 and no digest.

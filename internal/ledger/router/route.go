@@ -7,6 +7,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/transport/dial"
 	"github.com/kernwick/kernwick/internal/transport/health"
@@ -153,7 +154,7 @@ func (r *Router) interruptStreams(silent *route) {
 		if stream := silent.calls[id]; stream != nil && stream.isStream() {
 			r.finishCall(stream)
 			stream.abort()
-			rejectRequest(stream.respond, ledger.Unavailable, "", r.config.Self.Name+" cannot reach a leader of the ledger of site "+silent.site)
+			rejectRequest(stream.respond, protocol.Unavailable, "", r.config.Self.Name+" cannot reach a leader of the ledger of site "+silent.site)
 		}
 	}
 }

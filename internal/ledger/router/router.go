@@ -12,6 +12,7 @@ import (
 	"github.com/kernwick/kernwick/internal/base/job"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/relay/directory"
@@ -37,7 +38,7 @@ type Config struct {
 	Random    *rand.ChaCha8
 	WallTime  func() time.Time
 	Logger    *slog.Logger
-	Limits    ledger.Limits
+	Limits    protocol.Limits
 }
 
 // Router connects callers and ledgers. On a relay that is not a gateway it

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/transport/link"
@@ -23,7 +23,7 @@ const maxPacedBytes = 16 << 10
 
 // handleCall serves the request of another node.
 func (r *Router) handleCall(now monotonic.Time, caller *peer, envelope wire.Envelope) error {
-	request, err := ledger.DecodeRequest(envelope.Body)
+	request, err := protocol.DecodeRequest(envelope.Body)
 	if err != nil {
 		return err
 	}
@@ -40,15 +40,15 @@ func (r *Router) handleCall(now monotonic.Time, caller *peer, envelope wire.Enve
 	}
 	request.IsCallerBacklogged = func() bool { return caller.link.QueuedBytes(class) > maxPacedBytes }
 	id, isOpen, isOversized := envelope.Call, true, false
-	respond := func(response *ledger.Response) {
+	respond := func(response *protocol.Response) {
 		if isOversized {
 			return
 		}
-		body := ledger.EncodeReply(request, response)
+		body := protocol.EncodeReply(request, response)
 		if isOversized = len(body) > maxReplyBytes; isOversized {
 			// The caller would close the link, and repeat the call on the next one.
 			detail := fmt.Sprintf("the answer of site %s has %d bytes, more than the limit of %d", envelope.Site, len(body), maxReplyBytes)
-			body = ledger.EncodeResponse(&ledger.Response{Err: &ledger.Error{Code: ledger.NoCapacity, Detail: detail}})
+			body = protocol.EncodeResponse(&protocol.Response{Err: &protocol.Error{Code: protocol.NoCapacity, Detail: detail}})
 			_ = caller.handleCancel(envelope)
 		}
 		if !response.More {
@@ -65,7 +65,7 @@ func (r *Router) handleCall(now monotonic.Time, caller *peer, envelope wire.Enve
 	certificate := caller.link.Peer()
 	switch {
 	case r.isForwarded(certificate, envelope.Site, request.Operation):
-		cancel = r.Call(now, envelope.Site, &ledger.Request{Operation: request.Operation, TokenID: request.TokenID}, respond)
+		cancel = r.Call(now, envelope.Site, &protocol.Request{Operation: request.Operation, TokenID: request.TokenID}, respond)
 	case certificate.Role == identity.Gateway:
 		cancel = r.serveRequest(now, envelope.Site, request, caller.link, respond)
 	default:
@@ -81,13 +81,13 @@ func (r *Router) handleCall(now monotonic.Time, caller *peer, envelope wire.Enve
 
 // isForwarded reports whether this node passes the caller's operation on to the leader of site. A relay that is not
 // a gateway may only register devices and report feeds of its own site. A gateway of another site may resolve targets here.
-func (r *Router) isForwarded(caller *identity.Certificate, site string, operation ledger.Operation) bool {
+func (r *Router) isForwarded(caller *identity.Certificate, site string, operation protocol.Operation) bool {
 	switch operation.(type) {
-	case *ledger.Resolve:
+	case *protocol.Resolve:
 		return caller.Role == identity.Gateway && site == r.config.Self.Site && site != caller.Site
-	case *ledger.FeedWitness:
+	case *protocol.FeedWitness:
 		return caller.Role != identity.Gateway && site == caller.Site
-	case *ledger.Register, *ledger.StartReport, *ledger.PositionWitness, *ledger.ReportLostMembers:
+	case *protocol.Register, *protocol.StartReport, *protocol.PositionWitness, *protocol.ReportLostMembers:
 		return caller.Role != identity.Gateway && site == caller.Site
 	default:
 		return false
@@ -111,31 +111,31 @@ func (p *peer) cancelServed() {
 }
 
 // serveRequest runs request on this node's replica. caller is nil for a call of this node.
-func (r *Router) serveRequest(now monotonic.Time, site string, request *ledger.Request, caller *link.Link, respond func(*ledger.Response)) (cancel func()) {
+func (r *Router) serveRequest(now monotonic.Time, site string, request *protocol.Request, caller *link.Link, respond func(*protocol.Response)) (cancel func()) {
 	if request.IsSurvey() {
-		respond(r.answerSurvey(now, site, request.Operation.(*ledger.HealthQuery)))
+		respond(r.answerSurvey(now, site, request.Operation.(*protocol.HealthQuery)))
 		return func() {}
 	}
-	if _, isCharter := request.Operation.(*ledger.AcceptCharter); isCharter {
+	if _, isCharter := request.Operation.(*protocol.AcceptCharter); isCharter {
 		return r.acceptCharter(now, site, request, respond)
 	}
-	if step, isTransfer := request.Operation.(*ledger.Transfer); isTransfer {
+	if step, isTransfer := request.Operation.(*protocol.Transfer); isTransfer {
 		r.serveTransfer(now, site, step, respond)
 		return func() {}
 	}
 	hosted := r.findHosted(site)
 	if hosted == nil || !hosted.replica.IsLeader() {
-		return rejectRequest(respond, ledger.NotLeader, "", r.config.Self.Name+" does not lead the ledger of site "+site)
+		return rejectRequest(respond, protocol.NotLeader, "", r.config.Self.Name+" does not lead the ledger of site "+site)
 	}
 	if publish := request.AsPublish(); publish != nil {
-		if publish.Size > ledger.MaxInlinePayload {
+		if publish.Size > protocol.MaxInlinePayload {
 			if cancel := hosted.replica.RejectBeforeStaging(now, request, hosted.unaccepted.sumOtherBytes(now, publish.Digest), respond); cancel != nil {
 				return cancel
 			}
 			respond = hosted.unaccepted.trackPublish(now, publish, respond)
 		}
 		remoteSites := hosted.replica.ListSitesToResolve(publish)
-		if len(remoteSites) > 0 || publish.Size > ledger.MaxInlinePayload {
+		if len(remoteSites) > 0 || publish.Size > protocol.MaxInlinePayload {
 			return r.startPublication(now, hosted, request, remoteSites, caller, respond)
 		}
 	}

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
-	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/ledger/charter"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
 // surveyTimeout is how long a report of a site's health waits for a voter.
@@ -23,18 +23,18 @@ func (r *Router) listVoters(site string) []string {
 }
 
 // startSurvey asks each voter of site about itself, which needs no leader.
-func (r *Router) startSurvey(now monotonic.Time, site string, respond func(*ledger.Response)) (cancel func()) {
-	return r.startPoll(now, site, r.listVoters(site), &ledger.HealthQuery{IsSurvey: true}, surveyTimeout, func(_ monotonic.Time, targets []pollTarget) {
-		health := &ledger.Health{Site: site, Diagnosis: r.buildSurvey(site, targets).Diagnose()}
+func (r *Router) startSurvey(now monotonic.Time, site string, respond func(*protocol.Response)) (cancel func()) {
+	return r.startPoll(now, site, r.listVoters(site), &protocol.HealthQuery{IsSurvey: true}, surveyTimeout, func(_ monotonic.Time, targets []pollTarget) {
+		health := &protocol.Health{Site: site, Diagnosis: r.buildSurvey(site, targets).Diagnose()}
 		for _, target := range targets {
 			health.Voters = append(health.Voters, target.getVoterHealth())
 		}
 		setLags(health.Voters)
-		respond(&ledger.Response{Health: health})
+		respond(&protocol.Response{Health: health})
 	}).cancel
 }
 
-func (t *pollTarget) getVoterHealth() (voter ledger.VoterHealth) {
+func (t *pollTarget) getVoterHealth() (voter protocol.VoterHealth) {
 	if t.response != nil && t.response.Health != nil && len(t.response.Health.Voters) == 1 {
 		voter = t.response.Health.Voters[0]
 	}
@@ -53,8 +53,8 @@ func (r *Router) buildSurvey(site string, targets []pollTarget) *charter.Survey 
 }
 
 // answerSurvey describes this gateway, which need not have a replica of site nor know that site.
-func (r *Router) answerSurvey(now monotonic.Time, site string, query *ledger.HealthQuery) *ledger.Response {
-	voter, directory := ledger.VoterHealth{Reachable: true, Recovering: true}, r.config.Directory
+func (r *Router) answerSurvey(now monotonic.Time, site string, query *protocol.HealthQuery) *protocol.Response {
+	voter, directory := protocol.VoterHealth{Reachable: true, Recovering: true}, r.config.Directory
 	report := &voter.Report
 	if hosted := r.findHosted(site); hosted != nil {
 		*report = hosted.replica.BuildReport(now)
@@ -68,7 +68,7 @@ func (r *Router) answerSurvey(now monotonic.Time, site string, query *ledger.Hea
 	if query.IsForPlan {
 		report.Removals, report.Sites = directory.ListRemovals(site), directory.Sites()
 	}
-	return &ledger.Response{Health: &ledger.Health{Site: site, Voters: []ledger.VoterHealth{voter}}}
+	return &protocol.Response{Health: &protocol.Health{Site: site, Voters: []protocol.VoterHealth{voter}}}
 }
 
 // RecordConfirmation notes that the leader of site had a quorum at confirmedAt.
@@ -80,9 +80,9 @@ func (r *Router) RecordConfirmation(site string, confirmedAt monotonic.Time) {
 }
 
 // setLags measures each log that is known against the best one.
-func setLags(voters []ledger.VoterHealth) {
+func setLags(voters []protocol.VoterHealth) {
 	for i, voter := range voters {
-		best := slices.MaxFunc(voters, func(a, b ledger.VoterHealth) int { return a.Report.Log.Position.Compare(b.Report.Log.Position) })
+		best := slices.MaxFunc(voters, func(a, b protocol.VoterHealth) int { return a.Report.Log.Position.Compare(b.Report.Log.Position) })
 		if bestIndex := best.Report.Log.Position.Index; voter.Reachable {
 			voters[i].Lag = bestIndex - min(voter.Report.Log.Position.Index, bestIndex)
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/ledger/export"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/storage/ledgerfiles"
 	"github.com/kernwick/kernwick/internal/storage/payload"
@@ -22,7 +23,7 @@ import (
 )
 
 const (
-	// TransferStepTimeout bounds the time in which a ledger.Transfer is answered.
+	// TransferStepTimeout bounds the time in which a protocol.Transfer is answered.
 	TransferStepTimeout = 6 * time.Second
 	// TransferIdleTimeout ends a session whose command has disappeared.
 	TransferIdleTimeout = 2 * time.Minute
@@ -40,7 +41,7 @@ type Converter interface {
 	// Check returns an error that says how to get the program, if it is missing.
 	Check() error
 	// Convert writes nothing if the data directory has no entry of that log.
-	Convert(site string, settings ledger.TransferSettings, output io.Writer) (warnings string, err error)
+	Convert(site string, settings protocol.TransferSettings, output io.Writer) (warnings string, err error)
 }
 
 // transferTable is the router's state for backups, restores and upgrades.
@@ -59,7 +60,7 @@ type transferTable struct {
 	forwardedAt    monotonic.Time
 }
 
-// transferSession is what a gateway keeps between the steps of a ledger.Transfer.
+// transferSession is what a gateway keeps between the steps of a protocol.Transfer.
 type transferSession struct {
 	id     uint64
 	site   string
@@ -87,17 +88,17 @@ type transferSession struct {
 // transferTask is a job that outlasts a step.
 type transferTask struct {
 	isStarted, isDone bool
-	result            ledger.TransferResult
-	err               *ledger.Error
+	result            protocol.TransferResult
+	err               *protocol.Error
 }
 
-func (t *transferTask) describe() *ledger.Response {
+func (t *transferTask) describe() *protocol.Response {
 	if t.err != nil {
-		return &ledger.Response{Err: t.err}
+		return &protocol.Response{Err: t.err}
 	}
 	result := t.result
 	result.IsRunning = !t.isDone
-	return &ledger.Response{Transfer: &result}
+	return &protocol.Response{Transfer: &result}
 }
 
 func (t *transferTask) hasSucceeded() bool { return t.isDone && t.err == nil }
@@ -110,9 +111,9 @@ func (s *transferSession) getFileName(suffix string) string {
 func (r *Router) SetConverter(converter Converter) { r.converter = converter }
 
 // forwardTransfer passes a step to its gateway, which may be this one.
-func (r *Router) forwardTransfer(now monotonic.Time, site string, step *ledger.Transfer, respond func(*ledger.Response)) (cancel func()) {
+func (r *Router) forwardTransfer(now monotonic.Time, site string, step *protocol.Transfer, respond func(*protocol.Response)) (cancel func()) {
 	if len(r.config.Directory.ListGateways([]string{step.Gateway})) == 0 && step.Gateway != r.config.Self.Name {
-		return rejectRequest(respond, ledger.NotFound, "gateway", fmt.Sprintf("%q is not an enrolled gateway", step.Gateway))
+		return rejectRequest(respond, protocol.NotFound, "gateway", fmt.Sprintf("%q is not an enrolled gateway", step.Gateway))
 	}
 	if r.forwardedAt = now; !slices.Contains(r.forwardedNames, step.Gateway) {
 		r.forwardedNames = append(r.forwardedNames, step.Gateway)
@@ -123,55 +124,55 @@ func (r *Router) forwardTransfer(now monotonic.Time, site string, step *ledger.T
 			respond(response)
 		} else {
 			// The poll has repeated the step on each new link, so a client need not.
-			rejectRequest(respond, ledger.Conflict, "gateway", fmt.Sprintf("gateway %s does not answer within %s", step.Gateway, TransferStepTimeout))
+			rejectRequest(respond, protocol.Conflict, "gateway", fmt.Sprintf("gateway %s does not answer within %s", step.Gateway, TransferStepTimeout))
 		}
 	}).cancel
 }
 
 // serveTransfer carries out a step for this gateway.
-func (r *Router) serveTransfer(now monotonic.Time, site string, step *ledger.Transfer, respond func(*ledger.Response)) {
-	if step.Action == ledger.TransferDescribe {
+func (r *Router) serveTransfer(now monotonic.Time, site string, step *protocol.Transfer, respond func(*protocol.Response)) {
+	if step.Action == protocol.TransferDescribe {
 		r.describeVoter(now, site, respond)
 		return
 	}
 	session, err := r.findOrOpenTransfer(now, site, step)
 	if err != nil {
-		respond(&ledger.Response{Err: err})
+		respond(&protocol.Response{Err: err})
 		return
 	}
 	session.usedAt = now
 	switch step.Action {
-	case ledger.TransferCapture:
+	case protocol.TransferCapture:
 		r.startCapture(now, session)
 		respond(session.exported.describe())
-	case ledger.TransferConvert:
+	case protocol.TransferConvert:
 		r.startConversion(session, step.Settings)
 		respond(session.exported.describe())
-	case ledger.TransferRead:
+	case protocol.TransferRead:
 		r.readExport(session, step.Offset, respond)
-	case ledger.TransferReadPayloads:
-		respond(&ledger.Response{Transfer: &ledger.TransferResult{Parts: r.readPayloadParts(step.Payloads, uint32(step.Offset))}})
-	case ledger.TransferWrite:
+	case protocol.TransferReadPayloads:
+		respond(&protocol.Response{Transfer: &protocol.TransferResult{Parts: r.readPayloadParts(step.Payloads, uint32(step.Offset))}})
+	case protocol.TransferWrite:
 		r.writeExport(session, step, respond)
-	case ledger.TransferImport:
+	case protocol.TransferImport:
 		r.startImport(session, step.Settings)
 		respond(session.imported.describe())
-	case ledger.TransferWritePayloads:
+	case protocol.TransferWritePayloads:
 		r.writePayloadParts(session, step.Parts, respond)
-	case ledger.TransferListLacked:
+	case protocol.TransferListLacked:
 		r.listLackedPayloads(session, int(min(step.Offset, uint64(len(session.needed)))), respond)
-	case ledger.TransferKeepAlive, ledger.TransferClose:
-		session.isClosed = step.Action == ledger.TransferClose
-		respond(&ledger.Response{Transfer: &ledger.TransferResult{}})
+	case protocol.TransferKeepAlive, protocol.TransferClose:
+		session.isClosed = step.Action == protocol.TransferClose
+		respond(&protocol.Response{Transfer: &protocol.TransferResult{}})
 	default:
-		rejectRequest(respond, ledger.Invalid, "action", fmt.Sprintf("action %d is unknown", step.Action))
+		rejectRequest(respond, protocol.Invalid, "action", fmt.Sprintf("action %d is unknown", step.Action))
 	}
 }
 
-func (r *Router) describeVoter(now monotonic.Time, site string, respond func(*ledger.Response)) {
+func (r *Router) describeVoter(now monotonic.Time, site string, respond func(*protocol.Response)) {
 	limits := r.config.Limits.WithDefaults()
-	voter := &ledger.TransferVoter{
-		Settings: ledger.TransferSettings{RobotClasses: limits.RobotClasses, History: limits.History, MessageCacheBytes: limits.MessageCacheBytes},
+	voter := &protocol.TransferVoter{
+		Settings: protocol.TransferSettings{RobotClasses: limits.RobotClasses, History: limits.History, MessageCacheBytes: limits.MessageCacheBytes},
 	}
 	if known := r.config.Directory.Get(site); known != nil {
 		voter.RosterVersion = known.Version
@@ -185,7 +186,7 @@ func (r *Router) describeVoter(now monotonic.Time, site string, respond func(*le
 				voter.ConverterProblem = err.Error()
 			}
 		},
-		Finish: func(monotonic.Time) { respond(&ledger.Response{Transfer: &ledger.TransferResult{Voter: voter}}) },
+		Finish: func(monotonic.Time) { respond(&protocol.Response{Transfer: &protocol.TransferResult{Voter: voter}}) },
 	})
 }
 
@@ -205,19 +206,19 @@ func (r *Router) findTransfer(site string, id uint64) *transferSession {
 }
 
 // findOrOpenTransfer opens a session only for a step that depends on no earlier one.
-func (r *Router) findOrOpenTransfer(now monotonic.Time, site string, step *ledger.Transfer) (*transferSession, *ledger.Error) {
+func (r *Router) findOrOpenTransfer(now monotonic.Time, site string, step *protocol.Transfer) (*transferSession, *protocol.Error) {
 	session := r.findTransfer(site, step.ID)
 	if session != nil && !session.isClosed {
 		return session, nil
 	}
-	isFirst := slices.Contains([]ledger.TransferAction{
-		ledger.TransferCapture, ledger.TransferConvert, ledger.TransferReadPayloads, ledger.TransferClose,
-	}, step.Action) || step.Action == ledger.TransferWrite && step.Offset == 0
+	isFirst := slices.Contains([]protocol.TransferAction{
+		protocol.TransferCapture, protocol.TransferConvert, protocol.TransferReadPayloads, protocol.TransferClose,
+	}, step.Action) || step.Action == protocol.TransferWrite && step.Offset == 0
 	switch {
 	case step.ID == 0 || r.config.Directory.Get(site) == nil:
-		return nil, r.newTransferError(ledger.Invalid, fmt.Errorf("site %q is unknown, or the session has no ID", site))
+		return nil, r.newTransferError(protocol.Invalid, fmt.Errorf("site %q is unknown, or the session has no ID", site))
 	case session != nil || !isFirst:
-		return nil, r.newTransferError(ledger.Conflict, errors.New("it has restarted, or has ended the session; repeat the command"))
+		return nil, r.newTransferError(protocol.Conflict, errors.New("it has restarted, or has ended the session; repeat the command"))
 	}
 	if open := slices.DeleteFunc(slices.Clone(r.transfers), func(other *transferSession) bool { return other.isClosed }); len(open) >= maxTransferCount {
 		slices.MinFunc(open, func(a, b *transferSession) int { return int(a.usedAt.Sub(b.usedAt)) }).isClosed = true
@@ -231,18 +232,18 @@ func (r *Router) addTransfer(now monotonic.Time, site string, id uint64) *transf
 	return session
 }
 
-func (r *Router) newTransferError(code ledger.Code, cause error) *ledger.Error {
-	return &ledger.Error{Code: code, Parameter: "gateway", Detail: fmt.Sprintf("gateway %s: %v", r.config.Self.Name, cause)}
+func (r *Router) newTransferError(code protocol.Code, cause error) *protocol.Error {
+	return &protocol.Error{Code: code, Parameter: "gateway", Detail: fmt.Sprintf("gateway %s: %v", r.config.Self.Name, cause)}
 }
 
 // runTransferJob passes the error of run to finish, with a code that no client retries.
-func (r *Router) runTransferJob(session *transferSession, run func() error, finish func(*ledger.Error)) {
+func (r *Router) runTransferJob(session *transferSession, run func() error, finish func(*protocol.Error)) {
 	var err error
 	session.jobCount++
 	r.config.Submit(job.Job{IsLong: true, Run: func() { err = run() }, Finish: func(now monotonic.Time) {
 		session.jobCount, session.usedAt = session.jobCount-1, now
 		if err != nil {
-			finish(r.newTransferError(ledger.Conflict, err))
+			finish(r.newTransferError(protocol.Conflict, err))
 		} else {
 			finish(nil)
 		}
@@ -312,7 +313,7 @@ func (r *Router) tryEndTransfer(session *transferSession) (isEnded bool) {
 			}
 		}
 		return ledger.RemoveFiles(session.files, session.getFileName(""))
-	}, func(err *ledger.Error) {
+	}, func(err *protocol.Error) {
 		if err != nil {
 			r.config.Logger.Warn("cannot delete the files of a backup, restore or upgrade; the next start tries again", "error", err)
 		}

@@ -9,23 +9,26 @@ import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/ledger/export"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
-// The steps of a ledger.Transfer with which a gateway supplies an export.
+// The steps of a protocol.Transfer with which a gateway supplies an export.
 
 func (r *Router) startCapture(now monotonic.Time, session *transferSession) {
 	task, replica := &session.exported, r.FindReplica(session.site)
 	if task.isStarted {
 		return
 	}
-	fail := func(cause error) { task.isDone, task.err = true, r.newTransferError(ledger.PreconditionFailed, cause) }
+	fail := func(cause error) {
+		task.isDone, task.err = true, r.newTransferError(protocol.PreconditionFailed, cause)
+	}
 	if task.isStarted = true; replica == nil {
 		fail(errors.New("it does not lead the ledger"))
 		return
 	}
 	session.keepsReleasedPayloads = true
-	replica.CaptureState(now, func(captured *ledger.Capture, err *ledger.Error) {
+	replica.CaptureState(now, func(captured *ledger.Capture, err *protocol.Error) {
 		switch {
 		case err != nil:
 			fail(err)
@@ -49,7 +52,7 @@ func (r *Router) pinForCaptures(site string, digest message.Digest) {
 	}
 }
 
-func (r *Router) startConversion(session *transferSession, settings ledger.TransferSettings) {
+func (r *Router) startConversion(session *transferSession, settings protocol.TransferSettings) {
 	if session.exported.isStarted {
 		return
 	}
@@ -64,31 +67,31 @@ func (r *Router) startConversion(session *transferSession, settings ledger.Trans
 
 // runExport does not sync the file, which no later process uses.
 func (r *Router) runExport(session *transferSession, write func(io.Writer) (warnings string, err error), release func()) {
-	var result ledger.TransferResult
+	var result protocol.TransferResult
 	r.runTransferJob(session, func() error {
 		file, err := session.files.Create(session.getFileName(exportedSuffix))
 		if err != nil {
 			return err
 		}
-		output := bufio.NewWriterSize(io.NewOffsetWriter(file, 0), ledger.MaxTransferBytes)
+		output := bufio.NewWriterSize(io.NewOffsetWriter(file, 0), protocol.MaxTransferBytes)
 		result.Warnings, err = write(output)
 		err = cmp.Or(err, output.Flush())
 		size, sizeErr := file.Size()
 		result.Size = uint64(size)
 		return cmp.Or(err, sizeErr, file.Close())
-	}, func(err *ledger.Error) {
+	}, func(err *protocol.Error) {
 		release()
 		session.exported = transferTask{isStarted: true, isDone: true, result: result, err: err}
 	})
 }
 
-func (r *Router) readExport(session *transferSession, offset uint64, respond func(*ledger.Response)) {
+func (r *Router) readExport(session *transferSession, offset uint64, respond func(*protocol.Response)) {
 	size := session.exported.result.Size
 	if !session.exported.hasSucceeded() || offset > size {
-		respond(&ledger.Response{Err: r.newTransferError(ledger.Invalid, errors.New("the session has no export with that offset"))})
+		respond(&protocol.Response{Err: r.newTransferError(protocol.Invalid, errors.New("the session has no export with that offset"))})
 		return
 	}
-	data := make([]byte, min(size-offset, ledger.MaxTransferBytes))
+	data := make([]byte, min(size-offset, protocol.MaxTransferBytes))
 	r.runTransferJob(session, func() error {
 		file, err := session.files.Open(session.getFileName(exportedSuffix))
 		if err != nil {
@@ -96,14 +99,14 @@ func (r *Router) readExport(session *transferSession, offset uint64, respond fun
 		}
 		_, err = io.ReadFull(io.NewSectionReader(file, int64(offset), int64(len(data))), data)
 		return cmp.Or(err, file.Close())
-	}, func(err *ledger.Error) {
-		respond(&ledger.Response{Err: err, Transfer: &ledger.TransferResult{Data: data}})
+	}, func(err *protocol.Error) {
+		respond(&protocol.Response{Err: err, Transfer: &protocol.TransferResult{Data: data}})
 	})
 }
 
 // readPayloadParts ends before the first payload that is incomplete or unreadable here.
 func (r *Router) readPayloadParts(payloads []export.PayloadReference, offset uint32) (parts []export.PayloadPart) {
-	remainingBytes := uint32(ledger.MaxTransferBytes)
+	remainingBytes := uint32(protocol.MaxTransferBytes)
 	for _, requested := range payloads {
 		blob := r.config.Payloads.Store().Find(requested.Digest)
 		if blob == nil || !blob.IsComplete() || blob.Size() != requested.Size || offset >= requested.Size || remainingBytes == 0 {

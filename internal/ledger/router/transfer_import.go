@@ -9,16 +9,17 @@ import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/ledger/export"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/storage/payload"
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
-// The steps of a ledger.Transfer with which a gateway prepares a log for a charter.
+// The steps of a protocol.Transfer with which a gateway prepares a log for a charter.
 
-func (r *Router) writeExport(session *transferSession, step *ledger.Transfer, respond func(*ledger.Response)) {
+func (r *Router) writeExport(session *transferSession, step *protocol.Transfer, respond func(*protocol.Response)) {
 	if session.imported.isStarted {
 		// A delayed repetition must not change the file under the import.
-		respond(&ledger.Response{Transfer: &ledger.TransferResult{}})
+		respond(&protocol.Response{Transfer: &protocol.TransferResult{}})
 		return
 	}
 	r.runTransferJob(session, func() error {
@@ -28,7 +29,7 @@ func (r *Router) writeExport(session *transferSession, step *ledger.Transfer, re
 		}
 		_, err = file.WriteAt(step.Data, int64(step.Offset))
 		return cmp.Or(err, file.Close())
-	}, func(err *ledger.Error) { respond(&ledger.Response{Err: err, Transfer: &ledger.TransferResult{}}) })
+	}, func(err *protocol.Error) { respond(&protocol.Response{Err: err, Transfer: &protocol.TransferResult{}}) })
 }
 
 // openUpload creates the file exactly once, although the jobs of repeated steps can overlap.
@@ -46,7 +47,7 @@ func (s *transferSession) openUpload() (store.File, error) {
 	return s.files.Open(name)
 }
 
-func (r *Router) startImport(session *transferSession, settings ledger.TransferSettings) {
+func (r *Router) startImport(session *transferSession, settings protocol.TransferSettings) {
 	if session.imported.isStarted {
 		return
 	}
@@ -68,7 +69,7 @@ func (r *Router) startImport(session *transferSession, settings ledger.TransferS
 		if err != nil {
 			return err
 		}
-		summary, err := ledger.WriteImportedLog(config, bufio.NewReaderSize(io.NewSectionReader(file, 0, size), ledger.MaxTransferBytes))
+		summary, err := ledger.WriteImportedLog(config, bufio.NewReaderSize(io.NewSectionReader(file, 0, size), protocol.MaxTransferBytes))
 		if err != nil {
 			return err
 		}
@@ -78,7 +79,7 @@ func (r *Router) startImport(session *transferSession, settings ledger.TransferS
 		}
 		needed = summary.ListLackedPayloads()
 		return nil
-	}, func(err *ledger.Error) {
+	}, func(err *protocol.Error) {
 		session.imported.isDone, session.imported.err, session.needed = true, err, needed
 	})
 }
@@ -89,10 +90,10 @@ func (r *Router) pinForTransfer(session *transferSession, reference export.Paylo
 }
 
 // writePayloadParts answers only after a sync while the disk is behind, which paces the command.
-func (r *Router) writePayloadParts(session *transferSession, parts []export.PayloadPart, respond func(*ledger.Response)) {
+func (r *Router) writePayloadParts(session *transferSession, parts []export.PayloadPart, respond func(*protocol.Response)) {
 	payloads := r.config.Payloads
 	if err := payloads.Store().Err(); err != nil {
-		respond(&ledger.Response{Err: r.newTransferError(ledger.Conflict, err)})
+		respond(&protocol.Response{Err: r.newTransferError(protocol.Conflict, err)})
 		return
 	}
 	for _, part := range parts {
@@ -102,18 +103,18 @@ func (r *Router) writePayloadParts(session *transferSession, parts []export.Payl
 		}
 	}
 	if payloads.Store().IsCongested() {
-		r.answerAfterSync(&ledger.TransferResult{}, respond)
+		r.answerAfterSync(&protocol.TransferResult{}, respond)
 	} else {
-		respond(&ledger.Response{Transfer: &ledger.TransferResult{}})
+		respond(&protocol.Response{Transfer: &protocol.TransferResult{}})
 	}
 }
 
-func (r *Router) listLackedPayloads(session *transferSession, start int, respond func(*ledger.Response)) {
+func (r *Router) listLackedPayloads(session *transferSession, start int, respond func(*protocol.Response)) {
 	if !session.imported.hasSucceeded() || start > session.pinnedCount {
-		respond(&ledger.Response{Err: r.newTransferError(ledger.Invalid, errors.New("the session has no import, or a step was skipped"))})
+		respond(&protocol.Response{Err: r.newTransferError(protocol.Invalid, errors.New("the session has no import, or a step was skipped"))})
 		return
 	}
-	end, result := min(start+maxPinBatchLength, len(session.needed)), &ledger.TransferResult{}
+	end, result := min(start+maxPinBatchLength, len(session.needed)), &protocol.TransferResult{}
 	for ; session.pinnedCount < end; session.pinnedCount++ {
 		r.pinForTransfer(session, session.needed[session.pinnedCount])
 	}
@@ -125,29 +126,29 @@ func (r *Router) listLackedPayloads(session *transferSession, start int, respond
 	if end < len(session.needed) {
 		result.NextOffset = uint64(end)
 	}
-	r.answerAfterSync(result, func(response *ledger.Response) {
+	r.answerAfterSync(result, func(response *protocol.Response) {
 		session.isReady = session.isReady || response.Err == nil && result.NextOffset == 0
 		respond(response)
 	})
 }
 
-func (r *Router) answerAfterSync(result *ledger.TransferResult, respond func(*ledger.Response)) {
+func (r *Router) answerAfterSync(result *protocol.TransferResult, respond func(*protocol.Response)) {
 	r.config.Payloads.Store().Sync(func(_ monotonic.Time, err error) {
 		if err != nil {
-			respond(&ledger.Response{Err: r.newTransferError(ledger.Conflict, err)})
+			respond(&protocol.Response{Err: r.newTransferError(protocol.Conflict, err)})
 		} else {
-			respond(&ledger.Response{Transfer: result})
+			respond(&protocol.Response{Transfer: result})
 		}
 	})
 }
 
 // checkImport refuses a charter whose base this process has not prepared.
-func (r *Router) checkImport(site string, importID uint64) *ledger.Error {
+func (r *Router) checkImport(site string, importID uint64) *protocol.Error {
 	if replica := r.FindReplica(site); importID == 0 || replica != nil && replica.UsesImport(importID) {
 		return nil
 	}
 	if session := r.findTransfer(site, importID); session == nil || session.isClosed || !session.isReady {
-		return r.newTransferError(ledger.Conflict, errors.New("it lacks the import, because it has restarted or was unreachable"))
+		return r.newTransferError(protocol.Conflict, errors.New("it lacks the import, because it has restarted or was unreachable"))
 	}
 	return nil
 }

@@ -2,7 +2,7 @@ package router
 
 import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
@@ -14,7 +14,7 @@ type unacceptedPayload struct {
 	stagedAt monotonic.Time
 }
 
-func (u *unacceptedPayloads) recordStage(now monotonic.Time, publish *ledger.Publish) {
+func (u *unacceptedPayloads) recordStage(now monotonic.Time, publish *protocol.Publish) {
 	if *u == nil {
 		*u = unacceptedPayloads{}
 	}
@@ -22,9 +22,9 @@ func (u *unacceptedPayloads) recordStage(now monotonic.Time, publish *ledger.Pub
 }
 
 // trackPublish counts the payload of publish until the returned wrapper of respond sees its acceptance.
-func (u *unacceptedPayloads) trackPublish(now monotonic.Time, publish *ledger.Publish, respond func(*ledger.Response)) func(*ledger.Response) {
+func (u *unacceptedPayloads) trackPublish(now monotonic.Time, publish *protocol.Publish, respond func(*protocol.Response)) func(*protocol.Response) {
 	u.recordStage(now, publish)
-	return func(response *ledger.Response) {
+	return func(response *protocol.Response) {
 		if response.Err == nil {
 			delete(*u, publish.Digest)
 		}

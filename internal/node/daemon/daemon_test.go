@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/node/config"
 	"github.com/kernwick/kernwick/internal/node/daemon"
@@ -38,8 +38,8 @@ func TestConcurrentCallsAreAllAnsweredAndDelivered(t *testing.T) {
 	for range callerCount {
 		group.Go(func() {
 			for range callCount {
-				publish := &ledger.Publish{Sender: fleettest.Sender, To: "name=device", Digest: message.ComputeDigest(nil)}
-				if err := fleet.Gateway.Call(fleet.Context, "s00", &ledger.Request{Operation: publish}, func(*ledger.Response) bool { return true }); err != nil {
+				publish := &protocol.Publish{Sender: fleettest.Sender, To: "name=device", Digest: message.ComputeDigest(nil)}
+				if err := fleet.Gateway.Call(fleet.Context, "s00", &protocol.Request{Operation: publish}, func(*protocol.Response) bool { return true }); err != nil {
 					t.Error(err)
 				}
 			}
@@ -55,7 +55,7 @@ func TestConcurrentCallsAreAllAnsweredAndDelivered(t *testing.T) {
 func TestWatchEndsOnCancellationAndOnClose(t *testing.T) {
 	t.Parallel()
 	fleet := fleettest.Start(t, "{}")
-	id := fleet.Publish(ledger.Publish{}, nil)
+	id := fleet.Publish(protocol.Publish{}, nil)
 	ctx, cancel := context.WithCancel(fleet.Context)
 	defer cancel()
 	for _, test := range []struct {
@@ -66,7 +66,7 @@ func TestWatchEndsOnCancellationAndOnClose(t *testing.T) {
 		{ctx, cancel, context.Canceled},
 		{fleet.Context, func() { _ = fleet.Gateway.Close() }, daemon.ErrClosed},
 	} {
-		err := fleet.Gateway.Call(test.ctx, "s00", &ledger.Request{Operation: &ledger.StatusQuery{ID: id, Watch: true}}, func(*ledger.Response) bool {
+		err := fleet.Gateway.Call(test.ctx, "s00", &protocol.Request{Operation: &protocol.StatusQuery{ID: id, Watch: true}}, func(*protocol.Response) bool {
 			test.interrupt()
 			return true
 		})

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/node/daemon"
 )
 
@@ -16,12 +16,12 @@ func TestNodeWithADeletedDataDirectoryConfirmsNothingAndStops(t *testing.T) {
 	device := startDevice(t, fleet, daemon.Options{})
 	subscription, err := device.Subscribe(nil)
 	fleettest.RequireSuccess(t, err)
-	first := fleet.Publish(ledger.Publish{}, nil)
+	first := fleet.Publish(protocol.Publish{}, nil)
 	_, err = subscription.Next(fleet.Context)
 	fleettest.RequireSuccess(t, err)
 
 	fleettest.RequireSuccess(t, os.RemoveAll(device.Config().DataDirectory))
-	second := fleet.Publish(ledger.Publish{}, nil)
+	second := fleet.Publish(protocol.Publish{}, nil)
 	if entry, err := subscription.Next(fleet.Context); err == nil {
 		t.Fatalf("%s was confirmed in an unlinked file", entry.ID())
 	}

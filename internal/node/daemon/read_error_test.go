@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/node/daemon"
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
@@ -41,7 +41,7 @@ func TestStartKeepsMessagesWhoseFirstReadsFail(t *testing.T) {
 	device := startDevice(t, fleet, daemon.Options{})
 	subscription, err := device.Subscribe(nil)
 	fleettest.RequireSuccess(t, err)
-	fleet.Publish(ledger.Publish{}, nil)
+	fleet.Publish(protocol.Publish{}, nil)
 	_, err = subscription.Next(fleet.Context)
 	fleettest.RequireSuccess(t, err)
 	fleettest.RequireSuccess(t, device.Close())

@@ -7,7 +7,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/base/parallelism"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/node/engine"
 	"github.com/kernwick/kernwick/internal/node/relayrole"
 )
@@ -23,11 +23,11 @@ type responseQueue struct {
 	signal chan struct{}
 
 	mutex         sync.Mutex
-	responses     []*ledger.Response
+	responses     []*protocol.Response
 	hasOverflowed bool
 }
 
-func (q *responseQueue) push(response *ledger.Response) {
+func (q *responseQueue) push(response *protocol.Response) {
 	q.mutex.Lock()
 	q.hasOverflowed = q.hasOverflowed || len(q.responses) == maxQueuedResponseCount
 	if !q.hasOverflowed {
@@ -40,7 +40,7 @@ func (q *responseQueue) push(response *ledger.Response) {
 	}
 }
 
-func (q *responseQueue) takeAll() (responses []*ledger.Response, hasOverflowed bool) {
+func (q *responseQueue) takeAll() (responses []*protocol.Response, hasOverflowed bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	responses, q.responses = q.responses, nil
@@ -51,7 +51,7 @@ func (q *responseQueue) takeAll() (responses []*ledger.Response, hasOverflowed b
 // on the caller's goroutine. It returns nil after a response without More, or
 // when handle returns false; a failed request is a response with Err. Otherwise
 // it returns the error of ctx, ErrSlowReader or the reason why the node stopped.
-func (d *Daemon) Call(ctx context.Context, site string, request *ledger.Request, handle func(*ledger.Response) (keepGoing bool)) error {
+func (d *Daemon) Call(ctx context.Context, site string, request *protocol.Request, handle func(*protocol.Response) (keepGoing bool)) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}

@@ -10,7 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
 const (
@@ -53,7 +53,7 @@ func (c Converter) Check() error {
 }
 
 // Convert implements router.Converter.
-func (c Converter) Convert(site string, settings ledger.TransferSettings, output io.Writer) (warnings string, err error) {
+func (c Converter) Convert(site string, settings protocol.TransferSettings, output io.Writer) (warnings string, err error) {
 	program, err := c.findProgram()
 	if err != nil {
 		return "", err

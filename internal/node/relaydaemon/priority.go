@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/node/daemon"
 	"github.com/kernwick/kernwick/internal/node/engine"
@@ -14,7 +14,7 @@ import (
 const maxBackgroundContenderCount = daemon.MaxDeferredCount
 
 // isBackground reports whether request is a listing, or a publish below the priority safety.
-func isBackground(request *ledger.Request) bool {
+func isBackground(request *protocol.Request) bool {
 	return request.AsPublish() != nil && request.AsPublish().Priority != message.Safety || request.IsListing()
 }
 
@@ -26,7 +26,7 @@ type requestGate struct {
 }
 
 // runRequestTurn is runTurn for the start of request. Background requests queue for the lock separately.
-func (g *requestGate) runRequestTurn(ctx context.Context, request *ledger.Request, handle func(monotonic.Time, *engine.Engine)) error {
+func (g *requestGate) runRequestTurn(ctx context.Context, request *protocol.Request, handle func(monotonic.Time, *engine.Engine)) error {
 	if isBackground(request) {
 		select {
 		case g.backgroundSlots <- struct{}{}:

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/node/daemon"
 	"github.com/kernwick/kernwick/internal/node/engine"
@@ -17,11 +17,11 @@ func TestOnlyBackgroundRequestsWaitForASlot(t *testing.T) {
 	gate := &requestGate{backgroundSlots: make(chan struct{}), runTurn: func(func(monotonic.Time, *engine.Engine)) error { return daemon.ErrClosed }}
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	for expected, requests := range map[error][]ledger.Request{
-		context.Canceled: {{Operation: &ledger.Publish{Priority: message.Normal}}, {Operation: &ledger.Publish{Priority: message.Bulk}}, {Operation: &ledger.MembersQuery{}}},
+	for expected, requests := range map[error][]protocol.Request{
+		context.Canceled: {{Operation: &protocol.Publish{Priority: message.Normal}}, {Operation: &protocol.Publish{Priority: message.Bulk}}, {Operation: &protocol.MembersQuery{}}},
 		daemon.ErrClosed: {
-			{Operation: &ledger.Publish{Priority: message.Safety}}, {Operation: &ledger.CloseZone{}},
-			{Operation: &ledger.ClearanceQuery{}}, {Operation: &ledger.SetPositions{}},
+			{Operation: &protocol.Publish{Priority: message.Safety}}, {Operation: &protocol.CloseZone{}},
+			{Operation: &protocol.ClearanceQuery{}}, {Operation: &protocol.SetPositions{}},
 		},
 	} {
 		for _, request := range requests {

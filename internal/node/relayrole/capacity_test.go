@@ -13,8 +13,8 @@ import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
-	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/ledger/charter"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/node/engine"
@@ -36,7 +36,7 @@ type soleGateway struct {
 	to string
 }
 
-func startSoleGateway(t testing.TB, limits ledger.Limits) *soleGateway {
+func startSoleGateway(t testing.TB, limits protocol.Limits) *soleGateway {
 	capabilities := identity.Capabilities{MaxFormat: message.FormatV2, BytesPerSecond: 125_000_000, BufferBytes: 16 << 20, DatagramBytes: 1400}
 	site := fleet.Site{Name: "s00", Nodes: []fleet.Node{
 		{Name: "gateway", Class: "gateway", Role: identity.Gateway, Capabilities: capabilities, Address: netip.MustParseAddrPort("127.0.0.1:1")},
@@ -56,19 +56,19 @@ func startSoleGateway(t testing.TB, limits ledger.Limits) *soleGateway {
 		Credentials: &node.Credentials, Capabilities: capabilities, Rosters: node.Rosters, Limits: limits,
 		FS: files, Random: random, WallTime: time.Now,
 	}}
-	g.start(&ledger.Request{Operation: &ledger.BeginHistory{Request: charter.Request{Kind: charter.Start}}})
+	g.start(&protocol.Request{Operation: &protocol.BeginHistory{Request: charter.Request{Kind: charter.Start}}})
 	t.Cleanup(func() { g.engine.Close(g.now) })
 	return g
 }
 
 // start returns when the ledger serves.
-func (g *soleGateway) start(firstRequests ...*ledger.Request) {
+func (g *soleGateway) start(firstRequests ...*protocol.Request) {
 	var err error
 	if g.engine, err = relayrole.NewEngine(g.now, g.config); err != nil {
 		g.t.Fatal(err)
 	}
 	g.sendRequests(firstRequests...)
-	g.sendRequests(&ledger.Request{Operation: &ledger.HealthQuery{}})
+	g.sendRequests(&protocol.Request{Operation: &protocol.HealthQuery{}})
 }
 
 func (g *soleGateway) measureStall(run func()) {
@@ -96,12 +96,12 @@ func (g *soleGateway) runFor(duration time.Duration) {
 }
 
 // sendRequests sends the requests at once, and returns the number of those refused for lack of capacity.
-func (g *soleGateway) sendRequests(requests ...*ledger.Request) (refusedCount int) {
+func (g *soleGateway) sendRequests(requests ...*protocol.Request) (refusedCount int) {
 	openCount := len(requests)
 	for _, request := range requests {
-		g.engine.Call(g.now, "s00", request, func(response *ledger.Response) {
+		g.engine.Call(g.now, "s00", request, func(response *protocol.Response) {
 			openCount--
-			if response.Err != nil && response.Err.Code == ledger.NoCapacity {
+			if response.Err != nil && response.Err.Code == protocol.NoCapacity {
 				refusedCount++
 			} else if response.Err != nil {
 				g.t.Fatal(response.Err)
@@ -118,11 +118,11 @@ func (g *soleGateway) sendRequests(requests ...*ledger.Request) (refusedCount in
 func (g *soleGateway) publishUntilRefused(payloadSize int, timeout time.Duration) (acceptedCount int) {
 	const batchLength = 150
 	for end := g.now.Add(timeout); g.now < end; g.runFor(time.Second) {
-		requests := make([]*ledger.Request, batchLength)
+		requests := make([]*protocol.Request, batchLength)
 		for i := range requests {
 			g.publishCount++
 			payload := binary.LittleEndian.AppendUint64(make([]byte, payloadSize-8, payloadSize), g.publishCount)
-			requests[i] = &ledger.Request{Operation: &ledger.Publish{
+			requests[i] = &protocol.Request{Operation: &protocol.Publish{
 				Sender: "s00/closures", To: g.to, ContentType: "application/json", Subject: "z00",
 				Payload: payload, Size: uint32(len(payload)), Digest: message.ComputeDigest(payload),
 			}}
@@ -151,7 +151,7 @@ func TestPublishesAreRefusedBeforeTheirMemoryExceedsTheLimit(t *testing.T) {
 	// Beside the messages, the heap holds 8 MiB for the Raft log and write buffers, and the audit log's fixed buffers.
 	const auditBytes = 1152 << 10
 	const limit, allowance = 32 << 20, 8<<20 + auditBytes
-	g := startSoleGateway(t, ledger.Limits{MaxMessageMemoryBytes: limit})
+	g := startSoleGateway(t, protocol.Limits{MaxMessageMemoryBytes: limit})
 	before := measureLiveHeap()
 	count := g.publishUntilRefused(8, time.Hour)
 	if growth := measureLiveHeap() - before; growth > limit+allowance || growth < limit/2 {
@@ -162,7 +162,7 @@ func TestPublishesAreRefusedBeforeTheirMemoryExceedsTheLimit(t *testing.T) {
 // BenchmarkFullGateway gives a gateway an hour of retention and the history before it, restarts it, and lets everything expire.
 func BenchmarkFullGateway(b *testing.B) {
 	for b.Loop() {
-		g := startSoleGateway(b, ledger.Limits{})
+		g := startSoleGateway(b, protocol.Limits{})
 		g.to = "class=robot"
 		count := g.publishUntilRefused(1024, 80*time.Minute)
 		b.ReportMetric(float64(count), "messages")

@@ -3,7 +3,7 @@ package relayrole
 import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/device/uplink"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/relay"
@@ -88,7 +88,7 @@ func (d *deviceLinks) handlePoll(now monotonic.Time, from *link.Link, poll wire.
 	state := d.devices[from]
 	state.polls.RecordPoll(now, poll.Token)
 	if session := state.session; session != nil {
-		d.clocks[from.Peer().Site].recordPoll(ledger.ClockSample{Member: from.Peer().Index, Incarnation: session.GetIncarnation(), Token: poll.Token})
+		d.clocks[from.Peer().Site].recordPoll(protocol.ClockSample{Member: from.Peer().Index, Incarnation: session.GetIncarnation(), Token: poll.Token})
 		session.SetStorageFailed(poll.StorageFailed)
 		status.PeerAge = state.polls.ComputeDeviceAge(now, session.GetLeaseTime())
 	}

@@ -4,6 +4,7 @@ package relayrole
 import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/ledger/router"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/roster"
@@ -46,9 +47,9 @@ func NewEngine(now monotonic.Time, config engine.Config) (Engine, error) {
 
 // Call sends request to the leader of the ledger of site until it is answered or
 // cancelled. respond runs inside the engine, possibly before Call returns, and must not block.
-func (e Engine) Call(now monotonic.Time, site string, request *ledger.Request, respond func(*ledger.Response)) (cancel func()) {
+func (e Engine) Call(now monotonic.Time, site string, request *protocol.Request, respond func(*protocol.Response)) (cancel func()) {
 	if certificate := e.Certificate(); certificate.Role != identity.Gateway {
-		respond(&ledger.Response{Err: &ledger.Error{Code: ledger.Invalid, Detail: certificate.Name + " is not a gateway"}})
+		respond(&protocol.Response{Err: &protocol.Error{Code: protocol.Invalid, Detail: certificate.Name + " is not a gateway"}})
 		return func() {}
 	}
 	return e.GetRelayRole().(*relayRole).router.Call(now, site, request, respond)

@@ -2,7 +2,7 @@ package relayrole
 
 import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/ledger/router"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -31,14 +31,14 @@ func (a ledgerAdapter) FindHosted(site string) replication.HostedLedger {
 }
 
 func (a ledgerAdapter) ReportWatermark(now monotonic.Time, key wire.FeedKey, watermark wire.Watermark, done func()) (cancel func()) {
-	request := &ledger.Request{Operation: &ledger.FeedWitness{Site: key.Site, Epoch: watermark.Epoch, Head: watermark.Head}}
-	return a.Call(now, key.Origin, request, func(*ledger.Response) { done() })
+	request := &protocol.Request{Operation: &protocol.FeedWitness{Site: key.Site, Epoch: watermark.Epoch, Head: watermark.Head}}
+	return a.Call(now, key.Origin, request, func(*protocol.Response) { done() })
 }
 
 func (a ledgerAdapter) OpenPositionReporter(site string) relay.PositionReporter {
 	return func(now monotonic.Time, member memberset.Index, positions []message.ID, done func(bool)) (cancel func()) {
-		request := &ledger.Request{Operation: &ledger.PositionWitness{Member: member, Positions: positions}}
-		return a.Call(now, site, request, func(response *ledger.Response) { done(response.Err == nil) })
+		request := &protocol.Request{Operation: &protocol.PositionWitness{Member: member, Positions: positions}}
+		return a.Call(now, site, request, func(response *protocol.Response) { done(response.Err == nil) })
 	}
 }
 

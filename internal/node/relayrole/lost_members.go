@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
 // lostMembers has the refused devices whose enrollment a recovery may have lost. A running one dials again, so a report
@@ -15,7 +15,7 @@ type lostMembers struct {
 }
 
 func (l *lostMembers) addName(name string) {
-	if len(l.unreported) < ledger.MaxLostMemberCount && !slices.Contains(l.unreported, name) {
+	if len(l.unreported) < protocol.MaxLostMemberCount && !slices.Contains(l.unreported, name) {
 		l.unreported = append(l.unreported, name)
 	}
 }
@@ -25,7 +25,7 @@ func (r *relayRole) reportLostMembers(now monotonic.Time) {
 	if lost.isReporting || len(lost.unreported) == 0 {
 		return
 	}
-	request := &ledger.Request{Operation: &ledger.ReportLostMembers{Names: lost.unreported}}
+	request := &protocol.Request{Operation: &protocol.ReportLostMembers{Names: lost.unreported}}
 	lost.unreported, lost.isReporting = nil, true
-	r.router.Call(now, r.host.Config().Credentials.Certificate.Site, request, func(*ledger.Response) { lost.isReporting = false })
+	r.router.Call(now, r.host.Config().Credentials.Certificate.Site, request, func(*protocol.Response) { lost.isReporting = false })
 }

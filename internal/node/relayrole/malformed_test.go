@@ -13,8 +13,8 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
-	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/ledger/charter"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/memberset"
@@ -76,8 +76,8 @@ func startFaultySite(t *testing.T, random *rand.ChaCha8) *faultySite {
 				Credentials: &node.Credentials, Capabilities: capabilities, Rosters: node.Rosters, FS: store.NewMemFS(), Random: random, WallTime: time.Now,
 			})
 			storetest.Require(t, err)
-			start := &ledger.Request{Operation: &ledger.BeginHistory{Request: charter.Request{Kind: charter.Start}}}
-			s.gateway.Call(s.now, "s01", start, func(response *ledger.Response) {
+			start := &protocol.Request{Operation: &protocol.BeginHistory{Request: charter.Request{Kind: charter.Start}}}
+			s.gateway.Call(s.now, "s01", start, func(response *protocol.Response) {
 				if response.Err != nil {
 					t.Fatal(response.Err)
 				}

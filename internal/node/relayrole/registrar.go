@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/model/wire"
@@ -13,17 +13,17 @@ import (
 )
 
 // minLedgerTimePerPeriod is the least that ledger time advances in one period, if clock rates differ by 2%.
-const minLedgerTimePerPeriod time.Duration = ledger.StartReportInterval * 98 / 100
+const minLedgerTimePerPeriod time.Duration = protocol.StartReportInterval * 98 / 100
 
 // registrar implements replication.Registrar. From its reports the ledger learns which starts run.
 type registrar struct {
-	callLedger func(now monotonic.Time, site string, request *ledger.Request, respond func(*ledger.Response)) (cancel func())
+	callLedger func(now monotonic.Time, site string, request *protocol.Request, respond func(*protocol.Response)) (cancel func())
 	site       string
 	timer      monotonic.PeriodicTimer
 	// since precedes, in ledger time, the packets of the current period of sightings, and nextSince those of the next.
-	since, nextSince ledger.Time
+	since, nextSince protocol.Time
 	// periods has the ended periods that are neither answered by a leader nor in the unanswered report.
-	periods     []ledger.SightingPeriod
+	periods     []protocol.SightingPeriod
 	isReportDue bool
 	// cancelReport is set while a report waits for its response.
 	cancelReport func()
@@ -32,22 +32,22 @@ type registrar struct {
 	delayedRejections []func()
 	// incompleteStarts are from the last answer, until CollectCapabilities has made them the capabilities of the next report.
 	incompleteStarts []receipt.Start
-	capabilities     []ledger.StartCapabilities
+	capabilities     []protocol.StartCapabilities
 }
 
 func (r *registrar) Register(now monotonic.Time, registration relay.Registration, respond func(wire.Registered)) (cancel func()) {
-	operation := &ledger.Register{
+	operation := &protocol.Register{
 		Member: registration.Member, Nonce: registration.Nonce, Expected: registration.Expected,
 		Capabilities: *registration.Capabilities, Resolved: registration.Resolved,
 	}
 	isCancelled := false
-	cancelCall := r.callLedger(now, r.site, &ledger.Request{Operation: operation}, func(response *ledger.Response) {
+	cancelCall := r.callLedger(now, r.site, &protocol.Request{Operation: operation}, func(response *protocol.Response) {
 		if response.Registered != nil {
 			respond(*response.Registered)
-		} else if err := response.Err; err != nil && (err.Code == ledger.Unavailable || err.Code == ledger.Overloaded) {
+		} else if err := response.Err; err != nil && (err.Code == protocol.Unavailable || err.Code == protocol.Overloaded) {
 			// A rejection makes the device repeat its request.
 			respond(wire.Registered{Incarnation: registration.Expected})
-		} else if err != nil && err.Parameter == ledger.MachineParameter {
+		} else if err != nil && err.Parameter == protocol.MachineParameter {
 			r.delayedRejections = append(r.delayedRejections, func() {
 				if !isCancelled {
 					respond(wire.Registered{Incarnation: registration.Expected})
@@ -64,14 +64,14 @@ func (r *registrar) Register(now monotonic.Time, registration relay.Registration
 func (r *registrar) CollectCapabilities(findCapabilities func(receipt.Start) *identity.Capabilities) {
 	for _, start := range r.incompleteStarts {
 		if found := findCapabilities(start); found != nil {
-			r.capabilities = append(r.capabilities, ledger.StartCapabilities{Member: start.Member, Incarnation: start.Incarnation, Capabilities: *found})
+			r.capabilities = append(r.capabilities, protocol.StartCapabilities{Member: start.Member, Incarnation: start.Incarnation, Capabilities: *found})
 		}
 	}
 	r.incompleteStarts = nil
 }
 
 func (r *registrar) ReportStarts(now monotonic.Time, isUrgent bool, takeStarts func() []receipt.Start) {
-	if r.timer.IsDue(now, ledger.StartReportInterval) {
+	if r.timer.IsDue(now, protocol.StartReportInterval) {
 		// After a pause the socket has old packets, so without a response the date stays one period behind.
 		r.beginPeriod(r.nextSince, takeStarts())
 		r.nextSince, r.isReportDue = r.nextSince.Add(minLedgerTimePerPeriod), true
@@ -88,15 +88,15 @@ func (r *registrar) ReportStarts(now monotonic.Time, isUrgent bool, takeStarts f
 	if r.cancelReport != nil || !r.isReportDue {
 		return
 	}
-	report := &ledger.StartReport{Periods: r.periods, Samples: r.clocks.samples, SampledSince: r.clocks.since}
+	report := &protocol.StartReport{Periods: r.periods, Samples: r.clocks.samples, SampledSince: r.clocks.since}
 	report.Capabilities, r.capabilities = r.capabilities, nil
 	r.clocks = deviceClocks{since: r.since}
 	r.periods, r.isReportDue = nil, false
 	isAnswered := false
-	cancel := r.callLedger(now, r.site, &ledger.Request{Operation: report}, func(response *ledger.Response) {
+	cancel := r.callLedger(now, r.site, &protocol.Request{Operation: report}, func(response *protocol.Response) {
 		isAnswered, r.cancelReport = true, nil
 		r.incompleteStarts = response.IncompleteStarts
-		if response.Time == (ledger.Time{}) {
+		if response.Time == (protocol.Time{}) {
 			r.periods = slices.Concat(report.Periods, r.periods)
 			return
 		}
@@ -109,12 +109,12 @@ func (r *registrar) ReportStarts(now monotonic.Time, isUrgent bool, takeStarts f
 }
 
 // beginPeriod ends the current period, in which starts were heard.
-func (r *registrar) beginPeriod(since ledger.Time, starts []receipt.Start) {
+func (r *registrar) beginPeriod(since protocol.Time, starts []receipt.Start) {
 	if len(starts) > 0 {
-		r.periods = append(r.periods, ledger.SightingPeriod{Since: r.since, Starts: starts})
+		r.periods = append(r.periods, protocol.SightingPeriod{Since: r.since, Starts: starts})
 	}
 	r.since = since
-	r.periods = r.periods[max(len(r.periods)-ledger.MaxSightingPeriodCount, 0):]
+	r.periods = r.periods[max(len(r.periods)-protocol.MaxSightingPeriodCount, 0):]
 }
 
 func (r *registrar) Close() {

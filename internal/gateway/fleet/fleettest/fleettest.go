@@ -15,8 +15,8 @@ import (
 	"github.com/kernwick/kernwick/internal/base/testlock"
 	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
-	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/ledger/charter"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/node/config"
 	"github.com/kernwick/kernwick/internal/node/daemon"
@@ -88,7 +88,7 @@ func startFleet(t *testing.T, className, deviceClass string) *Fleet {
 	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	t.Cleanup(cancel)
 	started := &Fleet{t: t, Gateway: gateway, GatewayLog: gatewayLog, DeviceConfig: fleet.GetConfigPath(directory, "device"), Context: ctx, directory: directory}
-	started.sendRequest(&ledger.Request{Operation: &ledger.BeginHistory{Request: charter.Request{Kind: charter.Start}}})
+	started.sendRequest(&protocol.Request{Operation: &protocol.BeginHistory{Request: charter.Request{Kind: charter.Start}}})
 	return started
 }
 
@@ -120,9 +120,9 @@ func (f *Fleet) WaitUntil(description string, condition func() bool) {
 	}
 }
 
-func (f *Fleet) sendRequest(request *ledger.Request) (response *ledger.Response) {
+func (f *Fleet) sendRequest(request *protocol.Request) (response *protocol.Response) {
 	f.t.Helper()
-	RequireSuccess(f.t, f.Gateway.Call(f.Context, "s00", request, func(first *ledger.Response) bool {
+	RequireSuccess(f.t, f.Gateway.Call(f.Context, "s00", request, func(first *protocol.Response) bool {
 		response = first
 		return false
 	}))
@@ -133,23 +133,23 @@ func (f *Fleet) sendRequest(request *ledger.Request) (response *ledger.Response)
 }
 
 // Publish sends payload to the device, and returns the ID once it is accepted. The caller may set further fields of publish.
-func (f *Fleet) Publish(publish ledger.Publish, payload []byte) message.ID {
+func (f *Fleet) Publish(publish protocol.Publish, payload []byte) message.ID {
 	f.t.Helper()
 	publish.Sender, publish.To = cmp.Or(publish.Sender, Sender), "name=device"
 	publish.Payload, publish.Size, publish.Digest = payload, uint32(len(payload)), message.ComputeDigest(payload)
-	return f.sendRequest(&ledger.Request{Operation: &publish}).Status.ID
+	return f.sendRequest(&protocol.Request{Operation: &publish}).Status.ID
 }
 
 // GetPeer returns the device's state for a message.
-func (f *Fleet) GetPeer(id message.ID) ledger.Peer {
+func (f *Fleet) GetPeer(id message.ID) protocol.Peer {
 	f.t.Helper()
-	return f.sendRequest(&ledger.Request{Operation: &ledger.PeersQuery{ID: id}}).Peers.Peers[0]
+	return f.sendRequest(&protocol.Request{Operation: &protocol.PeersQuery{ID: id}}).Peers.Peers[0]
 }
 
 // WaitUntilResolved returns the device's state for a message once it is not pending.
-func (f *Fleet) WaitUntilResolved(id message.ID) ledger.Peer {
+func (f *Fleet) WaitUntilResolved(id message.ID) protocol.Peer {
 	f.t.Helper()
-	f.WaitUntil(id.String()+" is resolved", func() bool { return f.GetPeer(id).State != ledger.PeerPending })
+	f.WaitUntil(id.String()+" is resolved", func() bool { return f.GetPeer(id).State != protocol.PeerPending })
 	return f.GetPeer(id)
 }
 
@@ -160,19 +160,19 @@ func (f *Fleet) WaitUntilApplied(id message.ID) {
 }
 
 // CloseZone closes Zone for holder, and returns the closure's ID.
-func (f *Fleet) CloseZone(holder string, payload ledger.ZonePayload) (closureID string) {
+func (f *Fleet) CloseZone(holder string, payload protocol.ZonePayload) (closureID string) {
 	f.t.Helper()
-	return f.sendRequest(&ledger.Request{Operation: &ledger.CloseZone{Zone: Zone, Holder: holder, Payload: payload}}).ClosureID
+	return f.sendRequest(&protocol.Request{Operation: &protocol.CloseZone{Zone: Zone, Holder: holder, Payload: payload}}).ClosureID
 }
 
 // ReleaseZone ends a closure of Zone.
-func (f *Fleet) ReleaseZone(holder, closureID string, payload ledger.ZonePayload) {
+func (f *Fleet) ReleaseZone(holder, closureID string, payload protocol.ZonePayload) {
 	f.t.Helper()
-	f.sendRequest(&ledger.Request{Operation: &ledger.ReleaseZone{Zone: Zone, Holder: holder, ClosureID: closureID, Payload: payload}})
+	f.sendRequest(&protocol.Request{Operation: &protocol.ReleaseZone{Zone: Zone, Holder: holder, ClosureID: closureID, Payload: payload}})
 }
 
 // GetZoneClearance returns the clearance of Zone.
-func (f *Fleet) GetZoneClearance(level ledger.Level) *ledger.Clearance {
+func (f *Fleet) GetZoneClearance(level protocol.Level) *protocol.Clearance {
 	f.t.Helper()
-	return f.sendRequest(&ledger.Request{Operation: &ledger.ClearanceQuery{Zone: Zone, Level: level}}).Clearance
+	return f.sendRequest(&protocol.Request{Operation: &protocol.ClearanceQuery{Zone: Zone, Level: level}}).Clearance
 }

@@ -1,0 +1,66 @@
+package clock
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
+	"github.com/kernwick/kernwick/internal/model/memberset"
+)
+
+// Voters that resume at different times elect another leader, which needs samples from before the pause to notice it.
+// The leader therefore sends its anchors with the answer to each clock probe.
+
+// maxSharedAnchorCount bounds the message. It has the lowest member indexes, which every relay samples.
+const maxSharedAnchorCount = 8
+
+// deviceAnchors is the body of DeviceAnchorsMessage.
+type deviceAnchors struct {
+	_        struct{} `cbor:",toarray"`
+	Timeline uint64
+	Anchors  []deviceAnchor
+}
+
+// deviceAnchor is the anchor and the reached time of a deviceClock.
+type deviceAnchor struct {
+	_              struct{} `cbor:",toarray"`
+	Sample         protocol.ClockSample
+	Since, Reached ledgertime.Upper
+}
+
+func (c *Clock) sendDeviceAnchors(now monotonic.Time, to string) {
+	if !c.Host.IsLeading() {
+		return
+	}
+	var anchors []deviceAnchor
+	for member, device := range c.devices.byMember {
+		if device.isWitness(now) {
+			sample := protocol.ClockSample{Member: member, Incarnation: device.incarnation, Token: device.anchor.token}
+			anchors = append(anchors, deviceAnchor{Sample: sample, Since: device.anchor.since, Reached: device.reached})
+		}
+	}
+	if len(anchors) == 0 {
+		return
+	}
+	slices.SortFunc(anchors, func(a, b deviceAnchor) int { return cmp.Compare(a.Sample.Member, b.Sample.Member) })
+	body := protocol.EncodeCBOR(&deviceAnchors{Timeline: c.devices.timeline, Anchors: anchors[:min(len(anchors), maxSharedAnchorCount)]})
+	c.Host.SendToVoter(to, append([]byte{protocol.DeviceAnchorsMessage}, body...))
+}
+
+func (c *Clock) handleDeviceAnchors(now monotonic.Time, from string, body []byte) error {
+	shared, err := protocol.DecodeCBOR[deviceAnchors](body)
+	if leader, _ := c.Host.GetGroup().Leader(); err != nil || from != leader || shared.Timeline != c.Host.GetTimeline() {
+		return err
+	}
+	c.devices = deviceClocks{timeline: shared.Timeline, byMember: map[memberset.Index]*deviceClock{}}
+	for _, anchor := range shared.Anchors {
+		token := datedToken{token: anchor.Sample.Token, since: anchor.Since}
+		c.devices.byMember[anchor.Sample.Member] = &deviceClock{
+			incarnation: anchor.Sample.Incarnation, latest: token, anchor: token,
+			consistentCount: minConsistentSampleCount, reached: anchor.Reached, sampledAt: now,
+		}
+	}
+	return nil
+}

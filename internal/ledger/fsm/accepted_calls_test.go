@@ -1,0 +1,70 @@
+package fsm
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
+	"github.com/kernwick/kernwick/internal/ledger/ticket"
+)
+
+func newPublisherStep(publisherID uint64, key, after string) *protocol.Request {
+	return &protocol.Request{Operation: ledgertest.NewPublish("class=robot", func(p *protocol.Publish) { p.PublisherID, p.IdempotencyKey, p.After = publisherID, key, after })}
+}
+
+func TestOtherPublishersEvictNoAcceptedPredecessor(t *testing.T) {
+	for _, isArchived := range []bool{false, true} {
+		f, _ := newLapsingFixture(t)
+		f.mustSubmit(newPublisherStep(1, "first", ""))
+		if isArchived {
+			f.advanceTime(time.Second)
+			f.archiveAll(4)
+		}
+		for index := range MaxNonceCount {
+			f.mustSubmit(newPublisherStep(2, fmt.Sprint(index), ""))
+		}
+		f.restoreFromSnapshot()
+		ledgertest.ExpectError(t, f.submitRequest(newPublisherStep(3, "second", "first")).Err, protocol.PreconditionFailed, "after")
+		f.mustSubmit(newPublisherStep(1, "second", "first"))
+	}
+}
+
+func (f *fixture) newTicketedPublish(nonce uint64, key string) *protocol.Request {
+	publish := ledgertest.NewPublish("class=robot", func(p *protocol.Publish) { p.IdempotencyKey, p.Retention = key, time.Hour })
+	return &protocol.Request{Nonce: nonce, Ticket: f.takeTicket(), Operation: publish}
+}
+
+func TestDelayedCopyOfAPurgedPublishIsRefused(t *testing.T) {
+	for _, isArchived := range []bool{false, true} {
+		f, _ := newLapsingFixture(t)
+		retained, otherSender := f.newTicketedPublish(1, "retained"), f.newTicketedPublish(2, "new")
+		otherSender.AsPublish().Sender = "s00/other"
+		f.mustSubmit(retained)
+		accepted := f.newTicketedPublish(3, "purged")
+		id := f.mustSubmit(accepted).Entry.GetID()
+		replay, inFlight := f.newTicketedPublish(4, "purged"), f.newTicketedPublish(5, "new")
+		for range 2 {
+			ledgertest.ExpectEqual(t, "ID of the replay", id, f.mustSubmit(replay).Entry.GetID())
+		}
+		f.mustSubmit(f.newTicketedPublish(6, "later"))
+		if isArchived {
+			f.advanceTime(time.Second)
+			f.archiveAll(4)
+		}
+		f.restoreFromSnapshot()
+		f.mustSubmit(&protocol.Request{Operation: &protocol.Expire{ID: id}})
+		f.stampAndApply(&Command{PurgeBefore: f.Stamp.Lower + 1})
+		f.restoreFromSnapshot()
+
+		ledgertest.ExpectError(t, f.submitRequest(accepted).Err, protocol.Gone, protocol.TicketParameter)
+		ledgertest.ExpectError(t, f.submitRequest(replay).Err, protocol.Gone, protocol.TicketParameter)
+		ledgertest.ExpectError(t, f.applyRejection(accepted, protocol.Errorf(protocol.NoCapacity, "retention", "full")).Err, protocol.Gone, protocol.TicketParameter)
+		ledgertest.ExpectEqual(t, "isReplay of a retained message", true, f.mustSubmit(retained).IsReplay)
+		f.mustSubmit(inFlight)
+		f.mustSubmit(otherSender)
+		accepted.Ticket = ticket.Ticket{}
+		ledgertest.ExpectEqual(t, "isReplay of a plain key after the purge", false, f.mustSubmit(accepted).IsReplay)
+	}
+}

@@ -1,0 +1,38 @@
+package fsm
+
+import (
+	"github.com/kernwick/kernwick/internal/ledger/audit"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/members"
+	"github.com/kernwick/kernwick/internal/ledger/position"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
+	"github.com/kernwick/kernwick/internal/model/memberset"
+)
+
+func (s *State) applyEnrollBatch(b *protocol.EnrollBatch, c *Command) Result {
+	added, err := s.enrollMembers(b, c.Request)
+	outcome := Result{Err: err}
+	for _, member := range added {
+		outcome = s.recordMemberChange(c, nil, member.Name, audit.Event{Kind: audit.KindEnroll, Zones: member.Zones, Detail: member.Class})
+	}
+	return outcome
+}
+
+func (s *State) enrollMembers(batch *protocol.EnrollBatch, envelope *protocol.Request) (added []*protocol.Enroll, err *protocol.Error) {
+	added, err = s.SelectNewMembers(batch)
+	if len(added) == 0 {
+		return nil, err
+	}
+	next := s.Own.GetRoster().CloneNextVersion()
+	firstIndex := len(next.Members)
+	for _, request := range added {
+		next.Members = append(next.Members, request.ToMember())
+	}
+	if err := s.growRoster(next); err != nil {
+		return nil, err
+	}
+	deadline := position.Time(members.ComputeTicketDeadline(envelope, protocol.DefaultPositionTTL))
+	for offset, request := range added {
+		s.DeclarePosition(memberset.Index(firstIndex+offset), request.Zones, deadline)
+	}
+	return added, nil
+}

@@ -1,0 +1,50 @@
+package members
+
+import (
+	"github.com/kernwick/kernwick/internal/ledger/audit"
+	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
+	"github.com/kernwick/kernwick/internal/model/memberset"
+)
+
+// immobilization is the audited statement that a robot cannot move.
+type immobilization struct {
+	Reason   string           `cbor:"Reason"`
+	Caller   string           `cbor:"Caller"`
+	Deadline ledgertime.Upper `cbor:"Deadline"`
+	Until    ledgertime.Wall  `cbor:"Until"`
+}
+
+func (i *immobilization) IsActive(now ledgertime.Upper) bool { return i != nil && now < i.Deadline }
+
+func (i *immobilization) describeOverride(name string) protocol.Override {
+	return protocol.Override{Name: name, Reason: i.Reason, Caller: i.Caller, Until: i.Until.ToTime()}
+}
+
+// ImmobilizeMember replaces the member's immobilization. Its duration counts from the ticket of envelope.
+func (s *MemberRegistry) ImmobilizeMember(envelope *protocol.Request, request *protocol.Immobilize) *protocol.Error {
+	index, err := s.FindMember("name", request.Name)
+	if err != nil {
+		return err
+	}
+	member := &s.Members.States[index]
+	member.Immobilization = nil
+	if request.Duration > 0 {
+		deadline := ComputeTicketDeadline(envelope, request.Duration)
+		member.Immobilization = &immobilization{
+			Reason: request.Reason, Caller: envelope.Caller, Deadline: deadline, Until: s.Stamp.Wall + ledgertime.Wall(deadline-s.Stamp.Upper),
+		}
+	}
+	s.InvalidateClearances()
+	return nil
+}
+
+// endImmobilization withdraws a statement that the robot has contradicted, and refuses each one with an earlier ticket.
+func (s *MemberRegistry) endImmobilization(index memberset.Index, reason string) {
+	member := &s.Members.States[index]
+	if member.Immobilization.IsActive(s.Stamp.Upper) {
+		s.RecordEvent(audit.Event{Kind: audit.KindImmobilize, Members: memberset.Of(index), Detail: reason})
+	}
+	member.Immobilization = nil
+	member.Order.ActiveIndex = s.Tickets.Index
+}

@@ -1,0 +1,22 @@
+package members
+
+import (
+	"github.com/kernwick/kernwick/internal/ledger/export"
+	"github.com/kernwick/kernwick/internal/ledger/keylock"
+	"github.com/kernwick/kernwick/internal/ledger/position"
+	"github.com/kernwick/kernwick/internal/model/memberset"
+)
+
+// ImportMember adopts what outlives a history of one member.
+func (s *MemberRegistry) ImportMember(record *export.Member) {
+	index := memberset.Index(record.Index)
+	member := &s.Members.States[index]
+	member.Capabilities, member.IsUnreachable = importCapabilities(record.Capabilities), record.IsUnreachable
+	member.IsOffSite, member.WithdrawnName = record.IsOffSite, record.WithdrawnName
+	if len(record.LastZones) > 0 {
+		s.DeclarePosition(index, record.LastZones, position.Lapsed)
+	}
+	if record.IsDuplicate {
+		member.Lock = member.Lock.Apply(keylock.Event{Kind: keylock.InheritDuplicate}, 0)
+	}
+}

@@ -1,0 +1,131 @@
+package messages
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/kernwick/kernwick/internal/ledger/audit"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
+	"github.com/kernwick/kernwick/internal/model/feed"
+	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/message"
+)
+
+// confirmationCache saves the allocations of an event. Consecutive messages usually have the same change of receipts.
+type confirmationCache struct {
+	previous, updated *Receipts
+	// confirmed has the members that previous awaits and updated does not.
+	confirmed LevelSets
+}
+
+func (a *confirmationCache) getConfirmed(previous, newReceipts *Receipts) *LevelSets {
+	if a.previous != previous || a.updated != newReceipts {
+		a.previous, a.updated = previous, newReceipts
+		for level, awaited := range previous.Awaited {
+			a.confirmed[level] = awaited.Difference(newReceipts.Awaited[level])
+		}
+	}
+	return &a.confirmed
+}
+
+// RecordPublish audits the acceptance of e, and the sites that it waits for.
+func (s *RecentMessages) RecordPublish(e *Entry, request *protocol.Request) {
+	publication := &audit.Publication{
+		Priority: e.Header.Priority, Subject: e.Header.Subject, To: request.AsPublish().To, Require: request.AsPublish().Require,
+		RequiredCount: int(e.RequiredCount), ThresholdCount: int(e.ThresholdCount), Size: e.Header.Size, Digest: e.Header.Digest,
+	}
+	for _, d := range e.AllDeliveries {
+		publication.TargetCount += d.Record.Targets.Len()
+	}
+	s.RecordEvent(audit.Event{
+		Kind: audit.KindPublish, Caller: request.Caller, Message: audit.ConvertID(e.GetID()), Duration: e.Retention, Publication: publication,
+		Detail: request.AsPublish().ResendOf,
+	})
+	if r := e.Progress.GetResolution(); r != nil {
+		state := audit.StateUnresolved
+		if r.isVerification {
+			state = audit.StateUnverified
+		}
+		s.recordUnresolvedSites(e, state)
+	}
+}
+
+// recordUnresolvedSites records one event for a verification, because a cut-off site has every other site unverified for each message.
+func (s *RecentMessages) recordUnresolvedSites(e *Entry, state string) {
+	r := e.Progress.GetResolution()
+	if r.isVerification {
+		detail := fmt.Sprintf("%d sites have not answered", len(r.unresolved))
+		s.RecordEvent(audit.Event{Kind: audit.KindResolve, Message: audit.ConvertID(e.GetID()), State: state, Detail: detail})
+		return
+	}
+	for _, u := range r.unresolved {
+		s.recordResolution(e, u.site, state)
+	}
+}
+
+// recordResolution records the state of target for e and, once they are frozen, the targets there.
+func (s *RecentMessages) recordResolution(e *Entry, target *core.Site, state string) {
+	required, thresholdCount := e.countRequired()
+	event := audit.Event{
+		Kind: audit.KindResolve, Message: audit.ConvertID(e.GetID()), Site: target.Name, State: state,
+		Detail: fmt.Sprintf("site %s; threshold %d of %d", target.Name, thresholdCount, required.Total),
+	}
+	if d, isTargeted := e.FindDelivery(target); isTargeted {
+		event.Members = d.Record.Targets
+	}
+	s.RecordEvent(event)
+}
+
+// RecordExpiry precedes ExpireNow. It returns nil for a repeated request, which changes nothing.
+func (s *Store) RecordExpiry(id message.ID, caller string) *audit.Event {
+	e, _ := s.FindEntry(id)
+	if e == nil || e.Progress.IsExpired() || e.IsZoneMessage() {
+		return nil
+	}
+	event := audit.Event{Kind: audit.KindExpire, Caller: caller, Message: audit.ConvertID(e.GetID())}
+	s.RecordEvent(event)
+	return &event
+}
+
+// mayBeAudited reports whether isAudited is true with any declared zones.
+func mayBeAudited(header *feed.Header, messageTerms *terms) bool {
+	return !messageTerms.IsZoneMessage() && (header.Priority == message.Safety || header.Subject != "")
+}
+
+// isAudited reports whether the receipts of a message are recorded: it is a safety message, can clear a zone, or is a bulk message with a subject.
+func (s *RecentMessages) isAudited(header *feed.Header, messageTerms *terms) bool {
+	return mayBeAudited(header, messageTerms) && (header.Priority == message.Safety || slices.Contains(s.Own.GetRoster().Zones, header.Subject) ||
+		header.Priority == message.Bulk)
+}
+
+// recordReceipts records how the receipts of targets in one site change.
+func (s *RecentMessages) recordReceipts(id message.ID, target *core.Site, targets memberset.Set, previous, newReceipts *Receipts) {
+	if len(newReceipts.Refusals) == 0 {
+		// The usual case, in which the members that are no longer awaited are exactly those that confirmed.
+		confirmed := s.confirmations.getConfirmed(previous, newReceipts)
+		s.RecordReceipt(id, target, audit.StateDelivered, "", confirmed[protocol.LevelDelivered])
+		s.RecordReceipt(id, target, audit.StateApplied, "", confirmed[protocol.LevelApplied])
+		return
+	}
+	s.RecordReceipt(id, target, audit.StateDelivered, "", newReceipts.GetDelivered(targets).Difference(previous.GetDelivered(targets)))
+	s.RecordReceipt(id, target, audit.StateLate, "", newReceipts.getLate().Difference(previous.getLate()))
+	s.RecordReceipt(id, target, audit.StateApplied, "", newReceipts.GetApplied(targets).Difference(previous.GetApplied(targets)))
+	for _, refusal := range newReceipts.Refusals {
+		detail := strings.TrimSuffix(refusal.Reason.String()+": "+refusal.Detail, ": ")
+		s.RecordReceipt(id, target, audit.StateRefused, detail, refusal.Members.Intersection(previous.GetPending()))
+	}
+}
+
+// RecordReceipt audits that members have entered state, unless there are none.
+func (s *RecentMessages) RecordReceipt(id message.ID, target *core.Site, state, detail string, members memberset.Set) {
+	if members.IsEmpty() {
+		return
+	}
+	event := audit.Event{Kind: audit.KindReceipt, Message: audit.ConvertID(id), Members: members, State: state, Detail: detail}
+	if target != s.Own {
+		event.Site = target.Name
+	}
+	s.RecordEvent(event)
+}

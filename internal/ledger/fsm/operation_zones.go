@@ -1,0 +1,27 @@
+package fsm
+
+import (
+	"github.com/kernwick/kernwick/internal/ledger/audit"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
+)
+
+func (s *State) applyCloseZone(z *protocol.CloseZone, c *Command) Result {
+	return Result{Err: s.CloseZone(c.Request, z, c.Capacity)}
+}
+
+func (s *State) applyReleaseZone(z *protocol.ReleaseZone, c *Command) Result {
+	return Result{Err: s.ReleaseZone(c.Request, z, c.Capacity)}
+}
+
+func (s *State) applyDeclareZones(z *protocol.DeclareZones, c *Command) Result {
+	return s.recordChange(c, s.declareZones(z.Zones), audit.Event{Kind: audit.KindZones, Zones: z.Zones})
+}
+
+func (s *State) applySetPositions(p *protocol.SetPositions, c *Command) Result {
+	return Result{Err: s.setPositions(c.Request, p)}
+}
+
+func (s *State) applyImmobilize(i *protocol.Immobilize, c *Command) Result {
+	err := s.ImmobilizeMember(c.Request, i)
+	return s.recordMemberChange(c, err, i.Name, audit.Event{Kind: audit.KindImmobilize, Duration: i.Duration, Detail: i.Reason})
+}

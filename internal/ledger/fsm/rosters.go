@@ -1,0 +1,147 @@
+package fsm
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/members"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
+	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/model/roster"
+)
+
+// importRoster adopts a genesis or gossiped roster of another site if it is newer.
+func (s *State) importRoster(newRoster *roster.Roster) {
+	if !s.IsNewerRoster(newRoster) {
+		return
+	}
+	if known := s.FindSite(newRoster.Site); known != nil {
+		s.ReplaceMembers(known, newRoster)
+	}
+	s.installRoster(s.Observer.ShareRoster(newRoster))
+}
+
+// installRoster makes next the roster of its site and refuses the pending messages of newly removed members.
+func (s *State) installRoster(next *roster.Roster) {
+	if s.Own != nil && next.Site == s.SiteName {
+		s.NoteRecipientChange(&next.Settings)
+	}
+	target, removed := s.SetRoster(next)
+	if target == s.Own {
+		s.Members.GrowStates(len(next.Members))
+		s.PublishAllLeaseTerms()
+		s.InvalidateClearances()
+	}
+	if !removed.IsEmpty() {
+		s.RefuseRemoved(target, removed)
+		s.RefuseRemovedInBacklogs(target, removed)
+	}
+	s.Observer.HandleRosterChange()
+}
+
+// growRoster installs next, a version of the own roster that may be larger, unless it is too large.
+func (s *State) growRoster(next *roster.Roster) *protocol.Error {
+	if err := protocol.CheckRosterSize(next); err != nil {
+		return err
+	}
+	s.installRoster(next)
+	return nil
+}
+
+func (s *State) addSite(genesis *roster.Roster) *protocol.Error {
+	if known := s.FindSite(genesis.Site); known != nil {
+		if bytes.Equal(known.GetRoster().Append(nil), genesis.Append(nil)) {
+			return nil
+		}
+		return protocol.Errorf(protocol.Conflict, "site", "site %q already exists", genesis.Site)
+	}
+	if len(s.Sites) >= protocol.MaxSiteCount {
+		return protocol.Errorf(protocol.NoCapacity, "site", "site %q exceeds the limit of %d sites", genesis.Site, protocol.MaxSiteCount)
+	}
+	rosters := s.ListRosters()
+	if err := checkNamesUnused(genesis, rosters); err != nil {
+		return err
+	}
+	for _, voter := range genesis.Voters {
+		if member := core.FindVoterMember(voter, append(rosters, genesis)); member == nil || member.Removed || member.Role != identity.Gateway {
+			return protocol.Errorf(protocol.Invalid, "voters", "voter with index %d of site %q is not a gateway", voter.Index, voter.Site)
+		}
+	}
+	s.installRoster(genesis)
+	return nil
+}
+
+func checkNamesUnused(genesis *roster.Roster, rosters []*roster.Roster) *protocol.Error {
+	added := roster.NewLabelIndex(genesis)
+	for _, existing := range rosters {
+		for i := range existing.Members {
+			if _, isTaken := added.FindLatest(existing.Members[i].Name); isTaken && !existing.Members[i].Removed {
+				return members.NewNameConflict(existing.Members[i].Name, existing.Site)
+			}
+		}
+	}
+	return nil
+}
+
+func (s *State) setVoters(request *protocol.SetVoters) *protocol.Error {
+	if err := s.CheckVoterCount(request); err != nil {
+		return err
+	}
+	next, rosters := s.Own.GetRoster().CloneNextVersion(), s.ListRosters()
+	next.Voters = nil
+	for _, name := range request.Names {
+		home, index := roster.FindMember(name, rosters)
+		if home == nil || home.Members[index].Role != identity.Gateway {
+			return protocol.Errorf(protocol.Invalid, "voters", "voter %q is not an enrolled gateway", name)
+		}
+		voter := roster.Voter{Site: home.Site, Index: index}
+		if slices.Contains(next.Voters, voter) {
+			return protocol.Errorf(protocol.Invalid, "voters", "voter %q occurs twice", name)
+		}
+		next.Voters = append(next.Voters, voter)
+	}
+	s.LeavingVoters = request.Leaving
+	s.installRoster(next)
+	return nil
+}
+
+func (s *State) declareZones(zones []string) *protocol.Error {
+	next := s.Own.GetRoster().CloneNextVersion()
+	for _, zone := range zones {
+		if !slices.Contains(next.Zones, zone) {
+			next.Zones = append(next.Zones, zone)
+		}
+	}
+	if err := roster.ValidateZones(next.Zones); err != nil {
+		return protocol.NewError(protocol.Invalid, "zones", err)
+	}
+	if err := s.growRoster(next); err != nil {
+		return err
+	}
+	for _, origin := range s.Senders {
+		for _, zone := range zones {
+			if latest := origin.FindLatest(zone); latest != nil {
+				s.TrackClosure(origin, latest)
+			}
+		}
+	}
+	return nil
+}
+
+// revokeToken keeps every revocation, since a gateway with a slow wall clock would accept an expired token.
+// Only a full table drops those that have expired.
+func (s *State) revokeToken(token roster.RevokedToken) *protocol.Error {
+	if s.Own.GetRoster().IsTokenRevoked(token.ID) {
+		return nil
+	}
+	next := s.Own.GetRoster().CloneNextVersion()
+	if len(next.RevokedTokens) >= roster.MaxRevokedTokenCount {
+		next.RevokedTokens = slices.DeleteFunc(next.RevokedTokens, s.IsTokenExpired)
+	}
+	if len(next.RevokedTokens) >= roster.MaxRevokedTokenCount {
+		return protocol.Errorf(protocol.NoCapacity, "id", "token %q exceeds the limit of %d revoked tokens of site %s", token.ID, roster.MaxRevokedTokenCount, s.SiteName)
+	}
+	next.RevokedTokens = append(next.RevokedTokens, token)
+	return s.growRoster(next)
+}

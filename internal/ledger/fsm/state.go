@@ -1,0 +1,43 @@
+package fsm
+
+import (
+	"github.com/kernwick/kernwick/internal/base/paging"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/members"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/zones"
+)
+
+// observer receives the effects of applied commands. It must not change the state.
+type observer interface {
+	core.Observer
+	messages.Observer
+}
+
+// State is the deterministic state machine. Only ApplyCommand, ApplyResumption and ApplyCharter change what a snapshot holds.
+//
+// Each part has its own fields, and embeds the parts that it may use:
+//
+//	state -> ZoneRegistry -> Store -> RecentMessages -> SiteTable -> StateCore
+//	                      -> MemberRegistry -----------------> SiteTable
+//
+// The methods of state itself change several parts.
+type State struct {
+	*zones.ZoneRegistry
+	Nonces nonceTable
+}
+
+// Config is what a state needs from its replica. Nothing replicated depends on CacheBytes.
+type Config struct {
+	SiteName   string
+	Observer   observer
+	Pages      paging.Store
+	CacheBytes int
+}
+
+// NewState returns a state without rosters and without an epoch.
+func NewState(config Config) *State {
+	sites := core.NewSiteTable(config.SiteName, config.Observer)
+	store := messages.NewStore(sites, config.Observer, config.Pages, config.CacheBytes)
+	return &State{ZoneRegistry: &zones.ZoneRegistry{MemberRegistry: &members.MemberRegistry{SiteTable: sites}, Store: store}}
+}

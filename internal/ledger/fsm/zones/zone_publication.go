@@ -1,0 +1,230 @@
+package zones
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
+	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
+	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/zonestate"
+)
+
+// deferZonePublication reports whether the zones must not be published yet, and schedules their broadcast. They may
+// lack closures that are rolled back, and a robot that still has a lease from before the resumption would move on them.
+func (s *ZoneRegistry) deferZonePublication() bool {
+	witnessedAt := s.History.GetWitnessDeadline()
+	isDeferred := s.Stamp.Lower < witnessedAt && s.Phase.IsServing()
+	if isDeferred {
+		s.Zones.NextBroadcastAt = witnessedAt
+	} else if s.Zones.NextBroadcastAt == witnessedAt {
+		s.Zones.NextBroadcastAt = s.Stamp.Lower
+	}
+	return isDeferred
+}
+
+// journal/decisions/zones.md has the reasons for these bounds.
+const (
+	// ZoneBroadcastInterval is the longest that a change waits for others before the members outside its zone are sent it.
+	ZoneBroadcastInterval = 120 * time.Millisecond
+	// Superseded messages stay retained within both bounds, so that a healthy robot gets no gap.
+	MaxSupersededCount = 64
+	maxSupersededBytes = 32 << 10
+)
+
+// publication has the messages through which members have one content: the state, or a payload.
+type publication struct {
+	// Messages has the latest message of each member. It stays retained, however old it is.
+	Messages []latestMessage `cbor:"1,keyasint,omitempty"`
+	// Sent has the members whose latest message has the present content and follows their latest start.
+	Sent memberset.Set `cbor:"2,keyasint,omitzero"`
+}
+
+type latestMessage struct {
+	_       struct{} `cbor:",toarray"`
+	Number  uint64
+	Members memberset.Set
+}
+
+// GetNextStateSequence returns the sequence that the next message with the state will have.
+func (s *ZoneRegistry) GetNextStateSequence() uint64 {
+	if origin := s.Senders[zonestate.GetStateSender(s.SiteName)]; origin != nil {
+		return origin.LastSequence + 1
+	}
+	return 1
+}
+
+func (s *ZoneRegistry) noteZoneChange(name string) {
+	s.Zones.State.Sent = nil
+	s.Zones.Urgent.AddAll(s.Members.ByZone[name])
+	s.InvalidateClearances()
+	s.requestZoneBroadcast()
+}
+
+func (s *ZoneRegistry) requestZoneBroadcast() {
+	if t := &s.Zones; t.Unpublished == nil && t.IsInUse() {
+		t.Unpublished = new(s.Stamp)
+	}
+}
+
+// PublishZones ends each command. The members in a changed zone are sent the change at once, and the others with the next broadcast.
+func (s *ZoneRegistry) PublishZones() {
+	t := &s.Zones
+	if !s.HasEpoch() {
+		return
+	}
+	if s.Phase.Current == protocol.PhaseHalted {
+		// Its state may lack closures that the robots have.
+		t.Unpublished, t.Urgent = nil, nil
+		return
+	}
+	if version := s.Own.GetRoster().Version; version != t.RosterVersion {
+		subscribers := s.selectStateReaders()
+		s.repeatPayloads(subscribers.Difference(t.Subscribers))
+		subscribers.AddAll(t.Subscribers)
+		t.Subscribers, t.RosterVersion = subscribers, version
+		if s.History.LossEpoch != 0 {
+			s.requestMarker()
+		}
+		s.requestZoneBroadcast()
+	}
+	s.publishMarker()
+	if t.Unpublished == nil || s.deferZonePublication() {
+		t.Urgent = nil // Snapshots lack it, so no later command may depend on it.
+		return
+	}
+	// A removed member is included, because a relay that lacks the new roster still reports it as current.
+	readers := s.SelectRobots()
+	readers.AddAll(t.Subscribers)
+	slowReaders, interval := s.computeStatePacing()
+	recipients := t.Urgent.Intersection(readers).Difference(slowReaders)
+	if s.Stamp.Lower >= t.NextBroadcastAt {
+		recipients, t.Unpublished, t.NextBroadcastAt = readers, nil, s.Stamp.Lower+ledgertime.Lower(interval)
+	}
+	if !recipients.IsEmpty() {
+		s.publishPayloads(recipients)
+		s.publishState(recipients.Intersection(t.Subscribers).Difference(t.State.Sent))
+		s.expireSuperseded()
+	}
+	t.Urgent = nil
+}
+
+// repeatPayloads has the payloads of the standing closures sent to new subscribers again, since a device keeps only those that its state lists.
+func (s *ZoneRegistry) repeatPayloads(subscribers memberset.Set) {
+	for name, payload := range s.Zones.allPayloads {
+		if sent := payload.Publication.Sent; sent.Intersects(subscribers) && s.Zones.FindZone(name).IsClosed() {
+			payload.Publication.Sent = sent.Difference(subscribers)
+		}
+	}
+}
+
+// selectStateReaders returns the members whose class declares zone_state.
+func (s *ZoneRegistry) selectStateReaders() (readers memberset.Set) {
+	for class, declared := range s.GetSettings().Classes {
+		if declared.ZoneState {
+			readers.AddAll(s.Own.Index.GetClassMembers(class))
+		}
+	}
+	return readers
+}
+
+func (s *ZoneRegistry) publishPayloads(recipients memberset.Set) {
+	for name, payload := range s.Zones.allPayloads {
+		content := protocol.Publish{Sender: zonestate.GetPayloadSender(s.SiteName), Subject: name, ContentType: payload.ContentType, Payload: payload.Data, Digest: payload.Digest}
+		s.publishContent(&payload.Publication, content, recipients.Difference(payload.Publication.Sent))
+	}
+}
+
+// publishState sends one message for each max_staleness among targets.
+func (s *ZoneRegistry) publishState(targets memberset.Set) {
+	if targets.IsEmpty() {
+		return
+	}
+	var content zonestate.State
+	for i := range s.Zones.Zones {
+		z := &s.Zones.Zones[i]
+		if z.IsClosed() {
+			content.Closed = append(content.Closed, z.Name)
+		}
+		for j := range z.Closures {
+			if closure := &z.Closures[j]; len(closure.Payload.Data) > 0 {
+				content.Payloads = append(content.Payloads, zonestate.Payload{Zone: z.Name, Holder: closure.Holder, SHA256: closure.Payload.Digest.String()})
+			}
+		}
+	}
+	groups := map[int64]memberset.Set{}
+	for index := range targets.All() {
+		limit := s.Zones.GetRobot(index).getMaxStaleness().Milliseconds()
+		if !s.Phase.IsServing() {
+			// No lease makes this state valid, also none that the robot has from another history.
+			limit = 0
+		}
+		group := groups[limit]
+		group.Add(index)
+		groups[limit] = group
+	}
+	for _, content.MaxStalenessMS = range slices.Sorted(maps.Keys(groups)) {
+		request := protocol.Publish{Sender: zonestate.GetStateSender(s.SiteName), ContentType: zonestate.ContentType, Payload: content.Encode()}
+		request.Digest = message.ComputeDigest(request.Payload)
+		s.publishContent(&s.Zones.State, request, groups[content.MaxStalenessMS])
+	}
+}
+
+// publishContent makes content the latest message of targets in p.
+func (s *ZoneRegistry) publishContent(p *publication, content protocol.Publish, targets memberset.Set) {
+	if targets.IsEmpty() {
+		return
+	}
+	content.Priority, content.MinFormat, content.Size = message.Safety, message.FormatV1, uint32(len(content.Payload))
+	audience := protocol.SiteTargets{Site: s.SiteName, RosterVersion: s.Zones.RosterVersion, Targets: targets, Required: targets.Intersection(s.Zones.Urgent)}
+	number := s.AcceptMessage(&content, []protocol.SiteTargets{audience}, messages.IdempotencyKey{}, 0).Number
+	if s.StartedThrough == number-1 {
+		s.StartedThrough = number // It has no retention that a tick would have to start.
+	}
+	latest := []latestMessage{{Number: number, Members: targets}}
+	for _, earlier := range p.Messages {
+		earlier.Members = earlier.Members.Difference(targets)
+		if earlier.Members.IsEmpty() {
+			s.Zones.Superseded = append(s.Zones.Superseded, earlier.Number)
+		} else {
+			latest = append(latest, earlier)
+		}
+	}
+	sent := p.Sent.Clone()
+	sent.AddAll(targets)
+	p.Messages, p.Sent = latest, sent
+}
+
+// withdrawPayload supersedes the messages of payload, and erases it.
+func (s *ZoneRegistry) withdrawPayload(payload *PublishedPayload) {
+	for _, latest := range payload.Publication.Messages {
+		s.Zones.Superseded = append(s.Zones.Superseded, latest.Number)
+	}
+	*payload = PublishedPayload{}
+}
+
+func (s *ZoneRegistry) expireSuperseded() {
+	numbers := s.Zones.Superseded
+	keptCount, keptBytes := 0, 0
+	for ; keptCount < min(len(numbers), MaxSupersededCount) && keptBytes < maxSupersededBytes; keptCount++ {
+		if e := s.FindNumberedEntry(numbers[len(numbers)-1-keptCount]); e != nil {
+			keptBytes += int(e.Header.Size)
+		}
+	}
+	expiredCount := len(numbers) - keptCount
+	for _, number := range numbers[:expiredCount] {
+		if e := s.FindNumberedEntry(number); e != nil {
+			s.ExpireMessage(e)
+		}
+	}
+	s.Zones.Superseded = slices.Delete(numbers, 0, expiredCount)
+}
+
+// RepeatState has the state sent to every subscriber again.
+func (s *ZoneRegistry) RepeatState() {
+	s.Zones.State.Sent = nil
+	s.requestZoneBroadcast()
+}

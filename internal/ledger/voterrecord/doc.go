@@ -1,0 +1,4 @@
+// Package voterrecord stores which log and which history a voter has, in its charter file.
+//
+// The transitions of a [Record] are pure. The file is replaced atomically, and a log is deleted only after a durable record has dropped it.
+package voterrecord

@@ -1,0 +1,170 @@
+package voterrecord
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/kernwick/kernwick/internal/ledger/charter"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
+	"github.com/kernwick/kernwick/internal/model/history"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/storage/store"
+)
+
+// A replica's Raft log, snapshot and pages lie below a prefix, the log's name. The charter file says which log is the
+// live one and to which history it belongs, so one atomic replacement of that file moves a log aside.
+const (
+	charterFileName = "charter"
+	LogNamePrefix   = "log"
+	LogSeparator    = "~"
+	// ReleasedLogPrefix begins the names of the log files of a release without histories.
+	ReleasedLogPrefix = "raft"
+	// maxSupersededLogCount bounds the logs that a voter keeps for an investigation.
+	maxSupersededLogCount = 3
+)
+
+var errCharterCorrupt = errors.New("the charter file is corrupt")
+
+// Record is the content of the charter file. Its transitions are pure.
+type Record struct {
+	Standing charter.Standing `cbor:"1,keyasint,omitempty"`
+	// Charter is complete while Standing is Founding. Otherwise only History is certain to be set. It is zero with NoLog.
+	Charter charter.Charter `cbor:"2,keyasint,omitzero"`
+	// Latest is the history with the highest number that the voter has heard of. Its ID is 0 if two have that number.
+	// Invariant: it equals Charter.History unless Standing is NoLog or Stopped.
+	Latest history.Identity `cbor:"3,keyasint,omitzero"`
+	// LogName is empty with NoLog.
+	LogName string `cbor:"4,keyasint,omitempty"`
+	// SupersededLogs names the logs that were moved aside, oldest first.
+	SupersededLogs []string `cbor:"5,keyasint,omitempty"`
+	// LogCount is the number in the name of the last log that was created.
+	LogCount int `cbor:"6,keyasint,omitempty"`
+	// ListedVersion is that of a roster that lists this voter. An earlier one without it is no demotion.
+	ListedVersion uint64 `cbor:"7,keyasint,omitempty"`
+}
+
+// TakesPart reports whether the voter exchanges Raft messages with the other voters of its history.
+func (v Record) TakesPart() bool {
+	return v.Standing != charter.NoLog && v.Standing != charter.Stopped
+}
+
+// WithObserved returns the record after evidence that other exists. A later or a conflicting history stops the voter.
+func (v Record) WithObserved(other history.Identity) Record {
+	switch other.RelateTo(v.Latest) {
+	case history.Later:
+		v.Latest = other
+	case history.Conflicting:
+		v.Latest.ID = 0
+	default:
+		return v
+	}
+	if v.TakesPart() {
+		v = v.WithStanding(charter.Stopped)
+	}
+	return v
+}
+
+// WithStanding drops the parts of the charter that only a founding needs.
+func (v Record) WithStanding(standing charter.Standing) Record {
+	v.Standing = standing
+	v.Charter = charter.Charter{History: v.Charter.History, Kind: v.Charter.Kind, Base: v.Charter.Base}
+	return v
+}
+
+// WithoutLog returns the record of a voter that has given up its log, which stays on the disk if isKept.
+func (v Record) WithoutLog(isKept bool) Record {
+	if isKept && v.LogName != "" {
+		kept := v.SupersededLogs[max(len(v.SupersededLogs)+1-maxSupersededLogCount, 0):]
+		v.SupersededLogs = append(slices.Clip(kept), v.LogName)
+	}
+	v.Standing, v.Charter, v.LogName = charter.NoLog, charter.Charter{}, ""
+	return v
+}
+
+func (v Record) withNewLog() Record {
+	v.LogCount++
+	v.LogName = LogNamePrefix + strconv.Itoa(v.LogCount)
+	return v
+}
+
+// WithJoined returns the record of a voter without a log that follows the leader of v.Latest.
+func (v Record) WithJoined(listedVersion uint64) Record {
+	v.Standing, v.Charter, v.ListedVersion = charter.Joining, charter.Charter{History: v.Latest}, listedVersion
+	return v.withNewLog()
+}
+
+// WithAccepted returns the record of one of the first voters of accepted.
+func (v Record) WithAccepted(accepted *charter.Charter, keepsLog bool) Record {
+	switch {
+	case accepted.ImportID != 0 && v.LogName != FormatImportName(accepted.ImportID):
+		v = v.WithoutLog(true)
+		v.LogName = FormatImportName(accepted.ImportID)
+	case accepted.ImportID == 0 && (!keepsLog || v.LogName == ""):
+		v = v.WithoutLog(true).withNewLog()
+	}
+	v.Standing, v.Charter, v.Latest = charter.Founding, *accepted, accepted.History
+	v.ListedVersion = accepted.History.Number.BaseRosterVersion()
+	return v
+}
+
+// ListLogs returns the names of the logs that must stay on the disk. The live one is last, and may be empty.
+func (v Record) ListLogs() []string { return append(slices.Clip(v.SupersededLogs), v.LogName) }
+
+// FormatImportName returns the name of the log that an import creates.
+func FormatImportName(importID uint64) string { return fmt.Sprintf("import%016x", importID) }
+
+// SelectLog returns the part of a replica's files that holds one log.
+func SelectLog(files store.FS, logName string) store.FS {
+	return store.WithPrefix(files, logName+LogSeparator)
+}
+
+// Read returns the record of a replica's files, which have names. If the charter file is damaged, the
+// record keeps the last log as that of an unknown history, from which an operator can still recover.
+func Read(files store.FS, names []string) (record Record, err error) {
+	content, err := store.ReadFile(files, charterFileName)
+	if err == nil {
+		encoded := content[min(len(message.Digest{}), len(content)):]
+		if digest := message.ComputeDigest(encoded); bytes.HasPrefix(content, digest[:]) {
+			return record, protocol.UnmarshalCBOR(encoded, &record)
+		}
+		err = errCharterCorrupt
+	}
+	if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, errCharterCorrupt) && !store.IsMediaError(err) {
+		return record, fmt.Errorf("read the charter: %w", err)
+	}
+	for _, name := range names {
+		logName, _, _ := strings.Cut(name, LogSeparator)
+		if count, err := strconv.Atoi(strings.TrimPrefix(logName, LogNamePrefix)); err == nil && count > record.LogCount {
+			record = Record{Standing: charter.Stopped, LogName: logName, LogCount: count}
+		}
+	}
+	return record, nil
+}
+
+// Write durably replaces the charter file, and then deletes the logs of previous that record has dropped.
+func Write(files store.FS, record, previous Record) error {
+	encoded := protocol.EncodeCBOR(&record)
+	digest := message.ComputeDigest(encoded)
+	if err := store.ReplaceFile(files, charterFileName, append(digest[:], encoded...)); err != nil {
+		return err
+	}
+	for _, logName := range previous.ListLogs() {
+		if logName == "" || slices.Contains(record.ListLogs(), logName) {
+			continue
+		}
+		dropped := SelectLog(files, logName)
+		names, err := dropped.List()
+		for _, name := range names {
+			err = errors.Join(err, dropped.Remove(name))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
