@@ -28,11 +28,11 @@ var scenarioSeeds = map[string][]int{
 var defects = []defect{
 	{
 		name: "new holder does not wait for the former lease", scenario: "clones.yaml", expectedRule: checker.RuleMovingRobot,
-		replacements: []replacement{{"internal/ledger/key_locks.go", "if revokedAt == nil {", "if revokedAt == nil || true {"}},
+		replacements: []replacement{{"internal/ledger/fsm/zones/key_locks.go", "if revokedAt == nil {", "if revokedAt == nil || true {"}},
 	},
 	{
 		name: "claims count before their start holds the key", scenario: "clones.yaml", expectedRule: checker.RuleMovingRobot,
-		replacements: []replacement{{"internal/ledger/incarnations.go", "Lock.GetHolder()", "Lock.Start"}},
+		replacements: []replacement{{"internal/ledger/fsm/members/incarnations.go", "[index].Lock.GetHolder()", "[index].Lock.Start"}},
 	},
 	{
 		name: "duplicate is not detected", scenario: "clones.yaml", expectedRule: checker.RuleEarlyStopGuarantee,
@@ -54,14 +54,14 @@ var defects = []defect{
 	},
 	{
 		name: "reopened zone is clear", scenario: "zones.yaml", expectedRule: checker.RuleOpenZoneClear,
-		replacements: []replacement{{"internal/ledger/zone_clearance.go", "Cause: CauseOpen,", "Clear: z != nil,"}},
+		replacements: []replacement{{"internal/ledger/fsm/zones/zone_clearance.go", "Cause: protocol.CauseOpen,", "Clear: z != nil,"}},
 	},
 	{
 		name: "restarted robot is ready without a standing closure", scenario: "zones.yaml", expectedRule: checker.RuleMissingClosure,
 		replacements: []replacement{{
-			"internal/ledger/zone_publication.go", "groups := map[int64]memberset.Set{}",
+			"internal/ledger/fsm/zones/zone_publication.go", "groups := map[int64]memberset.Set{}",
 			`for index := range targets.All() {
-				if s.zones.getRobot(index).Confirmed[LevelDelivered] == 0 {
+				if s.Zones.GetRobot(index).Confirmed[protocol.LevelDelivered] == 0 {
 					content.Closed = nil
 				}
 			}
@@ -70,11 +70,11 @@ var defects = []defect{
 	},
 	{
 		name: "stop guarantee applies early", scenario: "zones.yaml", expectedRule: checker.RuleEarlyStopGuarantee,
-		replacements: []replacement{{"internal/ledger/zone_validity.go", "duration + duration/clockRateDivisor", "duration - duration/clockRateDivisor"}},
+		replacements: []replacement{{"internal/ledger/ledgertime/ledgertime.go", "duration + duration/ClockRateDivisor", "duration - duration/ClockRateDivisor"}},
 	},
 	{
 		name: "stop guarantee omits the braking time", scenario: "braking.yaml", expectedRule: checker.RuleMovingRobot,
-		replacements: []replacement{{"internal/ledger/zone_guarantee.go", "max(robot.Guarantee.BrakingTime, declared.BrakingTime)", "0"}},
+		replacements: []replacement{{"internal/ledger/fsm/zones/zone_guarantee.go", "max(robot.Guarantee.BrakingTime, declared.BrakingTime)", "0"}},
 	},
 	{
 		name: "receipt before fsync", scenario: "devices.yaml", expectedRule: checker.RuleNotOnDisk,
@@ -115,12 +115,12 @@ var defects = []defect{
 	},
 	{
 		name: "early completion", scenario: "devices.yaml", expectedRule: checker.RuleWrongOutcome,
-		replacements: []replacement{{"internal/ledger/outcome.go", "confirmedCount >= thresholdCount", "confirmedCount+1 >= thresholdCount"}},
+		replacements: []replacement{{"internal/ledger/fsm/messages/outcome.go", "confirmedCount >= thresholdCount", "confirmedCount+1 >= thresholdCount"}},
 	},
 	{
 		name: "refusal counted as delivered", scenario: "devices.yaml", expectedRule: checker.RuleWrongCounts,
 		replacements: []replacement{{
-			"internal/ledger/receipts.go", "counts.Refused += bits.OnesCount64(refused)", "counts.Delivered += bits.OnesCount64(refused)",
+			"internal/ledger/fsm/messages/receipts.go", "counts.Refused += bits.OnesCount64(refused)", "counts.Delivered += bits.OnesCount64(refused)",
 		}},
 	},
 	{
@@ -143,9 +143,9 @@ var defects = []defect{
 	},
 	{
 		name: "stale clearance read", scenario: "devices.yaml", expectedRule: checker.RuleFalseClearance,
-		replacements: []replacement{{"internal/ledger/clearance.go", "func (s *state) readClearance(", `
-			var clearAnswers = map[ClearanceQuery]Clearance{}
-			func (s *state) readClearance(query *ClearanceQuery, now monotonic.Time, upper upperTime) (*Clearance, monotonic.Time, *Error) {
+		replacements: []replacement{{"internal/ledger/fsm/zones/clearance.go", "func (s *ZoneRegistry) ReadClearance(", `
+			var clearAnswers = map[protocol.ClearanceQuery]protocol.Clearance{}
+			func (s *ZoneRegistry) ReadClearance(query *protocol.ClearanceQuery, now monotonic.Time, upper ledgertime.Upper) (*protocol.Clearance, monotonic.Time, *protocol.Error) {
 				if cached, found := clearAnswers[*query]; found {
 					return &cached, monotonic.Never, nil
 				}
@@ -155,6 +155,6 @@ var defects = []defect{
 				}
 				return clearance, nextDeadline, err
 			}
-			func (s *state) readCurrentClearance(`}},
+			func (s *ZoneRegistry) readCurrentClearance(`}},
 	},
 }

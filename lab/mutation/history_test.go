@@ -13,8 +13,8 @@ import (
 func TestRemovedRuleOfTheHistoryProtocolIsReported(t *testing.T) {
 	t.Parallel()
 	const (
-		ledger, hold = "./internal/ledger", "internal/ledger/phase_hold.go"
-		fleets       = "./lab/systemtest"
+		ledger = "./internal/ledger"
+		fleets = "./lab/systemtest"
 	)
 	for _, planted := range []struct {
 		name, packagePath, testName string
@@ -23,29 +23,29 @@ func TestRemovedRuleOfTheHistoryProtocolIsReported(t *testing.T) {
 		{"a copied or empty disk counts in a cold start", ledger, "TestColdStartWithoutOneOriginalDiskNeedsARecoveryThatLosesNothing",
 			replacement{"internal/ledger/charter/survey.go", "return s == Founding || s == Original", "return true"}},
 		{"a recovered ledger serves at once", ledger, "TestHeldLedgerDeliversButLetsNoRobotMove",
-			replacement{hold, "phaseState{Current: PhaseHeld, Reason: reason}", "phaseState{Current: PhaseServing, Reason: reason}"}},
+			replacement{"internal/ledger/fsm/zones/phase_hold.go", "core.PhaseState{Current: protocol.PhaseHeld, Reason: reason}", "core.PhaseState{Current: protocol.PhaseServing, Reason: reason}"}},
 		{"relays give leases in a hold", fleets, "TestNoRobotMovesUntilTheSiteResumes",
-			replacement{"internal/ledger/phase.go", "s.setSiteHold(!next.isServing())", ""}},
+			replacement{"internal/ledger/fsm/zones/phase.go", "s.SetSiteHold(!next.IsServing())", ""}},
 		{"a held state is valid", ledger, "TestHeldLedgerDeliversButLetsNoRobotMove",
-			replacement{"internal/ledger/zone_publication.go", "if !s.Phase.isServing() {", "if false {"}},
+			replacement{"internal/ledger/fsm/zones/zone_publication.go", "if !s.Phase.IsServing() {", "if false {"}},
 		{"evidence halts nothing", ledger, "TestEvidenceOfARollbackHaltsBeforeAnyClearance",
-			replacement{"internal/ledger/witnesses.go", "return epoch == 0 ||", "return true ||"}},
+			replacement{"internal/ledger/fsm/core/witnesses.go", "return epoch == 0 ||", "return true ||"}},
 		{"an unexplained position gets a lease", "./internal/relay", "TestDeviceGetsNoLeaseUntilItsPositionIsExplained",
 			replacement{"internal/relay/session.go", "!s.checkPositions() ||", ""}},
 		{"the feed returns to a lower history", "./client", "TestAnswerOfASupersededHistoryIsRefused",
 			replacement{"client/history.go", "number < latest {", "number < 0 {"}},
 		{"a resume does not wait", ledger, "TestResumeAfterAnExclusionWaitsFromTheLastRobotAndNeedsALaterTicket",
-			replacement{hold, "if h.NeedsWait {", "if false {"}},
+			replacement{"internal/ledger/fsm/core/phase_hold.go", "if h.NeedsWait {", "if false {"}},
 		{"a resume's ticket may precede the wait", ledger, "TestResumeAfterAnExclusionWaitsFromTheLastRobotAndNeedsALaterTicket",
-			replacement{hold, "c.Request.Ticket.Index < s.Phase.Hold.ReadyIndex", "false"}},
+			replacement{"internal/ledger/fsm/operation_site.go", "c.Request.Ticket.Index < s.Phase.Hold.ReadyIndex", "false"}},
 		{"a resume waits only if a known voter is excluded", "./internal/ledger/charter", "TestRecoveryContinuesTheBestLog",
 			replacement{"internal/ledger/charter/plan.go", "case originalCount <= len(source.LogVoters)/2:", "case false:"}},
-		{"a second recovery forgets the wait of the first", ledger, "TestSecondRecoveryKeepsTheWaitOfTheFirst",
-			replacement{hold, "s.Phase.Hold.NeedsWait ||", ""}},
+		{"a second recovery forgets the wait of the first", ledger + "/fsm", "TestSecondRecoveryKeepsTheWaitOfTheFirst",
+			replacement{"internal/ledger/fsm/zones/phase_hold.go", "s.Phase.Hold.NeedsWait ||", ""}},
 		{"a resume needs no marker", ledger, "TestResumeNeedsTheMarkerAndAPositionOfEveryRobotThatIsNotAbsent",
-			replacement{hold, "return robots.Difference(s.Phase.Hold.Marked), unpositioned", "return nil, unpositioned"}},
+			replacement{"internal/ledger/fsm/zones/phase_hold.go", "return robots.Difference(s.Phase.Hold.Marked), unpositioned", "return nil, unpositioned"}},
 		{"a resume needs no position", ledger, "TestResumeNeedsTheMarkerAndAPositionOfEveryRobotThatIsNotAbsent",
-			replacement{hold, "if len(s.own.getRoster().Zones) > 0 {", "if false {"}},
+			replacement{"internal/ledger/fsm/zones/phase_hold.go", "if len(s.Own.GetRoster().Zones) > 0 {", "if false {"}},
 	} {
 		t.Run(planted.name, func(t *testing.T) {
 			t.Parallel()

@@ -17,7 +17,7 @@ func TestPackageTestReportsPlantedDefect(t *testing.T) {
 		replacement
 	}{
 		{"clearance ignores restarts", "TestClearanceNeedsTheCurrentIncarnation",
-			replacement{"internal/ledger/clearance.go", "index := origin.searchClosure(e); index >= 0", "index := origin.searchClosure(e); false"}},
+			replacement{"internal/ledger/fsm/zones/clearance.go", "index := origin.SearchClosure(e); index >= 0", "index := origin.SearchClosure(e); false"}},
 		{"relay gives a lease to any start", "TestOnlyTheHolderOnAnAcceptedMachineGetsALease",
 			replacement{"internal/relay/fencing.go", "!own.feed.Base.Leases.PermitsLease(s.member, s.incarnation)", "false"}},
 		{"confirmation releases the claims of a copy", "TestClaimsOfAFormerDuplicateCountOnlyIfItsStartGetsTheKey",
@@ -25,7 +25,7 @@ func TestPackageTestReportsPlantedDefect(t *testing.T) {
 		{"delayed packet makes a duplicate", "TestOneMachineIsNeverADuplicate",
 			replacement{"internal/ledger/keylock/keylock.go", "l.SupersededAt+Time(OverlapTimeout)", "l.SupersededAt"}},
 		{"binding leaves the key to another machine", "TestReplacedMachineLosesTheKeyAndIsNoDuplicate",
-			replacement{"internal/ledger/machine_bindings.go", "\ts.evictRefusedMachines()\n", ""}},
+			replacement{"internal/ledger/fsm/machine_bindings.go", "\ts.evictRefusedMachines()\n", ""}},
 		{"lagging learner is promoted", "TestTwoAddedVotersStartVotingTogether",
 			replacement{"internal/ledger/consensus/reconfigure.go", "r.followers.isCaughtUp(id) && r.replica.getMatchIndex(id) >= r.changeIndex", "true"}},
 		{"last position report wins", "TestLatestMeasurementSurvivesEveryOrder",
@@ -37,19 +37,19 @@ func TestPackageTestReportsPlantedDefect(t *testing.T) {
 		{"ticket of an earlier history orders a call", "TestLogKnowsItsOwnStates",
 			replacement{"internal/ledger/ticket/log.go", "history.OfEpoch(t.Epoch) == history.OfEpoch(l.Epoch)", "history.OfEpoch(t.Epoch) <= history.OfEpoch(l.Epoch)"}},
 		{"ttl counts from the commit", "TestTTLCountsFromTheTicket",
-			replacement{"internal/ledger/positions.go", "computeTicketDeadline(request, cmp.Or(", "s.computeDeadline(cmp.Or("}},
+			replacement{"internal/ledger/fsm/members/positions.go", "ComputeTicketDeadline(request, cmp.Or(", "s.ComputeDeadline(cmp.Or("}},
 		{"ticket of another timeline is accepted", "TestTicketOutlivesAColdStartUnlessItsTimeCounts",
-			replacement{"internal/ledger/tickets.go", "issued.Timeline != s.Timeline ||", ""}},
+			replacement{"internal/ledger/fsm/nonces.go", "issued.Timeline != s.Timeline ||", ""}},
 		{"immobilization ignores a later move", "TestCallFromBeforeALaterChangeIsRefused",
-			replacement{"internal/ledger/tickets.go", "ticketIndex < last.ActiveIndex", "false"}},
+			replacement{"internal/ledger/fsm/members/tickets.go", "ticketIndex < last.ActiveIndex", "false"}},
 		{"eviction raises no floor", "TestDelayedCopyOfAnEvictedCallIsRefused",
-			replacement{"internal/ledger/nonces.go", "t.floors[added.Class] = t.results[queue[0]].Index", ""}},
+			replacement{"internal/ledger/fsm/nonces.go", "t.floors[added.Class] = t.Results[queue[0]].Index", ""}},
 		{"purge raises no floor", "TestDelayedCopyOfAPurgedPublishIsRefused",
-			replacement{"internal/ledger/expiry.go", "origin.purgedNumber = max(origin.purgedNumber, e.number)", ""}},
+			replacement{"internal/ledger/fsm/messages/expiry.go", "origin.PurgedNumber = max(origin.PurgedNumber, e.Number)", ""}},
 		{"replay is executed after the purge", "TestDelayedCopyOfAPurgedPublishIsRefused",
-			replacement{"internal/ledger/nonces.go", "request.Ticket.MessageNumber >= e.number", "false"}},
+			replacement{"internal/ledger/fsm/nonces.go", "request.Ticket.MessageNumber >= e.Number", "false"}},
 		{"stream resumes without a valid ticket", "TestSenderWatchSkipsNoSequenceThatALossHasReused",
-			replacement{"internal/ledger/senderwatch.go", "!s.Tickets.Contains(query.Ticket) ||", ""}},
+			replacement{"internal/ledger/fsm/messages/watches.go", "!s.Tickets.Contains(query.Ticket) ||", ""}},
 		{"passed message is applied", "TestAppliedIsClaimedOnlyForStatedEntries",
 			replacement{"internal/device/inbox/statement.go", "isHandled := !committed.isDeclined && s.stated[Handled].containsSerial(committed.serial)", "isHandled := true"}},
 		{"range covers its whole epoch", "TestAppliedIsClaimedOnlyForStatedEntries",
@@ -67,7 +67,11 @@ func TestPackageTestReportsPlantedDefect(t *testing.T) {
 			t.Parallel()
 			overlayPath := writeOverlay(t, []replacement{planted.replacement})
 			testtier.SkipUnlessFull(t)
-			run := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlayPath, "-run", "^"+planted.testName+"$", "./"+path.Dir(planted.path))
+			packagePath := "./" + path.Dir(planted.path)
+			if strings.HasPrefix(packagePath, "./internal/ledger/fsm") {
+				packagePath = "./internal/ledger/..." // The parts are tested through the whole state machine, or through a replica.
+			}
+			run := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlayPath, "-run", "^"+planted.testName+"$", packagePath)
 			run.Dir = moduleRoot
 			if output, _ := run.CombinedOutput(); !strings.Contains(string(output), "--- FAIL: "+planted.testName) {
 				t.Errorf("%s did not fail:\n%s", planted.testName, output)
