@@ -88,8 +88,8 @@ On several machines, each runs this command with --machines, its own --machine-i
 			if err != nil {
 				return err
 			}
-			if slices.ContainsFunc(loaded.Faults, func(fault scenario.Fault) bool { return fault.Action == scenario.ActionClone }) {
-				return fmt.Errorf("only `kernwick lab sim` can apply the action %s", scenario.ActionClone)
+			if index := slices.IndexFunc(loaded.Faults, func(fault scenario.Fault) bool { return fault.Action.NeedsSimulator() }); index >= 0 {
+				return fmt.Errorf("only `kernwick lab sim` can apply the action %s", loaded.Faults[index].Action)
 			}
 			if recordPath != "" {
 				return useDirectory(command, &options, func() error { return recordScenario(command, loaded, options, recordPath) })

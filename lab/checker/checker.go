@@ -20,9 +20,10 @@ type Checker struct {
 	plan     *scenario.Plan
 	timeline *Timeline
 	health   *health
-	// moves and audits are by node.
-	moves  [][]Move
-	audits [][]*Audit
+	// moves, waypoints and audits are by node.
+	waypoints [][]Waypoint
+	moves     [][]Move
+	audits    [][]*Audit
 
 	// senders is by index into Plan.Senders.
 	senders       []senderHistory
@@ -32,7 +33,9 @@ type Checker struct {
 	// starts has, by node, its restarts in order.
 	starts [][]start
 	// reliances lists the clear answers that depend on a restarted robot.
-	reliances      []reliance
+	reliances []reliance
+	// leaseReliances is by node.
+	leaseReliances map[int][]leaseReliance
 	samples        []Sample
 	closureSamples []ClosureSample
 	totals         Totals
@@ -93,10 +96,14 @@ func New(s *scenario.Scenario, plan *scenario.Plan, timeline *Timeline) *Checker
 		scenario: s, plan: plan, timeline: timeline, health: newHealth(s, timeline),
 		moves: make([][]Move, len(s.Nodes)), audits: make([][]*Audit, len(s.Nodes)), peers: make([]peer, len(s.Nodes)),
 		senderIndexes: map[message.Sender]int{}, slowDeliveries: map[int]map[delivery]time.Duration{},
+		waypoints: make([][]Waypoint, len(s.Nodes)), leaseReliances: map[int][]leaseReliance{},
 		totals: Totals{Refusals: map[string]int{}, Audits: len(timeline.Audits)},
 	}
 	for _, move := range timeline.Moves {
 		c.moves[move.Node] = append(c.moves[move.Node], move)
+	}
+	for _, waypoint := range timeline.Waypoints {
+		c.waypoints[waypoint.Node] = append(c.waypoints[waypoint.Node], waypoint)
 	}
 	for index := range timeline.Audits {
 		audit := &timeline.Audits[index]

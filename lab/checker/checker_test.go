@@ -32,7 +32,7 @@ func TestCorrectRunsHaveNoViolation(t *testing.T) {
 			f.logs[robotC][2] = newGap(3, 3)
 		},
 		"move during the publish leaves the target set open": func(f *fixture) {
-			f.Moves = []Move{{Interval{4990 * millisecond, 5010 * millisecond}, robotC, 1, false}, {Interval{4990 * millisecond, 5010 * millisecond}, robotB, 0, false}}
+			f.Moves = []Move{{Interval: Interval{4990 * millisecond, 5010 * millisecond}, Node: robotC, Zone: 1}, {Interval: Interval{4990 * millisecond, 5010 * millisecond}, Node: robotB, Zone: 0}}
 		},
 		"older answer to an overlapping request": func(f *fixture) {
 			f.Messages[0].Observations = slices.Insert(f.Messages[0].Observations, reviewStep, Observation{
@@ -111,7 +111,7 @@ func TestWrongStatesAreFound(t *testing.T) {
 		{"target omitted", RuleWrongTargets, func(f *fixture) {
 			f.Messages[0].Observations[snapshotStep].Groups = []Group{newGroup(StatePending, robotA)}
 		}},
-		{"stale position", RuleWrongTargets, func(f *fixture) { f.Moves = []Move{{Interval{second, 2 * second}, robotB, 0, false}} }},
+		{"stale position", RuleWrongTargets, func(f *fixture) { f.Moves = []Move{{Interval: Interval{second, 2 * second}, Node: robotB, Zone: 0}} }},
 		{"target of another site", RuleWrongTargets, func(f *fixture) { f.Messages[0].Observations[firstReceiptStep].Groups[0].Site = 1 }},
 		{"required set too small", RuleWrongTargets, func(f *fixture) {
 			snapshot := &f.Messages[0].Observations[snapshotStep]
@@ -160,7 +160,7 @@ func TestWrongHandoffsAreFound(t *testing.T) {
 		{"gap notice too wide", RuleWrongGap, func(f *fixture) { f.expireLast(); f.logs[robotC][2] = newGap(3, 4) }},
 		{"gap notice for another zone", RuleWrongGap, func(f *fixture) { f.logs[robotB] = []Handoff{newGap(1, 1)} }},
 		{"first gap notice starts in another zone", RuleWrongGap, func(f *fixture) {
-			f.Moves = []Move{{Interval{4500 * millisecond, 4510 * millisecond}, robotB, 0, false}}
+			f.Moves = []Move{{Interval: Interval{4500 * millisecond, 4510 * millisecond}, Node: robotB, Zone: 0}}
 			f.expireLast()
 			f.logs[robotB] = []Handoff{newGap(1, 3)}
 		}},
@@ -195,7 +195,7 @@ func TestFalseClearancesAreFound(t *testing.T) {
 			f.addClearAnswer(2, 6*second)
 		}},
 		{"robot has entered the zone", RuleFalseClearance, func(f *fixture) {
-			f.Moves = []Move{{Interval{6 * second, 6100 * millisecond}, robotB, 0, false}}
+			f.Moves = []Move{{Interval: Interval{6 * second, 6100 * millisecond}, Node: robotB, Zone: 0}}
 			f.addClearAnswer(2, 7*second)
 		}},
 		{"robot is removed", RuleFalseClearance, func(f *fixture) {

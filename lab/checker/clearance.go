@@ -45,12 +45,20 @@ func (m *messageCheck) checkClearances() {
 		if m.hasExpiredBefore(clearance.Start) {
 			m.reportFalseClearance(m.summary, clearance, "its retention had ended")
 		}
-		if m.havePositionsLapsed(m.senderSite, clearance.Interval) {
+		if m.areAllRobotsLapsed(m.senderSite, clearance.Interval) {
 			m.reportFalseClearance(m.summary, clearance, "the positions had lapsed")
 		}
 		for offset, node := range m.scenario.ListSiteNodes(m.senderSite) {
-			if isInZone, _ := m.locateNode(node.Index, clearance.Zone, clearance.Interval); isInZone && node.IsRobot() {
+			if !node.IsRobot() {
+				continue
+			}
+			isInZone, _ := m.locateNode(node.Index, clearance.Zone, clearance.Interval)
+			site, mayBeParked := m.findSite(m.senderSite), m.mayBeParked(node.Index, clearance.Interval)
+			switch isTarget := site != nil && site.targets.certain.Contains(memberset.Index(offset)); {
+			case isInZone && !mayBeParked:
 				m.checkRobot(clearance, memberset.Index(offset), node.Index)
+			case isTarget && (mayBeParked || len(m.health.nodeFaults[node.Index]) > 0):
+				m.relyOnLease(clearance, node.Index)
 			}
 		}
 	}
@@ -85,6 +93,7 @@ func (m *messageCheck) checkRobot(clearance Clearance, member memberset.Index, n
 	case m.health.findRemoval(node).End < clearance.Start:
 		m.reportFalseClearance(m.summary, clearance, "%s is in the zone and is removed", name)
 	case m.health.hasUndetectableClone(node, m.Start, clearance.Interval):
+		m.relyOnLease(clearance, node)
 	case m.wasStoppedThroughout(node, Interval{m.Start, clearance.End}):
 		m.reportFalseClearance(m.summary, clearance, "%s is in the zone and could store nothing since the publish", name)
 	case len(m.starts[node]) > 0:

@@ -77,6 +77,13 @@ func (h *health) hasUndetectableClone(node int, since time.Duration, answer Inte
 	})
 }
 
+// isKnownDuplicate reports whether the ledger had to know of a clone of node that ran for all of window.
+func (h *health) isKnownDuplicate(node int, window Interval) bool {
+	return slices.ContainsFunc(h.nodeFaults[node], func(clone *Fault) bool {
+		return clone.Action == scenario.ActionClone && window.End < clone.UndoneAt && h.findDetectionTime(node, clone) < window.Start
+	})
+}
+
 // wasSilentBeforeDetection reports whether the real node was silent during the detection window of clone. Only a ledger
 // detects a duplicate, so an outage in that window extends it until end.
 func (h *health) wasSilentBeforeDetection(node int, clone *Fault, end time.Duration) bool {

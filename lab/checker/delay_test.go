@@ -62,7 +62,7 @@ func TestDelayLimitFollowsTheScenario(t *testing.T) {
 		}},
 		{"earlier message to an empty zone of a site without a quorum", 10 * second, func(f *fixture) {
 			f.plan.Senders[0].Site, f.plan.Publishes[1].Zone, f.plan.Publishes[2].Zone = 1, 1, scenario.AnyZone
-			f.Moves = []Move{{Interval{0, second}, robotB, 0, false}, {Interval{0, second}, robotD, 0, false}}
+			f.Moves = []Move{{Interval: Interval{0, second}, Node: robotB, Zone: 0}, {Interval: Interval{0, second}, Node: robotD, Zone: 0}}
 			f.Messages[1].Observations = f.Messages[1].Observations[:snapshotStep]
 			f.addFault(scenario.ActionPause, 3500*millisecond, 8*second, gatewayA, gatewayB)
 		}},

@@ -22,6 +22,9 @@ type DeviceCheck struct {
 	member  memberset.Index
 	// cursors is by index into Plan.Senders.
 	cursors map[int]*senderCursor
+	// currentAt is that of the latest claim of freshness. leaseReliances has the answers that are not judged yet.
+	currentAt      time.Duration
+	leaseReliances []leaseReliance
 }
 
 // senderCursor is the position of an application in the messages of one sender.
@@ -37,7 +40,10 @@ type senderCursor struct {
 func (c *Checker) CheckDevice(node int) *DeviceCheck {
 	device := &c.scenario.Nodes[node]
 	member := memberset.Index(node - c.scenario.Sites[device.SiteIndex].FirstNode)
-	return &DeviceCheck{checker: c, node: device, member: member, cursors: map[int]*senderCursor{}}
+	return &DeviceCheck{
+		checker: c, node: device, member: member, cursors: map[int]*senderCursor{},
+		currentAt: -Never, leaseReliances: slices.Clone(c.leaseReliances[node]),
+	}
 }
 
 func (d *DeviceCheck) reportViolation(rule Rule, format string, arguments ...any) {
@@ -174,6 +180,7 @@ func (d *DeviceCheck) wasDiskReplacedSince(at time.Duration) bool {
 // Finish checks the messages that follow the end of the log.
 func (d *DeviceCheck) Finish() {
 	c := d.checker
+	d.checkLeaseReliances(Never)
 	// The disk of a node that is stopped at the end has been audited instead.
 	isAudited := slices.ContainsFunc(c.audits[d.node.Index], func(audit *Audit) bool { return audit.End >= c.timeline.End })
 	lastWindow := Interval{c.timeline.End - CatchUpTime, c.timeline.End}

@@ -21,6 +21,9 @@ type Freshness struct {
 func (d *DeviceCheck) CheckFreshness(claim Freshness) {
 	currentAt := d.checker.subtractClockStops(d.node.Index, claim)
 	d.checker.checkLeaseInHold(d.node.Index, currentAt, claim.At)
+	d.checker.checkLeaseInPark(d.node.Index, currentAt, claim.At)
+	d.checkLeaseReliances(claim.At)
+	d.currentAt = max(d.currentAt, currentAt)
 	for index, sender := range d.checker.plan.Senders {
 		for _, m := range d.getCursor(index).remaining {
 			if m.End >= currentAt {

@@ -26,6 +26,8 @@ type health struct {
 	scenario *scenario.Scenario
 	// nodeFaults is by node, and omits the actions that leave a device healthy.
 	nodeFaults [][]*Fault
+	// statements has, by node, the faults whose action is a statement.
+	statements map[int][]*Fault
 	// partitions and outages are by site. In an outage, the site's ledger has no quorum.
 	partitions []intervals
 	outages    []intervals
@@ -33,10 +35,16 @@ type health struct {
 
 func newHealth(s *scenario.Scenario, timeline *Timeline) *health {
 	h := &health{scenario: s, nodeFaults: make([][]*Fault, len(s.Nodes)), partitions: make([]intervals, len(s.Sites))}
+	h.statements = map[int][]*Fault{}
 	for index := range timeline.Faults {
 		fault := &timeline.Faults[index]
 		for _, site := range fault.Sites {
 			h.partitions[site] = append(h.partitions[site], fault.Interval)
+		}
+		if fault.Action.IsStatement() {
+			for _, node := range fault.Nodes {
+				h.statements[node] = append(h.statements[node], fault)
+			}
 		}
 		if fault.Action.LeavesNodeHealthy() {
 			continue
@@ -80,6 +88,10 @@ func (h *health) hasFault(node int, window Interval, matches func(scenario.Actio
 	return slices.ContainsFunc(h.nodeFaults[node], func(fault *Fault) bool {
 		return fault.Overlaps(window) && matches(fault.Action)
 	})
+}
+
+func (h *health) hasStatement(node int, action scenario.Action, matches func(*Fault) bool) bool {
+	return slices.ContainsFunc(h.statements[node], func(fault *Fault) bool { return fault.Action == action && matches(fault) })
 }
 
 // wasDiskReplaced reports whether node got another disk during window, or a clone could confirm from its own.

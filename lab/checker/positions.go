@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/kernwick/kernwick/lab/scenario"
 )
 
 // listPositionValidity returns when the positions of site were certainly valid, and when they may have been.
@@ -31,10 +33,17 @@ func (c *Checker) havePositionsLapsed(site int, window Interval) bool {
 	return !mayBeValid
 }
 
+// areAllRobotsLapsed is havePositionsLapsed for a site with a robot that needs a position. Such a site clears nothing.
+func (c *Checker) areAllRobotsLapsed(site int, window Interval) bool {
+	return c.havePositionsLapsed(site, window) &&
+		slices.ContainsFunc(c.scenario.ListSiteNodes(site), func(node scenario.Node) bool { return node.IsRobot() && !c.mayBeParked(node.Index, window) })
+}
+
 // mayPositionsLapse reports whether the positions of site may have been past their ttl during window.
 func (c *Checker) mayPositionsLapse(site int, window Interval) bool {
 	certain, _ := c.listPositionValidity(site)
-	return !certain.contains(window) || c.mayHaveOutdatedPositions(site, window)
+	return !certain.contains(window) || c.mayHaveOutdatedPositions(site, window) ||
+		slices.ContainsFunc(c.scenario.ListSiteNodes(site), func(node scenario.Node) bool { return c.mayLackPosition(node.Index, window) })
 }
 
 // mayHaveOutdatedPositions reports whether an outdated report may be part of the positions of site during window. It

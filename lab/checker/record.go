@@ -37,6 +37,8 @@ type Timeline struct {
 	Recoveries   []Recovery `json:",omitempty"`
 	// Moves is ordered by Start.
 	Moves []Move
+	// Waypoints has those of each robot in order, if robots drive.
+	Waypoints []Waypoint `json:",omitempty"`
 	// PositionReports is ordered by Start.
 	PositionReports []PositionReport
 	// OutdatedReports repeat an earlier one of PositionReports, with its ticket, as a new call.
@@ -84,6 +86,15 @@ type Move struct {
 	Node, Zone int
 	// HasLostCall means that one of its calls has ended without an answer, and may take effect at any later time.
 	HasLostCall bool `json:",omitempty"`
+	// FurtherZoneCount is the number of zones after Zone, around the site's ring, that the position also lists.
+	FurtherZoneCount int `json:",omitempty"`
+}
+
+// NoZone is the Move.Zone of an unknown position.
+const NoZone = -1
+
+func (m *Move) listsZone(zone, zoneCount int) bool {
+	return m.Zone != NoZone && (zone-m.Zone+zoneCount)%zoneCount <= m.FurtherZoneCount
 }
 
 // PositionReport is a report of all robots of a site by Plan.PositionFeed, from the first request until it was acknowledged.

@@ -25,21 +25,28 @@ func (b *bounds) addMember(member memberset.Index, isCertain, isPossible bool) {
 // locateNode reports whether node was in zone for all of window, and whether it may have been for some of it.
 func (c *Checker) locateNode(node, zone int, window Interval) (isCertain, isPossible bool) {
 	isCertain = true
-	current := c.scenario.Nodes[node].ZoneIndex
-	wasInZone := current == zone
+	member := &c.scenario.Nodes[node]
+	isListed := member.ZoneIndex == zone
+	wasInZone := isListed
 	for _, move := range c.moves[node] {
 		if move.Start > window.End {
 			break
 		}
 		if move.End >= window.Start {
-			isCertain, isPossible = isCertain && current == zone, isPossible || current == zone
+			isCertain, isPossible = isCertain && isListed, isPossible || isListed
 		}
-		// A delayed copy of a lost call adds its zone to any later position.
-		isPossible = isPossible || move.HasLostCall && move.Zone == zone
-		current, wasInZone = move.Zone, wasInZone || move.Zone == zone
+		isListed = move.listsZone(zone, len(c.scenario.Sites[member.SiteIndex].Zones))
+		// A delayed copy of a lost call adds its zones to any later position.
+		isPossible, wasInZone = isPossible || move.HasLostCall && isListed, wasInZone || isListed
 	}
-	isPossible = isPossible || wasInZone && c.mayHaveOutdatedPositions(c.scenario.Nodes[node].SiteIndex, window)
-	return isCertain && current == zone, isPossible || current == zone
+	isPossible = isPossible || wasInZone && c.mayHaveOutdatedPositions(member.SiteIndex, window)
+	// A delayed copy of a report without a zone makes any later position unknown, and no selector by zone then matches.
+	isCertain = isCertain && (!c.wasPositionUnknown(node) || !c.mayHaveOutdatedPositions(member.SiteIndex, window))
+	return isCertain && isListed, isPossible || isListed
+}
+
+func (c *Checker) wasPositionUnknown(node int) bool {
+	return len(c.moves[node]) > 0 && c.moves[node][0].Zone == NoZone
 }
 
 // selectTargets evaluates a publish's selectors in one site, on the checker's

@@ -14,6 +14,8 @@ func (t *Timeline) Merge(other *Timeline) {
 	t.End = min(t.End, other.End)
 	t.Faults, t.Moves, t.Audits = append(t.Faults, other.Faults...), append(t.Moves, other.Moves...), append(t.Audits, other.Audits...)
 	t.Recoveries = append(t.Recoveries, other.Recoveries...)
+	t.Waypoints, t.PositionReports = append(t.Waypoints, other.Waypoints...), append(t.PositionReports, other.PositionReports...)
+	slices.SortStableFunc(t.PositionReports, func(a, b PositionReport) int { return cmp.Compare(a.Start, b.Start) })
 	slices.SortStableFunc(t.Faults, func(a, b Fault) int { return cmp.Compare(a.Start, b.Start) })
 	slices.SortStableFunc(t.Moves, func(a, b Move) int { return cmp.Compare(a.Start, b.Start) })
 }
@@ -39,6 +41,15 @@ func (t *Timeline) Widen(tolerance time.Duration) *Timeline {
 	}
 	for index := range widened.Audits {
 		shift(&widened.Audits[index].End, -tolerance)
+	}
+	widened.Waypoints, widened.PositionReports = t.Waypoints, slices.Clone(t.PositionReports)
+	for index := range widened.PositionReports {
+		report := &widened.PositionReports[index]
+		shift(&report.Start, -tolerance)
+		shift(&report.End, tolerance)
+		if report.TicketAt != 0 {
+			shift(&report.TicketAt, tolerance)
+		}
 	}
 	widened.Recoveries = slices.Clone(t.Recoveries)
 	for index := range widened.Recoveries {

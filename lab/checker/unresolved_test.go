@@ -10,7 +10,7 @@ import (
 func (f *fixture) resolveLastLate() []Observation {
 	f.plan.Senders[0].Site = 1
 	f.Faults = append(f.Faults, Fault{Interval: Interval{4500 * millisecond, 9 * second}, Action: scenario.ActionPartitionSite, Sites: []int{0}})
-	f.Moves = []Move{{Interval{7 * second, 8 * second}, robotB, 0, false}, {Interval{7 * second, 8 * second}, robotC, 1, false}}
+	f.Moves = []Move{{Interval: Interval{7 * second, 8 * second}, Node: robotB, Zone: 0}, {Interval: Interval{7 * second, 8 * second}, Node: robotC, Zone: 1}}
 	f.logs[robotB], f.logs[robotC] = f.logs[robotC][2:], f.logs[robotC][:2]
 	steps := f.Messages[2].Observations
 	steps[acceptanceStep].Status, steps[acceptanceStep].UnresolvedSites = f.newStatus(2, Counts{}), []int{0}

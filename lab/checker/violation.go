@@ -47,6 +47,7 @@ const (
 	RuleNeverClear         Rule = "zone never_clear"
 	RuleClearInHold        Rule = "hold clear"
 	RuleLeaseInHold        Rule = "hold lease"
+	RuleLeaseInPark        Rule = "park lease"
 	// RuleCrash is a node that ended without a fault that kills it.
 	RuleCrash Rule = "node crash"
 )

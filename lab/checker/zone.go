@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/model/zonestate"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
@@ -21,10 +20,14 @@ func (c *Checker) CheckZones(log *ZoneLog) {
 		}
 	}
 	c.totals.Clearances += len(log.Answers)
+	lastClearPeriods := map[scenario.Destination]Interval{}
 	for _, answer := range log.Answers {
 		if answer.IsClear {
 			c.totals.ClearAnswers++
 			check := zoneCheck{Checker: c, ZoneAnswer: answer, log: log, history: histories[answer.Destination]}
+			if period, _ := check.history.certain.findOverlap(answer.Interval); check.history.certain.contains(answer.Interval) {
+				check.isFirstOfPeriod, lastClearPeriods[answer.Destination] = period != lastClearPeriods[answer.Destination], period
+			}
 			check.checkClearAnswer()
 		}
 	}
@@ -41,10 +44,8 @@ func (c *Checker) CheckZones(log *ZoneLog) {
 // checkCurrentView checks that a state with which a robot may move has each standing closure that was
 // acknowledged before the robot started, or longer than max_staleness before the end of the state's validity.
 func (c *Checker) checkCurrentView(robot *scenario.Node, view ZoneView, histories map[scenario.Destination]zoneHistory) {
-	maxStaleness := zonestate.DefaultMaxStaleness
-	if guarantee := robot.Class.StopGuarantee; guarantee != nil {
-		maxStaleness = guarantee.MaxStaleness
-	}
+	maxStaleness := getMaxStaleness(robot)
+	c.checkLeaseInPark(robot.Index, view.Start+view.ValidFor-maxStaleness, view.End)
 	c.checkLeaseInHold(robot.Index, view.Start+view.ValidFor-maxStaleness, view.End)
 	window := Interval{min(view.End, max(view.StartedAt, view.Start+view.ValidFor-maxStaleness)), view.End}
 	for index, zone := range c.scenario.Sites[robot.SiteIndex].Zones {
@@ -84,6 +85,10 @@ type zoneCheck struct {
 	ZoneAnswer
 	log     *ZoneLog
 	history zoneHistory
+	// isFirstOfPeriod marks the first clear answer in the log of each time for which the zone was certainly closed.
+	isFirstOfPeriod bool
+	// closedAt is the earliest time since which the zone can have been closed.
+	closedAt time.Duration
 }
 
 func (z *zoneCheck) reportViolation(rule Rule, format string, arguments ...any) {
@@ -97,61 +102,63 @@ func (z *zoneCheck) checkClearAnswer() {
 		z.reportViolation(RuleOpenZoneClear, "no holder had closed it")
 		return
 	}
+	z.closedAt = closed.Start
 	if z.wasHeldThroughout(z.Site, z.Interval) {
 		z.reportViolation(RuleClearInHold, "the site was held")
 	}
-	if z.havePositionsLapsed(z.Site, z.Interval) {
+	if z.areAllRobotsLapsed(z.Site, z.Interval) {
 		z.reportViolation(RuleFalseClearance, "the positions had lapsed")
 	}
 	for _, node := range z.scenario.ListSiteNodes(z.Site) {
+		if !node.IsRobot() {
+			continue
+		}
+		z.checkMotion(node.Name, &node, z.log.Views[node.Index])
 		switch isInZone, _ := z.locateNode(node.Index, z.Zone, z.Interval); {
-		case !node.IsRobot():
+		case z.mayBeParked(node.Index, z.Interval):
 		case z.health.findRemoval(node.Index).End < z.Start:
 			z.reportViolation(RuleUnconfirmedRobot, "%s is removed", node.Name)
-		case isInZone:
-			z.checkRobot(&node, closed.Start)
-		default:
-			z.checkLease(node.Name, z.log.Views[node.Index])
+		case z.health.isKnownDuplicate(node.Index, z.Interval):
+			z.reportViolation(RuleUnconfirmedRobot, "%s is a duplicate", node.Name)
+		case isInZone || z.lacksPosition(node.Index, z.Interval):
+			z.checkConfirmation(&node)
 		}
 	}
 	for _, clone := range z.log.Clones {
 		if original := &z.scenario.Nodes[clone.Node]; original.SiteIndex == z.Site {
-			z.checkLease("a clone of "+original.Name, clone.Views)
+			z.checkMotion("a clone of "+original.Name, original, clone.Views)
 		}
 	}
 }
 
-// checkRobot checks a robot in the zone, which has been closed since closedAt at the earliest.
-func (z *zoneCheck) checkRobot(robot *scenario.Node, closedAt time.Duration) {
-	motion := robotMotion{hasClosure: !z.wasStoppedThroughout(robot.Index, Interval{closedAt, z.End}), drivesUntil: -Never}
+// checkConfirmation checks that a robot which counts as being in the zone has the closure, or a stop guarantee that applies.
+func (z *zoneCheck) checkConfirmation(robot *scenario.Node) {
+	motion := replayMotion(z.log.Views[robot.Index], z.scenario.Sites[z.Site].Zones[z.Zone], z.End)
 	// If the zone was opened during the request, the robot may rightly have moved on by its end.
-	if z.log.HasEveryView && z.history.certain.contains(z.Interval) {
-		motion = replayMotion(z.log.Views[robot.Index], z.scenario.Sites[z.Site].Zones[z.Zone], z.End)
+	if !z.log.HasEveryView || !z.history.certain.contains(z.Interval) {
+		motion.hasClosure = !z.wasStoppedThroughout(robot.Index, Interval{z.closedAt, z.End})
 	}
 	switch guarantee := robot.Class.StopGuarantee; {
-	case motion.hasClosure:
-	case z.health.hasUndetectableClone(robot.Index, closedAt, z.Interval):
-		z.checkLease(robot.Name, z.log.Views[robot.Index])
+	case motion.hasClosure, z.health.hasUndetectableClone(robot.Index, z.closedAt, z.Interval):
 	case guarantee == nil:
-		z.reportViolation(RuleUnconfirmedRobot, "%s is in the zone and lacks the closure", robot.Name)
+		z.reportViolation(RuleUnconfirmedRobot, "%s is in the zone or has no position, and lacks the closure", robot.Name)
 	default:
-		if stopsAt := motion.drivesUntil + guarantee.BrakingTime; z.End < stopsAt {
-			z.reportViolation(RuleMovingRobot, "%s lacks the closure, and moves in the zone until %v", robot.Name, stopsAt)
-		}
-		if dueAt := closedAt + guarantee.MaxStaleness + guarantee.BrakingTime; z.End < dueAt {
+		// The wait counts from the close, or from a suspension. That needs a silence of max_staleness, and so follows the last permit.
+		waitsFrom := min(z.closedAt, z.findPermitEnd(robot.Index))
+		if dueAt := waitsFrom + guarantee.MaxStaleness + guarantee.BrakingTime; z.End < dueAt {
 			z.reportViolation(RuleEarlyStopGuarantee, "%s is in the zone and lacks the closure, and its stop guarantee applies only from %v", robot.Name, dueAt)
 		}
 		z.totals.StoppedRobots++
 	}
 }
 
-// checkLease checks that the machine with views has the closure or no lease. That holds for every machine with a robot's key.
-func (z *zoneCheck) checkLease(name string, views []ZoneView) {
-	if !z.log.HasEveryView || !z.history.certain.contains(z.Interval) {
-		return
+// findPermitEnd returns when the last permit ends that node had got by the time of the answer, or -Never.
+func (z *zoneCheck) findPermitEnd(node int) time.Duration {
+	views := z.log.Views[node]
+	for _, view := range slices.Backward(views[:countViewsThrough(views, z.End)]) {
+		if view.ValidFor > 0 {
+			return view.Start + view.ValidFor
+		}
 	}
-	motion := replayMotion(views, z.scenario.Sites[z.Site].Zones[z.Zone], z.End)
-	if !motion.hasClosure && z.End < motion.drivesUntil {
-		z.reportViolation(RuleMovingRobot, "%s lacks the closure, and may drive into the zone until %v", name, motion.drivesUntil)
-	}
+	return -Never
 }

@@ -69,7 +69,7 @@ func TestZoneRules(t *testing.T) {
 			confirm(f)
 			view := f.addView(robotC, 11500*millisecond)
 			view.StartedAt, view.ValidFor = 11100*millisecond, millisecond
-		}, []Rule{RuleMissingClosure}},
+		}, []Rule{RuleMissingClosure, RuleMovingRobot}},
 		"lapsed positions": {14 * second, func(f *fixture) {
 			confirm(f)
 			f.plan.PositionFeed.TTL, f.PositionReports = second, []PositionReport{{Interval: Interval{12 * second, 12005 * millisecond}}}

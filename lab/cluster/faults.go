@@ -61,7 +61,7 @@ func (c *Cluster) Undo(fault *scenario.Fault, nodes []int) error {
 
 func (c *Cluster) changeFault(fault *scenario.Fault, nodes []int, countChange int, change func(int, *nodeControl) error) error {
 	switch fault.Action {
-	case scenario.ActionMove, scenario.ActionRemove:
+	case scenario.ActionMove, scenario.ActionRemove, scenario.ActionPark, scenario.ActionLosePosition:
 		return fmt.Errorf("action %s is an API request, not a fault of the cluster", fault.Action)
 	case scenario.ActionPartitionSite:
 		c.changePartitions(nodes, countChange)

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/kernwick/kernwick/internal/base/testtier"
 )
 
 var isExhaustive = flag.Bool("exhaustive", false, "also search the configurations that take minutes")
@@ -70,6 +72,7 @@ var (
 )
 
 func TestRulesAreSafe(t *testing.T) {
+	testtier.SkipUnlessLong(t)
 	for _, test := range []struct {
 		name    string
 		config  configuration
@@ -89,14 +92,14 @@ func TestRulesAreSafe(t *testing.T) {
 		{name: "a message for a class that only zones gate", config: messageClosure},
 		{name: "a reopening", config: configuration{limits: counts{closures: 2, suspensions: 1}}},
 
-		{name: "every block and two changes of the limit", isLarge: true, config: configuration{
-			limits: counts{closures: 1, suspensions: 1, parks: 1, limitChanges: 2, restarts: 1},
+		{name: "every block and a shorter limit", isLarge: true, config: configuration{
+			limits: counts{closures: 1, suspensions: 1, parks: 1, limitChanges: 1, restarts: 1}, startsLong: true, returnRule: relayRequiresNewAge,
 		}},
 		{name: "a reopening and a park, ended by the relay's rule", isLarge: true, config: configuration{
-			limits: counts{closures: 2, suspensions: 1, parks: 1}, returnRule: relayRequiresNewAge, datesBlocks: true,
+			limits: counts{closures: 2, suspensions: 1, parks: 1}, returnRule: relayRequiresNewAge,
 		}},
 		{name: "lookahead, a suspension and a longer limit", isLarge: true, config: configuration{
-			limits: counts{closures: 1, suspensions: 1, limitChanges: 1}, hasFeed: true, delaysReports: true,
+			limits: counts{closures: 1, suspensions: 1, limitChanges: 1}, hasFeed: true,
 		}},
 	} {
 		if test.isLarge && !*isExhaustive {
@@ -117,6 +120,7 @@ func TestRulesAreSafe(t *testing.T) {
 }
 
 func TestEachRuleAndAssumptionIsNeeded(t *testing.T) {
+	testtier.SkipUnlessLong(t)
 	for name, config := range map[string]configuration{
 		"the wait omits braking_time":                        suspensions.withMutant(waitOmitsBrakingTime),
 		"the wait omits the limit of an earlier start":       shorterLimit.withMutant(waitOmitsEarlierLimit),

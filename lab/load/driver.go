@@ -77,6 +77,8 @@ type Driver struct {
 	// zones and reportedZones are by node, and positionFeeds by site. reportedZones omits the moves that wait in a feed.
 	zones, reportedZones []int
 	positionFeeds        []positionFeed
+	// vehicles is by node, and has the driving robots of this machine's sites.
+	vehicles []*vehicle
 }
 
 // Start schedules the whole run. The caller must not run a callback of the environment meanwhile.
@@ -98,6 +100,7 @@ func Start(environment Environment, s *scenario.Scenario, plan *scenario.Plan, h
 		d.zones = append(d.zones, s.Nodes[index].ZoneIndex)
 	}
 	d.reportedZones = slices.Clone(d.zones)
+	d.startDriving()
 	d.renewPositions()
 	d.scheduleFaults()
 	d.scheduleVoterChanges()

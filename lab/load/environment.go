@@ -54,8 +54,8 @@ type PositionBatch struct {
 	// Ticket is from GetTicket. CallNumber is equal in the repetitions of one call, which the simulator deduplicates.
 	Ticket     string
 	CallNumber uint64
-	// TTL is zero unless the plan has a position feed, as only a simulation's can.
-	TTL time.Duration
+	// TTL and Lookahead are those of the plan's position feed.
+	TTL, Lookahead time.Duration
 
 	hasEveryRobot bool
 }
@@ -132,6 +132,8 @@ type Environment struct {
 	// VoterAPI may be nil if the plan has no voter change.
 	VoterAPI VoterAPI
 	Fleet    Fleet
+	// Controllers may be nil. Robots then drive all the time, which the ledger must tolerate as well.
+	Controllers Controllers
 	Share
 	// Voters has, for each site, the nodes that vote in its ledger.
 	Voters [][]int

@@ -90,8 +90,10 @@ func (d *Driver) startFault(event *scenario.FaultEvent, nodes []int) {
 	switch event.Action {
 	case scenario.ActionMove:
 		d.startMove(event, nodes)
+	case scenario.ActionLosePosition:
+		d.losePositions(event, d.selectNodesOfOwnSites(nodes))
 	case scenario.ActionRemove:
-		nodes = slices.DeleteFunc(slices.Clone(nodes), func(node int) bool { return !d.HasSite(d.scenario.Nodes[node].SiteIndex) })
+		nodes = d.selectNodesOfOwnSites(nodes)
 		d.unfinishedFaultCount += len(nodes) - 1
 		for _, node := range nodes {
 			d.removeMember(node, d.addFault(event, []int{node}))
@@ -105,6 +107,10 @@ func (d *Driver) startFault(event *scenario.FaultEvent, nodes []int) {
 			d.unfinishedFaultCount--
 		}
 	}
+}
+
+func (d *Driver) selectNodesOfOwnSites(nodes []int) []int {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node int) bool { return !d.HasSite(d.scenario.Nodes[node].SiteIndex) })
 }
 
 // addFault records the start of a fault, and returns its index in the records.

@@ -16,6 +16,8 @@ type positionFeed struct {
 	callCount uint64
 	// needsEveryRobot is set from a recovery until a batch with every robot is acknowledged.
 	needsEveryRobot bool
+	// unacknowledgedMoves indexes the records of the moves of the batch in flight.
+	unacknowledgedMoves []int
 	// acknowledged is the last batch that has succeeded.
 	acknowledged PositionBatch
 }
@@ -71,7 +73,7 @@ func (d *Driver) renewPositions() {
 		return
 	}
 	for site := range d.positionFeeds {
-		if len(d.positionFeeds[site].batches) == 0 && (now < planned.SilentFrom || now >= planned.SilentUntil) {
+		if d.HasSite(site) && len(d.positionFeeds[site].batches) == 0 && (now < planned.SilentFrom || now >= planned.SilentUntil) {
 			d.queueBatch(site, nil)
 		}
 	}
@@ -83,7 +85,11 @@ func (d *Driver) buildBatch(site int, ticket string) PositionBatch {
 	feed := &d.positionFeeds[site]
 	feed.callCount++
 	batch := PositionBatch{Positions: map[string][]string{}, Ticket: ticket, CallNumber: feed.callCount, TTL: d.plan.PositionFeed.TTL}
-	batch.hasEveryRobot = feed.needsEveryRobot
+	batch.Lookahead, batch.hasEveryRobot = d.plan.PositionFeed.Lookahead, feed.needsEveryRobot
+	if d.plan.PositionFeed.HasDrivingRobots() {
+		d.measureVehicles(site, batch.Positions)
+		return batch
+	}
 	for _, node := range d.scenario.ListSiteNodes(site) {
 		hasMoved := slices.ContainsFunc(feed.batches[0], func(move checker.Move) bool { return move.Node == node.Index })
 		if hasMoved || (batch.TTL > 0 || feed.needsEveryRobot) && node.IsRobot() {
@@ -93,21 +99,28 @@ func (d *Driver) buildBatch(site int, ticket string) PositionBatch {
 	return batch
 }
 
+// recordMove records a move of the batch in flight, which starts now.
+func (d *Driver) recordMove(site int, move checker.Move) {
+	feed := &d.positionFeeds[site]
+	move.Interval = checker.Interval{Start: d.Clock.Now(), End: checker.Never}
+	feed.unacknowledgedMoves, d.records.Moves = append(feed.unacknowledgedMoves, len(d.records.Moves)), append(d.records.Moves, move)
+}
+
 // sendMoves sends the first waiting batch of a site until it is acknowledged.
 func (d *Driver) sendMoves(site int) {
-	feed, firstMove, reportIndex := &d.positionFeeds[site], len(d.records.Moves), len(d.records.PositionReports)
+	feed, reportIndex := &d.positionFeeds[site], len(d.records.PositionReports)
 	unacknowledged, hasTTL := checker.Interval{Start: d.Clock.Now(), End: checker.Never}, d.plan.PositionFeed.TTL > 0
 	for _, move := range feed.batches[0] {
-		move.Interval, d.reportedZones[move.Node] = unacknowledged, move.Zone
-		d.records.Moves = append(d.records.Moves, move)
+		d.reportedZones[move.Node] = move.Zone
+		d.recordMove(site, move)
 	}
 	if hasTTL {
 		d.records.PositionReports = append(d.records.PositionReports, checker.PositionReport{Interval: unacknowledged, Site: site})
 	}
 	d.reportPositions(site, func(ticketAt time.Duration, hasLostCall bool, err error) {
 		d.recordError("move", err)
-		for offset := range feed.batches[0] {
-			move := &d.records.Moves[firstMove+offset]
+		for _, index := range feed.unacknowledgedMoves {
+			move := &d.records.Moves[index]
 			if move.HasLostCall = hasLostCall; err == nil {
 				move.End = d.Clock.Now()
 			}
@@ -117,7 +130,7 @@ func (d *Driver) sendMoves(site int) {
 			report.End, report.TicketAt = d.Clock.Now(), ticketAt
 		}
 		d.unfinishedFaultCount -= len(feed.batches[0])
-		feed.batches = feed.batches[1:]
+		feed.batches, feed.unacknowledgedMoves = feed.batches[1:], nil
 		if len(feed.batches) > 0 {
 			d.sendMoves(site)
 		}

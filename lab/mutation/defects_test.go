@@ -35,7 +35,7 @@ var defects = []defect{
 		replacements: []replacement{{"internal/ledger/fsm/members/incarnations.go", "[index].Lock.GetHolder()", "[index].Lock.Start"}},
 	},
 	{
-		name: "duplicate is not detected", scenario: "clones.yaml", expectedRule: checker.RuleEarlyStopGuarantee,
+		name: "duplicate is not detected", scenario: "clones.yaml", expectedRule: checker.RuleUnconfirmedRobot,
 		replacements: []replacement{{
 			"internal/ledger/keylock/keylock.go", "default:\n\t\treturn Lock{State: Duplicate, Latest: l.Latest}", "default:\n\t\treturn l",
 		}},

@@ -27,6 +27,7 @@ func (r *Report) decideVerdict(expect *scenario.Expect, labErr error) {
 	}{
 		{"closure_p50_ms", r.ClosureP50, expect.ClosureP50},
 		{"closure_p99_ms", r.ClosureP99, expect.ClosureP99},
+		{"clearance_p50_ms", r.ClearanceP50, expect.ClearanceP50},
 		{"clearance_p99_ms", r.ClearanceP99, expect.ClearanceP99},
 		{"max_healthy_delay_ms", r.MaxHealthyDelay, expect.MaxHealthyDelay},
 		{"max_bulk_delay_ms", r.MaxBulkDelay, expect.MaxBulkDelay},

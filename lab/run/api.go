@@ -146,6 +146,9 @@ func (a *httpAPI) GetTicket(route load.Route, site int, done func(string, error)
 
 func (a *httpAPI) SetPositions(route load.Route, site int, moves load.PositionBatch, done func(error)) {
 	gateways, batch := a.getClient(route), client.Positions{Positions: moves.Positions, AsOf: moves.Ticket}
+	if moves.TTL > 0 {
+		batch.TTL = new(client.TTL(moves.TTL))
+	}
 	a.loop.startAction(func() error {
 		return convertError(gateways.SetPositions(a.loop.ctx, a.scenario.Sites[site].Name, batch))
 	}, done)

@@ -67,6 +67,7 @@ func Parse(data []byte) (*Scenario, error) {
 		"audit_retention": decodeScalar(&s.AuditRetention, parseDuration(time.Second)),
 		"trend":           s.decodeTrend,
 		"wan":             s.decodeWAN,
+		"positions":       s.decodePositionFeed,
 		"classes":         func(node *yaml.Node) error { return visitPairs(node, s.decodeClass) },
 		"expect":          s.decodeExpect,
 		"sites":           deferDecoding,
@@ -260,6 +261,7 @@ func (s *Scenario) decodeExpect(node *yaml.Node) error {
 		"violations":              decodeScalar(new(int), parseCount), // Any violation fails a run.
 		"closure_p50":             decodeOptional(&expect.ClosureP50, parseLimit),
 		"closure_p99":             decodeOptional(&expect.ClosureP99, parseLimit),
+		"clearance_p50":           decodeOptional(&expect.ClearanceP50, parseLimit),
 		"clearance_p99":           decodeOptional(&expect.ClearanceP99, parseLimit),
 		"max_healthy_delay":       decodeOptional(&expect.MaxHealthyDelay, parseLimit),
 		"max_bulk_delay":          decodeOptional(&expect.MaxBulkDelay, parseLimit),

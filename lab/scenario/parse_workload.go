@@ -195,6 +195,14 @@ func (s *Scenario) decodeFault(node *yaml.Node) error {
 		return entry.rejectKey("offset", "is required with action clock_skew and not allowed otherwise; action is %s", fault.Action)
 	case fault.Select.IsWholeMachine && slices.Contains([]Action{ActionMove, ActionRemove, ActionPartitionSite}, fault.Action):
 		return entry.rejectKey("select", "whole_machine is not allowed with action %s", fault.Action)
+	case (fault.Action.IsStatement() || fault.Action == ActionStartLate) && (fault.Select.Class != RobotClass || fault.Select.IsWholeMachine):
+		return entry.rejectKey("select", "action %s needs class %s and no whole_machine", fault.Action, RobotClass)
+	case fault.Action == ActionStartLate && fault.At+fault.Every > 0:
+		return entry.rejectKey("at", "action %s needs at 0s and no every; at is %v and every is %v", fault.Action, fault.At, fault.Every)
+	case fault.Action == ActionLosePosition && !s.PositionFeed.HasDrivingRobots():
+		return entry.rejectKey("action", "%s needs positions", fault.Action)
+	case fault.Action == ActionMove && s.PositionFeed.HasDrivingRobots():
+		return entry.rejectKey("action", "%s cannot be combined with positions, with which robots drive by themselves", fault.Action)
 	case fault.Action == ActionRemove && entry.hasKey("for"):
 		return entry.rejectKey("for", "action remove cannot be undone")
 	}

@@ -34,12 +34,6 @@ type Plan struct {
 	NodeMachines []int
 }
 
-// PositionFeed reports the position of every robot several times per TTL, except
-// from SilentFrom to SilentUntil. With a TTL of zero there is no feed, and positions never lapse.
-type PositionFeed struct {
-	TTL, SilentFrom, SilentUntil time.Duration
-}
-
 // VoterChange replaces the voters of a site.
 type VoterChange struct {
 	At   time.Duration
@@ -83,7 +77,7 @@ const (
 
 // BuildPlan draws the publishes and faults of a run from s.Seed.
 func (s *Scenario) BuildPlan() *Plan {
-	plan := &Plan{Faults: s.planFaults()}
+	plan := &Plan{Faults: s.planFaults(), PositionFeed: s.PositionFeed}
 	senderIndexes := map[message.Sender]int{}
 	for trafficIndex := range s.Traffic {
 		var senders []int

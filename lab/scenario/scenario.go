@@ -34,6 +34,7 @@ type Scenario struct {
 	MessageCacheBytes uint64
 	Trend             Trend
 	WAN               WAN
+	PositionFeed      PositionFeed
 	// NoiseLatency and NoiseSyncTime are what the noise of a random run adds to a hop and to a sync. Only the checker reads them.
 	NoiseLatency, NoiseSyncTime time.Duration
 	// NoiseOutageTime is the mean time for which the bursts of loss of a random run close a link, per datagram that it delivers.
@@ -225,9 +226,12 @@ const (
 	ActionClockSkew     Action = "clock_skew"
 	ActionRemove        Action = "remove"
 	ActionMove          Action = "move"
+	// ActionPark parks a robot through the API, and ActionLosePosition makes the position feed omit it.
+	ActionPark         Action = "park"
+	ActionLosePosition Action = "lose_position"
 )
 
-// The actions that only the simulator has. A scenario file can name only ActionClone.
+// The actions that only the simulator has. A scenario file can name only ActionClone and ActionStartLate.
 const (
 	// ActionStopClock is a pause during which the node's clocks do not advance, as in a paused virtual machine.
 	ActionStopClock Action = "stop_clock"
@@ -235,12 +239,15 @@ const (
 	ActionForeignDisk Action = "foreign_disk"
 	// ActionClone runs a second machine with the node's identity and a copy of its disk.
 	ActionClone Action = "clone"
+	// ActionStartLate keeps a node off from the boot of the fleet on, so that it has never registered.
+	ActionStartLate Action = "start_late"
 )
 
 // Actions lists the actions of a scenario file.
 var Actions = []Action{
 	ActionPause, ActionThrottle, ActionIsolate, ActionPartitionSite, ActionCutGateways, ActionKill, ActionPowerLoss,
 	ActionWipe, ActionRollback, ActionDiskFull, ActionClockSkew, ActionRemove, ActionMove, ActionClone,
+	ActionLosePosition, ActionStartLate,
 }
 
 // PausesNode reports whether the action suspends the node's process.
@@ -248,12 +255,18 @@ func (a Action) PausesNode() bool { return a == ActionPause || a == ActionStopCl
 
 // LeavesNodeHealthy reports whether promise P5 still applies to the node.
 func (a Action) LeavesNodeHealthy() bool {
-	return a == ActionMove || a == ActionClockSkew || a == ActionCutGateways
+	return a == ActionMove || a == ActionClockSkew || a == ActionCutGateways || a.IsStatement()
 }
+
+// IsStatement reports whether the action changes only what an operator or the position feed says about a robot.
+func (a Action) IsStatement() bool { return a == ActionPark || a == ActionLosePosition }
+
+// NeedsSimulator reports whether real processes lack an action that a scenario file can name.
+func (a Action) NeedsSimulator() bool { return a == ActionClone || a == ActionStartLate }
 
 // KillsNode reports whether the action ends the node's process.
 func (a Action) KillsNode() bool {
-	return a == ActionKill || a == ActionPowerLoss || a.ReplacesDisk()
+	return a == ActionKill || a == ActionPowerLoss || a == ActionStartLate || a.ReplacesDisk()
 }
 
 // ReplacesDisk reports whether the action discards synced data.
@@ -296,6 +309,7 @@ type Selection struct {
 type Expect struct {
 	ClosureP50            *time.Duration
 	ClosureP99            *time.Duration
+	ClearanceP50          *time.Duration
 	ClearanceP99          *time.Duration
 	MaxHealthyDelay       *time.Duration
 	MaxBulkDelay          *time.Duration

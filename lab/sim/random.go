@@ -22,6 +22,7 @@ func ExecuteRandom(ctx context.Context, seed uint64, options Options, descriptio
 	g := newGenerator(seed)
 	return executeGenerated(ctx, g, options, description, func(plan *scenario.Plan, _ *noise, voters [][]int) {
 		addRecovery(g.scenario, plan, voters)
+		addDrivingRobots(g.scenario, plan)
 	})
 }
 

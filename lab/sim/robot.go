@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"github.com/kernwick/kernwick/lab/checker"
 )
@@ -9,6 +10,19 @@ import (
 // robot is the motion controller of a node with zone state. Its views determine when it moves: see checker.ZoneLog.
 type robot struct {
 	views []checker.ZoneView
+	// drivesUntil is when its permits end, unless it has no view.
+	drivesUntil time.Duration
+}
+
+// MayDriveIn implements load.Controllers.
+func (s *simulation) MayDriveIn(index int, zone string) bool {
+	n := s.nodes[index]
+	stopsAt := n.robot.drivesUntil
+	if guarantee := n.Class.StopGuarantee; guarantee != nil {
+		stopsAt += guarantee.BrakingTime
+	}
+	views := n.robot.views
+	return len(views) > 0 && s.Now() < stopsAt && !slices.Contains(views[len(views)-1].Closed, zone)
 }
 
 // readZones asks the node whether the robot may move, and records the answer if it permits anything else than the last one.
@@ -27,6 +41,9 @@ func (r *robot) readZones(p *process) {
 	}
 	if len(r.views) == 0 || isNewAnswer(view, r.views[len(r.views)-1]) {
 		r.views = append(r.views, view)
+		if view.ValidFor > 0 {
+			r.drivesUntil = max(r.drivesUntil, view.Start+view.ValidFor)
+		}
 	}
 }
 

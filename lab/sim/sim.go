@@ -209,14 +209,15 @@ func (s *simulation) runUntil(ctx context.Context, isDone func() bool) error {
 	return nil
 }
 
-func (s *simulation) startFleet(ctx context.Context) error {
-	for _, n := range s.nodes {
+// startFleet starts every node but those of lateNodes, and waits until they are ready.
+func (s *simulation) startFleet(ctx context.Context, lateNodes ...int) error {
+	waiting := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return slices.Contains(lateNodes, n.Index) })
+	for _, n := range waiting {
 		s.scheduleAfter(s.drawDuration(bootSpread), n.start)
 	}
 	for _, o := range s.operators {
 		s.scheduleAfter(bootSpread, o.startSite)
 	}
-	waiting := slices.Clone(s.nodes)
 	err := s.runUntil(ctx, func() bool {
 		waiting = slices.DeleteFunc(waiting, (*node).isReady)
 		return len(waiting) == 0 || s.now.Sub(bootTime) > startTimeout
@@ -242,7 +243,13 @@ func (s *simulation) executePlan(ctx context.Context, plan *scenario.Plan) (resu
 			n.abandonJobs()
 		}
 	}()
-	if err := s.startFleet(ctx); err != nil {
+	var lateNodes []int
+	for _, event := range plan.Faults {
+		if event.Action == scenario.ActionStartLate {
+			lateNodes = append(lateNodes, event.Nodes...)
+		}
+	}
+	if err := s.startFleet(ctx, lateNodes...); err != nil {
 		return nil, err
 	}
 	s.logger.Info("every node is ready")
@@ -251,6 +258,9 @@ func (s *simulation) executePlan(ctx context.Context, plan *scenario.Plan) (resu
 	run := &report.Run{Scenario: s.scenario, Plan: plan, ProcessCount: 1, MachineCount: 1, Disk: report.DiskSimulated}
 	api := newEngineAPI(s)
 	environment := load.Environment{Clock: s, API: api, VoterAPI: api, Fleet: s, Voters: s.voters, CanAuditRunningNode: true}
+	if s.hasClosures {
+		environment.Controllers = s
+	}
 	startCost := s.getCost()
 	s.api = api
 	s.driver = load.Start(environment, s.scenario, plan, load.Hooks{
