@@ -50,6 +50,8 @@ type clusterOptions struct {
 	snapshotThresholdBytes   int
 	// stateBytes is the padding of a snapshot.
 	stateBytes int
+	// maxSilentTickCount, unless 0, replaces demotionTickCount.
+	maxSilentTickCount int
 }
 
 // node is a machine. Its group is nil while it is down.
@@ -299,6 +301,10 @@ func (n *node) startGroup() {
 		c.failf("open %s: %v", n.name, err)
 	}
 	n.group = group
+	if count := c.options.maxSilentTickCount; count > 0 {
+		group.reconfigurer.maxSilentTickCount = count
+		mustSucceed(group.SetDesiredVoters(machine.state.voters))
+	}
 	group.SetRosterVoters(n.rosterVoters)
 	if group.HasLostEntries() && !n.mayLoseEntries {
 		c.failf("%s reports lost entries on an intact disk", n.name)

@@ -34,6 +34,7 @@ func (g *Group) advanceLeader(now monotonic.Time) {
 		}
 		g.followers.recordTick(g.storage.commit)
 		g.holdings.tickCompletion(now)
+		g.reconfigurer.countSilentTicks(now)
 		g.sendHeartbeats(now)
 	}
 	if g.IsLeader() && (isTick || g.reconfigurer.needsReview) {

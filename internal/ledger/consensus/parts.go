@@ -25,8 +25,8 @@ func newGroup(now monotonic.Time, config *Config, stored *storage, snapshot rest
 		sendReport: config.SendHoldings,
 	}
 	g.reconfigurer = &reconfigurer{
-		storage: g.storage, replica: g.replica, peers: g.peers, campaigner: g.campaigner,
-		followers: g.followers, holdings: g.holdings,
+		logger: g.logger, storage: g.storage, replica: g.replica, peers: g.peers, campaigner: g.campaigner,
+		followers: g.followers, holdings: g.holdings, maxSilentTickCount: demotionTickCount,
 	}
 	g.handover = &handover{
 		logger: g.logger, storage: g.storage, replica: g.replica, peers: g.peers,

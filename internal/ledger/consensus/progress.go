@@ -40,8 +40,9 @@ func (g *Group) IsReachable(now monotonic.Time, name string) bool {
 }
 
 // GetLongestVoterSilence returns the longest time since a message of any other voter. A follower hears only the leader.
+// A demoted voter counts, because a recovery can continue its log.
 func (g *Group) GetLongestVoterSilence(now monotonic.Time) (silence time.Duration) {
-	for _, candidate := range g.replica.getMembers() {
+	for _, candidate := range g.reconfigurer.listMembersAndDesired() {
 		if candidate.Name != g.replica.self {
 			silence = max(silence, now.Sub(max(g.peers.getPeer(candidate.Name).heardAt, g.openedAt)))
 		}
@@ -52,7 +53,7 @@ func (g *Group) GetLongestVoterSilence(now monotonic.Time) (silence time.Duratio
 // GetOldestVoterContact returns the last time since which this run has heard every other voter, or 0.
 func (g *Group) GetOldestVoterContact(now monotonic.Time) monotonic.Time {
 	heardAt := now
-	for _, candidate := range g.replica.getMembers() {
+	for _, candidate := range g.reconfigurer.listMembersAndDesired() {
 		if candidate.Name != g.replica.self {
 			heardAt = min(heardAt, g.peers.getPeer(candidate.Name).heardAt)
 		}

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"log/slog"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -12,6 +13,7 @@ import (
 
 // reconfigurer changes a leader's membership, one step at a time.
 type reconfigurer struct {
+	logger     *slog.Logger
 	storage    *storage
 	replica    *replica
 	peers      *peerTable
@@ -25,10 +27,14 @@ type reconfigurer struct {
 	// changeIndex is at least the index of the latest applied membership change.
 	changeIndex     uint64
 	isChangePending bool
+	// silentTickCounts has, by the ID of each voting run, the consecutive heartbeats of this term without its response.
+	silentTickCounts   map[uint64]int
+	maxSilentTickCount int
 }
 
 func (r *reconfigurer) beginTerm(lastIndex uint64) {
 	r.changeIndex, r.isChangePending, r.needsReview = lastIndex, false, false
+	r.silentTickCounts = map[uint64]int{}
 }
 
 func (r *reconfigurer) recordAppliedChange(index uint64) {
@@ -109,6 +115,9 @@ func (r *reconfigurer) planMember(now monotonic.Time, current member) member {
 		updated.voterID, updated.learnerID = current.learnerID, 0
 	case other.id != current.voterID && other.id != current.learnerID && r.checkAdmission(now, other):
 		updated.learnerID = other.id
+	case r.shouldDemote(now, current):
+		r.logger.Warn("demoting a voter that is down; it votes again once it has caught up", "voter", current.Name, "timeout", demotionTimeout)
+		updated.voterID = 0
 	}
 	return updated
 }
@@ -129,25 +138,34 @@ func (r *reconfigurer) shouldDelayAddition(now monotonic.Time) bool {
 	})
 }
 
+// isResponsive reports whether the voting run of candidate answers this leader.
+func (r *reconfigurer) isResponsive(now monotonic.Time, candidate member) bool {
+	return candidate.Name == r.replica.self || r.peers.getPeer(candidate.Name).hasResponded(now, candidate.voterID, health.LeaderLease)
+}
+
+func (r *reconfigurer) countOtherVoters(now monotonic.Time, name string) (voterCount, responsiveCount int) {
+	for _, candidate := range r.replica.getMembers() {
+		if candidate.Name == name || candidate.voterID == 0 {
+			continue
+		}
+		voterCount++
+		if r.isResponsive(now, candidate) {
+			responsiveCount++
+		}
+	}
+	return voterCount, responsiveCount
+}
+
 // canRemoveVoter reports whether the group keeps a quorum without a voter, and its replacements are ready.
 // An unresponsive voter leaves before they are promoted, so that no quorum or cold start ever depends on it.
 func (r *reconfigurer) canRemoveVoter(now monotonic.Time, leaving member) bool {
-	isResponsive := func(candidate member) bool {
-		return candidate.Name == r.replica.self || r.peers.getPeer(candidate.Name).hasResponded(now, candidate.voterID, health.LeaderLease)
-	}
-	if isResponsive(leaving) && !r.areDesiredVotersComplete(now) {
+	if r.isResponsive(now, leaving) && !r.areDesiredVotersComplete(now) {
 		return false
 	}
-	voterCount, responsiveCount, missingCount, readyCount := 0, 0, 0, 0
+	voterCount, responsiveCount := r.countOtherVoters(now, leaving.Name)
+	missingCount, readyCount := 0, 0
 	for _, candidate := range r.listMembersAndDesired() {
-		switch {
-		case candidate.Name == leaving.Name:
-		case candidate.voterID != 0:
-			voterCount++
-			if isResponsive(candidate) {
-				responsiveCount++
-			}
-		case r.isDesired(candidate.Name):
+		if candidate.Name != leaving.Name && candidate.voterID == 0 && r.isDesired(candidate.Name) {
 			missingCount++
 			if r.isReadyToVote(now, candidate) {
 				readyCount++
@@ -157,7 +175,7 @@ func (r *reconfigurer) canRemoveVoter(now monotonic.Time, leaving member) bool {
 	if responsiveCount < computeMajority(voterCount) {
 		return false
 	}
-	return missingCount == 0 || voterCount >= len(r.desiredVoters) || readyCount > 0 && !isResponsive(leaving) && voterCount > 1
+	return missingCount == 0 || voterCount >= len(r.desiredVoters) || readyCount > 0 && !r.isResponsive(now, leaving) && voterCount > 1
 }
 
 // checkAdmission reports whether a peer's current run can become a learner, and otherwise removes the obstacle.

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -41,6 +42,18 @@ func TestRandomFaults(t *testing.T) {
 	}
 }
 
+// A voter is demoted after two heartbeats, so that most faults meet a change of the quorum.
+func TestRandomFaultsWithDemotions(t *testing.T) {
+	for seed := cmp.Or(*replaySeed, 1); seed <= cmp.Or(*replaySeed, *seedCount); seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			options := drawClusterOptions(seed)
+			options.maxSilentTickCount = 2
+			runFaultsOnCluster(t, options)
+		})
+	}
+}
+
 func TestSameSeedGivesSameTrace(t *testing.T) {
 	for seed := uint64(1); seed <= 2; seed++ {
 		if first, second := runRandomFaults(t, seed), runRandomFaults(t, seed); first != second {
@@ -55,15 +68,19 @@ func pickOne[Element any](random *rand.Rand, choices ...Element) Element {
 
 // runRandomFaults checks safety under faults, and then convergence without them. It returns the trace.
 func runRandomFaults(t *testing.T, seed uint64) uint32 {
+	return runFaultsOnCluster(t, drawClusterOptions(seed))
+}
+
+func runFaultsOnCluster(t *testing.T, options clusterOptions) uint32 {
 	defer func() {
 		if cause := recover(); cause != nil || t.Failed() {
-			t.Logf("replay: go test ./internal/ledger/consensus -run TestRandomFaults -v -consensus.seed %d", seed)
+			t.Logf("replay: go test ./internal/ledger/consensus -run TestRandomFaults -v -consensus.seed %d", options.seed)
 			if cause != nil {
 				panic(cause)
 			}
 		}
 	}()
-	f := &faultInjector{cluster: startCluster(t, drawClusterOptions(seed)), backups: map[string][]*store.MemFS{}}
+	f := &faultInjector{cluster: startCluster(t, options), backups: map[string][]*store.MemFS{}}
 	stopLoad := f.startLoad(40*time.Millisecond, 200)
 	meanGap := pickOne(f.random, 50*time.Millisecond, 300*time.Millisecond, time.Second)
 	for range 40 {
