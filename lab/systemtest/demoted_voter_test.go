@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
@@ -12,7 +12,7 @@ import (
 const demotionTime = time.Minute + 5*time.Second
 
 func (f *testFleet) hasLedger(gateway string) bool {
-	response := f.tryCall(gateway, "s00", ledger.Request{Operation: &ledger.ZonesQuery{}}, settleTimeout)
+	response := f.tryCall(gateway, "s00", protocol.Request{Operation: &protocol.ZonesQuery{}}, settleTimeout)
 	return response != nil && response.Err == nil
 }
 
@@ -29,7 +29,7 @@ func startFleetWithDemotedVoter(t *testing.T, action scenario.Action) (f *testFl
 	gateways = f.listNodes("s00-gateway")
 	undo = f.injectFault(action, gateways[0])
 	f.Run(demotionTime)
-	f.mustCallGateway(gateways[1], &ledger.CloseZone{Zone: "z00", Holder: "door"})
+	f.mustCallGateway(gateways[1], &protocol.CloseZone{Zone: "z00", Holder: "door"})
 	return f, gateways, undo
 }
 
@@ -39,7 +39,7 @@ func TestRestartDuringALongOutageOfAnotherVoterStopsNoSite(t *testing.T) {
 	for _, restarted := range [][]string{gateways[1:2], gateways[2:], gateways[1:]} {
 		f.cutPower(restarted...)()
 		f.requireClosure(gateways[1])
-		f.requireConfirmedWithin(settleTimeout, ledger.Publish{})
+		f.requireConfirmedWithin(settleTimeout, protocol.Publish{})
 	}
 }
 
@@ -50,7 +50,7 @@ func TestTwoOfFiveVotersAreDemoted(t *testing.T) {
 	f.injectFault(scenario.ActionKill, gateways[:2]...)
 	f.Run(demotionTime)
 	f.injectFault(scenario.ActionKill, gateways[2])
-	f.requireConfirmedWithin(settleTimeout, ledger.Publish{})
+	f.requireConfirmedWithin(settleTimeout, protocol.Publish{})
 }
 
 func TestDemotedVoterVotesAgainAndAColdStartNeedsIt(t *testing.T) {
@@ -80,7 +80,7 @@ func TestDemotedVoterAndAnOldDiskResumeNoLedger(t *testing.T) {
 	volume := f.GetDisk(gateways[1]).Clone()
 	restartDemoted := f.injectFault(scenario.ActionKill, gateways[0])
 	f.Run(demotionTime)
-	f.mustCallGateway(gateways[1], &ledger.CloseZone{Zone: "z00", Holder: "door"})
+	f.mustCallGateway(gateways[1], &protocol.CloseZone{Zone: "z00", Holder: "door"})
 	restartIntact, restartOld := f.cutPower(gateways[2]), f.cutPower(gateways[1])
 	f.SetDisk(gateways[1], volume)
 	restartOld()
@@ -100,10 +100,10 @@ func TestDemotedVoterThatIsRecoveredAloneBlocksTheOldMajority(t *testing.T) {
 	f.cutPaths([]string{gateways[0], robot1}, gateways[1:])
 	f.Run(demotionTime)
 	f.recoverAndResume(gateways[0])
-	f.mustCallGateway(gateways[1], &ledger.SetPositions{Positions: map[string][]string{robot1: {"z01"}}, TTL: time.Minute})
-	f.mustCallGateway(gateways[1], &ledger.CloseZone{Zone: "z00", Holder: "door"})
+	f.mustCallGateway(gateways[1], &protocol.SetPositions{Positions: map[string][]string{robot1: {"z01"}}, TTL: time.Minute})
+	f.mustCallGateway(gateways[1], &protocol.CloseZone{Zone: "z00", Holder: "door"})
 	f.Run(settleTimeout)
-	if clearance := f.mustCallGateway(gateways[1], &ledger.ClearanceQuery{Zone: "z00"}).Clearance; clearance.Cause != ledger.CausePossibleFork {
-		t.Errorf("the old majority answers %+v, expected the cause %s", clearance, ledger.CausePossibleFork)
+	if clearance := f.mustCallGateway(gateways[1], &protocol.ClearanceQuery{Zone: "z00"}).Clearance; clearance.Cause != protocol.CausePossibleFork {
+		t.Errorf("the old majority answers %+v, expected the cause %s", clearance, protocol.CausePossibleFork)
 	}
 }
