@@ -29,7 +29,7 @@ func (r *Replica) proposeArchival(now monotonic.Time) monotonic.Time {
 		search.isInFlight = r.proposeCommand(now, &fsm.Command{Archival: proposed}, func(monotonic.Time, fsm.Result) { search.isInFlight = false }) == nil
 	}
 	if len(proposed.Numbers) < messages.MaxArchivalLength || !search.isInFlight {
-		search.searchAt = now.Add(messages.ArchiveInterval)
+		search.searchAt = now.Add(archiveInterval)
 		return search.searchAt
 	}
 	return monotonic.Never

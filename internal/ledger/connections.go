@@ -1,19 +1,10 @@
 package ledger
 
 import (
-	"time"
-
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/fsm"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
-)
-
-const (
-	// connectionCheckInterval bounds the commands that changes of connections add to a site's log.
-	connectionCheckInterval = time.Second
-	// outageTimeout is longer than presenceTimeout, so that a failover or a restart is not recorded.
-	outageTimeout = 5 * time.Second
 )
 
 func (s submission) submitRecordConnections() *protocol.Error {

@@ -1,14 +1,9 @@
 package ledger
 
 import (
-	"time"
-
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
-
-// maxWatchDelay is how long a watch waits for a proposal before it starts with a read of its own.
-const maxWatchDelay = 20 * time.Millisecond
 
 // deferredWatches has the watches of pending messages that have not started. The commit of any later proposal
 // proves what a linearizable read would, and nothing about a message changes without one, so they save that round.

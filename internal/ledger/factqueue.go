@@ -17,12 +17,6 @@ import (
 // Each round of consensus costs every voter a sync and several wake-ups, so the rounds of a busy site follow these
 // delays and not its receipt rate. journal/decisions/ledger-rounds.md has the measurements.
 const (
-	// factDelay is how long ordinary facts wait for others, and the longest that urgent ones wait for the commit of earlier ones.
-	factDelay = 10 * time.Millisecond
-	// After a proposal of ordinary facts, the next ones join a round that starts anyway no
-	// sooner than minFactSpacing, and start one of their own no sooner than maxFactSpacing.
-	minFactSpacing = 20 * time.Millisecond
-	maxFactSpacing = 40 * time.Millisecond
 	// maxQueuedFactBytes bounds each queue. Further facts are dropped, and relays repeat them.
 	maxQueuedFactBytes = 8 << 20
 	// factCommandBytes is the size at which a command takes no further facts.

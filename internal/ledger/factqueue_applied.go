@@ -8,14 +8,6 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
-const (
-	// appliedFactSpacing separates the proposals of Applied facts while no caller waits for them.
-	// A proposal stalls the leader in proportion to it: 12 to 23 ms for one second (journal/decisions/closure-tail.md).
-	appliedFactSpacing = 200 * time.Millisecond
-	// appliedPollTimeout is how long after a request at LevelApplied its caller is assumed to poll.
-	appliedPollTimeout = 10 * time.Second
-)
-
 // appliedFactQueue has the Applied facts that are not about the state of zones. Each application commits at a time of
 // its own, so without a wait every voter would update a message once for each target.
 type appliedFactQueue struct {

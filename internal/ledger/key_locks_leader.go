@@ -158,7 +158,7 @@ func (r *Replica) computeGrantTime(now monotonic.Time, index memberset.Index) mo
 	waitedSince := now.Add(-time.Duration(r.clock.GetUpper(now) - ledgertime.Upper(r.state.Members.States[index].Lock.SupersededAt)))
 	// This leader has no report from before its election. If the start was waiting then, the silence counts from its registration.
 	silentSince := max(min(lead.startedAt, waitedSince), lead.locks.editKey(index).reportedAt)
-	return max(silentSince.Add(protocol.SilenceTimeout), lead.startedAt.Add(protocol.FirstReportsTimeout))
+	return max(silentSince.Add(protocol.SilenceTimeout), lead.startedAt.Add(firstReportsTimeout))
 }
 
 // proposeCapabilities ignores a refusal, since ListIncompleteStarts then asks again.

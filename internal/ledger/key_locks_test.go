@@ -179,7 +179,7 @@ func TestWaitForTheKeyOutlastsALeaderChange(t *testing.T) {
 			c.runStarts(query, protocol.StartReportInterval, c.registerStart())
 			interrupt(c)
 			c.waitForLeader()
-			c.runStarts(query, protocol.FirstReportsTimeout-protocol.StartReportInterval, ledgertest.SecondStart)
+			c.runStarts(query, firstReportsTimeout-protocol.StartReportInterval, ledgertest.SecondStart)
 			c.expectLeaseHolder(0)
 			c.runStarts(query, protocol.SilenceTimeout, ledgertest.SecondStart)
 			c.expectLeaseHolder(ledgertest.SecondStart)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/base/queue"
@@ -18,12 +17,8 @@ import (
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
-const (
-	// busyRetryDelay is the wait after the group has refused a proposal of the leader's own.
-	busyRetryDelay = 20 * time.Millisecond
-	// maxRostersInFlight keeps a burst of rosters from filling the group's queue.
-	maxRostersInFlight = 8
-)
+// maxRostersInFlight keeps a burst of rosters from filling the group's queue.
+const maxRostersInFlight = 8
 
 // leadership is the state of one period in which this replica leads.
 type leadership struct {

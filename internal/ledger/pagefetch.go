@@ -20,9 +20,6 @@ import (
 const (
 	maxPageResponseBytes  = 512 << 10
 	maxRequestedPageCount = 512
-	// pageRequestTimeout doubles with each repetition of a request, and stays so, since the link may be slow.
-	pageRequestTimeout    = time.Second
-	maxPageRequestTimeout = time.Minute
 	// maxUnsyncedPageBytes pauses a fetch that is faster than the disk.
 	maxUnsyncedPageBytes = 8 << 20
 )

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"slices"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/base/paging"
@@ -14,12 +13,8 @@ import (
 
 // The state machine rejects a publish whose predecessor it lacks, which alone guarantees the order. The leader
 // avoids that rejection by holding a publish until its predecessor is proposed. See journal/decisions/ordered-publishes.md.
-const (
-	// predecessorTimeout is how long a publish waits for the one that Publish.After names.
-	predecessorTimeout = time.Second
-	// maxHeldPublishCount bounds the waiting publishes of each priority.
-	maxHeldPublishCount = 2048
-)
+// maxHeldPublishCount bounds the waiting publishes of each priority.
+const maxHeldPublishCount = 2048
 
 // publishOrder has the publishes in progress of one period of leadership.
 type publishOrder struct {

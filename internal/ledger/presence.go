@@ -1,17 +1,12 @@
 package ledger
 
 import (
-	"time"
-
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/wire"
 )
-
-// presenceTimeout is how long a relay's report holds. It tolerates one lost report.
-const presenceTimeout = 2500 * time.Millisecond
 
 // presenceTable is soft state. It explains pending targets, and shows which robots follow this history.
 type presenceTable struct {
@@ -81,9 +76,6 @@ func (r *Replica) ObservePresence(now monotonic.Time, report Presence) {
 	r.presence.observedAt = now
 	r.proposeConnections(now)
 }
-
-// maxLeaderPause is the longest gap between two turns of a leader after which every relay's last report is still recent.
-const maxLeaderPause = presenceTimeout / 3
 
 // leaderUptime is the period for which this replica has led without a pause, and so could receive every report.
 type leaderUptime struct{ since, lastTurnAt monotonic.Time }

@@ -3,7 +3,6 @@ package ledger
 import (
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/base/job"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
@@ -13,9 +12,6 @@ import (
 
 // provenanceFileName is a file that contains its own birth time, which a copy of it does not have.
 const provenanceFileName = "provenance"
-
-// provenanceTouchInterval is the least time between two changes of that file's modification time.
-const provenanceTouchInterval = time.Second
 
 // provenance tells whether a replica's files were restored from a backup. Such a log counts in no cold start.
 type provenance struct {

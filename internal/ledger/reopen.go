@@ -3,16 +3,12 @@ package ledger
 import (
 	"cmp"
 	"errors"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/base/job"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
-
-// reopenInterval is the least time between two attempts to reopen a replica.
-const reopenInterval = time.Second
 
 // reopening restarts a replica that could not read a page, and so may have applied only a part of a command,
 // or whose Record names another log or history.

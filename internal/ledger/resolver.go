@@ -96,7 +96,7 @@ func (r *Replica) startResolveCall(now monotonic.Time, resolver *siteResolver, s
 				return
 			}
 		}
-		resolver.openCount, resolver.retryAt = resolver.openCount-1, now.Add(messages.ResolveRetryDelay)
+		resolver.openCount, resolver.retryAt = resolver.openCount-1, now.Add(resolveRetryDelay)
 	})
 	resolver.cancels = append(resolver.cancels, cancel)
 }

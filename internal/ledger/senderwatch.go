@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/fsm"
@@ -14,10 +13,7 @@ import (
 )
 
 // A watch that is behind reports senderPageLength messages in each senderPageInterval, which is more than a sender can publish and decide.
-const (
-	senderPageLength   = 256
-	senderPageInterval = 5 * time.Millisecond
-)
+const senderPageLength = 256
 
 // senderWatches has the watches that follow all messages of a sender.
 type senderWatches struct {

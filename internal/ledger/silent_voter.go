@@ -11,9 +11,6 @@ import (
 // from there halts this ledger, so one connected robot is a witness against that, unless its disk may have lost the
 // marker. This rule only stops a site. See journal/bugs/k8-forced-recovery-forks.md.
 
-// silentVoterTimeout is the duration of the survey that precedes a recovery without the other voters.
-const silentVoterTimeout = 3 * time.Second
-
 // computeForkTimeout returns for how long after now a clearance has every voter, a witness, or no robot that can move.
 func (r *Replica) computeForkTimeout(now monotonic.Time) time.Duration {
 	silence := r.group.GetLongestVoterSilence(now)

@@ -30,11 +30,11 @@ func (r *Replica) proposeTick(now monotonic.Time) monotonic.Time {
 		due = min(due, expiresAt+ledgertime.Lower(core.TickDelay))
 	}
 	if startedAt := r.state.GetOldestHistoryStart(); startedAt != ledgertime.NeverDue {
-		purgeAt := startedAt + history + min(history/8+1, ledgertime.Lower(core.MaxPurgeDelay))
+		purgeAt := startedAt + history + min(history/8+1, ledgertime.Lower(maxPurgeDelay))
 		due = min(due, purgeAt)
 		if r.clock.GetLower(now) >= purgeAt {
 			// After the history was shortened, several commands share the work.
-			purgeBefore = min(r.clock.GetLower(now)-history, startedAt+ledgertime.Lower(core.MaxPurgedPeriod))
+			purgeBefore = min(r.clock.GetLower(now)-history, startedAt+ledgertime.Lower(maxPurgedPeriod))
 		}
 	}
 	if deadline := r.clock.ToLocal(due); now < deadline && !isUrgent {

@@ -1,17 +1,12 @@
 package ledger
 
 import (
-	"time"
-
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/codec"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
-
-// voterContactInterval is the period of VoterContactMessage.
-const voterContactInterval = time.Second
 
 // voterContact has the last ledger time after which a leader heard every voter, so that none had been recovered before it.
 // A follower hears only the leader, which therefore sends it that time. It is soft state.

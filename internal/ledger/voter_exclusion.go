@@ -3,7 +3,6 @@ package ledger
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/consensus"
@@ -16,12 +15,6 @@ import (
 
 // A removal closes a gateway's links at once, and a cold start needs every voter of the group.
 // So the group drops the voter first. See journal/bugs/admin-10-cold-start-needs-removed-voter.md.
-const (
-	// exclusionTimeout bounds the delay of a removal, which may concern a stolen gateway.
-	exclusionTimeout = 3 * time.Second
-	// exclusionLifetime is the time after which a voter that was not removed is added again.
-	exclusionLifetime = 15 * time.Second
-)
 
 // voterExclusion lasts until the roster lacks the voter or every attempt is aborted, for at most exclusionLifetime and one period of leadership.
 type voterExclusion struct {

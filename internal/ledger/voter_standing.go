@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/base/job"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
@@ -29,11 +28,6 @@ import (
 //	with log -> Stopped   a later or a conflicting history exists
 //	Stopped  -> NoLog     the leader of a later history has been told where the log ends
 //	with log -> NoLog     the roster no longer lists this voter
-const (
-	// A voter that an operator must help says so after adviceDelay, which lets it find a leader first, and then periodically.
-	adviceDelay    = 3 * time.Second
-	adviceInterval = time.Minute
-)
 
 // voterStanding is a replica's record, and the work that follows from it.
 type voterStanding struct {

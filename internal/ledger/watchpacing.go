@@ -1,23 +1,14 @@
 package ledger
 
 import (
-	"time"
-
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
-// These limit the reports of a change that decides nothing, unless the message has the priority safety.
-const (
-	// firstProgressDelay outlasts the bursts in which relays offer a normal message, so most messages need no such report.
-	firstProgressDelay = 200 * time.Millisecond
-	// progressInterval separates the later ones.
-	progressInterval = 50 * time.Millisecond
-	// Each receipt is reported once at most one in lastTargetsDivisor targets is pending, since the rest may be offline.
-	lastTargetsDivisor = 8
-)
+// Each receipt is reported once at most one in lastTargetsDivisor targets is pending, since the rest may be offline.
+const lastTargetsDivisor = 8
 
 // notifyChanged reports the changes that are due, and returns when the others will be.
 func (m *messageWatches) notifyChanged(now monotonic.Time) monotonic.Time {

@@ -3,7 +3,6 @@ package ledger
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/fsm"
@@ -15,13 +14,6 @@ import (
 
 // A ledger sees no registration of another site. That site's relays instead forward the Skipped
 // claim with which a device withholds its receipt for a retained message. It only postpones an expiry.
-
-const (
-	// withholdingSpacing is the least time between two proposals of withholdings, which bounds scalars.Withholdings.
-	withholdingSpacing = 200 * time.Millisecond
-	// withholdingRenewalAge is the age from which a further claim of a member is proposed again.
-	withholdingRenewalAge = time.Second
-)
 
 // withholdingQueue has what the leader has yet to propose.
 type withholdingQueue struct {

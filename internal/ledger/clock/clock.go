@@ -13,15 +13,8 @@ import (
 	"github.com/kernwick/kernwick/internal/model/memberset"
 )
 
-const (
-	// clockSyncInterval bounds the drift of a follower's upper clock, and clockRetryInterval spaces failed attempts.
-	clockSyncInterval  = 10 * time.Second
-	clockRetryInterval = 500 * time.Millisecond
-	// maxClockRoundTrip is the slowest exchange that may replace a usable bound.
-	maxClockRoundTrip = 500 * time.Millisecond
-	// maxDriftDivisor allows for a follower whose clock runs 0.1% faster than the leader's.
-	maxDriftDivisor = 1000
-)
+// maxDriftDivisor allows for a follower whose clock runs 0.1% faster than the leader's.
+const maxDriftDivisor = 1000
 
 // Clock is one replica's estimate of ledger time. A follower gets its lower bound
 // from applying commands, since each was stamped earlier. It gets its upper bound

@@ -9,20 +9,13 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/receipt"
-	"github.com/kernwick/kernwick/internal/transport/credit"
 )
 
 const (
-	// maxPollDelay bounds the time from a device's reading of its clock to the arrival of that poll.
-	maxPollDelay = credit.Lease
-	// Two samples are consistent if their tokens and their dates differ equally, within sampleTolerance.
-	sampleTolerance = 3 * protocol.StartReportInterval
 	// minConsistentSampleCount shows that tokens count microseconds at most, since wire format v1 permits any token.
 	minConsistentSampleCount = 4
 	// minClockWitnessCount keeps one faulty device from advancing ledger time.
 	minClockWitnessCount = 2
-	// clockWitnessTimeout is how long a device counts among the witnesses after a sample.
-	clockWitnessTimeout = 2 * time.Second
 )
 
 // deviceClocks is soft state of a leader, of which the followers have a part. It reveals a pause in which the clocks of all voters and relays stood still.

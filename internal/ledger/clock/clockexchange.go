@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/consensus"
@@ -13,14 +12,8 @@ import (
 	"github.com/kernwick/kernwick/internal/model/codec"
 )
 
-const (
-	// ClockProbeInterval is how long a voter whose clock has stopped cannot reveal that this one's has stopped too.
-	ClockProbeInterval = time.Second
-	// verificationProbeInterval applies while a new run waits to join the quorum, and until each voter has been heard.
-	verificationProbeInterval = 100 * time.Millisecond
-	// maxHeldMessageCount bounds the messages that wait meanwhile. The group repeats those that are dropped.
-	maxHeldMessageCount = 64
-)
+// maxHeldMessageCount bounds the messages that wait for a new run to join the quorum. The group repeats those that are dropped.
+const maxHeldMessageCount = 64
 
 // HandleConsensusMessage takes the sender's clock from data before the group acts on it.
 func (c *Clock) HandleConsensusMessage(now monotonic.Time, from string, data []byte) error {

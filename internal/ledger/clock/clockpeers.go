@@ -8,9 +8,6 @@ import (
 	"github.com/kernwick/kernwick/internal/transport/health"
 )
 
-// VerificationTimeout outlasts the time for which a leader continues without a quorum.
-const VerificationTimeout = 1500 * time.Millisecond
-
 // unknownLead is the maxLead of a run that has answered no probe.
 const unknownLead time.Duration = math.MaxInt64
 

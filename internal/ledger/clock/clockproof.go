@@ -1,29 +1,13 @@
 package clock
 
 import (
-	"time"
-
 	"github.com/kernwick/kernwick/internal/base/monotonic"
-	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
 // After the clocks of all voters have stood still, the devices' clocks reveal that only with their next reports.
 // A clear answer that rests on a deadline therefore waits for a leaf's proof that there was no such pause, or else for those reports.
-const (
-	// pauseRevealTime covers a device's new link and two reports.
-	pauseRevealTime = 2500 * time.Millisecond
-	// maxLeafProofInterval exceeds the time between two acknowledgements of an idle link, and ClockProbeInterval.
-	maxLeafProofInterval = 1500 * time.Millisecond
-	// A leader without a proof or an announcement of leaves within maxLeafProofAge has no leaf to ask.
-	maxLeafProofAge = pauseRevealTime + maxLeafProofInterval
-	// LeafPingCount leaves are pinged for a request, and again after each LeafPingInterval.
-	LeafPingCount    = 3
-	LeafPingInterval = 50 * time.Millisecond
-	// firstReportsTime covers the two reports in which a new leader gets a sample of each connected device.
-	firstReportsTime = 2*protocol.StartReportInterval + 100*time.Millisecond
-	// After maxLeaderlessTime, a link that opened after a pause may give a proof before firstReportsTime ends.
-	maxLeaderlessTime = 1500 * time.Millisecond
-)
+// LeafPingCount leaves are pinged for a request, and again after each LeafPingInterval.
+const LeafPingCount = 3
 
 // LeafLinks is implemented by a Host that has links to leaves.
 type LeafLinks interface {

@@ -7,7 +7,6 @@ import (
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/receipt"
-	"github.com/kernwick/kernwick/internal/transport/credit"
 )
 
 // ClockSample is the token of a device's latest poll, which should be its clock in microseconds.
@@ -21,13 +20,6 @@ type ClockSample struct {
 // Relays report which starts they hear. From that the leader finds duplicates, and ends the wait of a new start.
 // Both can only delay a lease or a clearance, so a lost or late report never gives a wrong answer.
 const (
-	// StartReportInterval is the period of a relay's StartReport.
-	StartReportInterval = 500 * time.Millisecond
-	// SilenceTimeout is how long all other starts of a robot must be silent before a new one gets its key.
-	// A copy can replace both links of a running start, which dials again only when their credit lapses.
-	SilenceTimeout = credit.Lease + 3*StartReportInterval
-	// FirstReportsTimeout lets relays find a new leader and repeat the sightings that its predecessor has not answered.
-	FirstReportsTimeout = 2 * StartReportInterval
 	// MaxSightingPeriodCount bounds a StartReport. A running start is heard in at least one of that many periods.
 	MaxSightingPeriodCount = int(SilenceTimeout/StartReportInterval) + 1
 	// MaxLockChangeCount bounds the grants and the sightings of one command.

@@ -1,8 +1,6 @@
 package core
 
 import (
-	"time"
-
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
@@ -32,19 +30,8 @@ func (s *StateCore) isCurrentEpoch(epoch message.Epoch) bool {
 // HasEpoch is false before the first epoch, and from a resumption until the next one.
 func (s *StateCore) HasEpoch() bool { return s.Epoch != 0 && !s.NeedsEpoch }
 
-const (
-	// TickDelay is how long a due change of ledger time waits for a command that would carry it anyway.
-	TickDelay = 25 * time.Millisecond
-	// idleTickInterval bounds the ledger time that a cold start loses while messages exist.
-	idleTickInterval = 30 * time.Second
-	// After a cold start, the interval is the uptime divided by idleTickDivisor, so that the losses of frequent ones stay small.
-	idleTickDivisor     = 16
-	minIdleTickInterval = time.Second
-	// MaxPurgeDelay bounds the batching of purges. At 150 messages a second to 60 sites, each occupies the core for about a millisecond.
-	MaxPurgeDelay = 250 * time.Millisecond
-	// MaxPurgedPeriod bounds the period of expiries that one command purges.
-	MaxPurgedPeriod = 2 * time.Second
-)
+// After a cold start, the idle tick interval is the uptime divided by idleTickDivisor, so that the losses of frequent ones stay small.
+const idleTickDivisor = 16
 
 // GetIdleTickInterval returns the longest time without a command while messages exist.
 func (s *StateCore) GetIdleTickInterval() ledgertime.Lower {

@@ -2,21 +2,9 @@ package core
 
 import (
 	"slices"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
 	"github.com/kernwick/kernwick/internal/model/memberset"
-)
-
-// A node that has just started may store a message and withhold its receipt for 5 s, until its application presents a cursor.
-// A retention that ends meanwhile would refuse that message, so it runs on. Clearance still ends at ClearableUntil.
-const (
-	// WithheldReceiptTimeout is the time from a registration until such a receipt is committed, with the 2 s of a failover.
-	WithheldReceiptTimeout = 7 * time.Second
-	// MaxExpiryPostponement bounds the effect of a node that keeps restarting.
-	MaxExpiryPostponement = 2 * WithheldReceiptTimeout
-	// ExpiryRecheckInterval is the time by which one command postpones an expiry.
-	ExpiryRecheckInterval = 500 * time.Millisecond
 )
 
 // MembersBySite is by the name of the site.

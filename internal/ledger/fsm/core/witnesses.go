@@ -2,7 +2,6 @@ package core
 
 import (
 	"fmt"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
@@ -18,12 +17,8 @@ import (
 //
 // A halt stops a warehouse, so these tests have no false positive. They miss a lost message whose sequence is purged.
 
-const (
-	// WitnessTimeout is how long after a resumption clearance waits for evidence. Relays repeat claims every 2 s.
-	WitnessTimeout = 3 * time.Second
-	// MaxPossibleSequence exceeds that of a million messages a second for 2,000 years.
-	MaxPossibleSequence = 1 << 56
-)
+// MaxPossibleSequence exceeds that of a million messages a second for 2,000 years.
+const MaxPossibleSequence = 1 << 56
 
 // NeedsNoExplanation reports whether epoch belongs to a replaced history, or to the time since the last resumption.
 func (s *StateCore) NeedsNoExplanation(epoch message.Epoch) bool {

@@ -2,19 +2,14 @@ package messages
 
 import (
 	"slices"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
 const (
-	// minArchiveAge keeps a message recent while the receipts of healthy devices arrive, whatever the rate.
-	minArchiveAge = 2 * time.Second
 	// MaxArchivalLength bounds the messages of one command, and so the time for which it occupies the core.
 	MaxArchivalLength = 64
-	// ArchiveInterval is the pause after a search that found fewer.
-	ArchiveInterval = 100 * time.Millisecond
 	// maxArchiveScanCount bounds the messages that one search examines.
 	maxArchiveScanCount = 4096
 )

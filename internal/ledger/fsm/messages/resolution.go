@@ -3,7 +3,6 @@ package messages
 import (
 	"bytes"
 	"slices"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/ledger/audit"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
@@ -250,8 +249,6 @@ const (
 	// One round for one site has at most maxResolveCallCount distinct selectors, from the first maxResolveScanCount messages of its backlogs.
 	maxResolveCallCount = 64
 	maxResolveScanCount = 4096
-	// ResolveRetryDelay follows a round in which a call or a proposal failed.
-	ResolveRetryDelay = 100 * time.Millisecond
 )
 
 // ResolveBatch is messages that have the same selectors.

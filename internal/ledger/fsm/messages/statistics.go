@@ -9,9 +9,6 @@ import (
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
-// completionWindow is the period that the latencies of MessageStatistics describe.
-const completionWindow = time.Minute
-
 // maxLatencyPageCount bounds the pages that the latencies are read from. It covers a minute at 270 messages a second.
 const maxLatencyPageCount = 64
 

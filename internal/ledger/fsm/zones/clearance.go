@@ -110,6 +110,3 @@ func (c *clearanceEvidence) findRobotCause(robot memberset.Index) protocol.Cause
 		return ""
 	}
 }
-
-// provisionalTimeout bounds the time for which a single read waits for a cause that ends by itself.
-const provisionalTimeout = protocol.SilenceTimeout

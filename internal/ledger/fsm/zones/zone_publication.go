@@ -3,7 +3,6 @@ package zones
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
@@ -28,8 +27,6 @@ func (s *ZoneRegistry) deferZonePublication() bool {
 
 // journal/decisions/zones.md has the reasons for these bounds.
 const (
-	// ZoneBroadcastInterval is the longest that a change waits for others before the members outside its zone are sent it.
-	ZoneBroadcastInterval = 120 * time.Millisecond
 	// Superseded messages stay retained within both bounds, so that a healthy robot gets no gap.
 	MaxSupersededCount = 64
 	maxSupersededBytes = 32 << 10

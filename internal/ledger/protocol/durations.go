@@ -1,0 +1,15 @@
+package protocol
+
+import (
+	"time"
+
+	"github.com/kernwick/kernwick/internal/transport/credit"
+)
+
+const (
+	// StartReportInterval is the period of a relay's StartReport.
+	StartReportInterval = 500 * time.Millisecond
+	// SilenceTimeout is how long all other starts of a robot must be silent before a new one gets its key.
+	// A copy can replace both links of a running start, which dials again only when their credit lapses.
+	SilenceTimeout = credit.Lease + 3*StartReportInterval
+)
