@@ -37,24 +37,24 @@ type checkpointStore struct {
 }
 
 // appendCommit stores the position of each stream and state. It releases the records that the new one supersedes.
-func (c *checkpointStore) appendCommit(log *store.Log, streams []*stream, state []byte) {
+func (c *checkpointStore) appendCommit(log *store.Log, streams *streamTable, state []byte) {
 	if c.updateBudget <= 0 {
 		c.baseElements = nil
 	}
 	superseded := [...]*store.Record{c.update, nil, nil, nil}
 	if c.baseElements != nil {
-		elements, ends := c.encodeChangedStreams(streams)
-		kind := kindUpdate
+		kind, candidates := kindUpdate, streams.active
 		if c.listsAllSenders {
-			kind = kindCompleteUpdate
+			kind, candidates = kindCompleteUpdate, streams.list
 		} else if c.hasBaseRuns {
 			kind = kindRunUpdate
 		}
+		elements, ends := c.encodeChangedStreams(candidates)
 		c.update = log.Append(kind, codec.AppendUint(codec.AppendUint(nil, c.baseChecksum), len(ends)), elements, state)
 		c.lastBytes, c.updateBudget = len(elements)+len(state), c.updateBudget-len(elements)
 	} else {
 		superseded[1], superseded[2], superseded[3] = c.base, c.padding, c.baseCopy
-		c.appendBase(log, streams, state)
+		c.appendBase(log, streams.list, state)
 	}
 	releaseRecords(log, superseded[:]...)
 }
@@ -83,9 +83,9 @@ func (c *checkpointStore) appendBase(log *store.Log, streams []*stream, state []
 
 // encodeChangedStreams returns the elements that differ from baseElements, or all if listsAllSenders, and the end offset of each.
 func (c *checkpointStore) encodeChangedStreams(streams []*stream) (elements []byte, ends []int) {
-	elements, ends = c.scratch[:0], make([]int, 0, len(streams)-len(c.baseElements))
+	elements, ends = c.scratch[:0], make([]int, 0, max(0, len(streams)-len(c.baseElements)))
 	var element senderCheckpoint
-	for index, s := range streams {
+	for _, s := range streams {
 		start, deleted, runs := len(elements), s.getSerialBefore(s.countCommitted()), s.runs
 		if c.hasBaseRuns {
 			elements, runs = s.baseRunsEnd.Append(elements), runs[countRunsThrough(runs, s.baseRunsEnd):]
@@ -95,7 +95,8 @@ func (c *checkpointStore) encodeChangedStreams(streams []*stream) (elements []by
 			handled: s.handled, stated: s.stated,
 		}
 		elements = element.appendTo(elements)
-		if !c.listsAllSenders && index < len(c.baseElements) && c.baseElements[index] == string(elements[start:]) {
+		s.isInBase = !c.listsAllSenders && s.index < len(c.baseElements) && c.baseElements[s.index] == string(elements[start:])
+		if s.isInBase {
 			elements = elements[:start]
 		} else {
 			ends = append(ends, len(elements))

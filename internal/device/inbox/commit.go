@@ -77,7 +77,7 @@ func (in *Inbox) Commit(now monotonic.Time, cursor Cursor, state []byte, done fu
 // CountUncommitted returns the number of entries that the application can read and has not committed.
 // The entries that a rewind has withdrawn from a sender count as one.
 func (in *Inbox) CountUncommitted() (count int) {
-	for _, s := range in.streams.list {
+	for _, s := range in.streams.active {
 		count += s.confirmedCount - s.countCommitted()
 		if s.lostThrough.After(s.getConfirmed()) && s.lostThrough.After(s.committed) {
 			count++
@@ -146,20 +146,23 @@ func (in *Inbox) writeCheckpoint(now monotonic.Time) {
 }
 
 // checkpointPosition is what a checkpoint has of stream.committed and stream.deleted.
-type checkpointPosition struct{ committed, deleted message.Serial }
+type checkpointPosition struct {
+	stream             *stream
+	committed, deleted message.Serial
+}
 
-// appendCheckpoint deletes the committed entries. It returns the position of each stream.
+// appendCheckpoint deletes the committed entries. It returns the position of each active stream.
 func (in *Inbox) appendCheckpoint() []checkpointPosition {
-	positions := make([]checkpointPosition, len(in.streams.list))
-	for index, s := range in.streams.list {
+	positions := make([]checkpointPosition, len(in.streams.active))
+	for index, s := range in.streams.active {
 		count := s.countCommitted()
-		positions[index] = checkpointPosition{s.committed, s.getSerialBefore(count)}
+		positions[index] = checkpointPosition{s, s.committed, s.getSerialBefore(count)}
 		s.recordHandled(count)
 		if s.refetch == nil {
 			s.stated.dropThrough(positions[index].deleted)
 		}
 	}
-	in.commits.checkpoints.appendCommit(in.log, in.streams.list, in.commits.state)
+	in.commits.checkpoints.appendCommit(in.log, &in.streams, in.commits.state)
 	in.adoption.appendRecord(in.log)
 	in.commits.isDirty = false
 	if c := &in.commits; c.hasUnwrittenCommit {
@@ -168,17 +171,18 @@ func (in *Inbox) appendCheckpoint() []checkpointPosition {
 	// The releases follow the checkpoint, so they take effect only when it is durable.
 	releaseRecords(in.log, in.commits.superseded...)
 	in.commits.superseded = nil
-	for _, s := range in.streams.list {
+	for _, s := range in.streams.active {
 		in.resolver.deleteCommitted(s)
 	}
+	in.streams.deactivateIdleStreams()
 	return positions
 }
 
 func (s *stream) countCommitted() int { return countThrough(s.backlog[:s.confirmedCount], s.committed) }
 
 func (in *Inbox) finishCheckpoint(now monotonic.Time, positions []checkpointPosition) {
-	for index, position := range positions {
-		s := in.streams.list[index]
+	for _, position := range positions {
+		s := position.stream
 		if s.durableDeleted != position.deleted {
 			s.durableDeleted, in.uplink.appliedAt = position.deleted, min(in.uplink.appliedAt, now.Add(appliedDelay))
 		}

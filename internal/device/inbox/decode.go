@@ -118,7 +118,7 @@ func (in *Inbox) retryDecoders(now monotonic.Time) {
 		r.queue.isDecoderUnavailable = false
 		in.refetches.advanceRefetch(now, r)
 	}
-	for _, s := range in.streams.list {
+	for _, s := range in.streams.active {
 		if s.isDecoderUnavailable || len(s.gaps) > 0 {
 			s.isDecoderUnavailable = false
 			in.advanceStream(now, s)

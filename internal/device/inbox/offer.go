@@ -97,7 +97,7 @@ func (in *Inbox) handleGap(now monotonic.Time, gap wire.Gap) error {
 		return err
 	}
 	if gap.Reason == wire.GapExpired && gap.Detail == wire.PurgedDetail {
-		if s := in.streams.bySender[gap.Sender]; s != nil {
+		if s := in.streams.activateStream(gap.Sender); s != nil {
 			s.dropPurgedRuns(&gap)
 		}
 		return nil

@@ -16,6 +16,11 @@ import (
 type stream struct {
 	sender message.Sender
 	role   streamRole
+	// index is that in streamTable.list, and isActive means that streamTable.active has the stream.
+	index    int
+	isActive bool
+	// isInBase means that the last checkpoint omitted the stream, because its base has the same element.
+	isInBase bool
 	receiveState
 	commitState
 	claimState

@@ -15,7 +15,10 @@ import (
 type streamTable struct {
 	site string
 	// list is in order of creation, which keeps all output deterministic.
-	list     []*stream
+	list []*stream
+	// active has the streams that a checkpoint or a receipt must consider, so that idle senders cost no time.
+	// Every other stream isIdle and equals its element in the base checkpoint. It may change only after activateStream.
+	active   []*stream
 	bySender map[message.Sender]*stream
 	// senderBytes sums estimateClaimBytes over list.
 	senderBytes int
@@ -23,12 +26,35 @@ type streamTable struct {
 	adoptionIDs []message.ID
 }
 
-// findStream returns the stream of sender, which it creates if needed, or nil if there are too many.
-func (t *streamTable) findStream(sender message.Sender) *stream {
+// activateStream returns the stream of sender for a change, or nil if it has none.
+func (t *streamTable) activateStream(sender message.Sender) *stream {
 	found := t.bySender[sender]
+	if found != nil && !found.isActive {
+		found.isActive, t.active = true, append(t.active, found)
+	}
+	return found
+}
+
+// isIdle reports whether only a message or a call that names the sender can change s.
+func (s *stream) isIdle() bool {
+	return len(s.backlog)+len(s.pending)+len(s.gaps) == 0 && s.refetch == nil && !s.isDecoderUnavailable && !s.lostThrough.After(s.deleted) &&
+		s.durableCommitted == s.committed && s.durableDeleted == s.deleted && !s.hasUnreportedApplied()
+}
+
+// deactivateIdleStreams follows each checkpoint.
+func (t *streamTable) deactivateIdleStreams() {
+	t.active = slices.DeleteFunc(t.active, func(s *stream) bool {
+		s.isActive = !s.isInBase || !s.isIdle()
+		return !s.isActive
+	})
+}
+
+// findStream is activateStream, but creates a missing stream unless there are too many.
+func (t *streamTable) findStream(sender message.Sender) *stream {
+	found := t.activateStream(sender)
 	if found == nil && len(t.list) < maxSenderCount {
-		found = &stream{sender: sender, role: t.getRole(sender)}
-		t.list, t.bySender[sender] = append(t.list, found), found
+		found = &stream{sender: sender, role: t.getRole(sender), index: len(t.list), isActive: true}
+		t.list, t.active, t.bySender[sender] = append(t.list, found), append(t.active, found), found
 		t.senderBytes += estimateClaimBytes(sender)
 	}
 	return found
@@ -61,22 +87,22 @@ func (t *streamTable) validateCursor(cursor Cursor) error {
 	return nil
 }
 
-// applyCursor calls apply for each sender of cursor. It creates missing streams in a deterministic order.
+// applyCursor calls apply for each sender of cursor. It creates and activates streams in a deterministic order.
 func (t *streamTable) applyCursor(cursor Cursor, apply func(*stream, Ranges)) {
-	var missing []message.Sender
+	var inactive []message.Sender
 	for sender, ranges := range cursor {
 		s := t.bySender[sender]
 		if len(ranges) == 0 || s != nil && s.role != roleApplication {
 			continue
 		}
-		if s != nil {
+		if s != nil && s.isActive {
 			apply(s, ranges)
 		} else if len(sender) <= message.MaxSenderLength {
-			missing = append(missing, sender)
+			inactive = append(inactive, sender)
 		}
 	}
-	slices.Sort(missing)
-	for _, sender := range missing {
+	slices.Sort(inactive)
+	for _, sender := range inactive {
 		if s := t.findStream(sender); s != nil && s.role == roleApplication {
 			apply(s, cursor[sender])
 		}

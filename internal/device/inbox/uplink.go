@@ -102,7 +102,7 @@ func (u *uplink) handleRegistered(now monotonic.Time, answer wire.Registered) {
 func (u *uplink) sendClaims(isUrgent bool) {
 	if u.appliedAt != monotonic.Never {
 		u.appliedAt = monotonic.Never
-		for _, s := range u.streams.list {
+		for _, s := range u.streams.active {
 			u.claims = s.appendAppliedClaims(u.claims, maxAppliedRunCount)
 			if s.hasUnreportedApplied() && u.send != nil && !slices.Contains(u.replay.waiting, s) {
 				u.replay.waiting = append(u.replay.waiting, s)
