@@ -9,6 +9,7 @@ import (
 
 	"github.com/kernwick/kernwick/cmd/internal/cli"
 	"github.com/kernwick/kernwick/cmd/internal/devicecli"
+	"github.com/kernwick/kernwick/cmd/internal/labcli"
 	"github.com/kernwick/kernwick/internal/gateway/api"
 	"github.com/kernwick/kernwick/internal/node/daemon"
 	"github.com/kernwick/kernwick/internal/node/relaydaemon"
@@ -34,8 +35,8 @@ func newRootCommand() *cobra.Command {
 		newGatewaysCommand(),
 		newTokensCommand(),
 		newAuditCommand(),
-		newLabCommand(),
-		newDemoCommand(),
+		labcli.NewLabCommand(),
+		labcli.NewDemoCommand(),
 	)
 	return root
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/cmd/internal/zonetext"
 )
 
 // maxListedBlockerCount bounds the robots that one row of the list names.
@@ -75,7 +76,7 @@ func (r zoneListReport) printText(output io.Writer) {
 	var zoneRows, holderRows [][]string
 	for _, zone := range r.Zones {
 		path := zone.Site + "/" + zone.Zone
-		zoneRows = append(zoneRows, []string{path, describeZoneState(&zone.ZoneState), strconv.Itoa(zone.Total), summarizeBlockers(zone.Blocking)})
+		zoneRows = append(zoneRows, []string{path, zonetext.DescribeState(&zone.ZoneState), strconv.Itoa(zone.Total), summarizeBlockers(zone.Blocking)})
 		for _, holder := range zone.Holders {
 			holderRows = append(holderRows, []string{path, holder.Name, holder.ClosureID, holder.Caller, formatAge(holder.ClosedAt), holder.Reason})
 		}
@@ -84,19 +85,6 @@ func (r zoneListReport) printText(output io.Writer) {
 	if len(holderRows) > 0 {
 		fmt.Fprintln(output)
 		printTable(output, "ZONE HOLDER CLOSURE-ID CALLER CLOSED REASON", holderRows)
-	}
-}
-
-func describeZoneState(zone *client.ZoneState) string {
-	switch {
-	case !zone.Closed:
-		return "open"
-	case zone.Clear:
-		return "closed, clear"
-	case zone.Cause != "":
-		return "closed, NOT clear (" + zone.Cause + ")"
-	default:
-		return "closed, NOT clear"
 	}
 }
 

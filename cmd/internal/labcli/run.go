@@ -1,4 +1,4 @@
-package main
+package labcli
 
 import (
 	"errors"
@@ -66,7 +66,7 @@ func (f *scenarioFlags) publishReport(command *cobra.Command, result *report.Rep
 	return nil
 }
 
-func newLabRunCommand() *cobra.Command {
+func newRunCommand() *cobra.Command {
 	var flags scenarioFlags
 	var options cluster.Options
 	var recordPath string

@@ -1,4 +1,4 @@
-package main
+package labcli
 
 import (
 	"fmt"
@@ -12,7 +12,7 @@ import (
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
-func newLabUpCommand() *cobra.Command {
+func newUpCommand() *cobra.Command {
 	options := cluster.Options{IsDetached: true}
 	command := &cobra.Command{
 		Use:   "up SCENARIO --dir DIR",

@@ -1,4 +1,4 @@
-package main
+package labcli
 
 import (
 	"log/slog"
@@ -9,7 +9,7 @@ import (
 	"github.com/kernwick/kernwick/lab/host"
 )
 
-func newLabNodeCommand() *cobra.Command {
+func newNodeCommand() *cobra.Command {
 	var path string
 	command := &cobra.Command{
 		Use:   "node --dir DIR NAME...",

@@ -1,4 +1,4 @@
-package main
+package labcli
 
 import (
 	"errors"
@@ -27,7 +27,7 @@ type simFlags struct {
 	options            sim.Options
 }
 
-func newLabSimCommand() *cobra.Command {
+func newSimCommand() *cobra.Command {
 	var flags simFlags
 	command := &cobra.Command{
 		Use:   "sim SCENARIO | --random",

@@ -1,4 +1,4 @@
-package main
+package labcli
 
 import (
 	"fmt"
@@ -9,7 +9,7 @@ import (
 	"github.com/kernwick/kernwick/lab/record"
 )
 
-func newLabMergeCommand() *cobra.Command {
+func newMergeCommand() *cobra.Command {
 	var flags scenarioFlags
 	var clockTolerance time.Duration
 	command := &cobra.Command{

@@ -1,4 +1,4 @@
-package main
+package labcli
 
 import (
 	"fmt"
@@ -8,7 +8,7 @@ import (
 	"github.com/kernwick/kernwick/lab/cluster"
 )
 
-func newLabDownCommand() *cobra.Command {
+func newDownCommand() *cobra.Command {
 	var path string
 	command := &cobra.Command{
 		Use:   "down --dir DIR",

@@ -1,4 +1,4 @@
-package main
+package labcli
 
 import (
 	"context"
@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/cmd/internal/zonetext"
 	"github.com/kernwick/kernwick/lab/cluster"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
@@ -35,7 +36,8 @@ const (
 	demoPauseDuration = 3 * time.Second
 )
 
-func newDemoCommand() *cobra.Command {
+// NewDemoCommand returns `kernwick demo`.
+func NewDemoCommand() *cobra.Command {
 	var shouldKeep bool
 	command := &cobra.Command{
 		Use:   "demo",
@@ -129,7 +131,7 @@ func runDemoSteps(ctx context.Context, output io.Writer, labCluster *cluster.Clu
 		return err
 	}
 	for _, zone := range states.Zones {
-		fmt.Fprintf(output, "  %s: %s\n", zone.Zone, describeZoneState(&zone))
+		fmt.Fprintf(output, "  %s: %s\n", zone.Zone, zonetext.DescribeState(&zone))
 	}
 	return nil
 }
