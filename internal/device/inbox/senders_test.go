@@ -96,17 +96,14 @@ func TestIdleSendersAreInactiveAndLoseNoChange(t *testing.T) {
 			ranges, offers := handleThrough(last+2), newChain(sender, last+1, last+2)
 			switch action {
 			case 0: // The cursor is ahead of the disk.
-				tested.inbox.Commit(tested.Now, Cursor{sender: ranges}, nil, nil)
-				tested.RunFor(4 * commitDelay)
+				offers, lastSequences[sender] = nil, last
 			case 1:
 				ranges = Ranges{{Epoch: 1, First: last + 1, Last: last + 1, Disposition: Missed}, stateOnly(last + 2)[0]}
 			case 2:
 				tested.sendGap(&wire.Gap{Previous: newSerial(last), Sender: sender, Epoch: 1, First: last + 1, Last: last + 1})
 			}
 			tested.sendOffers(offers...)
-			if action != 0 {
-				tested.inbox.Commit(tested.Now, Cursor{sender: ranges}, nil, nil)
-			}
+			tested.inbox.Commit(tested.Now, Cursor{sender: ranges}, nil, nil)
 			tested.RunFor(2*commitDelay + appliedDelay)
 			results[index] = append(results[index], fmt.Sprint(tested.claims))
 			if step%20 == 19 {

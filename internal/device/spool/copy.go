@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"time"
 
 	"github.com/kernwick/kernwick"
@@ -86,13 +87,13 @@ func (s *Spool) stageEntries(next func() (kernwick.Entry, error), initialCount, 
 // commitBatches returns nil once stagedEntries is closed and empty.
 func (s *Spool) commitBatches(stagedEntries <-chan stagedEntry, source Source, options *CopyOptions) error {
 	var lastBatchAt time.Time
-	for {
-		// The first commit covers the files that an earlier run wrote just before it was killed.
-		summary, err := source.Commit(s.Cursor())
+	// The first commit covers the files that an earlier run wrote just before it was killed.
+	for uncommitted := s.Cursor(); ; {
+		summary, err := source.Commit(uncommitted)
 		if err != nil {
 			return err
 		}
-		s.stored.Cursor = summary
+		s.stored.cursors.replaceSenders(summary)
 		batch := collectBatch(stagedEntries, lastBatchAt, options)
 		if len(batch) == 0 {
 			return nil
@@ -106,6 +107,11 @@ func (s *Spool) commitBatches(stagedEntries <-chan stagedEntry, source Source, o
 		if err := cmp.Or(s.reportFiles(reports, 0, options), storeErr); err != nil {
 			return err
 		}
+		senders := map[string]bool{}
+		for _, written := range batch {
+			senders[written.ID.Sender] = true
+		}
+		uncommitted = s.stored.cursors.selectSenders(maps.Keys(senders))
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"mime"
 	"net/url"
 	"os"
@@ -98,7 +99,9 @@ func (s *Spool) recoverState() error {
 }
 
 // Cursor returns the position after the last file.
-func (s *Spool) Cursor() kernwick.Cursor { return s.stored.Cursor }
+func (s *Spool) Cursor() kernwick.Cursor {
+	return s.stored.cursors.selectSenders(maps.Keys(s.stored.cursors))
+}
 
 // Close releases the directory.
 func (s *Spool) Close() error {
@@ -132,15 +135,19 @@ func (s *Spool) stageEntry(entry kernwick.Entry, number uint64) (stagedEntry, er
 
 // commitBatch makes the next entries durable and visible, and closes their files.
 func (s *Spool) commitBatch(batch []stagedEntry) (err error) {
-	next := state{Cursor: s.Cursor(), Count: s.stored.Count + uint64(len(batch))}
+	var ids []kernwick.ID
 	for _, staged := range batch {
-		next.Cursor.Advance(staged.ID)
+		ids = append(ids, staged.ID)
 		err = cmp.Or(err, staged.file.Sync(), staged.file.Close())
 	}
 	if err := cmp.Or(err, s.syncDirectories()); err != nil {
 		return fmt.Errorf("sync the files in %s: %w", s.directory, err)
 	}
-	if err := s.stored.storeState(next); err != nil {
+	// The base covers only batches whose renames are durable, so it never precedes the state that a recovery falls back to.
+	if err = s.stored.renewBase(s.hidden); err == nil {
+		err = s.stored.storeBatch(ids)
+	}
+	if err != nil {
 		return fmt.Errorf("store the cursor in %s: %w", s.directory, err)
 	}
 	for _, staged := range batch {

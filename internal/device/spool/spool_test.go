@@ -2,6 +2,7 @@ package spool
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -101,5 +102,39 @@ func TestRecoveryNeitherRepeatsNorLosesAFile(t *testing.T) {
 	requireFiles(t, directory, map[string]string{"000000000002-s00~a~1~2.bin": "second"})
 	if staged, _ := filepath.Glob(spool.getHiddenPath(stagedFilePrefix + "*")); len(staged) > 0 || spool.Cursor().String() != "s00~a~1~2:handled=1-2" {
 		t.Errorf("staged files = %v and cursor = %s", staged, spool.Cursor())
+	}
+}
+
+func TestIdleSendersStayOutOfEachStateAndSurviveRestarts(t *testing.T) {
+	directory := t.TempDir()
+	var expected kernwick.Cursor
+	for index := range 3000 {
+		expected.Advance(kernwick.ID{Sender: fmt.Sprint("s00/", index), Epoch: 1, Sequence: 1})
+	}
+	spool, err := Open(directory, testOwner, expected)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for index := range 6 {
+		entry := buildMessage(fmt.Sprint("s00/", index%3), uint64(2+index), "", "")
+		writeEntry(t, spool, entry)
+		expected.Advance(entry.ID)
+		if count := len(spool.stored.Cursor.IDs()); index > 0 && count > 3 {
+			t.Errorf("the state of batch %d has %d senders, expected at most 3", index, count)
+		}
+		if index%2 == 1 {
+			if err := spool.Close(); err != nil {
+				t.Fatal(err)
+			}
+			if spool = openSpool(t, directory); spool.Cursor().String() != expected.String() {
+				t.Fatalf("the cursor after batch %d is %.200s, expected %.200s", index, spool.Cursor(), expected)
+			}
+		}
+	}
+	if err := errors.Join(spool.Close(), os.Truncate(spool.getHiddenPath(baseFileName), 100)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Open(directory, testOwner, kernwick.Cursor{}); err == nil || !strings.Contains(err.Error(), baseFileName) {
+		t.Errorf("error = %v, expected one that names the damaged base", err)
 	}
 }

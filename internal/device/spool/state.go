@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 
@@ -19,6 +20,8 @@ import (
 const (
 	// legacyStateFileName is the state of the first release: plain JSON. It applies until a later state is stored.
 	legacyStateFileName = "state.json"
+	// baseFileName has a whole cursor, in the format of a state file. It keeps idle senders out of each batch's state.
+	baseFileName = "state-base"
 	// stateBlockBytes is the unit in which a state file grows. An overwrite of the same length syncs no metadata.
 	stateBlockBytes = 4 << 10
 )
@@ -27,7 +30,9 @@ const (
 var stateFileNames = [2]string{"state-0", "state-1"}
 
 type state struct {
-	Cursor kernwick.Cursor `json:"cursor"`
+	// Cursor omits the senders that have not changed since baseFileName was written, if HasBase.
+	Cursor  kernwick.Cursor `json:"cursor"`
+	HasBase bool            `json:"has_base,omitempty"`
 	// Count is the number of entries written. It numbers the files.
 	Count uint64 `json:"count"`
 }
@@ -35,7 +40,12 @@ type state struct {
 // stateStore keeps the latest state through a power loss.
 type stateStore struct {
 	state
-	files [len(stateFileNames)]store.File
+	// cursors has the whole cursor, and changedSenders the senders of state.Cursor.
+	cursors        senderCursors
+	changedSenders map[string]bool
+	// baseBudget is the bytes beyond their first block that states may take before a new base is cheaper.
+	baseBudget int
+	files      [len(stateFileNames)]store.File
 	// nextIndex selects the file that the next write may tear.
 	nextIndex int
 	// isLoaded means that loadState took the state from the file at nextIndex.
@@ -71,7 +81,58 @@ func (s *stateStore) loadState(directory string) (damagedPath string, err error)
 			s.state, s.nextIndex, s.isLoaded = stored, index%len(s.files), name != legacyStateFileName
 		}
 	}
+	s.cursors, s.changedSenders = senderCursors{}, map[string]bool{}
+	if s.HasBase {
+		if err := s.loadBase(filepath.Join(directory, baseFileName)); err != nil {
+			return "", err
+		}
+	}
+	s.cursors.replaceSenders(s.Cursor)
+	for _, id := range s.Cursor.IDs() {
+		s.changedSenders[id.Sender] = true
+	}
 	return damagedPath, nil
+}
+
+// loadBase may find the base that followed the state. That has the same positions.
+func (s *stateStore) loadBase(path string) error {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	var base state
+	if json.Unmarshal(extractVerifiedJSON(content), &base) != nil || base.Count > s.Count {
+		return fmt.Errorf("%s fails its checksum or is newer than the state, so the cursor is unknown", path)
+	}
+	s.cursors.replaceSenders(base.Cursor)
+	s.baseBudget = len(content)
+	return nil
+}
+
+// renewBase stores the whole cursor, if that has become cheaper than repeating the changed senders.
+func (s *stateStore) renewBase(directory store.FS) error {
+	if s.baseBudget >= 0 {
+		return nil
+	}
+	content, err := encodeState(state{Cursor: s.cursors.selectSenders(maps.Keys(s.cursors)), Count: s.Count})
+	if err == nil {
+		err = store.ReplaceFile(directory, baseFileName, content)
+	}
+	if err == nil {
+		s.HasBase, s.baseBudget = true, len(content)
+		clear(s.changedSenders)
+	}
+	return err
+}
+
+// storeBatch stores the state after the entries with ids. After an error, the cursors are ahead of the disk.
+func (s *stateStore) storeBatch(ids []kernwick.ID) error {
+	for _, id := range ids {
+		cursor := s.cursors[id.Sender]
+		cursor.Advance(id)
+		s.cursors[id.Sender], s.changedSenders[id.Sender] = cursor, true
+	}
+	return s.storeState(state{Cursor: s.cursors.selectSenders(maps.Keys(s.changedSenders)), HasBase: s.HasBase, Count: s.Count + uint64(len(ids))})
 }
 
 // extractVerifiedJSON returns nil if the content of a state file fails its checksum.
@@ -114,13 +175,18 @@ func (s *stateStore) openFiles(directory store.FS) (err error) {
 	return directory.SyncDirectory()
 }
 
+func encodeState(stored state) ([]byte, error) {
+	encoded, err := json.Marshal(stored)
+	content := append(binary.LittleEndian.AppendUint32(nil, crc32.ChecksumIEEE(encoded)), encoded...)
+	return append(content, make([]byte, stateBlockBytes-len(content)%stateBlockBytes)...), err
+}
+
 func (s *stateStore) storeState(next state) error {
-	encoded, err := json.Marshal(next)
+	content, err := encodeState(next)
 	if err != nil {
 		return err
 	}
-	content := append(binary.LittleEndian.AppendUint32(nil, crc32.ChecksumIEEE(encoded)), encoded...)
-	content = append(content, make([]byte, stateBlockBytes-len(content)%stateBlockBytes)...)
+	s.baseBudget -= len(content) - stateBlockBytes
 	file := s.files[s.nextIndex]
 	_, err = file.WriteAt(content, 0)
 	if err := cmp.Or(err, file.Sync()); err != nil {
