@@ -117,3 +117,15 @@ func TestBusyMainSocketDoesNotStarveTheQuietOne(t *testing.T) {
 		t.Errorf("Receive = %v, %v; expected the quiet datagram first", batch, err)
 	}
 }
+
+// A datagram between a read and a later EPOLL_CTL_MOD would wait for the deadline.
+func TestReceiveAfterSleepListensBeforeItReads(t *testing.T) {
+	socket := openSocket(t, loopback, 64<<10)
+	for socket.waiter.socket.isListening {
+		socket.Sleep(time.Now().Add(time.Millisecond))
+	}
+	socket.Send([]datagram.Datagram{{Address: socket.Address(), Data: []byte("closure")}})
+	if receiveAll(t, socket, 1); !socket.waiter.socket.isListening {
+		t.Error("the socket was read while its events were disabled")
+	}
+}

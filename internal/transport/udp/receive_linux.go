@@ -121,6 +121,9 @@ func (s *Socket) Wake() { s.waiter.wake() }
 // pollDatagrams reads the socket, and reports whether Receive should return.
 func (s *Socket) pollDatagrams(epoll uintptr) bool {
 	r := &s.receiver
+	if !s.waiter.socket.isListening && (r.deadline.IsZero() || time.Until(r.deadline) > 0) {
+		s.waiter.socket.setListening(epoll, true)
+	}
 	s.readDatagrams(s.descriptor, r.maxDatagramCount)
 	mayWait := len(r.datagrams) == 0 && r.err == nil && !s.prepareWait(epoll, true)
 	if mayWait && !s.waiter.quietSocket.isListening {

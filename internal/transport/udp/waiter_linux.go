@@ -117,6 +117,9 @@ func (w *waiter) armTimer(deadline time.Time) bool {
 }
 
 // setListening selects whether a readable socket ends the wait. Only poll may call it.
+//
+// A read must follow, because a datagram that arrived earlier may cause no event: nobody calls epoll_wait
+// on this descriptor, so the socket can still be in its ready list, and EPOLL_CTL_MOD then wakes no poller.
 func (r *registration) setListening(epoll uintptr, isListening bool) {
 	if isListening == r.isListening {
 		return
