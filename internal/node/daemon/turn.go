@@ -44,7 +44,7 @@ func (d *Daemon) runReceiver() {
 		}
 		drainedCount += len(datagrams)
 		shouldDrain := len(datagrams) >= drainThreshold && drainedCount < maxDrainCount
-		next, readAt, isRunning := d.runReceiverTurn(datagrams, drainedCount, shouldDrain)
+		next, readAt, clock, isRunning := d.runReceiverTurn(datagrams, drainedCount, shouldDrain)
 		if !isRunning {
 			return
 		}
@@ -52,33 +52,34 @@ func (d *Daemon) runReceiver() {
 			drainedCount = 0
 		}
 		if readAt != 0 {
-			d.transport.Sleep(convertDeadline(readAt))
+			d.transport.Sleep(clock.convertDeadline(readAt))
 			next = 0
 		}
 		if next != convertedDeadline || len(datagrams) == 0 {
-			deadline, convertedDeadline = convertDeadline(next), next
+			deadline, convertedDeadline = clock.convertDeadline(next), next
 		}
 	}
 }
 
 // runReceiverTurn returns the time of the next turn, which is 0 if shouldDrain. Unless
 // readAt is 0, the receiver sleeps until then, and datagrams do not wake it.
-func (d *Daemon) runReceiverTurn(datagrams []datagram.Datagram, drainedCount int, shouldDrain bool) (next, readAt monotonic.Time, isRunning bool) {
+func (d *Daemon) runReceiverTurn(datagrams []datagram.Datagram, drainedCount int, shouldDrain bool) (next, readAt monotonic.Time, clock clockReading, isRunning bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.err != nil {
-		return 0, 0, false
+		return 0, 0, clock, false
 	}
-	now := readClock()
+	clock = takeClockReading()
+	now := clock.now
 	for _, received := range datagrams {
 		d.engine.HandleDatagram(now, received)
 	}
 	if len(datagrams) > 0 {
-		now = readClock()
+		now = clock.estimateNow()
 	}
 	if shouldDrain {
 		d.receiverDeadline = 0
-		return 0, 0, true
+		return 0, 0, clock, true
 	}
 	d.engine.SetLeafQuota(computeLeafQuota(drainedCount))
 	next, readAt = d.advanceEngine(now)
@@ -87,15 +88,7 @@ func (d *Daemon) runReceiverTurn(datagrams []datagram.Datagram, drainedCount int
 		readAt = next
 	}
 	d.receiverDeadline = next
-	return next, readAt, true
-}
-
-func convertDeadline(deadline monotonic.Time) time.Time {
-	if deadline == monotonic.Never {
-		return time.Time{}
-	}
-	remaining := deadline.Sub(readClock())
-	return time.Now().Add(remaining)
+	return next, readAt, clock, true
 }
 
 // RunEngineTurn is runTurn for other packages. handle must not block or retain the engine.
@@ -112,18 +105,19 @@ func (d *Daemon) runTurn(handle func(now monotonic.Time)) error {
 	if d.err != nil {
 		return d.err
 	}
-	handle(readClock())
-	d.finishTurn()
+	clock := takeClockReading()
+	handle(clock.now)
+	d.finishTurn(clock)
 	return nil
 }
 
 // finishTurn advances the engine, unless another goroutine is about to.
-func (d *Daemon) finishTurn() {
+func (d *Daemon) finishTurn(clock clockReading) {
 	d.deferredCount++
 	if d.contenderCount.Add(-1) > 0 && d.deferredCount < MaxDeferredCount {
 		return
 	}
-	now := readClock()
+	now := clock.estimateNow()
 	// If the receiver is draining, or is late as after a pause of the process, the socket may hold
 	// the answers that timers are waiting for. The receiver reads them first and then advances.
 	if now.Sub(d.receiverDeadline) > maxReceiverDelay {
