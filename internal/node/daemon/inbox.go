@@ -83,7 +83,7 @@ func (s *Subscription) takeEntry() (entry inbox.Entry, found bool, err error) {
 	case d.engine.Inbox().HasEntries():
 		entry, found = d.engine.Inbox().Next()
 		if !found {
-			d.transport.Wake() // The record was corrupt, and the next turn requests it again.
+			d.requestTurn() // The record was corrupt, and the next turn requests it again.
 		}
 	}
 	s.isWaiting = !found
@@ -114,7 +114,7 @@ func (d *Daemon) ReadPayload(id message.ID, offset int64, buffer []byte) (int, e
 	}
 	length, err := d.engine.Inbox().ReadPayload(id, offset, buffer)
 	if err != nil && !errors.Is(err, io.EOF) {
-		d.transport.Wake() // The next turn requests a corrupt payload again.
+		d.requestTurn() // The next turn requests a corrupt payload again.
 	}
 	return length, err
 }

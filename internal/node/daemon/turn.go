@@ -53,7 +53,7 @@ func (d *Daemon) runReceiver() {
 		}
 		if readAt != 0 {
 			d.transport.Sleep(clock.convertDeadline(readAt))
-			next = 0
+			next = d.getReceiverDeadline()
 		}
 		if next != convertedDeadline || len(datagrams) == 0 {
 			deadline, convertedDeadline = clock.convertDeadline(next), next
@@ -71,6 +71,9 @@ func (d *Daemon) runReceiverTurn(datagrams []datagram.Datagram, drainedCount int
 	}
 	clock = takeClockReading()
 	now := clock.now
+	if drainedCount == 0 && now < d.receiverDeadline {
+		return d.receiverDeadline, 0, clock, true // Another goroutine has advanced the engine, and changed the deadline.
+	}
 	for _, received := range datagrams {
 		d.engine.HandleDatagram(now, received)
 	}
@@ -89,6 +92,21 @@ func (d *Daemon) runReceiverTurn(datagrams []datagram.Datagram, drainedCount int
 	}
 	d.receiverDeadline = next
 	return next, readAt, clock, true
+}
+
+func (d *Daemon) getReceiverDeadline() monotonic.Time {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.err != nil {
+		return 0
+	}
+	return d.receiverDeadline
+}
+
+// requestTurn makes the receiver read the socket and advance the engine. The caller holds the lock.
+func (d *Daemon) requestTurn() {
+	d.receiverDeadline = 0
+	d.transport.Wake()
 }
 
 // RunEngineTurn is runTurn for other packages. handle must not block or retain the engine.
@@ -121,7 +139,7 @@ func (d *Daemon) finishTurn(clock clockReading) {
 	// If the receiver is draining, or is late as after a pause of the process, the socket may hold
 	// the answers that timers are waiting for. The receiver reads them first and then advances.
 	if now.Sub(d.receiverDeadline) > maxReceiverDelay {
-		d.transport.Wake()
+		d.requestTurn()
 		return
 	}
 	// On a leaf's single processor, waking the receiver is a goroutine switch, which costs far less

@@ -141,14 +141,15 @@ func SyncData(file *os.File) error {
 // syncData has a kernel worker run the sync. It returns s to the pool unless the result is unknown.
 func (s *syncer) syncData(file *os.File) (isSubmitted bool, err error) {
 	s.block = controlBlock{command: commandSyncData, descriptor: uint32(file.Fd()), flags: flagSignalEventFile, eventFile: uint32(s.signal.descriptor)}
-	if count, _, _ := unix.RawSyscall(unix.SYS_IO_SUBMIT, s.context, 1, uintptr(unsafe.Pointer(&s.request))); count != 1 {
-		syncers.put(s)
-		return false, nil
-	}
 	var event completion
 	var errno unix.Errno
 	isFinished := func(uintptr) bool {
 		var count uintptr
+		if !isSubmitted { // The poller forgets the events before this call, and none after it.
+			count, _, _ = unix.RawSyscall(unix.SYS_IO_SUBMIT, s.context, 1, uintptr(unsafe.Pointer(&s.request)))
+			isSubmitted = count == 1
+			return !isSubmitted
+		}
 		var noWait unix.Timespec
 		for errno = unix.EINTR; errno == unix.EINTR; {
 			count, _, errno = unix.RawSyscall6(unix.SYS_IO_GETEVENTS, s.context, 0, 1, uintptr(unsafe.Pointer(&event)), uintptr(unsafe.Pointer(&noWait)), 0)
@@ -157,6 +158,9 @@ func (s *syncer) syncData(file *os.File) (isSubmitted bool, err error) {
 	}
 	err = s.signal.connection.Read(isFinished)
 	switch {
+	case !isSubmitted:
+		syncers.put(s)
+		return false, nil
 	case err != nil:
 		return true, err
 	case errno != 0:
