@@ -77,7 +77,12 @@ func (l *rangeList) listRanges() inbox.Ranges {
 			slices.Reverse(added)
 			return summary.Extend(added)
 		}
-		added, l = append(added, l.last), earlier
+		if last := len(added) - 1; last >= 0 && l.last.IsFollowedBy(added[last]) {
+			added[last].First = min(added[last].First, l.last.First)
+		} else {
+			added = append(added, l.last)
+		}
+		l = earlier
 	}
 	return nil
 }

@@ -32,6 +32,11 @@ type Range struct {
 // End returns the serial of the last message in the range.
 func (r Range) End() message.Serial { return message.Serial{Epoch: r.Epoch, Sequence: r.Last} }
 
+// IsFollowedBy reports whether one range states exactly r and next, which must not end before r.
+func (r Range) IsFollowedBy(next Range) bool {
+	return r.Epoch == next.Epoch && r.Disposition == next.Disposition && next.First-1 <= r.Last
+}
+
 func (r Range) containsRange(other Range) bool {
 	return r.Epoch == other.Epoch && r.Disposition == other.Disposition && r.First <= other.First && other.Last <= r.Last
 }
@@ -70,7 +75,7 @@ func (r Ranges) GetPosition() message.Serial {
 func (r Ranges) appendRange(added Range) Ranges {
 	for len(r) > 0 {
 		last := r[len(r)-1]
-		if last.Epoch != added.Epoch || last.Disposition != added.Disposition || added.First-1 > last.Last {
+		if !last.IsFollowedBy(added) {
 			break
 		}
 		added.First, r = min(added.First, last.First), r[:len(r)-1]

@@ -34,6 +34,9 @@ func (e *Endpoint) recordIncompatibility(now monotonic.Time, err error) bool {
 
 // ListIncompatiblePeers returns, in name order, the relays and gateways that this node has lately refused for their protocol version.
 func (e *Endpoint) ListIncompatiblePeers(now monotonic.Time) (mismatches []*handshake.ProtocolError) {
+	if len(e.incompatiblePeers) == 0 {
+		return nil // A robot asks in each turn, and the sort allocates.
+	}
 	maps.DeleteFunc(e.incompatiblePeers, func(_ string, known incompatiblePeer) bool { return now >= known.expiresAt })
 	for _, name := range slices.Sorted(maps.Keys(e.incompatiblePeers)) {
 		mismatches = append(mismatches, e.incompatiblePeers[name].mismatch)
