@@ -43,13 +43,16 @@ type commits struct {
 // done may be nil. It runs when the record is durable, which takes up to 500 ms,
 // or with an error. An invalid argument is reported before Commit returns.
 // After a disk error the commit still takes effect once the disk recovers.
-func (in *Inbox) Commit(now monotonic.Time, cursor Cursor, state []byte, done func(now monotonic.Time, err error)) {
+//
+// Most commits only join the next checkpoint. Unless needsAdvance, no Advance has to follow.
+func (in *Inbox) Commit(now monotonic.Time, cursor Cursor, state []byte, done func(now monotonic.Time, err error)) (needsAdvance bool) {
 	if err := in.validateCommit(cursor, state); err != nil {
 		if done != nil {
 			done(now, err)
 		}
-		return
+		return false
 	}
+	dueAt, appliedAt := in.commits.dueAt, in.uplink.appliedAt
 	in.streams.applyCursor(cursor, func(s *stream, ranges Ranges) {
 		previous := s.committed
 		s.committed = ranges.GetPosition()
@@ -72,6 +75,7 @@ func (in *Inbox) Commit(now monotonic.Time, cursor Cursor, state []byte, done fu
 	if len(cursor) == 0 && state == nil {
 		in.commits.dueAt, in.commits.isUrgent = now, true
 	}
+	return in.commits.dueAt != dueAt || in.uplink.appliedAt != appliedAt || len(in.stalls.list)+len(in.reader.failures.streams) > 0
 }
 
 // CountUncommitted returns the number of entries that the application can read and has not committed.

@@ -144,12 +144,12 @@ type Commit struct {
 // under the lock, when the record is durable or has failed, unless the node stops first.
 func (d *Daemon) Commit(commit Commit, done func(error)) error {
 	var argumentErr error
-	err := d.runTurn(func(now monotonic.Time) {
+	err := d.runOptionalTurn(func(now monotonic.Time) (needsAdvance bool) {
 		hasReturned := false
 		if commit.IsRelease {
 			d.engine.Inbox().ReleaseCursor(commit.Cursor)
 		}
-		d.engine.Inbox().Commit(now, commit.Cursor, commit.State, func(_ monotonic.Time, err error) {
+		needsAdvance = d.engine.Inbox().Commit(now, commit.Cursor, commit.State, func(_ monotonic.Time, err error) {
 			if hasReturned {
 				done(err)
 			} else {
@@ -158,6 +158,7 @@ func (d *Daemon) Commit(commit Commit, done func(error)) error {
 		})
 		hasReturned = true
 		d.engine.Inbox().SummarizeCursor(commit.Cursor)
+		return needsAdvance
 	})
 	return cmp.Or(err, argumentErr)
 }

@@ -117,6 +117,14 @@ func (d *Daemon) RunEngineTurn(handle func(now monotonic.Time, core *engine.Engi
 // runTurn calls handle under the lock, then advances the engine. It returns an
 // error, and does not call handle, if the node has stopped.
 func (d *Daemon) runTurn(handle func(now monotonic.Time)) error {
+	return d.runOptionalTurn(func(now monotonic.Time) bool {
+		handle(now)
+		return true
+	})
+}
+
+// runOptionalTurn is runTurn for an event that may leave the engine's output and deadline unchanged.
+func (d *Daemon) runOptionalTurn(handle func(now monotonic.Time) (needsAdvance bool)) error {
 	d.contenderCount.Add(1)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -124,8 +132,12 @@ func (d *Daemon) runTurn(handle func(now monotonic.Time)) error {
 		return d.err
 	}
 	clock := takeClockReading()
-	handle(clock.now)
-	d.finishTurn(clock)
+	if handle(clock.now) || d.deferredCount > 0 {
+		d.finishTurn(clock)
+	} else {
+		d.contenderCount.Add(-1)
+		d.notifyApplication(clock.now)
+	}
 	return nil
 }
 
@@ -167,11 +179,15 @@ func (d *Daemon) advanceEngine(now monotonic.Time) (deadline, readAt monotonic.T
 	if d.saveRelayFiles != nil {
 		d.saveRelayFiles(now)
 	}
+	d.notifyApplication(now)
+	return max(min(output.Deadline, d.certificateCheckAt), now), output.ReadAt
+}
+
+func (d *Daemon) notifyApplication(now monotonic.Time) {
 	d.zoneWatch.checkEngine(now, d.engine)
 	if d.subscription != nil && d.subscription.isWaiting && d.engine.Inbox().HasEntries() {
 		d.wakeSubscription()
 	}
-	return max(min(output.Deadline, d.certificateCheckAt), now), output.ReadAt
 }
 
 // startJob gives a job to an idle worker or to a new one. The core bounds the
