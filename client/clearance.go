@@ -85,6 +85,7 @@ func isSameClearance(previous, current *Clearance) bool {
 	return previous.Clear == current.Clear && previous.Cause == current.Cause && previous.Total == current.Total &&
 		slices.Equal(previous.Blocking, current.Blocking) && slices.Equal(previous.Stopped, current.Stopped) &&
 		slices.EqualFunc(previous.Holders, current.Holders, func(a, b Holder) bool { return a.ClosureID == b.ClosureID }) &&
+		slices.EqualFunc(previous.Parked, current.Parked, func(a, b Parking) bool { return a.Name == b.Name }) &&
 		slices.EqualFunc(previous.Immobilized, current.Immobilized, func(a, b Override) bool { return a.Name == b.Name })
 }
 

@@ -75,6 +75,17 @@ func (c *Client) ImmobilizeMember(ctx context.Context, name string, immobilizati
 	return mutateInOrder[Member](ctx, c, request)
 }
 
+// ParkMember states that a robot stands still until UnparkMember, and ends its leases. It stops blocking clearance
+// once its last lease and its braking time have passed.
+func (c *Client) ParkMember(ctx context.Context, name, reason string) (*Member, error) {
+	return mutateInOrder[Member](ctx, c, newJSONRequest(http.MethodPut, ParkingRequest{Reason: reason}, "members", name, "parking"))
+}
+
+// UnparkMember ends ParkMember. The robot may move again once it has the current zone state.
+func (c *Client) UnparkMember(ctx context.Context, name string) (*Member, error) {
+	return mutateInOrder[Member](ctx, c, newRequest(http.MethodDelete, nil, "members", name, "parking"))
+}
+
 // ListSites returns the health of every site that the token covers.
 func (c *Client) ListSites(ctx context.Context) (*SiteList, error) {
 	return callFanOut(ctx, c, newRequest(http.MethodGet, nil, "sites"), (*SiteList).isIsolated)

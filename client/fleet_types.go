@@ -54,6 +54,10 @@ type Member struct {
 	// Incarnation numbers the member's starts in ascending order. It is 0 before the first.
 	Incarnation int       `json:"incarnation"`
 	Immobilized *Override `json:"immobilized,omitempty"`
+	// Parked is set while the robot gets no lease and blocks no zone.
+	Parked *Parking `json:"parked,omitempty"`
+	// LeaseSuspended reports that the robot has been silent, and gets no lease until the ledger hears it again.
+	LeaseSuspended bool `json:"lease_suspended,omitempty" doc:"The robot has been silent, and gets no lease until the ledger hears it again."`
 	// Voter reports that the member votes in its own site's ledger.
 	Voter   bool `json:"voter,omitempty"`
 	Removed bool `json:"removed,omitempty"`
@@ -126,6 +130,11 @@ type AddressMismatch struct {
 	ObservedAddress string `json:"observed_address"`
 }
 
+// ParkingRequest states that a robot stands still until it is unparked.
+type ParkingRequest struct {
+	Reason string `json:"reason"`
+}
+
 // Immobilization states that a robot cannot move, so that it does not block clearance.
 type Immobilization struct {
 	// Duration limits the statement. Zero withdraws it.
@@ -189,6 +198,10 @@ type Site struct {
 	RemovedRobots int `json:"removed_robots"`
 	// Immobilized is the number of robots that are declared immobilized.
 	Immobilized int `json:"immobilized"`
+	// Parked is the number of parked robots. The counts of positions and of suspended leases omit them.
+	Parked int `json:"parked"`
+	// SuspendedLeases is the number of robots that get no lease because they are silent.
+	SuspendedLeases int `json:"suspended_leases"`
 	// UnboundRobots is the number of robots whose key any machine may use.
 	UnboundRobots int `json:"unbound_robots"`
 	// DuplicateIdentities lists the members whose credentials several devices use.

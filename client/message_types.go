@@ -237,6 +237,16 @@ type Override struct {
 	Until  time.Time `json:"until"`
 }
 
+// Parking says why a robot is parked.
+type Parking struct {
+	Name   string `json:"name"`
+	Reason string `json:"reason"`
+	// Caller names the token that parked the robot. It is empty for a robot that has never had a lease or a position.
+	Caller string `json:"caller"`
+	// Since is zero for such a robot, and in the audit log.
+	Since time.Time `json:"since,omitzero"`
+}
+
 // CauseSilence is the Clearance.Cause with which WatchClearance reports that no gateway confirms the clearance.
 const CauseSilence = "silence"
 
@@ -257,7 +267,10 @@ type Clearance struct {
 	Cause string `json:"cause,omitempty"`
 	// Immobilized lists the robots that would block, but are declared immobilized.
 	Immobilized []Override `json:"immobilized,omitempty"`
-	// Stopped lists the robots that have not confirmed, and count only by the stop guarantee of their class.
+	// Parked lists the robots that would block, but are parked.
+	Parked []Parking `json:"parked,omitempty"`
+	// Stopped lists the robots that have not confirmed, and count only because they stand still: by the stop guarantee
+	// of their class or, without a valid position, because they have never had a lease.
 	Stopped []Blocker `json:"stopped,omitempty"`
 	// Holders lists, in the clearance of a zone, its standing closures.
 	Holders []Holder `json:"holders,omitzero"`

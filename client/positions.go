@@ -18,6 +18,10 @@ type Positions struct {
 	// TTL is how long after AsOf the positions stay valid, at most 1 min.
 	// The default is 10 s, or no limit in a site with Settings.PositionsNeverLapse. Stating it ends that setting.
 	TTL *TTL `json:"ttl,omitempty" doc:"How long after as_of the positions stay valid, at most 1m. Default: 10s, or no limit in a site with positions_never_lapse."`
+	// Lookahead states that each list has every zone that its member can reach until that long after the positions
+	// lapse. If it is at least 1.02 × (max_staleness + braking_time), a closure of any other zone does not wait for the
+	// robot. It is at most 2 min, and makes the positions lapse as a TTL does.
+	Lookahead *Duration `json:"lookahead,omitempty" doc:"States that each list has every zone that the member can reach until that long after the ttl ends, at most 2m. From 1.02 x (max_staleness + braking_time), other zones do not wait for the robot."`
 }
 
 // TTL is a Duration for Positions.

@@ -25,6 +25,9 @@ type ClassSettings struct {
 	ZoneState bool `json:"zone_state"`
 	// StopGuarantee requires ZoneState.
 	StopGuarantee *StopGuarantee `json:"stop_guarantee,omitempty"`
+	// ZonesOnly declares that only zone state gates the robot's motion, so that it is ready and fresh while it lacks
+	// other safety messages. It requires ZoneState.
+	ZonesOnly bool `json:"zones_only,omitempty" doc:"Only zone state gates the robot's motion, so it is ready and fresh while it lacks other safety messages. Requires zone_state."`
 }
 
 // StopGuarantee declares that a robot stands still within BrakingTime once its staleness reaches MaxStaleness, also if its node hangs.

@@ -79,6 +79,9 @@ func listConcernedRobots(event *client.AuditEvent) []string {
 	for _, robot := range event.Decision.Immobilized {
 		names = append(names, robot.Name)
 	}
+	for _, robot := range event.Decision.Parked {
+		names = append(names, robot.Name)
+	}
 	slices.Sort(names)
 	return slices.Compact(names)
 }
@@ -106,8 +109,13 @@ func describeRobot(decision *client.AuditDecision, name string) string {
 			return fmt.Sprintf("not confirmed, but declared immobilized by %s until %s: %s", robot.Caller, formatAuditTime(robot.Until), robot.Reason)
 		}
 	}
+	for _, robot := range decision.Parked {
+		if robot.Name == name {
+			return "not confirmed, but " + describeParking(&robot)
+		}
+	}
 	if slices.ContainsFunc(decision.Stopped, func(robot client.Blocker) bool { return robot.Name == name }) {
-		return "not confirmed, but stopped by the guarantee of its class"
+		return "not confirmed, but stopped by the guarantee of its class, or never given a lease"
 	} else if decision.Cause == client.CauseOpen {
 		return "in the open zone"
 	}

@@ -168,7 +168,7 @@ func formatDecisionRows(decisions []*client.AuditEvent) (rows [][]string) {
 		decision := event.Decision
 		fields := []string{
 			event.Caller, strings.Join(event.Zones, ","), string(decision.Level), formatVerdict(decision),
-			strconv.Itoa(decision.Total), strconv.Itoa(len(decision.Blocking)), strconv.Itoa(len(decision.Immobilized)),
+			strconv.Itoa(decision.Total), strconv.Itoa(len(decision.Blocking)), strconv.Itoa(len(decision.Immobilized) + len(decision.Parked)),
 		}
 		if last := len(rows) - 1; last >= 0 && slices.Equal(rows[last][1:1+len(fields)], fields) {
 			rows[last][1+len(fields)] = formatAuditTime(event.Time)

@@ -97,7 +97,8 @@ func describeZoneEvent(event *client.AuditEvent) string {
 	case decision == nil:
 		return event.Detail
 	case decision.Clear:
-		return fmt.Sprintf("level %s: %d robots, %d immobilized, %d stopped", decision.Level, decision.Total, len(decision.Immobilized), len(decision.Stopped))
+		return fmt.Sprintf("level %s: %d robots, %d immobilized, %d stopped, %d parked",
+			decision.Level, decision.Total, len(decision.Immobilized), len(decision.Stopped), len(decision.Parked))
 	default:
 		return fmt.Sprintf("level %s: %s", decision.Level, cmp.Or(decision.Cause, summarizeBlockers(decision.Blocking)))
 	}

@@ -129,8 +129,11 @@ func newClearancePrinter(zone string, clearance *client.Clearance) func(io.Write
 		for _, override := range clearance.Immobilized {
 			fmt.Fprintln(output, describeOverride(&override))
 		}
+		for _, robot := range clearance.Parked {
+			fmt.Fprintln(output, sanitizeText(robot.Name+" has not confirmed, and is "+describeParking(&robot)))
+		}
 		for _, robot := range clearance.Stopped {
-			fmt.Fprintf(output, "%s has not confirmed, and counts as stopped by the guarantee of its class\n", robot.Name)
+			fmt.Fprintf(output, "%s has not confirmed, and counts as %s\n", robot.Name, describeStop(robot))
 		}
 	}
 }

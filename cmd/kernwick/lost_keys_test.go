@@ -155,7 +155,7 @@ func TestImportReplacesADirectoryWithoutCredentials(t *testing.T) {
 	o.StopNode(name)
 	o.requireNoError(os.Remove(o.getNodePath(name, config.CredentialsFileName)))
 	o.runCommand("members remove "+name+" --off-site", 0)
-	o.runCommand(o.formatImportCommand("name,class\n"+name+",robot\nn2,robot\n")+" --site s00", 0, "enrolled 2 members")
+	o.runCommand(o.formatImportCommand("name,class,zone\n"+name+",robot,z01\nn2,robot,\n")+" --site s00", 0, "enrolled 2 members")
 	o.restartWithEmptyData(name)
 }
 
@@ -167,7 +167,7 @@ func TestTransferWithoutTheKeyOverwritesNoKey(t *testing.T) {
 	deviceCredentials, err := os.ReadFile(path)
 	o.requireNoError(err)
 	o.requireNoError(os.Remove(path))
-	o.runCommand("members transfer "+name+" --site s01 --off-site --dir "+o.Directory, 0, "append transfer.pem")
+	o.runCommand("members transfer "+name+" --site s01 --zone z01 --off-site --dir "+o.Directory, 0, "append transfer.pem")
 	if _, err := os.Stat(path); !os.IsNotExist(err) {
 		t.Fatalf("the error for %s is %v, expected that it does not exist: its copy would overwrite the key", path, err)
 	}

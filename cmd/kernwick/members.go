@@ -22,7 +22,7 @@ func newMembersCommand() *cobra.Command {
 	return newCommandGroup("members", "List and change the members of the fleet",
 		newMembersListCommand(), newMembersEnrollCommand(), newMembersImportCommand(), devicecli.NewKeygenCommand(), newMembersRenewCommand(), newMembersMoveCommand(),
 		newMembersLabelCommand(), newMembersTransferCommand(), newMembersRemoveCommand(), newMembersImmobilizeCommand(), newMembersConfirmCommand(),
-		newMembersBindCommand())
+		newMembersBindCommand(), newMembersParkCommand(), newMembersUnparkCommand())
 }
 
 func newMembersListCommand() *cobra.Command {
@@ -59,6 +59,7 @@ func describeMemberState(member *client.Member) string {
 	for name, isSet := range map[string]bool{
 		"storage_full": member.StorageFailed, "immobilized": member.Immobilized != nil, "position_lapsed": member.PositionLapsed,
 		"duplicate": member.Duplicate, "off_site": member.OffSite, "awaiting_key": member.AwaitingKey, "unbound": member.Unbound,
+		"parked": member.Parked != nil, "lease_suspended": member.LeaseSuspended,
 		"no_machine_id": member.Unbound && member.Incarnation != 0 && !member.Duplicate && member.ReportedMachineID == "",
 	} {
 		if isSet {
@@ -86,13 +87,14 @@ func formatLabels(labels map[string]string) string {
 
 func newMembersMoveCommand() *cobra.Command {
 	var zones []string
-	var ttl time.Duration
+	var ttl, lookahead time.Duration
 	command := &cobra.Command{
 		Use: "move NAME --zone ZONE", Short: "Set the zones that a member is in", Args: cobra.ExactArgs(1),
 		Long: "Set the zones that a member is in. List both zones before a robot crosses from one\nto the other, and only the new one after it has left the old. The position lapses after --ttl,\nand by default after 10s unless the site has --positions-never-lapse. --ttl ends that setting.",
 	}
 	command.Flags().StringSliceVar(&zones, "zone", nil, "`zones`, separated by commas; empty for an unknown position")
 	command.Flags().DurationVar(&ttl, "ttl", 0, "how long the position stays valid, at most 1m")
+	command.Flags().DurationVar(&lookahead, "lookahead", 0, "state that the member cannot leave these zones until that long after the position lapses")
 	markRequired(command, "zone")
 	return addAPIAction(command, func(api *connection, arguments []string) error {
 		statedAt := boottime.Now()
@@ -104,6 +106,9 @@ func newMembersMoveCommand() *cobra.Command {
 		report := client.Positions{Positions: map[string][]string{member.Name: zones}, Source: "members move"}
 		if command.Flags().Changed("ttl") {
 			report.TTL = (*client.TTL)(&ttl)
+		}
+		if command.Flags().Changed("lookahead") {
+			report.Lookahead = (*client.Duration)(&lookahead)
 		}
 		result, err := api.MeasurePositions(command.Context(), member.Site, func(context.Context) (client.Positions, error) {
 			if boottime.Since(statedAt) > client.MaxStatementAge {

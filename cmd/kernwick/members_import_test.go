@@ -112,8 +112,8 @@ func TestNoCommandAddsASecondSpellingOfALabel(t *testing.T) {
 	o.runCommand("members label s00/s00-robot-0000 vendor- Vendor=acme", 0, "[Vendor=acme]")
 }
 
-func TestEnrollmentOfARobotWithoutAZoneWarnsThatDoorsLock(t *testing.T) {
-	const warning = "its doors lock"
+func TestEnrollmentOfARobotWithoutAZoneWarnsThatItIsParked(t *testing.T) {
+	const warning = "is parked, and is not ready"
 	o := startOperator(t)
 	o.runCommand("members enroll n1 --site s00 --class robot --dir "+o.Directory, 0, warning, "1 have none: s00/n1")
 	o.runCommand(o.formatImportCommand("name,class,zone\nn2,robot,\nn3,robot,z01\nn4,scanner,\n")+" --site s00 --dry-run", 0, warning, "1 have none: s00/n2\n")

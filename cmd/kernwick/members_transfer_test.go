@@ -124,6 +124,8 @@ func TestRetiredRobotBlocksNoZoneAndIsTransferredOnlyByItsQualifiedName(t *testi
 	o.runCommand("clearance "+id+" --zone z01 --wait 30s", 0)
 	o.runCommand("members transfer "+name+" --site s01 --dir "+o.Directory, cli.ExitCodeError, "write it as s00/"+name)
 	o.runCommand("members transfer s00/"+name+" --site s01 --dir "+o.Directory, 0)
+	o.runCommand("members list -l site=s01", 0, "parked")
+	o.runCommand("members move s01/"+name+" --zone z01", 0)
 	o.restartWithEmptyData(name)
 }
 

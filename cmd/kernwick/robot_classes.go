@@ -40,18 +40,18 @@ func (o *issuerOptions) checkRobotClass(class, siteName string, rosters []*roste
 		"run `kernwick sites settings %[2]s --class %[1]s --robot`, or pass --not-robot if it need not wait", class, siteName, robotClasses)
 }
 
-// warnOfUnpositionedRobots names the robots among the new members that have no zone. Each may be anywhere, and so blocks its whole site.
+// warnOfUnpositionedRobots names the robots among the new members that have no zone. In a site with zones, each is parked.
 func warnOfUnpositionedRobots(command *cobra.Command, rosters []*roster.Roster, members ...fleet.Member) {
 	var names []string
 	for _, member := range members {
 		site := roster.FindSite(member.Site, rosters)
-		if len(member.Zones) == 0 && site != nil && slices.Contains(site.Settings.RobotClasses, member.Class) {
+		if len(member.Zones) == 0 && site != nil && len(site.Zones) > 0 && slices.Contains(site.Settings.RobotClasses, member.Class) {
 			names = append(names, member.Site+"/"+member.Name)
 		}
 	}
 	if len(names) > 0 {
-		fmt.Fprintf(command.ErrOrStderr(), "Warning: no zone of a site is clear, and its doors lock, while one of its robots has no position. "+
-			"These %d have none: %.300s\nSet it with `kernwick members move NAME --zone ZONE`, or use `kernwick members immobilize`.\n",
+		fmt.Fprintf(command.ErrOrStderr(), "Warning: a new robot is parked, and is not ready, until it has a position. "+
+			"These %d have none: %.300s\nReport it in the position feed, or with `kernwick members move NAME --zone ZONE`.\n",
 			len(names), strings.Join(names, ", "))
 	}
 }

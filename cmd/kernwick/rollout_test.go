@@ -118,7 +118,7 @@ func TestAuditOfOneMemberHasItsOutage(t *testing.T) {
 		events = append(events, event.Site+" "+event.Kind)
 	}
 	slices.Sort(events)
-	if expected := []string{"s00 connection", "s00 connection", "s00 position", "s00 register", "s00 register", "s01 receipt"}; !slices.Equal(events, expected) {
+	if expected := []string{"s00 connection", "s00 connection", "s00 lease", "s00 position", "s00 register", "s00 register", "s01 receipt"}; !slices.Equal(events, expected) {
 		t.Errorf("the events are %q, expected %q", events, expected)
 	}
 	o.runCommand("audit export --member s01/"+name, cli.ExitCodeError, "is not a current or removed member")

@@ -6,12 +6,14 @@ import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/clock"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
+	"github.com/kernwick/kernwick/internal/model/memberset"
 )
 
 // evaluateClearance also returns when the result may change although the state does not. It fails only for a message.
 func (r *Replica) evaluateClearance(now monotonic.Time, query *protocol.ClearanceQuery) (clearance *protocol.Clearance, changeAt monotonic.Time, err *protocol.Error) {
 	if query.IsOfZone() {
-		clearance, changeAt = r.state.ReadZoneClearance(query.Zone, query.Level, now, r.clock.GetUpper(now))
+		clearance, changeAt = r.state.ReadZoneClearance(query.Zone, query.Level, now, r.clock.GetUpper(now),
+			func(robot memberset.Index) bool { return r.isHeard(now, robot) })
 	} else if clearance, changeAt, err = r.state.ReadClearance(query, now, r.clock.GetUpper(now)); err != nil {
 		return nil, monotonic.Never, err
 	}

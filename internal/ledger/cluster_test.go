@@ -31,6 +31,8 @@ type testCluster struct {
 	historyCounter history.Number
 	// connected has the members that a relay reports to the leader once a second.
 	connected memberset.Set
+	// silent has the robots whose polls no relay reports, so that their leases are suspended.
+	silent memberset.Set
 }
 
 const stepDuration = time.Millisecond
@@ -147,6 +149,13 @@ func (c *testCluster) runStep() {
 	for _, node := range c.nodes {
 		if c.connected != nil && time.Duration(c.now)%time.Second < stepDuration && node.replica != nil && node.replica.IsLeader() {
 			node.replica.ObservePresence(node.getTime(), Presence{Connected: c.connected})
+		}
+		if node.replica != nil && node.replica.leadership != nil {
+			for _, robot := range ledgertest.AllRobots {
+				if !c.silent.Contains(robot) {
+					node.replica.leadership.locks.editKey(robot).heardAt = node.getTime()
+				}
+			}
 		}
 		if events := node.events; node.replica != nil && (len(events) > 0 || node.getTime() >= node.deadline) {
 			node.events = nil

@@ -120,3 +120,6 @@ const (
 	// withholdingRenewalAge is the age from which a further claim of a member is proposed again.
 	withholdingRenewalAge = time.Second
 )
+
+// suspensionScanInterval bounds the commands that suspend leases.
+const suspensionScanInterval = protocol.StartReportInterval / 2

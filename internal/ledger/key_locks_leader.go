@@ -18,13 +18,17 @@ type lockMonitor struct {
 	// The locks need no scan while memberTable.LockVersion is scannedVersion, until nextScanAt.
 	scannedVersion uint64
 	nextScanAt     monotonic.Time
+	// hasWaitingStart means that the last scan found one. The wait for its predecessor counts from the next command.
+	hasWaitingStart bool
+	// nextSuspensionAt is when proposeSuspensions must look for silent robots again.
+	nextSuspensionAt monotonic.Time
 }
 
 type monitoredKey struct {
 	// reportedAt is when a relay last reported a start that was not waiting for the key, or 0.
 	reportedAt monotonic.Time
-	// revokedAt is when this leader first found a start waiting, or nil if it has granted the key since.
-	revokedAt       *ledgertime.Lower
+	// heardAt is when a relay last reported any start, or 0.
+	heardAt         monotonic.Time
 	isGrantInFlight bool
 	// machineRefusedAt is when a machine that the binding refuses last used the key, or 0.
 	machineRefusedAt monotonic.Time
@@ -89,6 +93,7 @@ func (r *Replica) observeStarts(now monotonic.Time, periods []protocol.SightingP
 func (r *Replica) observeStart(now monotonic.Time, heard fsm.Sighting) (isChanging bool) {
 	index, incarnation := heard.Start.Member, heard.Start.Incarnation
 	enrolled, member, key := &r.Roster().Members[index], &r.state.Members.States[index], r.leadership.locks.editKey(index)
+	key.heardAt = now
 	if incarnation == 0 {
 		return r.state.NeedsMarker(index)
 	}
@@ -103,7 +108,8 @@ func (r *Replica) observeStart(now monotonic.Time, heard fsm.Sighting) (isChangi
 	if member.Lock.State != keylock.Waiting || incarnation != member.Lock.Start {
 		key.reportedAt = now
 	}
-	return member.Lock.Apply(heard.ToEvent(), keylock.Time(r.state.Stamp.Upper)) != member.Lock
+	isReturning := member.IsSuspended && incarnation == member.Lock.GetHolder()
+	return isReturning || member.Lock.Apply(heard.ToEvent(), keylock.Time(r.state.Stamp.Upper)) != member.Lock
 }
 
 // proposeGrants gives each key whose other starts are silent to the waiting one. It returns the time of the next grant.
@@ -112,20 +118,18 @@ func (r *Replica) proposeGrants(now monotonic.Time) monotonic.Time {
 	if monitor.scannedVersion == members.LockVersion && now < monitor.nextScanAt {
 		return monitor.nextScanAt
 	}
-	monitor.scannedVersion, monitor.nextScanAt = members.LockVersion, monotonic.Never
+	monitor.scannedVersion, monitor.nextScanAt, monitor.hasWaitingStart = members.LockVersion, monotonic.Never, false
 	var grants []fsm.Grant
 	for index := range r.state.Own.Index.Live().All() {
 		lock, key := members.States[index].Lock, monitor.editKey(index)
 		if lock.State != keylock.Waiting || key.isGrantInFlight {
 			continue
 		}
-		if key.revokedAt == nil {
-			key.revokedAt = new(r.clock.GetLower(now))
-		}
+		monitor.hasWaitingStart = true
 		if grantAt := r.computeGrantTime(now, index); now < grantAt || len(grants) == protocol.MaxLockChangeCount {
 			monitor.nextScanAt = min(monitor.nextScanAt, max(grantAt, now))
 		} else {
-			grants = append(grants, fsm.Grant{Member: index, Incarnation: lock.Start, RevokedAt: *key.revokedAt})
+			grants = append(grants, fsm.Grant{Member: index, Incarnation: lock.Start})
 		}
 	}
 	if len(grants) == 0 {
@@ -133,8 +137,7 @@ func (r *Replica) proposeGrants(now monotonic.Time) monotonic.Time {
 	}
 	finishGrants := func(monotonic.Time, fsm.Result) {
 		for _, granted := range grants {
-			key := monitor.editKey(granted.Member)
-			key.isGrantInFlight, key.revokedAt = false, nil
+			monitor.editKey(granted.Member).isGrantInFlight = false
 		}
 		monitor.nextScanAt = 0
 	}

@@ -137,6 +137,7 @@ func (r *Replica) proposeCommand(now monotonic.Time, c *fsm.Command, finish func
 	lead := r.leadership
 	c.Stamp = r.clock.NewStamp(now, r.getWallTime(), r.state.LastNumber)
 	c.Proposal, c.AppliedFreezeCount = lead.lastProposal+1, r.state.History.Freezes.GetCountToProve()
+	c.AppliedMark = r.state.Commits.GetMarkToDate()
 	if err := r.group.Propose(protocol.EncodeCBOR(c)); err != nil {
 		lead.retryAt = now.Add(busyRetryDelay)
 		return r.convertGroupError(err)
@@ -179,7 +180,8 @@ func (r *Replica) advanceLeadership(now monotonic.Time) monotonic.Time {
 			r.announceVoterContact(now)
 			r.advanceExclusions(now)
 			r.finishVoterChange(now)
-			deadline = min(deadline, r.advanceClearPeriods(now), r.proposeGrants(now), r.advanceFacts(now), r.advanceResolvers(now), r.proposeWithholdings(now), r.proposeTick(now))
+			deadline = min(deadline, r.advanceClearPeriods(now), r.proposeGrants(now), r.proposeSuspensions(now),
+				r.advanceFacts(now), r.advanceResolvers(now), r.proposeWithholdings(now), r.proposeTick(now))
 		} else {
 			r.proposeEpoch(now)
 		}

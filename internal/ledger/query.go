@@ -34,14 +34,12 @@ func (r *Replica) getHealth(now monotonic.Time, query *protocol.HealthQuery) *pr
 	health := &protocol.Health{
 		Site: r.config.Site, History: current.GetHistory(), Epoch: current.Epoch,
 		RosterVersion: r.Roster().Version, Zones: r.Roster().Zones, MemberCount: live.Len(),
-		UnknownPositionCount: current.SelectRobots().Difference(current.Members.Positioned).Len(),
-		LapsedPositionCount:  len(current.ListLapsedRobots(r.clock.GetUpper(now))),
-		RemovedRobotCount:    current.SelectRobots().Difference(live).Len(),
-		SenderCount:          len(current.Senders), MessageCount: current.CountMessages(),
+		RemovedRobotCount: current.SelectRobots().Difference(live).Len(),
+		SenderCount:       len(current.Senders), MessageCount: current.CountMessages(),
 		RetainedCount: current.CountRetainedMessages(), RetainedBytes: current.GetRetainedBytes(), MessageMemoryBytes: current.EstimateMemory(),
 		Settings: r.Roster().Settings, AuditHead: current.AuditHead, AuditUsage: r.auditLog.GetUsage(),
 	}
-	health.LapsedPositionCount -= health.UnknownPositionCount
+	current.CountRobots(health, r.clock.GetUpper(now))
 	health.UnboundRobotCount = current.SelectUnboundRobots().Len()
 	health.PositionsStale = health.LapsedPositionCount > 0
 	for i := range current.Members.States {

@@ -20,7 +20,7 @@ func (r *Replica) computeForkTimeout(now monotonic.Time) time.Duration {
 	}
 	upper, contactAt := r.clock.GetUpper(now), r.updateVoterContact(now)
 	isDuringSilence := func(at monotonic.Time) bool { return at != 0 && now.Sub(at) <= silence }
-	// Every robot is immobilized for immobilizedFor, and connected or immobilized for accountedFor.
+	// Every robot is immobilized or parked for immobilizedFor, and that or connected for accountedFor.
 	immobilizedFor, accountedFor := protocol.MaxClearanceValidity, protocol.MaxClearanceValidity
 	var restartedConnectedFor time.Duration
 	for index := range r.state.SelectRobots().All() {
@@ -29,7 +29,9 @@ func (r *Replica) computeForkTimeout(now monotonic.Time) time.Duration {
 		if known.seenAt != 0 {
 			connectedFor = presenceTimeout - now.Sub(known.seenAt)
 		}
-		if member.Immobilization.IsActive(upper) {
+		if r.state.IsParked(index) {
+			statedFor = protocol.MaxClearanceValidity
+		} else if member.Immobilization.IsActive(upper) {
 			statedFor = time.Duration(member.Immobilization.Deadline - upper)
 		}
 		immobilizedFor, accountedFor = min(immobilizedFor, statedFor), min(accountedFor, max(connectedFor, statedFor))

@@ -141,8 +141,12 @@ func (r *Replica) logChange(event *audit.Event, response *protocol.Response) {
 	if response.Status != nil {
 		attributes = append(attributes, slog.String("id", response.Status.ID.String()))
 	}
-	if event.Kind == audit.KindImmobilize {
+	switch event.Kind {
+	case audit.KindImmobilize:
 		level, attributes = slog.LevelWarn, append(attributes, slog.Duration("duration", event.Duration))
+	case audit.KindPark:
+		level, attributes = slog.LevelWarn, append(attributes, slog.String("state", event.State))
+	default:
 	}
 	r.config.Logger.LogAttrs(context.Background(), level, "audit: "+event.Kind.String(), attributes...)
 }
@@ -159,6 +163,10 @@ func (s submission) submitOperation() *protocol.Error { //nolint:gocyclo // One 
 		return s.submitRegister(operation)
 	case *protocol.SetPositions:
 		return s.submitSetPositions(operation)
+	case *protocol.Park:
+		return s.proposeMemberChange(operation.Name)
+	case *protocol.Unpark:
+		return s.proposeMemberChange(operation.Name)
 	case *protocol.Immobilize:
 		return s.proposeMemberChange(operation.Name)
 	case *protocol.SetLabels:

@@ -8,16 +8,18 @@ import (
 )
 
 // proposeTick commits ledger time when retention has to start or end, history to be purged, inherited deadlines to change,
-// or a late freeze to be proven.
+// a late freeze to be proven, or a commit to be dated.
 func (r *Replica) proposeTick(now monotonic.Time) monotonic.Time {
 	lead := r.leadership
 	isUrgent := r.awaitsFirstCommand() || r.clock.IsGapPending(&r.state.Stamp) || len(r.state.History.Freezes.Unproven) > 0
-	if lead.isTickInFlight || r.state.CountMessages() == 0 && r.state.Zones.Unpublished == nil && !r.state.Phase.Hold.IsWaiting && !isUrgent {
+	needsDate := r.state.Commits.HasUndated()
+	isUrgent = isUrgent || needsDate && lead.locks.hasWaitingStart
+	if lead.isTickInFlight || r.state.CountMessages() == 0 && !needsDate && r.state.Zones.Unpublished == nil && !r.state.Phase.Hold.IsWaiting && !isUrgent {
 		return monotonic.Never
 	}
 	history := ledgertime.Lower(r.state.GetSettings().GetHistory())
 	due, purgeBefore := r.state.Stamp.Lower+r.state.GetIdleTickInterval(), ledgertime.Lower(0)
-	if r.state.StartedThrough < r.state.LastNumber {
+	if r.state.StartedThrough < r.state.LastNumber || needsDate {
 		due = r.state.Stamp.Lower + ledgertime.Lower(core.TickDelay)
 	}
 	if r.state.Zones.Unpublished != nil {

@@ -336,7 +336,7 @@ func TestZonesSurviveASnapshotAndAColdStart(t *testing.T) {
 	restored := decoded.FinishRestore()
 	ledgertest.ExpectEqual(t, "snapshot of the restored state", data, ledgertest.SerializeView(t, restored.CaptureSnapshot()))
 	ledgertest.ExpectEqual(t, "messages that expire by time", 0, len(restored.Recent.Expiries))
-	clearance, _ := restored.ReadZoneClearance("z0", protocol.LevelDelivered, 0, 0)
+	clearance, _ := restored.ReadZoneClearance("z0", protocol.LevelDelivered, 0, 0, nil)
 	ledgertest.ExpectEqual(t, "restored clearance", "clear", ledgertest.DescribeClearance(clearance))
 	c.closeZone("door", "changed")
 	c.restartRobot(ledgertest.Robot1)

@@ -143,8 +143,7 @@ func (z *zoneCheck) checkConfirmation(robot *scenario.Node) {
 	case guarantee == nil:
 		z.reportViolation(RuleUnconfirmedRobot, "%s is in the zone or has no position, and lacks the closure", robot.Name)
 	default:
-		// The wait counts from the close, or from a suspension. That needs a silence of max_staleness, and so follows the last permit.
-		waitsFrom := min(z.closedAt, z.findPermitEnd(robot.Index))
+		waitsFrom := min(z.closedAt, z.findEarliestRevocation(robot.Index))
 		if dueAt := waitsFrom + guarantee.MaxStaleness + guarantee.BrakingTime; z.End < dueAt {
 			z.reportViolation(RuleEarlyStopGuarantee, "%s is in the zone and lacks the closure, and its stop guarantee applies only from %v", robot.Name, dueAt)
 		}
@@ -152,12 +151,20 @@ func (z *zoneCheck) checkConfirmation(robot *scenario.Node) {
 	}
 }
 
-// findPermitEnd returns when the last permit ends that node had got by the time of the answer, or -Never.
-func (z *zoneCheck) findPermitEnd(node int) time.Duration {
+// findEarliestRevocation returns when the ledger can have revoked the leases of node, after the last permit that it had
+// got by the time of the answer, or -Never. A suspension needs a silence of max_staleness, and so follows that permit's
+// end. The registration of a restart revokes them at once.
+func (z *zoneCheck) findEarliestRevocation(node int) time.Duration {
 	views := z.log.Views[node]
 	for _, view := range slices.Backward(views[:countViewsThrough(views, z.End)]) {
 		if view.ValidFor > 0 {
-			return view.Start + view.ValidFor
+			revokedAt := view.Start + view.ValidFor
+			for _, fault := range z.health.nodeFaults[node] {
+				if fault.Action.KillsNode() && fault.AppliedAt >= view.Start {
+					revokedAt = min(revokedAt, fault.UndoneAt)
+				}
+			}
+			return revokedAt
 		}
 	}
 	return -Never

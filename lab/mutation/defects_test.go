@@ -74,7 +74,7 @@ var defects = []defect{
 	},
 	{
 		name: "stop guarantee omits the braking time", scenario: "braking.yaml", expectedRule: checker.RuleMovingRobot,
-		replacements: []replacement{{"internal/ledger/fsm/zones/zone_guarantee.go", "max(robot.Guarantee.BrakingTime, declared.BrakingTime)", "0"}},
+		replacements: []replacement{{"internal/ledger/fsm/zones/zone_validity.go", "brakingTime := s.getLongestBrakingTime(index)", "brakingTime := time.Duration(0)"}},
 	},
 	{
 		name: "receipt before fsync", scenario: "devices.yaml", expectedRule: checker.RuleNotOnDisk,

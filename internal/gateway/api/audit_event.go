@@ -51,6 +51,10 @@ func convertAuditEvent(site string, event *audit.Event, rosters []*roster.Roster
 			}
 		}
 		for _, o := range d.Overrides {
+			if o.Until == 0 {
+				clearance.Parked = append(clearance.Parked, client.Parking{Name: o.Name, Reason: o.Reason, Caller: o.Caller})
+				continue
+			}
 			clearance.Immobilized = append(clearance.Immobilized, client.Override{Name: o.Name, Reason: o.Reason, Caller: o.Caller, Until: o.Until.ToUTC()})
 		}
 		result.Decision = &client.AuditDecision{Clearance: clearance, Level: client.Level(d.Level), Watch: d.IsWatch, MemberIndexes: indexes}

@@ -140,9 +140,16 @@ func convertClearance(clearance *protocol.Clearance) *client.Clearance {
 	for _, override := range clearance.Overrides {
 		result.Immobilized = append(result.Immobilized, convertOverride(override))
 	}
+	for _, parked := range clearance.Parked {
+		result.Parked = append(result.Parked, convertParking(parked))
+	}
 	return addZoneFields(result, clearance)
 }
 
 func convertOverride(override protocol.Override) client.Override {
 	return client.Override{Name: override.Name, Reason: override.Reason, Caller: override.Caller, Until: override.Until.UTC()}
+}
+
+func convertParking(parked protocol.Parking) client.Parking {
+	return client.Parking{Name: parked.Name, Reason: parked.Reason, Caller: parked.Caller, Since: parked.Since.UTC()}
 }

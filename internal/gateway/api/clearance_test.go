@@ -3,6 +3,7 @@ package api_test
 import (
 	"iter"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/kernwick/kernwick/client"
@@ -49,9 +50,11 @@ func TestClearanceWatchIsNotClearWithoutAQuorum(t *testing.T) {
 		}
 	}
 	readUntil(func(clearance *client.Clearance) bool { return clearance.Clear })
-	requireNoError(t, apitest.MoveMember(t.Context(), fleet.Client, "s00", robot2))
+	late := client.Enrollment{Name: "late", Class: "robot", PublicKey: []byte(strings.Repeat("k", 32)), Zones: []string{"z01"}}
+	_, err := fleet.Client.EnrollMember(t.Context(), "s00", late)
+	requireNoError(t, err)
 	readUntil(func(clearance *client.Clearance) bool { return len(clearance.Blocking) == 1 })
-	requireNoError(t, apitest.MoveMember(t.Context(), fleet.Client, "s00", robot2, "z02"))
+	requireNoError(t, apitest.MoveMember(t.Context(), fleet.Client, "s00", late.Name, "z02"))
 	readUntil(func(clearance *client.Clearance) bool { return clearance.Clear })
 	fleet.StopNode("s00-gateway-0001")
 	fleet.StopNode("s00-gateway-0002")

@@ -185,6 +185,18 @@ func (x *exchange) immobilizeMember() error {
 	}})
 }
 
+func (x *exchange) parkMember() error {
+	statement, err := readJSON[client.ParkingRequest](x)
+	if err != nil {
+		return err
+	}
+	return x.changeMember(&protocol.Request{Operation: &protocol.Park{Name: x.getMemberName(), Reason: statement.Reason}})
+}
+
+func (x *exchange) unparkMember() error {
+	return x.changeMember(&protocol.Request{Operation: &protocol.Unpark{Name: x.getMemberName()}})
+}
+
 // changeMember sends request to the site of the member that the path names.
 func (x *exchange) changeMember(request *protocol.Request) error {
 	site, _, err := x.resolveMember()

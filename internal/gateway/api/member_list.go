@@ -144,6 +144,9 @@ func convertMember(member *protocol.Member) client.Member {
 	if member.Immobilized != nil {
 		result.Immobilized = new(convertOverride(*member.Immobilized))
 	}
+	if result.LeaseSuspended = member.IsLeaseSuspended; member.Parked != nil {
+		result.Parked = new(convertParking(*member.Parked))
+	}
 	if capabilities := member.Capabilities; capabilities != nil {
 		result.Version = cmp.Or(capabilities.SoftwareVersion, client.FirstReleaseVersion)
 		result.Capabilities = &client.Capabilities{

@@ -47,6 +47,11 @@ func (x *exchange) reportPositions(site string) (*client.PositionsResult, error)
 				"a site without a feed needs `kernwick sites settings %s --positions-never-lapse`", protocol.MaxPositionTTL, site)
 		}
 	}
+	if body.Lookahead != nil {
+		if report.Lookahead = time.Duration(*body.Lookahead); report.Lookahead < 0 || report.Lookahead > protocol.MaxLookahead {
+			return nil, newProblem(http.StatusUnprocessableEntity, "lookahead", report.Lookahead.String(), "must be between 0 and %s", protocol.MaxLookahead)
+		}
+	}
 	request := &protocol.Request{Operation: report}
 	if body.AsOf != "" && request.RequiresTicket() {
 		if request.Ticket, err = parseSiteTicket(site, asOfParameter, body.AsOf); err != nil {
@@ -66,6 +71,10 @@ func (x *exchange) readPositions() (*client.Positions, error) {
 		err = parsed.UnmarshalText([]byte(text))
 		return parsed, err
 	})
+	lookahead := parseOptional(&x.query, "lookahead", func(text string) (parsed client.Duration, err error) {
+		err = parsed.UnmarshalText([]byte(text))
+		return parsed, err
+	})
 	source, asOf := x.query.getText("source"), x.query.getText(asOfParameter)
 	if x.query.err != nil {
 		return nil, x.query.err
@@ -75,7 +84,8 @@ func (x *exchange) readPositions() (*client.Positions, error) {
 		return nil, err
 	}
 	return body, cmp.Or(
-		mergeOption(x, "ttl", ttl, &body.TTL), mergeOption(x, "source", source, &body.Source), mergeOption(x, asOfParameter, asOf, &body.AsOf),
+		mergeOption(x, "ttl", ttl, &body.TTL), mergeOption(x, "lookahead", lookahead, &body.Lookahead),
+		mergeOption(x, "source", source, &body.Source), mergeOption(x, asOfParameter, asOf, &body.AsOf),
 	)
 }
 

@@ -89,7 +89,7 @@ func InheritSettings(settings roster.Settings, fleet []*roster.Roster, limits pr
 func parseSettings(body *client.Settings, site *roster.Roster) (roster.Settings, error) {
 	settings := roster.Settings{RobotClasses: body.RobotClasses, History: time.Duration(body.History), Classes: map[string]roster.ClassSettings{}}
 	for name, class := range body.Classes {
-		declared := roster.ClassSettings{ZoneState: class.ZoneState}
+		declared := roster.ClassSettings{ZoneState: class.ZoneState, ZonesOnly: class.ZonesOnly}
 		if guarantee := class.StopGuarantee; guarantee != nil {
 			declared.StopGuarantee = &roster.StopGuarantee{MaxStaleness: time.Duration(guarantee.MaxStaleness), BrakingTime: time.Duration(guarantee.BrakingTime)}
 		}
@@ -115,7 +115,7 @@ func ConvertSettings(settings *roster.Settings) *client.Settings {
 		Classes: map[string]client.ClassSettings{},
 	}
 	for name, class := range settings.Classes {
-		declared := client.ClassSettings{ZoneState: class.ZoneState}
+		declared := client.ClassSettings{ZoneState: class.ZoneState, ZonesOnly: class.ZonesOnly}
 		if guarantee := class.StopGuarantee; guarantee != nil {
 			declared.StopGuarantee = &client.StopGuarantee{MaxStaleness: client.Duration(guarantee.MaxStaleness), BrakingTime: client.Duration(guarantee.BrakingTime)}
 		}

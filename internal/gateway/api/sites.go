@@ -95,6 +95,7 @@ func convertHealth(health *protocol.Health) client.Site {
 		RemovedRobots:    health.RemovedRobotCount,
 		UnknownPositions: health.UnknownPositionCount, PositionsStale: health.PositionsStale,
 		LapsedPositions: health.LapsedPositionCount, Immobilized: health.ImmobilizedCount, DuplicateIdentities: health.Duplicates,
+		Parked: health.ParkedCount, SuspendedLeases: health.SuspendedCount,
 		UnboundRobots: health.UnboundRobotCount,
 		Senders:       health.SenderCount, RetainedMessages: health.RetainedCount, RetainedBytes: health.RetainedBytes,
 	}

@@ -30,6 +30,7 @@ type fleetFile struct {
 type classFile struct {
 	Class         `yaml:",inline"`
 	ZoneState     bool `yaml:"zone_state"`
+	ZonesOnly     bool `yaml:"zones_only"`
 	StopGuarantee *struct {
 		MaxStaleness time.Duration `yaml:"max_staleness"`
 		BrakingTime  time.Duration `yaml:"braking_time"`
@@ -172,6 +173,10 @@ func (b *specBuilder) addDeclarations(classes map[string]classFile, position yam
 		declared := roster.ClassSettings{ZoneState: classes[name].ZoneState, StopGuarantee: (*roster.StopGuarantee)(classes[name].StopGuarantee)}
 		if err := declared.Validate(); err != nil {
 			return position.Key(name).Key("stop_guarantee").Wrap(err)
+		}
+		declared.ZonesOnly = classes[name].ZonesOnly
+		if err := declared.Validate(); err != nil {
+			return position.Key(name).Key("zones_only").Wrap(err)
 		}
 		if declared.ZoneState {
 			b.spec.ClassSettings[name] = declared

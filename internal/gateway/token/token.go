@@ -37,7 +37,7 @@ const (
 	Position Action = "position"
 	// Zone covers reading and closing zones, and releasing the closures that a token of the same name made.
 	Zone Action = "zone"
-	// Immobilize covers stating that a robot cannot move.
+	// Immobilize covers stating that a robot cannot move, and parking it.
 	Immobilize Action = "immobilize"
 	// Admin covers every request.
 	Admin Action = "admin"

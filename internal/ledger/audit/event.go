@@ -86,11 +86,13 @@ const (
 	KindPhase
 	KindStart
 	KindBind
+	KindLease
+	KindPark
 )
 
 var kindNames = strings.Fields(`epoch recovery history_lost publish receipt clearance position position_ttl
 	register immobilize expire remove enroll labels zones voters add_site revoke_token
-	settings duplicate zone_close zone_release zone_clear zone_clear_end resolve connection phase start bind`)
+	settings duplicate zone_close zone_release zone_clear zone_clear_end resolve connection phase start bind lease park`)
 
 func (k Kind) String() string {
 	if k == 0 || int(k) > len(kindNames) {
@@ -215,6 +217,7 @@ type Blocker struct {
 }
 
 // Override is a robot that would have prevented clearance if it had not been declared immobilized.
+// If Until is 0, it was parked.
 type Override struct {
 	_                    struct{} `cbor:",toarray"`
 	Name, Reason, Caller string

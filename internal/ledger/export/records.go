@@ -210,6 +210,7 @@ type Settings struct {
 type Class struct {
 	ZoneState     bool           `cbor:"1,keyasint,omitempty"`
 	StopGuarantee *StopGuarantee `cbor:"2,keyasint,omitempty"`
+	ZonesOnly     bool           `cbor:"3,keyasint,omitempty"`
 }
 
 // StopGuarantee declares that a robot stands still within BrakingTime once its staleness reaches MaxStaleness.
@@ -239,6 +240,17 @@ type Member struct {
 	IsUnreachable bool `cbor:"9,keyasint,omitempty"`
 	// LastZones serve only selectors. Clearance needs a report in the new history.
 	LastZones []string `cbor:"10,keyasint,omitempty"`
+	// Parking is nil unless an operator has parked the member.
+	Parking *Parking `cbor:"11,keyasint,omitempty"`
+	// IsSpare means that the member has never had a lease, and that no report has given it a position.
+	IsSpare bool `cbor:"12,keyasint,omitempty"`
+}
+
+// Parking is an operator's statement that a robot stands still until it is unparked.
+type Parking struct {
+	Reason string   `cbor:"1,keyasint"`
+	Caller string   `cbor:"2,keyasint,omitempty"`
+	Since  WallTime `cbor:"3,keyasint"`
 }
 
 // Capabilities is what a start has advertised.

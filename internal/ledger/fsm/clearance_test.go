@@ -61,7 +61,7 @@ func TestClearanceNeedsTheCurrentIncarnation(t *testing.T) {
 	ledgertest.ExpectEqual(t, "new start, then a delayed old one", []bool{true, false}, []bool{register(2, ledgertest.FirstStart), register(1, 0)})
 	f.mergeFacts("s00", ledgertest.NewFact(query.ID, receipt.Delivered, 2, ledgertest.Robot0))
 	f.advanceTime(protocol.SilenceTimeout)
-	f.grantKey(ledgertest.Robot0, 0)
+	f.grantKey(ledgertest.Robot0)
 	for _, incarnation := range []receipt.Incarnation{0, 1, 3} {
 		f.mergeFacts("s00", ledgertest.NewFact(query.ID, receipt.Delivered, incarnation, ledgertest.Robot0))
 		f.expectClearance(query, "robot-0:restarted")
@@ -100,9 +100,11 @@ func TestEnrollingANameAgainReplacesTheRemovedRobot(t *testing.T) {
 	f, query := newClearFixture(t)
 	f.mustSubmit(&protocol.Request{Operation: &protocol.Remove{Name: "s00-robot-0", IsOffSite: true}})
 	f.mustSubmit(&protocol.Request{Operation: &protocol.Enroll{Name: "s00-robot-0", Class: "robot", PublicKey: identity.PublicKey{1}}})
-	f.expectClearance(query, "robot-0:unknown_position")
+	f.expectClearance(query, "clear") // The new robot is parked until it has a position.
 	f.setPosition("s00-robot-0", "z1")
 	f.expectClearance(query, "clear")
+	f.setPosition("s00-robot-0")
+	f.expectClearance(query, "robot-0:unknown_position")
 }
 
 func TestClearanceNeedsTheLatestRetainedMessageOnTheZone(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/zones"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
+	"github.com/kernwick/kernwick/internal/ledger/permit"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -75,6 +76,8 @@ type Command struct {
 	Freeze    *messages.Freeze `cbor:"11,keyasint,omitempty"`
 	// AppliedFreezeCount, unless 0, is the number of late freezes that the leader had applied, and that were thus committed.
 	AppliedFreezeCount uint64 `cbor:"12,keyasint,omitempty"`
+	// AppliedMark, unless 0, is the last mark of the state's Commits that the leader had applied, and that was thus committed.
+	AppliedMark permit.Mark `cbor:"52,keyasint,omitempty"`
 	// Decision is a result of a clearance, for the audit log.
 	Decision     *audit.Event        `cbor:"20,keyasint,omitempty"`
 	ZoneDecision *zones.ZoneDecision `cbor:"40,keyasint,omitempty"`
@@ -102,6 +105,7 @@ type Result struct {
 func (s *State) ApplyCommand(c *Command) (outcome Result) {
 	previous := s.Stamp
 	s.Stamp = c.Stamp
+	s.Commits.BeginCommand(s.AppliedAt, permit.Time(c.Stamp.Lower), c.AppliedMark)
 	if s.HasEpoch() {
 		s.Tickets.CountCommand(s.GetMessageEpoch())
 	}
@@ -192,7 +196,7 @@ func NewUnsupportedError() *protocol.Error {
 }
 
 // applyMutation runs on every voter, and must be deterministic. applyRequestOnce handles a Register.
-func (s *State) applyMutation(c *Command) Result {
+func (s *State) applyMutation(c *Command) Result { //nolint:gocyclo // One case for each mutation.
 	switch operation := c.Request.Operation.(type) {
 	case *protocol.Publish:
 		return s.applyPublish(c)
@@ -200,6 +204,10 @@ func (s *State) applyMutation(c *Command) Result {
 		return s.applyExpire(operation, c)
 	case *protocol.SetPositions:
 		return s.applySetPositions(operation, c)
+	case *protocol.Park:
+		return s.applyPark(operation, c)
+	case *protocol.Unpark:
+		return s.applyUnpark(operation, c)
 	case *protocol.Immobilize:
 		return s.applyImmobilize(operation, c)
 	case *protocol.SetLabels:

@@ -33,6 +33,9 @@ func (s *State) enrollMembers(batch *protocol.EnrollBatch, envelope *protocol.Re
 	deadline := position.Time(members.ComputeTicketDeadline(envelope, protocol.DefaultPositionTTL))
 	for offset, request := range added {
 		s.DeclarePosition(memberset.Index(firstIndex+offset), request.Zones, deadline)
+		if !s.Phase.IsServing() { // The replaced history may have enrolled the same key.
+			s.AssumeLostLeases(memberset.Index(firstIndex+offset), s.Commits.RecordCommit())
+		}
 	}
 	return added, nil
 }

@@ -9,6 +9,8 @@ func (s *State) beginEpoch(proposed message.Epoch) {
 	s.RecordInheritance()
 	// A voter that kept running has measured the outage, but may lack the entry that ended a statement.
 	s.LapseDeadlines()
+	// If the volumes were rolled back, robots may have leases that this log does not show.
+	s.Commits.RestartWaits()
 	s.setEpoch(max(s.GetMessageEpoch()+1, proposed))
 	s.NeedsEpoch = false
 	s.finishFounding()

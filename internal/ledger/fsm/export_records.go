@@ -100,6 +100,6 @@ func (x *Exporter) writeMember(index memberset.Index) {
 		Index: uint32(index), Capabilities: exportCapabilities(member.Capabilities), IsDuplicate: member.Lock.State == keylock.Duplicate,
 		StopGuarantee: (*export.StopGuarantee)(robot.Guarantee), EarlierMaxStaleness: robot.EarlierMaxStaleness,
 		RefusedSequence: robot.RefusedSequence, IsOffSite: member.IsOffSite, WithdrawnName: member.WithdrawnName,
-		IsUnreachable: member.IsUnreachable, LastZones: member.Zones,
+		IsUnreachable: member.IsUnreachable, LastZones: member.Zones, Parking: member.ExportParking(), IsSpare: member.IsSpare(),
 	})
 }

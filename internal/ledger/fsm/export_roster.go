@@ -21,7 +21,9 @@ func exportRoster(source *roster.Roster) export.Roster {
 		},
 	}
 	for name, class := range settings.Classes {
-		exported.Settings.Classes[name] = export.Class{ZoneState: class.ZoneState, StopGuarantee: (*export.StopGuarantee)(class.StopGuarantee)}
+		exported.Settings.Classes[name] = export.Class{
+			ZoneState: class.ZoneState, StopGuarantee: (*export.StopGuarantee)(class.StopGuarantee), ZonesOnly: class.ZonesOnly,
+		}
 	}
 	for _, member := range source.Members {
 		enrollment := export.Enrollment{
@@ -56,7 +58,7 @@ func importRoster(source *export.Roster) (imported *roster.Roster, err error) {
 	}
 	for name, class := range settings.Classes {
 		imported.Settings.Classes[name] = roster.ClassSettings{
-			ZoneState: class.ZoneState, StopGuarantee: (*roster.StopGuarantee)(class.StopGuarantee),
+			ZoneState: class.ZoneState, StopGuarantee: (*roster.StopGuarantee)(class.StopGuarantee), ZonesOnly: class.ZonesOnly,
 		}
 	}
 	for _, enrollment := range source.Members {

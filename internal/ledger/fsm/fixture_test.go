@@ -115,6 +115,7 @@ func (f *fixture) decodeSnapshot(data []byte, replaced *messages.View) (*Restore
 func (f *fixture) stampAndApply(c *Command) Result {
 	f.t.Helper()
 	c.Stamp = ledgertime.Stamp{ClockID: 1, Lower: ledgertime.Lower(f.elapsed), Upper: ledgertime.Upper(f.elapsed), Wall: ledgertime.Wall(f.elapsed + time.Hour), LastNumber: f.LastNumber}
+	c.AppliedMark = f.Commits.GetMarkToDate()
 	decoded, err := protocol.DecodeCBOR[Command](protocol.EncodeCBOR(c))
 	if err != nil {
 		f.t.Fatalf("decode command: %v", err)

@@ -17,7 +17,7 @@ import (
 var fieldClassesByType = map[reflect.Type]ledgertest.FieldClasses{
 	// Results and floors order calls with tickets, and no ticket outlives its history.
 	reflect.TypeFor[SnapshotHeader](): {
-		Exported: "Scalars Members Zones", Derived: "Version SiteCount EntryCount SenderCount", Ended: "Nonces NonceFloors",
+		Exported: "Scalars Members Zones", Derived: "Version SiteCount EntryCount SenderCount", Ended: "Nonces NonceFloors Commits",
 	},
 	reflect.TypeFor[SnapshotView](): {Exported: "header View"},
 	// Withholdings postpone an expiry by a few seconds.
@@ -33,9 +33,9 @@ var fieldClassesByType = map[reflect.Type]ledgertest.FieldClasses{
 	reflect.TypeFor[protocol.Replacement](): {Exported: "Site RosterVersion AuditHead Names LastSequences LateSequences Fingerprints"},
 	// Of Lock only a duplicate lasts. Each start registers and confirms again, and so repeats its withdrawals.
 	reflect.TypeFor[members.MemberState](): {
-		Exported: "Lock Capabilities Zones IsOffSite WithdrawnName IsUnreachable",
+		Exported: "Lock Capabilities Zones IsOffSite WithdrawnName IsUnreachable Parking", Derived: "Permit WasLocated",
 		Ended: "RevokedAt Nonce Position Immobilization RegisteredAt EmptyStartEpoch ReportedMachineID RefusedMachineIDs " +
-			"CapabilitiesIncarnation Withdrawals Order",
+			"CapabilitiesIncarnation Withdrawals Order IsSuspended",
 	},
 }
 

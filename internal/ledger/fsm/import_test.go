@@ -58,7 +58,7 @@ func (f *fixture) reloadExport(cacheBytes uint64) {
 	}
 	pageLength := f.PageLength
 	f.Scalars, f.Members, f.Zones, f.Nonces = previous.Scalars, previous.Members, previous.Zones, previous.Nonces
-	f.PageLength = pageLength
+	f.PageLength, f.Commits = pageLength, previous.Commits
 	for name, origin := range previous.Senders {
 		for _, tracked := range origin.Closures {
 			current := f.Senders[name]
@@ -165,7 +165,7 @@ func TestExportHasEveryFieldOfARoster(t *testing.T) {
 	}
 }
 
-// The same holds for the zones. Confirmations end with the history, and periods begin again.
+// The same holds for the zones. Confirmations end with the history, and periods and waits begin again.
 func TestExportHasEveryLastingFieldOfTheZones(t *testing.T) {
 	f := newFixture(t)
 	fillValue(reflect.ValueOf(&f.Zones).Elem())
@@ -178,11 +178,11 @@ func TestExportHasEveryLastingFieldOfTheZones(t *testing.T) {
 	expected, actual := f.Zones.CloneTable(), imported.Zones
 	expected.LastPeriod, expected.Zones[0].Period, expected.Zones[0].FirstSequence = 1, 1, imported.GetNextStateSequence()
 	expected.Unpublished, expected.NextBroadcastAt, expected.RosterVersion, expected.IsMarkerDue = nil, 0, 0, false
-	expected.Unnamed = nil
+	expected.Unnamed, expected.RecipientsMark, expected.ZonesOnlyMark, expected.Zones[0].ClosedMark = nil, 0, 0, 1
 	robot := &expected.Robots[0]
-	robot.FirstSequence, robot.Confirmed, robot.IsGuaranteeSuspended, robot.GuaranteeIncarnation = 0, [2]uint64{}, false, 0
+	robot.FirstSequence, robot.Confirmed, robot.IsGuaranteeSuspended, robot.GuaranteeIncarnation, robot.GuaranteeMark = 0, [2]uint64{}, false, 0, 0
 	for _, payload := range []*zones.PublishedPayload{&expected.Zones[0].Reopening, &expected.Zones[0].Closures[0].Payload} {
-		payload.Confirmed, payload.Digest = messages.LevelSets{}, zones.NewPublishedPayload(payload.ZonePayload).Digest
+		payload.Confirmed, payload.AddedMark, payload.Digest = messages.LevelSets{}, 0, zones.NewPublishedPayload(payload.ZonePayload).Digest
 	}
 	ledgertest.ExpectEqual(t, "zones", fmt.Sprintf("%x", protocol.EncodeCBOR(&expected)), fmt.Sprintf("%x", protocol.EncodeCBOR(&actual)))
 }

@@ -22,6 +22,8 @@ import (
 type LockChanges struct {
 	Sightings []Sighting `cbor:"1,keyasint,omitempty"`
 	Grants    []Grant    `cbor:"2,keyasint,omitempty"`
+	// Silent has the robots whose lease is to be suspended. A later sighting of the holder ends that.
+	Silent memberset.Set `cbor:"3,keyasint,omitzero"`
 }
 
 // Sighting is a start from which a relay has received data after HeardAfter. Its incarnation is 0 if it cannot name that.
@@ -39,12 +41,10 @@ func (s Sighting) ToEvent() keylock.Event {
 type Grant struct {
 	Member      memberset.Index     `cbor:"1,keyasint"`
 	Incarnation receipt.Incarnation `cbor:"2,keyasint"`
-	// RevokedAt is a time at which the leader had applied the revocation of the former holder.
-	// The stamp of that command would not do: relays get new ages until it is committed.
-	RevokedAt ledgertime.Lower `cbor:"3,keyasint"`
 }
 
 func (s *State) applyLockChanges(changes *LockChanges) {
+	var returned memberset.Set
 	for _, heard := range changes.Sightings {
 		switch index := heard.Start.Member; {
 		case !s.Own.Index.Live().Contains(index):
@@ -52,14 +52,20 @@ func (s *State) applyLockChanges(changes *LockChanges) {
 			s.RequestMarkerFor(index)
 		case s.Own.GetRoster().Members[index].AcceptsMachine(heard.Start.MachineID):
 			s.applyLockEvent(index, heard.ToEvent(), heard.Start.MachineID)
+			if s.Members.States[index].Lock.GetHolder() == heard.Start.Incarnation {
+				returned.Add(index)
+			}
 		default:
 			s.RecordRefusedMachine(index, heard.Start.MachineID)
 		}
 	}
 	for _, granted := range changes.Grants {
 		if s.applyLockEvent(granted.Member, keylock.Event{Kind: keylock.Grant, Start: granted.Incarnation}, 0) {
-			s.RecordGrant(granted.Member, granted.RevokedAt)
+			s.RecordGrant(granted.Member)
 		}
+	}
+	for index := range s.SetSuspended(returned, false).Union(s.SetSuspended(changes.Silent, true)).All() {
+		s.PublishLeaseTerms(index)
 	}
 }
 

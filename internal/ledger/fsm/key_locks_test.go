@@ -13,9 +13,9 @@ import (
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
-// grantKey gives member's key to its waiting start, as a leader does that applied the revocation at revokedAt.
-func (f *fixture) grantKey(member memberset.Index, revokedAt time.Duration) {
-	granted := Grant{Member: member, Incarnation: f.Members.States[member].Lock.Start, RevokedAt: ledgertime.Lower(revokedAt)}
+// grantKey gives member's key to its waiting start.
+func (f *fixture) grantKey(member memberset.Index) {
+	granted := Grant{Member: member, Incarnation: f.Members.States[member].Lock.Start}
 	f.stampAndApply(&Command{Locks: &LockChanges{Grants: []Grant{granted}}})
 }
 
@@ -26,9 +26,8 @@ func TestFormerLeaseLastsForTheLongestMaxStalenessAlsoInASnapshot(t *testing.T) 
 	f.mustSubmit(&protocol.Request{Operation: &protocol.SetSettings{Settings: ledgertest.NewZoneSettings(class)}})
 	ledgertest.ExpectEqual(t, "end of the lease before a first start", 0, f.ComputeFormerMotionEnd(ledgertest.Robot0))
 	f.registerNextStartOfRobot0()
-	revokedAt := f.elapsed
 	f.advanceTime(5 * time.Second)
-	f.grantKey(ledgertest.Robot0, revokedAt)
+	f.grantKey(ledgertest.Robot0)
 	f.reloadSnapshot()
 	ledgertest.ExpectEqual(t, "remaining motion", ledgertime.AddClockMargin(maxStaleness+time.Second)-5*time.Second, f.ComputeFormerMotionEnd(ledgertest.Robot0).Sub(f.AppliedAt))
 }
@@ -37,7 +36,7 @@ func TestLeaseRecordsStayBoundedWithoutMessages(t *testing.T) {
 	f := newFixture(t)
 	for range 2 * messages.KeptLeaseRecordCount {
 		f.registerNextStartOfRobot0()
-		f.grantKey(ledgertest.Robot0, 0)
+		f.grantKey(ledgertest.Robot0)
 	}
 	f.reloadSnapshot()
 	own := f.Own.Feed

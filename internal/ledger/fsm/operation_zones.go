@@ -25,3 +25,19 @@ func (s *State) applyImmobilize(i *protocol.Immobilize, c *Command) Result {
 	err := s.ImmobilizeMember(c.Request, i)
 	return s.recordMemberChange(c, err, i.Name, audit.Event{Kind: audit.KindImmobilize, Duration: i.Duration, Detail: i.Reason})
 }
+
+func (s *State) applyPark(p *protocol.Park, c *Command) Result {
+	index, err := s.ParkRobot(p, c.Request.Caller)
+	if err == nil {
+		s.PublishLeaseTerms(index)
+	}
+	return s.recordMemberChange(c, err, p.Name, audit.Event{Kind: audit.KindPark, State: "parked", Detail: p.Reason})
+}
+
+func (s *State) applyUnpark(u *protocol.Unpark, c *Command) Result {
+	index, err := s.UnparkRobot(u.Name)
+	if err == nil {
+		s.PublishLeaseTerms(index)
+	}
+	return s.recordMemberChange(c, err, u.Name, audit.Event{Kind: audit.KindPark, State: "unparked"})
+}

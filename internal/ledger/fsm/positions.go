@@ -5,7 +5,7 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
-// enableLapsing precedes a report that states a ttl. Such a feed relies on the lapse of each position that it omits.
+// enableLapsing precedes a report that states a ttl or a lookahead. Such a feed relies on the lapse of each position that it omits.
 // It counts as a change of the settings, so neither undoes the other when it is delayed.
 func (s *State) enableLapsing(request *protocol.Request) *protocol.Error {
 	settings := *s.GetSettings()
@@ -23,12 +23,14 @@ func (s *State) enableLapsing(request *protocol.Request) *protocol.Error {
 
 func (s *State) setPositions(request *protocol.Request, batch *protocol.SetPositions) *protocol.Error {
 	reports, err := s.ListMemberReports(batch)
-	if err == nil && batch.TTL != 0 {
+	if err == nil && batch.RequiresLapsing() {
 		err = s.enableLapsing(request)
 	}
 	if err != nil {
 		return err
 	}
-	s.AddReports(request, batch, reports)
+	for index := range s.AddReports(request, batch, reports).All() {
+		s.PublishLeaseTerms(index)
+	}
 	return nil
 }

@@ -53,7 +53,7 @@ func TestImmobilizationEndsWhenTheRobotStartsOrChangesZone(t *testing.T) {
 			f.expectClearance(query, "clear")
 			f.elapsed += time.Second
 			f.mustSubmit(activity)
-			f.grantKey(ledgertest.Robot1, 0)
+			f.grantKey(ledgertest.Robot1)
 			f.expectClearance(query, "robot-1:pending")
 			ledgertest.ExpectError(t, f.submitRequest(statement).Err, protocol.PreconditionFailed, protocol.TicketParameter)
 		})

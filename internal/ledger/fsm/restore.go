@@ -6,6 +6,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
+	"github.com/kernwick/kernwick/internal/ledger/permit"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/codec"
 )
@@ -27,7 +28,7 @@ func RestoreState(source io.Reader, config Config, pages messages.PageReader, re
 	r, s := messages.NewRestorer(source), NewState(config)
 	var header SnapshotHeader
 	r.ReadFrames(1, func(reader *codec.Reader) { header = ReadSnapshotHeader(reader) })
-	s.Scalars, s.Zones = header.Scalars, header.Zones
+	s.Scalars, s.Zones, s.Commits = header.Scalars, header.Zones, header.Commits
 	counts := messages.FrameCounts{Sites: header.SiteCount, Entries: header.EntryCount, Senders: header.SenderCount}
 	restored, err := r.RestoreMessages(s.Store, counts, pages, replaced)
 	if err != nil {
@@ -57,6 +58,6 @@ func ReadSnapshotHeader(reader *codec.Reader) SnapshotHeader {
 // SetRestoredAt follows a restore, after which this replica knows only that everything was committed before now.
 func (s *State) SetRestoredAt(now monotonic.Time) {
 	s.SetApplyTime(now)
-	s.Zones.SetAppliedAt(now)
+	s.Commits.FinishRestore(now, permit.Time(s.Stamp.Lower))
 	s.SetClosuresAppliedAt(now)
 }

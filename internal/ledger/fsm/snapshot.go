@@ -8,6 +8,7 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger/fsm/members"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/zones"
+	"github.com/kernwick/kernwick/internal/ledger/permit"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
@@ -28,6 +29,7 @@ type SnapshotHeader struct {
 	SenderCount int                     `cbor:"SenderCount"`
 	Zones       zones.ZoneTable         `cbor:"Zones,omitzero"`
 	NonceFloors [nonceClassCount]uint64 `cbor:"NonceFloors"`
+	Commits     permit.CommitLog        `cbor:"Commits"`
 }
 
 // SnapshotView refers only to values that later commands do not modify.
@@ -42,7 +44,7 @@ func (s *State) CaptureSnapshot() *SnapshotView {
 	view.header = SnapshotHeader{
 		Version: snapshotVersion, Scalars: s.Scalars, Members: slices.Clone(s.Members.States), Nonces: s.Nonces.listResults(),
 		SiteCount: len(s.Sites), EntryCount: len(s.Entries), SenderCount: len(s.Senders), Zones: s.Zones.CloneTable(),
-		NonceFloors: s.Nonces.floors,
+		NonceFloors: s.Nonces.floors, Commits: s.Commits.Clone(),
 	}
 	return view
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 )
 
@@ -21,6 +22,7 @@ func chooseRandomValue[T any](random *rand.Rand, values ...T) T {
 // drawPositionEntry returns a report whose ticket may precede several commands.
 func drawPositionEntry(random *rand.Rand, model *fixture) *Command {
 	batch := &protocol.SetPositions{Positions: map[string][]string{}, TTL: chooseRandomValue(random, 0, 0, 3*time.Second, time.Minute)}
+	batch.Lookahead = chooseRandomValue(random, 0, 4*time.Second)
 	for range random.IntN(3) {
 		batch.Positions[fmt.Sprint("s00-robot-", random.IntN(2))] = []string{chooseRandomValue(random, "z0", "z1")}
 	}
@@ -43,7 +45,10 @@ func drawStartEntry(random *rand.Rand, model *fixture) *Command {
 		newRequest(&protocol.BindMachine{Name: ledgertest.Robot0Name, IsRemoval: machineID == 0}),
 		&Command{Capabilities: []protocol.StartCapabilities{{Member: ledgertest.Robot0, Incarnation: start.Incarnation, Capabilities: capabilities}}},
 		&Command{Locks: &LockChanges{Sightings: []Sighting{{Start: start, HeardAfter: ledgertime.Upper(model.elapsed)}}}},
-		&Command{Locks: &LockChanges{Grants: []Grant{{Member: ledgertest.Robot0, Incarnation: lock.Start, RevokedAt: ledgertime.Lower(model.elapsed)}}}},
+		&Command{Locks: &LockChanges{Grants: []Grant{{Member: ledgertest.Robot0, Incarnation: lock.Start}}}},
+		&Command{Locks: &LockChanges{Silent: memberset.Of(ledgertest.Robot0)}},
+		newRequest(&protocol.Park{Name: ledgertest.Robot0Name, Reason: "repair"}),
+		newRequest(&protocol.Unpark{Name: ledgertest.Robot0Name}),
 	)
 }
 

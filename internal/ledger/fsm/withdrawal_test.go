@@ -27,7 +27,7 @@ func TestRefusalWithdrawsAConfirmationUntilTheNextStart(t *testing.T) {
 
 	f.mustSubmit(&protocol.Request{Operation: &protocol.Register{Member: ledgertest.Robot0, Nonce: 2, Expected: ledgertest.FirstStart}})
 	f.elapsed += protocol.SilenceTimeout + time.Second
-	f.grantKey(ledgertest.Robot0, 0)
+	f.grantKey(ledgertest.Robot0)
 	f.mergeFacts("s00", ledgertest.NewFact(query.ID, receipt.Delivered, 2, ledgertest.Robot0), newRefusal(query.ID, 1))
 	f.expectClearance(query, "clear")
 }
@@ -49,7 +49,7 @@ func TestRefusalOfAStartThatWaitsForItsKeyIsAWithdrawal(t *testing.T) {
 	f.mustSubmit(&protocol.Request{Operation: &protocol.Register{Member: ledgertest.Robot0, Nonce: 2, Expected: ledgertest.FirstStart}})
 	f.mergeFacts("s00", ledgertest.NewFact(query.ID, receipt.Delivered, 2, ledgertest.Robot0), newRefusal(query.ID, 2))
 	f.elapsed += protocol.SilenceTimeout + time.Second
-	f.grantKey(ledgertest.Robot0, 0)
+	f.grantKey(ledgertest.Robot0)
 	f.mergeFacts("s00", ledgertest.NewFact(query.ID, receipt.Delivered, 2, ledgertest.Robot0))
 	f.expectClearance(query, "robot-0:refused")
 }

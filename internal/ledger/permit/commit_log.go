@@ -61,6 +61,14 @@ func (l *CommitLog) BeginCommand(now monotonic.Time, stampedAt Time, seen Mark) 
 // HasUndated reports whether a further command is needed to replicate a date.
 func (l *CommitLog) HasUndated() bool { return l.DatedCount < len(l.Commits) }
 
+// GetMarkToDate returns the argument seen of BeginCommand for a command that is proposed now. It is 0 if none is needed.
+func (l *CommitLog) GetMarkToDate() Mark {
+	if l.HasUndated() {
+		return l.Last
+	}
+	return 0
+}
+
 // TakeMark returns a new Mark of the command in progress, which serves only for comparison with others.
 func (l *CommitLog) TakeMark() Mark {
 	l.Last++
@@ -81,8 +89,7 @@ func (l *CommitLog) RestartWaits() Mark {
 
 // GetCommitTime returns a time on this replica's clock at which mark was already committed.
 func (l *CommitLog) GetCommitTime(mark Mark) monotonic.Time {
-	index, _ := slices.BinarySearchFunc(l.Commits, mark, func(c commit, target Mark) int { return cmp.Compare(c.Mark, target) })
-	switch {
+	switch index := l.searchMark(mark); {
 	case index == len(l.Commits):
 		return l.appliedAt
 	case index >= l.DatedCount:
@@ -91,6 +98,19 @@ func (l *CommitLog) GetCommitTime(mark Mark) monotonic.Time {
 		// When the last command was applied, at least the difference of the two stamps had passed since the date.
 		return min(l.Commits[index].appliedAt, l.appliedAt.Add(time.Duration(l.Commits[index].Date-l.stampedAt)))
 	}
+}
+
+// FindDate returns the replicated time at which mark was already committed, unless a further command is needed for that.
+func (l *CommitLog) FindDate(mark Mark) (date Time, isFound bool) {
+	if index := l.searchMark(mark); index < l.DatedCount {
+		return l.Commits[index].Date, true
+	}
+	return 0, false
+}
+
+func (l *CommitLog) searchMark(mark Mark) int {
+	index, _ := slices.BinarySearchFunc(l.Commits, mark, func(c commit, target Mark) int { return cmp.Compare(c.Mark, target) })
+	return index
 }
 
 // FinishRestore follows the decoding of a snapshot at now, whose last command has the stamp stampedAt.

@@ -32,7 +32,7 @@ func newLedgerModel() *ledgerModel {
 }
 
 func (m *ledgerModel) proposeCommand() {
-	m.proposals = append(m.proposals, proposal{Time(m.now.Add(-m.lowerLoss)), m.log.Last})
+	m.proposals = append(m.proposals, proposal{Time(m.now.Add(-m.lowerLoss)), m.log.GetMarkToDate()})
 }
 
 // commitCommand applies the oldest proposal, or a new one, with the effect apply.

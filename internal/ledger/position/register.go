@@ -10,6 +10,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"time"
 )
 
 // Time is a ledger time in nanoseconds.
@@ -36,11 +37,13 @@ type Entry struct {
 	IsDeclared bool `cbor:"4,keyasint,omitempty"`
 	// DisputedZones has the zones that only some of the merged statements list, in the form of Zones.
 	DisputedZones []string `cbor:"5,keyasint,omitempty"`
+	// Lookahead, unless 0, states that the member cannot leave Zones until that long after Deadline, which is not Never.
+	Lookahead time.Duration `cbor:"6,keyasint,omitempty"`
 }
 
 // mergeWith returns an entry that promises no more than either e or later, and lasts as long as later.
 func (e Entry) mergeWith(later Entry) Entry {
-	merged := Entry{Deadline: min(e.Deadline, later.Deadline), Index: later.Index}
+	merged := Entry{Deadline: min(e.Deadline, later.Deadline), Index: later.Index, Lookahead: min(e.Lookahead, later.Lookahead)}
 	if len(e.Zones) > 0 && len(later.Zones) > 0 {
 		merged.Zones = uniteZones(e.Zones, later.Zones)
 	}
@@ -144,6 +147,15 @@ func (r Register) GetDeadline() Time {
 	return deadline
 }
 
+// GetLookahead returns for how long after GetDeadline the member cannot leave ListZones: the shortest of any entry.
+func (r Register) GetLookahead() time.Duration {
+	lookahead := r.Latest.Lookahead
+	for _, entry := range r.Earlier {
+		lookahead = min(lookahead, entry.Lookahead)
+	}
+	return lookahead
+}
+
 // LapseDeadlines returns the register after an unknown time has passed. Only entries without a deadline stay valid.
 func (r Register) LapseDeadlines() Register {
 	return r.changeDeadlines(Lapsed, func(entry Entry) bool { return entry.Deadline != Never })
@@ -162,15 +174,16 @@ func (r Register) EnableExpiry(deadline Time) Register {
 	return r.changeDeadlines(deadline, func(entry Entry) bool { return entry.Deadline == Never })
 }
 
+// changeDeadlines erases the lookahead, which says nothing about another deadline.
 func (r Register) changeDeadlines(deadline Time, isSelected func(Entry) bool) Register {
 	r.Earlier = slices.Clone(r.Earlier)
 	for i := range r.Earlier {
 		if isSelected(r.Earlier[i]) {
-			r.Earlier[i].Deadline = deadline
+			r.Earlier[i].Deadline, r.Earlier[i].Lookahead = deadline, 0
 		}
 	}
 	if isSelected(r.Latest) {
-		r.Latest.Deadline = deadline
+		r.Latest.Deadline, r.Latest.Lookahead = deadline, 0
 	}
 	return r
 }

@@ -83,3 +83,24 @@ func TestSequentialReportAllocatesNothing(t *testing.T) {
 		t.Errorf("a report makes %v allocations", allocationCount)
 	}
 }
+
+func TestLookaheadIsTheShortestAndEndsWithItsDeadline(t *testing.T) {
+	for _, maxEntryCount := range []int{1, MaxEntryCount} {
+		first := Register{}.AddReport(Entry{Zones: []string{"a"}, Deadline: 20, Index: 5, Lookahead: 3}, 4)
+		next := Entry{Zones: []string{"a"}, Deadline: 30, Index: 6, Lookahead: 7}
+		union := first.addReport(next, 4, maxEntryCount)
+		for name, test := range map[string]struct {
+			register Register
+			expected int64
+		}{
+			"concurrent reports": {union, 3},
+			"later report":       {first.addReport(next, 5, maxEntryCount), 7},
+			"report without one": {first.addReport(Entry{Zones: []string{"a"}, Deadline: 30, Index: 6}, 4, maxEntryCount), 0},
+			"extended deadline":  {union.DisableExpiry(10).EnableExpiry(40), 0},
+		} {
+			if actual := test.register.GetLookahead(); int64(actual) != test.expected {
+				t.Errorf("%s, %d entries: the lookahead is %d, expected %d", name, maxEntryCount, actual, test.expected)
+			}
+		}
+	}
+}

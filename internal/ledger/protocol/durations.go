@@ -3,6 +3,7 @@ package protocol
 import (
 	"time"
 
+	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/transport/credit"
 )
 
@@ -13,3 +14,6 @@ const (
 	// A copy can replace both links of a running start, which dials again only when their credit lapses.
 	SilenceTimeout = credit.Lease + 3*StartReportInterval
 )
+
+// MaxLookahead bounds SetPositions.Lookahead. It exceeds the wait for any stop guarantee.
+const MaxLookahead = 2 * roster.MaxValidity

@@ -76,6 +76,8 @@ var operations = map[uint64]Operation{
 	40: (*CloseZone)(nil),
 	41: (*ReleaseZone)(nil),
 	42: (*ZonesQuery)(nil),
+	43: (*Park)(nil),
+	44: (*Unpark)(nil),
 	45: (*TicketQuery)(nil),
 	50: (*SetSettings)(nil),
 	70: (*EnrollBatch)(nil),
@@ -186,6 +188,8 @@ func (*Expire) isOperation()            {}
 func (*Register) isOperation()          {}
 func (*SetPositions) isOperation()      {}
 func (*Immobilize) isOperation()        {}
+func (*Park) isOperation()              {}
+func (*Unpark) isOperation()            {}
 func (*SetLabels) isOperation()         {}
 func (*Enroll) isOperation()            {}
 func (*Remove) isOperation()            {}

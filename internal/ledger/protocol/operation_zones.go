@@ -19,6 +19,9 @@ func (p *SetPositions) validate(string, *Limits) *Error {
 	if p.TTL < 0 || p.TTL > MaxPositionTTL {
 		return Errorf(Invalid, "ttl", "ttl %s must be positive and at most %s", p.TTL, MaxPositionTTL)
 	}
+	if p.Lookahead < 0 || p.Lookahead > MaxLookahead {
+		return Errorf(Invalid, "lookahead", "lookahead %s must be between 0 and %s", p.Lookahead, MaxLookahead)
+	}
 	return CheckText("source", p.Source, maxCallerLength)
 }
 
@@ -43,6 +46,24 @@ func (i *Immobilize) describeOrder() CallOrder {
 		return CallOrder{Members: []string{i.Name}}
 	}
 	return CallOrder{RequiresTicket: true, NeedsTicketTime: true, Members: []string{i.Name}, MemberRule: ImmobilizesMember}
+}
+
+func (p *Park) validate(string, *Limits) *Error {
+	if strings.TrimSpace(p.Reason) == "" {
+		return Errorf(Invalid, "reason", "reason is required to park %q", p.Name)
+	}
+	return CheckText("reason", p.Reason, MaxReasonLength)
+}
+
+func (p *Park) describeOrder() CallOrder {
+	return CallOrder{RequiresTicket: true, Members: []string{p.Name}}
+}
+
+func (*Unpark) validate(string, *Limits) *Error { return nil }
+
+// A delayed copy would let a robot move that was parked again.
+func (u *Unpark) describeOrder() CallOrder {
+	return CallOrder{RequiresTicket: true, Members: []string{u.Name}}
 }
 
 func (c *CloseZone) validate(string, *Limits) *Error {

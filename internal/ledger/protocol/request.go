@@ -119,7 +119,19 @@ type SetPositions struct {
 	TTL time.Duration `cbor:"TTL,omitempty"`
 	// Source labels the report in the audit log.
 	Source string `cbor:",omitempty"`
+	// Lookahead, unless 0, states that each list has every zone that the member can reach until that long after the
+	// positions' deadline. It is at most MaxLookahead, and like a TTL it makes the positions lapse.
+	Lookahead time.Duration `cbor:",omitempty"`
 }
+
+// RequiresLapsing reports whether the feed relies on the lapse of its positions, whatever the site's settings say.
+func (p *SetPositions) RequiresLapsing() bool { return p.TTL != 0 || p.Lookahead != 0 }
+
+// Park states that a robot stands still until an Unpark, and ends its leases. It is answered with Member.
+type Park struct{ Name, Reason string }
+
+// Unpark ends a Park. It is answered with Member.
+type Unpark struct{ Name string }
 
 // Immobilize states that a robot cannot move, so that it does not block clearance.
 // It is answered with Member.

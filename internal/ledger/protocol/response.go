@@ -288,6 +288,8 @@ type Clearance struct {
 	Blocking []BlockingRobot
 	// Overrides lists the robots that would block if they were not immobilized.
 	Overrides []Override
+	// Parked lists the robots that would block if they were not parked.
+	Parked []Parking `cbor:",omitempty"`
 	// ValidFor is how long the reader of a watch may rely on this response without another.
 	ValidFor time.Duration
 	// IsHeartbeat means that nothing has changed since the previous response of the watch.
@@ -300,7 +302,7 @@ type Clearance struct {
 	// The remaining fields are empty in the clearance of a message.
 	Zone    string   `cbor:",omitempty"`
 	Holders []Holder `cbor:",omitempty"`
-	// Stopped lists the robots that would block without their stop guarantee.
+	// Stopped lists the robots that count only because they stand still: by their stop guarantee, or as spares.
 	Stopped []BlockingRobot `cbor:",omitempty"`
 }
 
@@ -315,6 +317,12 @@ type BlockingRobot struct {
 type Override struct {
 	Name, Reason, Caller string
 	Until                time.Time
+}
+
+// Parking says why a robot is parked. Caller and Since are zero for a spare that waits for its first position.
+type Parking struct {
+	Name, Reason, Caller string
+	Since                time.Time
 }
 
 // Member describes a member of the site.
@@ -356,6 +364,10 @@ type Member struct {
 	ReportedMachineID uint64 `cbor:"72,keyasint,omitempty"`
 	IsUnboundRobot    bool   `cbor:"73,keyasint,omitempty"`
 	IsAwaitingKey     bool   `cbor:"74,keyasint,omitempty"`
+
+	Parked *Parking `cbor:"75,keyasint,omitempty"`
+	// IsLeaseSuspended means that the robot gets no lease until the ledger hears it again.
+	IsLeaseSuspended bool `cbor:"76,keyasint,omitempty"`
 }
 
 // MemberList is one page of members.
@@ -395,6 +407,10 @@ type Health struct {
 	LapsedPositionCount int
 	// ImmobilizedCount is the number of immobilizations in force.
 	ImmobilizedCount int
+	// ParkedCount is the number of parked robots, which the counts of positions and SuspendedCount omit.
+	ParkedCount int
+	// SuspendedCount is the number of robots whose lease is suspended.
+	SuspendedCount int
 	// Duplicates names the members whose identity several machines use.
 	Duplicates []string
 	// Losses and Replacements are set if the query has IncludeReplacements.

@@ -43,6 +43,9 @@ type ClassSettings struct {
 	ZoneState bool
 	// StopGuarantee is nil unless the class has one. It requires ZoneState.
 	StopGuarantee *StopGuarantee
+	// ZonesOnly means that only zone state gates the application's motion, so that it may move while it lacks other
+	// safety messages. It requires ZoneState.
+	ZonesOnly bool
 }
 
 // StopGuarantee declares that a robot stands still within BrakingTime once its staleness reaches MaxStaleness.
@@ -53,7 +56,7 @@ type StopGuarantee struct {
 // Implies reports whether an application that meets c also meets other.
 func (c ClassSettings) Implies(other ClassSettings) bool {
 	own, required := c.StopGuarantee, other.StopGuarantee
-	return (c.ZoneState || !other.ZoneState) &&
+	return (c.ZoneState || !other.ZoneState) && (c.ZonesOnly || !other.ZonesOnly) &&
 		(required == nil || own != nil && own.MaxStaleness <= required.MaxStaleness && own.BrakingTime <= required.BrakingTime)
 }
 
@@ -98,9 +101,11 @@ func (s *Settings) Validate() error {
 	return nil
 }
 
-// Validate checks the stop guarantee.
+// Validate checks the declarations that require ZoneState.
 func (c ClassSettings) Validate() error {
 	switch guarantee := c.StopGuarantee; {
+	case c.ZonesOnly && !c.ZoneState:
+		return errors.New("zones_only requires zone_state")
 	case guarantee == nil:
 		return nil
 	case !c.ZoneState:
@@ -127,6 +132,9 @@ func (s *Settings) String() string {
 		fmt.Fprintf(&text, " %s.zone_state=%t", name, s.Classes[name].ZoneState)
 		if guarantee := s.Classes[name].StopGuarantee; guarantee != nil {
 			fmt.Fprintf(&text, " %[1]s.max_staleness=%[2]s %[1]s.braking_time=%[3]s", name, guarantee.MaxStaleness, guarantee.BrakingTime)
+		}
+		if s.Classes[name].ZonesOnly {
+			fmt.Fprintf(&text, " %s.zones_only=true", name)
 		}
 	}
 	return text.String()

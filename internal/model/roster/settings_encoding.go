@@ -7,12 +7,28 @@ import (
 	"github.com/kernwick/kernwick/internal/model/codec"
 )
 
+// The flags of a class. Stored rosters have them, so their values never change.
+const (
+	zoneStateFlag = 1 << iota
+	zonesOnlyFlag
+)
+
+func (c ClassSettings) getFlags() (flags uint64) {
+	if c.ZoneState {
+		flags |= zoneStateFlag
+	}
+	if c.ZonesOnly {
+		flags |= zonesOnlyFlag
+	}
+	return flags
+}
+
 func (s *Settings) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendBool(codec.AppendUint(appendNames(buffer, s.RobotClasses), s.History), s.PositionsNeverLapse)
 	buffer = codec.AppendUint(buffer, len(s.Classes))
 	for _, name := range s.listClassNames() {
 		class := s.Classes[name]
-		buffer = codec.AppendBool(codec.AppendBool(codec.AppendBytes(buffer, name), class.ZoneState), class.StopGuarantee != nil)
+		buffer = codec.AppendBool(codec.AppendUint(codec.AppendBytes(buffer, name), class.getFlags()), class.StopGuarantee != nil)
 		if class.StopGuarantee != nil {
 			buffer = codec.AppendUint(codec.AppendUint(buffer, class.StopGuarantee.MaxStaleness), class.StopGuarantee.BrakingTime)
 		}
@@ -23,7 +39,8 @@ func (s *Settings) appendTo(buffer []byte) []byte {
 func readSettings(reader *codec.Reader) Settings {
 	settings := Settings{RobotClasses: readNames(reader), History: readDuration(reader), PositionsNeverLapse: reader.Bool()}
 	for range reader.Bounded(MaxClassCount) {
-		name, class := readName(reader), ClassSettings{ZoneState: reader.Bool()}
+		name, flags := readName(reader), reader.Bounded(zoneStateFlag|zonesOnlyFlag)
+		class := ClassSettings{ZoneState: flags&zoneStateFlag != 0, ZonesOnly: flags&zonesOnlyFlag != 0}
 		if reader.Bool() {
 			class.StopGuarantee = &StopGuarantee{MaxStaleness: readDuration(reader), BrakingTime: readDuration(reader)}
 		}

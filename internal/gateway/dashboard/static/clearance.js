@@ -31,6 +31,7 @@ const robotCauses = {
   positions_stale: "has a lapsed position, so it may be here",
   unknown_position: "has no position, so it may be here",
 };
+const positionCauses = ["positions_stale", "unknown_position"];
 
 // followClearance shows the clearance of zone until signal is aborted, and "unknown" from then on.
 export function followClearance({ messageID, site, zone }, signal) {
@@ -49,10 +50,12 @@ export function followClearance({ messageID, site, zone }, signal) {
 }
 
 // describeClearance lists the blocking robots first. describeRobot returns a suffix for the line of each.
-export function describeClearance({ clear, total, blocking, cause, immobilized = [], stopped = [] }, subject, describeRobot = () => "") {
+export function describeClearance({ clear, total, blocking, cause, immobilized = [], parked = [], stopped = [] }, subject, describeRobot = () => "") {
   const exceptions = [
     ...immobilized.map(({ name, caller, reason }) => `${name} has not confirmed, but ${caller} declared it immobilized: ${reason}`),
-    ...stopped.map(({ name }) => `${name} has not confirmed, and counts only by its stop guarantee`),
+    ...parked.map(({ name, caller, reason }) => `${name} has not confirmed, but ${caller ? `${caller} parked it` : "is parked"}: ${reason}`),
+    ...stopped.map(({ name, cause }) =>
+      `${name} has not confirmed, and counts only ${positionCauses.includes(cause) ? "because it cannot move; its position is not valid" : "by its stop guarantee"}`),
   ];
   if (clear === true) {
     const reason = exceptions.length > 0

@@ -9,8 +9,8 @@ function listProblems(site) {
   const offlineCount = site.members - site.connected - (site.connection_unknown ?? 0);
   return [
     site.phase_reason && { severity: "bad", text: `${site.phase}, so no robot moves and no zone is clear: ${site.phase_reason}` },
-    site.positions_stale && { severity: "bad", text: "positions are stale, so no zone is clear" },
-    site.unknown_positions > 0 && { severity: "bad", text: `${formatCount(site.unknown_positions, "robot")} without a position, so no zone is clear` },
+    site.positions_stale && { severity: "bad", text: "positions are stale, so their robots count as being in every zone" },
+    site.unknown_positions > 0 && { severity: "bad", text: `${formatCount(site.unknown_positions, "robot")} without a position, counted as being in every zone` },
     site.removed_robots > 0 && { severity: "bad", text: `${formatCount(site.removed_robots, "robot")} removed but not declared off site, so no zone is clear` },
     site.duplicate_identities && { severity: "bad", text: `several devices use the credentials of ${site.duplicate_identities.join(", ")}` },
     site.incompatible_relays &&
@@ -27,7 +27,9 @@ function describeSite(site) {
   if (!site.quorum) return `${site.name}: no answer`;
   const reachableCount = site.voters.filter((voter) => voter.reachable).length;
   const unknown = site.connection_unknown ? `, ${site.connection_unknown} not known yet` : "";
-  return `${site.name}: ${reachableCount} of ${site.voters.length} voters, leader ${site.leader}, ${site.connected} of ${site.members} members connected${unknown}`;
+  const parked = site.parked ? `, ${formatCount(site.parked, "robot")} parked` : "";
+  const suspended = site.suspended_leases ? `, ${formatCount(site.suspended_leases, "lease")} suspended` : "";
+  return `${site.name}: ${reachableCount} of ${site.voters.length} voters, leader ${site.leader}, ${site.connected} of ${site.members} members connected${unknown}${parked}${suspended}`;
 }
 
 export function renderSites(poll, selectedName) {

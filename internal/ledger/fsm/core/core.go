@@ -8,6 +8,7 @@ import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/audit"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
+	"github.com/kernwick/kernwick/internal/ledger/permit"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/ledger/ticket"
 	"github.com/kernwick/kernwick/internal/model/feed"
@@ -47,6 +48,8 @@ type StateCore struct {
 	Observer Observer
 	// AppliedAt is the time of the command in progress on this replica's clock. Nothing replicated depends on it.
 	AppliedAt monotonic.Time
+	// Commits dates the changes from which clearance waits for a robot. A snapshot has it beside Scalars.
+	Commits permit.CommitLog
 	// clearanceVersion changes whenever the result of a clearance may have.
 	clearanceVersion uint64
 	// lastEvent saves the allocation of each audit event.

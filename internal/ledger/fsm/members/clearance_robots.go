@@ -1,9 +1,6 @@
 package members
 
 import (
-	"time"
-
-	"github.com/kernwick/kernwick/internal/ledger/keylock"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/feed"
@@ -31,50 +28,6 @@ func (s *MemberRegistry) SelectRobots() memberset.Set {
 	return robots
 }
 
-// causeFinder returns why the confirmation of a robot is lacking. A provisional cause ends within provisionalTimeout.
-type causeFinder func(memberset.Index) (cause protocol.Cause, isProvisional bool)
-
-// EvaluateRobots returns the clearance of zone as far as the robots decide it. For each robot in the zone or
-// among siteWideRobots whose position and identity are in order, findCause says why its confirmation is lacking, or returns "" or CauseStopped.
-// If the zone is clear, ValidFor ends no later than each position and each override in use.
-func (s *MemberRegistry) EvaluateRobots(zone string, now ledgertime.Upper, siteWideRobots memberset.Set, findCause causeFinder) *protocol.Clearance {
-	robots := s.SelectRobots()
-	inZone := robots.Intersection(s.Members.ByZone[zone])
-	clearance := &protocol.Clearance{Total: inZone.Len(), Robots: inZone, ValidFor: protocol.MaxClearanceValidity}
-	validUntil, provisionalCount := now+ledgertime.Upper(protocol.MaxClearanceValidity), 0
-	for index := range robots.All() {
-		member, name := &s.Members.States[index], s.Own.GetRoster().Members[index].Name
-		cause, isProvisional := s.FindPositionCause(index, now), false
-		// A removed robot confirms nothing, wherever it is.
-		isRemoved := s.Own.Index.Removed().Contains(index)
-		// The position of a duplicate is that of one machine at most.
-		isDuplicate := member.Lock.State == keylock.Duplicate
-		if cause == "" && (inZone.Contains(index) || siteWideRobots.Contains(index) || isRemoved || isDuplicate) {
-			cause, isProvisional = s.findCauseInZone(index, findCause)
-		}
-		switch {
-		case cause == "":
-			validUntil = min(validUntil, s.GetPositionDeadline(index))
-		case member.Immobilization.IsActive(now):
-			clearance.Overrides = append(clearance.Overrides, member.Immobilization.describeOverride(name))
-			validUntil = min(validUntil, member.Immobilization.Deadline)
-		default:
-			clearance.Blocking = append(clearance.Blocking, protocol.BlockingRobot{Name: name, Index: index, Cause: cause})
-			if cause == protocol.CausePositionsStale {
-				clearance.Cause = cause
-			} else if isProvisional {
-				provisionalCount++
-			}
-		}
-	}
-	clearance.Clear = len(clearance.Blocking) == 0
-	if clearance.Clear {
-		clearance.ValidFor = time.Duration(validUntil - now)
-	}
-	clearance.IsProvisional = !clearance.Clear && provisionalCount == len(clearance.Blocking)
-	return clearance
-}
-
 // FindPositionCause returns why a robot may be in any zone, or "".
 func (s *MemberRegistry) FindPositionCause(robot memberset.Index, now ledgertime.Upper) protocol.Cause {
 	switch {
@@ -86,25 +39,3 @@ func (s *MemberRegistry) FindPositionCause(robot memberset.Index, now ledgertime
 		return ""
 	}
 }
-
-// findCauseInZone returns why a robot blocks its zone, or "". A provisional cause ends within provisionalTimeout.
-func (s *MemberRegistry) findCauseInZone(robot memberset.Index, findCause causeFinder) (cause protocol.Cause, isProvisional bool) {
-	member := &s.Members.States[robot]
-	switch {
-	case s.Own.Index.Removed().Contains(robot):
-		return protocol.CauseRemoved, false
-	case member.Lock.State == keylock.Duplicate:
-		return protocol.CauseDuplicate, false
-	}
-	switch cause, isProvisional = findCause(robot); {
-	case cause == CauseStopped:
-		return "", false
-	case cause == protocol.CausePending && member.Lock.State == keylock.Waiting:
-		return protocol.CauseRestarted, false
-	default:
-		return cause, isProvisional
-	}
-}
-
-// CauseStopped marks a robot that counts only by its stop guarantee.
-const CauseStopped = "stopped"

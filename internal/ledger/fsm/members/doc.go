@@ -1,5 +1,5 @@
 // Package members has what changes too often to be in the roster, for each member of the ledger's own site: the lock of its
-// key, its position, its immobilization, and the indexes with which tickets order calls. It knows no message.
+// key, its position, its permit, its immobilization or parking, and the indexes with which tickets order calls. It knows no message.
 //
 // The rules for one lock are in package keylock, and those for one position in package position.
 //
@@ -7,7 +7,7 @@
 //
 //   - States has one element for each member of the own roster. Its slices and pointers are replaced, never modified.
 //   - The indexes by zone follow from the positions, and only setPosition changes either.
-//   - A robot without a valid position may be in any zone, and blocks them all unless it is immobilized.
+//   - A robot without a valid position counts as being in every zone.
 //   - Each deadline counts from a ticket or a stamp, and ends with a gap in ledger time. An immobilization also ends with the
 //     robot's next start or change of zone.
 package members

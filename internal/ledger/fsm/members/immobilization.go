@@ -17,7 +17,8 @@ type immobilization struct {
 
 func (i *immobilization) IsActive(now ledgertime.Upper) bool { return i != nil && now < i.Deadline }
 
-func (i *immobilization) describeOverride(name string) protocol.Override {
+// DescribeOverride returns the statement about the robot with name.
+func (i *immobilization) DescribeOverride(name string) protocol.Override {
 	return protocol.Override{Name: name, Reason: i.Reason, Caller: i.Caller, Until: i.Until.ToTime()}
 }
 

@@ -3,6 +3,7 @@ package members
 import (
 	"github.com/kernwick/kernwick/internal/ledger/export"
 	"github.com/kernwick/kernwick/internal/ledger/keylock"
+	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
 	"github.com/kernwick/kernwick/internal/ledger/position"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 )
@@ -13,6 +14,11 @@ func (s *MemberRegistry) ImportMember(record *export.Member) {
 	member := &s.Members.States[index]
 	member.Capabilities, member.IsUnreachable = importCapabilities(record.Capabilities), record.IsUnreachable
 	member.IsOffSite, member.WithdrawnName = record.IsOffSite, record.WithdrawnName
+	// The hold that follows assumes earlier leases for each member that is no spare.
+	member.WasLocated = !record.IsSpare
+	if parked := record.Parking; parked != nil {
+		member.Parking = &parking{Reason: parked.Reason, Caller: parked.Caller, Since: ledgertime.Wall(parked.Since)}
+	}
 	if len(record.LastZones) > 0 {
 		s.DeclarePosition(index, record.LastZones, position.Lapsed)
 	}

@@ -84,7 +84,7 @@ func (s *MemberRegistry) ChangeLock(index memberset.Index, event keylock.Event, 
 		s.endImmobilization(index, "the robot started again")
 	}
 	if next.Start != previous.Start {
-		member.ReportedMachineID, member.Withdrawals = 0, nil
+		member.ReportedMachineID, member.Withdrawals, member.IsSuspended = 0, nil, false
 	}
 	if next.Start != 0 && next.Start != previous.Start {
 		if machineID == 0 && member.CapabilitiesIncarnation == next.Start {
@@ -103,9 +103,15 @@ func (s *MemberRegistry) ChangeLock(index memberset.Index, event keylock.Event, 
 	return previous, next
 }
 
-// RecordGrant follows the grant of a key, whose former holder was revoked at revokedAt.
-func (s *MemberRegistry) RecordGrant(index memberset.Index, revokedAt ledgertime.Lower) {
-	s.Members.States[index].RevokedAt = &revokedAt
+// RecordGrant follows the grant of a key. The former holder's leases ended with the last revocation of the permit,
+// which is long ago if that holder was suspended.
+func (s *MemberRegistry) RecordGrant(index memberset.Index) {
+	member := &s.Members.States[index]
+	// The proposer of a grant has applied the revocation.
+	member.RevokedAt = new(s.Stamp.Lower)
+	if date, isDated := s.Commits.FindDate(member.Permit.RevokedAt); isDated {
+		member.RevokedAt = new(ledgertime.Lower(date))
+	}
 }
 
 // IsRobot reports whether the member's class is a robot class.

@@ -102,7 +102,10 @@ func (s *MemberRegistry) DescribeMember(index memberset.Index, now ledgertime.Up
 		member.OffSite = member.OffSite || found && latest != index
 	}
 	if current.Immobilization.IsActive(now) {
-		member.Immobilized = new(current.Immobilization.describeOverride(enrolled.Name))
+		member.Immobilized = new(current.Immobilization.DescribeOverride(enrolled.Name))
+	}
+	if member.IsLeaseSuspended = current.IsSuspended && !enrolled.Removed; s.IsParked(index) {
+		member.Parked = new(s.DescribeParking(index))
 	}
 	return member
 }

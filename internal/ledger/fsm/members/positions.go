@@ -187,10 +187,11 @@ func (s *MemberRegistry) checkZones(parameter, name string, zones []string) *pro
 }
 
 // AddReports applies reports, the result of ListMemberReports for batch, which is the operation of request.
-func (s *MemberRegistry) AddReports(request *protocol.Request, batch *protocol.SetPositions, reports []memberReport) {
+// It returns the members that have their first reported position, which may end their parking.
+func (s *MemberRegistry) AddReports(request *protocol.Request, batch *protocol.SetPositions, reports []memberReport) (located memberset.Set) {
 	// A stated ttl holds even if a later setting has switched lapsing off.
-	entry := position.Entry{Deadline: position.Never, Index: s.Tickets.Index}
-	if batch.TTL != 0 || !s.GetSettings().PositionsNeverLapse {
+	entry := position.Entry{Deadline: position.Never, Index: s.Tickets.Index, Lookahead: batch.Lookahead}
+	if batch.RequiresLapsing() || !s.GetSettings().PositionsNeverLapse {
 		entry.Deadline = position.Time(ComputeTicketDeadline(request, cmp.Or(batch.TTL, protocol.DefaultPositionTTL)))
 	}
 	for _, report := range reports {
@@ -211,6 +212,11 @@ func (s *MemberRegistry) AddReports(request *protocol.Request, batch *protocol.S
 		if member.IsOffSite && len(entry.Zones) > 0 {
 			member.IsOffSite, member.Order.ChangedIndex = false, s.Tickets.Index
 		}
+		if !member.WasLocated && len(entry.Zones) > 0 {
+			member.WasLocated = true
+			located.Add(report.index)
+		}
 	}
 	s.InvalidateClearances()
+	return located
 }

@@ -4,6 +4,7 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
 	"github.com/kernwick/kernwick/internal/ledger/keylock"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
+	"github.com/kernwick/kernwick/internal/ledger/permit"
 	"github.com/kernwick/kernwick/internal/ledger/position"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/memberset"
@@ -29,7 +30,7 @@ type memberTable struct {
 // MemberState is the replicated state of one member. Its slices and pointers are replaced, never modified.
 type MemberState struct {
 	Lock keylock.Lock `cbor:"1,keyasint,omitzero"`
-	// RevokedAt is that of the last grant of Lock, or nil if no start had to wait for it.
+	// RevokedAt is a time that no lease of a former holder of Lock follows, or nil if no start had to wait for the key.
 	RevokedAt *ledgertime.Lower `cbor:"3,keyasint,omitempty"`
 	// Nonce is that of the registration of Lock.Latest, or 0.
 	Nonce        uint64                 `cbor:"2,keyasint,omitempty"`
@@ -57,6 +58,13 @@ type MemberState struct {
 	Order       memberOrder `cbor:"44,keyasint,omitzero"`
 	// IsUnreachable is the state in the last connection event of the audit log.
 	IsUnreachable bool `cbor:"30,keyasint,omitempty"`
+	// Permit follows the member's lease terms in the feed, which depend on Lock, IsSuspended and the parking.
+	Permit permit.Permit `cbor:"12,keyasint,omitzero"`
+	// IsSuspended means that the holder of Lock has been silent, and has not been heard since.
+	IsSuspended bool     `cbor:"13,keyasint,omitempty"`
+	Parking     *parking `cbor:"14,keyasint,omitempty"`
+	// WasLocated means that a report has listed a zone for the member.
+	WasLocated bool `cbor:"15,keyasint,omitempty"`
 }
 
 // RestoreStates fills an empty table from a snapshot.

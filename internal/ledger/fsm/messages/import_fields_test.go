@@ -15,7 +15,7 @@ func TestEveryStoredFieldOfAMessageIsClassifiedForTheExport(t *testing.T) {
 		reflect.TypeFor[View]():           {Exported: "sites entries senders", Derived: "expired archive feedPager generation"},
 		reflect.TypeFor[siteView]():       {Exported: "roster feed", Derived: "site"},
 		reflect.TypeFor[Sender]():         {Exported: "name lastSequence subjects", Derived: "entries spans closures streams", Ended: "purgedNumber"},
-		reflect.TypeFor[Closure]():        {Derived: "entry appliedAt", Ended: "confirmed"},
+		reflect.TypeFor[Closure]():        {Derived: "entry appliedAt lastMark", Ended: "confirmed"},
 		reflect.TypeFor[Entry]():          {Exported: "header record acceptance terms progress"},
 		reflect.TypeFor[message.Header](): {Exported: "ID Priority MinFormat Size Digest ContentType Subject Attributes"},
 		reflect.TypeFor[acceptance]():     {Exported: "number key fingerprint acceptedAt clearableUntil"},

@@ -5,6 +5,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
+	"github.com/kernwick/kernwick/internal/ledger/permit"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -55,6 +56,8 @@ type Closure struct {
 	Confirmed LevelSets
 	// AppliedAt is a time on this replica's clock that is not before the commit of entry.
 	AppliedAt monotonic.Time
+	// LastMark is such that each later mark follows the commit of entry.
+	LastMark permit.Mark
 }
 
 // IsCoveredBy reports whether the closure's message is in the range of fact.
@@ -71,7 +74,7 @@ func (s *Sender) SearchClosure(e *Entry) int {
 // TrackClosure starts to record confirmations of e if its subject is a zone.
 func (s *RecentMessages) TrackClosure(origin *Sender, e *Entry) {
 	if !e.Progress.IsExpired() && !e.IsZoneMessage() && slices.Contains(s.Own.GetRoster().Zones, e.Header.Subject) && origin.SearchClosure(e) < 0 {
-		origin.Closures = append(origin.Closures, Closure{Entry: e, AppliedAt: s.AppliedAt})
+		origin.Closures = append(origin.Closures, Closure{Entry: e, AppliedAt: s.AppliedAt, LastMark: s.Commits.Last})
 	}
 }
 
@@ -79,7 +82,7 @@ func (s *RecentMessages) TrackClosure(origin *Sender, e *Entry) {
 func (s *RecentMessages) SetClosuresAppliedAt(now monotonic.Time) {
 	for _, origin := range s.Senders {
 		for i := range origin.Closures {
-			origin.Closures[i].AppliedAt = now
+			origin.Closures[i].AppliedAt, origin.Closures[i].LastMark = now, s.Commits.Last
 		}
 	}
 }

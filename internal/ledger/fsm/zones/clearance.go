@@ -11,7 +11,7 @@ import (
 )
 
 // Every clearance comes from evaluateClearance. That of a message follows it here. zone_clearance.go
-// has that of a zone, and clearance_robots.go the rules on positions and identities that both share.
+// has that of a zone, and clearance_robots.go the rules on positions, permits and identities that both share.
 
 // ReadClearance evaluates a clearance of a message at one instant, which is now on this replica's clock and upper in ledger time.
 // nextDeadline is when a robot next stops blocking without a receipt, or Never. If the zone is clear, ValidFor ends no later than the retention.
@@ -25,40 +25,8 @@ func (s *ZoneRegistry) ReadClearance(query *protocol.ClearanceQuery, now monoton
 		return nil, nextDeadline, protocol.NewError(protocol.Invalid, "zone", undeclared)
 	}
 	evidence, messageCause := s.collectEvidence(e, query.Level), s.FindMessageCause(e, query.Zone, upper)
-	var targetsOutside memberset.Set
-	if messageCause == "" {
-		targetsOutside = evidence.targets.Difference(s.Members.ByZone[query.Zone])
-	}
-	// As for a zone, a target outside blocks while it may be fresh without e, and for good if it has refused e.
-	var siteWideRobots, provisionalRobots memberset.Set
-	awaitDeadline := func(robot memberset.Index, deadline monotonic.Time) (isWaiting bool) {
-		if now >= deadline {
-			return false
-		}
-		nextDeadline = min(nextDeadline, deadline)
-		if deadline.Sub(now) <= provisionalTimeout {
-			provisionalRobots.Add(robot)
-		}
-		return true
-	}
-	for robot := range targetsOutside.Intersection(s.SelectRobots()).All() {
-		hasRefused := s.Members.States[robot].HasWithdrawn(e.Number) || evidence.receipts.FindRefusal(robot) != nil
-		willRefuse := !evidence.confirmed[protocol.LevelDelivered].Contains(robot) && !s.Members.States[robot].CanAccept(&e.Header)
-		if hasRefused || willRefuse || awaitDeadline(robot, s.computeMotionDeadline(evidence.appliedAt, robot)) {
-			siteWideRobots.Add(robot)
-		}
-	}
-	clearance = s.EvaluateRobots(query.Zone, upper, siteWideRobots, func(robot memberset.Index) (cause protocol.Cause, isProvisional bool) {
-		if s.Members.States[robot].HasWithdrawn(e.Number) {
-			return protocol.CauseRefused, false
-		}
-		cause = evidence.findRobotCause(robot)
-		if motionEnd := s.ComputeFormerMotionEnd(robot); cause == "" && now < motionEnd &&
-			awaitDeadline(robot, min(motionEnd, s.computeMotionDeadline(evidence.appliedAt, robot))) {
-			cause = protocol.CauseRestarted
-		}
-		return cause, provisionalRobots.Contains(robot)
-	})
+	evidence.canClear = messageCause == ""
+	clearance, nextDeadline = (&evaluation{registry: s, closure: evidence, now: now, upper: upper}).evaluateRobots(query.Zone, s.SelectRobots())
 	clearance.Deny(messageCause)
 	if clearance.Clear {
 		clearance.ValidFor = min(clearance.ValidFor, time.Duration(e.ClearableUntil-upper))
@@ -66,18 +34,21 @@ func (s *ZoneRegistry) ReadClearance(query *protocol.ClearanceQuery, now monoton
 	return clearance, nextDeadline, nil
 }
 
-// clearanceEvidence is what the ledger knows about the members of its own site and one message.
-type clearanceEvidence struct {
+// messageEvidence is the closureEvidence of a message.
+type messageEvidence struct {
+	registry  *ZoneRegistry
+	entry     *messages.Entry
 	targets   memberset.Set
 	receipts  *messages.Receipts
 	confirmed messages.LevelSets
 	level     protocol.Level
-	// appliedAt is closure.appliedAt, or zero if the message can clear no zone.
-	appliedAt monotonic.Time
+	// canClear is false if the message has a cause of its own. published is then unset.
+	canClear  bool
+	published announcement
 }
 
-func (s *ZoneRegistry) collectEvidence(e *messages.Entry, level protocol.Level) clearanceEvidence {
-	evidence := clearanceEvidence{level: level}
+func (s *ZoneRegistry) collectEvidence(e *messages.Entry, level protocol.Level) *messageEvidence {
+	evidence := &messageEvidence{registry: s, entry: e, level: level}
 	local, isTargeted := e.FindDelivery(s.Own)
 	if !isTargeted {
 		return evidence
@@ -85,7 +56,12 @@ func (s *ZoneRegistry) collectEvidence(e *messages.Entry, level protocol.Level) 
 	evidence.targets, evidence.receipts = local.Record.Targets, local.Receipts
 	origin := s.Senders[e.Header.Sender]
 	if index := origin.SearchClosure(e); index >= 0 {
-		evidence.confirmed, evidence.appliedAt = origin.Closures[index].Confirmed, origin.Closures[index].AppliedAt
+		closure := &origin.Closures[index]
+		evidence.confirmed, evidence.published = closure.Confirmed, announcement{mark: closure.LastMark, committedAt: closure.AppliedAt}
+		// Until these settings, a lease may have proved nothing about the message.
+		if mark := max(s.Zones.RecipientsMark, s.Zones.ZonesOnlyMark); mark != 0 {
+			evidence.published = announcement{mark: max(mark, closure.LastMark), committedAt: max(s.Commits.GetCommitTime(mark), closure.AppliedAt)}
+		}
 	} else {
 		// The message has a cause of its own, so the receipts only keep the list of robots informative.
 		evidence.confirmed = messages.LevelSets{local.Receipts.GetDelivered(evidence.targets), local.Receipts.GetApplied(evidence.targets)}
@@ -93,9 +69,28 @@ func (s *ZoneRegistry) collectEvidence(e *messages.Entry, level protocol.Level) 
 	return evidence
 }
 
-// findRobotCause returns why the confirmation of a robot is lacking, or "".
-func (c *clearanceEvidence) findRobotCause(robot memberset.Index) protocol.Cause {
+// computeEntryDeadline is that of a zone for a target. The clearance of a message says nothing of other robots outside the zone.
+func (c *messageEvidence) computeEntryDeadline(robot memberset.Index) monotonic.Time {
+	if !c.canClear || !c.targets.Contains(robot) {
+		return 0
+	}
+	s, member := c.registry, &c.registry.Members.States[robot]
+	hasRefused := member.HasWithdrawn(c.entry.Number) || c.receipts.FindRefusal(robot) != nil
+	willRefuse := !c.confirmed[protocol.LevelDelivered].Contains(robot) && !member.CanAccept(&c.entry.Header)
+	// The lease of such a class proves nothing about a message.
+	isZonesOnly := s.GetSettings().Classes[s.Own.GetRoster().Members[robot].Class].ZonesOnly
+	if hasRefused || willRefuse || isZonesOnly {
+		return monotonic.Never
+	}
+	return s.computeMotionDeadline(c.published, robot)
+}
+
+func (*messageEvidence) admitsStop(memberset.Index) bool { return false }
+
+func (c *messageEvidence) findCause(robot memberset.Index) protocol.Cause {
 	switch {
+	case c.registry.Members.States[robot].HasWithdrawn(c.entry.Number):
+		return protocol.CauseRefused
 	case !c.targets.Contains(robot):
 		return protocol.CauseNotTargeted
 	case c.receipts.FindRefusal(robot) != nil:

@@ -10,6 +10,6 @@
 //     A change of that start withdraws all of them.
 //   - The latest state and payloads of each member stay retained, however old they are.
 //   - A member never leaves the subscribers, because it would take its last state for the current one.
-//   - A local time, such as that of a close, is never before the commit. A restore sets it to now, which only lengthens a wait.
+//   - A wait counts from a permit.Mark, whose time is never before its commit. Package permit has the rules for one robot.
 //   - Outside the serving phase no zone is in a clear period, and relays give no lease.
 package zones

@@ -9,11 +9,9 @@ import (
 	"github.com/kernwick/kernwick/internal/model/memberset"
 )
 
-// PublishLeaseTerms appends a record to the site's own feed if that differs from the member's lock or class.
+// PublishLeaseTerms appends a record to the site's own feed if that differs from the member's state or class.
 func (s *ZoneRegistry) PublishLeaseTerms(index memberset.Index) {
-	holder := s.Members.States[index].Lock.GetHolder()
-	terms := feed.LeaseTerms{Holder: holder, AdmitsUnnamedStart: holder != 0 && !s.IsRobot(index)}
-	if terms != s.Own.Feed.Base.Leases.GetTerms(index) {
+	if terms := s.UpdateLeaseTerms(index); terms != s.Own.Feed.Base.Leases.GetTerms(index) {
 		s.AppendLeaseChange(feed.LeaseChange{Member: index, Terms: terms})
 	}
 }

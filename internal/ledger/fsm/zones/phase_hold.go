@@ -24,7 +24,7 @@ func (s *ZoneRegistry) ApplyLostLog(lost core.LostLog) {
 		return
 	}
 	s.Charters.LostLogs = append(slices.Clip(known[max(len(known)+1-MaxBaseCount, 0):]), lost)
-	s.enterHold(true, fmt.Sprintf("excluded voter %s has entries of history %d that this history lacks", lost.Voter, lost.End.History.Number))
+	s.enterHold(charter.ContinuityUnknown, fmt.Sprintf("excluded voter %s has entries of history %d that this history lacks", lost.Voter, lost.End.History.Number))
 }
 
 // A hold replaces every attempt to infer what a replaced history had. If that history still runs, two fences remain
@@ -42,18 +42,28 @@ func (s *ZoneRegistry) BeginHold(known charter.Continuity, reason string) {
 	s.History.LossEpoch = s.Epoch
 	s.Observer.HandleFeedChange(s.SiteName) // FindFeedRoster now describes the own site too.
 	// The voters that an unfinished hold has excluded may still run, and so may whatever has halted the ledger.
-	inheritsWait := s.Phase.Hold.NeedsWait || s.Phase.Current == protocol.PhaseHalted
-	s.enterHold(known == charter.ContinuityUnknown || inheritsWait, reason)
+	if s.Phase.Hold.NeedsWait || s.Phase.Current == protocol.PhaseHalted {
+		known = charter.ContinuityUnknown
+	}
+	s.enterHold(known, reason)
 }
 
 // enterHold forgets what clearance relies on and another history may have changed.
-func (s *ZoneRegistry) enterHold(needsWait bool, reason string) {
+func (s *ZoneRegistry) enterHold(known charter.Continuity, reason string) {
+	needsWait := known == charter.ContinuityUnknown
 	next := core.PhaseState{Current: protocol.PhaseHeld, Reason: reason}
 	next.Hold = core.Hold{LastNumber: s.LastNumber, StartIndex: s.Tickets.Index, NeedsWait: needsWait, ReadyIndex: s.Tickets.Index}
 	next.Hold.LostMembers = s.Phase.Hold.LostMembers
 	next.Hold.RestartWait(s.Stamp.Lower)
 	s.EnterPhase(next, audit.Event{})
 	s.InvalidatePositions()
+	lostAt := s.Commits.RestartWaits()
+	for i := range s.Members.States {
+		if known != charter.ContinuityComplete || !s.Members.States[i].IsSpare() {
+			s.AssumeLostLeases(memberset.Index(i), lostAt)
+		}
+	}
+	s.PublishAllLeaseTerms()
 	// The other history may have registered a start without a guarantee, and reopened any zone.
 	for i := range s.Zones.Robots {
 		s.Zones.Robots[i].IsGuaranteeSuspended = true

@@ -2,58 +2,28 @@ package zones
 
 import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
-	"github.com/kernwick/kernwick/internal/ledger/fsm/members"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 )
 
 // ReadZoneClearance evaluates a declared zone at one instant, which is now on this replica's clock and upper in
-// ledger time. nextStopTime is when a robot next stops blocking without a receipt, or Never.
-func (s *ZoneRegistry) ReadZoneClearance(name string, level protocol.Level, now monotonic.Time, upper ledgertime.Upper) (clearance *protocol.Clearance, nextStopTime monotonic.Time) {
+// ledger time. isHeard reports whether the leader hears a robot. changeAt is when a robot next stops blocking without a
+// receipt, or Never.
+func (s *ZoneRegistry) ReadZoneClearance(
+	name string, level protocol.Level, now monotonic.Time, upper ledgertime.Upper, isHeard func(memberset.Index) bool,
+) (clearance *protocol.Clearance, changeAt monotonic.Time) {
 	z, robots := s.Zones.FindZone(name), s.SelectRobots()
-	nextStopTime = monotonic.Never
 	if !z.IsClosed() {
 		inZone := robots.Intersection(s.Members.ByZone[name])
-		return &protocol.Clearance{Zone: name, Cause: protocol.CauseOpen, Total: inZone.Len(), Robots: inZone, ValidFor: protocol.MaxClearanceValidity}, nextStopTime
+		return &protocol.Clearance{Zone: name, Cause: protocol.CauseOpen, Total: inZone.Len(), Robots: inZone, ValidFor: protocol.MaxClearanceValidity}, monotonic.Never
 	}
-	readers := s.selectStateReaders()
-	siteWideRobots := s.selectRobotsWithoutPayload(z, robots.Intersection(s.Own.Index.Live()).Difference(readers))
-	for index := range robots.Difference(s.Members.ByZone[name]).All() {
-		if deadline := s.computeEntryDeadline(z, index); now < deadline {
-			siteWideRobots.Add(index)
-			nextStopTime = min(nextStopTime, deadline)
-		}
+	evidence := &zoneEvidence{
+		registry: s, zone: z, level: level, readers: s.selectStateReaders(), closed: s.describeAnnouncement(max(z.ClosedMark, s.Zones.RecipientsMark)),
 	}
-	var stopped []protocol.BlockingRobot
-	findCause := func(index memberset.Index) protocol.Cause {
-		var cause protocol.Cause
-		if readers.Contains(index) {
-			cause = s.findStateCause(z, index, level)
-		} else {
-			cause = s.findPayloadCause(z, index, level)
-		}
-		if motionEnd := s.ComputeFormerMotionEnd(index); cause == "" && now < motionEnd {
-			if deadline := min(motionEnd, s.computeEntryDeadline(z, index)); now < deadline {
-				nextStopTime = min(nextStopTime, deadline)
-				return protocol.CauseRestarted
-			}
-		}
-		if !readers.Contains(index) {
-			return cause
-		}
-		if cause == protocol.CauseRefused || cause == "" {
-			return cause
-		}
-		if stopTime := s.computeStopTime(z, index); now < stopTime {
-			nextStopTime = min(nextStopTime, stopTime)
-			return cause
-		}
-		stopped = append(stopped, protocol.BlockingRobot{Name: s.Own.GetRoster().Members[index].Name, Index: index, Cause: cause})
-		return members.CauseStopped
-	}
-	clearance = s.EvaluateRobots(name, upper, siteWideRobots, func(index memberset.Index) (protocol.Cause, bool) { return findCause(index), false })
-	clearance.Zone, clearance.Stopped = name, stopped
+	evidence.uninformed = s.selectRobotsWithoutPayload(z, robots.Intersection(s.Own.Index.Live()).Difference(evidence.readers))
+	clearance, changeAt = (&evaluation{registry: s, closure: evidence, now: now, upper: upper, isHeard: isHeard}).evaluateRobots(name, robots)
+	clearance.Zone, clearance.IsProvisional = name, false
 	for i := range z.Closures {
 		closure := &z.Closures[i]
 		clearance.Holders = append(clearance.Holders, protocol.Holder{
@@ -61,7 +31,45 @@ func (s *ZoneRegistry) ReadZoneClearance(name string, level protocol.Level, now 
 			ClosedAt: closure.ClosedAt.ToTime(), PayloadSize: len(closure.Payload.Data),
 		})
 	}
-	return clearance, nextStopTime
+	return clearance, changeAt
+}
+
+// zoneEvidence is the closureEvidence of a closed zone.
+type zoneEvidence struct {
+	registry *ZoneRegistry
+	zone     *Zone
+	level    protocol.Level
+	// readers get the state, which has had the closure since closed. uninformed get neither that nor a payload.
+	readers, uninformed memberset.Set
+	closed              announcement
+}
+
+func (e *zoneEvidence) findCause(robot memberset.Index) protocol.Cause {
+	if e.readers.Contains(robot) {
+		return e.registry.findStateCause(e.zone, robot, e.level)
+	}
+	return e.registry.findPayloadCause(e.zone, robot, e.level)
+}
+
+// computeEntryDeadline counts, for a robot that does not read the state, from the oldest payload that it accepts.
+func (e *zoneEvidence) computeEntryDeadline(robot memberset.Index) monotonic.Time {
+	s := e.registry
+	if e.uninformed.Contains(robot) {
+		return monotonic.Never
+	} else if e.readers.Contains(robot) {
+		return s.computeMotionDeadline(e.closed, robot)
+	}
+	earliest := s.Commits.Last
+	for payload := range e.zone.allPayloads {
+		if payload.AddedMark < earliest && s.selectPayloadRefusers(payload, memberset.Of(robot)).IsEmpty() {
+			earliest = payload.AddedMark
+		}
+	}
+	return s.computeMotionDeadline(s.describeAnnouncement(max(earliest, e.closed.mark)), robot)
+}
+
+func (e *zoneEvidence) admitsStop(robot memberset.Index) bool {
+	return e.readers.Contains(robot) && e.registry.hasStopGuarantee(robot)
 }
 
 // selectRobotsWithoutPayload returns those of robots that will get no payload of z. Nothing keeps them out of the zone, wherever they are.

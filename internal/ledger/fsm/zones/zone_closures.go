@@ -79,7 +79,7 @@ func (s *ZoneRegistry) addClosure(name string, closure zoneClosure) {
 	}
 	closure.ClosedAt = s.Stamp.Wall
 	if len(closure.Payload.Data) > 0 {
-		closure.Payload.addedAt = s.AppliedAt
+		closure.Payload.AddedMark = s.Commits.RecordCommit()
 	}
 	if index, found := z.searchHolder(closure.Holder); !found {
 		z.Closures = slices.Insert(z.Closures, index, closure)
@@ -96,7 +96,7 @@ func (s *ZoneRegistry) addClosure(name string, closure zoneClosure) {
 
 func (s *ZoneRegistry) startClosedPeriod(z *Zone) {
 	s.Zones.LastPeriod++
-	z.Period, z.FirstSequence, z.closedAt = s.Zones.LastPeriod, s.GetNextStateSequence(), s.AppliedAt
+	z.Period, z.FirstSequence, z.ClosedMark = s.Zones.LastPeriod, s.GetNextStateSequence(), s.Commits.RecordCommit()
 }
 
 // ReleaseZone removes the closure of one holder. The zone opens with its last closure.

@@ -3,7 +3,6 @@ package zones
 import (
 	"time"
 
-	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/model/zonestate"
@@ -64,13 +63,14 @@ func (s *ZoneRegistry) WeakenGuarantees() {
 }
 
 // AssumeLostLimit follows a loss of history, which may have given any robot a state with a limit of up to stopTime.
+// The wait counts from the hold that follows.
 func (s *ZoneRegistry) AssumeLostLimit(stopTime time.Duration) {
 	if stopTime == 0 {
 		return
 	}
 	for index := range s.SelectRobots().All() {
 		robot := s.Zones.editRobot(index)
-		robot.EarlierMaxStaleness, robot.guaranteeChangedAt = max(robot.EarlierMaxStaleness, stopTime), s.AppliedAt
+		robot.EarlierMaxStaleness, robot.GuaranteeMark = max(robot.EarlierMaxStaleness, stopTime), s.Commits.TakeMark()
 	}
 }
 
@@ -82,16 +82,13 @@ func (s *ZoneRegistry) setGuarantee(index memberset.Index, declared *roster.Stop
 	previous := robot.getMaxStaleness()
 	robot.Guarantee = declared
 	if previous > robot.getMaxStaleness() {
-		robot.EarlierMaxStaleness, robot.guaranteeChangedAt = max(robot.EarlierMaxStaleness, previous), s.AppliedAt
+		robot.EarlierMaxStaleness, robot.GuaranteeMark = max(robot.EarlierMaxStaleness, previous), s.Commits.RecordCommit()
 	}
 }
 
-// computeStopTime returns the time, on this replica's clock, from which a robot has the closure of z or
-// stands still, or Never if the robot has no guarantee. journal/decisions/zones.md has the argument.
-func (s *ZoneRegistry) computeStopTime(z *Zone, index memberset.Index) monotonic.Time {
-	robot, declared := s.Zones.GetRobot(index), s.getDeclaredGuarantee(index)
-	if robot.Guarantee == nil || declared == nil || robot.IsGuaranteeSuspended {
-		return monotonic.Never
-	}
-	return s.computeValidityEnd(z.closedAt, index, max(robot.Guarantee.BrakingTime, declared.BrakingTime))
+// hasStopGuarantee reports whether a robot that reads the state stands still once its permit and its braking time have
+// passed, wherever it is. journal/decisions/zones.md has the argument.
+func (s *ZoneRegistry) hasStopGuarantee(index memberset.Index) bool {
+	robot := s.Zones.GetRobot(index)
+	return robot.Guarantee != nil && s.getDeclaredGuarantee(index) != nil && !robot.IsGuaranteeSuspended
 }

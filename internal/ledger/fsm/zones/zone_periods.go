@@ -2,9 +2,11 @@ package zones
 
 import (
 	"github.com/kernwick/kernwick/internal/ledger/audit"
-	"github.com/kernwick/kernwick/internal/ledger/fsm/members"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
+
+// causeStopped marks, in the audit log, a robot of Clearance.Stopped.
+const causeStopped = "stopped"
 
 // DescribeDecision returns the form of clearance in the audit log.
 func DescribeDecision(clearance *protocol.Clearance, level protocol.Level) *audit.Decision {
@@ -15,6 +17,9 @@ func DescribeDecision(clearance *protocol.Clearance, level protocol.Level) *audi
 	for _, override := range clearance.Overrides {
 		decision.Overrides = append(decision.Overrides,
 			audit.Override{Name: override.Name, Reason: override.Reason, Caller: override.Caller, Until: audit.ConvertTime(override.Until)})
+	}
+	for _, parked := range clearance.Parked {
+		decision.Overrides = append(decision.Overrides, audit.Override{Name: parked.Name, Reason: parked.Reason, Caller: parked.Caller})
 	}
 	return decision
 }
@@ -65,7 +70,7 @@ func DescribeZoneDecision(clearance *protocol.Clearance, level protocol.Level) a
 		event.Kind = audit.KindZoneClear
 	}
 	for _, robot := range clearance.Stopped {
-		event.Decision.Blockers = append(event.Decision.Blockers, audit.Blocker{Member: robot.Index, Cause: members.CauseStopped})
+		event.Decision.Blockers = append(event.Decision.Blockers, audit.Blocker{Member: robot.Index, Cause: causeStopped})
 	}
 	return event
 }

@@ -4,8 +4,8 @@ import (
 	"iter"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
+	"github.com/kernwick/kernwick/internal/ledger/permit"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -30,9 +30,8 @@ type zoneRobot struct {
 	RefusedSequence uint64 `cbor:"10,keyasint,omitempty"`
 	// GuaranteeIncarnation is the last start whose registration changed Guarantee.
 	GuaranteeIncarnation receipt.Incarnation `cbor:"11,keyasint,omitempty"`
-
-	// guaranteeChangedAt is when this replica applied that change.
-	guaranteeChangedAt monotonic.Time
+	// GuaranteeMark belongs to the last change of EarlierMaxStaleness.
+	GuaranteeMark permit.Mark `cbor:"6,keyasint,omitempty"`
 }
 
 // GetRobot returns the zero value for a member without a record.

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
+	"github.com/kernwick/kernwick/internal/ledger/permit"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -37,11 +37,13 @@ type ZoneTable struct {
 	IsMarkerDue bool        `cbor:"11,keyasint,omitempty"`
 	// Unnamed has the robots that need the marker to name their start. It is replaced, never modified.
 	Unnamed memberset.Set `cbor:"30,keyasint,omitzero"`
+	// RecipientsMark belongs to the last settings under which further members are told of closures.
+	RecipientsMark permit.Mark `cbor:"12,keyasint,omitempty"`
+	// ZonesOnlyMark belongs to the last settings that withdrew zones_only from a class.
+	ZonesOnlyMark permit.Mark `cbor:"13,keyasint,omitempty"`
 
 	// Urgent has the members in the zones that the command in progress has changed.
 	Urgent memberset.Set `cbor:"-"`
-	// recipientsChangedAt is when this replica last applied settings under which further members are told of closures.
-	recipientsChangedAt monotonic.Time
 }
 
 // Zone is a zone that has been closed at least once.
@@ -58,9 +60,8 @@ type Zone struct {
 	IsInClearPeriod bool `cbor:"6,keyasint,omitempty"`
 	// IsInAppliedPeriod is the same for LevelApplied.
 	IsInAppliedPeriod bool `cbor:"20,keyasint,omitempty"`
-
-	// closedAt is when this replica applied the start of Period.
-	closedAt monotonic.Time
+	// ClosedMark belongs to the start of Period.
+	ClosedMark permit.Mark `cbor:"7,keyasint,omitempty"`
 }
 
 // zoneClosure is one holder's closure of a zone.
@@ -82,9 +83,8 @@ type PublishedPayload struct {
 	Confirmed messages.LevelSets `cbor:"3,keyasint,omitzero"`
 	// Refusers have refused a message with the payload, and have not confirmed one since.
 	Refusers memberset.Set `cbor:"10,keyasint,omitzero"`
-
-	// addedAt is when this replica applied the closure that brought the payload.
-	addedAt monotonic.Time
+	// AddedMark belongs to the closure that brought the payload.
+	AddedMark permit.Mark `cbor:"5,keyasint,omitempty"`
 }
 
 // NewPublishedPayload returns a payload that no robot has been sent.
@@ -175,14 +175,4 @@ func (t *ZoneTable) CloneTable() ZoneTable {
 		clone.Zones[i].Closures = slices.Clone(clone.Zones[i].Closures)
 	}
 	return clone
-}
-
-// SetAppliedAt follows a restore, after which this replica knows only that everything was committed before now.
-func (t *ZoneTable) SetAppliedAt(now monotonic.Time) {
-	for i := range t.Zones {
-		t.Zones[i].closedAt = now
-	}
-	for i := range t.Robots {
-		t.Robots[i].guaranteeChangedAt = now
-	}
 }

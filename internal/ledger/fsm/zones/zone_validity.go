@@ -6,6 +6,8 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
+	"github.com/kernwick/kernwick/internal/ledger/permit"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
@@ -20,28 +22,53 @@ func (s *ZoneRegistry) getLongestMaxStaleness(index memberset.Index) time.Durati
 	return maxStaleness
 }
 
-// computeValidityEnd returns the time, on this replica's clock, at which every state of a robot without a change from committedAt has been invalid for delay.
-func (s *ZoneRegistry) computeValidityEnd(committedAt monotonic.Time, index memberset.Index, delay time.Duration) monotonic.Time {
-	end := committedAt.Add(ledgertime.AddClockMargin(s.getLongestMaxStaleness(index) + delay))
+// ComputeSuspensionTimeout returns for how long a robot must be silent before its lease is suspended. By then that
+// lease has ended anyway, and a relay has had the time to report a later poll.
+func (s *ZoneRegistry) ComputeSuspensionTimeout(index memberset.Index) time.Duration {
+	return max(s.getLongestMaxStaleness(index)+protocol.StartReportInterval, protocol.SilenceTimeout)
+}
+
+// announcement is the commit since which a closure has existed in a form that a robot can read.
+type announcement struct {
+	mark permit.Mark
+	// committedAt is on this replica's clock.
+	committedAt monotonic.Time
+}
+
+func (s *ZoneRegistry) describeAnnouncement(mark permit.Mark) announcement {
+	return announcement{mark: mark, committedAt: s.Commits.GetCommitTime(mark)}
+}
+
+// computeMotionEnd returns the time, on this replica's clock, until which a robot may move on a lease from leasedAt.
+// That includes the braking time of any guarantee, even one that does not apply.
+func (s *ZoneRegistry) computeMotionEnd(leasedAt monotonic.Time, index memberset.Index) monotonic.Time {
+	brakingTime := s.getLongestBrakingTime(index)
+	end := leasedAt.Add(ledgertime.AddClockMargin(s.getLongestMaxStaleness(index) + brakingTime))
 	if robot := s.Zones.GetRobot(index); robot.EarlierMaxStaleness > 0 {
 		// The application may hold an answer that its node gave before the registration.
-		end = max(end, robot.guaranteeChangedAt.Add(ledgertime.AddClockMargin(robot.EarlierMaxStaleness+delay)))
+		end = max(end, s.Commits.GetCommitTime(robot.GuaranteeMark).Add(ledgertime.AddClockMargin(robot.EarlierMaxStaleness+brakingTime)))
 	}
 	return end
 }
 
-// computeEntryDeadline returns the time, on this replica's clock, until which a robot without the closure of z may drive into it.
-func (s *ZoneRegistry) computeEntryDeadline(z *Zone, index memberset.Index) monotonic.Time {
-	return s.computeMotionDeadline(max(s.findAnnouncementTime(z, index), s.Zones.recipientsChangedAt), index)
+// computeMotionDeadline returns the time, on this replica's clock, until which a robot may move without a closure.
+// It counts from the earlier of the closure's announcement and a revocation of the robot's permit that covers that.
+func (s *ZoneRegistry) computeMotionDeadline(announced announcement, index memberset.Index) monotonic.Time {
+	switch revokedAt, isFound := s.Members.States[index].Permit.FindRevocation(announced.mark); {
+	case !isFound:
+		return s.computeMotionEnd(announced.committedAt, index)
+	case revokedAt == 0:
+		return 0
+	default:
+		return s.computeMotionEnd(min(announced.committedAt, s.Commits.GetCommitTime(revokedAt)), index)
+	}
 }
 
-// computeMotionDeadline returns the time, on this replica's clock, until which a robot may move without a closure from committedAt.
-// That includes the braking time of any guarantee, even one that does not apply.
-func (s *ZoneRegistry) computeMotionDeadline(committedAt monotonic.Time, index memberset.Index) monotonic.Time {
-	if s.Members.States[index].Lock.Latest == 0 && s.History.LossEpoch == 0 {
-		return 0 // It has never been ready.
-	}
-	return s.computeValidityEnd(committedAt, index, s.getLongestBrakingTime(index))
+// hasSufficientLookahead reports whether a robot cannot leave the zones of its position, which must be valid at now,
+// before it has each closure from before now or stands still.
+func (s *ZoneRegistry) hasSufficientLookahead(now monotonic.Time, index memberset.Index) bool {
+	lookahead := s.Members.States[index].Position.GetLookahead()
+	return lookahead > 0 && s.computeMotionEnd(now, index) <= now.Add(lookahead)
 }
 
 // getLongestBrakingTime considers the registered and the declared guarantee. It returns 0 if there is neither.
@@ -54,24 +81,6 @@ func (s *ZoneRegistry) getLongestBrakingTime(index memberset.Index) (brakingTime
 	return brakingTime
 }
 
-// findAnnouncementTime returns since when the closure of z has existed in a form that a robot can read.
-// If it has none, the robot blocks from anywhere, and the result is the start of the closed period.
-func (s *ZoneRegistry) findAnnouncementTime(z *Zone, index memberset.Index) monotonic.Time {
-	if s.GetSettings().Classes[s.Own.GetRoster().Members[index].Class].ZoneState {
-		return z.closedAt
-	}
-	earliest := monotonic.Never
-	for payload := range z.allPayloads {
-		if payload.addedAt < earliest && s.selectPayloadRefusers(payload, memberset.Of(index)).IsEmpty() {
-			earliest = payload.addedAt
-		}
-	}
-	if earliest == monotonic.Never {
-		return z.closedAt
-	}
-	return max(earliest, z.closedAt)
-}
-
 // NoteRecipientChange precedes the change of the site's settings to next.
 func (s *ZoneRegistry) NoteRecipientChange(next *roster.Settings) {
 	current := s.GetSettings()
@@ -80,6 +89,12 @@ func (s *ZoneRegistry) NoteRecipientChange(next *roster.Settings) {
 		isChanged = isChanged || declared.ZoneState && !current.Classes[class].ZoneState
 	}
 	if isChanged {
-		s.Zones.recipientsChangedAt = s.AppliedAt
+		s.Zones.RecipientsMark = s.Commits.RecordCommit()
+	}
+	for class, declared := range current.Classes {
+		if declared.ZonesOnly && !next.Classes[class].ZonesOnly {
+			s.Zones.ZonesOnlyMark = s.Commits.RecordCommit()
+			break
+		}
 	}
 }

@@ -1,0 +1,143 @@
+package members
+
+import (
+	"github.com/kernwick/kernwick/internal/ledger/audit"
+	"github.com/kernwick/kernwick/internal/ledger/export"
+	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
+	"github.com/kernwick/kernwick/internal/ledger/permit"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
+	"github.com/kernwick/kernwick/internal/model/feed"
+	"github.com/kernwick/kernwick/internal/model/memberset"
+)
+
+// What keeps the holder of a robot's key from getting a lease: a suspension, or a parking. The caller of each change
+// must publish the member's lease terms. journal/decisions/permits.md has the reasons.
+
+// spareReason is the protocol.Parking.Reason of a robot that no operator has parked.
+const spareReason = "it has never had a lease or a position"
+
+// parking is the audited statement that a robot stands still until it is unparked.
+type parking struct {
+	Reason string          `cbor:"Reason"`
+	Caller string          `cbor:"Caller"`
+	Since  ledgertime.Wall `cbor:"Since"`
+}
+
+// ExportParking returns nil unless an operator has parked the member.
+func (m *MemberState) ExportParking() *export.Parking {
+	if m.Parking == nil {
+		return nil
+	}
+	return &export.Parking{Reason: m.Parking.Reason, Caller: m.Parking.Caller, Since: int64(m.Parking.Since)}
+}
+
+// IsSpare reports whether the member has never had a lease, and no report has given it a position.
+func (m *MemberState) IsSpare() bool { return m.Permit.State == permit.NeverIssued && !m.WasLocated }
+
+// IsParked reports whether an operator has parked the member, or it is a spare robot without a position.
+func (s *MemberRegistry) IsParked(index memberset.Index) bool {
+	member := &s.Members.States[index]
+	// A site without zones has no positions.
+	return member.Parking != nil ||
+		member.IsSpare() && len(member.Zones) == 0 && len(s.Own.GetRoster().Zones) > 0 && s.Own.Index.Live().Contains(index) && s.IsRobot(index)
+}
+
+// CountRobots adds the parked robots to health, and the others whose position or lease is not in order.
+func (s *MemberRegistry) CountRobots(health *protocol.Health, now ledgertime.Upper) {
+	for index := range s.SelectRobots().All() {
+		if s.IsParked(index) {
+			health.ParkedCount++
+			continue
+		}
+		if cause := s.FindPositionCause(index, now); cause == protocol.CauseUnknownPosition {
+			health.UnknownPositionCount++
+		} else if cause != "" {
+			health.LapsedPositionCount++
+		}
+		if s.Members.States[index].IsSuspended && s.Own.Index.Live().Contains(index) {
+			health.SuspendedCount++
+		}
+	}
+}
+
+// DescribeParking requires IsParked.
+func (s *MemberRegistry) DescribeParking(index memberset.Index) protocol.Parking {
+	name, stated := s.Own.GetRoster().Members[index].Name, s.Members.States[index].Parking
+	if stated == nil {
+		return protocol.Parking{Name: name, Reason: spareReason}
+	}
+	return protocol.Parking{Name: name, Reason: stated.Reason, Caller: stated.Caller, Since: stated.Since.ToTime()}
+}
+
+// ParkRobot replaces the parking of the robot that request names.
+func (s *MemberRegistry) ParkRobot(request *protocol.Park, caller string) (memberset.Index, *protocol.Error) {
+	index, err := s.FindMember("name", request.Name)
+	if err != nil {
+		return 0, err
+	}
+	if !s.IsRobot(index) {
+		return 0, protocol.Errorf(protocol.Conflict, "name", "%q has the class %s, which is not among robot_classes, so it blocks no zone",
+			request.Name, s.Own.GetRoster().Members[index].Class)
+	}
+	s.Members.States[index].Parking = &parking{Reason: request.Reason, Caller: caller, Since: s.Stamp.Wall}
+	s.InvalidateClearances()
+	return index, nil
+}
+
+// UnparkRobot ends an operator's parking. It changes nothing for a member that is not parked.
+func (s *MemberRegistry) UnparkRobot(name string) (memberset.Index, *protocol.Error) {
+	index, err := s.FindMember("name", name)
+	if err != nil {
+		return 0, err
+	}
+	member := &s.Members.States[index]
+	if member.Parking == nil && s.IsParked(index) {
+		return 0, protocol.Errorf(protocol.Conflict, "name", "%q is parked until it has a position; report one, or run `kernwick members move`", name)
+	}
+	member.Parking = nil
+	s.InvalidateClearances()
+	return index, nil
+}
+
+// SetSuspended suspends or reinstates those of robots whose key has a holder, and returns the ones that it has changed.
+func (s *MemberRegistry) SetSuspended(robots memberset.Set, isSuspended bool) (changed memberset.Set) {
+	for index := range robots.Intersection(s.Own.Index.Live()).All() {
+		if member := &s.Members.States[index]; member.IsSuspended != isSuspended && member.Lock.GetHolder() != 0 {
+			member.IsSuspended = isSuspended
+			changed.Add(index)
+		}
+	}
+	if !changed.IsEmpty() {
+		event := audit.Event{Kind: audit.KindLease, Members: changed, State: "reinstated"}
+		if isSuspended {
+			event.State = "suspended"
+		}
+		s.RecordEvent(event)
+	}
+	return changed
+}
+
+// UpdateLeaseTerms returns the terms that the feed must have for the member, and makes its permit follow them.
+func (s *MemberRegistry) UpdateLeaseTerms(index memberset.Index) (terms feed.LeaseTerms) {
+	member := &s.Members.States[index]
+	if terms.Holder = member.Lock.GetHolder(); terms.Holder != 0 {
+		terms.AdmitsUnnamedStart = !s.IsRobot(index)
+		terms.IsZonesOnly = s.GetSettings().Classes[s.Own.GetRoster().Members[index].Class].ZonesOnly
+		if member.IsSuspended && !terms.AdmitsUnnamedStart {
+			terms.Blocks |= feed.Suspended
+		}
+		if s.IsParked(index) {
+			terms.Blocks |= feed.Parked
+		}
+	}
+	if next := member.Permit.Update(terms.Holder != 0 && terms.Blocks == 0, &s.Commits); next != member.Permit {
+		member.Permit = next
+		s.InvalidateClearances()
+	}
+	return terms
+}
+
+// AssumeLostLeases follows a loss of history, in which the member may have had a lease until lostAt.
+func (s *MemberRegistry) AssumeLostLeases(index memberset.Index, lostAt permit.Mark) {
+	s.Members.States[index].Permit = s.Members.States[index].Permit.AssumeLostLeases(lostAt)
+}
