@@ -108,7 +108,7 @@ func (c *Client) ExportAudit(ctx context.Context, filter AuditFilter) iter.Seq2[
 		}
 	}
 	request := newRequest(http.MethodGet, parameters, "audit")
-	request.isStream = true
+	request.isStream, request.isUnresumable = true, true
 	return func(yield func(*AuditEvent, error) bool) {
 		reply, _, err := c.sendWithFailover(ctx, request)
 		if err != nil {

@@ -57,6 +57,8 @@ type request struct {
 	yieldToOverload func() bool
 	// observeSuccess, if set, is called with the gateway and the latency of the attempt that succeeds.
 	observeSuccess func(gatewayIndex int, latency time.Duration)
+	// isUnresumable keeps a stream off the connection of the others, which is closed after a short silence so that they fail over.
+	isUnresumable bool
 	// isMultiplexed sends the request over the connection of the streams.
 	isMultiplexed bool
 	// predecessorDone, if set, is closed when the change that must precede this one has ended.
@@ -197,7 +199,7 @@ func (c *Client) sendAttempt(ctx context.Context, answer *reply, request *reques
 		go c.probeUpload(probeContext, progress, answer.gatewayIndex, requestID)
 	}
 	build := func() (*http.Request, error) { return c.buildHTTPRequest(ctx, route, request, requestID, progress) }
-	response, err := route.roundTrip(build, request.isStream || request.isMultiplexed)
+	response, err := route.roundTrip(build, request.isStream && !request.isUnresumable || request.isMultiplexed)
 	if err != nil {
 		return fmt.Errorf("%s: %w", route.baseURL, err)
 	}
