@@ -1,5 +1,6 @@
 //go:build unix
 
+// Package testlock reserves ports among the test binaries of this module, which go test runs in parallel.
 package testlock
 
 import (
