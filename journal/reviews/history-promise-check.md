@@ -7,7 +7,7 @@ adapted them from the manual and the design, and added rules for the new promise
 
 ## Design
 
-[zone-check](../../tools/zone-check) now acts as the operator. Its rules take a hold from two independent sources: consecutive answers of `GET /v1/sites/{site}` that
+[zone-check](../decisions/one-checker.md) now acts as the operator. Its rules take a hold from two independent sources: consecutive answers of `GET /v1/sites/{site}` that
 are not `serving`, and the injected loss itself, through 61 s after the recovery. A site that reports a wrong phase therefore cannot excuse a clear answer.
 `--duration` does not count holds, because one would otherwise fill a short run. Robots keep failing in a hold.
 

@@ -1,6 +1,6 @@
 # A model review of the promises about zones
 
-A model that had not written the product, and had not read its other checkers, wrote [tools/zone-check](../../tools/zone-check) from the design and the
+A model that had not written the product, and had not read its other checkers, wrote [tools/zone-check](../decisions/one-checker.md) from the design and the
 manual. It then read the ledger's zone code to look for a false clear. Each of the 20 rules states its promise in its docstring.
 
 ## Findings

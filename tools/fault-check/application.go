@@ -5,38 +5,44 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"fmt"
 	"hash/crc32"
 	"io"
 	"log"
+	"math/rand/v2"
 	"net"
 	"net/http"
-	"path/filepath"
 	"strconv"
 	"strings"
 	"time"
 )
 
-// commitPeriod is long, so that a disk probe finds recent messages uncommitted.
-const commitPeriod = 4 * time.Second
-
-// skipRatio is how many messages an application gets for each one that it skips.
-const skipRatio = 32
+const (
+	// commitPeriod is long, so that a disk probe finds recent messages uncommitted. It applies to the robots of profileLoad.
+	commitPeriod = 4 * time.Second
+	// skipRatio is how many messages a robot gets for each one that it skips. In failingSite it omits as many.
+	skipRatio = 32
+)
 
 // application uses a node's socket. Each handoff in the record is both its effect and its cursor.
 type application struct {
-	*supervisor
+	*node
 	socket     *http.Client
 	cursor     cursor
 	generation int
 }
 
-func newApplication(s *supervisor) *application {
+// connectToNode returns an application without a cursor.
+func connectToNode(n *node) *application {
 	dial := func(ctx context.Context, _, _ string) (net.Conn, error) {
-		return new(net.Dialer).DialContext(ctx, "unix", filepath.Join(s.directory, "kernwick.sock"))
+		return new(net.Dialer).DialContext(ctx, "unix", n.getPath("kernwick.sock"))
 	}
-	a := &application{supervisor: s, socket: &http.Client{Transport: &http.Transport{DialContext: dial}}, cursor: cursor{}}
-	events, err := readRecord(s.file.Name())
+	return &application{node: n, socket: &http.Client{Transport: &http.Transport{DialContext: dial}}, cursor: cursor{}}
+}
+
+// newApplication restores the cursor from the record, which outlasts a power loss.
+func newApplication(n *node) *application {
+	a := connectToNode(n)
+	events, err := readRecord(n.file.Name())
 	exitOnError(err)
 	for _, e := range events {
 		if e.Handoff != nil {
@@ -46,7 +52,7 @@ func newApplication(s *supervisor) *application {
 		}
 	}
 	if a.generation > 0 && len(a.cursor) == 0 {
-		removeDirectory(filepath.Join(s.directory, "data")) // A power loss may have undone the wipe.
+		removeDirectory(n.getPath("data")) // A power loss may have undone the wipe.
 	}
 	return a
 }
@@ -56,63 +62,70 @@ func (a *application) resetCursor() {
 	clear(a.cursor)
 }
 
-func (a *application) openRequest(ctx context.Context, method, path, body string) (io.ReadCloser, error) {
-	request, err := http.NewRequestWithContext(ctx, method, "http://localhost"+path, strings.NewReader(body))
-	exitOnError(err)
-	response, err := a.socket.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	if response.StatusCode >= http.StatusBadRequest {
-		defer response.Body.Close()
-		problem, _ := io.ReadAll(response.Body)
-		err = fmt.Errorf("%s: %s %s: %s", a.node.name, method, path, problem)
-		log.Print(err)
-		return nil, err
-	}
-	return response.Body, nil
+func (a *application) openRequest(ctx context.Context, method, path string, body any) (*http.Response, error) {
+	return a.socket.Do(newRequest(ctx, "http://localhost", call{method: method, path: path, body: body}))
 }
 
-// sendRequest returns the response body, or nil after a failure.
-func (a *application) sendRequest(ctx context.Context, method, path, body string) []byte {
-	response, err := a.openRequest(ctx, method, path, body)
-	if err != nil {
-		return nil
+func (a *application) sendRequest(ctx context.Context, method, path string, body any) response {
+	start := getTime()
+	answer, err := a.openRequest(ctx, method, path, body)
+	return readResponse(start, answer, err)
+}
+
+// commitCursor reports whether the node has taken the commit.
+func (a *application) commitCursor(ctx context.Context, request cursorRequest) bool {
+	answer := a.sendRequest(ctx, http.MethodPut, "/v1/commit", request)
+	if answer.code == http.StatusBadRequest || answer.code == http.StatusUnprocessableEntity {
+		a.recordComparison("status_code", a.name+" commits: "+string(answer.body), answer.code, http.StatusNoContent)
 	}
-	defer response.Close()
-	content, _ := io.ReadAll(response)
-	return content
+	return answer.code == http.StatusNoContent
 }
 
 // frame is the header of an entry on the socket, and the content of a .gap file.
 type frame struct {
 	ID            string `json:"id"`
 	Size          int    `json:"size"`
+	Position      string `json:"position"`
 	FirstSequence uint64 `json:"first_sequence"`
+	Reason        string `json:"reason"`
 }
 
-func parseID(id string) (sender string, sequence uint64) {
+func parseID(id string) (sender, epoch string, sequence uint64) {
 	parts := strings.Split(id, "~")
 	sequence, err := strconv.ParseUint(parts[len(parts)-1], 10, 64)
 	exitOnError(err)
-	return parts[0] + "/" + parts[1], sequence
+	return parts[0] + "/" + parts[1], parts[2], sequence
+}
+
+// listCursorIDs returns the ID of each element of a cursor.
+func listCursorIDs(text string) (ids []string) {
+	for element := range strings.SplitSeq(text, ",") {
+		if id, _, _ := strings.Cut(element, ":"); id != "" {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 func newHandoff(device string, header frame, payload []byte) *handoff {
-	sender, sequence := parseID(header.ID)
 	key, _, _ := bytes.Cut(payload[:min(len(payload), 64)], []byte("\n"))
-	return &handoff{Time: getTime(), Device: device, Sender: sender, Sequence: sequence, GapStart: header.FirstSequence,
-		Key: string(key), Epoch: strings.Split(header.ID, "~")[2], Checksum: crc32.ChecksumIEEE(payload)}
+	h := &handoff{Time: getTime(), Device: device, GapStart: header.FirstSequence, GapReason: header.Reason,
+		Key: string(key), Checksum: crc32.ChecksumIEEE(payload), Statement: statementHandled}
+	h.Sender, h.Epoch, h.Sequence = parseID(header.ID)
+	if h.GapStart != 0 {
+		h.Statement = statementGap
+	}
+	return h
 }
 
 // readEntries subscribes, and calls handle until it returns false or the stream breaks.
-func (a *application) readEntries(ctx context.Context, body string, handle func(*handoff) bool) {
-	stream, err := a.openRequest(ctx, http.MethodPost, "/v1/subscribe", body)
+func (a *application) readEntries(ctx context.Context, request any, handle func(header frame, payload []byte) bool) {
+	stream, err := a.openRequest(ctx, http.MethodPost, "/v1/subscribe", request)
 	if err != nil {
 		return
 	}
-	defer stream.Close()
-	for reader := bufio.NewReader(stream); ; {
+	defer stream.Body.Close()
+	for reader := bufio.NewReader(stream.Body); stream.StatusCode == http.StatusOK; {
 		line, err := reader.ReadBytes('\n')
 		if err != nil {
 			return
@@ -120,42 +133,97 @@ func (a *application) readEntries(ctx context.Context, body string, handle func(
 		var header frame
 		exitOnError(json.Unmarshal(line, &header))
 		payload := make([]byte, header.Size)
-		_, err = io.ReadFull(reader, payload)
-		if err != nil || !handle(newHandoff(a.node.name, header, payload)) {
+		if _, err = io.ReadFull(reader, payload); err != nil || !handle(header, payload) {
 			return
 		}
 	}
+	log.Printf("%s: a subscription has the status %s", a.name, stream.Status)
 }
 
+func (a *application) drawStatement(h *handoff) statement {
+	switch {
+	case h.Statement == statementGap || a.class != classRobot:
+		return h.Statement
+	case h.Checksum%skipRatio == 0:
+		return statementSkipped
+	case a.site == failingSite && rand.IntN(skipRatio) == 0:
+		return statementOmitted
+	}
+	return statementHandled
+}
+
+// handleEntries is an application that stores its own cursor, which survives the node's disk.
 func (a *application) handleEntries(ctx context.Context) {
 	for sleepFor(ctx, 20*time.Millisecond) {
-		earlierCursor, commitTime := a.cursor.encodeRequest(), getTime()
-		if a.sendRequest(ctx, http.MethodPut, "/v1/commit", earlierCursor) == nil {
+		earlierCursor, commitTime := a.cursor.buildRequest(true), getTime()
+		// A commit that omits a message is final, so an application with omissions first presents its whole cursor.
+		if a.site != failingSite && !a.commitCursor(ctx, earlierCursor) {
 			continue
 		}
-		a.readEntries(ctx, earlierCursor, func(h *handoff) bool {
-			h.Generation, h.IsSkipped = a.generation, h.GapStart == 0 && h.Checksum%skipRatio == 0
+		a.readEntries(ctx, a.cursor.buildRequest(false), func(header frame, payload []byte) bool {
+			h := newHandoff(a.name, header, payload)
+			h.Generation, h.Statement = a.generation, a.drawStatement(h)
 			a.writeEvent(event{Handoff: h})
 			a.cursor.addEntry(h)
-			if h.Time-commitTime > commitPeriod {
-				a.sendRequest(ctx, http.MethodPut, "/v1/commit", earlierCursor)
-				earlierCursor, commitTime = a.cursor.encodeRequest(), h.Time
+			if a.profile != profileLoad {
+				a.commitCursor(ctx, a.cursor.buildRequest(true))
+			} else if h.Time-commitTime > commitPeriod {
+				a.commitCursor(ctx, earlierCursor)
+				earlierCursor, commitTime = a.cursor.buildRequest(true), h.Time
 			}
 			return true
 		})
 	}
 }
 
+// readZones returns nil if the node does not answer.
+func (a *application) readZones(ctx context.Context) *zoneAnswer {
+	startedAt, result := a.getStartTime(), a.sendRequest(ctx, http.MethodGet, "/v1/zones", nil)
+	if result.code != http.StatusOK {
+		return nil
+	}
+	answer := decodeBody[zoneAnswer](result)
+	answer.interval, answer.Device, answer.StartedAt = result.interval, a.name, startedAt
+	return answer
+}
+
+func (a *application) acknowledgeZones(ctx context.Context, id string) bool {
+	return a.sendRequest(ctx, http.MethodPut, "/v1/zones/handled", map[string]string{"id": id}).code == http.StatusNoContent
+}
+
 func (a *application) pollZones(ctx context.Context) {
 	for handledID := ""; sleepFor(ctx, 80*time.Millisecond); {
-		start, answer := getTime(), zoneAnswer{Device: a.node.name}
-		if json.Unmarshal(a.sendRequest(ctx, http.MethodGet, "/v1/zones", ""), &answer) != nil {
-			continue
+		if answer := a.readZones(ctx); answer != nil {
+			a.writeEvent(event{ZoneAnswer: answer})
+			if answer.ID != "" && answer.ID != handledID && a.acknowledgeZones(ctx, answer.ID) {
+				handledID = answer.ID
+			}
 		}
-		answer.interval = endInterval(start)
-		a.writeEvent(event{ZoneAnswer: &answer})
-		if answer.ID != "" && answer.ID != handledID && a.sendRequest(ctx, http.MethodPut, "/v1/zones/handled", fmt.Sprintf(`{"id":%q}`, answer.ID)) != nil {
-			handledID = answer.ID
+	}
+}
+
+// readHealth returns nil if the node does not answer.
+func (a *application) readHealth(ctx context.Context) *health {
+	startedAt, result := a.getStartTime(), a.sendRequest(ctx, http.MethodGet, "/v1/health", nil)
+	if result.code != http.StatusOK {
+		return nil
+	}
+	answer := decodeBody[health](result)
+	answer.interval, answer.Device, answer.StartedAt = result.interval, a.name, startedAt
+	return answer
+}
+
+func (a *application) isReady(ctx context.Context) bool {
+	answer := a.readHealth(ctx)
+	return answer != nil && answer.IsReady
+}
+
+// pollHealth has no timeout, so a request waits in the socket of a paused node, which answers it before it can catch up.
+func (a *application) pollHealth(ctx context.Context, pollInterval time.Duration) {
+	for sleepFor(ctx, pollInterval) {
+		if answer := a.readHealth(ctx); answer != nil {
+			answer.Generation = a.generation
+			a.writeEvent(event{Health: answer})
 		}
 	}
 }
@@ -163,35 +231,34 @@ func (a *application) pollZones(ctx context.Context) {
 // probeDisk starts the node in an empty network namespace, where it cannot fetch what it has lost.
 func (a *application) probeDisk(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, 20*time.Second)
-	start, command := getTime(), a.startProcess(ctx, false, "node", "--config", filepath.Join(a.directory, "node.yaml"))
+	start, command := getTime(), a.startProcess(ctx, false, a.formatNodeCommand()...)
 	defer func() { cancel(); _ = command.Wait() }()
 	var state struct {
 		Cursor           string `json:"cursor"`
 		UncommittedCount int    `json:"uncommitted_count"`
 	}
 	for _, path := range []string{"/v1/commit", "/v1/health"} {
-		for ctx.Err() == nil && json.Unmarshal(a.sendRequest(ctx, http.MethodGet, path, ""), &state) != nil {
-			sleepFor(ctx, 20*time.Millisecond)
-		}
+		pollUntil(ctx, stepTimeout, func() bool {
+			answer := a.sendRequest(ctx, http.MethodGet, path, nil)
+			return answer.code == http.StatusOK && json.Unmarshal(answer.body, &state) == nil
+		})
 	}
-	probe := diskProbe{Device: a.node.name, Committed: map[string]uint64{}, Stored: map[string][]uint64{}}
-	for part := range strings.SplitSeq(state.Cursor, ",") {
-		if id, _, _ := strings.Cut(part, ":"); id != "" {
-			sender, sequence := parseID(id)
-			probe.Committed[sender] = max(probe.Committed[sender], sequence)
-		}
+	probe := diskProbe{Device: a.name, Committed: map[string]uint64{}, Stored: map[string][]uint64{}}
+	for _, id := range listCursorIDs(state.Cursor) {
+		sender, _, sequence := parseID(id)
+		probe.Committed[sender] = max(probe.Committed[sender], sequence)
 	}
 	if state.UncommittedCount > 0 {
-		a.readEntries(ctx, "{}", func(h *handoff) bool {
-			if h.GapStart == 0 {
-				probe.Stored[h.Sender] = append(probe.Stored[h.Sender], h.Sequence)
+		a.readEntries(ctx, struct{}{}, func(header frame, _ []byte) bool {
+			if sender, _, sequence := parseID(header.ID); header.FirstSequence == 0 {
+				probe.Stored[sender] = append(probe.Stored[sender], sequence)
 			}
 			state.UncommittedCount--
 			return state.UncommittedCount > 0
 		})
 	}
-	if ctx.Err() != nil {
-		log.Printf("%s: the disk probe ended with %d entries unread", a.node.name, state.UncommittedCount)
+	if state.UncommittedCount > 0 || ctx.Err() != nil {
+		log.Printf("%s: the disk probe ended with %d entries unread", a.name, state.UncommittedCount)
 		return
 	}
 	probe.interval = endInterval(start)

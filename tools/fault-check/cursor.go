@@ -16,6 +16,8 @@ const (
 	statementHandled statement = "handled"
 	statementSkipped statement = "skipped"
 	statementGap     statement = "gap"
+	// statementOmitted is absent from a commit, and skipped in a subscription.
+	statementOmitted statement = "omitted"
 )
 
 // cursorRange is a run of one sender's entries with the same epoch and statement.
@@ -28,19 +30,9 @@ type cursorRange struct {
 // cursor has the latest ranges of each sender, as docs/reference/device-api.md defines them.
 type cursor map[string][]cursorRange
 
-func (h *handoff) getStatement() statement {
-	switch {
-	case h.GapStart != 0:
-		return statementGap
-	case h.IsSkipped:
-		return statementSkipped
-	}
-	return statementHandled
-}
-
 // addEntry extends a range across the sequences that targeted other devices.
 func (c cursor) addEntry(h *handoff) {
-	ranges, next := c[h.Sender], cursorRange{h.getStatement(), h.Epoch, h.Sequence, h.Sequence}
+	ranges, next := c[h.Sender], cursorRange{h.Statement, h.Epoch, h.Sequence, h.Sequence}
 	if next.statement == statementGap {
 		next.firstSequence = h.GapStart
 	} else if last := len(ranges) - 1; last >= 0 && ranges[last].statement == next.statement && ranges[last].epoch == next.epoch {
@@ -55,19 +47,30 @@ func (r cursorRange) formatElement(sender string) string {
 	switch {
 	case r.statement == statementGap:
 		return fmt.Sprintf("%s~0%d:%d", prefix, r.lastSequence, r.firstSequence)
+	case r.statement == statementOmitted:
+		r.statement = statementSkipped
+		return r.formatElement(sender)
 	case r.firstSequence == r.lastSequence:
 		return fmt.Sprintf("%s~%d:%s=%[2]d", prefix, r.lastSequence, r.statement)
 	}
 	return fmt.Sprintf("%s~%d:%s=%d-%[2]d", prefix, r.lastSequence, r.statement, r.firstSequence)
 }
 
-// encodeRequest returns the body of a commit or a subscription.
-func (c cursor) encodeRequest() string {
+// cursorRequest is the body of a commit or a subscription.
+type cursorRequest struct {
+	Cursor string `json:"cursor"`
+	State  []byte `json:"state,omitempty"`
+	IsSync bool   `json:"sync,omitempty"`
+}
+
+func (c cursor) buildRequest(isCommit bool) cursorRequest {
 	var elements []string
 	for _, sender := range slices.Sorted(maps.Keys(c)) {
 		for _, r := range c[sender] {
-			elements = append(elements, r.formatElement(sender))
+			if !isCommit || r.statement != statementOmitted {
+				elements = append(elements, r.formatElement(sender))
+			}
 		}
 	}
-	return fmt.Sprintf(`{"cursor":%q}`, strings.Join(elements, ","))
+	return cursorRequest{Cursor: strings.Join(elements, ",")}
 }

@@ -13,19 +13,19 @@ import (
 )
 
 // runReceive runs `kernwick receive` on the node's socket, and kills it at random times.
-func (s *supervisor) runReceive(ctx context.Context) {
+func (n *node) runReceive(ctx context.Context) {
 	for sleepFor(ctx, 300*time.Millisecond) {
 		processContext, cancel := context.WithTimeout(ctx, time.Second+rand.N(20*time.Second))
-		_ = s.startProcess(processContext, true, "receive", "--socket", filepath.Join(s.directory, "kernwick.sock"),
-			"--output-directory", filepath.Join(s.directory, "output")).Wait()
+		_ = n.startProcess(processContext, true, n.binary, "receive", "--socket", n.getPath("kernwick.sock"),
+			"--output-directory", n.getPath("output")).Wait()
 		cancel()
 	}
 }
 
 // consumeFiles moves each file of `receive` to a unique name, without a sync. It records their content only when
 // ctx ends, so a file that a power loss has truncated, removed or repeated is recorded so.
-func (s *supervisor) consumeFiles(ctx context.Context) {
-	outputDirectory, consumedDirectory := filepath.Join(s.directory, "output"), filepath.Join(s.directory, "consumed")
+func (n *node) consumeFiles(ctx context.Context) {
+	outputDirectory, consumedDirectory := n.getPath("output"), n.getPath("consumed")
 	exitOnError(os.MkdirAll(consumedDirectory, 0o700))
 	for sleepFor(ctx, 20*time.Millisecond) {
 		files, _ := os.ReadDir(outputDirectory)
@@ -37,7 +37,7 @@ func (s *supervisor) consumeFiles(ctx context.Context) {
 	}
 	files, err := os.ReadDir(consumedDirectory)
 	exitOnError(err)
-	output := openRecorder(s.recordDirectory, s.node.name+"-files")
+	output := openRecorder(n.recordDirectory, n.name+"-files")
 	exitOnError(output.file.Truncate(0))
 	for _, file := range files {
 		payload, err := os.ReadFile(filepath.Join(consumedDirectory, file.Name()))
@@ -50,7 +50,7 @@ func (s *supervisor) consumeFiles(ctx context.Context) {
 		_, header.ID, _ = strings.Cut(strings.TrimSuffix(name, filepath.Ext(name)), "-")
 		nanoseconds, err := strconv.ParseInt(timeText, 10, 64)
 		exitOnError(err)
-		entry := newHandoff(s.node.name, header, payload)
+		entry := newHandoff(n.name, header, payload)
 		entry.Time = timestamp(nanoseconds)
 		output.writeEvent(event{Handoff: entry})
 	}

@@ -4,10 +4,8 @@ import (
 	"context"
 	"math/rand/v2"
 	"os"
-	"os/exec"
-	"path/filepath"
+	"slices"
 	"sync"
-	"syscall"
 	"time"
 )
 
@@ -15,86 +13,45 @@ const (
 	gatewayFaultPeriod = 12 * time.Second
 	// restartDelay is the downtime that P3 assumes.
 	restartDelay = 3 * time.Second
-	// actionExit records a node that ended without a signal from the host.
-	actionExit faultAction = "exit"
 )
 
-// supervisor runs one node and its application, and injects its faults.
-type supervisor struct {
-	*options
-	recorder
-	node      member
-	directory string
-}
-
+// runHost runs the nodes of one machine with their applications, and injects their faults.
 func runHost(ctx context.Context, o *options) {
-	var supervisors []*supervisor
-	for _, m := range members {
-		if o.machine >= 0 && m.machine != o.machine {
-			continue
+	var nodes []*node
+	for _, m := range o.listFleet() {
+		if m.machine != noMachine && (o.machine < 0 || m.machine == o.machine) {
+			nodes = append(nodes, openNode(o, m))
 		}
-		s := &supervisor{o, openRecorder(o.recordDirectory, m.name), m, filepath.Join(o.dataDirectory, m.name)}
-		if _, err := os.Stat(s.directory); err != nil {
-			copyDirectory(filepath.Join(o.fleetDirectory, "nodes", m.name), s.directory)
+	}
+	// The faults of gateways follow a schedule, which leaves a voter enough time to catch up unless the machine is busy.
+	mayFailGateway := func() bool { return true }
+	if o.isBusyMachine {
+		api := connectToFleet(o)
+		mayFailGateway = func() bool {
+			return !slices.ContainsFunc(sites, func(site string) bool { return api.findCurrentVoters(ctx, site) == nil })
 		}
-		supervisors = append(supervisors, s)
 	}
 	var group sync.WaitGroup
-	for _, s := range supervisors {
-		group.Go(func() { s.runNode(ctx) })
+	for _, n := range nodes {
+		group.Go(func() { n.superviseNode(ctx, mayFailGateway) })
 	}
 	group.Wait()
+	<-ctx.Done()
 }
 
-// copyDirectory syncs only the copy, so that the unsynced writes of running nodes stay exposed to a power loss.
-func copyDirectory(source, destination string) {
-	exitOnError(os.MkdirAll(filepath.Dir(destination), 0o700))
-	temporary := destination + ".partial"
-	exitOnError(os.RemoveAll(temporary))
-	exitOnError(exec.Command("cp", "-a", source, temporary).Run())
-	exitOnError(exec.Command("find", temporary, "-exec", "sync", "{}", "+").Run())
-	exitOnError(os.Rename(temporary, destination))
-}
-
-// removeDirectory is atomic, also in a power loss.
-func removeDirectory(path string) {
-	exitOnError(os.RemoveAll(path + ".removed"))
-	if os.Rename(path, path+".removed") == nil {
-		exitOnError(os.RemoveAll(path + ".removed"))
-	}
-}
-
-// startProcess starts a kernwick command, which is killed when ctx ends.
-func (s *supervisor) startProcess(ctx context.Context, hasNetwork bool, arguments ...string) *exec.Cmd {
-	logFile, err := os.OpenFile(filepath.Join(s.recordDirectory, s.node.name+".log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
-	exitOnError(err)
-	defer logFile.Close()
-	command := exec.Command(s.binary, arguments...)
-	command.Stderr = logFile
-	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	if !hasNetwork {
-		command.SysProcAttr.Cloneflags = syscall.CLONE_NEWUSER | syscall.CLONE_NEWNET
-		command.SysProcAttr.UidMappings = []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}}
-		command.SysProcAttr.GidMappings = []syscall.SysProcIDMap{{HostID: os.Getgid(), Size: 1}}
-	}
-	exitOnError(command.Start())
-	context.AfterFunc(ctx, func() { _ = command.Process.Kill() })
-	return command
-}
-
-func (s *supervisor) runNode(ctx context.Context) {
-	app := newApplication(s)
+func (n *node) superviseNode(ctx context.Context, mayFailGateway func() bool) {
+	app := newApplication(n)
 	var group sync.WaitGroup
 	defer group.Wait()
-	if s.node.class == "scanner" {
-		group.Go(func() { s.consumeFiles(ctx) })
+	if n.class == classScanner {
+		group.Go(func() { n.consumeFiles(ctx) })
 	}
-	data, backup := filepath.Join(s.directory, "data"), filepath.Join(s.directory, "backup")
+	data, backup := n.getPath("data"), n.getPath("backup")
 	for ctx.Err() == nil {
-		if _, err := os.Stat(data); err == nil && s.node.class != "gateway" {
+		if _, err := os.Stat(data); err == nil && n.class != classGateway {
 			app.probeDisk(ctx)
 		}
-		action := s.runUntilCrash(ctx, app)
+		action := n.runUntilCrash(ctx, app, mayFailGateway)
 		_, backupError := os.Stat(backup)
 		if action.losesDisk() {
 			removeDirectory(data)
@@ -108,75 +65,82 @@ func (s *supervisor) runNode(ctx context.Context) {
 		case action == actionReset:
 			app.resetCursor()
 		}
-		sleepFor(ctx, restartDelay)
+		n.sleepUnreachable(ctx, restartDelay)
 	}
 }
 
 // runUntilCrash runs the node through its pauses, and returns the fault that ended it.
-func (s *supervisor) runUntilCrash(ctx context.Context, app *application) faultAction {
+func (n *node) runUntilCrash(ctx context.Context, app *application, mayFailGateway func() bool) faultAction {
 	var group sync.WaitGroup
 	defer group.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	command := s.startProcess(ctx, true, "node", "--config", filepath.Join(s.directory, "node.yaml"))
+	n.startNode(ctx)
 	group.Go(func() {
-		if command.Wait() != nil && command.ProcessState.Exited() {
-			s.writeEvent(event{Fault: &fault{interval: endInterval(getTime()), Action: actionExit, Node: s.node.name}})
-		}
+		<-n.exited
 		cancel()
 	})
-	switch s.node.class {
-	case "robot":
+	switch n.class {
+	case classRobot:
 		group.Go(func() { app.handleEntries(ctx) })
 		group.Go(func() { app.pollZones(ctx) })
-	case "scanner":
-		group.Go(func() { s.runReceive(ctx) })
+	case classMonitor:
+		group.Go(func() { app.handleEntries(ctx) })
+		group.Go(func() { app.pollHealth(ctx, 20*time.Millisecond) })
+	case classScanner:
+		group.Go(func() { n.runReceive(ctx) })
 	}
 	for {
-		next := s.drawFault()
+		next := n.drawFault()
 		if !sleepFor(ctx, next.Start-getTime()) {
 			return actionExit
+		}
+		if n.class == classGateway && !mayFailGateway() {
+			continue
 		}
 		if getTime()-next.Start > time.Second {
 			continue // The machine was paused, and a late fault could overlap that of another gateway.
 		}
-		s.writeEvent(event{Fault: &next})
+		n.writeEvent(event{Fault: &next})
 		if next.Action != actionPause {
 			return next.Action
 		}
-		_ = command.Process.Signal(syscall.SIGSTOP)
-		sleepFor(ctx, next.End-getTime())
-		_ = command.Process.Signal(syscall.SIGCONT)
+		n.pauseNode()
+		n.sleepUnreachable(ctx, next.End-getTime())
+		n.recordSocketQueue()
+		n.resumeNode()
 	}
 }
 
 // drawFault returns the node's next fault. All hosts draw the same gateway for each period, and
 // only each third period loses a disk, so that a ledger never lacks two disks at once.
-func (s *supervisor) drawFault() fault {
-	start := max(getTime(), s.start) + 5*time.Second + rand.N(80*time.Second)
+func (n *node) drawFault() fault {
+	start := max(getTime(), n.start) + 5*time.Second + rand.N(80*time.Second)
 	actions := []faultAction{actionKill, actionKill, actionPause, actionPause, actionWipe, actionRestore, actionReset}
-	if s.node.class == "scanner" {
+	switch n.class {
+	case classScanner:
 		actions = actions[:len(actions)-1]
-	}
-	if s.node.class == "gateway" {
-		gateways := selectNames("", "gateway")
-		period := int64(max(getTime()-s.start, 0)/gatewayFaultPeriod) + 1
-		for gateways[rand.New(rand.NewPCG(uint64(s.start), uint64(period))).IntN(len(gateways))] != s.node.name {
+	case classMonitor:
+		start, actions = max(getTime(), n.start)+2*time.Second+rand.N(4*time.Second), []faultAction{actionPause, actionKill, actionReset, actionReset}
+	case classGateway:
+		gateways := selectNames("", classGateway)
+		period := int64(max(getTime()-n.start, 0)/gatewayFaultPeriod) + 1
+		for gateways[rand.New(rand.NewPCG(uint64(n.start), uint64(period))).IntN(len(gateways))] != n.name {
 			period++
 		}
-		start, actions = s.start+time.Duration(period)*gatewayFaultPeriod, []faultAction{actionKill, actionPause}
+		start, actions = n.start+time.Duration(period)*gatewayFaultPeriod, []faultAction{actionKill, actionPause}
 		if period%3 == 0 {
 			actions = []faultAction{actionWipe, actionRestore}
 		}
 	}
-	if start > s.start+s.faultDuration {
+	if start > n.start+n.faultDuration {
 		start = maxTimestamp
 	}
-	next := fault{interval: interval{start, start + restartDelay}, Action: drawElement(actions), Node: s.node.name}
+	next := fault{interval: interval{start, start + restartDelay}, Action: drawElement(actions), Node: n.name}
 	if next.Action == actionPause {
 		next.End += rand.N(6 * time.Second)
 	}
 	return next
 }
 
-func drawElement[T comparable](elements []T) T { return elements[rand.IntN(len(elements))] }
+func drawElement[T any](elements []T) T { return elements[rand.IntN(len(elements))] }

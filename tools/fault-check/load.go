@@ -5,14 +5,11 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
-	"fmt"
 	"log"
-	"maps"
 	"math/rand/v2"
 	"net/http"
 	"net/netip"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -26,10 +23,11 @@ import (
 type load struct {
 	*options
 	recorder
-	token     string
-	rootCAs   *x509.CertPool
-	urls      map[string]string
-	rawClient *http.Client
+	token        string
+	rootCAs      *x509.CertPool
+	urls         map[string]string
+	gatewayNames []string
+	rawClient    *http.Client
 
 	mutex    sync.Mutex
 	accepted []*publish
@@ -80,55 +78,79 @@ func getRejectionCode(err error) int {
 	return code
 }
 
-func newLoad(o *options) *load {
+// connectToFleet returns a load without a record.
+func connectToFleet(o *options) *load {
 	token, err := os.ReadFile(filepath.Join(o.fleetDirectory, "admin.token"))
 	exitOnError(err)
 	authority, err := os.ReadFile(filepath.Join(o.fleetDirectory, "tls-ca.pem"))
 	exitOnError(err)
-	l := &load{options: o, recorder: openRecorder(o.recordDirectory, "load"), token: strings.TrimSpace(string(token)), rootCAs: x509.NewCertPool(), urls: map[string]string{}}
+	l := &load{options: o, token: strings.TrimSpace(string(token)), rootCAs: x509.NewCertPool(), urls: map[string]string{}}
 	l.rootCAs.AppendCertsFromPEM(authority)
-	l.rawClient = &http.Client{Timeout: 8 * time.Second, Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: l.rootCAs}, MaxIdleConnsPerHost: 1024}}
-	for _, m := range members {
-		if m.class == "gateway" {
-			scheme := "https"
-			if netip.MustParseAddr(o.addresses[m.machine]).IsLoopback() {
-				scheme = "http"
+	l.rawClient = &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: l.rootCAs}, MaxIdleConnsPerHost: 1024}}
+	for _, m := range o.listFleet() {
+		if m.class == classGateway {
+			scheme := "https://"
+			if netip.MustParseAddrPort(o.getAddress(m)).Addr().IsLoopback() {
+				scheme = "http://"
 			}
-			l.urls[m.name] = fmt.Sprintf("%s://%s:%d", scheme, o.addresses[m.machine], m.port)
+			l.urls[m.name], l.gatewayNames = scheme+o.getAddress(m), append(l.gatewayNames, m.name)
 		}
 	}
 	return l
 }
 
-// startSites begins the first history of each site, once its voters run.
-func (l *load) startSites(ctx context.Context) error {
-	command := exec.CommandContext(ctx, l.binary, "sites", "start", "--dir", l.fleetDirectory)
-	command.Env = append(os.Environ(), "KERNWICK_API="+strings.Join(slices.Sorted(maps.Values(l.urls)), ","),
-		"KERNWICK_TOKEN="+l.token, "KERNWICK_CA="+filepath.Join(l.fleetDirectory, "tls-ca.pem"))
-	command.Stderr = os.Stderr
-	return command.Run()
+func newLoad(o *options) *load {
+	l := connectToFleet(o)
+	l.recorder = openRecorder(o.recordDirectory, "load")
+	return l
 }
 
-func runLoad(ctx context.Context, o *options) error {
-	ctx, cancel := context.WithTimeout(ctx, o.start+o.loadDuration+4*time.Minute-getTime())
-	defer cancel()
-	l := newLoad(o)
-	if err := l.startSites(ctx); err != nil {
-		return fmt.Errorf("sites start: %w", err)
+func (l *load) readSite(ctx context.Context, site string) *client.Site {
+	return decodeBody[client.Site](l.sendOnce(ctx, newRead("/v1/sites/%s", site)))
+}
+
+// findCurrentVoters returns the voters of site, with the leader first, if there are 3 and all have caught up.
+func (l *load) findCurrentVoters(ctx context.Context, site string) (names []string) {
+	state := l.readSite(ctx, site)
+	if !state.Quorum || len(state.Voters) != 3 {
+		return nil
 	}
-	var group sync.WaitGroup
-	for _, site := range sites {
+	for _, voter := range state.Voters {
+		if !voter.Reachable || voter.Recovering {
+			return nil
+		}
+		if names = append(names, voter.Name); voter.Name == state.Leader {
+			slices.Reverse(names)
+		}
+	}
+	return names
+}
+
+// startSites begins the first history of each site, once its voters run, and sets the history of siteNames.
+func (l *load) startSites(ctx context.Context, siteNames ...string) {
+	l.repeatKernwick(ctx, nil, "sites", "start", "--dir", l.fleetDirectory)
+	for _, site := range siteNames {
 		api := l.newClient(site)
 		retryCall(ctx, func() error {
 			settings, err := api.GetSettings(ctx, site)
 			if err == nil {
-				settings.History = client.Duration(historyBySite[site])
+				settings.History = client.Duration(parametersBySite[site].history)
 				_, err = api.SetSettings(ctx, site, *settings)
 			}
 			return err
 		})
-		robotZones := map[string][]string{}
-		for index, name := range selectNames(site, "robot") {
+	}
+}
+
+// runLoad runs the clients of profileLoad.
+func (l *load) runLoad(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, l.start+l.loadDuration+2*stepTimeout-getTime())
+	defer cancel()
+	l.startSites(ctx, sites...)
+	var group sync.WaitGroup
+	for _, site := range sites {
+		api, robotZones := l.newClient(site), map[string][]string{}
+		for index, name := range selectNames(site, classRobot) {
 			robotZones[name] = []string{zones[index%len(zones)]}
 		}
 		l.reportPositions(ctx, api, site, robotZones)
@@ -145,17 +167,27 @@ func runLoad(ctx context.Context, o *options) error {
 		}
 		group.Go(func() { l.publishPipelined(ctx, site) })
 		group.Go(func() { l.changeVoters(ctx, site) })
+		group.Go(func() { l.raceClosureMessages(ctx, site) })
+		group.Go(func() { l.immobilizeRobots(ctx, site) })
 	}
 	for _, address := range l.urls {
 		api := l.connectTo([]string{address}, 2*time.Second)
 		group.Go(func() { l.readClearances(ctx, api) })
 		group.Go(func() { l.queryOldMessages(ctx, api) })
 	}
-	group.Go(func() { l.floodSite(ctx, "south", o.loadDuration/5, 1500, 64) })
-	group.Go(func() { l.floodSite(ctx, "north", o.loadDuration/2, 6, 2<<20) })
+	group.Go(func() { l.floodSite(ctx, "south", l.loadDuration/5, 1500, 64) })
+	group.Go(func() { l.floodSite(ctx, "north", l.loadDuration/2, 6, 2<<20) })
+	group.Go(func() { l.publishBoundarySizes(ctx) })
 	group.Go(func() { l.transferMembers(ctx) })
 	group.Wait()
 	log.Print("the load has ended")
+	for _, site := range sites {
+		for index, priority := range priorities {
+			p := newPublish(site+"/final", index+1)
+			p.Priority, p.IsFinal = priority, true
+			l.publishOnce(ctx, l.newClient(site), p)
+		}
+	}
 	l.readFinalStates(ctx)
-	return ctx.Err()
+	exitOnError(ctx.Err())
 }

@@ -46,7 +46,7 @@ func (l *load) transferMembers(ctx context.Context) {
 		for _, name := range p.Targets {
 			key, err := ecdh.X25519().GenerateKey(nil)
 			exitOnError(err)
-			batch = append(batch, client.Enrollment{Name: name, Class: "scanner", PublicKey: key.PublicKey().Bytes()})
+			batch = append(batch, client.Enrollment{Name: name, Class: classScanner, PublicKey: key.PublicKey().Bytes()})
 		}
 		retryCall(ctx, func() error {
 			_, err := api.EnrollMembers(ctx, "north", batch)

@@ -1,16 +1,14 @@
 package main
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
-	"encoding/json"
 	"fmt"
 	"hash/crc32"
 	"log"
 	"math/rand/v2"
 	"net/http"
-	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -19,11 +17,14 @@ import (
 	"github.com/kernwick/kernwick/client"
 )
 
+// digestPrefixBytes is how much of a SHA-256 digest the record has.
+const digestPrefixBytes = 8
+
 var priorities = []string{"safety", "normal", "bulk"}
 
 // newPublish returns a small message to up to 3 random devices of any site.
 func newPublish(sender string, index int) *publish {
-	devices := slices.Concat(selectNames("", "robot"), selectNames("", "scanner"))
+	devices := slices.Concat(selectNames("", classRobot), selectNames("", classScanner))
 	targets := []string{drawElement(devices), drawElement(devices), drawElement(devices)}
 	slices.Sort(targets)
 	return &publish{Sender: sender, Key: fmt.Sprintf("%s.%d", strings.ReplaceAll(sender, "/", "."), index), IssueIndex: index,
@@ -34,6 +35,9 @@ func newPublish(sender string, index int) *publish {
 func (p *publish) buildPublication() client.Publication {
 	payload := make([]byte, p.Size)
 	_, _ = rand.NewChaCha8(sha256.Sum256([]byte(p.Key))).Read(payload)
+	for index := 24; p.IsCompressible && index < p.Size; index++ {
+		payload[index] = payload[index-24]
+	}
 	copy(payload, p.Key+"\n")
 	selector := "name in (" + strings.Join(p.Targets, ",") + ")"
 	if p.Zone != "" {
@@ -41,20 +45,58 @@ func (p *publish) buildPublication() client.Publication {
 	} else if p.ResendOf != "" {
 		selector = "site"
 	}
-	return client.Publication{Sender: p.Sender, To: selector, Threshold: fmt.Sprintf("%d%%", p.ThresholdPercent), Priority: p.Priority,
-		Retention: p.Retention, MinFormat: p.MinFormat, IdempotencyKey: p.Key, ResendOf: p.ResendOf, Payload: payload}
+	publication := client.Publication{Sender: p.Sender, To: p.SelectorPrefix + selector, Threshold: fmt.Sprintf("%d%%", p.ThresholdPercent),
+		Priority: p.Priority, Retention: p.Retention, MinFormat: p.MinFormat, IdempotencyKey: cmp.Or(p.IdempotencyKey, p.Key),
+		ResendOf: p.ResendOf, Subject: p.Subject, IfLatest: p.IfLatest, Payload: payload}
+	if p.Subject != "" {
+		publication.Require, publication.AllowEmptyRequire = "zone="+p.Subject, true
+	}
+	return publication
 }
 
 func (l *load) recordPublish(p *publish, status *client.Status, rejectionCode int) {
-	p.End, p.RejectionCode, p.Checksum = getTime(), rejectionCode, crc32.ChecksumIEEE(p.buildPublication().Payload)
+	payload := p.buildPublication().Payload
+	p.End, p.RejectionCode, p.Checksum = getTime(), rejectionCode, crc32.ChecksumIEEE(payload)
+	p.Digest = fmt.Sprintf("%.*x", digestPrefixBytes, sha256.Sum256(payload))
 	if status != nil {
 		p.ID, p.Sequence = status.ID, status.Sequence
-		l.recordStatus(p.Start, status)
+		l.recordStatus(endInterval(p.Start), status, "", 0)
 		l.mutex.Lock()
 		l.accepted = append(l.accepted, p)
 		l.mutex.Unlock()
 	}
 	l.writeEvent(event{Publish: p})
+}
+
+// recordPublishResponse is recordPublish for a call in plain HTTP.
+func (l *load) recordPublishResponse(p *publish, answer response) {
+	p.Start = answer.Start
+	switch {
+	case answer.code == http.StatusAccepted:
+		l.recordPublish(p, decodeBody[client.Status](answer), 0)
+	case answer.isDefinite() || answer.code == http.StatusTooManyRequests:
+		l.recordPublish(p, nil, answer.code)
+	default:
+		l.recordPublish(p, nil, 0)
+	}
+}
+
+// postOnce sends p once, since the Go client retries a 429.
+func (l *load) postOnce(ctx context.Context, gateway string, p *publish) {
+	request := newPublishCall(p.buildPublication())
+	request.gateway, request.timeout = gateway, maxAttemptTimeout
+	l.recordPublishResponse(p, l.sendOnce(ctx, request))
+}
+
+// postUntilDefinite repeats p with one key and one call ID.
+func (l *load) postUntilDefinite(ctx context.Context, p *publish) {
+	l.recordPublishResponse(p, l.sendUntilDefinite(ctx, newPublishCall(p.buildPublication())))
+}
+
+func (l *load) expireMessage(ctx context.Context, id string) {
+	answer := l.sendUntilDefinite(ctx, call{method: http.MethodPost, path: "/v1/messages/" + id + "/expire"})
+	l.writeEvent(event{Expiry: &expiry{answer.interval, id}})
+	l.recordComparison("status_code", "expire "+id, answer.code, http.StatusOK)
 }
 
 // publishOnce leaves an unknown outcome to the Go client, which must settle it before the sender's next publish.
@@ -75,7 +117,7 @@ func (l *load) publishSequentially(ctx context.Context, site, stream string) {
 		p := newPublish(site+"/"+stream, index)
 		switch stream {
 		case "alarm":
-			p.Priority, p.Targets, p.Retention = "safety", selectNames(site, "robot"), 30*time.Second
+			p.Priority, p.Targets, p.Retention = "safety", selectNames(site, classRobot), 30*time.Second
 		case "zonal":
 			p.Targets, p.Zone, p.ThresholdPercent = nil, drawElement(zones), drawElement([]int{1, 60, 100})
 			p.Retention = drawElement([]time.Duration{4 * time.Second, longRetention})
@@ -93,6 +135,9 @@ func (l *load) publishSequentially(ctx context.Context, site, stream string) {
 			continue
 		}
 		group.Go(func() {
+			if p.Sender == "north/mixed" && rand.IntN(12) == 0 { // South would purge it while its key is still replayed.
+				l.expireMessage(ctx, p.ID)
+			}
 			hasRefusal := l.watchPeers(ctx, watchAPI, p.ID)
 			if hasRefusal && p.Sender == "north/brief" {
 				resend := newPublish("north/resend", index)
@@ -135,7 +180,7 @@ func (l *load) publishPipelined(ctx context.Context, site string) {
 	}
 }
 
-// floodSite overloads a site until its ledger is full. It uses plain HTTP, since the Go client retries a 429.
+// floodSite overloads a site until its ledger is full.
 func (l *load) floodSite(ctx context.Context, site string, delay time.Duration, workerCount, size int) {
 	sleepFor(ctx, l.start+delay-getTime())
 	end := getTime() + 25*time.Second
@@ -145,10 +190,8 @@ func (l *load) floodSite(ctx context.Context, site string, delay time.Duration, 
 			for index := worker; getTime() < end && ctx.Err() == nil; index += workerCount {
 				p := newPublish(fmt.Sprintf("%s/flood%d", site, worker%4), index)
 				p.IssueIndex, p.Size, p.Retention, p.Priority = 0, size, 25*time.Second, priorities[1+worker%2]
-				p.Targets, p.Start = []string{drawElement(selectNames(site, "robot"))}, getTime()
-				status, code := l.postMessage(ctx, l.urls[drawElement(selectNames(site, "gateway"))], p.buildPublication())
-				l.recordPublish(p, status, code)
-				if status == nil {
+				p.Targets = []string{drawElement(selectNames(site, classRobot))}
+				if l.postOnce(ctx, drawElement(selectNames(site, classGateway)), p); p.ID == "" {
 					sleepFor(ctx, time.Second)
 				}
 			}
@@ -157,23 +200,22 @@ func (l *load) floodSite(ctx context.Context, site string, delay time.Duration, 
 	group.Wait()
 }
 
-func (l *load) postMessage(ctx context.Context, gatewayURL string, p client.Publication) (status *client.Status, rejectionCode int) {
-	query := url.Values{"sender": {p.Sender}, "to": {p.To}, "priority": {p.Priority}, "retention": {p.Retention.String()}, "threshold": {p.Threshold}}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, gatewayURL+"/v1/messages?"+query.Encode(), bytes.NewReader(p.Payload))
-	exitOnError(err)
-	request.GetBody = nil // Prevents a retry by net/http, after which a rejection would not be definite.
-	request.Header.Set("Authorization", "Bearer "+l.token)
-	request.Header.Set("Idempotency-Key", p.IdempotencyKey)
-	response, err := l.rawClient.Do(request)
-	if err != nil {
-		return nil, 0
+// boundarySizes has the minimum, format 1 and Ethernet datagram sizes, two full datagrams, and the two limits of an inline payload.
+var boundarySizes = []int{548, 548, 1200, 1200, 1200, 1200, 1452, 1452, 1452, 2400, 8192, 16384}
+
+// publishBoundarySizes sends bursts to all devices through one gateway. Each payload ends near a boundary, with or without headers.
+func (l *load) publishBoundarySizes(ctx context.Context) {
+	const maxHeaderBytes = 260
+	for index := 0; l.continueAfter(ctx, rand.N(8*time.Second)); {
+		site, gateway := drawElement(sites), drawElement(l.gatewayNames)
+		var group sync.WaitGroup
+		for range 20 + rand.IntN(41) {
+			index++
+			p := newPublish(fmt.Sprintf("%s/burst%d", site, rand.IntN(3)), index)
+			p.IssueIndex, p.IsCompressible, p.Targets = 0, rand.IntN(3) == 0, slices.Concat(selectNames("", classRobot), selectNames("", classScanner))
+			p.Size, p.Retention = drawElement(boundarySizes)-drawElement([]int{rand.IntN(5) - 2, rand.IntN(maxHeaderBytes)}), 30*time.Second
+			group.Go(func() { l.postOnce(ctx, gateway, p) })
+		}
+		group.Wait()
 	}
-	defer response.Body.Close()
-	switch {
-	case json.NewDecoder(response.Body).Decode(&status) != nil, response.StatusCode == http.StatusServiceUnavailable:
-		return nil, 0
-	case response.StatusCode == http.StatusAccepted:
-		return status, 0
-	}
-	return nil, response.StatusCode
 }

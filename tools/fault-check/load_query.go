@@ -2,8 +2,9 @@ package main
 
 import (
 	"context"
+	"maps"
+	"math"
 	"math/rand/v2"
-	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -14,9 +15,10 @@ import (
 // settleTimeout bounds the wait for pending targets after the load.
 const settleTimeout = time.Minute
 
-func (l *load) recordStatus(start timestamp, status *client.Status) {
-	l.writeEvent(event{Observation: &observation{interval: endInterval(start), ID: status.ID, UnresolvedSites: status.UnresolvedSites, UnverifiedSites: status.UnverifiedSites,
-		Status: &statusCounts{status.Required, status.Outcome, status.ThresholdCount}}})
+func (l *load) recordStatus(during interval, status *client.Status, level client.Level, waitCode int) {
+	digest := status.SHA256[:min(len(status.SHA256), 2*digestPrefixBytes)]
+	l.writeEvent(event{Observation: &observation{interval: during, ID: status.ID, UnresolvedSites: status.UnresolvedSites, UnverifiedSites: status.UnverifiedSites,
+		Status: &statusCounts{status.Required, status.Outcome, status.ThresholdCount, digest, level, waitCode}}})
 }
 
 func (l *load) watchPeers(ctx context.Context, api *client.Client, id string) (hasRefusal bool) {
@@ -36,41 +38,63 @@ func (l *load) watchPeers(ctx context.Context, api *client.Client, id string) (h
 	return hasRefusal
 }
 
+// readPeers reads every page. It omits the peers of a site that was unresolved for any of them.
 func readPeers(ctx context.Context, api *client.Client, id string) (*observation, error) {
+	result := &observation{interval: interval{Start: getTime()}, ID: id, HasAllPeers: true, Peers: map[string]client.PeerState{}}
+	for filter := (client.PeerFilter{Limit: drawElement([]int{5, 1000, 1000})}); ; {
+		page, err := api.ListPeers(ctx, id, filter)
+		if code := client.GetStatusCode(err); (response{code: code}).isDefinite() {
+			return &observation{interval: endInterval(result.Start), ID: id, ErrorCode: code}, nil
+		} else if err != nil {
+			return nil, err
+		}
+		result.End, result.UnresolvedSites = getTime(), append(result.UnresolvedSites, page.UnresolvedSites...)
+		for _, peer := range page.Peers {
+			result.Peers[peer.Name] = peer.PeerState
+		}
+		if filter.After = page.Next; page.Next == "" {
+			maps.DeleteFunc(result.Peers, func(name string, _ client.PeerState) bool {
+				return slices.Contains(result.UnresolvedSites, getSite(name))
+			})
+			return result, nil
+		}
+	}
+}
+
+func (l *load) recordPeers(ctx context.Context, api *client.Client, id string) {
+	if peers, err := readPeers(ctx, api, id); err == nil {
+		l.writeEvent(event{Observation: peers})
+	}
+}
+
+// recordMessage reads the status and the peers of a message.
+func (l *load) recordMessage(ctx context.Context, api *client.Client, id string) {
 	start := getTime()
-	page, err := api.ListPeers(ctx, id, client.PeerFilter{})
-	result := &observation{interval: endInterval(start), ID: id, ErrorCode: client.GetStatusCode(err)}
-	if result.ErrorCode == http.StatusNotFound || result.ErrorCode == http.StatusGone {
-		return result, nil
-	} else if err != nil {
-		return nil, err
+	if status, err := api.GetStatus(ctx, id, client.LevelDelivered); err == nil {
+		l.recordStatus(endInterval(start), status, "", 0)
 	}
-	result.HasAllPeers, result.UnresolvedSites, result.Peers = true, page.UnresolvedSites, map[string]client.PeerState{}
-	for _, peer := range page.Peers {
-		result.Peers[peer.Name] = peer.PeerState
+	l.recordPeers(ctx, api, id)
+}
+
+// drawAccepted returns one of the last recentCount accepted messages, or nil.
+func (l *load) drawAccepted(recentCount int) *publish {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.accepted) == 0 {
+		return nil
 	}
-	return result, nil
+	return drawElement(l.accepted[max(0, len(l.accepted)-recentCount):])
 }
 
 // queryOldMessages reads and replays accepted messages of every age through one gateway.
 func (l *load) queryOldMessages(ctx context.Context, api *client.Client) {
 	for l.continueAfter(ctx, 50*time.Millisecond) {
-		l.mutex.Lock()
-		candidates := l.accepted[max(0, len(l.accepted)-drawElement([]int{50, 2000, len(l.accepted)})):]
-		l.mutex.Unlock()
-		if len(candidates) == 0 {
+		p := l.drawAccepted(drawElement([]int{50, 2000, math.MaxInt}))
+		if p == nil {
 			continue
 		}
-		p, start := drawElement(candidates), getTime()
-		status, err := api.GetStatus(ctx, p.ID, client.LevelDelivered)
-		if err == nil {
-			l.recordStatus(start, status)
-		}
-		peers, err := readPeers(ctx, api, p.ID)
-		if err == nil {
-			l.writeEvent(event{Observation: peers})
-		}
-		if p.Retention+historyBySite[getSite(p.Sender)] > longRetention {
+		l.recordMessage(ctx, api, p.ID)
+		if p.Retention+parametersBySite[getSite(p.Sender)].history > longRetention {
 			l.replayKey(ctx, api, p)
 		}
 	}
@@ -83,7 +107,7 @@ func (l *load) replayKey(ctx context.Context, api *client.Client, p *publish) {
 	}
 	status, err := api.Publish(ctx, publication)
 	if err == nil {
-		result.ID = status.ID
+		result.ID, result.IsReplayed = status.ID, status.Replayed
 	}
 	result.interval, result.RejectionCode = endInterval(start), getRejectionCode(err)
 	l.writeEvent(event{Replay: &result})
@@ -98,15 +122,18 @@ func (o *observation) hasPendingPeer() bool {
 	return false
 }
 
-// readFinalStates publishes at each priority once more, and records the settled state of every accepted message.
-func (l *load) readFinalStates(ctx context.Context) {
-	for _, site := range sites {
-		for index, priority := range priorities {
-			p := newPublish(site+"/final", index+1)
-			p.Priority, p.IsFinal = priority, true
-			l.publishOnce(ctx, l.newClient(site), p)
+// listUnappliedMonitors returns the monitors that have a message but are not reported to have committed it.
+func (o *observation) listUnappliedMonitors() (names []string) {
+	for name, peer := range o.Peers {
+		if peer.State == client.StateDelivered && !peer.Applied && findMember(name).class == classMonitor {
+			names = append(names, name)
 		}
 	}
+	return names
+}
+
+// readFinalStates records the settled state of every accepted message.
+func (l *load) readFinalStates(ctx context.Context) {
 	deadline := getTime() + settleTimeout
 	var group sync.WaitGroup
 	for chunk := range slices.Chunk(l.accepted, len(l.accepted)/128+1) {
@@ -118,7 +145,7 @@ func (l *load) readFinalStates(ctx context.Context) {
 					result, err = readPeers(ctx, api, chunk[0].ID)
 					return err
 				})
-				if result.hasPendingPeer() && getTime() < deadline {
+				if (result.hasPendingPeer() || len(result.listUnappliedMonitors()) > 0) && !chunk[0].mayStayPending && getTime() < deadline {
 					sleepFor(ctx, 500*time.Millisecond)
 					continue
 				}
@@ -128,5 +155,5 @@ func (l *load) readFinalStates(ctx context.Context) {
 		})
 	}
 	group.Wait()
-	sleepFor(ctx, 5*time.Second) // Applications read the last entries.
+	sleepFor(ctx, l.drainDuration)
 }

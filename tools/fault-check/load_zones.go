@@ -4,13 +4,14 @@ import (
 	"context"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/kernwick/kernwick/client"
 )
 
 func (l *load) reportPositions(ctx context.Context, api *client.Client, site string, robotZones map[string][]string) {
-	ttl := client.TTL(positionTTL)
+	ttl := client.TTL(parametersBySite[site].positionTTL)
 	call := retryCall(ctx, func() error {
 		_, err := api.MeasurePositions(ctx, site, func(context.Context) (client.Positions, error) {
 			return client.Positions{Positions: robotZones, TTL: &ttl}, nil
@@ -20,13 +21,19 @@ func (l *load) reportPositions(ctx context.Context, api *client.Client, site str
 	l.writeEvent(event{Positions: &positions{call, site, robotZones}})
 }
 
-// moveRobots is the position feed. It sometimes stops for longer than positionTTL.
+// moveRobots is the position feed. A robot may be in two zones or in an unknown one, and the feed sometimes stops for longer than its ttl.
 func (l *load) moveRobots(ctx context.Context, api *client.Client, site string, robotZones map[string][]string) {
 	for index := 1; l.continueAfter(ctx, 300*time.Millisecond); index++ {
 		if index%150 == 0 {
-			sleepFor(ctx, 2*positionTTL)
+			sleepFor(ctx, 2*parametersBySite[site].positionTTL)
 		}
-		robotZones[drawElement(selectNames(site, "robot"))] = []string{drawElement(zones)}
+		name, destination := drawElement(selectNames(site, classRobot)), drawElement(zones)
+		if index%5 == 0 {
+			robotZones[name] = drawElement([][]string{{}, slices.Compact(append(robotZones[name], destination))})
+			l.reportPositions(ctx, api, site, robotZones)
+			sleepFor(ctx, 100*time.Millisecond)
+		}
+		robotZones[name] = []string{destination}
 		l.reportPositions(ctx, api, site, robotZones)
 	}
 }
@@ -34,11 +41,11 @@ func (l *load) moveRobots(ctx context.Context, api *client.Client, site string, 
 func (l *load) cycleClosure(ctx context.Context, site, zone, holder string) {
 	api, release := l.newClient(site), client.Release{Site: site, Zone: zone, Holder: holder}
 	for l.continueAfter(ctx, rand.N(10*time.Second)) {
-		record, staleRelease := closure{Site: site, Zone: zone}, release
+		record, staleRelease := closure{Site: site, Zone: zone, Holder: holder}, release
 		record.Close = retryCall(ctx, func() error {
 			result, err := api.CloseZone(ctx, client.Closure{Site: site, Zone: zone, Holder: holder})
 			if err == nil {
-				release.ClosureID = result.ClosureID
+				release.ClosureID, record.ID = result.ClosureID, result.ClosureID
 			}
 			return err
 		})
@@ -60,24 +67,25 @@ func (l *load) cycleClosure(ctx context.Context, site, zone, holder string) {
 	}
 }
 
+var levels = []client.Level{client.LevelDelivered, client.LevelApplied}
+
 func (l *load) readClearances(ctx context.Context, api *client.Client) {
 	for l.continueAfter(ctx, 30*time.Millisecond) {
-		site, level, start := drawElement(sites), drawElement([]client.Level{client.LevelDelivered, client.LevelApplied}), getTime()
-		answer, err := api.GetZoneClearance(ctx, site, drawElement(zones), level)
-		if err == nil {
-			answer.Holders = nil
-			l.writeEvent(event{Clearance: &clearance{endInterval(start), site, level, answer}})
+		site, zone, level, start := drawElement(sites), drawElement(zones), drawElement(levels), getTime()
+		if answer, err := api.GetZoneClearance(ctx, site, zone, level); err == nil {
+			l.writeEvent(event{Clearance: &clearance{interval: endInterval(start), Site: site, Zone: zone, Level: level, Answer: answer}})
 		}
 	}
 }
 
-// watchClearance records each clear event of a stream. An event is valid for at most 1 s from the ledger's read.
+// watchClearance records each clear event that the Go client yields, which must still be valid.
 func (l *load) watchClearance(ctx context.Context, site, zone string) {
 	ctx, cancel := context.WithTimeout(ctx, l.start+l.loadDuration-getTime())
 	defer cancel()
 	for answer, err := range l.newClient("").WatchZoneClearance(ctx, site, zone, client.LevelApplied) {
 		if err == nil && answer.Clear {
-			l.writeEvent(event{Clearance: &clearance{endInterval(getTime() - time.Second), site, client.LevelApplied, answer}})
+			l.writeEvent(event{Clearance: &clearance{interval: endInterval(getTime() - maxEventValidity), IsStartEstimated: true,
+				Site: site, Zone: zone, Level: client.LevelApplied, Answer: answer}})
 		}
 	}
 }

@@ -36,15 +36,49 @@ func (i interval) addMargin(margin time.Duration) interval {
 type event struct {
 	Publish     *publish     `json:",omitempty"`
 	Replay      *replay      `json:",omitempty"`
+	Expiry      *expiry      `json:",omitempty"`
 	Observation *observation `json:",omitempty"`
-	Handoff     *handoff     `json:",omitempty"`
-	DiskProbe   *diskProbe   `json:",omitempty"`
-	Closure     *closure     `json:",omitempty"`
-	Clearance   *clearance   `json:",omitempty"`
-	ZoneAnswer  *zoneAnswer  `json:",omitempty"`
-	Positions   *positions   `json:",omitempty"`
 	Transfer    *transfer    `json:",omitempty"`
-	Fault       *fault       `json:",omitempty"`
+	NewSender   *newSender   `json:",omitempty"`
+	Comparison  *comparison  `json:",omitempty"`
+
+	Handoff      *handoff      `json:",omitempty"`
+	Subscription *subscription `json:",omitempty"`
+	DiskProbe    *diskProbe    `json:",omitempty"`
+	Health       *health       `json:",omitempty"`
+	Incarnation  *incarnation  `json:",omitempty"`
+	GatedRead    *gatedRead    `json:",omitempty"`
+	SocketQueue  *socketQueue  `json:",omitempty"`
+
+	Closure        *closure        `json:",omitempty"`
+	Clearance      *clearance      `json:",omitempty"`
+	ZoneAnswer     *zoneAnswer     `json:",omitempty"`
+	Positions      *positions      `json:",omitempty"`
+	Immobilization *immobilization `json:",omitempty"`
+	Report         *report         `json:",omitempty"`
+	ListedPosition *listedPosition `json:",omitempty"`
+	Motion         *motion         `json:",omitempty"`
+	Location       *location       `json:",omitempty"`
+	SiteAnswer     *siteAnswer     `json:",omitempty"`
+
+	Fault  *fault  `json:",omitempty"`
+	Period *period `json:",omitempty"`
+}
+
+// comparison is an answer whose correct values the client knows, such as a status code.
+type comparison struct {
+	Rule     rule
+	Name     string
+	Actual   string
+	Expected []string
+}
+
+func (r recorder) recordComparison(name rule, description string, actual any, expected ...any) {
+	c := &comparison{Rule: name, Name: fmt.Sprintf("%.300s", description), Actual: fmt.Sprint(actual)}
+	for _, value := range expected {
+		c.Expected = append(c.Expected, fmt.Sprint(value))
+	}
+	r.writeEvent(event{Comparison: c})
 }
 
 // publish is a message and the result of publishing it. With neither ID nor RejectionCode, the result is unknown.
@@ -53,12 +87,21 @@ type publish struct {
 	Sender, Key, Priority string
 	Size                  int
 	Checksum              uint32
+	Digest                string
 	Retention             time.Duration
 	// IssueIndex counts from 1 in a sender whose calls are ordered.
 	IssueIndex int `json:",omitempty"`
 	// The targets are Targets, or the robots of all sites in Zone, or those that refused the message ResendOf.
-	Targets          []string `json:",omitempty"`
-	Zone, ResendOf   string   `json:",omitempty"`
+	Targets        []string `json:",omitempty"`
+	Zone, ResendOf string   `json:",omitempty"`
+	// SelectorPrefix narrows the selector without changing the targets.
+	SelectorPrefix string `json:",omitempty"`
+	// Subject is a zone whose robots alone are required.
+	Subject, IfLatest string `json:",omitempty"`
+	// IdempotencyKey is Key unless it is set.
+	IdempotencyKey   string `json:",omitempty"`
+	HasScopedToken   bool   `json:",omitempty"`
+	IsCompressible   bool   `json:",omitempty"`
 	ThresholdPercent int
 	MinFormat        int    `json:",omitempty"`
 	ID               string `json:",omitempty"`
@@ -66,6 +109,8 @@ type publish struct {
 	RejectionCode    int    `json:",omitempty"`
 	// IsFinal marks a publish after the end of all load and faults.
 	IsFinal bool `json:",omitempty"`
+	// mayStayPending spares the final reads the wait for a message that a recovery may have lost.
+	mayStayPending bool
 }
 
 // replay repeats the key of an accepted message.
@@ -73,10 +118,24 @@ type replay struct {
 	interval
 	Key, ID         string
 	HasOtherContent bool
+	IsReplayed      bool
 	RejectionCode   int
 }
 
-// observation is an answer about one message: a status, the states of some or all peers, or 404 or 410.
+// expiry is a successful request to end the retention of a message.
+type expiry struct {
+	interval
+	ID string
+}
+
+// newSender is the first publish of a sender in a site that is being filled.
+type newSender struct {
+	interval
+	Priority   string
+	StatusCode int
+}
+
+// observation is an answer about one message: a status, the states of some or all peers, or a definite error.
 type observation struct {
 	interval
 	ID              string
@@ -89,67 +148,15 @@ type observation struct {
 	IsFinal         bool                        `json:",omitempty"`
 }
 
+// statusCounts describes the required targets.
 type statusCounts struct {
 	client.Counts
 	Outcome        client.Outcome
 	ThresholdCount int
-}
-
-// handoff is an entry that a device's application got. Generation counts the losses of the application's cursor.
-type handoff struct {
-	Time           timestamp
-	Device, Sender string
-	Generation     int `json:",omitempty"`
-	Sequence       uint64
-	// GapStart is the first sequence of a gap notice, and 0 in a message.
-	GapStart   uint64 `json:",omitempty"`
-	Key, Epoch string
-	Checksum   uint32
-	// IsSkipped reports that the application's cursor has the message as skipped.
-	IsSkipped bool `json:",omitempty"`
-}
-
-// diskProbe is what a device has on its disk after a crash, read without a network. It ends before the node reconnects.
-type diskProbe struct {
-	interval
-	Device    string
-	Committed map[string]uint64
-	Stored    map[string][]uint64
-}
-
-// closure has the calls that began and ended one holder's closure.
-type closure struct {
-	Site, Zone     string
-	Close, Release interval
-	// StaleReleaseCode answers a release with the holder's previous closure ID. It is 0 without a definite answer.
-	StaleReleaseCode int
-}
-
-type clearance struct {
-	interval
-	Site   string
-	Level  client.Level
-	Answer *client.Clearance
-}
-
-// zoneAnswer is a robot's GET /v1/zones.
-type zoneAnswer struct {
-	interval
-	Device         string
-	ID             string   `json:"id"`
-	Closed         []string `json:"closed"`
-	ValidForMillis int64    `json:"valid_for_ms"`
-}
-
-func (a *zoneAnswer) getExpiry() timestamp {
-	return a.Start + time.Duration(a.ValidForMillis)*time.Millisecond
-}
-
-// positions is an acknowledged report of the zone of each robot of Site.
-type positions struct {
-	interval
-	Site  string
-	Zones map[string][]string
+	Digest         string
+	Level          client.Level `json:",omitempty"`
+	// WaitCode is the status code of a request with the parameter wait.
+	WaitCode int `json:",omitempty"`
 }
 
 // transfer has the sites in which an imported and then transferred member is active at the end of the run.
@@ -157,6 +164,31 @@ type transfer struct {
 	Name, Destination string
 	ActiveSites       []string
 }
+
+// period is a time throughout which something held.
+type period struct {
+	interval
+	Kind periodKind
+	Node string `json:",omitempty"`
+}
+
+type periodKind string
+
+const (
+	// periodUnreachable means that Node could receive nothing.
+	periodUnreachable periodKind = "unreachable"
+	// periodNoGateway means that no gateway of failingSite ran.
+	periodNoGateway periodKind = "no_gateway"
+	// periodLoss spans the entries that a recovery may have lost. It ends when the gateways that had them are dead.
+	periodLoss periodKind = "loss"
+	// periodRecovery and periodResume span the attempts of `sites recover` and `sites resume`.
+	periodRecovery periodKind = "recovery"
+	periodResume   periodKind = "resume"
+	// periodColdStart lasts from the return of all nodes until a zone is clear.
+	periodColdStart periodKind = "cold_start"
+	// periodClone lasts from when Node and its copy are both connected until `members confirm`.
+	periodClone periodKind = "clone"
+)
 
 // fault affects Node or, if that is empty, all nodes of Machines.
 type fault struct {
@@ -174,13 +206,14 @@ const (
 	actionWipe    faultAction = "wipe"
 	actionRestore faultAction = "restore"
 	// actionReset is a wipe in which the application loses its cursor too.
-	actionReset     faultAction = "reset"
-	actionSetVoters faultAction = "set_voters"
-	actionPowerLoss faultAction = "power"
+	actionReset       faultAction = "reset"
+	actionForeignDisk faultAction = "foreign_disk"
+	actionSetVoters   faultAction = "set_voters"
+	actionPowerLoss   faultAction = "power"
 )
 
 func (a faultAction) losesDisk() bool {
-	return a == actionWipe || a == actionRestore || a == actionReset
+	return a == actionWipe || a == actionRestore || a == actionReset || a == actionForeignDisk
 }
 
 // recorder appends each event with one write, so a killed process loses no completed one.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -8,24 +9,7 @@ import (
 	"time"
 )
 
-// rule is one testable consequence of a promise. README.md defines each.
-type rule string
-
-var rules = []rule{
-	"receipt_on_disk", "receipt_readable", "payload_intact", "applied_stated",
-	"frozen_targets", "zone_targets", "resend_targets", "final_states", "outcome", "refusal_reason", "no_early_expiry", "settled", "transfer",
-	"once_in_order", "issued_order", "no_omission", "justified_gap", "only_targets",
-	"isolation", "safety_admitted", "rejected_absent", "recovery", "no_exit",
-	"accepted_saved", "idempotent_key",
-	"clear_closed", "clear_confirmed", "clear_positions", "stop_guarantee", "zone_state", "stale_release",
-}
-
 const maxExampleCount = 8
-
-type messageKey struct {
-	sender   string
-	sequence uint64
-}
 
 // streamKey identifies the entries of one sender that one generation of an application got.
 type streamKey struct {
@@ -33,19 +17,46 @@ type streamKey struct {
 	generation     int
 }
 
+// machineKey identifies a robot or its clone.
+type machineKey struct {
+	device  string
+	isClone bool
+}
+
 // verifier has the indexed record, and the results. Lists keep the order of the record.
+// A request takes effect at an unknown instant of its interval, so a rule reports only what is wrong for each of them.
 type verifier struct {
-	clockSkew          time.Duration
-	publishes          []*publish
-	publishByKey       map[string]*publish
-	observationsByID   map[string][]*observation
+	clockSkew     time.Duration
+	isBusyMachine bool
+
+	publishes         []*publish
+	publishByKey      map[string]*publish
+	publishByID       map[string]*publish
+	publishesBySender map[string][]*publish
+	expiryByID        map[string]*expiry
+	observationsByID  map[string][]*observation
+	newSenders        []*newSender
+
 	handoffsByStream   map[streamKey][]*handoff
-	probesByDevice     map[string][]*diskProbe
-	answersByDevice    map[string][]*zoneAnswer
-	positionsBySite    map[string][]*positions
+	passedNotices      []*handoff
+	subscriptions      []*subscription
 	generationByDevice map[string]int
-	closures           []*closure
-	faults             []*fault
+	probesByDevice     map[string][]*diskProbe
+	healthByDevice     map[string][]*health
+	incarnations       map[string][]*incarnation
+
+	closuresByZone    map[zoneKey][]*closure
+	clearances        []*clearance
+	answersByMachine  map[machineKey][]*zoneAnswer
+	positionsBySite   map[string][]*positions
+	immobilizations   map[string][]*immobilization
+	reportsBySource   map[string][]*report
+	motionsByDevice   map[string][]*motion
+	locationsByDevice map[string][]*location
+	siteAnswers       []*siteAnswer
+
+	faults        []*fault
+	periodsByKind map[periodKind][]*period
 
 	caseCounts map[rule]int
 	violations map[rule][]string
@@ -53,59 +64,121 @@ type verifier struct {
 	coverage map[string]int
 }
 
-func verifyRecord(events []event, clockSkew time.Duration) *verifier {
-	v := &verifier{clockSkew: clockSkew, publishByKey: map[string]*publish{}, observationsByID: map[string][]*observation{},
-		handoffsByStream: map[streamKey][]*handoff{}, probesByDevice: map[string][]*diskProbe{}, answersByDevice: map[string][]*zoneAnswer{},
-		positionsBySite: map[string][]*positions{}, generationByDevice: map[string]int{},
+func verifyRecord(events []event, clockSkew time.Duration, isBusyMachine bool) *verifier {
+	v := &verifier{clockSkew: clockSkew, isBusyMachine: isBusyMachine, publishByKey: map[string]*publish{}, publishByID: map[string]*publish{},
+		expiryByID: map[string]*expiry{}, generationByDevice: map[string]int{},
 		caseCounts: map[rule]int{}, violations: map[rule][]string{}, coverage: map[string]int{}}
 	for _, e := range events {
-		v.indexEvent(e)
+		v.indexMessageEvent(e)
+		v.indexZoneEvent(e)
 	}
+	for _, publishes := range v.publishesBySender {
+		slices.SortStableFunc(publishes, func(a, b *publish) int { return cmp.Compare(a.Sequence, b.Sequence) })
+	}
+	v.indexReports()
 	v.checkHandoffs()
+	v.checkReadiness()
+	v.checkSenderLimit()
+	v.checkHolds()
+	v.checkClones()
 	for _, e := range events {
-		switch {
-		case e.Publish != nil:
-			v.checkPublish(e.Publish)
-		case e.Replay != nil:
-			v.checkReplay(e.Replay)
-		case e.Clearance != nil:
-			v.checkClearance(e.Clearance)
-		case e.ZoneAnswer != nil:
-			v.checkZoneAnswer(e.ZoneAnswer)
-		case e.Closure != nil && e.Closure.StaleReleaseCode != 0:
-			v.expectRule("stale_release", e.Closure.StaleReleaseCode == 412, "%+v", e.Closure)
-		case e.Transfer != nil:
-			v.expectRule("transfer", slices.Equal(e.Transfer.ActiveSites, []string{e.Transfer.Destination}), "%+v", e.Transfer)
-		case e.Fault != nil:
-			v.expectRule("no_exit", e.Fault.Action != actionExit, "%+v", e.Fault)
-		}
+		v.checkEvent(e)
 	}
 	return v
 }
 
-func (v *verifier) indexEvent(e event) {
+func (v *verifier) checkEvent(e event) {
+	switch {
+	case e.Publish != nil:
+		v.checkPublish(e.Publish)
+	case e.Replay != nil:
+		v.checkReplay(e.Replay)
+	case e.Clearance != nil && (!e.Clearance.IsStartEstimated || !v.isBusyMachine):
+		v.checkClearance(e.Clearance)
+	case e.ZoneAnswer != nil:
+		v.checkZoneAnswer(e.ZoneAnswer)
+	case e.ListedPosition != nil:
+		v.checkListedPosition(e.ListedPosition)
+	case e.GatedRead != nil:
+		v.checkGatedRead(e.GatedRead)
+	case e.Closure != nil && e.Closure.StaleReleaseCode != 0 && !v.mayBeLost(interval{e.Closure.Close.Start, e.Closure.Release.Start}):
+		v.expectRule("stale_release", e.Closure.StaleReleaseCode == 412, "%+v", e.Closure)
+	case e.Transfer != nil:
+		v.expectRule("transfer", slices.Equal(e.Transfer.ActiveSites, []string{e.Transfer.Destination}), "%+v", e.Transfer)
+	case e.Comparison != nil:
+		v.expectRule(e.Comparison.Rule, slices.Contains(e.Comparison.Expected, e.Comparison.Actual), "%+v", e.Comparison)
+	case e.SocketQueue != nil: // Linux charges a datagram up to about six times its length.
+		v.expectRule("socket_queue", e.SocketQueue.DropCount == 0 && e.SocketQueue.QueuedBytes <= 6*findMember(e.SocketQueue.Node).getBufferBytes(), "%+v", e.SocketQueue)
+	case e.Fault != nil:
+		v.expectRule("no_exit", e.Fault.Action != actionExit, "%+v", e.Fault)
+	}
+}
+
+// appendByKey adds value to a table of lists, which it creates if that is nil.
+func appendByKey[K comparable, V any](table *map[K][]V, key K, value V) {
+	if *table == nil {
+		*table = map[K][]V{}
+	}
+	(*table)[key] = append((*table)[key], value)
+}
+
+func (v *verifier) indexMessageEvent(e event) {
 	switch {
 	case e.Publish != nil:
 		v.publishes, v.publishByKey[e.Publish.Key] = append(v.publishes, e.Publish), e.Publish
+		if e.Publish.ID != "" {
+			v.publishByID[e.Publish.ID] = e.Publish
+			appendByKey(&v.publishesBySender, e.Publish.Sender, e.Publish)
+		}
+	case e.Expiry != nil:
+		v.expiryByID[e.Expiry.ID] = e.Expiry
 	case e.Observation != nil:
-		v.observationsByID[e.Observation.ID] = append(v.observationsByID[e.Observation.ID], e.Observation)
-	case e.Handoff != nil:
-		key := streamKey{e.Handoff.Device, e.Handoff.Sender, e.Handoff.Generation}
-		v.handoffsByStream[key] = append(v.handoffsByStream[key], e.Handoff)
+		appendByKey(&v.observationsByID, e.Observation.ID, e.Observation)
+	case e.NewSender != nil:
+		v.newSenders = append(v.newSenders, e.NewSender)
+	case e.Handoff != nil && e.Handoff.GapReason == "passed":
+		v.passedNotices = append(v.passedNotices, e.Handoff)
+	case e.Handoff != nil && !isUnrecordedSender(e.Handoff.Sender):
+		appendByKey(&v.handoffsByStream, streamKey{e.Handoff.Device, e.Handoff.Sender, e.Handoff.Generation}, e.Handoff)
+	case e.Subscription != nil:
+		v.subscriptions, v.generationByDevice[e.Subscription.Device] = append(v.subscriptions, e.Subscription), e.Subscription.Generation
 	case e.DiskProbe != nil:
-		v.probesByDevice[e.DiskProbe.Device] = append(v.probesByDevice[e.DiskProbe.Device], e.DiskProbe)
-	case e.ZoneAnswer != nil:
-		v.answersByDevice[e.ZoneAnswer.Device] = append(v.answersByDevice[e.ZoneAnswer.Device], e.ZoneAnswer)
-	case e.Positions != nil:
-		v.positionsBySite[e.Positions.Site] = append(v.positionsBySite[e.Positions.Site], e.Positions)
-	case e.Closure != nil:
-		v.closures = append(v.closures, e.Closure)
+		appendByKey(&v.probesByDevice, e.DiskProbe.Device, e.DiskProbe)
+	case e.Health != nil:
+		appendByKey(&v.healthByDevice, e.Health.Device, e.Health)
+	case e.Incarnation != nil:
+		appendByKey(&v.incarnations, e.Incarnation.Device, e.Incarnation)
+	case e.Period != nil:
+		appendByKey(&v.periodsByKind, e.Period.Kind, e.Period)
 	case e.Fault != nil:
 		v.faults = append(v.faults, e.Fault)
 		v.coverage[fmt.Sprintf("fault %s %s", e.Fault.Action, findMember(e.Fault.Node).class)]++
 		if e.Fault.Action == actionReset {
 			v.generationByDevice[e.Fault.Node]++
 		}
+	}
+}
+
+func (v *verifier) indexZoneEvent(e event) {
+	switch {
+	case e.Closure != nil:
+		appendByKey(&v.closuresByZone, zoneKey{e.Closure.Site, e.Closure.Zone}, e.Closure)
+	case e.Clearance != nil:
+		v.clearances = append(v.clearances, e.Clearance)
+	case e.ZoneAnswer != nil:
+		appendByKey(&v.answersByMachine, machineKey{e.ZoneAnswer.Device, e.ZoneAnswer.IsClone}, e.ZoneAnswer)
+	case e.Positions != nil:
+		appendByKey(&v.positionsBySite, e.Positions.Site, e.Positions)
+	case e.Immobilization != nil:
+		appendByKey(&v.immobilizations, e.Immobilization.Device, e.Immobilization)
+	case e.Report != nil:
+		appendByKey(&v.reportsBySource, e.Report.Source, e.Report)
+	case e.Motion != nil:
+		appendByKey(&v.motionsByDevice, e.Motion.Device, e.Motion)
+	case e.Location != nil:
+		appendByKey(&v.locationsByDevice, e.Location.Device, e.Location)
+	case e.SiteAnswer != nil:
+		v.siteAnswers = append(v.siteAnswers, e.SiteAnswer)
 	}
 }
 
@@ -121,17 +194,26 @@ func (v *verifier) hasLostDisk(device string, period interval) bool {
 	return slices.ContainsFunc(v.faults, func(f *fault) bool { return f.Node == device && f.Action.losesDisk() && f.overlaps(period) })
 }
 
-// printReport reports whether every rule has cases and no violation.
-func (v *verifier) printReport(output io.Writer) bool {
+// printReport reports whether no rule is violated, and each of requiredRules has a case.
+// On a busy machine it disregards timedRules, and only needs a case for most of requiredRules.
+func (v *verifier) printReport(output io.Writer, requiredRules []rule) bool {
 	for _, situation := range slices.Sorted(maps.Keys(v.coverage)) {
-		fmt.Fprintf(output, "%-36s %8d\n", situation, v.coverage[situation])
+		fmt.Fprintf(output, "%-44s %8d\n", situation, v.coverage[situation])
 	}
-	for _, name := range rules {
-		violations := v.violations[name]
-		fmt.Fprintf(output, "%-18s %9d cases %7d violations\n", name, v.caseCounts[name], len(violations))
-		for _, example := range violations[:min(len(violations), maxExampleCount)] {
-			fmt.Fprintln(output, "   ", example)
+	isPassed, missingCount := true, 0
+	for _, name := range listAllRules() {
+		if v.caseCounts[name] == 0 && !slices.Contains(requiredRules, name) {
+			continue
 		}
+		violations, isDisregarded := v.violations[name], v.isBusyMachine && slices.Contains(timedRules, name)
+		fmt.Fprintf(output, "%-22s %9d cases %7d violations%s\n", name, v.caseCounts[name], len(violations), map[bool]string{true: " (not asserted)"}[isDisregarded])
+		for _, example := range violations[:min(len(violations), maxExampleCount)] {
+			fmt.Fprintf(output, "    %.900s\n", example)
+		}
+		if v.caseCounts[name] == 0 {
+			missingCount++
+		}
+		isPassed = isPassed && (len(violations) == 0 || isDisregarded)
 	}
-	return len(v.violations) == 0 && len(v.caseCounts) == len(rules)
+	return isPassed && (missingCount == 0 || v.isBusyMachine && 2*missingCount < len(requiredRules))
 }

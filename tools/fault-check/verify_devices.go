@@ -2,7 +2,9 @@ package main
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -16,49 +18,110 @@ const (
 	recoveryTime = 5 * time.Second
 )
 
+// serial orders the messages of one sender.
+type serial struct{ epoch, sequence uint64 }
+
+func (s serial) compare(other serial) int {
+	return cmp.Or(cmp.Compare(s.epoch, other.epoch), cmp.Compare(s.sequence, other.sequence))
+}
+
+// getSerial disregards the epoch in a run without a recovery, since only that lets a sender reuse a sequence.
+func (v *verifier) getSerial(epochText string, sequence uint64) serial {
+	if len(v.periodsByKind[periodRecovery]) == 0 {
+		return serial{sequence: sequence}
+	}
+	epoch, err := strconv.ParseUint(epochText, 36, 64)
+	exitOnError(err)
+	return serial{epoch, sequence}
+}
+
+func (v *verifier) parseSerial(id string) serial {
+	_, epochText, sequence := parseID(id)
+	return v.getSerial(epochText, sequence)
+}
+
+type messageKey struct {
+	sender string
+	serial
+}
+
+// isLedgerSender reports whether the ledger itself publishes as sender.
+func isLedgerSender(sender string) bool { return strings.Contains(sender, "/kernwick.") }
+
 // checkHandoffs checks what each application got, and that sequences follow the issued order.
 func (v *verifier) checkHandoffs() {
-	sequenceByKey, keyByMessage := map[string]uint64{}, map[messageKey]string{}
-	bindKey := func(key string, message messageKey) {
-		sequenceByKey[key], keyByMessage[message] = cmp.Or(sequenceByKey[key], message.sequence), cmp.Or(keyByMessage[message], key)
-		v.expectRule("idempotent_key", sequenceByKey[key] == message.sequence, "%s has sequences %d and %d", key, sequenceByKey[key], message.sequence)
-		v.expectRule("accepted_saved", keyByMessage[message] == key, "%v has keys %s and %s", message, keyByMessage[message], key)
+	serialByKey, contentByMessage := map[string]serial{}, map[messageKey]string{}
+	bindContent := func(message messageKey, content string) {
+		contentByMessage[message] = cmp.Or(contentByMessage[message], content)
+		v.expectRule("accepted_saved", contentByMessage[message] == content, "%v has the contents %s and %s", message, contentByMessage[message], content)
+	}
+	bindKey := func(p *publish, message messageKey) {
+		bindContent(message, p.Key)
+		if !v.mayBeLost(p.interval) { // Otherwise a repetition of the call may be executed again.
+			serialByKey[p.Key] = cmp.Or(serialByKey[p.Key], message.serial)
+			v.expectRule("idempotent_key", serialByKey[p.Key] == message.serial, "%s has the serials %v and %v", p.Key, serialByKey[p.Key], message.serial)
+		}
 	}
 	for _, p := range v.publishes {
 		if p.ID != "" {
-			bindKey(p.Key, messageKey{p.Sender, p.Sequence})
+			bindKey(p, messageKey{p.Sender, v.parseSerial(p.ID)})
 		}
 	}
 	for _, handoffs := range v.handoffsByStream {
-		previous := &handoff{}
 		for _, h := range handoffs {
-			v.expectRule("once_in_order", cmp.Or(h.GapStart, h.Sequence) > previous.Sequence || v.mayWidenGap(h, previous), "after sequence %d: %+v", previous.Sequence, h)
-			previous = h
-			if h.GapStart != 0 {
-				v.coverage["gap notice"]++
-				continue
-			}
-			v.coverage["handoff to a "+findMember(h.Device).class]++
-			if h.IsSkipped {
-				v.coverage["skipped message"]++
-			}
-			p := v.publishByKey[h.Key]
-			v.expectRule("payload_intact", p != nil && p.Checksum == h.Checksum && p.Sender == h.Sender, "%+v", h)
-			if p != nil {
-				bindKey(h.Key, messageKey{h.Sender, h.Sequence})
-				v.expectRule("only_targets", v.mayBeTarget(p, h.Device), "%+v", h)
+			v.coverage[fmt.Sprintf("entry of a %s, %s %s", findMember(h.Device).class, h.Statement, h.GapReason)]++
+			message, p := messageKey{h.Sender, v.getSerial(h.Epoch, h.Sequence)}, v.publishByKey[h.Key]
+			switch {
+			case h.GapStart != 0:
+			case isLedgerSender(h.Sender):
+				bindContent(message, fmt.Sprint(h.Checksum))
+			default:
+				v.expectRule("payload_intact", p != nil && p.Checksum == h.Checksum && p.Sender == h.Sender, "%+v", h)
+				if p != nil {
+					bindKey(p, message)
+					v.expectRule("only_targets", v.mayBeTarget(p, h.Device), "%+v", h)
+				}
 			}
 		}
 	}
-	latestBySender := map[string]uint64{}
-	for _, p := range slices.SortedFunc(slices.Values(v.publishes), func(a, b *publish) int { return a.IssueIndex - b.IssueIndex }) {
-		sequence := sequenceByKey[p.Key]
-		if p.RejectionCode != 0 {
-			v.expectRule("rejected_absent", sequence == 0, "%+v was delivered with sequence %d", p, sequence)
+	v.checkStreamOrder()
+	v.checkIssuedOrder(serialByKey)
+}
+
+func (v *verifier) checkStreamOrder() {
+	positions := map[streamKey]serial{}
+	for _, s := range v.subscriptions {
+		for _, id := range s.IDs {
+			sender, _, _ := parseID(id)
+			if stream := (streamKey{s.Device, sender, s.Generation}); v.parseSerial(id).compare(positions[stream]) > 0 {
+				positions[stream] = v.parseSerial(id)
+			}
 		}
-		if p.IssueIndex != 0 && sequence != 0 {
-			v.expectRule("issued_order", sequence > latestBySender[p.Sender], "%s has sequence %d after %d", p.Key, sequence, latestBySender[p.Sender])
-			latestBySender[p.Sender] = sequence
+	}
+	for stream, handoffs := range v.handoffsByStream {
+		previous, position := &handoff{}, positions[stream]
+		for _, h := range handoffs {
+			isLater := v.getSerial(h.Epoch, cmp.Or(h.GapStart, h.Sequence)).compare(position) > 0
+			v.expectRule("once_in_order", isLater || v.mayWidenGap(h, previous), "after %v: %+v", position, h)
+			previous, position = h, v.getSerial(h.Epoch, h.Sequence)
+		}
+	}
+	// Such a notice lies before the cursor's position, and covers what a recovery has put there.
+	for _, notice := range v.passedNotices {
+		v.expectRule("once_in_order", v.mayBeLost(interval{0, notice.Time}), "without a loss of history: %+v", notice)
+	}
+}
+
+func (v *verifier) checkIssuedOrder(serialByKey map[string]serial) {
+	latestBySender := map[string]serial{}
+	for _, p := range slices.SortedFunc(slices.Values(v.publishes), func(a, b *publish) int { return a.IssueIndex - b.IssueIndex }) {
+		assigned, isAssigned := serialByKey[p.Key]
+		if p.RejectionCode != 0 {
+			v.expectRule("rejected_absent", !isAssigned, "%+v was delivered as %v", p, assigned)
+		}
+		if p.IssueIndex != 0 && isAssigned {
+			v.expectRule("issued_order", assigned.compare(latestBySender[p.Sender]) > 0, "%s has the serial %v after %v", p.Key, assigned, latestBySender[p.Sender])
+			latestBySender[p.Sender] = assigned
 		}
 	}
 }
@@ -67,7 +130,7 @@ func (v *verifier) checkHandoffs() {
 // a node that has lost its disk needs that, and only across a cold start, which it cannot tell from a loss of history.
 func (v *verifier) mayWidenGap(gap, previous *handoff) bool {
 	absence := interval{previous.Time, gap.Time}
-	return gap.Sequence > previous.Sequence && absence.End-absence.Start > historyBySite[getSite(gap.Sender)] && v.hasLostDisk(gap.Device, absence) &&
+	return gap.Sequence > previous.Sequence && absence.End-absence.Start > parametersBySite[getSite(gap.Sender)].history && v.hasLostDisk(gap.Device, absence) &&
 		slices.ContainsFunc(v.faults, func(f *fault) bool { return f.Action == actionPowerLoss && len(f.Machines) > 1 && f.overlaps(absence) })
 }
 
@@ -84,11 +147,12 @@ func (v *verifier) mayBeTarget(p *publish, device string) bool {
 // findHandoff returns the message p or the gap notice that covers it, and whether the stream has reached p.
 func (v *verifier) findHandoff(p *publish, device string, generation int) (entry *handoff, isReached bool) {
 	handoffs := v.handoffsByStream[streamKey{device, p.Sender, generation}]
-	index, _ := slices.BinarySearchFunc(handoffs, p.Sequence, func(h *handoff, sequence uint64) int { return cmp.Compare(h.Sequence, sequence) })
+	target := v.parseSerial(p.ID)
+	index, _ := slices.BinarySearchFunc(handoffs, target, func(h *handoff, target serial) int { return v.getSerial(h.Epoch, h.Sequence).compare(target) })
 	if index == len(handoffs) {
 		return nil, false
 	}
-	if cmp.Or(handoffs[index].GapStart, handoffs[index].Sequence) > p.Sequence {
+	if h := handoffs[index]; v.getSerial(h.Epoch, cmp.Or(h.GapStart, h.Sequence)).compare(target) > 0 {
 		return nil, true
 	}
 	return handoffs[index], true
@@ -99,18 +163,25 @@ func (v *verifier) checkDelivery(p *publish, device string, first *observation) 
 	if first != nil && first.Peers[device].State == client.StateRefused {
 		v.checkRefusal(p, device, first)
 	}
-	hasRead := false
-	for generation := 0; findMember(device).class != "" && generation <= v.generationByDevice[device]; generation++ {
+	hasRead, class := false, findMember(device).class
+	for generation := 0; class != "" && generation <= v.generationByDevice[device]; generation++ {
 		entry, isReached := v.findHandoff(p, device, generation)
+		if class == classTugger { // Its generations continue each other, from whatever its node has stored.
+			hasRead = hasRead || entry != nil && entry.GapStart == 0
+			continue
+		}
 		v.expectRule("no_omission", entry != nil || !isReached && generation < v.generationByDevice[device],
 			"%s (retention %s) is missing on %s in generation %d", p.ID, p.Retention, device, generation)
 		if entry != nil && entry.GapStart != 0 {
-			isUnusable := p.MinFormat == 2 && findMember(device).class == "robot"
-			v.expectRule("justified_gap", isUnusable || entry.Time+v.clockSkew >= p.Start+p.Retention, "%s is retained, but in the gap %+v", p.ID, entry)
+			isUnusable := p.MinFormat == 2 && class == classRobot
+			v.expectRule("justified_gap", isUnusable || entry.Time+v.clockSkew >= v.getEarliestExpiry(p), "%s is retained, but in the gap %+v", p.ID, entry)
 		} else if entry != nil && !hasRead {
 			hasRead = true
 			v.checkIsolation(p, device, entry.Time)
 		}
+	}
+	if class == classTugger {
+		v.expectRule("no_omission", hasRead, "%s is missing on %s", p.ID, device)
 	}
 	if !hasRead {
 		v.checkIsolation(p, device, maxTimestamp)
@@ -120,7 +191,15 @@ func (v *verifier) checkDelivery(p *publish, device string, first *observation) 
 	}
 }
 
+// isAlwaysUnreachable reports whether device could receive nothing throughout period.
+func (v *verifier) isAlwaysUnreachable(device string, during interval) bool {
+	return slices.ContainsFunc(v.periodsByKind[periodUnreachable], func(outage *period) bool {
+		return outage.Node == device && outage.contains(during.addMargin(v.clockSkew))
+	})
+}
+
 func (v *verifier) checkReceipt(p *publish, device string, receiptTime timestamp, hasRead bool) {
+	v.expectRule("receipt_reachable", !v.isAlwaysUnreachable(device, interval{p.Start, receiptTime}), "%s confirmed %s while it was unreachable", device, p.ID)
 	v.expectRule("receipt_readable", hasRead || v.hasLostDisk(device, interval{p.Start, maxTimestamp}), "%s confirmed %s, but its application never got it", device, p.ID)
 	for _, probe := range v.probesByDevice[device] {
 		if receiptTime+v.clockSkew < probe.End && p.Sequence > probe.Committed[p.Sender] && !v.hasLostDisk(device, interval{p.Start, probe.End}) {
@@ -134,8 +213,8 @@ func (v *verifier) checkReceipt(p *publish, device string, receiptTime timestamp
 func (v *verifier) checkApplied(p *publish, device string, reportTime timestamp) {
 	isHandled := false
 	for generation := 0; generation <= v.generationByDevice[device]; generation++ {
-		if entry, _ := v.findHandoff(p, device, generation); entry != nil && entry.getStatement() == statementHandled {
-			isHandled = isHandled || entry.Time <= reportTime+v.clockSkew || findMember(device).class == "scanner"
+		if entry, _ := v.findHandoff(p, device, generation); entry != nil && entry.Statement == statementHandled {
+			isHandled = isHandled || entry.Time <= reportTime+v.clockSkew || findMember(device).class == classScanner
 		}
 	}
 	v.expectRule("applied_stated", isHandled, "%s is applied on %s at %d, but its application has not handled it", p.ID, device, reportTime)
@@ -154,7 +233,7 @@ func (v *verifier) checkIsolation(p *publish, device string, handoffTime timesta
 		if f.Node == device || slices.Contains(f.Machines, findMember(device).machine) {
 			return
 		}
-		if node := findMember(f.Node); node.class == "gateway" {
+		if node := findMember(f.Node); node.class == classGateway {
 			failedMachines[node.machine] = true
 		}
 		for _, machine := range f.Machines {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"net/http"
@@ -9,47 +10,61 @@ import (
 	"github.com/kernwick/kernwick/client"
 )
 
+// getEarliestExpiry returns when the retention of p may have ended.
+func (v *verifier) getEarliestExpiry(p *publish) timestamp {
+	if request := v.expiryByID[p.ID]; request != nil {
+		return min(request.Start, p.Start+p.Retention)
+	}
+	return p.Start + p.Retention
+}
+
+// mayBeRejected reports whether p gives a cause for its RejectionCode.
+func (p *publish) mayBeRejected() bool {
+	return map[int]bool{
+		http.StatusTooManyRequests: true, http.StatusInsufficientStorage: true, http.StatusPreconditionFailed: p.IfLatest != "",
+		http.StatusUnprocessableEntity: p.Targets == nil, http.StatusForbidden: p.HasScopedToken,
+	}[p.RejectionCode]
+}
+
 func (v *verifier) checkPublish(p *publish) {
+	if p.IfLatest != "" {
+		v.checkPrecondition(p)
+	}
 	if p.Priority == "safety" {
-		v.expectRule("safety_admitted", p.RejectionCode == 0, "%+v", p)
+		v.expectRule("safety_admitted", p.RejectionCode == 0 || p.IfLatest != "" && p.RejectionCode == http.StatusPreconditionFailed, "%+v", p)
 	}
 	if p.IsFinal {
 		v.expectRule("recovery", p.ID != "", "%+v", p)
+	}
+	if p.RejectionCode != 0 {
+		v.expectRule("status_code", p.mayBeRejected(), "%+v", p)
 	}
 	if p.ID == "" {
 		v.coverage[fmt.Sprintf("publish without ID, status code %d", p.RejectionCode)]++
 		return
 	}
+	v.checkAppliedPeers(p)
+	if v.mayBeLost(p.interval) {
+		v.coverage["publish accepted, and perhaps lost"]++
+		return
+	}
 	v.coverage["publish accepted"]++
 	observations := v.observationsByID[p.ID]
-	// settledBy has the first observation in which each peer is not pending.
-	settledBy, targets := map[string]*observation{}, slices.Clone(p.Targets)
-	for _, o := range observations {
-		for name, peer := range o.Peers {
-			if !slices.Contains(targets, name) {
-				targets = append(targets, name)
-			}
-			if peer.State != client.StatePending && (settledBy[name] == nil || o.End < settledBy[name].End) {
-				settledBy[name] = o
-			}
-		}
-	}
+	settledBy, targets := v.findSettlements(p)
 	v.expectRule("settled", slices.ContainsFunc(observations, func(o *observation) bool {
 		return o.IsFinal && !o.hasPendingPeer() && (len(o.UnresolvedSites)+len(o.UnverifiedSites) == 0 || p.Retention < longRetention)
 	}), "%s has no final observation, or a pending target in it", p.ID)
 	for _, o := range observations {
-		mayBePurged := o.End >= p.Start+p.Retention+historyBySite[getSite(p.Sender)]
-		v.expectRule("accepted_saved", o.ErrorCode == 0 || o.ErrorCode == http.StatusGone && mayBePurged, "%+v", o)
+		mayBePurged := o.End >= v.getEarliestExpiry(p)+parametersBySite[getSite(p.Sender)].history
+		v.expectRule("accepted_saved", (o.ErrorCode == 0 || o.ErrorCode == http.StatusGone && mayBePurged) && (o.Status == nil || o.Status.Digest == p.Digest), "%+v", o)
 		if o.Status != nil {
-			v.checkStatus(p, o, settledBy)
+			v.checkOutcome(p, o)
+			v.checkCounts(p, o, settledBy)
 		}
 		if o.HasAllPeers {
 			v.checkTargets(p, o, targets)
 		}
 		for name, peer := range o.Peers {
-			if peer.Applied {
-				v.checkApplied(p, name, o.End)
-			}
 			if first := settledBy[name]; first != nil {
 				isEqual := peer.State == first.Peers[name].State && peer.Reason == first.Peers[name].Reason
 				v.expectRule("final_states", isEqual || peer.State == client.StatePending && o.Start <= first.End, "%s: %+v after %+v", name, o, first)
@@ -61,39 +76,109 @@ func (v *verifier) checkPublish(p *publish) {
 	}
 }
 
-func (v *verifier) checkStatus(p *publish, o *observation, settledBy map[string]*observation) {
+// findSettlements returns the first lasting observation in which each peer of p is not pending, and every peer that any names.
+func (v *verifier) findSettlements(p *publish) (settledBy map[string]*observation, targets []string) {
+	settledBy, targets = map[string]*observation{}, slices.Clone(p.Targets)
+	for _, o := range v.observationsByID[p.ID] {
+		for name, peer := range o.Peers {
+			if !slices.Contains(targets, name) {
+				targets = append(targets, name)
+			}
+			if peer.State != client.StatePending && (settledBy[name] == nil || o.End < settledBy[name].End) && !v.mayBeLost(o.interval) {
+				settledBy[name] = o
+			}
+		}
+	}
+	return settledBy, targets
+}
+
+// checkAppliedPeers expects that `applied` is true, is never withdrawn, and arrives from a device that commits each entry.
+func (v *verifier) checkAppliedPeers(p *publish) {
+	appliedTimes := map[string]timestamp{}
+	for _, o := range v.observationsByID[p.ID] {
+		for name, peer := range o.Peers {
+			if peer.Applied {
+				v.checkApplied(p, name, o.End)
+				v.expectRule("applied_stated", peer.State != client.StatePending, "%s is applied and pending in %+v", name, o)
+			}
+			if peer.Applied && !v.mayBeLost(o.interval) && !v.mayBeLost(p.interval) {
+				appliedTimes[name] = min(o.End, cmp.Or(appliedTimes[name], maxTimestamp))
+			}
+			if o.IsFinal && findMember(name).class == classMonitor {
+				v.expectRule("applied_reported", !slices.Contains(o.listUnappliedMonitors(), name), "%s never applies %s", name, p.ID)
+			}
+		}
+	}
+	for _, o := range v.observationsByID[p.ID] {
+		for name, appliedTime := range appliedTimes {
+			if peer, isListed := o.Peers[name]; isListed && o.HasAllPeers && o.Start > appliedTime {
+				v.expectRule("applied_final", peer.Applied, "%s was applied at %d, but is not in %+v", name, appliedTime, o)
+			}
+		}
+	}
+}
+
+func (v *verifier) checkOutcome(p *publish, o *observation) {
 	status, expected := o.Status, client.OutcomePending
-	thresholdCount := (status.Total*p.ThresholdPercent + 99) / 100
+	thresholdCount, confirmedCount := (status.Total*p.ThresholdPercent+99)/100, status.Delivered
+	if status.Level == client.LevelApplied {
+		confirmedCount = status.Applied
+	}
+	mayHaveFailedByExpiry := status.Outcome == client.OutcomeFailed && o.End >= v.getEarliestExpiry(p)
 	switch {
 	case len(o.UnresolvedSites) > 0:
-		v.coverage["status with an unresolved site"]++
-		if status.Outcome == client.OutcomeFailed && o.End >= p.Start+p.Retention {
+		if v.coverage["status with an unresolved site"]++; mayHaveFailedByExpiry {
 			expected = client.OutcomeFailed
 		}
-	case status.Total == 0 || status.Delivered+status.Pending < thresholdCount:
+	case status.Total == 0 && p.Subject == "" || status.Delivered+status.Pending < thresholdCount:
 		expected = client.OutcomeFailed
 	case len(o.UnverifiedSites) > 0:
-		if status.Outcome == client.OutcomeFailed && o.End >= p.Start+p.Retention {
+		if mayHaveFailedByExpiry {
 			expected = client.OutcomeFailed
 		}
-	case status.Delivered >= thresholdCount:
+	case confirmedCount >= thresholdCount:
 		expected = client.OutcomeComplete
 	}
-	v.expectRule("outcome", status.Outcome == expected && status.Total == status.Delivered+status.Pending+status.Refused &&
-		(p.Targets == nil || status.Total == len(p.Targets) && status.ThresholdCount == thresholdCount), "%s: %+v, expected %s", p.ID, status, expected)
+	hasCorrectTotal := p.Targets == nil || status.ThresholdCount == thresholdCount && (status.Total == len(p.Targets) || p.Subject != "")
+	hasCorrectCode := status.WaitCode == 0 || status.WaitCode == map[bool]int{true: http.StatusOK, false: http.StatusConflict}[expected == client.OutcomeComplete]
+	v.expectRule("outcome", status.Outcome == expected && status.Total == status.Delivered+status.Pending+status.Refused && hasCorrectTotal && hasCorrectCode,
+		"%s: %+v, expected %s", p.ID, status, expected)
+}
+
+// checkCounts compares a status with the other answers about its message.
+func (v *verifier) checkCounts(p *publish, o *observation, settledBy map[string]*observation) {
+	status := o.Status
 	for _, other := range v.observationsByID[p.ID] {
-		if earlier := other.Status; earlier != nil && other.End < o.Start {
+		if earlier := other.Status; earlier != nil && other.End < o.Start && !v.mayBeLost(other.interval) {
+			isSameLevel := (earlier.Level == client.LevelApplied) == (status.Level == client.LevelApplied)
 			v.expectRule("final_states", earlier.Delivered <= status.Delivered && earlier.Refused <= status.Refused &&
-				(earlier.Outcome == client.OutcomePending || earlier.Outcome == status.Outcome), "%s: %+v after %+v", p.ID, status, earlier)
+				(earlier.Outcome == client.OutcomePending || earlier.Outcome == status.Outcome || !isSameLevel), "%s: %+v after %+v", p.ID, status, earlier)
+		}
+		if other.HasAllPeers && other.Start > o.End && len(other.UnresolvedSites) == 0 && !v.mayBeLost(o.interval) {
+			later := other.countRequiredPeers()
+			v.expectRule("final_states", status.Delivered <= later.Delivered && (status.Total == later.Total || len(o.UnresolvedSites) > 0), "%s: %+v before peers %+v", p.ID, status, later)
+			if status.Level == client.LevelApplied {
+				v.expectRule("applied_count", status.Applied <= later.Applied, "%s: %+v before peers %+v", p.ID, status, later)
+			}
 		}
 	}
 	counts := map[client.State]int{}
 	for name, first := range settledBy {
-		if first.End < o.Start {
+		if first.End < o.Start && first.Peers[name].Required {
 			counts[first.Peers[name].State]++
 		}
 	}
 	v.expectRule("final_states", counts[client.StateDelivered] <= status.Delivered && counts[client.StateRefused] <= status.Refused, "%s: %+v after peers %v", p.ID, status, counts)
+}
+
+func (o *observation) countRequiredPeers() (counts client.Counts) {
+	for _, peer := range o.Peers {
+		if peer.Required {
+			counts.Total, counts.Delivered = counts.Total+1, counts.Delivered+countIf(peer.State == client.StateDelivered)
+			counts.Applied += countIf(peer.Applied)
+		}
+	}
+	return counts
 }
 
 // checkTargets compares a complete peer list with targets, the union of all, and with the selector.
@@ -101,6 +186,13 @@ func (v *verifier) checkTargets(p *publish, o *observation, targets []string) {
 	names := slices.Sorted(maps.Keys(o.Peers))
 	expected := slices.DeleteFunc(slices.Sorted(slices.Values(targets)), func(name string) bool { return slices.Contains(o.UnresolvedSites, getSite(name)) })
 	v.expectRule("frozen_targets", slices.Equal(names, expected) && (p.Targets == nil || len(names) == len(p.Targets)), "%s has targets %v, expected %v", p.ID, names, expected)
+	for name, peer := range o.Peers {
+		isAlwaysRequired, isEverRequired := true, true
+		if p.Subject != "" {
+			isAlwaysRequired, isEverRequired = v.locateRobot(name, p.Subject, p.interval)
+		}
+		v.expectRule("frozen_targets", peer.Required && isEverRequired || !peer.Required && !isAlwaysRequired, "%s: %s is required: %t", p.ID, name, peer.Required)
+	}
 	if p.Zone != "" {
 		v.checkZoneTargets(p, o)
 	}
@@ -124,7 +216,7 @@ func (v *verifier) checkZoneTargets(p *publish, o *observation) {
 				freeze.End = min(freeze.End, other.End)
 			}
 		}
-		for _, name := range selectNames(site, "robot") {
+		for _, name := range selectNames(site, classRobot) {
 			_, isTarget := o.Peers[name]
 			isAlwaysInside, isEverInside := v.locateRobot(name, p.Zone, freeze)
 			v.expectRule("zone_targets", isTarget && isEverInside || !isTarget && !isAlwaysInside, "%s to zone %s: %s is a target: %t", p.ID, p.Zone, name, isTarget)
@@ -136,18 +228,18 @@ func (v *verifier) checkRefusal(p *publish, name string, first *observation) {
 	reason, class := first.Peers[name].Reason, findMember(name).class
 	v.coverage["refusal "+reason]++
 	if reason == "expired" {
-		v.expectRule("no_early_expiry", first.End >= p.Start+p.Retention, "%s expired after %s of %s", p.ID, first.End-p.Start, p.Retention)
+		v.expectRule("no_early_expiry", first.End >= v.getEarliestExpiry(p), "%s expired after %s of %s", p.ID, first.End-p.Start, p.Retention)
 		return
 	}
 	isImported := class == ""
-	v.expectRule("refusal_reason", reason == "version" && p.MinFormat == 2 && class == "robot" || reason == "removed" && isImported, "%s: %s refused with reason %q", p.ID, name, reason)
+	v.expectRule("refusal_reason", reason == "version" && p.MinFormat == 2 && class == classRobot || reason == "removed" && isImported, "%s: %s refused with reason %q", p.ID, name, reason)
 }
 
 func (v *verifier) checkReplay(r *replay) {
 	if r.ID == "" && r.RejectionCode == 0 || r.RejectionCode == http.StatusTooManyRequests {
 		return
 	}
-	isCorrect := r.ID == v.publishByKey[r.Key].ID
+	isCorrect := r.ID == v.publishByKey[r.Key].ID && r.IsReplayed
 	if r.HasOtherContent {
 		isCorrect = r.RejectionCode == http.StatusUnprocessableEntity
 	}

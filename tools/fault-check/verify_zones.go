@@ -1,108 +1,213 @@
 package main
 
 import (
+	"cmp"
+	"net/http"
 	"slices"
 	"sort"
 
 	"github.com/kernwick/kernwick/client"
 )
 
-// findReports returns the position reports of site that may be the latest at some instant of period.
-func (v *verifier) findReports(site string, period interval) []*positions {
-	reports := v.positionsBySite[site]
-	first := sort.Search(len(reports), func(index int) bool { return reports[index].End >= period.Start })
-	end := sort.Search(len(reports), func(index int) bool { return reports[index].Start > period.End })
-	return reports[max(first-1, 0):end]
+type zoneKey struct{ site, zone string }
+
+// getLossTime returns when a loss of history may have erased c, or maxTimestamp.
+func (v *verifier) getLossTime(c *closure) timestamp {
+	if loss := v.findLoss(c.Close); loss != nil {
+		return loss.End
+	}
+	return maxTimestamp
 }
 
-func (v *verifier) locateRobot(name, zone string, period interval) (isAlwaysInside, isEverInside bool) {
-	reports, insideCount := v.findReports(getSite(name), period), 0
-	for _, report := range reports {
-		if slices.Contains(report.Zones[name], zone) {
-			insideCount++
+// getPossiblePeriod returns the time outside which no attempt of c can have stood. If a recovery may have
+// undone its release, or kept another attempt than the answered one, it can stand until its holder's next closure.
+func (v *verifier) getPossiblePeriod(c *closure) interval {
+	loss := cmp.Or(v.findLoss(c.Release), v.findLoss(c.Close))
+	if loss == nil {
+		return interval{c.Close.Start, c.Release.End}
+	}
+	end := maxTimestamp
+	for _, later := range v.closuresByZone[zoneKey{c.Site, c.Zone}] {
+		if later.Holder == c.Holder && later.Close.Start > max(loss.End, c.Close.End) && !v.mayBeLost(later.Close) {
+			end = min(end, later.Close.End)
 		}
 	}
-	return insideCount > 0 && insideCount == len(reports), insideCount > 0
+	return interval{c.Close.Start, end}
 }
 
-// getZoneState reports whether one closure certainly stands throughout period, and whether any may stand in it.
-func (v *verifier) getZoneState(site, zone string, period interval) (isAlwaysClosed, isEverClosed bool) {
-	for _, c := range v.closures {
-		if c.Site == site && c.Zone == zone {
-			isAlwaysClosed = isAlwaysClosed || interval{c.Close.End, c.Release.Start}.contains(period)
-			isEverClosed = isEverClosed || interval{c.Close.Start, c.Release.End}.overlaps(period)
+// isStanding reports whether c was acknowledged before period, and nobody began to release it until its end.
+// The hold stands in for a lost closure, so a resume ends that.
+func (v *verifier) isStanding(c *closure, period interval) bool {
+	return interval{c.Close.End, c.Release.Start}.contains(period) && period.End <= v.findNextStart(periodResume, v.getLossTime(c))
+}
+
+// mustKnowClosure reports whether a robot that was current at the start of period must have zone as closed until its end.
+func (v *verifier) mustKnowClosure(name, zone string, period interval) bool {
+	return slices.ContainsFunc(v.closuresByZone[zoneKey{getSite(name), zone}], func(c *closure) bool {
+		return v.isStanding(c, period) && (findMember(name).class != classTugger || c.HasPayload && period.End < v.getLossTime(c))
+	})
+}
+
+func (v *verifier) mayBeClosed(zone zoneKey, period interval) bool {
+	return slices.ContainsFunc(v.closuresByZone[zone], func(c *closure) bool { return v.getPossiblePeriod(c).overlaps(period) })
+}
+
+// getEarliestCloseTime returns since when zone may have been closed without a break at some instant of period.
+func (v *verifier) getEarliestCloseTime(zone zoneKey, period interval) timestamp {
+	earliest := maxTimestamp
+	for isExtended := true; isExtended; period = (interval{earliest, earliest}) {
+		isExtended = false
+		for _, c := range v.closuresByZone[zone] {
+			if possible := v.getPossiblePeriod(c); possible.overlaps(period) && possible.Start < earliest {
+				earliest, isExtended = possible.Start, true
+			}
 		}
 	}
-	return isAlwaysClosed, isEverClosed
+	return earliest
 }
 
-// checkZoneAnswer expects a valid answer to be the ledger's state at an instant at most maxStaleness before its expiry.
+// checkZoneAnswer expects a permit to be the ledger's state at an instant since the node's start, and at most max_staleness before its expiry.
 func (v *verifier) checkZoneAnswer(a *zoneAnswer) {
 	if a.ValidForMillis == 0 {
 		return
 	}
-	for _, zone := range zones {
-		isAlwaysClosed, isEverClosed := v.getZoneState(getSite(a.Device), zone, interval{a.getExpiry() - maxStaleness, a.End}.addMargin(v.clockSkew))
-		isListed := slices.Contains(a.Closed, zone)
-		v.expectRule("zone_state", isListed && isEverClosed || !isListed && !isAlwaysClosed, "zone %s at %d: %+v", zone, a.Start, a)
+	site := getSite(a.Device)
+	period := interval{max(a.getCurrentTime()-roundingError, a.StartedAt), a.End}.addMargin(v.clockSkew)
+	v.expectRule("zone_state", a.ValidForMillis <= parametersBySite[site].maxStaleness.Milliseconds(), "%+v is valid for too long", a)
+	for _, zone := range parametersBySite[site].zones {
+		isCorrect := !v.mustKnowClosure(a.Device, zone, period)
+		if slices.Contains(a.Closed, zone) { // A tugger can miss a reopening.
+			isCorrect = findMember(a.Device).class == classTugger || v.mayBeClosed(zoneKey{site, zone}, period)
+		}
+		v.expectRule("zone_state", isCorrect, "zone %s: %+v", zone, a)
 	}
 }
 
+// checkClearance checks any answer about a zone or a message.
 func (v *verifier) checkClearance(c *clearance) {
-	if !c.Answer.Clear {
-		v.coverage["clearance not clear "+c.Answer.Cause]++
+	answer, expectedCode := c.Answer, http.StatusConflict
+	if v.coverage["clearance "+describeClearance(c)]++; answer.Clear {
+		expectedCode = http.StatusOK
+	}
+	v.expectRule("clear_answer", answer.Clear == (answer.Cause == "" && len(answer.Blocking) == 0) && (c.StatusCode == 0 || c.StatusCode == expectedCode) &&
+		answer.Cause != "history_lost", "%+v", c)
+	for _, override := range answer.Immobilized {
+		v.expectRule("immobilized", v.mayBeImmobilized(override.Name, c.interval), "%+v lists %+v", c, override)
+	}
+	if c.MessageID != "" {
+		v.checkMessageClearance(c)
 		return
 	}
-	zone := c.Answer.Zone
-	_, isEverClosed := v.getZoneState(c.Site, zone, c.interval)
-	v.expectRule("clear_closed", isEverClosed, "%s/%s is clear at %d", c.Site, zone, c.Start)
-	if len(c.Answer.Stopped) > 0 {
-		instant := c.End - maxStaleness - brakingTime
-		_, wasClosed := v.getZoneState(c.Site, zone, interval{instant - (c.End - c.Start), instant})
-		v.expectRule("stop_guarantee", wasClosed, "%s/%s at %d counts %v too early", c.Site, zone, c.Start, c.Answer.Stopped)
-	}
-	v.expectRule("clear_positions", slices.ContainsFunc(v.findReports(c.Site, c.interval), func(report *positions) bool {
-		robotCount := 0
-		for _, robotZones := range report.Zones {
-			if slices.Contains(robotZones, zone) {
-				robotCount++
-			}
+	for _, standing := range v.closuresByZone[zoneKey{c.Site, c.Zone}] {
+		if (len(answer.Holders) > 0 || answer.Cause == client.CauseOpen) && v.isStanding(standing, c.interval) && c.End < v.getLossTime(standing) {
+			v.expectRule("closure_stands", slices.ContainsFunc(answer.Holders, func(holder client.Holder) bool { return holder.ClosureID == standing.ID }),
+				"%+v lacks %+v", c, standing)
 		}
-		return robotCount == c.Answer.Total && c.Start <= report.End+positionTTL
-	}), "%s/%s is clear at %d with %d robots, which matches no fresh report", c.Site, zone, c.Start, c.Answer.Total)
-	for _, name := range selectNames(c.Site, "robot") {
-		if isAlwaysInside, _ := v.locateRobot(name, zone, c.interval); isAlwaysInside {
-			v.checkClearedRobot(c, name)
+	}
+	for _, stopped := range answer.Stopped {
+		v.checkStopGuarantee(c, stopped.Name)
+	}
+	if answer.Clear {
+		v.checkHolders(c)
+		v.checkClearPositions(c)
+		for machine, answers := range v.answersByMachine {
+			if getSite(machine.device) == c.Site && !v.mayBeImmobilized(machine.device, c.interval) {
+				v.checkNextPermit(c, answers)
+				if !machine.isClone {
+					v.checkEarlierPermit(c, machine.device, answers)
+				}
+			}
 		}
 	}
 }
 
-// checkClearedRobot compares a clear answer with what a robot in the zone was told before and after it.
-func (v *verifier) checkClearedRobot(c *clearance, name string) {
-	answers, period := v.answersByDevice[name], c.addMargin(v.clockSkew)
-	allowsMotion := func(a *zoneAnswer) bool { return a.ValidForMillis > 0 && !slices.Contains(a.Closed, c.Answer.Zone) }
-	first := sort.Search(len(answers), func(index int) bool { return answers[index].End >= period.Start })
-	next := sort.Search(len(answers), func(index int) bool { return answers[index].Start > period.End })
-	if next < len(answers) {
-		if isStillClosed, _ := v.getZoneState(c.Site, c.Answer.Zone, interval{c.End, answers[next].End + v.clockSkew}); isStillClosed && !v.hasRelease(c) {
-			v.expectRule("clear_confirmed", !allowsMotion(answers[next]), "%s/%s is clear at %d, before %+v", c.Site, c.Answer.Zone, c.End, answers[next])
+func describeClearance(c *clearance) string {
+	subject := map[bool]string{true: "of a zone: ", false: "of a message: "}[c.MessageID == ""]
+	switch {
+	case c.Answer.Clear:
+		return subject + "clear"
+	case c.Answer.Cause == "" && len(c.Answer.Blocking) > 0:
+		return subject + c.Answer.Blocking[0].Cause
+	}
+	return subject + c.Answer.Cause
+}
+
+// checkHolders expects that a clear zone has holders, that none of them is released, and that every robot can understand one.
+func (v *verifier) checkHolders(c *clearance) {
+	isKnown, hasPayload := len(c.Answer.Holders) > 0, false
+	for _, holder := range c.Answer.Holders {
+		isHolderKnown := false
+		for _, candidate := range v.closuresByZone[zoneKey{c.Site, c.Zone}] {
+			possible := v.getPossiblePeriod(candidate)
+			if holder.ClosureID == candidate.ID && !v.mayBeLost(candidate.Release) {
+				possible.End = candidate.Release.End
+			} else if holder.ClosureID != candidate.ID && !v.mayBeLost(candidate.Close) { // An earlier attempt, which the answered one replaces.
+				possible.End = candidate.Close.End
+			}
+			if holder.Name == candidate.Holder && possible.overlaps(c.interval) {
+				isHolderKnown, hasPayload = true, hasPayload || candidate.HasPayload
+			}
+		}
+		isKnown = isKnown && isHolderKnown
+	}
+	v.expectRule("clear_closed", isKnown, "%+v", c)
+	if slices.ContainsFunc(selectNames(c.Site, classTugger), func(name string) bool { return len(v.locationsByDevice[name]) > 0 }) {
+		v.expectRule("unsupported_blocks", hasPayload, "%+v", c)
+	}
+}
+
+// checkStopGuarantee expects that a robot counts as stopped only if its class has the guarantee, and max_staleness + braking_time has passed since the close.
+// The wait for a robot whose lease was suspended began earlier, so it suffices that it has finished braking after its last permit without the closure.
+func (v *verifier) checkStopGuarantee(c *clearance, name string) {
+	parameters, hasHadPermit, motionEnd := parametersBySite[c.Site], false, timestamp(0)
+	answers := v.answersByMachine[machineKey{device: name}]
+	for _, a := range slices.Backward(answers[:sort.Search(len(answers), func(index int) bool { return answers[index].End >= c.Start })]) {
+		if hasHadPermit = hasHadPermit || a.ValidForMillis > 0; a.ValidForMillis > 0 && !slices.Contains(a.Closed, c.Zone) {
+			motionEnd = a.getExpiry() + parameters.brakingTime
+			break
 		}
 	}
-	isStopped := slices.ContainsFunc(c.Answer.Stopped, func(b client.Blocker) bool { return b.Name == name })
-	if first == 0 || !isStopped && c.Level != client.LevelApplied {
+	isDue := v.getEarliestCloseTime(zoneKey{c.Site, c.Zone}, c.interval)+parameters.maxStaleness+parameters.brakingTime <= c.End
+	v.expectRule("stop_guarantee", !hasHadPermit || findMember(name).class == classRobot && (isDue || motionEnd <= c.End+v.clockSkew),
+		"%+v counts %s, which may move until %d", c, name, motionEnd)
+}
+
+// checkNextPermit expects that after a clear answer, the next permit of a machine has the closure, in the zone or outside it.
+func (v *verifier) checkNextPermit(c *clearance, answers []*zoneAnswer) {
+	later := answers[sort.Search(len(answers), func(index int) bool { return answers[index].Start > c.End+v.clockSkew }):]
+	index := slices.IndexFunc(later, func(a *zoneAnswer) bool { return a.ValidForMillis > 0 })
+	if index < 0 {
+		return
+	}
+	permit, period := later[index], interval{c.Start, later[index].End + v.clockSkew}
+	mayHaveReopened := slices.ContainsFunc(v.closuresByZone[zoneKey{c.Site, c.Zone}], func(other *closure) bool { return other.Release.overlaps(c.interval) })
+	if !mayHaveReopened && findMember(permit.Device).class == classRobot {
+		period.Start = c.End
+	}
+	if v.mustKnowClosure(permit.Device, c.Zone, period) {
+		v.expectRule("clear_confirmed", slices.Contains(permit.Closed, c.Zone), "%+v is clear before %+v", c, permit)
+	}
+}
+
+// checkEarlierPermit expects that a robot which counts in a clear zone no longer moves, if the level is applied or it is listed as stopped.
+func (v *verifier) checkEarlierPermit(c *clearance, name string, answers []*zoneAnswer) {
+	isStopped := containsBlocker(c.Answer.Stopped, name)
+	if !isStopped && c.Level != client.LevelApplied {
+		return
+	}
+	if v.isAlwaysLocated(name, c.Zone, c.interval) {
+		v.expectRule("no_motion", !v.isAlwaysMoving(name, c.interval), "%s moves in %+v", name, c)
+	}
+	period := c.addMargin(v.clockSkew)
+	first := sort.Search(len(answers), func(index int) bool { return answers[index].End >= period.Start })
+	next := sort.Search(len(answers), func(index int) bool { return answers[index].Start > period.End })
+	if first == 0 || findMember(name).class != classRobot || !v.countsInZone(name, c) {
 		return
 	}
 	ruleName, motionEnd := rule("clear_confirmed"), answers[first-1].getExpiry()
 	if isStopped {
-		ruleName, motionEnd = "stop_guarantee", motionEnd+brakingTime
+		ruleName, motionEnd = "stop_guarantee", motionEnd+parametersBySite[c.Site].brakingTime
 	}
-	isMoving := motionEnd > period.End && !slices.ContainsFunc(answers[first-1:next], func(a *zoneAnswer) bool { return slices.Contains(a.Closed, c.Answer.Zone) })
-	v.expectRule(ruleName, !isMoving || !allowsMotion(answers[first-1]), "%s/%s is clear at %d, but the robot may move on %+v", c.Site, c.Answer.Zone, c.End, answers[first-1])
-}
-
-// hasRelease reports whether the zone may have reopened during the call c.
-func (v *verifier) hasRelease(c *clearance) bool {
-	return slices.ContainsFunc(v.closures, func(other *closure) bool {
-		return other.Site == c.Site && other.Zone == c.Answer.Zone && other.Release.overlaps(c.interval)
-	})
+	hasClosure := slices.ContainsFunc(answers[first-1:next], func(a *zoneAnswer) bool { return slices.Contains(a.Closed, c.Zone) })
+	v.expectRule(ruleName, hasClosure || motionEnd <= period.End || answers[first-1].ValidForMillis == 0, "%+v is clear, but the robot may move on %+v", c, answers[first-1])
 }

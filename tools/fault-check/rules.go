@@ -1,0 +1,47 @@
+package main
+
+import (
+	"slices"
+	"strings"
+)
+
+// rule is one testable consequence of a promise. README.md defines each.
+type rule string
+
+func parseRules(text string) (names []rule) {
+	for name := range strings.FieldsSeq(text) {
+		names = append(names, rule(name))
+	}
+	return names
+}
+
+var (
+	messageRules = parseRules(`receipt_readable receipt_reachable payload_intact applied_stated frozen_targets final_states outcome settled
+		once_in_order issued_order no_omission only_targets accepted_saved idempotent_key safety_admitted no_exit`)
+	// zoneRules are those of the two profiles with robots.
+	zoneRules = parseRules("clear_closed clear_confirmed clear_answer closure_stands stop_guarantee zone_state stale_release status_code applied_final")
+
+	// rulesByProfile has the rules for which a run with all its faults must have a case. Every rule applies to every record.
+	rulesByProfile = map[profile][]rule{
+		profileLoad: slices.Concat(messageRules, zoneRules, parseRules(`receipt_on_disk zone_targets resend_targets refusal_reason no_early_expiry transfer
+			justified_gap isolation rejected_absent recovery socket_queue applied_count if_latest clear_positions clear_message immobilized`)),
+		profileProbe: slices.Concat(messageRules, parseRules(`rejected_absent socket_queue applied_reported staleness ready_complete ready_registered
+			gated_clearance gated_receipt gated_ready token_scope token_revoked token_revoked_at_start sender_limit bad_input`)),
+		profileSite: slices.Concat(messageRules, zoneRules, parseRules(`staleness ready_complete stale_without_ledger no_motion positions_lapse
+			latest_position one_result unsupported_blocks recovery_holds hold_grants_nothing loss_grants_nothing cold_start
+			clone_detected clone_blocks one_machine foreign_disk clear_at_last`)),
+	}
+
+	// timedRules have a limit of a few seconds, or need spare CPU. A busy machine can violate them, and no other rule.
+	timedRules = parseRules("isolation safety_admitted recovery cold_start clone_detected token_revoked_at_start")
+)
+
+// listAllRules returns each rule once.
+func listAllRules() (names []rule) {
+	for _, name := range slices.Concat(rulesByProfile[profileLoad], rulesByProfile[profileProbe], rulesByProfile[profileSite]) {
+		if !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	return names
+}

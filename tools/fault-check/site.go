@@ -1,0 +1,124 @@
+package main
+
+import (
+	"context"
+	"log"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	siteGatewayCount = 4
+	sitePath         = "/v1/sites/" + failingSite
+	// resumeWait is the hold after a recovery whose replaced history may still run.
+	resumeWait = 61 * time.Second
+)
+
+var (
+	siteZones = parametersBySite[failingSite].zones
+	// permanentZone is closed throughout a run. No door closes the zone before it, so robots can always move.
+	permanentZone, doorZones = siteZones[5], siteZones[:4]
+)
+
+// site runs the nodes, the clients and the faults of profileSite in one process.
+type site struct {
+	*load
+	proxy    *proxy
+	gateways []*application
+	feeds    []*feed
+	// lossVersion is odd while entries may be lost, and rises at the start and the end of each such period.
+	lossVersion atomic.Int64
+	isHeld      atomic.Bool
+
+	listMutex sync.Mutex
+	robots    []*robot
+	// answeredCalls and sentReports have the latest requests, which are sent again.
+	answeredCalls []answeredCall
+	sentReports   []sentReport
+}
+
+func (s *site) listRobots() []*robot {
+	s.listMutex.Lock()
+	defer s.listMutex.Unlock()
+	return slices.Clone(s.robots)
+}
+
+// loopGroup repeats functions, each in its own goroutine.
+type loopGroup struct {
+	group      sync.WaitGroup
+	isStopping atomic.Bool
+}
+
+func (g *loopGroup) startLoop(ctx context.Context, step func(context.Context)) {
+	g.group.Go(func() {
+		for !g.isStopping.Load() && ctx.Err() == nil {
+			step(ctx)
+		}
+	})
+}
+
+// stopLoops lets each step in progress finish.
+func (g *loopGroup) stopLoops() {
+	g.isStopping.Store(true)
+	g.group.Wait()
+}
+
+// runSite runs profileSite.
+func (l *load) runSite(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	s := &site{load: l, proxy: startProxy()}
+	s.feeds = []*feed{{site: s, source: "fetch"}, {site: s, source: "echo", echoesTicket: true}}
+	for _, m := range l.listFleet() {
+		if m.class == classGateway {
+			gateway := connectToNode(openNode(l.options, m))
+			gateway.startNode(ctx)
+			s.gateways = append(s.gateways, gateway)
+		} else {
+			s.startRobot(ctx, m)
+		}
+	}
+	l.startSites(ctx, failingSite)
+	var feeds, clients, robotFaults loopGroup
+	for _, f := range s.feeds {
+		feeds.startLoop(ctx, f.reportPositions)
+	}
+	s.closePermanently(ctx, permanentZone)
+	s.startClients(ctx, &clients)
+	for range 3 {
+		robotFaults.startLoop(ctx, s.injectRobotFault)
+	}
+	s.injectSiteFaults(ctx)
+	robotFaults.stopLoops()
+	clients.stopLoops()
+	log.Print("the load has ended")
+	l.readFinalStates(ctx)
+	for _, zone := range siteZones {
+		if zone != permanentZone {
+			s.closePermanently(ctx, zone)
+		}
+		isClear := pollUntil(ctx, stepTimeout, func() bool { return s.readZoneClearance(ctx, zone, "applied", "&wait=300ms") })
+		l.recordComparison("clear_at_last", "zone "+zone+" is clear after the faults", isClear, true)
+	}
+	feeds.stopLoops()
+}
+
+// injectSiteFaults applies shuffled rounds of the selected faults, of which it completes the first. It enrolls a robot after the first fault.
+func (s *site) injectSiteFaults(ctx context.Context) {
+	random := rand.New(rand.NewPCG(uint64(s.start), 0))
+	for round := 0; ; round++ {
+		for position, index := range random.Perm(len(s.siteFaults)) {
+			if round > 0 && !s.continueAfter(ctx, 0) {
+				return
+			}
+			s.injectSiteFault(ctx, s.siteFaults[index])
+			if round == 0 && position == 0 {
+				s.repeatKernwick(ctx, nil, "members", "enroll", lateRobot, "--site", failingSite, "--class", classRobot, "--dir", s.fleetDirectory)
+				s.startRobot(ctx, findMember(lateRobot))
+			}
+		}
+	}
+}

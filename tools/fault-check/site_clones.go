@@ -1,0 +1,108 @@
+package main
+
+import (
+	"context"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+)
+
+// clone is a second machine with the key of original and a copy of its disk.
+type clone struct {
+	*application
+	original *robot
+	site     *site
+}
+
+// runWithClone gives action a clone that does not run yet. Afterwards it confirms the original, which must become current.
+func (s *site) runWithClone(ctx context.Context, action func(*clone)) {
+	original := drawElement(slices.DeleteFunc(s.listRobots(), func(r *robot) bool { return r.class != classRobot }))
+	original.faultMutex.Lock()
+	defer original.faultMutex.Unlock()
+	copied := &node{options: s.options, recorder: s.recorder, member: original.member, directory: filepath.Join(s.dataDirectory, "clone")}
+	copied.port = firstSitePort + slotCount - 1
+	removeDirectory(copied.directory)
+	exitOnError(os.Mkdir(copied.directory, 0o700))
+	exitOnError(exec.Command("find", original.directory, "-maxdepth", "1", "-type", "f", "-exec", "cp", "-a", "{}", copied.directory, ";").Run())
+	setNodeOption(copied.directory, "listen", s.getAddress(copied.member))
+	backUpData(original.node)
+	copied.replaceData(original.node)
+	action(&clone{connectToNode(copied), original, s})
+	s.repeatKernwick(ctx, nil, "members", "confirm", original.name)
+	waitUntil(ctx, original.name+" is current", func() bool {
+		answer := original.readZones(ctx)
+		return answer != nil && answer.ValidForMillis > 0
+	})
+}
+
+func (c *clone) startClone(ctx context.Context) {
+	c.startNode(ctx)
+	waitUntil(ctx, "the clone is connected", func() bool {
+		answer := c.readHealth(ctx)
+		return answer != nil && answer.Relay != ""
+	})
+}
+
+// acknowledgeStates is the application of the clone, which acknowledges every state at once.
+func (c *clone) acknowledgeStates(ctx context.Context, duration time.Duration) {
+	pollUntil(ctx, duration, func() bool {
+		if answer := c.readZones(ctx); answer != nil {
+			answer.IsClone = true
+			c.writeEvent(event{ZoneAnswer: answer})
+			c.acknowledgeZones(ctx, answer.ID)
+		}
+		return false
+	})
+}
+
+// runBesideOriginal runs action while both machines are connected, at least at first, and then stops the clone.
+func (c *clone) runBesideOriginal(ctx context.Context, action func()) {
+	c.site.recordPeriod(periodClone, c.name, func() {
+		action()
+		c.killNode()
+		sleepFor(ctx, 7*time.Second) // A duplicate must not end by itself.
+	})
+}
+
+// cloneRobot runs a copy beside a robot, and then cuts off the original.
+func (s *site) cloneRobot(ctx context.Context, _ *node) {
+	s.runWithClone(ctx, func(c *clone) {
+		c.startClone(ctx)
+		c.runBesideOriginal(ctx, func() {
+			c.acknowledgeStates(ctx, 6*time.Second)
+			defer s.proxy.cutLinks(false, c.original.node)()
+			c.acknowledgeStates(ctx, 5*time.Second)
+		})
+	})
+}
+
+// cloneIsolatedRobot runs a copy while the original is cut off, so that the copy gets the key. The original then returns.
+func (s *site) cloneIsolatedRobot(ctx context.Context, _ *node) {
+	s.runWithClone(ctx, func(c *clone) {
+		reconnect := s.proxy.cutLinks(false, c.original.node)
+		c.startClone(ctx)
+		c.acknowledgeStates(ctx, 7*time.Second)
+		reconnect()
+		c.runBesideOriginal(ctx, func() { c.acknowledgeStates(ctx, 6*time.Second) })
+	})
+}
+
+// cloneDuringRecovery lets a copy have the key when the history is lost. Its original returns in the hold, and both run into the new history.
+func (s *site) cloneDuringRecovery(ctx context.Context, _ *node) {
+	s.runWithClone(ctx, func(c *clone) {
+		reconnect := s.proxy.cutLinks(false, c.original.node)
+		c.startClone(ctx)
+		c.acknowledgeStates(ctx, 5*time.Second)
+		s.recoverFromSurvivor(ctx)
+		reconnect()
+		c.runBesideOriginal(ctx, func() {
+			var group sync.WaitGroup
+			group.Go(func() { c.acknowledgeStates(ctx, resumeWait+20*time.Second) })
+			s.resumeSite(ctx)
+			group.Wait()
+		})
+	})
+}

@@ -1,0 +1,136 @@
+package main
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+)
+
+// findReports returns the position reports of site that may be the latest at some instant of period.
+func (v *verifier) findReports(site string, period interval) []*positions {
+	reports := v.positionsBySite[site]
+	first := sort.Search(len(reports), func(index int) bool { return reports[index].End >= period.Start })
+	end := sort.Search(len(reports), func(index int) bool { return reports[index].Start > period.End })
+	return reports[max(first-1, 0):end]
+}
+
+func (p *positions) listRobots(zone string) (names []string) {
+	for name, robotZones := range p.Zones {
+		if slices.Contains(robotZones, zone) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+func (p *positions) mayBeValid(instant timestamp) bool {
+	return instant <= p.End+parametersBySite[p.Site].positionTTL
+}
+
+// locateRobot returns where a robot's feed has put it during period.
+func (v *verifier) locateRobot(name, zone string, period interval) (isAlwaysInside, isEverInside bool) {
+	reports, insideCount := v.findReports(getSite(name), period), 0
+	for _, report := range reports {
+		if slices.Contains(report.Zones[name], zone) {
+			insideCount++
+		}
+	}
+	return insideCount > 0 && insideCount == len(reports), insideCount > 0
+}
+
+// isAlwaysLocated reports whether a robot of failingSite really was in zone throughout period.
+func (v *verifier) isAlwaysLocated(name, zone string, period interval) bool {
+	locations := v.locationsByDevice[name]
+	first := sort.Search(len(locations), func(index int) bool { return locations[index].Time > period.Start }) - 1
+	end := sort.Search(len(locations), func(index int) bool { return locations[index].Time > period.End })
+	return first >= 0 && !slices.ContainsFunc(locations[first:end], func(l *location) bool { return !slices.Contains(l.Zones, zone) })
+}
+
+// isAlwaysMoving reports whether a robot of failingSite was driving or braking throughout period.
+func (v *verifier) isAlwaysMoving(name string, period interval) bool {
+	motions, brakingTime := v.motionsByDevice[name], parametersBySite[failingSite].brakingTime
+	index := sort.Search(len(motions), func(index int) bool { return motions[index].Time > period.Start }) - 1
+	for movingUntil := period.Start; index >= 0 && index < len(motions) && motions[index].Time <= movingUntil; index++ {
+		movingUntil = motions[index].Deadline + brakingTime
+		if index+1 < len(motions) {
+			movingUntil = min(movingUntil, motions[index+1].Time+brakingTime)
+		}
+		if movingUntil > period.End {
+			return true
+		}
+	}
+	return false
+}
+
+// indexReports orders each feed's reports by SentAt, and gives each the latest TicketAt so far.
+func (v *verifier) indexReports() {
+	for source, reports := range v.reportsBySource {
+		slices.SortFunc(reports, func(a, b *report) int { return cmp.Compare(a.SentAt, b.SentAt) })
+		var ticketAt timestamp
+		for index, r := range reports {
+			ticketAt = max(ticketAt, r.TicketAt)
+			reports[index] = &report{r.SentAt, ticketAt, source}
+		}
+	}
+}
+
+// hasLapsed reports whether the ttl had passed, throughout period, since the latest ticket of any report of source, however late or often that arrived.
+func (v *verifier) hasLapsed(source string, period interval) bool {
+	reports := v.reportsBySource[source]
+	index := sort.Search(len(reports), func(index int) bool { return reports[index].SentAt > period.End }) - 1
+	return index < 0 || period.Start >= reports[index].TicketAt+parametersBySite[failingSite].positionTTL
+}
+
+// countsInZone reports whether the ledger had to count a robot in the zone of c: it was there, or its position was unknown or had lapsed.
+func (v *verifier) countsInZone(name string, c *clearance) bool {
+	if locations := v.locationsByDevice[name]; len(locations) > 0 {
+		return v.isAlwaysLocated(name, c.Zone, c.interval) || locations[0].Time < c.Start && v.hasLapsed(locations[0].Source, c.interval)
+	}
+	reports := v.findReports(c.Site, c.interval)
+	return len(reports) > 0 && !slices.ContainsFunc(reports, func(report *positions) bool {
+		robotZones, isReported := report.Zones[name]
+		return !isReported || len(robotZones) > 0 && !slices.Contains(robotZones, c.Zone)
+	})
+}
+
+// checkClearPositions compares the robot count of a clear answer with the positions, of which some must be valid.
+func (v *verifier) checkClearPositions(c *clearance) {
+	if c.Site != failingSite {
+		v.expectRule("clear_positions", slices.ContainsFunc(v.findReports(c.Site, c.interval), func(report *positions) bool {
+			return len(report.listRobots(c.Zone)) == c.Answer.Total && report.mayBeValid(c.Start)
+		}), "%+v matches no fresh report", c)
+		return
+	}
+	hasValidPosition, insideCount := false, 0
+	for name, locations := range v.locationsByDevice {
+		hasValidPosition = hasValidPosition || !v.hasLapsed(locations[0].Source, c.interval)
+		// A robot that is enrolled later has no position until its first report.
+		isReported := name != lateRobot || len(locations) > 1 && locations[1].Time < c.Start
+		insideCount += countIf(isReported && v.isAlwaysLocated(name, c.Zone, c.interval))
+	}
+	v.expectRule("positions_lapse", hasValidPosition, "%+v", c)
+	v.expectRule("latest_position", c.Answer.Total >= insideCount, "%d robots are in the zone: %+v", insideCount, c)
+}
+
+// checkListedPosition expects that a valid position has every zone in which its robot is, also just after an old report.
+func (v *verifier) checkListedPosition(p *listedPosition) {
+	if v.mayBeLost(p.interval) {
+		return
+	}
+	v.expectRule("latest_position", !slices.ContainsFunc(siteZones, func(zone string) bool {
+		return v.isAlwaysLocated(p.Device, zone, p.interval) && !slices.Contains(p.Zones, zone)
+	}), "%+v", p)
+}
+
+// mayBeImmobilized reports whether a statement about a robot may have held in period. Each confirmed one replaces the earlier ones.
+func (v *verifier) mayBeImmobilized(name string, period interval) bool {
+	for _, statement := range slices.Backward(v.immobilizations[name]) {
+		if statement.Duration > 0 && period.overlaps(interval{statement.Start, statement.End + statement.Duration}) {
+			return true
+		}
+		if statement.IsConfirmed && statement.End < period.Start {
+			break
+		}
+	}
+	return false
+}
