@@ -9,6 +9,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/kernwick/kernwick/internal/base/testtier"
 )
 
 // virtualLink is a FIFO queue with a fixed rate.
@@ -68,6 +70,7 @@ func TestBurstOnASlowUplinkIsNotCopiedToEveryGateway(t *testing.T) {
 }
 
 func TestBurstLeavesAThrottledOrPausedGateway(t *testing.T) {
+	testtier.SkipUnlessLong(t)
 	for _, bytesPerSecond := range []time.Duration{1, 50_000, 250_000, 1_000_000} {
 		t.Run(fmt.Sprint(int64(bytesPerSecond)), func(t *testing.T) {
 			runForEachPayloadSize(t, func(t *testing.T, payloadBytes int) {

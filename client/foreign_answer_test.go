@@ -11,6 +11,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/kernwick/kernwick/internal/base/testtier"
 )
 
 // respondAsProxy removes the mark that the test's server has added.
@@ -41,6 +43,7 @@ func callWithZeroArguments(ctx context.Context, method reflect.Value) (err error
 }
 
 func TestNoMethodTakesAForeignAnswerForAResultOrARejection(t *testing.T) {
+	testtier.SkipUnlessLong(t)
 	const body = `{"clear": true, "outcome": "complete", "detail": "no", "final": true, "kind": "end"}`
 	for method := range reflect.TypeFor[*Client]().Methods() {
 		if method.Type.NumIn() < 2 || method.Type.In(1) != reflect.TypeFor[context.Context]() {

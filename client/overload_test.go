@@ -12,9 +12,11 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/hedge"
+	"github.com/kernwick/kernwick/internal/base/testtier"
 )
 
 func TestRefusedPublishesShareARetryBudgetThatAClosureDoesNotNeed(t *testing.T) {
+	testtier.SkipUnlessLong(t)
 	synctest.Test(t, func(t *testing.T) {
 		const publishCount, closureFailureCount = 1000, 6
 		var normalCount, safetyCount atomic.Int64

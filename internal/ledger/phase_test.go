@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/ledger/audit"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/zones"
@@ -157,6 +158,7 @@ func TestDelayedResumeDoesNotEndALaterHold(t *testing.T) {
 }
 
 func TestMarkerOutlivesRetentionAndReachesLaterRobots(t *testing.T) {
+	testtier.SkipUnlessLong(t)
 	c := newTestCluster(t, protocol.Limits{})
 	c.recoverWithAnEmptyDisk()
 	marker := c.findLatestMessage(markerSender, ledgertest.Robot0).GetID()

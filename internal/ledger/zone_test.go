@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/ledger/audit"
 	"github.com/kernwick/kernwick/internal/ledger/fsm"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
@@ -319,6 +320,7 @@ func TestClearPeriodsAreAuditedWithoutAWatch(t *testing.T) {
 }
 
 func TestZonesSurviveASnapshotAndAColdStart(t *testing.T) {
+	testtier.SkipUnlessLong(t)
 	c := newZoneCluster(t, newGuaranteedClass(2*time.Second))
 	for i := range 100 {
 		c.mustCall(newRelease("door", c.closeZone("door", fmt.Sprint("closed ", i)), "open"))

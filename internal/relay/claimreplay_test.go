@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/receipt"
@@ -47,6 +48,7 @@ func (f *fixture) confirmOnDevices(deviceCount memberset.Index, messageCount uin
 }
 
 func TestReplayIsBoundedPerTickAndReachesEveryClaim(t *testing.T) {
+	testtier.SkipUnlessLong(t)
 	const deviceCount, messageCount, tickCount, maxClaimsPerTick = 100, 2000, 8 * ticksPerReplay, 2 * replayBudget
 	for name, injectFault := range map[string]func(f *fixture, tick int){
 		"no fault":                 func(*fixture, int) {},

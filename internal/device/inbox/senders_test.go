@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/storage/store"
@@ -51,6 +52,7 @@ func TestAttachAndItsClaimsAreBoundedWithManySenders(t *testing.T) {
 }
 
 func TestCommitsStoreOnlyTheChangedSenders(t *testing.T) {
+	testtier.SkipUnlessLong(t)
 	const commitCount = 200
 	f, expected := openInboxWithSenders(t, 1000)
 	random, writtenBytes, fullBytes := storetest.NewRandom(1), 0, f.inbox.commits.checkpoints.lastBytes

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/storage/store"
 	"github.com/kernwick/kernwick/internal/storage/store/storetest"
 )
@@ -37,6 +38,7 @@ func TestCopierWaitsForASilentVoterThatHasNotFailed(t *testing.T) {
 }
 
 func TestRepeatedQueriesDoNotFillASlowLink(t *testing.T) {
+	testtier.SkipUnlessLong(t)
 	const eventCount, pageDuration = 60000, time.Second
 	source := startVoter(t)
 	for number := range uint64(eventCount) {

@@ -9,6 +9,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
@@ -288,6 +289,7 @@ func describeFeedContent(source *feed.Feed) string {
 }
 
 func TestArchivingChangesNoAnswer(t *testing.T) {
+	testtier.SkipUnlessLong(t)
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		model := &archiveModel{archiving: newMultiSiteFixture(t, 3), plain: newMultiSiteFixture(t, 3)}

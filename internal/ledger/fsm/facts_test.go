@@ -8,6 +8,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/zones"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
@@ -186,6 +187,7 @@ func TestConfirmationsEqualTheUnionOfFactsInAnyOrder(t *testing.T) {
 }
 
 func TestSummariesFindExactlyTheOpenMessagesAcrossPurges(t *testing.T) {
+	testtier.SkipUnlessLong(t)
 	rapid.Check(t, func(t *rapid.T) {
 		f := newFixture(t)
 		for range 8 {

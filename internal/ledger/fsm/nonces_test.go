@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
@@ -32,6 +33,7 @@ func (f *fixture) restoreFromSnapshot() {
 }
 
 func TestDelayedCopyOfAnEvictedCallIsRefused(t *testing.T) {
+	testtier.SkipUnlessLong(t)
 	rejected := ledgertest.NewPublish("class=robot", func(p *protocol.Publish) { p.Subject, p.IfLatest = "z0", protocol.IfLatestNone })
 	for name, test := range map[string]struct{ original, delayed, filler protocol.Operation }{
 		"command":          {&protocol.Immobilize{Name: "s00-robot-0", Reason: "battery removed", Duration: time.Hour}, nil, &protocol.SetLabels{Name: "unknown"}},

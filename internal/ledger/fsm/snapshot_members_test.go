@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
@@ -54,6 +55,7 @@ func drawStartEntry(random *rand.Rand, model *fixture) *Command {
 
 // The comparison is of the states in memory, since two snapshots would be equal if both lacked a field.
 func TestSnapshotKeepsEveryFieldOfPositionsAndBindings(t *testing.T) {
+	testtier.SkipUnlessLong(t)
 	for seed := range uint64(40) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		replayed, _ := newLapsingFixture(t)

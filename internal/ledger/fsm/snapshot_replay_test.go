@@ -7,6 +7,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
@@ -69,6 +70,7 @@ func drawMemberAndZoneStep(t *rapid.T, model *fixture) func(*fixture) {
 }
 
 func TestReplayAndSnapshotAgreeAfterEveryEntry(t *testing.T) {
+	testtier.SkipUnlessLong(t)
 	rapid.Check(t, func(t *rapid.T) {
 		replayed, restored := newMultiSiteFixture(t, 2), newMultiSiteFixture(t, 2)
 		for range 40 {

@@ -7,6 +7,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
@@ -61,6 +62,7 @@ func (f *fixture) describeAllMessages() (descriptions []protocol.Response) {
 }
 
 func TestRestoredSnapshotBehavesLikeTheOriginal(t *testing.T) {
+	testtier.SkipUnlessLong(t)
 	rapid.Check(t, func(t *rapid.T) {
 		// restored starts as a follower that lags behind original, or that has another history.
 		original, restored := newSizedFixture(t, 3, len(ledgertest.AllRobots)), newSizedFixture(t, 3, len(ledgertest.AllRobots))

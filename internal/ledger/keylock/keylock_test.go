@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 )
 
@@ -142,6 +143,7 @@ func searchFalseClearance(rules modelRules) (violation string, stateCount int) {
 }
 
 func TestClearZoneImpliesThatEachMachineHasTheClosureOrNoLease(t *testing.T) {
+	testtier.SkipUnlessLong(t)
 	t.Parallel()
 	violation, stateCount := searchFalseClearance(modelRules{machineCount: 2})
 	if violation != "" {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/ledger/charter"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
@@ -148,6 +149,7 @@ func listFeedMessages() (want []byte, feedMessages [][]byte) {
 }
 
 func TestMutatedMessagesOfAuthenticatedPeersCrashNothing(t *testing.T) {
+	testtier.SkipUnlessLong(t)
 	const seedCount, roundCount = 60, 500
 	deviceMessages, relayMessages := readGoldenMessages(t)
 	want, feedMessages := listFeedMessages()

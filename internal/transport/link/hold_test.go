@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/transport/health"
 )
 
@@ -30,6 +31,7 @@ func measureTransfers(t *testing.T, robotCount int, hasClosures bool, change fun
 }
 
 func TestPatchKeepsItsRateUnderPowerSave(t *testing.T) {
+	testtier.SkipUnlessLong(t)
 	for _, interval := range []time.Duration{beaconInterval / 3, beaconInterval, 3 * beaconInterval} {
 		for _, robotCount := range []int{1, 8} {
 			for _, hasClosures := range []bool{false, true} {

@@ -5,11 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/transport/credit"
 )
 
 // The network checks the limits, and counts a late datagram against the buffer until it has been read.
 func TestLimitsHoldWhenPacketsAreLateByTheirLifetime(t *testing.T) {
+	testtier.SkipUnlessLong(t)
 	for seed := range uint64(24) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			n, gateway, receiver := newAttachedPair(t, seed, []profile{robotProfile, slowRobotProfile, scannerProfile}[seed%3])
