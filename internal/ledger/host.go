@@ -47,6 +47,9 @@ type ReplicaConfig struct {
 	Logger   *slog.Logger
 	Limits   protocol.Limits
 	Host     Host
+	// ChecksInvariants makes the replica panic at the first command after which its state is inconsistent. It is for tests
+	// and the simulator: each check visits every member and closed zone. See journal/decisions/ledger-packages.md.
+	ChecksInvariants bool
 	// GetPayloadHoldings says which of the retained payloads are durable. Nil means all.
 	GetPayloadHoldings func() consensus.Holdings
 }

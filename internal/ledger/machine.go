@@ -18,8 +18,6 @@ import (
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
-func (m machine) ApplyElection() { m.state.ApplyElection() }
-
 // machine connects a Replica to its consensus group (consensus.StateMachine) and to its state (observer).
 type machine struct{ *Replica }
 
@@ -33,7 +31,7 @@ func (m machine) Apply(now monotonic.Time, index uint64, data []byte) {
 	} else {
 		m.clock.ObserveStamp(now, &m.state.Stamp, &applied.Stamp)
 		m.state.SetApplyTime(now)
-		outcome = m.state.ApplyCommand(applied)
+		outcome = m.applyCommand(index, applied)
 		if request := applied.Request; outcome.Err != nil && request != nil && request.AsPublish() != nil {
 			m.rejected.recordOutcome(now, messages.ComputeKey(request), request.AsPublish(), outcome.Err)
 		}
@@ -42,6 +40,19 @@ func (m machine) Apply(now monotonic.Time, index uint64, data []byte) {
 		m.finishProposal(now, applied.Proposal, outcome)
 	}
 }
+
+func (m machine) applyCommand(index uint64, c *fsm.Command) fsm.Result {
+	if !m.config.ChecksInvariants {
+		return m.state.ApplyCommand(c)
+	}
+	outcome, violation := m.state.ApplyCheckedCommand(c)
+	if violation != nil {
+		panic(fmt.Sprintf("entry %d of the ledger of site %s violates an invariant: %v", index, m.config.Site, violation))
+	}
+	return outcome
+}
+
+func (m machine) ApplyElection() { m.state.ApplyElection() }
 
 func (m machine) ApplyResumption(now monotonic.Time, index uint64, resumption consensus.Resumption) {
 	if m.leadership == nil {

@@ -64,7 +64,7 @@ func runSimulation(t *testing.T, binaryPath, scenario string, seed int) (result 
 	run := exec.CommandContext(t.Context(), binaryPath, "lab", "sim", filepath.Join("testdata", scenario), "--seed", strconv.Itoa(seed), "--report", reportPath)
 	output, runErr := run.CombinedOutput()
 	data, err := os.ReadFile(reportPath)
-	if err != nil {
+	if err != nil || len(data) == 0 {
 		return report.Report{Failures: []string{string(output)}}
 	}
 	requireNoError(t, json.Unmarshal(data, &result))
@@ -91,7 +91,7 @@ func TestCheckerReportsPlantedDefect(t *testing.T) {
 	for _, planted := range defects {
 		t.Run(planted.name, func(t *testing.T) {
 			t.Parallel()
-			binaryPath := buildProduct(t, planted.replacements)
+			binaryPath := buildProduct(t, append(planted.replacements, withoutInvariantChecks))
 			for _, seed := range scenarioSeeds[planted.scenario] {
 				result := runSimulation(t, binaryPath, planted.scenario, seed)
 				t.Logf("seed %d: violations %v, failures %.200q", seed, result.ViolationsByRule, result.Failures)

@@ -20,6 +20,9 @@ import (
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
+// maxCheckedNodeCount is the largest fleet whose ledgers check their invariants. Larger ones measure speed.
+const maxCheckedNodeCount = 300
+
 // maxOverdueCount bounds the consecutive wake-ups of an engine whose deadline has already passed. A real node would spin.
 const maxOverdueCount = 10_000
 
@@ -119,6 +122,7 @@ func (n *node) tryStart() error {
 	engineConfig := engine.Config{
 		Credentials: &config.Credentials, Capabilities: config.Capabilities, Rosters: config.Rosters, Relays: config.Relays,
 		Limits: config.Limits, FS: n.disk, Random: rand.NewChaCha8(seed), WallTime: p.getWallTime, Logger: n.logger,
+		ChecksInvariants: len(s.nodes) <= maxCheckedNodeCount,
 	}
 	if n.configure != nil {
 		n.configure(&engineConfig)

@@ -72,7 +72,7 @@ func (r *Router) openLedger(now monotonic.Time, site string, listStoredPayloads 
 	hosted.replica, err = r.openReplica(now, ledger.ReplicaConfig{
 		Site: site, Self: config.Self.Name, Rosters: config.Directory.Rosters(), FS: ledger.SelectFiles(config.FS, site), Submit: config.Submit,
 		Random: config.Random, WallTime: config.WallTime, Logger: config.Logger, Limits: config.Limits, Host: hosted,
-		GetPayloadHoldings: hosted.holdings.getHoldings,
+		GetPayloadHoldings: hosted.holdings.getHoldings, ChecksInvariants: config.ChecksInvariants,
 	})
 	if err != nil {
 		return fmt.Errorf("open the ledger of site %s: %w", site, err)

@@ -39,6 +39,8 @@ type Config struct {
 	WallTime  func() time.Time
 	Logger    *slog.Logger
 	Limits    protocol.Limits
+	// ChecksInvariants is that of ledger.ReplicaConfig.
+	ChecksInvariants bool
 }
 
 // Router connects callers and ledgers. On a relay that is not a gateway it

@@ -50,6 +50,8 @@ type Config struct {
 	WallTime func() time.Time
 	Logger   *slog.Logger
 	Limits   limits.Ledger
+	// ChecksInvariants is that of ledger.ReplicaConfig.
+	ChecksInvariants bool
 	// RelayProvider is required unless the node is a leaf.
 	RelayProvider RelayProvider
 	// FindDecoder returns the decoder of a content type, or nil. It may itself be nil.

@@ -1,0 +1,46 @@
+package fsm
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
+	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
+	"github.com/kernwick/kernwick/internal/model/memberset"
+)
+
+func TestCheckedCommandReportsACorruptState(t *testing.T) {
+	robot := memberset.Of(ledgertest.Robot0)
+	for expectedText, corrupt := range map[string]func(*fixture, *messages.Entry){
+		"is below its previous value": func(f *fixture, _ *messages.Entry) { f.History.VoidNumber = f.LastNumber + 1 },
+		"has the wait of a hold":      func(f *fixture, _ *messages.Entry) { f.Phase.Hold.NeedsWait = true },
+		"and its position has":        func(f *fixture, _ *messages.Entry) { f.Members.States[ledgertest.Robot0].Zones = nil },
+		"the index of zone z1":        func(f *fixture, _ *messages.Entry) { f.Members.ByZone["z1"] = robot },
+		"whose latest start is":       func(f *fixture, _ *messages.Entry) { f.Members.States[ledgertest.Robot0].Lock.Start++ },
+		"the totals are":              func(f *fixture, _ *messages.Entry) { f.Recent.Weight++ },
+		"its sender does not list it": func(f *fixture, _ *messages.Entry) { f.Senders[ledgertest.TestSender].Entries = nil },
+		"the feed's hold of leases":   func(f *fixture, _ *messages.Entry) { f.SetSiteHold(true) },
+		"the feed gives a lease to":   func(f *fixture, _ *messages.Entry) { f.Members.States[ledgertest.Robot0].Lock.Start-- },
+		"it was complete, and is now": func(_ *fixture, e *messages.Entry) {
+			e.Progress.Receipts = &messages.Receipts{Awaited: messages.LevelSets{robot, robot}}
+		},
+		"are not nested in the targets": func(_ *fixture, e *messages.Entry) {
+			e.Progress.Receipts = &messages.Receipts{Awaited: messages.LevelSets{protocol.LevelDelivered: robot}}
+		},
+		"is confirmed by": func(f *fixture, _ *messages.Entry) {
+			f.Senders[ledgertest.TestSender].Closures[0].Confirmed[protocol.LevelDelivered] = memberset.Of(ledgertest.Scanner)
+		},
+	} {
+		t.Run(expectedText, func(t *testing.T) {
+			f, query := newClearFixture(t)
+			if _, violation := f.ApplyCheckedCommand(&Command{Stamp: f.Stamp}); violation != nil {
+				t.Fatalf("the intact state has the violation %v", violation)
+			}
+			corrupt(f, f.mustFind(query.ID))
+			if _, violation := f.ApplyCheckedCommand(&Command{Stamp: f.Stamp}); violation == nil || !strings.Contains(violation.Error(), expectedText) {
+				t.Errorf("the violation is %v, expected one with %q", violation, expectedText)
+			}
+		})
+	}
+}
