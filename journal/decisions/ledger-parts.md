@@ -1,5 +1,7 @@
 # A table of operations, and the parts of the ledger's state
 
+Superseded by [the ledger's packages](ledger-packages.md): the parts are now packages, and two switches dispatch the operations.
+
 **Operations.** A request was a struct of 28 pointers, of which one was set, and eight switches chose among them. An operation is now a type with a `submit` method, and a
 mutation also has `validate` and `apply`. One table gives each its CBOR key, so stored logs and the nonces of released gateways are unchanged. A table of function
 values was the alternative; with interfaces the compiler reports a missing `submit`. Decoding reads a request's bytes three times instead of once, which was not timed by itself.

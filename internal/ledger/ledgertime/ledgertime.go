@@ -19,7 +19,7 @@ type (
 	Upper int64
 )
 
-// Stamp is the leader's view at the instant at which it proposed a command. clock.go explains the two times.
+// Stamp is the leader's view at the instant at which it proposed a command.
 type Stamp struct {
 	_ struct{} `cbor:",toarray"`
 	// ClockID is random for each period of leadership.

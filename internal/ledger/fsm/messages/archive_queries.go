@@ -88,7 +88,7 @@ func (l receiptRuns) hasPending(serials serialRange, members memberset.Set) bool
 	return slices.ContainsFunc(l[start:end], func(run receiptRun) bool { return run.Receipts.GetPending().Intersects(members) })
 }
 
-// findBlockers is state.findBlockers among the archived messages. It consumes members.
+// findBlockers is Store.findBlockers among the archived messages. It consumes members.
 func (a *archive) findBlockers(origin *Sender, e *Entry, target *core.Site, members memberset.Set, blockers blockerTable) {
 	pageCount := 0
 	for i := 0; i < len(origin.Spans) && origin.Spans[i].First < e.Header.Sequence && pageCount < MaxBlockerPageCount && !members.IsEmpty(); i++ {
