@@ -14,14 +14,14 @@ type observer interface {
 	messages.Observer
 }
 
-// State is the deterministic state machine. Only ApplyCommand, ApplyResumption and ApplyCharter change what a snapshot holds.
+// State is the deterministic state machine. Only ApplyCommand, ApplyElection, ApplyResumption and ApplyCharter change what a snapshot holds.
 //
 // Each part has its own fields, and embeds the parts that it may use:
 //
-//	state -> ZoneRegistry -> Store -> RecentMessages -> SiteTable -> StateCore
+//	State -> ZoneRegistry -> Store -> RecentMessages -> SiteTable -> StateCore
 //	                      -> MemberRegistry -----------------> SiteTable
 //
-// The methods of state itself change several parts.
+// The methods of State itself change several parts.
 type State struct {
 	*zones.ZoneRegistry
 	Nonces nonceTable
