@@ -6,6 +6,7 @@ import (
 
 // After the clocks of all voters have stood still, the devices' clocks reveal that only with their next reports.
 // A clear answer that rests on a deadline therefore waits for a leaf's proof that there was no such pause, or else for those reports.
+
 // LeafPingCount leaves are pinged for a request, and again after each LeafPingInterval.
 const LeafPingCount = 3
 
