@@ -93,7 +93,7 @@ func (n *testNode) startReplica() {
 	n.replica, err = OpenReplica(n.getTime(), ReplicaConfig{
 		Site: "s00", Self: n.name, Rosters: c.rosters, FS: n.getFiles(), Random: c.random, Limits: c.limits, Host: n,
 		WallTime: func() time.Time { return time.Unix(1_800_000_000, int64(c.now)).Add(n.wallOffset) },
-		Submit:   n.submitJob,
+		Submit:   n.submitJob, ChecksInvariants: true,
 	})
 	if err != nil {
 		c.t.Fatal(err)

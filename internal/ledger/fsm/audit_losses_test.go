@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/ledger/audit"
+	"github.com/kernwick/kernwick/internal/ledger/keylock"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
@@ -42,7 +43,7 @@ func TestFilterThatOmitsTheMarkerOfALossGetsAGap(t *testing.T) {
 
 func TestWithdrawnEnrollmentKeepsItsNameInTheAuditLog(t *testing.T) {
 	f, _ := newLapsingFixture(t)
-	f.Members.States[ledgertest.Robot0].Lock.Latest = 0
+	f.Members.States[ledgertest.Robot0].Lock = keylock.Lock{}
 	event := f.submitRequest(&protocol.Request{Operation: &protocol.Remove{Name: "s00-robot-0", IsWithdrawal: true}}).Event
 	if event == nil || event.Members.Len() != 1 || event.Detail != "enrollment of s00-robot-0 withdrawn" {
 		t.Errorf("the event is %+v, expected the member's index and name", event)

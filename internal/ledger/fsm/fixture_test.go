@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"testing"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/ledger/audit"
@@ -120,7 +121,14 @@ func (f *fixture) stampAndApply(c *Command) Result {
 	if err != nil {
 		f.t.Fatalf("decode command: %v", err)
 	}
-	return f.ApplyCommand(decoded)
+	if _, isBenchmark := f.t.(*testing.B); isBenchmark {
+		return f.ApplyCommand(decoded)
+	}
+	outcome, violation := f.ApplyCheckedCommand(decoded)
+	if violation != nil {
+		f.t.Fatalf("invariant: %v", violation)
+	}
+	return outcome
 }
 
 // submitRequest gives a new ticket to a request that needs one and has none.

@@ -22,7 +22,7 @@ func TestImportedMessageThatLackedASiteNeverCompletes(t *testing.T) {
 		ledgertest.ExpectEqual(t, "error", nil, imported.AddRecord(record))
 	}
 	ledgertest.ExpectEqual(t, "error", nil, imported.FinishState())
-	imported.Scalars, imported.Members = f.Scalars, f.Members
+	imported.Scalars, imported.Members, imported.Own.Feed.Base.Leases = f.Scalars, f.Members, f.Own.Feed.Base.Leases
 	f.State = imported.State
 	f.confirmInEverySite(later)
 	ledgertest.ExpectEqual(t, "outcomes", []protocol.Outcome{protocol.OutcomeFailed, protocol.OutcomeComplete}, []protocol.Outcome{f.mustGetStatus(lacking).Outcome, f.mustGetStatus(later).Outcome})

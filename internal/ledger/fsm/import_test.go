@@ -58,7 +58,7 @@ func (f *fixture) reloadExport(cacheBytes uint64) {
 	}
 	pageLength := f.PageLength
 	f.Scalars, f.Members, f.Zones, f.Nonces = previous.Scalars, previous.Members, previous.Zones, previous.Nonces
-	f.PageLength, f.Commits = pageLength, previous.Commits
+	f.PageLength, f.Commits, f.Own.Feed.Base.Leases = pageLength, previous.Commits, previous.Own.Feed.Base.Leases
 	for name, origin := range previous.Senders {
 		for _, tracked := range origin.Closures {
 			current := f.Senders[name]

@@ -8,6 +8,7 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
+	"github.com/kernwick/kernwick/internal/model/memberset"
 )
 
 // ApplyCheckedCommand is ApplyCommand, and also returns the first invariant that is violated afterwards.
@@ -44,10 +45,11 @@ func (s *State) checkInvariants(before *core.Scalars) error {
 
 // evaluateClosedZones takes every wait on the replica's clock as ended, so that only a change of the state changes a result.
 func (s *State) evaluateClosedZones(upper ledgertime.Upper) (clearances []*protocol.Clearance) {
+	isHeard := func(memberset.Index) bool { return true }
 	for i := range s.Zones.Zones {
 		if z := &s.Zones.Zones[i]; z.IsClosed() {
 			for _, level := range []protocol.Level{protocol.LevelDelivered, protocol.LevelApplied} {
-				clearance, _ := s.ReadZoneClearance(z.Name, level, monotonic.Never-1, upper)
+				clearance, _ := s.ReadZoneClearance(z.Name, level, monotonic.Never-1, upper, isHeard)
 				clearances = append(clearances, clearance)
 			}
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
+	"github.com/kernwick/kernwick/internal/ledger/permit"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 )
@@ -13,15 +14,16 @@ import (
 func TestCheckedCommandReportsACorruptState(t *testing.T) {
 	robot := memberset.Of(ledgertest.Robot0)
 	for expectedText, corrupt := range map[string]func(*fixture, *messages.Entry){
-		"is below its previous value": func(f *fixture, _ *messages.Entry) { f.History.VoidNumber = f.LastNumber + 1 },
-		"has the wait of a hold":      func(f *fixture, _ *messages.Entry) { f.Phase.Hold.NeedsWait = true },
-		"and its position has":        func(f *fixture, _ *messages.Entry) { f.Members.States[ledgertest.Robot0].Zones = nil },
-		"the index of zone z1":        func(f *fixture, _ *messages.Entry) { f.Members.ByZone["z1"] = robot },
-		"whose latest start is":       func(f *fixture, _ *messages.Entry) { f.Members.States[ledgertest.Robot0].Lock.Start++ },
-		"the totals are":              func(f *fixture, _ *messages.Entry) { f.Recent.Weight++ },
-		"its sender does not list it": func(f *fixture, _ *messages.Entry) { f.Senders[ledgertest.TestSender].Entries = nil },
-		"the feed's hold of leases":   func(f *fixture, _ *messages.Entry) { f.SetSiteHold(true) },
-		"the feed gives a lease to":   func(f *fixture, _ *messages.Entry) { f.Members.States[ledgertest.Robot0].Lock.Start-- },
+		"is below its previous value":  func(f *fixture, _ *messages.Entry) { f.History.VoidNumber = f.LastNumber + 1 },
+		"has the wait of a hold":       func(f *fixture, _ *messages.Entry) { f.Phase.Hold.NeedsWait = true },
+		"and its position has":         func(f *fixture, _ *messages.Entry) { f.Members.States[ledgertest.Robot0].Zones = nil },
+		"the index of zone z1":         func(f *fixture, _ *messages.Entry) { f.Members.ByZone["z1"] = robot },
+		"whose latest start is":        func(f *fixture, _ *messages.Entry) { f.Members.States[ledgertest.Robot0].Lock.Start++ },
+		"the totals are":               func(f *fixture, _ *messages.Entry) { f.Recent.Weight++ },
+		"its sender does not list it":  func(f *fixture, _ *messages.Entry) { f.Senders[ledgertest.TestSender].Entries = nil },
+		"the feed's hold of leases":    func(f *fixture, _ *messages.Entry) { f.SetSiteHold(true) },
+		"the feed gives a lease to":    func(f *fixture, _ *messages.Entry) { f.Members.States[ledgertest.Robot0].Lock.Start-- },
+		"contradicts the feed's terms": func(f *fixture, _ *messages.Entry) { f.Members.States[ledgertest.Robot0].Permit = permit.Permit{} },
 		"it was complete, and is now": func(_ *fixture, e *messages.Entry) {
 			e.Progress.Receipts = &messages.Receipts{Awaited: messages.LevelSets{robot, robot}}
 		},

@@ -29,7 +29,7 @@ func (s *RecentMessages) CheckMessageInvariants() error {
 	if len(newest) == len(s.Entries) && (payloadBytes != s.Recent.payloadBytes || weight != s.Recent.Weight) {
 		return fmt.Errorf("the totals are %d bytes and the weight %d, expected %d and %d", s.Recent.payloadBytes, s.Recent.Weight, payloadBytes, weight)
 	}
-	for _, origin := range s.listSenders() {
+	for _, origin := range s.Senders {
 		for _, tracked := range origin.Closures {
 			e, confirmed := tracked.Entry, tracked.Confirmed
 			if e.Progress.IsExpired() || e.Progress.isSuperseded || e.Progress.Location != InMemory {

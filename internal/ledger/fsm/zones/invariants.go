@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/kernwick/kernwick/internal/ledger/keylock"
+	"github.com/kernwick/kernwick/internal/ledger/permit"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/memberset"
@@ -36,11 +37,16 @@ func (s *ZoneRegistry) CheckZoneInvariants() error {
 }
 
 func (s *ZoneRegistry) checkRobot(index memberset.Index) error {
-	lock, robot := s.Members.States[index].Lock, s.Zones.GetRobot(index)
+	member := &s.Members.States[index]
+	lock, robot := member.Lock, s.Zones.GetRobot(index)
 	delivered, applied := robot.Confirmed[protocol.LevelDelivered], robot.Confirmed[protocol.LevelApplied]
-	switch leased := s.Own.Feed.Base.Leases.GetTerms(index).Holder; {
-	case leased != lock.GetHolder():
-		return fmt.Errorf("the feed gives a lease to start %d, and start %d holds the key", leased, lock.GetHolder())
+	switch terms := s.Own.Feed.Base.Leases.GetTerms(index); {
+	case terms.Holder != lock.GetHolder():
+		return fmt.Errorf("the feed gives a lease to start %d, and start %d holds the key", terms.Holder, lock.GetHolder())
+	case (member.Permit.State == permit.Issued) != (terms.Holder != 0 && terms.Blocks == 0):
+		return fmt.Errorf("the permit %+v contradicts the feed's terms %+v", member.Permit, terms)
+	case member.IsSuspended && lock.GetHolder() == 0:
+		return fmt.Errorf("it is suspended, and its lock %+v has no holder", lock)
 	case s.Own.GetRoster().Duplicates.Contains(index) != (lock.State == keylock.Duplicate):
 		return fmt.Errorf("the duplicates of the roster contradict the lock %+v", lock)
 	case delivered != 0 && (lock.GetHolder() == 0 || delivered < robot.FirstSequence):
