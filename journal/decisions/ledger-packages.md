@@ -50,6 +50,8 @@ It reads no page, so it omits archived messages, and it examines the 32 newest r
 
 The simulator enables it in fleets of up to 300 nodes. On a shared machine it took about 8% of the CPU samples of one test of random runs,
 and 40 short runs took 87 s of user time instead of 61 s; their logs were identical. 240 further random runs violated no invariant.
+It then found one omission, in seed 755: after a hold, the confirmation of a state from before a closure made a robot's stop guarantee count
+again without an invalidation. The zone could become clear up to one heartbeat late, never early.
 `lab/mutation` plants two defects that it must report, and switches it off for the defects that the black-box checker must find.
 
 ## What remains
@@ -68,3 +70,4 @@ and 40 short runs took 87 s of user time instead of 61 s; their logs were identi
 - The test that classifies each stored field for the export compares names without regard to case, and its part on messages is in `fsm/messages`.
 - A planted defect in `fsm` runs its test in all of the ledger's packages.
 - An empty report of a crashed simulation in `lab/mutation` counts as a crash, as a missing one did. It used to fail the JSON parser.
+- Three tests in `fsm` built states that no command can produce: a lock without its lease terms, and a holder without a start. They now set those fields too.

@@ -144,7 +144,8 @@ func (s *ZoneRegistry) ConfirmZones(fact *receipt.Fact) {
 	}
 }
 
-// confirmState changes clearanceVersion only if a closed zone was waiting for one of members.
+// confirmState invalidates the clearances only if a closed zone was waiting for one of members, or a refusal or the
+// suspension of a guarantee ends.
 func (s *ZoneRegistry) confirmState(members memberset.Set, level protocol.Level, sequence uint64) {
 	var lastClosure uint64
 	for i := range s.Zones.Zones {
@@ -154,7 +155,7 @@ func (s *ZoneRegistry) confirmState(members memberset.Set, level protocol.Level,
 	}
 	for index := range members.All() {
 		robot := s.Zones.editRobot(index)
-		if robot.Confirmed[level] < lastClosure {
+		if robot.Confirmed[level] < lastClosure || robot.IsGuaranteeSuspended {
 			s.InvalidateClearances()
 		}
 		if robot.RefusedSequence != 0 && robot.RefusedSequence <= sequence {
