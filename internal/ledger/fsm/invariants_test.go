@@ -3,12 +3,17 @@ package fsm
 import (
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
 	"github.com/kernwick/kernwick/internal/ledger/permit"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/receipt"
+	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
 func TestCheckedCommandReportsACorruptState(t *testing.T) {
@@ -45,4 +50,23 @@ func TestCheckedCommandReportsACorruptState(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The state that the robot confirms precedes the closure, so only the end of the suspension changes the clearance.
+func TestEndOfASuspendedGuaranteeInvalidatesTheClearances(t *testing.T) {
+	f := newFixture(t)
+	guarantee := &roster.StopGuarantee{MaxStaleness: 2 * time.Second, BrakingTime: time.Second}
+	settings := ledgertest.NewZoneSettings(roster.ClassSettings{ZoneState: true, StopGuarantee: guarantee})
+	f.mustSubmit(&protocol.Request{Operation: &protocol.SetSettings{Settings: settings}})
+	f.RegisterGuarantee(ledgertest.Robot0)
+	f.advanceTime(core.WitnessTimeout)
+	openState := f.FindNumberedEntry(f.Zones.State.Messages[0].Number).GetID()
+	f.Zones.Robots[ledgertest.Robot0].IsGuaranteeSuspended = true
+	closure := &protocol.Request{Operation: &protocol.CloseZone{Zone: "z0", Holder: "door"}}
+	ledgertest.ExpectEqual(t, "error", nil, f.stampAndApply(&Command{Request: closure, Capacity: f.ComputeCapacity(&f.limits, message.Safety)}).Err)
+
+	version := f.GetClearanceVersion()
+	f.mergeFacts("s00", ledgertest.NewFact(openState, receipt.Delivered, 1, ledgertest.Robot0))
+	ledgertest.ExpectEqual(t, "stopped robots", 1, len(f.evaluateClosedZones(f.Stamp.Upper)[0].Stopped))
+	ledgertest.ExpectEqual(t, "invalidated", true, f.GetClearanceVersion() != version)
 }
