@@ -87,6 +87,10 @@ func (r *Replica) queueFact(now monotonic.Time, target *core.Site, fact receipt.
 	for _, later := range r.state.SplitAtReplacements(target, &fact) {
 		r.queueFact(now, target, later, isUrgent)
 	}
+	// Relays repeat an Applied fact for each device and sender. Splitting those that change nothing stalled the leader for 30 ms.
+	if queue == &r.leadership.appliedFacts.factQueue && !r.state.IsChangedByFact(target, &fact) {
+		return
+	}
 	queue.getBatch(now, target).AddFact(&fact)
 	queue.byteCount += factBytes + len(fact.Detail) + 8*len(fact.Members) + incarnationBytes*len(fact.Incarnations)
 }

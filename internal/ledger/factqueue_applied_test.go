@@ -33,3 +33,14 @@ func TestAppliedFactsAreMergedUnlessACallerWaitsForThem(t *testing.T) {
 	reportApplied(ledgertest.Robot3)
 	ledgertest.ExpectEqual(t, "applied during a watch", 4, countApplied())
 }
+
+func TestRepeatedAppliedFactIsNotQueued(t *testing.T) {
+	c := newTestCluster(t, protocol.Limits{})
+	id, leader := c.mustCall(&protocol.Request{Operation: ledgertest.NewPublish("site=s00,class=robot")}).Status.ID, c.waitForLeader()
+	for _, isRepeated := range []bool{false, true} {
+		leader.replica.MergeFacts(leader.getTime(), "s00", []receipt.Fact{ledgertest.NewFact(id, receipt.Applied, 1, ledgertest.Robot0)}, false)
+		ledgertest.ExpectEqual(t, "the queue is empty", isRepeated, leader.replica.leadership.appliedFacts.isEmpty())
+		leader.deadline = 0
+		c.runFor(2 * appliedFactSpacing)
+	}
+}

@@ -67,6 +67,18 @@ func (s *State) ReduceFacts(target *core.Site, facts []receipt.Fact) []receipt.F
 	return SplitOverlaps(changing)
 }
 
+// IsChangedByFact is false only if ReduceFacts would omit fact. It stops at the first message that fact may change.
+func (s *State) IsChangedByFact(target *core.Site, fact *receipt.Fact) bool {
+	_, siteStream := s.FindStream(target, fact)
+	if siteStream == nil {
+		return false
+	}
+	for range siteStream.FindOpen(messages.FactKinds[fact.Outcome], messages.GetFirstSerial(fact), fact.End(), &fact.Members) {
+		return true
+	}
+	return !s.narrowFact(target, fact).Members.IsEmpty()
+}
+
 // narrowFact returns the smallest fact that changes the current state as fact does. Its Members is empty if nothing changes.
 func (s *State) narrowFact(target *core.Site, fact *receipt.Fact) receipt.Fact {
 	narrowed := receipt.Fact{Claim: fact.Claim}

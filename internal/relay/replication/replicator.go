@@ -5,6 +5,7 @@
 package replication
 
 import (
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -61,14 +62,14 @@ type Replicator struct {
 	// queuedStoreRequests wait for the next write of the summaries, and writingStoreRequests for the running one.
 	queuedStoreRequests, writingStoreRequests []storeRequest
 
-	needsUpstreams           bool
-	overlayGeneration        uint64
-	replayTimer, reportTimer monotonic.PeriodicTimer
+	needsUpstreams    bool
+	overlayGeneration uint64
+	reportTimer       monotonic.PeriodicTimer
 	// summaryWriteDeadline is when the running write of Config.SummaryFiles counts as failed.
-	summaryWriteDeadline monotonic.Time
-	nextDigestAt         monotonic.Time
-	receiptFrameCount    uint64
-	scratch              []byte
+	summaryWriteDeadline       monotonic.Time
+	nextDigestAt, nextReplayAt monotonic.Time
+	receiptFrameCount          uint64
+	scratch                    []byte
 	// claimant is the set of one member in ReportClaim.
 	claimant memberset.Set
 }
@@ -120,10 +121,16 @@ func (p *peer) handlePull(request wire.Pull) error {
 func New(now monotonic.Time, config Config) *Replicator {
 	replicator := &Replicator{
 		config: config, byLink: map[*link.Link]*peer{}, subscribers: map[wire.FeedKey][]*subscription{},
-		watermarkReports: map[wire.FeedKey]watermarkReport{},
+		watermarkReports: map[wire.FeedKey]watermarkReport{}, nextReplayAt: now.Add(computeReplayPhase(config.Self.Index)),
 	}
 	replicator.AcquireServer(now, config.Self.Site)
 	return replicator
+}
+
+// computeReplayPhase spreads consecutive indexes evenly over replayInterval. Relays that start
+// together would otherwise send all their claims to the leader at the same time.
+func computeReplayPhase(index memberset.Index) time.Duration {
+	return replayInterval * time.Duration(bits.Reverse8(uint8(index))) >> 8
 }
 
 // ReceiptFrameCount returns the number of Facts messages received.
@@ -271,7 +278,8 @@ func (r *Replicator) Tick(now monotonic.Time) {
 	if now >= r.nextDigestAt {
 		r.sendDigests(now)
 	}
-	if r.replayTimer.IsDue(now, replayInterval) {
+	if now >= r.nextReplayAt {
+		r.nextReplayAt = now.Add(replayInterval)
 		for _, view := range r.views {
 			view.server.ReplayClaims(now, "")
 		}
