@@ -70,14 +70,48 @@ func (r *Roster) ListVoterNames(rosters []*Roster) []string {
 	return names
 }
 
-// ListRelays returns the relays of site weighted by rate, then up to three
+// minServingGatewayCount is the number of a site's gateways that serve devices before any voter is spared that work.
+// With 3, the closure p99 beside a patch to every robot is 20% higher (journal/decisions/closure-stages.md).
+const minServingGatewayCount = 5
+
+// listDedicatedVoters returns the voters that serve devices only while no other relay of the site does. They are the first by
+// name, which elections prefer. The other gateways keep at least half of the total rate.
+//
+// Each closure waits twice for the leader and its quorum, and once for every gateway that serves one of its robots.
+// Sparing the voters shortens their queues and lowers the number of those gateways.
+func (r *Roster) listDedicatedVoters() (dedicated []*Member) {
+	gateways := r.listMembers(identity.Gateway)
+	var totalRate, dedicatedRate uint64
+	for _, gateway := range gateways {
+		totalRate += gateway.BytesPerSecond
+	}
+	for _, name := range slices.Sorted(slices.Values(r.ListVoterNames([]*Roster{r}))) {
+		index, isLive := r.Find(name)
+		if !isLive {
+			continue
+		}
+		dedicatedRate += r.Members[index].BytesPerSecond
+		if len(gateways)-len(dedicated) <= minServingGatewayCount || dedicatedRate > totalRate/2 {
+			break
+		}
+		dedicated = append(dedicated, &r.Members[index])
+	}
+	return dedicated
+}
+
+// ListRelays returns the relays of site weighted by rate, or with weight 1 for a dedicated voter, then up to three
 // gateways of other sites with weight 0. Those come from the sites that follow
 // site in name order, one from each in turn, so that fallback load is spread.
 func ListRelays(site string, rosters []*Roster) []wire.RelayAddress {
 	var relays []wire.RelayAddress
 	if own := FindSite(site, rosters); own != nil {
+		dedicated := own.listDedicatedVoters()
 		for _, member := range own.listMembers(identity.Relay) {
-			relays = append(relays, wire.RelayAddress{Name: member.Name, Address: member.Address, Weight: max(member.BytesPerSecond, 1)})
+			weight := max(member.BytesPerSecond, 1)
+			if slices.Contains(dedicated, member) {
+				weight = 1
+			}
+			relays = append(relays, wire.RelayAddress{Name: member.Name, Address: member.Address, Weight: weight})
 		}
 	}
 	return append(relays, ListFallbacks(site, rosters)...)

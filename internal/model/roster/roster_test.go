@@ -55,6 +55,27 @@ func TestListRelaysAddsGatewaysOfTheFollowingSites(t *testing.T) {
 	}
 }
 
+func TestVotersOfALargeSiteHaveTheLeastWeight(t *testing.T) {
+	for name, test := range map[string]struct{ rates, expectedWeights []uint64 }{
+		"five gateways": {[]uint64{9, 9, 9, 9, 9}, []uint64{9, 9, 9, 9, 9}},
+		"eight":         {[]uint64{9, 9, 9, 9, 9, 9, 9, 9}, []uint64{1, 1, 1, 9, 9, 9, 9, 9}},
+		"eleven":        {[]uint64{9, 9, 9, 9, 9, 9, 9, 9, 9, 9, 9}, []uint64{1, 1, 1, 1, 1, 9, 9, 9, 9, 9, 9}},
+		"fast voters":   {[]uint64{90, 90, 90, 9, 9, 9, 9, 9}, []uint64{1, 90, 90, 9, 9, 9, 9, 9}},
+	} {
+		site := &Roster{Site: "s0", Voters: []Voter{{"s0", 4}, {"s0", 3}, {"s0", 2}, {"s0", 1}, {"s0", 0}}}
+		for index, rate := range test.rates {
+			site.Members = append(site.Members, Member{Name: fmt.Sprintf("g%02d", index), Role: identity.Gateway, BytesPerSecond: rate})
+		}
+		var weights []uint64
+		for _, relay := range ListRelays("s0", []*Roster{site}) {
+			weights = append(weights, relay.Weight)
+		}
+		if !slices.Equal(weights, test.expectedWeights) {
+			t.Errorf("%s: weights are %v, expected %v", name, weights, test.expectedWeights)
+		}
+	}
+}
+
 func TestValidateNamesTheProblem(t *testing.T) {
 	if err := newTestRoster("s0").Validate(); err != nil {
 		t.Fatal(err)
