@@ -29,6 +29,8 @@ const (
 // device far more than the datagram that causes it (journal/decisions/wake-ups.md).
 type readCoalescer struct {
 	hasDatagram, hasBurstDatagram bool
+	// syncReadAt is the last read time that waited for a sync. The end of the sync usually causes an earlier read.
+	syncReadAt monotonic.Time
 	// enabledAt follows the start-up period, in which a small window makes each late acknowledgement costly.
 	enabledAt monotonic.Time
 	// readAt is the last result of chooseReadTime, and lateness the moving average by which the driver missed it.
@@ -88,7 +90,9 @@ func (c *readCoalescer) chooseReadTime(now monotonic.Time, isWaitingForSync bool
 		c.readAt = 0
 	case c.hasDatagram && isWaitingForSync:
 		c.readAt = now.Add(maxReadDelay)
-	case c.hasBurstDatagram:
+		c.syncReadAt = c.readAt
+	// A datagram that waited for a sync is usually the second copy of its closure. A further delay would only hold up the next closure.
+	case c.hasBurstDatagram && (now >= c.syncReadAt || c.burstBytes > 0):
 		delay := max(burstReadDelay+latenessFactor*max(c.lateness-idleLateness, 0), c.estimateRemainingTime())
 		c.readAt = now.Add(min(delay, maxReadDelay))
 	default:

@@ -31,3 +31,17 @@ func TestReadDelayCoversTheShorterOfTheLastTwoBursts(t *testing.T) {
 		}
 	}
 }
+
+func TestCopyOfAClosureDelaysNoReadAfterTheSync(t *testing.T) {
+	const arrivedAt, closureBytes = monotonic.Time(time.Hour), 1100
+	var coalescer readCoalescer
+	coalescer.noteDatagram(closureBytes)
+	coalescer.noteOffer(closureBytes, true)
+	coalescer.chooseReadTime(arrivedAt, true)
+	syncedAt := arrivedAt.Add(10 * time.Millisecond)
+	coalescer.chooseReadTime(syncedAt, false)
+	coalescer.noteDatagram(closureBytes)
+	if readAt := coalescer.chooseReadTime(syncedAt, false); readAt != 0 {
+		t.Errorf("the next read is delayed by %s, expected no delay", readAt.Sub(syncedAt))
+	}
+}
