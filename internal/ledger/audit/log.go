@@ -16,6 +16,8 @@ const (
 	flushDelay = 5 * time.Second
 	// flushEventCount starts a write before flushDelay has passed.
 	flushEventCount = 2048
+	// minLongJobEventCount events take over a millisecond to encode. All voters do that at once, so on one processor it would stop commits.
+	minLongJobEventCount = 256
 	// maxPendingEventCount bounds the memory while the disk fails. Further events become a gap in this voter's log.
 	maxPendingEventCount = 1 << 17
 	// maxPendingReadCount bounds the queries that wait for the disk.
@@ -163,7 +165,7 @@ func (l *Log) startJob(startedAt monotonic.Time) {
 		}
 		usage, holes = l.archive.getUsage(), l.archive.listHoles(head)
 	}
-	config.Submit(job.Job{Run: run, Finish: func(now monotonic.Time) {
+	config.Submit(job.Job{Run: run, IsLong: len(events) >= minLongJobEventCount, Finish: func(now monotonic.Time) {
 		usage.IsFailing = err != nil
 		if usage.IsFailing {
 			if !l.usage.IsFailing {

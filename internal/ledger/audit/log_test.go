@@ -15,6 +15,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 	"github.com/google/go-cmp/cmp/cmpopts"
 
+	"github.com/kernwick/kernwick/internal/base/job"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/storage/store"
@@ -68,6 +69,22 @@ func (v *testVoter) appendRange(first, last uint64) *testVoter {
 		v.driver.RunFor(flushDelay)
 	}
 	return v
+}
+
+func TestWriteOfManyEventsIsALongJob(t *testing.T) {
+	v := startVoter(t)
+	var isLong []bool
+	v.archive.config.Submit = func(next job.Job) {
+		isLong = append(isLong, next.IsLong)
+		v.driver.Submit(next)
+	}
+	for number := range uint64(minLongJobEventCount) {
+		v.Append(new(newEvent(number + 1)))
+	}
+	v.appendRange(minLongJobEventCount+1, minLongJobEventCount+2)
+	if !slices.Equal(isLong, []bool{true, false}) {
+		t.Errorf("IsLong of the jobs is %v, expected true and then false", isLong)
+	}
 }
 
 func (v *testVoter) listFiles() []string {
