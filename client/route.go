@@ -115,6 +115,10 @@ func (r *route) roundTrip(build func() (*http.Request, error), prefersHTTP2 bool
 	if !prefersHTTP2 || r.lacksHTTP2.Load() {
 		return r.requestTransport.RoundTrip(request)
 	}
+	// If the transport selects another connection, the stream only gets frequent heartbeats.
+	if connection := r.streamConnection.Load(); connection != nil && request.Method == http.MethodGet {
+		request.Header.Set(ConnectionAddressHeader, connection.LocalAddr().String())
+	}
 	response, err := r.streamTransport.RoundTrip(request)
 	if err != nil && r.lacksHTTP2.Load() {
 		return r.roundTrip(build, false)

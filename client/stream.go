@@ -23,6 +23,10 @@ const MaxHeartbeatInterval = 4 * time.Second
 // HeartbeatHeader is the heartbeat interval that a gateway has chosen for a stream. It writes at least once in twice that time.
 const HeartbeatHeader = "Kernwick-Heartbeat"
 
+// ConnectionAddressHeader is the local address of an HTTP/2 connection on which the client sends pings.
+// A gateway that sees the same address knows that no proxy answers them.
+const ConnectionAddressHeader = "Kernwick-Connection-Address"
+
 func (q query) setSlowHeartbeat() query { return q.setText("heartbeat", MaxHeartbeatInterval.String()) }
 
 // eventDecoder converts one server-sent event. Unknown events are skipped.

@@ -16,7 +16,7 @@ import (
 // tokenCheckInterval sets how soon a revoked or expired token ends an open stream.
 const tokenCheckInterval = 2 * time.Second
 
-// maxFrequentStreamCount is the number of open streams up to which a new one gets the shortest heartbeat interval,
+// maxFrequentStreamCount is the number of open indirect streams up to which a new one gets the shortest heartbeat interval,
 // whatever it asks for. Behind a proxy that answers pings, only heartbeats show a client that the gateway has stopped.
 const maxFrequentStreamCount = 256
 
@@ -60,10 +60,15 @@ func (s *eventStream) getElapsedMillis(validFrom time.Time) int64 {
 func (s *eventStream) startWatch() context.Context {
 	s.ctx, s.cancel = context.WithCancelCause(s.request.Context())
 	s.metrics.openStreams.Inc()
-	if s.streamCount.Add(1) <= maxFrequentStreamCount {
+	if !s.isDirect() && s.indirectStreamCount.Add(1) <= maxFrequentStreamCount {
 		s.heartbeatInterval = client.HeartbeatInterval
 	}
 	return s.ctx
+}
+
+// isDirect reports whether the client's HTTP/2 connection ends at this gateway. Its pings then replace the heartbeats of all its streams.
+func (s *eventStream) isDirect() bool {
+	return s.request.ProtoMajor == 2 && s.request.Header.Get(client.ConnectionAddressHeader) == s.request.RemoteAddr
 }
 
 func appendEvent[T any](stream *eventStream, name string, data T) {
@@ -118,7 +123,9 @@ func (s *eventStream) stopRenewalTimer() {
 // finishStream sends the rest of the batch and the last event: the end, or err. It returns err if no event has been sent.
 func (s *eventStream) finishStream(err error) error {
 	defer s.metrics.openStreams.Dec()
-	defer s.streamCount.Add(-1)
+	if !s.isDirect() {
+		defer s.indirectStreamCount.Add(-1)
+	}
 	defer s.cancel(nil)
 	s.stopRenewalTimer()
 	if cause := context.Cause(s.ctx); client.GetStatusCode(cause) != 0 {

@@ -240,6 +240,10 @@ func describeRoute(t *testing.T, schemas huma.Registry, route *route) *huma.Oper
 	if route.method != http.MethodGet && slices.Contains(route.parameters, "wait") || documented.id == "revokeToken" {
 		result.Responses["202"] = &huma.Response{Description: "Accepted", Content: success.Content}
 	}
+	if success.Content[eventStreamType] != nil {
+		result.Parameters = append(result.Parameters, &huma.Param{Name: client.ConnectionAddressHeader, In: "header",
+			Schema: describeText("The local address of an HTTP/2 connection on which the client sends pings. If the gateway sees the same, it obeys heartbeat.")})
+	}
 	if documented.id == "streamSender" {
 		result.Parameters = append(result.Parameters,
 			&huma.Param{Name: client.ResumeTokenHeader, In: "header", Schema: describeText("The resume_token of the event whose resume_sequence is first_sequence.")})

@@ -19,6 +19,7 @@ import (
 	"github.com/kernwick/kernwick/internal/node/config"
 	"github.com/kernwick/kernwick/internal/node/daemon"
 	"github.com/kernwick/kernwick/internal/node/engine"
+	"github.com/kernwick/kernwick/internal/storage/aio"
 )
 
 const (
@@ -61,7 +62,8 @@ type server struct {
 	metrics        *serverMetrics
 	duplicateNames duplicateNameCache
 	connections    connectionTable
-	streamCount    atomic.Int64
+	// indirectStreamCount counts the open streams that may pass through a proxy.
+	indirectStreamCount atomic.Int64
 	// tls is nil if the server uses plain HTTP.
 	tls *tlsSource
 }
@@ -113,7 +115,7 @@ func ServeListener(
 	httpServer.Protocols.SetUnencryptedHTTP2(true)
 
 	served := make(chan error, 1)
-	go func() { served <- serveConnections(httpServer, listener, apiServer.tls) }()
+	go func() { served <- serveConnections(httpServer, aio.WrapListener(listener), apiServer.tls) }()
 	select {
 	case err := <-served:
 		return err
