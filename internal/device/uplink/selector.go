@@ -40,6 +40,9 @@ type Selector struct {
 	targets             []dial.Target
 	primaryLink         *link.Link
 	currentAt, deadline monotonic.Time
+	// attachPollAt, unless 0, is when a device polls the primary to which it has just moved. That relay's
+	// earlier answers had no age for the device, whose staleness would otherwise grow for two poll intervals.
+	attachPollAt monotonic.Time
 }
 
 // NewSelector returns a selector without relays.
@@ -145,13 +148,21 @@ func (s *Selector) setPrimary(now monotonic.Time, next *candidate) {
 	if previous := s.primaryLink; previous != nextLink {
 		s.primaryLink = nextLink
 		s.resetTimers()
+		if previous != nil && s.config.AcceptsAlerts {
+			s.attachPollAt = now.Add(health.SearchPollInterval)
+		}
 		s.config.HandlePrimaryChange(now, previous, nextLink)
 	}
 }
 
 // sendPolls polls every relay that is due within a quarter of an interval, so that polls share wake-ups.
 func (s *Selector) sendPolls(now monotonic.Time) {
-	isSearching, hasAlert := s.isSearching(now), s.hasAlert()
+	isSearching, mustPollPrimary := s.isSearching(now), s.hasAlert()
+	if now < s.attachPollAt {
+		s.deadline = min(s.deadline, s.attachPollAt)
+	} else if s.attachPollAt != 0 {
+		s.attachPollAt, mustPollPrimary = 0, true
+	}
 	for _, dialed := range s.dialed {
 		if dialed.link == nil {
 			continue
@@ -167,7 +178,7 @@ func (s *Selector) sendPolls(now monotonic.Time) {
 				interval = min(interval, busyPollInterval)
 			}
 		}
-		if dialed.monitor.GetNextPollTime(interval).Add(-interval/4) <= now || hasAlert && dialed == s.primary {
+		if dialed.monitor.GetNextPollTime(interval).Add(-interval/4) <= now || mustPollPrimary && dialed == s.primary {
 			s.config.SendPoll(dialed.link, dialed.monitor.StartPoll(now))
 		}
 		s.deadline = min(s.deadline, dialed.monitor.GetNextPollTime(interval))
