@@ -11,11 +11,8 @@ import (
 // MaxStateBytes bounds the state of [Node.CommitState].
 const MaxStateBytes = inbox.MaxStateBytes
 
-// commitResult is the outcome of one commit. Closing done publishes err.
-type commitResult struct {
-	done chan struct{}
-	err  error
-}
+// maxReusedSenderCount bounds Node.changedRanges, because clearing a map takes time for its largest size.
+const maxReusedSenderCount = 8
 
 // Commit lets the node delete the entries up to the position of cursor. It never deletes a message before.
 // It reports as applied only those that cursor states as handled. It then shortens cursor in place: it joins the
@@ -45,28 +42,26 @@ func (n *Node) Release(cursor Cursor) error {
 func (n *Node) storeCommit(cursor Cursor, commit daemon.Commit) error {
 	n.commitMutex.Lock()
 	defer n.commitMutex.Unlock()
-	var changes []*position
+	changes := make([]*position, 0, maxReusedSenderCount)
 	cursor.tree.visitChanges(n.committedTree, func(p *position) { changes = append(changes, p) })
 	if len(changes) == 0 && cursor.tree != nil {
 		changes = append(changes, &cursor.tree.position) // An empty cursor would mean to write at once.
 	}
-	commit.Cursor = make(inbox.Cursor, len(changes))
+	commit.Cursor = n.changedRanges
+	if len(changes) > maxReusedSenderCount {
+		commit.Cursor = make(inbox.Cursor, len(changes))
+	}
+	defer clear(commit.Cursor)
 	for _, p := range changes {
 		commit.Cursor[message.Sender(p.sender)] = p.ranges.listRanges()
 	}
-	result := &commitResult{done: make(chan struct{})}
-	err := n.daemon.Commit(commit, func(err error) {
-		result.err = err
-		close(result.done)
-	})
-	if err != nil {
+	if err := n.daemon.Commit(commit); err != nil {
 		return err
 	}
 	for _, p := range changes {
 		p.ranges.storeSummary(commit.Cursor[message.Sender(p.sender)])
 	}
 	n.committedTree = cursor.tree
-	n.lastCommit.Store(result)
 	return nil
 }
 
@@ -75,20 +70,7 @@ func (n *Node) storeCommit(cursor Cursor, commit daemon.Commit) error {
 func (n *Node) CountUncommitted() int { return n.daemon.CountUncommitted() }
 
 // Sync waits until the latest commit is durable, and returns the disk's error if it failed.
-func (n *Node) Sync(ctx context.Context) error {
-	result := n.lastCommit.Load()
-	if result == nil {
-		return nil
-	}
-	select {
-	case <-result.done:
-		return result.err
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-n.daemon.Done():
-		return n.daemon.Err()
-	}
-}
+func (n *Node) Sync(ctx context.Context) error { return n.daemon.WaitForCommit(ctx) }
 
 // Committed returns the cursor and the state of the latest commit. Both are empty on a new disk.
 // The cursor states only the last entry of each sender: the node's disk has the earlier statements.

@@ -28,8 +28,8 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 
+	"github.com/kernwick/kernwick/internal/device/inbox"
 	"github.com/kernwick/kernwick/internal/node/config"
 	"github.com/kernwick/kernwick/internal/node/daemon"
 	"github.com/kernwick/kernwick/internal/node/engine"
@@ -46,11 +46,12 @@ var ErrNoRelayRole = engine.ErrNoRelayRole
 type Node struct {
 	daemon   *daemon.Daemon
 	suspends *suspendDetector
-	// commitMutex makes lastCommit that of the commit that the daemon got last.
+	// commitMutex guards the fields below, and keeps them in the order of the daemon's commits.
 	commitMutex sync.Mutex
-	lastCommit  atomic.Pointer[commitResult]
-	// committedTree is the cursor of the last commit of this subscription, or nil. commitMutex guards it.
+	// committedTree is the cursor of the last commit of this subscription, or nil.
 	committedTree *positionTree
+	// changedRanges is empty between commits.
+	changedRanges inbox.Cursor
 }
 
 // Option is an optional argument of [Open].
@@ -113,7 +114,7 @@ func Open(configPath string, options ...Option) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Node{daemon: core, suspends: suspends}, nil
+	return &Node{daemon: core, suspends: suspends, changedRanges: inbox.Cursor{}}, nil
 }
 
 // Close waits for running decoders, stores the last commit and stops the node. It returns an error if that commit is not durable.

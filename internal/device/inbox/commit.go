@@ -46,7 +46,7 @@ type commits struct {
 //
 // Most commits only join the next checkpoint. Unless needsAdvance, no Advance has to follow.
 func (in *Inbox) Commit(now monotonic.Time, cursor Cursor, state []byte, done func(now monotonic.Time, err error)) (needsAdvance bool) {
-	if err := in.validateCommit(cursor, state); err != nil {
+	if err := in.ValidateCommit(cursor, state); err != nil {
 		if done != nil {
 			done(now, err)
 		}
@@ -90,7 +90,11 @@ func (in *Inbox) CountUncommitted() (count int) {
 	return count
 }
 
-func (in *Inbox) validateCommit(cursor Cursor, state []byte) error {
+// HasCommitWaiter reports whether a Commit would share its checkpoint, and so its result, with an earlier one that has a done.
+func (in *Inbox) HasCommitWaiter() bool { return len(in.commits.waiters) > 0 }
+
+// ValidateCommit returns the error that Commit would report for its arguments.
+func (in *Inbox) ValidateCommit(cursor Cursor, state []byte) error {
 	if len(state) > MaxStateBytes {
 		return fmt.Errorf("state of %d bytes exceeds the limit of %d", len(state), MaxStateBytes)
 	}

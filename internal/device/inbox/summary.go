@@ -74,9 +74,7 @@ func (s *stream) releaseRanges(ranges Ranges) Ranges {
 	return NewRanges(released...)
 }
 
-// ReleaseCursor precedes the Commit of cursor by an application that has handled no entry since its last commit. It changes cursor to state that.
+// ReleaseCursor precedes the Commit of a valid cursor by an application that has handled no entry since its last commit. It changes cursor to state that.
 func (in *Inbox) ReleaseCursor(cursor Cursor) {
-	if in.streams.validateCursor(cursor) == nil {
-		in.streams.applyCursor(cursor, func(s *stream, ranges Ranges) { cursor[s.sender] = s.releaseRanges(ranges) })
-	}
+	in.streams.applyCursor(cursor, func(s *stream, ranges Ranges) { cursor[s.sender] = s.releaseRanges(ranges) })
 }

@@ -113,9 +113,11 @@ type Daemon struct {
 	// deferredCount is the number of events since the last Advance.
 	deferredCount int
 	subscription  *Subscription
-	zoneWatch     zoneWatch
-	knownRosters  knownRosters
-	readGuard     *store.ReadGuard
+	// lastCommit is nil until the first Commit.
+	lastCommit   *commitResult
+	zoneWatch    zoneWatch
+	knownRosters knownRosters
+	readGuard    *store.ReadGuard
 	// saveRelayFiles is nil without Options.LoadRelayFiles.
 	saveRelayFiles func(monotonic.Time)
 }

@@ -140,27 +140,56 @@ type Commit struct {
 	IsRelease bool
 }
 
-// Commit stores a cursor and a state in one record. Unless it returns an error, it calls done,
-// under the lock, when the record is durable or has failed, unless the node stops first.
-func (d *Daemon) Commit(commit Commit, done func(error)) error {
+// commitResult is the outcome of the commits of one checkpoint. Closing done publishes err.
+type commitResult struct {
+	done chan struct{}
+	err  error
+}
+
+func (r *commitResult) finish(_ monotonic.Time, err error) {
+	r.err = err
+	close(r.done)
+}
+
+// Commit stores a cursor and a state in one record. It does not wait for the disk.
+func (d *Daemon) Commit(commit Commit) error {
 	var argumentErr error
 	err := d.runOptionalTurn(func(now monotonic.Time) (needsAdvance bool) {
-		hasReturned := false
-		if commit.IsRelease {
-			d.engine.Inbox().ReleaseCursor(commit.Cursor)
+		in := d.engine.Inbox()
+		if argumentErr = in.ValidateCommit(commit.Cursor, commit.State); argumentErr != nil {
+			return false
 		}
-		needsAdvance = d.engine.Inbox().Commit(now, commit.Cursor, commit.State, func(_ monotonic.Time, err error) {
-			if hasReturned {
-				done(err)
-			} else {
-				argumentErr = err
-			}
-		})
-		hasReturned = true
-		d.engine.Inbox().SummarizeCursor(commit.Cursor)
+		if commit.IsRelease {
+			in.ReleaseCursor(commit.Cursor)
+		}
+		var done func(monotonic.Time, error)
+		if !in.HasCommitWaiter() {
+			d.lastCommit = &commitResult{done: make(chan struct{})}
+			done = d.lastCommit.finish
+		}
+		needsAdvance = in.Commit(now, commit.Cursor, commit.State, done)
+		in.SummarizeCursor(commit.Cursor)
 		return needsAdvance
 	})
 	return cmp.Or(err, argumentErr)
+}
+
+// WaitForCommit waits until the latest commit is durable, and returns the disk's error if it failed.
+func (d *Daemon) WaitForCommit(ctx context.Context) error {
+	d.mutex.Lock()
+	result := d.lastCommit
+	d.mutex.Unlock()
+	if result == nil {
+		return nil
+	}
+	select {
+	case <-result.done:
+		return result.err
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-d.done:
+		return d.Err()
+	}
 }
 
 // CountUncommitted returns the number of readable entries after the committed cursor.
