@@ -46,7 +46,8 @@ An exported field joins its struct's CBOR encoding. The fields that had to be ex
 
 `State.ApplyCheckedCommand` checks each part's `invariants.go` after a command. It also evaluates every closed zone before and after, and
 reports a changed result unless the command has called `InvalidateClearances`. It does not do that for the clearance of a message.
-It reads no page, so it omits archived messages, and it examines the 32 newest recent ones.
+It reads no page, so it omits archived messages, and it examines the 32 newest recent ones. It omits the closures of messages above 256 senders, and the
+members' positions above 512 members: without those bounds, two system tests took 4.6 and 3.6 times their CPU time.
 
 The simulator enables it in fleets of up to 300 nodes. On a shared machine it took about 8% of the CPU samples of one test of random runs,
 and 40 short runs took 87 s of user time instead of 61 s; their logs were identical. 240 further random runs violated no invariant.

@@ -7,11 +7,17 @@ import (
 	"github.com/kernwick/kernwick/internal/model/memberset"
 )
 
+// maxCheckedMemberCount bounds the time of a check. Of a larger table it examines only the length.
+const maxCheckedMemberCount = 512
+
 // CheckMemberInvariants returns the first violation. It requires the own roster.
 func (s *MemberRegistry) CheckMemberInvariants() error {
 	table := &s.Members
 	if memberCount := len(s.Own.GetRoster().Members); len(table.States) != memberCount {
 		return fmt.Errorf("the roster has %d members, and the table %d", memberCount, len(table.States))
+	}
+	if len(table.States) > maxCheckedMemberCount {
+		return nil
 	}
 	var rebuilt memberTable
 	rebuilt.GrowStates(len(table.States))

@@ -8,8 +8,11 @@ import (
 	"github.com/kernwick/kernwick/internal/model/memberset"
 )
 
-// maxCheckedEntryCount keeps the time of a check independent of the number of messages.
-const maxCheckedEntryCount = 32
+// These bound the time of a check. With more senders, it omits the closures.
+const (
+	maxCheckedEntryCount  = 32
+	maxCheckedSenderCount = 256
+)
 
 // CheckMessageInvariants returns the first violation among the newest messages and the closures. It reads no page.
 func (s *RecentMessages) CheckMessageInvariants() error {
@@ -28,6 +31,9 @@ func (s *RecentMessages) CheckMessageInvariants() error {
 	}
 	if len(newest) == len(s.Entries) && (payloadBytes != s.Recent.payloadBytes || weight != s.Recent.Weight) {
 		return fmt.Errorf("the totals are %d bytes and the weight %d, expected %d and %d", s.Recent.payloadBytes, s.Recent.Weight, payloadBytes, weight)
+	}
+	if len(s.Senders) > maxCheckedSenderCount {
+		return nil
 	}
 	for _, origin := range s.Senders {
 		for _, tracked := range origin.Closures {
