@@ -23,7 +23,7 @@ func (r *Replica) proposeTick(now monotonic.Time) monotonic.Time {
 		due = r.state.Stamp.Lower + ledgertime.Lower(core.TickDelay)
 	}
 	if r.state.Zones.Unpublished != nil {
-		due = min(due, r.state.Zones.NextBroadcastAt)
+		due = min(due, r.state.Zones.GetNextPublicationTime())
 	}
 	if hold := &r.state.Phase.Hold; hold.IsWaiting {
 		due = min(due, hold.WaitEndsAt)

@@ -167,6 +167,10 @@ func (f *fixture) Send(class link.Class, parts ...[]byte) {
 		f.moreFlags = append(f.moreFlags, offer.More)
 		f.inlineBytes += len(parts[1])
 		description = fmt.Sprintf("offer %d after %d", offer.Header.ID.Serial.Sequence, offer.Previous.Sequence)
+		if offer.Encoding == wire.Delta {
+			delta := codec.NewReader(parts[1])
+			description += fmt.Sprintf(" from %d", message.ReadSerial(&delta).Sequence)
+		}
 	case wire.TypeGap:
 		gap := wire.ReadGap(&reader)
 		reason := [...]string{"expired", "format", "content type"}[gap.Reason]

@@ -8,7 +8,6 @@ import (
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/model/wire"
-	"github.com/kernwick/kernwick/internal/model/zonestate"
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
 
@@ -106,10 +105,7 @@ func (s *Session) sendNext(now monotonic.Time, progress *cursor, next entry, cla
 	} else {
 		s.server.offerHeader = next.header.Expand()
 		offer.Header = &s.server.offerHeader
-		offer.Encoding, offer.Payload = s.encodePayload(next)
-		if offer.Encoding == wire.Plain && (s.mayHoldPayload(progress, next) || s.deferPayload(now, progress, next)) {
-			offer.Encoding, offer.Payload = wire.Absent, nil
-		}
+		offer.Encoding, offer.Payload = s.choosePayload(now, progress, next)
 		if offer.Encoding == wire.Absent && offer.Header.Size > maxInlineBytes {
 			progress.latestTransfer = next.serial
 		}
@@ -132,6 +128,18 @@ func (s *Session) sendNext(now monotonic.Time, progress *cursor, next entry, cla
 	s.parts = [2][]byte{s.server.scratch, offer.Payload}
 	s.connection.Send(class, s.parts[:]...)
 	s.parts = [2][]byte{}
+}
+
+// choosePayload returns what the next offer carries of its payload.
+func (s *Session) choosePayload(now monotonic.Time, progress *cursor, next entry) (wire.Encoding, []byte) {
+	if s.takesDelta(progress, next) {
+		return s.encodeState(next)
+	}
+	encoding, payload := s.encodePayload(next)
+	if encoding == wire.Plain && (s.mayHoldPayload(progress, next) || s.deferPayload(now, progress, next)) {
+		return wire.Absent, nil
+	}
+	return encoding, payload
 }
 
 // mayHoldPayload reports whether the next offer waits behind a transfer, and is so old that the device's previous relay has probably sent it.
@@ -208,7 +216,7 @@ func (s *Session) findGap(progress *cursor, next entry) (wire.Gap, bool) {
 	case header.MinFormat > s.connection.Capabilities().MaxFormat:
 		gap.Reason = wire.GapFormat
 		gap.Detail = fmt.Sprintf("min_format is %d and the device speaks format %d", header.MinFormat, s.connection.Capabilities().MaxFormat)
-	case !s.connection.Capabilities().AcceptsContentType(header.ContentType) && progress.sender != zonestate.GetStateSender(s.server.config.Site):
+	case !s.connection.Capabilities().AcceptsContentType(header.ContentType) && progress.sender != s.server.stateSender:
 		gap.Reason = wire.GapContentType
 		gap.Detail = fmt.Sprintf("the application does not accept content type %q", header.ContentType)
 		gap.Detail = gap.Detail[:min(len(gap.Detail), receipt.MaxDetailLength)]

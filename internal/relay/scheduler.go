@@ -10,6 +10,7 @@ import (
 	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/zonestate"
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
 
@@ -78,7 +79,8 @@ func (s *scheduler) planMessage(now monotonic.Time, record *feed.Record, require
 		required.isImmediate = requiredCount < minHighFanoutCount
 		if !required.isImmediate {
 			// Wide closures share a sync only if they come in quick succession to devices that confirm late.
-			if backoff > 0 && isRecent(now, s.highFanoutClosureAt, wideSpread) {
+			// The ledger has already merged and paced those that it publishes itself.
+			if backoff > 0 && isRecent(now, s.highFanoutClosureAt, wideSpread) && !zonestate.IsReserved(record.Header.Sender) {
 				required.hold = min(max(batchInterval, backoff), wideSpread)
 			}
 			s.highFanoutClosureAt = now

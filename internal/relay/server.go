@@ -11,6 +11,7 @@ import (
 	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/model/wire"
+	"github.com/kernwick/kernwick/internal/model/zonestate"
 	"github.com/kernwick/kernwick/internal/relay/transfer"
 )
 
@@ -59,10 +60,13 @@ type Server struct {
 	scheduler          scheduler
 	currentAt          monotonic.Time
 	compressor         compressor
-	starts             heardStarts
-	formerClaims       formerClaims
-	claimStore         claimStore
-	archiveReplay      archiveReplay
+	// stateSender is that of the site's zone states.
+	stateSender   message.Sender
+	deltas        stateDeltas
+	starts        heardStarts
+	formerClaims  formerClaims
+	claimStore    claimStore
+	archiveReplay archiveReplay
 	// now is the time of the last Advance.
 	now monotonic.Time
 	// offerHeader and scratch hold the offer that is being encoded.
@@ -81,6 +85,7 @@ func NewServer(config Config) *Server {
 	return &Server{
 		starts:      heardStarts{set: map[receipt.Start]bool{}},
 		config:      config,
+		stateSender: zonestate.GetStateSender(config.Site),
 		origins:     map[string]*origin{},
 		suspended:   map[string]*suspendedIndex{},
 		feedMembers: map[string]feedMembers{},

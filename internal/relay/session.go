@@ -71,6 +71,9 @@ type Session struct {
 	attachedAt monotonic.Time
 	witness    positionWitness
 
+	// baseState is the base of the next delta.
+	baseState offeredState
+
 	nextBurst burstPlan
 	timer     burstTimer
 	// isInBurst means that a burst has started and has unsent offers.
@@ -340,6 +343,9 @@ func (s *Session) offerAgain(now monotonic.Time, progress *cursor) {
 func (s *Session) handleWant(now monotonic.Time, want wire.Want) error {
 	if len(want.Ranges) == 0 || !s.isAttached() {
 		return s.uploads.Start(&transfer.Upload{Transfer: want.Transfer})
+	}
+	if want.ID.Sender == s.server.stateSender {
+		s.baseState = offeredState{} // The device could not read a delta, and so cannot read the next.
 	}
 	progress := s.cursors[want.ID.Sender]
 	var requested *entry

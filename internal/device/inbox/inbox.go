@@ -130,7 +130,7 @@ func Open(now monotonic.Time, config Config) (*Inbox, error) {
 		syncs:   syncSchedule{dueAt: monotonic.Never},
 	}
 	in.streams = streamTable{site: config.Site, bySender: map[message.Sender]*stream{}}
-	in.offers = offerReader{config: &in.config}
+	in.offers = offerReader{config: &in.config, zones: &in.zones}
 	in.stalls = stallTable{config: &in.config, streams: &in.streams}
 	in.admission = admission{config: &in.config, log: log, commits: &in.commits}
 	in.uplink = uplink{config: &in.config, streams: &in.streams, nonce: config.Random.Uint64(), appliedAt: monotonic.Never}

@@ -6,8 +6,10 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/kernwick/kernwick/internal/model/codec"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/wire"
+	"github.com/kernwick/kernwick/internal/model/zonestate"
 )
 
 // maxInlineBytes bounds a payload that comes with its offer, after decompression.
@@ -16,6 +18,7 @@ const maxInlineBytes = 1 << 20
 // offerReader checks an offer against the node's capabilities, and extracts its payload.
 type offerReader struct {
 	config *Config
+	zones  *zoneTracker
 
 	decompressor *zstd.Decoder
 	// header and decompressed hold the offer that is being handled.
@@ -63,8 +66,17 @@ func (o *offerReader) extractPayload(offer *wire.Offer) (inline []byte, isPresen
 	}
 	var err error
 	inline = offer.Payload
-	if offer.Encoding == wire.Zstd {
+	switch offer.Encoding {
+	case wire.Zstd:
 		inline, err = o.decompressPayload(inline, header.Size)
+	case wire.Delta:
+		reader := codec.NewReader(inline)
+		if message.ReadSerial(&reader) != o.zones.baseSerial {
+			return nil, false // The offer of the base was overtaken or not admitted.
+		}
+		o.decompressed, err = zonestate.ApplyDelta(o.decompressed[:0], o.zones.base, reader.Rest(), int(header.Size))
+		inline = o.decompressed
+	default:
 	}
 	if err != nil || len(inline) != int(header.Size) || message.ComputeDigest(inline) != header.Digest {
 		o.config.Logger.Warn("inline payload does not match its header; fetching it", "id", header.ID, "error", err)

@@ -24,8 +24,8 @@ type zonePayloads struct {
 	// stored is in order of arrival.
 	stored     []storedPayload
 	totalBytes int
-	// listed has the payloads of the last state. A gap does not change it, because the site does not repeat them.
-	listed []zonestate.Payload
+	// listed has the digests of the payloads of the last state. A gap does not change it, because the site does not repeat them.
+	listed map[string]bool
 	// prunedThrough is the currentAt of the last pruning.
 	prunedThrough monotonic.Time
 }
@@ -37,10 +37,6 @@ type storedPayload struct {
 	arrivedBy monotonic.Time
 }
 
-func (p *zonePayloads) isListed(sha256 string) bool {
-	return slices.ContainsFunc(p.listed, func(candidate zonestate.Payload) bool { return candidate.SHA256 == sha256 })
-}
-
 // addPayload copies data, and reports whether it is listed.
 func (p *zonePayloads) addPayload(header *message.Header, data []byte) bool {
 	if len(data) != int(header.Size) {
@@ -49,10 +45,10 @@ func (p *zonePayloads) addPayload(header *message.Header, data []byte) bool {
 	added := storedPayload{sha256: header.Digest.String(), contentType: header.ContentType, data: append([]byte{}, data...)}
 	p.totalBytes += len(data) + cachedHeaderBytes
 	p.deletePayloads(func(old *storedPayload) bool {
-		return old.sha256 == added.sha256 || p.totalBytes > maxZonePayloadBytes && !p.isListed(old.sha256)
+		return old.sha256 == added.sha256 || p.totalBytes > maxZonePayloadBytes && !p.listed[old.sha256]
 	})
 	p.stored = append(p.stored, added)
-	return p.isListed(added.sha256)
+	return p.listed[added.sha256]
 }
 
 // pruneUnlisted deletes the unlisted payloads that arrived before currentAt. The state already includes their closures.
@@ -66,7 +62,7 @@ func (p *zonePayloads) pruneUnlisted(now, currentAt monotonic.Time) {
 			p.stored[index].arrivedBy = now
 		}
 	}
-	p.deletePayloads(func(old *storedPayload) bool { return old.arrivedBy < currentAt && !p.isListed(old.sha256) })
+	p.deletePayloads(func(old *storedPayload) bool { return old.arrivedBy < currentAt && !p.listed[old.sha256] })
 }
 
 func (p *zonePayloads) deletePayloads(shouldDelete func(*storedPayload) bool) {
@@ -84,11 +80,16 @@ func (p *zonePayloads) listPayloads(state *zonestate.State) (listed []ZonePayloa
 	if state == nil {
 		return nil
 	}
-	p.listed = state.Payloads
+	byDigest := make(map[string]*storedPayload, len(p.stored))
+	for index := range p.stored {
+		byDigest[p.stored[index].sha256] = &p.stored[index]
+	}
+	p.listed = make(map[string]bool, len(state.Payloads))
 	for _, reference := range state.Payloads {
+		p.listed[reference.SHA256] = true
 		element := ZonePayload{Payload: reference}
-		if index := slices.IndexFunc(p.stored, func(candidate storedPayload) bool { return candidate.sha256 == reference.SHA256 }); index >= 0 {
-			element.ContentType, element.Data = p.stored[index].contentType, p.stored[index].data
+		if stored := byDigest[reference.SHA256]; stored != nil {
+			element.ContentType, element.Data = stored.contentType, stored.data
 		}
 		listed = append(listed, element)
 	}

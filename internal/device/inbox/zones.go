@@ -41,6 +41,9 @@ type zoneTracker struct {
 	// unconfirmed has the parsed states that are not yet resolved and durable.
 	unconfirmed map[message.Serial]*zonestate.State
 	payloads    zonePayloads
+	// base is the encoded form of the state with baseSerial, the latest that a delta can refer to.
+	base       []byte
+	baseSerial message.Serial
 }
 
 func newZoneTracker(site string) zoneTracker {
@@ -60,6 +63,9 @@ func (z *zoneTracker) parseState(serial message.Serial, data []byte) (reject fun
 		return func(*message.Header, io.Reader) error { return err }
 	}
 	z.unconfirmed[serial] = &state
+	if zonestate.IsDeltaSize(len(data)) && serial.After(z.baseSerial) {
+		z.base, z.baseSerial = append(z.base[:0], data...), serial
+	}
 	return nil
 }
 

@@ -227,3 +227,30 @@ func TestOnlySafetyMessagesAndGapsOfOtherSendersCountAsWaiting(t *testing.T) {
 		}
 	}
 }
+
+// encodeAsDelta replaces the payload of offer by its delta from base.
+func encodeAsDelta(offer, base *wire.Offer) *wire.Offer {
+	offer.Encoding, offer.Payload = wire.Delta, zonestate.AppendDelta(base.Header.ID.Serial.Append(nil), base.Payload, offer.Payload)
+	return offer
+}
+
+func TestStateArrivesAsADeltaOrIsFetched(t *testing.T) {
+	first := newStateOffer(1, "a", "b", "c")
+	changedBase := newStateOffer(2, "e", "f", "g", "h")
+	for name, base := range map[string]*wire.Offer{"unknown base": newStateOffer(9, "e", "f", "g"), "other bytes of the base": changedBase} {
+		t.Run(name, func(t *testing.T) {
+			f := openInbox(t, store.NewMemFS(), withSite)
+			f.sendOffers(first, encodeAsDelta(newStateOffer(2, "a", "b", "c", "d"), first))
+			f.expectClaims("delivered 1-2")
+			f.expectZones("a= b= c= d=")
+			third := newStateOffer(3, "e", "f", "g")
+			f.sendOffers(encodeAsDelta(newStateOffer(3, "e", "f", "g"), base))
+			f.expectClaims("")
+			f.expectZones("a= b= c= d=")
+			f.serveWant(third.Payload, third.Header.Size)
+			f.expectZones("e= f= g=")
+			f.sendOffers(encodeAsDelta(newStateOffer(4, "b", "c", "d"), third))
+			f.expectZones("b= c= d=")
+		})
+	}
+}

@@ -179,6 +179,7 @@ func TestExportHasEveryLastingFieldOfTheZones(t *testing.T) {
 	expected.LastPeriod, expected.Zones[0].Period, expected.Zones[0].FirstSequence = 1, 1, imported.GetNextStateSequence()
 	expected.Unpublished, expected.NextBroadcastAt, expected.RosterVersion, expected.IsMarkerDue = nil, 0, 0, false
 	expected.Unnamed, expected.RecipientsMark, expected.ZonesOnlyMark, expected.Zones[0].ClosedMark = nil, 0, 0, 1
+	expected.Awaited, expected.PacedUntil = nil, 0
 	robot := &expected.Robots[0]
 	robot.FirstSequence, robot.Confirmed, robot.IsGuaranteeSuspended, robot.GuaranteeIncarnation, robot.GuaranteeMark = 0, [2]uint64{}, false, 0, 0
 	for _, payload := range []*zones.PublishedPayload{&expected.Zones[0].Reopening, &expected.Zones[0].Closures[0].Payload} {

@@ -45,6 +45,9 @@ const (
 	Plain
 	// Zstd is one zstd frame of the canonical payload. Format v2 only.
 	Zstd
+	// Delta is the serial of an earlier zone state, and the delta from that (see zonestate.AppendDelta).
+	// It is no part of format v1, and only for a device with identity.Capabilities.HasStateDeltas.
+	Delta
 )
 
 // Offer announces a message that targets the device.
@@ -79,7 +82,7 @@ func ReadOfferInto(reader *codec.Reader, header *message.Header) Offer {
 	offer := Offer{More: flags&offerMoreFlag != 0, Encoding: Encoding(flags &^ offerMoreFlag), Previous: message.ReadSerial(reader)}
 	*header = message.ReadNextHeader(reader, header)
 	offer.Header, offer.Payload = header, reader.Rest()
-	if offer.Encoding > Zstd {
+	if offer.Encoding > Delta {
 		reader.Fail("unknown payload encoding")
 	}
 	return offer

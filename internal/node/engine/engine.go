@@ -162,7 +162,7 @@ func (e *Engine) getStoreConfig() store.Config {
 func (e *Engine) openEndpoint(now monotonic.Time, handler link.Handler) *link.Endpoint {
 	config := e.config
 	capabilities := config.Capabilities
-	capabilities.HasStallReports = true
+	capabilities.HasStallReports, capabilities.HasStateDeltas = true, true
 	e.endpoint = link.NewEndpoint(now, link.Config{
 		Credentials: config.Credentials, Capabilities: capabilities, Random: config.Random, WallTime: config.WallTime,
 		Logger: config.Logger, Handler: handler,

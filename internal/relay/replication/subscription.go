@@ -8,6 +8,7 @@ import (
 	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/wire"
+	"github.com/kernwick/kernwick/internal/model/zonestate"
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
 
@@ -186,7 +187,11 @@ func sendMessage(to *link.Link, class link.Class, data []byte, isUrgent bool) {
 }
 
 func (r *Replicator) findPushedPayload(header *feed.Header) []byte {
-	if header == nil || header.Priority == message.Bulk || header.Size > r.config.MaxPushedPayloadBytes {
+	if header == nil || header.Priority == message.Bulk {
+		return nil
+	}
+	// A relay can offer a zone state as a delta only if it has the payload when the record arrives.
+	if header.Size > r.config.MaxPushedPayloadBytes && (header.Size > zonestate.MaxDeltaStateBytes || !zonestate.IsReserved(header.Sender)) {
 		return nil
 	}
 	if blob := r.config.Payloads.Store().Find(header.Digest); blob != nil {

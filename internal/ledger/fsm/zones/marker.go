@@ -43,7 +43,7 @@ func (s *ZoneRegistry) publishMarker() {
 		recipients = recipients.Union(s.SelectRobots().Difference(t.Subscribers))
 	}
 	s.publishContent(&t.Marker, content, recipients.Intersection(s.Own.Index.Live()).Difference(t.Marker.Sent))
-	s.expireSuperseded()
+	s.expireSuperseded(s.computeStatePacing().supersededBytes)
 }
 
 // RecordMarkerReceipts follows a fact about members of the own site. A refusal counts, since the robot keeps its position too.

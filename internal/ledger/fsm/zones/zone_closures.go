@@ -73,8 +73,10 @@ func (s *ZoneRegistry) CloseZone(envelope *protocol.Request, request *protocol.C
 // addClosure replaces any closure of the same holder. A zone that was already closed keeps its confirmations.
 func (s *ZoneRegistry) addClosure(name string, closure zoneClosure) {
 	z := s.Zones.findOrAddZone(name)
+	changesContent := !z.IsClosed() || len(closure.Payload.Data) > 0
 	if !z.IsClosed() {
 		s.startClosedPeriod(z)
+		s.awaitRobots()
 		s.withdrawPayload(&z.Reopening)
 	}
 	closure.ClosedAt = s.Stamp.Wall
@@ -88,10 +90,11 @@ func (s *ZoneRegistry) addClosure(name string, closure zoneClosure) {
 			closure.Payload = *replaced
 		} else {
 			s.withdrawPayload(replaced)
+			changesContent = true
 		}
 		z.Closures[index] = closure
 	}
-	s.noteZoneChange(name)
+	s.noteZoneChange(name, changesContent)
 }
 
 func (s *ZoneRegistry) startClosedPeriod(z *Zone) {
@@ -116,6 +119,7 @@ func (s *ZoneRegistry) ReleaseZone(envelope *protocol.Request, request *protocol
 	if err := cmp.Or(closure.checkOwner(envelope.Caller, request.IsAdministrator), s.checkZoneChange(request.Zone, addedBytes, limit)); err != nil {
 		return err
 	}
+	changesContent := len(z.Closures) == 1 || len(closure.Payload.Data) > 0
 	s.withdrawPayload(&closure.Payload)
 	z.Closures = slices.DeleteFunc(z.Closures, func(other zoneClosure) bool { return other.Holder == request.Holder })
 	z.Reopening = NewPublishedPayload(reopening)
@@ -123,6 +127,6 @@ func (s *ZoneRegistry) ReleaseZone(envelope *protocol.Request, request *protocol
 	if !z.IsClosed() {
 		s.endClearPeriod(z, protocol.CauseOpen)
 	}
-	s.noteZoneChange(request.Zone)
+	s.noteZoneChange(request.Zone, changesContent)
 	return nil
 }

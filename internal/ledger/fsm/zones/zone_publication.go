@@ -18,19 +18,15 @@ func (s *ZoneRegistry) deferZonePublication() bool {
 	witnessedAt := s.History.GetWitnessDeadline()
 	isDeferred := s.Stamp.Lower < witnessedAt && s.Phase.IsServing()
 	if isDeferred {
-		s.Zones.NextBroadcastAt = witnessedAt
+		s.Zones.NextBroadcastAt, s.Zones.Awaited = witnessedAt, nil
 	} else if s.Zones.NextBroadcastAt == witnessedAt {
 		s.Zones.NextBroadcastAt = s.Stamp.Lower
 	}
 	return isDeferred
 }
 
-// journal/decisions/zones.md has the reasons for these bounds.
-const (
-	// Superseded messages stay retained within both bounds, so that a healthy robot gets no gap.
-	MaxSupersededCount = 64
-	maxSupersededBytes = 32 << 10
-)
+// MaxSupersededCount bounds the superseded messages that stay retained. journal/decisions/zones.md has the reasons.
+const MaxSupersededCount = 64
 
 // publication has the messages through which members have one content: the state, or a payload.
 type publication struct {
@@ -54,11 +50,13 @@ func (s *ZoneRegistry) GetNextStateSequence() uint64 {
 	return 1
 }
 
-func (s *ZoneRegistry) noteZoneChange(name string) {
-	s.Zones.State.Sent = nil
-	s.Zones.Urgent.AddAll(s.Members.ByZone[name])
+// noteZoneChange follows a change of the holders of a zone. Robots are told only if it changes the state or a payload.
+func (s *ZoneRegistry) noteZoneChange(name string, changesContent bool) {
 	s.InvalidateClearances()
-	s.requestZoneBroadcast()
+	if changesContent {
+		s.Zones.Urgent.AddAll(s.Members.ByZone[name])
+		s.RepeatState()
+	}
 }
 
 func (s *ZoneRegistry) requestZoneBroadcast() {
@@ -67,7 +65,7 @@ func (s *ZoneRegistry) requestZoneBroadcast() {
 	}
 }
 
-// PublishZones ends each command. The members in a changed zone are sent the change at once, and the others with the next broadcast.
+// PublishZones ends each command.
 func (s *ZoneRegistry) PublishZones() {
 	t := &s.Zones
 	if !s.HasEpoch() {
@@ -75,7 +73,7 @@ func (s *ZoneRegistry) PublishZones() {
 	}
 	if s.Phase.Current == protocol.PhaseHalted {
 		// Its state may lack closures that the robots have.
-		t.Unpublished, t.Urgent = nil, nil
+		t.Unpublished, t.Awaited, t.Urgent = nil, nil, nil
 		return
 	}
 	if version := s.Own.GetRoster().Version; version != t.RosterVersion {
@@ -89,24 +87,52 @@ func (s *ZoneRegistry) PublishZones() {
 		s.requestZoneBroadcast()
 	}
 	s.publishMarker()
-	if t.Unpublished == nil || s.deferZonePublication() {
-		t.Urgent = nil // Snapshots lack it, so no later command may depend on it.
-		return
+	if t.Unpublished != nil && !s.deferZonePublication() && (!t.Urgent.IsEmpty() || s.Stamp.Lower >= t.GetNextPublicationTime()) {
+		s.publishChanges()
 	}
+	t.Urgent = nil // Snapshots lack it, so no later command may depend on it.
+}
+
+// GetNextPublicationTime returns when a command must next publish, if Unpublished is set.
+func (t *ZoneTable) GetNextPublicationTime() ledgertime.Lower {
+	if t.Awaited.IsEmpty() {
+		return t.NextBroadcastAt
+	}
+	return min(t.NextBroadcastAt, t.PacedUntil)
+}
+
+// publishChanges sends what is due. The members in a changed zone get it at once, the awaited robots as soon as the
+// pacing allows, and the others with the next broadcast. A message requires the first two groups, so relays do not delay it.
+func (s *ZoneRegistry) publishChanges() {
+	t, now := &s.Zones, s.Stamp.Lower
 	// A removed member is included, because a relay that lacks the new roster still reports it as current.
 	readers := s.SelectRobots()
 	readers.AddAll(t.Subscribers)
-	slowReaders, interval := s.computeStatePacing()
-	recipients := t.Urgent.Intersection(readers).Difference(slowReaders)
-	if s.Stamp.Lower >= t.NextBroadcastAt {
-		recipients, t.Unpublished, t.NextBroadcastAt = readers, nil, s.Stamp.Lower+ledgertime.Lower(interval)
+	pacing := s.computeStatePacing()
+	recipients := t.Urgent.Intersection(readers).Difference(pacing.slowReaders)
+	t.Urgent.AddAll(t.Awaited)
+	t.Awaited = t.Awaited.Intersection(readers).Difference(recipients)
+	if !t.Awaited.IsEmpty() && now >= t.GetNextPublicationTime() {
+		recipients.AddAll(t.Awaited)
+		t.Awaited, t.PacedUntil = nil, now+ledgertime.Lower(max(pacing.computeSpacing(recipients), MinAwaitedSpacing))
+	}
+	if now >= t.NextBroadcastAt || readers.Difference(recipients).IsEmpty() {
+		spacing := ledgertime.Lower(pacing.computeSpacing(readers))
+		recipients, t.Unpublished = readers, nil
+		t.PacedUntil, t.NextBroadcastAt = max(t.PacedUntil, now+spacing), now+max(spacing, ledgertime.Lower(ZoneBroadcastInterval))
 	}
 	if !recipients.IsEmpty() {
 		s.publishPayloads(recipients)
 		s.publishState(recipients.Intersection(t.Subscribers).Difference(t.State.Sent))
-		s.expireSuperseded()
+		s.expireSuperseded(pacing.supersededBytes)
 	}
-	t.Urgent = nil
+}
+
+// awaitRobots has the closure that has just begun sent soon to every robot that can block its zone.
+func (s *ZoneRegistry) awaitRobots() {
+	awaited := s.SelectRobots()
+	awaited.AddAll(s.Zones.Awaited)
+	s.Zones.Awaited = awaited
 }
 
 // repeatPayloads has the payloads of the standing closures sent to new subscribers again, since a device keeps only those that its state lists.
@@ -203,10 +229,11 @@ func (s *ZoneRegistry) withdrawPayload(payload *PublishedPayload) {
 	*payload = PublishedPayload{}
 }
 
-func (s *ZoneRegistry) expireSuperseded() {
+// expireSuperseded keeps the latest messages within MaxSupersededCount and maxBytes, so that a healthy robot gets no gap.
+func (s *ZoneRegistry) expireSuperseded(maxBytes int) {
 	numbers := s.Zones.Superseded
 	keptCount, keptBytes := 0, 0
-	for ; keptCount < min(len(numbers), MaxSupersededCount) && keptBytes < maxSupersededBytes; keptCount++ {
+	for ; keptCount < min(len(numbers), MaxSupersededCount) && keptBytes < maxBytes; keptCount++ {
 		if e := s.FindNumberedEntry(numbers[len(numbers)-1-keptCount]); e != nil {
 			keptBytes += int(e.Header.Size)
 		}

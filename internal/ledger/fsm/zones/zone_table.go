@@ -42,6 +42,11 @@ type ZoneTable struct {
 	// ZonesOnlyMark belongs to the last settings that withdrew zones_only from a class.
 	ZonesOnlyMark permit.Mark `cbor:"13,keyasint,omitempty"`
 
+	// Awaited has the robots whose confirmation a new closure needs, and which have not been sent it.
+	Awaited memberset.Set `cbor:"40,keyasint,omitzero"`
+	// PacedUntil is the earliest time of the next publication to Awaited.
+	PacedUntil ledgertime.Lower `cbor:"41,keyasint,omitempty"`
+
 	// Urgent has the members in the zones that the command in progress has changed.
 	Urgent memberset.Set `cbor:"-"`
 }

@@ -223,8 +223,8 @@ func (r *Request) Accept(id ConnectionID, grant credit.Grant) ([]byte, *Session,
 	payload := frame.AppendGrantFields(codec.AppendBool(r.local.appendHello(nil, id), true), grant)
 	if r.local.isRelayLink(&r.Peer) {
 		payload = codec.AppendUint(payload, r.local.Protocol)
-	} else if r.Peer.Capabilities.HasStallReports {
-		payload = codec.AppendUint(payload, extensionStallReports)
+	} else if extensions := encodeExtensions(&r.Peer.Capabilities); extensions != 0 {
+		payload = codec.AppendUint(payload, extensions)
 	}
 	reply, receiving, sending, err := r.state.WriteMessage(appendPrefix(nil, TypeReply, r.remoteID), payload)
 	if err != nil {

@@ -12,8 +12,21 @@ import (
 // checks it, because a release without versions ignores the field and accepts. A leaf neither sends nor receives it.
 // Its request may end with a set of extensions instead. Only then does the reply end with the common ones.
 
-// extensionStallReports is the bit of identity.Capabilities.HasStallReports.
-const extensionStallReports = 1
+// The bits of identity.Capabilities.HasStallReports and HasStateDeltas.
+const (
+	extensionStallReports = 1 << iota
+	extensionStateDeltas
+)
+
+func encodeExtensions(capabilities *identity.Capabilities) (extensions uint64) {
+	if capabilities.HasStallReports {
+		extensions |= extensionStallReports
+	}
+	if capabilities.HasStateDeltas {
+		extensions |= extensionStateDeltas
+	}
+	return extensions
+}
 
 // ProtocolError means that a relay or gateway with a valid certificate has another relay protocol version.
 type ProtocolError struct {
@@ -40,8 +53,8 @@ func (l *Local) isRelayLink(peer *Peer) bool {
 
 func (l *Local) buildRequestPayload(id ConnectionID) []byte {
 	payload := l.appendHello(nil, id)
-	if l.isLeaf() && l.Capabilities.HasStallReports {
-		return codec.AppendUint(l.Capabilities.AppendOptionalFields(payload), extensionStallReports)
+	if extensions := encodeExtensions(l.Capabilities); l.isLeaf() && extensions != 0 {
+		return codec.AppendUint(l.Capabilities.AppendOptionalFields(payload), extensions)
 	}
 	if l.isLeaf() {
 		return l.Capabilities.AppendMachineID(l.Capabilities.AppendSoftwareVersion(payload))
@@ -54,7 +67,8 @@ func (l *Local) readProtocol(peer *Peer, reader *codec.Reader) {
 	if l.isRelayLink(peer) && reader.Len() > 0 {
 		peer.protocol = wire.ProtocolVersion(reader.Uint32())
 	} else if reader.Len() > 0 {
-		peer.Capabilities.HasStallReports = reader.Uint()&extensionStallReports != 0 && l.Capabilities.HasStallReports
+		common := reader.Uint() & encodeExtensions(l.Capabilities)
+		peer.Capabilities.HasStallReports, peer.Capabilities.HasStateDeltas = common&extensionStallReports != 0, common&extensionStateDeltas != 0
 	}
 }
 
