@@ -153,7 +153,7 @@ func (z *zoneCheck) checkConfirmation(robot *scenario.Node) {
 
 // findEarliestRevocation returns when the ledger can have revoked the leases of node, after the last permit that it had
 // got by the time of the answer, or -Never. A suspension needs a silence of max_staleness, and so follows that permit's
-// end. The registration of a restart revokes them at once.
+// end. A park, and the registration of a restart or a clone, revoke them at once.
 func (z *zoneCheck) findEarliestRevocation(node int) time.Duration {
 	views := z.log.Views[node]
 	for _, view := range slices.Backward(views[:countViewsThrough(views, z.End)]) {
@@ -162,6 +162,13 @@ func (z *zoneCheck) findEarliestRevocation(node int) time.Duration {
 			for _, fault := range z.health.nodeFaults[node] {
 				if fault.Action.KillsNode() && fault.AppliedAt >= view.Start {
 					revokedAt = min(revokedAt, fault.UndoneAt)
+				} else if fault.Action == scenario.ActionClone && fault.UndoneAt >= view.Start {
+					revokedAt = min(revokedAt, fault.Start)
+				}
+			}
+			for _, park := range z.health.statements[node] {
+				if park.Action == scenario.ActionPark && park.End >= view.Start {
+					revokedAt = min(revokedAt, park.Start)
 				}
 			}
 			return revokedAt

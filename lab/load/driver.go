@@ -79,6 +79,8 @@ type Driver struct {
 	positionFeeds        []positionFeed
 	// vehicles is by node, and has the driving robots of this machine's sites.
 	vehicles []*vehicle
+	// isParked is by node.
+	isParked map[int]bool
 }
 
 // Start schedules the whole run. The caller must not run a callback of the environment meanwhile.
@@ -87,7 +89,7 @@ func Start(environment Environment, s *scenario.Scenario, plan *scenario.Plan, h
 		Environment: environment, hooks: hooks, scenario: s, plan: plan, routes: listRoutes(s),
 		random: rand.New(rand.NewPCG(s.Seed, 0)), pipelines: make([]pipeline, len(plan.Senders)),
 		isSettled: make([]bool, len(plan.Publishes)), isReviewed: make([]bool, len(plan.Publishes)),
-		positionFeeds: make([]positionFeed, len(s.Sites)),
+		positionFeeds: make([]positionFeed, len(s.Sites)), isParked: map[int]bool{},
 	}
 	d.records.Voters = environment.Voters
 	for index, publish := range plan.Publishes {

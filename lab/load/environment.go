@@ -80,6 +80,7 @@ type API interface {
 	GetTicket(route Route, site int, done func(ticket string, err error))
 	SetPositions(route Route, site int, batch PositionBatch, done func(error))
 	RemoveMember(route Route, node int, done func(error))
+	SetParked(route Route, node int, isParked bool, done func(error))
 	// FindLeader returns the node that leads the ledger of site.
 	FindLeader(route Route, site int, done func(node int, err error))
 }

@@ -92,6 +92,11 @@ func (d *Driver) startFault(event *scenario.FaultEvent, nodes []int) {
 		d.startMove(event, nodes)
 	case scenario.ActionLosePosition:
 		d.losePositions(event, d.selectNodesOfOwnSites(nodes))
+	case scenario.ActionPark:
+		d.unfinishedFaultCount--
+		for _, node := range d.selectNodesOfOwnSites(nodes) {
+			d.parkRobot(event, node)
+		}
 	case scenario.ActionRemove:
 		nodes = d.selectNodesOfOwnSites(nodes)
 		d.unfinishedFaultCount += len(nodes) - 1

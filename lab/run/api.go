@@ -149,6 +149,9 @@ func (a *httpAPI) SetPositions(route load.Route, site int, moves load.PositionBa
 	if moves.TTL > 0 {
 		batch.TTL = new(client.TTL(moves.TTL))
 	}
+	if moves.Lookahead > 0 {
+		batch.Lookahead = new(client.Duration(moves.Lookahead))
+	}
 	a.loop.startAction(func() error {
 		return convertError(gateways.SetPositions(a.loop.ctx, a.scenario.Sites[site].Name, batch))
 	}, done)
@@ -160,6 +163,20 @@ func (a *httpAPI) RemoveMember(route load.Route, node int, done func(error)) {
 		ctx, cancel := context.WithTimeout(a.loop.ctx, attemptTimeout)
 		defer cancel()
 		_, err := gateways.RemoveMember(ctx, a.nodes[node].Name)
+		return convertError(err)
+	}, done)
+}
+
+func (a *httpAPI) SetParked(route load.Route, node int, isParked bool, done func(error)) {
+	gateways, name := a.getClient(route), a.nodes[node].Name
+	a.loop.startAction(func() (err error) {
+		ctx, cancel := context.WithTimeout(a.loop.ctx, attemptTimeout)
+		defer cancel()
+		if isParked {
+			_, err = gateways.ParkMember(ctx, name, "lab")
+		} else {
+			_, err = gateways.UnparkMember(ctx, name)
+		}
 		return convertError(err)
 	}, done)
 }

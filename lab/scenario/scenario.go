@@ -247,7 +247,7 @@ const (
 var Actions = []Action{
 	ActionPause, ActionThrottle, ActionIsolate, ActionPartitionSite, ActionCutGateways, ActionKill, ActionPowerLoss,
 	ActionWipe, ActionRollback, ActionDiskFull, ActionClockSkew, ActionRemove, ActionMove, ActionClone,
-	ActionLosePosition, ActionStartLate,
+	ActionPark, ActionLosePosition, ActionStartLate,
 }
 
 // PausesNode reports whether the action suspends the node's process.

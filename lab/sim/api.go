@@ -179,7 +179,7 @@ func (a *engineAPI) GetTicket(route load.Route, site int, done func(string, erro
 }
 
 func (a *engineAPI) SetPositions(route load.Route, site int, batch load.PositionBatch, done func(error)) {
-	request := protocol.Request{Caller: caller, Operation: &protocol.SetPositions{Positions: batch.Positions, TTL: batch.TTL}}
+	request := protocol.Request{Caller: caller, Operation: &protocol.SetPositions{Positions: batch.Positions, TTL: batch.TTL, Lookahead: batch.Lookahead}}
 	request.Nonce = protocol.ComputeNonce(strconv.FormatUint(batch.CallNumber, 10), &request)
 	var err error
 	if _, request.Ticket, err = ticket.Parse(batch.Ticket); err != nil {
@@ -192,6 +192,18 @@ func (a *engineAPI) RemoveMember(route load.Route, index int, done func(error)) 
 	removed := a.sim.nodes[index]
 	a.sim.logger.Info("fault starts", "action", "remove", "target", removed.Name)
 	a.sendRequest(route, removed.Site, protocol.Request{Operation: &protocol.Remove{Name: removed.Name}}, func(_ *protocol.Response, err error) { done(err) })
+}
+
+func (a *engineAPI) SetParked(route load.Route, index int, isParked bool, done func(error)) {
+	robot := a.sim.nodes[index]
+	request := protocol.Request{Operation: &protocol.Unpark{Name: robot.Name}}
+	if isParked {
+		request.Operation = &protocol.Park{Name: robot.Name, Reason: "lab"}
+	}
+	a.sendRequest(route, robot.Site, request, func(_ *protocol.Response, err error) {
+		a.sim.logger.Info("parking changed", "target", robot.Name, "parked", isParked, "error", err)
+		done(err)
+	})
 }
 
 func (a *engineAPI) FindLeader(route load.Route, site int, done func(int, error)) {

@@ -11,7 +11,7 @@ import (
 )
 
 // addDrivingRobots changes half of the runs that close zones: their robots drive, and some are absent for long, are
-// lost by the position feed, or are spares. It has its own generator, and changes no other draw.
+// parked, are lost by the position feed, or are spares. It has its own generator, and changes no other draw.
 func addDrivingRobots(s *scenario.Scenario, plan *scenario.Plan) {
 	g := &generator{Rand: rand.New(rand.NewPCG(s.Seed, 4)), scenario: s}
 	if !s.ClosesZones() || g.drawBernoulli(0.5) {
@@ -25,8 +25,14 @@ func addDrivingRobots(s *scenario.Scenario, plan *scenario.Plan) {
 	for range g.IntN(5) {
 		robot := g.drawNode((*scenario.Node).IsRobot)
 		event := g.drawEvent(scenario.ActionLosePosition, g.drawDuration(time.Millisecond, randomDuration), randomDuration, robot)
-		switch g.IntN(4) {
+		switch g.IntN(6) {
 		case 0:
+		case 2, 3:
+			event.Action, event.At = scenario.ActionPark, event.At/2
+			if g.drawBernoulli(0.7) {
+				// Only a silent robot needs its park. It drives on until its permit ends.
+				plan.Faults = append(plan.Faults, g.drawEvent(scenario.ActionIsolate, event.At, randomDuration, robot))
+			}
 		case 1:
 			plan.Faults = append(plan.Faults, g.drawSpare(robot, plan.Faults)...)
 			continue

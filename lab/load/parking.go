@@ -1,0 +1,43 @@
+package load
+
+import (
+	"github.com/kernwick/kernwick/lab/scenario"
+)
+
+// parkRobot parks node for the length of event. A robot whose earlier park has not ended is left as it is.
+func (d *Driver) parkRobot(event *scenario.FaultEvent, node int) {
+	if d.isParked[node] {
+		return
+	}
+	d.isParked[node] = true
+	d.unfinishedFaultCount++
+	index := d.addFault(event, []int{node})
+	d.changeParking(node, true, func(err error) {
+		// The ledger refuses a removed robot.
+		if err == nil {
+			d.records.Faults[index].AppliedAt = d.Clock.Now()
+		}
+		if event.For == 0 {
+			d.unfinishedFaultCount--
+			return
+		}
+		d.scheduleInPhase(d.records.Faults[index].Start+event.For, func() {
+			d.records.Faults[index].UndoneAt = d.Clock.Now()
+			d.changeParking(node, false, func(err error) {
+				if err == nil {
+					d.records.Faults[index].End, d.isParked[node] = d.Clock.Now(), false
+				}
+				d.unfinishedFaultCount--
+			})
+		})
+	})
+}
+
+// changeParking repeats the request until it has a definite answer.
+func (d *Driver) changeParking(node int, isParked bool, done func(error)) {
+	d.API.SetParked(d.drawRoute(d.scenario.Nodes[node].SiteIndex), node, isParked, func(err error) {
+		if d.phase == phaseLoad && !d.shouldRetry(err, func() { d.changeParking(node, isParked, done) }) {
+			done(err)
+		}
+	})
+}
