@@ -83,7 +83,9 @@ func (r *Replica) advanceClearanceWatches(now monotonic.Time, lead *leadership) 
 	if all.awaitedProofAt != 0 && r.clock.ComputeClockProofDeadline(all.awaitedProofAt) == 0 {
 		all.awaitedProofAt, all.changeAt = 0, now
 	}
-	if dueAt := min(all.heartbeatAt, all.changeAt); now < dueAt && all.version == r.state.GetClearanceVersion() {
+	hasChanged := func(watch *clearanceWatch) bool { return r.hasWatchChanged(watch, all.version) }
+	if dueAt := min(all.heartbeatAt, all.changeAt); now < dueAt && (all.version == r.state.GetClearanceVersion() || !slices.ContainsFunc(all.watches, hasChanged)) {
+		all.version = r.state.GetClearanceVersion()
 		return dueAt
 	}
 	all.isReading = true
@@ -96,13 +98,23 @@ func (r *Replica) advanceClearanceWatches(now monotonic.Time, lead *leadership) 
 		if round.isHeartbeatDue {
 			all.heartbeatAt = now.Add(protocol.ClearanceHeartbeatInterval)
 		}
-		all.isReading, all.version, all.changeAt = false, r.state.GetClearanceVersion(), monotonic.Never
+		isDue, evaluatedVersion := round.isHeartbeatDue || confirmedAt >= all.changeAt, all.version
+		if all.isReading, all.version = false, r.state.GetClearanceVersion(); isDue {
+			all.changeAt = monotonic.Never
+		}
 		all.watches = slices.DeleteFunc(all.watches, func(watch *clearanceWatch) bool { return !watch.call.IsActive() })
 		for _, watch := range all.watches {
-			r.reportClearance(round, watch)
+			if isDue || r.hasWatchChanged(watch, evaluatedVersion) {
+				r.reportClearance(round, watch)
+			}
 		}
 	})
 	return monotonic.Never
+}
+
+// hasWatchChanged reports whether a command since version may have changed the result of watch.
+func (r *Replica) hasWatchChanged(watch *clearanceWatch, version uint64) bool {
+	return watch.isList && r.state.GetClearanceVersion() != version || r.state.HasClearanceChanged(watch.query.Zone, version)
 }
 
 // reportWithheldClearances follows the commit of the start of a clear period of zone. It evaluates only the watches

@@ -40,11 +40,17 @@ func (r *Replica) advanceClearPeriods(now monotonic.Time) monotonic.Time {
 	if now < periods.dueAt && periods.version == r.state.GetClearanceVersion() {
 		return periods.dueAt
 	}
-	periods.version, periods.dueAt = r.state.GetClearanceVersion(), monotonic.Never
+	isDue, evaluatedVersion := now >= periods.dueAt, periods.version
+	if periods.version = r.state.GetClearanceVersion(); isDue {
+		periods.dueAt = monotonic.Never
+	}
 	for i := range r.state.Zones.Zones {
 		z := &r.state.Zones.Zones[i]
+		if !z.IsClosed() || !isDue && !r.state.HasClearanceChanged(z.Name, evaluatedVersion) {
+			continue
+		}
 		for _, level := range []protocol.Level{protocol.LevelDelivered, protocol.LevelApplied} {
-			if !z.IsClosed() || level == protocol.LevelApplied && !z.IsInAppliedPeriod && periods.findPeriod(z, level) == nil {
+			if level == protocol.LevelApplied && !z.IsInAppliedPeriod && periods.findPeriod(z, level) == nil {
 				break
 			}
 			clearance, changeAt, _ := r.evaluateClearance(now, &protocol.ClearanceQuery{Zone: z.Name, Level: level})

@@ -16,8 +16,8 @@ func TestSimulatedLedgerReportsAViolatedInvariant(t *testing.T) {
 	}{
 		{"a new start keeps the confirmations of the last", "clones.yaml", "is confirmed, but the holder is start 0",
 			replacement{"internal/ledger/fsm/key_locks.go", "s.WithdrawConfirmations(index)", ""}},
-		{"a change of a zone invalidates no clearance", "zones.yaml", "without InvalidateClearances",
-			replacement{"internal/ledger/fsm/zones/zone_publication.go", "s.InvalidateClearances()", ""}},
+		{"a change of a zone invalidates no clearance", "zones.yaml", "without an invalidation",
+			replacement{"internal/ledger/fsm/zones/zone_publication.go", "s.InvalidateZone(name)", ""}},
 	} {
 		t.Run(planted.name, func(t *testing.T) {
 			t.Parallel()

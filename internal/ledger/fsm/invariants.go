@@ -3,6 +3,7 @@ package fsm
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
@@ -16,16 +17,18 @@ import (
 func (s *State) ApplyCheckedCommand(c *Command) (Result, error) {
 	before, version, clearances := s.Scalars, s.GetClearanceVersion(), s.evaluateClosedZones(c.Stamp.Upper)
 	outcome := s.ApplyCommand(c)
-	if err := s.checkInvariants(&before); err != nil || s.GetClearanceVersion() != version {
+	if err := s.checkInvariants(&before); err != nil || s.HaveAllClearancesChanged(version) {
 		return outcome, err
 	}
-	after := s.evaluateClosedZones(c.Stamp.Upper)
+	isInvalidated := func(clearance *protocol.Clearance) bool { return s.HasClearanceChanged(clearance.Zone, version) }
+	after := slices.DeleteFunc(s.evaluateClosedZones(c.Stamp.Upper), isInvalidated)
+	clearances = slices.DeleteFunc(clearances, isInvalidated)
 	if len(after) != len(clearances) {
-		return outcome, fmt.Errorf("%d clearances of closed zones became %d without InvalidateClearances", len(clearances), len(after))
+		return outcome, fmt.Errorf("%d clearances of closed zones became %d without an invalidation", len(clearances), len(after))
 	}
 	for i := range after {
 		if !after[i].HasSameResult(clearances[i]) {
-			return outcome, fmt.Errorf("the clearance %+v became %+v without InvalidateClearances", *clearances[i], *after[i])
+			return outcome, fmt.Errorf("the clearance %+v became %+v without an invalidation", *clearances[i], *after[i])
 		}
 	}
 	return outcome, nil

@@ -49,9 +49,8 @@ type StateCore struct {
 	// AppliedAt is the time of the command in progress on this replica's clock. Nothing replicated depends on it.
 	AppliedAt monotonic.Time
 	// Commits dates the changes from which clearance waits for a robot. A snapshot has it beside Scalars.
-	Commits permit.CommitLog
-	// clearanceVersion changes whenever the result of a clearance may have.
-	clearanceVersion uint64
+	Commits           permit.CommitLog
+	clearanceVersions clearanceVersions
 	// lastEvent saves the allocation of each audit event.
 	lastEvent audit.Event
 }
@@ -109,12 +108,6 @@ func NewSiteTable(siteName string, observer Observer) *SiteTable {
 		selectors: selectorCache{}, allowedSites: map[allowedSitesKey][]*Site{},
 	}
 }
-
-// InvalidateClearances must follow each change that can alter a clearance. The leader then evaluates all of them again.
-func (s *StateCore) InvalidateClearances() { s.clearanceVersion++ }
-
-// GetClearanceVersion returns a value that changes with each InvalidateClearances.
-func (s *StateCore) GetClearanceVersion() uint64 { return s.clearanceVersion }
 
 func (s *SiteTable) searchSite(name string) (position int, found bool) {
 	return slices.BinarySearchFunc(s.Sites, name, func(candidate *Site, target string) int { return cmp.Compare(candidate.Name, target) })

@@ -8,6 +8,6 @@
 //   - Sites is sorted by name, and a site is never removed. Own is nil until the ledger has a roster.
 //   - A roster, and each slice and map in Scalars, is replaced and never modified, so snapshots share them.
 //   - Audit positions only increase, and are equal on all voters.
-//   - [StateCore.InvalidateClearances] follows each change, in any part, that can alter a clearance. Nothing else changes the
-//     version by which the leader decides to evaluate again.
+//   - [StateCore.InvalidateClearances] or [StateCore.InvalidateZone] follows each change, in any part, that can alter a clearance.
+//     Nothing else changes the version by which the leader decides to evaluate again.
 package core

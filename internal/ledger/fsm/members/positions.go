@@ -108,12 +108,26 @@ func (s *MemberRegistry) GetPositionDeadline(index memberset.Index) ledgertime.U
 	return ledgertime.Upper(s.Members.States[index].Position.GetDeadline())
 }
 
+// validPositions says that no robot's position lapses before until, unless every clearance is invalidated after version:
+// each other change of a position only extends it.
+type validPositions struct {
+	until   ledgertime.Upper
+	version uint64
+}
+
 // ListLapsedRobots returns the robots that a feed must report again: their position has lapsed or is unknown.
 func (s *MemberRegistry) ListLapsedRobots(now ledgertime.Upper) (names []string) {
+	if s.valid != nil && now < s.valid.until && !s.HaveAllClearancesChanged(s.valid.version) {
+		return nil
+	}
+	valid := validPositions{until: ledgertime.Upper(position.Never), version: s.GetClearanceVersion()}
 	for index := range s.SelectRobots().All() {
-		if s.FindPositionCause(index, now) != "" {
+		if valid.until = min(valid.until, s.GetPositionDeadline(index)); s.FindPositionCause(index, now) != "" {
 			names = append(names, s.Own.GetRoster().Members[index].Name)
 		}
+	}
+	if s.valid = nil; len(names) == 0 {
+		s.valid = new(valid)
 	}
 	return names
 }
@@ -199,7 +213,9 @@ func (s *MemberRegistry) AddReports(request *protocol.Request, batch *protocol.S
 		entry.Zones = report.zones
 		// A move within the union of concurrent reports changes no zone of the position.
 		differsFromLatest := !slices.Equal(entry.Zones, member.Position.Latest.Zones)
-		hasChanged := s.Members.setPosition(report.index, member.Position.AddReport(entry, request.Ticket.Index))
+		previous, previousZones := member.Position, member.Zones
+		hasChanged := s.Members.setPosition(report.index, previous.AddReport(entry, request.Ticket.Index))
+		s.invalidateForReport(member, previous, previousZones)
 		if hasChanged {
 			s.RecordEvent(audit.Event{
 				Kind: audit.KindPosition, Caller: request.Caller, Members: memberset.Of(report.index), Zones: member.Zones,
@@ -217,6 +233,26 @@ func (s *MemberRegistry) AddReports(request *protocol.Request, batch *protocol.S
 			located.Add(report.index)
 		}
 	}
-	s.InvalidateClearances()
 	return located
+}
+
+// invalidateForReport follows the change of a member's position from previous, and precedes the report's other effects.
+// Robots that report by themselves send thousands of renewals a second, which change no clearance.
+func (s *MemberRegistry) invalidateForReport(member *MemberState, previous position.Register, previousZones []string) {
+	// A deadline within the horizon may have limited the validity of a clear answer, which the watch must then extend.
+	const horizon = protocol.MaxClearanceValidity + protocol.ClearanceHeartbeatInterval
+	deadline := previous.GetDeadline()
+	isRenewal := len(previousZones) > 0 && len(member.Zones) > 0 && member.Position.GetLookahead() == previous.GetLookahead() &&
+		ledgertime.Upper(deadline) > s.Stamp.Upper+ledgertime.Upper(horizon) && member.Position.GetDeadline() >= deadline
+	if !isRenewal || member.Immobilization != nil || member.IsOffSite || !member.WasLocated {
+		s.InvalidateClearances()
+		return
+	}
+	for _, zones := range [...][2][]string{{previousZones, member.Zones}, {member.Zones, previousZones}} {
+		for _, zone := range zones[0] {
+			if !slices.Contains(zones[1], zone) {
+				s.InvalidateZone(zone)
+			}
+		}
+	}
 }

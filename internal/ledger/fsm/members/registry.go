@@ -79,4 +79,6 @@ func (t *memberTable) RestoreStates(states []MemberState) {
 type MemberRegistry struct {
 	*core.SiteTable
 	Members memberTable
+	// valid saves each answer to a position report a scan of all robots. It may be nil, and is not replicated.
+	valid *validPositions
 }

@@ -76,7 +76,7 @@ func (s *ZoneRegistry) addClosure(name string, closure zoneClosure) {
 	changesContent := !z.IsClosed() || len(closure.Payload.Data) > 0
 	if !z.IsClosed() {
 		s.startClosedPeriod(z)
-		s.awaitRobots()
+		s.awaitRobots(name)
 		s.withdrawPayload(&z.Reopening)
 	}
 	closure.ClosedAt = s.Stamp.Wall

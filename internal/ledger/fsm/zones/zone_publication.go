@@ -52,7 +52,7 @@ func (s *ZoneRegistry) GetNextStateSequence() uint64 {
 
 // noteZoneChange follows a change of the holders of a zone. Robots are told only if it changes the state or a payload.
 func (s *ZoneRegistry) noteZoneChange(name string, changesContent bool) {
-	s.InvalidateClearances()
+	s.InvalidateZone(name)
 	if changesContent {
 		s.Zones.Urgent.AddAll(s.Members.ByZone[name])
 		s.RepeatState()
@@ -128,10 +128,24 @@ func (s *ZoneRegistry) publishChanges() {
 	}
 }
 
-// awaitRobots has the closure that has just begun sent soon to every robot that can block its zone.
-func (s *ZoneRegistry) awaitRobots() {
-	awaited := s.SelectRobots()
-	awaited.AddAll(s.Zones.Awaited)
+// awaitRobots has the closure of zone, which has just begun, sent soon to every robot that can block it. That omits a
+// robot whose lookahead shows it to be far, unless it lists a neighboring zone: its next report may then list this one,
+// and the zone would not be clear until it has confirmed. The choice decides only who is sent the closure first.
+func (s *ZoneRegistry) awaitRobots(zone string) {
+	var near memberset.Set
+	for index := range s.Members.ByZone[zone].All() {
+		for _, neighbor := range s.Members.States[index].Zones {
+			near.AddAll(s.Members.ByZone[neighbor])
+		}
+	}
+	awaited := s.Zones.Awaited.Clone()
+	for index := range s.SelectRobots().All() {
+		stopTime := ledgertime.AddClockMargin(s.getLongestMaxStaleness(index) + s.getLongestBrakingTime(index))
+		isFar := !near.Contains(index) && s.Members.States[index].Position.GetLookahead() >= stopTime && s.FindPositionCause(index, s.Stamp.Upper) == ""
+		if !isFar {
+			awaited.Add(index)
+		}
+	}
 	s.Zones.Awaited = awaited
 }
 

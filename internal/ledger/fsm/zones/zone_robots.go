@@ -139,23 +139,19 @@ func (s *ZoneRegistry) ConfirmZones(fact *receipt.Fact) {
 			if refusers := confirmation.payload.Refusers; refusers.Intersects(confirmation.Members) {
 				confirmation.payload.Refusers = refusers.Difference(confirmation.Members)
 			}
-			s.InvalidateClearances()
+			s.InvalidateZone(confirmation.Entry.Header.Subject)
 		}
 	}
 }
 
-// confirmState invalidates the clearances only if a closed zone was waiting for one of members, or a refusal or the
+// confirmState invalidates only the closed zones that were waiting for one of members, unless a refusal or the
 // suspension of a guarantee ends.
 func (s *ZoneRegistry) confirmState(members memberset.Set, level protocol.Level, sequence uint64) {
-	var lastClosure uint64
-	for i := range s.Zones.Zones {
-		if z := &s.Zones.Zones[i]; z.IsClosed() && z.FirstSequence <= sequence {
-			lastClosure = max(lastClosure, z.FirstSequence)
-		}
-	}
+	leastConfirmed := sequence
 	for index := range members.All() {
 		robot := s.Zones.editRobot(index)
-		if robot.Confirmed[level] < lastClosure || robot.IsGuaranteeSuspended {
+		leastConfirmed = min(leastConfirmed, robot.Confirmed[level])
+		if robot.IsGuaranteeSuspended {
 			s.InvalidateClearances()
 		}
 		if robot.RefusedSequence != 0 && robot.RefusedSequence <= sequence {
@@ -163,5 +159,10 @@ func (s *ZoneRegistry) confirmState(members memberset.Set, level protocol.Level,
 			s.InvalidateClearances()
 		}
 		robot.Confirmed[level], robot.IsGuaranteeSuspended = max(robot.Confirmed[level], sequence), false
+	}
+	for i := range s.Zones.Zones {
+		if z := &s.Zones.Zones[i]; z.IsClosed() && leastConfirmed < z.FirstSequence && z.FirstSequence <= sequence {
+			s.InvalidateZone(z.Name)
+		}
 	}
 }
