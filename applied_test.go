@@ -219,3 +219,36 @@ func TestOneCommitAppliesEveryHandledEntryBetweenManySkips(t *testing.T) {
 		t.Errorf("the copy of the committed cursor is %s, expected 32 ranges", text)
 	}
 }
+
+// A second goroutine commits copies of the cursor, which are always behind it.
+func TestCommitOfACopyJoinsTheSequencesOfOtherDevices(t *testing.T) {
+	t.Parallel()
+	fleet := fleettest.Start(t, "{}")
+	var cursor kernwick.Cursor
+	var ids []message.ID
+	node := openNode(t, fleet)
+	subscription := subscribe(t, node, cursor)
+	copies, results := make(chan kernwick.Cursor), make(chan error, 1)
+	go func() {
+		var err error
+		for copied := range copies {
+			err = errors.Join(err, node.Commit(copied))
+		}
+		results <- err
+	}()
+	for index := range 40 {
+		fleet.Publish(protocol.Publish{To: "name!=device"}, nil)
+		ids = append(ids, fleet.Publish(protocol.Publish{}, nil))
+		copies <- cursor
+		cursor.Advance(readEntry(t, fleet, subscription, ids[index]).ID)
+	}
+	close(copies)
+	fleettest.RequireSuccess(t, <-results)
+	if expected := ids[39].String() + ":handled=2-78+80"; cursor.String() != expected {
+		t.Errorf("cursor = %s, expected %s", cursor, expected)
+	}
+	fleettest.RequireSuccess(t, node.Commit(cursor))
+	for _, id := range ids {
+		fleet.WaitUntilApplied(id)
+	}
+}

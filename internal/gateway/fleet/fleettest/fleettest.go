@@ -135,7 +135,7 @@ func (f *Fleet) sendRequest(request *protocol.Request) (response *protocol.Respo
 // Publish sends payload to the device, and returns the ID once it is accepted. The caller may set further fields of publish.
 func (f *Fleet) Publish(publish protocol.Publish, payload []byte) message.ID {
 	f.t.Helper()
-	publish.Sender, publish.To = cmp.Or(publish.Sender, Sender), "name=device"
+	publish.Sender, publish.To = cmp.Or(publish.Sender, Sender), cmp.Or(publish.To, "name=device")
 	publish.Payload, publish.Size, publish.Digest = payload, uint32(len(payload)), message.ComputeDigest(payload)
 	return f.sendRequest(&protocol.Request{Operation: &publish}).Status.ID
 }
