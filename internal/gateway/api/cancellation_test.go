@@ -8,9 +8,9 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/gateway/api/apitest"
@@ -56,16 +56,22 @@ type lossyClient struct {
 	handleLost atomic.Pointer[func(*http.Request, http.Handler)]
 	// losesFetches also passes the request for a ticket, which cannot take effect, to handleLost.
 	losesFetches atomic.Bool
+	// lostCallIDs makes the proxy lose a copy that arrives after loseAnswer has returned, as on a slow machine.
+	lostCallIDs sync.Map
 }
 
 func startLossyClient(t *testing.T, fleet *apitest.Fleet) *lossyClient {
 	lossy := &lossyClient{}
-	// On a slow machine, a copy for the next gateway could arrive after loseAnswer has returned, and be forwarded.
-	config := client.Config{Token: fleet.AdminToken, FailoverDelay: time.Minute}
-	lossy.Client = startProxiedClientWith(t, config, fleet, func(writer http.ResponseWriter, request *http.Request, gateway http.Handler) {
+	lossy.Client = startProxiedClient(t, fleet, func(writer http.ResponseWriter, request *http.Request, gateway http.Handler) {
+		callID := request.Header.Get(client.CallIDHeader)
 		isExempt := request.Header.Get(client.TicketHeader) == client.FetchTicket && !lossy.losesFetches.Load()
-		if handle := lossy.handleLost.Load(); handle != nil && request.Header.Get(client.CallIDHeader) != "" && !isExempt {
+		if handle := lossy.handleLost.Load(); handle != nil && callID != "" && !isExempt {
+			lossy.lostCallIDs.Store(callID, true)
 			(*handle)(request, gateway)
+			writer.WriteHeader(http.StatusBadGateway)
+			return
+		}
+		if _, isLost := lossy.lostCallIDs.Load(callID); isLost && !request.URL.Query().Has("cancel") {
 			writer.WriteHeader(http.StatusBadGateway)
 			return
 		}
@@ -132,6 +138,7 @@ func TestRetryOfAnUnresolvedReleaseSucceeds(t *testing.T) {
 		requireNoError(t, err)
 		release := client.Release{Site: "s00", Zone: "z01", Holder: "door", ClosureID: closure.ClosureID}
 		lossy.loseAnswer(t, isForwarded, func(ctx context.Context) error { return lossy.ReleaseZone(ctx, release) })
+		lossy.lostCallIDs.Clear() // The retry has the same call ID.
 		requireNoError(t, lossy.ReleaseZone(t.Context(), release))
 	}
 }

@@ -24,12 +24,7 @@ func newNumberedPublication(number int) client.Publication {
 
 // startProxiedClient returns a client of the gateways of s00 whose requests pass through intercept.
 func startProxiedClient(test testing.TB, fleet *apitest.Fleet, intercept func(http.ResponseWriter, *http.Request, http.Handler)) *client.Client {
-	return startProxiedClientWith(test, client.Config{Token: fleet.AdminToken}, fleet, intercept)
-}
-
-func startProxiedClientWith(
-	test testing.TB, config client.Config, fleet *apitest.Fleet, intercept func(http.ResponseWriter, *http.Request, http.Handler),
-) *client.Client {
+	config := client.Config{Token: fleet.AdminToken}
 	for _, address := range fleet.URLs[:3] {
 		target, _ := url.Parse(address)
 		gateway := httputil.NewSingleHostReverseProxy(target)
