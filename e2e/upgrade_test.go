@@ -112,12 +112,12 @@ func TestUpgrade(t *testing.T) {
 	u.startGateways(gateway0, gateway1, remoteGateway)
 	u.requireRefusal("antwerp", "kernwick-convert is neither beside", "packaging/converter/build")
 	u.runCommandLine(`mv kernwick-convert "$(dirname "$(command -v kernwick)")"`)
-	u.runCommandLine("kernwick sites upgrade antwerp --dir fleet", "began history")
+	u.runUpgrade("antwerp", "began history")
 	u.checkReleasedVoterCountsAsDown()
 	u.checkOldLedgerStaysDown()
 	u.runExpecting(128+int(syscall.SIGKILL), "timeout -s KILL 2 kernwick sites upgrade rotterdam --dir fleet; exit")
-	u.runCommandLine("kernwick sites upgrade rotterdam --dir fleet", "began history", "kernwick sites resume rotterdam")
-	u.runCommandLine("kernwick sites upgrade rotterdam --dir fleet", "already upgraded")
+	u.runUpgrade("rotterdam", "began history", "kernwick sites resume rotterdam")
+	u.runUpgrade("rotterdam", "already upgraded")
 	u.finishHold("rotterdam", stopWatch)
 	u.resumeSite("rotterdam", map[string]string{robot0: "storage", robot1: "storage", cLeaf: "storage"}, "--absent "+absentRobot)
 	u.waitUntilMotion(true, firstRobots...)
@@ -131,6 +131,22 @@ func TestUpgrade(t *testing.T) {
 	u.upgradeRobot()
 	u.checkDeliveries()
 	u.checkFleetDirectory()
+}
+
+// runUpgrade runs `sites upgrade`. It repeats that only after the refusal for a voter that has not answered within 2 s, as on a stalled machine.
+func (u *upgradeTest) runUpgrade(site string, expectedTexts ...string) {
+	u.Helper()
+	commandLine := "kernwick sites upgrade " + site + " --dir fleet"
+	for attempt := 1; ; attempt++ {
+		_, printed, exitCode := u.executeCommandLine(commandLine)
+		u.Logf("$ %s\n%s", commandLine, printed)
+		if exitCode == 0 && containsAll(printed, expectedTexts) {
+			return
+		}
+		if attempt == 3 || !strings.Contains(printed, "needs all its voters, but voters do not answer") {
+			u.Fatalf("exit code is %d; expected 0 and the texts %q", exitCode, expectedTexts)
+		}
+	}
 }
 
 // logHealthAfterFailure shows the relays of each robot, which a released one does not log.
@@ -424,7 +440,7 @@ func (u *upgradeTest) upgradeLastSite() {
 	u.waitUntilMotion(false, lastRobot)
 	stopWatch := u.watchStandstill(lastRobot)
 	u.startGateways(lastGateways...)
-	u.runCommandLine("kernwick sites upgrade ghent --dir fleet", "began history")
+	u.runUpgrade("ghent", "began history")
 	u.finishHold("ghent", stopWatch)
 	u.resumeSite("ghent", map[string]string{lastRobot: "quay"}, "")
 	u.waitUntilMotion(true, lastRobot)

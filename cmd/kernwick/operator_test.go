@@ -100,7 +100,7 @@ func TestOperatorErrorsNameTheCause(t *testing.T) {
 	o.runCommand("publish - --sender s00/a", cli.ExitCodeUsage, `"to"`)
 	o.runCommand("publish - --sender s00/a --to site --priority high", cli.ExitCodeUsage, `priority "high"`)
 	o.runCommand("publish - --sender s00/a --to site --if-latest=", cli.ExitCodeUsage, "--if-latest is empty")
-	o.runCommand("publish - --sender s00/a --to class=drone", cli.ExitCodeError, "class=drone", "kernwick members list")
+	o.runCommand("publish - --sender s00/a --to site=s00,class=drone", cli.ExitCodeError, "class=drone", "kernwick members list")
 	o.runCommand("publish absent.json --sender s00/a --to site", cli.ExitCodeError, "absent.json")
 	o.runCommand("status nonsense", cli.ExitCodeError, `"nonsense"`)
 	o.runCommand("sites --token nonsense", cli.ExitCodeError, "kernwick tokens")
@@ -140,7 +140,7 @@ func TestADeviceWithItsOwnKeyJoinsAndLeaves(t *testing.T) {
 	o.runCommand("members label forklift team- shift=night", 0, "[shift=night]")
 	o.runCommand("members list -l shift=night", 0, "forklift")
 	o.runCommand("members remove forklift", 0)
-	o.runCommand("publish - --sender s01/a --to name=forklift", cli.ExitCodeError)
+	o.runCommand("publish - --sender s01/a --to site=s01,name=forklift", cli.ExitCodeError)
 }
 
 func TestAddASite(t *testing.T) {

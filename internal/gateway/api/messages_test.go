@@ -52,6 +52,7 @@ func TestBadRequestsNameTheParameter(t *testing.T) {
 	_, gateway := startFleet(t)
 	const publish = "POST /v1/messages?sender=s00/a&to=site"
 	message := "GET /v1/messages/" + gateway.publishMessage(closureQuery, http.StatusAccepted).ID
+	// An empty selection names its site, since a publish is accepted if another site that could match is slow to answer.
 	for _, c := range []struct {
 		requestLine, body string
 		statusCode        int
@@ -61,7 +62,7 @@ func TestBadRequestsNameTheParameter(t *testing.T) {
 		{"POST /v1/messages?sender=a&to=site", "", 400, "sender"},
 		{"POST /v1/messages?sender=s99/a&to=site", "", 422, "sender"},
 		{"POST /v1/messages?sender=s00/a&to=", "", 400, "to"},
-		{"POST /v1/messages?sender=s00/a&to=class=drone", "", 422, "to"},
+		{"POST /v1/messages?sender=s00/a&to=site=s00,class=drone", "", 422, "to"},
 		{"POST /v1/messages?sender=s00/a&to=((", "", 422, "to"},
 		{publish + "&to=class", "", 400, "to"},
 		{publish + "&treshold=5", "", 400, "treshold"},
@@ -75,7 +76,7 @@ func TestBadRequestsNameTheParameter(t *testing.T) {
 		{publish + "&min_format=3", "", 400, "min_format"},
 		{publish + "&subject=z01&if_latest=", "", 400, "if_latest"},
 		{publish + "&allow_empty_require=maybe", "", 400, "allow_empty_require"},
-		{publish + "&require=class=drone", "", 422, "require"},
+		{publish + "&require=site=s00,class=drone", "", 422, "require"},
 		{publish + "&attribute=a", "", 400, "attribute"},
 		{publish + "&attribute=a=1&attribute=a=2", "", 400, "attribute"},
 		{"GET /v1/messages/nonsense", "", 404, "id"},

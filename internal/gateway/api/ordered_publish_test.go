@@ -125,7 +125,7 @@ func TestPublisherStopsAtARejection(t *testing.T) {
 		gateway.ServeHTTP(writer, request)
 	}).NewPublisher(orderedSender, 0)
 	before := submitNumbered(t.Context(), publisher, 1, 5)
-	if _, err := publisher.Submit(t.Context(), client.Publication{To: "class=crane"}); err != nil {
+	if _, err := publisher.Submit(t.Context(), client.Publication{To: "site=s00,class=crane"}); err != nil {
 		t.Fatal(err)
 	}
 	behind := submitNumbered(t.Context(), publisher, 6, 10)
