@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"net/netip"
 	"os"
@@ -16,6 +15,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/base/testcheck"
 	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/zonestate"
@@ -55,12 +55,7 @@ func buildExecutable(t *testing.T) string {
 	return executablePath
 }
 
-func requireSuccess(t *testing.T, errs ...error) {
-	t.Helper()
-	if err := errors.Join(errs...); err != nil {
-		t.Fatal(err)
-	}
-}
+var requireSuccess = testcheck.RequireNoError
 
 func waitUntil(t *testing.T, description string, isDone func() bool) {
 	t.Helper()

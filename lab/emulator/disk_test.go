@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/testcheck"
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
@@ -20,12 +21,7 @@ func newTestPaths(t *testing.T) DiskPaths {
 	return DiskPaths{Data: filepath.Join(directory, "data"), Undo: filepath.Join(directory, "undo")}
 }
 
-func requireSuccess(t *testing.T, errs ...error) {
-	t.Helper()
-	if err := errors.Join(errs...); err != nil {
-		t.Fatal(err)
-	}
-}
+var requireSuccess = testcheck.RequireNoError
 
 func openTestDisk(t *testing.T, paths DiskPaths, node *NodeState) *Disk {
 	t.Helper()

@@ -9,18 +9,14 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kernwick/kernwick/internal/base/testcheck"
 	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/lab/report"
 )
 
 const moduleRoot = "../.."
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var requireNoError = testcheck.RequireNoError
 
 // writeOverlay writes a changed copy of each file, and returns the path of the overlay that names the copies.
 func writeOverlay(t *testing.T, replacements []replacement) string {

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/testcheck"
 	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
@@ -139,12 +140,7 @@ func (f *testFleet) finishRun() {
 	*f = testFleet{t: f.t}
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var requireNoError = testcheck.RequireNoError
 
 // listNodes returns the names that start with prefix, such as "s00-gateway".
 func (f *testFleet) listNodes(prefix string) []string {

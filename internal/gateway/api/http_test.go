@@ -11,6 +11,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/base/testcheck"
 	"github.com/kernwick/kernwick/internal/gateway/api/apitest"
 )
 
@@ -125,12 +126,7 @@ func decodeResponse[T any](r response) (value T) {
 	return value
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var requireNoError = testcheck.RequireNoError
 
 func checkEqual[T any](t *testing.T, name string, actual, expected T) {
 	t.Helper()

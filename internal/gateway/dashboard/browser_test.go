@@ -12,6 +12,7 @@ import (
 	cdpbrowser "github.com/chromedp/cdproto/browser"
 	"github.com/chromedp/chromedp"
 
+	"github.com/kernwick/kernwick/internal/base/testcheck"
 	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/gateway/api/apitest"
 )
@@ -24,12 +25,7 @@ type browser struct {
 	ctx context.Context
 }
 
-func requireSuccess(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var requireSuccess = testcheck.RequireNoError
 
 func startBrowser(t *testing.T, extraOptions ...chromedp.ExecAllocatorOption) *browser {
 	testtier.SkipUnlessFull(t)

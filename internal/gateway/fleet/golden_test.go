@@ -13,6 +13,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 	"github.com/google/go-cmp/cmp/cmpopts"
 
+	"github.com/kernwick/kernwick/internal/base/testcheck"
 	"github.com/kernwick/kernwick/internal/gateway/token"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/identity"
@@ -27,12 +28,7 @@ const goldenDirectory = "testdata/fleet-v1"
 // goldenTime is within the validity of every certificate in goldenDirectory.
 var goldenTime = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var requireNoError = testcheck.RequireNoError
 
 func loadGoldenNode(t *testing.T, name string) *config.Node {
 	t.Helper()

@@ -8,14 +8,11 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/kernwick/kernwick/internal/base/testcheck"
 )
 
-func requireSuccess(t testing.TB, errs ...error) {
-	t.Helper()
-	if err := errors.Join(errs...); err != nil {
-		t.Fatal(err)
-	}
-}
+var requireSuccess = testcheck.RequireNoError
 
 // createFiles returns a directory with the open files "0", "1" and so on.
 func createFiles(t testing.TB, fileCount int) (*OSFS, []File) {

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/testcheck"
 	"github.com/kernwick/kernwick/internal/base/testlock"
 	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
@@ -102,12 +103,7 @@ func FindFreeAddress(t *testing.T) string {
 func NewLogger(t *testing.T) *slog.Logger { return slog.New(slog.NewTextHandler(t.Output(), nil)) }
 
 // RequireSuccess ends the test if err is not nil.
-func RequireSuccess(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var RequireSuccess = testcheck.RequireNoError
 
 // WaitUntil polls condition, and ends the test on timeout.
 func (f *Fleet) WaitUntil(description string, condition func() bool) {

@@ -1,4 +1,4 @@
-package kernwick_test
+package repositorycheck
 
 import (
 	"io/fs"
@@ -47,6 +47,7 @@ func hasAnchor(page, anchor string) bool {
 }
 
 func TestLinksOfTheManualHaveTargets(t *testing.T) {
+	t.Chdir(rootDirectory)
 	pages := readFiles(t, ".md")
 	for path, text := range pages {
 		for _, link := range linkPattern.FindAllStringSubmatch(text, -1) {
@@ -63,6 +64,7 @@ func TestLinksOfTheManualHaveTargets(t *testing.T) {
 
 // The journal and the changelog describe earlier code too, so they are exempt.
 func TestManualCitesOnlyExistingTestsAndPaths(t *testing.T) {
+	t.Chdir(rootDirectory)
 	var testNames []string
 	for _, source := range readFiles(t, "_test.go") {
 		for _, declaration := range testDeclarationPattern.FindAllStringSubmatch(source, -1) {
@@ -87,6 +89,7 @@ func TestManualCitesOnlyExistingTestsAndPaths(t *testing.T) {
 }
 
 func TestGuidesStayShort(t *testing.T) {
+	t.Chdir(rootDirectory)
 	wordCounts := map[string]int{}
 	for path, text := range readFiles(t, ".md") {
 		wordCounts[filepath.Dir(path)] += len(strings.Fields(text))

@@ -1,4 +1,5 @@
-package kernwick_test
+// Package repositorycheck tests the repository itself: the layers of its imports, what a device links, and the manual.
+package repositorycheck
 
 import (
 	"os/exec"
@@ -6,10 +7,10 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
+	"github.com/kernwick/kernwick/internal/base/testcheck"
 )
 
-const modulePath = "github.com/kernwick/kernwick"
+const modulePath, rootDirectory = "github.com/kernwick/kernwick", "../.."
 
 // layers lists directories from the top. A package belongs to the longest one that contains it,
 // and may import only its own layer and those below. docs/internals/architecture.md describes them.
@@ -48,8 +49,9 @@ func findLayer(t *testing.T, importPath string) (layerIndex int) {
 }
 
 func TestImportsPointDownward(t *testing.T) {
+	t.Chdir(rootDirectory)
 	output, err := exec.Command("go", "list", "-f", `{{.ImportPath}} {{join .Imports " "}}`, "./...").Output()
-	fleettest.RequireSuccess(t, err)
+	testcheck.RequireNoError(t, err)
 	for line := range strings.Lines(string(output)) {
 		paths := slices.DeleteFunc(strings.Fields(line), func(path string) bool { return !strings.HasPrefix(path, modulePath) })
 		importerLayer := findLayer(t, paths[0])

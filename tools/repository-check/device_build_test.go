@@ -1,4 +1,4 @@
-package kernwick_test
+package repositorycheck
 
 import (
 	"os"
@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kernwick/kernwick/internal/base/testcheck"
 	"github.com/kernwick/kernwick/internal/base/testtier"
-	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
 )
 
 // maxRobotBytes bounds examples/robot, stripped, for linux/amd64.
@@ -41,7 +41,7 @@ var forbiddenWhenEmbedded = map[string]string{
 func checkDependencies(t *testing.T, program string, reasons map[string]string) {
 	t.Helper()
 	output, err := exec.Command("go", "list", "-deps", "-f", `{{.ImportPath}} {{join .Imports " "}}`, program).Output()
-	fleettest.RequireSuccess(t, err)
+	testcheck.RequireNoError(t, err)
 	for line := range strings.Lines(string(output)) {
 		paths := strings.Fields(line)
 		for prefix, reason := range reasons {
@@ -54,7 +54,7 @@ func checkDependencies(t *testing.T, program string, reasons map[string]string) 
 }
 
 func TestDeviceProgramsImportOnlyDeviceCode(t *testing.T) {
-	t.Parallel()
+	t.Chdir(rootDirectory)
 	checkDependencies(t, "./cmd/kernwick-device", forbiddenOnDevices)
 	checkDependencies(t, "./examples/robot", forbiddenOnDevices)
 	checkDependencies(t, "./examples/robot", forbiddenWhenEmbedded)
@@ -62,8 +62,8 @@ func TestDeviceProgramsImportOnlyDeviceCode(t *testing.T) {
 }
 
 func TestRobotExampleFitsItsSizeLimit(t *testing.T) {
+	t.Chdir(rootDirectory)
 	testtier.SkipUnlessFull(t)
-	t.Parallel()
 	path := filepath.Join(t.TempDir(), "robot")
 	build := exec.Command("go", "build", "-trimpath", "-ldflags=-s -w", "-o", path, "./examples/robot")
 	build.Env = append(os.Environ(), "GOOS=linux", "GOARCH=amd64", "CGO_ENABLED=0")
@@ -71,7 +71,7 @@ func TestRobotExampleFitsItsSizeLimit(t *testing.T) {
 		t.Fatalf("go build: %v\n%s", err, output)
 	}
 	info, err := os.Stat(path)
-	fleettest.RequireSuccess(t, err)
+	testcheck.RequireNoError(t, err)
 	if info.Size() > maxRobotBytes {
 		t.Errorf("examples/robot has %d bytes, expected at most %d", info.Size(), maxRobotBytes)
 	}
