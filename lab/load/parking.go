@@ -1,6 +1,10 @@
 package load
 
 import (
+	"errors"
+	"slices"
+
+	"github.com/kernwick/kernwick/lab/checker"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
@@ -13,7 +17,6 @@ func (d *Driver) parkRobot(event *scenario.FaultEvent, node int) {
 	d.unfinishedFaultCount++
 	index := d.addFault(event, []int{node})
 	d.changeParking(node, true, func(err error) {
-		// The ledger refuses a removed robot.
 		if err == nil {
 			d.records.Faults[index].AppliedAt = d.Clock.Now()
 		}
@@ -33,10 +36,21 @@ func (d *Driver) parkRobot(event *scenario.FaultEvent, node int) {
 	})
 }
 
-// changeParking repeats the request until it has a definite answer.
+// changeParking repeats the request until it has a definite answer. Only a removed robot may be refused.
 func (d *Driver) changeParking(node int, isParked bool, done func(error)) {
 	d.API.SetParked(d.drawRoute(d.scenario.Nodes[node].SiteIndex), node, isParked, func(err error) {
-		if d.phase == phaseLoad && !d.shouldRetry(err, func() { d.changeParking(node, isParked, done) }) {
+		retry := func() { d.changeParking(node, isParked, done) }
+		rejection, _ := errors.AsType[*Rejection](err)
+		switch {
+		case d.phase != phaseLoad || d.shouldRetry(err, retry):
+		case rejection != nil && rejection.IsTicketRefused:
+			d.scheduleInPhase(d.Clock.Now()+retryDelay, retry)
+		default:
+			if !slices.ContainsFunc(d.records.Faults, func(fault checker.Fault) bool {
+				return fault.Action == scenario.ActionRemove && slices.Contains(fault.Nodes, node)
+			}) {
+				d.recordError("change a parking", err)
+			}
 			done(err)
 		}
 	})

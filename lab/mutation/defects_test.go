@@ -21,6 +21,7 @@ type defect struct {
 // scenarioSeeds has the seeds with which each scenario runs.
 var scenarioSeeds = map[string][]int{
 	"braking.yaml": {1, 2, 3}, "clones.yaml": {1, 2, 3, 4, 5, 6}, "cold-start.yaml": {1, 2}, "delay.yaml": {1}, "credit.yaml": {1}, "devices.yaml": {1, 2, 3, 4, 5, 6}, "gossip.yaml": {1}, "zones.yaml": {1, 2, 3},
+	"suspension.yaml": {1, 2}, "return.yaml": {1}, "short-lookahead.yaml": {1, 2}, "lookahead.yaml": {1, 2}, "parking.yaml": {1, 2}, "unparking.yaml": {1},
 	"voters.yaml":              {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20},
 	"cold-start-rollback.yaml": {1, 2}, "voters-rollback.yaml": {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20},
 }
@@ -75,6 +76,41 @@ var defects = []defect{
 	{
 		name: "stop guarantee omits the braking time", scenario: "braking.yaml", expectedRule: checker.RuleMovingRobot,
 		replacements: []replacement{{"internal/ledger/fsm/zones/zone_validity.go", "brakingTime := s.getLongestBrakingTime(index)", "brakingTime := time.Duration(0)"}},
+	},
+	{
+		name: "suspension counts at once", scenario: "suspension.yaml", expectedRule: checker.RuleMovingRobot,
+		replacements: []replacement{{"internal/ledger/fsm/zones/zone_validity.go", "case revokedAt == 0:", "case revokedAt == 0 || s.Members.States[index].IsSuspended:"}},
+	},
+	{
+		name: "suspended robot gets a lease without a return", scenario: "return.yaml", expectedRule: checker.RuleMovingRobot,
+		replacements: []replacement{
+			{"internal/model/feed/leases.go", "t.siteBlocks|terms.Blocks == 0", "t.siteBlocks|terms.Blocks&^Suspended == 0"},
+			{"internal/ledger/fsm/members/permits.go", "member.IsSuspended != isSuspended", "isSuspended && !member.IsSuspended"},
+		},
+	},
+	{
+		name: "unparked robot gets an age from its park", scenario: "unparking.yaml", expectedRule: checker.RuleMovingRobot,
+		replacements: []replacement{{"internal/relay/fencing.go", "currentAt <= own.leaseFloors.getFloor(s.member)", "false"}},
+	},
+	{
+		name: "lookahead need not cover the braking time", scenario: "short-lookahead.yaml", expectedRule: checker.RuleMovingRobot,
+		replacements: []replacement{{"internal/ledger/fsm/zones/zone_validity.go", "now.Add(lookahead)", "now.Add(lookahead+s.getLongestBrakingTime(index))"}},
+	},
+	{
+		name: "position with a lookahead outlasts its ttl", scenario: "lookahead.yaml", expectedRule: checker.RuleMovingRobot,
+		replacements: []replacement{{"internal/ledger/fsm/members/positions.go", "cmp.Or(batch.TTL, protocol.DefaultPositionTTL)", "cmp.Or(batch.TTL, protocol.DefaultPositionTTL)+10*batch.Lookahead"}},
+	},
+	{
+		name: "lapsed robot counts as a spare", scenario: "lookahead.yaml", expectedRule: checker.RuleMovingRobot,
+		replacements: []replacement{{"internal/ledger/fsm/zones/clearance_robots.go", " && member.Permit.State == permit.NeverIssued", ""}},
+	},
+	{
+		name: "park counts at once", scenario: "parking.yaml", expectedRule: checker.RuleMovingRobot,
+		replacements: []replacement{{"internal/ledger/permit/verdict.go", "case now >= robot.ParkedFrom:", "case robot.ParkedFrom != monotonic.Never:"}},
+	},
+	{
+		name: "parked robot gets a lease", scenario: "parking.yaml", expectedRule: checker.RuleLeaseInPark,
+		replacements: []replacement{{"internal/model/feed/leases.go", "t.siteBlocks|terms.Blocks == 0", "t.siteBlocks|terms.Blocks&^Parked == 0"}},
 	},
 	{
 		name: "receipt before fsync", scenario: "devices.yaml", expectedRule: checker.RuleNotOnDisk,

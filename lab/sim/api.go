@@ -196,11 +196,11 @@ func (a *engineAPI) RemoveMember(route load.Route, index int, done func(error)) 
 
 func (a *engineAPI) SetParked(route load.Route, index int, isParked bool, done func(error)) {
 	robot := a.sim.nodes[index]
-	request := protocol.Request{Operation: &protocol.Unpark{Name: robot.Name}}
+	var operation protocol.Operation = &protocol.Unpark{Name: robot.Name}
 	if isParked {
-		request.Operation = &protocol.Park{Name: robot.Name, Reason: "lab"}
+		operation = &protocol.Park{Name: robot.Name, Reason: "lab"}
 	}
-	a.sendRequest(route, robot.Site, request, func(_ *protocol.Response, err error) {
+	a.sendWithTicket(route, robot.SiteIndex, operation, func(err error) {
 		a.sim.logger.Info("parking changed", "target", robot.Name, "parked", isParked, "error", err)
 		done(err)
 	})

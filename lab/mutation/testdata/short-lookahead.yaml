@@ -1,0 +1,14 @@
+# The lookahead covers max_staleness and not braking_time, so doors must wait for robots that are cut off.
+duration: 40s
+drain: 20s
+positions: {ttl: 400ms, lookahead: 2100ms, crossing_time: 2s}
+classes:
+  gateway: {formats: [1, 2], rate: 1Gbit, buffer: 16MiB, latency: 200us, fsync: 1ms}
+  robot:   {formats: [1], buffer: 64KiB, fsync: 10ms, rate: 10Mbit, latency: 10ms, stop_guarantee: {max_staleness: 2s, braking_time: 3s}}
+sites:
+  - {count: 1, zones: 12, nodes: {gateway: 3, robot: 12}}
+traffic:
+  - {name: doors, operation: close_zone, senders: 2, rate: 3, hold: 200ms}
+faults:
+  - {at: 1s, for: 3s, every: 5s, action: isolate, select: {class: robot, count: 1}}
+expect: {violations: 0}
