@@ -400,3 +400,28 @@ func FuzzOpen(f *testing.F) {
 		second.expectRecovered(expected, min(first.log.CorruptionCount(), second.log.CorruptionCount()))
 	})
 }
+
+func TestZeroFillStopsWhileMostWritesAreLarge(t *testing.T) {
+	for _, test := range []struct {
+		burstBytes  int
+		expectsFill bool
+	}{{1 << 10, true}, {20 << 10, false}} {
+		fs := store.NewMemFS()
+		f := &fixture{Driver: storetest.NewDriver(), t: t}
+		var err error
+		f.log, _, err = store.Open(store.Config{FS: fs, Name: "test", Submit: f.Submit})
+		storetest.Require(t, err)
+		f.Advance = f.log.Advance
+		// The last write is small, like an application's commit between two bursts.
+		for _, size := range append(slices.Repeat([]int{test.burstBytes}, 8), 100) {
+			f.appendAndSync(make([]byte, size))
+		}
+		file, err := fs.Open(firstSegment)
+		storetest.Require(t, err)
+		fileBytes, err := file.Size()
+		storetest.Require(t, err)
+		if hasFill := fileBytes > int64(8*test.burstBytes+4096); hasFill != test.expectsFill {
+			t.Errorf("the file has %d bytes after 8 writes of %d, expected zero fill: %t", fileBytes, test.burstBytes, test.expectsFill)
+		}
+	}
+}

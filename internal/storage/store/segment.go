@@ -5,8 +5,12 @@ import "github.com/kernwick/kernwick/internal/base/monotonic"
 // Zero filling ahead of small writes lets most syncs skip the file system's
 // metadata (journal/decisions/storage.md). Large writes amortize that cost themselves.
 const (
-	zeroFillBytes      = 256 << 10
-	maxSmallWriteBytes = 32 << 10
+	zeroFillBytes = 256 << 10
+	// The fill writes every byte twice to save one page per sync, so it stops once the mean write exceeds
+	// maxSmallWriteBytes. A log under load then gives its disk half the work (journal/measurements/saturation.md).
+	maxSmallWriteBytes = 2 * pageBytes
+	// meanWriteWeight is the inverse weight of one write in that mean.
+	meanWriteWeight = 4
 	// zeroWriteBytes is the size of each zero write, and so of the kernel's folios.
 	// Smaller ones need more calls, and larger ones cost more CPU in every later sync.
 	zeroWriteBytes = 32 << 10
@@ -26,6 +30,8 @@ type segment struct {
 	file File
 	// fileBytes is the length of the file, with zero fill. The write job owns it.
 	fileBytes int64
+	// meanWriteBytes is a moving average. The write job owns it.
+	meanWriteBytes int
 	// spareCount is the number of following IDs whose empty file has a durable directory entry.
 	spareCount uint64
 
@@ -92,10 +98,11 @@ func (s *segment) writeFrames(frames []byte, offset, limit int64) error {
 	if _, err := s.file.WriteAt(frames, offset); err != nil {
 		return err
 	}
+	s.meanWriteBytes += (len(frames) - s.meanWriteBytes) / meanWriteWeight
 	if end := offset + int64(len(frames)); end > s.fileBytes {
 		s.fileBytes = end
 		writeBytes := min(max(limit/32/pageBytes, 1)*pageBytes, zeroWriteBytes) // A small segment must not overshoot its limit by far.
-		for len(frames) <= maxSmallWriteBytes && s.fileBytes < min(end+min(limit/8, zeroFillBytes), limit) {
+		for max(len(frames), s.meanWriteBytes) <= maxSmallWriteBytes && s.fileBytes < min(end+min(limit/8, zeroFillBytes), limit) {
 			count, err := s.file.WriteAt(zeroBytes[s.fileBytes%writeBytes:writeBytes], s.fileBytes)
 			if err != nil {
 				return err
