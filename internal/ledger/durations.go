@@ -111,6 +111,10 @@ const (
 	firstProgressDelay = 200 * time.Millisecond
 	// progressInterval separates the later ones.
 	progressInterval = 50 * time.Millisecond
+	// lateProgressAge is the time after a message's first receipt from which only devices that catch up can still confirm it.
+	lateProgressAge = 2 * time.Second
+	// lateProgressInterval separates the batches of such reports.
+	lateProgressInterval = 10 * time.Millisecond
 )
 
 // For withheld_receipts.go.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/base/queue"
 	"github.com/kernwick/kernwick/internal/ledger/fsm"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
@@ -22,7 +23,10 @@ type messageWatches struct {
 	// postponed has the messages whose progress is reported at postponedUntil.
 	postponed      []*watchedMessage
 	postponedUntil monotonic.Time
-	senders        senderWatches
+	// late has the messages whose late progress waits for its turn.
+	late      queue.Queue[*watchedMessage]
+	lateTimer monotonic.PeriodicTimer
+	senders   senderWatches
 }
 
 type watchedMessage struct {
@@ -30,6 +34,9 @@ type watchedMessage struct {
 	entry                  *messages.Entry
 	watches                []*messageWatch
 	isChanged, isPostponed bool
+	// isLate means that the message is in messageWatches.late.
+	isLate         bool
+	firstChangedAt monotonic.Time
 	// outcomes is as of notifiedAt.
 	outcomes   outcomes
 	notifiedAt monotonic.Time

@@ -10,18 +10,33 @@ import (
 // Each receipt is reported once at most one in lastTargetsDivisor targets is pending, since the rest may be offline.
 const lastTargetsDivisor = 8
 
+// lateBatchLength bounds the reports of one lateProgressInterval. Each device that returns confirms thousands of messages. A report
+// for each would keep the leader from serving those devices, whereas a message that waits gets one report for all of them.
+const lateBatchLength = 8
+
 // notifyChanged reports the changes that are due, and returns when the others will be.
 func (m *messageWatches) notifyChanged(now monotonic.Time) monotonic.Time {
 	deadline := m.senders.notifyChanged(now)
+	m.classifyChanges(now)
+	return min(deadline, m.notifyPostponed(now), m.notifyLate(now))
+}
+
+// classifyChanges reports the urgent changes, and queues the others.
+func (m *messageWatches) classifyChanges(now monotonic.Time) {
 	changed := m.changed
 	m.changed = nil
 	for _, watched := range changed {
 		watched.isChanged = false
 		if watched.notifiedAt == 0 {
-			watched.notifiedAt = now.Add(firstProgressDelay - progressInterval)
+			watched.firstChangedAt, watched.notifiedAt = now, now.Add(firstProgressDelay-progressInterval)
 			watched.outcomes = outcomes{delivered: protocol.OutcomePending, applied: protocol.OutcomePending, hasPending: true}
 		}
 		switch {
+		case watched.hasLateProgress(now):
+			if !watched.isLate {
+				watched.isLate = true
+				m.late.Push(watched)
+			}
 		case watched.isUrgent(now):
 			watched.notifyWatches(now)
 		case !watched.isPostponed:
@@ -31,19 +46,42 @@ func (m *messageWatches) notifyChanged(now monotonic.Time) monotonic.Time {
 			watched.isPostponed, m.postponed = true, append(m.postponed, watched)
 		}
 	}
-	if len(m.postponed) > 0 && now < m.postponedUntil {
-		return min(deadline, m.postponedUntil)
+}
+
+func (m *messageWatches) notifyLate(now monotonic.Time) monotonic.Time {
+	if m.late.Len() > 0 && m.lateTimer.IsDue(now, lateProgressInterval) {
+		for range min(m.late.Len(), lateBatchLength) {
+			watched := m.late.Pop()
+			watched.isLate = false
+			watched.notifyWatches(now)
+		}
 	}
-	postponed := m.postponed
+	if m.late.Len() == 0 {
+		return monotonic.Never
+	}
+	return m.lateTimer.Deadline()
+}
+
+func (m *messageWatches) notifyPostponed(now monotonic.Time) monotonic.Time {
+	if len(m.postponed) > 0 && now < m.postponedUntil {
+		return m.postponedUntil
+	}
+	postponed, deadline := m.postponed, monotonic.Never
 	m.postponed, m.postponedUntil = nil, now.Add(progressInterval)
 	for _, watched := range postponed {
 		if watched.isPostponed && now < watched.notifiedAt {
-			m.postponed, deadline = append(m.postponed, watched), min(deadline, m.postponedUntil)
+			m.postponed, deadline = append(m.postponed, watched), m.postponedUntil
 		} else if watched.isPostponed {
 			watched.notifyWatches(now)
 		}
 	}
 	return deadline
+}
+
+// hasLateProgress reports whether the change is the progress of an old ordinary message, and changes no outcome.
+func (w *watchedMessage) hasLateProgress(now monotonic.Time) bool {
+	e := w.entry
+	return now.Sub(w.firstChangedAt) >= lateProgressAge && e.Header.Priority != message.Safety && !e.IsPurged() && summarizeOutcomes(e) == w.outcomes
 }
 
 // isUrgent is false only for the progress of an ordinary message that was reported recently.
