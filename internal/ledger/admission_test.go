@@ -7,6 +7,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/admission"
+	"github.com/kernwick/kernwick/internal/ledger/backlog"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
@@ -27,6 +28,8 @@ type loadedSite struct {
 	answering   []memberset.Index
 	unconfirmed []timedPublish
 	results     loadResults
+	// minLatency is how long the robots take even without a backlog.
+	minLatency time.Duration
 }
 
 type timedPublish struct {
@@ -62,13 +65,19 @@ func newPrioritizedRequest(priority message.Priority, key, after string) *protoc
 }
 
 func (s *loadedSite) startPublish(leader *testNode, priority message.Priority) {
-	request, sentAt := newPrioritizedRequest(priority, "", ""), s.now
+	request := newPrioritizedRequest(priority, "", "")
 	request.AsPublish().Sender = message.Sender("s00/" + priority.String())
+	s.submitTimed(leader, request, &s.results.refusedCounts[priority])
+}
+
+// submitTimed queues an accepted message for the robots, and adds a refusal to refusedCount.
+func (s *loadedSite) submitTimed(leader *testNode, request *protocol.Request, refusedCount *int) {
+	priority, sentAt := request.AsPublish().Priority, s.now
 	leader.deadline = 0
 	leader.replica.Submit(leader.getTime(), request, func(response *protocol.Response) {
 		if response.Err != nil {
 			ledgertest.ExpectError(s.t, response.Err, protocol.Overloaded, "priority")
-			s.results.refusedCounts[priority]++
+			*refusedCount++
 			return
 		}
 		s.results.acceptedCounts[priority]++
@@ -87,7 +96,7 @@ func (s *loadedSite) runLoad(duration time.Duration, rates publishRates) loadRes
 				s.startPublish(leader, message.Priority(priority))
 			}
 		}
-		if step%(stepsPerSecond/deliveryCapacity) == 0 && len(s.unconfirmed) > 0 {
+		if step%(stepsPerSecond/deliveryCapacity) == 0 && len(s.unconfirmed) > 0 && s.now.Sub(s.unconfirmed[0].sentAt) >= s.minLatency {
 			oldest := s.unconfirmed[0]
 			s.confirmDelivery(oldest.status.ID, s.answering...)
 			latency := &s.results.maxLatencies[oldest.status.Priority]
@@ -122,7 +131,7 @@ func TestTenfoldOverloadRefusesBulkThenNormalAndKeepsClosuresTimely(t *testing.T
 func TestBacklogOfDevicesLimitsPublishesWithoutAnyClosure(t *testing.T) {
 	s := newLoadedSite(t, 0)
 	results := s.runLoad(30*time.Second, publishRates{message.Normal: 10 * deliveryCapacity})
-	expectLatencyAtMost(t, results.maxLatencies[message.Normal], admission.MaxUncongestedQueueingDelay+3*time.Second)
+	expectLatencyAtMost(t, results.maxLatencies[message.Normal], admission.MaxQueueingDelay+time.Second)
 }
 
 func TestPausedDevicesCauseNoRefusal(t *testing.T) {
@@ -139,7 +148,7 @@ func TestSilentTargetsCauseNoRefusal(t *testing.T) {
 func TestUsualLoadIsAdmittedHoweverLateDevicesAre(t *testing.T) {
 	results := newLoadedSite(t, 0).runLoad(10*time.Second, publishRates{2 * deliveryCapacity, 80, 1})
 	ledgertest.ExpectEqual(t, "refusals of normal and bulk publishes", []int{0, 0}, results.refusedCounts[message.Normal:])
-	if latency := results.maxLatencies[message.Normal]; latency <= admission.MaxDeliveryQueueingDelays[message.Normal] {
+	if latency := results.maxLatencies[message.Normal]; latency <= backlog.MaxDelay {
 		t.Errorf("the devices were only %v late, which is no congestion", latency)
 	}
 }
@@ -217,16 +226,56 @@ func TestBacklogOfOneDeviceCausesNoRefusal(t *testing.T) {
 
 func TestRefusalIncludesTheQueuedSuccessors(t *testing.T) {
 	s := newLoadedSite(t, 0)
-	for range 5 {
-		s.fillQueue()
-	}
+	s.mustCall(newPrioritizedRequest(message.Normal, "accepted", ""))
+	s.runSaturated(200*time.Millisecond, publishRates{})
 	leader := s.waitForLeader()
-	first := leader.submitRequest(newPrioritizedRequest(message.Normal, "a", ""))
-	s.runFor(time.Second)
+	first := leader.submitRequest(newPrioritizedRequest(message.Normal, "a", "accepted"))
+	s.runSaturated(time.Second, publishRates{})
 	second := leader.submitRequest(newPrioritizedRequest(message.Normal, "b", "a"))
 	unrelated := leader.submitRequest(newPrioritizedRequest(message.Normal, "d", "c"))
-	s.runFor(admission.MaxUncongestedQueueingDelay - time.Second + 10*time.Millisecond)
+	s.runSaturated(admission.MaxQueueingDelay-time.Second, publishRates{})
+	s.runFor(10 * time.Millisecond)
 	ledgertest.ExpectError(t, first.getLast().Err, protocol.Overloaded, "priority")
 	ledgertest.ExpectError(t, second.getLast().Err, protocol.Overloaded, "priority")
 	ledgertest.ExpectEqual(t, "error of another chain", nil, unrelated.getLast().Err)
+}
+
+// runWithDiskStalls stops every voter's disk for stall at the start of each period.
+func (s *loadedSite) runWithDiskStalls(periodCount int, period, stall time.Duration, rates publishRates) (sum loadResults) {
+	s.waitForLeader()
+	for index := range 2 * periodCount {
+		isStalled, duration := index%2 == 0, stall
+		if !isStalled {
+			duration = period - stall
+		}
+		for _, node := range s.nodes {
+			node.isDiskStalled = isStalled
+		}
+		results := s.runLoad(duration, rates)
+		for priority := range rates {
+			sum.refusedCounts[priority] += results.refusedCounts[priority]
+			sum.maxLatencies[priority] = max(sum.maxLatencies[priority], results.maxLatencies[priority])
+		}
+	}
+	return sum
+}
+
+// Devices that share the voters' disk cause such stalls. A lower rate of publishes would not remove them.
+func TestStallsOfTheLogDelayPublishesOnlyByTheirLength(t *testing.T) {
+	const stall = 150 * time.Millisecond
+	results := newLoadedSite(t, 0).runWithDiskStalls(20, 500*time.Millisecond, stall, publishRates{message.Normal: 200})
+	ledgertest.ExpectEqual(t, "refusals", [3]int{}, results.refusedCounts)
+	expectLatencyAtMost(t, results.maxLatencies[message.Normal], stall+50*time.Millisecond)
+}
+
+func TestCopiesOfAProposedPublishTakeNoRoom(t *testing.T) {
+	s := newLoadedSite(t, 0)
+	leader := s.waitForLeader()
+	for range 500 {
+		leader.submitRequest(newPrioritizedRequest(message.Normal, "copied", ""))
+	}
+	other := leader.submitRequest(newPrioritizedRequest(message.Normal, "other", ""))
+	ledgertest.ExpectEqual(t, "proposed keys", 2, len(leader.replica.leadership.order.proposedCounts))
+	s.runFor(50 * time.Millisecond)
+	ledgertest.ExpectEqual(t, "sequence", 2, other.getLast().Status.ID.Serial.Sequence)
 }

@@ -2,13 +2,6 @@ package ledger
 
 import "github.com/kernwick/kernwick/internal/base/monotonic"
 
-// ObserveSafetySaturation records that a gateway of this site lacks the CPU time for the safety messages that were accepted already.
-func (r *Replica) ObserveSafetySaturation(now monotonic.Time) {
-	if r.leadership != nil {
-		r.leadership.admission.ObserveSafetySaturation(now)
-	}
-}
-
 // ObserveSaturation records that a gateway of this site lacks the CPU time for the messages that were accepted already.
 // Normal and bulk publishes then wait or are refused even below the minimum rate, which the site may be unable to carry.
 // Unlike a delay of receipts, this evidence cannot come from slow or cut-off devices, and needs no receipt to arrive.

@@ -1,11 +1,12 @@
 // Package admission decides when a leader proposes a publish: now, after a wait, or never.
 //
-// A [Controller] belongs to one period of leadership. It measures the delays of commits and deliveries, and adjusts two rate
-// limits for normal and bulk publishes, which wait in front of the log.
+// A [Controller] belongs to one period of leadership. Normal and bulk publishes wait in front of the log, where they delay
+// nothing else, while too much of their priority is uncommitted or unconfirmed. See journal/decisions/admission-window.md.
 //
 // Invariants:
 //
-//   - A safety publish never waits. It is refused only while the site is overloaded and its sender is among the heaviest.
-//   - The replay of an accepted publish is never refused.
+//   - A safety publish never waits. It is refused only while its sender has a large backlog that is late.
+//   - A copy of an accepted or proposed publish is never refused, and takes no room.
 //   - Each call is submitted, answered with an error, or cancelled by its caller. The controller only reads the state.
+//   - A window's backlog is the sum of its publishes in the log and its unconfirmed messages.
 package admission

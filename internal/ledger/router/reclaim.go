@@ -113,7 +113,7 @@ func (h *hostedLedger) handleReclaimMessage(now monotonic.Time, from string, dat
 	case err != nil:
 		return err
 	case kind == saturationMessage:
-		observeSaturation(now, h.replica, queryID)
+		h.replica.ObserveSaturation(now)
 	case kind == storeFailureMessage:
 		h.replica.ObservePayloadStoreFailure(now, from)
 	case kind == reclaimQueryMessage:

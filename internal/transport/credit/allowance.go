@@ -27,6 +27,8 @@ type Allowance struct {
 	Tokens Bucket
 	// heldWindow is the largest window since the last confirmation, which the receiver still reserves.
 	heldWindow int64
+	// hasLongBurst selects the capacity of Tokens.
+	hasLongBurst bool
 }
 
 // Update applies grant and reports whether it is newer than the current one.
@@ -37,10 +39,26 @@ func (a *Allowance) Update(now monotonic.Time, grant Grant) bool {
 	case a.Grant.Generation == 0:
 		a.Tokens = NewBucket(now, grant.BytesPerSecond, grant.Burst())
 	default:
-		a.Tokens.Resize(now, grant.BytesPerSecond, grant.Burst())
+		a.Tokens.Resize(now, grant.BytesPerSecond, a.getBurst(grant))
 	}
 	a.Grant, a.heldWindow = grant, max(a.heldWindow, grant.Window)
 	return true
+}
+
+// SetLongBurst selects Grant.LongBurst or Grant.Burst as the capacity of Tokens, and reports whether that is a change. It needs a grant.
+func (a *Allowance) SetLongBurst(now monotonic.Time, isLong bool) (isChanged bool) {
+	if isChanged = isLong != a.hasLongBurst; isChanged {
+		a.hasLongBurst = isLong
+		a.Tokens.Resize(now, a.Grant.BytesPerSecond, a.getBurst(a.Grant))
+	}
+	return isChanged
+}
+
+func (a *Allowance) getBurst(grant Grant) int64 {
+	if a.hasLongBurst {
+		return grant.LongBurst()
+	}
+	return grant.Burst()
 }
 
 // CanConfirm reports whether a sender with outstandingBytes already obeys the current grant.

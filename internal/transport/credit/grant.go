@@ -39,7 +39,11 @@ type Grant struct {
 	BytesPerSecond int64
 }
 
-// Burst returns the capacity of the sender's token bucket. It is at most half
+// Burst returns the usual capacity of the sender's token bucket. It is at most half
 // of Window, so a batch that a paused sender emits late, followed by a full
 // bucket, still fits the window.
 func (g Grant) Burst() int64 { return max(min(g.Window/2, 4096), g.Window/4) }
+
+// LongBurst returns the largest capacity that a sender to a leaf may use. While the leaf's rate moves to another
+// link, this burst, the whole window and the other link's burst together still fit the leaf's buffer.
+func (g Grant) LongBurst() int64 { return max(g.Burst(), g.Window*3/8) }

@@ -14,6 +14,8 @@ const (
 	minFragmentBytes = 16
 	// maxFragmentCount bounds the cut datagrams in one window.
 	maxFragmentCount = 6
+	// minMessageRunBytes exceeds the start of a patch, which looks like a small payload.
+	minMessageRunBytes = 2 * unpacedPayloadBytes
 	// Up to unlimitedWANFlightBytes in flight, normal data between sites is exempt from the delay window.
 	unlimitedWANFlightBytes = 16 << 10
 	// That much overloads a slow WAN. Each sample above maxExemptQueueDelay cuts the exemption by a quarter, and each other one restores exemptionStepBytes.
@@ -93,6 +95,7 @@ func (a *admission) admitData(now monotonic.Time, class Class, minSize, size int
 	if (class.isDelayLimited() || a.isNormalBetweenSites(class)) && a.waitForRouteProbe(now) {
 		return 0
 	}
+	a.adaptBurst(now)
 	tier, cost := class.getTier(), a.connection.getCost(size)
 	if class == Bulk && !a.bulkPacing.admitBulk(now, cost) {
 		return 0
@@ -107,7 +110,7 @@ func (a *admission) admitData(now monotonic.Time, class Class, minSize, size int
 		return 0
 	}
 	if tier == credit.Ordinary && a.sender.pacer.Level(now) < cost {
-		a.sender.resumeAt = min(a.sender.resumeAt, a.sender.pacer.FindRefillTime(max(cost, a.sender.pacer.Capacity()/2)))
+		a.sender.resumeAt = min(a.sender.resumeAt, a.sender.pacer.FindRefillTime(max(cost, a.sender.getPacerCapacity(pacingBurst)/2)))
 		return 0
 	}
 	// A retransmission fills a hole, for which the peer has space. Charging it again could deadlock the stream.
@@ -119,6 +122,27 @@ func (a *admission) admitData(now monotonic.Time, class Class, minSize, size int
 	usableBytes := a.sender.allowance.GetLimit(tier) - reservedBytes - a.sender.getOvertakenCharge() - a.connection.getCost(0)
 	size = min(size, max(minSize, int(usableBytes/maxFragmentCount), int(usableBytes-outstandingBytes)))
 	return min(a.admitPacket(now, tier, outstandingBytes+reservedBytes, size), max(freeFlightBytes, maxFlightExcessBytes))
+}
+
+// adaptBurst lets a link to a leaf save more tokens. What does not fit a bucket is lost, so a relay that is late by more than
+// a burst cannot use the link's rate. The short burst only keeps data out of the way of closures, which a late relay delays anyway.
+// A patch has time, and needs fewer acknowledgements with the short burst.
+func (a *admission) adaptBurst(now monotonic.Time) {
+	s := a.sender
+	isLong := s.isToLeaf && s.messageRunBytes >= minMessageRunBytes && (now >= a.bulkPacing.shared.limitedUntil || a.liveness.lag.IsLagging(now))
+	if s.allowance.Grant.Generation == 0 || !s.allowance.SetLongBurst(now, isLong) {
+		return
+	}
+	burst := pacingBurst
+	if isLong {
+		burst = longPacingBurst
+	}
+	s.pacer.Resize(now, int64(a.connection.Capabilities().BytesPerSecond), s.getPacerCapacity(burst))
+}
+
+// getPacerCapacity returns the bytes that the peer's link carries in burst, or two datagrams if that is more.
+func (s *sender) getPacerCapacity(burst time.Duration) int64 {
+	return max(scaleRate(int64(s.connection.Capabilities().BytesPerSecond), burst), s.minPacerBytes)
 }
 
 // needsDelayWindow reports whether the next packet of class counts against the delay window.

@@ -45,3 +45,21 @@ func TestBacklogTakesACongestedRadioFromPatches(t *testing.T) {
 		t.Errorf("the mean time of the backlog is %v, expected at most %v", mean, maxMeanDuration)
 	}
 }
+
+// The relay runs only once in each turn, as one does that has other work.
+func TestLateRelayStillUsesMostOfTheRateForABacklog(t *testing.T) {
+	const turn, messageCount, messageBytes = 12 * time.Millisecond, 3000, 1100
+	lossless := robotProfile
+	lossless.loss, lossless.latency, lossless.jitter = 0, 3*time.Millisecond, 0
+	n, gateway, robot := newAttachedPair(t, 1, lossless)
+	sender, startedAt := gateway.findLink(robot), n.now
+	for sentCount := 0; sentCount < messageCount || sender.QueuedBytes(Normal) > 0; n.runFor(turn) {
+		for ; sentCount < messageCount && sender.QueuedBytes(Normal) < 64<<10; sentCount++ {
+			sender.Send(Normal, make([]byte, messageBytes))
+		}
+		gateway.resume()
+		gateway.isPaused = true
+	}
+	fullRateTime := messageCount * messageBytes * time.Second / time.Duration(lossless.capabilities.BytesPerSecond)
+	checkAtMost(t, "duration", n.now.Sub(startedAt), fullRateTime*3/2)
+}

@@ -158,6 +158,10 @@ func (b *bulkPacing) admitBulk(now monotonic.Time, cost int64) bool {
 // chargeBulkLimits is called for each packet with data. It exempts messages and small payloads, with which a returning device catches up.
 func (b *bulkPacing) chargeBulkLimits(now monotonic.Time, packet *sentPacket) {
 	cost, isChunk := int64(packet.cost), packet.kinds.Has(frame.Chunk)
+	isPatch := isChunk && packet.chunk.offset >= unpacedPayloadBytes
+	if b.sender.messageRunBytes += cost; isPatch {
+		b.sender.messageRunBytes = 0
+	}
 	switch {
 	case (packet.class == Safety || packet.class == Normal) && b.connection.hasLeaf():
 		b.shared.clock.addLiveBytes(now, cost)
@@ -166,8 +170,8 @@ func (b *bulkPacing) chargeBulkLimits(now monotonic.Time, packet *sentPacket) {
 		}
 	case packet.class != Bulk:
 	case b.connection.hasLeaf():
-		b.sender.delayWindow.CarriesBacklog = !isChunk || packet.chunk.offset < unpacedPayloadBytes
-		if !b.sender.delayWindow.CarriesBacklog {
+		b.sender.delayWindow.CarriesBacklog = !isPatch
+		if isPatch {
 			b.chargePatchPacket(now, cost)
 		}
 	case isChunk && now < b.shared.limitedUntil:

@@ -72,7 +72,9 @@ type Endpoint struct {
 	timers timerHeap
 	// ready holds, for each lane, the links that may be able to send on it.
 	ready [laneCount]queue.Queue[*Link]
-	quota quotaState
+	// isBacklogNext means that normal data has had a turn since bulk data last had one.
+	isBacklogNext bool
+	quota         quotaState
 	// touched holds the links whose signals and timer must be examined by Flush.
 	touched queue.Queue[*Link]
 	// unreported holds the closed links that have not had HandleDown.

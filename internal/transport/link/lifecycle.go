@@ -18,6 +18,8 @@ import (
 const (
 	// pacingBurst is the time that the peer's link needs for one burst of data that is not urgent.
 	pacingBurst = 8 * time.Millisecond
+	// longPacingBurst replaces it while no closure would wait for that burst alone.
+	longPacingBurst = 2 * pacingBurst
 	// Hundreds of leaves on one radio may start a transfer together, so their delay window starts small.
 	leafInitialDatagramCount  = 3
 	relayInitialDatagramCount = 16
@@ -57,7 +59,8 @@ func (p *peer) newLink(now monotonic.Time, id handshake.ConnectionID, remote *ha
 	l.size = recovery.NewDatagramSize(l.negotiateDatagramBytes())
 	l.packetLimit = handshake.ComputePacketLimit(l.size.Current())
 	packetBytes, rate := l.getCost(l.size.Current()), int64(remote.Capabilities.BytesPerSecond)
-	l.pacer = credit.NewBucket(now, rate, max(scaleRate(rate, pacingBurst), 2*packetBytes))
+	l.minPacerBytes = 2 * packetBytes
+	l.pacer = credit.NewBucket(now, rate, l.getPacerCapacity(pacingBurst))
 	l.bulkPacer = newBulkPacer(now, rate, packetBytes)
 	l.delayWindow = recovery.NewDelayWindow(packetBytes, initialDatagramCount, rate)
 	e.links[id] = l

@@ -16,10 +16,8 @@ const (
 	minBacklogSaturation = health.PromisedDelay
 	// backlogSaturationHold spans the round trips in which every link with such a backlog waits for its window.
 	backlogSaturationHold = health.PromisedDelay / 2
-	// maxSafetySaturation bounds how long a saturation is remembered.
-	maxSafetySaturation = 400 * time.Millisecond
-	// maxSafetySaturationStep keeps one pause of the process from counting as a saturation.
-	maxSafetySaturationStep = 100 * time.Millisecond
+	// maxSaturationStep keeps a pause of the process from counting as a saturation.
+	maxSaturationStep = 100 * time.Millisecond
 )
 
 var unlimitedQuota = LeafQuota{UrgentCount: math.MaxInt, OrdinaryCount: math.MaxInt, HandshakeCount: math.MaxInt}
@@ -46,13 +44,9 @@ type quotaState struct {
 	LeafQuota
 	// postponed holds, for each lane, the ready links that wait for the next quota. They precede those of Endpoint.ready.
 	postponed [laneCount]queue.Queue[*Link]
-	// saturatedAt is the time of the first of the consecutive flushes that have postponed normal messages, or 0.
+	// saturatedAt is the time of the first of the consecutive flushes that have postponed normal messages, plus the pauses since, or 0.
 	// postponedAt is the time of the last.
 	saturatedAt, postponedAt monotonic.Time
-	// safetySaturation grows while safety data waits for the next flush, and shrinks otherwise. hasSafetyBacklog describes the flush at flushedAt.
-	safetySaturation time.Duration
-	hasSafetyBacklog bool
-	flushedAt        monotonic.Time
 }
 
 // SetLeafQuota replaces the remaining quota, which one link's burst may exceed. While data waits for the
@@ -66,21 +60,6 @@ func (e *Endpoint) GetSaturationTime(now monotonic.Time) time.Duration {
 		return 0
 	}
 	return now.Sub(e.quota.saturatedAt)
-}
-
-// GetSafetySaturationTime returns by how much the recent time in which safety data has waited only for this node's CPU exceeds the time in which none has.
-// Data for a slow or cut-off peer waits for credit, and does not count.
-func (e *Endpoint) GetSafetySaturationTime() time.Duration { return e.quota.safetySaturation }
-
-// measureSafetySaturation is called at the end of each flush.
-func (e *Endpoint) measureSafetySaturation(now monotonic.Time) {
-	q := &e.quota
-	if elapsed := now.Sub(q.flushedAt); q.hasSafetyBacklog {
-		q.safetySaturation = min(q.safetySaturation+min(elapsed, maxSafetySaturationStep), maxSafetySaturation)
-	} else {
-		q.safetySaturation = max(q.safetySaturation-elapsed, 0)
-	}
-	q.hasSafetyBacklog, q.flushedAt = e.ready[Safety].Len()+q.postponed[Safety].Len() > 0, now
 }
 
 func (l *Link) usesQuota(class Class) bool {
@@ -101,6 +80,9 @@ func (q *quotaState) finishFlush(now monotonic.Time, isComplete bool) (needsQuot
 	hasBacklog := q.saturatedAt != 0 && q.postponedAt.Sub(q.saturatedAt) >= minBacklogSaturation
 	switch {
 	case isWaiting(Normal) || hasBacklog && isWaiting(Bulk) && slices.ContainsFunc(q.postponed[Bulk].Items(), carriesBacklog):
+		if q.saturatedAt != 0 && !hasBacklog {
+			q.saturatedAt = q.saturatedAt.Add(max(now.Sub(q.postponedAt)-maxSaturationStep, 0))
+		}
 		q.saturatedAt, q.postponedAt = cmp.Or(q.saturatedAt, now), now
 	case isComplete && (!hasBacklog || now.Sub(q.postponedAt) >= backlogSaturationHold):
 		q.saturatedAt = 0

@@ -83,21 +83,28 @@ func TestLeafQuotaLimitsOnlyTheHandshakesOfLeaves(t *testing.T) {
 	checkEqual(t, "links to gateways", len(gateway.endpoint.gateways), 1)
 }
 
-func TestSafetySaturationCountsOnlyTheWaitForTheProcessor(t *testing.T) {
+func TestPauseOfTheProcessIsNoSaturation(t *testing.T) {
 	f := newQuotaFixture(t)
-	for _, l := range f.leafLinks {
-		l.Send(Safety, make([]byte, 100<<10))
+	f.sendToAll(Normal)
+	for _, step := range []time.Duration{0, 30 * time.Millisecond, 600 * time.Millisecond} {
+		f.now = f.now.Add(step)
+		f.flushWithQuota(LeafQuota{}, Normal)
 	}
-	flushRepeatedly := func(quota LeafQuota) (waitingCount int) {
-		for range 30 {
-			f.now = f.now.Add(10 * time.Millisecond)
-			waitingCount = f.flushWithQuota(quota, Safety)
+	checkEqual(t, "saturation time", f.endpoint.GetSaturationTime(f.now), 30*time.Millisecond+maxSaturationStep)
+}
+
+func TestBacklogAlternatesWithTheNormalDataOfOtherLeaves(t *testing.T) {
+	for name, test := range map[string]struct {
+		carriesBacklog       bool
+		expectedWaitingCount int
+	}{"backlog": {true, 0}, "patch": {false, 1}} {
+		f := newQuotaFixture(t)
+		for _, l := range f.leafLinks[1:] {
+			l.Send(Normal, []byte("message"))
 		}
-		return waitingCount
+		f.leafLinks[0].Send(Bulk, []byte("message"))
+		f.leafLinks[0].delayWindow.CarriesBacklog = test.carriesBacklog
+		f.flushWithQuota(LeafQuota{}, Bulk)
+		checkEqual(t, "links with an unsent "+name, f.flushWithQuota(LeafQuota{OrdinaryCount: 2}, Bulk), test.expectedWaitingCount)
 	}
-	flushRepeatedly(LeafQuota{})
-	checkEqual(t, "saturation time without a quota", f.endpoint.GetSafetySaturationTime(), 290*time.Millisecond)
-	flushRepeatedly(unlimitedQuota)
-	checkEqual(t, "links that wait for credit", flushRepeatedly(unlimitedQuota), len(f.leafLinks))
-	checkEqual(t, "saturation time without credit", f.endpoint.GetSafetySaturationTime(), 0)
 }

@@ -88,7 +88,6 @@ func (e *Endpoint) Flush(now monotonic.Time) (datagrams []datagram.Datagram, dea
 			break
 		}
 	}
-	e.measureSafetySaturation(now)
 	if e.quota.finishFlush(now, deadline > now) {
 		deadline = now
 	}
@@ -113,6 +112,10 @@ func (e *Endpoint) sendReadyLanes(now monotonic.Time) monotonic.Time {
 			e.quota.postponed[class].Push(link)
 			continue
 		}
+		if class == Bulk && e.isNormalPostponed() && link.lanes[Normal].isReady {
+			link.sendBurst(now, Normal) // The backlog's turn must not take the tokens of the same leaf's live data.
+		}
+		e.isBacklogNext = class == Normal || e.isBacklogNext && class != Bulk
 		maySendMore := link.sendBurst(now, class)
 		if link.usesQuota(class) {
 			*e.quota.getDatagramCount(class) -= len(e.output.datagrams) - firstIndex
@@ -137,13 +140,25 @@ func (e *Endpoint) sendReadyLanes(now monotonic.Time) monotonic.Time {
 	return now
 }
 
+// findReadyLane lets backlogs alternate with normal data while CPU time is short. A live burst that waits only leaves later, but a leaf
+// that catches up needs its whole rate, and loses each moment in which its link is not served.
 func (e *Endpoint) findReadyLane() (Class, bool) {
 	for _, class := range laneOrder {
+		if class == Normal && e.isBacklogNext && e.isNormalPostponed() && e.hasReadyBacklog() {
+			return Bulk, true
+		}
 		if e.getReadyQueue(class).Len() > 0 {
 			return class, true
 		}
 	}
 	return 0, false
+}
+
+func (e *Endpoint) isNormalPostponed() bool { return e.quota.postponed[Normal].Len() > 0 }
+
+func (e *Endpoint) hasReadyBacklog() bool {
+	ready := e.getReadyQueue(Bulk).Items()
+	return len(ready) > 0 && carriesBacklog(ready[0])
 }
 
 // mustYield reports whether the next class has its turn. A promoted patch would otherwise block the

@@ -22,8 +22,11 @@ type sender struct {
 	pending   frame.Set
 	allowance credit.Allowance
 	// pacer spreads data that is not urgent at the peer's advertised rate.
-	pacer       credit.Bucket
-	delayWindow recovery.DelayWindow
+	pacer         credit.Bucket
+	minPacerBytes int64
+	delayWindow   recovery.DelayWindow
+	// messageRunBytes counts the data since the last packet of a patch.
+	messageRunBytes int64
 	// exemptionCutBytes is by how much a queue has reduced unlimitedWANFlightBytes.
 	exemptionCutBytes int64
 	size              recovery.DatagramSize

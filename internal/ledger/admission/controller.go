@@ -1,0 +1,329 @@
+package admission
+
+import (
+	"cmp"
+	"maps"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/base/queue"
+	"github.com/kernwick/kernwick/internal/ledger/backlog"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/roster"
+)
+
+const (
+	// maxQueuedPublishCount bounds the queue of each priority.
+	maxQueuedPublishCount = 4096
+	// maxUncommittedCount bounds the normal and bulk publishes in the log, and so what a closure can wait for there.
+	// It is above what one client.Publisher has in flight.
+	maxUncommittedCount = 384
+	// minTargetCount is the least that a publish is charged for, so that the minimum rate admits 1,000 a second.
+	minTargetCount = 12
+	// datagramBytes converts a payload's size to datagrams.
+	datagramBytes = 1200
+)
+
+// Controller has the queues and the measurements of one period of leadership.
+type Controller struct {
+	// store is only read. A replica steps down before it replaces its state.
+	store         *messages.Store
+	submitPublish publishSubmitter
+
+	// lanes is by priority. Nothing waits in that of safety.
+	lanes            [message.Bulk + 1]lane
+	uncommittedCount int
+	// uncommittedKeys has the idempotency keys of the publishes that are proposed and not yet answered.
+	uncommittedKeys map[messages.IdempotencyKey]bool
+	// deliveryCounts has the count of each sender's last message, which estimates the next. Targets are selected only after the commit.
+	deliveryCounts map[message.Sender]int
+	// urgentUntil has the senders whose publishes do not wait, because a safety publish needs one of them.
+	urgentUntil map[message.Sender]monotonic.Time
+	// floodedUntil is floodMemory after the last refusal of a safety publish.
+	floodedUntil monotonic.Time
+	// answered has the publishes that were answered since the last Advance.
+	answered []answeredPublish
+
+	checkTimer monotonic.PeriodicTimer
+	closures   closureMeter
+	responders responderTable
+}
+
+// lane has the publishes of one priority, from their arrival until most targets have confirmed them.
+type lane struct {
+	waiting     queue.Queue[queuedPublish]
+	window      backlog.Window
+	unconfirmed []unconfirmedMessage
+	// senders divides the backlog of window.
+	senders map[message.Sender]senderBacklog
+}
+
+type queuedPublish struct {
+	// request is nil once the publish has left the queue out of order.
+	request  *protocol.Request
+	key      messages.IdempotencyKey
+	call     *protocol.Call
+	queuedAt monotonic.Time
+}
+
+func (q *queuedPublish) isWaiting() bool { return q.request != nil && q.call.IsActive() }
+
+type answeredPublish struct {
+	// status is nil unless the publish has added a message.
+	status *protocol.Status
+	sender message.Sender
+	lane   *lane
+	// estimatedCost is what the publish has in its window. It is 0 for a copy, and for one that has waited for its predecessor.
+	estimatedCost int
+}
+
+// publishSubmitter proposes an admitted publish. Unless it returns an error, it answers the call.
+type publishSubmitter func(monotonic.Time, *protocol.Request, *protocol.Call) *protocol.Error
+
+// New derives the initial windows from the sizes of sites.
+func New(now monotonic.Time, sites []*roster.Roster, store *messages.Store, submit publishSubmitter) Controller {
+	memberCount := 0
+	for _, target := range sites {
+		memberCount = max(memberCount, len(target.Members))
+	}
+	newLane := func() lane {
+		return lane{window: backlog.NewWindow(now, memberCount), senders: map[message.Sender]senderBacklog{}}
+	}
+	return Controller{
+		store: store, submitPublish: submit, lanes: [...]lane{newLane(), newLane(), newLane()},
+		deliveryCounts: map[message.Sender]int{}, urgentUntil: map[message.Sender]monotonic.Time{}, responders: newResponderTable(),
+		uncommittedKeys: map[messages.IdempotencyKey]bool{},
+	}
+}
+
+func (a *Controller) newPriorityRefusal(priority message.Priority) *protocol.Error {
+	return protocol.Errorf(protocol.Overloaded, "priority", "priority %q is refused, because site %s is overloaded; retry later", priority, a.store.SiteName)
+}
+
+// AdmitPublish submits a prepared publish now or later, or refuses it.
+func (a *Controller) AdmitPublish(now monotonic.Time, request *protocol.Request, c *protocol.Call) *protocol.Error {
+	publish := request.AsPublish()
+	if publish.Priority == message.Safety && publish.After != "" && !a.store.MayHaveKey(messages.ComputePredecessorKey(publish)) {
+		a.promoteSender(now, publish.Sender)
+	}
+	waiting, added := &a.lanes[publish.Priority].waiting, queuedPublish{request: request, key: messages.ComputeKey(request), call: c, queuedAt: now}
+	isNext := a.lanes[message.Normal].waiting.Len()+waiting.Len() == 0
+	switch {
+	case a.isCopy(added.key):
+	case a.isUrgent(now, publish):
+		if err := a.checkSafetyBacklog(now, publish); err != nil {
+			return err
+		}
+	case isNext && a.getStartTime(now, publish.Priority) == now:
+	// The voters' confirmations of a large payload must still hold at its proposal, so it never waits.
+	case publish.Size > protocol.MaxInlinePayload && !a.isOverloaded(now, publish.Priority) && !a.lanes[publish.Priority].window.IsSuspended(now):
+	case publish.Size > protocol.MaxInlinePayload || waiting.Len() >= maxQueuedPublishCount:
+		return a.newPriorityRefusal(publish.Priority)
+	default:
+		waiting.Push(added)
+		return nil
+	}
+	a.startPublish(now, added)
+	return nil
+}
+
+// isCopy reports whether a publish with key is accepted or proposed. Clients send copies when answers are late. A copy adds no delivery,
+// and its answer ends an unknown outcome.
+func (a *Controller) isCopy(key messages.IdempotencyKey) bool {
+	return a.uncommittedKeys[key] || a.store.MayHaveKey(key)
+}
+
+func (a *Controller) isUrgent(now monotonic.Time, publish *protocol.Publish) bool {
+	return publish.Priority == message.Safety || now < a.urgentUntil[publish.Sender]
+}
+
+// promoteSender lends the priority of a safety publish to the other publishes of its sender.
+func (a *Controller) promoteSender(now monotonic.Time, sender message.Sender) {
+	a.urgentUntil[sender] = now.Add(inheritanceDuration)
+	for priority := range a.lanes {
+		items := a.lanes[priority].waiting.Items()
+		for index, queued := range items {
+			if queued.isWaiting() && queued.request.AsPublish().Sender == sender {
+				items[index].request = nil
+				a.startPublish(now, queued)
+			}
+		}
+	}
+}
+
+// getStartTime returns now if a publish of priority may start, and otherwise when to ask again. A full window also stops the lower priorities.
+func (a *Controller) getStartTime(now monotonic.Time, priority message.Priority) monotonic.Time {
+	nextCheckAt := now.Add(checkInterval)
+	if a.uncommittedCount >= maxUncommittedCount {
+		return nextCheckAt
+	}
+	return min(max(a.lanes[message.Normal].window.GetStartTime(now), a.lanes[priority].window.GetStartTime(now)), nextCheckAt)
+}
+
+func (a *Controller) isOverloaded(now monotonic.Time, priority message.Priority) bool {
+	return a.lanes[message.Normal].window.IsOverloaded(now) || a.lanes[priority].window.IsOverloaded(now)
+}
+
+// computeCost returns the datagrams that a message needs. A large payload has its own pacing, so only its offer counts.
+func computeCost(targetCount int, payloadBytes uint32) int {
+	if payloadBytes > protocol.MaxInlinePayload {
+		return targetCount
+	}
+	return targetCount * int(payloadBytes/datagramBytes+1)
+}
+
+// startPublish charges the estimated cost until the publish is answered, even if its caller has left.
+func (a *Controller) startPublish(now monotonic.Time, started queuedPublish) {
+	publish, c := started.request.AsPublish(), started.call
+	answer, isUrgent, isCopy := answeredPublish{sender: publish.Sender, lane: &a.lanes[publish.Priority]}, a.isUrgent(now, publish), a.isCopy(started.key)
+	if isUrgent {
+		answer.lane = &a.lanes[message.Safety]
+	}
+	isAnswered, ownsKey := false, false
+	metered := &protocol.Call{Respond: func(response *protocol.Response) {
+		if status := response.Status; status != nil && !status.Replayed {
+			answer.status, a.deliveryCounts[publish.Sender] = status, countDeliveries(status)
+		}
+		if answer.estimatedCost > 0 && !isUrgent {
+			a.uncommittedCount--
+		}
+		if ownsKey {
+			delete(a.uncommittedKeys, started.key)
+		}
+		a.answered, isAnswered = append(a.answered, answer), true
+		c.SendResponse(response)
+	}}
+	// A publish that waits for its predecessor ends with its caller.
+	c.Release = func() {
+		if metered.Release != nil {
+			metered.SendResponse(&protocol.Response{})
+		}
+	}
+	if err := a.submitPublish(now, started.request, metered); err != nil {
+		metered.SendError(err)
+	}
+	// Publishes that wait for their predecessor take no room, which it might need.
+	if isCopy || isAnswered || metered.Release != nil {
+		return
+	}
+	if ownsKey = started.key != (messages.IdempotencyKey{}); ownsKey {
+		a.uncommittedKeys[started.key] = true
+	}
+	targetCount := cmp.Or(a.deliveryCounts[publish.Sender], len(a.store.Own.GetRoster().Members))
+	answer.estimatedCost = computeCost(targetCount, publish.Size)
+	answer.lane.addWork(publish.Sender, answer.estimatedCost)
+	if !isUrgent {
+		a.uncommittedCount++
+		answer.lane.window.ChargeMinRate(now, max(targetCount, minTargetCount))
+	}
+}
+
+// countDeliveries counts the targets of one site only, because the sites deliver in parallel.
+func countDeliveries(status *protocol.Status) (targetCount int) {
+	for index := range status.Sites {
+		targetCount = max(targetCount, status.Sites[index].Targets.Total)
+	}
+	return targetCount
+}
+
+// Advance updates the backlogs, and submits or refuses the queued publishes in order of priority.
+func (a *Controller) Advance(now monotonic.Time) monotonic.Time {
+	a.responders.rotatePeriods(now)
+	a.trackAnswered(now)
+	a.sampleZoneState(now)
+	if a.closures.checkSamples(now) {
+		a.lanes[message.Normal].window.ReportLateClosure(now)
+		a.lanes[message.Bulk].window.ReportLateClosure(now)
+	}
+	if a.checkTimer.IsDue(now, checkInterval) {
+		for priority := range a.lanes {
+			a.lanes[priority].removeConfirmed(now, &a.responders)
+		}
+		maps.DeleteFunc(a.urgentUntil, func(_ message.Sender, until monotonic.Time) bool { return now >= until })
+	}
+	return min(a.advanceQueue(now, message.Normal, maxNormalQueueingDelay), a.advanceQueue(now, message.Bulk, maxBulkQueueingDelay))
+}
+
+// trackAnswered replaces the estimates with the accepted messages.
+func (a *Controller) trackAnswered(now monotonic.Time) {
+	for _, answer := range a.answered {
+		if answer.estimatedCost > 0 {
+			answer.lane.removeWork(answer.sender, answer.estimatedCost)
+		}
+		if answer.status == nil {
+			continue
+		}
+		a.trackMessage(now, answer.lane, answer.status)
+		if answer.status.Priority == message.Safety {
+			a.sampleClosure(now, a.findObservableEntry(answer.status))
+		}
+	}
+	clear(a.answered)
+	a.answered = a.answered[:0]
+}
+
+func (a *Controller) advanceQueue(now monotonic.Time, priority message.Priority, maxOverloadedDelay time.Duration) monotonic.Time {
+	l := &a.lanes[priority]
+	for l.waiting.Len() > 0 {
+		oldest, startAt := l.waiting.Items()[0], a.getStartTime(now, priority)
+		if a.isCopy(oldest.key) {
+			startAt, oldest.queuedAt = now, now
+		}
+		// A sender that uses After slows down by itself while it waits, and a refusal would fail all that it has in flight.
+		maxDelay := MaxQueueingDelay
+		if oldest.isWaiting() && oldest.request.AsPublish().After == "" && a.isOverloaded(now, priority) {
+			maxDelay = maxOverloadedDelay
+		}
+		if dueAt := min(startAt, oldest.queuedAt.Add(maxDelay)); oldest.isWaiting() && now < dueAt {
+			l.window.RecordWaiting(now, true)
+			return dueAt
+		}
+		switch l.waiting.Drop(1); {
+		case !oldest.isWaiting():
+		case now >= oldest.queuedAt.Add(maxDelay):
+			a.refuseWithSuccessors(oldest)
+		default:
+			a.startPublish(now, oldest)
+		}
+	}
+	l.window.RecordWaiting(now, false)
+	return monotonic.Never
+}
+
+// refuseWithSuccessors also refuses the queued publishes that could only wait for refused. They would all start at once after its retry.
+func (a *Controller) refuseWithSuccessors(refused queuedPublish) {
+	last := refused.request.AsPublish()
+	err, items := a.newPriorityRefusal(last.Priority), a.lanes[last.Priority].waiting.Items()
+	calls := []*protocol.Call{refused.call}
+	for index, queued := range items {
+		if !queued.isWaiting() {
+			continue
+		}
+		if next := queued.request.AsPublish(); next.After != "" && next.After == last.IdempotencyKey && next.Sender == last.Sender {
+			items[index].request, last, calls = nil, next, append(calls, queued.call)
+		}
+	}
+	for _, ended := range calls {
+		ended.SendError(err)
+	}
+}
+
+// EndAll answers every queued publish with err.
+func (a *Controller) EndAll(err *protocol.Error) {
+	for priority := range a.lanes {
+		for _, queued := range a.lanes[priority].waiting.Items() {
+			if queued.isWaiting() {
+				queued.call.SendError(err)
+			}
+		}
+	}
+}
+
+// ObserveSaturation suspends the normal and bulk publishes, because a gateway lacks the CPU time for the accepted ones.
+func (a *Controller) ObserveSaturation(now monotonic.Time) {
+	for priority := message.Normal; priority <= message.Bulk; priority++ {
+		a.lanes[priority].window.Suspend(now.Add(saturationReportLifetime))
+	}
+}

@@ -1,0 +1,134 @@
+package admission
+
+import (
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
+	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/receipt"
+)
+
+const (
+	// minMemberCount keeps the slow link of one or two devices from limiting the whole site.
+	minMemberCount = 4
+	// A message leaves the backlog, and a closure is on time, with this part of its targets pending. A minority of slow devices thus has no effect.
+	backlogPendingPercent, closurePendingPercent = 50, 25
+	// maxObservedSiteCount bounds the work of one check.
+	maxObservedSiteCount = 3
+)
+
+// observedDelivery is the part of a message in one site.
+type observedDelivery struct {
+	item    messages.StreamItem
+	site    *core.Site
+	members memberset.Set
+}
+
+// isConfirmedBy reports whether at most pendingPercent of members have not answered.
+func (d *observedDelivery) isConfirmedBy(members memberset.Set, pendingPercent int) bool {
+	if d.item.Entry.Progress.Location != messages.InMemory {
+		return true // Later receipts do not change this entry.
+	}
+	counts := d.item.GetReceipts().CountStates(members)
+	return counts.Total < minMemberCount || 100*counts.Pending <= pendingPercent*counts.Total
+}
+
+// unconfirmedMessage leaves the backlog once one of its deliveries is confirmed.
+type unconfirmedMessage struct {
+	sender     message.Sender
+	deliveries []observedDelivery
+	cost       int
+	acceptedAt monotonic.Time
+}
+
+// trackMessage adds an accepted message to the backlog of l, unless its delay would say nothing about the site's capacity.
+func (a *Controller) trackMessage(now monotonic.Time, l *lane, status *protocol.Status) {
+	targetCount := countDeliveries(status)
+	entry := a.findObservableEntry(status)
+	if entry == nil || targetCount < minMemberCount {
+		return
+	}
+	added := unconfirmedMessage{sender: status.ID.Sender, cost: computeCost(targetCount, status.Size), acceptedAt: now}
+	// Only a site with many of the targets counts. This ledger's own is preferred, so that a slow site delays no other.
+	for slot, d := range entry.AllDeliveries {
+		observed := observedDelivery{item: messages.StreamItem{Entry: entry, Slot: slot}, site: d.Site, members: d.Record.Targets}
+		if 2*observed.members.Len() < targetCount {
+			continue
+		}
+		if d.Site == a.store.Own {
+			added.deliveries = []observedDelivery{observed}
+			break
+		}
+		if len(added.deliveries) < maxObservedSiteCount {
+			added.deliveries = append(added.deliveries, observed)
+		}
+	}
+	l.unconfirmed = append(l.unconfirmed, added)
+	l.addWork(added.sender, added.cost)
+}
+
+// findObservableEntry returns nil for a large message, and for one that waits behind a message of a lower priority.
+func (a *Controller) findObservableEntry(status *protocol.Status) *messages.Entry {
+	index, found := messages.SearchNumber(a.store.Entries, status.Number)
+	if !found || status.Size > protocol.MaxInlinePayload || len(status.BlockedBy) > 0 {
+		return nil
+	}
+	return a.store.Entries[index]
+}
+
+// removeConfirmed makes room in the window of l.
+func (l *lane) removeConfirmed(now monotonic.Time, responders *responderTable) {
+	l.unconfirmed = slices.DeleteFunc(l.unconfirmed, func(tracked unconfirmedMessage) bool {
+		age := now.Sub(tracked.acceptedAt)
+		isConfirmed := func(d observedDelivery) bool {
+			return d.isConfirmedBy(d.members, backlogPendingPercent) ||
+				age >= firstReceiptTimeout && d.isConfirmedBy(responders.selectMembers(d.site, d.members), backlogPendingPercent)
+		}
+		if slices.ContainsFunc(tracked.deliveries, isConfirmed) {
+			l.window.RecordConfirmation(now, tracked.cost)
+		} else if age < maxUnconfirmedAge {
+			return false
+		}
+		l.removeWork(tracked.sender, tracked.cost)
+		return true
+	})
+}
+
+// responderTable has the members that have sent a receipt in this responderPeriod or the last. Any other may be
+// switched off or cut off, so its silence is no sign of congestion.
+type responderTable struct {
+	// recent is the union of current and the previous period.
+	current, recent map[*core.Site]memberset.Set
+	timer           monotonic.PeriodicTimer
+}
+
+func newResponderTable() responderTable {
+	return responderTable{current: map[*core.Site]memberset.Set{}, recent: map[*core.Site]memberset.Set{}}
+}
+
+// ObserveFacts records which members of target have sent a receipt.
+func (a *Controller) ObserveFacts(target *core.Site, facts []receipt.Fact) {
+	t := &a.responders
+	current, recent := t.current[target], t.recent[target]
+	for index := range facts {
+		if facts[index].Outcome != receipt.Skipped { // That device withholds its receipts, which is no sign of congestion.
+			current.AddAll(facts[index].Members)
+		}
+	}
+	recent.AddAll(current)
+	t.current[target], t.recent[target] = current, recent
+}
+
+func (t *responderTable) rotatePeriods(now monotonic.Time) {
+	if t.timer.IsDue(now, responderPeriod) {
+		t.current, t.recent = map[*core.Site]memberset.Set{}, t.current
+	}
+}
+
+func (t *responderTable) selectMembers(target *core.Site, members memberset.Set) memberset.Set {
+	return members.Intersection(t.recent[target])
+}
