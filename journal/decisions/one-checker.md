@@ -115,6 +115,7 @@ A call that overlaps a loss of history keeps only the rules that no recovery may
 | `once_in_order`, `settled` | The two exemptions for an omitted entry are gone | The node no longer needs them |
 | `isolation`, `safety_admitted`, `recovery`, `cold_start`, `clone_detected`, `token_revoked_at_start` | Not asserted with `-busy-machine`, and so in CI. CI used to assert `cold_start` and `clone_detected` whenever its seed drew their faults. | A starved machine violates them. The simulator asserts such limits in virtual time. |
 | The period of a loss | It covers each call that overlaps it, instead of each answer until 1 s after it. The survivor is cut off once it has no lag, instead of after 1 s. | The fixed second depended on the machine's load |
+| `clear_positions`, `zone_targets` | For 15 s after a report with an unknown outcome, a robot may count in further zones, never in fewer | The manual says that a late copy can widen a position |
 | Waits | 3 min instead of 40 to 120 s. A refusal of a foreign disk may take 1 min instead of 5 s. | The same |
 | Corruptions | They change a small fixed record in a unit test, instead of a real one on request | CI runs them. A rule without a case in a real record fails the run. |
 | `applied_reported` | Only for devices that commit each entry, instead of all | The other applications never commit their last entries |

@@ -31,6 +31,9 @@ func (l *load) raceClosureMessages(ctx context.Context, site string) {
 		var rivals []*publish
 		for offset, api := range apis {
 			p := newClosureMessage(site+"/closures", index+offset, zone)
+			if site == "south" { // It would forget the key before the last repetition of a slow call.
+				p.Retention = longRetention / 2
+			}
 			p.IfLatest, rivals = cmp.Or(latestIDs[zone], "none"), append(rivals, p)
 			group.Go(func() {
 				// The chain needs every outcome, so an unknown one is repeated with its key.

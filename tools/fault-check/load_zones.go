@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -10,12 +11,19 @@ import (
 	"github.com/kernwick/kernwick/client"
 )
 
+// maxCopyDelay exceeds the longest pause of a gateway.
+const maxCopyDelay = 15 * time.Second
+
 func (l *load) reportPositions(ctx context.Context, api *client.Client, site string, robotZones map[string][]string) {
 	ttl := client.TTL(parametersBySite[site].positionTTL)
 	call := retryCall(ctx, func() error {
 		_, err := api.MeasurePositions(ctx, site, func(context.Context) (client.Positions, error) {
 			return client.Positions{Positions: robotZones, TTL: &ttl}, nil
 		})
+		if errors.Is(err, client.ErrOutcomeUnknown) {
+			now := getTime()
+			l.writeEvent(event{Period: &period{interval{now, now + maxCopyDelay}, periodLateReport, site}})
+		}
 		return err
 	})
 	l.writeEvent(event{Positions: &positions{call, site, robotZones}})

@@ -177,6 +177,8 @@ type periodKind string
 const (
 	// periodUnreachable means that Node could receive nothing.
 	periodUnreachable periodKind = "unreachable"
+	// periodLateReport means that a copy of a failed report could widen the positions of the site Node.
+	periodLateReport periodKind = "late_report"
 	// periodNoGateway means that no gateway of failingSite ran.
 	periodNoGateway periodKind = "no_gateway"
 	// periodLoss spans the entries that a recovery may have lost. It ends when the gateways that had them are dead.

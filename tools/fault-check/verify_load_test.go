@@ -167,6 +167,11 @@ var zoneCorruptions = []corruption[*loadRecord]{
 	{"stop_guarantee", "braking robot", func(r *loadRecord) { r.stoppedAnswer.interval = newInterval(8, 8) }},
 	{"zone_state", "stale answer", func(r *loadRecord) { r.stoppedAnswer.interval = newInterval(3, 3) }},
 	{"stale_release", "success", func(r *loadRecord) { r.closure.StaleReleaseCode = http.StatusOK }},
+	{"clear_positions", "further robot", func(r *loadRecord) { r.clearance.Answer.Total = 3 }},
+	{"clear_positions", "omitted robot beside a late report", func(r *loadRecord) {
+		r.clearance.Answer.Total = 1
+		r.addEvents(event{Period: &period{newInterval(5, 20), periodLateReport, "north"}})
+	}},
 	{"clear_answer", "status 409", func(r *loadRecord) { r.clearance.StatusCode = http.StatusConflict }},
 	{"clear_answer", "clear with a blocker", func(r *loadRecord) { r.clearance.Answer.Blocking = r.clearance.Answer.Stopped }},
 	{"clear_answer", "lost history", func(r *loadRecord) { r.messageClearance.Answer = &client.Clearance{Cause: "history_lost"} }},

@@ -64,8 +64,8 @@ func (v *verifier) findPositionObjection(c *clearance, p *publish, report *posit
 	if c.Answer.Clear && !report.mayBeValid(c.Start) {
 		return "the positions had lapsed"
 	}
-	if count := len(report.listRobots(c.Zone)); count != c.Answer.Total {
-		return fmt.Sprintf("the zone has %d robots", count)
+	if !v.matchesTotal(c, report) {
+		return fmt.Sprintf("the zone has %d robots", len(report.listRobots(c.Zone)))
 	}
 	for name, robotZones := range report.Zones {
 		isListed := containsBlocker(c.Answer.Blocking, name) || containsBlocker(c.Answer.Stopped, name) ||

@@ -27,6 +27,17 @@ func (p *positions) mayBeValid(instant timestamp) bool {
 	return instant <= p.End+parametersBySite[p.Site].positionTTL
 }
 
+// mayBeWidened reports whether the ledger may have had further zones for the robots of site during a call.
+func (v *verifier) mayBeWidened(site string, call interval) bool {
+	return slices.ContainsFunc(v.periodsByKind[periodLateReport], func(late *period) bool { return late.Node == site && late.overlaps(call) })
+}
+
+// matchesTotal reports whether an answer counts the robots that report has in its zone.
+func (v *verifier) matchesTotal(c *clearance, report *positions) bool {
+	count := len(report.listRobots(c.Zone))
+	return c.Answer.Total == count || c.Answer.Total > count && v.mayBeWidened(c.Site, c.interval)
+}
+
 // locateRobot returns where a robot's feed has put it during period.
 func (v *verifier) locateRobot(name, zone string, period interval) (isAlwaysInside, isEverInside bool) {
 	reports, insideCount := v.findReports(getSite(name), period), 0
@@ -35,7 +46,7 @@ func (v *verifier) locateRobot(name, zone string, period interval) (isAlwaysInsi
 			insideCount++
 		}
 	}
-	return insideCount > 0 && insideCount == len(reports), insideCount > 0
+	return insideCount > 0 && insideCount == len(reports), insideCount > 0 || v.mayBeWidened(getSite(name), period)
 }
 
 // isAlwaysLocated reports whether a robot of failingSite really was in zone throughout period.
@@ -97,7 +108,7 @@ func (v *verifier) countsInZone(name string, c *clearance) bool {
 func (v *verifier) checkClearPositions(c *clearance) {
 	if c.Site != failingSite {
 		v.expectRule("clear_positions", slices.ContainsFunc(v.findReports(c.Site, c.interval), func(report *positions) bool {
-			return len(report.listRobots(c.Zone)) == c.Answer.Total && report.mayBeValid(c.Start)
+			return v.matchesTotal(c, report) && report.mayBeValid(c.Start)
 		}), "%+v matches no fresh report", c)
 		return
 	}
