@@ -20,6 +20,8 @@ const (
 	idleLateness = 300 * time.Microsecond
 	// maxReadDelay is below the link's delay for acknowledgements.
 	maxReadDelay = 15 * time.Millisecond
+	// closureActivityTimeout is how long a device expects further closures after one.
+	closureActivityTimeout = 2 * time.Second
 	// Chunks that take saturationPercent of the rate in one saturationPeriod need the whole window, which a read delay would waste.
 	saturationPeriod  = 40 * time.Millisecond
 	saturationPercent = 65
@@ -29,8 +31,9 @@ const (
 // device far more than the datagram that causes it (journal/decisions/wake-ups.md).
 type readCoalescer struct {
 	hasDatagram, hasBurstDatagram bool
-	// syncReadAt is the last read time that waited for a sync. The end of the sync usually causes an earlier read.
-	syncReadAt monotonic.Time
+	// expectsClosuresUntil follows the last urgent receipt. Until then only a burst of offers delays a read: the
+	// chunks of a patch, or the second copy of a closure, would make the next closure wait.
+	expectsClosuresUntil monotonic.Time
 	// enabledAt follows the start-up period, in which a small window makes each late acknowledgement costly.
 	enabledAt monotonic.Time
 	// readAt is the last result of chooseReadTime, and lateness the moving average by which the driver missed it.
@@ -75,6 +78,10 @@ func (c *readCoalescer) estimateRemainingTime() time.Duration {
 	return time.Duration(remainingBytes)*time.Second/time.Duration(max(c.bytesPerSecond, 1)) + burstEndMargin
 }
 
+func (c *readCoalescer) noteUrgentReceipt(now monotonic.Time) {
+	c.expectsClosuresUntil = now.Add(closureActivityTimeout)
+}
+
 func (c *readCoalescer) noteDatagram(size int) {
 	c.hasDatagram, c.hasBurstDatagram = true, c.hasBurstDatagram || size >= burstDatagramBytes
 }
@@ -90,9 +97,7 @@ func (c *readCoalescer) chooseReadTime(now monotonic.Time, isWaitingForSync bool
 		c.readAt = 0
 	case c.hasDatagram && isWaitingForSync:
 		c.readAt = now.Add(maxReadDelay)
-		c.syncReadAt = c.readAt
-	// A datagram that waited for a sync is usually the second copy of its closure. A further delay would only hold up the next closure.
-	case c.hasBurstDatagram && (now >= c.syncReadAt || c.burstBytes > 0):
+	case c.hasBurstDatagram && (now >= c.expectsClosuresUntil || c.burstBytes > 0):
 		delay := max(burstReadDelay+latenessFactor*max(c.lateness-idleLateness, 0), c.estimateRemainingTime())
 		c.readAt = now.Add(min(delay, maxReadDelay))
 	default:

@@ -32,16 +32,24 @@ func TestReadDelayCoversTheShorterOfTheLastTwoBursts(t *testing.T) {
 	}
 }
 
-func TestCopyOfAClosureDelaysNoReadAfterTheSync(t *testing.T) {
-	const arrivedAt, closureBytes = monotonic.Time(time.Hour), 1100
-	var coalescer readCoalescer
-	coalescer.noteDatagram(closureBytes)
-	coalescer.noteOffer(closureBytes, true)
-	coalescer.chooseReadTime(arrivedAt, true)
-	syncedAt := arrivedAt.Add(10 * time.Millisecond)
-	coalescer.chooseReadTime(syncedAt, false)
-	coalescer.noteDatagram(closureBytes)
-	if readAt := coalescer.chooseReadTime(syncedAt, false); readAt != 0 {
-		t.Errorf("the next read is delayed by %s, expected no delay", readAt.Sub(syncedAt))
+func TestOnlyOffersDelayAReadBesideClosures(t *testing.T) {
+	const confirmedAt, datagramBytes = monotonic.Time(time.Hour), 1100
+	for name, test := range map[string]struct {
+		elapsed            time.Duration
+		isOffer, isDelayed bool
+	}{
+		"chunk":             {time.Millisecond, false, false},
+		"offer of a burst":  {time.Millisecond, true, true},
+		"chunk, much later": {closureActivityTimeout, false, true},
+	} {
+		var coalescer readCoalescer
+		coalescer.noteUrgentReceipt(confirmedAt)
+		coalescer.noteDatagram(datagramBytes)
+		if test.isOffer {
+			coalescer.noteOffer(datagramBytes, false)
+		}
+		if isDelayed := coalescer.chooseReadTime(confirmedAt.Add(test.elapsed), false) != 0; isDelayed != test.isDelayed {
+			t.Errorf("%s: isDelayed is %t, expected %t", name, isDelayed, test.isDelayed)
+		}
 	}
 }

@@ -94,6 +94,9 @@ func (l *leafRole) handlePrimaryChange(now monotonic.Time, previous, next *link.
 	l.engine.inbox.SetBacklogCounter(func() int { return next.CountBacklogBytes(link.Control) })
 	l.engine.inbox.Attach(now, func(data []byte, isUrgent bool) {
 		next.Send(getReceiptClass(isUrgent), data)
+		if isUrgent {
+			l.engine.coalescer.noteUrgentReceipt(l.now)
+		}
 		if token, isDue := l.selector.StartDeferredPoll(l.now); isDue {
 			l.sendPoll(next, token, link.NoteDeferred)
 		}
