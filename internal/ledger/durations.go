@@ -127,3 +127,16 @@ const (
 
 // suspensionScanInterval bounds the commands that suspend leases.
 const suspensionScanInterval = protocol.StartReportInterval / 2
+
+// Registrations.
+const (
+	// startReportTimeout exceeds the time between two reports of a running start, which polls a little less often than relays report.
+	startReportTimeout = 2*protocol.StartReportInterval + reportJitter
+	// A start that has ended before a registration is not reported later than lastReportDelay after it. One that is reported
+	// later probably runs, and is displaced by the new one again and again, so it gets displacedStartTimeout.
+	lastReportDelay       = protocol.StartReportInterval + reportJitter
+	displacedStartTimeout = 2 * time.Second
+	reportJitter          = 150 * time.Millisecond
+	// duplicateSpreadTimeout lets the roster with a duplicate reach every relay, which then drops that member's claims.
+	duplicateSpreadTimeout = time.Second
+)

@@ -105,6 +105,7 @@ func (r *Replica) observeStart(now monotonic.Time, heard fsm.Sighting) (isChangi
 		r.haltOnEvidence(now, found)
 		return false
 	}
+	*r.leadership.registrations.editReport(index) = startReport{incarnation: incarnation, reportedAt: now}
 	if member.Lock.State != keylock.Waiting || incarnation != member.Lock.Start {
 		key.reportedAt = now
 	}

@@ -64,6 +64,7 @@ type leadership struct {
 	// payloadStoreFailedAt has the time of each voter's latest report of that failure.
 	payloadStoreFailedAt map[string]monotonic.Time
 	locks                lockMonitor
+	registrations        heldRegistrations
 }
 
 type proposal struct {
@@ -111,6 +112,7 @@ func (r *Replica) stepDown() {
 	}
 	failWatches(ended.deferredWatches.takeAll(), err)
 	r.endExclusions(ended, err)
+	ended.registrations.endAll(err)
 	ended.order.endAll(err)
 	ended.admission.EndAll(err)
 	ended.watches.endAll(err)
@@ -187,7 +189,7 @@ func (r *Replica) advanceLeadership(now monotonic.Time) monotonic.Time {
 		}
 	}
 	lead.uptime.recordTurn(now)
-	deadline = min(deadline, lead.admission.Advance(now), r.advanceHeldPublishes(now), r.advanceDeferredWatches(now))
+	deadline = min(deadline, lead.admission.Advance(now), r.advanceHeldPublishes(now), r.advanceDeferredWatches(now), r.answerRegistrations(now))
 	if now < lead.retryAt {
 		return min(deadline, lead.retryAt)
 	}

@@ -69,7 +69,7 @@ func (s submission) submitRegister(r *protocol.Register) *protocol.Error {
 	}
 	registration.Resolved = nil
 	s.request.Operation = &registration
-	return s.proposeRequest(nil)
+	return s.proposeRegistration(r.Member)
 }
 
 func (s submission) submitEnroll(e *protocol.Enroll) *protocol.Error {

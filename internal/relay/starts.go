@@ -38,6 +38,9 @@ func (s *Session) noteStart() {
 	}
 }
 
+// NoteLatePacket records that the start of a closed session still runs, although another link has replaced its own.
+func (s *Session) NoteLatePacket() { s.noteStart() }
+
 // cannotNameStart reports whether the device is registered but has no claim, without which wire format v1 need not name its start.
 // It is reported with incarnation 0, so that the ledger sends it a marker.
 func (s *Session) cannotNameStart() bool {

@@ -7,10 +7,11 @@ import (
 
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/transport/link"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
-func TestCopyBesideItsOriginalConfirmsNothingOnceItIsDetected(t *testing.T) {
+func TestCopyBesideItsOriginalConfirmsNothing(t *testing.T) {
 	t.Parallel()
 	for _, sender := range []message.Sender{"s00/closures", "s01/closures"} {
 		t.Run(sender.Site(), func(t *testing.T) {
@@ -20,9 +21,8 @@ func TestCopyBesideItsOriginalConfirmsNothingOnceItIsDetected(t *testing.T) {
 			// The original still polls, so it is detected, but it can store nothing.
 			f.injectFault(scenario.ActionDiskFull, robot1)
 			cloneName := f.StartClone(robot1)
-			f.Run(4 * time.Second)
 			var ids []message.ID
-			for range 40 {
+			for range 60 {
 				ids = append(ids, f.publishMessage(protocol.Publish{Sender: sender}))
 				f.Run(200 * time.Millisecond)
 			}
@@ -75,4 +75,47 @@ func TestRobotThatRestartsWithoutItsLedgerConfirmsOnceThatReturns(t *testing.T) 
 	f.requirePeerState(id, robot1, protocol.PeerPending, protocol.ReasonNone)
 	restartGateways()
 	f.waitUntilDelivered(settleTimeout, id, robot1)
+}
+
+// The copy replaces the original's only link, and no new one opens, so the original is heard only on the replaced link.
+func TestCopyConfirmsNothingWhileItsDisplacedOriginalStillSends(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 1, robot: 1}"}, manualApplications: []string{robot1}})
+	f.Run(5 * time.Second)
+	f.injectFault(scenario.ActionDiskFull, robot1)
+	original, redialAt := &f.scenario.Nodes[slices.Index(f.listNodes(""), robot1)], f.Now()+2200*time.Millisecond
+	f.SetFilter(func(from, _ *scenario.Node, data []byte) bool {
+		return from.Index != original.Index || !link.IsHandshake(data) || f.Now() >= redialAt
+	})
+	cloneName := f.StartClone(robot1)
+	id := f.publishMessage(protocol.Publish{})
+	f.waitUntilCopyHasMessage(cloneName)
+	f.Run(settleTimeout)
+	f.requirePeerState(id, robot1, protocol.PeerPending, protocol.ReasonNone)
+}
+
+func TestCopyBesideARunningRelayOrScannerConfirmsNothing(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"s00-scanner-0000", "s00-relay-0000", "s00-gateway-0003"} {
+		f := startFleet(t, fleetOptions{sites: []string{"{gateway: 4, relay: 1, scanner: 1}"}})
+		f.Run(5 * time.Second)
+		f.injectFault(scenario.ActionDiskFull, name)
+		cloneName := f.StartClone(name)
+		id := f.publishMessage(protocol.Publish{To: "name=" + name})
+		f.waitUntilCopyHasMessage(cloneName)
+		f.Run(settleTimeout)
+		if status := f.getStatus(id); status.Outcome != protocol.OutcomePending {
+			t.Errorf("the message to %s is %s, although only its copy has it", name, status.Outcome)
+		}
+	}
+}
+
+func TestRobotThatRestartsAtOnceConfirmsWithinTheIsolationLimit(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{})
+	for offset := time.Duration(0); offset < time.Second; offset += 130 * time.Millisecond {
+		f.Run(5*time.Second + offset)
+		f.injectFault(scenario.ActionKill, robot1)()
+		f.waitUntilDelivered(isolationLimit-400*time.Millisecond, f.publishMessage(protocol.Publish{}), robot1)
+	}
 }

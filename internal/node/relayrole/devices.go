@@ -75,6 +75,7 @@ func (d *deviceLinks) handleMessage(now monotonic.Time, from *link.Link, class l
 	state := d.devices[from]
 	if state.session == nil {
 		state.session = d.replicator.AcquireServer(now, from.Peer().Site).Open(from, from.Peer().Index)
+		from.SetLatePacketHandler(state.session.NoteLatePacket)
 	}
 	return state.session.HandleMessageOfClass(now, class, data)
 }

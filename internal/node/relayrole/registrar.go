@@ -25,6 +25,8 @@ type registrar struct {
 	// periods has the ended periods that are neither answered by a leader nor in the unanswered report.
 	periods     []protocol.SightingPeriod
 	isReportDue bool
+	// hasNewRegistration brings the next report forward, because the leader times its answer from the last sighting of the former start.
+	hasNewRegistration bool
 	// cancelReport is set while a report waits for its response.
 	cancelReport func()
 	clocks       deviceClocks
@@ -41,6 +43,7 @@ func (r *registrar) Register(now monotonic.Time, registration relay.Registration
 		Capabilities: *registration.Capabilities, Resolved: registration.Resolved,
 	}
 	isCancelled := false
+	r.hasNewRegistration = true
 	cancelCall := r.callLedger(now, r.site, &protocol.Request{Operation: operation}, func(response *protocol.Response) {
 		if response.Registered != nil {
 			respond(*response.Registered)
@@ -80,7 +83,7 @@ func (r *registrar) ReportStarts(now monotonic.Time, isUrgent bool, takeStarts f
 		for _, reject := range rejections {
 			reject()
 		}
-	} else if isUrgent && r.cancelReport == nil && len(r.periods) == 0 {
+	} else if (isUrgent || r.hasNewRegistration) && r.cancelReport == nil && len(r.periods) == 0 {
 		// While reports fail, further periods would displace the unanswered ones.
 		r.beginPeriod(r.since, takeStarts())
 		r.isReportDue = true
@@ -91,7 +94,7 @@ func (r *registrar) ReportStarts(now monotonic.Time, isUrgent bool, takeStarts f
 	report := &protocol.StartReport{Periods: r.periods, Samples: r.clocks.samples, SampledSince: r.clocks.since}
 	report.Capabilities, r.capabilities = r.capabilities, nil
 	r.clocks = deviceClocks{since: r.since}
-	r.periods, r.isReportDue = nil, false
+	r.periods, r.isReportDue, r.hasNewRegistration = nil, false, false
 	isAnswered := false
 	cancel := r.callLedger(now, r.site, &protocol.Request{Operation: report}, func(response *protocol.Response) {
 		isAnswered, r.cancelReport = true, nil

@@ -62,6 +62,7 @@ type Endpoint struct {
 	outageTimer monotonic.PeriodicTimer
 	answered    answeredInitiators
 	resets      resets
+	replaced    replacedLinks
 	egress      credit.Bucket
 	bulk        bulkLimits
 	// dialError is the last failure of a handshake that this node started, until one succeeds.

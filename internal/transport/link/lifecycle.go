@@ -90,6 +90,7 @@ func (l *Link) handleGrantChange() {
 func (l *Link) markEstablished(now monotonic.Time) {
 	e, p := l.endpoint, l.peer
 	if p.link != nil {
+		e.replaced.addLink(now, p.link)
 		p.link.shutDown(now, "replaced by a new link")
 	}
 	e.reportClosedLinks(now)

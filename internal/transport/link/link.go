@@ -35,6 +35,8 @@ type Link struct {
 	reply      []byte
 	// peerInterest is odd while the peer needs the link.
 	peerInterest uint64
+	// handleLatePacket is the argument of SetLatePacketHandler, or nil.
+	handleLatePacket func()
 	// failure is an error of Send. It closes the link at the next Flush.
 	failure          error
 	closeReason      string

@@ -31,6 +31,7 @@ func (e *Endpoint) handleUnknownPacket(now monotonic.Time, source path, data []b
 	e.countDrop(DropUnknownConnection)
 	if len(data) > resetBytes {
 		e.sendReset(now, source, data)
+		e.replaced.handlePacket(now, data)
 		return
 	}
 	if l := e.resets.links[handshake.GetConnectionID(data)]; l != nil && source.address == l.path.address {

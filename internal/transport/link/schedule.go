@@ -74,6 +74,7 @@ func (e *Endpoint) Flush(now monotonic.Time) (datagrams []datagram.Datagram, dea
 	}
 	e.timers.expireTimers(now)
 	e.checkCertificates(now)
+	e.replaced.removeExpired(now)
 	e.shedSlowPatches(now)
 	for isFirst := true; isFirst || e.touched.Len() > 0; isFirst = false {
 		e.reportClosedLinks(now)
