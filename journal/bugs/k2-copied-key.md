@@ -97,6 +97,27 @@ A model review that did not write the argument found that it holds for a robot w
 **The proof still holds for a robot without an ID, and for a copy on the same machine.** It does not cover a lost binding, a relay of an earlier release or other classes, where the machines do differ.
 The reviewing model did not write the argument, and ran nothing for it.
 
+## Receipts beside a running original, after the key lock
+
+The [key lock](../decisions/key-lock.md) removed the withholding above, because 3.5 s after each restart broke P5. A copy's receipts then counted for about 3 s again.
+
+| Option | Result |
+|---|---|
+| Relays withhold the claims of a start that waits for its key | Not built. Every relay that the copy reaches would need the time of the registration, also one without the site's feed. |
+| The leader commits a registration at once, and holds only its answer | Chosen. Relays already drop the claims of a start without an incarnation, from senders of every site. |
+
+The answer waits until no other start has been reported for 1.15 s, which is two reports. A start that has been off for that long, as after any reboot, adds no wait.
+If the former start is still reported 0.65 s after the registration, the silence must last 2 s. A duplicate is answered after 1 s, when the relays have its roster.
+A new leader answers after its first second.
+
+- **A displaced original was silent.** The copy replaces its links, and a released robot dials again only after 2 s. A relay now keeps the keys of a replaced link for that time, and reports a packet on it as a sighting.
+  Without that, `TestCopyConfirmsNothingWhileItsDisplacedOriginalStillSends` fails.
+- **One timeout of 1.5 s was too slow.** The last report of a killed start can follow its end by 0.5 s, and `TestRestartedRobotConfirmsWhileItWaitsForItsKey` failed. A registration now also brings that relay's next report forward.
+
+**Cost.** A node that restarts within 1.15 s, or in a leader's first second, is ready up to that much later. Its receipts took under 1.6 s in `TestRobotThatRestartsAtOnceConfirmsWithinTheIsolationLimit`.
+
+**Changed check.** `TestCopyBesideItsOriginalConfirmsNothingOnceItIsDetected` is now `TestCopyBesideItsOriginalConfirmsNothing`, and no longer skips the first 4 s.
+
 ## Status
 
-Fixed for a robot with a bound machine ID, and for a relay's own inbox. Proved for a robot without an ID. Fixes left to try: keeping the binding in the roster, in batches, for a robot that is silent after a loss of history; an ID for the C leaf and for other classes.
+Fixed for a bound key, and beside an original that relays hear. Proved for an unbound key whose original is silent: waiting longer for it would break P5 for a restarted node.
