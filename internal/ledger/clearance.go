@@ -1,10 +1,7 @@
 package ledger
 
 import (
-	"slices"
-
 	"github.com/kernwick/kernwick/internal/base/monotonic"
-	"github.com/kernwick/kernwick/internal/ledger/clock"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 )
@@ -33,38 +30,4 @@ func (r *Replica) evaluateClearance(now monotonic.Time, query *protocol.Clearanc
 		changeAt = now.Add(clearance.ValidFor)
 	}
 	return clearance, changeAt, nil
-}
-
-// requestClockProof runs beside the linearizable read, and beside the delivery of a closure.
-func (r *Replica) requestClockProof(now monotonic.Time) {
-	if now < r.clock.ComputeClockProofDeadline(now) && !r.state.Members.Expiring.IsEmpty() {
-		r.config.Host.(clock.LeafLinks).RequestLeafProof(now, clock.LeafPingCount)
-	}
-}
-
-// awaitClockProof reports whether clearances must wait, and then schedules another round.
-func (r *Replica) awaitClockProof(now monotonic.Time, watch *clearanceWatch, clearances []*protocol.Clearance) bool {
-	all, reportsDueAt := &r.leadership.clearance, r.leadership.reportsDueAt
-	if now >= max(reportsDueAt, r.clock.ComputeClockProofDeadline(watch.requestedAt)) || !slices.ContainsFunc(clearances, func(c *protocol.Clearance) bool {
-		return c.Clear && (len(c.Overrides) > 0 || !r.state.Members.Expiring.IsEmpty())
-	}) {
-		return false
-	}
-	if now < reportsDueAt {
-		all.changeAt = min(all.changeAt, reportsDueAt)
-		return true
-	}
-	if now >= all.pingAt {
-		all.pingAt = now.Add(clock.LeafPingInterval)
-		leaves := r.config.Host.(clock.LeafLinks)
-		leaves.RequestLeafProof(now, clock.LeafPingCount)
-		if !clock.HasRecentProof(now, leaves) || now.Sub(watch.requestedAt) >= clock.LeafPingInterval {
-			r.clock.RequestVoterProofs(now)
-		}
-	}
-	all.changeAt = min(all.changeAt, all.pingAt)
-	if all.awaitedProofAt == 0 || watch.requestedAt < all.awaitedProofAt {
-		all.awaitedProofAt = watch.requestedAt
-	}
-	return true
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger/clock"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
@@ -19,8 +20,9 @@ type clearanceWatches struct {
 	version uint64
 	// heartbeatAt is when every watch is next reported. changeAt is when a result may change by itself.
 	heartbeatAt, changeAt monotonic.Time
-	// awaitedProofAt is the earliest requestedAt for which awaitClockProof withholds a result, or 0. It pings again at pingAt.
-	awaitedProofAt, pingAt monotonic.Time
+	// awaitedProof is the earliest request for which awaitClockProof withholds a result, or zero. It was checked at the clock's answerCount.
+	awaitedProof clock.ProofRequest
+	answerCount  uint64
 }
 
 // clearanceWatch is a stream, or a single read until it is answered.
@@ -33,6 +35,8 @@ type clearanceWatch struct {
 	startedAt monotonic.Time
 	// requestedAt precedes the first linearizable read whose result may be sent. It is 0 while a single read waits for a cause to end.
 	requestedAt monotonic.Time
+	// provenAt is the last requestedAt that has had its proof.
+	provenAt monotonic.Time
 	// reported has the clearances of the last response, which other watches may share.
 	reported []*protocol.Clearance
 	// awaitedZones has the zones for which the last result is withheld, until the start of their clear period is committed.
@@ -80,9 +84,7 @@ func (r *Replica) advanceClearanceWatches(now monotonic.Time, lead *leadership) 
 	if all.count == 0 || all.isReading {
 		return monotonic.Never
 	}
-	if all.awaitedProofAt != 0 && r.clock.ComputeClockProofDeadline(all.awaitedProofAt) == 0 {
-		all.awaitedProofAt, all.changeAt = 0, now
-	}
+	r.checkAwaitedProof(now)
 	hasChanged := func(watch *clearanceWatch) bool { return r.hasWatchChanged(watch, all.version) }
 	if dueAt := min(all.heartbeatAt, all.changeAt); now < dueAt && (all.version == r.state.GetClearanceVersion() || !slices.ContainsFunc(all.watches, hasChanged)) {
 		all.version = r.state.GetClearanceVersion()
@@ -100,7 +102,7 @@ func (r *Replica) advanceClearanceWatches(now monotonic.Time, lead *leadership) 
 		}
 		isDue, evaluatedVersion := round.isHeartbeatDue || confirmedAt >= all.changeAt, all.version
 		if all.isReading, all.version = false, r.state.GetClearanceVersion(); isDue {
-			all.changeAt = monotonic.Never
+			all.changeAt, all.awaitedProof = monotonic.Never, clock.ProofRequest{}
 		}
 		all.watches = slices.DeleteFunc(all.watches, func(watch *clearanceWatch) bool { return !watch.call.IsActive() })
 		for _, watch := range all.watches {

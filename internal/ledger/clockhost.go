@@ -13,7 +13,7 @@ import (
 func isClockMessage(kind byte) bool {
 	switch kind {
 	case protocol.ClockQueryMessage, protocol.ClockAnswerMessage, protocol.ClockProbeMessage, protocol.ClockEchoMessage, protocol.VoterBoundMessage,
-		protocol.LeafAnnouncementMessage, protocol.ProofRequestMessage, protocol.ProofAnswerMessage, protocol.DeviceAnchorsMessage:
+		protocol.DeviceAnchorsMessage:
 		return true
 	}
 	return false
@@ -35,11 +35,6 @@ func (h replicaClockHost) NoteNewWork()                    { h.hasNewWork = true
 
 func (h replicaClockHost) SendToVoter(name string, data []byte) {
 	h.config.Host.SendToVoter(name, false, data)
-}
-
-func (h replicaClockHost) GetLeafLinks() (links clock.LeafLinks, hasLinks bool) {
-	links, hasLinks = h.config.Host.(clock.LeafLinks)
-	return links, hasLinks
 }
 
 // readTime converts a local time of the leader.

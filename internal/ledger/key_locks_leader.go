@@ -54,7 +54,7 @@ func (s submission) submitStartReport(report *protocol.StartReport) *protocol.Er
 	if confirmedAt := s.group.CurrentAt(); confirmedAt != 0 {
 		s.clock.ObserveDeviceClocks(s.now, report)
 		s.observeStarts(s.now, report.Periods)
-		s.clock.CheckSoleDeviceClock(s.now, report)
+		s.clock.CheckDeviceLeads(s.now, report)
 		response.Time = s.readTime(confirmedAt)
 	}
 	s.call.SendResponse(response)

@@ -31,8 +31,8 @@ type leadership struct {
 	rostersInFlight                 []string
 	isEpochInFlight, isTickInFlight bool
 	startedAt                       monotonic.Time
-	// reportsDueAt is the result of ComputeReportsDueTime at startedAt.
-	reportsDueAt monotonic.Time
+	// challengeWatches are the calls of WatchClockChallenges.
+	challengeWatches []*protocol.Call
 	// voterChangesInFlight counts the commands with SetVoters that are proposed and not yet applied.
 	voterChangesInFlight int
 	// exclusions has the voters that ExcludeVoter has named, and removalsInFlight the name in each Remove that is proposed and not yet applied.
@@ -87,7 +87,6 @@ func (r *Replica) takeOver(now monotonic.Time) {
 		order:        publishOrder{proposedCounts: map[messages.IdempotencyKey]int{}, successors: map[messages.IdempotencyKey][]*heldPublish{}},
 		feedLoads:    map[string]feedLoad{}, resolvers: map[string]*siteResolver{},
 		rosterComparisons: map[string]core.RosterComparison{},
-		reportsDueAt:      r.clock.ComputeReportsDueTime(now),
 	}
 }
 
@@ -113,6 +112,9 @@ func (r *Replica) stepDown() {
 	failWatches(ended.deferredWatches.takeAll(), err)
 	r.endExclusions(ended, err)
 	ended.registrations.endAll(err)
+	for _, watch := range ended.challengeWatches {
+		watch.SendError(err)
+	}
 	ended.order.endAll(err)
 	ended.admission.EndAll(err)
 	ended.watches.endAll(err)

@@ -225,6 +225,8 @@ func (s submission) submitOperation() *protocol.Error { //nolint:gocyclo // One 
 		return s.proposeMemberChange(operation.Name)
 	case *protocol.BindMachine:
 		return s.proposeMemberChange(operation.Name)
+	case *protocol.WatchClockChallenges:
+		return s.submitWatchClockChallenges()
 	case *protocol.StartReport:
 		return s.submitStartReport(operation)
 	default: // The router carries out BeginHistory and Transfer.

@@ -2,7 +2,6 @@ package systemtest
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
@@ -177,11 +176,11 @@ func TestImmobilizationThatEndsLateInAPauseOfAllVotersCountsNoLonger(t *testing.
 
 func TestImmobilizationThatEndsInAShortPauseOfAllVotersCountsNoLonger(t *testing.T) {
 	t.Parallel()
-	var symptom error
-	if delay := findLastClearAnswer(t, time.Second); delay > 0 {
-		symptom = fmt.Errorf("the zone is clear %v after the end of the immobilization", delay)
+	for pause := 600 * time.Millisecond; pause < 6*time.Second; pause += 400 * time.Millisecond {
+		if delay := findLastClearAnswer(t, pause); delay > 0 {
+			t.Errorf("after a pause of %v, the zone is clear %v after the end of the immobilization", pause, delay)
+		}
 	}
-	knownbug.ExpectFailure(t, "K13", symptom)
 }
 
 func TestSecondPauseOfAllVotersIsRevealedSoonAfterTheFirst(t *testing.T) {
@@ -219,11 +218,9 @@ func TestRunningDeviceRevealsAPauseOfAllVotersAndAnotherDevice(t *testing.T) {
 	f.Run(time.Minute)
 	resume()
 	f.Run(5 * time.Second)
-	var symptom error
 	if f.getClearance(id).Clear {
-		symptom = errors.New("the zone is clear 35 s after the end of the immobilization")
+		t.Error("the zone is clear 35 s after the end of the immobilization")
 	}
-	knownbug.ExpectFailure(t, "K13", symptom)
 }
 
 func TestFirstAnswerAfterAPauseOfAllVotersAndOneLeafCountsNoEndedImmobilization(t *testing.T) {
@@ -249,9 +246,9 @@ func TestFirstAnswerAfterAPauseOfAllVotersAndOneLeafCountsNoEndedImmobilization(
 	if clearCount := countClearAnswers(); clearCount > 0 {
 		t.Fatalf("%d answers are clear although the clocks of all leaves ran", clearCount)
 	}
-	var symptom error
-	if clearCount := countClearAnswers(robot2); clearCount > 0 {
-		symptom = fmt.Errorf("%d answers are clear over 10 s after the end of the immobilization", clearCount)
+	for _, stoppedLeaves := range [][]string{{robot2}, {robot2, robot3, "s00-robot-0003"}} {
+		if clearCount := countClearAnswers(stoppedLeaves...); clearCount > 0 {
+			t.Errorf("with %v stopped too, %d answers are clear over 10 s after the end of the immobilization", stoppedLeaves, clearCount)
+		}
 	}
-	knownbug.ExpectFailure(t, "K13", symptom)
 }

@@ -1,13 +1,10 @@
 package systemtest
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
@@ -85,14 +82,12 @@ func TestVotersWithoutLeavesCountNoEndedImmobilizationAfterStoppedClocks(t *test
 	resume := f.injectFault(scenario.ActionStopClock, slices.Concat(f.listNodes("s00-gateway"), f.listNodes("s00-relay"))...)
 	f.Run(time.Minute)
 	resume()
-	var symptom error
 	if f.getClearance(id).Clear {
-		symptom = errors.New("the first answer is clear 30 s after the end of the immobilization")
+		t.Error("the first answer is clear 30 s after the end of the immobilization")
 	}
 	if f.Run(5 * time.Second); f.getClearance(id).Clear {
 		t.Error("the zone is clear after the relays have reported")
 	}
-	knownbug.ExpectFailure(t, "K13", symptom)
 }
 
 func TestFailureOfTheOnlyLeafOfAllVotersAddsAtMostTwoSecondsToAClearance(t *testing.T) {
@@ -101,9 +96,18 @@ func TestFailureOfTheOnlyLeafOfAllVotersAddsAtMostTwoSecondsToAClearance(t *test
 	closure, _ := f.clearByImmobilization(time.Minute)
 	baseline := f.waitUntilClear(settleTimeout, closure)
 	f.injectFault(scenario.ActionKill, f.listNodes("s00-scanner")...)
-	var symptom error
 	if delay := f.waitUntilClear(settleTimeout, closure); delay > baseline+isolationLimit {
-		symptom = fmt.Errorf("the read takes %v, and %v while the scanner runs", delay, baseline)
+		t.Errorf("the read takes %v, and %v while the scanner runs", delay, baseline)
 	}
-	knownbug.ExpectFailure(t, "random-1", symptom)
+}
+
+func TestFailureOfTheOnlyDeviceAddsAtMostTwoSecondsToAClearance(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3, robot: 1, scanner: 1}"}})
+	closure, _ := f.clearByImmobilization(time.Minute)
+	baseline := f.waitUntilClear(settleTimeout, closure)
+	f.injectFault(scenario.ActionKill, f.listNodes("s00-scanner")...)
+	if delay := f.waitUntilClear(settleTimeout, closure); delay > baseline+isolationLimit {
+		t.Errorf("the read takes %v, and %v while the scanner runs", delay, baseline)
+	}
 }

@@ -38,11 +38,10 @@ type Clock struct {
 	lostSinceQuery time.Duration
 	peers          peerClocks
 	devices        deviceClocks
-	Proofs         voterProofs
+	challenges     challenges
 	// probedAt is when the clocks of the other voters were last probed.
-	probedAt      monotonic.Time
-	heldMessages  []heldMessage
-	leaderContact leaderContact
+	probedAt     monotonic.Time
+	heldMessages []heldMessage
 }
 
 // Host is what a clock needs from its replica. The group and the state may be replaced between two calls.
@@ -57,8 +56,7 @@ type Host interface {
 	GetLastStamp() *ledgertime.Stamp
 	GetTimeline() uint64
 	GetLiveMembers() memberset.Set
-	GetLeafLinks() (links LeafLinks, hasLinks bool)
-	// NoteNewWork reports that the group has received a message since it was last advanced.
+	// NoteNewWork makes the replica advance again.
 	NoteNewWork()
 }
 
@@ -184,7 +182,7 @@ func (c *Clock) ObserveLowerBound(now monotonic.Time, bound ledgertime.Upper) {
 // TakeOver continues both clocks under id. Without a bound from the previous leader, as after a cold
 // start, nothing reliable measures the time since last. Its first stamp then ends the deadlines in real time.
 func (c *Clock) TakeOver(now monotonic.Time, id uint64, last *ledgertime.Stamp) {
-	c.leaderContact.recordContact(now)
+	c.challenges = challenges{issuer: id, startedAt: now}
 	c.adoptVoterBounds(now, last)
 	c.previousID = 0
 	c.id, c.FollowsGap = id, c.boundedID != last.ClockID || c.boundedID == 0 || !c.peers.isVerified() && !c.peers.isVerifying(now)

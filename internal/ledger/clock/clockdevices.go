@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -23,6 +24,8 @@ type deviceClocks struct {
 	// nextTimeline, unless 0, follows a gap across which the dates of the samples stay valid.
 	timeline, nextTimeline uint64
 	byMember               map[memberset.Index]*deviceClock
+	// leadAt is the time of the first short lead that checkShortLeads has yet to count, or 0.
+	leadAt monotonic.Time
 }
 
 // datedToken is a token that arrived at a relay after since.
@@ -44,10 +47,20 @@ type deviceClock struct {
 	// reached is a ledger time that has passed, by this device's clock.
 	reached   ledgertime.Upper
 	sampledAt monotonic.Time
+	// At gapAt, unless 0, reachedAtGap has caused a gap. That lead waits for a majority for clockWitnessTimeout, and is then dropped.
+	gapAt        monotonic.Time
+	reachedAtGap ledgertime.Upper
+	precise      preciseClock
+	// ackedAt and polledAt are the latest challenges that the device has answered in each way.
+	ackedAt, polledAt monotonic.Time
 }
 
 func (c *deviceClock) isWitness(now monotonic.Time) bool {
 	return c.consistentCount == minConsistentSampleCount && now.Sub(c.sampledAt) < clockWitnessTimeout
+}
+
+func (c *deviceClock) computeReachedTime(token uint64) ledgertime.Upper {
+	return c.anchor.since + ledgertime.Upper(subtractClockMargin(datedToken{token: token}.measureTimeSince(c.anchor))-maxPollDelay)
 }
 
 func (c *deviceClocks) recordSample(now monotonic.Time, since protocol.Time, sample protocol.ClockSample) {
@@ -62,8 +75,11 @@ func (c *deviceClocks) recordSample(now monotonic.Time, since protocol.Time, sam
 		c.byMember[sample.Member] = &deviceClock{incarnation: sample.Incarnation, latest: current, reached: ledgertime.UnknownPast, sampledAt: now}
 		return
 	}
-	if elapsed := current.measureTimeSince(device.anchor); device.consistentCount == minConsistentSampleCount {
-		device.reached = max(device.reached, device.anchor.since+ledgertime.Upper(elapsed-elapsed/ledgertime.ClockRateDivisor-maxPollDelay))
+	if device.gapAt != 0 && now.Sub(device.gapAt) >= clockWitnessTimeout && device.anchor == device.latest {
+		device.gapAt, device.reached = 0, ledgertime.UnknownPast
+	}
+	if device.consistentCount == minConsistentSampleCount {
+		device.reached = max(device.reached, device.computeReachedTime(sample.Token))
 	}
 	if step := current.measureTimeSince(device.latest); step > 0 && (step-time.Duration(current.since-device.latest.since)).Abs() <= sampleTolerance {
 		device.anchor, device.consistentCount = current, min(device.consistentCount+1, minConsistentSampleCount)
@@ -102,9 +118,16 @@ func (c *Clock) ObserveDeviceClocks(now monotonic.Time, report *protocol.StartRe
 	}
 	devices, hasLead := &c.devices, false
 	for _, sample := range report.Samples {
-		if c.Host.GetLiveMembers().Contains(sample.Member) {
+		if sample.Incarnation == 0 {
+			c.recordStandbyAnswer(now, report.ChallengeIssuer, sample)
+		} else if c.Host.GetLiveMembers().Contains(sample.Member) {
 			devices.recordSample(now, report.SampledSince, sample)
-			hasLead = hasLead || devices.byMember[sample.Member].reached > c.GetUpper(now)
+			device := devices.byMember[sample.Member]
+			if device.precise.recordSample(now, c.upperOffset, sample); device.precise.leadAt == now {
+				devices.leadAt = cmp.Or(devices.leadAt, now)
+			}
+			c.recordAnswer(now, report.ChallengeIssuer, sample)
+			hasLead = hasLead || device.reached > c.GetUpper(now)
 		}
 	}
 	if !hasLead {
@@ -115,23 +138,34 @@ func (c *Clock) ObserveDeviceClocks(now monotonic.Time, report *protocol.StartRe
 		// reached omits up to maxPollDelay and two reports, so a deadline beyond it may have passed too.
 		if !c.IsGapPending(c.Host.GetLastStamp()) {
 			c.Logger.Warn("the clocks of all voters have stood still, so positions and immobilizations end")
-			c.declareGap(c.Random.Uint64() | 1)
-			devices.nextTimeline = c.id
+			c.declareDeviceGap()
 		}
 	}
 }
 
-// CheckSoleDeviceClock declares a gap if the only witness is ahead of ledger time. Either the voters have lost time or that device's
-// clock has jumped. Adding the lead would then shorten waits such as the detection of duplicates, but a gap is safe in both cases.
-func (c *Clock) CheckSoleDeviceClock(now monotonic.Time, report *protocol.StartReport) {
-	devices, upper := &c.devices, c.GetUpper(now)
-	if devices.timeline != c.Host.GetTimeline() || c.IsGapPending(c.Host.GetLastStamp()) || !slices.ContainsFunc(report.Samples, func(sample protocol.ClockSample) bool {
-		return devices.byMember[sample.Member] != nil && devices.byMember[sample.Member].reached > upper
-	}) {
+// CheckDeviceLeads declares a gap if any device of report is still ahead of ledger time. Either the voters have lost time, and the other devices
+// with them, or that device's clock has jumped. Adding the lead would then shorten waits such as the detection of duplicates, but a gap is safe in both cases.
+func (c *Clock) CheckDeviceLeads(now monotonic.Time, report *protocol.StartReport) {
+	if c.devices.timeline != c.Host.GetTimeline() || c.IsGapPending(c.Host.GetLastStamp()) {
 		return
 	}
-	if times := devices.listReachedTimes(now); len(times) == 1 && times[0] > upper {
-		c.Logger.Warn("the clock of the only connected device is ahead of ledger time, so positions and immobilizations end", "lead", time.Duration(times[0]-upper))
-		c.declareGap(c.Random.Uint64() | 1)
+	for _, sample := range report.Samples {
+		device, upper := c.devices.byMember[sample.Member], c.GetUpper(now)
+		if device != nil && device.reached > upper && (device.gapAt == 0 || device.reached > device.reachedAtGap+ledgertime.Upper(clockWitnessTimeout)) {
+			device.gapAt, device.reachedAtGap = now, device.reached
+			c.Logger.Warn("the clock of a device is ahead of ledger time, so positions and immobilizations end",
+				"member_index", sample.Member, "lead", time.Duration(device.reached-upper))
+			c.declareDeviceGap()
+			return
+		}
+	}
+}
+
+// declareDeviceGap keeps the witnesses, so that a second pause is revealed too.
+func (c *Clock) declareDeviceGap() {
+	c.declareGap(c.Random.Uint64() | 1)
+	c.devices.nextTimeline = c.id
+	for _, device := range c.devices.byMember {
+		device.precise.leadAt = 0
 	}
 }

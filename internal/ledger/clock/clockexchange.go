@@ -92,7 +92,6 @@ func (c *Clock) handleClockReading(now monotonic.Time, from string, kind byte, r
 	case kind == protocol.ClockProbeMessage:
 		c.sendClockReading(now, from, protocol.ClockEchoMessage, proberID, probedAt)
 		c.sendVoterBound(now, from)
-		c.announceLeaves(now, from)
 		c.sendDeviceAnchors(now, from)
 	case proberID == c.Host.GetGroup().RunID():
 		c.peers.recordRoundTrip(now, probedAt, reading)
@@ -116,23 +115,15 @@ func (c *Clock) HandleMessage(now monotonic.Time, from string, kind byte, reader
 		return c.handleClockReading(now, from, kind, reader)
 	case protocol.VoterBoundMessage:
 		return c.handleVoterBound(now, from, reader)
-	case protocol.ProofRequestMessage:
-		return c.handleProofRequest(now, from, reader)
-	case protocol.ProofAnswerMessage:
-		return c.handleProofAnswer(now, from, reader)
-	case protocol.DeviceAnchorsMessage:
-		return c.handleDeviceAnchors(now, from, reader.Rest())
 	default:
-		c.handleLeafAnnouncement(now, from)
-		return reader.Finish()
+		return c.handleDeviceAnchors(now, from, reader.Rest())
 	}
 }
 
 // Advance keeps a replica able to continue the upper clock, and returns the next deadline.
 func (c *Clock) Advance(now monotonic.Time) monotonic.Time {
 	c.releaseHeldMessages(now)
-	c.answerProofRequests(now)
-	c.trackLeaderContact(now)
+	c.checkShortLeads(now)
 	return min(c.probeVoterClocks(now), c.queryLeaderClock(now))
 }
 

@@ -34,8 +34,6 @@ type peerClock struct {
 	maxLead time.Duration
 	// roundTrip is that of the last probe. It bounds the error of maxLead.
 	roundTrip time.Duration
-	// echoes has the latest answers to probes, oldest first.
-	echoes []probeEcho
 }
 
 // clockReading is the time on the clock of a run of the voter name.
@@ -87,7 +85,6 @@ func (p *peerClocks) recordRoundTrip(now, probedAt monotonic.Time, reading clock
 		p.markVerified(now)
 	}
 	peer.maxLead, peer.roundTrip = min(peer.maxLead, reading.readAt.Sub(probedAt)), min(roundTrip, maxClockRoundTrip)
-	peer.recordEcho(now, reading.readAt)
 }
 
 // markVerified records that the upper clock lacks no time that was lost before verifiedAt.

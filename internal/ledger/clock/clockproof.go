@@ -1,71 +1,130 @@
 package clock
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
+	"github.com/kernwick/kernwick/internal/model/memberset"
 )
 
-// After the clocks of all voters have stood still, the devices' clocks reveal that only with their next reports.
-// A clear answer that rests on a deadline therefore waits for a leaf's proof that there was no such pause, or else for those reports.
+// The devices' clocks reveal a pause of all voters only with their next samples. A clear answer that rests on a deadline therefore
+// waits until half of the witnesses have answered a challenge from after the request. A device whose clock has run gives one of two answers:
+//
+//   - Its link has lapsed, so its sample is from a new one, and shows the pause.
+//   - Its link has survived, so the pause was shorter than a lease. If a deadline is that close, the challenge asks for a new poll.
+//
+// No step trusts the clock of a relay. See journal/bugs/k13-stopped-quorum-clocks.md.
 
-// LeafPingCount leaves are pinged for a request, and again after each LeafPingInterval.
-const LeafPingCount = 3
+// maxChallengedCount bounds the witnesses of a proof. They have the lowest member indexes, which every relay samples.
+const maxChallengedCount = 7
 
-// LeafLinks is implemented by a Host that has links to leaves.
-type LeafLinks interface {
-	// GetLeafProofTime returns the latest time up to which a leaf has proven that this node's clock ran, or 0.
-	GetLeafProofTime() monotonic.Time
-	// RequestLeafProof pings up to maxCount leaves.
-	RequestLeafProof(now monotonic.Time, maxCount int)
-	// GetProvingLinkOpenTime returns when the oldest link opened whose leaf has acknowledged a packet sent at or after since, or Never.
-	GetProvingLinkOpenTime(since monotonic.Time) monotonic.Time
+// challenges is soft state of one period of leadership.
+type challenges struct {
+	issuer    uint64
+	startedAt monotonic.Time
+	last      *protocol.ClockChallenge
+	// answerCount counts the reports that answer one.
+	answerCount uint64
 }
 
-// HasRecentProof reports whether a leaf has given a proof within the usual interval of an idle link.
-func HasRecentProof(now monotonic.Time, leaves LeafLinks) bool {
-	provenAt := leaves.GetLeafProofTime()
-	return provenAt != 0 && now.Sub(provenAt) <= maxLeafProofInterval
+// ProofRequest describes a clear answer that rests on deadlines.
+type ProofRequest struct {
+	RequestedAt monotonic.Time
+	// EndsAt is when the first of those deadlines ends.
+	EndsAt monotonic.Time
 }
 
-// ComputeClockProofDeadline returns until when a request from requestedAt waits for a proof, or 0.
-func (c *Clock) ComputeClockProofDeadline(requestedAt monotonic.Time) monotonic.Time {
-	leaves, hasLeaves := c.Host.GetLeafLinks()
-	if !hasLeaves {
+func (r ProofRequest) needsPoll(now monotonic.Time) bool {
+	return r.EndsAt.Sub(now) < maxAckedPause+protocol.MaxClearanceValidity
+}
+
+// getSilenceEnd returns until when device counts for a proof. One that has fallen silent may be dialing after a pause.
+func (c *Clock) getSilenceEnd(device *deviceClock) monotonic.Time {
+	return max(device.sampledAt, c.challenges.startedAt).Add(maxSampleInterval + protocol.ClockChallengeTimeout)
+}
+
+func (c *Clock) listChallengedMembers(now monotonic.Time) []memberset.Index {
+	if c.devices.timeline != c.Host.GetTimeline() && c.devices.nextTimeline != c.Host.GetTimeline() {
+		return nil
+	}
+	members := slices.DeleteFunc(slices.Collect(maps.Keys(c.devices.byMember)), func(member memberset.Index) bool {
+		device := c.devices.byMember[member]
+		return device.consistentCount < minConsistentSampleCount || now >= c.getSilenceEnd(device)
+	})
+	slices.Sort(members)
+	return members[:min(len(members), maxChallengedCount)]
+}
+
+// ComputeProofDeadline returns 0 if request need not wait, and otherwise when to check it again without a further answer.
+func (c *Clock) ComputeProofDeadline(now monotonic.Time, request ProofRequest) monotonic.Time {
+	members, deadline, answeredCount := c.listChallengedMembers(now), request.RequestedAt.Add(protocol.ClockChallengeTimeout), 0
+	if now >= deadline {
 		return 0
 	}
-	provenAt := max(leaves.GetLeafProofTime(), c.Proofs.ProvenAt)
-	leafKnownAt := max(provenAt, c.Proofs.announcedAt)
-	if leafKnownAt == 0 || provenAt >= requestedAt {
+	for _, member := range members {
+		device := c.devices.byMember[member]
+		answeredAt := device.ackedAt
+		if request.needsPoll(now) {
+			answeredAt = device.polledAt
+		}
+		if answeredAt >= request.RequestedAt && !c.hasShortLead(now, device) {
+			answeredCount++
+		} else {
+			deadline = min(deadline, c.getSilenceEnd(device))
+		}
+	}
+	if 2*answeredCount >= len(members) {
 		return 0
 	}
-	return min(requestedAt.Add(pauseRevealTime), leafKnownAt.Add(maxLeafProofAge))
-}
-
-// leaderContact tracks when the relays' reports could reach a leader.
-type leaderContact struct {
-	// knownAt is the last time with a leader. resumedAt ended the last period of at least maxLeaderlessTime without one.
-	knownAt, resumedAt monotonic.Time
-}
-
-func (c *leaderContact) recordContact(at monotonic.Time) {
-	if at.Sub(c.knownAt) >= maxLeaderlessTime {
-		c.resumedAt = at
+	if standbysAt := request.RequestedAt.Add(standbyDelay); now < standbysAt {
+		return min(deadline, standbysAt)
 	}
-	c.knownAt = max(c.knownAt, at)
+	return deadline
 }
 
-func (c *Clock) trackLeaderContact(now monotonic.Time) {
-	if leader, _ := c.Host.GetGroup().Leader(); c.Host.IsLeading() {
-		c.leaderContact.recordContact(c.Host.GetGroup().CurrentAt())
-	} else if leader != "" && leader != c.Self {
-		c.leaderContact.recordContact(now)
+// IssueChallenge returns the challenge to send to the relays, or nil if an earlier one serves request, or none is needed.
+// A request that has waited for standbyDelay gets a second one. That covers a failed primary, and makes a Go device poll at once.
+func (c *Clock) IssueChallenge(now monotonic.Time, request ProofRequest) *protocol.ClockChallenge {
+	needsPoll, asksStandbys := request.needsPoll(now), now.Sub(request.RequestedAt) >= standbyDelay
+	last := c.challenges.last
+	if last != nil && last.IssuedAt >= request.RequestedAt && (last.NeedsPoll || !needsPoll) && (last.AsksStandbys || !asksStandbys) {
+		return nil
+	}
+	members := c.listChallengedMembers(now)
+	if len(members) == 0 {
+		return nil
+	}
+	c.challenges.last = &protocol.ClockChallenge{
+		Issuer: c.challenges.issuer, IssuedAt: now, Members: memberset.Of(members...), NeedsPoll: needsPoll, AsksStandbys: asksStandbys,
+	}
+	return c.challenges.last
+}
+
+// GetOpenChallenge returns the last challenge for a relay that has missed it, or nil if no request can still wait for it.
+func (c *Clock) GetOpenChallenge(now monotonic.Time) *protocol.ClockChallenge {
+	if last := c.challenges.last; last != nil && now.Sub(last.IssuedAt) < protocol.ClockChallengeTimeout {
+		return last
+	}
+	return nil
+}
+
+// GetAnswerCount changes whenever ComputeProofDeadline may have become 0 before its time.
+func (c *Clock) GetAnswerCount() uint64 { return c.challenges.answerCount }
+
+func (c *Clock) recordAnswer(now monotonic.Time, issuer uint64, sample protocol.ClockSample) {
+	if device := c.devices.byMember[sample.Member]; issuer != 0 && issuer == c.challenges.issuer {
+		device.ackedAt, device.polledAt = max(device.ackedAt, min(sample.AckedAt, now)), max(device.polledAt, min(sample.PolledAt, now))
+		c.challenges.answerCount++
 	}
 }
 
-// ComputeReportsDueTime returns until when a leader that takes over at now accepts no proof, or 0.
-// It waits if the site has recently been without a leader, because a link's age then says nothing about the reports.
-func (c *Clock) ComputeReportsDueTime(now monotonic.Time) monotonic.Time {
-	if len(c.devices.byMember) == 0 || now.Sub(c.leaderContact.resumedAt) >= pauseRevealTime {
-		return 0
+// recordStandbyAnswer accepts a sample that names no start only if its token fits the clock of the witness, and shows no pause.
+func (c *Clock) recordStandbyAnswer(now monotonic.Time, issuer uint64, sample protocol.ClockSample) {
+	device := c.devices.byMember[sample.Member]
+	if device != nil && device.anchor.measureTimeSince(datedToken{token: sample.Token}) <= sample.Age+maxPollDelay &&
+		device.computeReachedTime(sample.Token) <= c.GetUpper(now) {
+		c.recordAnswer(now, issuer, protocol.ClockSample{Member: sample.Member, AckedAt: sample.AckedAt})
 	}
-	return now.Add(firstReportsTime)
 }

@@ -1,8 +1,8 @@
 // Package clock keeps one voter's estimate of ledger time, across elections and pauses of machines.
 //
 // The leader stamps each command from its monotonic clock. A follower gets its lower bound from the stamps that it applies,
-// and its upper bound by asking the leader. Three sources reveal that a monotonic clock has stood still: the clocks of the other
-// voters (clockpeers.go), the clocks of devices (clockdevices.go), and the age of links to leaves (clockproof.go).
+// and its upper bound by asking the leader. Two sources reveal that a monotonic clock has stood still: the clocks of the other
+// voters (clockpeers.go), and those of devices (clockdevices.go), for which a clear answer waits (clockproof.go).
 //
 // Invariants:
 //

@@ -29,16 +29,14 @@ const (
 	// VerificationTimeout outlasts the time for which a leader continues without a quorum.
 	VerificationTimeout = 1500 * time.Millisecond
 
-	// pauseRevealTime covers a device's new link and two reports.
-	pauseRevealTime = 2500 * time.Millisecond
-	// maxLeafProofInterval exceeds the time between two acknowledgements of an idle link, and ClockProbeInterval.
-	maxLeafProofInterval = 1500 * time.Millisecond
-	// A leader without a proof or an announcement of leaves within maxLeafProofAge has no leaf to ask.
-	maxLeafProofAge = pauseRevealTime + maxLeafProofInterval
-	// LeafPingInterval separates the pings for one request.
-	LeafPingInterval = 50 * time.Millisecond
-	// firstReportsTime covers the two reports in which a new leader gets a sample of each connected device.
-	firstReportsTime = 2*protocol.StartReportInterval + 100*time.Millisecond
-	// After maxLeaderlessTime, a link that opened after a pause may give a proof before firstReportsTime ends.
-	maxLeaderlessTime = 1500 * time.Millisecond
+	// standbyDelay exceeds the usual round trip to a device.
+	standbyDelay = 50 * time.Millisecond
+	// maxAckedPause is the longest pause that a device's link survives.
+	maxAckedPause = credit.Lease
+	// maxSampleInterval exceeds the time between two samples of a connected device.
+	maxSampleInterval = 2*protocol.StartReportInterval + 100*time.Millisecond
+	// minShortLead allows for a poll that has waited briefly on its device.
+	minShortLead = 100 * time.Millisecond
+	// maxAnchorAge keeps the lead of a clock that is a little too fast from adding up.
+	maxAnchorAge = 2 * time.Second
 )

@@ -12,12 +12,10 @@ func TestDurationsKeepTheOrderThatSafetyNeeds(t *testing.T) {
 	ledgertest.ExpectDurationOrders(t, []ledgertest.DurationOrder{
 		{Shorter: health.MaxSilenceTimeout, Longer: VerificationTimeout,
 			Consequence: "a leader keeps its quorum with voters that cannot reveal its pause"},
-		{Shorter: 2 * protocol.StartReportInterval, Longer: pauseRevealTime,
-			Consequence: "a clearance is sent before the devices' samples can reveal a pause"},
-		{Shorter: 2 * protocol.StartReportInterval, Longer: firstReportsTime,
-			Consequence: "a new leader accepts a proof before it has a sample of each device"},
-		{Shorter: ClockProbeInterval, Longer: maxLeafProofInterval,
-			Consequence: "a leader waits for no proof between two announcements of leaves"},
+		{Shorter: health.IdlePollInterval, Longer: protocol.ClockChallengeTimeout,
+			Consequence: "a clearance is sent before a running device can poll"},
+		{Shorter: 2 * protocol.StartReportInterval, Longer: maxSampleInterval,
+			Consequence: "a device that dials after a pause stops counting before it can reveal that"},
 		{Shorter: 2 * protocol.StartReportInterval, Longer: clockWitnessTimeout,
 			Consequence: "one lost report leaves no device as a witness"},
 	})

@@ -17,3 +17,7 @@ const (
 
 // MaxLookahead bounds SetPositions.Lookahead. It exceeds the wait for any stop guarantee.
 const MaxLookahead = 2 * roster.MaxValidity
+
+// ClockChallengeTimeout is how long a clear answer waits for the devices. A running device needs at most that long after a pause of
+// all voters to dial again, attach and poll.
+const ClockChallengeTimeout = 1800 * time.Millisecond

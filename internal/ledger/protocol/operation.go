@@ -86,6 +86,7 @@ var operations = map[uint64]Operation{
 	76: (*BindMachine)(nil),
 	77: (*BindSite)(nil),
 	78: (*StartReport)(nil),
+	86: (*WatchClockChallenges)(nil),
 	85: (*Transfer)(nil),
 	90: (*CancelCall)(nil),
 }

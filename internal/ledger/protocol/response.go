@@ -46,6 +46,7 @@ type Response struct {
 	Zones       *ZoneList                             `cbor:"41,keyasint,omitempty"`
 	Audit       *audit.Page                           `cbor:"20,keyasint,omitempty"`
 	Time        Time                                  `cbor:"50,keyasint,omitzero"`
+	Challenge   *ClockChallenge                       `cbor:"86,keyasint,omitempty"`
 	// IncompleteStarts has starts of a StartReport whose capabilities the ledger lacks.
 	IncompleteStarts []receipt.Start `cbor:"54,keyasint,omitempty"`
 	// Lapsed names the robots of the site whose position must be reported again.

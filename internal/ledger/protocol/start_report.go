@@ -9,14 +9,6 @@ import (
 	"github.com/kernwick/kernwick/internal/model/receipt"
 )
 
-// ClockSample is the token of a device's latest poll, which should be its clock in microseconds.
-type ClockSample struct {
-	_           struct{} `cbor:",toarray"`
-	Member      memberset.Index
-	Incarnation receipt.Incarnation
-	Token       uint64
-}
-
 // Relays report which starts they hear. From that the leader finds duplicates, and ends the wait of a new start.
 // Both can only delay a lease or a clearance, so a lost or late report never gives a wrong answer.
 const (
@@ -33,6 +25,8 @@ type StartReport struct {
 	// Samples are from polls that arrived after SampledSince.
 	Samples      []ClockSample `cbor:"2,keyasint,omitempty"`
 	SampledSince Time          `cbor:"3,keyasint,omitzero"`
+	// ChallengeIssuer is the Issuer of the challenges that Samples answer.
+	ChallengeIssuer uint64 `cbor:"10,keyasint,omitempty"`
 	// Capabilities answers the last Response.IncompleteStarts.
 	Capabilities []StartCapabilities `cbor:"4,keyasint,omitempty"`
 }

@@ -16,9 +16,6 @@ const (
 	PageRequestMessage
 	PageResponseMessage
 	HistoryNoticeMessage
-	LeafAnnouncementMessage
-	ProofRequestMessage
-	ProofAnswerMessage
 	DeviceAnchorsMessage
 	VoterContactMessage
 )

@@ -3,30 +3,165 @@ package relayrole
 import (
 	"cmp"
 	"slices"
+	"time"
 
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
+	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/receipt"
+	"github.com/kernwick/kernwick/internal/transport/link"
 )
 
-// maxClockSampleCount bounds a report. Every relay takes the lowest member indexes, so the same devices are sampled after they change relays.
-const maxClockSampleCount = 8
+const (
+	// maxClockSampleCount bounds a report, and includes standbys. Every relay takes the lowest member indexes, so the same devices are sampled after they change relays.
+	maxClockSampleCount = 16
+	// maxReadingCount readings of ledger time reach back to the answer to a device's previous poll.
+	maxReadingCount = 4
+)
 
-// deviceClocks collects the poll tokens for the next protocol.StartReport of one site.
+// deviceClocks collects the poll tokens of one site's devices, for reports and for the leader's challenges.
 type deviceClocks struct {
-	// since precedes the arrival of each of samples.
+	// since precedes the arrival of each poll that is not yet reported.
 	since protocol.Time
-	// samples is in order of member index.
-	samples []protocol.ClockSample
+	// devices is in order of member index.
+	devices []*sampledDevice
+	// readings and challenges are in order of arrival. The challenges have one issuer.
+	readings   []timeReading
+	challenges []receivedChallenge
 }
 
-// recordPoll accepts a nil receiver.
-func (c *deviceClocks) recordPoll(sample protocol.ClockSample) {
-	if c == nil || sample.Incarnation == 0 {
+// timeReading is a ledger time that had passed at receivedAt.
+type timeReading struct {
+	protocol.Time
+	receivedAt monotonic.Time
+}
+
+type receivedChallenge struct {
+	*protocol.ClockChallenge
+	receivedAt monotonic.Time
+}
+
+type sampledDevice struct {
+	link *link.Link
+	// sample is from the poll that arrived at arrivedAt, after since. The device sent it after a packet from followsAt.
+	// Its AckedAt and PolledAt are those that were last reported.
+	sample               protocol.ClockSample
+	since                protocol.Time
+	arrivedAt, followsAt monotonic.Time
+	isReported           bool
+}
+
+// recordPoll accepts a nil receiver. It must be called in link.Handler.HandleNote.
+func (c *deviceClocks) recordPoll(now monotonic.Time, from *link.Link, incarnation receipt.Incarnation, token uint64) {
+	if c == nil {
 		return
 	}
-	index, found := slices.BinarySearchFunc(c.samples, sample, func(a, b protocol.ClockSample) int { return cmp.Compare(a.Member, b.Member) })
-	if found {
-		c.samples[index] = sample
-	} else if index < maxClockSampleCount {
-		c.samples = slices.Insert(c.samples[:min(len(c.samples), maxClockSampleCount-1)], index, sample)
+	member := from.Peer().Index
+	index, found := slices.BinarySearchFunc(c.devices, member, func(device *sampledDevice, member memberset.Index) int {
+		return cmp.Compare(device.sample.Member, member)
+	})
+	if index == maxClockSampleCount {
+		return
 	}
+	if !found {
+		c.devices = slices.Insert(c.devices[:min(len(c.devices), maxClockSampleCount-1)], index, &sampledDevice{})
+	}
+	device := c.devices[index]
+	ackedSentAt, delay := from.DateNote()
+	device.link, device.since, device.arrivedAt, device.followsAt, device.isReported = from, c.since, now, ackedSentAt, incarnation == 0
+	device.sample.Member, device.sample.Incarnation, device.sample.Token = member, incarnation, token
+	device.sample.ReadAfter = c.convertTime(ackedSentAt, min(delay, now.Sub(ackedSentAt)))
+}
+
+// convertTime returns a ledger time that had passed at delay after local, or 0. It counts only forward, since this node's clock may have stood still.
+func (c *deviceClocks) convertTime(local monotonic.Time, delay time.Duration) ledgertime.Upper {
+	for _, reading := range slices.Backward(c.readings) {
+		if reading.receivedAt <= local && reading.Timeline == c.since.Timeline {
+			elapsed := local.Sub(reading.receivedAt) + delay
+			return reading.Upper + ledgertime.Upper(elapsed-elapsed/ledgertime.ClockRateDivisor)
+		}
+	}
+	return 0
+}
+
+func (c *deviceClocks) recordReading(now monotonic.Time, ledgerTime protocol.Time) {
+	if len(c.readings) == maxReadingCount {
+		c.readings = slices.Delete(c.readings, 0, 1)
+	}
+	c.readings = append(c.readings, timeReading{Time: ledgerTime, receivedAt: now})
+}
+
+// takeSamples adds the unreported polls to report. nextSince precedes the arrival of later ones.
+func (c *deviceClocks) takeSamples(now monotonic.Time, report *protocol.StartReport, nextSince protocol.Time) {
+	c.devices = slices.DeleteFunc(c.devices, func(device *sampledDevice) bool {
+		return device.isReported && device.link.IsClosed()
+	})
+	for _, device := range c.devices {
+		if !device.isReported {
+			report.Samples, device.isReported = append(report.Samples, device.describeSample(now)), true
+		}
+	}
+	report.SampledSince, c.since = c.since, nextSince
+}
+
+func (d *sampledDevice) describeSample(now monotonic.Time) protocol.ClockSample {
+	sample := d.sample
+	sample.Age = now.Sub(d.arrivedAt)
+	return sample
+}
+
+func (c *deviceClocks) recordChallenge(now monotonic.Time, challenge *protocol.ClockChallenge) {
+	if len(c.challenges) > 0 && c.challenges[0].Issuer != challenge.Issuer {
+		c.challenges = nil
+	}
+	if len(c.challenges) == 0 {
+		for _, device := range c.devices {
+			device.sample.AckedAt, device.sample.PolledAt = 0, 0
+		}
+	}
+	c.challenges = append(c.challenges, receivedChallenge{ClockChallenge: challenge, receivedAt: now})
+}
+
+// answerChallenges pings the challenged devices, and passes their new answers to sendReport.
+func (c *deviceClocks) answerChallenges(now monotonic.Time, sendReport func(*protocol.StartReport)) {
+	for len(c.challenges) > 0 && now.Sub(c.challenges[0].receivedAt) >= protocol.ClockChallengeTimeout {
+		c.challenges = c.challenges[1:]
+	}
+	if len(c.challenges) == 0 {
+		return
+	}
+	var reports []*protocol.StartReport
+	for _, device := range c.devices {
+		if !c.updateAnswer(device) {
+			continue
+		}
+		index := slices.IndexFunc(reports, func(report *protocol.StartReport) bool { return report.SampledSince == device.since })
+		if index < 0 {
+			index, reports = len(reports), append(reports, &protocol.StartReport{SampledSince: device.since, ChallengeIssuer: c.challenges[0].Issuer})
+		}
+		reports[index].Samples = append(reports[index].Samples, device.describeSample(now))
+	}
+	for _, report := range reports {
+		sendReport(report)
+	}
+}
+
+// updateAnswer reports whether device has answered a further challenge, and pings it for the last one.
+func (c *deviceClocks) updateAnswer(device *sampledDevice) (isChanged bool) {
+	sample, ackedSentAt := &device.sample, device.link.AckedSentAt()
+	for _, challenge := range slices.Backward(c.challenges) {
+		switch {
+		case challenge.IssuedAt <= sample.PolledAt:
+			return isChanged
+		case !challenge.Members.Contains(sample.Member) || sample.Incarnation == 0 && !challenge.AsksStandbys:
+		case ackedSentAt < challenge.receivedAt:
+			device.link.RequestAck()
+		case challenge.NeedsPoll && sample.Incarnation != 0 && device.followsAt >= challenge.receivedAt:
+			sample.AckedAt, sample.PolledAt, isChanged = max(sample.AckedAt, challenge.IssuedAt), challenge.IssuedAt, true
+		case !challenge.NeedsPoll && challenge.IssuedAt > sample.AckedAt:
+			sample.AckedAt, isChanged = challenge.IssuedAt, true
+		}
+	}
+	return isChanged
 }

@@ -3,8 +3,8 @@ package relayrole
 import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/device/uplink"
-	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/relay"
 	"github.com/kernwick/kernwick/internal/relay/directory"
@@ -88,11 +88,13 @@ func (d *deviceLinks) handlePoll(now monotonic.Time, from *link.Link, poll wire.
 	}
 	state := d.devices[from]
 	state.polls.RecordPoll(now, poll.Token)
+	var incarnation receipt.Incarnation
 	if session := state.session; session != nil {
-		d.clocks[from.Peer().Site].recordPoll(protocol.ClockSample{Member: from.Peer().Index, Incarnation: session.GetIncarnation(), Token: poll.Token})
+		incarnation = session.GetIncarnation()
 		session.SetStorageFailed(poll.StorageFailed)
 		status.PeerAge = state.polls.ComputeDeviceAge(now, session.GetLeaseTime())
 	}
+	d.clocks[from.Peer().Site].recordPoll(now, from, incarnation, poll.Token)
 	d.scratch = status.Append(d.scratch[:0])
 	// A poll that came with a receipt is answered with the next offer, which saves the device a wake-up.
 	mode := link.NotePlain

@@ -15,6 +15,9 @@ import (
 // minLedgerTimePerPeriod is the least that ledger time advances in one period, if clock rates differ by 2%.
 const minLedgerTimePerPeriod time.Duration = protocol.StartReportInterval * 98 / 100
 
+// maxOpenAnswerCount bounds the answers to challenges that wait for a leader.
+const maxOpenAnswerCount = 64
+
 // registrar implements replication.Registrar. From its reports the ledger learns which starts run.
 type registrar struct {
 	callLedger func(now monotonic.Time, site string, request *protocol.Request, respond func(*protocol.Response)) (cancel func())
@@ -30,6 +33,12 @@ type registrar struct {
 	// cancelReport is set while a report waits for its response.
 	cancelReport func()
 	clocks       deviceClocks
+	// cancelWatch is set while the leader's challenges are watched. Responses wait in unreadTime and unreadChallenges until Advance dates them.
+	cancelWatch      func()
+	unreadTime       protocol.Time
+	unreadChallenges []*protocol.ClockChallenge
+	// cancelAnswers has the reports that answer challenges, oldest first.
+	cancelAnswers []func()
 	// delayedRejections answer refused machines in the next period, because a device repeats its request at once.
 	delayedRejections []func()
 	// incompleteStarts are from the last answer, until CollectCapabilities has made them the capabilities of the next report.
@@ -78,6 +87,7 @@ func (r *registrar) ReportStarts(now monotonic.Time, isUrgent bool, takeStarts f
 		// After a pause the socket has old packets, so without a response the date stays one period behind.
 		r.beginPeriod(r.nextSince, takeStarts())
 		r.nextSince, r.isReportDue = r.nextSince.Add(minLedgerTimePerPeriod), true
+		r.watchChallenges(now)
 		rejections := r.delayedRejections
 		r.delayedRejections = nil
 		for _, reject := range rejections {
@@ -91,9 +101,9 @@ func (r *registrar) ReportStarts(now monotonic.Time, isUrgent bool, takeStarts f
 	if r.cancelReport != nil || !r.isReportDue {
 		return
 	}
-	report := &protocol.StartReport{Periods: r.periods, Samples: r.clocks.samples, SampledSince: r.clocks.since}
+	report := &protocol.StartReport{Periods: r.periods}
 	report.Capabilities, r.capabilities = r.capabilities, nil
-	r.clocks = deviceClocks{since: r.since}
+	r.clocks.takeSamples(now, report, r.since)
 	r.periods, r.isReportDue, r.hasNewRegistration = nil, false, false
 	isAnswered := false
 	cancel := r.callLedger(now, r.site, &protocol.Request{Operation: report}, func(response *protocol.Response) {
@@ -103,7 +113,7 @@ func (r *registrar) ReportStarts(now monotonic.Time, isUrgent bool, takeStarts f
 			r.periods = slices.Concat(report.Periods, r.periods)
 			return
 		}
-		r.nextSince = response.Time
+		r.nextSince, r.unreadTime = response.Time, response.Time
 		r.beginPeriod(response.Time, takeStarts())
 	})
 	if !isAnswered {
@@ -120,7 +130,52 @@ func (r *registrar) beginPeriod(since protocol.Time, starts []receipt.Start) {
 	r.periods = r.periods[max(len(r.periods)-protocol.MaxSightingPeriodCount, 0):]
 }
 
+// watchChallenges opens the stream, also after an error has ended it.
+func (r *registrar) watchChallenges(now monotonic.Time) {
+	if r.cancelWatch != nil {
+		return
+	}
+	isEnded := false
+	cancel := r.callLedger(now, r.site, &protocol.Request{Operation: &protocol.WatchClockChallenges{}}, func(response *protocol.Response) {
+		if response.Challenge != nil {
+			r.unreadChallenges = append(r.unreadChallenges, response.Challenge)
+		}
+		if !response.More {
+			isEnded, r.cancelWatch = true, nil
+		}
+	})
+	if !isEnded {
+		r.cancelWatch = cancel
+	}
+}
+
+// Advance answers the leader's challenges. It reports whether it has made a call.
+func (r *registrar) Advance(now monotonic.Time) (hasCalled bool) {
+	if r.unreadTime != (protocol.Time{}) {
+		r.clocks.recordReading(now, r.unreadTime)
+	}
+	for _, challenge := range r.unreadChallenges {
+		r.clocks.recordChallenge(now, challenge)
+	}
+	r.unreadTime, r.unreadChallenges = protocol.Time{}, nil
+	r.clocks.answerChallenges(now, func(report *protocol.StartReport) {
+		if len(r.cancelAnswers) == maxOpenAnswerCount {
+			r.cancelAnswers[0]()
+			r.cancelAnswers = slices.Delete(r.cancelAnswers, 0, 1)
+		}
+		r.cancelAnswers = append(r.cancelAnswers, r.callLedger(now, r.site, &protocol.Request{Operation: report}, func(*protocol.Response) {}))
+		hasCalled = true
+	})
+	return hasCalled
+}
+
 func (r *registrar) Close() {
+	for _, cancel := range r.cancelAnswers {
+		cancel()
+	}
+	if r.cancelWatch != nil {
+		r.cancelWatch()
+	}
 	if r.cancelReport != nil {
 		r.cancelReport()
 	}

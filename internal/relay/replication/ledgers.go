@@ -51,6 +51,8 @@ type Registrar interface {
 	CollectCapabilities(findCapabilities func(receipt.Start) *identity.Capabilities)
 	// ReportStarts reports the running starts, if a report is due or isUrgent.
 	ReportStarts(now monotonic.Time, isUrgent bool, takeStarts func() []receipt.Start)
+	// Advance does the work that cannot wait for the next report. If hasCalled, the ledgers must be advanced again.
+	Advance(now monotonic.Time) (hasCalled bool)
 	// Close cancels an unanswered report.
 	Close()
 }

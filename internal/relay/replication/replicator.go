@@ -258,6 +258,9 @@ func (r *Replicator) Advance(now monotonic.Time) monotonic.Time {
 		r.compareFeedRosters(now, view)
 		r.updateCurrentAt(now, view)
 		deadline = min(deadline, view.server.Advance(now))
+		if view.Registrar.Advance(now) {
+			deadline = now
+		}
 	}
 	return min(deadline, r.storeSummaries(now), r.config.ClaimFiles.Advance(now), r.getReportDeadline(), r.advancePages(now))
 }

@@ -53,8 +53,6 @@ type Endpoint struct {
 	budget *credit.Budget
 	// handshakeTokens limits the requests that a leaf sends and that a relay answers.
 	handshakeTokens credit.Bucket
-	// leafProofAt is the latest send time of a packet that a leaf has acknowledged on a link of at least minProofLinkAge.
-	leafProofAt monotonic.Time
 	// ignoresLeafRequests is set by IgnoreLeafRequests.
 	ignoresLeafRequests bool
 	// heardAt is when the node started, or last received a packet on a link.

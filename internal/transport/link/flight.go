@@ -43,6 +43,8 @@ type flight struct {
 	// ackedEnd is the largest acknowledged number plus one. That packet was sent at ackedSentAt.
 	ackedEnd    uint32
 	ackedSentAt monotonic.Time
+	// ackDelay is the delay in the latest acknowledgement of that packet.
+	ackDelay time.Duration
 	// lastLostNumber is the number of the latest lost packet, or 0.
 	lastLostNumber uint32
 	overtaken      overtakenPackets
@@ -108,6 +110,7 @@ func (l *Link) handleAck(now monotonic.Time, ack *frame.Acknowledgement) error {
 		}
 	}
 	if largest+1 == f.ackedEnd {
+		f.ackDelay = ack.Delay
 		if ack.Delay > now.Sub(f.ackedSentAt) {
 			l.rtt.DiscardRecentSamples(now) // The peer has held the packet for longer than this clock has run.
 		}

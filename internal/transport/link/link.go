@@ -24,6 +24,8 @@ type Link struct {
 	id          handshake.ConnectionID
 	isDialer    bool
 	isTouched   bool
+	// isOvertaken describes the packet that was received last.
+	isOvertaken bool
 	// isReset is set from a stateless reset until the next new acknowledgement.
 	isReset   bool
 	createdAt monotonic.Time

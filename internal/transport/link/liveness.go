@@ -64,9 +64,6 @@ func (l *Link) markHeard(now monotonic.Time, hasNewAck bool) {
 	l.endpoint.heardAt = now
 	if hasNewAck {
 		l.recordRoundTrip(now, l.flight.ackedSentAt, l.rtt.Latest())
-		if l.canProveContinuity(now) {
-			l.endpoint.leafProofAt = max(l.endpoint.leafProofAt, l.flight.ackedSentAt)
-		}
 	} else if l.isSuspect && l.JoinsLocalGateways() && now.Sub(l.getSuspicionDeadline(now)) >= health.CongestionHold {
 		// The peer runs, and has not seen our packets. On a very slow link the real sample would take seconds.
 		l.recordRoundTrip(now, l.unansweredSince, l.rtt.Base()+health.SwitchMargin)

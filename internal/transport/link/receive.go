@@ -54,7 +54,7 @@ func (l *Link) handlePacket(now monotonic.Time, source path, data []byte) {
 		l.peer.discardClosedLinks(now)
 	}
 	l.recordSkippedPackets(now, skippedCount)
-	if l.received.IsNewest(number) {
+	if l.isOvertaken = !l.received.IsNewest(number); !l.isOvertaken {
 		l.flight.lossScore.addPackets(skippedCount, 1)
 	} else {
 		l.flight.lossScore.addPackets(-1, 1) // A reordered packet was counted as lost.
