@@ -93,6 +93,8 @@ const voterContactInterval = time.Second
 const (
 	// exclusionTimeout bounds the delay of a removal, which may concern a stolen gateway.
 	exclusionTimeout = 3 * time.Second
+	// exclusionCopyTimeout is the part of it in which the other voters may still copy payloads from that gateway.
+	exclusionCopyTimeout = exclusionTimeout - time.Second
 	// exclusionLifetime is the time after which a voter that was not removed is added again.
 	exclusionLifetime = 15 * time.Second
 )

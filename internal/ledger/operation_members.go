@@ -82,7 +82,7 @@ func (s submission) submitEnroll(e *protocol.Enroll) *protocol.Error {
 	})
 }
 
-func (s submission) submitRemove(r *protocol.Remove) *protocol.Error {
+func (s submission) proposeRemoval(r *protocol.Remove) *protocol.Error {
 	if err := cmp.Or(s.checkWorkingQuorumWithout(s.now, r.Name), s.checkVoterRemoval(s.now, r.Name)); err != nil {
 		return err
 	}

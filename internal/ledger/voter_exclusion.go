@@ -42,6 +42,34 @@ func (r *Replica) isBeingRemoved(name string) bool {
 	return r.leadership.findExclusion(name) != nil || slices.Contains(r.leadership.removalsInFlight, name) || !r.isRosterVoter(name)
 }
 
+// isSettled reports whether the state will answer removal without executing it.
+func (r *Replica) isSettled(removal *protocol.Request) bool {
+	_, hasResult := r.state.Nonces.FindResult(removal.Nonce)
+	return hasResult || r.state.CheckTicket(removal) != nil
+}
+
+// submitRemove commits no removal of a member whose vote the group still needs.
+func (s submission) submitRemove(r *protocol.Remove) *protocol.Error {
+	_, isEnrolled := s.Roster().Find(r.Name)
+	if !isEnrolled || !s.isRosterVoter(r.Name) || s.isSettled(s.request) {
+		return s.proposeRemoval(r)
+	}
+	excluding := s
+	excluding.call = &protocol.Call{Respond: func(response *protocol.Response) {
+		err := response.Err
+		if err == nil && slices.Contains(s.QuorumVoters(), r.Name) {
+			err = protocol.Errorf(protocol.Unavailable, "name", "the ledger of site %s has not dropped the vote of %q yet; repeat the call", s.config.Site, r.Name)
+		} else if err == nil && s.call.IsActive() {
+			s.now = s.state.AppliedAt // The exclusion is answered while its entry is applied.
+			err = s.proposeRemoval(r)
+		}
+		if err != nil {
+			s.call.SendError(err)
+		}
+	}}
+	return excluding.submitExcludeVoter(&protocol.ExcludeVoter{Name: r.Name, AttemptID: s.request.Nonce})
+}
+
 func (s submission) submitExcludeVoter(e *protocol.ExcludeVoter) *protocol.Error {
 	if e.IsAborted {
 		if exclusion := s.leadership.findExclusion(e.Name); exclusion != nil {
@@ -51,9 +79,7 @@ func (s submission) submitExcludeVoter(e *protocol.ExcludeVoter) *protocol.Error
 		return nil
 	}
 	if e.RemovalNonce != 0 {
-		_, hasResult := s.state.Nonces.FindResult(e.RemovalNonce)
-		removal := &protocol.Request{Ticket: s.request.Ticket, Operation: &protocol.Remove{Name: e.Name}}
-		if hasResult || s.state.CheckTicket(removal) != nil {
+		if s.isSettled(&protocol.Request{Nonce: e.RemovalNonce, Ticket: s.request.Ticket, Operation: &protocol.Remove{Name: e.Name}}) {
 			return protocol.Errorf(protocol.PreconditionFailed, protocol.CallIDParameter, "the removal of %q was executed, or precedes a change of that member", e.Name)
 		}
 	}
@@ -102,6 +128,9 @@ func (r *Replica) advanceExclusions(now monotonic.Time) {
 	lead := r.leadership
 	for _, exclusion := range slices.Clone(lead.exclusions) {
 		age := now.Sub(exclusion.startedAt)
+		if age >= exclusionCopyTimeout {
+			r.group.HastenRemoval()
+		}
 		if len(exclusion.calls) > 0 && (age >= exclusionTimeout || !slices.Contains(r.QuorumVoters(), exclusion.name)) {
 			r.answerExclusion(now, exclusion)
 		}

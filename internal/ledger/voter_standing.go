@@ -9,7 +9,6 @@ import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/charter"
 	"github.com/kernwick/kernwick/internal/ledger/consensus"
-	"github.com/kernwick/kernwick/internal/ledger/fsm"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/ledger/voterrecord"
@@ -137,29 +136,6 @@ func (r *Replica) observeOwnRoster(now monotonic.Time, gossiped *roster.Roster) 
 	}
 }
 
-// reportRemovedVoter tells a group without a leader of a voter that the roster has removed, and whose name no other member has.
-func (r *Replica) reportRemovedVoter() {
-	own, listed := r.standing.gossiped, listVoterNames(r.standing.gossipedVoters)
-	if leader, _ := r.group.Leader(); leader != "" || own.History() != r.standing.record.Charter.History {
-		return
-	}
-	var removed string
-	for _, name := range r.QuorumVoters() {
-		if _, isEnrolled := own.Find(name); !isEnrolled && !slices.Contains(listed, name) &&
-			slices.ContainsFunc(own.Members, func(member roster.Member) bool { return member.Name == name }) {
-			removed = name
-		}
-	}
-	r.group.SetRemovedVoter(removed, func(proposal []byte) bool {
-		proposed, err := protocol.DecodeCBOR[fsm.Command](proposal)
-		if err != nil || proposed.Request == nil {
-			return false
-		}
-		request, isRemoval := proposed.Request.Operation.(*protocol.Remove)
-		return isRemoval && request.Name == removed
-	})
-}
-
 // isListed is false while the newest roster names a voter of a site whose roster is unknown.
 func (r *Replica) isListed() bool {
 	return slices.Contains(listVoterNames(r.standing.gossipedVoters), r.config.Self)
@@ -226,7 +202,6 @@ func (r *Replica) advanceStanding(now monotonic.Time) {
 		r.config.Logger.Error("the ledger's files have lost entries, so this voter counts only once it has joined a running leader")
 		r.setRecord(now, record.WithStanding(charter.Joining))
 	}
-	r.reportRemovedVoter()
 	r.adviseOperator(now)
 	r.storeRecord(now)
 }

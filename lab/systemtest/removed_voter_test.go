@@ -1,14 +1,12 @@
 package systemtest
 
 import (
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
@@ -19,7 +17,7 @@ import (
 )
 
 // restartAfterRemoval removes a follower that is down, or else the leader, and restarts the running gateways at once.
-func restartAfterRemoval(t *testing.T, isLeaderRemoved, isDiskOld bool) (hasResumed bool) {
+func restartAfterRemoval(t *testing.T, isLeaderRemoved, isDiskOld bool) {
 	t.Parallel()
 	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3}"}})
 	leader, running := f.findLeader("s00"), f.listNodes("s00-gateway")
@@ -32,10 +30,8 @@ func restartAfterRemoval(t *testing.T, isLeaderRemoved, isDiskOld bool) (hasResu
 		f.injectFault(scenario.ActionKill, removed)
 	}
 	f.mustCallGateway(leader, &protocol.CloseZone{Zone: "z00", Holder: "door"})
-	f.mustCallGateway(leader, &protocol.Remove{Name: removed})
-	if !isLeaderRemoved {
-		f.cutPaths([]string{leader}, followers) // The group cannot commit its own change.
-	}
+	f.mustCallGateway(followers[0], &protocol.Remove{Name: removed})
+	f.cutPaths([]string{leader}, followers) // The group can commit nothing more.
 	f.Run(pollInterval)
 	restart := f.injectFault(scenario.ActionKill, running...)
 	if isDiskOld {
@@ -44,32 +40,17 @@ func restartAfterRemoval(t *testing.T, isLeaderRemoved, isDiskOld bool) (hasResu
 	f.SetFilter(nil)
 	restart()
 	f.Run(settleTimeout)
-	response := f.tryCall(followers[0], "s00", protocol.Request{Operation: &protocol.ZonesQuery{}}, settleTimeout)
-	hasResumed = response != nil && response.Err == nil
-	if hasResumed && f.getClosureIDs(followers[0])["door"] == "" {
-		t.Error("the closure is lost")
-	}
-	return hasResumed
+	f.requireClosure(followers[0])
 }
 
-func TestColdStartOmitsARemovedVoter(t *testing.T) {
-	if !restartAfterRemoval(t, false, false) {
-		t.Error("the ledger has not resumed")
-	}
-}
+func TestColdStartOmitsARemovedVoter(t *testing.T) { restartAfterRemoval(t, false, false) }
 
-func TestColdStartWithAnOldDiskNeedsARemovedVoter(t *testing.T) {
-	if restartAfterRemoval(t, false, true) {
-		t.Error("the ledger resumed from an old disk and one other")
-	}
+func TestColdStartWithAnOldDiskAfterARemovalLosesNothing(t *testing.T) {
+	restartAfterRemoval(t, false, true)
 }
 
 func TestColdStartOmitsARemovedLeaderWhoseFollowerLags(t *testing.T) {
-	var symptom error
-	if !restartAfterRemoval(t, true, false) {
-		symptom = errors.New("the ledger has not resumed")
-	}
-	knownbug.ExpectFailure(t, "admin-10", symptom)
+	restartAfterRemoval(t, true, false)
 }
 
 func TestColdStartDoesNotNeedAVoterThatWasExcludedBeforeItsRemoval(t *testing.T) {
@@ -164,4 +145,20 @@ func TestFormerVotersResumeNoHistoryWithOneOldDisk(t *testing.T) {
 	if f.getClosureIDs(gateways[0])["door"] == "" {
 		t.Error("the closure is lost")
 	}
+}
+
+func TestVoteIsDroppedBeforeARemovalAlthoughAnotherVoterStillCopiesPayloads(t *testing.T) {
+	t.Parallel()
+	f, gateways := startTwoSites(t, "{gateway: 5}")
+	f.publishToStoppedSite(6, 2<<20)
+	followers := excludeNames(gateways, f.findLeader("s00"))
+	unthrottle := f.throttleNodes(followers[0])
+	f.injectFault(scenario.ActionWipe, followers[0])()
+	f.Run(2 * time.Second)
+	f.mustCallGateway(followers[2], &protocol.CloseZone{Zone: "z00", Holder: "door"})
+	f.mustCallGateway(followers[2], &protocol.Remove{Name: followers[1]})
+	restart := f.cutPower(gateways...)
+	unthrottle()
+	restart()
+	f.requireClosure(followers[2])
 }

@@ -50,7 +50,6 @@ type coldStart struct {
 	isEligible bool
 	// rosterVoters is the latest voter set that is known from outside the log, or nil.
 	rosterVoters []Voter
-	removed      removal
 }
 
 // coldStartView is all that those decisions know of the group.

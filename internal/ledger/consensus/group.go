@@ -191,8 +191,12 @@ func (g *Group) SetDesiredVoters(voters []Voter) error {
 		return err
 	}
 	g.reconfigurer.desiredVoters = slices.SortedFunc(slices.Values(voters), compareVoters)
+	g.reconfigurer.isRemovalUrgent = false
 	return nil
 }
+
+// HastenRemoval drops the voters that are not desired without waiting for the others to copy their data. It lasts until the next SetDesiredVoters.
+func (g *Group) HastenRemoval() { g.reconfigurer.isRemovalUrgent = true }
 
 // reportLeadership tells the state machine about a change, after failing the requests that it ends.
 func (g *Group) reportLeadership(now monotonic.Time) {

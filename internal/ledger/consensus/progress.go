@@ -39,13 +39,25 @@ func (g *Group) IsReachable(now monotonic.Time, name string) bool {
 	return g.peers.isReachable(now, name)
 }
 
-// GetLongestVoterSilence returns the longest time since a message of any other voter. A follower hears only the leader.
-// A demoted voter counts, because a recovery can continue its log.
-func (g *Group) GetLongestVoterSilence(now monotonic.Time) (silence time.Duration) {
+// listOtherVoters may repeat a node. It includes a demoted voter, because a recovery can continue its log.
+func (g *Group) listOtherVoters() (others []*peer) {
 	for _, candidate := range g.reconfigurer.listMembersAndDesired() {
 		if candidate.Name != g.replica.self {
-			silence = max(silence, now.Sub(max(g.peers.getPeer(candidate.Name).heardAt, g.openedAt)))
+			others = append(others, g.peers.getPeer(candidate.Name))
 		}
+	}
+	for _, voter := range g.coldStart.rosterVoters {
+		if voter.Name != g.replica.self {
+			others = append(others, g.peers.getPeer(voter.Name))
+		}
+	}
+	return others
+}
+
+// GetLongestVoterSilence returns the longest time since a message of any other voter. A follower hears only the leader.
+func (g *Group) GetLongestVoterSilence(now monotonic.Time) (silence time.Duration) {
+	for _, other := range g.listOtherVoters() {
+		silence = max(silence, now.Sub(max(other.heardAt, g.openedAt)))
 	}
 	return silence
 }
@@ -53,10 +65,8 @@ func (g *Group) GetLongestVoterSilence(now monotonic.Time) (silence time.Duratio
 // GetOldestVoterContact returns the last time since which this run has heard every other voter, or 0.
 func (g *Group) GetOldestVoterContact(now monotonic.Time) monotonic.Time {
 	heardAt := now
-	for _, candidate := range g.reconfigurer.listMembersAndDesired() {
-		if candidate.Name != g.replica.self {
-			heardAt = min(heardAt, g.peers.getPeer(candidate.Name).heardAt)
-		}
+	for _, other := range g.listOtherVoters() {
+		heardAt = min(heardAt, other.heardAt)
 	}
 	return heardAt
 }

@@ -9,8 +9,6 @@ type recoveryQuorum struct {
 	base position
 	// voterSets are the sets that may be in force, the latest last. Each needs a quorum.
 	voterSets [][]Voter
-	// removed may name a voter that is not needed; see removed.go.
-	removed string
 }
 
 // participant is a voter of a recoveryQuorum that is able to take part.
@@ -35,10 +33,10 @@ func (e recoveryQuorum) listVoters() []Voter {
 	return union
 }
 
-// hasQuorum reports whether every voter that is not removed is among participants, and is eligible.
+// hasQuorum reports whether every voter is among participants, and is eligible.
 func (e recoveryQuorum) hasQuorum(participants []participant) bool {
 	return !slices.ContainsFunc(e.listVoters(), func(voter Voter) bool {
-		return voter.Name != e.removed && !slices.ContainsFunc(participants, func(candidate participant) bool {
+		return !slices.ContainsFunc(participants, func(candidate participant) bool {
 			return candidate.Name == voter.Name && candidate.isEligible
 		})
 	})

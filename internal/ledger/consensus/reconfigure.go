@@ -22,6 +22,8 @@ type reconfigurer struct {
 	holdings   *holdingsTracker
 
 	desiredVoters []Voter
+	// isRemovalUrgent is set by HastenRemoval, until the next desired set.
+	isRemovalUrgent bool
 	// needsReview asks for a review of the membership before the next tick.
 	needsReview bool
 	// changeIndex is at least the index of the latest applied membership change.
@@ -159,7 +161,7 @@ func (r *reconfigurer) countOtherVoters(now monotonic.Time, name string) (voterC
 // canRemoveVoter reports whether the group keeps a quorum without a voter, and its replacements are ready.
 // An unresponsive voter leaves before they are promoted, so that no quorum or cold start ever depends on it.
 func (r *reconfigurer) canRemoveVoter(now monotonic.Time, leaving member) bool {
-	if r.isResponsive(now, leaving) && !r.areDesiredVotersComplete(now) {
+	if r.isResponsive(now, leaving) && !r.isRemovalUrgent && !r.areDesiredVotersComplete(now) {
 		return false
 	}
 	voterCount, responsiveCount := r.countOtherVoters(now, leaving.Name)

@@ -65,7 +65,7 @@ func (r *resumer) chooseStatusInterval(now monotonic.Time) time.Duration {
 }
 
 func (r *resumer) broadcastStatus(now monotonic.Time) {
-	quorum := r.findRecoveryQuorum(now)
+	quorum := r.findRecoveryQuorum()
 	quorum.voterSets = slices.Insert(quorum.voterSets, 0, r.coldStart.rosterVoters)
 	for _, voter := range quorum.listVoters() {
 		if voter.Name != r.replica.self {
@@ -75,7 +75,7 @@ func (r *resumer) broadcastStatus(now monotonic.Time) {
 }
 
 func (r *resumer) reviewColdStart(now monotonic.Time, isTick bool) {
-	quorum := r.findRecoveryQuorum(now)
+	quorum := r.findRecoveryQuorum()
 	view := coldStartView{
 		self: r.replica.self, quorum: quorum, participants: r.statuses.listParticipants(now, quorum.listVoters()),
 		witnesses: r.statuses.listParticipants(now, r.coldStart.rosterVoters),
@@ -176,16 +176,14 @@ func (r *resumer) resumeHistory(now monotonic.Time, quorum recoveryQuorum, promi
 	r.campaigner.startCampaign(now)
 }
 
-func (r *resumer) findRecoveryQuorum(now monotonic.Time) recoveryQuorum {
+func (r *resumer) findRecoveryQuorum() recoveryQuorum {
 	if founding := r.founding; founding != nil && r.storage.getLast().term < r.baseTerm {
 		return recoveryQuorum{
 			kind: changeFounding, base: position{term: founding.Base.Term, index: founding.Base.Index},
 			voterSets: [][]Voter{newMembership(founding.Voters).listVoters()},
 		}
 	}
-	result := r.readLogQuorum()
-	result.removed = r.findRemovedVoter(r.statuses.listParticipants(now, result.listVoters()))
-	return result
+	return r.readLogQuorum()
 }
 
 // readLogQuorum returns the voters of the last committed membership, and of each later one in the log.
