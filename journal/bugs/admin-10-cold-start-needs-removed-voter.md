@@ -23,6 +23,15 @@ After a restart, a voter whose log lacks the removal may then be lagging, or hav
 **The argument holds as far as K22's does:** for restarted machines, and not for a restart of the processes alone.
 The reviewing model did not write the argument, and ran nothing for it.
 
+## Third fix: the ledger commits no removal before the vote is dropped
+
+The exclusion could outlast its 3 s only because it waited for every voter to copy the payloads. It now stops waiting after 2 s, and `Remove` itself runs it and fails with 503 without it.
+A log therefore never has a removal of its own site's voter that the group still counts, and the first fix was deleted.
+
+**Changed checks.** `TestColdStartWithAnOldDiskNeedsARemovedVoter` expected a stop, because the vote was not dropped. It is now `TestColdStartWithAnOldDiskAfterARemovalLosesNothing`.
+These tests send the removal through a follower, since a removed leader gets no answer; the API handles that case.
+
 ## Status
 
-Fixed, and proved for a removal without the exclusion if the machines restart. Fixes left to try: that of K22.
+Fixed in the gateway's own site. A borrowing site that is off or cut off during the removal keeps the vote until it learns of it, or [demotes](../decisions/voter-demotion.md) the silent voter.
+If it starts cold before that, it lacks a current voter, which K22's proof covers: the removed one may have the only copy of an entry, and is no longer trusted.

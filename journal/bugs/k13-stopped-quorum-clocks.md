@@ -59,6 +59,47 @@ A model tester of the last fix stopped one leaf together with all voters, as on 
 **The proof for a device's own clock holds.** A round trip before each answer would only move the pause to after that round trip. The other open cases are not proved.
 The reviewing model did not write the argument, and ran nothing for it.
 
+## One challenge in place of the proofs
+
+A [model review](../reviews/export-and-upgrade.md#undecidable-rows) found four of the five expected failures decidable. Three had one cause: any one leaf of a voter
+proved that *that voter's* clock had run, and the rest (link ages, proofs between voters, the wait of a new leader) carried that statement to the leader.
+
+Now the leader decides from the devices' own tokens. It sends a challenge to every relay, which pings the 7 sampled devices with the lowest indexes, and reports each one's last
+token once the same link has an acknowledgement. A new link has a token from after the pause, and an old one rules out a pause of over 2 s. No relay's clock is trusted.
+That deletes the third, fifth and seventh fixes, apart from the shared anchors.
+
+| Case | Rule |
+|---|---|
+| A leaf stops too | Half of the witnesses must answer. With all of them, one paused device would delay every answer. |
+| No voter has a leaf | Every relay answers. |
+| One running device against a stopped one | Any device that is 2 s ahead causes a gap, which only stops. Adding time still needs a majority. |
+| A short pause | A poll is dated by the acknowledgement before it, and not by the 2 s that it may have waited. Half of the witnesses with a lead cause a gap. Within 3 s of a deadline, the proof needs a new poll. |
+
+Simulated, with 3 gateways and the default robots:
+
+| | Before | After |
+|---|---|---|
+| A clear read, median and p99 of 200 | 28.7 and 31.6 ms | 30.2 and 32.4 ms |
+| The same with a deadline 2.9 s away | 28.7 and 31.6 ms | 81.7 and 86.7 ms |
+| Shortest pause that is revealed | About 5 s | 0.3 s in 8 of 8 runs; 0.2 s in none |
+
+300 random simulations from seed 9100000 had no violation, and one gap, in a run with a stopped clock.
+
+**What failed first**
+
+- Only primary links answered. A read then took 0.94 s after the failure of a gateway. A challenge that is 50 ms old is now repeated for standby links too.
+  Their ping also makes a Go device poll its primary, so a new poll takes 80 ms instead of up to 0.6 s. The C leaf was not measured.
+- The gap for a single device dropped the witnesses, so a second pause went unnoticed. Every gap that devices cause now keeps them.
+
+**Cost.** Seven pings for each clear read instead of three, and up to seven reports. A sampled device whose clock jumps forward by over 2 s ends all positions and immobilizations of its site, once.
+
+**Changed check.** `TestVoterProofNeedsALinkThatPrecedesAnOldProbe` was deleted with its mechanism. `TestLeaderWithoutLeafCountsNoEndedImmobilizationAfterAFollowerResumedEarlier` has its fault.
+
 ## Status
 
-Fixed for a pause of over about 5 s, where a voter has a leaf, a device of the site runs, and none stops with the voters. Proved for a device's own clock. Fixes left to try: declaring the gap when any one device is ahead, pinging through a relay that is no voter, and a smaller margin for the gap than for adding time.
+Fixed for the four decidable expected failures. Proved for a device's own clock, and for a site in which no clock runs. What remains has thresholds, and is in the failure model:
+
+- A pause of under 0.3 s looks like a poll that has waited on its device. Such pauses add up.
+- If half of the devices stop too, a pause of under 5 s is missed, and the first answers after a longer one precede the report of a running device.
+  Those answers look like the ones of a healthy site in which the other devices are paused, which P5 requires within 2 s. Waiting for every witness would decide that case, at 1.8 s for each answer while one is silent; it was not built.
+- A follower gets only the coarse anchors, so a short pause that coincides with an election is missed.

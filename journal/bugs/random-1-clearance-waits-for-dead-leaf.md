@@ -12,7 +12,7 @@
 
 ## Status
 
-Fixed while any voter has a leaf. Open when the last leaf of all voters fails or leaves. A shorter wait could clear a zone wrongly, since the devices' reports need that time to reveal stopped clocks.
-Fixes left to try: a proof through relays that are no voters.
+Fixed by [the challenge](k13-stopped-quorum-clocks.md#one-challenge-in-place-of-the-proofs), which every relay answers. A relay reports an answer at once, so the wait for silent devices is 1.8 s.
+The expected failure is a regular test, and so is `TestFailureOfTheOnlyDeviceAddsAtMostTwoSecondsToAClearance`.
 
 Seed 7200006 was also reported as a miss of P5. It passes at `1637f90` and at `6ac1ff5`.

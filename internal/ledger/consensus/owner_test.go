@@ -51,7 +51,7 @@ func (n *node) updateEligibility() {
 
 // distrustOutgrownLog handles the old disk of a sole voter whose roster, which outlasts the disk, names later voters.
 func (n *node) distrustOutgrownLog() {
-	if len(n.group.resumer.findRecoveryQuorum(n.getTime()).listVoters()) == 1 && len(n.rosterVoters) > 1 && n.group.storage.getLast().index < n.rosterIndex {
+	if len(n.group.resumer.findRecoveryQuorum().listVoters()) == 1 && len(n.rosterVoters) > 1 && n.group.storage.getLast().index < n.rosterIndex {
 		n.charter = testCharter{Number: n.charter.Number}
 		n.writeCharter(n.charter)
 	}
