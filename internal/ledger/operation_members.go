@@ -41,6 +41,18 @@ func (s submission) describeEnrolledMembers(now monotonic.Time, enrollments []pr
 	return members
 }
 
+func (s submission) submitReportSiteWitnesses(o *protocol.ReportSiteWitnesses) *protocol.Error {
+	added := s.state.SelectNewSiteWitnesses(o.Members)
+	if added.IsEmpty() {
+		s.call.SendResponse(&protocol.Response{})
+		return nil
+	}
+	for index := range added.All() {
+		s.config.Logger.Warn("a device knows a site that this history lacks, so messages that may need it fail; restore the WAN", "name", s.Roster().Members[index].Name)
+	}
+	return s.proposeRequest(nil)
+}
+
 func (s submission) submitReportLostMembers(o *protocol.ReportLostMembers) *protocol.Error {
 	if s.state.Phase.Current != protocol.PhaseHeld || slices.Equal(s.state.MergeLostMembers(o.Names), s.state.Phase.Hold.LostMembers) {
 		s.call.SendResponse(&protocol.Response{})

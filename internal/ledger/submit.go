@@ -207,6 +207,8 @@ func (s submission) submitOperation() *protocol.Error { //nolint:gocyclo // One 
 		return s.submitAcceptCharter(operation)
 	case *protocol.SupersededLog:
 		return s.submitSupersededLog(operation)
+	case *protocol.ReportSiteWitnesses:
+		return s.submitReportSiteWitnesses(operation)
 	case *protocol.ReportLostMembers:
 		return s.submitReportLostMembers(operation)
 	case *protocol.CloseZone:

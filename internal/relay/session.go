@@ -90,6 +90,7 @@ type Session struct {
 	hasUnregisteredClaims bool
 	// withheld has, for each origin site, the last message that reportWithheldReceipt has reported.
 	withheld []message.ID
+	fallback string
 	// wasDuplicate is set by MarkDuplicates.
 	wasDuplicate bool
 	// isRegistering limits a device to one request in the ledger at a time.
@@ -202,6 +203,7 @@ func (s *Session) handleAttach(now monotonic.Time, attach wire.Attach) {
 	s.uploads.CancelAll()
 	s.server.setAttached(s.member, s)
 	s.witnessAttach(attach.Resolved)
+	s.fallback = attach.GetFallback()
 	s.attachedAt, s.lostSafety = now, attach.ListLostSafety()
 	s.hasLostMessages = isRepeated || len(s.lostSafety) > 0
 	s.senders.isUnlimited, s.skipsClaimed, s.hasRepeatedAttach = attach.IsPartial(), attach.IsPartial(), isRepeated

@@ -27,6 +27,9 @@ type heardStarts struct {
 // GetIncarnation returns the start to which the session belongs, or 0 if that is not known yet.
 func (s *Session) GetIncarnation() receipt.Incarnation { return s.incarnation }
 
+// GetFallback returns the gateway that the last Attach has named, or "".
+func (s *Session) GetFallback() string { return s.fallback }
+
 // noteStart records that the device of the session is running.
 func (s *Session) noteStart() {
 	heard := &s.server.starts

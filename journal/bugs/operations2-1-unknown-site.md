@@ -69,6 +69,21 @@ An edited fallback, a file that was copied from another node, and one of an earl
 
 **Tests.** `TestOnlyAFallbackFromWriteCountsAsIssued` and `TestIssuedFallbackOfALateDeviceRevealsAnAddedSite`.
 
+## After charters
+
+[Charters](../decisions/charter.md) deleted the witnesses above, so a recovery without `--dir` and the WAN completed messages without the added site again. A smaller form is back.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Who is believed | Any device that names a fallback which the roster never had, but only in a history that was recovered without a log and knows one site | Only announced fallbacks: relays announce none in their first 5 s, and the expected failure stayed. Any history: a mistyped fallback would fail an intact fleet's messages. |
+| What stops | A message that could require another site is delivered, and fails with `roster_outdated` | Refusing the recovery or the resume, which must work without the WAN. A 409, which withholds a stop from local robots. |
+| Messages before the first witness | In the hold they get a resolution, which a witness or the second site's roster ends | A bit in every message |
+
+The witnesses are ledger state, so they outlast a cold start. They count until the second site is known, or until they are removed.
+
+**Cost.** About 45 B in each Attach of a fleet with several sites. These messages are not archived. After such a recovery, a mistyped fallback in a fleet with one site fails them until that member is removed; the log names it.
+
 ## Status
 
-Fixed if a witness or the added site is reached before the message completes. Proved without a reachable witness. A fallback that was typed by hand is still believed only after a detected loss, or for 3 s. Fixes left to try: none known.
+Fixed if a Go device or the added site is reached before the message completes, or for a message after the resume, before its acceptance. Proved without a reachable witness.
+The C leaf of this release and relays that are no gateways are no witnesses, although they could be.

@@ -1,15 +1,15 @@
 package systemtest
 
 import (
-	"fmt"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/ledger/charter"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
+	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/node/engine"
@@ -93,7 +93,7 @@ func TestRecoveryKeepsASiteThatOnlyOneGatewayKnows(t *testing.T) {
 	}
 }
 
-// The robots know fallback gateways of the added site, but a recovery asks only gateways.
+// Only the robots know of the added site, by its fallback gateways.
 func TestRecoveryWithoutTheFleetDirectoryDoesNotCompleteWithoutAnAddedSite(t *testing.T) {
 	t.Parallel()
 	f := startFleetWithAddedSite(t, defaultSite, defaultSite)
@@ -102,9 +102,58 @@ func TestRecoveryWithoutTheFleetDirectoryDoesNotCompleteWithoutAnAddedSite(t *te
 	f.recoverAndResume("s00-gateway-0000")
 	id := f.publishMessage(protocol.Publish{To: "class=robot"})
 	f.Run(settleTimeout)
-	var symptom error
-	if status := f.getStatus(id); status.Outcome == protocol.OutcomeComplete {
-		symptom = fmt.Errorf("message %s is complete with %d of 6 robots", id, status.Targets.Total)
+	f.requireFailureWithoutAddedSite(id)
+	f.requireConfirmedWithin(settleTimeout, protocol.Publish{To: "site=s00,class=robot"})
+	f.requireConfirmedWithin(settleTimeout, protocol.Publish{To: "class=robot", Threshold: protocol.Threshold{Count: 3}})
+	f.cutPower(f.listNodes("s00")...)()
+	later := f.publishMessage(protocol.Publish{To: "class=robot"})
+	f.Run(settleTimeout)
+	f.requireFailureWithoutAddedSite(id, later)
+	f.SetFilter(nil)
+	f.Run(settleTimeout)
+	if count := f.getStatus(f.requireConfirmedWithin(settleTimeout, protocol.Publish{To: "class=robot"})).Targets.Total; count != 6 {
+		t.Errorf("with the WAN, a message has %d targets, expected the 6 robots of both sites", count)
 	}
-	knownbug.ExpectFailure(t, "operations2-1", symptom)
+}
+
+func (f *testFleet) requireFailureWithoutAddedSite(ids ...message.ID) {
+	f.t.Helper()
+	for _, id := range ids {
+		if status := f.getStatus(id); status.Outcome != protocol.OutcomeFailed || status.Cause != protocol.FailureRosterOutdated || status.Targets.Delivered != 3 {
+			f.t.Errorf("message %s is %s (%s) with the targets %+v, expected 3 receipts and roster_outdated", id, status.Outcome, status.Cause, status.Targets)
+		}
+	}
+}
+
+func TestMessageThatPrecedesTheFirstSignOfAnAddedSiteDoesNotComplete(t *testing.T) {
+	t.Parallel()
+	for _, returnsWANFirst := range []bool{false, true} {
+		f := startFleetWithAddedSite(t, defaultSite, defaultSite)
+		f.Run(settleTimeout) // The robots store a relay list.
+		f.cutPaths(f.listNodes("s00"), f.listNodes("s01"))
+		restartRobots := f.cutPower(f.listNodes("s00-robot")...)
+		f.injectFault(scenario.ActionWipe, f.listNodes("s00-gateway")...)()
+		f.recoverSite("s00")
+		id := f.publishMessage(protocol.Publish{To: "class=robot"})
+		if returnsWANFirst {
+			f.SetFilter(nil)
+		}
+		f.Run(settleTimeout)
+		restartRobots()
+		f.Run(settleTimeout)
+		f.requireFailureWithoutAddedSite(id)
+	}
+}
+
+func TestMistypedFallbackFailsNoMessageOfASiteThatKeepsALog(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{configure: func(config *engine.Config, _ *fleet.Authority) {
+		if config.Credentials.Certificate.Name == robot1 {
+			config.Relays = append(slices.Clone(config.Relays), wire.RelayAddress{Name: "mistyped", Address: netip.MustParseAddrPort("192.0.2.1:7400")})
+		}
+	}})
+	f.requireConfirmedWithin(settleTimeout, protocol.Publish{To: "class=robot"})
+	f.injectFault(scenario.ActionWipe, f.listNodes("s00-gateway")[:2]...)()
+	f.recoverAndResume("s00-gateway-0000")
+	f.requireConfirmedWithin(settleTimeout, protocol.Publish{To: "class=robot"})
 }

@@ -24,6 +24,8 @@ type streamTable struct {
 	senderBytes int
 	// adoptionIDs precede the positions in an Attach. See Inbox.BeginAdoption.
 	adoptionIDs []message.ID
+	// fallback is the argument of Inbox.SetFallback.
+	fallback string
 }
 
 // activateStream returns the stream of sender for a change, or nil if it has none.
@@ -133,7 +135,13 @@ func (t *streamTable) hasManySenders() bool { return t.senderBytes > maxAttachBy
 
 func estimateClaimBytes(sender message.Sender) int { return len(sender) + claimOverheadBytes }
 
+// SetFallback makes each Attach name a gateway of another site, which a recovered ledger may not know.
+func (in *Inbox) SetFallback(name string) { in.streams.fallback = name }
+
 func (t *streamTable) buildAttach() (attach wire.Attach) {
+	if t.fallback != "" {
+		attach.NameFallback(t.fallback)
+	}
 	attach.Resolved = append(attach.Resolved, t.listAdoptionIDs()...)
 	for _, s := range t.list {
 		if confirmed := s.getConfirmed(); s.lostThrough.After(confirmed) && s.lastSafety.After(confirmed) && s.sender.Site() != t.site && len(attach.Resolved) < maxLostSafetyIDCount {

@@ -228,6 +228,9 @@ func (s *State) applyMutation(c *Command) Result { //nolint:gocyclo // One case 
 		return s.applyResume(operation, c)
 	case *protocol.RestoreRemovals:
 		return s.applyRestoreRemovals(operation)
+	case *protocol.ReportSiteWitnesses:
+		s.AddSiteWitnesses(operation.Members)
+		return Result{}
 	case *protocol.ReportLostMembers:
 		return s.applyReportLostMembers(operation)
 	case *protocol.CloseZone:

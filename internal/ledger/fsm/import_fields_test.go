@@ -27,7 +27,7 @@ var fieldClassesByType = map[reflect.Type]ledgertest.FieldClasses{
 		Ended:    "Charters LeavingVoters Phase Timeline Tickets Order Withholdings",
 	},
 	reflect.TypeFor[core.Inheritance](): {
-		Exported: "VoidNumber ElectionCount", Derived: "InheritedHeads InheritedNumber ResumedAt LossEpoch Freezes", Ended: "EndedRuns ForgottenEpoch",
+		Exported: "VoidNumber ElectionCount", Derived: "InheritedHeads InheritedNumber ResumedAt LossEpoch Freezes", Ended: "EndedRuns ForgottenEpoch SiteWitnesses",
 	},
 	reflect.TypeFor[core.AnsweredMembers](): {Exported: "Fingerprints", Derived: "ExtensionCount"},
 	reflect.TypeFor[protocol.Replacement](): {Exported: "Site RosterVersion AuditHead Names LastSequences LateSequences Fingerprints"},

@@ -27,7 +27,11 @@ func (s *State) installRoster(next *roster.Roster) {
 	if s.Own != nil && next.Site == s.SiteName {
 		s.NoteRecipientChange(&next.Settings)
 	}
+	wasSoleSite := len(s.Sites) == 1
 	target, removed := s.SetRoster(next)
+	if wasSoleSite && len(s.Sites) > 1 {
+		s.FailSoleSiteMessages()
+	}
 	if target == s.Own {
 		s.Members.GrowStates(len(next.Members))
 		s.PublishAllLeaseTerms()

@@ -73,6 +73,7 @@ var operations = map[uint64]Operation{
 	33: (*SupersededLog)(nil),
 	34: (*RestoreRemovals)(nil),
 	35: (*ReportLostMembers)(nil),
+	87: (*ReportSiteWitnesses)(nil),
 	40: (*CloseZone)(nil),
 	41: (*ReleaseZone)(nil),
 	42: (*ZonesQuery)(nil),

@@ -120,6 +120,14 @@ func (o *ReportLostMembers) validate(string, *Limits) *Error {
 	return nil
 }
 
+// ReportSiteWitnesses names devices that know of another site. It changes only a ledger that was recovered without a log, and knows none.
+type ReportSiteWitnesses struct {
+	Members memberset.Set `cbor:"1,keyasint"`
+}
+
+func (*ReportSiteWitnesses) isOperation()                    {}
+func (*ReportSiteWitnesses) validate(string, *Limits) *Error { return nil }
+
 // MachineParameter is the Error.Parameter of a refused machine, and of a serial number that cannot be bound.
 const MachineParameter = "machine"
 

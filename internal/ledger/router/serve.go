@@ -87,7 +87,8 @@ func (r *Router) isForwarded(caller *identity.Certificate, site string, operatio
 		return caller.Role == identity.Gateway && site == r.config.Self.Site && site != caller.Site
 	case *protocol.FeedWitness:
 		return caller.Role != identity.Gateway && site == caller.Site
-	case *protocol.Register, *protocol.StartReport, *protocol.WatchClockChallenges, *protocol.PositionWitness, *protocol.ReportLostMembers:
+	case *protocol.Register, *protocol.StartReport, *protocol.WatchClockChallenges, *protocol.PositionWitness, *protocol.ReportLostMembers,
+		*protocol.ReportSiteWitnesses:
 		return caller.Role != identity.Gateway && site == caller.Site
 	default:
 		return false

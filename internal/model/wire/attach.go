@@ -1,24 +1,42 @@
 package wire
 
 import (
+	"strings"
+
 	"github.com/kernwick/kernwick/internal/model/codec"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
 // Attach makes the relay the device's primary and restarts delivery after the given positions.
 //
-// Wire format v1 is frozen, and gives an Attach only a list of IDs. Two statements are therefore patterns in that list,
-// which no other file may build or match. Neither changes a position:
+// Wire format v1 is frozen, and gives an Attach only a list of IDs. Three statements are therefore patterns in that list,
+// which no other file may build or match. None changes a position:
 //
+//	fallback gateway     the position (0, 0) of NAME/kernwick.fallback, as the first element
 //	partial list         the zero ID, as the last element
 //	lost safety message  its ID twice, then the lower position of its sender
-//
-// A device of release a102d81a may begin the list with the position (0, 0) of NAME/kernwick.fallback, which is no sender.
 type Attach struct {
 	// Resolved has, for each sender that the device knows, the last message
 	// through which everything that targeted it is delivered, refused or skipped.
 	// Earlier messages that the device holds may precede it. The last ID of a sender is its position.
 	Resolved []message.ID
+}
+
+const fallbackSenderSuffix = "/kernwick.fallback"
+
+// NameFallback names a gateway of another site that the device knows. It must precede all other IDs.
+func (a *Attach) NameFallback(name string) {
+	a.Resolved = append(a.Resolved, message.ID{Sender: message.Sender(name + fallbackSenderSuffix)})
+}
+
+// GetFallback returns the argument of NameFallback, or "".
+func (a Attach) GetFallback() string {
+	if len(a.Resolved) > 0 {
+		if name, isFallback := strings.CutSuffix(string(a.Resolved[0].Sender), fallbackSenderSuffix); isFallback {
+			return name
+		}
+	}
+	return ""
 }
 
 // MarkPartial states that the device omits senders to keep its Attach small. No ID may be added afterwards.

@@ -51,6 +51,8 @@ func openLeafRole(now monotonic.Time, engine *Engine) (*leafRole, error) {
 	return leaf, nil
 }
 
+func isFallback(relay wire.RelayAddress) bool { return relay.Weight == 0 }
+
 // adoptRelayList parses a RelayList and uses it if it is newer. A list from a
 // relay that knows no other site has no fallback relays, so the known ones stay.
 func (l *leafRole) adoptRelayList(data []byte) (isNewer bool, err error) {
@@ -59,7 +61,6 @@ func (l *leafRole) adoptRelayList(data []byte) (isNewer bool, err error) {
 		if !isNewer {
 			return nil
 		}
-		isFallback := func(relay wire.RelayAddress) bool { return relay.Weight == 0 }
 		if !slices.ContainsFunc(list.Relays, isFallback) {
 			for _, known := range l.relays.Relays {
 				if isFallback(known) {
@@ -90,6 +91,9 @@ func (l *leafRole) handlePrimaryChange(now monotonic.Time, previous, next *link.
 	}
 	l.engine.config.Logger.Debug("primary relay changed", "relay", next.Peer().Name)
 	next.SetPreferred(true)
+	if index := slices.IndexFunc(l.relays.Relays, isFallback); index >= 0 {
+		l.engine.inbox.SetFallback(l.relays.Relays[index].Name)
+	}
 	l.engine.inbox.SetStallReports(next.Capabilities().HasStallReports)
 	l.engine.inbox.SetBacklogCounter(func() int { return next.CountBacklogBytes(link.Control) })
 	l.engine.inbox.Attach(now, func(data []byte, isUrgent bool) {

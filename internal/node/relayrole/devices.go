@@ -23,6 +23,7 @@ type deviceLinks struct {
 	relayLists        *relayLists
 	devices           map[*link.Link]*device
 	clocks            map[string]*deviceClocks
+	siteWitnesses     siteWitnesses
 	receiptFrameCount uint64
 	scratch           []byte
 }
@@ -77,7 +78,12 @@ func (d *deviceLinks) handleMessage(now monotonic.Time, from *link.Link, class l
 		state.session = d.replicator.AcquireServer(now, from.Peer().Site).Open(from, from.Peer().Index)
 		from.SetLatePacketHandler(state.session.NoteLatePacket)
 	}
-	return state.session.HandleMessageOfClass(now, class, data)
+	session := state.session
+	err := session.HandleMessageOfClass(now, class, data)
+	if wire.GetType(data) == wire.TypeAttach && from.Peer().Site == d.self.Site {
+		d.siteWitnesses.checkFallback(d.directory.Rosters(), from.Peer().Index, session.GetFallback())
+	}
+	return err
 }
 
 func (d *deviceLinks) handlePoll(now monotonic.Time, from *link.Link, poll wire.Poll) {

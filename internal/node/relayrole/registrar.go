@@ -87,7 +87,6 @@ func (r *registrar) ReportStarts(now monotonic.Time, isUrgent bool, takeStarts f
 		// After a pause the socket has old packets, so without a response the date stays one period behind.
 		r.beginPeriod(r.nextSince, takeStarts())
 		r.nextSince, r.isReportDue = r.nextSince.Add(minLedgerTimePerPeriod), true
-		r.watchChallenges(now)
 		rejections := r.delayedRejections
 		r.delayedRejections = nil
 		for _, reject := range rejections {
@@ -130,7 +129,7 @@ func (r *registrar) beginPeriod(since protocol.Time, starts []receipt.Start) {
 	r.periods = r.periods[max(len(r.periods)-protocol.MaxSightingPeriodCount, 0):]
 }
 
-// watchChallenges opens the stream, also after an error has ended it.
+// watchChallenges follows each answer of a leader, and so also replaces a stream that an error has ended.
 func (r *registrar) watchChallenges(now monotonic.Time) {
 	if r.cancelWatch != nil {
 		return
@@ -152,6 +151,8 @@ func (r *registrar) watchChallenges(now monotonic.Time) {
 // Advance answers the leader's challenges. It reports whether it has made a call.
 func (r *registrar) Advance(now monotonic.Time) (hasCalled bool) {
 	if r.unreadTime != (protocol.Time{}) {
+		hasCalled = r.cancelWatch == nil
+		r.watchChallenges(now)
 		r.clocks.recordReading(now, r.unreadTime)
 	}
 	for _, challenge := range r.unreadChallenges {

@@ -172,6 +172,7 @@ func (r *relayRole) Advance(now monotonic.Time) monotonic.Time {
 		r.updatePartition(now)
 		r.reportLostMembers(now)
 	}
+	r.reportSiteWitnesses(now)
 	r.replicator.ForwardReceipts(now)
 	deadline := min(r.tickTimer.Deadline(), r.router.Advance(now), r.unlisted.Advance(now), r.directory.Advance(now))
 	if r.directoryGeneration != r.directory.Generation() || r.fallbackVersion != r.overlay.GetReceivedFallbackVersion() || now >= r.devices.relayLists.deadline {

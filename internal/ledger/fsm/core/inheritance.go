@@ -6,6 +6,7 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
 	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/history"
+	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
@@ -30,6 +31,8 @@ type Inheritance struct {
 	// ElectionCount is the number of elections since the epoch began.
 	ElectionCount message.Epoch `cbor:"ElectionCount,omitempty"`
 	Freezes       lateFreezes   `cbor:"Freezes,omitzero"`
+	// SiteWitnesses has the members that know of a site which this history lacks. It is replaced, never modified.
+	SiteWitnesses memberset.Set `cbor:"SiteWitnesses,omitzero"`
 }
 
 type epochRange struct {

@@ -44,7 +44,8 @@ func (r *resolution) hasCountThreshold() bool {
 
 // hasFinalThreshold reports whether no answer of a site can raise the number of receipts that the message needs.
 func (r *resolution) hasFinalThreshold() bool {
-	return r.hasCountThreshold() || r.canRequire() && !slices.ContainsFunc(r.unresolved, func(u unresolvedSite) bool { return u.canRequire && !u.isOutdated })
+	return r.hasCountThreshold() || r.canRequire() && !r.lacksSite() &&
+		!slices.ContainsFunc(r.unresolved, func(u unresolvedSite) bool { return u.canRequire && !u.isOutdated })
 }
 
 // countVerifiedRequired returns the states of the required targets that are known to match. isSufficient

@@ -88,7 +88,8 @@ func (s *Store) AcceptMessage(request *protocol.Publish, targets []protocol.Site
 	mustWait := func(inSite protocol.SiteTargets) bool {
 		return inSite.IsUnresolved || len(s.Backlogs) > 0 && s.Backlogs.getItems(origin.name, s.FindSite(inSite.Site)) != nil
 	}
-	if slices.ContainsFunc(targets, func(inSite protocol.SiteTargets) bool { return inSite.AwaitsAnswer() || mustWait(inSite) }) {
+	soleSite := s.newSoleSiteResolution(request)
+	if soleSite != nil || slices.ContainsFunc(targets, func(inSite protocol.SiteTargets) bool { return inSite.AwaitsAnswer() || mustWait(inSite) }) {
 		targets = slices.Insert(targets, 0, protocol.SiteTargets{Site: s.SiteName})
 	}
 	builder := s.newEntryBuilder(&message.Header{
@@ -114,6 +115,8 @@ func (s *Store) AcceptMessage(request *protocol.Publish, targets []protocol.Site
 	}
 	if unresolved != nil {
 		builder.entry.Progress.otherSites.resolution = s.newResolution(request, unresolved, !core.HasUnresolvedSite(targets))
+	} else if soleSite != nil {
+		builder.entry.Progress.otherSites.resolution = soleSite
 	}
 	builder.terms.Retention = request.Retention
 	builder.terms.ThresholdCount = int32(request.Threshold.ComputeCount(int(builder.terms.RequiredCount)))

@@ -85,7 +85,7 @@ func (r *resolution) freezesLate() bool { return r != nil && !r.isVerification }
 
 // canRequire reports whether the set of required targets is incomplete.
 func (r *resolution) canRequire() bool {
-	return r != nil && slices.ContainsFunc(r.unresolved, func(u unresolvedSite) bool { return u.canRequire })
+	return r.lacksSite() || r != nil && slices.ContainsFunc(r.unresolved, func(u unresolvedSite) bool { return u.canRequire })
 }
 
 // searchSite returns the index of target in unresolved, or -1 unless it can still be resolved.

@@ -1,0 +1,69 @@
+package messages
+
+import (
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
+	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/zonestate"
+)
+
+// A ledger that knows another site asks it for the number of sites. One that was recovered from files older than the second site has nobody
+// to ask, and only its devices remember. A message that could require a member of such a site is delivered, and fails with roster_outdated.
+// In a hold, every such message gets a resolution, so that it can still fail when the first witness arrives.
+// See journal/bugs/operations2-1-unknown-site.md.
+
+// assumesSoleSite reports whether the message was accepted by a ledger that may have lacked a site with a required target.
+func (r *resolution) assumesSoleSite() bool { return r != nil && r.siteCount == 1 }
+
+// lacksSite reports whether that assumption is refuted.
+func (r *resolution) lacksSite() bool {
+	return r.assumesSoleSite() && r.endCause == protocol.FailureRosterOutdated
+}
+
+// mayLackSite reports whether the history was recovered from files alone, and knows no other site. Elsewhere a witness has a mistyped fallback.
+func (s *Store) mayLackSite() bool {
+	return len(s.Sites) == 1 && s.History.LossEpoch != 0 && (len(s.Charters.Bases) == 0 || !s.History.SiteWitnesses.IsEmpty())
+}
+
+func (s *Store) hasSiteWitness() bool { return s.History.SiteWitnesses.Intersects(s.Own.Index.Live()) }
+
+// newSoleSiteResolution returns nil unless request needs one.
+func (s *Store) newSoleSiteResolution(request *protocol.Publish) *resolution {
+	if !s.mayLackSite() || request.ResendOf != "" || zonestate.IsReserved(request.Sender) || s.Phase.Current != protocol.PhaseHeld && !s.hasSiteWitness() {
+		return nil
+	}
+	created := s.newResolution(request, nil, false)
+	if !created.assumesSoleSite() {
+		return nil
+	}
+	if s.hasSiteWitness() {
+		created.endCause = protocol.FailureRosterOutdated
+	}
+	return created
+}
+
+// SelectNewSiteWitnesses returns those of members that AddSiteWitnesses would add.
+func (s *Store) SelectNewSiteWitnesses(members memberset.Set) memberset.Set {
+	if !s.mayLackSite() {
+		return nil
+	}
+	return members.Intersection(s.Own.Index.Live()).Difference(s.History.SiteWitnesses)
+}
+
+// AddSiteWitnesses applies a protocol.ReportSiteWitnesses.
+func (s *Store) AddSiteWitnesses(members memberset.Set) {
+	if added := s.SelectNewSiteWitnesses(members); !added.IsEmpty() {
+		s.History.SiteWitnesses = s.History.SiteWitnesses.Union(added)
+		s.FailSoleSiteMessages()
+	}
+}
+
+// FailSoleSiteMessages follows the first sign of another site.
+func (s *Store) FailSoleSiteMessages() {
+	for _, e := range s.Entries {
+		if r := e.Progress.GetResolution(); r.assumesSoleSite() && !r.lacksSite() && e.GetOutcome(protocol.LevelDelivered) == protocol.OutcomePending {
+			s.editProgress(e).otherSites.resolution = r.withEndCause(protocol.FailureRosterOutdated)
+			s.InvalidateClearances()
+			s.messageObserver.HandleMessageChange(e)
+		}
+	}
+}
