@@ -144,8 +144,12 @@ func (m *messageCheck) checkStatus(observation *Observation) {
 		}
 	}
 	if observation.Outcome != expected {
-		m.reportViolation(RuleWrongOutcome, "%s has outcome %s with required %+v and threshold %d",
-			m.describeObservation(observation), observation.Outcome, status.Required, threshold)
+		var cause string
+		if status.HasUnverifiedSite && !m.mayLackVerification(observation) {
+			cause = ", and an unverified site that no fault explains"
+		}
+		m.reportViolation(RuleWrongOutcome, "%s has outcome %s with required %+v and threshold %d%s",
+			m.describeObservation(observation), observation.Outcome, status.Required, threshold, cause)
 	}
 }
 

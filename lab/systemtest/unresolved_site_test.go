@@ -109,3 +109,19 @@ func TestLateFrozenTargetsConfirmAfterARecoveryWithAnEmptyDisk(t *testing.T) {
 	f.waitUntilComplete(settleTimeout, ids...)
 	f.requireLog(formatIDs(ids...), f.listNodes("s01-robot")...)
 }
+
+// The silent site may have enrolled any number of matching members, so the denominator is unknown.
+func TestPercentageNamesTheSilentSiteThatKeepsItFromCompleting(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{sites: []string{defaultSite, defaultSite}})
+	f.injectFault(scenario.ActionPause, f.listNodes("s01")...)
+	id := f.publishMessage(protocol.Publish{To: "class=robot", Threshold: protocol.Threshold{PartsPerMillion: 500_000}, Retention: 5 * time.Second})
+	for _, expected := range []protocol.Status{{Outcome: protocol.OutcomePending}, {Outcome: protocol.OutcomeFailed, Cause: protocol.FailureExpiredUnresolved}} {
+		f.Run(3 * time.Second)
+		status := f.getStatus(id)
+		if status.Required.Delivered != status.ThresholdCount || status.Outcome != expected.Outcome || status.Cause != expected.Cause ||
+			!slices.Equal(status.Unresolved.Unverified, []string{"s01"}) {
+			t.Errorf("status is %+v, expected enough receipts, s01 unverified, and the outcome %s (%s)", status, expected.Outcome, expected.Cause)
+		}
+	}
+}
