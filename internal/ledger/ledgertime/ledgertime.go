@@ -47,7 +47,7 @@ func (w Wall) ToTime() time.Time {
 // UnknownPast precedes every ledger time, also after any permitted duration is added to it.
 const UnknownPast Upper = math.MinInt64 / 2
 
-// ClockRateDivisor gives a margin of 2%, for a robot's clock that is 1% slow and a voter's that is 1% fast.
+// ClockRateDivisor gives a margin of 2%, for a robot's clock that is 1% slow and a voter's that is 0.98% fast: 1.02 x 0.99 = 1.0098.
 const ClockRateDivisor = 50
 
 // AddClockMargin returns a wait on a voter's clock that outlasts duration on a robot's clock.
