@@ -144,13 +144,17 @@ func (m *messageCheck) checkStatus(observation *Observation) {
 		}
 	}
 	if observation.Outcome != expected {
-		var cause string
-		if status.HasUnverifiedSite && !m.mayLackVerification(observation) {
-			cause = ", and an unverified site that no fault explains"
-		}
-		m.reportViolation(RuleWrongOutcome, "%s has outcome %s with required %+v and threshold %d%s",
-			m.describeObservation(observation), observation.Outcome, status.Required, threshold, cause)
+		m.reportWrongOutcome(observation, threshold)
 	}
+}
+
+func (m *messageCheck) reportWrongOutcome(observation *Observation, threshold int) {
+	var cause string
+	if observation.Status.HasUnverifiedSite && !m.mayLackVerification(observation) {
+		cause = ", and an unverified site that no fault explains"
+	}
+	m.reportViolation(RuleWrongOutcome, "%s has outcome %s with required %+v and threshold %d%s",
+		m.describeObservation(observation), observation.Outcome, observation.Status.Required, threshold, cause)
 }
 
 // mayLackVerification reports whether the faults explain that another site

@@ -258,7 +258,7 @@ func (r *Replicator) Advance(now monotonic.Time) monotonic.Time {
 		r.compareFeedRosters(now, view)
 		r.updateCurrentAt(now, view)
 		deadline = min(deadline, view.server.Advance(now))
-		if view.Registrar.Advance(now) {
+		if view.Advance(now) {
 			deadline = now
 		}
 	}
