@@ -80,7 +80,7 @@ Simulated, with 3 gateways and the default robots:
 | | Before | After |
 |---|---|---|
 | A clear read, median and p99 of 200 | 28.7 and 31.6 ms | 30.2 and 32.4 ms |
-| The same with a deadline 2.9 s away | 28.7 and 31.6 ms | 81.7 and 86.7 ms |
+| The same with a deadline 2.9 s away | 28.7 and 31.6 ms | 41.2 and 43.2 ms |
 | Shortest pause that is revealed | About 5 s | 0.3 s in 8 of 8 runs; 0.2 s in none |
 
 300 random simulations from seed 9100000 had no violation, and one gap, in a run with a stopped clock.
@@ -88,7 +88,7 @@ Simulated, with 3 gateways and the default robots:
 **What failed first**
 
 - Only primary links answered. A read then took 0.94 s after the failure of a gateway. A challenge that is 50 ms old is now repeated for standby links too.
-  Their ping also makes a Go device poll its primary, so a new poll takes 80 ms instead of up to 0.6 s. The C leaf was not measured.
+  Their ping also makes a Go device poll its primary, so a challenge that needs a poll is repeated after 10 ms. With 50 ms, that read took 82 ms. The C leaf was not measured.
 - The gap for a single device dropped the witnesses, so a second pause went unnoticed. Every gap that devices cause now keeps them.
 
 **Cost.** Seven pings for each clear read instead of three, and up to seven reports. A sampled device whose clock jumps forward by over 2 s ends all positions and immobilizations of its site, once.

@@ -40,6 +40,15 @@ func (r ProofRequest) needsPoll(now monotonic.Time) bool {
 	return r.EndsAt.Sub(now) < maxAckedPause+protocol.MaxClearanceValidity
 }
 
+// getStandbyTime returns when the request gets a second challenge, which includes the standbys. That covers a failed primary,
+// and makes a Go device poll at once.
+func (r ProofRequest) getStandbyTime(now monotonic.Time) monotonic.Time {
+	if r.needsPoll(now) {
+		return r.RequestedAt.Add(pollTriggerDelay)
+	}
+	return r.RequestedAt.Add(standbyDelay)
+}
+
 // getSilenceEnd returns until when device counts for a proof. One that has fallen silent may be dialing after a pause.
 func (c *Clock) getSilenceEnd(device *deviceClock) monotonic.Time {
 	return max(device.sampledAt, c.challenges.startedAt).Add(maxSampleInterval + protocol.ClockChallengeTimeout)
@@ -78,16 +87,15 @@ func (c *Clock) ComputeProofDeadline(now monotonic.Time, request ProofRequest) m
 	if 2*answeredCount >= len(members) {
 		return 0
 	}
-	if standbysAt := request.RequestedAt.Add(standbyDelay); now < standbysAt {
+	if standbysAt := request.getStandbyTime(now); now < standbysAt {
 		return min(deadline, standbysAt)
 	}
 	return deadline
 }
 
 // IssueChallenge returns the challenge to send to the relays, or nil if an earlier one serves request, or none is needed.
-// A request that has waited for standbyDelay gets a second one. That covers a failed primary, and makes a Go device poll at once.
 func (c *Clock) IssueChallenge(now monotonic.Time, request ProofRequest) *protocol.ClockChallenge {
-	needsPoll, asksStandbys := request.needsPoll(now), now.Sub(request.RequestedAt) >= standbyDelay
+	needsPoll, asksStandbys := request.needsPoll(now), now >= request.getStandbyTime(now)
 	last := c.challenges.last
 	if last != nil && last.IssuedAt >= request.RequestedAt && (last.NeedsPoll || !needsPoll) && (last.AsksStandbys || !asksStandbys) {
 		return nil

@@ -31,6 +31,8 @@ const (
 
 	// standbyDelay exceeds the usual round trip to a device.
 	standbyDelay = 50 * time.Millisecond
+	// pollTriggerDelay lets the primary's ping reach a device before the standby's, so that the poll follows the challenge.
+	pollTriggerDelay = 10 * time.Millisecond
 	// maxAckedPause is the longest pause that a device's link survives.
 	maxAckedPause = credit.Lease
 	// maxSampleInterval exceeds the time between two samples of a connected device.
