@@ -33,6 +33,8 @@ type election struct {
 	// clockOffset is the least difference between the arrival and the sentAt of its messages, as of offsetAt.
 	clockOffset time.Duration
 	offsetAt    monotonic.Time
+	// joinedAt is when this run first heard of a voter that was leading already, or 0.
+	joinedAt monotonic.Time
 }
 
 // campaignState is the part of an election that lasts until a leader is heard.
@@ -51,9 +53,10 @@ func (e *election) hasLiveLeader(now monotonic.Time) bool {
 	return isRecent(now, e.leaderHeardAt, health.LeaderLease)
 }
 
-// getStagger makes a penalized voter campaign last, so that it wins only if no other can.
+// getStagger makes a penalized voter campaign last, so that it wins only if no other can. So does one that has
+// just started: as the leader it would hold back every clearance until the relays have reported their devices' clocks.
 func (e *election) getStagger(now monotonic.Time) time.Duration {
-	if e.penalty.isActive(now) {
+	if e.penalty.isActive(now) || isRecent(now, e.joinedAt, health.ReturnHold) {
 		return e.stagger + health.ElectionTimeout
 	}
 	return e.stagger

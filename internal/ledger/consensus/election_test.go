@@ -114,3 +114,16 @@ func TestUnreachableLeaderIsReplacedBeforeTheElectionTimeout(t *testing.T) {
 		t.Errorf("the campaign is due after %v more, expected 0", state.deadline.Sub(now))
 	}
 }
+
+func TestVoterThatHasJustRestartedIsNotTheNextLeader(t *testing.T) {
+	for restartedIndex := range 2 {
+		c, leader := startConverged(t, clusterOptions{voterCount: 3})
+		c.runFor(health.ReturnHold)
+		followers := c.listOthers(leader)
+		followers[restartedIndex].cutPower()
+		followers[restartedIndex].startGroup()
+		c.runFor(time.Second)
+		leader.cutPower()
+		c.waitUntil("the other follower leads", time.Second, followers[1-restartedIndex].group.IsLeader)
+	}
+}

@@ -119,6 +119,9 @@ func (g *Group) handleStatus(now monotonic.Time, sender *peer, header envelope, 
 	if sender.statusHeader.fromID != header.fromID {
 		sender.restartedAt = now
 	}
+	if sender.statusAt == 0 && status.isLeader {
+		g.campaigner.election.joinedAt = now
+	}
 	sender.status, sender.statusHeader, sender.statusAt = status, header, now
 	g.leaveEndedLineage(now, sender)
 	g.coldStart.needsReview, g.reconfigurer.needsReview = true, true
