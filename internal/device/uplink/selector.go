@@ -40,9 +40,8 @@ type Selector struct {
 	targets             []dial.Target
 	primaryLink         *link.Link
 	currentAt, deadline monotonic.Time
-	// attachPollAt, unless 0, is when a device polls the primary to which it has just moved. That relay's
-	// earlier answers had no age for the device, whose staleness would otherwise grow for two poll intervals.
-	attachPollAt monotonic.Time
+	// reconnectedAt is when a device last changed its primary, or heard it again after a silence.
+	reconnectedAt monotonic.Time
 }
 
 // NewSelector returns a selector without relays.
@@ -87,6 +86,9 @@ func (s *Selector) HandleStatus(now monotonic.Time, relay *link.Link, status wir
 			// A first answer sets the usual age, so a relay that was cut off together with the primary would count as fresh.
 			if dialed.monitor.answeredPollAt == 0 && s.primary != nil && s.primary.monitor.isBehind() {
 				dialed.monitor.requiredCurrentAt = s.primary.monitor.getRelayCurrentAt().Add(staleMargin)
+			}
+			if dialed == s.primary && dialed.monitor.getUnansweredTime(now) > staleMargin {
+				s.reconnectedAt = now
 			}
 			dialed.monitor.HandleStatus(now, status)
 			s.currentAt, s.deadline = max(s.currentAt, dialed.monitor.PeerCurrentAt()), 0
@@ -148,21 +150,14 @@ func (s *Selector) setPrimary(now monotonic.Time, next *candidate) {
 	if previous := s.primaryLink; previous != nextLink {
 		s.primaryLink = nextLink
 		s.resetTimers()
-		if previous != nil && s.config.AcceptsAlerts {
-			s.attachPollAt = now.Add(health.SearchPollInterval)
-		}
+		s.reconnectedAt = now
 		s.config.HandlePrimaryChange(now, previous, nextLink)
 	}
 }
 
 // sendPolls polls every relay that is due within a quarter of an interval, so that polls share wake-ups.
 func (s *Selector) sendPolls(now monotonic.Time) {
-	isSearching, mustPollPrimary := s.isSearching(now), s.hasAlert()
-	if now < s.attachPollAt {
-		s.deadline = min(s.deadline, s.attachPollAt)
-	} else if s.attachPollAt != 0 {
-		s.attachPollAt, mustPollPrimary = 0, true
-	}
+	isSearching, hasAlert := s.isSearching(now), s.hasAlert()
 	for _, dialed := range s.dialed {
 		if dialed.link == nil {
 			continue
@@ -173,12 +168,12 @@ func (s *Selector) sendPolls(now monotonic.Time) {
 			interval = min(max(health.SearchPollInterval, dialed.latestRTT/2, s.config.Pool.LocalLag().GetTimeoutExtension(now)), 2*health.SearchPollInterval)
 			interval = max(interval, s.computeSearchBackoff(now))
 		} else if dialed == s.primary {
-			interval = s.config.PollInterval
+			interval = min(s.config.PollInterval, s.computeRenewalInterval(now))
 			if dialed.isBusy {
 				interval = min(interval, busyPollInterval)
 			}
 		}
-		if dialed.monitor.GetNextPollTime(interval).Add(-interval/4) <= now || mustPollPrimary && dialed == s.primary {
+		if dialed.monitor.GetNextPollTime(interval).Add(-interval/4) <= now || hasAlert && dialed == s.primary {
 			s.config.SendPoll(dialed.link, dialed.monitor.StartPoll(now))
 		}
 		s.deadline = min(s.deadline, dialed.monitor.GetNextPollTime(interval))
