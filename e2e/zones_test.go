@@ -26,11 +26,11 @@ sites:
   - name: rotterdam
     zones: [storage, packing]
     gateways: [{address: %q}, {address: %q}, {address: %q}]
-    devices: [{name: absent, class: robot}, {name: wiped, class: robot}]
+    devices: [{name: absent, class: robot, zone: packing}, {name: wiped, class: robot, zone: packing}]
   - name: antwerp
     zones: [storage, packing]
     gateways: [{address: %q}]
-    devices: [{name: transferred, class: robot}]
+    devices: [{name: transferred, class: robot, zone: packing}]
 `
 	retentionPeriodCount = 10
 	// changesPerPeriod makes the absent robot miss more states than the ledger retains.

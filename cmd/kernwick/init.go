@@ -42,6 +42,7 @@ never overwritten.`,
 				return err
 			}
 			printFleetSummary(command.OutOrStdout(), created, directory)
+			warnOfUnpositionedRobots(command, created.Rosters, created.Members...)
 			return nil
 		},
 	}

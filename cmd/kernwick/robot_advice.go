@@ -14,8 +14,8 @@ func listRobotAdvice(site *client.Site) (lines []string) {
 		}
 	}
 	addLine(site.PositionsStale || site.LapsedPositions > 0,
-		fmt.Sprintf("positions are stale (%d lapsed), so every zone waits for those robots. Check the position feed", site.LapsedPositions))
-	addLine(site.UnknownPositions > 0, fmt.Sprintf("%d robots have no position, so every zone waits for them", site.UnknownPositions))
+		fmt.Sprintf("positions are stale (%d lapsed), so those robots count as being in every zone. Check the position feed", site.LapsedPositions))
+	addLine(site.UnknownPositions > 0, fmt.Sprintf("%d robots have no position, so they count as being in every zone", site.UnknownPositions))
 	addLine(site.RemovedRobots > 0, fmt.Sprintf("%d removed robots are not declared off site, which blocks every zone", site.RemovedRobots))
 	addLine(site.Immobilized > 0, fmt.Sprintf("%d robots are declared immobilized, so clearance does not wait for them", site.Immobilized))
 	addLine(site.Parked > 0, fmt.Sprintf("%d robots are parked, so they get no lease and clearance does not wait for them", site.Parked))

@@ -43,3 +43,72 @@ also fenced a replaced history whose feed had left it, so two conditions keep th
 
 **`zones_only`.** The relay ignores every sender but the ledger's own when it computes T. Nothing changes for zones. T then says nothing about other messages, so the clearance of a message
 waits for that robot's receipt wherever it is. After the declaration is withdrawn, waits for messages count from that commit at the earliest.
+
+## Decisions
+
+| Question | Options | Choice and reason |
+|---|---|---|
+| What makes a return safe? | The ledger reinstates only a robot that has confirmed every closed zone; or the relay's floor on ages | The floor. The first starves a slow robot at dozens of closes a second, and covers no message. The floor also covers unparking, a new holder and a first start. |
+| Where is the date of a commit kept? | In each zone, payload and member; one log of marks | One log. A restore, a cold start and a hold each change one place, and a dropped entry resolves to its successor, which is later. It replaced four local times and the date in a grant. |
+| When is a lease suspended? | After `max_staleness`; after 3.5 s or more | The latter. A running start is reported within 3.5 s, so a small limit would stop healthy robots whenever reports are late. Presence reports count too. |
+| Does a shorter lookahead help? | Waive the wait once the `ttl` and the lookahead together cover its rest; or not | Not. It is as safe, but a feed could not tell from one number whether doors wait. |
+| A robot that has never had a lease, with a lapsed position | Park it; count it as stopped | Stopped, except where a feed has last reported it. Fleet files give only lapsed positions, so parking would keep every robot of a new site from becoming ready. |
+| What is evidence of a lease? | The replicated permit; a recent report | Both. A new leader without a gap relies on the permit for 3.5 s, or each election would lapse the zones of a site with a spare. |
+| Which voter leads after a restart? | Any; one that has run for 3 s | The latter campaigns first. A leader that has just started holds back clearances for 1.1 s, which outlasts their validity. |
+
+## Measurements
+
+BENCH
+
+On a shared machine, with real processes and 10 robots, one of them off:
+
+| Change | Lapses of a clear zone in 9 rolling restarts |
+|---|---|
+| `a102d81a`, from the model review | 3, of 1.9 to 2.0 s |
+| Dated commits | 2, of 0.18 s |
+| And a restarted voter campaigns last | None, in each of two runs |
+
+There, a suspended robot was current 0.46 to 0.78 s after it resumed from a pause, and 0.73 s after a restart.
+
+### Radio outages
+
+Simulated, 24 robots with a limit of 2 s and a round trip of 20 ms. The time is the median from the end of the outage until a stopped robot is fresh.
+
+| Design | Stopped by 1.0 s | By 1.2 s | After 1.5 s | After 8 s, suspended |
+|---|---|---|---|---|
+| One poll 50 ms after a change of the primary | 9 | 12 | 730 ms | 870 ms |
+| **Polls every 50 ms after reconnecting, until an age arrives** | 1 | 10 | 205 ms | 735 ms |
+| That, and every 50 ms during the outage | 0 | 6 | 210 ms | 775 ms |
+| That without the polls in the outage, and an idle interval of 400 ms | 0 | 1 | 365 ms | 715 ms |
+
+The target, no stop at 1.2 s and 150 ms, is missed. A robot is up to 0.7 s stale when an outage begins, and needs about 180 ms after it: a poll, a confirmation of the ledger that follows that poll, and a second poll.
+So 2 s leave room for 1.1 s. The third design is the search that [kept overloaded relays overloaded](receive-overload.md), and the fourth costs 45% more polls of idle primaries. Neither is built.
+After more than 2 s the links have lapsed, and the backoff of the dials dominates.
+
+## What failed
+
+- **Publishing the state again at the return.** A relay gives a robot that lacks the newest state an old age, and not none.
+- **Dating a revocation by the next regular tick.** That lengthened the wait for a former holder by 25 ms, which a test caught. The tick is immediate while a start waits.
+- **Taking a voter for restarted if it had no part in the election.** That also matched the followers of a founding, and delayed their failover by 300 ms.
+
+## What remains
+
+- If a later report adds a closed zone to the list of an unconfirmed robot, the zone stops being clear, although the earlier lookahead still keeps that robot out.
+- A second suspension replaces the first. A closure from between them then counts from its own commit, which can lapse its zone for up to the braking time.
+- A device cannot tell why it gets no lease, since wire format v1 has no field for that.
+- A `zones_only` robot that finds a stored message of its own site unreadable, and changes its relay at that moment, can take its age for proof that the message is gone. It then stores a gap for it.
+- A spare stays one only through an upgrade or a recovery with every disk. After any other, it blocks until it has a position or is parked.
+
+## Changed checks
+
+| Changed | What covers its fault now |
+|---|---|
+| The ledger's test cluster reports every robot as heard | Its robots would otherwise be suspended, so the tests of the waits keep their fault. `permits_test.go` silences them. |
+| `TestEnrollingANameAgainReplacesTheRemovedRobot`: a new robot without a position blocked | It is parked. The test now makes its position unknown after a report, which blocks. |
+| `TestClearanceWatchIsNotClearWithoutAQuorum` blocked by an unknown position of a confirmed robot | It blocks by an untargeted robot |
+| Three tests of commands, and e2e `TestClosureStandsUntilItIsReleased`, awaited the readiness of a robot without a position | They give it a zone. `TestSpareIsParkedUntilItHasAPosition`. |
+| The warning at an enrollment without a zone; the audit events of an outage | They expect the new text, and the event `lease` |
+| `TestOnlyTheHolderOnAnAcceptedMachineGetsALease` | Its relay is current 1 ns after the grant, not at it |
+| The grants of the state machine's tests, and the classification of fields for the export | A grant has no date, and marks end with the history |
+| The checker's `early_stop_guarantee` | **Weaker:** it may count from a robot's restart, whose registration revokes the leases. `moving_robot` is unchanged. |
+| The planted defect without the braking time | It has a new anchor |

@@ -238,7 +238,9 @@ func (e *Engine) GetHealth(now monotonic.Time) Health {
 			health.Problem += "; the data directory names no owner, and relays refuse it if it is a copy of another node's"
 		}
 	case !health.Ready:
-		health.Problem = "fetching the retained safety messages"
+		// Wire format v1 does not tell a device why it gets no lease.
+		health.Problem = "no lease yet: fetching the retained safety messages, or the site is held, or this member is parked " +
+			"(as a new robot without a position is) or awaits its key; see `kernwick members list`"
 	}
 	return health
 }
