@@ -58,8 +58,6 @@ waits for that robot's receipt wherever it is. After the declaration is withdraw
 
 ## Measurements
 
-BENCH
-
 On a shared machine, with real processes and 10 robots, one of them off:
 
 | Change | Lapses of a clear zone in 9 rolling restarts |

@@ -25,7 +25,7 @@ var metricHelp = map[string]string{
 	"lapsed_positions":     "Unparked robots whose position has lapsed.",
 	"positions_stale":      "1 if the site's positions are stale.",
 	"immobilized_members":  "Robots that are declared immobilized.",
-	"parked_robots":        "Robots that are parked.",
+	"parked_members":       "Robots that are parked.",
 	"suspended_leases":     "Unparked robots that get no lease because they are silent.",
 	"duplicate_identities": "Members whose key several machines use.",
 	"unbound_keys":         "Robots whose key is bound to no machine.",

@@ -176,7 +176,7 @@ func (s *server) writeLedgerMetrics(output io.Writer) {
 	writeGauge(output, "kernwick_removed_on_site", health.RemovedRobotCount)
 	writeGauge(output, "kernwick_lapsed_positions", health.LapsedPositionCount)
 	writeGauge(output, "kernwick_immobilized_members", health.ImmobilizedCount)
-	writeGauge(output, "kernwick_parked_robots", health.ParkedCount)
+	writeGauge(output, "kernwick_parked_members", health.ParkedCount)
 	writeGauge(output, "kernwick_suspended_leases", health.SuspendedCount)
 	writeGauge(output, "kernwick_unbound_keys", health.UnboundRobotCount)
 	writeGauge(output, "kernwick_duplicate_identities", len(health.Duplicates))
