@@ -52,7 +52,7 @@ func TestClosureStandsUntilItIsReleased(t *testing.T) {
 	c.startFleet()
 	c.stopCommand(absentRobot, syscall.SIGKILL)
 	c.closureID = decodeOutput[client.ClosureResult](c.shell,
-		c.runExpecting(exitCodePending, "kernwick zones close rotterdam/storage --holder door --wait 0 --json", "unknown_position")).ClosureID
+		c.runExpecting(exitCodePending, "kernwick zones close rotterdam/storage --holder door --wait 0 --json", "positions_stale")).ClosureID
 	c.passRetentionPeriods()
 
 	c.reportPositions()
