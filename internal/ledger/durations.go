@@ -22,6 +22,8 @@ const maxWatchDelay = 20 * time.Millisecond
 
 // For factqueue.go.
 const (
+	// reportSpacing separates two rounds that only position reports start.
+	reportSpacing = 10 * time.Millisecond
 	// factDelay is how long ordinary facts wait for others, and the longest that urgent ones wait for the commit of earlier ones.
 	factDelay = 10 * time.Millisecond
 	// After a proposal of ordinary facts, the next ones join a round that starts anyway no

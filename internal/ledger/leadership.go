@@ -57,6 +57,7 @@ type leadership struct {
 	uptime                     leaderUptime
 	deferredWatches            deferredWatches
 	order                      publishOrder
+	reports                    reportQueue
 	admission                  admission.Controller
 	// feedLoads and resolvers are by target site.
 	feedLoads map[string]feedLoad
@@ -116,6 +117,7 @@ func (r *Replica) stepDown() {
 		watch.SendError(err)
 	}
 	ended.order.endAll(err)
+	ended.reports.endAll(err)
 	ended.admission.EndAll(err)
 	ended.watches.endAll(err)
 	ended.clearance.endAll(err)
@@ -191,6 +193,7 @@ func (r *Replica) advanceLeadership(now monotonic.Time) monotonic.Time {
 		}
 	}
 	lead.uptime.recordTurn(now)
+	deadline = min(deadline, r.advanceReports(now))
 	deadline = min(deadline, lead.admission.Advance(now), r.advanceHeldPublishes(now), r.advanceDeferredWatches(now), r.answerRegistrations(now))
 	if now < lead.retryAt {
 		return min(deadline, lead.retryAt)

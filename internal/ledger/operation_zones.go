@@ -37,13 +37,3 @@ func (s submission) submitZonesQuery(q *protocol.ZonesQuery) *protocol.Error {
 func (s submission) newClearanceWatch(now monotonic.Time, query protocol.ClearanceQuery, isList bool) *clearanceWatch {
 	return &clearanceWatch{call: s.call, caller: s.request.Caller, startedAt: now, requestedAt: s.now, query: query, isList: isList}
 }
-
-func (s submission) submitSetPositions(p *protocol.SetPositions) *protocol.Error {
-	listLapsed := func(now monotonic.Time, response *protocol.Response) {
-		response.Lapsed = s.state.ListLapsedRobots(s.clock.GetUpper(now))
-	}
-	if len(p.Positions) == 0 {
-		return s.answerQuery(listLapsed)
-	}
-	return s.proposeRequest(listLapsed)
-}

@@ -22,6 +22,7 @@ func (s *ZoneRegistry) ReadZoneClearance(
 		registry: s, zone: z, level: level, readers: s.selectStateReaders(), closed: s.describeAnnouncement(max(z.ClosedMark, s.Zones.RecipientsMark)),
 	}
 	evidence.uninformed = s.selectRobotsWithoutPayload(z, robots.Intersection(s.Own.Index.Live()).Difference(evidence.readers))
+	evidence.stateRefusers = s.selectRefusers(&s.Zones.State)
 	clearance, changeAt = (&evaluation{registry: s, closure: evidence, now: now, upper: upper, isHeard: isHeard}).evaluateRobots(name, robots)
 	clearance.Zone, clearance.IsProvisional = name, false
 	for i := range z.Closures {
@@ -42,11 +43,13 @@ type zoneEvidence struct {
 	// readers get the state, which has had the closure since closed. uninformed get neither that nor a payload.
 	readers, uninformed memberset.Set
 	closed              announcement
+	// stateRefusers have refused their latest state.
+	stateRefusers memberset.Set
 }
 
 func (e *zoneEvidence) findCause(robot memberset.Index) protocol.Cause {
 	if e.readers.Contains(robot) {
-		return e.registry.findStateCause(e.zone, robot, e.level)
+		return e.findStateCause(robot)
 	}
 	return e.registry.findPayloadCause(e.zone, robot, e.level)
 }
@@ -80,12 +83,12 @@ func (s *ZoneRegistry) selectRobotsWithoutPayload(z *Zone, robots memberset.Set)
 	return robots
 }
 
-// findStateCause returns "" if the robot has confirmed, since its latest start, a state since which z has stayed closed.
-func (s *ZoneRegistry) findStateCause(z *Zone, index memberset.Index, level protocol.Level) protocol.Cause {
-	switch robot := s.Zones.GetRobot(index); {
-	case robot.Confirmed[level] >= z.FirstSequence:
+// findStateCause returns "" if the robot has confirmed, since its latest start, a state since which the zone has stayed closed.
+func (e *zoneEvidence) findStateCause(index memberset.Index) protocol.Cause {
+	switch z, robot := e.zone, e.registry.Zones.GetRobot(index); {
+	case robot.Confirmed[e.level] >= z.FirstSequence:
 		return ""
-	case s.refusesState(index):
+	case robot.RefusedSequence != 0 || e.stateRefusers.Contains(index):
 		return protocol.CauseRefused
 	case robot.Confirmed[protocol.LevelDelivered] >= z.FirstSequence:
 		return protocol.CauseNotApplied

@@ -52,10 +52,6 @@ func (s *ZoneRegistry) recordStateRefusals(e *messages.Entry) {
 	}
 }
 
-func (s *ZoneRegistry) refusesState(index memberset.Index) bool {
-	return s.Zones.GetRobot(index).RefusedSequence != 0 || s.selectRefusers(&s.Zones.State).Contains(index)
-}
-
 // selectPayloadRefusers returns those of robots that have refused payload, or whose registered start does not accept its content type.
 func (s *ZoneRegistry) selectPayloadRefusers(payload *PublishedPayload, robots memberset.Set) memberset.Set {
 	refusers := s.selectRefusers(&payload.Publication)
