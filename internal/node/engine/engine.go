@@ -52,6 +52,8 @@ type Config struct {
 	Limits   limits.Ledger
 	// ChecksInvariants is that of ledger.ReplicaConfig.
 	ChecksInvariants bool
+	// RefusesStateDeltas makes a simulated robot get whole zone states, like a released one or a C leaf.
+	RefusesStateDeltas bool
 	// RelayProvider is required unless the node is a leaf.
 	RelayProvider RelayProvider
 	// FindDecoder returns the decoder of a content type, or nil. It may itself be nil.
@@ -162,7 +164,7 @@ func (e *Engine) getStoreConfig() store.Config {
 func (e *Engine) openEndpoint(now monotonic.Time, handler link.Handler) *link.Endpoint {
 	config := e.config
 	capabilities := config.Capabilities
-	capabilities.HasStallReports, capabilities.HasStateDeltas = true, true
+	capabilities.HasStallReports, capabilities.HasStateDeltas = true, !config.RefusesStateDeltas
 	e.endpoint = link.NewEndpoint(now, link.Config{
 		Credentials: config.Credentials, Capabilities: capabilities, Random: config.Random, WallTime: config.WallTime,
 		Logger: config.Logger, Handler: handler,
