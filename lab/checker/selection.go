@@ -39,9 +39,11 @@ func (c *Checker) locateNode(node, zone int, window Interval) (isCertain, isPoss
 		// A delayed copy of a lost call adds its zones to any later position.
 		isPossible, wasInZone = isPossible || move.HasLostCall && isListed, wasInZone || isListed
 	}
-	isPossible = isPossible || wasInZone && c.mayHaveOutdatedPositions(member.SiteIndex, window)
+	// No later report replaces an outdated one for a robot that the feed omits.
+	mayBeOutdated := c.mayHaveOutdatedPositions(member.SiteIndex, window) || len(c.timeline.OutdatedReports) > 0 && c.mayLackPosition(node, window)
+	isPossible = isPossible || wasInZone && mayBeOutdated
 	// A delayed copy of a report without a zone makes any later position unknown, and no selector by zone then matches.
-	isCertain = isCertain && (!c.wasPositionUnknown(node) || !c.mayHaveOutdatedPositions(member.SiteIndex, window))
+	isCertain = isCertain && (!c.wasPositionUnknown(node) || !mayBeOutdated)
 	return isCertain && isListed, isPossible || isListed
 }
 
