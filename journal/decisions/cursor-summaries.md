@@ -29,7 +29,7 @@ The inbox also dropped handled ranges beyond 1,024 before it had reported them. 
 |---|---|
 | omitted-last | Fixed. Messages between two epochs of a cursor count as bypassed only if the node has no entry of the later epoch. Testing `isRead` alone, as first proposed, is wrong: a bridge reads a recovered message before it learns that its consumer is past it (`TestCursorOfALostEpochWithdrawsAMessageThatWasHandedOver`). |
 | connectors2-4 | A release is now a summary too, so the cursor that it is passed has the entries as skipped. It also cancels what the subscription's cursor stated: a program that only releases got `applied` after a wipe. The case that is [proved undecidable](../bugs/connectors2-4-released-cursor.md) remains: the text was stored before the release, and not again. |
-| bare-id | Open. It is no matter of summaries: the consumer sends the same bytes for a message that it handles and for one that it skips. The only sound rule trusts a bare ID only for a message that was published after this start. Every released or MQTT 3.1.1 consumer would then lose `applied` for all that is published while its robot is off, and stall its zone at that level. |
+| bare-id | Kept, since a committed ID states its entry. It is no matter of summaries: the consumer sends the same bytes for a message that it handles and for one that it skips. The only sound rule trusts a bare ID only for a message that was published after this start. Every released or MQTT 3.1.1 consumer would then lose `applied` for all that is published while its robot is off, and stall its zone at that level. |
 
 ## Changed checks
 
