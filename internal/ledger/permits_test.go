@@ -359,3 +359,36 @@ func TestMessageDoesNotWaitForASuspendedRobotOutside(t *testing.T) {
 	c.runFor(100 * time.Millisecond)
 	c.expectClearance(query, "robot-0:pending")
 }
+
+// The former start, or its motor controller, keeps the braking_time that it has registered.
+func TestShorterBrakingTimeDoesNotApplyToAnEarlierPermit(t *testing.T) {
+	const formerStopWait = 1020 * (2 + 20) * time.Millisecond
+	slow := roster.ClassSettings{ZoneState: true, StopGuarantee: &roster.StopGuarantee{MaxStaleness: 2 * time.Second, BrakingTime: 20 * time.Second}}
+	for name, test := range map[string]struct {
+		class                 roster.ClassSettings
+		lookahead             time.Duration
+		isRestarted, confirms bool
+	}{
+		"restart":             {class: newGuaranteedClass(2 * time.Second), isRestarted: true},
+		"lookahead":           {class: newGuaranteedClass(2 * time.Second), isRestarted: true, lookahead: stopWait},
+		"new start confirms":  {class: newGuaranteedClass(2 * time.Second), isRestarted: true, confirms: true},
+		"withdrawn guarantee": {class: stateReader},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newZoneCluster(t, slow)
+			c.changeRobotClass(test.class)
+			changedAt := c.now
+			if test.isRestarted {
+				c.restartRobot(ledgertest.Robot1)
+			}
+			c.reportPosition(robot1Name, protocol.SetPositions{TTL: time.Minute, Lookahead: test.lookahead}, "z1")
+			c.closeAndConfirm(ledgertest.Robot1)
+			if test.confirms {
+				c.confirmLatestMessage(stateSender, ledgertest.FirstStart+1, ledgertest.Robot1)
+			}
+			c.measureTimeUntilClear()
+			expected := formerStopWait - test.lookahead
+			expectDurationBetween(t, c.now.Sub(changedAt), expected-10*time.Millisecond, expected+300*time.Millisecond)
+		})
+	}
+}

@@ -228,8 +228,9 @@ type Member struct {
 	StopGuarantee *StopGuarantee `cbor:"3,keyasint,omitempty"`
 	// IsDuplicate means that several machines may be using the member's key.
 	IsDuplicate bool `cbor:"4,keyasint,omitempty"`
-	// EarlierMaxStaleness is the highest limit that the member had before those.
+	// EarlierMaxStaleness and EarlierBrakingTime are the highest limits that the member had before those.
 	EarlierMaxStaleness time.Duration `cbor:"5,keyasint,omitempty"`
+	EarlierBrakingTime  time.Duration `cbor:"13,keyasint,omitempty"`
 	// RefusedSequence is the last zone state that it has refused, unless it has confirmed a later one.
 	RefusedSequence uint64 `cbor:"6,keyasint,omitempty"`
 	// IsOffSite means that the member is removed and has left the site.

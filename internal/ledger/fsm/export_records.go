@@ -98,7 +98,7 @@ func (x *Exporter) writeMember(index memberset.Index) {
 	member, robot := &x.Members.States[index], x.Zones.GetRobot(index)
 	x.WriteRecord(&export.Member{
 		Index: uint32(index), Capabilities: exportCapabilities(member.Capabilities), IsDuplicate: member.Lock.State == keylock.Duplicate,
-		StopGuarantee: (*export.StopGuarantee)(robot.Guarantee), EarlierMaxStaleness: robot.EarlierMaxStaleness,
+		StopGuarantee: (*export.StopGuarantee)(robot.Guarantee), EarlierMaxStaleness: robot.EarlierMaxStaleness, EarlierBrakingTime: robot.EarlierBrakingTime,
 		RefusedSequence: robot.RefusedSequence, IsOffSite: member.IsOffSite, WithdrawnName: member.WithdrawnName,
 		IsUnreachable: member.IsUnreachable, LastZones: member.Zones, Parking: member.ExportParking(), IsSpare: member.IsSpare(),
 	})

@@ -13,7 +13,8 @@ func (s *ZoneRegistry) ImportRobot(record *export.Member) {
 	if record.StopGuarantee != nil || record.EarlierMaxStaleness != 0 || record.RefusedSequence != 0 {
 		robot := s.Zones.editRobot(memberset.Index(record.Index))
 		robot.Guarantee = (*roster.StopGuarantee)(record.StopGuarantee)
-		robot.EarlierMaxStaleness, robot.RefusedSequence = record.EarlierMaxStaleness, record.RefusedSequence
+		robot.EarlierMaxStaleness, robot.EarlierBrakingTime = record.EarlierMaxStaleness, record.EarlierBrakingTime
+		robot.RefusedSequence = record.RefusedSequence
 	}
 }
 

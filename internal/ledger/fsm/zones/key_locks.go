@@ -30,8 +30,9 @@ func (s *ZoneRegistry) ComputeFormerMotionEnd(index memberset.Index) monotonic.T
 	if revokedAt == nil {
 		return 0
 	}
-	maxStaleness := max(s.getLongestMaxStaleness(index), s.Zones.GetRobot(index).EarlierMaxStaleness)
+	robot := s.Zones.GetRobot(index)
+	stopTime := max(s.getLongestMaxStaleness(index), robot.EarlierMaxStaleness) + max(s.getLongestBrakingTime(index), robot.EarlierBrakingTime)
 	// At appliedAt, at least that much real time had passed since the revocation.
 	elapsed := time.Duration(s.Stamp.Lower - *revokedAt)
-	return s.AppliedAt.Add(ledgertime.AddClockMargin(maxStaleness+s.getLongestBrakingTime(index)) - elapsed)
+	return s.AppliedAt.Add(ledgertime.AddClockMargin(stopTime) - elapsed)
 }

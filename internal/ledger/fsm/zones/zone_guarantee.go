@@ -15,6 +15,13 @@ func (r zoneRobot) getMaxStaleness() time.Duration {
 	return r.Guarantee.MaxStaleness
 }
 
+func (r zoneRobot) getBrakingTime() time.Duration {
+	if r.Guarantee == nil {
+		return 0
+	}
+	return r.Guarantee.BrakingTime
+}
+
 // getDeclaredGuarantee returns nil for an index beyond the roster.
 func (s *ZoneRegistry) getDeclaredGuarantee(index memberset.Index) *roster.StopGuarantee {
 	member := s.Own.GetRoster().GetMember(index)
@@ -79,10 +86,12 @@ func (s *ZoneRegistry) setGuarantee(index memberset.Index, declared *roster.Stop
 		return
 	}
 	robot := s.Zones.editRobot(index)
-	previous := robot.getMaxStaleness()
+	previous := *robot
 	robot.Guarantee = declared
-	if previous > robot.getMaxStaleness() {
-		robot.EarlierMaxStaleness, robot.GuaranteeMark = max(robot.EarlierMaxStaleness, previous), s.Commits.RecordCommit()
+	if previous.getMaxStaleness() > robot.getMaxStaleness() || previous.getBrakingTime() > robot.getBrakingTime() {
+		robot.EarlierMaxStaleness = max(robot.EarlierMaxStaleness, previous.getMaxStaleness())
+		robot.EarlierBrakingTime = max(robot.EarlierBrakingTime, previous.getBrakingTime())
+		robot.GuaranteeMark = s.Commits.RecordCommit()
 	}
 }
 

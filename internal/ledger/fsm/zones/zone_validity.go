@@ -46,7 +46,8 @@ func (s *ZoneRegistry) computeMotionEnd(leasedAt monotonic.Time, index memberset
 	end := leasedAt.Add(ledgertime.AddClockMargin(s.getLongestMaxStaleness(index) + brakingTime))
 	if robot := s.Zones.GetRobot(index); robot.EarlierMaxStaleness > 0 {
 		// The application may hold an answer that its node gave before the registration.
-		end = max(end, s.Commits.GetCommitTime(robot.GuaranteeMark).Add(ledgertime.AddClockMargin(robot.EarlierMaxStaleness+brakingTime)))
+		stopTime := robot.EarlierMaxStaleness + max(robot.EarlierBrakingTime, brakingTime)
+		end = max(end, s.Commits.GetCommitTime(robot.GuaranteeMark).Add(ledgertime.AddClockMargin(stopTime)))
 	}
 	return end
 }
@@ -72,11 +73,10 @@ func (s *ZoneRegistry) hasSufficientLookahead(now monotonic.Time, index memberse
 }
 
 // getLongestBrakingTime considers the registered and the declared guarantee. It returns 0 if there is neither.
-func (s *ZoneRegistry) getLongestBrakingTime(index memberset.Index) (brakingTime time.Duration) {
-	for _, guarantee := range [...]*roster.StopGuarantee{s.Zones.GetRobot(index).Guarantee, s.getDeclaredGuarantee(index)} {
-		if guarantee != nil {
-			brakingTime = max(brakingTime, guarantee.BrakingTime)
-		}
+func (s *ZoneRegistry) getLongestBrakingTime(index memberset.Index) time.Duration {
+	brakingTime := s.Zones.GetRobot(index).getBrakingTime()
+	if declared := s.getDeclaredGuarantee(index); declared != nil {
+		return max(brakingTime, declared.BrakingTime)
 	}
 	return brakingTime
 }
