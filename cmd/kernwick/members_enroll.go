@@ -59,7 +59,7 @@ func newMembersEnrollCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.member.Class, "class", "", "a class of the fleet file, or a new one with --formats, --rate and --buffer")
-	flags.StringSliceVar(&options.member.Zones, "zone", nil, "`zones` that the member is in; a robot without any blocks every clearance")
+	flags.StringSliceVar(&options.member.Zones, "zone", nil, "`zones` that the member is in; a robot without any is parked until it has a position")
 	flags.BoolVar(&options.overrides.Relay, "relay", false, "permit the member to relay; needs --address (default by class)")
 	flags.BoolVar(&options.isNotRobot, "not-robot", false, "confirm that clearance need not wait for a class that is new to the fleet")
 	return options.bindCommand(command, "site", "class")

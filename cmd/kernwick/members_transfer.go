@@ -27,7 +27,7 @@ func newMembersTransferCommand() *cobra.Command {
 		Args: cobra.ExactArgs(1), PreRunE: rejectEmptyFlags,
 	}
 	command.Flags().StringVar(&transfer.Site, "site", "", "the new site")
-	command.Flags().StringSliceVar(&transfer.Zones, "zone", nil, "`zones` in the new site; a robot without a current position blocks every clearance there")
+	command.Flags().StringSliceVar(&transfer.Zones, "zone", nil, "`zones` in the new site; a robot without any is parked there until it has a position")
 	command.Flags().BoolVar(&transfer.OffSite, "off-site", false, "confirm that the device has left its site, although it is still connected")
 	options.addSigningFlags(command)
 	markRequired(command, "site")

@@ -19,7 +19,19 @@ import (
 )
 
 // cborSchema has one line for each field, array layout and enumeration value that the CBOR encoding depends on.
-type cborSchema map[string]bool
+type cborSchema struct {
+	lines map[string]bool
+	// typesByName has the types that share each name of formatTypeName. The lines of one would hide a change of another.
+	typesByName map[string]map[reflect.Type]bool
+}
+
+func (s cborSchema) addLine(encoded reflect.Type, text string) {
+	name := formatTypeName(encoded)
+	if s.typesByName[name] == nil {
+		s.typesByName[name] = map[reflect.Type]bool{}
+	}
+	s.typesByName[name][encoded], s.lines[name+" "+text] = true, true
+}
 
 // addType adds the lines of encoded and of the types in it, and returns how a field of that type is described.
 func (s cborSchema) addType(encoded reflect.Type) string {
@@ -67,7 +79,7 @@ func (s cborSchema) addFields(encoded reflect.Type) {
 		fields = []string{"[" + strings.Join(fields, ", ") + "]"}
 	}
 	for _, field := range fields {
-		s[formatTypeName(encoded)+" "+field] = true
+		s.addLine(encoded, field)
 	}
 }
 
@@ -77,7 +89,7 @@ func (s cborSchema) addValueNames(encoded reflect.Type) {
 	for number := range uint64(256) {
 		value.SetUint(number)
 		if name := fmt.Sprint(value); !strings.Contains(name, fmt.Sprint(number)) {
-			s[fmt.Sprintf("%s %d %q", formatTypeName(encoded), number, name)] = true
+			s.addLine(encoded, fmt.Sprintf("%d %q", number, name))
 		}
 	}
 }
@@ -85,17 +97,22 @@ func (s cborSchema) addValueNames(encoded reflect.Type) {
 // Logs and snapshots have these encodings, and gateways of one relay protocol version exchange them.
 // Delete testdata/cbor-schema.txt and run this test to record a new schema.
 func TestCBORSchemaKeepsItsRecordedLines(t *testing.T) {
-	schema := cborSchema{}
+	schema := cborSchema{lines: map[string]bool{}, typesByName: map[string]map[reflect.Type]bool{}}
 	for _, encoded := range []reflect.Type{
 		reflect.TypeFor[fsm.Command](), reflect.TypeFor[fsm.SnapshotHeader](), reflect.TypeFor[protocol.Response](), reflect.TypeFor[auditExchange](),
 	} {
 		schema.addType(encoded)
 	}
 	for key, operation := range protocol.AllOperations() {
-		schema[fmt.Sprint("ledger.Request operation ", key, " ", schema.addType(reflect.TypeOf(operation)))] = true
+		schema.lines[fmt.Sprint("ledger.Request operation ", key, " ", schema.addType(reflect.TypeOf(operation)))] = true
+	}
+	for name, types := range schema.typesByName {
+		if len(types) > 1 {
+			t.Errorf("the types %v share the name %s in the schema; rename one", slices.Collect(maps.Keys(types)), name)
+		}
 	}
 	const path = "testdata/cbor-schema.txt"
-	actual := slices.Sorted(maps.Keys(schema))
+	actual := slices.Sorted(maps.Keys(schema.lines))
 	recorded, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = errors.Join(err, os.WriteFile(path, []byte(strings.Join(actual, "\n")+"\n"), 0o600))

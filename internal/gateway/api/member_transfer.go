@@ -59,7 +59,11 @@ func (x *exchange) transferMember() error {
 }
 
 // checkDeparture protects against a mistyped name: a transfer ends the member's part in its site's clearances.
+// It also keeps an operator's parking, which the destination would lack.
 func checkDeparture(member *protocol.Member, transfer *client.Transfer) error {
+	if parked := member.Parked; parked != nil && parked.Caller != "" && !member.Removed {
+		return newProblem(http.StatusConflict, "name", member.Name, "is parked by %s, and would get a lease in site %s; unpark it first", parked.Caller, transfer.Site)
+	}
 	if member.Removed || member.Incarnation == 0 || member.Connection == protocol.Unreachable || transfer.OffSite {
 		return nil
 	}

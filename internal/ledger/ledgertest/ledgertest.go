@@ -197,6 +197,9 @@ func ExpectClassifiedFields(t *testing.T, classesByType map[reflect.Type]FieldCl
 		classified := strings.Fields(strings.ToLower(classes.Exported + " " + classes.Derived + " " + classes.Ended))
 		var declared []string
 		for field := range structType.Fields() {
+			if field.Name != "_" && slices.ContainsFunc(declared, func(other string) bool { return strings.EqualFold(other, field.Name) }) {
+				t.Errorf("%v.%s differs from another field only in letter case, so this test cannot classify it", structType, field.Name)
+			}
 			declared = append(declared, field.Name)
 			if field.Name != "_" && !slices.Contains(classified, strings.ToLower(field.Name)) {
 				t.Errorf("a backup drops %v.%s: add it to the exporter and the importer unless it is derived or ends with "+
