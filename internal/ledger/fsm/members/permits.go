@@ -16,8 +16,8 @@ import (
 // spareReason is the protocol.Parking.Reason of a robot that no operator has parked.
 const spareReason = "it has never had a lease or a position"
 
-// parking is the audited statement that a robot stands still until it is unparked.
-type parking struct {
+// parkingStatement is the audited statement that a robot stands still until it is unparked.
+type parkingStatement struct {
 	Reason string          `cbor:"Reason"`
 	Caller string          `cbor:"Caller"`
 	Since  ledgertime.Wall `cbor:"Since"`
@@ -79,7 +79,7 @@ func (s *MemberRegistry) ParkRobot(request *protocol.Park, caller string) (membe
 		return 0, protocol.Errorf(protocol.Conflict, "name", "%q has the class %s, which is not among robot_classes, so it blocks no zone",
 			request.Name, s.Own.GetRoster().Members[index].Class)
 	}
-	s.Members.States[index].Parking = &parking{Reason: request.Reason, Caller: caller, Since: s.Stamp.Wall}
+	s.Members.States[index].Parking = &parkingStatement{Reason: request.Reason, Caller: caller, Since: s.Stamp.Wall}
 	s.InvalidateClearances()
 	return index, nil
 }

@@ -61,8 +61,8 @@ type MemberState struct {
 	// Permit follows the member's lease terms in the feed, which depend on Lock, IsSuspended and the parking.
 	Permit permit.Permit `cbor:"12,keyasint,omitzero"`
 	// IsSuspended means that the holder of Lock has been silent, and has not been heard since.
-	IsSuspended bool     `cbor:"13,keyasint,omitempty"`
-	Parking     *parking `cbor:"14,keyasint,omitempty"`
+	IsSuspended bool              `cbor:"13,keyasint,omitempty"`
+	Parking     *parkingStatement `cbor:"14,keyasint,omitempty"`
 	// WasLocated means that a report has listed a zone for the member.
 	WasLocated bool `cbor:"15,keyasint,omitempty"`
 }
