@@ -63,6 +63,9 @@ func (h *handover) handleDeposition(now monotonic.Time) {
 // waitingTime is the age of the oldest unapplied entry.
 func (h *handover) reviewLeadership(now monotonic.Time, waitingTime time.Duration) bool {
 	isSlow := h.finishInterval(waitingTime, h.campaigner.election.timeoutExtension)
+	if h.areMostDisksStalled(now) {
+		isSlow, h.slowTickCount = false, 0
+	}
 	switch {
 	case !h.hasQuorum(now):
 		h.logger.Warn("Raft leader lost its quorum", "term", h.storage.term)
@@ -86,6 +89,14 @@ func (h *handover) reviewLeadership(now monotonic.Time, waitingTime time.Duratio
 		h.handOverToPreferredVoter(now)
 	}
 	return true
+}
+
+// areMostDisksStalled reports whether this voter's sync is late, and no quorum of the others has stored its entries either.
+// Their disks then share the cause, and a successor would be as slow.
+func (h *handover) areMostDisksStalled(now monotonic.Time) bool {
+	unsynced, syncedIndex := h.replica.unsynced, h.replica.getMatchIndex(h.replica.identity.id)
+	return len(unsynced) > 0 && now.Sub(unsynced[0].createdAt) >= health.HeartbeatInterval &&
+		h.storage.commit <= syncedIndex && syncedIndex < h.storage.getLast().index
 }
 
 // handOverToHealthyVoter resigns unless every responsive voter is penalized. Then everything is slow, and another election would only add to it.

@@ -96,6 +96,22 @@ func TestLeadershipSettlesWhenEveryDiskIsSlow(t *testing.T) {
 	}
 }
 
+func TestStallOfEveryDiskChangesNoLeader(t *testing.T) {
+	c, _ := startConverged(t, clusterOptions{voterCount: 5})
+	c.startLoad(20*time.Millisecond, 100)
+	c.runFor(time.Second)
+	eventCount, usualDuration := c.countLeadershipEvents(), c.nodes[0].jobDuration
+	for _, jobDuration := range []time.Duration{450 * time.Millisecond, usualDuration} {
+		for _, n := range c.nodes {
+			n.jobDuration = jobDuration
+		}
+		c.runFor(2 * time.Second)
+	}
+	if actual := c.countLeadershipEvents(); actual != eventCount {
+		t.Errorf("leadership changed %d times, expected 0", actual-eventCount)
+	}
+}
+
 func TestLocalVotersLead(t *testing.T) {
 	c, leader := startConverged(t, clusterOptions{voterCount: 3, remoteCount: 2, oneWayDelay: wanOneWayDelay})
 	c.startLoad(10*time.Millisecond, 100)
