@@ -157,6 +157,30 @@ func TestLateReceiptsLengthenTheHoldUntilTheyEnd(t *testing.T) {
 	}
 }
 
+func TestBackoffLastsWhileBroadcastsSaturateTheSite(t *testing.T) {
+	const peak, interval = 400 * time.Millisecond, time.Second / 150
+	for _, test := range []struct {
+		isBroadcast bool
+		halfLife    time.Duration
+	}{{true, saturatedBackoffHalfLife}, {false, backoffHalfLife}} {
+		var estimator congestionEstimator
+		now := monotonic.Time(time.Hour)
+		addMessages := func(duration time.Duration) {
+			for endsAt := now.Add(duration); now < endsAt; now = now.Add(interval) {
+				estimator.addMessage(now, test.isBroadcast)
+			}
+		}
+		addMessages(3 * time.Second)
+		for range roundSampleCount {
+			estimator.addSample(now, peak/backoffGain)
+		}
+		addMessages(test.halfLife)
+		if backoff := estimator.getBackoff(now); (backoff - peak/2).Abs() > time.Millisecond {
+			t.Errorf("the backoff after %v is %v, expected %v; broadcasts: %t", test.halfLife, backoff, peak/2, test.isBroadcast)
+		}
+	}
+}
+
 func TestCongestionHoldsNoSafetyMessageBeyond130Milliseconds(t *testing.T) {
 	f := newCongestedFixture(t)
 	members, devices := f.attachOthers(200)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/base/rate"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
@@ -18,6 +19,10 @@ const (
 	maxBackoff       = 12 * batchInterval
 	// A backoff that fell at once would hold the site at the edge of congestion.
 	backoffHalfLife = 3 * time.Second
+	// From saturatedBroadcastRate broadcasts a second, the devices' syncs are near the limit of a shared disk, and each return to short
+	// bursts ends in a stall. The backoff then falls more slowly (journal/measurements/saturation.md).
+	saturatedBroadcastRate   = 100
+	saturatedBackoffHalfLife = 10 * backoffHalfLife
 )
 
 // burstTimer measures the time from the end of one device's burst to its receipt.
@@ -67,12 +72,31 @@ type congestionEstimator struct {
 	// peak is the backoff at peakAt.
 	peak   time.Duration
 	peakAt monotonic.Time
+	// isSaturated means that broadcasts had reached saturatedBroadcastRate at the last message.
+	broadcasts  rate.Meter
+	isSaturated bool
 }
 
 // getBackoff returns the time that is added to holds.
 func (c *congestionEstimator) getBackoff(now monotonic.Time) time.Duration {
-	decay := math.Exp2(-float64(now.Sub(c.peakAt)) / float64(backoffHalfLife))
+	halfLife := backoffHalfLife
+	if c.isSaturated {
+		halfLife = saturatedBackoffHalfLife
+	}
+	decay := math.Exp2(-float64(now.Sub(c.peakAt)) / float64(halfLife))
 	return time.Duration(float64(c.peak) * decay).Truncate(time.Millisecond)
+}
+
+// addMessage precedes the getBackoff of each new message.
+func (c *congestionEstimator) addMessage(now monotonic.Time, isBroadcast bool) {
+	if isBroadcast {
+		c.broadcasts.Add(now, 1)
+	}
+	isSaturated := c.broadcasts.Get(now) >= saturatedBroadcastRate
+	if isSaturated && !c.isSaturated {
+		c.peak, c.peakAt = c.getBackoff(now), now
+	}
+	c.isSaturated = isSaturated
 }
 
 func (c *congestionEstimator) addSample(now monotonic.Time, lateness time.Duration) {

@@ -70,6 +70,8 @@ type holdRange struct {
 
 // planMessage returns the holds of a new message at the devices that it requires, of which this relay has requiredCount, and at the others.
 func (s *scheduler) planMessage(now monotonic.Time, record *feed.Record, requiredCount int) (required, others holdRange) {
+	isBroadcast := record.Targets.Len() > maxGroupSize
+	s.congestion.addMessage(now, isBroadcast)
 	backoff := s.congestion.getBackoff(now)
 	switch record.Header.Priority {
 	case message.Safety:
@@ -87,7 +89,7 @@ func (s *scheduler) planMessage(now monotonic.Time, record *feed.Record, require
 		}
 		return required, holdRange{spread: wideSpread, isSpreadWhenIdle: true, isUnrequiredSafety: true}
 	case message.Normal:
-		others = holdRange{hold: batchInterval + backoff, spread: narrowSpread, isSpreadWhenIdle: record.Targets.Len() > maxGroupSize}
+		others = holdRange{hold: batchInterval + backoff, spread: narrowSpread, isSpreadWhenIdle: isBroadcast}
 		if s.hasClosures(now) {
 			others.spread = 2 * wideSpread
 		}

@@ -53,6 +53,30 @@ func TestMoreFlagDelaysSync(t *testing.T) {
 	}
 }
 
+func TestLongBurstOfNormalOffersSharesOneSync(t *testing.T) {
+	const spacing = moreOffersDelay / 2
+	f := openInbox(t, store.NewMemFS())
+	for _, offer := range newChain(closures, 1, uint64(maxBurstSyncDelay/spacing)) {
+		f.expectClaims("")
+		offer.More = true
+		f.sendOffers(offer)
+		f.RunFor(spacing)
+	}
+	f.expectClaims("delivered 1-8")
+}
+
+func TestNormalOffersDoNotPostponeTheSyncOfASafetyOffer(t *testing.T) {
+	f := openInbox(t, store.NewMemFS())
+	offers := newChain(closures, 1, 3)
+	offers[1].Header.Priority = message.Safety
+	for _, offer := range offers {
+		offer.More = true
+		f.sendOffers(offer)
+		f.RunFor(moreOffersDelay / 2)
+	}
+	f.expectClaims("delivered 1-2")
+}
+
 func TestMessageWaitsForItsPredecessorOnly(t *testing.T) {
 	f := openInbox(t, store.NewMemFS())
 	f.sendOffers(newOffer(closures, 2, 7, 10), newOffer(patches, 0, 1, 0), newOffer(closures, 2, 7, 10))

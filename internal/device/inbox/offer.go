@@ -46,12 +46,14 @@ func (in *Inbox) handleOffer(now monotonic.Time, offer *wire.Offer) error {
 	if offer.Encoding != wire.Absent {
 		in.counters.PayloadBytes += uint64(header.Size)
 	}
-	syncAt := now
+	syncAt, earlierSyncs := now, in.syncs
 	if offer.More {
 		syncAt = now.Add(moreOffersDelay)
 	}
 	var err error
-	switch s := in.streams.findStream(header.ID.Sender); {
+	s := in.streams.findStream(header.ID.Sender)
+	hasNoSuccessor := s == nil || len(s.pending) == 0
+	switch {
 	case s != nil && !s.isNeeded(header.ID.Serial, offer.Previous):
 		in.transfers.repeatWant(s, header.ID.Serial)
 		in.uplink.repeatClaim(s, header.ID.Serial)
@@ -61,6 +63,10 @@ func (in *Inbox) handleOffer(now monotonic.Time, offer *wire.Offer) error {
 	}
 	if in.syncs.dueAt != monotonic.Never {
 		in.syncs.requestSync(syncAt)
+		// A safety message of the same sender may have waited for this one.
+		if offer.More && header.Priority == message.Normal && offer.Encoding != wire.Absent && hasNoSuccessor {
+			in.syncs.continueBurst(now, earlierSyncs)
+		}
 	}
 	if !offer.More {
 		in.transfers.deleteAbandonedPayloads(now)

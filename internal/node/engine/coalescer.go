@@ -25,6 +25,9 @@ const (
 	// Chunks that take saturationPercent of the rate in one saturationPeriod need the whole window, which a read delay would waste.
 	saturationPeriod  = 40 * time.Millisecond
 	saturationPercent = 65
+	// minBacklogPayloadCount payloads in one period are a backlog, which needs the window too. On a busy
+	// processor the read delay itself would keep its chunks below saturationPercent.
+	minBacklogPayloadCount = 6
 )
 
 // readCoalescer decides when a device reads its socket next. A wake-up costs a
@@ -46,17 +49,23 @@ type readCoalescer struct {
 	burstBytes       int
 	recentBurstBytes [2]int
 
-	// chunkBytes counts the chunks since chunksSince. Reads are not delayed until saturatedUntil.
+	// chunkBytes counts the chunks since chunksSince, and payloadCount those that start a payload. Reads are not delayed until saturatedUntil.
 	chunkBytes                  uint64
+	payloadCount                int
 	chunksSince, saturatedUntil monotonic.Time
 }
 
-func (c *readCoalescer) noteChunk(now monotonic.Time, size int) {
+func (c *readCoalescer) noteChunk(now monotonic.Time, offset uint64, size int) {
 	if elapsed := now.Sub(c.chunksSince); elapsed >= saturationPeriod {
 		if float64(c.chunkBytes)*100 >= saturationPercent*float64(c.bytesPerSecond)*elapsed.Seconds() {
 			c.saturatedUntil = now.Add(3 * saturationPeriod)
 		}
-		c.chunkBytes, c.chunksSince = 0, now
+		c.chunkBytes, c.payloadCount, c.chunksSince = 0, 0, now
+	}
+	if offset == 0 {
+		if c.payloadCount++; c.payloadCount >= minBacklogPayloadCount {
+			c.saturatedUntil = now.Add(3 * saturationPeriod)
+		}
 	}
 	c.chunkBytes += uint64(size)
 }

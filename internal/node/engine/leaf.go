@@ -196,7 +196,7 @@ func (l *leafRole) HandleNote(now monotonic.Time, from *link.Link, data []byte) 
 }
 
 func (l *leafRole) HandleChunk(now monotonic.Time, _ *link.Link, transfer, offset uint64, data []byte) {
-	l.engine.coalescer.noteChunk(now, len(data))
+	l.engine.coalescer.noteChunk(now, offset, len(data))
 	l.engine.inbox.HandleChunk(now, transfer, offset, data)
 }
 
