@@ -17,6 +17,9 @@ const (
 type byteWindow struct {
 	maxQueueDelay time.Duration
 	limitBytes    int
+	// hasSafety means that a safety message is unfinished. The window is then at least initialWindowBytes: the delay may be that of a
+	// late ledger, which commits a larger batch as fast as a small one, and closures would queue here without a bound.
+	hasSafety bool
 	// sizes has the payload sizes of the unfinished messages. The first includedCount, with includedBytes in total, may be sent.
 	sizes                        []int
 	includedCount, includedBytes int
@@ -55,7 +58,11 @@ func (w *byteWindow) exceedsSharedQueue(payloadBytes int, latency time.Duration)
 }
 
 func (w *byteWindow) includeMessages() {
-	for w.includedCount < len(w.sizes) && (w.includedCount == 0 || w.includedBytes+w.sizes[w.includedCount] <= w.limitBytes) {
+	limitBytes := w.limitBytes
+	if w.hasSafety {
+		limitBytes = max(limitBytes, initialWindowBytes)
+	}
+	for w.includedCount < len(w.sizes) && (w.includedCount == 0 || w.includedBytes+w.sizes[w.includedCount] <= limitBytes) {
 		w.includedBytes += w.sizes[w.includedCount]
 		w.includedCount++
 	}

@@ -165,3 +165,19 @@ func TestSteadyRateSurvivesAStallAndAFailoverToADistantGateway(t *testing.T) {
 		}
 	})
 }
+
+func TestLateAnswersLeaveClosuresTheInitialWindow(t *testing.T) {
+	for isSafety, expectedCount := range map[bool]uint64{true: initialWindowBytes >> 10, false: minWindowBytes >> 10} {
+		window := sendWindow{size: DefaultMaxInFlight, bytes: byteWindow{limitBytes: minWindowBytes}}
+		for index := range uint64(100) {
+			window.addMessage(1 << 10)
+			if isSafety {
+				window.markUrgent(index)
+			}
+		}
+		window.finishOldest()
+		if count := window.getEnd() - 1; count != expectedCount {
+			t.Errorf("%d messages of 1 KiB may be in flight, expected %d; safety: %t", count, expectedCount, isSafety)
+		}
+	}
+}

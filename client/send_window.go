@@ -81,6 +81,7 @@ func (w *sendWindow) extendWindow(change func()) {
 func (w *sendWindow) finishOldest() {
 	w.extendWindow(func() {
 		w.finishedCount, w.size = w.finishedCount+1, w.size+1
+		w.bytes.hasSafety = w.finishedCount < w.urgentCount
 		w.bytes.removeOldest()
 	})
 }
@@ -92,7 +93,8 @@ func (w *sendWindow) markUrgent(index uint64) {
 		if w.urgentCount < index {
 			w.lendingCount = index + 1
 		}
-		w.urgentCount = index + 1
+		w.urgentCount, w.bytes.hasSafety = index+1, true
+		w.bytes.includeMessages()
 	})
 }
 
