@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -260,12 +261,14 @@ func (s *loadedSite) runWithDiskStalls(periodCount int, period, stall time.Durat
 	return sum
 }
 
-// Devices that share the voters' disk cause such stalls. A lower rate of publishes would not remove them.
-func TestStallsOfTheLogDelayPublishesOnlyByTheirLength(t *testing.T) {
-	const stall = 150 * time.Millisecond
-	results := newLoadedSite(t, 0).runWithDiskStalls(20, 500*time.Millisecond, stall, publishRates{message.Normal: 200})
+// Devices that share the voters' disk slow its syncs. A lower rate of publishes would not shorten them.
+func TestSlowSyncsDelayPublishesOnlyByTheirLength(t *testing.T) {
+	const syncTime = 50 * time.Millisecond
+	s, rates := newLoadedSite(t, 0), publishRates{message.Normal: 220}
+	s.runLoad(time.Second, rates)
+	results := s.runWithDiskStalls(80, syncTime, syncTime-stepDuration, rates)
 	ledgertest.ExpectEqual(t, "refusals", [3]int{}, results.refusedCounts)
-	expectLatencyAtMost(t, results.maxLatencies[message.Normal], stall+50*time.Millisecond)
+	expectLatencyAtMost(t, results.maxLatencies[message.Normal], 4*syncTime)
 }
 
 func TestCopiesOfAProposedPublishTakeNoRoom(t *testing.T) {
@@ -278,4 +281,20 @@ func TestCopiesOfAProposedPublishTakeNoRoom(t *testing.T) {
 	ledgertest.ExpectEqual(t, "proposed keys", 2, len(leader.replica.leadership.order.proposedCounts))
 	s.runFor(50 * time.Millisecond)
 	ledgertest.ExpectEqual(t, "sequence", 2, other.getLast().Status.ID.Serial.Sequence)
+}
+
+func TestPipelinedFloodDoesNotStarveALightSender(t *testing.T) {
+	s, floodRefusedCount, lightRefusedCount := newLoadedSite(t, 0), 0, 0
+	leader, previousKey := s.waitForLeader(), ""
+	for round := range 50 {
+		for index := range 40 {
+			key := fmt.Sprint(round, "-", index)
+			request := newPrioritizedRequest(message.Normal, key, previousKey)
+			request.AsPublish().Sender, previousKey = "s00/flood", key
+			s.submitTimed(leader, request, &floodRefusedCount)
+		}
+		s.submitTimed(leader, newPrioritizedRequest(message.Normal, "", ""), &lightRefusedCount)
+		s.runLoad(100*time.Millisecond, publishRates{})
+	}
+	ledgertest.ExpectEqual(t, "refusals of the light sender", 0, lightRefusedCount)
 }

@@ -53,11 +53,29 @@ type Controller struct {
 
 // lane has the publishes of one priority, from their arrival until most targets have confirmed them.
 type lane struct {
-	waiting     queue.Queue[queuedPublish]
-	window      backlog.Window
-	unconfirmed []unconfirmedMessage
+	// successors has the waiting publishes that name a predecessor, and heads the others, which start first.
+	// A sender that has been refused, or sends little, would otherwise time out behind those that keep the queue full.
+	heads, successors queue.Queue[queuedPublish]
+	window            backlog.Window
+	unconfirmed       []unconfirmedMessage
 	// senders divides the backlog of window.
 	senders map[message.Sender]senderBacklog
+}
+
+func (l *lane) countWaiting() int { return l.heads.Len() + l.successors.Len() }
+
+// listWaiting returns the queued publishes of every priority.
+func (a *Controller) listWaiting() (waiting []*queuedPublish) {
+	for priority := range a.lanes {
+		for _, items := range [...][]queuedPublish{a.lanes[priority].heads.Items(), a.lanes[priority].successors.Items()} {
+			for index := range items {
+				if items[index].isWaiting() {
+					waiting = append(waiting, &items[index])
+				}
+			}
+		}
+	}
+	return waiting
 }
 
 type queuedPublish struct {
@@ -108,8 +126,8 @@ func (a *Controller) AdmitPublish(now monotonic.Time, request *protocol.Request,
 	if publish.Priority == message.Safety && publish.After != "" && !a.store.MayHaveKey(messages.ComputePredecessorKey(publish)) {
 		a.promoteSender(now, publish.Sender)
 	}
-	waiting, added := &a.lanes[publish.Priority].waiting, queuedPublish{request: request, key: messages.ComputeKey(request), call: c, queuedAt: now}
-	isNext := a.lanes[message.Normal].waiting.Len()+waiting.Len() == 0
+	l, added := &a.lanes[publish.Priority], queuedPublish{request: request, key: messages.ComputeKey(request), call: c, queuedAt: now}
+	isNext := a.lanes[message.Normal].countWaiting()+l.countWaiting() == 0
 	switch {
 	case a.isCopy(added.key):
 	case a.isUrgent(now, publish):
@@ -118,11 +136,14 @@ func (a *Controller) AdmitPublish(now monotonic.Time, request *protocol.Request,
 		}
 	case isNext && a.getStartTime(now, publish.Priority) == now:
 	// The voters' confirmations of a large payload must still hold at its proposal, so it never waits.
-	case publish.Size > protocol.MaxInlinePayload && !a.isOverloaded(now, publish.Priority) && !a.lanes[publish.Priority].window.IsSuspended(now):
-	case publish.Size > protocol.MaxInlinePayload || waiting.Len() >= maxQueuedPublishCount:
+	case publish.Size > protocol.MaxInlinePayload && !a.isOverloaded(now, publish.Priority) && !l.window.IsSuspended(now):
+	case publish.Size > protocol.MaxInlinePayload || l.countWaiting() >= maxQueuedPublishCount:
 		return a.newPriorityRefusal(publish.Priority)
+	case publish.After == "":
+		l.heads.Push(added)
+		return nil
 	default:
-		waiting.Push(added)
+		l.successors.Push(added)
 		return nil
 	}
 	a.startPublish(now, added)
@@ -142,13 +163,10 @@ func (a *Controller) isUrgent(now monotonic.Time, publish *protocol.Publish) boo
 // promoteSender lends the priority of a safety publish to the other publishes of its sender.
 func (a *Controller) promoteSender(now monotonic.Time, sender message.Sender) {
 	a.urgentUntil[sender] = now.Add(inheritanceDuration)
-	for priority := range a.lanes {
-		items := a.lanes[priority].waiting.Items()
-		for index, queued := range items {
-			if queued.isWaiting() && queued.request.AsPublish().Sender == sender {
-				items[index].request = nil
-				a.startPublish(now, queued)
-			}
+	for _, queued := range a.listWaiting() {
+		if promoted := *queued; promoted.isWaiting() && promoted.request.AsPublish().Sender == sender {
+			queued.request = nil
+			a.startPublish(now, promoted)
 		}
 	}
 }
@@ -243,7 +261,7 @@ func (a *Controller) Advance(now monotonic.Time) monotonic.Time {
 		}
 		maps.DeleteFunc(a.urgentUntil, func(_ message.Sender, until monotonic.Time) bool { return now >= until })
 	}
-	return min(a.advanceQueue(now, message.Normal, maxNormalQueueingDelay), a.advanceQueue(now, message.Bulk, maxBulkQueueingDelay))
+	return min(a.advanceLane(now, message.Normal, maxNormalQueueingDelay), a.advanceLane(now, message.Bulk, maxBulkQueueingDelay))
 }
 
 // trackAnswered replaces the estimates with the accepted messages.
@@ -264,44 +282,48 @@ func (a *Controller) trackAnswered(now monotonic.Time) {
 	a.answered = a.answered[:0]
 }
 
-func (a *Controller) advanceQueue(now monotonic.Time, priority message.Priority, maxOverloadedDelay time.Duration) monotonic.Time {
-	l := &a.lanes[priority]
-	for l.waiting.Len() > 0 {
-		oldest, startAt := l.waiting.Items()[0], a.getStartTime(now, priority)
+func (a *Controller) advanceLane(now monotonic.Time, priority message.Priority, maxOverloadedDelay time.Duration) monotonic.Time {
+	l, maxHeadDelay := &a.lanes[priority], MaxQueueingDelay
+	if a.isOverloaded(now, priority) {
+		maxHeadDelay = maxOverloadedDelay
+	}
+	// A sender that uses After slows down by itself while it waits, and a refusal would fail all that it has in flight.
+	deadline := min(a.advanceQueue(now, priority, &l.heads, maxHeadDelay), a.advanceQueue(now, priority, &l.successors, MaxQueueingDelay))
+	l.window.RecordWaiting(now, l.countWaiting() > 0)
+	return deadline
+}
+
+func (a *Controller) advanceQueue(now monotonic.Time, priority message.Priority, waiting *queue.Queue[queuedPublish], maxDelay time.Duration) monotonic.Time {
+	for waiting.Len() > 0 {
+		oldest := waiting.Items()[0]
+		startAt, refuseAt := a.getStartTime(now, priority), oldest.queuedAt.Add(maxDelay)
 		if a.isCopy(oldest.key) {
-			startAt, oldest.queuedAt = now, now
+			startAt, refuseAt = now, monotonic.Never
 		}
-		// A sender that uses After slows down by itself while it waits, and a refusal would fail all that it has in flight.
-		maxDelay := MaxQueueingDelay
-		if oldest.isWaiting() && oldest.request.AsPublish().After == "" && a.isOverloaded(now, priority) {
-			maxDelay = maxOverloadedDelay
-		}
-		if dueAt := min(startAt, oldest.queuedAt.Add(maxDelay)); oldest.isWaiting() && now < dueAt {
-			l.window.RecordWaiting(now, true)
+		if dueAt := min(startAt, refuseAt); oldest.isWaiting() && now < dueAt {
 			return dueAt
 		}
-		switch l.waiting.Drop(1); {
+		switch waiting.Drop(1); {
 		case !oldest.isWaiting():
-		case now >= oldest.queuedAt.Add(maxDelay):
+		case now >= refuseAt:
 			a.refuseWithSuccessors(oldest)
 		default:
 			a.startPublish(now, oldest)
 		}
 	}
-	l.window.RecordWaiting(now, false)
 	return monotonic.Never
 }
 
 // refuseWithSuccessors also refuses the queued publishes that could only wait for refused. They would all start at once after its retry.
 func (a *Controller) refuseWithSuccessors(refused queuedPublish) {
 	last := refused.request.AsPublish()
-	err, items := a.newPriorityRefusal(last.Priority), a.lanes[last.Priority].waiting.Items()
+	err, items := a.newPriorityRefusal(last.Priority), a.lanes[last.Priority].successors.Items()
 	calls := []*protocol.Call{refused.call}
 	for index, queued := range items {
 		if !queued.isWaiting() {
 			continue
 		}
-		if next := queued.request.AsPublish(); next.After != "" && next.After == last.IdempotencyKey && next.Sender == last.Sender {
+		if next := queued.request.AsPublish(); next.After == last.IdempotencyKey && next.Sender == last.Sender {
 			items[index].request, last, calls = nil, next, append(calls, queued.call)
 		}
 	}
@@ -312,11 +334,9 @@ func (a *Controller) refuseWithSuccessors(refused queuedPublish) {
 
 // EndAll answers every queued publish with err.
 func (a *Controller) EndAll(err *protocol.Error) {
-	for priority := range a.lanes {
-		for _, queued := range a.lanes[priority].waiting.Items() {
-			if queued.isWaiting() {
-				queued.call.SendError(err)
-			}
+	for _, queued := range a.listWaiting() {
+		if queued.isWaiting() { // An answer may cancel other calls.
+			queued.call.SendError(err)
 		}
 	}
 }
