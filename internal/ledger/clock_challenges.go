@@ -30,16 +30,23 @@ func (r *Replica) describeProofRequest(now, requestedAt monotonic.Time) (request
 // requestClockProof runs beside the linearizable read, and beside the delivery of a closure.
 func (r *Replica) requestClockProof(now monotonic.Time) {
 	if request, isNeeded := r.describeProofRequest(now, now); isNeeded {
-		r.challengeDevices(now, request)
+		r.sendChallenge(r.clock.IssueChallenge(now, request))
 	}
 }
 
-func (r *Replica) challengeDevices(now monotonic.Time, request clock.ProofRequest) {
-	if challenge := r.clock.IssueChallenge(now, request); challenge != nil {
+// sendChallenge accepts nil.
+func (r *Replica) sendChallenge(challenge *protocol.ClockChallenge) {
+	if challenge != nil {
 		for _, watch := range r.leadership.challengeWatches {
 			watch.SendResponse(&protocol.Response{Challenge: challenge, More: true})
 		}
 	}
+}
+
+func (r *Replica) triggerPolls(now monotonic.Time) monotonic.Time {
+	challenge, deadline := r.clock.IssuePollTrigger(now)
+	r.sendChallenge(challenge)
+	return deadline
 }
 
 // awaitClockProof reports whether clearances must wait, and then schedules another round.
@@ -56,7 +63,7 @@ func (r *Replica) awaitClockProof(now monotonic.Time, watch *clearanceWatch, cle
 		watch.provenAt = watch.requestedAt
 		return false
 	}
-	r.challengeDevices(now, request)
+	r.sendChallenge(r.clock.IssueChallenge(now, request))
 	all := &r.leadership.clearance
 	all.changeAt = min(all.changeAt, deadline)
 	if all.awaitedProof.RequestedAt == 0 || request.RequestedAt < all.awaitedProof.RequestedAt {

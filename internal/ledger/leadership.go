@@ -194,7 +194,7 @@ func (r *Replica) advanceLeadership(now monotonic.Time) monotonic.Time {
 	}
 	lead.uptime.recordTurn(now)
 	deadline = min(deadline, r.advanceReports(now))
-	deadline = min(deadline, lead.admission.Advance(now), r.advanceHeldPublishes(now), r.advanceDeferredWatches(now), r.answerRegistrations(now))
+	deadline = min(deadline, lead.admission.Advance(now), r.advanceHeldPublishes(now), r.advanceDeferredWatches(now), r.answerRegistrations(now), r.triggerPolls(now))
 	if now < lead.retryAt {
 		return min(deadline, lead.retryAt)
 	}

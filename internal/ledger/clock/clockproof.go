@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -25,6 +26,8 @@ type challenges struct {
 	issuer    uint64
 	startedAt monotonic.Time
 	last      *protocol.ClockChallenge
+	// triggerAt, unless 0, is when the standbys are asked. Their ping makes a Go device poll its primary at once.
+	triggerAt monotonic.Time
 	// answerCount counts the reports that answer one.
 	answerCount uint64
 }
@@ -38,15 +41,6 @@ type ProofRequest struct {
 
 func (r ProofRequest) needsPoll(now monotonic.Time) bool {
 	return r.EndsAt.Sub(now) < maxAckedPause+protocol.MaxClearanceValidity
-}
-
-// getStandbyTime returns when the request gets a second challenge, which includes the standbys. That covers a failed primary,
-// and makes a Go device poll at once.
-func (r ProofRequest) getStandbyTime(now monotonic.Time) monotonic.Time {
-	if r.needsPoll(now) {
-		return r.RequestedAt.Add(pollTriggerDelay)
-	}
-	return r.RequestedAt.Add(standbyDelay)
 }
 
 // getSilenceEnd returns until when device counts for a proof. One that has fallen silent may be dialing after a pause.
@@ -87,22 +81,40 @@ func (c *Clock) ComputeProofDeadline(now monotonic.Time, request ProofRequest) m
 	if 2*answeredCount >= len(members) {
 		return 0
 	}
-	if standbysAt := request.getStandbyTime(now); now < standbysAt {
+	if standbysAt := request.RequestedAt.Add(standbyDelay); now < standbysAt {
 		return min(deadline, standbysAt)
 	}
 	return deadline
 }
 
 // IssueChallenge returns the challenge to send to the relays, or nil if an earlier one serves request, or none is needed.
+// A request that has waited for standbyDelay gets a second one, in case a primary has failed.
 func (c *Clock) IssueChallenge(now monotonic.Time, request ProofRequest) *protocol.ClockChallenge {
-	needsPoll, asksStandbys := request.needsPoll(now), now >= request.getStandbyTime(now)
+	needsPoll, asksStandbys := request.needsPoll(now), now.Sub(request.RequestedAt) >= standbyDelay
 	last := c.challenges.last
-	if last != nil && last.IssuedAt >= request.RequestedAt && (last.NeedsPoll || !needsPoll) && (last.AsksStandbys || !asksStandbys) {
+	if last != nil && last.IssuedAt >= request.RequestedAt && (last.NeedsPoll || !needsPoll) &&
+		(!asksStandbys || last.AsksStandbys && last.IssuedAt.Sub(request.RequestedAt) >= standbyDelay) {
 		return nil
 	}
+	return c.buildChallenge(now, needsPoll, asksStandbys)
+}
+
+// IssuePollTrigger returns the challenge that follows one with NeedsPoll if that is due, and otherwise its time.
+func (c *Clock) IssuePollTrigger(now monotonic.Time) (challenge *protocol.ClockChallenge, deadline monotonic.Time) {
+	if triggerAt := c.challenges.triggerAt; triggerAt == 0 || now < triggerAt {
+		return nil, cmp.Or(triggerAt, monotonic.Never)
+	}
+	c.challenges.triggerAt = 0
+	return c.buildChallenge(now, true, true), monotonic.Never
+}
+
+func (c *Clock) buildChallenge(now monotonic.Time, needsPoll, asksStandbys bool) *protocol.ClockChallenge {
 	members := c.listChallengedMembers(now)
 	if len(members) == 0 {
 		return nil
+	}
+	if needsPoll && !asksStandbys && c.challenges.triggerAt == 0 {
+		c.challenges.triggerAt = now.Add(pollTriggerDelay)
 	}
 	c.challenges.last = &protocol.ClockChallenge{
 		Issuer: c.challenges.issuer, IssuedAt: now, Members: memberset.Of(members...), NeedsPoll: needsPoll, AsksStandbys: asksStandbys,
