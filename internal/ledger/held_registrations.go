@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
@@ -26,15 +27,17 @@ type heldRegistrations struct {
 type startReport struct {
 	incarnation receipt.Incarnation
 	reportedAt  monotonic.Time
+	// duplicateAt is when a held registration first met the member's present duplicate, or 0.
+	duplicateAt monotonic.Time
 }
 
+// heldRegistration waits, since heldAt, until the starts other than incarnation are silent.
 type heldRegistration struct {
 	call        *protocol.Call
 	member      memberset.Index
-	response    *protocol.Response
-	committedAt monotonic.Time
-	// duplicateAt is when the member was first found to be a duplicate, or 0.
-	duplicateAt monotonic.Time
+	incarnation receipt.Incarnation
+	heldAt      monotonic.Time
+	release     func(now monotonic.Time)
 }
 
 func (h *heldRegistrations) editReport(index memberset.Index) *startReport {
@@ -44,16 +47,46 @@ func (h *heldRegistrations) editReport(index memberset.Index) *startReport {
 	return &h.lastReports[index]
 }
 
+func (h *heldRegistrations) recordReport(now monotonic.Time, start receipt.Start) {
+	last := h.editReport(start.Member)
+	last.incarnation, last.reportedAt = start.Incarnation, now
+}
+
+func (s submission) holdRegistration(now monotonic.Time, member memberset.Index, incarnation receipt.Incarnation, release func(monotonic.Time)) {
+	all := &s.leadership.registrations
+	all.waiting = append(all.waiting, &heldRegistration{call: s.call, member: member, incarnation: incarnation, heldAt: now, release: release})
+	s.hasNewWork = true
+}
+
+// admitRegistration proposes request, unless another start already waits beside a running one. Two starts without an
+// answer would otherwise supersede each other again and again, which restarts the detection of the duplicate.
+func (s submission) admitRegistration(request *protocol.Register) *protocol.Error {
+	if int(request.Member) >= len(s.state.Members.States) {
+		return s.proposeRegistration(request.Member)
+	}
+	member, last := &s.state.Members.States[request.Member], s.leadership.registrations.editReport(request.Member)
+	if member.Nonce == request.Nonce || member.Lock.Start == 0 || member.Lock.Start == last.incarnation ||
+		last.reportedAt == 0 || s.now.Sub(last.reportedAt) >= startReportTimeout {
+		return s.proposeRegistration(request.Member)
+	}
+	s.holdRegistration(s.now, request.Member, member.Lock.Start, func(now monotonic.Time) {
+		s.now = now
+		if err := s.proposeRegistration(request.Member); err != nil {
+			s.call.SendError(err)
+		}
+	})
+	return nil
+}
+
 // proposeRegistration is proposeRequest for the registration of member.
 func (s submission) proposeRegistration(member memberset.Index) *protocol.Error {
 	return s.proposeCommand(s.now, &fsm.Command{Request: s.request}, func(now monotonic.Time, outcome fsm.Result) {
 		response := s.describeResult(outcome)
-		if answer := response.Registered; answer == nil || !answer.Accepted || !s.mayHavePredecessor(answer.Incarnation) {
+		if answer := response.Registered; answer != nil && answer.Accepted && s.mayHavePredecessor(answer.Incarnation) {
+			s.holdRegistration(now, member, answer.Incarnation, func(monotonic.Time) { s.call.SendResponse(response) })
+		} else {
 			s.call.SendResponse(response)
-			return
 		}
-		all, held := &s.leadership.registrations, &heldRegistration{call: s.call, member: member, response: response, committedAt: now}
-		all.waiting, s.hasNewWork = append(all.waiting, held), true
 	})
 }
 
@@ -74,23 +107,25 @@ func (r *Replica) answerRegistrations(now monotonic.Time) monotonic.Time {
 		return true
 	})
 	for _, held := range due {
-		held.call.SendResponse(held.response)
+		if held.call.IsActive() {
+			held.release(now)
+		}
 	}
 	return deadline
 }
 
 func (r *Replica) computeAnswerTime(now monotonic.Time, held *heldRegistration) monotonic.Time {
+	last := r.leadership.registrations.editReport(held.member)
 	if r.state.Members.States[held.member].Lock.State == keylock.Duplicate {
-		if held.duplicateAt == 0 {
-			held.duplicateAt = now
-		}
-		return held.duplicateAt.Add(duplicateSpreadTimeout)
+		last.duplicateAt = cmp.Or(last.duplicateAt, now)
+		return last.duplicateAt.Add(duplicateSpreadTimeout)
 	}
-	firstReportsAt := r.leadership.startedAt.Add(firstReportsTimeout)
-	switch last := r.leadership.registrations.editReport(held.member); {
-	case last.reportedAt == 0 || last.incarnation == held.response.Registered.Incarnation:
+	last.duplicateAt = 0
+	firstReportsAt := r.leadership.startedAt.Add(pendingReportsTimeout)
+	switch {
+	case last.reportedAt == 0 || last.incarnation == held.incarnation:
 		return firstReportsAt
-	case last.reportedAt.Sub(held.committedAt) <= lastReportDelay:
+	case last.reportedAt.Sub(held.heldAt) <= lastReportDelay:
 		return max(firstReportsAt, last.reportedAt.Add(startReportTimeout))
 	default:
 		return last.reportedAt.Add(displacedStartTimeout)

@@ -105,7 +105,7 @@ func (r *Replica) observeStart(now monotonic.Time, heard fsm.Sighting) (isChangi
 		r.haltOnEvidence(now, found)
 		return false
 	}
-	*r.leadership.registrations.editReport(index) = startReport{incarnation: incarnation, reportedAt: now}
+	r.leadership.registrations.recordReport(now, heard.Start)
 	if member.Lock.State != keylock.Waiting || incarnation != member.Lock.Start {
 		key.reportedAt = now
 	}

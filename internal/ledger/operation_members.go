@@ -81,7 +81,7 @@ func (s submission) submitRegister(r *protocol.Register) *protocol.Error {
 	}
 	registration.Resolved = nil
 	s.request.Operation = &registration
-	return s.proposeRegistration(r.Member)
+	return s.admitRegistration(r)
 }
 
 func (s submission) submitEnroll(e *protocol.Enroll) *protocol.Error {

@@ -108,13 +108,15 @@ The [key lock](../decisions/key-lock.md) removed the withholding above, because 
 
 The answer waits until no other start has been reported for 1.15 s, which is two reports. A start that has been off for that long, as after any reboot, adds no wait.
 If the former start is still reported 0.65 s after the registration, the silence must last 2 s. A duplicate is answered after 1 s, when the relays have its roster.
-A new leader answers after its first second.
+A new leader answers after its first 0.5 s.
 
 - **A displaced original was silent.** The copy replaces its links, and a released robot dials again only after 2 s. A relay now keeps the keys of a replaced link for that time, and reports a packet on it as a sighting.
   Without that, `TestCopyConfirmsNothingWhileItsDisplacedOriginalStillSends` fails.
 - **One timeout of 1.5 s was too slow.** The last report of a killed start can follow its end by 0.5 s, and `TestRestartedRobotConfirmsWhileItWaitsForItsKey` failed. A registration now also brings that relay's next report forward.
+- **Two copies delayed the detection** (random seed 9300059). Neither had an answer, so each registered again and superseded the other. A registration is now not even proposed while another waits beside a running start.
+- **A new leader first waited 1 s.** A gateway that had restarted before a recovery then missed P5 by 0.1 s (seed 9300063).
 
-**Cost.** A node that restarts within 1.15 s, or in a leader's first second, is ready up to that much later. Its receipts took under 1.6 s in `TestRobotThatRestartsAtOnceConfirmsWithinTheIsolationLimit`.
+**Cost.** A node that restarts within 1.15 s, or in a leader's first 0.5 s, is ready up to that much later. Its receipts took under 1.6 s in `TestRobotThatRestartsAtOnceConfirmsWithinTheIsolationLimit`.
 
 **Changed check.** `TestCopyBesideItsOriginalConfirmsNothingOnceItIsDetected` is now `TestCopyBesideItsOriginalConfirmsNothing`, and no longer skips the first 4 s.
 

@@ -119,3 +119,30 @@ func TestRobotThatRestartsAtOnceConfirmsWithinTheIsolationLimit(t *testing.T) {
 		f.waitUntilDelivered(isolationLimit-400*time.Millisecond, f.publishMessage(protocol.Publish{}), robot1)
 	}
 }
+
+func TestTwoCopiesBesideTheirOriginalAreADuplicateAsSoonAsOne(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{})
+	f.Run(5 * time.Second)
+	f.StartClone(robot1)
+	f.Run(time.Second)
+	f.StartClone(robot1)
+	f.waitUntil(3*time.Second, "the duplicate is listed", func() bool {
+		return len(f.mustCall("s00", protocol.Request{Operation: &protocol.HealthQuery{}}).Health.Duplicates) > 0
+	})
+}
+
+func TestCopyThatRegistersWithANewLeaderConfirmsNothing(t *testing.T) {
+	t.Parallel()
+	for delay := time.Duration(0); delay < time.Second; delay += 200 * time.Millisecond {
+		f := startFleet(t, fleetOptions{manualApplications: []string{robot1}})
+		f.Run(5 * time.Second)
+		f.injectFault(scenario.ActionDiskFull, robot1)
+		id := f.publishMessage(protocol.Publish{})
+		f.injectFault(scenario.ActionKill, f.findLeader("s00"))
+		f.Run(delay)
+		f.waitUntilCopyHasMessage(f.StartClone(robot1))
+		f.Run(settleTimeout)
+		f.requirePeerState(id, robot1, protocol.PeerPending, protocol.ReasonNone)
+	}
+}
