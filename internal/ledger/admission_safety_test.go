@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/knownbug"
+	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
@@ -40,6 +41,7 @@ func TestFloodOfClosuresRefusesNoLightSender(t *testing.T) {
 }
 
 func TestFloodOfManySendersHasABoundedBacklog(t *testing.T) {
+	testtier.SkipUnlessLong(t)
 	const senderCount = 20
 	s, refusedCount := newLoadedSite(t, 0), 0
 	for range 400 {

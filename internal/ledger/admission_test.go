@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/ledger/admission"
 	"github.com/kernwick/kernwick/internal/ledger/backlog"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
@@ -115,6 +116,7 @@ func TestIdleSiteAdmitsItsFullBroadcastRateAtOnce(t *testing.T) {
 }
 
 func TestTenfoldOverloadRefusesBulkThenNormalAndKeepsClosuresTimely(t *testing.T) {
+	testtier.SkipUnlessLong(t)
 	s, usualRates := newLoadedSite(t, 0), publishRates{10, 50, 1}
 	s.runLoad(2*time.Second, usualRates)
 	results := s.runLoad(10*time.Second, publishRates{10, 10 * deliveryCapacity, 50})
@@ -130,23 +132,27 @@ func TestTenfoldOverloadRefusesBulkThenNormalAndKeepsClosuresTimely(t *testing.T
 }
 
 func TestBacklogOfDevicesLimitsPublishesWithoutAnyClosure(t *testing.T) {
+	testtier.SkipUnlessLong(t)
 	s := newLoadedSite(t, 0)
 	results := s.runLoad(30*time.Second, publishRates{message.Normal: 10 * deliveryCapacity})
 	expectLatencyAtMost(t, results.maxLatencies[message.Normal], admission.MaxQueueingDelay+time.Second)
 }
 
 func TestPausedDevicesCauseNoRefusal(t *testing.T) {
+	testtier.SkipUnlessLong(t)
 	// The load is above deliveryLimits.MinRate, which is admitted in any case.
 	results := newLoadedSite(t, loadedRobotCount/20).runLoad(20*time.Second, publishRates{10, 200, 1})
 	ledgertest.ExpectEqual(t, "refusals", [3]int{}, results.refusedCounts)
 }
 
 func TestSilentTargetsCauseNoRefusal(t *testing.T) {
+	testtier.SkipUnlessLong(t)
 	results := newLoadedSite(t, loadedRobotCount).runLoad(10*time.Second, publishRates{10, 200, 1})
 	ledgertest.ExpectEqual(t, "refusals", [3]int{}, results.refusedCounts)
 }
 
 func TestUsualLoadIsAdmittedHoweverLateDevicesAre(t *testing.T) {
+	testtier.SkipUnlessLong(t)
 	results := newLoadedSite(t, 0).runLoad(10*time.Second, publishRates{2 * deliveryCapacity, 80, 1})
 	ledgertest.ExpectEqual(t, "refusals of normal and bulk publishes", []int{0, 0}, results.refusedCounts[message.Normal:])
 	if latency := results.maxLatencies[message.Normal]; latency <= backlog.MaxDelay {
@@ -155,6 +161,7 @@ func TestUsualLoadIsAdmittedHoweverLateDevicesAre(t *testing.T) {
 }
 
 func TestUsualLoadIsAdmittedWhileDevicesAreFiveSecondsLate(t *testing.T) {
+	testtier.SkipUnlessLong(t)
 	s := newLoadedSite(t, 0)
 	s.runLoad(time.Second, publishRates{10, 80, 1})
 	for range 5 * deliveryCapacity {
@@ -220,6 +227,7 @@ func expectLatencyAtMost(t *testing.T, actual, limit time.Duration) {
 }
 
 func TestBacklogOfOneDeviceCausesNoRefusal(t *testing.T) {
+	testtier.SkipUnlessLong(t)
 	s := newLoadedSite(t, loadedRobotCount-1)
 	s.runLoad(2*time.Second, publishRates{message.Normal: 200})
 	ledgertest.ExpectEqual(t, "refusals", [3]int{}, s.runLoad(15*time.Second, publishRates{message.Normal: deliveryCapacity + 50}).refusedCounts)
@@ -284,6 +292,7 @@ func TestCopiesOfAProposedPublishTakeNoRoom(t *testing.T) {
 }
 
 func TestPipelinedFloodDoesNotStarveALightSender(t *testing.T) {
+	testtier.SkipUnlessLong(t)
 	s, floodRefusedCount, lightRefusedCount := newLoadedSite(t, 0), 0, 0
 	leader, previousKey := s.waitForLeader(), ""
 	for round := range 50 {

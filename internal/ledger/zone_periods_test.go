@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/ledger/audit"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
@@ -15,6 +16,7 @@ import (
 
 // The allocation count is a measure of the leader's work that does not depend on the machine's load.
 func TestWatchesAreNotEvaluatedForEachClearPeriod(t *testing.T) {
+	testtier.SkipUnlessLong(t)
 	const zoneCount, maxEvaluationCount = 200, 30
 	for _, isList := range []bool{true, false} {
 		t.Run(fmt.Sprintf("isList=%t", isList), func(t *testing.T) {

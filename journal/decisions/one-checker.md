@@ -15,6 +15,17 @@ CI ran only the first and the third, and each change of the protocol had to be f
 
 A call that overlaps a loss of history keeps only the rules that no recovery may break: its content, its order and `applied`.
 
+## Runs
+
+All ran at idle priority on a shared machine, with load averages of 100 to 300. The profiles `probe` and `site` each passed once in full, with every time limit and a case for every rule.
+With `-busy-machine`, about 50 shorter runs found no fault of the product, and four of the tool:
+
+- It read a site without a quorum with too short a timeout, and took a `position` from the frames of an earlier release, which have none.
+- `stop_guarantee` rejected a robot that had returned from a suspension with the closure.
+- A publish was repeated for 50 s, after the purge of its message, and its 412 counted as definite. Such messages now outlast the run.
+
+`isolation` failed in most runs of `load`, as it did before the merge. It has not run on an idle machine.
+
 ## zone-check
 
 | Rule | Now in `fault-check` | Its corruption, by the name in `verify_*_test.go` |

@@ -10,7 +10,8 @@
 | A build tag | No: `go vet`, the linter and editors would miss the tagged files, and most packages mix both kinds of test |
 | The variable `KERNWICK_TEST_LONG`, or any `-run` pattern | Chosen. The helpers that start a fleet skip, so a new test lands in the right tier. A test that is asked for by name never passes by being skipped. |
 
-The fast tier starts no fleet in real time.
+The fast tier starts no fleet in real time. At `f9778e5c`, on three pairs of cores of an otherwise idle AMD EPYC, it took 329 to 330 s with an empty build cache and 139 to 144 s with a full one.
+The ledger's tests of overload, watches and imports then moved to the long tier too. They had taken about 80 s of one core on a shared machine.
 
 ## CI
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/ledger/ticket"
@@ -15,6 +16,7 @@ func newPublisherStep(publisherID uint64, key, after string) *protocol.Request {
 }
 
 func TestOtherPublishersEvictNoAcceptedPredecessor(t *testing.T) {
+	testtier.SkipUnlessLong(t)
 	for _, isArchived := range []bool{false, true} {
 		f, _ := newLapsingFixture(t)
 		f.mustSubmit(newPublisherStep(1, "first", ""))

@@ -10,6 +10,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/ledger/export"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/zones"
@@ -81,6 +82,7 @@ func (m exportModel) Import(t *rapid.T) {
 }
 
 func TestImportChangesNoAnswer(t *testing.T) {
+	testtier.SkipUnlessLong(t)
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		model := exportModel{&archiveModel{archiving: newMultiSiteFixture(t, 3), plain: newMultiSiteFixture(t, 3)}}
@@ -91,6 +93,7 @@ func TestImportChangesNoAnswer(t *testing.T) {
 
 // The model has no unresolved sites and no backlogs.
 func TestImportKeepsUnresolvedSitesAndBacklogs(t *testing.T) {
+	testtier.SkipUnlessLong(t)
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		imported, plain := newMultiSiteFixture(t, 3), newMultiSiteFixture(t, 3)

@@ -5,12 +5,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
 func TestIfLatestNeverTakesAPurgedSubjectForUnused(t *testing.T) {
+	testtier.SkipUnlessLong(t)
 	for subjectCount, expected := range map[int]protocol.Code{2 * messages.MaxSubjectCount: protocol.PreconditionFailed, messages.MaxKeptSubjectCount + 1: protocol.Conflict} {
 		f := newMultiSiteFixture(t, 1)
 		for i := range subjectCount {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/transport/credit"
 	"github.com/kernwick/kernwick/internal/transport/health"
 )
@@ -103,6 +104,7 @@ func TestQueueOfManyPromotedTransfersIsNotALongerRoute(t *testing.T) {
 }
 
 func TestTransfersKeepTheirRateAfterAnyIncreaseOfTheRoute(t *testing.T) {
+	testtier.SkipUnlessLong(t)
 	const size, robotCount = 4 << 20, 6
 	for _, jitter := range []time.Duration{0, 5 * time.Millisecond} {
 		for _, increase := range []int{2, 4, 6, 8, 11} {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/transport/credit"
 )
 
@@ -106,6 +107,7 @@ func TestWANRateIsUsable(t *testing.T) {
 }
 
 func TestClosuresOvertakeBulkData(t *testing.T) {
+	testtier.SkipUnlessLong(t)
 	for _, test := range []struct {
 		name     string
 		class    profile
