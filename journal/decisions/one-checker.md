@@ -18,7 +18,7 @@ A call that overlaps a loss of history keeps only the rules that no recovery may
 ## Runs
 
 All ran at idle priority on a shared machine, with load averages of 100 to 300. The profiles `probe` and `site` each passed once in full, with every time limit and a case for every rule.
-With `-busy-machine`, about 50 shorter runs found no fault of the product, and four of the tool:
+With `-busy-machine`, about 65 shorter runs found no fault of the product, and four of the tool:
 
 - It read a site without a quorum with too short a timeout, and took a `position` from the frames of an earlier release, which have none.
 - `stop_guarantee` rejected a robot that had returned from a suspension with the closure.
