@@ -9,7 +9,7 @@ The first is too strict for `lookahead`. The second is too weak for a suspension
 ## The model
 
 `lab/doormodel` was written from the rule's text, before the product's code. Its property is physical: from a clear answer until the
-release, no robot without the closure moves in or into the zone. Its 13 configurations have up to 550,069 states each, and take 15 s of CPU.
+release, no robot without the closure moves in or into the zone. Its 13 configurations have up to 550,069 states each, and take 15 s of CPU; three larger ones pass with `-exhaustive`.
 Each of 26 mutants and one broken assumption (a robot that is faster than its feed says) has a counterexample.
 
 Relays have no state in it. One *confirmation* stands for every age that a relay holds or that is in transit, and a lease step picks any
@@ -41,11 +41,24 @@ Without a stated `lookahead`, every robot counts as next to every zone, so exist
 A robot that has the closure counts as obeying it at once, as the design's `delivered` level assumes.
 On real processes the driver cannot see permits in time, so reported positions move all the time. The checker's bound holds for any path.
 
+## Planted defects
+
+`lab/mutation` has eight for these rules, and the checker reports each. Five survived my first scenarios:
+
+- Both defects of parking did, because the simulator's parks had no ticket, and the driver ignored their refusal. A refused park now fails the run.
+- An old age after a return, the model's first counterexample, needs an age to overtake the state. Both share a link, so a slow link shows it
+  in one run of three. A robot whose sync takes 150 ms shows it in every run.
+- A relay that ignores a suspension does no harm by itself: the ledger reinstates the robot before its second poll. The defect also omits the return.
+- A `lookahead` that counts after the deadline was stopped by a second rule, which ends a clear answer's validity there. The defect now extends the deadline.
+
+Of 1,000 random runs with all these faults and working parks, none had a false clearance. Seed 4227 had a late delivery between sites, which I did not trace.
+Seed 910032 showed a fault of the checker: no later report replaces an outdated one for a robot that the feed omits.
+
 ## Changed checks
 
 | Check | Change |
 |---|---|
-| `zone early_stop_guarantee` | **Weaker, by the new rule:** the wait may count from the end of the robot's last permit, since a suspension needs a silence of `max_staleness`. It counted only from the close. |
+| `zone early_stop_guarantee` | **Weaker, by the new rule:** the wait may count from the end of the robot's last permit, since a suspension needs a silence of `max_staleness`, or from a later restart, clone or park, each of which revokes its leases. It counted only from the close. |
 | `zone unconfirmed_robot`, `clearance false_clear` | **Weaker, by the new rule:** a parked robot or a spare needs no receipt; `zone moving_robot` and `park lease` cover it. **Stricter:** a robot without a position counts as in the zone, and a duplicate blocks from anywhere. |
 | `zone moving_robot` | Stricter: it includes the braking time of a robot outside, every permit until the release, and paused or dead robots on real processes |
 | `clearance false_clear` | Stricter: a machine that lacks the message must have no lease if a clone has confirmed for it, or if it is a target outside the zone and has a fault |
