@@ -58,15 +58,23 @@ waits for that robot's receipt wherever it is. After the declaration is withdraw
 
 ## Measurements
 
+Simulated, one seed: `zones-robots-off.yaml` reduced to 3 gateways, 80 robots, and 10 closes a second for 20 s without other traffic. No run had a violation.
+
+| Commit | Clearance p50 / p99, 7.5% of the robots off | None off |
+|---|---|---|
+| `77c676c6`, before | 1,990 / 3,073 ms | 236 / 335 ms |
+| `4ec24a90`, with suspensions | 233 / 328 ms | 236 / 337 ms |
+| `78f3996b`, also with the faster publication of states | 60 / 95 ms | 60 / 99 ms |
+
 On a shared machine, with real processes and 10 robots, one of them off:
 
 | Change | Lapses of a clear zone in 9 rolling restarts |
 |---|---|
 | `a102d81a`, from the model review | 3, of 1.9 to 2.0 s |
 | Dated commits | 2, of 0.18 s |
-| And a restarted voter campaigns last | None, in each of two runs |
+| And a restarted voter campaigns last | None in 10 of 11 runs. One, at low priority beside a load of 150, had two of 0.49 and 0.10 s, whose cause was not found. |
 
-There, a suspended robot was current 0.46 to 0.78 s after it resumed from a pause, and 0.73 s after a restart.
+There, a suspended robot was current 0.46 to 0.78 s after it resumed from a pause, and 0.73 s after a restart, both before the change of the polls below.
 
 ### Radio outages
 
@@ -104,7 +112,7 @@ After more than 2 s the links have lapsed, and the backoff of the dials dominate
 | The ledger's test cluster reports every robot as heard | Its robots would otherwise be suspended, so the tests of the waits keep their fault. `permits_test.go` silences them. |
 | `TestEnrollingANameAgainReplacesTheRemovedRobot`: a new robot without a position blocked | It is parked. The test now makes its position unknown after a report, which blocks. |
 | `TestClearanceWatchIsNotClearWithoutAQuorum` blocked by an unknown position of a confirmed robot | It blocks by an untargeted robot |
-| Three tests of commands, and e2e `TestClosureStandsUntilItIsReleased`, awaited the readiness of a robot without a position | They give it a zone. `TestSpareIsParkedUntilItHasAPosition`. |
+| Three tests of commands, and e2e `TestClosureStandsUntilItIsReleased`, awaited the readiness of a robot without a position | They give it a zone, and the last expects the cause `positions_stale`. `TestSpareIsParkedUntilItHasAPosition`. |
 | The warning at an enrollment without a zone; the audit events of an outage | They expect the new text, and the event `lease` |
 | `TestOnlyTheHolderOnAnAcceptedMachineGetsALease` | Its relay is current 1 ns after the grant, not at it |
 | The grants of the state machine's tests, and the classification of fields for the export | A grant has no date, and marks end with the history |
