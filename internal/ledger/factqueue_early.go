@@ -8,8 +8,8 @@ import (
 // maxEarlyFactCount bounds leadership.earlyFacts. Relays repeat the further ones.
 const maxEarlyFactCount = 4096
 
-// earlyFact may be about a message that is committed and that the leader has not applied. The leader applies an
-// entry only after its own sync, so a follower can deliver the message before that.
+// earlyFact may be about a message that is committed and that the leader has not applied. A leader with a slow
+// disk applies an entry only after its own sync, so a follower can deliver the message before that.
 type earlyFact struct {
 	site     string
 	fact     receipt.Fact

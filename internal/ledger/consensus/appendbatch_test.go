@@ -57,3 +57,27 @@ func TestStalledFollowerDelaysOneCommitByTheHedge(t *testing.T) {
 		t.Errorf("%d commits waited for the hedge, expected at most 1", delayedCount)
 	}
 }
+
+func TestSlowSyncOfTheLeaderDelaysACommitOnlyByTheHedge(t *testing.T) {
+	for _, voterCount := range []int{3, 5} {
+		c, leader := startConverged(t, clusterOptions{voterCount: voterCount})
+		c.countAppends(100)
+		leader.jobDuration = maxBypassedSyncTime
+		startedAt := c.now
+		c.commitEntries(1)
+		if latency := c.now.Sub(startedAt); latency > 2*hedgeDelay {
+			t.Errorf("a commit of %d voters took %s, expected at most %s", voterCount, latency, 2*hedgeDelay)
+		}
+	}
+}
+
+func TestLeaderCountsItsOwnLogOnlyAfterTheSync(t *testing.T) {
+	c, leader := startConverged(t, clusterOptions{voterCount: 3})
+	c.listOthers(leader)[0].pauseFor(time.Minute)
+	leader.jobDuration = maxBypassedSyncTime
+	startedAt := c.now
+	c.commitEntries(1)
+	if latency := c.now.Sub(startedAt); latency < leader.jobDuration/2 {
+		t.Errorf("one follower committed an entry after %s, expected a wait for the leader's sync of %s", latency, leader.jobDuration)
+	}
+}

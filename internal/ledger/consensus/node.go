@@ -22,6 +22,8 @@ const (
 	maxDrainSteps = 16
 	// syncTimeout is the age of an unfinished sync at which the disk counts as failing.
 	syncTimeout = 2 * time.Second
+	// maxBypassedSyncTime is the age of an unfinished sync from which a leader waits for it. Its slow commits then cause a handover.
+	maxBypassedSyncTime = 50 * time.Millisecond
 )
 
 func (g *Group) handleRaftMessage(now monotonic.Time, sender *peer, header envelope, message *pb.Message) error {
@@ -95,9 +97,7 @@ func (g *Group) handleReady(now monotonic.Time, ready raft.Ready) {
 	for _, message := range ready.Messages {
 		switch message.GetType() {
 		case pb.MsgStorageAppend:
-			if responses := message.GetResponses(); len(responses) > 0 {
-				g.replica.unsynced = append(g.replica.unsynced, unsyncedResponses{version: g.storage.version, createdAt: now, messages: responses})
-			}
+			g.holdUntilSynced(now, message.GetResponses())
 		case pb.MsgStorageApply:
 			for _, entry := range message.GetEntries() {
 				g.applyEntry(now, entry)
@@ -108,6 +108,28 @@ func (g *Group) handleReady(now monotonic.Time, ready raft.Ready) {
 		}
 	}
 	g.requests.completeReads(now)
+}
+
+// holdUntilSynced queues the responses to a write of the log.
+//
+// The library applies no entry before its MsgStorageAppendResp. A leader delivers that at once, so a slow sync of its own
+// does not delay an entry that a majority of other voters has synced. Its vote for the commit, a MsgAppResp, still waits.
+func (g *Group) holdUntilSynced(now monotonic.Time, responses []*pb.Message) {
+	if last := len(responses) - 1; last > 0 && responses[last].GetType() == pb.MsgStorageAppendResp && g.mayApplyBeforeSync(now) {
+		g.deliverMessages(now, responses[last])
+		responses = responses[:last]
+	}
+	if len(responses) > 0 {
+		g.replica.unsynced = append(g.replica.unsynced, unsyncedResponses{version: g.storage.version, createdAt: now, messages: responses})
+	}
+}
+
+// mayApplyBeforeSync excludes a change of the membership, which a cold start must find on the disk of the leader that applied it.
+func (g *Group) mayApplyBeforeSync(now monotonic.Time) bool {
+	changes, unsynced := g.storage.changeEntries, g.replica.unsynced
+	return g.replica.role == raft.StateLeader && g.replica.isServing() && g.storage.log.Err() == nil &&
+		(len(unsynced) == 0 || now.Sub(unsynced[0].createdAt) < maxBypassedSyncTime) &&
+		(len(changes) == 0 || changes[len(changes)-1].GetIndex() <= g.batcher.ownIndex)
 }
 
 func (g *Group) releaseSyncedResponses(now monotonic.Time) {
