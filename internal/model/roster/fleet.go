@@ -71,7 +71,7 @@ func (r *Roster) ListVoterNames(rosters []*Roster) []string {
 }
 
 // minServingGatewayCount is the number of a site's gateways that serve devices before any voter is spared that work.
-// With 3, the closure p99 beside a patch to every robot is 20% higher (journal/decisions/closure-stages.md).
+// With 3, a site of 8 gateways uses 10% less CPU time, but has no slack at saturation (journal/decisions/closure-stages.md).
 const minServingGatewayCount = 5
 
 // listDedicatedVoters returns the voters that serve devices only while no other relay of the site does. They are the first by
