@@ -3,7 +3,7 @@
 ## Problem
 
 `site.yaml` had a closure p50 / p99 of 57 / 88 ms on real processes, against a floor of 39 / 45 and a target of 47 / 65. Its gateways used about 195 CPU-seconds, against a target of 90.
-RESULT_SUMMARY
+**These targets are missed**; [what stands in the way](#what-stands-in-the-way) is below.
 
 ## Method
 
@@ -39,7 +39,7 @@ The floor of 39 ms has no hop between gateways and no commit. With the scenario'
 
 | Change | How it was found | Its own effect |
 |---|---|---|
-| **The leader drops a repeated `applied` fact on arrival, and each relay replays at its own phase** | Every 2 s all relays repeated about 7,500 such claims, and the leader split them against each other before it found that they change nothing. Of the 43 slowest closures, 13 or more met that stall. | 7 to 10 stalls of up to 19 to 33 ms in each run; afterwards at most one run in 12 has such a closure among its slowest |
+| **The leader drops a repeated `applied` fact on arrival, and each relay replays at its own phase** | Every 2 s all relays repeated about 7,500 such claims, and the leader split them against each other before it found that they change nothing. Of the 43 slowest closures of the run above, 13 met that stall. | 7 to 10 stalls of up to 19 to 33 ms in each run; afterwards at most one run in 12 has such a closure among its slowest |
 | **A direct HTTP/2 connection needs no frequent heartbeats** | 4,300 flushes a second for 150 messages | 660 a second (counted). With the next row, gateway CPU 68.4 to 60.2 s, one run each; the second had 7% steal. |
 | **Raw calls on HTTP connections** | `aio.WrapListener` had no caller since the stall monitor was removed | [4.5% earlier](event-cost.md); not measured again |
 | **The first voters serve no devices** (`roster.listDedicatedVoters`) | The leader was above 0.7 cores, so it also ran on four processors | Leader 0.64 to 0.50 cores; gateways 60.2 to 59.2 s, which is within the noise. Loss of the leader adds 403 ms instead of 570 (simulated, `leader-loss.yaml`, seed 11), since no device has to move. |
