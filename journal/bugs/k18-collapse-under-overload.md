@@ -1,5 +1,7 @@
 # An overloaded site collapsed (K18, K39, K19)
 
+[A window on the backlog](../decisions/admission-window.md) has since replaced the rate limiters and the rule for `safety` floods below.
+
 The first release's measurements on 16 machines found it ([receive-overload.md](../decisions/receive-overload.md)). It repeats on one machine if three gateways share one core and serve
 2,500 devices. After one second of 200 broadcasts a second, closures took over 10 s, no broadcast completed in its 40 s, and 20 s after the load the site was still down.
 

@@ -35,7 +35,33 @@ The border gateway and the feeds were never the limit, and no gateway discarded 
 | A late device delayed its reads until chunks filled 65% of its link | Round trips of 33 to 38 ms at slow robots, and 29 at others | No read delay for a backlog | `TestReadsOfASlowBacklogAreNotDelayed` |
 | A Publisher kept 16 messages in flight when answers were late | The client's window took 7 s at p90 while commits took 1.2 s | 48 KiB for `safety` | `TestLateAnswersLeaveClosuresTheInitialWindow` |
 
-Only the first change was large enough to show by itself in real runs. Each other test fails without its change, except the last and that of the half-life, which were not tried that way.
+Only the first change was large enough to show by itself in real runs. Each other test fails without its change.
+
+## Results
+
+A separate machine of 32 AMD EPYC cores, with the two commits alternating. The drain was cut from 40 to 10 s. Cells list seeds 8, 9 and 10. The second commit also has other changes,
+such as voters that serve no devices.
+
+| Longest healthy delay, ms | `b12cfc4c` | `39eaf882` | Steal |
+|---|---|---|---|
+| `saturation-one-site.yaml` | 1,110; 1,304; 1,320 | 1,161; 1,034; 1,108 | 0 to 2% |
+| `saturation-two-sites.yaml` | 12,324; 14,364; 12,411 | **1,874; 1,995; 1,454** | 0 to 5% |
+| Its violations | 1,462; 2,398; 2,086 | 0 | |
+| Its devices, CPU s | 287; 286; 270 | 250; 251; 236 | |
+
+**Two sites pass without a margin.** These runs failed:
+
+| Build | Machine | Steal | Longest healthy delay, s |
+|---|---|---|---|
+| The window and the zero fill | Separate | 6, 23, 28% | 7.4, 11.8, 16.5 |
+| Those, the paced reports and the larger bucket | Separate | 2, 11, 38% | 3.4, 7.8, and deliveries that a drain of 12 s left unconfirmed |
+| An early window | Shared | 37% | Syncs of 2 to 3 s; both leaders resigned, and 1,389 publishes were never accepted |
+| Every change | Shared | 7% | 7.3. The return of the paused devices stalled the disk for 3 s. |
+| Every change, data on tmpfs | Shared, busy | 1% | 2.3, without a violation |
+
+**Half of the cores.** One site on 6 cores of the shared machine, with 20 closures a second, and 150 broadcasts a second for 10 s. It carried about 60 a second, refused the rest until their senders repeated them,
+and delivered all that it accepted. Closures had a p50 of 137 ms, a p99 of 453 ms and a **maximum of 705 ms**, against a target of 500. Two earlier builds had a p99 of 746 and 627 ms.
+In those two, delays were normal 1 s after the last repeated publish. The probable cause of the maximum is the initial window of 80 broadcasts, which starts before any closure is late.
 
 ## Limits
 
@@ -47,3 +73,6 @@ The devices write 190 MB/s of payload, and the disk 320 to 370 MB/s.
 
 Wrong guess: that deleting segments causes the stalls, since they began after 8 s and the file system issues discards. A run without deletions had fewer, but the plain writers stalled with and without them.
 Preallocating a segment cut the discards to a quarter and was not built.
+
+**Larger loads** were computed and not run. Three sites need 375 MB/s for payloads and the lab's logs alone, which is this disk's limit. A robot's link carries 875 such messages a second,
+so at 150 a second no pause above 21 s can meet the 2 s, and at 300 a second none above 9.7 s. The 20 s of `kestrel-saturation.yaml` need 94% of the link.
