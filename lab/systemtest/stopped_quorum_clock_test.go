@@ -2,6 +2,8 @@ package systemtest
 
 import (
 	"errors"
+	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -249,6 +251,26 @@ func TestFirstAnswerAfterAPauseOfAllVotersAndOneLeafCountsNoEndedImmobilization(
 	for _, stoppedLeaves := range [][]string{{robot2}, {robot2, robot3, "s00-robot-0003"}} {
 		if clearCount := countClearAnswers(stoppedLeaves...); clearCount > 0 {
 			t.Errorf("with %v stopped too, %d answers are clear over 10 s after the end of the immobilization", stoppedLeaves, clearCount)
+		}
+	}
+}
+
+// The polls of a throttled robot wait on it, which must not pass for a pause of the voters.
+func TestThrottledRobotsEndNoImmobilization(t *testing.T) {
+	t.Parallel()
+	for _, robotCount := range []int{2, 3} {
+		f := startFleet(t, fleetOptions{sites: []string{fmt.Sprintf("{gateway: 3, robot: %d}", robotCount)}})
+		id, _ := f.clearByImmobilization(10 * time.Minute)
+		random := rand.New(rand.NewPCG(1, 2))
+		for range 30 {
+			undo := f.Apply(scenario.Fault{Action: scenario.ActionThrottle, BytesPerSecond: uint64(500 + random.IntN(8000))}, f.listNodes("s00-robot")[1:]...)
+			f.publishMessage(protocol.Publish{Sender: "s00/maps", Size: 50000})
+			f.Run(time.Duration(100+random.IntN(3000)) * time.Millisecond)
+			if !f.getClearance(id).Clear {
+				t.Fatalf("t=%v: with %d robots, the immobilization has ended early", f.Now(), robotCount)
+			}
+			undo()
+			f.Run(time.Duration(100+random.IntN(4000)) * time.Millisecond)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
@@ -9,12 +10,16 @@ import (
 )
 
 // A pause that is shorter than maxPollDelay shows only against ClockSample.ReadAfter, which dates a token by the acknowledgement before it.
-// That date is too late if the poll has waited for credit on the device, so only half of the witnesses together declare a gap.
+// That date is too late if the poll has waited for credit on the device, and the next poll then seems to lead. So a lead is
+// measured against the median of several polls, and only half of the witnesses together declare a gap.
+
+// anchorCount polls outvote two that have waited. A small count keeps the lead of a clock that is a little too fast from adding up.
+const anchorCount = 5
 
 // preciseClock is the part of a deviceClock that measures short pauses.
 type preciseClock struct {
-	// anchor has the best ReadAfter of the last maxAnchorAge, or the zero value.
-	anchor datedToken
+	// anchors has the last polls with a ReadAfter since the last lead, oldest first.
+	anchors []datedToken
 	// agreeingCount is the number of samples in a row without a lead, up to minConsistentSampleCount. A clock that is too fast has few.
 	agreeingCount int
 	// At leadAt, the device has shown that Clock.upperOffset should be at least leadOffset.
@@ -25,27 +30,33 @@ type preciseClock struct {
 // recordSample takes a sample that has arrived at now, when the upper clock had upperOffset.
 func (p *preciseClock) recordSample(now monotonic.Time, upperOffset int64, sample protocol.ClockSample) {
 	current := datedToken{token: sample.Token, since: sample.ReadAfter}
-	if p.anchor.since == 0 {
-		p.anchor = current
-		return
-	}
-	elapsed := current.measureTimeSince(p.anchor)
-	if elapsed == 0 {
-		return
-	}
-	readAfter := p.anchor.since + ledgertime.Upper(subtractClockMargin(elapsed))
-	offset := int64(readAfter) + int64(subtractClockMargin(sample.Age)-minShortLead) - int64(now)
-	switch {
-	case offset > upperOffset:
-		if p.agreeingCount == minConsistentSampleCount {
-			p.leadAt, p.leadOffset = now, offset
+	if len(p.anchors) > 0 {
+		if current.token <= p.anchors[len(p.anchors)-1].token {
+			return
 		}
-		p.anchor, p.agreeingCount = current, 0
-		return
-	case current.since >= readAfter || elapsed >= maxAnchorAge:
-		p.anchor = current
+		offset := int64(p.estimateReadTime(current)) + int64(subtractClockMargin(sample.Age)-minShortLead) - int64(now)
+		if offset <= upperOffset {
+			p.agreeingCount = min(p.agreeingCount+1, minConsistentSampleCount)
+		} else {
+			if p.agreeingCount == minConsistentSampleCount {
+				p.leadAt, p.leadOffset = now, offset
+			}
+			p.anchors, p.agreeingCount = p.anchors[:0], 0
+		}
 	}
-	p.agreeingCount = min(p.agreeingCount+1, minConsistentSampleCount)
+	if current.since != 0 {
+		p.anchors = append(slices.Delete(p.anchors, 0, max(len(p.anchors)+1-anchorCount, 0)), current)
+	}
+}
+
+// estimateReadTime returns the ledger time after which the device has read current, by the median of the anchors.
+func (p *preciseClock) estimateReadTime(current datedToken) ledgertime.Upper {
+	times := make([]ledgertime.Upper, 0, anchorCount)
+	for _, anchor := range p.anchors {
+		times = append(times, anchor.since+ledgertime.Upper(subtractClockMargin(current.measureTimeSince(anchor))))
+	}
+	slices.Sort(times)
+	return times[len(times)/2]
 }
 
 func subtractClockMargin(elapsed time.Duration) time.Duration {

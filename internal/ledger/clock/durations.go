@@ -39,6 +39,4 @@ const (
 	maxSampleInterval = 2*protocol.StartReportInterval + 100*time.Millisecond
 	// minShortLead allows for a poll that has waited briefly on its device.
 	minShortLead = 100 * time.Millisecond
-	// maxAnchorAge keeps the lead of a clock that is a little too fast from adding up.
-	maxAnchorAge = 2 * time.Second
 )
