@@ -157,3 +157,32 @@ func TestMistypedFallbackFailsNoMessageOfASiteThatKeepsALog(t *testing.T) {
 	f.recoverAndResume("s00-gateway-0000")
 	f.requireConfirmedWithin(settleTimeout, protocol.Publish{To: "class=robot"})
 }
+
+// The log that the second recovery continues has never had the added site, and no witness.
+func TestSecondRecoveryDoesNotCompleteWithoutAnAddedSite(t *testing.T) {
+	t.Parallel()
+	for _, isRestore := range []bool{false, true} {
+		f := startFleetWithAddedSite(t, defaultSite, defaultSite)
+		gateways := f.listNodes("s00-gateway")
+		f.Run(settleTimeout) // The robots store a relay list.
+		f.cutPaths(f.listNodes("s00"), f.listNodes("s01"))
+		restartRobots := f.cutPower(f.listNodes("s00-robot")...)
+		f.injectFault(scenario.ActionWipe, gateways...)()
+		f.recoverSite("s00")
+		f.Run(settleTimeout)
+		if isRestore {
+			backup := f.writeBackup("s00")
+			f.injectFault(scenario.ActionWipe, gateways...)()
+			f.restoreBackup("s00", backup)
+		} else {
+			f.injectFault(scenario.ActionWipe, gateways[1:]...)()
+			f.Run(settleTimeout)
+			f.recoverSite("s00")
+		}
+		restartRobots()
+		f.resumeThrough(gateways[0])
+		id := f.publishMessage(protocol.Publish{To: "class=robot"})
+		f.Run(settleTimeout)
+		f.requireFailureWithoutAddedSite(id)
+	}
+}

@@ -22,6 +22,9 @@ func (s *State) ApplyCharter(founded charter.Charter, base history.Position) {
 		kept := s.Charters.Bases[max(len(s.Charters.Bases)+1-zones.MaxBaseCount, 0):]
 		s.Charters.Bases = append(slices.Clip(kept), charter.LogEnd{History: s.GetHistory(), Position: base})
 	}
+	if founded.Kind == charter.Restore || founded.Kind == charter.Recover && logged == nil {
+		s.Charters.HasLostLog = true
+	}
 	if previous := s.Charters.Pending; previous != nil {
 		// The history before this one never had an epoch, so nothing has accounted for its losses.
 		founded.Continuity = min(founded.Continuity, previous.Continuity)

@@ -120,7 +120,7 @@ func (o *ReportLostMembers) validate(string, *Limits) *Error {
 	return nil
 }
 
-// ReportSiteWitnesses names devices that know of another site. It changes only a ledger that was recovered without a log, and knows none.
+// ReportSiteWitnesses names devices that know of another site. It changes only a ledger that has once lost its log, and knows none.
 type ReportSiteWitnesses struct {
 	Members memberset.Set `cbor:"1,keyasint"`
 }

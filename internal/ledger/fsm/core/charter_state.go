@@ -14,6 +14,8 @@ type charterState struct {
 	Bases []charter.LogEnd `cbor:"2,keyasint,omitempty"`
 	// LostLogs has the last logs for which the ledger has returned to held.
 	LostLogs []LostLog `cbor:"4,keyasint,omitempty"`
+	// HasLostLog means that this history, or one that it continues, began from the gateways' files or from a backup.
+	HasLostLog bool `cbor:"5,keyasint,omitempty"`
 	// Pending is the charter, without its roster and removals, until the history's first epoch.
 	Pending *charter.Charter `cbor:"3,keyasint,omitempty"`
 }

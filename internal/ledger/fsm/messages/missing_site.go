@@ -19,10 +19,8 @@ func (r *resolution) lacksSite() bool {
 	return r.assumesSoleSite() && r.endCause == protocol.FailureRosterOutdated
 }
 
-// mayLackSite reports whether the history was recovered from files alone, and knows no other site. Elsewhere a witness has a mistyped fallback.
-func (s *Store) mayLackSite() bool {
-	return len(s.Sites) == 1 && s.History.LossEpoch != 0 && (len(s.Charters.Bases) == 0 || !s.History.SiteWitnesses.IsEmpty())
-}
+// mayLackSite reports whether the site has lost its log, and knows no other site. Elsewhere a witness has a mistyped fallback.
+func (s *Store) mayLackSite() bool { return len(s.Sites) == 1 && s.Charters.HasLostLog }
 
 func (s *Store) hasSiteWitness() bool { return s.History.SiteWitnesses.Intersects(s.Own.Index.Live()) }
 
