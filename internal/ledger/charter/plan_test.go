@@ -97,3 +97,17 @@ func TestFirstRosterOfALossyRecoveryKeepsRemovalsAndSkipsIndexes(t *testing.T) {
 		t.Errorf("the roster has history %v, robot %+v and %d indexes", first.History(), first.Members[3], len(first.Members))
 	}
 }
+
+func TestAdviceDoesNotAskForADemotedVoter(t *testing.T) {
+	survivor := newOriginalReport("a", firstHistory, 5)
+	survivor.LogVoters = []string{"a", "b"}
+	for expected, reports := range map[string][]Report{
+		"voters b do not":    {survivor},
+		"voters c do not":    {survivor, {Name: "b"}},
+		"voters b, c do not": {newOriginalReport("a", firstHistory, 5)},
+	} {
+		if diagnosis := newSurvey(reports...).Diagnose(); !strings.Contains(diagnosis.Advice, expected) || !slices.Contains(diagnosis.Absent, "c") {
+			t.Errorf("the diagnosis is %+v, expected the advice %q and c among the absent voters", diagnosis, expected)
+		}
+	}
+}

@@ -167,6 +167,17 @@ func (s *Survey) Diagnose() Diagnosis {
 	return diagnosis
 }
 
+// selectAwaitedVoters omits demoted voters from absent if a cold start needs another, so that their loss suggests no recovery.
+func (s *Survey) selectAwaitedVoters(absent []string) []string {
+	awaited := slices.DeleteFunc(slices.Clone(absent), func(name string) bool {
+		return !slices.ContainsFunc(s.Reports, func(report Report) bool { return slices.Contains(report.LogVoters, name) })
+	})
+	if len(awaited) == 0 {
+		return absent
+	}
+	return awaited
+}
+
 func (s *Survey) chooseCondition(voters, absent []string) (_ Condition, advice string) {
 	recoverCommand := fmt.Sprintf("`kernwick sites recover %s --accept-data-loss`", s.Site)
 	selectVoters := func(standings ...Standing) string {
@@ -186,7 +197,7 @@ func (s *Survey) chooseCondition(voters, absent []string) (_ Condition, advice s
 		return NeedsUpgrade, fmt.Sprintf("its ledger is that of an earlier release; run `kernwick sites upgrade %s --dir FLEET`", s.Site)
 	case len(absent) > 0 && (s.hasHadHistory() || len(absent) == len(voters)):
 		return Waiting, fmt.Sprintf("voters %s do not answer; start or reconnect them, or if they are lost for good, keep them off and run %s",
-			strings.Join(absent, ", "), recoverCommand)
+			strings.Join(s.selectAwaitedVoters(absent), ", "), recoverCommand)
 	case !s.hasHadHistory():
 		return NeedsStart, fmt.Sprintf("no gateway knows a history of it; if the site is new, run `kernwick sites start %s --dir FLEET`, "+
 			"and if its gateways have lost their disks, %s", s.Site, recoverCommand)
