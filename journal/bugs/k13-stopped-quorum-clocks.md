@@ -92,6 +92,7 @@ Simulated, with 3 gateways and the default robots:
 - That repetition followed the first clear result. With a `ttl` of 2 s and 43 nodes, the simulated median of a door's wait rose from 46 to 53 ms. It now has a timer of its own, and the median is 46 ms again;
   p99 is 71 ms against 57 ms, and there are 13.4 datagrams for each delivery against 10.6, at 10 closures a second.
 - The gap for a single device dropped the witnesses, so a second pause went unnoticed. Every gap that devices cause now keeps them.
+- The anchor was the best poll of 2 s, so one that had waited on a throttled robot caused a false gap. It is now the [median of five](../reviews/demotion-and-clocks.md).
 
 **Cost.** Seven pings for each clear read instead of three, and up to seven reports. A sampled device whose clock jumps forward by over 2 s ends all positions and immobilizations of its site, once.
 

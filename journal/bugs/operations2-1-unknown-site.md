@@ -75,7 +75,7 @@ An edited fallback, a file that was copied from another node, and one of an earl
 
 | Question | Choice | Rejected |
 |---|---|---|
-| Who is believed | Any device that names a fallback which the roster never had, but only in a history that was recovered without a log and knows one site | Only announced fallbacks: relays announce none in their first 5 s, and the expected failure stayed. Any history: a mistyped fallback would fail an intact fleet's messages. |
+| Who is believed | Any device that names a fallback which the roster never had, but only in a ledger that knows one site, and was once recovered without a log or restored from a backup | Only announced fallbacks: relays announce none in their first 5 s, and the expected failure stayed. Any history: a mistyped fallback would fail an intact fleet's messages. |
 | What stops | A message that could require another site is delivered, and fails with `roster_outdated` | Refusing the recovery or the resume, which must work without the WAN. A 409, which withholds a stop from local robots. |
 | Messages before the first witness | In the hold they get a resolution, which a witness or the second site's roster ends | A bit in every message |
 
