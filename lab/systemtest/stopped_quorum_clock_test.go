@@ -274,3 +274,35 @@ func TestThrottledRobotsEndNoImmobilization(t *testing.T) {
 		}
 	}
 }
+
+func TestNewLeaderNoticesAShortPauseOfAllVoters(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3, robot: 8}"}})
+	id, _ := f.clearByImmobilization(time.Minute)
+	f.Run(5 * time.Second)
+	leader := f.findLeader("s00")
+	f.injectFault(scenario.ActionKill, leader)
+	resume := f.injectFault(scenario.ActionStopClock, excludeNames(f.listNodes("s00-gateway"), leader)...)
+	f.Run(time.Second)
+	resume()
+	if f.Run(4 * time.Second); f.getClearance(id).Clear {
+		t.Error("the immobilization outlasts a pause of all voters")
+	}
+}
+
+func TestFirstAnswerAfterAPauseOfAllVotersAndMostLeavesCountsNoEndedImmobilization(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3, robot: 8}"}})
+	id, _ := f.clearByImmobilization(10 * time.Second)
+	resume := f.injectFault(scenario.ActionStopClock, append(f.listNodes("s00-gateway"), f.listNodes("s00-robot")[1:6]...)...)
+	f.Run(20 * time.Second)
+	resume()
+	var symptom error
+	if f.getClearance(id).Clear {
+		symptom = errors.New("the first answer is clear 10 s after the end of the immobilization")
+	}
+	if f.Run(5 * time.Second); f.getClearance(id).Clear {
+		t.Error("the zone is clear after the running robots have reported")
+	}
+	knownbug.ExpectFailure(t, "K13", symptom)
+}

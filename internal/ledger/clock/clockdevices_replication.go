@@ -28,6 +28,15 @@ type deviceAnchor struct {
 	_              struct{} `cbor:",toarray"`
 	Sample         protocol.ClockSample
 	Since, Reached ledgertime.Upper
+	// Precise has the anchors of the preciseClock, if that measures short pauses.
+	Precise []sharedToken
+}
+
+// sharedToken is a datedToken.
+type sharedToken struct {
+	_     struct{} `cbor:",toarray"`
+	Token uint64
+	Since ledgertime.Upper
 }
 
 func (c *Clock) sendDeviceAnchors(now monotonic.Time, to string) {
@@ -38,7 +47,13 @@ func (c *Clock) sendDeviceAnchors(now monotonic.Time, to string) {
 	for member, device := range c.devices.byMember {
 		if device.isWitness(now) {
 			sample := protocol.ClockSample{Member: member, Incarnation: device.incarnation, Token: device.anchor.token}
-			anchors = append(anchors, deviceAnchor{Sample: sample, Since: device.anchor.since, Reached: device.reached})
+			anchor := deviceAnchor{Sample: sample, Since: device.anchor.since, Reached: device.reached}
+			if device.precise.agreeingCount == minConsistentSampleCount {
+				for _, dated := range device.precise.anchors {
+					anchor.Precise = append(anchor.Precise, sharedToken{Token: dated.token, Since: dated.since})
+				}
+			}
+			anchors = append(anchors, anchor)
 		}
 	}
 	if len(anchors) == 0 {
@@ -60,6 +75,10 @@ func (c *Clock) handleDeviceAnchors(now monotonic.Time, from string, body []byte
 		c.devices.byMember[anchor.Sample.Member] = &deviceClock{
 			incarnation: anchor.Sample.Incarnation, latest: token, anchor: token,
 			consistentCount: minConsistentSampleCount, reached: anchor.Reached, sampledAt: now,
+		}
+		precise := &c.devices.byMember[anchor.Sample.Member].precise
+		for _, dated := range anchor.Precise {
+			precise.anchors, precise.agreeingCount = append(precise.anchors, datedToken{token: dated.Token, since: dated.Since}), minConsistentSampleCount
 		}
 	}
 	return nil
