@@ -91,6 +91,7 @@ Simulated, with 3 gateways and the default robots:
   Their ping also makes a Go device poll its primary, so a challenge that needs a poll is repeated after 10 ms. With 50 ms, that read took 82 ms. The C leaf was not measured.
 - That repetition followed the first clear result. With a `ttl` of 2 s and 43 nodes, the simulated median of a door's wait rose from 46 to 53 ms. It now has a timer of its own, and the median is 46 ms again;
   p99 is 71 ms against 57 ms, and there are 13.4 datagrams for each delivery against 10.6, at 10 closures a second.
+- Followers got only the coarse anchors, so a new leader missed a short pause (`TestNewLeaderNoticesAShortPauseOfAllVoters`).
 - The gap for a single device dropped the witnesses, so a second pause went unnoticed. Every gap that devices cause now keeps them.
 - The anchor was the best poll of 2 s, so one that had waited on a throttled robot caused a false gap. It is now the [median of five](../reviews/demotion-and-clocks.md).
 
@@ -100,9 +101,9 @@ Simulated, with 3 gateways and the default robots:
 
 ## Status
 
-Fixed for the four decidable expected failures. Proved for a device's own clock, and for a site in which no clock runs. What remains has thresholds, and is in the failure model:
+Fixed for the four decidable expected failures. Proved for a device's own clock, and for a site in which no clock runs. What remains has thresholds. The first is in the failure model, and the second is open:
 
 - A pause of under 0.3 s looks like a poll that has waited on its device. Such pauses add up.
 - If half of the devices stop too, a pause of under 5 s is missed, and the first answers after a longer one precede the report of a running device.
   Those answers look like the ones of a healthy site in which the other devices are paused, which P5 requires within 2 s. Waiting for every witness would decide that case, at 1.8 s for each answer while one is silent; it was not built.
-- A follower gets only the coarse anchors, so a short pause that coincides with an election is missed.
+  `TestFirstAnswerAfterAPauseOfAllVotersAndMostLeavesCountsNoEndedImmobilization` is the expected failure.

@@ -58,4 +58,5 @@ The reviewing model did not write the argument, and ran nothing for it.
 
 ## Status
 
+Fixed for a voter that has been down for a minute, which the leader [demotes](../decisions/voter-demotion.md). The rest concerns that minute, and a cold start.
 Proved for restarts of machines. Not proved for a restart of the process alone, and two attempts failed for orderly ones. Fixes left to try: keeping a run's term, vote and last position in shared memory, which must also pass the cases that refuted both attempts.

@@ -11,3 +11,10 @@
 ## Status
 
 Open, and no fix was tried.
+
+## Further seeds, not traced
+
+| Seed | Commit | Miss |
+|---|---|---|
+| 143 | `6e560099` | All five gateways of a site lose power just before another site's publish. A robot confirms 21 ms too late. |
+| 9100105 | `c6ae9105` | A borrowed voter's site loses power. A zone of the borrowing site is not clear 2.4 s after its close. |
