@@ -46,6 +46,7 @@ All are fixed. The walkthrough now names a function for each step.
 | Zones | The wait for a robot outside applied the factor 1.02 to `max_staleness` alone. `computeMotionEnd` applies it to the sum with `braking_time`. |
 | Promises, clearance | It omitted suspensions, the two conditions on robots without a valid position, and that no stop guarantee applies to a message. |
 | Promises, P5 and P6 | A cold start needed "all voters", also demoted ones. Parked and immobilized robots were no exception to `possible_fork`. |
+| Promises, P1 | Any unhandled message that a cursor passed ended its clearance. One that it states as skipped does not. |
 | Promises, tests | 15 tests had the wrong package, and 11 planted defects were missing. |
 | Architecture, ledger | Admission never refused a `safety` publish. It does in a flood. |
 
