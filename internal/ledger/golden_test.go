@@ -35,7 +35,7 @@ func (s cborSchema) addLine(encoded reflect.Type, text string) {
 
 // addType adds the lines of encoded and of the types in it, and returns how a field of that type is described.
 func (s cborSchema) addType(encoded reflect.Type) string {
-	if reflect.PointerTo(encoded).Implements(reflect.TypeFor[encoding.BinaryMarshaler]()) {
+	if reflect.PointerTo(encoded).Implements(reflect.TypeFor[encoding.BinaryUnmarshaler]()) {
 		return "binary " + encoded.String()
 	}
 	switch encoded.Kind() {

@@ -30,6 +30,18 @@ and names the option. Running such a node as a leaf would have left its devices 
 
 `device_build_test.go` has the forbidden imports and the size limit. Its first run found an import of the HTTP API that was left in the shared commands.
 
+## Staying below 5.5 MB
+
+Zone deltas and exact cursors took `examples/robot` to 5,509,282 bytes. The file grows in pages of 4 KiB.
+
+| Change | Bytes |
+|---|---|
+| No stable sort, and no `Regexp.ReplaceAllString` | 5,501,090 |
+| And `Roster.MarshalCBOR` in place of `MarshalBinary`, which the hash functions keep reachable | 5,492,898 |
+| Not built: loading rosters only with the relay role | 4 KiB less, and only without `Roster.UnmarshalBinary` |
+
+What remains is mostly libraries: YAML with `regexp`, zstd, JSON, and the NIST curves and BLAKE2 that the Noise library registers. The next device feature needs one of them replaced, or a higher limit.
+
 ## Runtime tuning for embedders
 
 `WithRuntimeTuning` is what the commands use: one processor, and writes that bypass the scheduler. A leaf read and committed 400

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 
 	"go.yaml.in/yaml/v3"
@@ -17,8 +18,8 @@ import (
 const MaxBytes = 64 << 20
 
 var (
-	unknownKeyPattern = regexp.MustCompile(`field (.*) not found in type .*`)
-	goTypePattern     = regexp.MustCompile(`cannot unmarshal !!(\w+)( .*)? into .*`)
+	unknownKeyPattern = regexp.MustCompile(`^(.*?)field (.*) not found in type .*`)
+	goTypePattern     = regexp.MustCompile(`^(.*?)cannot unmarshal !!(\w+)( .*)? into .*`)
 )
 
 // Position is a value in a file. The zero Position belongs to no file.
@@ -79,13 +80,18 @@ func Parse[T any](path string, data []byte, target *T) (Position, error) {
 
 // describeError removes the names of Go types from a decoding error.
 func describeError(path string, err error) error {
-	text := strings.TrimPrefix(err.Error(), "yaml: ")
+	lines := []string{strings.TrimPrefix(err.Error(), "yaml: ")}
 	if typeError, isTypeError := errors.AsType[*yaml.TypeError](err); isTypeError {
-		text = strings.Join(typeError.Errors, "\n")
+		lines = slices.Clone(typeError.Errors)
 	}
-	text = unknownKeyPattern.ReplaceAllString(text, `unknown key "$1"`)
-	text = goTypePattern.ReplaceAllString(text, `the $1 value$2 has the wrong type for its key`)
-	return fmt.Errorf("%s: %s", path, text)
+	for index, line := range lines {
+		if fields := unknownKeyPattern.FindStringSubmatch(line); fields != nil {
+			lines[index] = fields[1] + `unknown key "` + fields[2] + `"`
+		} else if fields := goTypePattern.FindStringSubmatch(line); fields != nil {
+			lines[index] = fields[1] + "the " + fields[2] + " value" + fields[3] + " has the wrong type for its key"
+		}
+	}
+	return fmt.Errorf("%s: %s", path, strings.Join(lines, "\n"))
 }
 
 // AtLine returns the position of a line in a file that is not YAML.

@@ -1,6 +1,7 @@
 package inbox
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 
@@ -50,15 +51,15 @@ type Cursor map[message.Sender]Ranges
 
 // NewRanges sorts and joins ranges. It neither drops one, nor adds a sequence.
 func NewRanges(ranges ...Range) Ranges {
-	// All pointer types share one instantiation of the sort, which keeps a robot's program small.
-	pointers := make([]*Range, len(ranges))
+	// All pointer types share one instantiation of SortFunc, which keeps a robot's program small. Equal ends keep their order.
+	indexes, order := make([]int, len(ranges)), make([]*int, len(ranges))
 	for index := range ranges {
-		pointers[index] = &ranges[index]
+		indexes[index], order[index] = index, &indexes[index]
 	}
-	slices.SortStableFunc(pointers, func(a, b *Range) int { return a.End().Compare(b.End()) })
+	slices.SortFunc(order, func(a, b *int) int { return cmp.Or(ranges[*a].End().Compare(ranges[*b].End()), *a-*b) })
 	var result Ranges
-	for _, next := range pointers {
-		result = result.appendRange(*next)
+	for _, index := range order {
+		result = result.appendRange(ranges[*index])
 	}
 	return result
 }

@@ -116,8 +116,9 @@ func (t *streamTable) applyCursor(cursor Cursor, apply func(*stream, Ranges)) {
 func (t *streamTable) rankStreams() []*stream {
 	ranked := slices.DeleteFunc(slices.Clone(t.list), func(s *stream) bool { return s.getConfirmed() == message.Serial{} })
 	if t.hasManySenders() {
-		slices.Reverse(ranked)
-		slices.SortStableFunc(ranked, func(a, b *stream) int { return cmp.Compare(b.getOmissionCost(), a.getOmissionCost()) })
+		slices.SortFunc(ranked, func(a, b *stream) int {
+			return cmp.Or(cmp.Compare(b.getOmissionCost(), a.getOmissionCost()), b.index-a.index)
+		})
 	}
 	return ranked
 }

@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"math"
@@ -142,8 +143,13 @@ func readRequiredFields(reader *codec.Reader) *Roster {
 	return r
 }
 
-// MarshalBinary implements encoding.BinaryMarshaler with the format of Append.
-func (r *Roster) MarshalBinary() ([]byte, error) { return r.Append(nil), nil }
+// MarshalCBOR returns the format of Append as a CBOR byte string, which a decoder passes to UnmarshalBinary.
+// MarshalBinary would do the same, but the linker keeps a method of that name in a robot's program, which never encodes a roster.
+func (r *Roster) MarshalCBOR() ([]byte, error) {
+	const byteStringWith32BitLength = 0x5a
+	data := r.Append(nil)
+	return append(binary.BigEndian.AppendUint32([]byte{byteStringWith32BitLength}, uint32(len(data))), data...), nil
+}
 
 // UnmarshalBinary implements encoding.BinaryUnmarshaler.
 func (r *Roster) UnmarshalBinary(data []byte) error {
