@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/ledger/admission"
@@ -306,4 +307,74 @@ func TestPipelinedFloodDoesNotStarveALightSender(t *testing.T) {
 		s.runLoad(100*time.Millisecond, publishRates{})
 	}
 	ledgertest.ExpectEqual(t, "refusals of the light sender", 0, lightRefusedCount)
+}
+
+func TestFloodWithoutPredecessorsDoesNotStarveAPipelinedSender(t *testing.T) {
+	testtier.SkipUnlessLong(t)
+	s, floodRates := newLoadedSite(t, 0), publishRates{message.Normal: 2 * deliveryCapacity}
+	s.mustCall(newPrioritizedRequest(message.Normal, "0", ""))
+	s.runLoad(1500*time.Millisecond, floodRates)
+	refusedCount := 0
+	for index := range 20 {
+		s.submitTimed(s.waitForLeader(), newPrioritizedRequest(message.Normal, fmt.Sprint(index+1), fmt.Sprint(index)), &refusedCount)
+	}
+	floodRefusedCount := s.runLoad(admission.MaxQueueingDelay+100*time.Millisecond, floodRates).refusedCounts[message.Normal]
+	if floodRefusedCount == 0 || refusedCount != 0 {
+		t.Errorf("%d publishes of the flood and %d of the pipeline were refused, expected some and 0", floodRefusedCount, refusedCount)
+	}
+}
+
+// The bursts need at most a third of the capacity, and an idle site refuses none of them.
+func TestPeriodicBurstsDoNotProlongAnOverload(t *testing.T) {
+	testtier.SkipUnlessLong(t)
+	for _, period := range []time.Duration{1600 * time.Millisecond, 2800 * time.Millisecond} {
+		s, refusedCount := newLoadedSite(t, 0), 0
+		s.minLatency = 300 * time.Millisecond
+		s.runLoad(2*time.Second, publishRates{message.Normal: 3 * deliveryCapacity})
+		for range 4 {
+			s.runLoad(period, publishRates{})
+			refusedCount = 0
+			for range 130 {
+				s.submitTimed(s.waitForLeader(), newPrioritizedRequest(message.Normal, "", ""), &refusedCount)
+			}
+		}
+		s.runLoad(period, publishRates{})
+		ledgertest.ExpectEqual(t, fmt.Sprint("refusals in the fourth burst with a period of ", period), 0, refusedCount)
+	}
+}
+
+// The robots of z1 confirm two messages a second, and those of z0 confirm each at once.
+func TestBacklogOfSlowTargetsRefusesNoPublishToOthers(t *testing.T) {
+	testtier.SkipUnlessLong(t)
+	s, refusedCount := newLoadedSite(t, 0), 0
+	var slowMessages []message.ID
+	var slowRobots, fastRobots []memberset.Index
+	for index := 0; index < loadedRobotCount; index += 2 {
+		fastRobots, slowRobots = append(fastRobots, s.answering[index]), append(slowRobots, s.answering[index+1])
+	}
+	s.answering = fastRobots
+	leader, payload := s.waitForLeader(), make([]byte, 15_000)
+	for step := range 300 {
+		if step%2 == 0 {
+			publish := ledgertest.NewPublish("class=robot,zone=z1")
+			publish.Sender, publish.Payload, publish.Size, publish.Digest = "s00/slow", payload, uint32(len(payload)), message.ComputeDigest(payload)
+			leader.replica.Submit(leader.getTime(), &protocol.Request{Operation: publish}, func(response *protocol.Response) {
+				if response.Status != nil {
+					slowMessages = append(slowMessages, response.Status.ID)
+				}
+			})
+		}
+		if step%25 == 24 {
+			s.confirmDelivery(slowMessages[step/25], slowRobots...)
+		}
+		for range 5 {
+			s.submitTimed(leader, &protocol.Request{Operation: ledgertest.NewPublish("class=robot,zone=z0")}, &refusedCount)
+		}
+		s.runLoad(20*time.Millisecond, publishRates{})
+	}
+	var symptom error
+	if refusedCount > 0 {
+		symptom = fmt.Errorf("%d of 1500 publishes to the fast robots are refused", refusedCount)
+	}
+	knownbug.ExpectFailure(t, "admission-1", symptom)
 }

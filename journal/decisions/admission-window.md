@@ -31,6 +31,7 @@ One run each, on a shared machine with other work and up to 14% steal. They show
 - A message to several sites follows the ledger's own site, or else the fastest of three. A slow site then delays no other.
 - A client's copy of a proposed publish takes no room. Copies had doubled the charge exactly when answers were late.
 - Publishes without `after` start first. In one queue, a refused Publisher's single message timed out behind the others' pipelines, for 21 s in one run.
+  That starved the publishes with `after` instead, so the two queues [now alternate](../reviews/speed-mechanisms.md).
 - A `safety` sender is refused only if the backlog is full, 500 ms late, and at least an equal share of it is that sender's. The usual closures of a site need 20 s to reach that size.
   This needs no report from a gateway, so it also covers a full radio and a flood from another site. That report and its escalating thresholds are gone.
 - A gateway still suspends `normal` publishes when they wait for its CPU, but after 500 ms instead of 100, without the time in which it was paused. The initial window now bounds the first moment.
@@ -54,6 +55,7 @@ The pauses were three repeating faults on a quarter of the gateways each: 290 of
 ## What remains
 
 - A message with under 4 responding targets or over 16 KiB is in no backlog, so a flood of those is not bounded (K18).
+- Messages that go only to slow targets fill the window of all senders of their priority (admission-1).
 - A site limits only its own ledger. Sixty origins that each stay below the minimum rate can still overload it.
 - Copies are still proposed, and cost the leader as much as their originals.
 

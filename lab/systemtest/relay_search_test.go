@@ -58,6 +58,22 @@ func TestRobotsFindACurrentRelayAmongManyThatAreCutOff(t *testing.T) {
 	}
 }
 
+func TestDedicatedVotersServeRobotsWhileEveryOtherGatewayIsDown(t *testing.T) {
+	t.Parallel()
+	const dedicatedCount = 5
+	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 12, robot: 24}"}, robotClass: fastRobotClass})
+	f.Run(10 * time.Second)
+	gateways := f.listNodes("s00-gateway")
+	isServedByAVoter := func(robot string) bool { return slices.Contains(gateways[:dedicatedCount], f.GetHealth(robot).Primary) }
+	if slices.ContainsFunc(f.listNodes("s00-robot"), isServedByAVoter) {
+		t.Fatal("a dedicated voter serves a robot before the fault")
+	}
+	f.injectFault(scenario.ActionKill, gateways[dedicatedCount:]...)
+	if delay := f.measureDeliveryDelay(gateways[0]); delay > isolationLimit {
+		t.Errorf("the delay is %v, expected at most %v", delay, isolationLimit)
+	}
+}
+
 // startFleetAndCutOffRelays cuts the relays of s00, but not its robots, from s01, which has the majority of the voters of s00.
 func startFleetAndCutOffRelays(t *testing.T, wanLatency time.Duration) *testFleet {
 	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 1, relay: 4, robot: 12}", "{gateway: 3}"}, robotClass: fastRobotClass, wanLatency: wanLatency})

@@ -53,11 +53,13 @@ type Controller struct {
 
 // lane has the publishes of one priority, from their arrival until most targets have confirmed them.
 type lane struct {
-	// successors has the waiting publishes that name a predecessor, and heads the others, which start first.
-	// A sender that has been refused, or sends little, would otherwise time out behind those that keep the queue full.
+	// successors has the waiting publishes that name a predecessor, and heads the others. The two queues alternate,
+	// so the publishes of one never time out only because the other is kept full.
 	heads, successors queue.Queue[queuedPublish]
-	window            backlog.Window
-	unconfirmed       []unconfirmedMessage
+	// isSuccessorsTurn is set if the last publish that started from a queue was one of heads.
+	isSuccessorsTurn bool
+	window           backlog.Window
+	unconfirmed      []unconfirmedMessage
 	// senders divides the backlog of window.
 	senders map[message.Sender]senderBacklog
 }
@@ -287,13 +289,33 @@ func (a *Controller) advanceLane(now monotonic.Time, priority message.Priority, 
 	if a.isOverloaded(now, priority) {
 		maxHeadDelay = maxOverloadedDelay
 	}
-	// A sender that uses After slows down by itself while it waits, and a refusal would fail all that it has in flight.
-	deadline := min(a.advanceQueue(now, priority, &l.heads, maxHeadDelay), a.advanceQueue(now, priority, &l.successors, MaxQueueingDelay))
-	l.window.RecordWaiting(now, l.countWaiting() > 0)
-	return deadline
+	for {
+		// A sender that uses After slows down by itself while it waits, and a refusal would fail all that it has in flight.
+		if l.isSuccessorsTurn && a.isSuccessorReady(l) && a.startOldest(now, priority, &l.successors, MaxQueueingDelay) == now {
+			l.isSuccessorsTurn = false
+			continue
+		}
+		deadline := a.startOldest(now, priority, &l.heads, maxHeadDelay)
+		if deadline == now {
+			l.isSuccessorsTurn = true
+		} else if deadline = min(deadline, a.startOldest(now, priority, &l.successors, MaxQueueingDelay)); deadline > now {
+			l.window.RecordWaiting(now, l.countWaiting() > 0)
+			return deadline
+		}
+	}
 }
 
-func (a *Controller) advanceQueue(now monotonic.Time, priority message.Priority, waiting *queue.Queue[queuedPublish], maxDelay time.Duration) monotonic.Time {
+// isSuccessorReady reports whether the oldest successor's predecessor is accepted or proposed. Any other takes no room while
+// it is held, so its whole chain would pass the window together with a predecessor from heads.
+func (a *Controller) isSuccessorReady(l *lane) bool {
+	for l.successors.Len() > 0 && !l.successors.Items()[0].isWaiting() {
+		l.successors.Drop(1)
+	}
+	return l.successors.Len() > 0 && a.isCopy(messages.ComputePredecessorKey(l.successors.Items()[0].request.AsPublish()))
+}
+
+// startOldest refuses the publishes that have waited for maxDelay. It returns now if it has started the next one, and otherwise a later deadline.
+func (a *Controller) startOldest(now monotonic.Time, priority message.Priority, waiting *queue.Queue[queuedPublish], maxDelay time.Duration) monotonic.Time {
 	for waiting.Len() > 0 {
 		oldest := waiting.Items()[0]
 		startAt, refuseAt := a.getStartTime(now, priority), oldest.queuedAt.Add(maxDelay)
@@ -309,6 +331,7 @@ func (a *Controller) advanceQueue(now monotonic.Time, priority message.Priority,
 			a.refuseWithSuccessors(oldest)
 		default:
 			a.startPublish(now, oldest)
+			return now
 		}
 	}
 	return monotonic.Never

@@ -12,6 +12,7 @@ const (
 	maxMinRateBurst = 500 * time.Millisecond
 	// maxStallDuration is how long work may wait without interruption before the site counts as overloaded.
 	maxStallDuration = time.Second
-	// overloadMemory spans the time after which refused clients return.
-	overloadMemory = 3 * time.Second
+	// overloadMemory spans the second after which refused clients return. It must not outlast the confirmations
+	// that set the limit. Each burst after a pause would otherwise find no room, and its wait would prolong the overload.
+	overloadMemory = MaxDelay
 )
