@@ -1,7 +1,7 @@
 # Model review of five changes for speed
 
 It covers the leader's early apply, the pings that replace heartbeats, the [admission window](../decisions/admission-window.md), the larger token bucket with the shorter zero fill,
-and the [dedicated voters](../decisions/closure-stages.md). All figures are simulated. No real process was run.
+and the [dedicated voters](../decisions/closure-stages.md). All figures are simulated.
 
 ## What failed
 
@@ -25,7 +25,7 @@ The shorter memory has a cost that was not measured: a flood whose clients all b
 |---|---|
 | Early apply | 250 seeds each of `TestRandomFaults` and `TestRandomFaultsWithDemotions`: 1 to 5 voters, remote ones, snapshots, power cuts and failing syncs. By reading: each acknowledgement and vote still waits for the storage version, also after a deposition, and the commit position follows its entries in one log. The audit log was not tested. |
 | No handover while most disks stall | A leader with syncs of 1 to 800 ms, with and without a link of 1 Mbit/s, 3 and 5 voters, 4 seeds: the same times with and without the rule. It is replaced within 650 ms if its link is throttled or its syncs take 300 ms. |
-| Pings | By reading only. Clearance and zone streams ask for no longer interval, and a request without the header is treated as before. `TestStreamOfAPausedGatewayContinuesAtAnother` and the tests of the health monitor cover streams with 4 s. No test shows that the Go client's header matches at a real gateway. |
+| Pings | By reading: clearance and zone streams ask for no longer interval, and a request without the header is treated as before. `TestStreamOfAPausedGatewayContinuesAtAnother` and the tests of the health monitor cover streams with 4 s. A temporary probe in the API's tests showed that the Go client's header matches on loopback; no test asserts it. The stream that opens a connection has no header, and keeps 250 ms. |
 | Larger bucket | `TestLimitsHoldUnderFaults` with 640 seeds: no robot was offered more than 70% of its buffer above its rate. On paper the margin is thin: 11/8 of 42.5 KiB and a successor's 4 KiB leave 1,600 bytes, less than the reserve for handshakes. |
 | Zero fill | By reading only. Large writes never had a fill, and `TestTornTailIsDiscardedAtEveryOffset` covers tails with and without zeros. |
 | Dedicated voters | The serving gateways were killed or paused, as far as the quorum allows. A closure took 0.86 s with 6 gateways, 1.17 s with 8, 1.39 s with 12 and 1.75 s with 16, so about 20 would exceed 2 s. All robots returned to their gateways afterwards. |
