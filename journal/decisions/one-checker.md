@@ -74,7 +74,7 @@ With `-busy-machine`, about 65 shorter runs found no fault of the product, and f
 |---|---|---|
 | `P1 false_receipt` | `receipt_readable`, `no_omission` | `delete_delivery`, `lose_overload_message`: middle message, last message |
 | `P1 wrong_content` | `payload_intact` | `modify_payload`, `truncate_burst_payload`: changed bytes |
-| `P1 unusable_format` | Lab `P1 undecodable` | |
+| `P1 unusable_format` | `receipt_readable`; lab `P1 undecodable` | unusable format |
 | `P1 receipt_while_down` | `receipt_reachable` | |
 | `P1 receipt_before_verdict` | `gated_receipt` | `confirm_before_verdict`: receipt before the verdict |
 | `P2 wrong_targets`, `changed_targets`, `wrong_required` | `frozen_targets`. With the removal of a running member: lab `P2 wrong_targets`. | |
@@ -119,6 +119,8 @@ With `-busy-machine`, about 65 shorter runs found no fault of the product, and f
 
 ## Changed checks
 
+[A model review](../reviews/deltas-and-cursors.md#changed-checks) restored five rules, and lists what stays more lenient.
+
 | Check | Change | Why |
 |---|---|---|
 | `stop_guarantee` | A robot may also count as stopped once its last permit without the closure and its braking time have ended, or if it has never had a permit | A suspended lease makes the wait begin before the close. `no_motion` and `clear_confirmed` still judge the robot itself. |
@@ -129,5 +131,5 @@ With `-busy-machine`, about 65 shorter runs found no fault of the product, and f
 | `clear_positions`, `zone_targets` | For 15 s after a report with an unknown outcome, a robot may count in further zones, never in fewer | The manual says that a late copy can widen a position |
 | Waits | 3 min instead of 40 to 120 s. A refusal of a foreign disk may take 1 min instead of 5 s. | The same |
 | Corruptions | They change a small fixed record in a unit test, instead of a real one on request | CI runs them. A rule without a case in a real record fails the run. |
-| `applied_reported` | Only for devices that commit each entry, instead of all | The other applications never commit their last entries |
+| `applied_reported` | Only for monitors and scanners, instead of all devices | The other applications never commit their last entries |
 | `bad_input` | The largest payload is 4 MiB instead of 64 MiB, and random datagrams go only to nodes with a fixed port | The fleet's limit; the others take a new port at each start |

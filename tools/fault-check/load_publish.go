@@ -126,6 +126,7 @@ func (l *load) publishSequentially(ctx context.Context, site, stream string) {
 		case "mixed":
 			p.Priority, p.ThresholdPercent, p.MinFormat = drawElement(priorities), drawElement([]int{34, 51, 100}), drawElement([]int{1, 1, 1, 2})
 			p.Retention = drawElement([]time.Duration{8 * time.Second, longRetention, longRetention})
+			p.IsExpiredEarly = site == "north" && rand.IntN(12) == 0 // South would purge it while its key is still replayed.
 			if p.Priority == "bulk" && rand.IntN(10) == 0 {
 				p.Size += rand.IntN(400 << 10)
 			}
@@ -135,7 +136,7 @@ func (l *load) publishSequentially(ctx context.Context, site, stream string) {
 			continue
 		}
 		group.Go(func() {
-			if p.Sender == "north/mixed" && rand.IntN(12) == 0 { // South would purge it while its key is still replayed.
+			if p.IsExpiredEarly {
 				l.expireMessage(ctx, p.ID)
 			}
 			hasRefusal := l.watchPeers(ctx, watchAPI, p.ID)

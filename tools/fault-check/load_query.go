@@ -122,10 +122,16 @@ func (o *observation) hasPendingPeer() bool {
 	return false
 }
 
-// listUnappliedMonitors returns the monitors that have a message but are not reported to have committed it.
-func (o *observation) listUnappliedMonitors() (names []string) {
+// mustBeApplied reports whether device commits every entry, and can still fetch p after the loss of its disk.
+func (p *publish) mustBeApplied(device string) bool {
+	class := findMember(device).class
+	return class == classMonitor || class == classScanner && p.Retention >= longRetention && !p.IsExpiredEarly
+}
+
+// listUnappliedPeers returns the devices that have p and must apply it, but are not reported to have committed it.
+func (o *observation) listUnappliedPeers(p *publish) (names []string) {
 	for name, peer := range o.Peers {
-		if peer.State == client.StateDelivered && !peer.Applied && findMember(name).class == classMonitor {
+		if peer.State == client.StateDelivered && !peer.Applied && p.mustBeApplied(name) {
 			names = append(names, name)
 		}
 	}
@@ -145,7 +151,7 @@ func (l *load) readFinalStates(ctx context.Context) {
 					result, err = readPeers(ctx, api, chunk[0].ID)
 					return err
 				})
-				if (result.hasPendingPeer() || len(result.listUnappliedMonitors()) > 0) && !chunk[0].mayStayPending && getTime() < deadline {
+				if (result.hasPendingPeer() || len(result.listUnappliedPeers(chunk[0])) > 0) && !chunk[0].mayStayPending && getTime() < deadline {
 					sleepFor(ctx, 500*time.Millisecond)
 					continue
 				}

@@ -107,6 +107,8 @@ type publish struct {
 	ID               string `json:",omitempty"`
 	Sequence         uint64 `json:",omitempty"`
 	RejectionCode    int    `json:",omitempty"`
+	// IsExpiredEarly marks a message whose retention the client ends by a request.
+	IsExpiredEarly bool `json:",omitempty"`
 	// IsFinal marks a publish after the end of all load and faults.
 	IsFinal bool `json:",omitempty"`
 	// mayStayPending spares the final reads the wait for a message that a recovery may have lost.

@@ -86,6 +86,7 @@ func (v *verifier) checkHandoffs() {
 	}
 	v.checkStreamOrder()
 	v.checkIssuedOrder(serialByKey)
+	v.checkCallOrder()
 }
 
 func (v *verifier) checkStreamOrder() {
@@ -124,6 +125,24 @@ func (v *verifier) checkIssuedOrder(serialByKey map[string]serial) {
 			latestBySender[p.Sender] = assigned
 		}
 	}
+}
+
+// checkCallOrder expects that no publish was answered before the call of a lower serial began, also among concurrent clients.
+func (v *verifier) checkCallOrder() {
+	for _, publishes := range v.publishesBySender {
+		kept := slices.DeleteFunc(slices.Clone(publishes), func(p *publish) bool { return v.mayBeLost(p.interval) })
+		slices.SortFunc(kept, func(a, b *publish) int { return v.parseSerial(a.ID).compare(v.parseSerial(b.ID)) })
+		var latestStart timestamp
+		for _, p := range kept {
+			v.expectRule("issued_order", p.End >= latestStart, "%s was accepted by %d, but a lower serial was called at %d", p.ID, p.End, latestStart)
+			latestStart = max(latestStart, p.Start)
+		}
+	}
+}
+
+// isUnusableFor reports whether p needs a wire format that device lacks.
+func (p *publish) isUnusableFor(device string) bool {
+	return p.MinFormat == 2 && findMember(device).class == classRobot
 }
 
 // mayWidenGap reports whether gap may start before the previous entry, as P4 permits once history has ended. Only
@@ -173,8 +192,7 @@ func (v *verifier) checkDelivery(p *publish, device string, first *observation) 
 		v.expectRule("no_omission", entry != nil || !isReached && generation < v.generationByDevice[device],
 			"%s (retention %s) is missing on %s in generation %d", p.ID, p.Retention, device, generation)
 		if entry != nil && entry.GapStart != 0 {
-			isUnusable := p.MinFormat == 2 && class == classRobot
-			v.expectRule("justified_gap", isUnusable || entry.Time+v.clockSkew >= v.getEarliestExpiry(p), "%s is retained, but in the gap %+v", p.ID, entry)
+			v.expectRule("justified_gap", p.isUnusableFor(device) || entry.Time+v.clockSkew >= v.getEarliestExpiry(p), "%s is retained, but in the gap %+v", p.ID, entry)
 		} else if entry != nil && !hasRead {
 			hasRead = true
 			v.checkIsolation(p, device, entry.Time)
@@ -201,6 +219,7 @@ func (v *verifier) isAlwaysUnreachable(device string, during interval) bool {
 func (v *verifier) checkReceipt(p *publish, device string, receiptTime timestamp, hasRead bool) {
 	v.expectRule("receipt_reachable", !v.isAlwaysUnreachable(device, interval{p.Start, receiptTime}), "%s confirmed %s while it was unreachable", device, p.ID)
 	v.expectRule("receipt_readable", hasRead || v.hasLostDisk(device, interval{p.Start, maxTimestamp}), "%s confirmed %s, but its application never got it", device, p.ID)
+	v.expectRule("receipt_readable", !p.isUnusableFor(device), "%s confirmed %s, whose format it lacks", device, p.ID)
 	for _, probe := range v.probesByDevice[device] {
 		if receiptTime+v.clockSkew < probe.End && p.Sequence > probe.Committed[p.Sender] && !v.hasLostDisk(device, interval{p.Start, probe.End}) {
 			_, isStored := slices.BinarySearch(probe.Stored[p.Sender], p.Sequence)

@@ -21,7 +21,7 @@ func (v *verifier) getEarliestExpiry(p *publish) timestamp {
 // mayBeRejected reports whether p gives a cause for its RejectionCode.
 func (p *publish) mayBeRejected() bool {
 	return map[int]bool{
-		http.StatusTooManyRequests: true, http.StatusInsufficientStorage: true, http.StatusPreconditionFailed: p.IfLatest != "",
+		http.StatusTooManyRequests: true, http.StatusInsufficientStorage: p.Priority != "safety", http.StatusPreconditionFailed: p.IfLatest != "",
 		http.StatusUnprocessableEntity: p.Targets == nil, http.StatusForbidden: p.HasScopedToken,
 	}[p.RejectionCode]
 }
@@ -104,8 +104,8 @@ func (v *verifier) checkAppliedPeers(p *publish) {
 			if peer.Applied && !v.mayBeLost(o.interval) && !v.mayBeLost(p.interval) {
 				appliedTimes[name] = min(o.End, cmp.Or(appliedTimes[name], maxTimestamp))
 			}
-			if o.IsFinal && findMember(name).class == classMonitor {
-				v.expectRule("applied_reported", !slices.Contains(o.listUnappliedMonitors(), name), "%s never applies %s", name, p.ID)
+			if o.IsFinal && p.mustBeApplied(name) {
+				v.expectRule("applied_reported", !slices.Contains(o.listUnappliedPeers(p), name), "%s never applies %s", name, p.ID)
 			}
 		}
 	}
@@ -232,7 +232,7 @@ func (v *verifier) checkRefusal(p *publish, name string, first *observation) {
 		return
 	}
 	isImported := class == ""
-	v.expectRule("refusal_reason", reason == "version" && p.MinFormat == 2 && class == classRobot || reason == "removed" && isImported, "%s: %s refused with reason %q", p.ID, name, reason)
+	v.expectRule("refusal_reason", reason == "version" && p.isUnusableFor(name) || reason == "removed" && isImported, "%s: %s refused with reason %q", p.ID, name, reason)
 }
 
 func (v *verifier) checkReplay(r *replay) {

@@ -105,6 +105,12 @@ var messageCorruptions = []corruption[*loadRecord]{
 	{"once_in_order", "repetition", func(r *loadRecord) { r.addEvents(event{Handoff: r.nextAlarm.handoff}) }},
 	{"once_in_order", "gap over a handled message", func(r *loadRecord) { r.nextAlarm.handoff.makeGap(1) }},
 	{"issued_order", "swap", func(r *loadRecord) { r.alarm.publish.IssueIndex = 3 }},
+	{"issued_order", "call that ended before its predecessor began", func(r *loadRecord) {
+		r.nextAlarm.publish.IssueIndex, r.nextAlarm.publish.interval = 0, newInterval(8, 9)
+	}},
+	{"receipt_readable", "unusable format", func(r *loadRecord) { r.alarm.publish.MinFormat = 2 }},
+	{"status_code", "safety message beyond the capacity", func(r *loadRecord) { r.rejected.Priority = "safety" }},
+	{"applied_reported", "scanner", func(r *loadRecord) { r.addMessage("north/files", 1, "north-s0", delivered) }},
 	{"no_omission", "middle message", func(r *loadRecord) { r.alarm.handoff.Device = secondRobot }},
 	{"no_omission", "last message", func(r *loadRecord) { r.nextAlarm.handoff.Device = secondRobot }},
 	{"justified_gap", "retained message", func(r *loadRecord) { r.alarm.handoff.makeGap(1) }},
@@ -204,6 +210,9 @@ var messageClearanceCorruptions = []corruption[*loadRecord]{
 	{"clear_message", "pending", func(r *loadRecord) { r.addPeers(r.closureMessage, newInterval(14, 15), pending) }},
 	{"clear_message", "unknown position", func(r *loadRecord) { r.positions.Zones["north-r2"] = nil }},
 	{"clear_message", "not targeted", func(r *loadRecord) { r.messageClearance.Answer.Immobilized = nil }},
+	{"clear_message", "stopped robot", func(r *loadRecord) {
+		r.messageClearance.Answer.Immobilized, r.messageClearance.Answer.Stopped = nil, []client.Blocker{{Name: secondRobot}}
+	}},
 	{"clear_message", "paused robot", func(r *loadRecord) {
 		r.addEvents(event{Period: &period{newInterval(9, 14), periodUnreachable, firstRobot}})
 	}},

@@ -60,6 +60,7 @@ func (v *verifier) findObjection(c *clearance, p *publish) (objection string) {
 }
 
 // findPositionObjection takes an answer to assert a confirmation by each robot that it does not list, and that is in the zone or has no position.
+// A stop guarantee never replaces the confirmation of a message.
 func (v *verifier) findPositionObjection(c *clearance, p *publish, report *positions) string {
 	if c.Answer.Clear && !report.mayBeValid(c.Start) {
 		return "the positions had lapsed"
@@ -68,7 +69,7 @@ func (v *verifier) findPositionObjection(c *clearance, p *publish, report *posit
 		return fmt.Sprintf("the zone has %d robots", len(report.listRobots(c.Zone)))
 	}
 	for name, robotZones := range report.Zones {
-		isListed := containsBlocker(c.Answer.Blocking, name) || containsBlocker(c.Answer.Stopped, name) ||
+		isListed := containsBlocker(c.Answer.Blocking, name) ||
 			slices.ContainsFunc(c.Answer.Immobilized, func(override client.Override) bool { return override.Name == name })
 		if !isListed && (len(robotZones) == 0 || slices.Contains(robotZones, c.Zone)) && !v.mayHaveConfirmed(c, p, name) {
 			return name + " had not confirmed"
