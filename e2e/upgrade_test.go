@@ -80,6 +80,8 @@ type upgradeTest struct {
 	token string
 	// addresses is by the name of the gateway.
 	addresses map[string]string
+	// repetitionCount is the number of times that runUpgrade has repeated a command.
+	repetitionCount int
 
 	mutex sync.Mutex
 	// accepted has the messages to every robot, in order.
@@ -134,16 +136,18 @@ func TestUpgrade(t *testing.T) {
 }
 
 // runUpgrade runs `sites upgrade`. It repeats that only after the refusal for a voter that has not answered within 2 s, as on a stalled machine.
+// The whole test has fewer repetitions than sites, so it fails if the first attempt is always refused.
 func (u *upgradeTest) runUpgrade(site string, expectedTexts ...string) {
 	u.Helper()
+	const maxRepetitionCount = 2
 	commandLine := "kernwick sites upgrade " + site + " --dir fleet"
-	for attempt := 1; ; attempt++ {
+	for ; ; u.repetitionCount++ {
 		_, printed, exitCode := u.executeCommandLine(commandLine)
 		u.Logf("$ %s\n%s", commandLine, printed)
 		if exitCode == 0 && containsAll(printed, expectedTexts) {
 			return
 		}
-		if attempt == 3 || !strings.Contains(printed, "needs all its voters, but voters do not answer") {
+		if u.repetitionCount == maxRepetitionCount || !strings.Contains(printed, "needs all its voters, but voters do not answer") {
 			u.Fatalf("exit code is %d; expected 0 and the texts %q", exitCode, expectedTexts)
 		}
 	}

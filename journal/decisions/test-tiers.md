@@ -41,5 +41,5 @@ Outside CI, the property tests draw new cases in each run.
 | `TestBacklogTakesACongestedRadioFromPatches` | The mean of 16 seeds must be at most 2.5 s and each at most 3.5 s, instead of one seed at most 2.5 s | 40 seeds take 1.66 to 2.73 s, with a mean of 2.27 s, and 6 exceeded the limit. A slowdown of 0.4 s passed one seed in four, and almost never passes the mean. |
 | `restartWithoutWAN` | It waits for a leader instead of 300 ms | The original fault, a wipe during the outage, is now `TestRecoveryWithoutTheWANMakesNoWipedRobotReadyWithoutARemoteSafetyMessage`. `listDurableMessages` omits a recovery's marker. |
 | Four tests of the API and the commands that expect an empty selection to be rejected | The selector names its site | `TestSelectionThatIsEmptyInEverySiteIsRejected` has the case of several sites, in the simulator |
-| `TestUpgrade` | It repeats `sites upgrade` at most twice, only after the refusal for a voter that does not answer | An operator does the same. A rare needless refusal now passes. |
+| `TestUpgrade` | It repeats `sites upgrade` at most twice in all, only after the refusal for a voter that does not answer | An operator does the same. A rare needless refusal now passes. |
 | The scripts of K8, K15, K21, K22 and K25 | They are system tests, each with its control run | One attempt instead of four. K25 reads the gateways' rosters instead of sending a request, whose refusal the API's tests cover. |
