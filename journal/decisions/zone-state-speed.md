@@ -80,6 +80,20 @@ a base expired, the robot fetched whole states, and the ledger, which counted on
 bytes of its base, and the first state comes inside its offer whatever its size. `lab/sim/testdata/large-zone-state.yaml` went from a p99 of 344 ms to 54.
 The last two rows above are of the first form.
 
+## Real processes
+
+`8408455b` and `33e9e1ed` ran alternately on 32 cores, with seed 21, for 10 s (24 s with payloads). The newer one also has every other change
+between them, and the older one ignores a `lookahead`. Steal was up to 30% in the first round, up to 13% in the second, and under 1% in the third.
+
+| Clearance in the three rounds | Before | After | Target |
+|---|---|---|---|
+| `zones-no-faults.yaml` | 216 / 499, 166 / 361, 168 / 334 | 155 / 439, 111 / 296, 81 / 181 | 85 / 170: p50 met only without steal, p99 missed |
+| `zones-lookahead.yaml` | 308 / 753, 189 / 425, 162 / 342 | 87 / 260, 74 / 154, 67 / 109 | 50 / 80: missed |
+| `zones-payloads.yaml` | 305 / 1,152, 291 / 1,072, 281 / 1,096 | 77 / 194, 71 / 194, 68 / 131 | p99 350: met |
+
+No run of the newer build had a violation. In the third round of `zones-no-faults.yaml`, the devices used 62 s of CPU in place of 48.
+I did not trace the stages on real processes, so the 20 to 60 ms that they add to the simulator are not attributed.
+
 ## Robots that report their own positions
 
 1,900 robots report once a second, 60 of them run, and 100 doors use 200 zones. These are real processes on a shared machine, one run of 14 s each.
