@@ -83,3 +83,7 @@ So the median is within twice the limit, and p99 is not. Less work for each mach
 
 The same machines were to run four times as many closures. On the machine with 50% steal, `sites start` failed for 3 minutes: the voters of its site did not answer, at a load average of 500, while
 692 devices kept dialling gateways that had no ledger yet. That is the first cause again. The second question is open.
+
+## After the admission window
+
+The next question: with [admission by the backlog](../decisions/admission-window.md), and [a leader that serves no devices](../decisions/closure-stages.md), does a machine with steal still turn into seconds of delay, and which stage is then the longest?
