@@ -5,6 +5,19 @@
 `site.yaml` had a closure p50 / p99 of 57 / 88 ms on real processes, against a floor of 39 / 45 and a target of 47 / 65. Its gateways used about 195 CPU-seconds, against a target of 90.
 **These targets are missed**; [what stands in the way](#what-stands-in-the-way) is below.
 
+## Result
+
+The whole `site.yaml` on a benchmark machine of 32 cores without steal, three runs each, alternately. No run had a violation. The later commit also has the same day's other changes, and the seed is the one that the probe used.
+
+| | `338df50d` | `d6da4620` | Target |
+|---|---|---|---|
+| Closure p50, ms | 56.4, 56.2, 55.4 | 55.6, 55.4, 54.7 | 47 |
+| Closure p99, ms | 91.8, 85.6, 85.0 | 76.0, 75.9, 74.4 | 65 |
+| Acceptance p99, ms | 25.8, 23.4, 21.8 | 16.8, 15.6, 15.1 | |
+| Gateways' CPU, s | 188, 188, 178 | 157, 156, 147 | 90 |
+
+The gain of the median is within the range of the earlier commit. A killed or paused leader added 438 ms in one run on a shared machine, against a target of 400; about 300 ms of that are the silence before the election.
+
 ## Method
 
 A temporary probe timed each closure at the robot whose claim reached a relay last. It also recorded every turn, job, sync and collection of a gateway above 1.5 ms,
