@@ -7,7 +7,7 @@ of its time, and the [manual](../README.md#documentation) describes the present 
 
 Each bug has a file `bugs/ID-*.md`: its finder, how it showed, its cause, the fix with its cost and failed attempts, and its test.
 An ID such as `K3` marks a bug that the second release already knew. Any other names the area in which a model tester found it.
-Bugs with one cause share a file, so search that directory for an ID that has none. The [manual](../docs/known-issues.md) lists the open ones.
+Bugs with one cause share a file, so search that directory for an ID that [the index](bugs/README.md) lacks. The [manual](../docs/known-issues.md) lists the open ones.
 
 ## No guess decides an answer
 
@@ -28,6 +28,9 @@ These replace the mechanisms that the entries marked *superseded* describe.
 
 ## Zones and clearance
 
+- [The door waits only for robots that could still enter](decisions/permits.md)
+- [Checking a clear zone without a receipt](decisions/door-model.md)
+- [The speed of zone state](decisions/zone-state-speed.md)
 - [Zones as ledger state](decisions/zones.md)
 - [A model review of the promises about zones](reviews/zone-check.md)
 - [Positions that lapse by source, and delayed requests](decisions/position-sources.md) (*superseded*)
@@ -38,6 +41,9 @@ These replace the mechanisms that the entries marked *superseded* describe.
 
 ## Ledger
 
+- [Splitting the ledger into packages](decisions/ledger-packages.md)
+- [Admission by the unconfirmed backlog](decisions/admission-window.md)
+- [Demoting a voter that is down](decisions/voter-demotion.md)
 - [The site ledger](decisions/ledger.md)
 - [Raft when every start may be from an old disk](decisions/consensus.md)
 - [The cost of a commit round](decisions/ledger-rounds.md)
@@ -48,12 +54,13 @@ These replace the mechanisms that the entries marked *superseded* describe.
 - [A throttled gateway delayed healthy devices by more than 2 s](decisions/throttled-leader.md)
 - [The audit log and the dashboard's freshness](decisions/audit.md)
 - [Copying the audit log between voters](decisions/audit-copy.md)
-- [Admission under overload](decisions/admission.md)
+- [Admission under overload](decisions/admission.md) (*superseded*)
 - [History on disk](decisions/history-on-disk.md)
 - [Splitting `Group` and `Link` into parts](decisions/group-and-link-parts.md)
-- [Overshoot of admission, and the backlog of an outage](decisions/overload-recovery.md)
+- [Overshoot of admission, and the backlog of an outage](decisions/overload-recovery.md) (its rate limiters are *superseded*)
 - [Why a remote closure takes two WAN round trips](decisions/remote-closures.md)
-- [A table of operations, and the parts of the ledger's state](decisions/ledger-parts.md)
+- [A table of operations, and the parts of the ledger's state](decisions/ledger-parts.md) (*superseded*)
+- [One committed switch for fixes that change the state machine](decisions/revised-rules.md) (*superseded*)
 
 ## Relays and links
 
@@ -82,6 +89,7 @@ These replace the mechanisms that the entries marked *superseded* describe.
 
 ## Storage
 
+- [Only the node shortens a cursor](decisions/cursor-summaries.md)
 - [Storage: the log, payloads and the inbox](decisions/storage.md)
 - [Trusting a data directory](decisions/data-directory.md)
 - [Gaps in the cursor](decisions/cursor-gaps.md) (*superseded*)
@@ -106,6 +114,10 @@ These replace the mechanisms that the entries marked *superseded* describe.
 
 ## Performance
 
+- [Where the time of a closure goes in the whole fleet](measurements/where-the-time-goes.md)
+- [Where the time goes in two saturated sites](measurements/saturation.md)
+- [A closure's stages, and the stalls on its path](decisions/closure-stages.md)
+- [A device's turn, and idle senders](decisions/device-turns.md)
 - [The baseline, and the final timing](measurements/baseline.md)
 - [Comparing with NATS JetStream and Mosquitto](measurements/peers.md)
 - [The runtime: what a wake-up costs](measurements/runtime.md)
@@ -122,6 +134,13 @@ These replace the mechanisms that the entries marked *superseded* describe.
 
 ## Checks and reviews
 
+- [One black-box checker](decisions/one-checker.md)
+- [Test tiers, and tests that depended on load](decisions/test-tiers.md)
+- [Model review of suspensions, lookahead and parking](reviews/permits.md)
+- [Model review of demotions, held registrations, the clock challenge and site witnesses](reviews/demotion-and-clocks.md)
+- [Model review of state deltas, cursor summaries and the merged checker](reviews/deltas-and-cursors.md)
+- [Model review of five changes for speed](reviews/speed-mechanisms.md)
+- [From the README to the code](reviews/readme-to-code.md)
 - [The checker, the load driver and the simulator](decisions/checker.md)
 - [The lab's link and disk emulator](decisions/emulator.md)
 - [Scripted system tests and planted defects](decisions/system-tests.md)

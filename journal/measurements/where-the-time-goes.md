@@ -87,3 +87,45 @@ The same machines were to run four times as many closures. On the machine with 5
 ## After the admission window
 
 The next question: with [admission by the backlog](../decisions/admission-window.md), and [a leader that serves no devices](../decisions/closure-stages.md), does a machine with steal still turn into seconds of delay, and which stage is then the longest?
+
+The same method at `d6da4620`, on 80 other machines; one run of each load. The median steal was 3% instead of 8%, and the highest 36%, so **the two commits are not compared like for like**.
+The second load has four times the rate of every kind of closure for 55 s, and kills no gateway.
+
+| | `338df50d` | `d6da4620` | The same, 4 x closures | Limit |
+|---|---|---|---|---|
+| All closures, p50 / p99, ms | 72 / 4,721 | 66 / 218 | 106 / 623 | 43 / 86 |
+| Local senders | 69 / 1,805 | 65 / 168 | 96 / 634 | 43 / 46 |
+| - Sites on one machine with steal below 5% | 54 / 120 | 56 / 125 | | |
+| - With steal above 30% (6 sites, and 3) | 191 / 24,129 | 110 / 680 | | |
+| - `s00` | 69 / 388 | 68 / 126 | 139 / 677 | |
+| Remote senders | 155 / 4,938 | 156 / 332 | 182 / 523 | 83 / 86 |
+| Violations; deliveries pending at the end | 239,170; 137 | 275, all of P5; 0 | 159, all of P5; 0 | |
+| Longest healthy delay | Never confirmed | 22 s | 18 s | |
+
+**Both runs still fail,** each through one site. The machine of `s34` was full for 22 s, with 28% steal in that time and stalls of up to 0.8 s in a second. In the second run it was `s05`, at 20% steal.
+Both sites recovered, and no publish went unanswered.
+
+| Phase of a local closure, ms | Typical | Slowest 1% | Half / 90% / last, typical | The same, slowest | 4 x, `s00`: typical | Slowest |
+|---|---|---|---|---|---|---|
+| Client to proposal | 1.7 | 12 | 1.9 | 14 | 2.2 | 1.7 |
+| Commit of the publish | 4.6 | 18 | 6.4 | 46 | 7.8 | 6.8 |
+| Feed to the relay | 1.8 | 1.6 | 8.1 / 8.9 / 8.9 | 48 / 58 / 58 | 4.2 | 2.5 |
+| Wait in the relay | 0.1 | 0.2 | 8.2 / 9.0 / 9.1 | 48 / 58 / 65 | 0.2 | **940** |
+| Downlink | 18.7 | **76** | 25 / 28 / 31 | 72 / 105 / 150 | **43.6** | 21 |
+| Store on the robot | 10.2 | 24 | 35 / 39 / 41 | 85 / 135 / 192 | 10.4 | 66 |
+| Uplink | 14.1 | 17 | 48 / 52 / 55 | 103 / 157 / 206 | **30.4** | 24 |
+| Relay to the leader | 1.8 | 2.8 | 56 / 58 / 58 | 124 / 172 / 214 | 4.5 | 1.9 |
+| Commit of the receipt | 5.0 | 18 | 62 / 63 / 63 | 164 / 198 / 236 | 10.4 | 8.7 |
+| Leader to the client | 2.0 | 4.8 | 65 | 249 | 4.5 | 3.4 |
+
+The median machine computed for 10% of its time, sent and received for 3% and 2% more in the tunnel, used 4% for the disk and waited 3% for it, spent 4% each on wake-ups and the lab, lost 2% to steal, and was idle for 66%.
+The leader of `s00` ran for 0.59 s of each second. At four times the closures it ran for 1.02 s, and its threads waited 0.60 s for a core.
+
+## What stands in the way
+
+- **The tail is now on the robots' side.** The downlink, which includes the wait until the robot's process runs, is the main excess in 29 of the slowest 68 local closures, and the robot's sync in 10.
+  42 of the 68 ended on four machines with 14 to 36% steal. Hundreds of processes share such a machine, which real robots do not.
+- **A full machine still costs seconds.** The delay now ends with the overload, but it is 13 s for a closure. That site's delay is not traced.
+- **A remote closure** spends 40 of its 156 ms on the second WAN round trip.
+- **At four times the closures, the busiest site gives way first in the radio's two directions:** 74 ms instead of 35. The shared radio and the test network's tunnel were not told apart.
+  Its slowest 1% wait about a second in the relay, for under a tenth of their robots. 50 of those 70 fall in seconds 32 and 33, when paused and throttled robots have just returned, so the probable cause is their backlog of `safety` messages.

@@ -88,6 +88,22 @@ func TestManualCitesOnlyExistingTestsAndPaths(t *testing.T) {
 	}
 }
 
+func TestJournalIndexesListEveryEntry(t *testing.T) {
+	t.Chdir(rootDirectory)
+	pages := readFiles(t, ".md")
+	isListed := map[string]bool{"journal/README.md": true}
+	for _, index := range []string{"journal/README.md", "journal/bugs/README.md"} {
+		for _, link := range linkPattern.FindAllStringSubmatch(pages[index], -1) {
+			isListed[filepath.Join(filepath.Dir(index), link[1])] = true
+		}
+	}
+	for path := range pages {
+		if strings.HasPrefix(path, "journal/") && !isListed[path] {
+			t.Errorf("%s is in neither journal/README.md nor journal/bugs/README.md", path)
+		}
+	}
+}
+
 func TestGuidesStayShort(t *testing.T) {
 	t.Chdir(rootDirectory)
 	wordCounts := map[string]int{}
