@@ -115,3 +115,31 @@ func TestSilentSiteOfANamedMemberDoesNotExcludeOtherSites(t *testing.T) {
 	id = f.mustPublish(ledgertest.NewPublish("zone=z0,name in (s00-robot-0,s01-robot-0)", ledgertest.MakeAnswerAdder(f.SiteTable)))
 	ledgertest.ExpectEqual(t, "with the answer of s01", "pending 1/1 [] ", f.describeOutcome(id))
 }
+
+// A verification adds no required target, so no answer can make up for refusals.
+func TestRefusalsFailAPartialThresholdBeforeTheVerification(t *testing.T) {
+	known := memberset.Of(ledgertest.Robot0)
+	for name, threshold := range map[string]protocol.Threshold{"count": {Count: 2}, "percentage": {PartsPerMillion: 510_000}} {
+		for _, isArchived := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s/archived=%t", name, isArchived), func(t *testing.T) {
+				f := newMultiSiteFixture(t, 2)
+				id := f.mustPublish(ledgertest.NewPublish("name in (s00-robot-0,s00-robot-1,s01-robot-0)", func(p *protocol.Publish) {
+					p.Threshold, p.Retention = threshold, time.Minute
+				}))
+				f.advanceTime(time.Second)
+				if isArchived {
+					f.archiveAll(2)
+					ledgertest.ExpectEqual(t, "recent messages", 0, len(f.Entries))
+				}
+				f.mergeFacts("s00", ledgertest.NewFact(id, receipt.Refused, 1, ledgertest.Robot0))
+				ledgertest.ExpectEqual(t, "outcome after 1 refusal", "pending [s01] ", f.describeVerification(id))
+				f.mergeFacts("s00", ledgertest.NewFact(id, receipt.Refused, 1, ledgertest.Robot1))
+				ledgertest.ExpectEqual(t, "outcome after 2 refusals", "failed [s01] ", f.describeVerification(id))
+				f.reloadSnapshot()
+				f.mergeFacts("s01", ledgertest.NewFact(id, receipt.Delivered, 1, ledgertest.Robot0))
+				f.answerResolveCalls(protocol.SiteTargets{Site: "s01", Targets: known, Required: known})
+				ledgertest.ExpectEqual(t, "outcome after the answer", "failed [] ", f.describeVerification(id))
+			})
+		}
+	}
+}

@@ -26,8 +26,9 @@ func (e *Entry) GetOutcome(level protocol.Level) protocol.Outcome {
 		if verified, isSufficient := e.countVerifiedRequired(); isSufficient && !e.needsUnconfirmable() {
 			return computeOutcome(verified, thresholdCount, level)
 		}
-		// Further required targets can make up for a refusal, unless all must confirm.
-		if e.findSelectionFailure(required.Total) != "" || required.Refused > 0 && r.threshold.RequiresAll() {
+		// Further required targets can make up for a refusal, unless all must confirm. A verification adds none.
+		isRefusalDecisive := r.threshold.RequiresAll() || r.isVerification && required.Total-required.Refused < thresholdCount
+		if e.findSelectionFailure(required.Total) != "" || required.Refused > 0 && isRefusalDecisive {
 			return protocol.OutcomeFailed
 		}
 		if e.isSelectionIncomplete() {
