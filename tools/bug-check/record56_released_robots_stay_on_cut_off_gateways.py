@@ -18,7 +18,11 @@ def check_delay(directory, is_control):
         time.sleep(SETTLE_DURATION_S)
         site = wait_until(lambda: (state := fleet.get_site("a")).get("leader") and state, "a leader")
         voters = {fleet.nodes[voter["name"]] for voter in site["voters"]}
-        preferred_sets = [set(rank_relays(robot, gateways)[:CUT_GATEWAY_COUNT]) for robot in robots]
+        rankings = {robot: rank_relays(robot, gateways, voters) for robot in robots}
+        # If rank_relays differs from the product, the cut misses the robot's gateways, and the bug seems fixed.
+        wait_until(lambda: all(robot.call_socket("GET", "/v1/health").body.get("relay") == ranking[0].name for robot, ranking in rankings.items()),
+                   "each robot to use the first gateway of rank_relays")
+        preferred_sets = [set(ranking[:CUT_GATEWAY_COUNT]) for ranking in rankings.values()]
         cut_gateways = next(preferred for preferred in preferred_sets if 2 * len(preferred & voters) < len(voters))
         fleet.update_links([pair for cut in cut_gateways for other in gateways for pair in ((cut, other), (other, cut))], cut_increment=1)
         delay = fleet.measure_delivery("a/closures", b"closed", next(gateway for gateway in gateways if gateway not in cut_gateways), timeout=2 * MAX_DELAY_S, priority="safety")
