@@ -25,3 +25,11 @@ On real processes with 15 of 23 relays cut, in two rounds each, the slowest of 4
 [batch13-1](batch13-1-probe-omits-fallbacks.md) and [batch13-2](batch13-2-no-probe-after-restart.md) were gaps in this fix. Otherwise fixed, except in two cases. With very many stale relays, the handshake rate of [record5-5](record5-5-relay-search.md) still exceeds 2 s. Released robots still rotate slowly among cut-off *gateways*.
 `TestRobotsLeaveManyCutOffRelaysWithinTwoSeconds` and `tools/bug-check/run.py record5-6` are the expected failures. With 4 of 9 gateways cut off, a robot of `0865a17` waited over 4 s in 4 of 4 runs, and upgraded ones at most 0.8 s.
 Fixes left to try: the same refusal on a gateway that has no link to another. It was not built.
+
+## Changed checks
+
+The script's limit and fault are the same, but two changes of the product had outdated its set-up.
+
+- A new robot without a position is parked, so none became ready. All scripts of `tools/bug-check` now enroll their robots with a zone.
+- Devices rank [dedicated voters](../decisions/closure-stages.md) last, and `rank_relays` did not. The cut then missed some of the first four gateways of each robot, the delay was 1.5 to 1.8 s, and the bug seemed fixed.
+  With the product's ranking, the delay is 4 s or more in 8 of 8 runs on a shared machine. The script now fails as a harness error unless each robot uses the gateway that it ranks first.
