@@ -215,6 +215,7 @@ Each entry by its file, whose name starts with the ID or the area. [Known issues
 - [order-1-immobilization-after-failover](order-1-immobilization-after-failover.md): An immobilization from before a move took effect after a failover
 - [order-2-immobilization-refused](order-2-immobilization-refused.md): New immobilizations were refused for as long as a clock had been ahead
 - [outdated-rosters-file](outdated-rosters-file.md): A command could miss the change that preceded it
+- [pending-after-decisive-refusals](pending-after-decisive-refusals.md): A message stayed pending although refusals had made its threshold unreachable
 - [procedures-2-import-never-completes](procedures-2-import-never-completes.md): An import never wrote its directories
 - [procedures-4-second-import-deletes-keys](procedures-4-second-import-deletes-keys.md): A second import deleted the keys of an unfinished one
 - [procedures-5-filtered-loss](procedures-5-filtered-loss.md): Audit filters hid lost history
@@ -227,6 +228,7 @@ Each entry by its file, whose name starts with the ID or the area. [Known issues
 - [random-1-clearance-waits-for-dead-leaf](random-1-clearance-waits-for-dead-leaf.md): a clearance waits for the leader's last device
 - [random-2-untraced-delays](random-2-untraced-delays.md): ten of 10,000 random simulations miss P5 (open)
 - [random-3-late-frozen-targets](random-3-late-frozen-targets.md): a recovery ignored the receipts of late-frozen targets
+- [random-4-late-duplicate](random-4-late-duplicate.md): a duplicate is detected late after a change of the leader (open)
 - [record5-1-read-error-loses-payload](record5-1-read-error-loses-payload.md): a second of failed reads destroyed intact data
 - [record5-2-read-error-drops-delivered-message](record5-2-read-error-drops-delivered-message.md): a second of failed reads turned delivered messages into gaps
 - [record5-3-lossy-relays](record5-3-lossy-relays.md): a robot alternates between two lossy gateways

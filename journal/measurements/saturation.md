@@ -59,6 +59,18 @@ such as voters that serve no devices.
 | Every change | Shared | 7% | 7.3. The return of the paused devices stalled the disk for 3 s. |
 | Every change, data on tmpfs | Shared, busy | 1% | 2.3, without a violation |
 
+**New seeds miss twice in three runs.** `a102d81a` and `8d02c9a2` alternated on the separate machine, with the unchanged file and the seeds 3101 to 3103, on which nothing was tuned.
+
+| Two sites | `a102d81a` | `8d02c9a2` |
+|---|---|---|
+| Longest healthy delay, ms | 25,033; 12,136; 11,117 | **2,874**; 1,461; **2,003** |
+| Violations of P5 | 2,840; 1,003; 1,087 | 30; 0; 0 |
+| Steal, % | 10.2; 1.4; 0.3 | 2.3; 0.8; 0.1 |
+| Longest sync of the shared disk, ms | 133; 173; 94 | 354; 55; 342 |
+| Deliveries per CPU-second | 9,952; 11,627; 12,169 | 12,859; 12,978; 13,442 |
+
+Both misses had a stall of the disk.
+
 **Half of the cores.** One site on 6 cores of the shared machine, with 20 closures a second, and 150 broadcasts a second for 10 s. It carried about 60 a second, refused the rest until their senders repeated them,
 and delivered all that it accepted. Closures had a p50 of 137 ms, a p99 of 453 ms and a **maximum of 705 ms**, against a target of 500. Two earlier builds had a p99 of 746 and 627 ms.
 In those two, delays were normal 1 s after the last repeated publish. The probable cause of the maximum is the initial window of 80 broadcasts, which starts before any closure is late.
