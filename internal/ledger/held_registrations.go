@@ -64,9 +64,8 @@ func (s submission) admitRegistration(request *protocol.Register) *protocol.Erro
 	if int(request.Member) >= len(s.state.Members.States) {
 		return s.proposeRegistration(request.Member)
 	}
-	member, last := &s.state.Members.States[request.Member], s.leadership.registrations.editReport(request.Member)
-	if member.Nonce == request.Nonce || member.Lock.Start == 0 || member.Lock.Start == last.incarnation ||
-		last.reportedAt == 0 || s.now.Sub(last.reportedAt) >= startReportTimeout {
+	member := &s.state.Members.States[request.Member]
+	if member.Nonce == request.Nonce || !s.mayWaitBesideRunningStart(request.Member) {
 		return s.proposeRegistration(request.Member)
 	}
 	s.holdRegistration(s.now, request.Member, member.Lock.Start, func(now monotonic.Time) {
@@ -76,6 +75,16 @@ func (s submission) admitRegistration(request *protocol.Register) *protocol.Erro
 		}
 	})
 	return nil
+}
+
+// mayWaitBesideRunningStart reports whether the start in a member's lock may have another one running beside it.
+func (s submission) mayWaitBesideRunningStart(index memberset.Index) bool {
+	lock, last := s.state.Members.States[index].Lock, s.leadership.registrations.editReport(index)
+	if last.reportedAt == 0 {
+		// Before pendingReportsTimeout, a new leader cannot infer silence from the lack of a report.
+		return lock.State == keylock.Waiting && s.now.Sub(s.leadership.startedAt) < pendingReportsTimeout
+	}
+	return lock.Start != 0 && lock.Start != last.incarnation && s.now.Sub(last.reportedAt) < startReportTimeout
 }
 
 // proposeRegistration is proposeRequest for the registration of member.

@@ -146,3 +146,25 @@ func TestCopyThatRegistersWithANewLeaderConfirmsNothing(t *testing.T) {
 		f.requirePeerState(id, robot1, protocol.PeerPending, protocol.ReasonNone)
 	}
 }
+
+// The second copy's registration waits at the former leader, so it reaches the new one before any report of the original.
+func TestLeaderChangeDoesNotRestartTheDetectionOfTwoCopies(t *testing.T) {
+	t.Parallel()
+	for delay := 500 * time.Millisecond; delay <= time.Second; delay += 100 * time.Millisecond {
+		t.Run(delay.String(), func(t *testing.T) {
+			t.Parallel()
+			f := startFleet(t, fleetOptions{})
+			f.Run(5 * time.Second)
+			deadline := f.Now() + 4*time.Second
+			f.StartClone(robot1)
+			f.Run(time.Second)
+			f.StartClone(robot1)
+			f.Run(delay)
+			f.injectFault(scenario.ActionDiskFull, f.findLeader("s00"))
+			f.publishMessage(protocol.Publish{})
+			f.waitUntil(deadline-f.Now(), "the duplicate is listed", func() bool {
+				return len(f.mustCall("s00", protocol.Request{Operation: &protocol.HealthQuery{}}).Health.Duplicates) > 0
+			})
+		})
+	}
+}
