@@ -1,7 +1,21 @@
-# random-4: a duplicate is detected late after a change of the leader (open)
+# random-4: a duplicate is detected late (one of two causes fixed)
 
 - **Found by:** `kernwick lab sim --random` at `8d02c9a2`, seeds 9500345 and 9502669. 10,000 runs before the held registrations had no such case.
 - **Symptom:** `zone unconfirmed_robot`. A zone was clear 4.1 to 5.1 s after a copy of a robot had started beside it, when the checker expects the duplicate to block every zone.
-- **What held:** without that one rule, both seeds pass. So the robot had the closure or its stop guarantee, and neither it nor the copy moved in a clear zone.
-- **Probable cause, not traced:** in both seeds the leader changed about 2 s after the copy's start. A [held registration](k2-copied-key.md) and the sightings are only in the leader's memory, so the detection begins again.
-- No fix was tried, and there is no test.
+- **What held:** without that one rule, both seeds pass. In both traces the key was never granted to a copy, and no copy got its incarnation before the duplicate was committed. So no copy had a lease, and none of its claims counted.
+
+The detection takes 2 to 3 s from the last committed registration: `OverlapTimeout`, and up to two report intervals. The checker's 4 s leave about 1 s for the registration. All times here are simulated.
+
+## Two copies and a new leader (seed 9502669, fixed)
+
+- **Cause:** a registration is [not proposed](k2-copied-key.md) while another start waits beside a running one. A new leader had no report yet, and took that for silence. Each copy registered again, which restarted the detection.
+- **Fix:** in its first 0.5 s, a leader without a report of the member also holds a registration that would supersede a waiting start. The seed's duplicate is now committed after 3.1 s instead of 5.1 s.
+- **Cost:** a robot that restarts while its previous start still waits, in a leader's first 0.5 s, gets its key up to that much later.
+- **Test:** `TestLeaderChangeDoesNotRestartTheDetectionOfTwoCopies` fails in two of six cases without the fix.
+
+## Replaced links delay the registration (seed 9500345, open)
+
+- **Cause:** a registration takes two requests, since the first only learns the latest incarnation. Twice, a new link with the same key replaced the copy's link and cancelled the first request. The registration was committed after 1.5 s, and the duplicate after 4.3 s.
+- **Wrong guess:** the leader changed in this run too, but only after that commit, and the detection then took its usual time. No request was held before the commit.
+- **Why it stays:** a relay keeps one link for each key, and a shorter `OverlapTimeout` risks false duplicates. Until the copy registers, the original holds the key and the copy has no lease.
+- **Test:** `TestCopyWhoseLinksAreReplacedIsADuplicateWithinFourSeconds` is an expected failure.
