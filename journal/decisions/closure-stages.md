@@ -69,6 +69,11 @@ and once a sync is 50 ms old. Without that bound, `TestFaultyLeaderIsReplaced` s
 **A bug on the way.** The new phase of the replay shifted the losses of `TestStalledFeedReloadDelaysNoCurrentRobot`, and a robot's staleness reached 1.2 s. It had returned to its preferred
 relay just after a poll, whose answer has no age for a device that is not attached. A device now polls a new primary after 50 ms. Released robots keep the gap.
 
+## New seeds
+
+`a102d81a` and `461b6dc5` alternated on `site.yaml` with the seeds 3201 to 3203. Closure p99 was 136, 114 and 86 ms before, at 10, 9 and 2% steal, and 93, 78 and 95 ms after, at 3, 1 and 8%.
+**The ranges overlap, so these runs alone show no gain in latency.** Gateway CPU was 182 to 195 s, and 158 to 175.
+
 ## Tried and not kept
 
 | Option | Result |

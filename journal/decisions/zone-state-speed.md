@@ -94,6 +94,15 @@ between them, and the older one ignores a `lookahead`. Steal was up to 30% in th
 No run of the newer build had a violation. In the third round of `zones-no-faults.yaml`, the devices used 62 s of CPU in place of 48.
 I did not trace the stages on real processes, so the 20 to 60 ms that they add to the simulator are not attributed.
 
+Against `a102d81a`, `461b6dc5` ran 25 s with the new seeds 3301 to 3303, alternately, with steal below 5% and no violation:
+
+| Scenario | Clearance p50 / p99 before, ms | After | Gateway CPU, s | Device CPU, s |
+|---|---|---|---|---|
+| `zones-no-faults.yaml` | 157 to 171 / 332 to 346 | 83 to 90 / 197 to 210 | 94 to 97; 81 to 83 | 111 to 121; **157 to 158** |
+| `site-zones.yaml` | 1,243 to 1,313 / 3,085 to 3,091 | 315 to 630 / 3,077 | 101 to 111; 80 to 85 | 111 to 127; 112 to 127 |
+
+So the faster door costs the devices about a third more CPU time.
+
 ## Robots that report their own positions
 
 1,900 robots report once a second, 60 of them run, and 100 doors use 200 zones. These are real processes on a shared machine, one run of 14 s each.
