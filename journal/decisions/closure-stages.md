@@ -7,7 +7,7 @@
 
 ## Result
 
-The whole `site.yaml` on a benchmark machine of 32 cores without steal, three runs each, alternately. No run had a violation. The later commit also has the same day's other changes, and the seed is the one that the probe used.
+The whole `site.yaml` on an otherwise idle machine of 32 cores without steal, three runs each, alternately. No run had a violation. The later commit also has the same day's other changes, and the seed is the one that the probe used.
 
 | | `338df50d` | `d6da4620` | Target |
 |---|---|---|---|
@@ -21,7 +21,7 @@ The gain of the median is within the range of the earlier commit. A killed or pa
 ## Method
 
 A temporary probe timed each closure at the robot whose claim reached a relay last. It also recorded every turn, job, sync and collection of a gateway above 1.5 ms,
-and matched those to the slowest 3% of closures. Runs are 20 s of `site.yaml` on a benchmark machine of 32 cores, unless they say otherwise. Four of the first ten had 5 to 38% steal, and show no gain or loss.
+and matched those to the slowest 3% of closures. Runs are 20 s of `site.yaml` on an otherwise idle machine of 32 cores, unless they say otherwise. Four of the first ten had 5 to 38% steal, and show no gain or loss.
 
 The earlier review took the robot that the checker names, which is any of those in the last report. That booked 4 ms of radio jitter as a wait in the barrier. The barrier takes 1 ms.
 
