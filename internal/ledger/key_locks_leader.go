@@ -159,7 +159,7 @@ func (r *Replica) computeGrantTime(now monotonic.Time, index memberset.Index) mo
 		return now
 	}
 	lead := r.leadership
-	waitedSince := now.Add(-time.Duration(r.clock.GetUpper(now) - ledgertime.Upper(r.state.Members.States[index].Lock.SupersededAt)))
+	waitedSince := now.Add(-time.Duration(r.clock.GetUpper(now) - ledgertime.Upper(r.state.Members.States[index].Lock.WaitingSince)))
 	// This leader has no report from before its election. If the start was waiting then, the silence counts from its registration.
 	silentSince := max(min(lead.startedAt, waitedSince), lead.locks.editKey(index).reportedAt)
 	return max(silentSince.Add(protocol.SilenceTimeout), lead.startedAt.Add(firstReportsTimeout))

@@ -99,6 +99,16 @@ Simulated, with 3 gateways and the default robots:
 
 **Changed check.** `TestVoterProofNeedsALinkThatPrecedesAnOldProbe` was deleted with its mechanism. `TestLeaderWithoutLeafCountsNoEndedImmobilizationAfterAFollowerResumedEarlier` has its fault.
 
+## Silent devices delayed each request again
+
+When over half of the witnesses fell silent, each request had its own 1.8 s. A withheld stream sends nothing, so its client opened another after 0.75 s, and waited until the devices
+stopped counting, 2.9 s after their last sample. The timeout now belongs to the device: it counts from the first repeated challenge that the device has not answered, plus 50 ms.
+A pause that explains the silence began before that, so the device has had its full time to dial. Seeds 9501754 and 9502548 pass, and so does `TestLaterReadDoesNotRestartTheWaitForSilentDevices`.
+
+- **Failed first:** counting from any challenge. A healthy device can leave one that needs a poll unanswered for 0.5 s, which would have shortened its time to dial. A repeated challenge therefore also reports acknowledgements.
+- **One wait of 1.9 s remains.** Three dead scanners and one robot that answers look exactly like three scanners that dial after a pause of the voters and that robot.
+- **A new leader waits again** (seed 9503965, 2.04 s). Its predecessor's last word on a device can be a second old.
+
 ## Status
 
 Fixed for the four decidable expected failures. Proved for a device's own clock, and for a site in which no clock runs. What remains has thresholds. The first is in the failure model, and the second is open:

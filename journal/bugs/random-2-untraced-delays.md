@@ -19,5 +19,5 @@ Open, and no fix was tried.
 | 143 | `6e560099` | All five gateways of a site lose power just before another site's publish. A robot confirms 21 ms too late. |
 | 9100105 | `c6ae9105` | A borrowed voter's site loses power. A zone of the borrowing site is not clear 2.4 s after its close. |
 | 9503965 | `8d02c9a2` | A zone is not clear 2.04 s after its close. With the next row and [random-4](random-4-late-duplicate.md), these are the 6 failures of 4,000 runs from seed 9500000. |
-| 9501754, 9502428, 9502548 | `8d02c9a2` | A zone is not clear 2.3 to 2.6 s after its close. Each site has under 8 devices, and a scanner was killed at about that time. The [clock challenge](k13-stopped-quorum-clocks.md), which waits for half of the sampled devices, is the probable cause. |
+| 9501754, 9502428, 9502548 | `8d02c9a2` | A zone is not clear 2.3 to 2.6 s after its close. Each site has under 8 devices, and a scanner was killed at about that time. The [clock challenge](k13-stopped-quorum-clocks.md), which waits for half of the sampled devices, was the cause of the first and the third, which now pass. The second follows a cold start of the ledger, and has no deadline to prove. |
 | 9700343, 9701632 | `c24628f9` | Deliveries that are 0.6 and 0.8 s late: the only failures of 2,000 runs from seed 9700000. |

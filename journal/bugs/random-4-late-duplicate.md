@@ -1,4 +1,4 @@
-# random-4: a duplicate is detected late (one of two causes fixed)
+# random-4: a duplicate is detected late (fixed)
 
 - **Found by:** `kernwick lab sim --random` at `8d02c9a2`, seeds 9500345 and 9502669. 10,000 runs before the held registrations had no such case.
 - **Symptom:** `zone unconfirmed_robot`. A zone was clear 4.1 to 5.1 s after a copy of a robot had started beside it, when the checker expects the duplicate to block every zone.
@@ -13,9 +13,12 @@ The detection takes 2 to 3 s from the last committed registration: `OverlapTimeo
 - **Cost:** a robot that restarts while its previous start still waits, in a leader's first 0.5 s, gets its key up to that much later.
 - **Test:** `TestLeaderChangeDoesNotRestartTheDetectionOfTwoCopies` fails in two of six cases without the fix.
 
-## Replaced links delay the registration (seed 9500345, open)
+## Replaced links delay the registration (seed 9500345, fixed)
 
 - **Cause:** a registration takes two requests, since the first only learns the latest incarnation. Twice, a new link with the same key replaced the copy's link and cancelled the first request. The registration was committed after 1.5 s, and the duplicate after 4.3 s.
 - **Wrong guess:** the leader changed in this run too, but only after that commit, and the detection then took its usual time. No request was held before the commit.
-- **Why it stays:** a relay keeps one link for each key, and a shorter `OverlapTimeout` risks false duplicates. Until the copy registers, the original holds the key and the copy has no lease.
-- **Test:** `TestCopyWhoseLinksAreReplacedIsADuplicateWithinFourSeconds` is an expected failure.
+- **Not built:** keeping a registering link delays a quick restart, finishing the registration at the relay lets a dead start supersede its successor, and a shorter `OverlapTimeout` risks false duplicates.
+- **Fix:** the first request did reach the ledger, and was committed as a refusal. The ledger now keeps its nonce and time, and the overlap counts from there. The start has run from then until it learned the latest incarnation,
+  so any other start that is heard `OverlapTimeout` later has run beside it. The wait for the key still counts from the registration. The seed's duplicate is committed after 2.9 s.
+- **Limit:** a copy whose links never last for one message is not detected, and has no lease.
+- **Tests:** `TestCopyWhoseLinksAreReplacedIsADuplicateWithinFourSeconds`, `TestOverlapCountsFromTheFirstRequestOfTheNewStart`. The model of `TestOneMachineIsNeverADuplicate` now delays registrations.

@@ -1,11 +1,8 @@
 package sim
 
 import (
-	"errors"
-	"strings"
 	"testing"
 
-	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
@@ -16,12 +13,7 @@ func TestCopyWhoseLinksAreReplacedIsADuplicateWithinFourSeconds(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	var symptom error
 	for _, detail := range result.ViolationDetails {
-		if !strings.HasSuffix(detail, "is a duplicate") {
-			t.Fatalf("the run breaks another promise: %s", detail)
-		}
-		symptom = errors.New(detail)
+		t.Error(detail)
 	}
-	knownbug.ExpectFailure(t, "random-4", symptom)
 }

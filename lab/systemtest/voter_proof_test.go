@@ -5,6 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
+	"github.com/kernwick/kernwick/internal/node/engine"
+	"github.com/kernwick/kernwick/internal/node/relayrole"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
@@ -109,5 +113,23 @@ func TestFailureOfTheOnlyDeviceAddsAtMostTwoSecondsToAClearance(t *testing.T) {
 	f.injectFault(scenario.ActionKill, f.listNodes("s00-scanner")...)
 	if delay := f.waitUntilClear(settleTimeout, closure); delay > baseline+isolationLimit {
 		t.Errorf("the read takes %v, and %v while the scanner runs", delay, baseline)
+	}
+}
+
+func TestLaterReadDoesNotRestartTheWaitForSilentDevices(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3, robot: 1, scanner: 3}"}})
+	closure, _ := f.clearByImmobilization(time.Minute)
+	baseline := f.waitUntilClear(settleTimeout, closure)
+	f.injectFault(scenario.ActionKill, f.listNodes("s00-scanner")...)
+	f.Enter(f.findLeader("s00"), func(now monotonic.Time, target *engine.Engine) {
+		request := &protocol.Request{Operation: &protocol.ClearanceQuery{ID: closure, Zone: "z00"}}
+		relayrole.Engine{Engine: target}.Call(now, "s00", request, func(*protocol.Response) {})
+	})
+	// A client repeats a read on another gateway after about this time.
+	const retryDelay = 750 * time.Millisecond
+	f.Run(retryDelay)
+	if delay := retryDelay + f.waitUntilClear(settleTimeout, closure); delay > baseline+isolationLimit {
+		t.Errorf("the zone is clear %v after the scanners have failed, and %v while they run", delay, baseline)
 	}
 }

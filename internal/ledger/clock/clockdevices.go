@@ -53,6 +53,8 @@ type deviceClock struct {
 	precise      preciseClock
 	// ackedAt and polledAt are the latest challenges that the device has answered in each way.
 	ackedAt, polledAt monotonic.Time
+	// unansweredAt, if it follows the start of this leadership, is the first repeated challenge since which the device has been silent.
+	unansweredAt monotonic.Time
 }
 
 func (c *deviceClock) isWitness(now monotonic.Time) bool {
@@ -87,6 +89,7 @@ func (c *deviceClocks) recordSample(now monotonic.Time, since protocol.Time, sam
 		device.consistentCount = 0
 	}
 	device.latest, device.sampledAt = current, now
+	device.recordActivity(now.Add(-sample.Age))
 }
 
 // listReachedTimes has one time for each recently sampled device.

@@ -44,8 +44,13 @@ func (r ProofRequest) needsPoll(now monotonic.Time) bool {
 }
 
 // getSilenceEnd returns until when device counts for a proof. One that has fallen silent may be dialing after a pause.
+// That pause began before the device would have given its next sample or answer, so later requests do not wait for it again.
 func (c *Clock) getSilenceEnd(device *deviceClock) monotonic.Time {
-	return max(device.sampledAt, c.challenges.startedAt).Add(maxSampleInterval + protocol.ClockChallengeTimeout)
+	dueAt := max(device.sampledAt, c.challenges.startedAt).Add(maxSampleInterval)
+	if device.unansweredAt > c.challenges.startedAt {
+		dueAt = min(dueAt, device.unansweredAt.Add(standbyDelay))
+	}
+	return dueAt.Add(protocol.ClockChallengeTimeout)
 }
 
 func (c *Clock) listChallengedMembers(now monotonic.Time) []memberset.Index {
@@ -90,13 +95,13 @@ func (c *Clock) ComputeProofDeadline(now monotonic.Time, request ProofRequest) m
 // IssueChallenge returns the challenge to send to the relays, or nil if an earlier one serves request, or none is needed.
 // A request that has waited for standbyDelay gets a second one, in case a primary has failed.
 func (c *Clock) IssueChallenge(now monotonic.Time, request ProofRequest) *protocol.ClockChallenge {
-	needsPoll, asksStandbys := request.needsPoll(now), now.Sub(request.RequestedAt) >= standbyDelay
+	needsPoll, isRepeated := request.needsPoll(now), now.Sub(request.RequestedAt) >= standbyDelay
 	last := c.challenges.last
 	if last != nil && last.IssuedAt >= request.RequestedAt && (last.NeedsPoll || !needsPoll) &&
-		(!asksStandbys || last.AsksStandbys && last.IssuedAt.Sub(request.RequestedAt) >= standbyDelay) {
+		(!isRepeated || last.IsRepeated && last.IssuedAt.Sub(request.RequestedAt) >= standbyDelay) {
 		return nil
 	}
-	return c.buildChallenge(now, needsPoll, asksStandbys)
+	return c.buildChallenge(now, protocol.ClockChallenge{NeedsPoll: needsPoll, AsksStandbys: isRepeated, IsRepeated: isRepeated})
 }
 
 // IssuePollTrigger returns the challenge that follows one with NeedsPoll if that is due, and otherwise its time.
@@ -105,20 +110,25 @@ func (c *Clock) IssuePollTrigger(now monotonic.Time) (challenge *protocol.ClockC
 		return nil, cmp.Or(triggerAt, monotonic.Never)
 	}
 	c.challenges.triggerAt = 0
-	return c.buildChallenge(now, true, true), monotonic.Never
+	return c.buildChallenge(now, protocol.ClockChallenge{NeedsPoll: true, AsksStandbys: true}), monotonic.Never
 }
 
-func (c *Clock) buildChallenge(now monotonic.Time, needsPoll, asksStandbys bool) *protocol.ClockChallenge {
+// buildChallenge completes challenge, which has only its flags.
+func (c *Clock) buildChallenge(now monotonic.Time, challenge protocol.ClockChallenge) *protocol.ClockChallenge {
 	members := c.listChallengedMembers(now)
 	if len(members) == 0 {
 		return nil
 	}
-	if needsPoll && !asksStandbys && c.challenges.triggerAt == 0 {
+	for _, member := range members {
+		if device := c.devices.byMember[member]; challenge.IsRepeated && device.unansweredAt <= c.challenges.startedAt {
+			device.unansweredAt = now
+		}
+	}
+	if challenge.NeedsPoll && !challenge.AsksStandbys && c.challenges.triggerAt == 0 {
 		c.challenges.triggerAt = now.Add(pollTriggerDelay)
 	}
-	c.challenges.last = &protocol.ClockChallenge{
-		Issuer: c.challenges.issuer, IssuedAt: now, Members: memberset.Of(members...), NeedsPoll: needsPoll, AsksStandbys: asksStandbys,
-	}
+	challenge.Issuer, challenge.IssuedAt, challenge.Members = c.challenges.issuer, now, memberset.Of(members...)
+	c.challenges.last = &challenge
 	return c.challenges.last
 }
 
@@ -136,7 +146,15 @@ func (c *Clock) GetAnswerCount() uint64 { return c.challenges.answerCount }
 func (c *Clock) recordAnswer(now monotonic.Time, issuer uint64, sample protocol.ClockSample) {
 	if device := c.devices.byMember[sample.Member]; issuer != 0 && issuer == c.challenges.issuer {
 		device.ackedAt, device.polledAt = max(device.ackedAt, min(sample.AckedAt, now)), max(device.polledAt, min(sample.PolledAt, now))
+		device.recordActivity(device.ackedAt)
 		c.challenges.answerCount++
+	}
+}
+
+// recordActivity follows evidence that the device has run at activeAt or later.
+func (c *deviceClock) recordActivity(activeAt monotonic.Time) {
+	if activeAt >= c.unansweredAt {
+		c.unansweredAt = 0
 	}
 }
 

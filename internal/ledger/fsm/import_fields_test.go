@@ -34,7 +34,7 @@ var fieldClassesByType = map[reflect.Type]ledgertest.FieldClasses{
 	// Of Lock only a duplicate lasts. Each start registers and confirms again, and so repeats its withdrawals.
 	reflect.TypeFor[members.MemberState](): {
 		Exported: "Lock Capabilities Zones IsOffSite WithdrawnName IsUnreachable Parking", Derived: "Permit WasLocated",
-		Ended: "RevokedAt Nonce Position Immobilization RegisteredAt EmptyStartEpoch ReportedMachineID RefusedMachineIDs " +
+		Ended: "RevokedAt Nonce Applicant Position Immobilization RegisteredAt EmptyStartEpoch ReportedMachineID RefusedMachineIDs " +
 			"CapabilitiesIncarnation Withdrawals Order IsSuspended",
 	},
 }

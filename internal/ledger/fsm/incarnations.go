@@ -21,14 +21,18 @@ func (s *State) registerIncarnation(request *protocol.Register) Result {
 	isAccepted := member.Nonce != 0 && member.Nonce == request.Nonce
 	if !isAccepted && request.Expected == member.Lock.Latest {
 		// The prefix keeps two histories from giving one number to two starts.
-		event := keylock.Event{Kind: keylock.Register, Start: max(member.Lock.Latest, s.GetHistory().Number.BaseIncarnation()) + 1}
+		event := keylock.Event{
+			Kind: keylock.Register, Start: max(member.Lock.Latest, s.GetHistory().Number.BaseIncarnation()) + 1, RequestedAt: member.Applicant.GetRequestTime(request.Nonce),
+		}
 		if s.History.LossEpoch == 0 { // Otherwise a start of the replaced history may run.
 			event.Kind = keylock.RegisterFirst
 		}
 		s.applyLockEvent(index, event, machineID)
 		s.RecordStart(request, event.Start)
 		s.RegisterGuarantee(index)
-		isAccepted = true
+		isAccepted, member.Applicant = true, keylock.Applicant{}
+	} else if !isAccepted {
+		member.Applicant = member.Applicant.RecordRequest(request.Nonce, keylock.Time(s.Stamp.Upper))
 	}
 	return Result{Registered: &wire.Registered{Accepted: isAccepted, Incarnation: member.Lock.Latest}}
 }

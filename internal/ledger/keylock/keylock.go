@@ -4,6 +4,8 @@
 package keylock
 
 import (
+	"cmp"
+
 	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/transport/datagram"
 )
@@ -38,6 +40,8 @@ type Lock struct {
 	Latest receipt.Incarnation `cbor:"3,keyasint,omitempty"`
 	// SupersededAt is when every start other than Start should have ended.
 	SupersededAt Time `cbor:"4,keyasint,omitempty"`
+	// WaitingSince is when Start began to wait. It is not before SupersededAt.
+	WaitingSince Time `cbor:"5,keyasint,omitempty"`
 }
 
 // EventKind is the type of an Event.
@@ -65,6 +69,31 @@ type Event struct {
 	Kind       EventKind
 	Start      receipt.Incarnation
 	HeardAfter Time
+	// RequestedAt, unless 0, is an earlier commit at which the start of a registration was already running.
+	RequestedAt Time
+}
+
+// Applicant is the last start whose registration was refused for an outdated incarnation, as each first request is.
+// Two machines with one key replace each other's links, which can delay the second request for seconds.
+type Applicant struct {
+	Nonce       uint64 `cbor:"1,keyasint,omitempty"`
+	RequestedAt Time   `cbor:"2,keyasint,omitempty"`
+}
+
+// RecordRequest returns the applicant after a refused request with nonce, which is committed at now.
+func (a Applicant) RecordRequest(nonce uint64, now Time) Applicant {
+	if nonce == a.Nonce {
+		return a
+	}
+	return Applicant{Nonce: nonce, RequestedAt: now}
+}
+
+// GetRequestTime returns the Event.RequestedAt of the registration with nonce.
+func (a Applicant) GetRequestTime(nonce uint64) Time {
+	if nonce == 0 || nonce != a.Nonce {
+		return 0
+	}
+	return a.RequestedAt
 }
 
 // GetHolder returns the start that holds the key, or 0.
@@ -80,13 +109,13 @@ func (l Lock) GetHolder() receipt.Incarnation {
 func (l Lock) Apply(event Event, now Time) Lock {
 	switch event.Kind {
 	case RegisterFirst:
-		next := l.admitNewStart(event.Start, now)
+		next := l.admitNewStart(event, now)
 		if l == (Lock{}) {
 			next.State = Held
 		}
 		return next
 	case Register:
-		return l.admitNewStart(event.Start, now)
+		return l.admitNewStart(event, now)
 	case Observe:
 		return l.observeStart(event, now)
 	case Grant:
@@ -107,21 +136,25 @@ func (l Lock) Apply(event Event, now Time) Lock {
 	return l
 }
 
-func (l Lock) admitNewStart(start receipt.Incarnation, now Time) Lock {
-	if start <= l.Latest {
+// admitNewStart dates the end of the other starts by event.RequestedAt. The new start has learned Latest, so it has run from
+// then until after each of them registered. One that is heard later has therefore run beside it.
+func (l Lock) admitNewStart(event Event, now Time) Lock {
+	if event.Start <= l.Latest {
 		return l
 	}
-	if l.Latest = start; l.State == Duplicate {
+	if l.Latest = event.Start; l.State == Duplicate {
 		return l
 	}
-	return l.supersedeOthers(start, now)
+	next := l.supersedeOthers(event.Start, now)
+	next.SupersededAt = cmp.Or(event.RequestedAt, now)
+	return next
 }
 
 func (l Lock) observeStart(event Event, now Time) Lock {
 	switch {
 	case event.Start > l.Latest:
 		// An earlier history has registered it. A running device never registers again.
-		return l.admitNewStart(event.Start, now)
+		return l.admitNewStart(event, now)
 	case l.State == Duplicate || event.Start == l.Start || event.HeardAfter <= l.SupersededAt+Time(OverlapTimeout):
 		return l
 	case l.State == Vacant:
@@ -133,7 +166,7 @@ func (l Lock) observeStart(event Event, now Time) Lock {
 
 // supersedeOthers makes start wait for the key, or vacates it if start is 0.
 func (l Lock) supersedeOthers(start receipt.Incarnation, now Time) Lock {
-	next := Lock{State: Waiting, Start: start, Latest: l.Latest, SupersededAt: now}
+	next := Lock{State: Waiting, Start: start, Latest: l.Latest, SupersededAt: now, WaitingSince: now}
 	if start == 0 {
 		next.State = Vacant
 	}

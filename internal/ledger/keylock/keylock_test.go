@@ -23,6 +23,8 @@ type modelMachine struct {
 	start      receipt.Incarnation
 	hasClosure bool
 	leaseEnd   Time
+	// requestedAt, unless 0, is the first request of a start that has yet to register.
+	requestedAt Time
 }
 
 type modelState struct {
@@ -47,6 +49,8 @@ type modelRules struct {
 	machineCount                                 int
 	skipsFencing, skipsLeaseWait, countsAnyStart bool
 	keepsConfirmation                            bool
+	// delaysRegistration separates a start's first request from its registration.
+	delaysRegistration bool
 }
 
 func (s modelState) applyEvent(rules modelRules, event Event) modelState {
@@ -91,12 +95,17 @@ func (s modelState) listSuccessors(rules modelRules) (next []modelState) {
 func (s modelState) listMachineSuccessors(rules modelRules, index int) (next []modelState) {
 	machine := s.machines[index]
 	if s.lock.Latest < maxStartCount {
-		restarted := s.applyEvent(rules, Event{Kind: RegisterFirst, Start: s.lock.Latest + 1})
-		restarted.machines[index] = modelMachine{start: restarted.lock.Latest}
+		stopped := s
 		if machine.start != 0 {
-			restarted.lastPacket, restarted.lastPacketEnd = machine.start, s.now+Time(OverlapTimeout)
+			stopped.lastPacket, stopped.lastPacketEnd = machine.start, s.now+Time(OverlapTimeout)
 		}
+		restarted := stopped.applyEvent(rules, Event{Kind: RegisterFirst, Start: s.lock.Latest + 1, RequestedAt: machine.requestedAt})
+		restarted.machines[index] = modelMachine{start: restarted.lock.Latest}
 		next = append(next, restarted)
+		if rules.delaysRegistration {
+			stopped.machines[index] = modelMachine{requestedAt: s.now}
+			next = append(next, stopped)
+		}
 	}
 	if machine.start == 0 {
 		return next
@@ -168,14 +177,27 @@ func TestEachRuleOfTheModelIsNeeded(t *testing.T) {
 
 func TestOneMachineIsNeverADuplicate(t *testing.T) {
 	t.Parallel()
-	violation, _ := searchModel(modelRules{machineCount: 1}, func(s modelState) string {
-		if s.lock.State == Duplicate || s.lock.Start != s.machines[0].start {
+	violation, _ := searchModel(modelRules{machineCount: 1, delaysRegistration: true}, func(s modelState) string {
+		if start := s.machines[0].start; s.lock.State == Duplicate || start != 0 && s.lock.Start != start {
 			return "the only running start neither holds the key nor waits for it"
 		}
 		return ""
 	})
 	if violation != "" {
 		t.Fatal(violation)
+	}
+}
+
+func TestOverlapCountsFromTheFirstRequestOfTheNewStart(t *testing.T) {
+	applicant := Applicant{}.RecordRequest(7, 10*tick).RecordRequest(7, 11*tick)
+	for nonce, expected := range map[uint64]State{7: Duplicate, 8: Waiting} {
+		lock := Lock{State: Held, Start: 1, Latest: 1}.Apply(Event{Kind: Register, Start: 2, RequestedAt: applicant.GetRequestTime(nonce)}, 12*tick)
+		if lock.WaitingSince != 12*tick {
+			t.Errorf("nonce %d waits since %d, expected its registration", nonce, lock.WaitingSince)
+		}
+		if lock = lock.Apply(Event{Kind: Observe, Start: 1, HeardAfter: 10*tick + Time(OverlapTimeout) + 1}, 13*tick); lock.State != expected {
+			t.Errorf("nonce %d gives state %d, expected %d", nonce, lock.State, expected)
+		}
 	}
 }
 

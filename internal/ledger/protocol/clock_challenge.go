@@ -39,4 +39,6 @@ type ClockChallenge struct {
 	NeedsPoll bool `cbor:"4,keyasint,omitempty"`
 	// AsksStandbys includes the links without a session.
 	AsksStandbys bool `cbor:"5,keyasint,omitempty"`
+	// IsRepeated has an acknowledgement reported even with NeedsPoll, so that only a silent device gives no answer.
+	IsRepeated bool `cbor:"6,keyasint,omitempty"`
 }

@@ -159,7 +159,7 @@ func (c *deviceClocks) updateAnswer(device *sampledDevice) (isChanged bool) {
 			device.link.RequestAck()
 		case challenge.NeedsPoll && sample.Incarnation != 0 && device.followsAt >= challenge.receivedAt:
 			sample.AckedAt, sample.PolledAt, isChanged = max(sample.AckedAt, challenge.IssuedAt), challenge.IssuedAt, true
-		case !challenge.NeedsPoll && challenge.IssuedAt > sample.AckedAt:
+		case (!challenge.NeedsPoll || challenge.IsRepeated) && challenge.IssuedAt > sample.AckedAt:
 			sample.AckedAt, isChanged = challenge.IssuedAt, true
 		}
 	}

@@ -34,6 +34,7 @@ type MemberState struct {
 	RevokedAt *ledgertime.Lower `cbor:"3,keyasint,omitempty"`
 	// Nonce is that of the registration of Lock.Latest, or 0.
 	Nonce        uint64                 `cbor:"2,keyasint,omitempty"`
+	Applicant    keylock.Applicant      `cbor:"90,keyasint,omitzero"`
 	Capabilities *identity.Capabilities `cbor:"4,keyasint,omitempty"`
 	Position     position.Register      `cbor:"5,keyasint,omitzero"`
 	// Zones is derived from Position, and empty if that is unknown. Only setPosition changes either.
