@@ -204,11 +204,11 @@ func (s *Session) findGap(progress *cursor, next entry) (wire.Gap, bool) {
 	}
 	gap.Epoch, gap.First, gap.Last = next.serial.Epoch, next.serial.Sequence, next.serial.Sequence
 	switch header := next.header; {
-	case next.isExpired:
+	case progress.isWithdrawn(next):
 		// A purged message may lie between two entries, so only a fully known history is merged.
 		for !progress.purged.After(progress.sent) {
 			next = progress.findTargeted(next.serial, s.member)
-			if !next.exists() || !next.isExpired || next.serial.Epoch != gap.Epoch {
+			if !next.exists() || !progress.isWithdrawn(next) || next.serial.Epoch != gap.Epoch {
 				break
 			}
 			gap.Last = next.serial.Sequence

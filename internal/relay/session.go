@@ -292,6 +292,7 @@ func (s *Session) handlePublish(now monotonic.Time, senderStream *stream, newEnt
 	if !progress.next.exists() {
 		progress.next = newEntry
 	}
+	s.cancelSupersededUploads(now, progress)
 	if newEntry.priority == message.Safety {
 		s.uploads.Promote(senderStream.sender)
 	}
@@ -324,7 +325,7 @@ func (s *Session) replaceExpiredOffers(now monotonic.Time) {
 		if oldest := progress.unresolved.Items()[0]; oldest != progress.stalledOffer {
 			progress.stalledOffer, progress.stalledCount = oldest, 0
 		}
-		if offered := progress.stream.findEntry(progress.stalledOffer); offered != nil && !offered.isExpired {
+		if offered := progress.stream.findEntry(progress.stalledOffer); offered != nil && !progress.isWithdrawn(*offered) {
 			continue
 		}
 		progress.stalledCount++
@@ -353,7 +354,7 @@ func (s *Session) handleWant(now monotonic.Time, want wire.Want) error {
 	var requested *entry
 	if progress != nil && progress.stream != nil {
 		requested = progress.stream.findEntry(want.ID.Serial)
-		if (requested == nil || requested.isExpired) && s.withdrawMessage(progress, want.ID.Serial) {
+		if (requested == nil || progress.isWithdrawn(*requested)) && s.withdrawMessage(progress, want.ID.Serial) {
 			return nil
 		}
 	}
@@ -363,7 +364,7 @@ func (s *Session) handleWant(now monotonic.Time, want wire.Want) error {
 	if requested == nil || !requested.Targets.Contains(s.member) {
 		return fmt.Errorf("message %s is not known to target this device", want.ID)
 	}
-	if requested.isExpired {
+	if progress.isWithdrawn(*requested) {
 		s.offerAgain(now, progress)
 		return nil
 	}

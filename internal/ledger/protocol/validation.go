@@ -7,6 +7,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/kernwick/kernwick/internal/model/artifact"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/zonestate"
 )
@@ -67,6 +68,9 @@ func (p *Publish) checkSender(siteName string) *Error {
 	}
 	if zonestate.IsReserved(p.Sender) {
 		return Errorf(Invalid, "sender", "sender %q is reserved for the state of zones", p.Sender)
+	}
+	if artifact.IsSender(p.Sender) {
+		return Errorf(Invalid, "sender", "sender %q is reserved for an artifact", p.Sender)
 	}
 	if p.Sender.Site() != siteName {
 		return Errorf(Invalid, "sender", "sender %q does not belong to site %s", p.Sender, siteName)

@@ -2,6 +2,7 @@ package messages
 
 import (
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
+	"github.com/kernwick/kernwick/internal/model/artifact"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
@@ -19,18 +20,27 @@ const (
 func (v entryView) estimateMemory() uint64 {
 	const messageBytes, otherSiteBytes = 465, 150
 	return uint64(messageBytes + otherSiteBytes*(v.progress.CountDeliveries()-1) +
-		int(v.Entry.Header.Size)/payloadDivisor + unsharedUnitBytes*int(v.progress.unsharedUnits) + v.progress.GetResolution().estimateMemory())
+		int(v.Entry.getChargedSize())/payloadDivisor + unsharedUnitBytes*int(v.progress.unsharedUnits) + v.progress.GetResolution().estimateMemory())
 }
 
 // getWeight returns what a message counts toward capacity.Weight. Stored commands depend on the
 // constants: with others, a replay would accept a publish that was refused, or the reverse.
 func (v entryView) getWeight() uint64 {
 	const messageWeight, siteWeight, attributeWeight, sizeDivisor = 950, 170, 32, 512
-	total := messageWeight + siteWeight*v.progress.CountDeliveries() + int(v.Entry.Header.Size)/sizeDivisor + v.progress.GetResolution().estimateMemory()
+	total := messageWeight + siteWeight*v.progress.CountDeliveries() + int(v.Entry.getChargedSize())/sizeDivisor + v.progress.GetResolution().estimateMemory()
 	for _, attribute := range v.Entry.Header.Attributes {
 		total += attributeWeight + len(attribute.Key) + len(attribute.Value)
 	}
 	return uint64(total)
+}
+
+// getChargedSize returns the payload bytes that count toward the limits of messages. The messages of an artifact share the
+// payload of its version, which counts once, toward the limit of artifacts.
+func (e *Entry) getChargedSize() uint32 {
+	if e.IsZoneMessage() && artifact.IsSender(e.Header.Sender) {
+		return 0
+	}
+	return e.Header.Size
 }
 
 // CountMessages returns the number of messages that are not purged.

@@ -85,7 +85,7 @@ func (s *Store) ExpireDueMessages(restarted core.MembersBySite) {
 func (s *Store) ExpireNow(id message.ID) (*Entry, *protocol.Error) {
 	e, err := s.FindEntry(id)
 	if err == nil && e.IsZoneMessage() {
-		return nil, protocol.Errorf(protocol.Conflict, "id", "message %s carries the state of zones, and expires when it is superseded", id)
+		return nil, protocol.Errorf(protocol.Conflict, "id", "message %s carries the state of zones or an artifact, and expires when it is superseded", id)
 	}
 	switch {
 	case err != nil || e.Progress.IsExpired():
@@ -115,7 +115,7 @@ func (s *Store) ExpireMessage(e *Entry) {
 		}
 	}
 	s.startHistory(e)
-	s.Recent.payloadBytes -= uint64(e.Header.Size)
+	s.Recent.payloadBytes -= uint64(e.getChargedSize())
 	s.untrackClosure(s.Senders[e.Header.Sender], e)
 	s.messageObserver.ReleasePayload(&e.Header)
 	s.messageObserver.HandleMessageChange(e)

@@ -26,7 +26,7 @@ func (s *RecentMessages) CheckMessageInvariants() error {
 			return fmt.Errorf("message %s: %w", e.GetID(), err)
 		}
 		if weight += e.getView().getWeight(); !e.Progress.IsExpired() {
-			payloadBytes += uint64(e.Header.Size)
+			payloadBytes += uint64(e.getChargedSize())
 		}
 	}
 	if len(newest) == len(s.Entries) && (payloadBytes != s.Recent.payloadBytes || weight != s.Recent.Weight) {

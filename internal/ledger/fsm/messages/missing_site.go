@@ -3,7 +3,6 @@ package messages
 import (
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
-	"github.com/kernwick/kernwick/internal/model/zonestate"
 )
 
 // A ledger that knows another site asks it for the number of sites. One that was recovered from files older than the second site has nobody
@@ -26,7 +25,7 @@ func (s *Store) hasSiteWitness() bool { return s.History.SiteWitnesses.Intersect
 
 // newSoleSiteResolution returns nil unless request needs one.
 func (s *Store) newSoleSiteResolution(request *protocol.Publish) *resolution {
-	if !s.mayLackSite() || request.ResendOf != "" || zonestate.IsReserved(request.Sender) || s.Phase.Current != protocol.PhaseHeld && !s.hasSiteWitness() {
+	if !s.mayLackSite() || request.ResendOf != "" || request.Retention == 0 || s.Phase.Current != protocol.PhaseHeld && !s.hasSiteWitness() {
 		return nil
 	}
 	created := s.newResolution(request, nil, false)

@@ -27,7 +27,7 @@ func (x *recentIndex) addEntry(added entryView) {
 	x.MemoryBytes += added.estimateMemory()
 	x.Weight += added.getWeight()
 	if !added.progress.IsExpired() {
-		x.payloadBytes += uint64(added.Entry.Header.Size)
+		x.payloadBytes += uint64(added.Entry.getChargedSize())
 	}
 }
 
@@ -37,7 +37,7 @@ func (x *recentIndex) removeEntry(e *Entry) {
 	x.MemoryBytes -= e.getView().estimateMemory()
 	x.Weight -= e.getView().getWeight()
 	if !e.Progress.IsExpired() {
-		x.payloadBytes -= uint64(e.Header.Size)
+		x.payloadBytes -= uint64(e.getChargedSize())
 	}
 }
 
