@@ -75,6 +75,8 @@ type Status struct {
 	Targets        Counts                `json:"targets"`
 	Required       Counts                `json:"required"`
 	Sites          map[string]SiteCounts `json:"sites,omitempty"`
+	// FailedResults counts the targets that have a Peer.Result. They are also in the other counts, and change no outcome.
+	FailedResults int `json:"failed_results,omitempty"`
 
 	Priority    string            `json:"priority"`
 	Subject     string            `json:"subject,omitempty"`
@@ -152,6 +154,20 @@ type Peer struct {
 	// BlockedBy is the ID of an earlier message of the same sender that the peer has not confirmed.
 	BlockedBy  string    `json:"blocked_by,omitempty"`
 	LastSeenAt time.Time `json:"last_seen_at,omitzero"`
+	// Result is the first failure that the peer's application has reported for the message.
+	Result *Result `json:"result,omitempty"`
+}
+
+// ResultFailed is the Status of every Result. Success is shown as PeerState.Applied.
+const ResultFailed = "failed"
+
+// Result is an application's report about a message that it has received.
+type Result struct {
+	Status string `json:"status"`
+	Code   string `json:"code"`
+	Detail string `json:"detail,omitempty"`
+	// DetailOmitted reports that the ledger had no room for the detail, which only the audit log has.
+	DetailOmitted bool `json:"detail_omitted,omitempty"`
 }
 
 // PeerPage is one page of the targets of a message.

@@ -63,6 +63,8 @@ func (c *Client) ListMessages(ctx context.Context, filter MessageFilter) (*Messa
 type PeerFilter struct {
 	State        State
 	RequiredOnly bool
+	// HasResult selects the targets whose application has reported a failure.
+	HasResult bool
 	// Limit is the size of a page.
 	Limit int
 	// After is PeerPage.Next of the previous page.
@@ -72,7 +74,7 @@ type PeerFilter struct {
 // ListPeers returns one page of the targets of a message.
 func (c *Client) ListPeers(ctx context.Context, id string, filter PeerFilter) (*PeerPage, error) {
 	parameters := query{}.setText("state", string(filter.State)).setFlag("required_only", filter.RequiredOnly).
-		setInteger("limit", filter.Limit).setText("after", filter.After)
+		setFlag("has_result", filter.HasResult).setInteger("limit", filter.Limit).setText("after", filter.After)
 	return callAPI[PeerPage](ctx, c, newRequest(http.MethodGet, parameters, "messages", id, "peers"))
 }
 

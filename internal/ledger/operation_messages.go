@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger/fsm"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
@@ -12,6 +13,17 @@ func (s submission) submitPublish(p *protocol.Publish) *protocol.Error {
 		return err
 	}
 	return s.leadership.admission.AdmitPublish(s.now, s.request, s.call)
+}
+
+// submitReportResults keeps a report that would be refused out of the log. It needs no nonce, since a repetition changes nothing.
+func (s submission) submitReportResults(report *protocol.ReportResults) *protocol.Error {
+	if err := report.Validate(); err != nil {
+		return err
+	}
+	if err := s.state.CheckResults(report); err != nil {
+		return err
+	}
+	return s.proposeCommand(s.now, &fsm.Command{Results: report}, s.makeResultHandler(nil))
 }
 
 func (s submission) submitResolve(q *protocol.Resolve) *protocol.Error {

@@ -159,6 +159,8 @@ func (s submission) submitOperation() *protocol.Error { //nolint:gocyclo // One 
 	case *protocol.Expire, *protocol.DeclareZones, *protocol.AddSite, *protocol.RevokeToken, *protocol.Resume,
 		*protocol.RestoreRemovals, *protocol.SetSettings, *protocol.BindSite, *protocol.CancelCall:
 		return s.proposeRequest(nil)
+	case *protocol.ReportResults:
+		return s.submitReportResults(operation)
 	case *protocol.Register:
 		return s.submitRegister(operation)
 	case *protocol.SetPositions:

@@ -148,6 +148,7 @@ var parameterSchemas = map[string]*huma.Schema{
 	"heartbeat":           {Type: huma.TypeString, Description: "The period of comment lines, from 250ms (the default) to 4s."},
 	"outcome_only":        {Type: huma.TypeBoolean, Description: "Send only changes of the outcome."},
 	"include_removed":     {Type: huma.TypeBoolean, Description: "Also list removed members."},
+	"has_result":          {Type: huma.TypeBoolean, Description: "Only targets whose application has reported a failure."},
 	"required_only":       {Type: huma.TypeBoolean, Description: "Only targets whose receipts count."},
 	"first_sequence":      {Type: huma.TypeInteger, Description: "The resume_sequence of an event. Without its resume_token, the stream starts at 1 and is rewound."},
 	"min_format":          {Type: huma.TypeInteger, Description: "Lowest wire format that may receive the message.", Enum: []any{1, 2}},

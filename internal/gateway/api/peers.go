@@ -24,6 +24,7 @@ func (x *exchange) listPeers() error {
 	query := &protocol.PeersQuery{
 		State:        parseOptional(&x.query, "state", protocol.ParsePeerState),
 		RequiredOnly: x.query.getFlag("required_only"),
+		FailedOnly:   x.query.getFlag("has_result"),
 		Limit:        x.query.getInteger("limit", protocol.MaxPeerLimit),
 		After:        x.query.values.Get("after"),
 	}
@@ -75,6 +76,9 @@ func convertPeer(peer *protocol.Peer, sitePresence []protocol.Member) client.Pee
 		State: client.State(peer.State.String()), Required: peer.Required, Reason: peer.Reason.String(), Detail: peer.Detail,
 		LateReceipt: peer.LateReceipt, Applied: peer.Applied,
 	}}
+	if reported := peer.Result; reported != nil {
+		result.Result = &client.Result{Status: client.ResultFailed, Code: reported.Code, Detail: reported.Detail, DetailOmitted: reported.IsDetailOmitted}
+	}
 	if peer.State != protocol.PeerPending {
 		return result
 	}

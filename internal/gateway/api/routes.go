@@ -42,7 +42,7 @@ func listRoutes() []route {
 		{http.MethodGet, "/v1/events", readMessages, strings.Fields("sender first_sequence level heartbeat"), (*exchange).streamSender},
 		{http.MethodGet, "/v1/messages/{id}", readMessages, strings.Fields("wait level resend_key"), (*exchange).getStatus},
 		{http.MethodGet, "/v1/messages/{id}/status/events", readMessages, strings.Fields("level outcome_only heartbeat"), (*exchange).streamStatus},
-		{http.MethodGet, "/v1/messages/{id}/peers", readMessages, strings.Fields("state required_only limit after"), (*exchange).listPeers},
+		{http.MethodGet, "/v1/messages/{id}/peers", readMessages, strings.Fields("state required_only has_result limit after"), (*exchange).listPeers},
 		{http.MethodGet, "/v1/messages/{id}/events", readMessages, strings.Fields("format level heartbeat"), (*exchange).streamPeers},
 		{http.MethodGet, "/v1/messages/{id}/clearance", readMessages, strings.Fields("zone wait level"), (*exchange).getClearance},
 		{http.MethodGet, "/v1/messages/{id}/clearance/events", readMessages, strings.Fields("zone level"), (*exchange).streamClearance},

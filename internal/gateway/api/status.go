@@ -137,6 +137,7 @@ func convertStatus(status *protocol.Status, level protocol.Level) *client.Status
 		Expired:         status.Expired,
 		Superseded:      status.Superseded,
 		Replayed:        status.Replayed,
+		FailedResults:   status.ResultCount,
 	}
 	for _, site := range status.Sites {
 		result.Sites[site.Site] = client.SiteCounts{

@@ -120,6 +120,8 @@ const (
 	StateRefused   = "refused"
 	// StateLate is a receipt after the message expired.
 	StateLate = "late"
+	// StateFailed is a result of the application.
+	StateFailed = "failed"
 	// StateReconfirmed is a repeated receipt of a closure after the device restarted.
 	StateReconfirmed = "reconfirmed"
 )

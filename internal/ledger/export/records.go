@@ -322,8 +322,17 @@ type Delivery struct {
 	Unapplied   Members   `cbor:"6,keyasint,omitempty"`
 	Refusals    []Refusal `cbor:"7,keyasint,omitempty"`
 	// PublishPosition and ExpirePosition are those of its records in the site's feed, or 0.
-	PublishPosition uint64 `cbor:"8,keyasint,omitempty"`
-	ExpirePosition  uint64 `cbor:"9,keyasint,omitempty"`
+	PublishPosition uint64   `cbor:"8,keyasint,omitempty"`
+	ExpirePosition  uint64   `cbor:"9,keyasint,omitempty"`
+	Results         []Result `cbor:"10,keyasint,omitempty"`
+}
+
+// Result has the targets whose applications have reported one failure.
+type Result struct {
+	Code            string  `cbor:"1,keyasint"`
+	Detail          string  `cbor:"2,keyasint,omitempty"`
+	IsDetailOmitted bool    `cbor:"3,keyasint,omitempty"`
+	Members         Members `cbor:"4,keyasint"`
 }
 
 // Refusal has the targets that are refused for one reason, which is named as in the HTTP API.

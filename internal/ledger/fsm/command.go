@@ -86,7 +86,8 @@ type Command struct {
 	Rejection *protocol.Error    `cbor:"70,keyasint,omitempty"`
 	Archival  *messages.Archival `cbor:"80,keyasint,omitempty"`
 	// Withholdings lack ReportedAt.
-	Withholdings []core.Withholding `cbor:"97,keyasint,omitempty"`
+	Withholdings []core.Withholding      `cbor:"97,keyasint,omitempty"`
+	Results      *protocol.ReportResults `cbor:"60,keyasint,omitempty"`
 	// Capabilities completes registrations.
 	Capabilities []protocol.StartCapabilities `cbor:"53,keyasint,omitempty"`
 }
@@ -132,6 +133,8 @@ func (s *State) ApplyCommand(c *Command) (outcome Result) {
 		s.ApplyZoneDecision(c.ZoneDecision)
 	case c.Withholdings != nil:
 		s.ApplyWithholdings(c.Withholdings)
+	case c.Results != nil:
+		outcome.Err = s.applyResults(c.Results)
 	case c.Freeze != nil:
 		s.ApplyFreeze(c.Freeze)
 	case c.Archival != nil:

@@ -39,6 +39,9 @@ func RestoreState(source io.Reader, config Config, pages messages.PageReader, re
 		s.Nonces.AddResult(known)
 	}
 	s.Nonces.floors = header.NonceFloors
+	for _, record := range header.Results {
+		s.Results.PutRecord(record)
+	}
 	return &RestoredState{State: s, RestoredMessages: restored}, nil
 }
 

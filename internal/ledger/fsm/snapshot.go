@@ -7,6 +7,7 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/members"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/results"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/zones"
 	"github.com/kernwick/kernwick/internal/ledger/permit"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
@@ -30,6 +31,7 @@ type SnapshotHeader struct {
 	Zones       zones.ZoneTable         `cbor:"Zones,omitzero"`
 	NonceFloors [nonceClassCount]uint64 `cbor:"NonceFloors"`
 	Commits     permit.CommitLog        `cbor:"Commits"`
+	Results     []*results.Record       `cbor:"Results,omitempty"`
 }
 
 // SnapshotView refers only to values that later commands do not modify.
@@ -44,7 +46,7 @@ func (s *State) CaptureSnapshot() *SnapshotView {
 	view.header = SnapshotHeader{
 		Version: snapshotVersion, Scalars: s.Scalars, Members: slices.Clone(s.Members.States), Nonces: s.Nonces.listResults(),
 		SiteCount: len(s.Sites), EntryCount: len(s.Entries), SenderCount: len(s.Senders), Zones: s.Zones.CloneTable(),
-		NonceFloors: s.Nonces.floors, Commits: s.Commits.Clone(),
+		NonceFloors: s.Nonces.floors, Commits: s.Commits.Clone(), Results: s.Results.ListRecords(),
 	}
 	return view
 }

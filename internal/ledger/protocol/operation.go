@@ -81,6 +81,7 @@ var operations = map[uint64]Operation{
 	44: (*Unpark)(nil),
 	45: (*TicketQuery)(nil),
 	50: (*SetSettings)(nil),
+	60: (*ReportResults)(nil),
 	70: (*EnrollBatch)(nil),
 	72: (*RecordConnections)(nil),
 	75: (*ConfirmOriginal)(nil),

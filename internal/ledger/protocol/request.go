@@ -260,6 +260,8 @@ type PeersQuery struct {
 	State *PeerState
 	// RequiredOnly omits the targets whose receipts do not count.
 	RequiredOnly bool
+	// FailedOnly omits the targets without a result.
+	FailedOnly bool `cbor:",omitempty"`
 	// After is PeerList.Next of the previous page.
 	After string
 	// Limit is DefaultPeerLimit if zero, and at most MaxPeerLimit.

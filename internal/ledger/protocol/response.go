@@ -149,6 +149,8 @@ type Status struct {
 	Unresolved UnresolvedSites `cbor:"23,keyasint,omitzero"`
 	// Cause is empty if only refusals have made the message fail.
 	Cause FailureCause `cbor:"24,keyasint,omitempty"`
+	// ResultCount is the number of targets whose application has reported a failure. The watch of a sender omits it.
+	ResultCount int `cbor:"26,keyasint,omitempty"`
 	// Peer is, in a MessageList, the state of the target that ListQuery.Peer names.
 	Peer *Peer `cbor:"30,keyasint,omitempty"`
 }
@@ -209,6 +211,7 @@ type Peer struct {
 	BlockedBy   *message.ID
 	LateReceipt bool
 	Applied     bool
+	Result      *PeerResult
 }
 
 // PeerList is one page of targets.

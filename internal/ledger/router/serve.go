@@ -80,9 +80,11 @@ func (r *Router) handleCall(now monotonic.Time, caller *peer, envelope wire.Enve
 }
 
 // isForwarded reports whether this node passes the caller's operation on to the leader of site. A relay that is not
-// a gateway may only register devices and report feeds of its own site. A gateway of another site may resolve targets here.
+// a gateway may only report on the devices and feeds of its own site. A gateway of another site may resolve targets here.
 func (r *Router) isForwarded(caller *identity.Certificate, site string, operation protocol.Operation) bool {
-	switch operation.(type) {
+	switch operation := operation.(type) {
+	case *protocol.ReportResults:
+		return caller.Role != identity.Gateway && operation.Site == caller.Site
 	case *protocol.Resolve:
 		return caller.Role == identity.Gateway && site == r.config.Self.Site && site != caller.Site
 	case *protocol.FeedWitness:

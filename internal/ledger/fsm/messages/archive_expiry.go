@@ -117,6 +117,7 @@ func (s *Store) purgePages(pages []*ArchivePage, cutoff ledgertime.Lower) {
 			s.Archive.removeKey(m.key)
 			origin.PurgedNumber = max(origin.PurgedNumber, m.Number)
 			s.forgetSubject(origin, &m.header)
+			s.Results.Forget(m.header.GetID())
 			return true
 		})
 		s.Archive.storePage(page, kept)

@@ -183,6 +183,7 @@ func (s *Store) PurgeMessages(cutoff ledgertime.Lower) {
 		origin := s.Senders[e.Header.Sender]
 		origin.PurgedNumber = max(origin.PurgedNumber, e.Number)
 		s.forgetSubject(origin, &e.Header)
+		s.Results.Forget(e.GetID())
 		s.messageObserver.HandleMessageChange(e)
 	}
 	s.Recent.expired = slices.Delete(s.Recent.expired, 0, count)

@@ -75,7 +75,7 @@ func (s *Store) exportMessage(e *Entry) *export.Message {
 		exported := export.Delivery{
 			Site: d.Site.Name, RosterVersion: d.rosterVersion, Targets: d.Record.Targets, Required: d.Record.Required,
 			Undelivered: d.Receipts.Awaited[protocol.LevelDelivered], Unapplied: d.Receipts.Awaited[protocol.LevelApplied],
-			PublishPosition: uint64(d.Record.Position), ExpirePosition: uint64(d.expirePosition),
+			PublishPosition: uint64(d.Record.Position), ExpirePosition: uint64(d.expirePosition), Results: s.Results.ExportResults(e.GetID(), d.Site.Name),
 		}
 		for _, refusal := range slices.SortedFunc(slices.Values(d.Receipts.Refusals), compareRefusals) {
 			exported.Refusals = append(exported.Refusals,

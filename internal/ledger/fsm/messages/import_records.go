@@ -94,6 +94,7 @@ func (m *Importer) buildEntry(record *export.Message) (*Entry, error) {
 		if err := m.addDelivery(&builder, &record.Deliveries[i]); err != nil {
 			return nil, err
 		}
+		m.Results.ImportResults(header.ID, record.Deliveries[i].Site, record.Deliveries[i].Results)
 	}
 	if record.AssumesSingleSite && record.CompletedAt == 0 && record.Number <= m.MissingSiteNumber {
 		// An earlier release accepted it without a site that it learned of later, so its targets must never suffice.

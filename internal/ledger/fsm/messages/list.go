@@ -71,6 +71,7 @@ func (s *Store) ListMessages(query *protocol.ListQuery) (*protocol.MessageList, 
 
 func (s *Store) describeListed(e *Entry, peer *peerFilter) protocol.Status {
 	status := e.SummarizeStatus(nil)
+	status.ResultCount = s.Results.CountFailed(status.ID)
 	if peer != nil {
 		d, _ := e.FindDelivery(peer.home)
 		status.Peer = &s.appendPeers(nil, e, &d, memberset.Of(peer.index))[0]

@@ -46,7 +46,11 @@ func (s *Store) ListPeers(query *protocol.PeersQuery) (*protocol.PeerList, *prot
 		if d.Site.Name < after.site {
 			continue
 		}
-		page, isTruncated := SelectPage(d.selectPeers(query), limit-len(list.Peers), func(index memberset.Index) bool {
+		selected := d.selectPeers(query)
+		if query.FailedOnly {
+			selected = selected.Intersection(s.Results.GetFailed(query.ID, d.Site.Name))
+		}
+		page, isTruncated := SelectPage(selected, limit-len(list.Peers), func(index memberset.Index) bool {
 			return d.Site.Name > after.site || index > after.index
 		})
 		list.Peers = s.appendPeers(list.Peers, e, &d, page)
@@ -94,7 +98,7 @@ func (d *delivery) selectPeers(query *protocol.PeersQuery) memberset.Set {
 func (s *Store) appendPeers(peers []protocol.Peer, e *Entry, d *delivery, members memberset.Set) []protocol.Peer {
 	pending, late, applied := d.Receipts.GetPending(), d.Receipts.getLate(), d.Receipts.GetApplied(members)
 	var blockers blockerTable
-	formerNames := s.listFormerNames(e.GetID(), d)
+	formerNames, failures := s.listFormerNames(e.GetID(), d), s.Results.Find(e.GetID(), d.Site.Name)
 	backlogBlocker := s.Backlogs.findBlocker(e, d)
 	if backlogBlocker == nil {
 		blockers = s.findBlockers(e, d.Site, members.Intersection(pending))
@@ -102,7 +106,7 @@ func (s *Store) appendPeers(peers []protocol.Peer, e *Entry, d *delivery, member
 	for index := range members.All() {
 		peer := protocol.Peer{
 			Site: d.Site.Name, Index: index, State: protocol.PeerDelivered, Required: d.Record.Required.Contains(index),
-			LateReceipt: late.Contains(index), Applied: applied.Contains(index),
+			LateReceipt: late.Contains(index), Applied: applied.Contains(index), Result: failures.FindResult(index),
 		}
 		if member := d.Site.GetRoster().GetMember(index); member != nil {
 			peer.Name = member.Name

@@ -57,7 +57,7 @@ func (e *Entry) SummarizeStatus(visitSite func(protocol.SiteStatus)) protocol.St
 func (s *Store) GetStatus(e *Entry) *protocol.Status {
 	sites := make([]protocol.SiteStatus, 0, e.Progress.CountDeliveries())
 	status := e.SummarizeStatus(func(inSite protocol.SiteStatus) { sites = append(sites, inSite) })
-	status.Sites = sites
+	status.Sites, status.ResultCount = sites, s.Results.CountFailed(status.ID)
 	if status.Targets.Pending == 0 {
 		return &status
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/kernwick/kernwick/internal/base/hashindex"
 	"github.com/kernwick/kernwick/internal/base/paging"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/results"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/feed"
@@ -30,6 +31,7 @@ type Store struct {
 	Archive archive
 	// feedPager stores the old records of the feeds.
 	feedPager *feed.Pager
+	Results   results.Table
 }
 
 // RecentMessages has the senders, and the messages that are in memory.
