@@ -77,7 +77,9 @@ func openRelayRole(now monotonic.Time, host engine.Host) (*relayRole, error) {
 	role.unlisted = directory.NewUnlistedGateways(role.directory)
 	pool.ExcludeLinks(func(peer *link.Link) bool { return role.unlisted.HasPeer(peer) })
 	storeConfig := payload.StoreConfig{FS: config.FS, Submit: host.SubmitJob, CacheBytes: relayCacheBytes, Logger: config.Logger}
+	var gateways *transfer.Gateways
 	if self.Role == identity.Gateway {
+		gateways = &transfer.Gateways{Pool: pool, ListTargets: role.directory.ListGateways}
 		storeConfig.CacheBytes, role.tickInterval = gatewayCacheBytes, gatewayTickInterval
 		endpoint.EnableReplyForwarding(now, role.directory.ListAllGateways)
 	}
@@ -86,7 +88,7 @@ func openRelayRole(now monotonic.Time, host engine.Host) (*relayRole, error) {
 		return nil, errors.Join(fmt.Errorf("open the payload store: %w", err), role.directory.Close())
 	}
 	role.payloads = transfer.New(transfer.Config{
-		Site: self.Site, Store: payloadStore,
+		Site: self.Site, Store: payloadStore, Gateways: gateways,
 		ListSources: func(now monotonic.Time, key wire.FeedKey) []*link.Link { return role.replicator.ListSources(now, key) },
 	})
 	role.router, err = router.New(now, router.Config{

@@ -109,14 +109,6 @@ func (p *peer) mayReplicate(site string) bool {
 	return p.link.Peer().Role == identity.Gateway || p.link.Peer().Site == site
 }
 
-func (p *peer) handlePull(request wire.Pull) error {
-	isRejected, err := p.uploads.HandlePull(request)
-	if isRejected {
-		p.link.Send(link.Control, wire.PullRejection{Transfer: request.Transfer}.Append(nil))
-	}
-	return err
-}
-
 // New returns the replicator of a relay that has no neighbors yet.
 func New(now monotonic.Time, config Config) *Replicator {
 	replicator := &Replicator{
@@ -177,13 +169,6 @@ func (r *Replicator) HandleMessage(now monotonic.Time, from *link.Link, data []b
 			r.handleStatus(now, from, status)
 			return nil
 		})
-	case wire.TypePull:
-		return wire.Handle(data, wire.ReadPull, sender.handlePull)
-	case wire.TypePullRejection:
-		return wire.Handle(data, wire.ReadPullRejection, func(rejection wire.PullRejection) error {
-			r.config.Payloads.HandleRejection(now, rejection)
-			return nil
-		})
 	case wire.TypeFingerprints:
 		return wire.Handle(data, wire.ReadFingerprints, func(announcement wire.Fingerprints) error {
 			if !sender.mayReplicate(announcement.Site) {
@@ -230,6 +215,9 @@ func (r *Replicator) HandleMessage(now monotonic.Time, from *link.Link, data []b
 			return nil
 		})
 	default:
+		if isHandled, err := sender.uploads.HandleMessage(now, from, data); isHandled {
+			return err
+		}
 		return r.config.Overlay.HandleMessage(now, from, data)
 	}
 }

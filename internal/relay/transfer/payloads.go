@@ -9,6 +9,7 @@ import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/wire"
+	"github.com/kernwick/kernwick/internal/relay/forwarding"
 	"github.com/kernwick/kernwick/internal/storage/payload"
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
@@ -34,8 +35,13 @@ type Need struct {
 	Offset uint32
 }
 
-// Counters are totals of payload bytes that arrived from other relays.
-type Counters struct{ Bytes, DistinctBytes, WANBytes, DistinctWANBytes uint64 }
+// Counters are totals of payload bytes.
+type Counters struct {
+	// These arrived from other relays.
+	Bytes, DistinctBytes, WANBytes, DistinctWANBytes uint64
+	// SentWANBytes answered the pulls of other sites.
+	SentWANBytes uint64
+}
 
 // Config holds the dependencies of Payloads.
 type Config struct {
@@ -43,6 +49,8 @@ type Config struct {
 	Store *payload.Store
 	// ListSources returns the usable links that may have payloads of a feed, the best first.
 	ListSources func(now monotonic.Time, key wire.FeedKey) []*link.Link
+	// Gateways is nil unless this relay is a gateway.
+	Gateways *Gateways
 }
 
 // Payloads is a relay's payload store together with the pulls that fill it.
@@ -60,10 +68,13 @@ type Payloads struct {
 	byTransfer   map[uint64]*pull
 	lastTransfer uint64
 	// blocked has the uploads that wait for bytes of a blob.
-	blocked  map[*payload.Blob][]*Upload
-	rates    sourceRates
-	counters Counters
-	scratch  []byte
+	blocked map[*payload.Blob][]*Upload
+	rates   sourceRates
+	tracker forwarding.Tracker
+	// endedReferrals has those whose links are still dialed.
+	endedReferrals []*referral
+	counters       Counters
+	scratch        []byte
 }
 
 type pull struct {
@@ -89,6 +100,9 @@ type pull struct {
 	// hasLeftRemoteSource means that a source of another site has counted as throttled.
 	hasLeftRemoteSource bool
 	isRejected          bool
+	// referral is nil unless the origin tracks the pull. ignoresReferrals means that its referrals have brought no bytes.
+	referral         *referral
+	ignoresReferrals bool
 }
 
 // flow is the pulls that one source serves roughly in the order of their requests.
@@ -216,15 +230,15 @@ func (p *Payloads) Fetch(now monotonic.Time, blob *payload.Blob, need Need) {
 	}
 }
 
-// HandleRejection moves a rejected pull to its next source.
-func (p *Payloads) HandleRejection(now monotonic.Time, rejection wire.PullRejection) {
+// handleRejection moves a rejected pull to its next source.
+func (p *Payloads) handleRejection(now monotonic.Time, _ *link.Link, rejection wire.PullRejection) {
 	current := p.byTransfer[rejection.Transfer]
 	if current == nil {
 		return
 	}
 	// Once every source has had its turn, the next request waits for rateInterval.
 	current.progressAt, current.isRejected = now.Add(rateInterval-stallTimeout), true
-	if current.stallCount < len(p.listSources(now, current)) {
+	if !current.isReferred() && current.stallCount < len(p.listSources(now, current)) {
 		current.stallCount++
 		p.requestMissingRanges(now, current)
 	}
@@ -253,6 +267,8 @@ func (p *Payloads) HandleChunk(now monotonic.Time, source *link.Link, transfer, 
 // Tick moves the pulls whose source is lost, throttled or stalled, or is idle and has a successor.
 func (p *Payloads) Tick(now monotonic.Time) {
 	p.leaveThrottledSources(now)
+	p.tracker.Tick(now)
+	p.closeEndedReferrals(now)
 	for _, current := range slices.Clone(p.active) {
 		// A source gives each waiting pull a block in turn. On a slow link, one such cycle takes longer than stallTimeout.
 		current.waitedBytes += p.servedBytes[current.getFlow()]
@@ -264,6 +280,7 @@ func (p *Payloads) Tick(now monotonic.Time) {
 		case current.blob.IsComplete() || !current.blob.IsRetained():
 			p.NotifyWrite(current.blob)
 			p.finishPull(current)
+		case current.referral != nil && p.tickReferral(now, current):
 		case !isUsable(current.source) || now.Sub(current.progressAt) > rateInterval && p.hasNewBestSource(now, current):
 			p.requestMissingRanges(now, current)
 		case !current.isStalled(now):
@@ -284,6 +301,12 @@ func (p *Payloads) hasNewBestSource(now monotonic.Time, current *pull) bool {
 }
 
 func (p *Payloads) listSources(now monotonic.Time, current *pull) (sources []*link.Link) {
+	if current.isReferred() {
+		if referred := p.config.Gateways.FindUsable(current.referral.gateway); referred != nil {
+			sources = append(sources, referred)
+		}
+		return sources
+	}
 	if isUsable(current.need.Source) {
 		sources = append(sources, current.need.Source)
 	}
@@ -340,7 +363,13 @@ func (p *Payloads) sendPull(current *pull, ranges []wire.ByteRange) {
 	request := wire.Pull{
 		Key: current.need.Key, Transfer: current.transfer, Digest: current.blob.Digest(), Class: uint8(current.need.Class), Ranges: ranges,
 	}
+	if current.isReferred() {
+		request.Key.Site = current.source.Peer().Site // The source has the payload from its own site's feed.
+	}
 	p.scratch = request.Append(p.scratch[:0])
+	if len(ranges) > 0 && p.acceptsReferral(current) {
+		p.scratch[0] = byte(wire.TypeReferablePull)
+	}
 	current.source.Send(link.Control, p.scratch)
 }
 
@@ -359,6 +388,7 @@ func (p *Payloads) finishPull(current *pull) {
 
 func (p *Payloads) suspendPull(current *pull) {
 	p.cancelRequest(current)
+	p.endReferral(current)
 	current.releaseSlot()
 	current.isSuspended = true
 	if index := slices.Index(p.active, current); index >= 0 {

@@ -33,7 +33,7 @@ func (p *Payloads) leaveThrottledSources(now monotonic.Time) {
 		return
 	}
 	for _, current := range p.active {
-		if current.source == nil || now.Sub(current.requestedAt) < rateInterval || p.rates.byteCounts[current.source] >= minIntervalBytes {
+		if current.source == nil || current.isReferred() || now.Sub(current.requestedAt) < rateInterval || p.rates.byteCounts[current.source] >= minIntervalBytes {
 			continue
 		}
 		delayLimit := current.source.QueueingDelay() - health.SuspicionDelay/2

@@ -57,8 +57,9 @@ func (u *Upload) resume() {
 // Uploads serves the requests of one peer. Within a class it serves one at a time, in the order in which they would end if
 // the senders took equal turns (fair queueing). A payload is of no use until it is whole, and so none waits for a later one.
 type Uploads struct {
-	payloads *Payloads
-	sink     Sink
+	payloads      *Payloads
+	sink          Sink
+	isToOtherSite bool
 	// list ascends by finishTag.
 	list []*Upload
 	// virtualBytes is what each sender would have been sent in equal turns.
@@ -235,10 +236,18 @@ func (u *Uploads) sendBlock(now monotonic.Time, index int) (isSent bool) {
 	if block == nil {
 		upload.isBlocked = true
 		u.payloads.blocked[upload.Blob] = append(u.payloads.blocked[upload.Blob], upload)
-		u.payloads.Fetch(now, upload.Blob, Need{Key: upload.Key, Class: upload.Class, Offset: next.Start})
+		need := Need{Key: upload.Key, Class: upload.Class}
+		// A skip to another site's offset would leave a hole, at which this site's devices and its other children would wait.
+		if !u.isToOtherSite {
+			need.Offset = next.Start
+		}
+		u.payloads.Fetch(now, upload.Blob, need)
 		return false
 	}
 	u.sink.SendChunk(upload.Class, upload.Transfer, uint64(next.Start), block)
+	if u.isToOtherSite {
+		u.payloads.counters.SentWANBytes += uint64(len(block))
+	}
 	next.Start += uint32(len(block))
 	if next.Start == next.End {
 		upload.Ranges = upload.Ranges[1:]

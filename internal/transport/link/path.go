@@ -32,6 +32,9 @@ type path struct {
 
 func (p path) isTunnel() bool { return len(p.via) > 0 }
 
+// UsesTunnel reports whether this end sends through other gateways.
+func (c *connection) UsesTunnel() bool { return c.path.isTunnel() }
+
 type pathProbe struct {
 	number uint32
 	via    []string
