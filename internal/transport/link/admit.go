@@ -32,6 +32,7 @@ type admission struct {
 	congestion *health.LocalCongestion
 
 	blockedReportedAt monotonic.Time
+	slowPath          slowPath
 }
 
 // admitPacket returns the size of the largest datagram of tier that the grant allows
@@ -89,7 +90,7 @@ func (a *admission) canReportBlocked(now monotonic.Time) bool {
 // admitData is admitPacket for a datagram of class that would have size bytes, with the limits that keep queues in the network short.
 // A small window cuts the datagram, down to minSize. It would otherwise stay up to half empty, or wait for an overtaken packet to expire.
 func (a *admission) admitData(now monotonic.Time, class Class, minSize, size int) int {
-	if a.waitForDrain(now) {
+	if a.waitForDrain(now) || a.waitForSlowPath(now, class) {
 		return 0
 	}
 	if (class.isDelayLimited() || a.isNormalBetweenSites(class)) && a.waitForRouteProbe(now) {

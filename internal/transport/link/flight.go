@@ -133,6 +133,7 @@ func (l *Link) addRoundTripSample(now monotonic.Time, ackDelay time.Duration, de
 		l.delayWindow.AddRouteSample(now, l.flight.ackedSentAt, sample, &l.rtt)
 	}
 	l.adjustExemption(sample)
+	l.adjustSlowPath(now, sample)
 	if delayLimitedBytes > 0 {
 		l.adjustDelayWindow(now, sample, delayLimitedBytes)
 		if l.hasLeaf() {

@@ -1,0 +1,67 @@
+package link
+
+import (
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/transport/link/frame"
+)
+
+// A leaf's path can be far slower than the rate that it advertises. Normal data then fills the granted window, which takes
+// seconds to drain, and a closure waits behind it in the network. On such a path, the backlog waits at the relay instead,
+// where a closure overtakes it. journal/decisions/door-latency.md has the measurements.
+const (
+	// A path is slow after minSlowSampleCount consecutive samples with slowQueueDelay, which exceeds the jitter of a radio.
+	slowQueueDelay     = 40 * time.Millisecond
+	minSlowSampleCount = 4
+	// The limit shrinks by a quarter with each sample above slowPathTargetDelay, and grows by half with each other one.
+	slowPathTargetDelay = 25 * time.Millisecond
+	// minSlowPathBytes admits a datagram beside small packets, and not beside another. Above maxSlowPathBytes the limit ends.
+	minSlowPathBytes = 600
+	maxSlowPathBytes = 16 << 10
+)
+
+// slowPath limits the bytes in flight at which normal and bulk data may be sent to a leaf.
+type slowPath struct {
+	// limitBytes is 0 unless the path is slow.
+	limitBytes      int64
+	slowSampleCount int
+	// limitedAt is when the limit last held back data.
+	limitedAt monotonic.Time
+}
+
+// adjustSlowPath takes each round-trip sample. A node that lacks CPU time measures its own delay, so it sets no limit.
+func (a *admission) adjustSlowPath(now monotonic.Time, sample time.Duration) {
+	s, path := a.sender, &a.slowPath
+	if !s.isToLeaf || now >= a.bulkPacing.shared.limitedUntil || a.liveness.lag.IsLagging(now) {
+		*path = slowPath{}
+		return
+	}
+	switch queueDelay := sample - s.delayWindow.GetBase(&s.rtt); {
+	case path.limitBytes == 0 && queueDelay < slowQueueDelay:
+		path.slowSampleCount = 0
+	case path.limitBytes == 0:
+		if path.slowSampleCount++; path.slowSampleCount == minSlowSampleCount {
+			path.limitBytes = min(max(s.flight.bytes/2, minSlowPathBytes), maxSlowPathBytes)
+		}
+	case queueDelay > slowPathTargetDelay:
+		path.limitBytes = max(path.limitBytes*3/4, minSlowPathBytes)
+	case path.limitedAt >= s.flight.ackedSentAt:
+		if path.limitBytes += path.limitBytes / 2; path.limitBytes > maxSlowPathBytes {
+			*path = slowPath{}
+		}
+	}
+}
+
+// waitForSlowPath reports whether data of class must wait for an acknowledgement, and requests one if so.
+func (a *admission) waitForSlowPath(now monotonic.Time, class Class) bool {
+	s, path := a.sender, &a.slowPath
+	if path.limitBytes == 0 || class < Normal || s.flight.bytes < path.limitBytes || s.flight.elicitingCount == 0 {
+		return false
+	}
+	path.limitedAt = now
+	if s.flight.unrequestedBytes >= minSlowPathBytes {
+		s.pending |= frame.Ping
+	}
+	return true
+}
