@@ -27,7 +27,7 @@ func TestClosureOvertakesNormalMessagesOnAThrottledPath(t *testing.T) {
 
 func TestPathGetsItsFullRateWhenAThrottleEnds(t *testing.T) {
 	t.Parallel()
-	f := startFleet(t, fleetOptions{})
+	f := startFleet(t, fleetOptions{robotClass: fastRobotClass})
 	endThrottle := f.Apply(scenario.Fault{Action: scenario.ActionThrottle, BytesPerSecond: 32_000}, robot1)
 	var last message.ID
 	sendRound := func() {
