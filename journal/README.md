@@ -31,6 +31,7 @@ These replace the mechanisms that the entries marked *superseded* describe.
 - [The door waits only for robots that could still enter](decisions/permits.md)
 - [Checking a clear zone without a receipt](decisions/door-model.md)
 - [The speed of zone state](decisions/zone-state-speed.md)
+- [The stages of a clearance](decisions/door-latency.md)
 - [Zones as ledger state](decisions/zones.md)
 - [A model review of the promises about zones](reviews/zone-check.md)
 - [Positions that lapse by source, and delayed requests](decisions/position-sources.md) (*superseded*)
