@@ -30,6 +30,7 @@ type Config struct {
 	Upstream Upstream
 	// ReportPositions may be nil, which takes every position for explained.
 	ReportPositions PositionReporter
+	ReportResults   ResultReporter
 	// MaxPrefetchBytes is the largest payload that is pulled before a device asks for it.
 	MaxPrefetchBytes uint32
 	// StoresSummaries means that the caller stores the results of TakeChangedSummaries, and then calls FinishSummaryWrite.
@@ -67,6 +68,7 @@ type Server struct {
 	formerClaims  formerClaims
 	claimStore    claimStore
 	archiveReplay archiveReplay
+	resultQueues  []*resultQueue
 	// now is the time of the last Advance.
 	now monotonic.Time
 	// offerHeader and scratch hold the offer that is being encoded.

@@ -63,6 +63,8 @@ type Session struct {
 	patchesSince monotonic.Time
 	// claimCount sums the lengths of the cursors' claims. unmatchedClaimCount sums what their archives hold beyond hasSpace.
 	claimCount, unmatchedClaimCount int
+	// resultCount is the number of its elements in the server's resultQueues.
+	resultCount int
 	// heldClaims wait for a summary write.
 	heldClaims []heldClaim
 	// lostSafety has the unanswered results of ListLostSafety for the last Attach.
@@ -124,6 +126,7 @@ func (s *Session) Close() {
 	s.cancelRegistration()
 	s.witness.reset()
 	s.archiveClaims()
+	s.dropResults()
 	s.uploads.CancelAll()
 	s.server.sessions = slices.DeleteFunc(s.server.sessions, func(other *Session) bool { return other == s })
 	s.server.scheduler.removeSession(s)
@@ -154,6 +157,8 @@ func (s *Session) HandleMessageOfClass(now monotonic.Time, class link.Class, dat
 			s.stalls = stalls
 			return nil
 		})
+	case wire.TypeResult:
+		return wire.Handle(data, receipt.ReadResult, s.handleResult)
 	case wire.TypeRegister:
 		return wire.Handle(data, wire.ReadRegister, func(request wire.Register) error {
 			s.handleRegister(now, request)
@@ -201,6 +206,7 @@ func (s *Session) handleAttach(now monotonic.Time, attach wire.Attach) {
 		return
 	}
 	s.uploads.CancelAll()
+	s.dropResults()
 	s.server.setAttached(s.member, s)
 	s.witnessAttach(attach.Resolved)
 	s.fallback = attach.GetFallback()

@@ -95,6 +95,7 @@ type Inbox struct {
 	reader     entryReader
 	refetches  refetchTable
 	stalls     stallTable
+	results    resultTable
 
 	// onSync is finishSync, bound once to save an allocation per sync.
 	onSync func(monotonic.Time, error)
@@ -127,13 +128,14 @@ func Open(now monotonic.Time, config Config) (*Inbox, error) {
 		}, records),
 		commits: commits{dueAt: monotonic.Never},
 		zones:   newZoneTracker(config.Site),
+		results: resultTable{log: log},
 		syncs:   syncSchedule{dueAt: monotonic.Never},
 	}
 	in.streams = streamTable{site: config.Site, bySender: map[message.Sender]*stream{}}
 	in.offers = offerReader{config: &in.config, zones: &in.zones}
 	in.stalls = stallTable{config: &in.config, streams: &in.streams}
 	in.admission = admission{config: &in.config, log: log, commits: &in.commits}
-	in.uplink = uplink{config: &in.config, streams: &in.streams, nonce: config.Random.Uint64(), appliedAt: monotonic.Never}
+	in.uplink = uplink{config: &in.config, streams: &in.streams, results: &in.results, nonce: config.Random.Uint64(), appliedAt: monotonic.Never}
 	in.transfers = transferTable{config: &in.config, streams: &in.streams, uplink: &in.uplink, payloads: in.payloads, byID: map[uint64]*entry{}}
 	in.resolver = resolver{
 		log: log, payloads: in.payloads, admission: &in.admission, transfers: &in.transfers, uplink: &in.uplink, subscriber: &in.subscriber,
@@ -176,6 +178,7 @@ func (in *Inbox) Advance(now monotonic.Time) monotonic.Time {
 	deadline := min(in.payloads.Advance(now), in.log.Advance(now))
 	in.uplink.advanceReplay(now)
 	in.stalls.sendChanges(&in.uplink)
+	in.results.sendResults(&in.uplink)
 	if now >= in.uplink.appliedAt {
 		in.uplink.sendClaims(false)
 	}
@@ -199,6 +202,7 @@ func (in *Inbox) finishSync(now monotonic.Time, err error) {
 	}
 	isUrgent := in.confirmDurableEntries(now)
 	in.refetches.confirmRefetches(now)
+	in.results.finishSync()
 	if len(in.uplink.claims) > 0 {
 		in.uplink.sendClaims(isUrgent)
 	}

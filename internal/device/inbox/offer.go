@@ -9,7 +9,7 @@ import (
 	"github.com/kernwick/kernwick/internal/model/wire"
 )
 
-// HandleMessage processes an Offer, Gap or Registered from the primary relay,
+// HandleMessage processes an Offer, Gap, Registered or ResultAck from the primary relay,
 // with its type byte. It retains nothing of data. An error means that the relay broke the protocol.
 func (in *Inbox) HandleMessage(now monotonic.Time, data []byte) error {
 	reader := codec.NewReader(data)
@@ -33,6 +33,8 @@ func (in *Inbox) HandleMessage(now monotonic.Time, data []byte) error {
 		}
 		in.uplink.handleRegistered(now, registered)
 		return nil
+	case wire.TypeResultAck:
+		return wire.Handle(data, message.ReadID, in.results.handleAck)
 	default:
 		return fmt.Errorf("message type %d is not for an inbox", messageType)
 	}

@@ -15,6 +15,7 @@ const maxClaimsPerReceipt = 64
 type uplink struct {
 	config  *Config
 	streams *streamTable
+	results *resultTable
 
 	// send is nil while detached.
 	send func(data []byte, urgent bool)
@@ -57,6 +58,7 @@ func (u *uplink) attachRelay(now monotonic.Time, send func(data []byte, urgent b
 	u.claims = nil // They may predate a loss. The replay has all that still hold.
 	u.sendMessage(u.streams.buildAttach().Append(nil), false)
 	u.startReplay(now)
+	u.results.restartSending()
 	if u.registeredAt == 0 {
 		u.sendRegister()
 	}

@@ -51,6 +51,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	mux.HandleFunc("POST /v1/subscribe", s.handleSubscribe)
 	mux.HandleFunc("GET /v1/payloads/{id}", s.handlePayload)
 	mux.HandleFunc("PUT /v1/stalls/{id}", s.handleStall)
+	mux.HandleFunc("PUT /v1/results/{id}", s.handleResult)
 	mux.HandleFunc("GET /v1/commit", s.handleGetCommit)
 	mux.HandleFunc("PUT /v1/commit", s.handlePutCommit)
 	mux.HandleFunc("PUT /v1/release", s.handleRelease)

@@ -74,6 +74,10 @@ func (s *session) handleAck(delivery paho.PublishReceived) (isHandled bool, err 
 		}
 		return true, nil
 	}
+	if isResult(delivery.Packet.Payload) {
+		s.queueResult(delivery.Packet.Payload)
+		return true, nil
+	}
 	var stated kernwick.Cursor
 	if err := stated.UnmarshalText(delivery.Packet.Payload); err != nil {
 		s.config.Logger.Warn("the payload of an acknowledgement must be an id or a cursor", "topic", s.topics.ack, "payload_bytes", len(delivery.Packet.Payload))
@@ -84,12 +88,16 @@ func (s *session) handleAck(delivery paho.PublishReceived) (isHandled bool, err 
 		if text := strings.TrimSpace(string(delivery.Packet.Payload)); isBareID(text) {
 			ack.bareID = text
 		}
-		if target, isKnown := s.lanes.Load(id.Sender); isKnown {
-			select {
-			case target.(*lane).acks <- ack:
-			default:
-			}
-		}
+		s.dispatchAck(id.Sender, ack)
 	}
 	return true, nil
+}
+
+func (s *session) dispatchAck(sender string, ack acknowledgement) {
+	if target, isKnown := s.lanes.Load(sender); isKnown {
+		select {
+		case target.(*lane).acks <- ack:
+		default:
+		}
+	}
 }

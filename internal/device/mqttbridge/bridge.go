@@ -22,6 +22,8 @@ const (
 	keepAliveSeconds = 5
 	// ackQueueLength bounds the unread acknowledgements. A dropped one costs a repetition.
 	ackQueueLength = 16
+	// resultQueueLength bounds the results that wait for the node.
+	resultQueueLength = 256
 	// protocolPacketBytes is the size of the largest packet of MQTT.
 	protocolPacketBytes = 1<<28 - 1
 )
@@ -45,6 +47,7 @@ type session struct {
 	// zoneAcks has the acknowledgements of zone states, and acknowledgedZones the last one that the node has accepted.
 	zoneAcks          chan kernwick.ID
 	acknowledgedZones atomic.Pointer[kernwick.ID]
+	results           chan consumerResult
 	// omitsZoneAckQueue means that the last session failed with errSecondConnection.
 	omitsZoneAckQueue bool
 }
@@ -73,6 +76,7 @@ func Run(ctx context.Context, config Config) error {
 		current := session{
 			config: &config, bootID: bootID, node: node, omitsZoneAckQueue: errors.Is(err, errSecondConnection),
 			maxPacketBytes: protocolPacketBytes, backoffs: &backoffs, outage: &outage, zoneAcks: make(chan kernwick.ID, ackQueueLength),
+			results: make(chan consumerResult, resultQueueLength),
 		}
 		err = current.runUntilFailure(ctx)
 		switch {
@@ -124,6 +128,7 @@ func (s *session) runUntilFailure(ctx context.Context) error {
 	group.Go(func() { s.forwardEntries(ctx, cancel) })
 	group.Go(func() { cancel(s.publishZones(ctx)) })
 	group.Go(func() { cancel(s.forwardZoneAcks(ctx)) })
+	group.Go(func() { s.forwardResults(ctx) })
 	group.Wait()
 	return context.Cause(ctx)
 }

@@ -40,6 +40,10 @@ func (c *call) isStream() bool { return c.request.IsMessageWatch() }
 // Unavailable when no leader is reachable, or when its replies lag by health.StreamTimeout.
 func (r *Router) Call(now monotonic.Time, site string, request *protocol.Request, respond func(*protocol.Response)) (cancel func()) {
 	r.now = now
+	// Only a gateway knows other sites, so a relay addresses results to its own, and the first gateway on their way to the sender's.
+	if report, isReport := request.Operation.(*protocol.ReportResults); isReport && len(report.Results) > 0 && r.config.Self.Role == identity.Gateway {
+		site = report.Results[0].ID.Sender.Site()
+	}
 	if r.config.Directory.Get(site) == nil {
 		return rejectRequest(respond, protocol.NotFound, "site", fmt.Sprintf("site %q does not exist", site))
 	}

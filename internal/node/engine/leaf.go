@@ -94,6 +94,7 @@ func (l *leafRole) handlePrimaryChange(now monotonic.Time, previous, next *link.
 	if index := slices.IndexFunc(l.relays.Relays, isFallback); index >= 0 {
 		l.engine.inbox.SetFallback(l.relays.Relays[index].Name)
 	}
+	l.engine.inbox.SetResultReports(next.Capabilities().HasResults)
 	l.engine.inbox.SetStallReports(next.Capabilities().HasStallReports)
 	l.engine.inbox.SetBacklogCounter(func() int { return next.CountBacklogBytes(link.Control) })
 	l.engine.inbox.Attach(now, func(data []byte, isUrgent bool) {

@@ -6,6 +6,7 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger/router"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/relay"
 	"github.com/kernwick/kernwick/internal/relay/overlay"
@@ -40,6 +41,11 @@ func (a ledgerAdapter) OpenPositionReporter(site string) relay.PositionReporter 
 		request := &protocol.Request{Operation: &protocol.PositionWitness{Member: member, Positions: positions}}
 		return a.Call(now, site, request, func(response *protocol.Response) { done(response.Err == nil) })
 	}
+}
+
+func (a ledgerAdapter) ReportResults(now monotonic.Time, batch *receipt.ResultBatch, done func(isCommitted bool)) (cancel func()) {
+	request := &protocol.Request{Operation: (*protocol.ReportResults)(batch)}
+	return a.Call(now, batch.Site, request, func(response *protocol.Response) { done(response.Err == nil) })
 }
 
 func (a ledgerAdapter) OpenRegistrar(site string) replication.Registrar {

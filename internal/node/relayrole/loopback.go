@@ -70,6 +70,7 @@ func (l *loopback) advance(now monotonic.Time) monotonic.Time {
 		l.toInbox, l.toServer = queue.Queue[loopbackMessage]{}, queue.Queue[loopbackMessage]{}
 		l.session = l.server.Open(l, l.host.Config().Credentials.Certificate.Index)
 		inbox.SetStallReports(true)
+		inbox.SetResultReports(true)
 		inbox.Attach(now, func(data []byte, _ bool) {
 			l.toServer.Push(loopbackMessage{data: slices.Clone(data)})
 		})

@@ -29,6 +29,8 @@ type Ledgers interface {
 	// OpenPositionReporter returns the relay.Config.ReportPositions for the devices of site.
 	OpenPositionReporter(site string) relay.PositionReporter
 	OpenRegistrar(site string) Registrar
+	// ReportResults is a relay.ResultReporter.
+	ReportResults(now monotonic.Time, batch *receipt.ResultBatch, done func(isCommitted bool)) (cancel func())
 }
 
 // HostedLedger is a ledger in which this node votes.

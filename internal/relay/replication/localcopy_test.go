@@ -42,6 +42,10 @@ func (f *copyFixture) MergeFacts(_ monotonic.Time, _ string, facts []receipt.Fac
 	f.mergedFacts = append(f.mergedFacts, facts...)
 }
 
+func (*copyFixture) ReportResults(monotonic.Time, *receipt.ResultBatch, func(bool)) func() {
+	return func() {}
+}
+
 func (*copyFixture) OpenPositionReporter(string) relay.PositionReporter { return nil }
 
 func (*copyFixture) ReportWatermark(monotonic.Time, wire.FeedKey, wire.Watermark, func()) func() {

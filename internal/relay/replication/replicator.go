@@ -277,6 +277,7 @@ func (r *Replicator) Tick(now monotonic.Time) {
 	}
 	for _, view := range r.views {
 		view.server.ContinueReplay(now)
+		view.server.ForwardResults(now)
 	}
 	if r.reportTimer.IsDue(now, time.Second) {
 		r.needsUpstreams = true

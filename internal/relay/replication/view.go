@@ -64,9 +64,9 @@ func (r *Replicator) AcquireServer(now monotonic.Time, site string) *relay.Serve
 		}
 		view.server = relay.NewServer(relay.Config{
 			Site: site, Payloads: r.config.Payloads, Upstream: view, MaxPrefetchBytes: maxPrefetchBytes, StoresSummaries: true,
-			ReportPositions: r.config.Ledgers.OpenPositionReporter(site),
-			IsDuplicate:     func(member memberset.Index) bool { return r.config.Directory.Get(site).Duplicates.Contains(member) },
-			GetRoster:       getRoster, GetFingerprint: view.getFingerprint, AcceptsMachine: view.acceptsMachine,
+			ReportPositions: r.config.Ledgers.OpenPositionReporter(site), ReportResults: r.config.Ledgers.ReportResults,
+			IsDuplicate: func(member memberset.Index) bool { return r.config.Directory.Get(site).Duplicates.Contains(member) },
+			GetRoster:   getRoster, GetFingerprint: view.getFingerprint, AcceptsMachine: view.acceptsMachine,
 		})
 		for _, summary := range r.listSummaryCopies(site) {
 			view.server.AdoptSummary(now, summary)

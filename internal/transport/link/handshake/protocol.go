@@ -18,7 +18,13 @@ const (
 	extensionStateDeltas
 )
 
+// extensionResults is the bit of identity.Capabilities.HasResults.
+const extensionResults = 1 << 5
+
 func encodeExtensions(capabilities *identity.Capabilities) (extensions uint64) {
+	if capabilities.HasResults {
+		extensions |= extensionResults
+	}
 	if capabilities.HasStallReports {
 		extensions |= extensionStallReports
 	}
@@ -68,6 +74,7 @@ func (l *Local) readProtocol(peer *Peer, reader *codec.Reader) {
 		peer.protocol = wire.ProtocolVersion(reader.Uint32())
 	} else if reader.Len() > 0 {
 		common := reader.Uint() & encodeExtensions(l.Capabilities)
+		peer.Capabilities.HasResults = common&extensionResults != 0
 		peer.Capabilities.HasStallReports, peer.Capabilities.HasStateDeltas = common&extensionStallReports != 0, common&extensionStateDeltas != 0
 	}
 }

@@ -1,0 +1,134 @@
+package inbox
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/codec"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/receipt"
+	"github.com/kernwick/kernwick/internal/model/wire"
+	"github.com/kernwick/kernwick/internal/storage/store"
+)
+
+// kindResult is a receipt.Result that no ledger has acknowledged.
+const kindResult = 32
+
+// maxSentResultCount bounds the unacknowledged results that a relay holds for one origin site. A site that is cut off thus delays no other.
+const maxSentResultCount = 16
+
+var (
+	// ErrInvalidResult is wrapped by the error for a bad code or detail.
+	ErrInvalidResult = errors.New("invalid result")
+	// ErrTooManyResults is wrapped by the error for a result beyond receipt.MaxUnacknowledgedResultCount.
+	ErrTooManyResults = errors.New("too many results wait for their ledger")
+)
+
+// resultTable keeps each result of the application until the ledger of its message has committed it.
+type resultTable struct {
+	log *store.Log
+	// list has at most one element for each message, oldest first.
+	list []*storedResult
+	// isAccepted means that the relay takes results, and needsSend that it may lack one that it could get.
+	isAccepted, needsSend bool
+}
+
+type storedResult struct {
+	receipt.Result
+	record *store.Record
+	// isSent is true once the present relay has it. That relay repeats it to the ledger.
+	isSent bool
+	// waiters are called once record is durable.
+	waiters []func()
+}
+
+// SetResultReports precedes an Attach. isAccepted means that the relay takes results.
+func (in *Inbox) SetResultReports(isAccepted bool) { in.results.isAccepted = isAccepted }
+
+// restartSending follows each Attach, at which a relay drops the results that it has.
+func (t *resultTable) restartSending() {
+	t.needsSend = len(t.list) > 0
+	for _, stored := range t.list {
+		stored.isSent = false
+	}
+}
+
+// ReportResult stores result, and calls onDurable once it survives a crash. The first result of a message is the one that counts.
+func (in *Inbox) ReportResult(now monotonic.Time, result receipt.Result, onDurable func()) error {
+	if err := result.Validate(); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidResult, err)
+	}
+	if s := in.streams.bySender[result.ID.Sender]; s == nil || result.ID.Serial.After(s.getConfirmed()) {
+		return fmt.Errorf("id %s is not that of a delivered entry: %w", result.ID, ErrNotStored)
+	}
+	t := &in.results
+	index := t.searchResult(result.ID)
+	if index < 0 {
+		if len(t.list) >= receipt.MaxUnacknowledgedResultCount {
+			return fmt.Errorf("%w: %d, the oldest for site %s", ErrTooManyResults, len(t.list), t.list[0].ID.Sender.Site())
+		}
+		index, t.list = len(t.list), append(t.list, &storedResult{Result: result, record: t.log.Append(kindResult, result.Append(nil))})
+	}
+	t.list[index].waiters = append(t.list[index].waiters, onDurable)
+	in.syncs.requestSync(now)
+	return nil
+}
+
+func (t *resultTable) searchResult(id message.ID) int {
+	return slices.IndexFunc(t.list, func(stored *storedResult) bool { return stored.ID == id })
+}
+
+// finishSync follows each successful sync.
+func (t *resultTable) finishSync() {
+	for _, stored := range t.list {
+		if len(stored.waiters) > 0 && t.log.IsDurable(stored.record) {
+			stored.notifyWaiters()
+			t.needsSend = true
+		}
+	}
+}
+
+func (r *storedResult) notifyWaiters() {
+	for _, onDurable := range r.waiters {
+		onDurable()
+	}
+	r.waiters = nil
+}
+
+// sendResults sends the oldest durable results for each origin site.
+func (t *resultTable) sendResults(u *uplink) {
+	if !t.needsSend || !t.isAccepted || u.send == nil {
+		return
+	}
+	t.needsSend = false
+	counts := map[string]int{}
+	for _, stored := range t.list {
+		origin := stored.ID.Sender.Site()
+		if counts[origin]++; counts[origin] <= maxSentResultCount && !stored.isSent && t.log.IsDurable(stored.record) {
+			stored.isSent = true
+			u.sendMessage(wire.AppendResult(u.scratch[:0], &stored.Result), false)
+		}
+	}
+}
+
+func (t *resultTable) handleAck(id message.ID) error {
+	if index := t.searchResult(id); index >= 0 {
+		t.list[index].notifyWaiters()
+		t.log.Release(t.list[index].record)
+		t.list, t.needsSend = slices.Delete(t.list, index, index+1), true
+	}
+	return nil
+}
+
+// recoverResult may find an acknowledged result again, since a release is not durable. The ledger ignores the repetition.
+func (t *resultTable) recoverResult(record *store.Record, body []byte) (isUsed bool, err error) {
+	reader := codec.NewReader(body)
+	result := receipt.ReadResult(&reader)
+	if err := reader.Finish(); err != nil || t.searchResult(result.ID) >= 0 {
+		return false, err
+	}
+	t.list = append(t.list, &storedResult{Result: result, record: record})
+	return true, nil
+}
