@@ -100,6 +100,7 @@ These replace the mechanisms that the entries marked *superseded* describe.
 ## Interfaces
 
 - [Proxies between a client and its gateways](decisions/proxies.md)
+- [An application's result](decisions/results.md)
 - [Who gets a resend](decisions/resend.md)
 - [Reports that said more than the ledger knew](decisions/reported-state.md)
 - [An entry that MQTT cannot take blocks only its sender](decisions/bridge-lanes.md)
