@@ -1,15 +1,11 @@
 package stream
 
-import (
-	"encoding/binary"
-
-	"github.com/kernwick/kernwick/internal/base/queue"
-)
+import "encoding/binary"
 
 // Sender keeps a stream's bytes until they are acknowledged. The zero value is an empty stream.
 type Sender struct {
 	// buffer starts at offset base, below which everything is acknowledged.
-	buffer queue.Queue[byte]
+	buffer sendBuffer
 	base   uint64
 	// next is the first offset that was never sent. Invariant: base <= next <= boundary.
 	next uint64
@@ -22,9 +18,10 @@ type Sender struct {
 // Write appends one message, the concatenation of parts, whose lengths sum to size.
 func (s *Sender) Write(size int, parts ...[]byte) {
 	var prefix [binary.MaxVarintLen64]byte
-	s.buffer.Push(binary.AppendUvarint(prefix[:0], uint64(size))...)
+	prefixLength := binary.PutUvarint(prefix[:], uint64(size))
+	added := append(s.buffer.extend(prefixLength + size)[:0], prefix[:prefixLength]...)
 	for _, part := range parts {
-		s.buffer.Push(part...)
+		added = append(added, part...)
 	}
 }
 
@@ -60,13 +57,13 @@ func (s *Sender) Take(limit int) []byte {
 	} else {
 		end = s.advanceNext(limit)
 	}
-	return s.buffer.Items()[start-s.base : end-s.base]
+	return s.buffer.getBytes()[start-s.base : end-s.base]
 }
 
 func (s *Sender) advanceNext(limit int) uint64 {
 	end := s.next + uint64(min(limit, s.UnsentBytes()))
 	for s.boundary < end {
-		size, prefixLength := binary.Uvarint(s.buffer.Items()[s.boundary-s.base:])
+		size, prefixLength := binary.Uvarint(s.buffer.getBytes()[s.boundary-s.base:])
 		length := size + uint64(prefixLength)
 		if s.boundary+length > end && length <= uint64(limit) {
 			break
@@ -86,7 +83,7 @@ func (s *Sender) Acknowledge(offset uint64, length int) {
 	s.resend.remove(start, end)
 	s.acknowledged.add(start, end)
 	base := s.acknowledged.takePrefix(s.base)
-	s.buffer.Drop(int(base - s.base))
+	s.buffer.drop(int(base - s.base))
 	s.base = base
 }
 
