@@ -20,6 +20,8 @@ const (
 	idleLateness = 300 * time.Microsecond
 	// maxReadDelay is below the link's delay for acknowledgements.
 	maxReadDelay = 15 * time.Millisecond
+	// A wake-up for a datagram that finds minWholeBurstCount of them ends a burst that was marked quiet, so no further one is expected.
+	minWholeBurstCount = 8
 	// closureActivityTimeout is how long a device expects further closures after one.
 	closureActivityTimeout = 2 * time.Second
 	// Chunks that take saturationPercent of the rate in one saturationPeriod need the whole window, which a read delay would waste.
@@ -33,7 +35,9 @@ const (
 // readCoalescer decides when a device reads its socket next. A wake-up costs a
 // device far more than the datagram that causes it (journal/decisions/wake-ups.md).
 type readCoalescer struct {
-	hasDatagram, hasBurstDatagram bool
+	hasDatagram bool
+	// burstDatagramCount counts the datagrams of at least burstDatagramBytes since the last chooseReadTime.
+	burstDatagramCount int
 	// expectsClosuresUntil follows the last urgent receipt. Until then only a burst of offers delays a read: the
 	// chunks of a patch, or the second copy of a closure, would make the next closure wait.
 	expectsClosuresUntil monotonic.Time
@@ -92,7 +96,10 @@ func (c *readCoalescer) noteUrgentReceipt(now monotonic.Time) {
 }
 
 func (c *readCoalescer) noteDatagram(size int) {
-	c.hasDatagram, c.hasBurstDatagram = true, c.hasBurstDatagram || size >= burstDatagramBytes
+	c.hasDatagram = true
+	if size >= burstDatagramBytes {
+		c.burstDatagramCount++
+	}
 }
 
 // chooseReadTime is called once after each batch of events. While a sync is running,
@@ -102,16 +109,16 @@ func (c *readCoalescer) chooseReadTime(now monotonic.Time, isWaitingForSync bool
 		c.lateness += (min(now.Sub(c.readAt), maxReadDelay) - c.lateness) / 8
 	}
 	switch {
-	case now < max(c.enabledAt, c.saturatedUntil):
+	case now < max(c.enabledAt, c.saturatedUntil), c.readAt == 0 && c.burstDatagramCount >= minWholeBurstCount:
 		c.readAt = 0
 	case c.hasDatagram && isWaitingForSync:
 		c.readAt = now.Add(maxReadDelay)
-	case c.hasBurstDatagram && (now >= c.expectsClosuresUntil || c.burstBytes > 0):
+	case c.burstDatagramCount > 0 && (now >= c.expectsClosuresUntil || c.burstBytes > 0):
 		delay := max(burstReadDelay+latenessFactor*max(c.lateness-idleLateness, 0), c.estimateRemainingTime())
 		c.readAt = now.Add(min(delay, maxReadDelay))
 	default:
 		c.readAt = 0
 	}
-	c.hasDatagram, c.hasBurstDatagram = false, false
+	c.hasDatagram, c.burstDatagramCount = false, 0
 	return c.readAt
 }

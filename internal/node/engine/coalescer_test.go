@@ -53,3 +53,19 @@ func TestOnlyOffersDelayAReadBesideClosures(t *testing.T) {
 		}
 	}
 }
+
+func TestBurstThatArrivesInOneWakeUpDelaysNoRead(t *testing.T) {
+	for _, followsDelay := range []bool{false, true} {
+		now, coalescer := monotonic.Time(time.Hour), readCoalescer{}
+		if followsDelay {
+			coalescer.noteDatagram(burstDatagramBytes)
+			now = coalescer.chooseReadTime(now, false)
+		}
+		for range minWholeBurstCount {
+			coalescer.noteDatagram(burstDatagramBytes)
+		}
+		if readAt := coalescer.chooseReadTime(now, false); (readAt > now) != followsDelay {
+			t.Errorf("with followsDelay %t, the next read is at %v and now is %v", followsDelay, readAt, now)
+		}
+	}
+}

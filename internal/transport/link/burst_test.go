@@ -73,7 +73,7 @@ func TestDeferAckPostponesOnlyAWindowRequestWithoutALoss(t *testing.T) {
 			}
 			return nil
 		}
-		sendMessages(gateway, robot, test.class, 13)
+		sendMessages(gateway, robot, test.class, 20)
 		n.runFor(30 * time.Millisecond)
 		if !wasRequested || isPostponed != test.isPostponed {
 			t.Errorf("%+v: wasRequested is %t and isPostponed is %t", test, wasRequested, isPostponed)

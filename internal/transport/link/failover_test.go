@@ -17,6 +17,7 @@ func TestSuccessorGetsTheWindowOfASilentBusyPrimaryBeforeItsLeaseLapses(t *testi
 		n.runFor(time.Second)
 		former := robot.findLink(primary)
 		primary.isPaused = true
+		silence := n.now.Sub(former.lastReceivedAt)
 		former.SetPreferred(false)
 		successor.SetPreferred(true)
 		if isClosed {
@@ -24,7 +25,7 @@ func TestSuccessorGetsTheWindowOfASilentBusyPrimaryBeforeItsLeaseLapses(t *testi
 		}
 		standby.startTransfer(robot, Normal, 1<<30)
 		delay := n.waitUntil(credit.ReclaimDelay+time.Second, "a large window", func() bool { return successor.account.Grant().Window > 30<<10 })
-		if delay < credit.FullWindowReclaimDelay || delay > credit.FullWindowReclaimDelay+100*time.Millisecond {
+		if silence+delay < credit.FullWindowReclaimDelay || delay > credit.FullWindowReclaimDelay+100*time.Millisecond {
 			t.Errorf("isClosed %t: the window grew after %v, expected %v", isClosed, delay, credit.FullWindowReclaimDelay)
 		}
 		// The network checks the limits while both send.

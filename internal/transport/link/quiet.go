@@ -7,8 +7,9 @@ import (
 	"github.com/kernwick/kernwick/internal/transport/datagram"
 )
 
-// maxShortBurstBytes is the largest burst that may fill more than half of a window before the leaf wakes.
-const maxShortBurstBytes = 16 << 10
+// maxShortBurstBytes is the largest burst that fills each window before the leaf wakes and acknowledges it.
+// The rest of a longer one asks for acknowledgements early, which keeps the link busy and costs more wake-ups.
+const maxShortBurstBytes = 48 << 10
 
 // markQuietDatagrams lets a leaf sleep until the last datagram of a burst of Normal data. datagrams is the
 // result of one turn of that lane. If the last datagram is lost, the probe wakes the leaf.
@@ -36,13 +37,23 @@ func (l *Link) prepareNormalData(now monotonic.Time) bool {
 	return l.state == stateEstablished && lane.getQueuedBytes() > 0
 }
 
+// isShortBurst reports whether data of class belongs to the first maxShortBurstBytes of a burst to a leaf.
+func (s *sender) isShortBurst(class Class) bool {
+	return class == Normal && s.isToLeaf && s.burstBytes < maxShortBurstBytes
+}
+
 // needsAckWithinBurst keeps a long transfer from stopping at the end of each window.
-// It allows for one packet of another lane in front of the next Normal one.
 func (a *admission) needsAckWithinBurst(now monotonic.Time) bool {
-	outstandingBytes, packetBytes := a.sender.getOutstandingBytes(), a.connection.getCost(a.sender.getMaxSize())
-	return a.sender.burstBytes >= maxShortBurstBytes && outstandingBytes > a.sender.allowance.Grant.Window/2 ||
-		a.sender.flight.bytes+packetBytes >= a.sender.getFlightLimit(credit.Ordinary) ||
-		outstandingBytes+a.sender.getOvertakenCharge()+a.getReservedBytes(now, Normal)+2*packetBytes > a.sender.allowance.GetLimit(credit.Ordinary)
+	return !a.sender.isShortBurst(Normal) && a.sender.getOutstandingBytes() > a.sender.allowance.Grant.Window/2 || a.isNormalWindowFull(now, 0)
+}
+
+// isNormalWindowFull reports whether Normal data may have to wait for an acknowledgement once addedBytes are sent.
+// It allows for one packet of another lane in front of the next Normal one.
+func (a *admission) isNormalWindowFull(now monotonic.Time, addedBytes int64) bool {
+	s := a.sender
+	packetBytes := a.connection.getCost(s.getMaxSize())
+	return s.flight.bytes+addedBytes+packetBytes >= s.getFlightLimit(credit.Ordinary) ||
+		s.getOutstandingBytes()+addedBytes+s.getOvertakenCharge()+a.getReservedBytes(now, Normal)+2*packetBytes > s.allowance.GetLimit(credit.Ordinary)
 }
 
 // markQuietControlDatagrams lets a busy relay read a leaf's receipts for normal messages when it next wakes.

@@ -48,7 +48,11 @@ func (l *Link) sendData(now monotonic.Time, class Class) bool {
 	}
 	packet.class, packet.needsDelayWindow = class, l.needsDelayWindow(class)
 	limit := min(admittedSize, maxSize)
-	l.requestAck(&packet, size, packet.needsDelayWindow)
+	if !l.isShortBurst(class) {
+		l.requestAck(&packet, size, packet.needsDelayWindow)
+	} else if l.isNormalWindowFull(now, l.getCost(size)) {
+		packet.addPing() // An earlier one would reach a leaf that sleeps, and its size would split the burst's system call.
+	}
 	l.protectLeafData(now, &packet)
 	l.notes.appendNotes(&packet, packet.getSize()+limit-size) // Notes get only the space that the data leaves.
 	if messages := &lane.messages; messages.ResendBytes() > 0 || messages.UnsentBytes() > 0 {

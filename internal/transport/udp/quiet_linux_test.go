@@ -129,3 +129,21 @@ func TestReceiveAfterSleepListensBeforeItReads(t *testing.T) {
 		t.Error("the socket was read while its events were disabled")
 	}
 }
+
+func TestLongQuietBurstIsReadInOrder(t *testing.T) {
+	const quietCount = 3 * minSlotCount
+	receiver, err := Listen(Config{Address: loopback, BufferBytes: 64 << 10, MaxQuietDelay: UnlimitedDelay})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer receiver.Close()
+	sender := openSocket(t, loopback, 64<<10)
+	for index := range quietCount + 1 {
+		sender.Send([]datagram.Datagram{{Address: receiver.Address(), Data: []byte{byte(index)}, IsQuiet: index < quietCount}})
+	}
+	for index, received := range receiveAll(t, receiver, quietCount+1) {
+		if int(received.Data[0]) != index {
+			t.Fatalf("datagram %d was read at index %d", received.Data[0], index)
+		}
+	}
+}

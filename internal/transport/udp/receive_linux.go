@@ -132,7 +132,7 @@ func (s *Socket) pollDatagrams(epoll uintptr) bool {
 	if s.quietDescriptor != noDescriptor {
 		// Reading them last finds all that precede the datagram which ended the wait. They are then moved to the front.
 		mainCount := len(r.datagrams)
-		s.readDatagrams(s.quietDescriptor, mainCount+r.maxDatagramCount)
+		s.readDatagrams(s.quietDescriptor, mainCount+maxSlotCount)
 		r.datagrams = append(r.datagrams, r.datagrams[:mainCount]...)
 		r.datagrams = slices.Delete(r.datagrams, 0, mainCount)
 	}
@@ -142,7 +142,7 @@ func (s *Socket) pollDatagrams(epoll uintptr) bool {
 // readDatagrams appends to the result of Receive until the socket descriptor is empty or the result is full.
 func (s *Socket) readDatagrams(descriptor, maxCount int) {
 	r := &s.receiver
-	for len(r.datagrams) < maxCount {
+	for len(r.datagrams) < maxCount && len(r.free) >= maxCoalescedBytes {
 		r.vector.Base, r.header.Namelen, r.control.segmentBytes = &r.free[0], unix.SizeofSockaddrInet6, 0
 		r.header.SetControllen(int(unsafe.Sizeof(r.control)))
 		if s.sources != nil {
