@@ -222,7 +222,7 @@ func TestWideClosuresShareASyncOnlyUnderCongestion(t *testing.T) {
 			mayWait       bool
 		}{{minHighFanoutCount, false}, {minHighFanoutCount, isCongested}, {minHighFanoutCount - 1, false}} {
 			f.now = f.now.Add(50 * time.Millisecond)
-			if holds, _ := f.server.scheduler.planMessage(f.now, record, test.requiredCount); holds.hold+holds.spread > 0 != test.mayWait || holds.hold+holds.spread > wideSpread {
+			if holds, _ := f.server.scheduler.planMessage(f.now, record, test.requiredCount, test.requiredCount); holds.hold+holds.spread > 0 != test.mayWait || holds.hold+holds.spread > wideSpread {
 				t.Errorf("closure %d with isCongested %t may wait %v", index, isCongested, holds.hold)
 			}
 		}
@@ -289,4 +289,22 @@ func TestOfferJoinsABurstInProgress(t *testing.T) {
 	f.isOutsideZone = true
 	f.publishClosures(testMember)
 	f.expectSent("promoted offer 1 after 0", "safety offer 2 after 1")
+}
+
+func TestHoldFollowsTheLoadOfTheRelay(t *testing.T) {
+	const messagesPerSecond = 100
+	record := &feed.Record{Header: feed.NewHeader(&smallNormal), Audience: &feed.Audience{}}
+	for offerRate, expected := range map[int]time.Duration{
+		fullLoadOfferRate / 2: batchInterval, 2 * fullLoadOfferRate: 2 * batchInterval, 10 * fullLoadOfferRate: maxBatchInterval,
+	} {
+		f := newFixture(t)
+		var holds holdRange
+		for range 10 * messagesPerSecond {
+			f.now = f.now.Add(time.Second / messagesPerSecond)
+			holds, _ = f.server.scheduler.planMessage(f.now, record, offerRate/messagesPerSecond, 0)
+		}
+		if (holds.hold - expected).Abs() > expected/50 {
+			t.Errorf("the hold at %d offers a second is %v, expected %v", offerRate, holds.hold, expected)
+		}
+	}
 }

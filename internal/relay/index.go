@@ -203,7 +203,7 @@ func (s *Server) handlePublish(now monotonic.Time, feedOrigin *origin, record *f
 	s.compactEntries(now, feedOrigin)
 	feedOrigin.recent.Push(added)
 	targets := extended.omitSuccessors(added.serial, record.Targets)
-	requiredHolds, otherHolds := s.scheduler.planMessage(now, record, s.countAttached(record.Required))
+	requiredHolds, otherHolds := s.scheduler.planMessage(now, record, s.countAttached(targets), s.countAttached(record.Required))
 	for _, session := range s.sessions {
 		switch {
 		case !targets.Contains(session.member) || !session.isAttached():

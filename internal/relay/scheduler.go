@@ -17,6 +17,10 @@ import (
 const (
 	// batchInterval is how long a message to a busy device waits for others to share its sync and receipt.
 	batchInterval = 60 * time.Millisecond
+	// Most of the cost of an offer is that of its burst. Above fullLoadOfferRate normal offers a second, the interval
+	// therefore grows in proportion up to maxBatchInterval, which keeps the relay's rate of bursts level.
+	fullLoadOfferRate = 3000
+	maxBatchInterval  = 3 * batchInterval
 	// A broadcast is spread over time, or all devices would wake and sync at once. wideSpread bounds the
 	// wait of any safety message. A normal message gets twice that beside closures, and otherwise narrowSpread.
 	wideSpread   = 130 * time.Millisecond
@@ -51,9 +55,12 @@ type scheduler struct {
 	// waiting has the bursts with a deadline. None starts before nextStartAt.
 	waiting     []*burst
 	nextStartAt monotonic.Time
+	// needsSort means that waiting may not be in order of deadline and group.
+	needsSort bool
 	// pacedUntil is when the started bursts have used up their share of the time.
 	pacedUntil   monotonic.Time
 	startedBytes rate.Meter
+	normalOffers rate.Meter
 }
 
 // holdRange is how long one message may wait.
@@ -68,8 +75,9 @@ type holdRange struct {
 	isUnrequiredSafety bool
 }
 
-// planMessage returns the holds of a new message at the devices that it requires, of which this relay has requiredCount, and at the others.
-func (s *scheduler) planMessage(now monotonic.Time, record *feed.Record, requiredCount int) (required, others holdRange) {
+// planMessage returns the holds of a new message at the devices that it requires, and at the others.
+// This relay has targetCount of its targets, and requiredCount of the required ones.
+func (s *scheduler) planMessage(now monotonic.Time, record *feed.Record, targetCount, requiredCount int) (required, others holdRange) {
 	isBroadcast := record.Targets.Len() > maxGroupSize
 	s.congestion.addMessage(now, isBroadcast)
 	backoff := s.congestion.getBackoff(now)
@@ -89,7 +97,9 @@ func (s *scheduler) planMessage(now monotonic.Time, record *feed.Record, require
 		}
 		return required, holdRange{spread: wideSpread, isSpreadWhenIdle: true, isUnrequiredSafety: true}
 	case message.Normal:
-		others = holdRange{hold: batchInterval + backoff, spread: narrowSpread, isSpreadWhenIdle: isBroadcast}
+		load := s.normalOffers.Add(now, float64(targetCount)) / fullLoadOfferRate
+		loadInterval := min(time.Duration(load*float64(batchInterval)), maxBatchInterval)
+		others = holdRange{hold: max(batchInterval+backoff, loadInterval), spread: narrowSpread, isSpreadWhenIdle: isBroadcast}
 		if s.hasClosures(now) {
 			others.spread = 2 * wideSpread
 		}
@@ -133,6 +143,8 @@ func (s *scheduler) addOffer(now monotonic.Time, session *Session, holds holdRan
 	if !holds.isSpreadWhenIdle {
 		spread = min(spread, busyDuration)
 	}
+	s.needsSort = s.needsSort || now.Add(hold+spread) < next.deadline || next.groupHash != plan.groupHash
+	next.groupHash = plan.groupHash
 	next.releaseAt, next.deadline = min(next.releaseAt, now.Add(max(hold, spread/8))), min(next.deadline, now.Add(hold+spread))
 	s.nextStartAt = min(s.nextStartAt, s.getStartTime(next))
 }
@@ -146,9 +158,12 @@ func (s *scheduler) startDueBursts(now monotonic.Time) monotonic.Time {
 	if now < s.nextStartAt {
 		return s.nextStartAt
 	}
-	slices.SortFunc(s.waiting, func(a, b *burst) int {
-		return cmp.Or(cmp.Compare(a.deadline, b.deadline), cmp.Compare(a.session.nextBurst.groupHash, b.session.nextBurst.groupHash))
-	})
+	if s.needsSort {
+		slices.SortFunc(s.waiting, func(a, b *burst) int {
+			return cmp.Or(cmp.Compare(a.deadline, b.deadline), cmp.Compare(a.groupHash, b.groupHash))
+		})
+		s.needsSort = false
+	}
 	peakRate, neededRate := peakRateFactor*s.startedBytes.Get(now), s.computeNeededRate(now)
 	s.pacedUntil = max(s.pacedUntil, now)
 	step := narrowSpread / 2
@@ -156,8 +171,11 @@ func (s *scheduler) startDueBursts(now monotonic.Time) monotonic.Time {
 		step = pacingInterval
 	}
 	for _, next := range s.waiting {
-		if next.length == 0 || now < next.deadline && (now < next.releaseAt || s.pacedUntil.Sub(now) >= step) {
+		if next.length == 0 || now < next.deadline && now < next.releaseAt {
 			continue
+		}
+		if now < next.deadline && s.pacedUntil.Sub(now) >= step {
+			break
 		}
 		isOverdue := now >= next.deadline
 		byteCount := float64(next.start(neededRate > peakRate))
@@ -166,11 +184,13 @@ func (s *scheduler) startDueBursts(now monotonic.Time) monotonic.Time {
 			s.pacedUntil = s.pacedUntil.Add(time.Duration(byteCount / max(peakRate, neededRate) * float64(time.Second)))
 		}
 	}
-	s.waiting = slices.DeleteFunc(s.waiting, func(next *burst) bool { return next.length == 0 })
 	s.nextStartAt = monotonic.Never
-	for _, next := range s.waiting {
-		s.nextStartAt = min(s.nextStartAt, s.getStartTime(next))
-	}
+	s.waiting = slices.DeleteFunc(s.waiting, func(next *burst) bool {
+		if next.length > 0 {
+			s.nextStartAt = min(s.nextStartAt, s.getStartTime(next))
+		}
+		return next.length == 0
+	})
 	return s.nextStartAt
 }
 
@@ -195,6 +215,8 @@ type burst struct {
 	session             *Session
 	length, byteCount   int
 	releaseAt, deadline monotonic.Time
+	// groupHash is that of the session's plan at the last offer.
+	groupHash uint64
 }
 
 // start sends the offers, with the device's others so that they share a sync, and returns their bytes.
