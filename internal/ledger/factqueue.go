@@ -114,7 +114,7 @@ func (r *Replica) advanceFacts(now monotonic.Time) monotonic.Time {
 	r.mergeEarlyFacts(now)
 	deadline := monotonic.Never
 	if !urgent.isEmpty() {
-		if dueAt := urgent.proposedAt.Add(factDelay); urgent.inFlightCount > 0 && now < dueAt && !r.group.HasQueuedProposals() {
+		if dueAt := urgent.proposedAt.Add(factDelay); urgent.inFlightCount > 0 && now < dueAt && !r.group.HasDueProposals(now) {
 			deadline = dueAt
 		} else {
 			r.proposeFacts(now, urgent)
@@ -133,7 +133,7 @@ func (r *Replica) advanceFactQueue(now monotonic.Time, queue *factQueue, extraSp
 		return monotonic.Never
 	}
 	dueAt := max(queue.queuedAt.Add(factDelay), queue.proposedAt.Add(maxFactSpacing+extraSpacing))
-	if now < dueAt && (now < queue.proposedAt.Add(minFactSpacing+extraSpacing) || !r.group.HasQueuedProposals()) {
+	if now < dueAt && (now < queue.proposedAt.Add(minFactSpacing+extraSpacing) || !r.group.HasDueProposals(now)) {
 		return dueAt
 	}
 	r.proposeFacts(now, queue)

@@ -144,7 +144,11 @@ func (r *Replica) proposeCommand(now monotonic.Time, c *fsm.Command, finish func
 	c.Stamp = r.clock.NewStamp(now, r.getWallTime(), r.state.LastNumber)
 	c.Proposal, c.AppliedFreezeCount = lead.lastProposal+1, r.state.History.Freezes.GetCountToProve()
 	c.AppliedMark = r.state.Commits.GetMarkToDate()
-	if err := r.group.Propose(protocol.EncodeCBOR(c)); err != nil {
+	propose := r.group.Propose
+	if c.Request != nil && isDeferrable(c.Request.AsPublish()) {
+		propose = r.group.ProposeDeferrable
+	}
+	if err := propose(protocol.EncodeCBOR(c)); err != nil {
 		lead.retryAt = now.Add(busyRetryDelay)
 		return r.convertGroupError(err)
 	}

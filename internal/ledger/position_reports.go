@@ -38,7 +38,7 @@ func (r *Replica) advanceReports(now monotonic.Time) monotonic.Time {
 	if len(reports.waiting) == 0 {
 		return monotonic.Never
 	}
-	if now < reports.dueAt && len(reports.waiting) < maxWaitingReportCount && !r.group.HasQueuedProposals() {
+	if now < reports.dueAt && len(reports.waiting) < maxWaitingReportCount && !r.group.HasDueProposals(now) {
 		return reports.dueAt
 	}
 	due := reports.waiting

@@ -67,6 +67,11 @@ func (r *Replica) proposeChain(now monotonic.Time, request *protocol.Request, c 
 	}
 }
 
+// isDeferrable reports whether publish, which may be nil, can wait to share a commit. The sender of an ordered run does not wait for each answer.
+func isDeferrable(publish *protocol.Publish) bool {
+	return publish != nil && publish.Priority != message.Safety && publish.PublisherID != 0
+}
+
 // proposePublish answers c itself if it cannot propose request.
 func (r *Replica) proposePublish(now monotonic.Time, key messages.IdempotencyKey, request *protocol.Request, c *protocol.Call) (isProposed bool) {
 	order, priority := &r.leadership.order, request.AsPublish().Priority

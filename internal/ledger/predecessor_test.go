@@ -2,9 +2,11 @@ package ledger
 
 import (
 	"testing"
+	"time"
 
 	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
+	"github.com/kernwick/kernwick/internal/model/message"
 )
 
 func newChainedRequest(nonce uint64, key, after string) *protocol.Request {
@@ -41,4 +43,23 @@ func TestPublishWithoutItsPredecessorIsRejectedForEveryCopy(t *testing.T) {
 	ledgertest.ExpectError(t, c.callLeader(newChainedRequest(2, "b", "a")).getLast().Err, protocol.PreconditionFailed, "after")
 	ledgertest.ExpectEqual(t, "sequence of the repetition", 2, c.mustCall(newChainedRequest(5, "b", "a")).Status.ID.Serial.Sequence)
 	ledgertest.ExpectError(t, c.callLeader(newChainedRequest(6, "d", "d")).getLast().Err, protocol.Invalid, "after")
+}
+
+func TestOnlyAnOrderedRunWithoutSafetyWaitsToShareACommit(t *testing.T) {
+	for _, test := range []struct {
+		priority    message.Priority
+		publisherID uint64
+		isDeferred  bool
+	}{{message.Normal, 1, true}, {message.Normal, 0, false}, {message.Safety, 1, false}} {
+		c := newTestCluster(t, protocol.Limits{})
+		c.mustCall(newChainedRequest(1, "a", ""))
+		request := newChainedRequest(2, "b", "")
+		request.AsPublish().Priority, request.AsPublish().PublisherID = test.priority, test.publisherID
+		call := c.waitForLeader().submitRequest(request)
+		c.runFor(12 * time.Millisecond)
+		if isDeferred := len(call.responses) == 0; isDeferred != test.isDeferred {
+			t.Errorf("%+v: the publish has %d responses", test, len(call.responses))
+		}
+		c.waitUntil("the publish is answered", func() bool { return len(call.responses) > 0 })
+	}
 }

@@ -15,6 +15,7 @@ import (
 type enginePublisher struct {
 	*engineAPI
 	route load.Route
+	id    uint64
 	// last is the latest publish. It has an empty key before the first one.
 	last      *predecessor
 	hasFailed bool
@@ -24,7 +25,10 @@ type enginePublisher struct {
 type predecessor struct{ key string }
 
 func (a *engineAPI) OpenPublisher(route load.Route, _ scenario.Sender) load.Publisher {
-	return &enginePublisher{engineAPI: a, route: route, last: &predecessor{}}
+	a.publishCallCount++
+	// The ledger compares only some bits of the ID, so the count is spread over all of them.
+	id := protocol.ComputeNonce(strconv.Itoa(a.publishCallCount), &protocol.Request{})
+	return &enginePublisher{engineAPI: a, route: route, id: id, last: &predecessor{}}
 }
 
 func (p *enginePublisher) Submit(publication *load.Publication, done func(checker.Observation, error)) {
@@ -36,7 +40,7 @@ func (p *enginePublisher) Submit(publication *load.Publication, done func(checke
 		Threshold: protocol.Threshold{Count: uint32(traffic.Threshold.Count), PartsPerMillion: uint32(traffic.Threshold.PartsPerMillion)},
 		Priority:  traffic.Priority, Retention: traffic.Retention, MinFormat: traffic.MinFormat,
 		ContentType: traffic.Payload.GetContentType(), Subject: publication.Subject, IdempotencyKey: publication.IdempotencyKey,
-		Size: uint32(len(payload)), Digest: message.ComputeDigest(payload), Payload: payload,
+		Size: uint32(len(payload)), Digest: message.ComputeDigest(payload), Payload: payload, PublisherID: p.id,
 	}, func(response *protocol.Response, err error) {
 		p.hasFailed = p.hasFailed || err != nil
 		if err == nil {

@@ -149,7 +149,7 @@ func (g *Group) Advance(now monotonic.Time) monotonic.Time {
 	if !isDrained || g.replica.hasSyncedResponses() {
 		return now
 	}
-	return max(now, min(deadline, g.getTimerDeadline()))
+	return max(now, min(deadline, g.getTimerDeadline(), g.requests.getDeadline(now)))
 }
 
 func (g *Group) runTimers(now monotonic.Time) {
@@ -235,13 +235,16 @@ func (g *Group) HandleUnreachable(now monotonic.Time, name string) {
 // Propose appends data, which it retains, to the log. It fails with ErrNotLeader,
 // ErrBusy or a size error. Accepted proposals are applied in call order, all of them
 // unless HandleLeadershipChange comes first; the rest then may or may not be applied later.
-func (g *Group) Propose(data []byte) error { return g.requests.addProposal(data) }
+func (g *Group) Propose(data []byte) error { return g.requests.addProposal(data, false) }
+
+// ProposeDeferrable is Propose for an entry that may wait up to 25 ms to share a round with others.
+func (g *Group) ProposeDeferrable(data []byte) error { return g.requests.addProposal(data, true) }
 
 // IsBusy reports whether Propose would fail with ErrBusy.
 func (g *Group) IsBusy() bool { return g.requests.isFull() }
 
-// HasQueuedProposals reports whether the next Advance starts a round of replication, which a further proposal would share.
-func (g *Group) HasQueuedProposals() bool { return len(g.requests.proposals) > 0 }
+// HasDueProposals reports whether the next Advance starts a round of replication, which a further proposal would share.
+func (g *Group) HasDueProposals(now monotonic.Time) bool { return g.requests.hasDueProposals(now) }
 
 // Read calls done once the state machine holds everything that was committed before
 // the call, or with ErrNotLeader or ErrBusy (those possibly before it returns).

@@ -27,6 +27,7 @@ type requestQueues struct {
 	replica *replica
 
 	proposals      []*pb.Entry
+	deferral       proposalDeferral
 	batches        []proposalBatch
 	unappliedBytes int
 
@@ -51,7 +52,7 @@ type readBatch struct {
 	index uint64
 }
 
-func (q *requestQueues) addProposal(data []byte) error {
+func (q *requestQueues) addProposal(data []byte, isDeferrable bool) error {
 	switch {
 	case len(data) == 0 || len(data) > MaxProposalBytes:
 		return fmt.Errorf("proposal size %d is outside the range 1 to %d bytes", len(data), MaxProposalBytes)
@@ -62,7 +63,20 @@ func (q *requestQueues) addProposal(data []byte) error {
 	}
 	q.unappliedBytes += len(data) + entryOverheadBytes
 	q.proposals = append(q.proposals, &pb.Entry{Data: data})
+	q.deferral.addProposal(len(data), isDeferrable)
 	return nil
+}
+
+func (q *requestQueues) hasDueProposals(now monotonic.Time) bool {
+	return len(q.proposals) > 0 && now >= q.deferral.getDueTime()
+}
+
+// getDeadline returns when deferred proposals are due. Those that are overdue wait for an event.
+func (q *requestQueues) getDeadline(now monotonic.Time) monotonic.Time {
+	if len(q.proposals) == 0 || q.hasDueProposals(now) {
+		return monotonic.Never
+	}
+	return q.deferral.getDueTime()
 }
 
 func (q *requestQueues) isFull() bool { return q.unappliedBytes >= maxUnappliedBytes }
@@ -81,10 +95,12 @@ func (q *requestQueues) addRead(now monotonic.Time, done func(now monotonic.Time
 // submitRequests passes the queued requests to the library, and reports whether there were any.
 // Proposals wait while leadership is being transferred or the disk is failing.
 func (q *requestQueues) submitRequests(now monotonic.Time, isTransferring bool) bool {
-	hasProposals := len(q.proposals) > 0 && !isTransferring && q.replica.storage.log.Err() == nil
+	q.deferral.hasWaited = q.deferral.hasWaited || q.getDeadline(now) != monotonic.Never
+	hasProposals := q.hasDueProposals(now) && !isTransferring && q.replica.storage.log.Err() == nil
 	if hasProposals {
 		mustSucceed(q.replica.proposeEntries(q.proposals))
 		q.batches = append(q.batches, proposalBatch{submittedAt: now, unappliedCount: len(q.proposals)})
+		q.deferral.recordRound(now, len(q.proposals))
 		clear(q.proposals)
 		q.proposals = q.proposals[:0]
 	}
