@@ -19,9 +19,10 @@ type Sender struct {
 func (s *Sender) Write(size int, parts ...[]byte) {
 	var prefix [binary.MaxVarintLen64]byte
 	prefixLength := binary.PutUvarint(prefix[:], uint64(size))
-	added := append(s.buffer.extend(prefixLength + size)[:0], prefix[:prefixLength]...)
+	added := s.buffer.extend(prefixLength + size)
+	offset := copy(added, prefix[:prefixLength])
 	for _, part := range parts {
-		added = append(added, part...)
+		offset += copy(added[offset:], part)
 	}
 }
 
