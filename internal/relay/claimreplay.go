@@ -2,6 +2,7 @@ package relay
 
 import (
 	"math"
+	"slices"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/base/queue"
@@ -16,6 +17,10 @@ const (
 	// maxReplayStepCount bounds the claims of one archive in one step of a pass.
 	maxReplayStepCount = 32
 )
+
+// The periodic replay takes about 20 us for each session, during which the relay serves no closure. It therefore visits
+// minStepSessionCount sessions in each step, or as many as end it within maxSessionStepCount ticks, which is less than its period.
+const minStepSessionCount, maxSessionStepCount = 128, 16
 
 // archiveReplay repeats the archived claims. Senders are served round-robin.
 type archiveReplay struct {
@@ -82,8 +87,41 @@ func (r *archiveReplay) addSource(sender message.Sender, source replaySource, is
 	replay.sources = append(replay.sources, source)
 }
 
-// ContinueReplay reports the next archived claims of the passes that ReplayClaims has started. The caller calls it on each tick.
+// ReplayClaims reports the stored claims about senders of originSite again, or all of them if originSite is empty.
+// That periodic form also replaces expired offers. Archived claims, and in that form the sessions beyond the first step, follow in ContinueReplay.
+func (s *Server) ReplayClaims(now monotonic.Time, originSite string) {
+	if originSite == "" {
+		s.unreplayed = append(s.unreplayed[:0], s.sessions...)
+		s.replayNextSessions(now)
+	}
+	s.archiveReplay.clearSources(originSite)
+	for _, session := range s.sessions {
+		if originSite != "" {
+			session.replayRecentClaims(now, originSite)
+			session.repeatWithheldReceipts(now)
+		}
+		session.addReplaySources(originSite)
+	}
+	s.replayFormerClaims(now, originSite)
+}
+
+// replayNextSessions takes one step of the periodic replay.
+func (s *Server) replayNextSessions(now monotonic.Time) {
+	count := min(len(s.unreplayed), max(minStepSessionCount, len(s.sessions)/maxSessionStepCount+1))
+	for _, session := range s.unreplayed[:count] {
+		session.replayRecentClaims(now, "")
+		session.repeatWithheldReceipts(now)
+		if session.isAttached() && session.connection.IsResponsive() {
+			session.replaceExpiredOffers(now)
+			session.reportEndedRetentions()
+		}
+	}
+	s.unreplayed = slices.Delete(s.unreplayed, 0, count)
+}
+
+// ContinueReplay reports the next claims of what ReplayClaims has started. The caller calls it on each tick.
 func (s *Server) ContinueReplay(now monotonic.Time) {
+	s.replayNextSessions(now)
 	waiting := &s.archiveReplay.waiting
 	for senderCount, cost := waiting.Len(), 0; senderCount > 0 && cost < replayBudget; senderCount-- {
 		replay := waiting.Pop()

@@ -135,3 +135,25 @@ func TestRetainedClaimsDoNotUseTheLimitOfUnmatchedOnes(t *testing.T) {
 		t.Errorf("claims of sender %s were dropped", otherSender)
 	}
 }
+
+func TestPeriodicReplayOfManySessionsTakesSeveralTicks(t *testing.T) {
+	const deviceCount = 5 * minStepSessionCount
+	f := newFixture(t)
+	upstream := f.confirmOnDevices(deviceCount, 1)
+	var confirmed memberset.Set
+	f.server.ReplayClaims(f.now, "")
+	f.server.sessions[deviceCount-1].Close()
+	for range maxSessionStepCount {
+		previousCount := confirmed.Len()
+		for _, fact := range upstream.batch.Take() {
+			confirmed.AddAll(fact.Members)
+		}
+		if count := confirmed.Len() - previousCount; count > minStepSessionCount {
+			t.Errorf("one tick repeated the claims of %d devices, expected at most %d", count, minStepSessionCount)
+		}
+		f.server.ContinueReplay(f.now)
+	}
+	if confirmed.Len() != deviceCount-1 {
+		t.Errorf("the claims of %d devices were repeated, expected those of the %d open sessions", confirmed.Len(), deviceCount-1)
+	}
+}

@@ -63,8 +63,25 @@ func (s *Session) storeClaim(progress *cursor, claim *receipt.Claim) {
 	}
 }
 
-// replayClaims repeats the claims that can still change a message, and drops the others.
+// replayClaims repeats the recent claims now, and the archived ones in ContinueReplay.
 func (s *Session) replayClaims(now monotonic.Time, originSite string) {
+	s.replayRecentClaims(now, originSite)
+	s.addReplaySources(originSite)
+}
+
+func (s *Session) addReplaySources(originSite string) {
+	if s.checkInbox(s.uncheckedPositions) {
+		return
+	}
+	for _, progress := range s.cursorList {
+		if site := progress.sender.Site(); len(progress.archive.claims) > 0 && s.server.IsLoaded(site) && (originSite == "" || site == originSite) {
+			s.server.archiveReplay.addSource(progress.sender, replaySource{archive: &progress.archive, session: s, progress: progress}, originSite != "")
+		}
+	}
+}
+
+// replayRecentClaims repeats the unarchived claims that can still change a message, and drops the obsolete ones.
+func (s *Session) replayRecentClaims(now monotonic.Time, originSite string) {
 	if s.checkInbox(s.uncheckedPositions) {
 		return
 	}
@@ -80,7 +97,6 @@ func (s *Session) replayClaims(now monotonic.Time, originSite string) {
 		}
 		replayClaim := s.newClaimVisitor(now, progress, originSite != "")
 		progress.archive.dropObsoletePrefix(replayClaim)
-		s.server.archiveReplay.addSource(progress.sender, replaySource{archive: &progress.archive, session: s, progress: progress}, originSite != "")
 		remaining := progress.claims[:0]
 		for i := range progress.claims {
 			if !replayClaim(&progress.claims[i]) {

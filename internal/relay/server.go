@@ -68,7 +68,9 @@ type Server struct {
 	formerClaims  formerClaims
 	claimStore    claimStore
 	archiveReplay archiveReplay
-	resultQueues  []*resultQueue
+	// unreplayed has the sessions that the periodic replay has not reached.
+	unreplayed   []*Session
+	resultQueues []*resultQueue
 	// now is the time of the last Advance.
 	now monotonic.Time
 	// offerHeader and scratch hold the offer that is being encoded.
@@ -122,21 +124,6 @@ func (s *Server) GetPresence() wire.Presence {
 		}
 	}
 	return presence
-}
-
-// ReplayClaims reports the stored claims about senders of originSite again, or all of them if originSite is empty.
-// That periodic form also replaces expired offers. Archived claims follow in ContinueReplay.
-func (s *Server) ReplayClaims(now monotonic.Time, originSite string) {
-	s.archiveReplay.clearSources(originSite)
-	for _, session := range s.sessions {
-		session.replayClaims(now, originSite)
-		session.repeatWithheldReceipts(now)
-		if originSite == "" && session.isAttached() && session.connection.IsResponsive() {
-			session.replaceExpiredOffers(now)
-			session.reportEndedRetentions()
-		}
-	}
-	s.replayFormerClaims(now, originSite)
 }
 
 // Advance starts the bursts that are due and returns the time of the next one.

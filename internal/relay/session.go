@@ -129,6 +129,7 @@ func (s *Session) Close() {
 	s.dropResults()
 	s.uploads.CancelAll()
 	s.server.sessions = slices.DeleteFunc(s.server.sessions, func(other *Session) bool { return other == s })
+	s.server.unreplayed = slices.DeleteFunc(s.server.unreplayed, func(other *Session) bool { return other == s })
 	s.server.scheduler.removeSession(s)
 }
 
