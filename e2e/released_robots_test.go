@@ -43,6 +43,8 @@ func TestReleasedRobotsRegainTheirLease(t *testing.T) {
 	u.restartEachGateway(gateways)
 
 	u.runCommandLine("kernwick zones close rotterdam/storage --payload closure --holder door --wait 30s", "none of the 2 robots")
+	u.runCommandLine("head -c 100000 /dev/urandom >map; kernwick artifacts put rotterdam/map v1 map")
+	u.runCommandLine("kernwick artifacts assign rotterdam/map v1 --to class=robot --wait 30s", "complete: 2 of 2")
 	restartRobot := func(signal syscall.Signal, commandLine string) {
 		u.stopCommand(robot1, signal)
 		u.runCommandLine(commandLine)
@@ -72,6 +74,7 @@ func TestReleasedRobotsRegainTheirLease(t *testing.T) {
 		restart()
 		u.waitForLeases()
 		u.runCommandLine("kernwick zones clearance rotterdam/storage --wait 30s", "none of the 2 robots")
+		u.runCommandLine("kernwick artifacts status rotterdam/map --wait 30s", "complete: 2 of 2")
 	}
 	if events := u.runCommandLine("kernwick audit export"); strings.Contains(events, `"kind":"duplicate"`) {
 		t.Errorf("the audit log has a duplicate:\n%s", events)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"time"
 	"unicode"
@@ -114,7 +115,7 @@ func selectAdvice(err error) string {
 		return "Check " + tokenVariable + " or --token with `kernwick tokens inspect`, or make another with `kernwick tokens create`."
 	case status == http.StatusServiceUnavailable:
 		return "Run `kernwick sites` to see which ledger has no quorum."
-	case status == http.StatusInsufficientStorage:
+	case status == http.StatusInsufficientStorage && !slices.Contains([]string{"body", "name", "version", "id"}, problem.Parameter):
 		return "Free storage with `kernwick messages expire ID`, the oldest messages first, or publish with a shorter --retention."
 	case status == http.StatusUnprocessableEntity && (problem.Parameter == "to" || problem.Parameter == "require"):
 		return "Run `kernwick members list --selector SELECTOR` to see what a selector matches."

@@ -30,6 +30,7 @@ func newRootCommand() *cobra.Command {
 		newStatusCommand(),
 		newClearanceCommand(),
 		newMessagesCommand(),
+		newArtifactsCommand(),
 		newMembersCommand(),
 		sites,
 		newGatewaysCommand(),

@@ -45,7 +45,7 @@ func newTokensCreateCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.fleetDirectory, "dir", "", fleetDirectoryHelp)
-	flags.StringSliceVar(&options.actions, "action", nil, "permitted `actions`: read, publish, position, zone, immobilize, admin")
+	flags.StringSliceVar(&options.actions, "action", nil, "permitted `actions`: read, publish, position, zone, immobilize, artifact, admin")
 	flags.StringSliceVar(&options.sites, "site", nil, "permitted `sites` (default all)")
 	flags.StringSliceVar(&options.senders, "sender", nil, "permitted `senders`, each as SITE/NAME (default all)")
 	flags.DurationVar(&options.lifetime, "lifetime", defaultTokenLifetime, "validity of the token; 0 for no expiry")

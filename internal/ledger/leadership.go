@@ -9,6 +9,7 @@ import (
 	"github.com/kernwick/kernwick/internal/base/queue"
 	"github.com/kernwick/kernwick/internal/ledger/admission"
 	"github.com/kernwick/kernwick/internal/ledger/consensus"
+	"github.com/kernwick/kernwick/internal/ledger/distribution"
 	"github.com/kernwick/kernwick/internal/ledger/fsm"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
@@ -66,6 +67,7 @@ type leadership struct {
 	payloadStoreFailedAt map[string]monotonic.Time
 	locks                lockMonitor
 	registrations        heldRegistrations
+	distributor          *distribution.Distributor
 }
 
 type proposal struct {
@@ -87,7 +89,7 @@ func (r *Replica) takeOver(now monotonic.Time) {
 		clearPeriods: newClearPeriods(),
 		order:        publishOrder{proposedCounts: map[messages.IdempotencyKey]int{}, successors: map[messages.IdempotencyKey][]*heldPublish{}},
 		feedLoads:    map[string]feedLoad{}, resolvers: map[string]*siteResolver{},
-		rosterComparisons: map[string]core.RosterComparison{},
+		rosterComparisons: map[string]core.RosterComparison{}, distributor: r.newDistributor(),
 	}
 }
 
@@ -103,6 +105,7 @@ func (r *Replica) stepDown() {
 	}
 	r.leadership = nil
 	ended.cancelResolvers()
+	ended.distributor.Close()
 	err := r.newNotLeaderError()
 	for _, pending := range ended.proposals {
 		if pending.finish != nil {
@@ -191,7 +194,7 @@ func (r *Replica) advanceLeadership(now monotonic.Time) monotonic.Time {
 			r.advanceExclusions(now)
 			r.finishVoterChange(now)
 			deadline = min(deadline, r.advanceClearPeriods(now), r.proposeGrants(now), r.proposeSuspensions(now),
-				r.advanceFacts(now), r.advanceResolvers(now), r.proposeWithholdings(now), r.proposeTick(now))
+				r.advanceFacts(now), r.advanceResolvers(now), lead.distributor.Advance(now), r.proposeWithholdings(now), r.proposeTick(now))
 		} else {
 			r.proposeEpoch(now)
 		}

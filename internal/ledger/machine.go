@@ -118,7 +118,7 @@ func (m machine) PrepareRestore() consensus.Restorer {
 
 func (m machine) installState(now monotonic.Time, decoded *fsm.RestoredState) {
 	m.stepDown()
-	m.state.TransferPayloads(decoded.RestoredMessages)
+	m.state.TransferPayloads(decoded)
 	m.pages.StartGeneration(decoded.PageIDs)
 	m.snapshotMemoryBytes = decoded.State.Recent.MemoryBytes
 	replaced, restored := m.state, decoded.FinishRestore()

@@ -39,6 +39,7 @@ func (r *Replica) getHealth(now monotonic.Time, query *protocol.HealthQuery) *pr
 		RetainedCount: current.CountRetainedMessages(), RetainedBytes: current.GetRetainedBytes(), MessageMemoryBytes: current.EstimateMemory(),
 		Settings: r.Roster().Settings, AuditHead: current.AuditHead, AuditUsage: r.auditLog.GetUsage(),
 	}
+	health.ArtifactBytes, _ = current.Artifacts.SumStoredBytes()
 	current.CountRobots(health, r.clock.GetUpper(now))
 	health.UnboundRobotCount = current.SelectUnboundRobots().Len()
 	health.PositionsStale = health.LapsedPositionCount > 0
@@ -55,6 +56,7 @@ func (r *Replica) getHealth(now monotonic.Time, query *protocol.HealthQuery) *pr
 		health.Replacements, health.Losses = r.listReplacements(), current.Losses
 	}
 	if query.IncludeMessages {
+		health.Artifacts = current.Artifacts.CountMembers()
 		health.SoftwareVersions = current.CountSoftwareVersions()
 		health.Messages = current.ComputeMessageStatistics(r.getWallTime())
 	}

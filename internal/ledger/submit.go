@@ -233,6 +233,9 @@ func (s submission) submitOperation() *protocol.Error { //nolint:gocyclo // One 
 		return s.submitWatchClockChallenges()
 	case *protocol.StartReport:
 		return s.submitStartReport(operation)
+	case protocol.ArtifactChange, *protocol.StoreVersion, *protocol.InstallPlan, *protocol.PlansQuery, *protocol.ArtifactsQuery,
+		*protocol.ArtifactPeersQuery, *protocol.VersionQuery:
+		return s.submitArtifactOperation()
 	default: // The router carries out BeginHistory and Transfer.
 		return fsm.NewUnsupportedError()
 	}

@@ -31,27 +31,31 @@ func readJSON[T any](x *exchange) (*T, error) {
 }
 
 func decodeJSON[T any](body []byte) (*T, error) {
+	value := new(T)
+	return value, decodeJSONInto(body, value)
+}
+
+func decodeJSONInto(body []byte, value any) error {
 	body = bytes.TrimSpace(bytes.TrimPrefix(body, []byte("\ufeff")))
 	if !bytes.HasPrefix(body, []byte("{")) {
-		return nil, newProblem(http.StatusBadRequest, "body", string(body), "must be a JSON object")
+		return newProblem(http.StatusBadRequest, "body", string(body), "must be a JSON object")
 	}
 	// The decoder would replace each invalid byte with three others.
 	if !utf8.Valid(body) {
-		return nil, newProblem(http.StatusBadRequest, "body", string(body), "is not valid UTF-8")
+		return newProblem(http.StatusBadRequest, "body", string(body), "is not valid UTF-8")
 	}
 	decoder := json.NewDecoder(bytes.NewReader(body))
 	decoder.DisallowUnknownFields()
-	value := new(T)
 	err := decoder.Decode(value)
 	switch typeErr, isTypeErr := errors.AsType[*json.UnmarshalTypeError](err); {
 	case isTypeErr:
-		return nil, newProblem(http.StatusBadRequest, typeErr.Field, typeErr.Value, "is the wrong JSON type or out of range; /openapi.json has the schema")
+		return newProblem(http.StatusBadRequest, typeErr.Field, typeErr.Value, "is the wrong JSON type or out of range; /openapi.json has the schema")
 	case err != nil:
-		return nil, newProblem(http.StatusBadRequest, "body", string(body), "is not valid: %.200s", strings.TrimPrefix(err.Error(), "json: "))
+		return newProblem(http.StatusBadRequest, "body", string(body), "is not valid: %.200s", strings.TrimPrefix(err.Error(), "json: "))
 	case decoder.InputOffset() < int64(len(body)):
-		return nil, newProblem(http.StatusBadRequest, "body", string(body), "has data after the JSON object")
+		return newProblem(http.StatusBadRequest, "body", string(body), "has data after the JSON object")
 	}
-	return value, checkContainers(json.NewDecoder(bytes.NewReader(body)), reflect.TypeFor[T]())
+	return checkContainers(json.NewDecoder(bytes.NewReader(body)), reflect.TypeOf(value))
 }
 
 // checkContainers reads one valid JSON value of valueType, and rejects a repeated key or too many elements. The standard decoder

@@ -185,6 +185,12 @@ func (s *server) writeLedgerMetrics(output io.Writer) {
 	writeGauge(output, `kernwick_capacity_used_ratio{limit="max_message_count"}`, float64(health.MessageCount)/float64(s.limits.MaxMessageCount))
 	writeGauge(output, `kernwick_capacity_used_ratio{limit="max_message_memory"}`, float64(health.MessageMemoryBytes)/float64(s.limits.MaxMessageMemoryBytes))
 	writeGauge(output, `kernwick_capacity_used_ratio{limit="max_sender_count"}`, float64(health.SenderCount)/float64(s.limits.MaxSenderCount))
+	writeGauge(output, `kernwick_capacity_used_ratio{limit="max_artifact_size"}`, float64(health.ArtifactBytes)/float64(s.limits.MaxArtifactBytes))
+	for _, name := range slices.Sorted(maps.Keys(health.Artifacts)) {
+		for state, count := range health.Artifacts[name] {
+			writeGauge(output, fmt.Sprintf("kernwick_artifact_members{artifact=%q,state=%q}", name, protocol.ArtifactState(state)), count)
+		}
+	}
 	writeGauge(output, "kernwick_audit_bytes", health.AuditUsage.Bytes)
 	writeFlag(output, "kernwick_audit_failing", health.AuditUsage.IsFailing)
 	writeFlag(output, "kernwick_audit_truncated", health.AuditUsage.IsTruncated)

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"flag"
 	"maps"
@@ -234,8 +235,8 @@ func describeRoute(t *testing.T, schemas huma.Registry, route *route) *huma.Oper
 		result.Responses["409"] = &huma.Response{Description: "Not complete, or not clear. As a problem, the current state forbids the request.", Content: conflict}
 	}
 	if documented.request != nil {
-		result.RequestBody = &huma.RequestBody{Required: true, Content: describeJSON(jsonContentType, documented.request)}
-	} else if slices.Contains([]string{"publishMessage", "closeZone", "releaseZone"}, documented.id) {
+		result.RequestBody = &huma.RequestBody{Required: documented.id != "putAssignment", Content: describeJSON(jsonContentType, documented.request)}
+	} else if slices.Contains([]string{"publishMessage", "putVersion", "closeZone", "releaseZone"}, documented.id) {
 		result.RequestBody = &huma.RequestBody{Content: map[string]*huma.MediaType{"*/*": {Schema: &huma.Schema{Type: huma.TypeString, Format: "binary"}}}}
 	}
 	if route.method != http.MethodGet && slices.Contains(route.parameters, "wait") || documented.id == "revokeToken" {
@@ -291,12 +292,12 @@ func describeParameters(t *testing.T, route *route, operationID string) (paramet
 		parameters = append(parameters, &huma.Param{Name: match[1], In: "path", Required: true})
 	}
 	for _, name := range route.parameters {
-		isRequired := name == "to" || name == "zone" || name == "confirm" || name == "closure_id" ||
+		isRequired := name == "to" && operationID != "putAssignment" || name == "zone" || name == "confirm" || name == "closure_id" ||
 			name == "sender" && operationID != "listMessages"
 		parameters = append(parameters, &huma.Param{Name: name, In: "query", Required: isRequired})
 	}
 	for _, parameter := range parameters {
-		parameter.Schema = parameterSchemas[parameter.Name]
+		parameter.Schema = cmp.Or(findArtifactParameter(route.path, parameter.Name), parameterSchemas[parameter.Name])
 		if parameter.Schema == nil {
 			t.Fatalf("parameter %s of %s is not documented", parameter.Name, route.path)
 		}

@@ -35,7 +35,7 @@ func listRoutes() []route {
 	position := []token.Action{token.Position}
 	immobilize := []token.Action{token.Immobilize}
 	admin := []token.Action{token.Admin}
-	return []route{
+	return append([]route{
 		{http.MethodPost, "/v1/messages", publish, strings.Fields(
 			"sender to require allow_empty_require threshold priority retention min_format subject if_latest after resend_of resend_to attribute wait level cancel payload_size payload_sha256"), (*exchange).publishMessage},
 		{http.MethodGet, "/v1/messages", readMessages, strings.Fields("site sender peer outcome limit after"), (*exchange).listMessages},
@@ -71,7 +71,7 @@ func listRoutes() []route {
 		{http.MethodGet, "/v1/sites", read, nil, (*exchange).listSites},
 		{http.MethodPost, "/v1/sites", admin, nil, (*exchange).addSite},
 		{http.MethodGet, "/v1/sites/{site}", read, nil, (*exchange).getSite},
-		{http.MethodGet, "/v1/sites/{site}/ticket", slices.Concat(read, publish, zone, position, immobilize), nil, (*exchange).getTicket},
+		{http.MethodGet, "/v1/sites/{site}/ticket", slices.Concat(read, publish, zone, position, immobilize, []token.Action{token.Artifact}), nil, (*exchange).getTicket},
 		{http.MethodPut, "/v1/sites/{site}/positions", position, strings.Fields("source as_of ttl lookahead"), (*exchange).setPositions},
 		{http.MethodPost, "/v1/sites/{site}/members", admin, nil, (*exchange).enrollMember},
 		{http.MethodPost, "/v1/sites/{site}/members/batch", admin, nil, (*exchange).enrollMembers},
@@ -91,7 +91,7 @@ func listRoutes() []route {
 		{http.MethodGet, "/readyz", nil, nil, (*exchange).getReadiness},
 		{http.MethodGet, "/metrics", nil, nil, (*exchange).getMetrics},
 		{http.MethodGet, "/openapi.json", nil, nil, (*exchange).getSpecification},
-	}
+	}, listArtifactRoutes()...)
 }
 
 func (s *server) buildHandler() http.Handler {

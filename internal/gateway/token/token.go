@@ -39,16 +39,18 @@ const (
 	Zone Action = "zone"
 	// Immobilize covers stating that a robot cannot move, and parking it.
 	Immobilize Action = "immobilize"
+	// Artifact covers the versions, assignments and rollouts of artifacts. Claims.Senders also limits their names.
+	Artifact Action = "artifact"
 	// Admin covers every request.
 	Admin Action = "admin"
 )
 
 // ParseAction parses the name of an action.
 func ParseAction(text string) (Action, error) {
-	if action := Action(text); slices.Contains([]Action{Read, Publish, Position, Zone, Immobilize, Admin}, action) {
+	if action := Action(text); slices.Contains([]Action{Read, Publish, Position, Zone, Immobilize, Artifact, Admin}, action) {
 		return action, nil
 	}
-	return "", fmt.Errorf("action %q must be read, publish, position, zone, immobilize or admin", text)
+	return "", fmt.Errorf("action %q must be read, publish, position, zone, immobilize, artifact or admin", text)
 }
 
 // Claims is what a token states about its bearer.

@@ -132,6 +132,8 @@ type Site struct {
 	// AnsweredFingerprints identifies the targets whose indexes follow those of Roster.
 	AnsweredFingerprints []uint32      `cbor:"4,keyasint,omitempty"`
 	Replacements         []Replacement `cbor:"5,keyasint,omitempty"`
+	// Artifacts is set only for the ledger's own site.
+	Artifacts []Artifact `cbor:"20,keyasint,omitempty"`
 }
 
 // Tombstone is the last purged message of a sender for Members. Without members it is the last one of its epoch.

@@ -15,7 +15,7 @@ type Summary struct {
 	MessageCount, ClosureCount, AuditEventCount int
 	// PayloadBytes sums the payloads that the export has.
 	PayloadBytes uint64
-	// lackedPayloads has the size of each payload that a retained message needs and the export lacks.
+	// lackedPayloads has the size of each payload that a retained message or an artifact needs and the export lacks.
 	lackedPayloads map[Digest]uint32
 }
 
@@ -34,6 +34,13 @@ func (s *Summary) AddRecord(record Record) {
 		if record.Roster.Site == s.Header.Site {
 			s.Roster = record.Roster
 		}
+		for i := range record.Artifacts {
+			for _, content := range record.Artifacts[i].Contents {
+				if len(content.Data) < int(content.Size) {
+					s.lackedPayloads[content.Digest] = content.Size
+				}
+			}
+		}
 	case *Message:
 		s.MessageCount++
 		if !record.IsExpired && record.Size > 0 {
@@ -49,7 +56,7 @@ func (s *Summary) AddRecord(record Record) {
 	}
 }
 
-// ListLackedPayloads returns, by digest, the payloads that a retained message needs and the export lacks.
+// ListLackedPayloads returns, by digest, the payloads that a retained message or an artifact needs and the export lacks.
 func (s *Summary) ListLackedPayloads() (lacked []PayloadReference) {
 	compareDigests := func(a, b Digest) int { return bytes.Compare(a[:], b[:]) }
 	for _, digest := range slices.SortedFunc(maps.Keys(s.lackedPayloads), compareDigests) {

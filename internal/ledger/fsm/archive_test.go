@@ -34,7 +34,7 @@ func (f *fixture) reloadSnapshot() {
 	if err != nil {
 		f.t.Fatalf("restore: %v", err)
 	}
-	f.TransferPayloads(decoded.RestoredMessages)
+	f.TransferPayloads(decoded)
 	f.State = decoded.FinishRestore()
 }
 

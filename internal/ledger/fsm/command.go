@@ -88,6 +88,8 @@ type Command struct {
 	// Withholdings lack ReportedAt.
 	Withholdings []core.Withholding      `cbor:"97,keyasint,omitempty"`
 	Results      *protocol.ReportResults `cbor:"60,keyasint,omitempty"`
+	// MaxArtifactBytes accompanies an operation on artifacts.
+	MaxArtifactBytes uint64 `cbor:"110,keyasint,omitempty"`
 	// Capabilities completes registrations.
 	Capabilities []protocol.StartCapabilities `cbor:"53,keyasint,omitempty"`
 }
@@ -156,6 +158,7 @@ func (s *State) ApplyCommand(c *Command) (outcome Result) {
 	}
 	s.AdvanceHold()
 	s.PublishZones()
+	s.Artifacts.PublishArtifacts()
 	if s.GetNextExpiry() <= s.Stamp.Lower {
 		restarted := s.SelectRestartedMembers()
 		s.ExpireDueArchived(restarted)
@@ -252,6 +255,12 @@ func (s *State) applyMutation(c *Command) Result { //nolint:gocyclo // One case 
 		return s.applyBindMachine(operation, c)
 	case *protocol.BindSite:
 		return s.applyBindSite(c)
+	case *protocol.StoreVersion:
+		return Result{Err: s.Artifacts.StoreVersion(operation, c.Request.Caller, c.MaxArtifactBytes)}
+	case *protocol.InstallPlan:
+		return Result{Err: s.Artifacts.InstallPlan(&operation.Plan)}
+	case protocol.ArtifactChange:
+		return Result{Err: s.Artifacts.ApplyChange(c.Request, operation)}
 	case *protocol.CancelCall:
 		return s.applyCancelCall()
 	default:

@@ -1,6 +1,6 @@
 // Package fsm is the deterministic state machine of one site's ledger.
 //
-// A [State] consists of the parts in the packages zones, messages, members and core. Each part embeds those that it may use,
+// A [State] consists of the parts in the packages artifacts, zones, messages, members and core. Each part embeds those that it may use,
 // and changes its own fields. This package dispatches each [Command], orders the changes that span several parts, deduplicates
 // calls, and writes and reads snapshots and exports.
 //

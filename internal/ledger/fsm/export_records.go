@@ -75,6 +75,9 @@ func (x *Exporter) writeSite(target *core.Site) {
 		Roster: exportRoster(target.GetRoster()), PurgedThrough: uint64(base.PurgedThrough), Tombstones: map[string][]export.Tombstone{},
 		AnsweredFingerprints: x.AnsweredMembers[target.Name].Fingerprints,
 	}
+	if target == x.Own {
+		record.Artifacts = x.Artifacts.ExportArtifacts()
+	}
 	for sender := range base.Tombstones {
 		for _, last := range base.ListTombstones(sender) {
 			record.Tombstones[string(sender)] = append(record.Tombstones[string(sender)],

@@ -49,6 +49,7 @@ func (s *State) applyFact(target *core.Site, fact *receipt.Fact) {
 	}
 	if target == s.Own {
 		s.RecordMarkerReceipts(fact)
+		s.Artifacts.RecordClaims(fact)
 	}
 	if target == s.Own && fact.Outcome == receipt.Refused {
 		s.RecordZoneRefusals(fact)
@@ -87,11 +88,11 @@ func (s *State) narrowFact(target *core.Site, fact *receipt.Fact) receipt.Fact {
 		return narrowed
 	}
 	narrowed.First, narrowed.Last = math.MaxUint64, 0
-	include := func(e *messages.Entry, members memberset.Set) {
-		sequence := e.GetSerial().Sequence
+	includeSequence := func(sequence uint64, members memberset.Set) {
 		narrowed.First, narrowed.Last = min(narrowed.First, sequence), max(narrowed.Last, sequence)
 		narrowed.Members.AddAll(members)
 	}
+	include := func(e *messages.Entry, members memberset.Set) { includeSequence(e.GetSerial().Sequence, members) }
 	kind := messages.FactKinds[fact.Outcome]
 	var included *messages.Receipts
 	for item := range siteStream.FindOpen(kind, messages.GetFirstSerial(fact), fact.End(), &fact.Members) {
@@ -115,22 +116,28 @@ func (s *State) narrowFact(target *core.Site, fact *receipt.Fact) receipt.Fact {
 		}
 	}
 	narrowed.Members = narrowed.Members.Intersection(fact.Members)
-	changesClearance := false
+	needsStarts := false
 	for e, members := range s.FindNewWithdrawals(origin, target, fact) {
 		include(e, members)
-		changesClearance = true
+		needsStarts = true
 	}
 	if target == s.Own && zones.HasIncarnations(fact) {
 		for tracked, members := range s.FindNewConfirmations(origin, fact) {
 			include(tracked.Entry, members)
-			changesClearance = true
+			needsStarts = true
 		}
 		for confirmation := range s.FindZoneConfirmations(fact) {
 			include(confirmation.Entry, confirmation.Members)
-			changesClearance = true
+			needsStarts = true
 		}
 	}
-	if changesClearance {
+	if target == s.Own {
+		for sequence, members := range s.Artifacts.FindNewClaims(fact) {
+			includeSequence(sequence, members)
+			needsStarts = true
+		}
+	}
+	if needsStarts {
 		narrowed.Incarnations = selectIncarnations(fact, narrowed.Members)
 	}
 	return narrowed

@@ -124,6 +124,9 @@ func (m *importer) addSite(record *export.Site) error {
 	}
 	m.installRoster(imported)
 	target := m.FindSite(imported.Site)
+	if target == m.Own {
+		m.Artifacts.ImportArtifacts(record.Artifacts)
+	}
 	base := &target.Feed.Base
 	base.PurgedThrough, base.Tombstones = feed.Position(record.PurgedThrough), feed.LastSerials{}
 	for name, tombstones := range record.Tombstones {

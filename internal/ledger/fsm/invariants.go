@@ -43,7 +43,7 @@ func (s *State) checkInvariants(before *core.Scalars) error {
 	if err := cmp.Or(s.CheckMemberInvariants(), s.CheckMessageInvariants()); err != nil || !s.HasEpoch() {
 		return err
 	}
-	return s.CheckZoneInvariants()
+	return cmp.Or(s.CheckZoneInvariants(), s.Artifacts.CheckInvariants())
 }
 
 // evaluateClosedZones takes every wait on the replica's clock as ended, so that only a change of the state changes a result.

@@ -77,6 +77,7 @@ func (s *State) applyLockEvent(index memberset.Index, event keylock.Event, machi
 	}
 	if next.Start != previous.Start {
 		s.WithdrawConfirmations(index)
+		s.Artifacts.WithdrawClaims(index)
 		if next.Start != 0 {
 			s.WithdrawGuaranteeOfLaterStart(index)
 		}

@@ -41,7 +41,7 @@ func getNonceClass(operation protocol.Operation) nonceClass {
 		return ZoneChanges
 	case *protocol.CancelCall:
 		return cancelledCalls
-	case *protocol.RecordConnections:
+	case *protocol.InstallPlan, *protocol.RecordConnections:
 		return nodeReports
 	}
 	return otherMutations

@@ -29,6 +29,7 @@ func RestoreState(source io.Reader, config Config, pages messages.PageReader, re
 	var header SnapshotHeader
 	r.ReadFrames(1, func(reader *codec.Reader) { header = ReadSnapshotHeader(reader) })
 	s.Scalars, s.Zones, s.Commits = header.Scalars, header.Zones, header.Commits
+	s.Artifacts.Table = header.Artifacts
 	counts := messages.FrameCounts{Sites: header.SiteCount, Entries: header.EntryCount, Senders: header.SenderCount}
 	restored, err := r.RestoreMessages(s.Store, counts, pages, replaced)
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"io"
 	"slices"
 
+	"github.com/kernwick/kernwick/internal/ledger/fsm/artifacts"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/members"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
@@ -32,6 +33,7 @@ type SnapshotHeader struct {
 	NonceFloors [nonceClassCount]uint64 `cbor:"NonceFloors"`
 	Commits     permit.CommitLog        `cbor:"Commits"`
 	Results     []*results.Record       `cbor:"Results,omitempty"`
+	Artifacts   artifacts.Table         `cbor:"Artifacts,omitzero"`
 }
 
 // SnapshotView refers only to values that later commands do not modify.
@@ -47,6 +49,7 @@ func (s *State) CaptureSnapshot() *SnapshotView {
 		Version: snapshotVersion, Scalars: s.Scalars, Members: slices.Clone(s.Members.States), Nonces: s.Nonces.listResults(),
 		SiteCount: len(s.Sites), EntryCount: len(s.Entries), SenderCount: len(s.Senders), Zones: s.Zones.CloneTable(),
 		NonceFloors: s.Nonces.floors, Commits: s.Commits.Clone(), Results: s.Results.ListRecords(),
+		Artifacts: s.Artifacts.CloneTable(),
 	}
 	return view
 }

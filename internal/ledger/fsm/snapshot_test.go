@@ -87,7 +87,7 @@ func TestRestoredSnapshotBehavesLikeTheOriginal(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		restored.TransferPayloads(decoded.RestoredMessages)
+		restored.TransferPayloads(decoded)
 		restored.State, restored.elapsed = decoded.FinishRestore(), original.elapsed
 		for range rapid.IntRange(0, 60).Draw(t, "steps after") {
 			step := drawStep(t, original.LastNumber)

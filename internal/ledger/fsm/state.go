@@ -2,6 +2,7 @@ package fsm
 
 import (
 	"github.com/kernwick/kernwick/internal/base/paging"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/artifacts"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/members"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
@@ -21,10 +22,11 @@ type observer interface {
 //	State -> ZoneRegistry -> Store -> RecentMessages -> SiteTable -> StateCore
 //	                      -> MemberRegistry -----------------> SiteTable
 //
-// The methods of State itself change several parts.
+// Artifacts uses Store and MemberRegistry too. The methods of State itself change several parts.
 type State struct {
 	*zones.ZoneRegistry
-	Nonces nonceTable
+	Artifacts *artifacts.Registry
+	Nonces    nonceTable
 }
 
 // Config is what a state needs from its replica. Nothing replicated depends on CacheBytes.
@@ -39,5 +41,9 @@ type Config struct {
 func NewState(config Config) *State {
 	sites := core.NewSiteTable(config.SiteName, config.Observer)
 	store := messages.NewStore(sites, config.Observer, config.Pages, config.CacheBytes)
-	return &State{ZoneRegistry: &zones.ZoneRegistry{MemberRegistry: &members.MemberRegistry{SiteTable: sites}, Store: store}}
+	memberRegistry := &members.MemberRegistry{SiteTable: sites}
+	return &State{
+		ZoneRegistry: &zones.ZoneRegistry{MemberRegistry: memberRegistry, Store: store},
+		Artifacts:    artifacts.NewRegistry(store, memberRegistry, config.Observer),
+	}
 }

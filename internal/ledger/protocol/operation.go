@@ -91,6 +91,17 @@ var operations = map[uint64]Operation{
 	86: (*WatchClockChallenges)(nil),
 	85: (*Transfer)(nil),
 	90: (*CancelCall)(nil),
+
+	110: (*StoreVersion)(nil),
+	111: (*DeleteVersion)(nil),
+	112: (*Assign)(nil),
+	113: (*Unassign)(nil),
+	114: (*ResendArtifact)(nil),
+	115: (*InstallPlan)(nil),
+	116: (*PlansQuery)(nil),
+	117: (*ArtifactsQuery)(nil),
+	118: (*ArtifactPeersQuery)(nil),
+	119: (*VersionQuery)(nil),
 }
 
 // AllOperations yields each key of the table, with a nil pointer to the type of its operation.
@@ -154,7 +165,7 @@ func (r *Request) AsPublish() *Publish {
 // IsListing reports whether the answer to r can be long, so that it should yield to what closures wait for.
 func (r *Request) IsListing() bool {
 	switch r.Operation.(type) {
-	case *MembersQuery, *ListQuery, *PeersQuery, *AuditQuery, *Transfer, *EnrollBatch:
+	case *MembersQuery, *ListQuery, *PeersQuery, *AuditQuery, *Transfer, *EnrollBatch, *ArtifactPeersQuery, *VersionQuery:
 		return true
 	default:
 		return false

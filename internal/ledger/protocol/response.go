@@ -7,6 +7,7 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger/audit"
 	"github.com/kernwick/kernwick/internal/ledger/charter"
 	"github.com/kernwick/kernwick/internal/ledger/ticket"
+	"github.com/kernwick/kernwick/internal/model/artifact"
 	"github.com/kernwick/kernwick/internal/model/history"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/memberset"
@@ -57,6 +58,12 @@ type Response struct {
 	Transfer   *TransferResult `cbor:"85,keyasint,omitempty"`
 	// Charter answers a BeginHistory.
 	Charter *charter.Charter `cbor:"31,keyasint,omitempty"`
+
+	Artifacts     []ArtifactDescription `cbor:"110,keyasint,omitempty"`
+	Installation  *Installation         `cbor:"111,keyasint,omitempty"`
+	Plans         []PlanReport          `cbor:"112,keyasint,omitempty"`
+	ArtifactPeers *ArtifactPeers        `cbor:"113,keyasint,omitempty"`
+	VersionPart   *VersionPart          `cbor:"114,keyasint,omitempty"`
 }
 
 // UnresolvedSites lists the sites in which the targets of a message are not frozen.
@@ -384,6 +391,10 @@ type MemberList struct {
 
 // Health describes a ledger that has a quorum. One that has none does not answer.
 type Health struct {
+	// ArtifactBytes sums the stored versions. Artifacts has the states of the site's members, if the query has IncludeMessages.
+	ArtifactBytes uint64                           `cbor:"110,keyasint,omitempty"`
+	Artifacts     map[artifact.Name]ArtifactCounts `cbor:"111,keyasint,omitempty"`
+
 	Site    string
 	Leader  string
 	Term    uint64

@@ -12,7 +12,7 @@ import (
 // ComputeNonce returns the Request.Nonce that all copies of one call of a client share,
 // whichever gateway they pass. The same callID with another caller or operation is another call.
 func ComputeNonce(callID string, request *Request) uint64 {
-	operation := request.Operation
+	operation := OmitContentData(request.Operation)
 	if request.AsPublish() != nil {
 		publish := *request.AsPublish()
 		publish.ResendAnswers = nil

@@ -23,6 +23,8 @@ func PrepareRequest(request *Request, siteName string, limits *Limits) (*Request
 	}
 	if publish := request.AsPublish(); publish != nil {
 		change = publish.WithDefaults()
+	} else if request.GetContent().Size > MaxInlinePayload {
+		change = OmitContentData(change).(mutation)
 	}
 	prepared := *request
 	prepared.Operation, prepared.TokenID = change, ""

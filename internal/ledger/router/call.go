@@ -62,7 +62,7 @@ func (r *Router) Call(now monotonic.Time, site string, request *protocol.Request
 	if replica := r.FindReplica(site); isAudit && replica != nil && slices.Contains(replica.Voters(), r.config.Self.Name) {
 		return replica.Submit(now, request, respond)
 	}
-	if request.AsPublish() != nil && len(request.AsPublish().Payload) > writeSliceBytes {
+	if len(request.GetContent().Data) > writeSliceBytes {
 		return r.startPayloadWrite(site, request, respond)
 	}
 	return r.startCall(now, site, request, respond)
@@ -100,19 +100,18 @@ func rejectRequest(respond func(*protocol.Response), code protocol.Code, paramet
 
 // storeLargePayload moves a payload that does not fit a ledger entry from the request to the payload store.
 func (r *Router) storeLargePayload(newCall *call) error {
-	if newCall.request.AsPublish() == nil || len(newCall.request.AsPublish().Payload) <= protocol.MaxInlinePayload {
+	content := newCall.request.GetContent()
+	if len(content.Data) <= protocol.MaxInlinePayload {
 		return nil
 	}
 	payloads := r.config.Payloads
 	if err := payloads.Store().Err(); err != nil {
 		return err
 	}
-	publish := *newCall.request.AsPublish()
-	newCall.blob = payloads.Store().Retain(publish.Digest, publish.Size)
-	newCall.blob.WriteVerified(publish.Payload)
+	newCall.blob = payloads.Store().Retain(content.Digest, content.Size)
+	newCall.blob.WriteVerified(content.Data)
 	payloads.NotifyWrite(newCall.blob)
-	publish.Payload = nil
-	newCall.request.Operation = &publish
+	newCall.request.Operation = protocol.OmitContentData(newCall.request.Operation)
 	return nil
 }
 

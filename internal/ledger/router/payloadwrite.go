@@ -15,7 +15,7 @@ const writeSliceBytes = 256 << 10
 // maxUnsyncedBytes pauses a write. Growing a larger write buffer would occupy the core for tens of milliseconds.
 const maxUnsyncedBytes = 8 << 20
 
-// payloadWrite copies the payload of a publish to the payload store, one slice in each Advance, and then starts the call.
+// payloadWrite copies the payload of a request to the payload store, one slice in each Advance, and then starts the call.
 type payloadWrite struct {
 	site    string
 	request protocol.Request
@@ -28,7 +28,7 @@ type payloadWrite struct {
 }
 
 func (r *Router) startPayloadWrite(site string, request *protocol.Request, respond func(*protocol.Response)) (cancel func()) {
-	blob := r.config.Payloads.Store().Retain(request.AsPublish().Digest, request.AsPublish().Size)
+	blob := r.config.Payloads.Store().Retain(request.GetContent().Digest, request.GetContent().Size)
 	started := &payloadWrite{site: site, request: *request, respond: respond, blob: blob}
 	r.payloadWrites, r.needsAdvance = append(r.payloadWrites, started), true
 	return func() {
@@ -56,13 +56,13 @@ func (r *Router) advancePayloadWrites(now monotonic.Time) {
 
 // writeNextSlice reports whether the write has ended. It waits for the disk, so that the payload is not in memory twice.
 func (r *Router) writeNextSlice(write *payloadWrite) (isFinished bool) {
-	payloads, publish := r.config.Payloads, write.request.AsPublish()
-	if write.blob.IsComplete() || write.offset == len(publish.Payload) || payloads.Store().Err() != nil {
+	payloads, content := r.config.Payloads, write.request.GetContent()
+	if write.blob.IsComplete() || write.offset == len(content.Data) || payloads.Store().Err() != nil {
 		return true
 	}
-	if publish.Priority == message.Safety || payloads.Store().UnsyncedBytes() < maxUnsyncedBytes {
-		end := min(write.offset+writeSliceBytes, len(publish.Payload))
-		write.blob.Write(uint32(write.offset), publish.Payload[write.offset:end])
+	if content.Priority == message.Safety || payloads.Store().UnsyncedBytes() < maxUnsyncedBytes {
+		end := min(write.offset+writeSliceBytes, len(content.Data))
+		write.blob.Write(uint32(write.offset), content.Data[write.offset:end])
 		payloads.NotifyWrite(write.blob)
 		write.offset, r.needsAdvance = end, true
 	}

@@ -25,7 +25,7 @@ const (
 	recentRecordCount = 256
 )
 
-// publication prepares a publish on the leader. Before the ledger orders it, the other
+// publication prepares a publish, or a version of an artifact, on the leader. Before the ledger orders it, the other
 // sites that answer in time evaluate zone selectors on their current positions, and
 // a large payload must be on the disks of a majority of voters (promise P6).
 type publication struct {
@@ -55,12 +55,14 @@ type confirmation struct {
 func (r *Router) startPublication(now monotonic.Time, hosted *hostedLedger, request *protocol.Request, remoteSites []string,
 	caller *link.Link, respond func(*protocol.Response),
 ) (cancel func()) {
-	publish := *request.AsPublish()
 	started := &publication{
 		hosted: hosted, request: *request, respond: respond, caller: caller, confirmations: map[string]confirmation{},
-		unresolvedSites: slices.Clone(remoteSites), startedAt: now, stagePriority: hosted.chooseStagePriority(&publish),
+		unresolvedSites: slices.Clone(remoteSites), startedAt: now, stagePriority: request.GetContent().Priority,
 	}
-	started.request.Operation = &publish
+	publish := request.AsPublish()
+	if publish != nil {
+		started.request.Operation, started.stagePriority = new(*publish), hosted.chooseStagePriority(publish)
+	}
 	r.publications = append(r.publications, started)
 	for _, site := range remoteSites {
 		resolve := &protocol.Request{Operation: hosted.replica.NewResolve(site, publish.To, publish.Require)}
@@ -109,7 +111,7 @@ func (p *publication) cancel() {
 
 func (r *Router) handleStaged(now monotonic.Time, voter string, from *link.Link, staged wire.Stage) {
 	for _, waiting := range r.publications {
-		if waiting.hosted.site == staged.Site && waiting.request.AsPublish().Digest == staged.Digest {
+		if waiting.hosted.site == staged.Site && waiting.request.GetContent().Digest == staged.Digest {
 			waiting.confirmations[voter] = confirmation{link: from, receivedAt: now}
 		}
 	}
@@ -174,8 +176,8 @@ func (h *hostedLedger) CallLedger(now monotonic.Time, site string, request *prot
 
 // stageOnMajority asks the voters for the payload's storage and reports whether a majority has confirmed it.
 func (r *Router) stageOnMajority(now monotonic.Time, pendingPublish *publication) bool {
-	publish := pendingPublish.request.AsPublish()
-	if publish.Size <= protocol.MaxInlinePayload {
+	content := pendingPublish.request.GetContent()
+	if content.Size <= protocol.MaxInlinePayload {
 		return true
 	}
 	voters := pendingPublish.hosted.replica.QuorumVoters()
@@ -188,10 +190,16 @@ func (r *Router) stageOnMajority(now monotonic.Time, pendingPublish *publication
 	}
 	if now >= pendingPublish.nextStageAt {
 		pendingPublish.nextStageAt = now.Add(stageInterval)
-		pendingPublish.hosted.unaccepted.recordStage(now, publish)
-		request := wire.Stage{Site: pendingPublish.hosted.site, Digest: publish.Digest, Size: publish.Size, Priority: pendingPublish.stagePriority}
+		origin := pendingPublish.hosted.site
+		switch operation := pendingPublish.request.Operation.(type) {
+		case *protocol.Publish:
+			pendingPublish.hosted.unaccepted.recordStage(now, operation)
+		case *protocol.StoreVersion:
+			origin = operation.Artifact.Site()
+		}
+		request := wire.Stage{Site: pendingPublish.hosted.site, Digest: content.Digest, Size: content.Size, Priority: pendingPublish.stagePriority}
 		// The leader pulls first even if it has confirmed, because the others pull from it.
-		r.startStage(now, request, pendingPublish.caller, nil)
+		r.startStageFrom(now, request, origin, pendingPublish.caller, nil)
 		for _, name := range missing {
 			if voter := r.config.Pool.Find(name); voter != nil {
 				voter.Send(link.Control, request.AppendAs(nil, wire.TypeStage))

@@ -142,5 +142,11 @@ func (r *Router) serveRequest(now monotonic.Time, site string, request *protocol
 			return r.startPublication(now, hosted, request, remoteSites, caller, respond)
 		}
 	}
+	switch operation := request.Operation.(type) {
+	case *protocol.StoreVersion:
+		return r.serveStoreVersion(now, hosted, request, operation, caller, respond)
+	case *protocol.VersionQuery:
+		respond = r.addVersionData(operation, respond)
+	}
 	return hosted.replica.Submit(now, request, r.addObservedAddresses(site, request, respond))
 }

@@ -28,6 +28,11 @@ type stage struct {
 
 // startStage pulls a payload from source, or renews the stage that already does.
 func (r *Router) startStage(now monotonic.Time, request wire.Stage, source, leader *link.Link) {
+	r.startStageFrom(now, request, request.Site, source, leader)
+}
+
+// startStageFrom is startStage for a payload that the voters of the site origin have too.
+func (r *Router) startStageFrom(now monotonic.Time, request wire.Stage, origin string, source, leader *link.Link) {
 	hosted := r.findHosted(request.Site)
 	if hosted == nil || leader != nil && now.Sub(hosted.currentAt) > maxStagingLag {
 		return
@@ -42,7 +47,7 @@ func (r *Router) startStage(now monotonic.Time, request wire.Stage, source, lead
 	}
 	r.stages[index].requestedAt = now
 	r.config.Payloads.Fetch(now, r.stages[index].blob, transfer.Need{
-		Key:    wire.FeedKey{Site: request.Site, Origin: request.Site},
+		Key:    wire.FeedKey{Site: request.Site, Origin: origin},
 		Class:  transfer.GetClass(request.Priority, request.Size),
 		Source: source,
 		IsRoot: leader == nil,

@@ -13,6 +13,7 @@ import (
 type Limits struct {
 	MaxPayload           units.Bytes   `yaml:"max_payload,omitempty"`
 	MaxRetained          units.Bytes   `yaml:"max_retained,omitempty"`
+	MaxArtifactSize      units.Bytes   `yaml:"max_artifact_size,omitempty"`
 	MaxMessageCount      int           `yaml:"max_message_count,omitempty"`
 	MaxMessageMemory     units.Bytes   `yaml:"max_message_memory,omitempty"`
 	MessageCache         units.Bytes   `yaml:"message_cache,omitempty"`
@@ -33,7 +34,7 @@ func (l *Limits) Convert(position yamlfile.Position) (limits.Ledger, error) {
 		MaxMessageMemoryBytes: uint64(l.MaxMessageMemory), MessageCacheBytes: uint64(l.MessageCache),
 		SafetyReservePercent: l.SafetyReservePercent, MaxSenderCount: l.MaxSenderCount, MaxRetention: l.MaxRetention,
 		History: l.History, MaxWatchCount: l.MaxWatchCount, RobotClasses: l.RobotClasses,
-		AuditRetention: l.AuditRetention, MaxAuditBytes: uint64(l.MaxAuditSize),
+		AuditRetention: l.AuditRetention, MaxAuditBytes: uint64(l.MaxAuditSize), MaxArtifactBytes: uint64(l.MaxArtifactSize),
 	}, l.validate(position)
 }
 
@@ -47,7 +48,7 @@ func (l *Limits) validate(position yamlfile.Position) error {
 		{"max_sender_count", int64(l.MaxSenderCount)}, {"max_retention", int64(l.MaxRetention)},
 		{"max_message_memory", int64(l.MaxMessageMemory)}, {"message_cache", int64(l.MessageCache)},
 		{"history", int64(l.History)}, {"max_watch_count", int64(l.MaxWatchCount)},
-		{"audit_retention", int64(l.AuditRetention)}, {"max_audit_size", int64(l.MaxAuditSize)},
+		{"audit_retention", int64(l.AuditRetention)}, {"max_audit_size", int64(l.MaxAuditSize)}, {"max_artifact_size", int64(l.MaxArtifactSize)},
 	} {
 		if text, isSet := position.FindValue(field.key); isSet && field.value <= 0 {
 			return position.Key(field.key).Errorf("%s %s must be positive", field.key, text)
@@ -73,6 +74,6 @@ func describeLimits(l *limits.Ledger) Limits {
 		MaxMessageMemory: units.Bytes(l.MaxMessageMemoryBytes), MessageCache: units.Bytes(l.MessageCacheBytes),
 		SafetyReservePercent: l.SafetyReservePercent, MaxSenderCount: l.MaxSenderCount, MaxRetention: l.MaxRetention,
 		History: l.History, MaxWatchCount: l.MaxWatchCount, RobotClasses: l.RobotClasses,
-		AuditRetention: l.AuditRetention, MaxAuditSize: units.Bytes(l.MaxAuditBytes),
+		AuditRetention: l.AuditRetention, MaxAuditSize: units.Bytes(l.MaxAuditBytes), MaxArtifactSize: units.Bytes(l.MaxArtifactBytes),
 	}
 }

@@ -13,9 +13,9 @@ import (
 // maxBackgroundContenderCount bounds the background requests in front of any other event at the lock. That many share one Advance.
 const maxBackgroundContenderCount = daemon.MaxDeferredCount
 
-// isBackground reports whether request is a listing, or a publish below the priority safety.
+// isBackground reports whether request is a listing, or has a payload below the priority safety.
 func isBackground(request *protocol.Request) bool {
-	return request.AsPublish() != nil && request.AsPublish().Priority != message.Safety || request.IsListing()
+	return request.GetContent().Priority != message.Safety || request.IsListing()
 }
 
 // requestGate admits requests to the daemon's lock.

@@ -132,6 +132,9 @@ func (s *Specification) checkResponse(described *operation, recorded *recordedEx
 		key = "default"
 	}
 	mediaType, _, _ := mime.ParseMediaType(recorded.Header().Get("Content-Type"))
+	if _, isAnyType := described.Responses[key].Content["*/*"]; isAnyType {
+		return nil
+	}
 	media, isDeclared := described.Responses[key].Content[mediaType]
 	if !isDeclared {
 		return fmt.Errorf("the content type %q is not declared for that status", mediaType)

@@ -1,0 +1,213 @@
+package artifactapi
+
+import (
+	"cmp"
+	"errors"
+	"net/http"
+	"slices"
+
+	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
+	"github.com/kernwick/kernwick/internal/model/artifact"
+	"github.com/kernwick/kernwick/internal/model/message"
+)
+
+func listArtifacts(x Exchange) error {
+	site := x.GetRequest().PathValue("site")
+	if err := x.AuthorizeSite(site); err != nil {
+		return err
+	}
+	response, err := x.CallLedger(site, &protocol.ArtifactsQuery{})
+	if err != nil {
+		return err
+	}
+	list := client.ArtifactList{Artifacts: []client.Artifact{}}
+	for i := range response.Artifacts {
+		if description := &response.Artifacts[i]; isPermitted(x, description.Plan.Artifact) {
+			list.Artifacts = append(list.Artifacts, convertArtifact(description))
+		}
+	}
+	return x.WriteJSON(http.StatusOK, list)
+}
+
+// callOrigin answers with the artifact as it is after the operation that build returns.
+func callOrigin(x Exchange, build func(artifact.Name) (protocol.Operation, error)) error {
+	name, err := authorizeArtifact(x)
+	if err != nil {
+		return err
+	}
+	operation, err := build(name)
+	if err != nil {
+		return err
+	}
+	response, err := x.CallLedger(name.Site(), operation)
+	if err != nil {
+		return err
+	}
+	return x.WriteJSON(http.StatusOK, convertArtifact(&response.Artifacts[0]))
+}
+
+func getArtifact(x Exchange) error {
+	return callOrigin(x, func(name artifact.Name) (protocol.Operation, error) {
+		return &protocol.ArtifactsQuery{Artifact: name}, nil
+	})
+}
+
+func putVersion(x Exchange) error {
+	name, err := authorizeArtifact(x)
+	if err != nil {
+		return err
+	}
+	version := protocol.Version{Name: x.GetRequest().PathValue("version")}
+	if err := artifact.ValidateVersion(version.Name); err != nil {
+		return newProblem(http.StatusBadRequest, "version", version.Name, err)
+	}
+	payload, contentType, release, err := x.ReadPayload()
+	if err != nil {
+		return err
+	}
+	defer release()
+	if len(payload) == 0 {
+		// It usually comes from a failed export, and the version could never be corrected.
+		return newProblem(http.StatusBadRequest, "body", "", errors.New("body is empty, and must have the bytes of the version"))
+	}
+	version.Digest, version.Size, version.ContentType = message.ComputeDigest(payload), uint32(len(payload)), contentType
+	response, err := x.CallLedger(name.Site(), &protocol.StoreVersion{Artifact: name, Version: version, Payload: payload})
+	if err != nil {
+		return err
+	}
+	stored := protocol.CatalogEntry{Version: version} // The copy of a call can follow the deletion of its version.
+	for _, entry := range response.Artifacts[0].Catalog {
+		if entry.Version == version {
+			stored = entry
+		}
+	}
+	return x.WriteJSON(http.StatusOK, convertVersion(&stored))
+}
+
+// getVersion copies the version in parts, so that the gateway never has it in memory.
+func getVersion(x Exchange) error {
+	name, err := authorizeArtifact(x)
+	if err != nil {
+		return err
+	}
+	query := protocol.VersionQuery{Artifact: name, Version: x.GetRequest().PathValue("version")}
+	response, err := x.CallLedger(name.Site(), new(query))
+	if err != nil {
+		return err
+	}
+	version := response.VersionPart.Version
+	// A browser must not run a user's content in the origin of the dashboard.
+	header := http.Header{"Etag": {`"` + version.Digest.String() + `"`}, "Content-Disposition": {"attachment"}, "Content-Security-Policy": {"sandbox"}}
+	body := x.StartBody(header, version.ContentType, int(version.Size))
+	for {
+		_, err := body.Write(response.VersionPart.Data)
+		if query.Offset += uint32(len(response.VersionPart.Data)); err == nil && query.Offset >= version.Size {
+			return nil
+		}
+		if err == nil {
+			response, err = x.CallLedger(name.Site(), new(query))
+		}
+		if err != nil || response.VersionPart.Version != version {
+			panic(http.ErrAbortHandler) // The status is already sent, so only a broken response can tell the client.
+		}
+	}
+}
+
+func deleteVersion(x Exchange) error {
+	return callOrigin(x, func(name artifact.Name) (protocol.Operation, error) {
+		return &protocol.DeleteVersion{Artifact: name, Version: x.GetRequest().PathValue("version")}, nil
+	})
+}
+
+func putAssignment(x Exchange) error {
+	return callOrigin(x, func(name artifact.Name) (protocol.Operation, error) {
+		request := client.AssignmentRequest{Version: x.ReadText("version"), To: x.ReadText("to")}
+		if err := cmp.Or(x.GetQueryError(), x.ReadJSON(&request)); err != nil {
+			return nil, err
+		}
+		if err := cmp.Or(requireField("version", request.Version), requireField("to", request.To), x.AuthorizeTargets(request.To)); err != nil {
+			return nil, err
+		}
+		id := x.GetRequest().PathValue("id")
+		return &protocol.Assign{Artifact: name, ID: id, To: request.To, Version: request.Version, Priority: request.Priority}, authorizeAssignment(x, name, id)
+	})
+}
+
+func deleteAssignment(x Exchange) error {
+	return callOrigin(x, func(name artifact.Name) (protocol.Operation, error) {
+		id := x.GetRequest().PathValue("id")
+		return &protocol.Unassign{Artifact: name, ID: id}, authorizeAssignment(x, name, id)
+	})
+}
+
+// authorizeAssignment keeps a token that is limited to some sites from ending an assignment that reaches others.
+func authorizeAssignment(x Exchange, name artifact.Name, id string) error {
+	if len(x.GetClaims().Sites) == 0 {
+		return nil
+	}
+	response, err := x.CallLedger(name.Site(), &protocol.ArtifactsQuery{Artifact: name})
+	if err != nil {
+		return err
+	}
+	for _, assignment := range response.Artifacts[0].Plan.Assignments {
+		if assignment.ID == id {
+			return x.AuthorizeTargets(assignment.To)
+		}
+	}
+	return nil
+}
+
+func resendArtifact(x Exchange) error {
+	return callOrigin(x, func(name artifact.Name) (protocol.Operation, error) {
+		var request client.ArtifactResend
+		if err := x.ReadJSON(&request); err != nil {
+			return nil, err
+		}
+		return &protocol.ResendArtifact{Artifact: name, To: request.To, FailedOnly: request.FailedOnly},
+			cmp.Or(requireField("to", request.To), x.AuthorizeTargets(request.To))
+	})
+}
+
+func requireField(name, value string) error {
+	if value == "" {
+		return newProblem(http.StatusBadRequest, name, "", errors.New(name+" is missing or empty, and is required"))
+	}
+	return nil
+}
+
+func convertArtifact(description *protocol.ArtifactDescription) client.Artifact {
+	plan := &description.Plan
+	result := client.Artifact{Name: string(plan.Artifact), Revision: plan.Revision.String(), Assignments: []client.Assignment{}}
+	addCounts(&result.Devices, description.Counts)
+	for _, assignment := range slices.Backward(plan.Assignments) {
+		result.Assignments = append(result.Assignments, client.Assignment{
+			ID: assignment.ID, AssignedAt: assignment.AssignedAt.ToTime(),
+			AssignmentRequest: client.AssignmentRequest{Version: assignment.Version.Name, To: assignment.To, Priority: assignment.Priority},
+		})
+	}
+	for i := range description.Catalog {
+		result.Versions = append(result.Versions, convertVersion(&description.Catalog[i]))
+	}
+	for _, version := range description.Previous {
+		result.Previous = append(result.Previous, version.Name)
+	}
+	return result
+}
+
+func convertVersion(entry *protocol.CatalogEntry) client.ArtifactVersion {
+	version := &entry.Version
+	return client.ArtifactVersion{
+		Version: version.Name, Size: int(version.Size), SHA256: version.Digest.String(), ContentType: version.ContentType, CreatedAt: entry.CreatedAt.ToTime(),
+	}
+}
+
+func addCounts(total *client.ArtifactCounts, counts protocol.ArtifactCounts) {
+	for _, count := range counts {
+		total.Total += count
+	}
+	total.Current += counts[protocol.ArtifactCurrent]
+	total.Pending += counts[protocol.ArtifactPending]
+	total.Refused += counts[protocol.ArtifactRefused]
+	total.Failed += counts[protocol.ArtifactFailed]
+}

@@ -1,0 +1,88 @@
+package distribution
+
+import (
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
+	"github.com/kernwick/kernwick/internal/model/artifact"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/wire"
+)
+
+// WriteAnswer fills in the response to an operation on artifacts, after its commit or its linearizable read.
+func (d *Distributor) WriteAnswer(now monotonic.Time, operation protocol.Operation, response *protocol.Response) {
+	switch o := operation.(type) {
+	case *protocol.StoreVersion:
+		if o.Artifact.Site() == d.config.State.SiteName {
+			response.Artifacts, response.Err = d.describeArtifacts(o.Artifact)
+		}
+	case protocol.ArtifactChange:
+		response.Artifacts, response.Err = d.describeArtifacts(o.GetArtifact())
+	case *protocol.ArtifactsQuery:
+		response.Artifacts, response.Err = d.describeArtifacts(o.Artifact)
+	case *protocol.InstallPlan:
+		response.Installation = d.registry.DescribeInstallation(&o.Plan)
+	case *protocol.PlansQuery:
+		response.Plans = d.registry.ReportPlans(o.Origin)
+	case *protocol.ArtifactPeersQuery:
+		response.ArtifactPeers, response.Err = d.listPeers(now, o)
+	case *protocol.VersionQuery:
+		response.VersionPart, response.Err = d.registry.ReadVersion(o)
+	}
+}
+
+func (d *Distributor) describeArtifacts(name artifact.Name) ([]protocol.ArtifactDescription, *protocol.Error) {
+	descriptions, err := d.registry.DescribeArtifacts(name)
+	for i := range descriptions {
+		description := &descriptions[i]
+		description.Refusals = map[string]string{}
+		for _, site := range d.sites {
+			if transfer := site.transfers[description.Plan.Artifact]; transfer != nil && transfer.refusal != "" {
+				description.Refusals[site.name] = transfer.refusal
+			}
+		}
+	}
+	return descriptions, err
+}
+
+func (d *Distributor) listPeers(now monotonic.Time, query *protocol.ArtifactPeersQuery) (*protocol.ArtifactPeers, *protocol.Error) {
+	answer, err := d.registry.ListPeers(query)
+	if err != nil {
+		return nil, err
+	}
+	sender := query.Artifact.GetSender(d.config.State.SiteName)
+	for i := range answer.Peers {
+		member := protocol.Member{Index: answer.Peers[i].Index}
+		d.config.DescribePresence(now, &member)
+		addPresence(&answer.Peers[i], &member, sender)
+	}
+	return answer, nil
+}
+
+// addPresence replaces the cause of a pending peer if the relays know a more specific one.
+func addPresence(peer *protocol.ArtifactPeer, member *protocol.Member, sender message.Sender) {
+	if !member.LastSeenAt.IsZero() {
+		peer.LastSeenAt = ledgertime.Wall(member.LastSeenAt.UnixNano())
+	}
+	if peer.State != protocol.ArtifactPending || peer.Cause == protocol.ArtifactSiteBehind || peer.Cause == protocol.ArtifactSiteHeld || peer.Cause == protocol.ArtifactDuplicateKey {
+		return
+	}
+	isDelivered := peer.Cause == protocol.ArtifactNotApplied
+	for _, stall := range member.Stalls {
+		switch {
+		case stall.ID.Sender != sender:
+		case stall.Cause == wire.StallDecoder && !isDelivered:
+			peer.Cause, peer.Detail = protocol.ArtifactDecoderUnavailable, stall.Detail
+		case stall.Cause == wire.StallApplication && isDelivered:
+			peer.Cause, peer.Detail = protocol.ArtifactApplicationBlocked, stall.Detail
+		}
+	}
+	switch {
+	case member.Connection == protocol.Unreachable:
+		peer.Cause = protocol.ArtifactDeviceUnreachable
+	case member.StorageFailed:
+		peer.Cause, peer.Detail = protocol.ArtifactStorageFull, "the device's disk is full or failing"
+	case member.Transferring && (peer.Cause == "" || peer.Cause == protocol.ArtifactRestarted):
+		peer.Cause = protocol.ArtifactTransferring
+	}
+}

@@ -1,0 +1,126 @@
+package artifacts
+
+import (
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
+	"github.com/kernwick/kernwick/internal/model/feed"
+	"github.com/kernwick/kernwick/internal/model/message"
+)
+
+// content is the stored bytes of one or more versions of an artifact.
+type content struct {
+	Digest message.Digest `cbor:"1,keyasint"`
+	Size   uint32         `cbor:"2,keyasint"`
+	// Data has the bytes if the log entry has carried them. Otherwise they are in the payload store of every voter.
+	Data []byte `cbor:"3,keyasint,omitempty"`
+}
+
+func (c *content) isInline() bool { return c.Size <= protocol.MaxInlinePayload }
+
+func (c *content) getHeader() *feed.Header { return &feed.Header{Digest: c.Digest, Size: c.Size} }
+
+// findContent returns nil unless a, which may be nil, has the bytes with digest.
+func (a *Artifact) findContent(digest message.Digest) *content {
+	if a == nil {
+		return nil
+	}
+	if position := slices.IndexFunc(a.Contents, func(c content) bool { return c.Digest == digest }); position >= 0 {
+		return &a.Contents[position]
+	}
+	return nil
+}
+
+// GetInlineData returns the bytes of a stored version, or nil if they are in the payload store.
+func (a *Artifact) GetInlineData(version *protocol.Version) []byte {
+	return a.findContent(version.Digest).Data
+}
+
+// SumStoredBytes returns the size of all stored versions, and that of those in the state itself.
+func (t *Table) SumStoredBytes() (total, inline uint64) {
+	for _, a := range t.Artifacts {
+		for i := range a.Contents {
+			if total += uint64(a.Contents[i].Size); a.Contents[i].isInline() {
+				inline += uint64(a.Contents[i].Size)
+			}
+		}
+	}
+	return total, inline
+}
+
+// checkSpace refuses a version that is not stored and does not fit.
+func (r *Registry) checkSpace(a *Artifact, version *protocol.Version, maxBytes uint64) *protocol.Error {
+	total, inline := r.SumStoredBytes()
+	switch size := uint64(version.Size); {
+	case a.findContent(version.Digest) != nil:
+		return nil
+	case total+size > maxBytes:
+		return protocol.Errorf(protocol.NoCapacity, "body", "site %s stores %d bytes of artifacts, and %d more exceed max_artifact_size %d; delete versions, or raise that limit",
+			r.store.SiteName, total, size, maxBytes)
+	case size <= protocol.MaxInlinePayload && inline+size > MaxInlineBytes:
+		return protocol.Errorf(protocol.NoCapacity, "body", "site %s stores %d bytes of versions of up to %d bytes, and %d more exceed the limit of %d; delete versions",
+			r.store.SiteName, inline, protocol.MaxInlinePayload, size, MaxInlineBytes)
+	default:
+		return nil
+	}
+}
+
+func (r *Registry) addContent(a *Artifact, request *protocol.StoreVersion) {
+	if a.findContent(request.Version.Digest) != nil {
+		return
+	}
+	added := content{Digest: request.Version.Digest, Size: request.Version.Size, Data: request.Payload}
+	if a.Contents = withElement(a.Contents, added); !added.isInline() {
+		r.observer.RetainPayload(added.getHeader(), nil)
+	}
+}
+
+// releaseUnusedContents keeps the versions that are in the catalog, assigned in this site, or previous.
+func (r *Registry) releaseUnusedContents(a *Artifact) {
+	used := slices.Concat(r.listNeededVersions(&a.Plan), a.Previous)
+	for _, entry := range a.Catalog {
+		if !entry.IsDeleted {
+			used = append(used, entry.Version)
+		}
+	}
+	a.Contents = withoutElements(a.Contents, func(c content) bool {
+		isUsed := slices.ContainsFunc(used, func(version protocol.Version) bool { return version.Digest == c.Digest })
+		if !isUsed && !c.isInline() {
+			r.observer.ReleasePayload(c.getHeader())
+		}
+		return !isUsed
+	})
+}
+
+// allRetainedContents yields one content for each reference that the observer holds.
+func (t *Table) allRetainedContents(yield func(*content) bool) {
+	for _, a := range t.Artifacts {
+		for i := range a.Contents {
+			if !a.Contents[i].isInline() && !yield(&a.Contents[i]) {
+				return
+			}
+		}
+	}
+}
+
+// ListRetainedPayloads returns one digest for each reference that the observer holds.
+func (t *Table) ListRetainedPayloads() (digests []message.Digest) {
+	for c := range t.allRetainedContents {
+		digests = append(digests, c.Digest)
+	}
+	return digests
+}
+
+// RetainPayloads takes the references of a table that was restored from a snapshot.
+func (r *Registry) RetainPayloads() {
+	for c := range r.allRetainedContents {
+		r.observer.RetainPayload(c.getHeader(), nil)
+	}
+}
+
+// ReleasePayloads drops the references of a table that a snapshot replaces.
+func (r *Registry) ReleasePayloads() {
+	for c := range r.allRetainedContents {
+		r.observer.ReleasePayload(c.getHeader())
+	}
+}

@@ -1,0 +1,14 @@
+// Package artifacts has the artifacts of one ledger: the catalogs and plans of its own, the copies of other sites' plans, the
+// stored versions, and the messages that bring them to the site's members. See journal/decisions/artifacts.md.
+//
+// Only the origin changes a plan. Every site, the origin included, derives its messages from its copy and its roster alone.
+//
+// Invariants, after each command:
+//
+//   - A plan's revision only increases, and the site stores every version that the plan can assign to one of its members.
+//   - While the site is serving, the last message of an artifact that targets a member has the version that is assigned to
+//     it, and is retained. In any phase, a last message with another version has expired. Relays offer no earlier one.
+//   - A confirmation or a refusal belongs to the member's latest start.
+//   - The observer holds one reference to each stored version that is not in the state itself.
+//   - Slices and sets are replaced, never modified, except Table.Artifacts and Artifact.Publications, which a snapshot copies.
+package artifacts
