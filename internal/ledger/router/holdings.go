@@ -51,7 +51,11 @@ func (t *holdingsTracker) addPayload(blob *payload.Blob) {
 	t.missingBytes += uint64(blob.Size())
 }
 
-func getDigestPrefix(digest message.Digest) uint32 { return binary.LittleEndian.Uint32(digest[:]) }
+// getDigestPrefix has few enough bits to bound referenceCounts.
+func getDigestPrefix(digest message.Digest) uint32 {
+	const prefixBits = 18
+	return binary.BigEndian.Uint32(digest[:]) >> (32 - prefixBits)
+}
 
 func (t *holdingsTracker) addReference(digest message.Digest) {
 	if t.referenceCounts == nil {

@@ -40,6 +40,8 @@ type hostedLedger struct {
 	// pins is ordered by time.
 	pins    queue.Queue[pin]
 	horizon proposalHorizon
+	// awaitsStoredPayloads means that the store was still loading when the replica pinned what it had.
+	awaitsStoredPayloads bool
 	// currentAt is when the replica was opened, or had last applied all that its leader had committed.
 	currentAt  monotonic.Time
 	unaccepted unacceptedPayloads
@@ -78,6 +80,7 @@ func (r *Router) openLedger(now monotonic.Time, site string, listStoredPayloads 
 		return fmt.Errorf("open the ledger of site %s: %w", site, err)
 	}
 	hosted.pinStoredPayloads(now, listStoredPayloads())
+	hosted.awaitsStoredPayloads = config.Payloads.Store().IsLoading()
 	r.hosted = append(r.hosted, hosted)
 	return nil
 }
@@ -115,6 +118,11 @@ func (r *Router) openReplica(now monotonic.Time, config ledger.ReplicaConfig) (r
 	return nil, diskErr
 }
 
+// isCountingReferences reports whether a replica has yet to retain some of its payloads.
+func (r *Router) isCountingReferences() bool {
+	return slices.ContainsFunc(r.hosted, func(hosted *hostedLedger) bool { return hosted.awaitsStoredPayloads })
+}
+
 func (r *Router) getOwnVoter() roster.Voter {
 	return roster.Voter{Site: r.config.Self.Site, Index: r.config.Self.Index}
 }
@@ -146,6 +154,10 @@ func (r *Router) TakeChangedFeeds() []wire.FeedKey {
 
 func (h *hostedLedger) advanceReplica(now monotonic.Time) monotonic.Time {
 	h.applyLocalHealth(now)
+	if payloads := h.router.config.Payloads.Store(); h.awaitsStoredPayloads && !payloads.IsLoading() {
+		h.awaitsStoredPayloads = false
+		h.pinStoredPayloads(now, payloads.ListUnreferenced())
+	}
 	deadline := h.replica.Advance(now)
 	h.holdings.setAppliedIndex(h.replica.AppliedIndex())
 	if current := h.replica.Roster(); current != h.roster && current != nil {

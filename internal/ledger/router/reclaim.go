@@ -127,7 +127,7 @@ func (h *hostedLedger) handleReclaimMessage(now monotonic.Time, from string, dat
 func (h *hostedLedger) answerReclaimQuery(voter string, queryID uint64, digests []message.Digest) {
 	answer := codec.AppendUint([]byte{reclaimAnswerMessage}, queryID)
 	for _, digest := range digests {
-		if blob := h.router.config.Payloads.Store().Find(digest); blob == nil || !blob.IsRetained() {
+		if !h.router.config.Payloads.Store().MayBeRetained(digest) {
 			answer = append(answer, digest[:]...)
 		}
 	}

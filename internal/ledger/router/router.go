@@ -116,6 +116,7 @@ func New(now monotonic.Time, config Config) (*Router, error) {
 		rosterDeadline: now.Add(rosterLoadTimeout), runNonce: config.Random.Uint64(), restorations: map[string]restoration{},
 	}
 	storedPayloads := config.Payloads.Store().ListUnreferenced()
+	config.Payloads.Store().AddDeletionHold(router.isCountingReferences)
 	names, err := config.FS.List()
 	if err == nil {
 		err = router.openLedgers(now, ledgerfiles.ListSites(names))

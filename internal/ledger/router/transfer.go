@@ -263,7 +263,7 @@ func (r *Router) openTransfers(now monotonic.Time, names []string, storedPayload
 		}
 	}
 	if r.awaitsUpgrade() {
-		for _, blob := range storedPayloads {
+		for _, blob := range slices.Concat(storedPayloads, r.config.Payloads.Store().ListStored()) {
 			r.upgradePins = append(r.upgradePins, r.config.Payloads.Store().Retain(blob.Digest(), blob.Size()).Digest())
 		}
 	}

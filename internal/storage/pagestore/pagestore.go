@@ -19,6 +19,8 @@ const (
 	pageKind byte = 1
 	// maxPrefetchCount bounds the pages that wait for a prefetch. Further requests are ignored.
 	maxPrefetchCount = 1024
+	// scannedSegmentCount bounds what a start reads, to 128 MiB with the default limits.
+	scannedSegmentCount = 32
 )
 
 // ErrUnknownPage reports an ID whose page was never stored, was dropped, or was damaged at the last start.
@@ -30,6 +32,9 @@ type Store struct {
 	submit     job.Submit
 	pages      map[paging.ID]storedPage
 	generation uint64
+	damagedIDs []paging.ID
+	// KeepsUnreadable makes GetPage try a failed page again, for an owner that cannot replace it.
+	KeepsUnreadable bool
 
 	prefetches    []paging.ID
 	isPrefetching bool
@@ -46,25 +51,56 @@ func ComputeID(data []byte) paging.ID {
 	return paging.ID(digest[:])
 }
 
-// Open loads and verifies every page of a log.
+// Open loads a log. It verifies the pages of the newest segments, and those of the others in later jobs.
 func Open(config store.Config) (*Store, error) {
 	s := &Store{submit: config.Submit, pages: map[paging.ID]storedPage{}}
-	var duplicates []*store.Record
 	var err error
-	s.Log, err = store.OpenAndRead(config, func(record *store.Record, data []byte) {
-		if id := ComputeID(data); s.HasPage(id) {
-			duplicates = append(duplicates, record)
-		} else {
-			s.pages[id] = storedPage{record: record}
-		}
-	})
+	if s.Log, err = store.OpenIndexed(config, (*indexer)(s), store.IndexOptions{ScannedSegmentCount: scannedSegmentCount}); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// OpenEmpty deletes the pages of an earlier run. Those that it cannot delete, as on a read-only disk, go with the second generation.
+func OpenEmpty(config store.Config) (*Store, error) {
+	names, err := config.FS.List()
 	if err != nil {
 		return nil, err
 	}
-	for _, record := range duplicates {
-		s.Release(record)
+	for _, name := range names {
+		if store.IsSegmentName(config.Name, name) {
+			_ = config.FS.Remove(name)
+		}
 	}
-	return s, nil
+	return Open(config)
+}
+
+// indexer implements store.Indexer. The summary of a page is its ID.
+type indexer Store
+
+func (*indexer) Summarize(_ byte, body []byte) []byte {
+	id := ComputeID(body)
+	return id[:]
+}
+
+func (x *indexer) LoadRecord(record *store.Record, summary []byte) bool {
+	if len(summary) != len(paging.ID{}) || x.pages[paging.ID(summary)].record != nil {
+		return false
+	}
+	x.pages[paging.ID(summary)] = storedPage{record: record}
+	return true
+}
+
+func (x *indexer) HandleDamage(record *store.Record, summary []byte, err error) {
+	if record != nil && x.pages[paging.ID(summary)].record == record && !errors.Is(err, store.ErrUnreadable) {
+		x.damagedIDs = append(x.damagedIDs, paging.ID(summary))
+	}
+}
+
+// TakeDamaged returns the pages in which the verification after a start has found damage since the last call.
+func (s *Store) TakeDamaged() (ids []paging.ID) {
+	ids, s.damagedIDs = s.damagedIDs, nil
+	return ids
 }
 
 // CountPages returns the number of stored pages.
@@ -84,20 +120,25 @@ func (s *Store) PutPage(data []byte) paging.ID {
 	return id
 }
 
-// GetPage implements paging.Store. It forgets a page that it cannot read.
+// GetPage implements paging.Store. It forgets a page that it cannot read, unless KeepsUnreadable.
 func (s *Store) GetPage(id paging.ID) ([]byte, error) {
 	if !s.HasPage(id) {
 		return nil, ErrUnknownPage
 	}
 	data, err := s.Read(s.pages[id].record, nil)
-	if err != nil {
+	if err != nil && !s.KeepsUnreadable {
 		s.ForgetPage(id)
 	}
 	return data, err
 }
 
 // ForgetPage makes an unreadable page absent, so that PutPage writes it again. Its record stays, and the next Open may find it.
-func (s *Store) ForgetPage(id paging.ID) { delete(s.pages, id) }
+func (s *Store) ForgetPage(id paging.ID) {
+	if s.HasPage(id) {
+		s.DropIndex(s.pages[id].record)
+		delete(s.pages, id)
+	}
+}
 
 // StartGeneration starts a generation that has the pages with ids, and each one that is stored during it.
 func (s *Store) StartGeneration(ids []paging.ID) {
@@ -117,6 +158,13 @@ func (s *Store) DropOldGenerations() {
 			delete(s.pages, id)
 		}
 	}
+}
+
+// KeepPages deletes all other pages.
+func (s *Store) KeepPages(ids []paging.ID) {
+	s.generation++
+	s.StartGeneration(ids)
+	s.DropOldGenerations()
 }
 
 // PrefetchPage implements paging.Store. A job reads the page, which leaves it in the operating system's cache.
@@ -140,10 +188,12 @@ func (s *Store) Advance(now monotonic.Time) monotonic.Time {
 func (s *Store) ReadPages(ids []paging.ID, consume func(data []byte) bool, finish func(monotonic.Time, error)) {
 	view := s.newView(ids)
 	var err error
+	var lastID paging.ID
 	s.submit(job.Job{
 		Run: func() {
 			var data []byte
 			for _, id := range ids {
+				lastID = id
 				data, err = view.ReadPage(id, data)
 				if err != nil || !consume(data) {
 					return
@@ -152,6 +202,9 @@ func (s *Store) ReadPages(ids []paging.ID, consume func(data []byte) bool, finis
 		},
 		Finish: func(now monotonic.Time) {
 			view.Close()
+			if err != nil && s.HasPage(lastID) {
+				s.DropIndex(s.pages[lastID].record)
+			}
 			finish(now, err)
 		},
 	})

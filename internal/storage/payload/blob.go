@@ -5,6 +5,7 @@ package payload
 import (
 	"crypto/sha256"
 	"hash"
+	"math"
 	"sort"
 
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -20,6 +21,7 @@ const maxOpenExtents = 4
 //
 // A relay holds hundreds of thousands of blobs that nobody reads. One that is complete in a
 // single record and not cached, or that has no bytes yet, is compact: it has no assembly, and takes 64 bytes.
+// A Store also evicts old blobs from the memory. Their methods then forward to the Blob that Find returns.
 type Blob struct {
 	table          *Table
 	digest         message.Digest
@@ -28,6 +30,23 @@ type Blob struct {
 	// record holds the payload of a compact blob, or is nil if that has no bytes.
 	record *store.Record
 	*assembly
+}
+
+// evictedReferenceCount marks a Blob that its table has evicted.
+const evictedReferenceCount = math.MaxUint32
+
+func (b *Blob) isEvicted() bool { return b.referenceCount == evictedReferenceCount }
+
+// resolveBlob returns the blob that stands for b now.
+func (b *Blob) resolveBlob() *Blob {
+	if !b.isEvicted() {
+		return b
+	}
+	b.table.findRetained(b.digest)
+	if current := b.table.blobs.Find(b.digest); current != nil {
+		return current
+	}
+	return &Blob{table: b.table, digest: b.digest, size: b.size, assembly: &assembly{isDeleted: true}}
 }
 
 // assembly is the state of a blob that is not compact.
@@ -84,15 +103,18 @@ func (b *Blob) Digest() message.Digest { return b.digest }
 func (b *Blob) Size() uint32 { return b.size }
 
 // IsComplete reports whether all bytes are stored and match the digest. They are durable after the next Sync.
-func (b *Blob) IsComplete() bool { return b.record != nil || !b.isCompact() && b.isComplete }
+func (b *Blob) IsComplete() bool {
+	b = b.resolveBlob()
+	return b.record != nil || !b.isCompact() && b.isComplete
+}
 
 // IsRetained reports whether the blob has a reference.
-func (b *Blob) IsRetained() bool { return b.referenceCount > 0 }
+func (b *Blob) IsRetained() bool { return b.resolveBlob().referenceCount > 0 }
 
 // LossCount increases whenever stored bytes become missing again, through
 // corruption or a digest mismatch. An earlier request then does not cover them.
 func (b *Blob) LossCount() uint32 {
-	if b.isCompact() {
+	if b = b.resolveBlob(); b.isCompact() {
 		return 0
 	}
 	return b.lossCount
@@ -100,7 +122,7 @@ func (b *Blob) LossCount() uint32 {
 
 // GetMissingRanges returns the bytes that are not stored, in order.
 func (b *Blob) GetMissingRanges() []wire.ByteRange {
-	if b.IsComplete() {
+	if b = b.resolveBlob(); b.IsComplete() {
 		return nil
 	}
 	b.expandIfCompact()
@@ -121,7 +143,7 @@ func (b *Blob) GetMissingRanges() []wire.ByteRange {
 // Write copies the bytes of data that are missing and within Size, and returns
 // their number. If they complete the blob and the digest differs, it discards all bytes.
 func (b *Blob) Write(offset uint32, data []byte) (newBytes int) {
-	if b.IsComplete() {
+	if b = b.resolveBlob(); b.IsComplete() {
 		return 0
 	}
 	b.expandIfCompact()
@@ -134,7 +156,7 @@ func (b *Blob) Write(offset uint32, data []byte) (newBytes int) {
 
 // WriteVerified copies the whole payload, whose digest the caller has checked.
 func (b *Blob) WriteVerified(data []byte) {
-	if b.IsComplete() || len(data) != int(b.size) {
+	if b = b.resolveBlob(); b.IsComplete() || len(data) != int(b.size) {
 		return
 	}
 	b.dropExtents(b.table.log.Discard) // Nothing has verified these bytes.

@@ -2,6 +2,7 @@ package payload
 
 import (
 	"encoding/binary"
+	"errors"
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
@@ -19,6 +20,8 @@ type storeLoader struct {
 	openedAt monotonic.Time
 	// proofs is by the body of the record.
 	proofs map[string]*store.Record
+	// isLate means that the store is open, so a blob may be in use before its record is loaded.
+	isLate bool
 }
 
 // Summarize returns nothing for an invalid record, and for a whole payload that does not match its digest.
@@ -39,7 +42,41 @@ func (l *storeLoader) LoadRecord(record *store.Record, summary []byte) bool {
 		return true
 	}
 	prefix, loaded, isValid := parseSummary(record, summary)
-	return isValid && l.store.loadExtentRecord(l.openedAt, &prefix, loaded)
+	if !isValid || !l.isLate {
+		return isValid && l.store.loadExtentRecord(l.openedAt, &prefix, loaded)
+	}
+	blob := l.store.blobs.Find(prefix.digest)
+	switch {
+	case blob == nil && loaded.end-loaded.start == prefix.size && prefix.size <= MaxEvictedBytes:
+		l.store.paged.addLoadedRecord(&prefix, record)
+	case blob != nil && blob.IsComplete():
+		l.store.log.Release(record)
+	default:
+		if blob != nil {
+			blob.expandIfCompact()
+		}
+		if !l.store.loadExtentRecord(l.openedAt, &prefix, loaded) {
+			blob.mergeExtent(&loaded)
+		} else if blob = l.store.blobs.Find(prefix.digest); !l.applyProof(blob) && blob.needsVerification() {
+			blob.verifyDigest(0, nil, false)
+		}
+	}
+	return true
+}
+
+// mergeExtent takes the missing bytes from another copy, and releases that. An unreadable copy stays for the next start.
+func (b *Blob) mergeExtent(copied *extent) {
+	if !b.IsComplete() {
+		body, err := b.table.log.Read(copied.record, nil)
+		if errors.Is(err, store.ErrUnreadable) {
+			return
+		}
+		if err == nil {
+			b.Write(copied.start, copied.trimPrefix(body))
+		}
+	}
+	b.closeOpenExtents()
+	b.table.log.Release(copied.record)
 }
 
 func parseSummary(record *store.Record, summary []byte) (prefix extentPrefix, described extent, isValid bool) {
@@ -49,14 +86,20 @@ func parseSummary(record *store.Record, summary []byte) (prefix extentPrefix, de
 	return prefix, described, record.Kind() == ExtentKind && reader.Finish() == nil
 }
 
-// finishLoading completes the blobs that have several extents.
-func (l *storeLoader) finishLoading() {
-	for _, loaded := range l.store.expiries {
-		if blob := loaded.blob; blob.needsVerification() {
-			body := string(blob.encodeProof())
-			blob.proof, blob.isComplete = l.proofs[body], l.proofs[body] != nil
-			delete(l.proofs, body)
-		}
+// applyProof completes a blob that has all of its several extents, and reports whether it did. A proof follows them, so it is loaded first.
+func (l *storeLoader) applyProof(blob *Blob) bool {
+	if !blob.needsVerification() || len(blob.open) > 0 {
+		return false
+	}
+	body := string(blob.encodeProof())
+	blob.proof, blob.isComplete = l.proofs[body], l.proofs[body] != nil
+	delete(l.proofs, body)
+	return blob.isComplete
+}
+
+func (l *storeLoader) discardUnusedProofs() {
+	if l.proofs == nil || l.store.IsLoading() {
+		return
 	}
 	for _, unused := range l.proofs {
 		l.store.log.Discard(unused)
@@ -65,9 +108,20 @@ func (l *storeLoader) finishLoading() {
 }
 
 func (l *storeLoader) HandleDamage(record *store.Record, summary []byte, err error) {
-	prefix, damaged, isValid := parseSummary(record, summary)
-	if blob := l.store.Find(prefix.digest); isValid && blob != nil {
-		blob.handleReadError(&damaged, err)
+	reader := codec.NewReader(summary)
+	blob := l.store.Find(readExtentPrefix(&reader).digest)
+	if blob == nil {
+		return
+	}
+	lossCount := blob.LossCount()
+	if record == nil && blob.record != nil {
+		blob.ReadAll() // Find has attached the record, unless the blob has another copy.
+	} else if record != nil {
+		if _, damaged, isValid := parseSummary(record, summary); isValid {
+			blob.handleReadError(&damaged, err)
+		}
+	}
+	if blob.LossCount() > lossCount {
 		l.store.damaged = append(l.store.damaged, blob)
 	}
 }

@@ -1,6 +1,6 @@
 package payload
 
-// ListUnreferenced returns the blobs that are in their grace period.
+// ListUnreferenced returns the blobs that are in their grace period, except evicted ones.
 func (t *Table) ListUnreferenced() []*Blob {
 	var blobs []*Blob
 	for _, scheduled := range t.expiries {
@@ -13,7 +13,7 @@ func (t *Table) ListUnreferenced() []*Blob {
 
 // MissingBytes returns the number of bytes that are not stored.
 func (b *Blob) MissingBytes() uint32 {
-	switch {
+	switch b = b.resolveBlob(); {
 	case b.IsComplete():
 		return 0
 	case b.isCompact():

@@ -30,7 +30,7 @@ func (b *Blob) readExtent(offset uint32) []byte {
 // ReadBlock returns 1 to limit stored bytes at offset, or nil if that byte is
 // missing. The slice is immutable and may be retained. A corrupt extent becomes missing.
 func (b *Blob) ReadBlock(offset uint32, limit int) []byte {
-	block := b.readExtent(offset)
+	block := b.resolveBlob().readExtent(offset)
 	block = slices.Clip(block[:min(limit, len(block))])
 	if b.table.cache.limitBytes == 0 {
 		return slices.Clone(block)
@@ -40,7 +40,7 @@ func (b *Blob) ReadBlock(offset uint32, limit int) []byte {
 
 // ReadAll returns the immutable payload, or nil unless the blob is complete and intact.
 func (b *Blob) ReadAll() []byte {
-	if !b.IsComplete() {
+	if b = b.resolveBlob(); !b.IsComplete() {
 		return nil
 	}
 	b.expandIfCompact()
@@ -56,7 +56,7 @@ func (b *Blob) ReadAll() []byte {
 
 // CopyTo fills buffer with the bytes at offset, up to the first missing one, and returns their number.
 func (b *Blob) CopyTo(buffer []byte, offset uint32) (count int) {
-	for count < len(buffer) {
+	for b = b.resolveBlob(); count < len(buffer); {
 		block := b.readExtent(offset + uint32(count))
 		if block == nil {
 			break
@@ -79,6 +79,7 @@ type Reader struct {
 
 // NewReader returns a reader of a complete blob. It stays valid even if the blob is deleted.
 func (b *Blob) NewReader() *Reader {
+	b = b.resolveBlob()
 	b.expandIfCompact()
 	records := make([]*store.Record, len(b.extents))
 	for index, stored := range b.extents {
@@ -113,7 +114,7 @@ func (r *Reader) Close() error {
 	defer r.blob.compactIfIdle()
 	if r.err != nil {
 		r.blob.table.logger.Error("stored payload is corrupt", "digest", r.blob.digest, "error", r.err)
-		r.blob.handleReadError(r.extents[r.nextIndex], r.err)
+		r.blob.resolveBlob().handleReadError(r.extents[r.nextIndex], r.err)
 	}
 	return r.err
 }

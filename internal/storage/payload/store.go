@@ -1,6 +1,7 @@
 package payload
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"syscall"
@@ -9,13 +10,16 @@ import (
 	"github.com/kernwick/kernwick/internal/base/job"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/storage/pagestore"
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
 const (
-	storeLogName      = "payload"
-	storeSegmentBytes = 16 << 20
-	storeBlockBytes   = 64 << 10
+	storeLogName         = "payload"
+	locationLogName      = "locations"
+	defaultResidentCount = 1 << 17
+	storeSegmentBytes    = 16 << 20
+	storeBlockBytes      = 64 << 10
 	// storeGracePeriod lets a restarted relay learn again which payloads its feeds refer to.
 	storeGracePeriod = 60 * time.Second
 	// congestionBytes is the amount of unsynced data from which the store asks for backpressure.
@@ -35,14 +39,21 @@ type StoreConfig struct {
 	Submit job.Submit
 	// CacheBytes bounds the recent payload bytes that are served from memory.
 	CacheBytes int
+	// ResidentCount is the number of small payloads whose locations stay in memory. The default is 131,072.
+	ResidentCount int
+	// SegmentBytes is the size of a file. The default is 16 MiB.
+	SegmentBytes int64
 	// Logger may be nil.
 	Logger *slog.Logger
 }
 
 // Store is a relay's payloads: a Table with a log of its own. An unreferenced
-// blob, which every blob is after a restart, survives for 60 s.
+// blob, which every blob is after a restart, survives for 60 s, and while deletion is held.
+// After a restart, it finds its old payloads only gradually: see IsLoading.
 type Store struct {
 	*Table
+	paged   *pagedBlobs
+	loader  *storeLoader
 	damaged []*Blob
 	// syncDeadline is 0 unless a sync is being watched, and isHung means that it has passed.
 	syncDeadline monotonic.Time
@@ -56,16 +67,47 @@ func IsStoreFile(name string) bool { return store.IsSegmentName(storeLogName, na
 func OpenStore(now monotonic.Time, config StoreConfig) (*Store, error) {
 	opened := &Store{Table: newTable(TableConfig{BlockBytes: storeBlockBytes, GracePeriod: storeGracePeriod, Logger: config.Logger})}
 	loader := &storeLoader{store: opened, openedAt: now, proofs: map[string]*store.Record{}}
-	log, err := store.OpenIndexed(store.Config{
-		FS: config.FS, Name: storeLogName, SegmentBytes: storeSegmentBytes, Submit: config.Submit, Logger: config.Logger,
-	}, loader)
+	logConfig := store.Config{
+		FS: config.FS, Name: locationLogName, SegmentBytes: cmp.Or(config.SegmentBytes, storeSegmentBytes), Submit: config.Submit, Logger: config.Logger,
+	}
+	pages, err := pagestore.OpenEmpty(logConfig)
 	if err != nil {
 		return nil, err
 	}
-	opened.log, opened.handleCompletion = log, (*Blob).appendProof
-	loader.finishLoading()
+	opened.paged, opened.loader = newPagedBlobs(now, opened.Table, pages, cmp.Or(config.ResidentCount, defaultResidentCount)), loader
+	opened.pager, logConfig.Name = opened.paged, storeLogName
+	opened.log, err = store.OpenIndexed(logConfig, loader, store.IndexOptions{EagerRecordCount: opened.paged.residentCount, IsBusy: opened.paged.isDiskBehind})
+	if err != nil {
+		return nil, errors.Join(err, pages.Close())
+	}
+	opened.handleCompletion, loader.isLate = (*Blob).appendProof, true
+	for _, loaded := range opened.expiries {
+		loader.applyProof(loaded.blob)
+	}
+	loader.discardUnusedProofs()
 	opened.verifyLoadedBlobs(config.CacheBytes)
 	return opened, nil
+}
+
+// IsLoading reports whether Find may still miss a payload of an earlier run. Nothing is deleted meanwhile.
+func (s *Store) IsLoading() bool { return s.log.IsLoading() }
+
+// ListStored blocks until IsLoading is false, and returns the unreferenced blobs, and all those of readable blocks.
+func (s *Store) ListStored() []*Blob {
+	s.log.FinishLoading()
+	return append(s.paged.listEvicted(), s.ListUnreferenced()...)
+}
+
+// AddDeletionHold keeps every unreferenced blob while isHeld is true, so that an owner can count its references gradually.
+func (s *Store) AddDeletionHold(isHeld func() bool) { s.paged.holds = append(s.paged.holds, isHeld) }
+
+// EstimateMemory returns the bytes that the evicted blobs take.
+func (s *Store) EstimateMemory() int { return s.paged.estimateMemory() }
+
+// DeleteUnreferenced ends the grace period of every unreferenced blob. Advance deletes the evicted ones.
+func (s *Store) DeleteUnreferenced() {
+	s.Table.DeleteUnreferenced()
+	s.paged.endGracePeriods()
 }
 
 // SetLossHandler makes handleLoss run whenever a complete blob loses bytes. It must not change the blob.
@@ -80,7 +122,9 @@ func (s *Store) Advance(now monotonic.Time) monotonic.Time {
 		s.DeleteUnreferenced()
 	}
 	s.watchSync(now)
-	return min(s.Table.Advance(now), s.log.Advance(now))
+	deadline := min(s.Table.Advance(now), s.log.Advance(now), s.paged.advance(now))
+	s.loader.discardUnusedProofs()
+	return min(deadline, s.paged.pages.Advance(now))
 }
 
 // watchSync detects a disk whose writes block without an error.
@@ -124,4 +168,4 @@ func (s *Store) UnsyncedBytes() int { return s.log.BufferedBytes() }
 func (s *Store) CorruptionCount() int { return s.log.CorruptionCount() }
 
 // Close closes the log.
-func (s *Store) Close() error { return s.log.Close() }
+func (s *Store) Close() error { return errors.Join(s.log.Close(), s.paged.pages.Close()) }

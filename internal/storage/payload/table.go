@@ -39,6 +39,8 @@ type Table struct {
 	gracePeriod time.Duration
 
 	blobs *hashindex.Index[message.Digest, Blob]
+	// pager is nil unless the table is that of a Store.
+	pager blobPager
 	// expiries is ordered by time.
 	expiries []expiry
 	// graceEnds has the time of the last element of each blob in expiries, unless that is from the start.
@@ -54,14 +56,25 @@ type Table struct {
 	prefix    []byte
 }
 
+// blobPager keeps old blobs outside the memory. It is an interface, so that a device does not link pagedBlobs.
+type blobPager interface {
+	addCandidate(*Blob)
+	// loadBlobs moves each evicted copy of the blob to Table.blobs, and reports whether it could read them all.
+	loadBlobs(message.Digest) bool
+	// isDeletionHeld reports whether an unreferenced blob may lack references that its owners have yet to count.
+	isDeletionHeld() bool
+}
+
+func (t *Table) isDeletionHeld() bool { return t.pager != nil && t.pager.isDeletionHeld() }
+
 type expiry struct {
 	blob *Blob
 	at   monotonic.Time
 }
 
-// isStale reports whether the blob was retained or deleted since e was scheduled.
+// isStale reports whether the blob was retained, evicted or deleted since e was scheduled.
 func (e expiry) isStale() bool {
-	return e.blob.IsRetained() || !e.blob.isCompact() && e.blob.isDeleted || e.blob.table.graceEnds[e.blob] > e.at
+	return e.blob.referenceCount > 0 || !e.blob.isCompact() && e.blob.isDeleted || e.blob.table.graceEnds[e.blob] > e.at
 }
 
 // LoadTable rebuilds the blobs, all unreferenced, from the records of ExtentKind that store.Open returned.
@@ -143,16 +156,44 @@ func (t *Table) createBlob(digest message.Digest, size uint32) *Blob {
 		blob.assembly = &assembly{isComplete: digest == message.ComputeDigest(nil)}
 	}
 	t.blobs.Put(blob)
+	if t.pager != nil {
+		t.pager.addCandidate(blob)
+	}
 	return blob
 }
 
 // Find returns the blob, referenced or not, or nil.
-func (t *Table) Find(digest message.Digest) *Blob { return t.blobs.Find(digest) }
+func (t *Table) Find(digest message.Digest) *Blob {
+	blob := t.blobs.Find(digest)
+	if blob == nil && t.pager != nil {
+		t.pager.loadBlobs(digest)
+		return t.blobs.Find(digest)
+	}
+	return blob
+}
+
+// findRetained returns the blob if it has a reference. A start may have found two copies of it, of which the evicted one has them.
+func (t *Table) findRetained(digest message.Digest) (blob *Blob, isKnown bool) {
+	if blob = t.blobs.Find(digest); blob != nil && blob.referenceCount > 0 {
+		return blob, true
+	}
+	isKnown = t.pager == nil || t.pager.loadBlobs(digest)
+	if blob = t.blobs.Find(digest); blob != nil && blob.referenceCount > 0 {
+		return blob, true
+	}
+	return nil, isKnown
+}
+
+// MayBeRetained is false only if the blob certainly has no reference.
+func (t *Table) MayBeRetained(digest message.Digest) bool {
+	blob, isKnown := t.findRetained(digest)
+	return blob != nil || !isKnown || t.isDeletionHeld()
+}
 
 // Retain adds a reference to the blob, and creates it if needed. If the blob is
 // already referenced or complete, it keeps its size.
 func (t *Table) Retain(digest message.Digest, size uint32) *Blob {
-	blob := t.blobs.Find(digest)
+	blob := t.Find(digest)
 	if blob != nil && blob.size != size && blob.referenceCount == 0 && !blob.IsComplete() {
 		t.deleteBlob(blob, t.log.Discard)
 		blob = nil
@@ -167,8 +208,8 @@ func (t *Table) Retain(digest message.Digest, size uint32) *Blob {
 
 // dropReference returns the blob if that was its last reference, and otherwise nil.
 func (t *Table) dropReference(digest message.Digest) *Blob {
-	blob := t.blobs.Find(digest)
-	if blob == nil || blob.referenceCount == 0 {
+	blob, _ := t.findRetained(digest)
+	if blob == nil {
 		return nil
 	}
 	blob.referenceCount--
@@ -191,7 +232,12 @@ func (t *Table) Release(now monotonic.Time, digest message.Digest) {
 // Delete drops a reference. After the last one, the blob is deleted without a
 // grace period, and leaves the disk when all records appended so far are durable.
 func (t *Table) Delete(digest message.Digest) {
-	if blob := t.dropReference(digest); blob != nil {
+	switch blob := t.dropReference(digest); {
+	case blob == nil:
+	case t.isDeletionHeld():
+		blob.closeOpenExtents()
+		t.expiries = append(t.expiries, expiry{blob, t.graceEnds[blob]})
+	default:
 		t.deleteBlob(blob, t.log.Release)
 	}
 }
@@ -215,7 +261,11 @@ func (t *Table) Advance(now monotonic.Time) monotonic.Time {
 }
 
 // DeleteUnreferenced ends the grace period of every unreferenced blob.
-func (t *Table) DeleteUnreferenced() { t.deleteExpiredBlobs(monotonic.Never) }
+func (t *Table) DeleteUnreferenced() {
+	if !t.isDeletionHeld() {
+		t.deleteExpiredBlobs(monotonic.Never)
+	}
+}
 
 func (t *Table) flushExtents(now monotonic.Time) monotonic.Time {
 	if len(t.unflushed) == 0 {
@@ -243,6 +293,9 @@ func (t *Table) deleteExpiredBlobs(now monotonic.Time) monotonic.Time {
 		if !oldest.isStale() {
 			if now < oldest.at {
 				return oldest.at.Add(expiryResolution)
+			}
+			if t.isDeletionHeld() {
+				return now.Add(expiryResolution)
 			}
 			t.deleteBlob(oldest.blob, t.log.Discard)
 		}

@@ -13,7 +13,7 @@ import (
 // copies records out of a mostly dead segment. Inactive segments therefore take
 // at most twice their live bytes plus two segments.
 func (l *Log) collectGarbage(now monotonic.Time) {
-	l.mayHaveGarbage = false
+	l.mayHaveGarbage, l.awaitedSegment = false, nil
 	var dead []*segment
 	l.segments = slices.DeleteFunc(l.segments, func(candidate *segment) bool {
 		isDead := candidate != l.active && candidate.liveBytes == 0 && candidate.pinCount == 0
@@ -25,7 +25,11 @@ func (l *Log) collectGarbage(now monotonic.Time) {
 	if len(dead) > 0 {
 		l.deleteSegments(dead)
 	} else if source := l.findCompactionSource(now); source != nil {
-		l.copyRecords(source)
+		if source.isCompacted = true; source.detachedCount > 0 {
+			l.awaitedSegment = source
+		} else {
+			l.copyRecords(source)
+		}
 	}
 }
 

@@ -19,13 +19,24 @@ const (
 
 // Indexer is the owner of a log that is too large to read at each start. Each full segment gets an index file with a summary of its records.
 type Indexer interface {
-	// Summarize returns the prefix of body that LoadRecord needs. Any goroutine may call it.
+	// Summarize returns what LoadRecord needs of body, and may return a part of it. Any goroutine may call it.
 	Summarize(kind byte, body []byte) []byte
 	// LoadRecord receives each stored record, the newest first, and reports whether it is needed. It must not retain summary.
 	// It may also receive the original of a record that compaction has copied.
 	LoadRecord(record *Record, summary []byte) bool
 	// HandleDamage reports that the body of a loaded record is corrupt or unreadable, as err says.
+	// record is nil if the body is that of a detached or released one.
 	HandleDamage(record *Record, summary []byte, err error)
+}
+
+// IndexOptions bounds the work of a start.
+type IndexOptions struct {
+	// ScannedSegmentCount is the number of segments, from the newest, that a start reads in spite of their indexes.
+	ScannedSegmentCount int
+	// Once a start has loaded EagerRecordCount records, it leaves the other indexed segments to Advance. 0 means no limit.
+	EagerRecordCount int
+	// IsBusy pauses that loading until an Advance in which it is false. It may be nil if EagerRecordCount is 0.
+	IsBusy func() bool
 }
 
 // segmentIndexes is an interface, so that a program without OpenIndexed does not link indexFiles.
@@ -33,11 +44,17 @@ type segmentIndexes interface {
 	loadIndex(r *recovery, logSegment *segment) (isLoaded bool)
 	removeIndex(removed *segment) error
 	advanceIndexes(now monotonic.Time) monotonic.Time
+	isLoading() bool
+	finishLoading()
 }
 
 type indexFiles struct {
 	log     *Log
 	indexer Indexer
+	options IndexOptions
+	// loadedCount counts the records that the start has loaded.
+	loadedCount int
+	deferred    deferredSegments
 	// unneeded has the records that LoadRecord rejected, until the log is open.
 	unneeded []*Record
 	// unindexed and unverified have loaded segments. Those from nextID on belong to this run and have no index yet.
@@ -48,8 +65,8 @@ type indexFiles struct {
 }
 
 // OpenIndexed is Open, but passes the records to indexer. It reads only the segments without a valid index, and verifies the others later.
-func OpenIndexed(config Config, indexer Indexer) (*Log, error) {
-	indexes := &indexFiles{indexer: indexer}
+func OpenIndexed(config Config, indexer Indexer, options IndexOptions) (*Log, error) {
+	indexes := &indexFiles{indexer: indexer, options: options}
 	state, err := recoverLog(config, indexes, indexes.loadScannedRecord)
 	if err != nil {
 		return nil, err
@@ -59,6 +76,9 @@ func OpenIndexed(config Config, indexer Indexer) (*Log, error) {
 		state.log.Discard(record)
 	}
 	indexes.unneeded = nil
+	if indexes.isLoading() {
+		state.log.nextSequence = max(state.log.nextSequence, state.log.nextSegmentID<<runSequenceShift)
+	}
 	indexes.removeOrphans()
 	return state.log, nil
 }
@@ -68,7 +88,7 @@ func (x *indexFiles) removeOrphans() {
 	names, _ := x.log.config.FS.List()
 	for _, name := range names {
 		segmentName, isIndex := strings.CutSuffix(name, indexSuffix)
-		if isIndex && IsSegmentName(x.log.config.Name, segmentName) && !slices.Contains(names, segmentName) {
+		if _, hasSegment := slices.BinarySearch(names, segmentName); isIndex && IsSegmentName(x.log.config.Name, segmentName) && !hasSegment {
 			_ = x.log.config.FS.Remove(name)
 		}
 	}
@@ -76,11 +96,20 @@ func (x *indexFiles) removeOrphans() {
 
 func (x *indexFiles) loadIndex(r *recovery, logSegment *segment) bool {
 	x.nextID = max(x.nextID, logSegment.id)
+	_, hasIndex := slices.BinarySearch(r.names, logSegment.name+indexSuffix)
+	if hasIndex && len(r.log.segments) <= x.options.ScannedSegmentCount {
+		return false
+	}
+	if hasIndex && x.options.EagerRecordCount > 0 && x.loadedCount >= x.options.EagerRecordCount {
+		x.deferred.addSegment(logSegment)
+		return true
+	}
 	frames := readIndex(r.log.config.FS, logSegment)
 	if frames == nil {
 		x.unindexed = append(x.unindexed, logSegment)
 		return false
 	}
+	logSegment.isIndexed = true
 	x.unverified, logSegment.records = append(x.unverified, logSegment), make([]*Record, 0, len(frames))
 	logSegment.syncedBytes, _ = logSegment.file.Size() // It only guides compaction.
 	for _, indexed := range slices.Backward(frames) {
@@ -96,6 +125,7 @@ func (x *indexFiles) loadScannedRecord(record *Record, body []byte) {
 }
 
 func (x *indexFiles) loadRecord(record *Record, summary []byte) {
+	x.loadedCount++
 	if !x.indexer.LoadRecord(record, summary) {
 		x.unneeded = append(x.unneeded, record)
 	}
@@ -105,8 +135,12 @@ func (x *indexFiles) removeIndex(removed *segment) error {
 	return removeIfExists(x.log.config.FS, removed.name+indexSuffix)
 }
 
-// advanceIndexes waits while a write is failing, since a loaded segment may then have records that are not durable.
 func (x *indexFiles) advanceIndexes(now monotonic.Time) monotonic.Time {
+	return min(x.advanceLoading(now), x.advanceJobs(now))
+}
+
+// advanceJobs waits while a write is failing, since a loaded segment may then have records that are not durable.
+func (x *indexFiles) advanceJobs(now monotonic.Time) monotonic.Time {
 	if x.isJobRunning || x.log.err != nil {
 		return monotonic.Never
 	}
@@ -138,16 +172,19 @@ func (x *indexFiles) runOnRecords(source *segment, run func([]*Record, *Snapshot
 	records := slices.DeleteFunc(slices.Clone(source.records), func(record *Record) bool { return record.segment != source })
 	slices.SortFunc(records, func(a, b *Record) int { return cmp.Compare(a.offset, b.offset) })
 	snapshot := x.log.NewSnapshot(records)
+	hasRecords := len(records)+source.detachedCount > 0
 	x.isJobRunning = true
+	source.pinCount++
 	x.log.config.Submit(job.Job{
 		Run: func() {
-			if len(records) > 0 {
+			if hasRecords {
 				run(records, snapshot)
 			}
 		},
 		Finish: func(monotonic.Time) {
 			snapshot.Close()
 			x.isJobRunning = false
+			source.pinCount--
 			finish()
 		},
 		IsLong: true,
@@ -168,6 +205,7 @@ func (x *indexFiles) writeIndex(source *segment) {
 		}
 		err = writeIndexFile(x.log.config.FS, source, content)
 	}, func() {
+		source.isIndexed = true // Without an index, a start reads the segment.
 		if err != nil {
 			x.log.config.Logger.Warn("cannot index a segment", "segment", source.name, "error", err)
 		}
@@ -175,31 +213,44 @@ func (x *indexFiles) writeIndex(source *segment) {
 }
 
 func (x *indexFiles) verifySegment(source *segment) {
-	var damaged []*Record
-	var failures []error
+	type damage struct {
+		frame indexedFrame
+		err   error
+	}
+	var damages []damage
 	var failure error
-	summaries := map[uint64][]byte{}
-	x.runOnRecords(source, func(records []*Record, snapshot *Snapshot) {
+	bySequence := map[uint64]*Record{}
+	x.runOnRecords(source, func([]*Record, *Snapshot) {
 		var buffer []byte
-		for i, record := range records {
-			if body, err := snapshot.Read(i, buffer); err == nil {
+		for _, frame := range readIndexFile(x.log.config.FS, source) {
+			if body, err := frame.getLocation(source).readBody(buffer); err == nil {
 				buffer = body
 			} else {
-				damaged, failures, failure = append(damaged, record), append(failures, err), err
+				damages, failure = append(damages, damage{frame, err}), err
 			}
 		}
 		if failure != nil {
-			for _, indexed := range readIndexFile(x.log.config.FS, source) {
-				summaries[indexed.sequence] = indexed.summary
-			}
 			failure = errors.Join(failure, x.removeIndex(source))
 		}
 	}, func() {
-		if failure != nil {
-			x.log.reportCorruption(failure)
+		if failure == nil {
+			return
 		}
-		for i, record := range damaged {
-			x.indexer.HandleDamage(record, summaries[record.sequence], failures[i])
+		x.log.reportCorruption(failure)
+		for _, record := range source.records {
+			if record.segment == source {
+				bySequence[record.sequence] = record
+			}
+		}
+		for _, found := range damages {
+			x.indexer.HandleDamage(bySequence[found.frame.sequence], found.frame.summary, found.err)
 		}
 	})
+}
+
+// DropIndex makes the next start read the segment of record, which could not be read.
+func (l *Log) DropIndex(record *Record) {
+	if record.segment != nil {
+		_ = l.indexes.removeIndex(record.segment) // If it stays, the record fails again.
+	}
 }

@@ -21,6 +21,10 @@ type indexedFrame struct {
 	summary []byte
 }
 
+func (f *indexedFrame) getLocation(source *segment) location {
+	return location{segment: source, offset: f.offset + frameHeaderBytes, size: f.size, checksum: f.bodyChecksum}
+}
+
 func appendIndexEntry(buffer []byte, record *Record, frameOffset int64, summary []byte) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, frameOffset), record.sequence), record.size)
 	return codec.AppendBytes(append(codec.AppendUint(buffer, record.checksum), record.kind), summary)
@@ -63,8 +67,7 @@ func readIndex(files FS, logSegment *segment) []indexedFrame {
 	if frames == nil {
 		return nil
 	}
-	last := frames[len(frames)-1]
-	if _, err := (location{segment: logSegment, offset: last.offset + frameHeaderBytes, size: last.size, checksum: last.bodyChecksum}).readBody(nil); err != nil {
+	if _, err := frames[len(frames)-1].getLocation(logSegment).readBody(nil); err != nil {
 		return nil
 	}
 	return frames

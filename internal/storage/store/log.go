@@ -60,6 +60,8 @@ type Log struct {
 	retryDelay              time.Duration
 	err                     error
 
+	// awaitedSegment is the next source of a compaction, if that has detached records.
+	awaitedSegment      *segment
 	mayHaveGarbage      bool
 	isCompactionRunning bool
 	snapshotCount       int

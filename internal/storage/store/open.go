@@ -24,15 +24,6 @@ func Open(config Config) (*Log, []*Record, error) {
 	return state.log, slices.SortedFunc(maps.Values(state.records), compareSequences), nil
 }
 
-// OpenAndRead is Open, but passes each record with its body to visit, in any order. visit must not retain body.
-func OpenAndRead(config Config, visit func(record *Record, body []byte)) (*Log, error) {
-	state, err := recoverLog(config, nil, visit)
-	if err != nil {
-		return nil, err
-	}
-	return state.log, nil
-}
-
 func compareSequences(a, b *Record) int { return cmp.Compare(a.sequence, b.sequence) }
 
 func recoverLog(config Config, indexes segmentIndexes, visitScanned func(*Record, []byte)) (*recovery, error) {
@@ -55,7 +46,8 @@ func recoverLog(config Config, indexes segmentIndexes, visitScanned func(*Record
 
 // recovery is the state of Open. It reads the segments from the newest to the oldest, and writes to none of them.
 type recovery struct {
-	log *Log
+	log   *Log
+	names []string
 	// records has those of the segments that were scanned.
 	records map[uint64]*Record
 	// unprovenBodies has the records for which no later frame of their segment proves a successful sync.
@@ -76,6 +68,7 @@ func (r *recovery) loadSegments() error {
 	if err != nil {
 		return err
 	}
+	r.names = names
 	for _, name := range slices.Backward(names) {
 		if id, isSegment := parseSegmentName(r.log.config.Name, name); isSegment {
 			loaded := &segment{id: id, name: name}

@@ -43,6 +43,10 @@ type segment struct {
 	records []*Record
 	// pinCount is the number of readers and unfinished copies that need the file.
 	pinCount int
+	// isIndexed means that no job will write an index from records, and isCompacted that a compaction has chosen the segment.
+	isIndexed, isCompacted bool
+	// detachedCount counts the live records that are detached, and staleCount the detached ones that records still has.
+	detachedCount, staleCount int
 	// compactableAt postpones compaction after a failed read.
 	compactableAt monotonic.Time
 }
