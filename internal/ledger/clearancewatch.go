@@ -119,12 +119,12 @@ func (r *Replica) hasWatchChanged(watch *clearanceWatch, version uint64) bool {
 	return watch.isList && r.state.GetClearanceVersion() != version || r.state.HasClearanceChanged(watch.query.Zone, version)
 }
 
-// reportWithheldClearances follows the commit of the start of a clear period of zone. It evaluates only the watches
-// that await no other zone, since one position report can start a period in every zone of a list.
+// reportWithheldClearances follows the commit of the start of a clear period of zone. It evaluates the watches of that zone,
+// and only the lists that await no other zone, since one position report can start a period in every zone of a list.
 func (r *Replica) reportWithheldClearances(now, currentAt monotonic.Time, zone string) {
 	round := &clearanceRound{now: now, currentAt: currentAt, isHeartbeatDue: true}
 	for _, watch := range r.leadership.clearance.watches {
-		if !watch.awaitedZones[zone] {
+		if !watch.awaitedZones[zone] && (watch.query.Zone != zone || !watch.query.IsOfZone()) {
 			continue
 		}
 		delete(watch.awaitedZones, zone)

@@ -161,6 +161,7 @@ func (r *Replica) proposeFacts(now monotonic.Time, queue *factQueue) {
 			if len(batches) == 0 || batches[len(batches)-1].Site != target.Name {
 				batches = append(batches, messages.SiteFacts{Site: target.Name})
 			}
+			r.noteProposedFact(target, &narrowed)
 			data := &batches[len(batches)-1].Data
 			byteCount -= len(*data)
 			*data = narrowed.Append(*data)
@@ -173,5 +174,6 @@ func (r *Replica) proposeFacts(now monotonic.Time, queue *factQueue) {
 	if len(batches) > 0 {
 		proposeBatches()
 	}
+	r.anticipateClearPeriods(now)
 	queue.sites, queue.byteCount = queue.sites[:0], 0
 }

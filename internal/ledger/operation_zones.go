@@ -24,6 +24,13 @@ func (s submission) proposeZoneChange(complete responseWriter) *protocol.Error {
 	return s.proposeCommand(s.now, change, s.makeResultHandler(complete))
 }
 
+func (s submission) submitOwnPositions(batch *protocol.ReportOwnPositions) *protocol.Error {
+	if len(batch.Reports) == 0 {
+		return s.answerQuery(func(monotonic.Time, *protocol.Response) {})
+	}
+	return s.proposeCommand(s.now, &fsm.Command{OwnPositions: batch}, s.makeResultHandler(nil))
+}
+
 func (s submission) submitClearanceQuery(q *protocol.ClearanceQuery) *protocol.Error {
 	s.requestClockProof(s.now)
 	return s.readState(func(now monotonic.Time) { s.watchClearance(now, s.now, s.newClearanceWatch(now, *q, false)) })

@@ -124,7 +124,7 @@ func (r *Replica) describeResult(outcome fsm.Result) *protocol.Response {
 		response.Err, response.IsRecorded = outcome.Err, outcome.Err.Code != protocol.TicketRequired
 		return response
 	}
-	response.Registered = outcome.Registered
+	response.Registered, response.Refusals = outcome.Registered, outcome.Refusals
 	if outcome.Entry != nil {
 		response.Status = r.state.GetStatus(outcome.Entry)
 		response.Status.Replayed = outcome.IsReplay
@@ -163,6 +163,8 @@ func (s submission) submitOperation() *protocol.Error { //nolint:gocyclo // One 
 		return s.submitReportResults(operation)
 	case *protocol.Register:
 		return s.submitRegister(operation)
+	case *protocol.ReportOwnPositions:
+		return s.submitOwnPositions(operation)
 	case *protocol.SetPositions:
 		return s.submitSetPositions(operation)
 	case *protocol.Park:

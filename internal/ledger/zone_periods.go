@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/fsm"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/zones"
@@ -18,6 +20,11 @@ type clearPeriods struct {
 	// version is the state's clearanceVersion at the last evaluation, and dueAt is when a result may change by itself.
 	version uint64
 	dueAt   monotonic.Time
+	// blockers has those of each zone's last evaluation at LevelDelivered, and confirmations may end them.
+	blockers      map[string][]protocol.BlockingRobot
+	confirmations []proposedConfirmation
+	// dueZones need an evaluation although the state has not changed since the last.
+	dueZones []string
 }
 
 type periodKey struct {
@@ -25,28 +32,36 @@ type periodKey struct {
 	level protocol.Level
 }
 
-func newClearPeriods() clearPeriods { return clearPeriods{proposals: map[periodKey]*clearPeriod{}} }
+func newClearPeriods() clearPeriods {
+	return clearPeriods{proposals: map[periodKey]*clearPeriod{}, blockers: map[string][]protocol.BlockingRobot{}}
+}
 
 type clearPeriod struct {
 	// closedPeriod is the zone.Period, and clearance the last proposed result.
 	closedPeriod uint64
 	clearance    *protocol.Clearance
 	isCommitted  bool
+	// isAnticipated means that its receipts may not be applied yet, so the zone is not evaluated until it is committed.
+	isAnticipated bool
 }
 
 // advanceClearPeriods returns when it must run again, unless the state changes.
 func (r *Replica) advanceClearPeriods(now monotonic.Time) monotonic.Time {
 	periods := &r.leadership.clearPeriods
-	if now < periods.dueAt && periods.version == r.state.GetClearanceVersion() {
+	if now < periods.dueAt && periods.version == r.state.GetClearanceVersion() && len(periods.dueZones) == 0 {
 		return periods.dueAt
 	}
-	isDue, evaluatedVersion := now >= periods.dueAt, periods.version
+	isDue, evaluatedVersion, dueZones := now >= periods.dueAt, periods.version, periods.dueZones
+	periods.dueZones = nil
 	if periods.version = r.state.GetClearanceVersion(); isDue {
 		periods.dueAt = monotonic.Never
 	}
 	for i := range r.state.Zones.Zones {
 		z := &r.state.Zones.Zones[i]
-		if !z.IsClosed() || !isDue && !r.state.HasClearanceChanged(z.Name, evaluatedVersion) {
+		if !z.IsClosed() || !isDue && !r.state.HasClearanceChanged(z.Name, evaluatedVersion) && !slices.Contains(dueZones, z.Name) {
+			continue
+		}
+		if period := periods.findPeriod(z, protocol.LevelDelivered); period != nil && period.isAnticipated {
 			continue
 		}
 		for _, level := range []protocol.Level{protocol.LevelDelivered, protocol.LevelApplied} {
@@ -54,6 +69,9 @@ func (r *Replica) advanceClearPeriods(now monotonic.Time) monotonic.Time {
 				break
 			}
 			clearance, changeAt, _ := r.evaluateClearance(now, &protocol.ClearanceQuery{Zone: z.Name, Level: level})
+			if level == protocol.LevelDelivered {
+				periods.blockers[z.Name] = clearance.Blocking
+			}
 			periods.dueAt = min(periods.dueAt, changeAt, now.Add(protocol.ClearanceHeartbeatInterval))
 			if r.recordClearPeriod(now, z, level, clearance) != nil {
 				periods.dueAt = min(periods.dueAt, r.leadership.retryAt)
@@ -77,6 +95,9 @@ func (r *Replica) recordClearPeriod(now monotonic.Time, z *zones.Zone, level pro
 	}
 	decision := &zones.ZoneDecision{Period: z.Period, Level: level, Event: zones.DescribeZoneDecision(clearance, level)}
 	err := r.proposeCommand(now, &fsm.Command{ZoneDecision: decision}, func(committedAt monotonic.Time, outcome fsm.Result) {
+		if period.isAnticipated {
+			period.isAnticipated, periods.dueZones, r.hasNewWork = false, append(periods.dueZones, clearance.Zone), true
+		}
 		if outcome.Err == nil && clearance.Clear && !period.isCommitted {
 			period.isCommitted = true
 			// The commit proves that this replica still led when it made the proposal.

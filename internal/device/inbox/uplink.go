@@ -73,6 +73,9 @@ func (in *Inbox) Detach() { in.uplink.send, in.uplink.replay.waiting = nil, nil 
 // SendAppliedClaims sends the claims of the durable commits now, instead of with the next receipt.
 func (in *Inbox) SendAppliedClaims() { in.uplink.sendClaims(false) }
 
+// GetIncarnation returns 0 until this start is registered.
+func (in *Inbox) GetIncarnation() receipt.Incarnation { return in.uplink.incarnation }
+
 // RegisteredAt returns when the ledger's acceptance of this start arrived, or 0.
 func (in *Inbox) RegisteredAt() monotonic.Time { return in.uplink.registeredAt }
 

@@ -48,6 +48,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	mux.HandleFunc("GET "+zonesPath, s.handleZones)
 	mux.HandleFunc("GET "+zonesPath+"/payloads/{sha256}", s.handleZonePayload)
 	mux.HandleFunc("PUT "+zonesPath+"/handled", s.handleZonesHandled)
+	mux.HandleFunc("PUT /v1/position", s.handleOwnPosition)
 	mux.HandleFunc("POST /v1/subscribe", s.handleSubscribe)
 	mux.HandleFunc("GET /v1/payloads/{id}", s.handlePayload)
 	mux.HandleFunc("PUT /v1/stalls/{id}", s.handleStall)

@@ -89,7 +89,8 @@ type Command struct {
 	Withholdings []core.Withholding      `cbor:"97,keyasint,omitempty"`
 	Results      *protocol.ReportResults `cbor:"60,keyasint,omitempty"`
 	// MaxArtifactBytes accompanies an operation on artifacts.
-	MaxArtifactBytes uint64 `cbor:"110,keyasint,omitempty"`
+	MaxArtifactBytes uint64                       `cbor:"110,keyasint,omitempty"`
+	OwnPositions     *protocol.ReportOwnPositions `cbor:"61,keyasint,omitempty"`
 	// Capabilities completes registrations.
 	Capabilities []protocol.StartCapabilities `cbor:"53,keyasint,omitempty"`
 }
@@ -100,12 +101,14 @@ type Result struct {
 	Entry      *messages.Entry
 	IsReplay   bool
 	Registered *wire.Registered
+	// Refusals is protocol.Response.Refusals.
+	Refusals map[int]string
 	// Event is the audit record of an operator's change, which the leader also logs.
 	Event *audit.Event
 }
 
 // ApplyCommand applies one committed entry. Equal states and commands give equal states, events and results on every voter.
-func (s *State) ApplyCommand(c *Command) (outcome Result) {
+func (s *State) ApplyCommand(c *Command) (outcome Result) { //nolint:gocyclo // One case for each kind of command.
 	previous := s.Stamp
 	s.Stamp = c.Stamp
 	s.Commits.BeginCommand(s.AppliedAt, permit.Time(c.Stamp.Lower), c.AppliedMark)
@@ -137,6 +140,8 @@ func (s *State) ApplyCommand(c *Command) (outcome Result) {
 		s.ApplyWithholdings(c.Withholdings)
 	case c.Results != nil:
 		outcome.Err = s.applyResults(c.Results)
+	case c.OwnPositions != nil:
+		outcome = s.applyOwnPositions(c.OwnPositions)
 	case c.Freeze != nil:
 		s.ApplyFreeze(c.Freeze)
 	case c.Archival != nil:

@@ -63,6 +63,7 @@ func TestImportKeepsTheExportedFieldsOfScalarsAndMembers(t *testing.T) {
 	// These describe a handshake, and no rule of the ledger reads them.
 	member.Capabilities.HasStallReports = false
 	member.Capabilities.HasResults = false
+	member.Capabilities.HasPositions = false
 	// Without this, the ledger only paces zone states more cautiously.
 	member.Capabilities.HasStateDeltas = false
 	f.AnsweredMembers = map[string]core.AnsweredMembers{f.SiteName: {Fingerprints: []uint32{77}, ExtensionCount: 1}}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/model/limits"
 	"github.com/kernwick/kernwick/internal/model/roster"
+	"github.com/kernwick/kernwick/internal/model/wire"
 )
 
 // Fixed limits and defaults of requests.
@@ -20,7 +21,7 @@ const (
 	// MaxPositionTTL bounds SetPositions.TTL.
 	MaxPositionTTL = roster.MaxValidity
 	// MaxZonesPerMember bounds the zones of one position.
-	MaxZonesPerMember = 64
+	MaxZonesPerMember = wire.MaxPositionZoneCount
 	// MaxSiteCount bounds the sites of a fleet.
 	MaxSiteCount = 1024
 

@@ -82,6 +82,7 @@ var operations = map[uint64]Operation{
 	45: (*TicketQuery)(nil),
 	50: (*SetSettings)(nil),
 	60: (*ReportResults)(nil),
+	61: (*ReportOwnPositions)(nil),
 	70: (*EnrollBatch)(nil),
 	72: (*RecordConnections)(nil),
 	75: (*ConfirmOriginal)(nil),

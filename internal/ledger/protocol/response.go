@@ -52,6 +52,8 @@ type Response struct {
 	IncompleteStarts []receipt.Start `cbor:"54,keyasint,omitempty"`
 	// Lapsed names the robots of the site whose position must be reported again.
 	Lapsed []string `cbor:"51,keyasint,omitempty"`
+	// Refusals has the reason for each refused report of a ReportOwnPositions, by its index.
+	Refusals map[int]string `cbor:"62,keyasint,omitempty"`
 	// Unresolved accompanies Events.
 	Unresolved UnresolvedSites `cbor:"60,keyasint,omitzero"`
 	Sender     *SenderEvents   `cbor:"61,keyasint,omitempty"`

@@ -33,6 +33,8 @@ type Capabilities struct {
 	MachineID uint64 `cbor:",omitempty"`
 	// HasStallReports means that a device can send wire.Stalls, or that a relay takes them. It concerns only the link, and is not part of Append.
 	HasStallReports bool `cbor:"-"`
+	// HasPositions means that a device can send wire.Position, or that a relay takes it. It is like HasStallReports.
+	HasPositions bool `cbor:"-"`
 	// HasResults means that a device can send wire.TypeResult, or that a relay takes it. It is like HasStallReports.
 	HasResults bool `cbor:"-"`
 	// HasStateDeltas means that a device reads, or that a relay sends, offers with the encoding wire.Delta. It is not part of Append.

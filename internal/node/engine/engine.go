@@ -164,7 +164,7 @@ func (e *Engine) getStoreConfig() store.Config {
 func (e *Engine) openEndpoint(now monotonic.Time, handler link.Handler) *link.Endpoint {
 	config := e.config
 	capabilities := config.Capabilities
-	capabilities.HasResults = true
+	capabilities.HasResults, capabilities.HasPositions = true, true
 	capabilities.HasStallReports, capabilities.HasStateDeltas = true, !config.RefusesStateDeltas
 	e.endpoint = link.NewEndpoint(now, link.Config{
 		Credentials: config.Credentials, Capabilities: capabilities, Random: config.Random, WallTime: config.WallTime,

@@ -19,10 +19,11 @@ const leafPollInterval = 580 * time.Millisecond
 
 // leafRole connects the inbox to a primary relay.
 type leafRole struct {
-	engine   *Engine
-	selector *uplink.Selector
-	files    *namedlog.Log
-	relays   wire.RelayList
+	engine    *Engine
+	selector  *uplink.Selector
+	files     *namedlog.Log
+	relays    wire.RelayList
+	positions positionReporter
 	// now is the time of the Advance in progress.
 	now     monotonic.Time
 	scratch []byte
@@ -106,6 +107,7 @@ func (l *leafRole) handlePrimaryChange(now monotonic.Time, previous, next *link.
 			l.sendPoll(next, token, link.NoteDeferred)
 		}
 	})
+	l.positions.sendReport(next)
 }
 
 func getReceiptClass(isUrgent bool) link.Class {
@@ -173,6 +175,9 @@ func (l *leafRole) HandleMessage(now monotonic.Time, from *link.Link, _ link.Cla
 			l.files.Put("relays", l.relays.Append(nil))
 		}
 		return err
+	}
+	if wire.GetType(data) == wire.TypePositionAnswer {
+		return wire.Handle(data, wire.ReadPositionAnswer, l.positions.handleAnswer)
 	}
 	if from != l.selector.Primary() {
 		return nil

@@ -53,6 +53,7 @@ type relayRole struct {
 	// unlisted has the links that carry only rosters. No other component sees them.
 	unlisted    *directory.UnlistedGateways
 	lostMembers lostMembers
+	positions   []*positionQueue
 	// links has every established link, for revocation.
 	links               []*link.Link
 	directoryGeneration uint64
@@ -175,6 +176,7 @@ func (r *relayRole) Advance(now monotonic.Time) monotonic.Time {
 		r.reportLostMembers(now)
 	}
 	r.reportSiteWitnesses(now)
+	r.forwardPositions(now)
 	r.replicator.ForwardReceipts(now)
 	deadline := min(r.tickTimer.Deadline(), r.router.Advance(now), r.unlisted.Advance(now), r.directory.Advance(now))
 	if r.directoryGeneration != r.directory.Generation() || r.fallbackVersion != r.overlay.GetReceivedFallbackVersion() || now >= r.devices.relayLists.deadline {
@@ -270,6 +272,7 @@ func (r *relayRole) HandleDown(now monotonic.Time, peer *link.Link) {
 	r.links = slices.DeleteFunc(r.links, func(other *link.Link) bool { return other == peer })
 	if isDevice(peer) {
 		r.devices.handleDown(now, peer)
+		r.dropPositions(peer)
 		return
 	}
 	if r.unlisted.HasPeer(peer) {
@@ -292,6 +295,8 @@ func (r *relayRole) HandleResponsiveness(now monotonic.Time, peer *link.Link) {
 
 func (r *relayRole) HandleMessage(now monotonic.Time, from *link.Link, class link.Class, data []byte) error {
 	switch messageType := wire.GetType(data); {
+	case isDevice(from) && messageType == wire.TypePosition:
+		return r.handlePosition(from, data)
 	case isDevice(from):
 		return r.devices.handleMessage(now, from, class, data)
 	case r.unlisted.HasPeer(from):

@@ -5,6 +5,8 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/receipt"
+	"github.com/kernwick/kernwick/internal/model/zonestate"
 )
 
 // ReadZoneClearance evaluates a declared zone at one instant, which is now on this replica's clock and upper in
@@ -13,13 +15,35 @@ import (
 func (s *ZoneRegistry) ReadZoneClearance(
 	name string, level protocol.Level, now monotonic.Time, upper ledgertime.Upper, isHeard func(memberset.Index) bool,
 ) (clearance *protocol.Clearance, changeAt monotonic.Time) {
+	return s.evaluateZone(name, level, nil, now, upper, isHeard)
+}
+
+// PredictZoneClearance is ReadZoneClearance at LevelDelivered, once confirmers have confirmed a state that has the zone's closure.
+func (s *ZoneRegistry) PredictZoneClearance(
+	name string, confirmers memberset.Set, now monotonic.Time, upper ledgertime.Upper, isHeard func(memberset.Index) bool,
+) (clearance *protocol.Clearance, changeAt monotonic.Time) {
+	return s.evaluateZone(name, protocol.LevelDelivered, confirmers, now, upper, isHeard)
+}
+
+// SelectStateConfirmers returns the members whose confirmed state fact, which is about the own site, raises to fact.Last.
+func (s *ZoneRegistry) SelectStateConfirmers(fact *receipt.Fact) memberset.Set {
+	if !HasIncarnations(fact) || fact.Outcome != receipt.Delivered || fact.Sender != zonestate.GetStateSender(s.SiteName) {
+		return nil
+	}
+	return s.findStateConfirmation(fact).Members
+}
+
+func (s *ZoneRegistry) evaluateZone(
+	name string, level protocol.Level, confirmers memberset.Set, now monotonic.Time, upper ledgertime.Upper, isHeard func(memberset.Index) bool,
+) (clearance *protocol.Clearance, changeAt monotonic.Time) {
 	z, robots := s.Zones.FindZone(name), s.SelectRobots()
 	if !z.IsClosed() {
 		inZone := robots.Intersection(s.Members.ByZone[name])
 		return &protocol.Clearance{Zone: name, Cause: protocol.CauseOpen, Total: inZone.Len(), Robots: inZone, ValidFor: protocol.MaxClearanceValidity}, monotonic.Never
 	}
 	evidence := &zoneEvidence{
-		registry: s, zone: z, level: level, readers: s.selectStateReaders(), closed: s.describeAnnouncement(max(z.ClosedMark, s.Zones.RecipientsMark)),
+		registry: s, zone: z, level: level, confirmers: confirmers,
+		readers: s.selectStateReaders(), closed: s.describeAnnouncement(max(z.ClosedMark, s.Zones.RecipientsMark)),
 	}
 	evidence.uninformed = s.selectRobotsWithoutPayload(z, robots.Intersection(s.Own.Index.Live()).Difference(evidence.readers))
 	evidence.stateRefusers = s.selectRefusers(&s.Zones.State)
@@ -45,6 +69,8 @@ type zoneEvidence struct {
 	closed              announcement
 	// stateRefusers have refused their latest state.
 	stateRefusers memberset.Set
+	// confirmers is empty unless the result is a prediction.
+	confirmers memberset.Set
 }
 
 func (e *zoneEvidence) findCause(robot memberset.Index) protocol.Cause {
@@ -86,7 +112,7 @@ func (s *ZoneRegistry) selectRobotsWithoutPayload(z *Zone, robots memberset.Set)
 // findStateCause returns "" if the robot has confirmed, since its latest start, a state since which the zone has stayed closed.
 func (e *zoneEvidence) findStateCause(index memberset.Index) protocol.Cause {
 	switch z, robot := e.zone, e.registry.Zones.GetRobot(index); {
-	case robot.Confirmed[e.level] >= z.FirstSequence:
+	case robot.Confirmed[e.level] >= z.FirstSequence, e.confirmers.Contains(index):
 		return ""
 	case robot.RefusedSequence != 0 || e.stateRefusers.Contains(index):
 		return protocol.CauseRefused

@@ -21,7 +21,13 @@ const (
 // extensionResults is the bit of identity.Capabilities.HasResults.
 const extensionResults = 1 << 5
 
+// extensionPositions is the bit of identity.Capabilities.HasPositions.
+const extensionPositions = 1 << 7
+
 func encodeExtensions(capabilities *identity.Capabilities) (extensions uint64) {
+	if capabilities.HasPositions {
+		extensions |= extensionPositions
+	}
 	if capabilities.HasResults {
 		extensions |= extensionResults
 	}
@@ -74,6 +80,7 @@ func (l *Local) readProtocol(peer *Peer, reader *codec.Reader) {
 		peer.protocol = wire.ProtocolVersion(reader.Uint32())
 	} else if reader.Len() > 0 {
 		common := reader.Uint() & encodeExtensions(l.Capabilities)
+		peer.Capabilities.HasPositions = common&extensionPositions != 0
 		peer.Capabilities.HasResults = common&extensionResults != 0
 		peer.Capabilities.HasStallReports, peer.Capabilities.HasStateDeltas = common&extensionStallReports != 0, common&extensionStateDeltas != 0
 	}
