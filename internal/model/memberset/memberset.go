@@ -84,6 +84,16 @@ func (s Set) Intersects(other Set) bool {
 	return false
 }
 
+// IntersectsExcept reports whether both sets have an index that excluded lacks.
+func (s Set) IntersectsExcept(other, excluded Set) bool {
+	for i := range min(len(s), len(other)) {
+		if common := s[i] & other[i]; common != 0 && (i >= len(excluded) || common&^excluded[i] != 0) {
+			return true
+		}
+	}
+	return false
+}
+
 // Intersection returns a new set of the members that are in both sets.
 func (s Set) Intersection(other Set) Set {
 	if !s.Intersects(other) {

@@ -40,6 +40,12 @@ func TestOperationsMatchAMap(t *testing.T) {
 		if leftSet.Intersects(rightSet) != (len(intersection) > 0) {
 			t.Fatalf("Intersects is %t with %d common members", leftSet.Intersects(rightSet), len(intersection))
 		}
+		excluded := Of(slices.Collect(maps.Keys(drawIndexes(t, "excluded")))...)
+		for _, other := range []Set{rightSet, excluded, leftSet} {
+			if expected := leftSet.Difference(excluded).Intersects(other); leftSet.IntersectsExcept(other, excluded) != expected {
+				t.Fatalf("IntersectsExcept of %v, %v and %v is not %t", leftSet, other, excluded, expected)
+			}
+		}
 		requireMembers(t, "the operand", leftSet, left)
 		leftSet.AddAll(rightSet)
 		requireMembers(t, "AddAll", leftSet, union)

@@ -60,7 +60,8 @@ func (s *ZoneRegistry) FindNewConfirmations(origin *messages.Sender, fact *recei
 				continue
 			}
 			local, isTargeted := tracked.Entry.FindDelivery(s.Own)
-			if !isTargeted {
+			// Most facts are repetitions, and cover the closures of many zones.
+			if !isTargeted || !fact.Members.IntersectsExcept(local.Record.Targets, tracked.Confirmed[GetFactLevel(fact)]) {
 				continue
 			}
 			if !isSelected {
