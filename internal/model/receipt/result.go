@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// MaxResultCodeLength bounds Result.Code, and MaxResultDetailLength bounds Result.Detail, in bytes.
-	MaxResultCodeLength   = 64
+	// MaxResultCodeLength bounds Result.Code, in bytes.
+	MaxResultCodeLength = 64
+	// MaxResultDetailLength bounds Result.Detail, in bytes.
 	MaxResultDetailLength = 1 << 10
 	// MaxUnacknowledgedResultCount bounds the results of one device that no ledger has committed yet.
 	MaxUnacknowledgedResultCount = 256

@@ -19,8 +19,9 @@ import (
 )
 
 const (
-	// MaxBytes bounds the table, and MaxSenderBytes the part of one sender. From half of either on, new details are omitted.
-	MaxBytes       = 16 << 20
+	// MaxBytes bounds the table. From half of it on, new details are omitted.
+	MaxBytes = 16 << 20
+	// MaxSenderBytes does the same for the part of one sender.
 	MaxSenderBytes = MaxBytes / 2
 	// overheadBytes approximates the memory of a Record or a Group without its texts and members.
 	overheadBytes = 96
