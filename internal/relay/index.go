@@ -54,6 +54,8 @@ type stream struct {
 	entries []entry
 	// targeted is a superset of the targets of entries.
 	targeted memberset.Set
+	// versions has the least recently published series first.
+	versions []version
 }
 
 // hasTargeted reports whether a retained or purged message may have targeted member.
@@ -135,7 +137,9 @@ func (s *Server) addOldEntry(senderStream *stream, record *feed.Record, isExpire
 	if isExpired {
 		shared = shared.getExpired()
 	} else {
-		s.prefetchPayload(s.retainPayload(loaded, record.Header), loaded)
+		blob := s.retainPayload(loaded, record.Header)
+		s.noteVersion(senderStream, record.Header, blob)
+		s.prefetchPayload(blob, loaded)
 	}
 	senderStream.addEntry(record, shared)
 }
@@ -189,6 +193,7 @@ func (s *Server) handlePublish(now monotonic.Time, feedOrigin *origin, record *f
 	added := extended.addEntry(record, &details{
 		Audience: record.Audience, priority: record.Header.Priority, currentAt: currentAt, header: record.Header, blob: s.retainPayload(feedOrigin, record.Header),
 	})
+	s.noteVersion(extended, record.Header, added.blob)
 	if len(arrival.Payload) > 0 {
 		s.config.Payloads.Write(arrival.Source, added.blob, 0, arrival.Payload)
 	}

@@ -64,6 +64,7 @@ type Server struct {
 	// stateSender is that of the site's zone states.
 	stateSender   message.Sender
 	deltas        stateDeltas
+	deltaPacer    deltaPacer
 	starts        heardStarts
 	formerClaims  formerClaims
 	claimStore    claimStore
@@ -130,7 +131,7 @@ func (s *Server) GetPresence() wire.Presence {
 func (s *Server) Advance(now monotonic.Time) monotonic.Time {
 	s.now = now
 	s.markAgedSummaries(now)
-	return s.scheduler.startDueBursts(now)
+	return min(s.scheduler.startDueBursts(now), s.deltaPacer.sendDueOffers(now))
 }
 
 func (s *Server) countAttached(members memberset.Set) (count int) {

@@ -151,6 +151,8 @@ func (s *Session) HandleMessageOfClass(now monotonic.Time, class link.Class, dat
 		})
 	case wire.TypeWant:
 		return wire.Handle(data, wire.ReadWant, func(want wire.Want) error { return s.handleWant(now, want) })
+	case wire.TypeDeltaWant:
+		return wire.Handle(data, wire.ReadDeltaWant, func(want wire.DeltaWant) error { return s.handleDeltaWant(now, want) })
 	case wire.TypeReceipt:
 		return wire.Handle(data, wire.ReadReceipt, func(report wire.Receipt) error { return s.handleReceipt(now, class, report) })
 	case wire.TypeStalls:
@@ -351,8 +353,20 @@ func (s *Session) offerAgain(now monotonic.Time, progress *cursor) {
 }
 
 func (s *Session) handleWant(now monotonic.Time, want wire.Want) error {
-	if len(want.Ranges) == 0 || !s.isAttached() {
+	if len(want.Ranges) == 0 {
 		return s.uploads.Start(&transfer.Upload{Transfer: want.Transfer})
+	}
+	upload, err := s.prepareUpload(now, want)
+	if upload == nil {
+		return err
+	}
+	return s.uploads.Start(upload)
+}
+
+// prepareUpload returns nil if the device gets no payload for want.
+func (s *Session) prepareUpload(now monotonic.Time, want wire.Want) (*transfer.Upload, error) {
+	if !s.isAttached() {
+		return nil, nil
 	}
 	if want.ID.Sender == s.server.stateSender {
 		s.baseState = offeredState{} // The device could not read a delta, and so cannot read the next.
@@ -362,30 +376,30 @@ func (s *Session) handleWant(now monotonic.Time, want wire.Want) error {
 	if progress != nil && progress.stream != nil {
 		requested = progress.stream.findEntry(want.ID.Serial)
 		if (requested == nil || progress.isWithdrawn(*requested)) && s.withdrawMessage(progress, want.ID.Serial) {
-			return nil
+			return nil, nil
 		}
 	}
 	if requested == nil && progress != nil && !want.ID.Serial.After(progress.resolved) {
-		return nil // The device knows the message from another relay, and repeats the Want.
+		return nil, nil // The device knows the message from another relay, and repeats the Want.
 	}
 	if requested == nil || !requested.Targets.Contains(s.member) {
-		return fmt.Errorf("message %s is not known to target this device", want.ID)
+		return nil, fmt.Errorf("message %s is not known to target this device", want.ID)
 	}
 	if progress.isWithdrawn(*requested) {
 		s.offerAgain(now, progress)
-		return nil
+		return nil, nil
 	}
 	loaded, isReadable := s.server.loadEntry(progress.stream, *requested)
 	if !isReadable {
-		return fmt.Errorf("the header of message %s is unreadable", want.ID)
+		return nil, fmt.Errorf("the header of message %s is unreadable", want.ID)
 	}
 	if loaded.header.Size > maxInlineBytes {
 		s.connection.SetPatchLate(s.recordPatchRequest(now, loaded.arrivedAt) || loaded.isBacklog(now))
 	}
 	class := progress.getChunkClass(loaded)
-	return s.uploads.Start(&transfer.Upload{
+	return &transfer.Upload{
 		Transfer: want.Transfer, Blob: loaded.blob, Key: progress.stream.origin.key, Class: class, Ranges: want.Ranges, ID: want.ID,
-	})
+	}, nil
 }
 
 func (s *Session) handleReceipt(now monotonic.Time, class link.Class, report wire.Receipt) error {

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -34,7 +35,7 @@ func (d *Driver) buildPublication(record *checker.Message) *Publication {
 	publish := &d.plan.Publishes[record.Publish]
 	publication := &Publication{
 		Publish: publish, Traffic: &d.scenario.Traffic[publish.Traffic], Sender: d.plan.Senders[publish.Sender],
-		Subject: d.scenario.GetSubject(publish), IdempotencyKey: fmt.Sprintf("lab-%d-%d", d.scenario.Seed, publish.Index),
+		Subject: cmp.Or(d.scenario.GetSubject(publish), d.scenario.GetVersionSubject(publish)), IdempotencyKey: fmt.Sprintf("lab-%d-%d", d.scenario.Seed, publish.Index),
 	}
 	publication.To, publication.Require = d.scenario.BuildSelectors(publish)
 	return publication

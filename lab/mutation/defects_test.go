@@ -21,12 +21,27 @@ type defect struct {
 // scenarioSeeds has the seeds with which each scenario runs.
 var scenarioSeeds = map[string][]int{
 	"braking.yaml": {1, 2, 3}, "clones.yaml": {1, 2, 3, 4, 5, 6}, "cold-start.yaml": {1, 2}, "delay.yaml": {1}, "credit.yaml": {1}, "devices.yaml": {1, 2, 3, 4, 5, 6}, "gossip.yaml": {1}, "zones.yaml": {1, 2, 3},
-	"suspension.yaml": {1, 2}, "return.yaml": {1}, "short-lookahead.yaml": {1, 2}, "lookahead.yaml": {1, 2}, "parking.yaml": {1, 2}, "unparking.yaml": {1},
+	"deltas.yaml": {1, 2}, "suspension.yaml": {1, 2}, "return.yaml": {1}, "short-lookahead.yaml": {1, 2}, "lookahead.yaml": {1, 2}, "parking.yaml": {1, 2}, "unparking.yaml": {1},
 	"voters.yaml":              {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20},
 	"cold-start-rollback.yaml": {1, 2}, "voters-rollback.yaml": {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20},
 }
 
 var defects = []defect{
+	{
+		name: "rebuilt payload is not verified", scenario: "deltas.yaml", expectedRule: checker.RuleWrongBytes,
+		replacements: []replacement{{
+			"internal/storage/payload/fill.go", "f.target.Write(f.offset, step)",
+			`if f.readers != nil && f.target.table.cache.limitBytes == 0 {
+				step[0]++
+				f.target.expandIfCompact()
+				if f.target.storeMissing(f.offset, step); f.target.storedBytes == f.target.size {
+					f.target.markComplete()
+				}
+			} else {
+				f.target.Write(f.offset, step)
+			}`,
+		}},
+	},
 	{
 		name: "new holder does not wait for the former lease", scenario: "clones.yaml", expectedRule: checker.RuleMovingRobot,
 		replacements: []replacement{{"internal/ledger/fsm/zones/key_locks.go", "if revokedAt == nil {", "if revokedAt == nil || true {"}},

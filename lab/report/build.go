@@ -122,6 +122,7 @@ func (r *Report) addCounters(run *Run) {
 		}
 		r.MaxReceiptFramesPerSecond = max(r.MaxReceiptFramesPerSecond, counters.MaxReceiptFramesPerSecond)
 	}
+	r.RobotPayloadBytes, r.WANPayloadBytes = robots.PayloadBytes, all.WANPayloadBytes
 	r.Amplification = computeRatio(float64(all.PayloadBytes), float64(all.DistinctPayloadBytes))
 	r.RobotAmplification = computeRatio(float64(robots.PayloadBytes), float64(robots.DistinctPayloadBytes))
 	r.WANAmplification = computeRatio(float64(all.WANPayloadBytes), float64(all.DistinctWANPayloadBytes))

@@ -55,6 +55,8 @@ type Report struct {
 	RobotAmplification        float64           `json:"robot_amplification"`
 	Amplification             float64           `json:"amplification"`
 	WANAmplification          float64           `json:"wan_amplification"`
+	RobotPayloadBytes         uint64            `json:"robot_payload_bytes"`
+	WANPayloadBytes           uint64            `json:"wan_payload_bytes"`
 	MaxReceiptFramesPerSecond uint64            `json:"max_receipt_frames_per_s"`
 	MaxRSSBytes               map[string]uint64 `json:"max_rss_bytes"`
 	MaxPrivateBytes           map[string]uint64 `json:"max_private_bytes,omitempty"`

@@ -62,7 +62,7 @@ func (s *Scenario) decodeTraffic(node *yaml.Node) (mapping, error) {
 		"arrival":            decodeScalar(&traffic.Arrival, parseChoice(ArrivalPoisson, ArrivalUniform, ArrivalBurst)),
 		"burst_size":         decodeScalar(&traffic.BurstSize, parseInteger(1, 100_000)),
 		"size":               traffic.decodeSize,
-		"payload":            decodeScalar(&traffic.Payload, parseChoice(PayloadJSON, PayloadRandom)),
+		"payload":            decodeScalar(&traffic.Payload, parseChoice(PayloadJSON, PayloadRandom, PayloadVersions)),
 		"priority":           decodeScalar(&traffic.Priority, parsePriority),
 		"scope":              decodeScalar(&traffic.Scope, parseChoice(ScopeZone, ScopeSite, ScopeFleet)),
 		"require":            decodeScalar(&require, parseChoice(ScopeZone)),

@@ -23,12 +23,35 @@ func (s *Scenario) BuildPayload(publish *Publish) []byte {
 	if s.Traffic[publish.Traffic].Payload == PayloadJSON {
 		return buildJSON(int(publish.Size), rand.New(rand.NewPCG(s.Seed, payloadStream+uint64(publish.Index))))
 	}
-	var seed [32]byte
-	binary.LittleEndian.PutUint64(seed[:], s.Seed)
-	binary.LittleEndian.PutUint64(seed[8:], uint64(publish.Index))
-	payload := make([]byte, publish.Size)
-	_, _ = rand.NewChaCha8(seed).Read(payload) // Read never fails.
+	payload, own := make([]byte, publish.Size), s.newByteSource(uint64(publish.Index), 0)
+	if s.Traffic[publish.Traffic].Payload == PayloadVersions {
+		_, _ = s.newByteSource(uint64(publish.Sender), 1).Read(payload) // Read never fails.
+		editVersion(payload, own)
+	} else {
+		_, _ = own.Read(payload)
+	}
 	return payload
+}
+
+func (s *Scenario) newByteSource(index uint64, kind byte) *rand.ChaCha8 {
+	seed := [32]byte{16: kind}
+	binary.LittleEndian.PutUint64(seed[:], s.Seed)
+	binary.LittleEndian.PutUint64(seed[8:], index)
+	return rand.NewChaCha8(seed)
+}
+
+// editVersion makes 1/75 of payload new, in 16 ranges. Half of them are insertions, which push bytes out at the end.
+// Another version lacks these bytes, and has those that the other half replaced. That makes 2%.
+func editVersion(payload []byte, source *rand.ChaCha8) {
+	const editCount = 16
+	length, random := max(len(payload)/75/editCount, 1), rand.New(source)
+	for edit := range editCount {
+		rest := payload[random.IntN(len(payload)-length+1):]
+		if edit%2 == 0 {
+			copy(rest[length:], rest)
+		}
+		_, _ = source.Read(rest[:length])
+	}
 }
 
 // buildJSON returns a valid document of exactly size bytes: an array of
@@ -48,4 +71,12 @@ func buildJSON(size int, random *rand.Rand) []byte {
 	}
 	document = append(document, bytes.Repeat([]byte{' '}, size-1-len(document))...)
 	return append(document, ']')
+}
+
+// GetVersionSubject returns the subject of a publish of PayloadVersions, and otherwise nothing.
+func (s *Scenario) GetVersionSubject(publish *Publish) string {
+	if s.Traffic[publish.Traffic].Payload != PayloadVersions {
+		return ""
+	}
+	return fmt.Sprintf("map@%d", publish.Index)
 }

@@ -153,6 +153,8 @@ type PayloadKind string
 const (
 	PayloadJSON   PayloadKind = "json"
 	PayloadRandom PayloadKind = "random"
+	// PayloadVersions are random, but any two of one sender differ in about 2% of their bytes. Their subject makes them a series for deltas.
+	PayloadVersions PayloadKind = "versions"
 )
 
 // Scope is the extent of a message's target set.

@@ -2,7 +2,6 @@ package systemtest
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -42,7 +41,7 @@ func (f *testFleet) countSentBytes() map[string]int {
 	counts := map[string]int{}
 	f.SetFilter(func(from, to *scenario.Node, data []byte) bool {
 		if from.Site != to.Site {
-			counts[from.Name[:3]] += len(data)
+			counts[from.Site] += len(data)
 		}
 		return true
 	})
@@ -73,6 +72,13 @@ func TestTargetSitesForwardALargePayloadAndNoOtherSiteGetsIt(t *testing.T) {
 	for site, count := range sentBytes {
 		if count > forwardedBytes*5/2 {
 			t.Errorf("%s sent %d bytes, expected about two copies of %d", site, count, forwardedBytes)
+		}
+		var pulledBytes uint64
+		for _, gateway := range f.listNodes(site) {
+			pulledBytes += f.GetCounters(gateway).SentWANPayloadBytes
+		}
+		if pulledBytes > uint64(count) || pulledBytes+forwardedBytes/4 < uint64(count) {
+			t.Errorf("%s counts %d payload bytes for other sites, and sent them %d bytes", site, pulledBytes, count)
 		}
 		limit := uint64(forwardedBytes * 101 / 100)
 		if site == "s01" || site == "s07" {
@@ -117,7 +123,7 @@ func TestSlowSitesDelayNoOtherSite(t *testing.T) {
 // filterBetweenTargetSites applies isPassed to the datagrams between two sites other than s00.
 func (f *testFleet) filterBetweenTargetSites(isPassed func(from *scenario.Node, size int) bool) {
 	f.SetFilter(func(from, to *scenario.Node, data []byte) bool {
-		return from.Site == to.Site || strings.HasPrefix(from.Name, "s00") || strings.HasPrefix(to.Name, "s00") || isPassed(from, len(data))
+		return from.Site == to.Site || from.Site == "s00" || to.Site == "s00" || isPassed(from, len(data))
 	})
 }
 
@@ -127,7 +133,7 @@ func TestFastOriginServesSitesWhoseUplinksAreSlow(t *testing.T) {
 	f := startForwardingFleet(t, "200Mbit")
 	idleAt := map[string]time.Duration{}
 	f.filterBetweenTargetSites(func(from *scenario.Node, size int) bool {
-		site := from.Name[:3]
+		site := from.Site
 		if idleAt[site] > f.Now()+50*time.Millisecond {
 			return false
 		}
@@ -161,4 +167,18 @@ func TestConcurrentPayloadsAreForwardedAtTheSameRate(t *testing.T) {
 	template := protocol.Publish{Sender: "s00/maps", To: "class=gateway", Priority: message.Bulk, Size: 1 << 20}
 	f.publishMany(count-1, template)
 	f.waitUntilComplete(2*forwardingTime+isolationLimit, f.publishMessage(template))
+}
+
+func TestSitesKeepTheirTreeWhileTheOriginsUplinkIsCongested(t *testing.T) {
+	t.Parallel()
+	f := startForwardingFleet(t, "20Mbit")
+	id := f.publishPatch("class=gateway")
+	f.Run(time.Second)
+	// Only small datagrams leave the origin, so its links stay up and no site gets a byte.
+	f.SetFilter(func(from, to *scenario.Node, data []byte) bool {
+		return from.Site != "s00" || to.Site == "s00" || len(data) < 300
+	})
+	f.Run(4 * time.Second)
+	f.SetFilter(nil)
+	f.waitUntilComplete(2*forwardingTime, id)
 }

@@ -36,6 +36,7 @@ type entryWriter struct {
 	transfers  *transferTable
 	subscriber *subscriber
 	zones      *zoneTracker
+	bases      *baseTable
 	resolver   *resolver
 	stalls     *stallTable
 	// onDecoded follows each result of a decoder.
@@ -141,6 +142,7 @@ func (w *entryWriter) storeMessage(complete *entry, header *message.Header, inli
 	}
 	w.scratch = offer.AppendPrefix(w.scratch[:0])
 	complete.record, complete.arrival = w.log.Append(kindMessage, w.scratch[1:], inline), nil
+	w.bases.keepPayload(header, complete.blob)
 	w.subscriber.cacheMessage(complete, header, inline)
 	w.syncs.requestSync(syncAt)
 }

@@ -58,6 +58,8 @@ type Config struct {
 	MaxBacklog int
 	// SegmentBytes is the size of the log's files. The default grows with the advertised rate, from 1 to 16 MiB, plus a random part of up to a half.
 	SegmentBytes int64
+	// KeepsDeltaBases keeps the last version of each series on the disk, so that the next can arrive as a delta.
+	KeepsDeltaBases bool
 }
 
 // scaleWithRate returns the advertised bytes per second divided by divisor, within the limits.
@@ -71,6 +73,8 @@ type Counters struct {
 	PayloadBytes, DistinctPayloadBytes uint64
 	// CorruptionCount is the number of damaged regions found on the disk.
 	CorruptionCount uint64
+	// RebuildCount payloads were rebuilt from a delta. FailedRebuildCount were not, and were fetched whole.
+	RebuildCount, FailedRebuildCount uint64
 }
 
 // Inbox is not safe for concurrent use. Call Advance after any other method.
@@ -84,6 +88,7 @@ type Inbox struct {
 	offers     offerReader
 	admission  admission
 	transfers  transferTable
+	bases      baseTable
 	uplink     uplink
 	subscriber subscriber
 	commits    commits
@@ -136,13 +141,14 @@ func Open(now monotonic.Time, config Config) (*Inbox, error) {
 	in.stalls = stallTable{config: &in.config, streams: &in.streams}
 	in.admission = admission{config: &in.config, log: log, commits: &in.commits}
 	in.uplink = uplink{config: &in.config, streams: &in.streams, results: &in.results, nonce: config.Random.Uint64(), appliedAt: monotonic.Never}
-	in.transfers = transferTable{config: &in.config, streams: &in.streams, uplink: &in.uplink, payloads: in.payloads, byID: map[uint64]*entry{}}
+	in.bases = baseTable{log: log, payloads: in.payloads, isEnabled: config.KeepsDeltaBases}
+	in.transfers = transferTable{config: &in.config, streams: &in.streams, uplink: &in.uplink, payloads: in.payloads, bases: &in.bases, byID: map[uint64]*entry{}}
 	in.resolver = resolver{
 		log: log, payloads: in.payloads, admission: &in.admission, transfers: &in.transfers, uplink: &in.uplink, subscriber: &in.subscriber,
 	}
 	in.writer = entryWriter{
 		config: &in.config, log: log, payloads: in.payloads, syncs: &in.syncs, transfers: &in.transfers, subscriber: &in.subscriber,
-		zones: &in.zones, resolver: &in.resolver, onDecoded: in.advanceStream, stalls: &in.stalls, decoderRetryAt: monotonic.Never,
+		zones: &in.zones, bases: &in.bases, resolver: &in.resolver, onDecoded: in.advanceStream, stalls: &in.stalls, decoderRetryAt: monotonic.Never,
 	}
 	in.reader = entryReader{log: log, subscriber: &in.subscriber, resolver: &in.resolver}
 	in.refetches = refetchTable{
@@ -168,6 +174,7 @@ func (in *Inbox) Advance(now monotonic.Time) monotonic.Time {
 	in.reclaimForSafety(now)
 	rereadAt := in.advanceRereads(now)
 	in.resumeIfRecovered(now)
+	in.advanceRebuilds(now)
 	refetchRetryAt := in.refetches.retryRefetches(now)
 	if now >= min(in.syncs.dueAt, in.commits.dueAt) {
 		in.syncs.dueAt = monotonic.Never

@@ -35,6 +35,11 @@ func (in *Inbox) HandleMessage(now monotonic.Time, data []byte) error {
 		return nil
 	case wire.TypeResultAck:
 		return wire.Handle(data, message.ReadID, in.results.handleAck)
+	case wire.TypeDeltaOffer:
+		return wire.Handle(data, wire.ReadDeltaOffer, func(offer wire.DeltaOffer) error {
+			in.handleDeltaOffer(now, offer)
+			return nil
+		})
 	default:
 		return fmt.Errorf("message type %d is not for an inbox", messageType)
 	}

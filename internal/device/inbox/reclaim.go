@@ -17,7 +17,11 @@ func (in *Inbox) isDiskFull() bool {
 }
 
 // reclaimForSafety discards the other partial payloads, once for each Attach, if a full disk delays a safety message or a gap.
+// The bases of deltas go first, for any message.
 func (in *Inbox) reclaimForSafety(now monotonic.Time) {
+	if len(in.bases.list) > 0 && in.isDiskFull() {
+		in.bases.discardBases(now)
+	}
 	if state := &in.admission; in.isDiskFull() && !state.hasReclaimed && (state.hasDroppedSafety || in.resolver.hasUnsyncedSafety()) {
 		state.hasReclaimed = true
 		in.discardTransfers(now, in.streams.list, func(fetched *entry) bool { return !fetched.isSafety })

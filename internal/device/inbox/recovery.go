@@ -36,7 +36,7 @@ func (r *recovery) recoverRecords(now monotonic.Time, records []*store.Record) {
 		return r.recoverMessage(record, &offer), nil
 	}
 	loaders := map[byte]func(*store.Record, []byte) (bool, error){
-		kindMessage: recoverMessage, kindGap: r.recoverGap, kindMissed: r.recoverMissed, kindAdoption: r.recoverAdoption, kindResult: r.results.recoverResult,
+		kindMessage: recoverMessage, kindGap: r.recoverGap, kindMissed: r.recoverMissed, kindAdoption: r.recoverAdoption, kindBase: r.bases.recoverBase, kindResult: r.results.recoverResult,
 		kindSubscription: ignoreRecord, kindBypassed: ignoreRecord, kindClosedZones: ignoreRecord, kindStart: ignoreRecord,
 	}
 	for _, record := range records {

@@ -154,6 +154,9 @@ type arrival struct {
 	transferID uint64
 	lossCount  uint32
 	phase      phase
+	// delta is nil unless the open transfer is of a delta. needsWholePayload means that one has failed.
+	delta             *deltaTransfer
+	needsWholePayload bool
 	// verdictDueAt is when a running decoder is overdue.
 	verdictDueAt monotonic.Time
 }

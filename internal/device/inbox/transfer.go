@@ -25,7 +25,11 @@ type transferTable struct {
 	streams  *streamTable
 	uplink   *uplink
 	payloads *payload.Table
+	bases    *baseTable
 
+	// acceptsDeltas means that the relay takes wire.DeltaWant. rebuilds has the entries whose delta is complete, oldest first.
+	acceptsDeltas bool
+	rebuilds      []*entry
 	// byID maps the ID of each open Want to its entry.
 	byID   map[uint64]*entry
 	lastID uint64
@@ -52,6 +56,7 @@ func (t *transferTable) openTransfer(e *entry) {
 	t.lastID++
 	t.byID[t.lastID], e.arrival.transferID = e, t.lastID
 	e.arrival.stream.openTransferCount++
+	e.arrival.delta = t.chooseDelta(e)
 	t.sendWant(e)
 }
 
@@ -63,14 +68,22 @@ func (t *transferTable) getTransferLimit(payloadBytes uint32) int {
 	return min(max(t.config.scaleWithRate(1, minOpenTransferBytes, math.MaxInt32)/int(payloadBytes), 1), maxTransfersPerSender)
 }
 
-func (t *transferTable) sendWant(e *entry) {
-	ranges := e.blob.GetMissingRanges()
+func listWantedRanges(blob *payload.Blob) []wire.ByteRange {
+	ranges := blob.GetMissingRanges()
 	if len(ranges) > maxRangesPerWant {
 		ranges[maxRangesPerWant-1].End = ranges[len(ranges)-1].End
 		ranges = ranges[:maxRangesPerWant]
 	}
+	return ranges
+}
+
+func (t *transferTable) sendWant(e *entry) {
+	if e.arrival.delta != nil {
+		t.sendDeltaWant(e)
+		return
+	}
 	e.arrival.lossCount = e.blob.LossCount()
-	want := wire.Want{Transfer: e.arrival.transferID, ID: e.arrival.header.ID, Ranges: ranges}
+	want := wire.Want{Transfer: e.arrival.transferID, ID: e.arrival.header.ID, Ranges: listWantedRanges(e.blob)}
 	t.uplink.sendMessage(want.Append(t.uplink.scratch[:0]), e.isSafety)
 }
 
@@ -87,6 +100,7 @@ func (t *transferTable) repeatWant(s *stream, serial message.Serial) {
 // closeTransfer ignores further chunks for the entry, and frees its slot.
 func (t *transferTable) closeTransfer(e *entry) {
 	if state := e.arrival; state.transferID != 0 {
+		t.closeDelta(e)
 		delete(t.byID, state.transferID)
 		state.transferID = 0
 		state.stream.openTransferCount--
@@ -106,6 +120,10 @@ func (t *transferTable) cancelTransfer(e *entry) {
 func (in *Inbox) HandleChunk(now monotonic.Time, transfer, offset uint64, data []byte) {
 	in.counters.PayloadBytes += uint64(len(data))
 	fetched := in.transfers.byID[transfer]
+	if fetched != nil && fetched.arrival.delta != nil {
+		in.handleDeltaChunk(now, fetched, offset, data)
+		return
+	}
 	if fetched == nil || offset >= uint64(fetched.blob.Size()) || !in.admission.admitBytes(fetched.isSafety) {
 		return
 	}

@@ -61,6 +61,10 @@ var metricHelp = map[string]string{
 	"payload_bytes_total":              "Payload bytes received, with duplicates.",
 	"distinct_payload_bytes_total":     "Payload bytes received, without duplicates.",
 	"wan_payload_bytes_total":          "Payload bytes received from other sites, with duplicates.",
+	"sent_wan_payload_bytes_total":     "Payload bytes that other sites pulled from this gateway, as their origin or a forwarder.",
+	"encoded_deltas_total":             "Deltas between two versions of a payload that this gateway computed.",
+	"rebuilt_payloads_total":           "Payloads that this gateway rebuilt from a delta.",
+	"failed_rebuilds_total":            "Payloads that this gateway pulled whole, because a delta did not rebuild them.",
 	"distinct_wan_payload_bytes_total": "Payload bytes received from other sites, without duplicates.",
 	"receipt_frames_total":             "Receipt frames received.",
 

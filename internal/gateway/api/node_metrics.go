@@ -67,6 +67,10 @@ func (s *server) writeTrafficMetrics(output io.Writer) {
 	metrics.WriteCounterUint64(output, "kernwick_distinct_payload_bytes_total", counters.DistinctPayloadBytes)
 	metrics.WriteCounterUint64(output, "kernwick_wan_payload_bytes_total", counters.WANPayloadBytes)
 	metrics.WriteCounterUint64(output, "kernwick_distinct_wan_payload_bytes_total", counters.DistinctWANPayloadBytes)
+	metrics.WriteCounterUint64(output, "kernwick_sent_wan_payload_bytes_total", counters.SentWANPayloadBytes)
+	metrics.WriteCounterUint64(output, "kernwick_encoded_deltas_total", counters.EncodedDeltaCount)
+	metrics.WriteCounterUint64(output, "kernwick_rebuilt_payloads_total", counters.RebuildCount)
+	metrics.WriteCounterUint64(output, "kernwick_failed_rebuilds_total", counters.FailedRebuildCount)
 	metrics.WriteCounterUint64(output, "kernwick_receipt_frames_total", counters.ReceiptFrames)
 	links := &counters.Link
 	writeGauge(output, "kernwick_links", links.OpenedLinks-links.ClosedLinks)

@@ -191,15 +191,16 @@ func (r *Router) stageOnMajority(now monotonic.Time, pendingPublish *publication
 	if now >= pendingPublish.nextStageAt {
 		pendingPublish.nextStageAt = now.Add(stageInterval)
 		origin := pendingPublish.hosted.site
+		var base message.Digest
 		switch operation := pendingPublish.request.Operation.(type) {
 		case *protocol.Publish:
 			pendingPublish.hosted.unaccepted.recordStage(now, operation)
 		case *protocol.StoreVersion:
-			origin = operation.Artifact.Site()
+			origin, base = operation.Artifact.Site(), operation.Base
 		}
 		request := wire.Stage{Site: pendingPublish.hosted.site, Digest: content.Digest, Size: content.Size, Priority: pendingPublish.stagePriority}
 		// The leader pulls first even if it has confirmed, because the others pull from it.
-		r.startStageFrom(now, request, origin, pendingPublish.caller, nil)
+		r.startStageFrom(now, request, origin, base, pendingPublish.caller, nil)
 		for _, name := range missing {
 			if voter := r.config.Pool.Find(name); voter != nil {
 				voter.Send(link.Control, request.AppendAs(nil, wire.TypeStage))

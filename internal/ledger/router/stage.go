@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/relay/transfer"
 	"github.com/kernwick/kernwick/internal/storage/payload"
@@ -28,11 +29,11 @@ type stage struct {
 
 // startStage pulls a payload from source, or renews the stage that already does.
 func (r *Router) startStage(now monotonic.Time, request wire.Stage, source, leader *link.Link) {
-	r.startStageFrom(now, request, request.Site, source, leader)
+	r.startStageFrom(now, request, request.Site, message.Digest{}, source, leader)
 }
 
-// startStageFrom is startStage for a payload that the voters of the site origin have too.
-func (r *Router) startStageFrom(now monotonic.Time, request wire.Stage, origin string, source, leader *link.Link) {
+// startStageFrom is startStage for a payload that the voters of the site origin have too. base is zero, or an earlier version of it.
+func (r *Router) startStageFrom(now monotonic.Time, request wire.Stage, origin string, base message.Digest, source, leader *link.Link) {
 	hosted := r.findHosted(request.Site)
 	if hosted == nil || leader != nil && now.Sub(hosted.currentAt) > maxStagingLag {
 		return
@@ -43,6 +44,7 @@ func (r *Router) startStageFrom(now monotonic.Time, request wire.Stage, origin s
 	if index < 0 {
 		index = len(r.stages)
 		r.stages = append(r.stages, &stage{request: request, hosted: hosted, leader: leader, blob: r.config.Payloads.Store().Retain(request.Digest, request.Size)})
+		r.config.Payloads.SetBase(r.stages[index].blob, base)
 		r.needsAdvance = true
 	}
 	r.stages[index].requestedAt = now

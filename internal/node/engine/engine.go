@@ -54,6 +54,8 @@ type Config struct {
 	ChecksInvariants bool
 	// RefusesStateDeltas makes a simulated robot get whole zone states, like a released one or a C leaf.
 	RefusesStateDeltas bool
+	// RefusesPayloadDeltas does the same for the versions of a large payload.
+	RefusesPayloadDeltas bool
 	// RelayProvider is required unless the node is a leaf.
 	RelayProvider RelayProvider
 	// FindDecoder returns the decoder of a content type, or nil. It may itself be nil.
@@ -95,8 +97,11 @@ type Health struct {
 type Counters struct {
 	PayloadBytes, DistinctPayloadBytes       uint64
 	WANPayloadBytes, DistinctWANPayloadBytes uint64
-	ReceiptFrames                            uint64
-	Link                                     link.Counters
+	SentWANPayloadBytes                      uint64
+	// These count the deltas that the node has computed, and the payloads that it has or has not rebuilt from one.
+	EncodedDeltaCount, RebuildCount, FailedRebuildCount uint64
+	ReceiptFrames                                       uint64
+	Link                                                link.Counters
 }
 
 // Engine is one node.
@@ -135,6 +140,7 @@ func New(now monotonic.Time, config Config) (*Engine, error) {
 	engine.inbox, err = inbox.Open(now, inbox.Config{
 		FS: engine.config.FS, Submit: engine.submitJob, Capabilities: config.Capabilities, Random: config.Random, Logger: config.Logger,
 		FindDecoder: config.FindDecoder, Site: config.Credentials.Certificate.Site,
+		KeepsDeltaBases: config.Credentials.Certificate.Role == identity.Leaf && !config.RefusesPayloadDeltas,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the inbox: %w", err)
@@ -164,6 +170,7 @@ func (e *Engine) getStoreConfig() store.Config {
 func (e *Engine) openEndpoint(now monotonic.Time, handler link.Handler) *link.Endpoint {
 	config := e.config
 	capabilities := config.Capabilities
+	capabilities.HasPayloadDeltas = !config.RefusesPayloadDeltas
 	capabilities.HasResults, capabilities.HasPositions = true, true
 	capabilities.HasStallReports, capabilities.HasStateDeltas = true, !config.RefusesStateDeltas
 	e.endpoint = link.NewEndpoint(now, link.Config{

@@ -96,6 +96,7 @@ func (l *leafRole) handlePrimaryChange(now monotonic.Time, previous, next *link.
 		l.engine.inbox.SetFallback(l.relays.Relays[index].Name)
 	}
 	l.engine.inbox.SetResultReports(next.Capabilities().HasResults)
+	l.engine.inbox.SetPayloadDeltas(next.Capabilities().HasPayloadDeltas)
 	l.engine.inbox.SetStallReports(next.Capabilities().HasStallReports)
 	l.engine.inbox.SetBacklogCounter(func() int { return next.CountBacklogBytes(link.Control) })
 	l.engine.inbox.Attach(now, func(data []byte, isUrgent bool) {
@@ -141,6 +142,7 @@ func (l *leafRole) GetCounters(linkCounters link.Counters) Counters {
 	received := l.engine.inbox.Counters()
 	counters.PayloadBytes = received.PayloadBytes + counters.Link.DuplicateStreamBytes
 	counters.DistinctPayloadBytes = received.DistinctPayloadBytes
+	counters.RebuildCount, counters.FailedRebuildCount = received.RebuildCount, received.FailedRebuildCount
 	return counters
 }
 

@@ -89,8 +89,9 @@ func openRelayRole(now monotonic.Time, host engine.Host) (*relayRole, error) {
 		return nil, errors.Join(fmt.Errorf("open the payload store: %w", err), role.directory.Close())
 	}
 	role.payloads = transfer.New(transfer.Config{
-		Site: self.Site, Store: payloadStore, Gateways: gateways,
-		ListSources: func(now monotonic.Time, key wire.FeedKey) []*link.Link { return role.replicator.ListSources(now, key) },
+		Site: self.Site, Store: payloadStore, Gateways: gateways, Submit: host.SubmitJob, Logger: config.Logger,
+		FindUpstream: func(key wire.FeedKey) *link.Link { return role.replicator.FindUpstream(key) },
+		ListSources:  func(now monotonic.Time, key wire.FeedKey) []*link.Link { return role.replicator.ListSources(now, key) },
 	})
 	role.router, err = router.New(now, router.Config{
 		Self: self, Pool: pool, Directory: role.directory, Payloads: role.payloads, FS: config.FS, Submit: host.SubmitJob,
@@ -183,8 +184,7 @@ func (r *relayRole) Advance(now monotonic.Time) monotonic.Time {
 		r.applyRosters(now)
 	}
 	deadline = min(deadline, r.devices.relayLists.deadline, r.overlay.Advance(now), r.replicator.Advance(now), r.loopback.advance(now))
-	r.payloads.StartBackgroundPulls(now)
-	return min(deadline, r.payloads.Store().Advance(now), r.fallbackFiles.Advance(now))
+	return min(deadline, r.payloads.Advance(now), r.payloads.Store().Advance(now), r.fallbackFiles.Advance(now))
 }
 
 // applyRosters ends the links of removed members and tells devices about changed relays.
@@ -224,6 +224,8 @@ func (r *relayRole) GetCounters(linkCounters link.Counters) engine.Counters {
 	counters.PayloadBytes = received.Bytes + counters.Link.DuplicateStreamBytes
 	counters.DistinctPayloadBytes = received.DistinctBytes
 	counters.WANPayloadBytes, counters.DistinctWANPayloadBytes = received.WANBytes, received.DistinctWANBytes
+	counters.SentWANPayloadBytes = received.SentWANBytes
+	counters.EncodedDeltaCount, counters.RebuildCount, counters.FailedRebuildCount = received.EncodedDeltaCount, received.RebuildCount, received.FailedRebuildCount
 	counters.ReceiptFrames = r.replicator.ReceiptFrameCount() + r.devices.receiptFrameCount
 	return counters
 }

@@ -16,8 +16,10 @@ import (
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
 
-// MinPayloadBytes is the size of the smallest payload that is worth a handshake between two sites.
-const MinPayloadBytes = 64 << 10
+// IsForwarded reports whether a payload is worth a handshake between two sites. A bulk one has the time for that.
+func IsForwarded(class link.Class, size uint32) bool {
+	return size >= 64<<10 || class == link.Bulk && size > 16<<10
+}
 
 // Link is the part of a link to a gateway that a Tracker uses.
 type Link interface {

@@ -14,7 +14,7 @@ const (
 	// fanout is the number of children of a member.
 	fanout = 2
 	// directBytes is what the root sends itself in any case: a further level would take longer.
-	directBytes = 1 << 20
+	directBytes = 256 << 10
 	// After maxLossCount unusable parents, a member probably reaches only the origin.
 	maxLossCount = 2
 )

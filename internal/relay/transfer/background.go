@@ -63,8 +63,10 @@ func (p *Payloads) enqueueBlob(blob *payload.Blob, key queueKey) *pullQueue {
 	return waiting
 }
 
-// StartBackgroundPulls fills the free slots of every queue.
-func (p *Payloads) StartBackgroundPulls(now monotonic.Time) {
+// Advance continues the jobs of deltas, and fills the free slots of every queue.
+func (p *Payloads) Advance(now monotonic.Time) (deadline monotonic.Time) {
+	p.advanceEncoding(now)
+	p.advanceRebuilds(now)
 	for _, blob := range p.config.Store.TakeDamaged() {
 		p.Prefetch(blob, wire.FeedKey{Site: p.config.Site, Origin: p.config.Site})
 	}
@@ -76,6 +78,7 @@ func (p *Payloads) StartBackgroundPulls(now monotonic.Time) {
 		}
 		return isIdle
 	})
+	return p.pacer.resumeDueUploads(now)
 }
 
 func (p *Payloads) fillSlots(now monotonic.Time, waiting *pullQueue) {

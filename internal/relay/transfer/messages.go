@@ -28,6 +28,10 @@ func (u *Uploads) HandleMessage(now monotonic.Time, from *link.Link, data []byte
 		return true, dispatchMessage(now, from, data, wire.ReadReferral, u.payloads.handleReferral)
 	case wire.TypePullProgress:
 		return true, dispatchMessage(now, from, data, wire.ReadPullProgress, u.payloads.handleProgress)
+	case wire.TypeDeltaQuery:
+		return true, wire.Handle(data, wire.ReadDeltaQuery, func(query wire.DeltaQuery) error { return u.payloads.handleDeltaQuery(now, from, query) })
+	case wire.TypeDeltaAnswer:
+		return true, dispatchMessage(now, from, data, wire.ReadDeltaAnswer, u.payloads.handleDeltaAnswer)
 	default:
 		return false, nil
 	}

@@ -3,9 +3,11 @@
 package transfer
 
 import (
+	"log/slog"
 	"slices"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/job"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/wire"
@@ -35,12 +37,14 @@ type Need struct {
 	Offset uint32
 }
 
-// Counters are totals of payload bytes.
+// Counters are totals since New.
 type Counters struct {
-	// These arrived from other relays.
+	// These payload bytes arrived from other relays.
 	Bytes, DistinctBytes, WANBytes, DistinctWANBytes uint64
 	// SentWANBytes answered the pulls of other sites.
 	SentWANBytes uint64
+	// These count the deltas that the relay has computed, and the payloads that it has or has not rebuilt from one.
+	EncodedDeltaCount, RebuildCount, FailedRebuildCount uint64
 }
 
 // Config holds the dependencies of Payloads.
@@ -49,6 +53,10 @@ type Config struct {
 	Store *payload.Store
 	// ListSources returns the usable links that may have payloads of a feed, the best first.
 	ListSources func(now monotonic.Time, key wire.FeedKey) []*link.Link
+	// FindUpstream returns the link from which the relay takes a feed, or nil. Following it never leads back.
+	FindUpstream func(key wire.FeedKey) *link.Link
+	Submit       job.Submit
+	Logger       *slog.Logger
 	// Gateways is nil unless this relay is a gateway.
 	Gateways *Gateways
 }
@@ -73,8 +81,13 @@ type Payloads struct {
 	tracker forwarding.Tracker
 	// endedReferrals has those whose links are still dialed.
 	endedReferrals []*referral
-	counters       Counters
-	scratch        []byte
+	deltas         deltaTable
+	// bases has the results of SetBase until a pull starts.
+	bases    map[*payload.Blob]message.Digest
+	rebuilds []*rebuild
+	pacer    wanPacer
+	counters Counters
+	scratch  []byte
 }
 
 type pull struct {
@@ -103,6 +116,20 @@ type pull struct {
 	// referral is nil unless the origin tracks the pull. ignoresReferrals means that its referrals have brought no bytes.
 	referral         *referral
 	ignoresReferrals bool
+	// rebuild is nil unless the pull waits for a delta, and requests nothing.
+	rebuild *rebuild
+}
+
+// byteProgress is when the number of a blob's stored bytes last changed.
+type byteProgress struct {
+	missingBytes uint32
+	changedAt    monotonic.Time
+}
+
+func (b *byteProgress) update(now monotonic.Time, blob *payload.Blob) {
+	if missingBytes := blob.MissingBytes(); missingBytes != b.missingBytes {
+		*b = byteProgress{missingBytes, now}
+	}
 }
 
 // flow is the pulls that one source serves roughly in the order of their requests.
@@ -136,6 +163,8 @@ func New(config Config) *Payloads {
 		servedBytes:     map[flow]int{},
 		servedTransfers: map[flow]uint64{},
 		rates:           sourceRates{byteCounts: map[*link.Link]int{}},
+		deltas:          deltaTable{byKey: map[wire.DeltaKey]*deltaState{}},
+		bases:           map[*payload.Blob]message.Digest{},
 		blocked:         map[*payload.Blob][]*Upload{},
 	}
 }
@@ -161,7 +190,11 @@ func (p *Payloads) Delete(digest message.Digest) {
 }
 
 func (p *Payloads) finishUnneededPull(blob *payload.Blob) {
-	if unneeded := p.pulls[blob]; unneeded != nil && !blob.IsRetained() {
+	if blob == nil || blob.IsRetained() {
+		return
+	}
+	delete(p.bases, blob)
+	if unneeded := p.pulls[blob]; unneeded != nil {
 		p.finishPull(unneeded)
 	}
 }
@@ -216,6 +249,7 @@ func (p *Payloads) Fetch(now monotonic.Time, blob *payload.Blob, need Need) {
 		need.Key = current.need.Key
 		*current = pull{blob: blob, need: need, otherKeys: current.otherKeys}
 		p.active = append(p.active, current)
+		p.startRebuild(now, current)
 		p.requestMissingRanges(now, current)
 	case need.Source != nil && need.Source != current.need.Source && !isUsable(current.need.Source):
 		current.need.Source, current.need.IsRoot, current.stallCount = need.Source, need.IsRoot, 0
@@ -269,6 +303,7 @@ func (p *Payloads) Tick(now monotonic.Time) {
 	p.leaveThrottledSources(now)
 	p.tracker.Tick(now)
 	p.closeEndedReferrals(now)
+	p.tickDeltas(now)
 	for _, current := range slices.Clone(p.active) {
 		// A source gives each waiting pull a block in turn. On a slow link, one such cycle takes longer than stallTimeout.
 		current.waitedBytes += p.servedBytes[current.getFlow()]
@@ -280,7 +315,7 @@ func (p *Payloads) Tick(now monotonic.Time) {
 		case current.blob.IsComplete() || !current.blob.IsRetained():
 			p.NotifyWrite(current.blob)
 			p.finishPull(current)
-		case current.referral != nil && p.tickReferral(now, current):
+		case current.rebuild != nil, current.referral != nil && p.tickReferral(now, current):
 		case !isUsable(current.source) || now.Sub(current.progressAt) > rateInterval && p.hasNewBestSource(now, current):
 			p.requestMissingRanges(now, current)
 		case !current.isStalled(now):
@@ -326,6 +361,9 @@ func (p *Payloads) listSources(now monotonic.Time, current *pull) (sources []*li
 
 // requestMissingRanges asks the current choice of source for the missing ranges.
 func (p *Payloads) requestMissingRanges(now monotonic.Time, current *pull) {
+	if current.rebuild != nil {
+		return
+	}
 	sources := p.listSources(now, current)
 	if len(sources) == 0 || !p.config.Store.CanWrite(current.blob.Size()) {
 		p.cancelRequest(current)
@@ -390,7 +428,7 @@ func (p *Payloads) suspendPull(current *pull) {
 	p.cancelRequest(current)
 	p.endReferral(current)
 	current.releaseSlot()
-	current.isSuspended = true
+	current.isSuspended, current.rebuild = true, nil
 	if index := slices.Index(p.active, current); index >= 0 {
 		p.active = slices.Delete(p.active, index, index+1)
 	}

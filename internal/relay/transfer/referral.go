@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
@@ -17,7 +18,10 @@ const (
 	dialTimeout        = 300 * time.Millisecond
 	dialRoundTripCount = 3
 	// referralTimeout is the time without a byte after which a pull ignores referrals. The tracker repairs its tree much sooner.
-	referralTimeout = 3 * stallTimeout
+	// It must outlast a congestion of the origin's uplink: that stalls all members, and their direct pulls would sustain it.
+	referralTimeout = 30 * time.Second
+	// linkIdleTimeout keeps the link to a referred gateway for the next payload, whose tree is usually the same.
+	linkIdleTimeout = 5 * time.Second
 )
 
 // referral is the position of a pull in the forwarding tree of its payload.
@@ -28,9 +32,7 @@ type referral struct {
 	dialSet     dial.Set
 	referredAt  monotonic.Time
 	reportTimer monotonic.PeriodicTimer
-	// storedBytes was first reached at storedAt.
-	storedBytes uint32
-	storedAt    monotonic.Time
+	progress    byteProgress
 }
 
 // isReferred reports whether the only source of the pull is a gateway that its tracker has named.
@@ -39,14 +41,14 @@ func (p *pull) isReferred() bool { return p.referral != nil && p.referral.gatewa
 // acceptsReferral reports whether the source of current may send it to a third site.
 func (p *Payloads) acceptsReferral(current *pull) bool {
 	key, source := current.need.Key, current.source.Peer()
-	return p.config.Gateways != nil && current.referral == nil && !current.ignoresReferrals && current.blob.Size() >= forwarding.MinPayloadBytes &&
+	return p.config.Gateways != nil && current.referral == nil && !current.ignoresReferrals && forwarding.IsForwarded(current.need.Class, current.blob.Size()) &&
 		key.Site == p.config.Site && key.Origin != key.Site && source.Site != p.config.Site && source.Role == identity.Gateway
 }
 
 // referPull adds a pull to the forwarding tree of its payload, and reports whether another site serves it.
 func (u *Uploads) referPull(now monotonic.Time, from *link.Link, request wire.Pull) bool {
 	blob := u.payloads.config.Store.Find(request.Digest)
-	if len(request.Ranges) == 0 || !u.canServe(blob) || blob.Size() < forwarding.MinPayloadBytes || from.Peer().Role != identity.Gateway {
+	if len(request.Ranges) == 0 || !u.canServe(blob) || !forwarding.IsForwarded(link.Class(request.Class), blob.Size()) || from.Peer().Role != identity.Gateway {
 		return false
 	}
 	storedBytes := blob.Size()
@@ -58,7 +60,7 @@ func (u *Uploads) referPull(now monotonic.Time, from *link.Link, request wire.Pu
 
 // handleProgress processes the report of a gateway to which this one has sent a Referral.
 func (p *Payloads) handleProgress(now monotonic.Time, from *link.Link, progress wire.PullProgress) {
-	if blob := p.config.Store.Find(progress.Digest); blob != nil && blob.Size() >= forwarding.MinPayloadBytes && from.Peer().Role == identity.Gateway {
+	if blob := p.config.Store.Find(progress.Digest); blob != nil && forwarding.IsForwarded(link.Bulk, blob.Size()) && from.Peer().Role == identity.Gateway {
 		p.tracker.HandleProgress(now, from, progress, blob.Size())
 	}
 }
@@ -74,7 +76,7 @@ func (p *Payloads) handleReferral(now monotonic.Time, from *link.Link, received 
 		}
 		return
 	case current.source == from && p.acceptsReferral(current):
-		current.referral = &referral{tracker: from, storedAt: now}
+		current.referral = &referral{tracker: from, progress: byteProgress{changedAt: now}}
 		if received.Gateway == "" {
 			return
 		}
@@ -93,9 +95,7 @@ func (p *Payloads) handleReferral(now monotonic.Time, from *link.Link, received 
 func (p *Payloads) tickReferral(now monotonic.Time, current *pull) bool {
 	state := current.referral
 	progress := p.getProgress(current.blob)
-	if progress.StoredBytes != state.storedBytes {
-		state.storedBytes, state.storedAt = progress.StoredBytes, now
-	}
+	state.progress.update(now, current.blob)
 	isStalled := false
 	if current.isReferred() {
 		switch source := p.config.Gateways.FindUsable(state.gateway); {
@@ -105,10 +105,10 @@ func (p *Payloads) tickReferral(now monotonic.Time, current *pull) bool {
 		case source != nil && (source != current.source || current.isStalled(now)):
 			p.requestMissingRanges(now, current) // After a stall, this repeats the bytes that the store has dropped.
 		}
-		isStalled = now.Sub(max(state.storedAt, current.flowProgressAt)) > referralTimeout
+		isStalled = now.Sub(max(state.progress.changedAt, current.flowProgressAt)) > referralTimeout
 	}
 	// Without its tracker, a pull keeps a source that sends.
-	needsTracker := !current.isReferred() || progress.LostGateway != "" || now.Sub(state.storedAt) > stallTimeout
+	needsTracker := !current.isReferred() || progress.LostGateway != "" || now.Sub(state.progress.changedAt) > stallTimeout
 	if isStalled || needsTracker && !isUsable(state.tracker) {
 		wasReferred := current.isReferred()
 		current.ignoresReferrals = isStalled && isUsable(state.tracker)
@@ -128,7 +128,7 @@ func (p *Payloads) getProgress(blob *payload.Blob) wire.PullProgress {
 	return wire.PullProgress{Digest: blob.Digest(), StoredBytes: blob.Size() - blob.MissingBytes(), WANBytes: p.counters.DistinctWANBytes}
 }
 
-// endReferral tells the tracker of a complete pull that this gateway can serve others. The next Tick closes the link to the source.
+// endReferral tells the tracker of a complete pull that this gateway can serve others.
 func (p *Payloads) endReferral(current *pull) {
 	if state := current.referral; state != nil {
 		if current.blob.IsComplete() {
@@ -139,10 +139,13 @@ func (p *Payloads) endReferral(current *pull) {
 }
 
 func (p *Payloads) closeEndedReferrals(now monotonic.Time) {
-	for _, ended := range p.endedReferrals {
-		p.config.Gateways.Dial(now, &ended.dialSet, "")
-	}
-	p.endedReferrals = nil
+	p.endedReferrals = slices.DeleteFunc(p.endedReferrals, func(ended *referral) bool {
+		isIdle := now.Sub(ended.progress.changedAt) > linkIdleTimeout
+		if isIdle {
+			p.config.Gateways.Dial(now, &ended.dialSet, "")
+		}
+		return isIdle
+	})
 }
 
 // Gateways links this gateway to those of other sites.

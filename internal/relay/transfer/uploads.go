@@ -40,9 +40,13 @@ type Upload struct {
 	Ranges   []wire.ByteRange
 	// ID is the message that a device asked for. It is zero for a relay's pull.
 	ID message.ID
+	// HandleLoss, if set, runs when the upload ends because Blob lacks bytes and is no longer retained.
+	HandleLoss func()
 
 	sink      Sink
 	isBlocked bool
+	// isPaced means that the upload sends only in the turns of the wanPacer, and hasTurn that one has come.
+	isPaced, hasTurn bool
 	// finishTag is the value of Uploads.virtualBytes at which the upload would end if the senders took equal turns.
 	finishTag uint64
 	// waitingSince is when the upload first had to wait for another, or 0 if it has not since its last block.
@@ -144,7 +148,8 @@ func (u *Uploads) HandlePull(request wire.Pull) (isRejected bool, err error) {
 	if isRejected = len(request.Ranges) > 0 && (!u.canServe(blob) || len(u.list) == maxUploadCount); isRejected {
 		request.Ranges = nil
 	}
-	return isRejected, u.Start(&Upload{Transfer: request.Transfer, Blob: blob, Key: request.Key, Class: class, Ranges: request.Ranges})
+	isPaced := len(request.Ranges) > 0 && u.isToOtherSite && class == link.Bulk && blob.Size() <= maxPacedBytes && u.payloads.isDelta(blob)
+	return isRejected, u.Start(&Upload{Transfer: request.Transfer, Blob: blob, Key: request.Key, Class: class, Ranges: request.Ranges, isPaced: isPaced})
 }
 
 // canServe is false for a payload that this relay does not know, cannot store, or is itself pulling from the peer.
@@ -232,7 +237,16 @@ func (u *Uploads) selectUpload(now monotonic.Time, class link.Class) (selected i
 func (u *Uploads) sendBlock(now monotonic.Time, index int) (isSent bool) {
 	upload := u.list[index]
 	next := &upload.Ranges[0]
-	block := upload.Blob.ReadBlock(next.Start, min(int(next.End-next.Start), blockBytes))
+	limitBytes := blockBytes
+	if upload.isPaced {
+		limitBytes = pacedBlockBytes
+	}
+	block := upload.Blob.ReadBlock(next.Start, min(int(next.End-next.Start), limitBytes))
+	if block == nil && upload.HandleLoss != nil && !upload.Blob.IsRetained() {
+		u.list = slices.Delete(u.list, index, index+1)
+		upload.HandleLoss()
+		return false
+	}
 	if block == nil {
 		upload.isBlocked = true
 		u.payloads.blocked[upload.Blob] = append(u.payloads.blocked[upload.Blob], upload)
@@ -242,6 +256,9 @@ func (u *Uploads) sendBlock(now monotonic.Time, index int) (isSent bool) {
 			need.Offset = next.Start
 		}
 		u.payloads.Fetch(now, upload.Blob, need)
+		return false
+	}
+	if upload.isPaced && !u.payloads.pacer.admitBlock(now, upload) {
 		return false
 	}
 	u.sink.SendChunk(upload.Class, upload.Transfer, uint64(next.Start), block)

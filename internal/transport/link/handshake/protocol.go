@@ -24,7 +24,13 @@ const extensionResults = 1 << 5
 // extensionPositions is the bit of identity.Capabilities.HasPositions.
 const extensionPositions = 1 << 7
 
+// extensionPayloadDeltas is the bit of identity.Capabilities.HasPayloadDeltas.
+const extensionPayloadDeltas = 1 << 4
+
 func encodeExtensions(capabilities *identity.Capabilities) (extensions uint64) {
+	if capabilities.HasPayloadDeltas {
+		extensions |= extensionPayloadDeltas
+	}
 	if capabilities.HasPositions {
 		extensions |= extensionPositions
 	}
@@ -80,6 +86,7 @@ func (l *Local) readProtocol(peer *Peer, reader *codec.Reader) {
 		peer.protocol = wire.ProtocolVersion(reader.Uint32())
 	} else if reader.Len() > 0 {
 		common := reader.Uint() & encodeExtensions(l.Capabilities)
+		peer.Capabilities.HasPayloadDeltas = common&extensionPayloadDeltas != 0
 		peer.Capabilities.HasPositions = common&extensionPositions != 0
 		peer.Capabilities.HasResults = common&extensionResults != 0
 		peer.Capabilities.HasStallReports, peer.Capabilities.HasStateDeltas = common&extensionStallReports != 0, common&extensionStateDeltas != 0
