@@ -35,12 +35,16 @@ func (s *Server) noteVersion(senderStream *stream, header *feed.Header, blob *pa
 		s.config.Payloads.SetBase(blob, versions[index].digest)
 		versions = slices.Delete(versions, index, index+1)
 	}
-	senderStream.versions = append(versions[max(len(versions)+1-maxSeriesCount, 0):], version{series, header.Digest})
+	versions = append(versions, version{series, header.Digest})
+	senderStream.versions = versions[max(len(versions)-maxSeriesCount, 0):]
 }
 
 // deltaSpread bounds the time over which a relay offers a bulk delta to all its devices. A delta ends before a delay window has
 // adapted, so many at once would queue on the radio in front of closures.
 const deltaSpread = 2500 * time.Millisecond
+
+// Beyond maxPacedOffersPerDevice for each session, a further offer leaves at once.
+const maxPacedOffersPerDevice = 4
 
 // deltaPacer starts the bulk deltas of a relay's devices one after another.
 type deltaPacer struct {
@@ -78,7 +82,7 @@ func (s *Session) handleDeltaWant(now monotonic.Time, want wire.DeltaWant) error
 	payloads, key := s.server.config.Payloads, wire.DeltaKey{Base: want.Base, Target: upload.Blob.Digest()}
 	if len(want.Ranges) == 0 {
 		payloads.RequestDelta(now, key, upload.Key, upload.Class, func(reference wire.DeltaReference) {
-			if reference.Size == 0 || upload.Class != link.Bulk {
+			if reference.Size == 0 || upload.Class != link.Bulk || s.server.deltaPacer.waiting.Len() >= maxPacedOffersPerDevice*len(s.server.sessions) {
 				sendOffer(reference)
 				return
 			}

@@ -110,10 +110,10 @@ func TestWANAndRelaysCarryOnlyTheDelta(t *testing.T) {
 func TestVersionArrivesWhenAnyGatewayFailsDuringItsDelta(t *testing.T) {
 	t.Parallel()
 	s := startSeries(t, "s01/maps", fleetOptions{sites: []string{defaultSite, "{gateway: 3}"}, wanRate: "2Mbit"})
-	for _, delay := range []time.Duration{30, 70, 120, 200} {
+	for _, delayMillis := range []int{30, 70, 120, 200} {
 		for _, gateway := range append(s.listNodes("s00-gateway"), s.findLeader("s01")) {
 			id := s.publishChange()
-			s.Run(delay * time.Millisecond)
+			s.Run(time.Duration(delayMillis) * time.Millisecond)
 			restart := s.injectFault(scenario.ActionKill, gateway)
 			s.waitUntilComplete(settleTimeout, id)
 			restart()

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/kernwick/kernwick/internal/model/delta"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -196,4 +197,24 @@ func TestOldestBasesAreDeletedAndAFullDiskDeletesAll(t *testing.T) {
 	if slices.ContainsFunc(bases, func(kept keptBase) bool { return f.inbox.payloads.Find(kept.blob.Digest()) != nil }) {
 		t.Error("a base remains on a full disk")
 	}
+}
+
+func TestRebuildOnAFullDiskGivesWayToTheWholeVersion(t *testing.T) {
+	f := openWithBase(t)
+	target := generateVersion(2)
+	encoded := delta.Encode(generateVersion(1), target)
+	f.offerVersion("map", 2, target)
+	f.offerDelta(encoded)
+	f.fs.SetWriteError(syscall.ENOSPC)
+	f.serveWant(encoded, versionBytes)
+	if f.RunFor(time.Second); len(f.inbox.transfers.rebuilds) > 0 {
+		t.Fatal("a rebuild keeps its base on a full disk")
+	}
+	f.expectClaims("")
+	f.fs.SetWriteError(nil)
+	f.RunFor(time.Minute)
+	f.claims = nil
+	f.offerVersion("map", 2, target)
+	f.serveWant(target, versionBytes)
+	f.expectPayload(2, target)
 }

@@ -232,6 +232,9 @@ func (in *Inbox) Close() error {
 		return nil
 	}
 	in.writer.isClosed, in.uplink.send = true, nil
+	for _, rebuilt := range in.transfers.rebuilds {
+		rebuilt.arrival.delta.filler.Close()
+	}
 	if in.commits.isDirty && in.log.Err() == nil {
 		in.appendCheckpoint()
 	}

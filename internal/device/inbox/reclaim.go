@@ -21,6 +21,9 @@ func (in *Inbox) isDiskFull() bool {
 func (in *Inbox) reclaimForSafety(now monotonic.Time) {
 	if len(in.bases.list) > 0 && in.isDiskFull() {
 		in.bases.discardBases(now)
+		for len(in.transfers.rebuilds) > 0 { // Each keeps the files of its base.
+			in.abandonDelta(now, in.transfers.rebuilds[0])
+		}
 	}
 	if state := &in.admission; in.isDiskFull() && !state.hasReclaimed && (state.hasDroppedSafety || in.resolver.hasUnsyncedSafety()) {
 		state.hasReclaimed = true

@@ -232,7 +232,7 @@ func (r *relayRole) GetCounters(linkCounters link.Counters) engine.Counters {
 
 func (r *relayRole) Close() error {
 	r.replicator.OwnServer().SyncClaimFiles(r.claimFiles)
-	return errors.Join(r.router.Close(), r.payloads.Store().Close(), r.directory.Close(), r.summaryFiles.Close(), r.claimFiles.Close(), r.feedPages.Close(), r.fallbackFiles.Close())
+	return errors.Join(r.router.Close(), r.payloads.Close(), r.directory.Close(), r.summaryFiles.Close(), r.claimFiles.Close(), r.feedPages.Close(), r.fallbackFiles.Close())
 }
 
 func isDevice(peer *link.Link) bool { return peer.Peer().Role == identity.Leaf }

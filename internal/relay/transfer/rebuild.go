@@ -45,6 +45,14 @@ func (p *Payloads) startRebuild(now monotonic.Time, current *pull) {
 	}
 }
 
+// Close ends the rebuilds, which keep files open, and closes the store.
+func (p *Payloads) Close() error {
+	for _, running := range p.rebuilds {
+		running.filler.Close()
+	}
+	return p.config.Store.Close()
+}
+
 func (p *Payloads) advanceRebuilds(now monotonic.Time) {
 	p.rebuilds = slices.DeleteFunc(p.rebuilds, func(running *rebuild) bool {
 		current := running.pull
