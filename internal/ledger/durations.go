@@ -141,8 +141,6 @@ const (
 	lastReportDelay       = protocol.StartReportInterval + reportJitter
 	displacedStartTimeout = 2 * time.Second
 	reportJitter          = 150 * time.Millisecond
-	// pendingReportsTimeout lets the reports that have waited for a leader arrive. They are sent as soon as a relay finds it.
-	pendingReportsTimeout = protocol.StartReportInterval
 	// duplicateSpreadTimeout lets the roster with a duplicate reach every relay, which then drops that member's claims.
 	duplicateSpreadTimeout = time.Second
 )

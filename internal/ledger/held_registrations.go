@@ -21,6 +21,17 @@ type heldRegistrations struct {
 	waiting []*heldRegistration
 	// lastReports is by member index.
 	lastReports []startReport
+	// firstReportsAt is when this leader has had a report of each running start.
+	firstReportsAt monotonic.Time
+}
+
+// newHeldRegistrations waits for the next report of a start whose last one the former leader has answered just before the election.
+// Before a cold start no report was answered, and the relays send those that have waited as soon as they find the leader.
+func newHeldRegistrations(now monotonic.Time, isColdStart bool) heldRegistrations {
+	if isColdStart {
+		return heldRegistrations{firstReportsAt: now.Add(protocol.StartReportInterval)}
+	}
+	return heldRegistrations{firstReportsAt: now.Add(startReportTimeout)}
 }
 
 // startReport says which start of a member a relay has reported last, and when.
@@ -81,8 +92,8 @@ func (s submission) admitRegistration(request *protocol.Register) *protocol.Erro
 func (s submission) mayWaitBesideRunningStart(index memberset.Index) bool {
 	lock, last := s.state.Members.States[index].Lock, s.leadership.registrations.editReport(index)
 	if last.reportedAt == 0 {
-		// Before pendingReportsTimeout, a new leader cannot infer silence from the lack of a report.
-		return lock.State == keylock.Waiting && s.now.Sub(s.leadership.startedAt) < pendingReportsTimeout
+		// Until then, a new leader cannot infer silence from the lack of a report.
+		return lock.State == keylock.Waiting && s.now < s.leadership.registrations.firstReportsAt
 	}
 	return lock.Start != 0 && lock.Start != last.incarnation && s.now.Sub(last.reportedAt) < startReportTimeout
 }
@@ -130,7 +141,7 @@ func (r *Replica) computeAnswerTime(now monotonic.Time, held *heldRegistration) 
 		return last.duplicateAt.Add(duplicateSpreadTimeout)
 	}
 	last.duplicateAt = 0
-	firstReportsAt := r.leadership.startedAt.Add(pendingReportsTimeout)
+	firstReportsAt := r.leadership.registrations.firstReportsAt
 	switch {
 	case last.reportedAt == 0 || last.incarnation == held.incarnation:
 		return firstReportsAt

@@ -90,6 +90,7 @@ func (r *Replica) takeOver(now monotonic.Time) {
 		order:        publishOrder{proposedCounts: map[messages.IdempotencyKey]int{}, successors: map[messages.IdempotencyKey][]*heldPublish{}},
 		feedLoads:    map[string]feedLoad{}, resolvers: map[string]*siteResolver{},
 		rosterComparisons: map[string]core.RosterComparison{}, distributor: r.newDistributor(),
+		registrations: newHeldRegistrations(now, r.state.NeedsEpoch),
 	}
 }
 
