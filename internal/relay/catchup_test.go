@@ -127,6 +127,17 @@ func TestPatchOfASenderOfClosuresIsPromotedFromItsStart(t *testing.T) {
 	f.expectSent("promoted chunk at 0")
 }
 
+func TestPatchIsLateIfItPrecedesTheAttach(t *testing.T) {
+	f := newFixture(t)
+	f.publish(message.Header{Priority: message.Bulk, Size: 2 * maxInlineBytes}, testMember)
+	f.now = f.now.Add(time.Millisecond)
+	f.attach(0)
+	f.receive(encodeSmallWant(1))
+	if !f.isPatchLate {
+		t.Error("isPatchLate is false, expected true")
+	}
+}
+
 func TestPatchIsLateIfItQueuesBehindAnOlderOne(t *testing.T) {
 	for age, expected := range map[time.Duration]bool{0: false, latePatchAge: true} {
 		f := newFixture(t)

@@ -458,11 +458,11 @@ func (s *Session) handleRegister(now monotonic.Time, request wire.Register) {
 		})
 }
 
-// recordPatchRequest reports whether a large payload queues behind older ones, so that the device is falling behind.
+// recordPatchRequest reports whether a large payload queues behind older ones or was interrupted by a change of the relay, so that the device is falling behind.
 func (s *Session) recordPatchRequest(now, arrivedAt monotonic.Time) (isLate bool) {
 	isQueued := s.uploads.HasLargePayload()
 	if !isQueued || arrivedAt < s.patchesSince {
 		s.patchesSince = arrivedAt
 	}
-	return isQueued && now.Sub(s.patchesSince) >= latePatchAge
+	return isQueued && now.Sub(s.patchesSince) >= latePatchAge || s.patchesSince < s.attachedAt
 }

@@ -41,6 +41,8 @@ type Capabilities struct {
 	HasStateDeltas bool `cbor:",omitempty"`
 	// HasPayloadDeltas means that a device sends, or that a relay takes, wire.DeltaWant. It concerns only the link, and is not part of Append.
 	HasPayloadDeltas bool `cbor:"-"`
+	// HasFlightLimits means that a device can send grants with a flight limit, or that a relay obeys them. It concerns only the link, and is not part of Append.
+	HasFlightLimits bool `cbor:"-"`
 }
 
 // AcceptsContentType reports whether the application accepts contentType.

@@ -1,6 +1,10 @@
 package credit
 
-import "github.com/kernwick/kernwick/internal/base/monotonic"
+import (
+	"math"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+)
 
 // Tier selects how much of a window a packet may fill. Each tier leaves a
 // reserve for the tiers before it.
@@ -64,6 +68,22 @@ func (a *Allowance) getBurst(grant Grant) int64 {
 // CanConfirm reports whether a sender with outstandingBytes already obeys the current grant.
 func (a *Allowance) CanConfirm(outstandingBytes int64) bool {
 	return a.heldWindow == a.Grant.Window || outstandingBytes <= a.GetLimit(Urgent)
+}
+
+// FitsFlightLimit reports whether a sender with flightBytes that are neither acknowledged nor overtaken obeys the current flight limit.
+func (a *Allowance) FitsFlightLimit(flightBytes int64) bool {
+	return a.Grant.FlightLimit == 0 || flightBytes <= a.Grant.FlightLimit
+}
+
+// GetFlightLimit returns the part of Grant.FlightLimit that data of tier may fill.
+func (a *Allowance) GetFlightLimit(tier Tier) int64 {
+	switch {
+	case a.Grant.FlightLimit == 0:
+		return math.MaxInt64
+	case tier == Ordinary:
+		return a.Grant.FlightLimit - urgentReserveBytes
+	}
+	return a.Grant.FlightLimit
 }
 
 // Confirm gives up the windows of earlier grants.

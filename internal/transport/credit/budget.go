@@ -44,6 +44,7 @@ type Account struct {
 	handleChange     func()
 	usage            usage
 	reorderAllowance reorderAllowance
+	flight           flightState
 	// preferenceGeneration is the last grant before isPreferred changed. isPreferenceConfirmed is set by a later one.
 	preferenceGeneration  uint64
 	isPreferenceConfirmed bool
@@ -137,6 +138,7 @@ func (b *Budget) Open(weight Weight, handleChange func()) *Account {
 	account := &Account{heldWindow: window, weight: weight, handleChange: handleChange}
 	account.grant = Grant{Generation: 1, Window: window, BytesPerSecond: b.reserveRate(account, window)}
 	b.heldBytes += window
+	b.holdFlight(account, false)
 	b.reorderAllowances.followWindow(account, window)
 	b.accounts = append(b.accounts, account)
 	b.isDirty = true
@@ -149,6 +151,7 @@ func (b *Budget) Confirm(account *Account, generation uint64) {
 		return
 	}
 	account.isConfirmed = true
+	b.holdFlight(account, true)
 	if account.isPreferred && !account.isPreferenceConfirmed && generation > account.preferenceGeneration {
 		account.isPreferenceConfirmed, b.isDirty = true, true
 	}
@@ -180,6 +183,7 @@ func (b *Budget) SetSilent(account *Account, isSilent bool) {
 // Close stops granting to account. Its window stays reserved until Release.
 func (b *Budget) Close(account *Account) {
 	b.accounts = slices.DeleteFunc(b.accounts, func(other *Account) bool { return other == account })
+	b.releaseUnusableWindow(account)
 	b.reorderAllowances.followWindow(account, 0)
 	b.recordRevocation(account)
 	account.isClosed = true
@@ -288,8 +292,12 @@ func (b *Budget) adjustGrant(account *Account) {
 		window = current // A small partial increase is not worth a packet.
 	}
 	rate := b.reserveRate(account, window)
-	if window == account.grant.Window && rate == account.grant.BytesPerSecond {
+	flightLimit := b.chooseFlightLimit(account, window, rate)
+	if window == account.grant.Window && rate == account.grant.BytesPerSecond && flightLimit == account.grant.FlightLimit {
 		return
+	}
+	if window <= b.renewalWindow {
+		b.releaseUnusableWindow(account)
 	}
 	if window > account.heldWindow {
 		b.heldBytes += window - account.heldWindow
@@ -301,7 +309,8 @@ func (b *Budget) adjustGrant(account *Account) {
 		b.isDirty = b.isDirty || window < account.grant.Window && b.reorderAllowances.limit > 0
 	}
 	b.recordRevocation(account)
-	account.grant = Grant{Generation: account.grant.Generation + 1, Window: window, BytesPerSecond: rate}
+	account.grant = Grant{Generation: account.grant.Generation + 1, Window: window, BytesPerSecond: rate, FlightLimit: flightLimit}
 	account.isConfirmed = false
+	b.holdFlight(account, false)
 	account.handleChange()
 }

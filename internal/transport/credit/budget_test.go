@@ -156,7 +156,7 @@ func TestLeafMovesTheRateAtOnceAndTheWindowOnConfirmation(t *testing.T) {
 	checkGrant(t, "the idle primary", first, steadyWindow, largeRate)
 	markBusy := func(at monotonic.Time, s *sender) {
 		budget.RecordData(at, s.account, busyWindowCount*steadyWindow, false, time.Second)
-		budget.RecordGap(at, s.account, steadyWindow)
+		budget.RecordGap(at, s.account, 0, 1, steadyWindow)
 	}
 	markBusy(now.Add(time.Second/4), first)
 	confirmGrantsUntilStable(budget, now.Add(time.Second/4), first, second)
@@ -241,6 +241,20 @@ func TestEveryTierCanSendTheLargestPacket(t *testing.T) {
 		allowance.Update(testStart, Grant{Generation: 1, Window: window, BytesPerSecond: testRate})
 		if size, limit := allowance.GetMaxPacketBytes(), allowance.GetLimit(Ordinary); size > limit || allowance.GetLimit(Probe) != window {
 			t.Fatalf("window %d allows packets of %d bytes, but only %d in flight", window, size, limit)
+		}
+	}
+}
+
+func TestLatePacketLeavesItsGap(t *testing.T) {
+	const packetBytes = 1200
+	budget := NewLeafBudget(testStart, 64<<10, testRate)
+	account := openSender(budget, RelayWeight).account
+	budget.RecordGap(testStart, account, 3, 5, packetBytes)
+	budget.RecordGap(testStart, account, 8, 9, packetBytes)
+	for _, step := range []struct{ number, missingCount uint32 }{{1, 3}, {4, 2}, {6, 2}, {8, 1}, {3, 0}} {
+		budget.RecordLatePacket(account, step.number, packetBytes)
+		if actual, expected := account.reorderAllowance.gapBytes, int64(step.missingCount)*packetBytes; actual != expected {
+			t.Errorf("the gaps have %d bytes after packet %d, expected %d", actual, step.number, expected)
 		}
 	}
 }

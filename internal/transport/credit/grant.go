@@ -4,6 +4,7 @@
 package credit
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/transport/datagram"
@@ -24,6 +25,8 @@ const (
 	BlockedInterval = 250 * time.Millisecond
 	// MinWindow is the smallest window of a grant.
 	MinWindow = 512
+	// MinFlightLimit is the smallest flight limit of a grant that has one.
+	MinFlightLimit = 8 << 10
 	// MinBufferBytes is the smallest buffer that a Budget can divide.
 	MinBufferBytes = 16 << 10
 )
@@ -37,7 +40,12 @@ type Grant struct {
 	Window int64
 	// BytesPerSecond is the refill rate of the sender's token bucket.
 	BytesPerSecond int64
+	// FlightLimit, unless it is 0, bounds the bytes that are neither acknowledged nor overtaken after a packet with data is sent.
+	FlightLimit int64
 }
+
+// getFlightBytes returns the bound on the bytes that are neither acknowledged nor overtaken.
+func (g Grant) getFlightBytes() int64 { return cmp.Or(g.FlightLimit, g.Window) }
 
 // Burst returns the usual capacity of the sender's token bucket. It is at most half
 // of Window, so a batch that a paused sender emits late, followed by a full

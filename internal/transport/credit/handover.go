@@ -1,6 +1,9 @@
 package credit
 
-import "github.com/kernwick/kernwick/internal/base/monotonic"
+import (
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/transport/datagram"
+)
 
 // A leaf hands its large window from one relay to the next in three steps:
 //
@@ -26,7 +29,7 @@ func (b *Budget) GetHandoverDeadline(account *Account) monotonic.Time {
 	if !b.CanReclaimFullWindow(account) {
 		return monotonic.Never
 	}
-	return account.revokedAt.Add(FullWindowReclaimDelay)
+	return account.revokedAt.Add(account.flight.heldLease + datagram.MaxLifetime)
 }
 
 // ReclaimFullWindow frees the revoked window. The caller waits for GetHandoverDeadline.

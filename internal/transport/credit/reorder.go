@@ -36,31 +36,45 @@ type reorderAllowance struct {
 	gapBytes int64
 }
 
-// gap is a run of missing packets, of at most byteCount bytes.
+// gap is a run of packets with the numbers in [first, end). Those that are still missing have at most byteCount bytes.
 type gap struct {
-	byteCount int64
-	expiresAt monotonic.Time
+	first, end uint32
+	byteCount  int64
+	expiresAt  monotonic.Time
 }
 
-// dropGaps forgets the expired gaps, and the oldest of those beyond maxBytes.
-func (a *reorderAllowance) dropGaps(now monotonic.Time, maxBytes int64) {
+// dropGaps forgets the oldest gaps while they are expired or filled. The leaf's rate bounds the others.
+func (a *reorderAllowance) dropGaps(now monotonic.Time) {
 	for a.gaps.Len() > 0 {
-		if oldest := a.gaps.Items()[0]; now < oldest.expiresAt && a.gapBytes-oldest.byteCount < maxBytes {
+		if oldest := a.gaps.Items()[0]; now < oldest.expiresAt && oldest.byteCount > 0 {
 			return
 		}
 		a.gapBytes -= a.gaps.Pop().byteCount
 	}
 }
 
-// RecordGap notes that a packet for account has overtaken up to byteCount bytes. A relay ignores it.
-func (b *Budget) RecordGap(now monotonic.Time, account *Account, byteCount int64) {
+// RecordGap notes that the packet with the number end has overtaken those from first, each of at most packetBytes. A relay ignores it.
+func (b *Budget) RecordGap(now monotonic.Time, account *Account, first, end uint32, packetBytes int64) {
 	if b.reorderAllowances.limit == 0 {
 		return
 	}
-	own := &account.reorderAllowance
-	own.gaps.Push(gap{byteCount: byteCount, expiresAt: now.Add(datagram.MaxLifetime)})
+	own, byteCount := &account.reorderAllowance, int64(end-first)*packetBytes
+	own.gaps.Push(gap{first: first, end: end, byteCount: byteCount, expiresAt: now.Add(datagram.MaxLifetime)})
 	own.gapBytes += byteCount
-	own.dropGaps(now, b.reorderAllowances.limit)
+	own.dropGaps(now)
+}
+
+// RecordLatePacket notes that a packet of a gap has arrived, and so left the network. Jitter causes far more gaps than loss does.
+func (b *Budget) RecordLatePacket(account *Account, number uint32, packetBytes int64) {
+	own := &account.reorderAllowance
+	gaps := own.gaps.Items()
+	for index := len(gaps) - 1; index >= 0 && number < gaps[index].end; index-- {
+		if number >= gaps[index].first {
+			gaps[index].byteCount -= packetBytes
+			own.gapBytes -= packetBytes
+			return
+		}
+	}
 }
 
 // getMaxWindow returns the largest window that fits the limit for account.
@@ -112,7 +126,7 @@ func (o *reorderAllowances) resizeAllowance(own *reorderAllowance) (isAtTarget b
 func (o *reorderAllowances) shrinkDue(now monotonic.Time) bool {
 	previousBytes := o.bytes
 	o.shrinking = slices.DeleteFunc(o.shrinking, func(account *Account) bool {
-		account.reorderAllowance.dropGaps(now, o.limit)
+		account.reorderAllowance.dropGaps(now)
 		return o.resizeAllowance(&account.reorderAllowance)
 	})
 	return o.bytes < previousBytes

@@ -33,7 +33,7 @@ func TestWindowsAndReorderAllowancesOfALeafFitItsBuffer(t *testing.T) {
 				if !s.isClosed && random.IntN(4) == 0 {
 					budget.RecordData(now, s.account, random.IntN(int(bufferBytes)), true, 30*time.Millisecond)
 					gapBytes := 1 + random.Int64N(bufferBytes>>(seed%10))
-					budget.RecordGap(now, s.account, gapBytes)
+					budget.RecordGap(now, s.account, 0, 1, gapBytes)
 					packets = append(packets, acknowledgedPacket{s, now, gapBytes, GetReorderAllowance(s.account.Grant().Window)})
 				}
 			}

@@ -37,6 +37,7 @@ func (b *Budget) RecordData(now monotonic.Time, account *Account, byteCount int,
 	if !account.isPreferred {
 		return
 	}
+	b.recordRoundTrip(account, rtt)
 	if isChunk {
 		byteCount *= busyWindowCount
 	}

@@ -185,7 +185,7 @@ func (a *admission) waitForRouteProbe(now monotonic.Time) bool {
 
 // getReservedBytes returns the part of its tier's window that data of class may not use now.
 func (a *admission) getReservedBytes(now monotonic.Time, class Class) int64 {
-	if !a.sender.isToLeaf || now < a.liveness.leaseExpiresAt.Add(credit.FullWindowLease-credit.Lease) {
+	if !a.sender.isToLeaf || now < a.liveness.leaseExpiresAt.Add(a.sender.allowance.Grant.GetFullWindowLease()-credit.Lease) {
 		return a.bulkPacing.getClosureReserve(now, class)
 	}
 	tier := class.getTier()

@@ -47,6 +47,9 @@ func (p *peer) newLink(now monotonic.Time, id handshake.ConnectionID, remote *ha
 	if l.account == nil {
 		return nil
 	}
+	if remote.Capabilities.HasFlightLimits {
+		e.budget.EnableFlightLimit(l.account)
+	}
 	l.timer.expire, l.isTraced = l.handleTimer, e.logger.Enabled(context.Background(), LevelMessage)
 	if source.isTunnel() {
 		l.path.address, l.search.probedAt = p.address, now

@@ -29,10 +29,12 @@ func (f *flight) recordLoss(number uint32) {
 	}
 }
 
-// recordSkippedPackets tells the budget about a gap in the received packet numbers.
-func (l *Link) recordSkippedPackets(now monotonic.Time, count int) {
+// recordPacketOrder tells the budget that the packet with number has opened a gap of count packets, or is part of an earlier one.
+func (l *Link) recordPacketOrder(now monotonic.Time, number uint32, count int) {
 	if count > 0 {
-		l.endpoint.budget.RecordGap(now, l.account, int64(count)*l.getCost(l.negotiateDatagramBytes()))
+		l.endpoint.budget.RecordGap(now, l.account, number-uint32(count), number, l.getCost(l.negotiateDatagramBytes()))
+	} else if !l.received.IsNewest(number) {
+		l.endpoint.budget.RecordLatePacket(l.account, number, l.getCost(l.negotiateDatagramBytes()))
 	}
 	if count >= outageRunLength {
 		l.endpoint.budget.RecordOutage(now, l.account)
@@ -44,7 +46,7 @@ func (l *Link) recordSkippedPackets(now monotonic.Time, count int) {
 func (s *sender) getFlightLimit(tier credit.Tier) int64 {
 	grant := s.allowance.Grant
 	usableBytes := grant.Window + s.getReorderAllowance() - s.flight.overtaken.bytes
-	limit := usableBytes
+	limit := min(usableBytes, s.allowance.GetFlightLimit(tier)-s.connection.getCost(maxFlightExcessBytes))
 	if !s.connection.hasLeaf() {
 		limit = usableBytes*3/4 + s.connection.getCost(maxFlightExcessBytes)
 	}

@@ -48,7 +48,7 @@ func (b *packetBuilder) getDueSignals() frame.Set {
 	if signals.Has(frame.Grant) && b.receiver.account.IsConfirmed() {
 		signals &^= frame.Grant
 	}
-	if signals.Has(frame.Confirm) && !b.sender.allowance.CanConfirm(b.sender.getOutstandingBytes()+b.sender.getOvertakenCharge()) {
+	if signals.Has(frame.Confirm) && !b.sender.obeysGrant() {
 		signals &^= frame.Confirm
 	}
 	return signals
@@ -102,6 +102,10 @@ func (s *sender) requestAck(packet *outgoingPacket, size int, isDelayLimited boo
 				threshold /= 3
 			}
 		}
+	}
+	// The wait for an acknowledgement would otherwise take a quarter of a flight limit.
+	if limit := s.allowance.Grant.FlightLimit; limit != 0 && s.flight.bytes > limit/2 {
+		threshold = min(threshold, limit/10)
 	}
 	if s.flight.unrequestedBytes+s.connection.getCost(size) >= max(threshold, minAckRequestBytes) {
 		packet.addPing()

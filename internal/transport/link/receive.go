@@ -53,7 +53,7 @@ func (l *Link) handlePacket(now monotonic.Time, source path, data []byte) {
 	if isFirst {
 		l.peer.discardClosedLinks(now)
 	}
-	l.recordSkippedPackets(now, skippedCount)
+	l.recordPacketOrder(now, number, skippedCount)
 	if l.isOvertaken = !l.received.IsNewest(number); !l.isOvertaken {
 		l.flight.lossScore.addPackets(skippedCount, 1)
 	} else {
@@ -153,6 +153,9 @@ func (l *Link) handleData(now monotonic.Time, packet *frame.Packet) error {
 		})
 		if l.receivers[class].HasHole() {
 			l.scheduleAck(now)
+		}
+		if l.isFromLeaf() {
+			l.endpoint.budget.SetReorderedBytes(l.account, l.countReorderedBytes())
 		}
 		if class != Control && class != tunnelLane {
 			l.endpoint.counters.DuplicateStreamBytes += uint64(duplicateBytes)

@@ -44,5 +44,13 @@ func (r *receiver) DeferAck(now monotonic.Time) {
 	}
 }
 
+// countReorderedBytes returns the stream data that waits behind holes, with the holes.
+func (r *receiver) countReorderedBytes() (byteCount int64) {
+	for index := range r.receivers {
+		byteCount += int64(r.receivers[index].CountReorderedBytes())
+	}
+	return byteCount
+}
+
 // IsBusy reports whether the peer sends as much as its grant allows.
 func (r *receiver) IsBusy() bool { return r.account.IsBusy() }

@@ -108,7 +108,7 @@ func (s *sender) chooseCopyCount(packet *outgoingPacket) int {
 	switch {
 	case packet.class != Safety || !s.connection.hasLeaf() || s.lanes[Safety].messages.UnsentBytes() > maxRepeatedBacklog:
 		return 0
-	case !s.connection.isFromLeaf() && (s.hasSafetyBacklog() || s.isPromotedRateLimited() || s.isPatchLate && s.lanes[Bulk].hasData()):
+	case !s.connection.isFromLeaf() && (s.hasSafetyBacklog() || s.isPromotedRateLimited() || s.isPatchLate && (s.lanes[Bulk].hasData() || s.lanes[Promoted].hasData())):
 		return 0
 	case s.flight.getNextNumber()-s.flight.lastLostNumber >= lossMemory:
 		return 0

@@ -66,6 +66,11 @@ func (s *sender) getOutstandingBytes() int64 {
 	return bytes
 }
 
+// obeysGrant reports whether the packets that were sent under earlier grants fit the current one.
+func (s *sender) obeysGrant() bool {
+	return s.allowance.CanConfirm(s.getOutstandingBytes()+s.getOvertakenCharge()) && s.allowance.FitsFlightLimit(s.flight.bytes)
+}
+
 // getReorderAllowance returns the bytes of overtaken packets that do not count against the window.
 func (s *sender) getReorderAllowance() int64 {
 	if !s.isToLeaf {

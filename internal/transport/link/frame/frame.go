@@ -23,6 +23,8 @@ const (
 	typeNote          = 0x08
 	typeElicitingNote = 0x09
 	typeChunk         = 0x0a
+	// typeLimitedGrant is no part of format v1, and only for a relay with identity.Capabilities.HasFlightLimits.
+	typeLimitedGrant = 0x0b
 	// typeStream is followed by one type for each further stream.
 	typeStream = 0x10
 )
@@ -130,6 +132,9 @@ func AppendAck(buffer []byte, ack Acknowledgement) []byte {
 
 // AppendGrant appends a GRANT frame.
 func AppendGrant(buffer []byte, grant credit.Grant) []byte {
+	if grant.FlightLimit != 0 {
+		return codec.AppendUint(AppendGrantFields(append(buffer, typeLimitedGrant), grant), grant.FlightLimit)
+	}
 	return AppendGrantFields(append(buffer, typeGrant), grant)
 }
 
@@ -190,6 +195,12 @@ func (p *Packet) readFrame(reader *codec.Reader) Set {
 		return Ack
 	case typeGrant:
 		p.Grant = ReadGrantFields(reader)
+		return Grant
+	case typeLimitedGrant:
+		p.Grant = ReadGrantFields(reader)
+		if p.Grant.FlightLimit = int64(reader.Bounded(maxGrantValue)); p.Grant.FlightLimit < credit.MinFlightLimit {
+			reader.Fail(fmt.Sprintf("flight limit %d is below the minimum of %d", p.Grant.FlightLimit, credit.MinFlightLimit))
+		}
 		return Grant
 	case typeConfirm:
 		p.ConfirmedGeneration = reader.Uint()

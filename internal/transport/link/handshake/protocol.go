@@ -12,10 +12,11 @@ import (
 // checks it, because a release without versions ignores the field and accepts. A leaf neither sends nor receives it.
 // Its request may end with a set of extensions instead. Only then does the reply end with the common ones.
 
-// The bits of identity.Capabilities.HasStallReports and HasStateDeltas.
+// The bits of identity.Capabilities.HasStallReports, HasStateDeltas and HasFlightLimits.
 const (
 	extensionStallReports = 1 << iota
 	extensionStateDeltas
+	extensionFlightLimits
 )
 
 // extensionResults is the bit of identity.Capabilities.HasResults.
@@ -42,6 +43,9 @@ func encodeExtensions(capabilities *identity.Capabilities) (extensions uint64) {
 	}
 	if capabilities.HasStateDeltas {
 		extensions |= extensionStateDeltas
+	}
+	if capabilities.HasFlightLimits {
+		extensions |= extensionFlightLimits
 	}
 	return extensions
 }
@@ -90,6 +94,7 @@ func (l *Local) readProtocol(peer *Peer, reader *codec.Reader) {
 		peer.Capabilities.HasPositions = common&extensionPositions != 0
 		peer.Capabilities.HasResults = common&extensionResults != 0
 		peer.Capabilities.HasStallReports, peer.Capabilities.HasStateDeltas = common&extensionStallReports != 0, common&extensionStateDeltas != 0
+		peer.Capabilities.HasFlightLimits = common&extensionFlightLimits != 0
 	}
 }
 

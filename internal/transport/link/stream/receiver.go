@@ -31,6 +31,9 @@ type Receiver struct {
 // HasHole reports whether data waits behind a missing piece.
 func (r *Receiver) HasHole() bool { return len(r.ahead.spans) > 0 }
 
+// CountReorderedBytes returns the distance from the first missing byte to the end of the data behind it.
+func (r *Receiver) CountReorderedBytes() int { return r.buffer.Len() - int(r.contiguous-r.base) }
+
 // Receive accepts data at offset and calls deliver for each message that it
 // completes. A message that arrives whole and in order is not copied. Receive
 // returns the number of bytes that it already had. After an error the stream is unusable.
