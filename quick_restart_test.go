@@ -26,9 +26,9 @@ func TestStartWaitsForTheLargeGrantOfATransfer(t *testing.T) {
 	fleet := fleettest.Start(t, "{}")
 	node := openNode(t, fleet)
 	time.Sleep(credit.ReclaimDelay) // The first start no longer delays the second.
-	earliest := time.Now().Add(credit.ReclaimDelay).Truncate(time.Second)
 	payload := make([]byte, 2<<20)
 	_, _ = rand.Read(payload)
+	earliest := time.Now().Add(credit.FullWindowReclaimDelay)
 	fleet.WaitUntilResolved(fleet.Publish(protocol.Publish{}, payload))
 	fleettest.RequireSuccess(t, node.Close())
 	openNode(t, fleet)

@@ -42,6 +42,48 @@ func TestRobotIsFreshSoonAfterARadioOutage(t *testing.T) {
 	}
 }
 
+// measureRenewalsAfterOutage isolates each robot in turn, at another phase of its polls. It returns how many had to
+// stop, and the times from the end of the outage until a robot had a lease from after it, in ascending order.
+func measureRenewalsAfterOutage(t *testing.T, outage time.Duration) (stopCount int, delays []time.Duration) {
+	const step = 5 * time.Millisecond
+	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3, robot: 24}"}, hasZoneState: true, zoneCount: 2})
+	f.Run(4 * time.Second)
+	for _, robot := range f.listNodes("s00-robot") {
+		reconnect := f.injectFault(scenario.ActionIsolate, robot)
+		f.Run(outage)
+		reconnect()
+		var delay time.Duration
+		hasStopped := false
+		for ; f.GetHealth(robot).Staleness >= outage && delay < settleTimeout; delay += step {
+			hasStopped = hasStopped || !f.mayMove(robot, true)
+			f.Run(step)
+		}
+		if hasStopped {
+			stopCount++
+		}
+		delays = append(delays, delay)
+		f.Run(time.Second)
+	}
+	slices.Sort(delays)
+	return stopCount, delays
+}
+
+func TestRadioOutageOfSixTenthsOfTheLimitStopsNoRobot(t *testing.T) {
+	t.Parallel()
+	if stopCount, delays := measureRenewalsAfterOutage(t, zonestate.DefaultMaxStaleness*6/10); stopCount > 0 {
+		t.Errorf("%d robots stopped, expected none; they were renewed after %v", stopCount, delays)
+	}
+}
+
+// The relay's link lapses in this outage, so the robot needs a handshake, an Attach and a confirmation of the ledger.
+func TestNewLinkGetsItsFirstAgeWithoutASecondPoll(t *testing.T) {
+	t.Parallel()
+	const limit = 150 * time.Millisecond
+	if _, delays := measureRenewalsAfterOutage(t, 1500*time.Millisecond); delays[len(delays)*3/4] > limit {
+		t.Errorf("the robots are renewed after %v, expected at most %v for three quarters", delays, limit)
+	}
+}
+
 func TestSuspendedRobotGetsItsLeaseBackByItself(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3, robot: 2}"}})

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -105,6 +106,14 @@ func (in *Inbox) GetZones() Zones {
 	zones := in.zones.zones
 	zones.SafetyWaiting = in.subscriber.hasUncommittedSafety()
 	return zones
+}
+
+// GetMaxStaleness returns the limit of the last zone state, or 0 if there is none.
+func (in *Inbox) GetMaxStaleness() time.Duration {
+	if state := in.zones.zones.State; state != nil {
+		return state.GetMaxStaleness()
+	}
+	return 0
 }
 
 // AcknowledgeZones claims the state with id, and the delivered ones right before it, as applied.

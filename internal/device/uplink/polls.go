@@ -66,6 +66,9 @@ func (h *PollHistory) checkTokenUnit(previous, next receivedPoll) {
 
 func (h *PollHistory) getLatest() receivedPoll { return h.polls[len(h.polls)-1] }
 
+// IsEmpty reports whether no poll was recorded.
+func (h *PollHistory) IsEmpty() bool { return len(h.polls) == 0 }
+
 // LatestToken returns the token of the last RecordPoll.
 func (h *PollHistory) LatestToken() uint64 { return h.getLatest().token }
 

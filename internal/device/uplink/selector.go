@@ -42,6 +42,7 @@ type Selector struct {
 	currentAt, deadline monotonic.Time
 	// reconnectedAt is when a device last changed its primary, or heard it again after a silence.
 	reconnectedAt monotonic.Time
+	maxStaleness  time.Duration
 }
 
 // NewSelector returns a selector without relays.
@@ -173,10 +174,13 @@ func (s *Selector) sendPolls(now monotonic.Time) {
 				interval = min(interval, busyPollInterval)
 			}
 		}
-		if dialed.monitor.GetNextPollTime(interval).Add(-interval/4) <= now || hasAlert && dialed == s.primary {
+		if dialed.monitor.GetNextPollTime(interval).Add(-interval/4) <= now || dialed == s.primary && (hasAlert || now >= s.getLeasePollTime()) {
 			s.config.SendPoll(dialed.link, dialed.monitor.StartPoll(now))
 		}
 		s.deadline = min(s.deadline, dialed.monitor.GetNextPollTime(interval))
+		if dialed == s.primary {
+			s.deadline = min(s.deadline, s.getLeasePollTime())
+		}
 		// A lost answer is not repeated. The search repeats the poll.
 		if suspectAt := dialed.getSuspicionTime(); dialed == s.primary && suspectAt > now {
 			s.deadline = min(s.deadline, suspectAt)

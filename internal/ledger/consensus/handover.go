@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
@@ -30,6 +31,8 @@ type handover struct {
 	handoverAt monotonic.Time
 	// isDataStorageFailed is set by Group.SetDataStorageFailed.
 	isDataStorageFailed bool
+	// isStopping is set by Group.HandOver, and hasHandedOver once that has started a transfer.
+	isStopping, hasHandedOver bool
 	slownessDetector
 }
 
@@ -44,6 +47,27 @@ func (g *Group) SetDataStorageFailed(now monotonic.Time, isFailed bool) {
 
 // AvoidLeadership keeps a remote leader from handing over to this node for a while.
 func (g *Group) AvoidLeadership(now monotonic.Time) { g.campaigner.election.penalty.startPeriod(now) }
+
+// HandOver prepares a planned stop, and reports whether that would now cause no election, or no other voter could win one.
+// It is called until then. The node stays until it knows its successor, whose election may need its vote.
+func (g *Group) HandOver(now monotonic.Time) (isComplete bool) {
+	h := g.handover
+	if !h.isStopping {
+		h.isStopping = true
+		g.AvoidLeadership(now)
+	}
+	if g.replica.role != raft.StateLeader {
+		leader, _ := g.Leader()
+		return !h.hasHandedOver || leader != "" && leader != g.replica.self
+	}
+	// A voter that has just started would hold back every clearance until the relays have reported their devices' clocks.
+	isSettled := func(candidate member) bool {
+		return h.isUnpenalized(candidate) && !isRecent(now, h.peers.getPeer(candidate.Name).restartedAt, health.ReturnHold)
+	}
+	h.hasHandedOver = h.isTransferring() || h.transferLeadership(now, func(candidate member) bool { return isSettled(candidate) && !candidate.IsRemote }) ||
+		h.transferLeadership(now, isSettled) || h.transferLeadership(now, h.isUnpenalized)
+	return !h.hasHandedOver
+}
 
 func (h *handover) beginTerm(now monotonic.Time) {
 	h.electedAt, h.transferDeadline, h.mustResign, h.handoverAt = now, 0, false, 0

@@ -298,16 +298,18 @@ func ReadFingerprints(reader *codec.Reader) Fingerprints {
 type FeedPoll struct {
 	Site  string
 	Token uint64
+	// IsUrgent asks a leader to confirm its leadership at once.
+	IsUrgent bool
 }
 
 // Append appends the message.
 func (p FeedPoll) Append(buffer []byte) []byte {
-	return codec.AppendUint(codec.AppendBytes(append(buffer, byte(TypeFeedPoll)), p.Site), p.Token)
+	return codec.AppendBool(codec.AppendUint(codec.AppendBytes(append(buffer, byte(TypeFeedPoll)), p.Site), p.Token), p.IsUrgent)
 }
 
 // ReadFeedPoll parses a FeedPoll.
 func ReadFeedPoll(reader *codec.Reader) FeedPoll {
-	return FeedPoll{Site: ReadName(reader), Token: reader.Uint()}
+	return FeedPoll{Site: ReadName(reader), Token: reader.Uint(), IsUrgent: reader.Bool()}
 }
 
 // FeedStatus answers a FeedPoll.

@@ -31,6 +31,7 @@ import (
 	"github.com/kernwick/kernwick/internal/node/config"
 	"github.com/kernwick/kernwick/internal/node/engine"
 	"github.com/kernwick/kernwick/internal/storage/store"
+	"github.com/kernwick/kernwick/internal/transport/credit"
 	"github.com/kernwick/kernwick/internal/transport/datagram"
 	"github.com/kernwick/kernwick/internal/transport/udp"
 )
@@ -106,6 +107,8 @@ type Daemon struct {
 	certificateCheckAt monotonic.Time
 	// grantRecordAt is the earliest next job of recordLargeGrants, and Never while one runs.
 	grantRecordAt monotonic.Time
+	// earliestRestartAt is what the owner file has recorded.
+	earliestRestartAt monotonic.Time
 	// err says why the node has stopped, and is nil until then.
 	err error
 	// receiverDeadline is when the receiver runs next at the latest.
@@ -172,6 +175,7 @@ func Start(node *config.Node, options Options) (*Daemon, error) {
 		return nil, errors.Join(fmt.Errorf("start with data_directory %s: %w", node.DataDirectory, err), d.transport.Close(), d.fs.Close())
 	}
 	recordStart(node.DataDirectory, time.Now())
+	d.earliestRestartAt = readClock().Add(credit.ReclaimDelay)
 	d.certificateCheckAt = readClock().Add(renewalCheckInterval)
 	d.exportRosters()
 	d.logConfigurationRisks(node)
@@ -332,9 +336,10 @@ func (d *Daemon) stop(reason error) {
 	}
 }
 
-// Close waits for running disk jobs and decoders, tells the peers, and releases the socket and the data directory.
+// Close hands over the ledgers that the node leads, waits for running disk jobs and decoders, tells the peers, and releases the socket and the data directory.
 func (d *Daemon) Close() error {
 	d.closeOnce.Do(func() {
+		d.handOver()
 		d.stop(ErrClosed)
 		d.transport.Wake()
 		<-d.receiverDone

@@ -12,11 +12,11 @@ import (
 )
 
 // A start leaves room in its buffer for the grants of one earlier run. Two starts are therefore credit.ReclaimDelay
-// apart, after which the grants of all runs before the first have lapsed. The owner file's modification time is that of the last start,
-// or the last time at which the grants left no room for another run.
+// apart, after which the grants of all runs before the first have lapsed. The owner file's modification time is credit.ReclaimDelay
+// before the earliest next start. It is that of the last start, unless the grants have since left no room for another run.
 
 // grantRecordInterval separates the updates of that time. Each covers two intervals in advance.
-const grantRecordInterval = 250 * time.Millisecond
+const grantRecordInterval = 150 * time.Millisecond
 
 // getStartDelay returns how long a start at now in dataDirectory must wait. A clock that has moved back costs one whole delay.
 func getStartDelay(dataDirectory string, now time.Time) time.Duration {
@@ -34,12 +34,18 @@ func recordStart(dataDirectory string, now time.Time) {
 
 // recordLargeGrants makes the next start wait for the current grants if its own would not fit beside them. The job keeps a hung disk from blocking the turn.
 func (d *Daemon) recordLargeGrants(now monotonic.Time) {
-	if now < d.grantRecordAt || d.engine.LeavesRoomForRestart() {
+	if now < d.grantRecordAt {
 		return
 	}
-	d.grantRecordAt = monotonic.Never
+	delay := d.engine.GetRestartDelay()
+	if delay == 0 || now.Add(delay+2*grantRecordInterval) <= d.earliestRestartAt {
+		return
+	}
+	d.grantRecordAt, d.earliestRestartAt = monotonic.Never, now.Add(delay+2*grantRecordInterval)
 	d.startJob(job.Job{
-		Run:    func() { recordStart(d.config.DataDirectory, time.Now().Add(2*grantRecordInterval)) },
+		Run: func() {
+			recordStart(d.config.DataDirectory, time.Now().Add(delay+2*grantRecordInterval-credit.ReclaimDelay))
+		},
 		Finish: func(monotonic.Time) { d.grantRecordAt = now.Add(grantRecordInterval) },
 	})
 }

@@ -120,6 +120,7 @@ func getReceiptClass(isUrgent bool) link.Class {
 
 func (l *leafRole) Advance(now monotonic.Time) monotonic.Time {
 	l.now = now
+	l.selector.SetMaxStaleness(l.engine.inbox.GetMaxStaleness())
 	l.selector.Advance(now)
 	l.engine.inbox.PruneZonePayloads(now, l.GetCurrentAt())
 	l.engine.inbox.ExpireLostSafety(now, l.GetCurrentAt())

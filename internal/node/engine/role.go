@@ -30,6 +30,8 @@ type RelayRole interface {
 	Role
 	// ReportLateness precedes each Engine.Advance with the time since the previous Output.Deadline.
 	ReportLateness(now monotonic.Time, lateness time.Duration)
+	// HandOver is that of Engine.
+	HandOver(now monotonic.Time) (isComplete bool)
 	IsLoadingRosters() bool
 	GetRosters() []*roster.Roster
 	// IsRemovedByVoter reports whether a voter of its site rejects this gateway as removed. A ledger that still serves it is then a fork.

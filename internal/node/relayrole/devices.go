@@ -1,6 +1,8 @@
 package relayrole
 
 import (
+	"time"
+
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/device/uplink"
 	"github.com/kernwick/kernwick/internal/model/identity"
@@ -24,6 +26,7 @@ type deviceLinks struct {
 	devices           map[*link.Link]*device
 	clocks            map[string]*deviceClocks
 	siteWitnesses     siteWitnesses
+	firstAges         firstAges
 	receiptFrameCount uint64
 	scratch           []byte
 }
@@ -34,6 +37,8 @@ type device struct {
 	session          *relay.Session
 	relayListVersion uint64
 	polls            uplink.PollHistory
+	// firstAgeDeadline is 0 once the session has got an age.
+	firstAgeDeadline monotonic.Time
 }
 
 func newDeviceLinks(self *identity.Certificate, replicator *replication.Replicator, directory *directory.Directory, lists *relayLists) *deviceLinks {
@@ -77,37 +82,46 @@ func (d *deviceLinks) handleMessage(now monotonic.Time, from *link.Link, class l
 	if state.session == nil {
 		state.session = d.replicator.AcquireServer(now, from.Peer().Site).Open(from, from.Peer().Index)
 		from.SetLatePacketHandler(state.session.NoteLatePacket)
+		d.awaitFirstAge(now, from)
 	}
 	session := state.session
 	err := session.HandleMessageOfClass(now, class, data)
 	if wire.GetType(data) == wire.TypeAttach && from.Peer().Site == d.self.Site {
 		d.siteWitnesses.checkFallback(d.directory.Rosters(), from.Peer().Index, session.GetFallback())
 	}
+	d.trySendFirstAge(now, from)
 	return err
 }
 
 func (d *deviceLinks) handlePoll(now monotonic.Time, from *link.Link, poll wire.Poll) {
-	status := wire.Status{Token: poll.Token, RelayAge: d.replicator.GetRelayAge(now, from.Peer().Site), PeerAge: wire.UnknownAge}
-	// A displaced fallback still follows the ledger, but must be stale before relayRemovalDelay ends.
-	if site := from.Peer().Site; site != d.self.Site && d.relayLists.omitsRelay(site, d.self.Name) {
-		status.RelayAge = wire.UnknownAge
-	}
-	state := d.devices[from]
+	state, peerAge := d.devices[from], wire.UnknownAge
+	awaitsFirstAge := now < state.firstAgeDeadline
 	state.polls.RecordPoll(now, poll.Token)
 	var incarnation receipt.Incarnation
 	if session := state.session; session != nil {
 		incarnation = session.GetIncarnation()
 		session.SetStorageFailed(poll.StorageFailed)
-		status.PeerAge = state.polls.ComputeDeviceAge(now, session.GetLeaseTime())
+		peerAge = d.computePeerAge(now, from)
 	}
 	d.clocks[from.Peer().Site].recordPoll(now, from, incarnation, poll.Token)
-	d.scratch = status.Append(d.scratch[:0])
 	// A poll that came with a receipt is answered with the next offer, which saves the device a wake-up.
 	mode := link.NotePlain
-	if from.CanDeferAnswer() {
+	if from.CanDeferAnswer() && !awaitsFirstAge {
 		mode = link.NoteDeferred
 	}
-	from.SendNote(d.scratch, mode)
+	d.sendStatus(now, from, peerAge, mode)
+}
+
+// sendStatus answers the last poll of a device.
+func (d *deviceLinks) sendStatus(now monotonic.Time, to *link.Link, peerAge time.Duration, mode link.NoteMode) {
+	site := to.Peer().Site
+	status := wire.Status{Token: d.devices[to].polls.LatestToken(), RelayAge: d.replicator.GetRelayAge(now, site), PeerAge: peerAge}
+	// A displaced fallback still follows the ledger, but must be stale before relayRemovalDelay ends.
+	if site != d.self.Site && d.relayLists.omitsRelay(site, d.self.Name) {
+		status.RelayAge = wire.UnknownAge
+	}
+	d.scratch = status.Append(d.scratch[:0])
+	to.SendNote(d.scratch, mode)
 }
 
 func (d *deviceLinks) produceMessage(now monotonic.Time, to *link.Link, class link.Class) bool {

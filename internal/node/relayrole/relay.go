@@ -184,7 +184,7 @@ func (r *relayRole) Advance(now monotonic.Time) monotonic.Time {
 		r.applyRosters(now)
 	}
 	deadline = min(deadline, r.devices.relayLists.deadline, r.overlay.Advance(now), r.replicator.Advance(now), r.loopback.advance(now))
-	return min(deadline, r.payloads.Advance(now), r.payloads.Store().Advance(now), r.fallbackFiles.Advance(now))
+	return min(deadline, r.devices.sendFirstAges(now), r.payloads.Advance(now), r.payloads.Store().Advance(now), r.fallbackFiles.Advance(now))
 }
 
 // applyRosters ends the links of removed members and tells devices about changed relays.
@@ -213,6 +213,8 @@ func (r *relayRole) GetPrimary() string { return r.host.Config().Credentials.Cer
 func (r *relayRole) ReportLateness(now monotonic.Time, lateness time.Duration) {
 	r.router.ReportLateness(now, lateness)
 }
+
+func (r *relayRole) HandOver(now monotonic.Time) bool { return r.router.HandOver(now) }
 
 func (r *relayRole) IsLoadingRosters() bool { return r.router.IsLoadingRosters() }
 

@@ -147,6 +147,13 @@ func (m *gatewayMesh) pollGateways(now monotonic.Time, sites []string, ownAge ti
 	}
 }
 
+func (m *gatewayMesh) pollLeader(now monotonic.Time, site string) {
+	leader := m.overlay.config.Leaders.FindLeader(now, site).Link
+	if monitor := m.monitors[monitorKey{leader, site}]; monitor != nil {
+		leader.Send(link.Control, wire.FeedPoll{Site: site, Token: monitor.StartPoll(now), IsUrgent: true}.Append(nil))
+	}
+}
+
 // updateLaggingGateways polls the other gateways of the site, and marks those that must not be WAN subscribers.
 func (m *gatewayMesh) updateLaggingGateways(now monotonic.Time, ownAge time.Duration) {
 	config := m.overlay.config

@@ -61,6 +61,7 @@ type topology interface {
 	handleRosterChange(now monotonic.Time)
 	advanceSelection(now monotonic.Time) (deadline monotonic.Time)
 	pollGateways(now monotonic.Time, sites []string, ownAge time.Duration)
+	pollLeader(now monotonic.Time, site string)
 }
 
 // Overlay is one relay's position among the others.
@@ -175,6 +176,9 @@ func (o *Overlay) Tick(now monotonic.Time, sites []string, ownAge time.Duration)
 	o.repair.replaceStaleDetour(now)
 	o.updateRoute(now)
 }
+
+// PollLeader asks the leader of site for a confirmation at once.
+func (o *Overlay) PollLeader(now monotonic.Time, site string) { o.topology.pollLeader(now, site) }
 
 func (o *Overlay) updateRoute(now monotonic.Time) {
 	previous := o.repair.detour

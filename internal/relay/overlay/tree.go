@@ -77,5 +77,8 @@ func (t *relayTree) advanceSelection(now monotonic.Time) monotonic.Time {
 	return t.selector.Advance(now)
 }
 
+// pollLeader does nothing, because only a gateway has a link to the leader.
+func (t *relayTree) pollLeader(monotonic.Time, string) {}
+
 // pollGateways does nothing, because the selector polls the parents.
 func (t *relayTree) pollGateways(monotonic.Time, []string, time.Duration) {}

@@ -109,6 +109,7 @@ func (r *Replicator) updateCurrentAt(now monotonic.Time, view *siteView) {
 	}
 	if view.reportedAt > view.currentAt {
 		view.currentAt = view.reportedAt
+		r.confirmations.count++
 		r.confirmPolls(view)
 	}
 	if !view.isWarm && view.currentAt != 0 && now.Sub(view.createdAt) >= minWarmUp {

@@ -46,7 +46,8 @@ type Config struct {
 type Replicator struct {
 	config Config
 	// views[0] is the relay's own site. A gateway has further views while it serves devices of other sites.
-	views []*siteView
+	views         []*siteView
+	confirmations confirmations
 
 	peers            []*peer
 	byLink           map[*link.Link]*peer
@@ -163,7 +164,7 @@ func (r *Replicator) HandleMessage(now monotonic.Time, from *link.Link, data []b
 	case wire.TypeFacts:
 		return wire.Handle(data, wire.ReadFacts, func(facts wire.Facts) error { return r.handleFacts(now, from, facts) })
 	case wire.TypeFeedPoll:
-		return wire.Handle(data, wire.ReadFeedPoll, func(poll wire.FeedPoll) error { return sender.handlePoll(now, poll) })
+		return wire.Handle(data, wire.ReadFeedPoll, func(poll wire.FeedPoll) error { return r.handlePoll(now, sender, poll) })
 	case wire.TypeFeedStatus:
 		return wire.Handle(data, wire.ReadFeedStatus, func(status wire.FeedStatus) error {
 			r.handleStatus(now, from, status)
@@ -238,7 +239,7 @@ func (r *Replicator) Produce(now monotonic.Time, to *link.Link, class link.Class
 // Advance copies new records from this node's ledgers, follows changes of the
 // overlay, and starts due bursts to devices. It returns the next deadline.
 func (r *Replicator) Advance(now monotonic.Time) monotonic.Time {
-	deadline := r.copyChangedFeeds(now)
+	deadline := min(r.copyChangedFeeds(now), r.requestConfirmations(now))
 	if r.needsUpstreams || r.overlayGeneration != r.config.Overlay.Generation() {
 		r.updateUpstreams(now)
 	}

@@ -1,23 +1,30 @@
 package credit
 
-// LeavesRoomForRestart reports whether the buffer holds the current grants together with those of a run that starts now.
-func (b *Budget) LeavesRoomForRestart() bool {
+import "time"
+
+// GetRestartDelay returns how long after the end of this run the buffer holds its grants together with those of the next run.
+func (b *Budget) GetRestartDelay() time.Duration {
 	poolBytes, spareBytes := b.poolBytes, b.spareBytes
 	if len(b.phases) > 0 {
 		last := b.phases[len(b.phases)-1]
 		poolBytes, spareBytes = last.poolBytes, last.spareBytes
 	}
+	nextRunBytes := spareBytes + GetReorderAllowance(spareBytes)
 	if b.reorderAllowances.limit == 0 {
-		// A starting relay accepts every link.
-		return b.heldBytes+max(spareBytes, int64(len(b.accounts))*MinWindow) <= poolBytes
+		nextRunBytes = max(spareBytes, int64(len(b.accounts))*MinWindow) // A starting relay accepts every link.
 	}
-	if b.heldBytes+b.reorderAllowances.bytes+spareBytes+GetReorderAllowance(spareBytes) > poolBytes {
-		return false
-	}
-	// After FullWindowReclaimDelay, the next run leaves only the spare shares to this one.
+	// FullWindowReclaimDelay after its start, the next run leaves only the spare shares to this one.
 	renewalBytes := b.heldBytes
 	for _, account := range b.accounts {
 		renewalBytes -= max(account.heldWindow-b.renewalWindow, 0)
 	}
-	return b.renewalWindow == 0 || renewalBytes <= spareBytes
+	switch {
+	case b.renewalWindow > 0 && renewalBytes > spareBytes:
+		return ReclaimDelay
+	case b.heldBytes+b.reorderAllowances.bytes+nextRunBytes <= poolBytes:
+		return 0
+	case b.renewalWindow > 0:
+		return FullWindowReclaimDelay
+	}
+	return ReclaimDelay
 }

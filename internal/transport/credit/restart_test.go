@@ -32,12 +32,23 @@ func TestOnlyABusyLeafLeavesNoRoomForARestart(t *testing.T) {
 	primary, standby := openSender(budget, RelayWeight), openSender(budget, RelayWeight)
 	budget.SetPreferred(primary.account, true)
 	confirmGrantsUntilStable(budget, now, primary, standby)
-	if !budget.LeavesRoomForRestart() {
+	if budget.GetRestartDelay() != 0 {
 		t.Error("an idle leaf leaves no room for a restart")
 	}
 	budget.RecordOutage(now, primary.account)
 	confirmGrantsUntilStable(budget, now, primary, standby)
-	if budget.LeavesRoomForRestart() {
-		t.Errorf("a window of %d bytes leaves room for a restart", primary.account.Grant().Window)
+	if delay := budget.GetRestartDelay(); delay != FullWindowReclaimDelay {
+		t.Errorf("a window of %d bytes delays a restart by %v, expected %v", primary.account.Grant().Window, delay, FullWindowReclaimDelay)
+	}
+	// The next run leaves the spare shares to this one, which hold the renewal limit of one link and two more links.
+	budget.SetSilent(primary.account, true)
+	confirmGrantsUntilStable(budget, now.Add(time.Second/10))
+	for range 2 {
+		if openSender(budget, RelayWeight) == nil {
+			t.Fatal("the leaf has no room for another link")
+		}
+	}
+	if delay := budget.GetRestartDelay(); delay != ReclaimDelay {
+		t.Errorf("four links delay a restart by %v, expected %v", delay, ReclaimDelay)
 	}
 }

@@ -1,4 +1,6 @@
 package link
 
-// LeavesRoomForRestart is credit.Budget.LeavesRoomForRestart.
-func (e *Endpoint) LeavesRoomForRestart() bool { return e.budget.LeavesRoomForRestart() }
+import "time"
+
+// GetRestartDelay is credit.Budget.GetRestartDelay.
+func (e *Endpoint) GetRestartDelay() time.Duration { return e.budget.GetRestartDelay() }
