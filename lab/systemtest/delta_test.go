@@ -109,13 +109,13 @@ func TestWANAndRelaysCarryOnlyTheDelta(t *testing.T) {
 
 func TestVersionArrivesWhenAnyGatewayFailsDuringItsDelta(t *testing.T) {
 	t.Parallel()
-	s := startSeries(t, "s01/maps", fleetOptions{sites: []string{defaultSite, "{gateway: 3}"}, wanRate: "2Mbit"})
-	for _, delayMillis := range []int{30, 70, 120, 200} {
+	s := startSeries(t, "s01/maps", fleetOptions{sites: []string{defaultSite, "{gateway: 3}"}})
+	for _, delayMillis := range []int{30, 70, 90, 120} {
 		for _, gateway := range append(s.listNodes("s00-gateway"), s.findLeader("s01")) {
 			id := s.publishChange()
 			s.Run(time.Duration(delayMillis) * time.Millisecond)
 			restart := s.injectFault(scenario.ActionKill, gateway)
-			s.waitUntilComplete(settleTimeout, id)
+			s.waitUntilComplete(isolationLimit+time.Second, id) // A robot needs 1 s for the whole version.
 			restart()
 			s.Run(settleTimeout)
 		}

@@ -124,7 +124,7 @@ func (p *Payloads) resolveDelta(now monotonic.Time, key wire.DeltaKey, need Need
 		state.phase, state.need.Source = deltaQueued, nil
 		table.queuedCount++
 	case isUsable(need.Source):
-		state.need.IsRoot = true // No other gateway may have the delta.
+		state.need.HasOneSource = true
 		state.deadline = now.Add(deltaTimeout + need.Source.BaseRTT() + time.Duration(target.Size())*time.Second/minEncodedBytesPerSecond)
 		need.Source.Send(link.Control, (&wire.DeltaQuery{Feed: need.Key, Key: key, Class: uint8(need.Class)}).Append(nil))
 	default:
@@ -269,8 +269,7 @@ func (p *Payloads) tickDeltas(now monotonic.Time) {
 	})
 }
 
-// isDeltaLost reports whether the bytes of a resolved delta have stopped arriving. A pull stays rejected only if no source
-// has the delta, and a referred pull has its own timeout.
+// isDeltaLost reports whether the bytes of a resolved delta have stopped arriving. A referred pull has its own timeout.
 func (p *Payloads) isDeltaLost(now monotonic.Time, state *deltaState) bool {
 	if state.phase != deltaResolved || state.blob == nil || state.blob.IsComplete() {
 		return false
@@ -279,6 +278,6 @@ func (p *Payloads) isDeltaLost(now monotonic.Time, state *deltaState) bool {
 	if state.progress.update(now, state.blob); current == nil {
 		return true // The disk has lost bytes of it.
 	}
-	idleTime := now.Sub(max(state.progress.changedAt, current.flowProgressAt))
-	return !current.isReferred() && (current.isRejected || current.source == nil && idleTime > stallTimeout || idleTime > deltaTimeout)
+	isStalled := now.Sub(max(state.progress.changedAt, current.flowProgressAt)) > deltaTimeout
+	return !current.isReferred() && (current.isRejected || !isUsable(state.need.Source) || isStalled)
 }

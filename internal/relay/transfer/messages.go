@@ -16,11 +16,7 @@ func (u *Uploads) HandleMessage(now monotonic.Time, from *link.Link, data []byte
 			if messageType == wire.TypeReferablePull && u.referPull(now, from, request) {
 				request.Ranges = nil
 			}
-			isRejected, err := u.HandlePull(request)
-			if isRejected {
-				from.Send(link.Control, wire.PullRejection{Transfer: request.Transfer}.Append(nil))
-			}
-			return err
+			return u.handlePull(request, func() { from.Send(link.Control, wire.PullRejection{Transfer: request.Transfer}.Append(nil)) })
 		})
 	case wire.TypePullRejection:
 		return true, dispatchMessage(now, from, data, wire.ReadPullRejection, u.payloads.handleRejection)

@@ -33,6 +33,8 @@ type Need struct {
 	Source *link.Link
 	// IsRoot means that the other gateways of the site pull the payload from this one.
 	IsRoot bool
+	// HasOneSource means that no relay but Source, or a gateway that it refers to, is known to have the payload.
+	HasOneSource bool
 	// Offset is the first byte that someone waits for.
 	Offset uint32
 }
@@ -272,7 +274,7 @@ func (p *Payloads) handleRejection(now monotonic.Time, _ *link.Link, rejection w
 	}
 	// Once every source has had its turn, the next request waits for rateInterval.
 	current.progressAt, current.isRejected = now.Add(rateInterval-stallTimeout), true
-	if !current.isReferred() && current.stallCount < len(p.listSources(now, current)) {
+	if !current.isReferred() && !current.need.HasOneSource && current.stallCount < len(p.listSources(now, current)) {
 		current.stallCount++
 		p.requestMissingRanges(now, current)
 	}
@@ -344,6 +346,9 @@ func (p *Payloads) listSources(now monotonic.Time, current *pull) (sources []*li
 	}
 	if isUsable(current.need.Source) {
 		sources = append(sources, current.need.Source)
+	}
+	if current.need.HasOneSource {
+		return sources
 	}
 	sources = append(sources, p.config.ListSources(now, current.need.Key)...)
 	for _, key := range current.otherKeys {

@@ -56,11 +56,7 @@ func (f *fixture) retainBlob(seed uint64, size int) (*payload.Blob, []byte) {
 }
 
 func (f *fixture) handlePull(request wire.Pull) error {
-	isRejected, err := f.uploads.HandlePull(request)
-	if isRejected {
-		f.rejected = append(f.rejected, request.Transfer)
-	}
-	return err
+	return f.uploads.handlePull(request, func() { f.rejected = append(f.rejected, request.Transfer) })
 }
 
 func (f *fixture) pullRanges(transfer uint64, blob *payload.Blob, ranges ...wire.ByteRange) error {

@@ -138,18 +138,19 @@ func (u *Uploads) insertUpload(upload *Upload) {
 	u.list = slices.Insert(u.list, index, upload)
 }
 
-// HandlePull serves the Pull of another relay. It rejects one that would stall, or exceed maxUploadCount.
-func (u *Uploads) HandlePull(request wire.Pull) (isRejected bool, err error) {
+// handlePull serves the Pull of another relay. It calls reject if the pull would stall or exceed maxUploadCount, or when its payload is lost later.
+func (u *Uploads) handlePull(request wire.Pull, reject func()) error {
 	class := link.Class(request.Class)
 	if class < link.Safety || class >= link.ClassCount {
-		return false, fmt.Errorf("pull class %d is not a data class", request.Class)
+		return fmt.Errorf("pull class %d is not a data class", request.Class)
 	}
 	blob := u.payloads.config.Store.Find(request.Digest)
-	if isRejected = len(request.Ranges) > 0 && (!u.canServe(blob) || len(u.list) == maxUploadCount); isRejected {
+	if len(request.Ranges) > 0 && (!u.canServe(blob) || len(u.list) == maxUploadCount) {
 		request.Ranges = nil
+		reject()
 	}
 	isPaced := len(request.Ranges) > 0 && u.isToOtherSite && class == link.Bulk && blob.Size() <= maxPacedBytes && u.payloads.isDelta(blob)
-	return isRejected, u.Start(&Upload{Transfer: request.Transfer, Blob: blob, Key: request.Key, Class: class, Ranges: request.Ranges, isPaced: isPaced})
+	return u.Start(&Upload{Transfer: request.Transfer, Blob: blob, Key: request.Key, Class: class, Ranges: request.Ranges, HandleLoss: reject, isPaced: isPaced})
 }
 
 // canServe is false for a payload that this relay does not know, cannot store, or is itself pulling from the peer.
