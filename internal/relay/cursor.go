@@ -65,6 +65,8 @@ type cursor struct {
 	// stalledOffer is the oldest unresolved offer at the last replay. stalledCount is the number of replays that have found it expired.
 	stalledOffer message.Serial
 	stalledCount int
+	// followsBatch means that next existed when its predecessor was sent in a batch.
+	followsBatch bool
 	// isCounted means that the session's senderBudget includes the sender.
 	isCounted bool
 }
@@ -108,7 +110,7 @@ func (e entry) isBacklog(now monotonic.Time) bool {
 
 // restartAfter restarts delivery after from.
 func (c *cursor) restartAfter(from message.Serial, member memberset.Index) {
-	c.sent, c.unresolved = from, queue.Queue[message.Serial]{}
+	c.sent, c.unresolved, c.followsBatch = from, queue.Queue[message.Serial]{}, false
 	c.divergence = c.findDivergence(from, member)
 	c.latest, c.latestSafety, c.latestUrgent = message.Serial{}, message.Serial{}, message.Serial{}
 	c.deferred, c.deferredBacklog = nil, message.Serial{}
@@ -161,7 +163,7 @@ func (c *cursor) findTargeted(after message.Serial, member memberset.Index) entr
 
 // markSent records an offer or a gap that ends with serial.
 func (c *cursor) markSent(serial message.Serial, member memberset.Index) {
-	c.sent = serial
+	c.sent, c.followsBatch = serial, false
 	if serial.After(c.resolved) {
 		c.unresolved.Push(serial)
 	}
@@ -189,7 +191,7 @@ func (c *cursor) markResolved(serial message.Serial) {
 // a safety message of the same sender is promoted, because that message waits for it.
 func (c *cursor) getClass(now monotonic.Time) link.Class {
 	priority := message.Bulk
-	if c.next.exists() && !c.next.isBacklog(now) {
+	if c.next.exists() && !c.isCatchingUp(now) {
 		priority = c.next.priority
 	}
 	switch {

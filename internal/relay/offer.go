@@ -75,7 +75,9 @@ func (s *Session) Produce(now monotonic.Time, class link.Class) bool {
 			continue
 		}
 		if next, isReadable := s.server.loadEntry(progress.stream, progress.stream.refreshEntry(progress.next)); isReadable {
-			s.sendNext(now, progress, next, class)
+			if !s.sendBatch(now, progress, next, class) {
+				s.sendNext(now, progress, next, class)
+			}
 			return true
 		}
 	}

@@ -76,6 +76,7 @@ type Server struct {
 	now monotonic.Time
 	// offerHeader and scratch hold the offer that is being encoded.
 	offerHeader message.Header
+	offerBatch  wire.OfferBatchWriter
 	scratch     []byte
 }
 

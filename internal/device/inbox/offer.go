@@ -9,7 +9,7 @@ import (
 	"github.com/kernwick/kernwick/internal/model/wire"
 )
 
-// HandleMessage processes an Offer, Gap, Registered or ResultAck from the primary relay,
+// HandleMessage processes an Offer, offer batch, Gap, Registered or ResultAck from the primary relay,
 // with its type byte. It retains nothing of data. An error means that the relay broke the protocol.
 func (in *Inbox) HandleMessage(now monotonic.Time, data []byte) error {
 	reader := codec.NewReader(data)
@@ -19,7 +19,16 @@ func (in *Inbox) HandleMessage(now monotonic.Time, data []byte) error {
 		if err := reader.Finish(); err != nil {
 			return fmt.Errorf("offer: %w", err)
 		}
-		return in.handleOffer(now, &offer)
+		return in.handleOffer(now, &offer, true)
+	case wire.TypeOfferBatch:
+		offers, err := wire.ReadOfferBatch(&reader)
+		for index := 0; index < len(offers) && err == nil; index++ {
+			err = in.handleOffer(now, &offers[index], false)
+		}
+		if err != nil {
+			return fmt.Errorf("offer batch: %w", err)
+		}
+		return nil
 	case wire.TypeGap:
 		gap := wire.ReadGap(&reader)
 		if err := reader.Finish(); err != nil {
@@ -45,7 +54,8 @@ func (in *Inbox) HandleMessage(now monotonic.Time, data []byte) error {
 	}
 }
 
-func (in *Inbox) handleOffer(now monotonic.Time, offer *wire.Offer) error {
+// handleOffer lets a burst postpone its sync if mayExtendBurst. A backlog must not, because the relay waits for its receipts.
+func (in *Inbox) handleOffer(now monotonic.Time, offer *wire.Offer, mayExtendBurst bool) error {
 	if err := in.offers.validateOffer(offer); err != nil {
 		return err
 	}
@@ -71,7 +81,7 @@ func (in *Inbox) handleOffer(now monotonic.Time, offer *wire.Offer) error {
 	if in.syncs.dueAt != monotonic.Never {
 		in.syncs.requestSync(syncAt)
 		// A safety message of the same sender may have waited for this one.
-		if offer.More && header.Priority == message.Normal && offer.Encoding != wire.Absent && hasNoSuccessor {
+		if mayExtendBurst && offer.More && header.Priority == message.Normal && offer.Encoding != wire.Absent && hasNoSuccessor {
 			in.syncs.continueBurst(now, earlierSyncs)
 		}
 	}

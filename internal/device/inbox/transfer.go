@@ -53,7 +53,7 @@ func (t *transferTable) startTransfers(s *stream) {
 }
 
 func (t *transferTable) openTransfer(e *entry) {
-	t.lastID++
+	t.lastID += 2 // The link uses the odd ones for unordered messages.
 	t.byID[t.lastID], e.arrival.transferID = e, t.lastID
 	e.arrival.stream.openTransferCount++
 	e.arrival.delta = t.chooseDelta(e)

@@ -56,6 +56,8 @@ type Config struct {
 	RefusesStateDeltas bool
 	// RefusesPayloadDeltas does the same for the versions of a large payload.
 	RefusesPayloadDeltas bool
+	// RefusesOfferBatches makes it fetch a backlog as they do.
+	RefusesOfferBatches bool
 	// RelayProvider is required unless the node is a leaf.
 	RelayProvider RelayProvider
 	// FindDecoder returns the decoder of a content type, or nil. It may itself be nil.
@@ -174,6 +176,7 @@ func (e *Engine) openEndpoint(now monotonic.Time, handler link.Handler) *link.En
 	capabilities.HasResults, capabilities.HasPositions = true, true
 	capabilities.HasStallReports, capabilities.HasStateDeltas = true, !config.RefusesStateDeltas
 	capabilities.HasFlightLimits = true
+	capabilities.HasOfferBatches = !config.RefusesOfferBatches
 	e.endpoint = link.NewEndpoint(now, link.Config{
 		Credentials: config.Credentials, Capabilities: capabilities, Random: config.Random, WallTime: config.WallTime,
 		Logger: config.Logger, Handler: handler,

@@ -204,9 +204,21 @@ func (l *leafRole) HandleNote(now monotonic.Time, from *link.Link, data []byte) 
 	})
 }
 
-func (l *leafRole) HandleChunk(now monotonic.Time, _ *link.Link, transfer, offset uint64, data []byte) {
-	l.engine.coalescer.noteChunk(now, offset, len(data))
-	l.engine.inbox.HandleChunk(now, transfer, offset, data)
+func (l *leafRole) HandleChunk(now monotonic.Time, from *link.Link, transfer, offset uint64, data []byte) {
+	if transfer%2 == 0 {
+		l.engine.coalescer.noteChunk(now, offset, len(data))
+		l.engine.inbox.HandleChunk(now, transfer, offset, data)
+		return
+	}
+	l.engine.coalescer.noteChunk(now, 0, len(data)) // Each chunk of a batch counts as a small payload.
+	batch, err := from.AssembleUnordered(transfer, offset, data)
+	if batch != nil && from == l.selector.Primary() {
+		err = l.engine.inbox.HandleMessage(now, batch)
+	}
+	if err != nil {
+		l.engine.config.Logger.Warn("closing a link after an invalid message", "peer", from.Peer().Name, "error", err)
+		from.Close(now, err.Error())
+	}
 }
 
 func (l *leafRole) Produce(monotonic.Time, *link.Link, link.Class) bool { return false }

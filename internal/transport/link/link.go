@@ -43,6 +43,7 @@ type Link struct {
 	failure          error
 	closeReason      string
 	throttleEvidence throttleEvidence
+	unordered        unorderedMessages
 
 	// Each part uses only parts that precede it. None refers to the Link or the Endpoint, or calls the Handler.
 	connection

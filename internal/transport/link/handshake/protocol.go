@@ -12,11 +12,12 @@ import (
 // checks it, because a release without versions ignores the field and accepts. A leaf neither sends nor receives it.
 // Its request may end with a set of extensions instead. Only then does the reply end with the common ones.
 
-// The bits of identity.Capabilities.HasStallReports, HasStateDeltas and HasFlightLimits.
+// The bits of identity.Capabilities.HasStallReports, HasStateDeltas, HasFlightLimits and HasOfferBatches.
 const (
 	extensionStallReports = 1 << iota
 	extensionStateDeltas
 	extensionFlightLimits
+	extensionOfferBatches
 )
 
 // extensionResults is the bit of identity.Capabilities.HasResults.
@@ -46,6 +47,9 @@ func encodeExtensions(capabilities *identity.Capabilities) (extensions uint64) {
 	}
 	if capabilities.HasFlightLimits {
 		extensions |= extensionFlightLimits
+	}
+	if capabilities.HasOfferBatches {
+		extensions |= extensionOfferBatches
 	}
 	return extensions
 }
@@ -95,6 +99,7 @@ func (l *Local) readProtocol(peer *Peer, reader *codec.Reader) {
 		peer.Capabilities.HasResults = common&extensionResults != 0
 		peer.Capabilities.HasStallReports, peer.Capabilities.HasStateDeltas = common&extensionStallReports != 0, common&extensionStateDeltas != 0
 		peer.Capabilities.HasFlightLimits = common&extensionFlightLimits != 0
+		peer.Capabilities.HasOfferBatches = common&extensionOfferBatches != 0
 	}
 }
 

@@ -36,6 +36,11 @@ func (s *spanSet) add(start, end uint64) uint64 {
 	return s.size - oldSize
 }
 
+func (s *spanSet) contains(offset uint64) bool {
+	index := sort.Search(len(s.spans), func(index int) bool { return s.spans[index].end > offset })
+	return index < len(s.spans) && s.spans[index].start <= offset
+}
+
 // remove deletes [start, end).
 func (s *spanSet) remove(start, end uint64) {
 	index := sort.Search(len(s.spans), func(index int) bool { return s.spans[index].end > start })
