@@ -157,26 +157,16 @@ func TestLateReceiptsLengthenTheHoldUntilTheyEnd(t *testing.T) {
 	}
 }
 
-func TestBackoffLastsWhileBroadcastsSaturateTheSite(t *testing.T) {
-	const peak, interval = 400 * time.Millisecond, time.Second / 150
-	for _, test := range []struct {
-		isBroadcast bool
-		halfLife    time.Duration
-	}{{true, saturatedBackoffHalfLife}, {false, backoffHalfLife}} {
+func TestBackoffHasAMinimumWhileBroadcastsSaturateTheSite(t *testing.T) {
+	for isBroadcast, expected := range map[bool]time.Duration{true: saturatedBackoff, false: 0} {
 		var estimator congestionEstimator
 		now := monotonic.Time(time.Hour)
-		addMessages := func(duration time.Duration) {
-			for endsAt := now.Add(duration); now < endsAt; now = now.Add(interval) {
-				estimator.addMessage(now, test.isBroadcast)
-			}
+		for range 3 * 150 {
+			now = now.Add(time.Second / 150)
+			estimator.addMessage(now, isBroadcast)
 		}
-		addMessages(3 * time.Second)
-		for range roundSampleCount {
-			estimator.addSample(now, peak/backoffGain)
-		}
-		addMessages(test.halfLife)
-		if backoff := estimator.getBackoff(now); (backoff - peak/2).Abs() > time.Millisecond {
-			t.Errorf("the backoff after %v is %v, expected %v; broadcasts: %t", test.halfLife, backoff, peak/2, test.isBroadcast)
+		if actual := [2]time.Duration{estimator.getBackoff(now), estimator.getBackoff(now.Add(backoffHalfLife))}; actual != [2]time.Duration{expected, expected / 2} {
+			t.Errorf("the backoffs at the last message and a half-life later are %v, expected %v and half of it; broadcasts: %t", actual, expected, isBroadcast)
 		}
 	}
 }

@@ -19,10 +19,10 @@ const (
 	maxBackoff       = 12 * batchInterval
 	// A backoff that fell at once would hold the site at the edge of congestion.
 	backoffHalfLife = 3 * time.Second
-	// From saturatedBroadcastRate broadcasts a second, the devices' syncs are near the limit of a shared disk, and each return to short
-	// bursts ends in a stall. The backoff then falls more slowly (journal/measurements/saturation.md).
-	saturatedBroadcastRate   = 100
-	saturatedBackoffHalfLife = 10 * backoffHalfLife
+	// From saturatedBroadcastRate broadcasts a second, the devices' syncs are near the limit of a shared disk, and short bursts end in a
+	// stall before any receipt is late. The backoff is then at least saturatedBackoff (journal/measurements/saturation.md).
+	saturatedBroadcastRate = 100
+	saturatedBackoff       = 6 * batchInterval
 )
 
 // burstTimer measures the time from the end of one device's burst to its receipt.
@@ -70,20 +70,14 @@ func (t *burstTimer) stopIfConfirmed(now monotonic.Time) (lateness time.Duration
 type congestionEstimator struct {
 	samples []time.Duration
 	// peak is the backoff at peakAt.
-	peak   time.Duration
-	peakAt monotonic.Time
-	// isSaturated means that broadcasts had reached saturatedBroadcastRate at the last message.
-	broadcasts  rate.Meter
-	isSaturated bool
+	peak       time.Duration
+	peakAt     monotonic.Time
+	broadcasts rate.Meter
 }
 
 // getBackoff returns the time that is added to holds.
 func (c *congestionEstimator) getBackoff(now monotonic.Time) time.Duration {
-	halfLife := backoffHalfLife
-	if c.isSaturated {
-		halfLife = saturatedBackoffHalfLife
-	}
-	decay := math.Exp2(-float64(now.Sub(c.peakAt)) / float64(halfLife))
+	decay := math.Exp2(-float64(now.Sub(c.peakAt)) / float64(backoffHalfLife))
 	return time.Duration(float64(c.peak) * decay).Truncate(time.Millisecond)
 }
 
@@ -92,11 +86,9 @@ func (c *congestionEstimator) addMessage(now monotonic.Time, isBroadcast bool) {
 	if isBroadcast {
 		c.broadcasts.Add(now, 1)
 	}
-	isSaturated := c.broadcasts.Get(now) >= saturatedBroadcastRate
-	if isSaturated && !c.isSaturated {
-		c.peak, c.peakAt = c.getBackoff(now), now
+	if c.broadcasts.Get(now) >= saturatedBroadcastRate && c.getBackoff(now) < saturatedBackoff {
+		c.peak, c.peakAt = saturatedBackoff, now
 	}
-	c.isSaturated = isSaturated
 }
 
 func (c *congestionEstimator) addSample(now monotonic.Time, lateness time.Duration) {
