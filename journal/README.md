@@ -69,6 +69,7 @@ These replace the mechanisms that the entries marked *superseded* describe.
 - [Patches under Wi-Fi power save](decisions/power-save.md)
 - [Dissemination](decisions/dissemination.md)
 - [Sites forward large payloads](decisions/forwarding.md)
+- [Deltas of large payloads](decisions/deltas.md)
 - [Receipts by gossip, and epidemic push](decisions/gossip.md)
 - [Receipts](decisions/receipts.md)
 - [Transport: our own protocol over UDP](decisions/transport.md)

@@ -38,6 +38,7 @@ Members report five times a second, and the origin moves those below a third of 
 | A rate counts after 5 round trips and 400 ms | Slow start had not ended, and 22 of 59 healthy sites were moved. It now takes 10 round trips. |
 | A forwarder skips to the offset that a new child asks for, as it does for a device | That left a hole until the end, at which its own robots waited. With the early moves, 60 sites took 8.0 to 9.9 s. |
 | Every pull from another site reports its progress | 30 pulls of one site took a tenth of a WAN of 1 Mbit/s. Reports now start with the first referral to a member. |
+| A pull leaves its tree after 3 s without a byte | A congestion of the origin stalls all members, whose direct pulls then sustain it ([deltas](deltas.md#what-failed)). It now takes 30 s. |
 | A link between two members may use a tunnel | It loaded the origin's uplink, through which it went. It now counts as unusable, and after two such parents a member uses the origin. |
 
 A pure tree would have been a regression for an origin with a fast uplink and sites with slow ones, which is a usual WAN. The trials at the origin exist for that.
@@ -54,6 +55,8 @@ A pure tree would have been a regression for an origin with a fast uplink and si
 | The same, and they cannot reach each other | 3.5 s |
 
 Two copies take 3.6 s, so a fault costs the other sites about 1 s. In the last two cases the origin alone needs 2 s: that is the price of trying the tree first.
+
+With 60 sites, three patches within 10 s take at most 7.7 s each.
 
 ## Closures
 
