@@ -15,6 +15,7 @@ const (
 	suspendedRobotGetsLease
 	returnNeedsNoState
 	returnChecksStateOnlyAtProposal
+	endedBlockCoversLaterClosure
 
 	parkCountsAtOnce
 	parkedRobotGetsLease
@@ -56,6 +57,8 @@ type configuration struct {
 	delaysReports bool
 	// datesBlocks enables blockDate.
 	datesBlocks bool
+	// keepsEndedBlocks enables ledger.endedBlockAge.
+	keepsEndedBlocks bool
 	// startsLong makes longStaleness the initial limit.
 	startsLong bool
 	isSpare    bool
@@ -120,7 +123,8 @@ func (c *configuration) isClear(l *ledger) bool {
 	if c.lacksGuarantee && mayBeInZone {
 		return c.mutant == suspensionReplacesGuarantee && c.hasStoppedSinceBlock(l)
 	}
-	return c.hasStopped(l, l.closureAge, l.registeredStaleness) || c.hasStoppedSinceBlock(l) || c.isBeyondReach(l)
+	return c.hasStopped(l, l.closureAge, l.registeredStaleness) || c.hasStoppedSinceBlock(l) || c.isBeyondReach(l) ||
+		l.hasEndedBlock && c.hasStopped(l, l.endedBlockAge, l.registeredStaleness)
 }
 
 // permitsLease reports whether a relay with the feed up to head passes on the confirmation to a robot with the state at stateIndex.
@@ -155,6 +159,9 @@ func (c *configuration) setBlocks(l *ledger, blocks leaseBlocks, age ticks) {
 			l.stalenessAtBlock = l.registeredStaleness
 		default:
 		}
+	}
+	if blocks == 0 && c.keepsEndedBlocks && !l.hasEndedBlock {
+		l.hasEndedBlock, l.endedBlockAge = true, max(l.blockAge, l.datedBlockAge)
 	}
 	next.blocks = blocks
 	l.appendRecord(next)

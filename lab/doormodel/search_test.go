@@ -71,6 +71,8 @@ var (
 	messageClosure  = configuration{limits: counts{closures: 1, suspensions: 1}, ignoresClosure: true}
 )
 
+var endedBlocks = configuration{limits: counts{closures: 1, suspensions: 2}, returnRule: relayRequiresNewAge, keepsEndedBlocks: true}
+
 func TestRulesAreSafe(t *testing.T) {
 	testtier.SkipUnlessLong(t)
 	for _, test := range []struct {
@@ -80,6 +82,7 @@ func TestRulesAreSafe(t *testing.T) {
 	}{
 		{name: "suspensions", config: suspensions},
 		{name: "suspensions, ended by the relay's rule", config: suspensions.withReturnRule(relayRequiresNewAge)},
+		{name: "a second suspension keeps the first", config: endedBlocks},
 		{name: "a park", config: parks},
 		{name: "a park, ended by the relay's rule", config: parks.withReturnRule(relayRequiresNewAge)},
 		{name: "a spare", config: spare},
@@ -132,6 +135,7 @@ func TestEachRuleAndAssumptionIsNeeded(t *testing.T) {
 		"a suspended robot gets a lease":                     suspensions.withMutant(suspendedRobotGetsLease),
 		"a return needs only a commit":                       suspensions.withMutant(returnNeedsNoState),
 		"a return checks the state when it is proposed":      suspensions.withMutant(returnChecksStateOnlyAtProposal),
+		"an ended suspension covers a later closure":         endedBlocks.withMutant(endedBlockCoversLaterClosure),
 		"a park counts at once":                              parks.withMutant(parkCountsAtOnce),
 		"a parked robot gets a lease":                        parks.withMutant(parkedRobotGetsLease),
 		"unparking needs only a commit":                      parks.withMutant(unparkNeedsNoState),

@@ -99,6 +99,9 @@ type ledger struct {
 	// datedBlockAge is replicated, and counts only if hasBlockDate.
 	datedBlockAge ticks
 	hasBlockDate  bool
+	// endedBlockAge counts from the first block that has ended since the last close, if hasEndedBlock. Later blocks keep it.
+	endedBlockAge ticks
+	hasEndedBlock bool
 }
 
 // confirmation says that every record which was committed age ago has an index of at most feedIndex.
@@ -174,6 +177,9 @@ func (s *state) normalize() {
 	}
 	if l.getHead().blocks == 0 {
 		l.blockAge, l.blockIndex, l.hasBlockDate, l.stalenessAtBlock = 0, 0, false, 0
+	}
+	if !l.hasEndedBlock {
+		l.endedBlockAge = 0
 	}
 	if !l.hasBlockDate {
 		l.datedBlockAge = 0

@@ -37,7 +37,7 @@ func (c *configuration) expandState(s *state, emit emitter) {
 func (c *configuration) expandTicks(s *state, emit emitter) {
 	next := *s
 	l := &next.ledger
-	for _, age := range []*ticks{&l.closureAge, &l.blockAge, &l.limitChangeAge, &l.datedBlockAge, &next.date.age, &next.confirmation.age, &next.robot.leaseAge} {
+	for _, age := range []*ticks{&l.closureAge, &l.blockAge, &l.limitChangeAge, &l.datedBlockAge, &l.endedBlockAge, &next.date.age, &next.confirmation.age, &next.robot.leaseAge} {
 		*age = min(*age+1, maxAge)
 	}
 	if next.proposal.kind != noProposal && c.mutant == blockCountsFromProposal {
@@ -71,6 +71,7 @@ func (c *configuration) expandZone(s *state, emit emitter) {
 	if next := *s; !s.ledger.isClosed && s.used.closures < c.limits.closures {
 		next.used.closures++
 		next.ledger.isClosed, next.ledger.closureIndex, next.ledger.hasUnpublishedChange = true, s.ledger.head+1, true
+		next.ledger.hasEndedBlock = s.ledger.hasEndedBlock && c.mutant == endedBlockCoversLaterClosure
 		emit(next, "the closure commits")
 	}
 	if next := *s; s.ledger.isClosed && s.used.closures < c.limits.closures {

@@ -26,6 +26,8 @@ func TestPackageTestReportsPlantedDefect(t *testing.T) {
 			replacement{"internal/ledger/permit/commit_log.go", " && l.Commits[l.DatedCount].Mark <= seen", ""}},
 		{"revocation covers closures after the return", "TestNoLeaseWithoutAClosureFollowsTheRevocationThatCoversIt",
 			replacement{"internal/ledger/permit/permit.go", "p.State == Issued && closedAt >= p.IssuedAt", "false"}},
+		{"earlier revocation covers closures after its return", "TestNoLeaseWithoutAClosureFollowsTheRevocationThatCoversIt",
+			replacement{"internal/ledger/permit/permit.go", "closedAt < p.EarlierIssuedAt", "closedAt < p.RevokedAt"}},
 		{"confirmation releases the claims of a copy", "TestClaimsOfAFormerDuplicateCountOnlyIfItsStartGetsTheKey",
 			replacement{"internal/relay/fencing.go", "!s.wasDuplicate ||", "true ||"}},
 		{"delayed packet makes a duplicate", "TestOneMachineIsNeverADuplicate",

@@ -25,6 +25,9 @@ type Permit struct {
 	RevokedAt Mark `cbor:"2,keyasint,omitempty"`
 	// IssuedAt is the last change to Issued.
 	IssuedAt Mark `cbor:"3,keyasint,omitempty"`
+	// The values that RevokedAt and IssuedAt had before the last revocation. A closure from between them keeps its bound.
+	EarlierRevokedAt Mark `cbor:"4,keyasint,omitempty"`
+	EarlierIssuedAt  Mark `cbor:"5,keyasint,omitempty"`
 }
 
 // Update returns the permit after a command that leaves the feed allowing a lease or not.
@@ -33,6 +36,7 @@ func (p Permit) Update(isAllowed bool, log *CommitLog) Permit {
 	case isAllowed && p.State != Issued:
 		p.State, p.IssuedAt = Issued, log.TakeMark()
 	case !isAllowed && p.State == Issued:
+		p.EarlierRevokedAt, p.EarlierIssuedAt = p.RevokedAt, p.IssuedAt
 		p.State, p.RevokedAt = Revoked, log.RecordCommit()
 	}
 	return p
@@ -40,6 +44,7 @@ func (p Permit) Update(isAllowed bool, log *CommitLog) Permit {
 
 // AssumeLostLeases returns the permit after a loss of history, in which the member may have had a lease until lostAt.
 func (p Permit) AssumeLostLeases(lostAt Mark) Permit {
+	p.EarlierRevokedAt, p.EarlierIssuedAt = 0, 0
 	if p.RevokedAt = lostAt; p.State == NeverIssued {
 		p.State = Revoked
 	}
@@ -49,6 +54,9 @@ func (p Permit) AssumeLostLeases(lostAt Mark) Permit {
 // FindRevocation returns a commit that precedes no lease without the change at closedAt, if the permit shows one. The
 // result 0 means that there is no such lease at all. The commit of closedAt itself always bounds those leases too.
 func (p Permit) FindRevocation(closedAt Mark) (revokedAt Mark, isFound bool) {
+	if closedAt < p.EarlierIssuedAt {
+		return p.EarlierRevokedAt, true
+	}
 	if p.State == Issued && closedAt >= p.IssuedAt {
 		return 0, false
 	}

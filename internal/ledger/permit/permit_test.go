@@ -163,6 +163,22 @@ func TestReturnKeepsTheRevocationOnlyForEarlierClosures(t *testing.T) {
 	}
 }
 
+func TestSecondRevocationKeepsTheFirstForItsClosures(t *testing.T) {
+	var log CommitLog
+	first := Permit{}.Update(true, &log).Update(false, &log)
+	closedAt := log.RecordCommit()
+	second := first.Update(true, &log).Update(false, &log)
+	for _, later := range []Permit{second, second.Update(true, &log)} {
+		if revokedAt, isFound := later.FindRevocation(closedAt); !isFound || revokedAt != first.RevokedAt {
+			t.Errorf("%+v has revocation %d (%t), expected %d", later, revokedAt, isFound, first.RevokedAt)
+		}
+	}
+	lostAt := log.RestartWaits()
+	if revokedAt, _ := second.AssumeLostLeases(lostAt).FindRevocation(closedAt); revokedAt != lostAt {
+		t.Errorf("after a loss of history the revocation is %d, expected %d", revokedAt, lostAt)
+	}
+}
+
 func TestLostHistoryMayHaveIssuedAPermit(t *testing.T) {
 	var log CommitLog
 	closedAt, lostAt := log.RecordCommit(), log.RestartWaits()
