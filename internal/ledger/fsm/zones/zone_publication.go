@@ -3,6 +3,7 @@ package zones
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
@@ -114,7 +115,8 @@ func (s *ZoneRegistry) publishChanges() {
 	t.Awaited = t.Awaited.Intersection(readers).Difference(recipients)
 	if !t.Awaited.IsEmpty() && now >= t.GetNextPublicationTime() {
 		recipients.AddAll(t.Awaited)
-		t.Awaited, t.PacedUntil = nil, now+ledgertime.Lower(max(pacing.computeSpacing(recipients), MinAwaitedSpacing))
+		syncSpacing := MinAwaitedSpacing * time.Duration(recipients.Len()) / time.Duration(readers.Len())
+		t.Awaited, t.PacedUntil = nil, now+ledgertime.Lower(max(pacing.computeSpacing(recipients), syncSpacing))
 	}
 	if now >= t.NextBroadcastAt || readers.Difference(recipients).IsEmpty() {
 		spacing := ledgertime.Lower(pacing.computeSpacing(readers))
