@@ -27,3 +27,55 @@ While it sends closures, a relay now limits the `normal` and `bulk` bytes in fli
 
 With the throttles alone, clearance is now 53 / 197. The cost is that such a robot gets one datagram for each round trip, and so its updates later.
 The delay window of patches would do the same, but its target of 5 ms would also slow the bursts of healthy robots.
+
+Over 20 s, `zones-lookahead-faults.yaml` now has 61 / 3,065, and `site-zones.yaml`, which has no lookahead, 98 / 3,065. The 3.06 s are the wait for a newly paused robot.
+
+## The third commit
+
+The leader proposes the start of a clear period right behind the receipts that will cause it, if they cover every robot that blocked at the last evaluation.
+One round commits both. The prediction only writes the audit record: each answer is still evaluated on the committed state. If another command intervenes,
+the audit log has a short clear period of which no caller was told, as it could before.
+
+That stage went from 2.1 ms to 0, and clearance in 6 s of `zones-lookahead.yaml` from 47.1 to 44.6 ms at p50. With a sync of 100 ms on the gateways it saves 199 ms.
+
+| Not built | Gain | Reason |
+|---|---|---|
+| Voters derive the record from the receipts | The same | A verdict depends on the leader's own clock and reports |
+| A robot confirms a state before its sync | 49 / 95 to 38 / 87, with robots whose sync takes no time; and most syncs of the devices | A clear zone promises that the closure is on each robot's disk |
+| `?wait=` without its last read | One proof, 25 to 40 ms, for such callers. The lab and the Go client watch a stream. | A proof from before the last receipt shows no instant at which the zone was clear |
+
+## Clear answers that lapse
+
+**A newly listed robot.** An earlier report proves that it cannot enter without the closure, so keeping its waiver would be safe if the feed is right.
+But a robot that is positioned in a zone must confirm, and the later report may be the evidence that the earlier one was wrong. So the rule stays.
+
+Healthy robots caused lapses only because their state waited up to 40 ms behind that of the zone. The spacing now shrinks with the share of robots that the last publication reached.
+Seeds 12 and 13 of `zones-lookahead.yaml`, each with and without the patch:
+
+| Spacing | Lapses in 1,398 closed periods | Clearance p50 | Syncs for each delivery |
+|---|---|---|---|
+| 40 ms | 24 | 44 to 48 | 1.19 to 1.25 |
+| **Proportional** | 2 | 45 to 51 | 1.23 to 1.30 |
+
+It did not improve p99, which I had expected. I chose it because a door that unlocks and locks again is worse than 2 ms.
+
+**A second suspension** replaced the first, whose closures then waited again. A permit now keeps both. Step 3 of [the argument](permits.md#the-safety-argument) covers that,
+`lab/doormodel` has the rule and a mutant, and `lab/mutation` a planted defect. The checker already counts from the robot's last permit.
+
+## Robots that report their own positions
+
+A profile of 1,900 HTTP reports a second showed that a follower spends half of its 0.32 cores in the HTTP server. Merging requests behind it could
+not reach a tenth of a core, so I did not build that. A robot now reports over the link that it has anyway, and its relay sends one batch every 100 ms. Each report keeps its own ticket.
+
+Real processes on a shared machine, under a profiler, one run of 12 s each: 3 gateways, 1,900 connected robots, and 10 doors. No run had a flicker.
+
+| Feed | Cores of the leader, and of a follower | Beyond one batch | Report, p50 |
+|---|---|---|---|
+| One batch a second | 0.36, 0.30 | | 32 ms |
+| One HTTP request for each robot | 0.69, 0.54 | 0.33, 0.24 | 39 ms |
+| **Over the link** | 0.51, 0.40 | 0.15, 0.10 | 80 ms |
+
+**The tenth of a core is met only on a follower.** About a third of the rest is the kernel's sending of datagrams, and on the leader a fifth is the evaluation of zones, which visits every robot.
+
+My first version took reports from the start that waits for the key. A copy on a workbench could then have moved the position of its original, which still had a permit.
+Only the holder reports now, once no former start can move (`TestCopyOfAKeyCannotMoveItsOriginal`).

@@ -100,7 +100,7 @@ After more than 2 s the links have lapsed, and the backoff of the dials dominate
 ## What remains
 
 - If a later report adds a closed zone to the list of an unconfirmed robot, the zone stops being clear, although the earlier lookahead still keeps that robot out.
-- A second suspension replaces the first. A closure from between them then counts from its own commit, which can lapse its zone for up to the braking time.
+- A permit keeps [two revocations](door-latency.md#clear-answers-that-lapse). After a third, a closure from the first counts from its own commit.
 - A device cannot tell why it gets no lease, since wire format v1 has no field for that.
 - A `zones_only` robot that finds a stored message of its own site unreadable, and changes its relay at that moment, can take its age for proof that the message is gone. It then stores a gap for it.
 - A spare stays one only through an upgrade or a recovery with every disk. After any other, it blocks until it has a position or is parked.
