@@ -8,6 +8,7 @@ import (
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/model/wire"
+	"github.com/kernwick/kernwick/internal/model/zonestate"
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
 
@@ -128,7 +129,12 @@ func (s *Session) sendNext(now monotonic.Time, progress *cursor, next entry, cla
 		s.server.scratch = offer.AppendPrefix(s.server.scratch[:0])
 	}
 	s.parts = [2][]byte{s.server.scratch, offer.Payload}
-	s.connection.Send(class, s.parts[:]...)
+	// A clearance waits for every robot's zone state.
+	if class == link.Safety && !wasUrgent && !zonestate.IsReserved(progress.sender) {
+		s.connection.SendQuietly(class, s.parts[:]...)
+	} else {
+		s.connection.Send(class, s.parts[:]...)
+	}
 	s.parts = [2][]byte{}
 }
 

@@ -30,6 +30,8 @@ const (
 type Connection interface {
 	transfer.Sink
 	Send(class link.Class, parts ...[]byte)
+	// SendQuietly is Send for a message that nothing waits for.
+	SendQuietly(class link.Class, parts ...[]byte)
 	Capabilities() *identity.Capabilities
 	Format() message.Format
 	IsResponsive() bool

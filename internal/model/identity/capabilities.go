@@ -39,6 +39,8 @@ type Capabilities struct {
 	HasResults bool `cbor:"-"`
 	// HasOfferBatches means that a leaf reads, or that a relay sends, wire.TypeOfferBatch. It concerns only the link, and is not part of Append.
 	HasOfferBatches bool `cbor:"-"`
+	// HasParity means that a leaf reads, or that a relay sends, PARITY frames. It concerns only the link, and is not part of Append.
+	HasParity bool `cbor:"-"`
 	// HasStateDeltas means that a device reads, or that a relay sends, offers with the encoding wire.Delta. It is not part of Append.
 	HasStateDeltas bool `cbor:",omitempty"`
 	// HasPayloadDeltas means that a device sends, or that a relay takes, wire.DeltaWant. It concerns only the link, and is not part of Append.

@@ -175,7 +175,7 @@ func (e *Engine) openEndpoint(now monotonic.Time, handler link.Handler) *link.En
 	capabilities.HasPayloadDeltas = !config.RefusesPayloadDeltas
 	capabilities.HasResults, capabilities.HasPositions = true, true
 	capabilities.HasStallReports, capabilities.HasStateDeltas = true, !config.RefusesStateDeltas
-	capabilities.HasFlightLimits = true
+	capabilities.HasFlightLimits, capabilities.HasParity = true, true
 	capabilities.HasOfferBatches = !config.RefusesOfferBatches
 	e.endpoint = link.NewEndpoint(now, link.Config{
 		Credentials: config.Credentials, Capabilities: capabilities, Random: config.Random, WallTime: config.WallTime,

@@ -132,6 +132,8 @@ func (l *loopback) Send(_ link.Class, parts ...[]byte) {
 	l.toInbox.Push(loopbackMessage{data: slices.Concat(parts...)})
 }
 
+func (l *loopback) SendQuietly(class link.Class, parts ...[]byte) { l.Send(class, parts...) }
+
 func (l *loopback) SendChunk(_ link.Class, transfer, offset uint64, data []byte) {
 	l.toInbox.Push(loopbackMessage{data: data, isChunk: true, transfer: transfer, offset: offset})
 }

@@ -12,8 +12,6 @@ type lane struct {
 	// lostChunks are sent before chunks. chunkBytes sums the data of both.
 	chunks, lostChunks queue.Queue[chunk]
 	chunkBytes         int
-	// copyCount is how many more times the stream data that was last sent is repeated.
-	copyCount int
 	// hasWakingData means that some unsent message is not from SendQuietly. sentEnd is the first offset that was never sent.
 	hasWakingData bool
 	sentEnd       uint64

@@ -148,23 +148,34 @@ func (l *Link) handleData(now monotonic.Time, packet *frame.Packet) error {
 		l.endpoint.handler.HandleChunk(now, l, packet.Transfer, packet.Offset, packet.Data)
 	case packet.Kinds.Has(frame.Stream):
 		class := Class(packet.StreamIndex)
-		duplicateBytes, err := l.receivers[class].Receive(packet.Offset, packet.Data, l.limits, func(data []byte) error {
-			return l.deliverMessage(now, class, data)
-		})
-		if l.receivers[class].HasHole() {
-			l.scheduleAck(now)
-		}
-		if l.isFromLeaf() {
-			l.endpoint.budget.SetReorderedBytes(l.account, l.countReorderedBytes())
-		}
+		duplicateBytes, err := l.receiveStreamData(now, class, packet.Offset, packet.Data)
 		if class != Control && class != tunnelLane {
 			l.endpoint.counters.DuplicateStreamBytes += uint64(duplicateBytes)
 		}
-		if err != nil {
-			return fmt.Errorf("stream %d: %w", class, err)
+		if err != nil || class != Safety {
+			return err
 		}
+		return l.restoreSafetyData(now, packet)
+	case packet.Kinds.Has(frame.Parity):
+		return l.restoreSafetyData(now, packet)
 	}
 	return nil
+}
+
+func (l *Link) receiveStreamData(now monotonic.Time, class Class, offset uint64, data []byte) (duplicateBytes int, err error) {
+	duplicateBytes, err = l.receivers[class].Receive(offset, data, l.limits, func(message []byte) error {
+		return l.deliverMessage(now, class, message)
+	})
+	if l.receivers[class].HasHole() {
+		l.scheduleAck(now)
+	}
+	if l.isFromLeaf() {
+		l.endpoint.budget.SetReorderedBytes(l.account, l.countReorderedBytes())
+	}
+	if err != nil {
+		return duplicateBytes, fmt.Errorf("stream %d: %w", class, err)
+	}
+	return duplicateBytes, nil
 }
 
 func (l *Link) deliverMessage(now monotonic.Time, class Class, data []byte) error {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/transport/credit"
+	"github.com/kernwick/kernwick/internal/transport/link/parity"
 	"github.com/kernwick/kernwick/internal/transport/link/recovery"
 	"github.com/kernwick/kernwick/internal/transport/link/stream"
 )
@@ -23,6 +24,8 @@ type receiver struct {
 	receivers      [laneCount]stream.Receiver
 	limits         stream.Limits
 	lastReceivedAt monotonic.Time
+	// decoder is nil until a leaf gets safety data.
+	decoder *parity.Decoder
 	// ackDueAt is when an acknowledgement must be sent, or Never.
 	ackDueAt monotonic.Time
 	// isAckPinned makes DeferAck do nothing until the next acknowledgement is sent.

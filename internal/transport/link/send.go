@@ -14,13 +14,7 @@ const (
 	// maxChunkHeaderBytes is the longest header of a CHUNK frame, and so of any data frame.
 	maxChunkHeaderBytes = 1 + 2*binary.MaxVarintLen64
 	// maxProduceCount bounds the calls of Handler.Produce that fill one packet.
-	maxProduceCount = 32
-	// Safety data is sent twice while the link has lost one of its last lossMemory
-	// packets, unless more than maxRepeatedBacklog bytes wait behind it.
-	lossMemory         = 1000
-	maxRepeatedBacklog = 2400
-	// maxTripledBytes bounds a leaf's receipt that is sent three times after a loss. A lost one is slow to repair, and a copy takes little airtime.
-	maxTripledBytes     = 300
+	maxProduceCount     = 32
 	maxCloseReasonBytes = 100
 )
 
@@ -29,6 +23,10 @@ func (l *Link) sendData(now monotonic.Time, class Class) bool {
 	lane := &l.lanes[class]
 	if l.state != stateEstablished {
 		return false
+	}
+	if class == Safety && l.isParityDue() {
+		l.sendParity(now)
+		return true
 	}
 	if lane.getQueuedBytes() == 0 {
 		if !lane.isAwake || l.admitData(now, class, recovery.MinDatagramBytes, l.getMaxSize()) == 0 {
@@ -87,35 +85,17 @@ func (l *Link) produceData(now monotonic.Time, class Class) {
 
 func (s *sender) appendStream(packet *outgoingPacket, maxSize int) {
 	messages := &s.lanes[packet.class].messages
-	isNew, offset := messages.ResendBytes() == 0, messages.GetNextOffset()
+	offset := messages.GetNextOffset()
 	packet.buffer = frame.AppendStreamHeader(packet.buffer, uint8(packet.class), offset)
-	data := messages.Take(maxSize - packet.getSize())
+	var data []byte
+	if limit := maxSize - packet.getSize(); packet.class == Safety {
+		data = s.takeSafetyData(limit)
+	} else {
+		data = messages.Take(limit)
+	}
 	packet.buffer = append(packet.buffer, data...)
 	packet.kinds |= frame.Stream
 	packet.chunk.offset, packet.streamBytes = offset, len(data)
-	lane := &s.lanes[packet.class]
-	if isNew {
-		lane.copyCount = s.chooseCopyCount(packet)
-	}
-	if lane.copyCount > 0 {
-		lane.copyCount--
-		messages.Resend(offset, len(data))
-	}
-}
-
-// chooseCopyCount returns how many more times the new stream data of packet is sent at once.
-func (s *sender) chooseCopyCount(packet *outgoingPacket) int {
-	switch {
-	case packet.class != Safety || !s.connection.hasLeaf() || s.lanes[Safety].messages.UnsentBytes() > maxRepeatedBacklog:
-		return 0
-	case !s.connection.isFromLeaf() && (s.hasSafetyBacklog() || s.isPromotedRateLimited() || s.isPatchLate && (s.lanes[Bulk].hasData() || s.lanes[Promoted].hasData())):
-		return 0
-	case s.flight.getNextNumber()-s.flight.lastLostNumber >= lossMemory:
-		return 0
-	case s.connection.isFromLeaf() && s.flight.lastLostNumber > 0 && packet.streamBytes <= maxTripledBytes:
-		return 2
-	}
-	return 1
 }
 
 // sendSignals sends a packet without data if one is due, and reports whether it did.
@@ -167,15 +147,4 @@ func (l *Link) sendClose(now monotonic.Time) {
 		l.finishPacket(now, &packet, l.path)
 	}
 	l.pending = 0
-}
-
-// hasSafetyBacklog reports whether a copy would take the place of waiting safety data, as after a failover or on a slow link.
-func (s *sender) hasSafetyBacklog() bool {
-	lane := &s.lanes[Safety]
-	return lane.wasBlocked && 3*int64(lane.messages.BufferedBytes()) > min(s.allowance.GetLimit(credit.Urgent), scaleRate(s.allowance.Grant.BytesPerSecond, s.rtt.ProbeTimeout()))
-}
-
-// isPromotedRateLimited reports whether a copy would noticeably delay a transfer that closures wait for.
-func (s *sender) isPromotedRateLimited() bool {
-	return s.lanes[Promoted].hasData() && s.allowance.Grant.BytesPerSecond < minBulkBytesPerSecond/2
 }

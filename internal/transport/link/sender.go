@@ -34,6 +34,7 @@ type sender struct {
 	resumeAt monotonic.Time
 	// hedgedOffset is the end of the safety data that hedgeSafetyData has repeated.
 	hedgedOffset uint64
+	redundancy   redundancy
 	isPatchLate  bool
 
 	flight flight

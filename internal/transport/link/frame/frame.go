@@ -3,6 +3,7 @@ package frame
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -25,6 +26,8 @@ const (
 	typeChunk         = 0x0a
 	// typeLimitedGrant is no part of format v1, and only for a relay with identity.Capabilities.HasFlightLimits.
 	typeLimitedGrant = 0x0b
+	// typeParity is followed by the type of the second row. Only a leaf with identity.Capabilities.HasParity gets them.
+	typeParity = 0x0c
 	// typeStream is followed by one type for each further stream.
 	typeStream = 0x10
 )
@@ -61,6 +64,8 @@ const (
 	ElicitingNote
 	Chunk
 	Stream
+	// Parity protects a group of bytes of the safety stream.
+	Parity
 
 	// Eliciting holds the kinds that the receiver must acknowledge.
 	Eliciting = Ping | Grant | Confirm | Blocked | Interest | ElicitingNote | Chunk | Stream
@@ -72,7 +77,7 @@ func (s Set) Has(kinds Set) bool { return s&kinds != 0 }
 // String returns the names of the kinds, joined by "+".
 func (s Set) String() string {
 	var names []string
-	for bit, name := range [...]string{"ping", "ack", "grant", "confirm", "blocked", "interest", "close", "note", "eliciting_note", "chunk", "stream"} {
+	for bit, name := range [...]string{"ping", "ack", "grant", "confirm", "blocked", "interest", "close", "note", "eliciting_note", "chunk", "stream", "parity"} {
 		if s.Has(1 << bit) {
 			names = append(names, name)
 		}
@@ -109,6 +114,9 @@ type Packet struct {
 	StreamIndex      uint8
 	Transfer, Offset uint64
 	Data             []byte
+	// A Parity frame also ends the packet. Its Data is a row of the GroupLength bytes at Offset.
+	RowIndex    uint8
+	GroupLength int
 }
 
 // AppendPing appends a PING frame.
@@ -176,6 +184,11 @@ func AppendChunkHeader(buffer []byte, transfer, offset uint64) []byte {
 	return codec.AppendUint(codec.AppendUint(append(buffer, typeChunk), transfer), offset)
 }
 
+// AppendParityHeader starts a PARITY frame. The rest of the packet is its row.
+func AppendParityHeader(buffer []byte, rowIndex uint8, offset uint64, groupLength int) []byte {
+	return codec.AppendUint(codec.AppendUint(append(buffer, typeParity+rowIndex), offset), groupLength)
+}
+
 // Parse replaces p with the frames in plaintext. It reuses p's slices, and the result aliases plaintext.
 func (p *Packet) Parse(plaintext []byte) error {
 	p.Kinds, p.Notes, p.Data = 0, p.Notes[:0], nil
@@ -222,6 +235,9 @@ func (p *Packet) readFrame(reader *codec.Reader) Set {
 	case typeChunk:
 		p.Transfer, p.Offset, p.Data = reader.Uint(), reader.Bounded(maxOffset), reader.Rest()
 		return Chunk
+	case typeParity, typeParity + 1:
+		p.RowIndex, p.Offset, p.GroupLength, p.Data = frameType-typeParity, reader.Bounded(maxOffset), int(reader.Bounded(math.MaxUint16)), reader.Rest()
+		return Parity
 	default:
 		p.StreamIndex = frameType - typeStream
 		if p.StreamIndex >= StreamCount {

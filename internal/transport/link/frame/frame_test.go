@@ -34,6 +34,7 @@ var goldenFrames = []struct {
 		Packet{Kinds: Note | ElicitingNote, Notes: [][]byte{[]byte("a"), []byte("b")}},
 	},
 	{"0a 05 8001 6869", append(AppendChunkHeader(nil, 5, 128), "hi"...), Packet{Kinds: Chunk, Transfer: 5, Offset: 128, Data: []byte("hi")}},
+	{"0d 03 06 6869", append(AppendParityHeader(nil, 1, 3, 6), "hi"...), Packet{Kinds: Parity, RowIndex: 1, Offset: 3, GroupLength: 6, Data: []byte("hi")}},
 	{"11 03 026869", append(AppendStreamHeader(nil, 1, 3), "\x02hi"...), Packet{Kinds: Stream, StreamIndex: 1, Offset: 3, Data: []byte("\x02hi")}},
 }
 

@@ -12,12 +12,13 @@ import (
 // checks it, because a release without versions ignores the field and accepts. A leaf neither sends nor receives it.
 // Its request may end with a set of extensions instead. Only then does the reply end with the common ones.
 
-// The bits of identity.Capabilities.HasStallReports, HasStateDeltas, HasFlightLimits and HasOfferBatches.
+// The bits of the extensions in identity.Capabilities.
 const (
 	extensionStallReports = 1 << iota
 	extensionStateDeltas
 	extensionFlightLimits
 	extensionOfferBatches
+	extensionParity = 1 << 6
 )
 
 // extensionResults is the bit of identity.Capabilities.HasResults.
@@ -50,6 +51,9 @@ func encodeExtensions(capabilities *identity.Capabilities) (extensions uint64) {
 	}
 	if capabilities.HasOfferBatches {
 		extensions |= extensionOfferBatches
+	}
+	if capabilities.HasParity {
+		extensions |= extensionParity
 	}
 	return extensions
 }
@@ -97,6 +101,7 @@ func (l *Local) readProtocol(peer *Peer, reader *codec.Reader) {
 		peer.Capabilities.HasPayloadDeltas = common&extensionPayloadDeltas != 0
 		peer.Capabilities.HasPositions = common&extensionPositions != 0
 		peer.Capabilities.HasResults = common&extensionResults != 0
+		peer.Capabilities.HasParity = common&extensionParity != 0
 		peer.Capabilities.HasStallReports, peer.Capabilities.HasStateDeltas = common&extensionStallReports != 0, common&extensionStateDeltas != 0
 		peer.Capabilities.HasFlightLimits = common&extensionFlightLimits != 0
 		peer.Capabilities.HasOfferBatches = common&extensionOfferBatches != 0
