@@ -138,7 +138,8 @@ func (l *Link) restoreSafetyData(now monotonic.Time, packet *frame.Packet) (err 
 	if l.decoder == nil {
 		l.decoder = &parity.Decoder{}
 	}
-	offset, restored, isRedundant := packet.Offset, []byte(nil), false
+	var restored []byte
+	offset, isRedundant := packet.Offset, false
 	if packet.Kinds.Has(frame.Parity) {
 		restored, isRedundant, err = l.decoder.AddRow(parity.Group{Offset: offset, Length: packet.GroupLength}, int(packet.RowIndex), packet.Data)
 	} else {

@@ -6,10 +6,14 @@
 package parity
 
 const (
-	// ShardCount and RowCount are the numbers of pieces with data and with parity.
-	ShardCount, RowCount = 3, 2
-	// MinGroupBytes keeps the last shard from being empty, and MaxGroupBytes bounds the memory of a Decoder.
-	MinGroupBytes, MaxGroupBytes = 6, 1500
+	// ShardCount is the number of pieces with data.
+	ShardCount = 3
+	// RowCount is the number of pieces with parity.
+	RowCount = 2
+	// MinGroupBytes keeps the last shard from being empty.
+	MinGroupBytes = 6
+	// MaxGroupBytes bounds the memory of a Decoder.
+	MaxGroupBytes = 1500
 )
 
 // Group is a range of a stream. Its length is from MinGroupBytes to MaxGroupBytes.
