@@ -31,6 +31,10 @@ func (r *Replica) CaptureState(now monotonic.Time, done func(*Capture, *protocol
 		return
 	}
 	r.readLinearizably(now, func(err *protocol.Error) { done(nil, err) }, func(monotonic.Time) {
+		if r.IsCountingReferences() {
+			done(nil, protocol.Errorf(protocol.Unavailable, "site", "leader %s is still checking its payloads after a restart", r.config.Self))
+			return
+		}
 		captured := &Capture{
 			view: r.state.CaptureSnapshot(), config: r.getStateConfig(), audit: audit.Config{FS: r.config.FS, Logger: r.config.Logger},
 		}

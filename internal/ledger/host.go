@@ -50,6 +50,8 @@ type ReplicaConfig struct {
 	// ChecksInvariants makes the replica panic at the first command after which its state is inconsistent. It is for tests
 	// and the simulator: each check visits every member and closed zone. See journal/decisions/ledger-packages.md.
 	ChecksInvariants bool
+	// CanRetainBacklog pauses the references to the payloads of a restored archive while it is false. It may be nil.
+	CanRetainBacklog func() bool
 	// GetPayloadHoldings says which of the retained payloads are durable. Nil means all.
 	GetPayloadHoldings func() consensus.Holdings
 }

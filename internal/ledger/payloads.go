@@ -34,12 +34,29 @@ func (r *Replica) hasPayloadStoreFailed(now monotonic.Time, voter string) bool {
 	return r.leadership != nil && isRecent(now, r.leadership.payloadStoreFailedAt[voter])
 }
 
-// ListRetainedPayloads returns one digest for each reference that the replica holds. It reads every page.
+// ListRetainedPayloads returns one digest for each reference that the replica holds, except in the newer part of a very long history. It reads pages.
 func (r *Replica) ListRetainedPayloads() []message.Digest {
 	if r.hasFailed() {
 		return nil
 	}
-	return slices.Concat(r.state.ListRetainedPayloads(), r.reopening.heldPayloads, r.listReplacedPayloads())
+	digests, _ := r.state.ListRetainedPayloads()
+	return slices.Concat(digests, r.reopening.heldPayloads, r.listReplacedPayloads())
+}
+
+// IsCountingReferences reports whether the Host has yet to get RetainPayload for some archived messages. It must delete no payload meanwhile.
+func (r *Replica) IsCountingReferences() bool {
+	return r.state.IsCountingReferences() || r.reopening.wasCountingReferences
+}
+
+// countReferences returns now while it can continue.
+func (r *Replica) countReferences(now monotonic.Time) monotonic.Time {
+	// That many pages occupy the core for about a millisecond.
+	const maxPageCount = 4
+	if !r.state.IsCountingReferences() || r.config.CanRetainBacklog != nil && !r.config.CanRetainBacklog() {
+		return monotonic.Never
+	}
+	r.state.CountReferences(maxPageCount, r.reopening.heldPages)
+	return now
 }
 
 // ConfirmCurrency calls done once the Host has a reference to the payload of each retained message that was committed

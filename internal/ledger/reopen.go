@@ -6,6 +6,8 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/job"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/base/paging"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
@@ -28,6 +30,10 @@ type reopening struct {
 	jobCount int
 	// heldPayloads has the references of failed runs. They last until the replica is current again.
 	heldPayloads []message.Digest
+	// heldPages has the pages whose references heldPayloads omits. A later state takes them over, or they last until the node restarts.
+	heldPages map[paging.ID]bool
+	// wasCountingReferences means that a failed run lacked references, and that no later one has been current.
+	wasCountingReferences bool
 	// replacedPayloads has one reference, which lasts as long, to each inline payload of a replaced log. Its key is the
 	// digest of the proposal, because the Host may have dropped the reference of an earlier one with an equal payload.
 	replacedPayloads map[message.Digest]message.Digest
@@ -93,12 +99,23 @@ func (r *Replica) reopenState(now monotonic.Time) (err error) {
 func (r *Replica) endFailedRun() {
 	err := cmp.Or(r.reopening.readErr, r.state.GetReadError())
 	r.reopening.isPending, r.reopening.hasStarted, r.fetch = true, false, nil
-	r.reopening.heldPayloads = append(r.reopening.heldPayloads, r.state.ListRetainedPayloads()...)
+	r.reopening.holdReferences(r.state.Store)
 	if closeErr := r.Close(); err != nil {
 		r.config.Logger.Error("reopening the ledger, because stored messages are unreadable", "error", errors.Join(err, closeErr))
 	}
 	for _, target := range r.state.Sites {
 		r.config.Host.HandleFeedChange(target.Name)
+	}
+}
+
+func (o *reopening) holdReferences(failed *messages.Store) {
+	digests, pageIDs := failed.ListRetainedPayloads()
+	o.heldPayloads, o.wasCountingReferences = append(o.heldPayloads, digests...), o.wasCountingReferences || failed.IsCountingReferences()
+	if o.heldPages == nil {
+		o.heldPages = map[paging.ID]bool{}
+	}
+	for _, id := range pageIDs {
+		o.heldPages[id] = true
 	}
 }
 
@@ -116,5 +133,5 @@ func (r *Replica) releaseHeldPayloads() {
 	for _, digest := range r.reopening.heldPayloads {
 		r.config.Host.ReleasePayload(digest)
 	}
-	r.reopening.heldPayloads = nil
+	r.reopening.heldPayloads, r.reopening.wasCountingReferences = nil, false
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -204,7 +205,8 @@ func (r *Replica) advanceRounds(now monotonic.Time) monotonic.Time {
 		r.hasNewWork = false
 		deadline := r.group.Advance(now)
 		deadline = min(deadline, r.advanceLeadership(now), r.clock.Advance(now), r.auditLog.Advance(now))
-		deadline = min(deadline, r.proposeArchival(now), r.advanceFetch(now), r.pages.Advance(now))
+		deadline = min(deadline, r.proposeArchival(now), r.advanceFetch(now), r.countReferences(now), r.pages.Advance(now))
+		r.reopening.readErr = cmp.Or(r.reopening.readErr, r.pages.GetDamage())
 		r.advanceStanding(now)
 		r.removeReleasedLog()
 		if !r.hasNewWork || r.reopening.hasNewLog {

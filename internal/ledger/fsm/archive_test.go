@@ -36,6 +36,7 @@ func (f *fixture) reloadSnapshot() {
 	}
 	f.TransferPayloads(decoded)
 	f.State = decoded.FinishRestore()
+	f.CountReferences(len(f.Archive.Pages), nil)
 }
 
 // modelMessage is a message in a model of the ledger that stores the state of every target.
@@ -228,7 +229,7 @@ func (m *archiveModel) Check(t *rapid.T) {
 	}
 	ledgertest.ExpectEqual(t, "totals, audit events, lists and feeds", describe(m.plain), describe(m.archiving))
 	if a := &m.archiving.Archive; a.Totals.MessageCount == 0 {
-		ledgertest.ExpectEqual(t, "pages, keys and runs of an empty archive", []int{0, 0, 0}, []int{len(a.Pages), len(a.Numbers), a.RunCount})
+		ledgertest.ExpectEqual(t, "pages, keys and runs of an empty archive", []int{0, 0, 0}, []int{len(a.Pages), a.Numbers.Len(), a.RunCount})
 	}
 }
 

@@ -7,7 +7,7 @@ import (
 )
 
 // ListRetainedPayloads returns one digest for each reference of a message or a stored version.
-func (s *State) ListRetainedPayloads() []message.Digest {
+func (s *State) ListRetainedPayloads() (digests []message.Digest, otherPageIDs []paging.ID) {
 	return slices.Concat(s.Store.ListRetainedPayloads(), s.Artifacts.ListRetainedPayloads())
 }
 

@@ -74,7 +74,7 @@ func (r *Router) openLedger(now monotonic.Time, site string, listStoredPayloads 
 	hosted.replica, err = r.openReplica(now, ledger.ReplicaConfig{
 		Site: site, Self: config.Self.Name, Rosters: config.Directory.Rosters(), FS: ledger.SelectFiles(config.FS, site), Submit: config.Submit,
 		Random: config.Random, WallTime: config.WallTime, Logger: config.Logger, Limits: config.Limits, Host: hosted,
-		GetPayloadHoldings: hosted.holdings.getHoldings, ChecksInvariants: config.ChecksInvariants,
+		GetPayloadHoldings: hosted.holdings.getHoldings, ChecksInvariants: config.ChecksInvariants, CanRetainBacklog: config.Payloads.CanRetainBacklog,
 	})
 	if err != nil {
 		return fmt.Errorf("open the ledger of site %s: %w", site, err)
@@ -120,7 +120,9 @@ func (r *Router) openReplica(now monotonic.Time, config ledger.ReplicaConfig) (r
 
 // isCountingReferences reports whether a replica has yet to retain some of its payloads.
 func (r *Router) isCountingReferences() bool {
-	return slices.ContainsFunc(r.hosted, func(hosted *hostedLedger) bool { return hosted.awaitsStoredPayloads })
+	return slices.ContainsFunc(r.hosted, func(hosted *hostedLedger) bool {
+		return hosted.awaitsStoredPayloads || hosted.replica.IsCountingReferences()
+	})
 }
 
 func (r *Router) getOwnVoter() roster.Voter {
@@ -159,7 +161,12 @@ func (h *hostedLedger) advanceReplica(now monotonic.Time) monotonic.Time {
 		h.pinStoredPayloads(now, payloads.ListUnreferenced())
 	}
 	deadline := h.replica.Advance(now)
-	h.holdings.setAppliedIndex(h.replica.AppliedIndex())
+	// While the replica counts, it may yet find that the payload of an applied entry is missing.
+	if h.replica.IsCountingReferences() {
+		h.holdings.setAppliedIndex(0)
+	} else {
+		h.holdings.setAppliedIndex(h.replica.AppliedIndex())
+	}
 	if current := h.replica.Roster(); current != h.roster && current != nil {
 		h.roster = current
 		h.router.config.Directory.Update(current)

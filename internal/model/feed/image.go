@@ -56,6 +56,15 @@ func (p *Pager) ReadFeed(reader *codec.Reader) (parsed *Feed, pageIDs []paging.I
 	return parsed, pageIDs
 }
 
+// AppendPageIDs appends a count and the IDs.
+func AppendPageIDs(buffer []byte, ids []paging.ID) []byte {
+	buffer = codec.AppendUint(buffer, len(ids))
+	for _, id := range ids {
+		buffer = append(buffer, id[:]...)
+	}
+	return buffer
+}
+
 // ReadPageID reads the bytes of an ID.
 func ReadPageID(reader *codec.Reader) (id paging.ID) {
 	copy(id[:], reader.Fixed(len(id)))

@@ -81,6 +81,9 @@ func (f *Feed) SealPage(pager *Pager, messageCount int) {
 // HasPages reports whether some records are outside the memory.
 func (f *Feed) HasPages() bool { return len(f.pages) > 0 }
 
+// CountPages returns the number of those pages.
+func (f *Feed) CountPages() int { return len(f.pages) }
+
 // IsOld reports whether position precedes the records in memory.
 func (f *Feed) IsOld(position Position) bool { return len(f.tail) > 0 && position < f.tail[0].Position }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/ledger/router"
 	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/model/limits"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/node/engine"
@@ -77,7 +78,11 @@ func openRelayRole(now monotonic.Time, host engine.Host) (*relayRole, error) {
 	}
 	role.unlisted = directory.NewUnlistedGateways(role.directory)
 	pool.ExcludeLinks(func(peer *link.Link) bool { return role.unlisted.HasPeer(peer) })
-	storeConfig := payload.StoreConfig{FS: config.FS, Submit: host.SubmitJob, CacheBytes: relayCacheBytes, Logger: config.Logger}
+	configured := config.Limits.WithDefaults()
+	storeConfig := payload.StoreConfig{
+		FS: config.FS, Submit: host.SubmitJob, CacheBytes: relayCacheBytes, Logger: config.Logger,
+		ResidentCount: max(int(configured.MessageCacheBytes/limits.CacheBytesPerResidentPayload), 1), SegmentBytes: configured.GetPayloadSegmentBytes(),
+	}
 	var gateways *transfer.Gateways
 	if self.Role == identity.Gateway {
 		gateways = &transfer.Gateways{Pool: pool, ListTargets: role.directory.ListGateways}

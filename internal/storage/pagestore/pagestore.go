@@ -32,7 +32,7 @@ type Store struct {
 	submit     job.Submit
 	pages      map[paging.ID]storedPage
 	generation uint64
-	damagedIDs []paging.ID
+	damage     error
 	// KeepsUnreadable makes GetPage try a failed page again, for an owner that cannot replace it.
 	KeepsUnreadable bool
 
@@ -91,17 +91,14 @@ func (x *indexer) LoadRecord(record *store.Record, summary []byte) bool {
 	return true
 }
 
-func (x *indexer) HandleDamage(record *store.Record, summary []byte, err error) {
-	if record != nil && x.pages[paging.ID(summary)].record == record && !errors.Is(err, store.ErrUnreadable) {
-		x.damagedIDs = append(x.damagedIDs, paging.ID(summary))
+func (x *indexer) HandleDamage(record *store.Record, _ []byte, err error) {
+	if record != nil && !errors.Is(err, store.ErrUnreadable) {
+		x.damage = err
 	}
 }
 
-// TakeDamaged returns the pages in which the verification after a start has found damage since the last call.
-func (s *Store) TakeDamaged() (ids []paging.ID) {
-	ids, s.damagedIDs = s.damagedIDs, nil
-	return ids
-}
+// GetDamage is not nil once the verification after a start has found a damaged page. The next Open omits that page.
+func (s *Store) GetDamage() error { return s.damage }
 
 // CountPages returns the number of stored pages.
 func (s *Store) CountPages() int { return len(s.pages) }

@@ -11,6 +11,7 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/storage/hashpages"
 )
 
 // archive has the messages that are no longer recent, in pages. See journal/decisions/history-on-disk.md.
@@ -19,13 +20,17 @@ type archive struct {
 	// Pages have disjoint ranges of numbers, and ascend.
 	Pages []*ArchivePage
 	Cache *paging.Cache[[]*archivedMessage]
-	// Numbers has the number of each message with a key, by the key's prefix. No two have the same prefix.
-	Numbers map[uint64]uint64
+	store paging.Store
+	// Numbers has the number of each message with a key, by the key's prefix.
+	Numbers *hashpages.Index
 	Totals  archiveTotals
-	// nextExpiry and nextPurge are at most the times of the same name of each page.
-	nextExpiry, nextPurge ledgertime.Lower
-	// RunCount is the number of receipt runs of all streams.
-	RunCount int
+	// deadlines are at most those of each page. groups ascend by key.
+	deadlines
+	groups []pageGroup
+	// RunCount is the number of receipt runs of all streams, and spanCount that of the spans of all senders.
+	RunCount, spanCount int
+	// uncountedEnd exceeds the numbers of each page without holdsPayloads, and is 0 if there is none.
+	uncountedEnd uint64
 	// UnverifiedPageCounts has, for each site in the unverifiedSites of any page, the number of those pages.
 	UnverifiedPageCounts map[*core.Site]int
 	// lastFoundIndex is where findSequence continues, since the reader of a feed asks for messages in order.
@@ -37,20 +42,26 @@ type ArchivePage struct {
 	Content                 paging.Page[[]*archivedMessage]
 	firstNumber, lastNumber uint64
 	totals                  archiveTotals
-	// nextExpiry is the earliest end of a retention, and nextPurge the earliest start of a history.
-	nextExpiry, nextPurge ledgertime.Lower
-	pending               pendingMessages
-	lastCompletedAt       ledgertime.Wall
+	deadlines
+	pending         pendingMessages
+	lastCompletedAt ledgertime.Wall
 	// unverifiedSites has each site that has yet to verify the targets of a message.
 	unverifiedSites []*core.Site
+	// holdsPayloads means that the Observer has a reference to each retained payload. Otherwise it has none.
+	holdsPayloads bool
 }
 
-type archiveTotals struct{ MessageCount, retainedCount, payloadBytes int64 }
+type archiveTotals struct {
+	MessageCount, retainedCount, payloadBytes int64
+	// locationBytes is the memory with which the payload store locates the retained payloads that it never evicts.
+	locationBytes int64
+}
 
 func (t *archiveTotals) addTotals(other archiveTotals, sign int64) {
 	t.MessageCount += sign * other.MessageCount
 	t.retainedCount += sign * other.retainedCount
 	t.payloadBytes += sign * other.payloadBytes
+	t.locationBytes += sign * other.locationBytes
 }
 
 // archivedSpan locates the messages of one sender and epoch in one page.
@@ -65,7 +76,7 @@ type archivedSpan struct {
 func (k IdempotencyKey) getPrefix() uint64 { return binary.LittleEndian.Uint64(k[:]) }
 
 func (p *ArchivePage) summarizeMessages(messages []*archivedMessage) {
-	p.totals, p.nextExpiry, p.nextPurge, p.pending, p.lastCompletedAt = archiveTotals{}, ledgertime.NeverDue, ledgertime.NeverDue, pendingMessages{}, 0
+	p.totals, p.deadlines, p.pending, p.lastCompletedAt = archiveTotals{}, noDeadlines, pendingMessages{}, 0
 	for _, m := range messages {
 		p.firstNumber, p.lastNumber, p.lastCompletedAt = messages[0].Number, m.Number, max(p.lastCompletedAt, m.completedAt)
 		p.totals.MessageCount++
@@ -74,7 +85,7 @@ func (p *ArchivePage) summarizeMessages(messages []*archivedMessage) {
 			continue
 		}
 		p.nextExpiry = min(p.nextExpiry, m.expiresAt)
-		p.totals.addTotals(archiveTotals{retainedCount: 1, payloadBytes: int64(m.header.Size)}, 1)
+		p.totals.addTotals(archiveTotals{retainedCount: 1, payloadBytes: int64(m.header.Size), locationBytes: estimateLocationBytes(m.header.Size)}, 1)
 		if m.outcome == protocol.OutcomePending {
 			p.pending[m.header.Priority].addMessages(pendingCount{count: 1, oldestAcceptedAt: m.acceptedAt})
 		}
@@ -82,19 +93,14 @@ func (p *ArchivePage) summarizeMessages(messages []*archivedMessage) {
 }
 
 func (a *archive) summarizePage(page *ArchivePage, messages []*archivedMessage) {
+	if page.totals.MessageCount > 0 {
+		a.touchGroup(page)
+	}
 	a.Totals.addTotals(page.totals, -1)
 	page.summarizeMessages(messages)
 	a.summarizeUnverifiedSites(page, messages)
 	a.Totals.addTotals(page.totals, 1)
-	a.nextExpiry, a.nextPurge = min(a.nextExpiry, page.nextExpiry), min(a.nextPurge, page.nextPurge)
-}
-
-// updateDeadlines makes nextExpiry and nextPurge exact.
-func (a *archive) updateDeadlines() {
-	a.nextExpiry, a.nextPurge = ledgertime.NeverDue, ledgertime.NeverDue
-	for _, page := range a.Pages {
-		a.nextExpiry, a.nextPurge = min(a.nextExpiry, page.nextExpiry), min(a.nextPurge, page.nextPurge)
-	}
+	a.touchGroup(page)
 }
 
 // searchPage returns the index of the first page that ends at or after number.
@@ -121,7 +127,7 @@ func (a *archive) storePage(page *ArchivePage, messages []*archivedMessage) {
 	}
 	a.Cache.Discard(&page.Content)
 	index := a.searchPage(page.lastNumber)
-	a.Pages = slices.Delete(a.Pages, index, index+1)
+	a.Pages = replaceElements(a.Pages, index, index+1, nil)
 }
 
 // findPageFor returns the page to which number belongs, or nil. The numbers of a new page have the same quotient by pageLength.
@@ -146,7 +152,7 @@ func (a *archive) addEntries(entries []*Entry, pageLength uint64) (page *Archive
 	}
 	var messages []*archivedMessage
 	if page == nil {
-		page = &ArchivePage{}
+		page = &ArchivePage{holdsPayloads: true}
 		a.Pages = slices.Insert(a.Pages, a.searchPage(first), page)
 	} else {
 		messages = a.loadPage(page)
@@ -154,9 +160,11 @@ func (a *archive) addEntries(entries []*Entry, pageLength uint64) (page *Archive
 	for _, e := range entries[:count] {
 		index, _ := searchArchivedNumber(messages, e.Number)
 		messages = slices.Insert(messages, index, packMessage(e, messages))
-		a.addKey(&e.acceptance)
 	}
 	a.storePage(page, messages)
+	for _, e := range entries[:count] {
+		a.addKey(&e.acceptance)
+	}
 	return page, count
 }
 
@@ -166,29 +174,33 @@ func searchArchivedNumber(messages []*archivedMessage, number uint64) (index int
 
 func (a *archive) addKey(accepted *acceptance) {
 	if accepted.key != (IdempotencyKey{}) {
-		a.Numbers[accepted.key.getPrefix()] = accepted.Number
+		a.Numbers.Add(accepted.key.getPrefix(), accepted.Number)
 	}
 }
 
-func (a *archive) removeKey(key IdempotencyKey) {
-	if key != (IdempotencyKey{}) {
-		delete(a.Numbers, key.getPrefix())
+func (a *archive) removeKey(accepted *acceptance) {
+	if accepted.key != (IdempotencyKey{}) {
+		a.Numbers.Remove(accepted.key.getPrefix(), accepted.Number)
 	}
 }
 
-func (a *archive) hasKeyPrefix(key IdempotencyKey) bool {
-	return key != IdempotencyKey{} && a.Numbers[key.getPrefix()] != 0
+// hasKeyPrefix is also true if a page is unreadable.
+func (a *archive) hasKeyPrefix(key IdempotencyKey) (isPossible bool) {
+	defer paging.Recover()
+	isPossible = key != IdempotencyKey{}
+	return isPossible && len(a.Numbers.Find(key.getPrefix())) > 0
 }
 
-// findKey returns the message with key, or nil. A new key needs no read.
+// findKey returns the message with key, or nil. A new key needs no page of messages.
 func (a *archive) findKey(key IdempotencyKey) *archivedMessage {
-	if !a.hasKeyPrefix(key) {
+	if key == (IdempotencyKey{}) {
 		return nil
 	}
-	number := a.Numbers[key.getPrefix()]
-	messages := a.loadPage(a.Pages[a.searchPage(number)])
-	if index, _ := searchArchivedNumber(messages, number); messages[index].key == key {
-		return messages[index]
+	for _, number := range a.Numbers.Find(key.getPrefix()) {
+		messages := a.loadPage(a.Pages[a.searchPage(number)])
+		if index, _ := searchArchivedNumber(messages, number); messages[index].key == key {
+			return messages[index]
+		}
 	}
 	return nil
 }
@@ -239,7 +251,7 @@ func (s *Sender) findSpan(sequence uint64) *archivedSpan {
 }
 
 // replaceSpans sets the sender's spans in page, to which sequence belongs or belonged.
-func (s *Sender) replaceSpans(page *ArchivePage, sequence uint64, spans []archivedSpan) {
+func (a *archive) replaceSpans(s *Sender, page *ArchivePage, sequence uint64, spans []archivedSpan) {
 	start := s.searchSpan(sequence)
 	end := start
 	for start > 0 && s.Spans[start-1].page == page {
@@ -248,7 +260,20 @@ func (s *Sender) replaceSpans(page *ArchivePage, sequence uint64, spans []archiv
 	for end < len(s.Spans) && s.Spans[end].page == page {
 		end++
 	}
-	s.Spans = slices.Replace(s.Spans, start, end, spans...)
+	a.spanCount += len(spans) - (end - start)
+	s.Spans = replaceElements(s.Spans, start, end, spans)
+}
+
+// replaceElements is slices.Replace, but moves the shorter side of a list that shrinks. Purges work at the start of long ones.
+func replaceElements[T any](list []T, start, end int, replacement []T) []T {
+	removedCount := end - start - len(replacement)
+	if removedCount <= 0 || start > len(list)-end {
+		return slices.Replace(list, start, end, replacement...)
+	}
+	copy(list[end-len(replacement):], replacement)
+	copy(list[removedCount:], list[:start])
+	clear(list[:removedCount])
+	return list[removedCount:]
 }
 
 // computeSpans returns the spans of each sender of messages, which are those of page.

@@ -46,23 +46,26 @@ func (s *Store) isArchivable(e *Entry) bool {
 	if e.Number > s.StartedThrough || current.GetResolution().freezesLate() || !current.IsExpired() && (mayClearZone || e.IsZoneMessage()) {
 		return false
 	}
-	return e.isAnnounced() && s.Senders[e.Header.Sender].SearchClosure(e) < 0 && !s.Archive.hasKeyPrefix(e.key)
+	return e.isAnnounced() && s.Senders[e.Header.Sender].SearchClosure(e) < 0
 }
 
 // ApplyArchival skips the messages that are no longer archivable.
 func (s *Store) ApplyArchival(order *Archival) {
 	s.PageLength = max(order.PageLength, 1)
 	var moved []*Entry
-	prefixes := map[uint64]bool{}
+	s.Archive.Numbers.SetBucketLength(2 * s.PageLength)
 	for _, number := range slices.Compact(slices.Sorted(slices.Values(order.Numbers))) {
-		if e := s.FindNumberedEntry(number); e != nil && s.isArchivable(e) && !prefixes[e.key.getPrefix()] {
-			moved, prefixes[e.key.getPrefix()] = append(moved, e), e.key != IdempotencyKey{}
+		if e := s.FindNumberedEntry(number); e != nil && s.isArchivable(e) {
+			moved = append(moved, e)
 		}
 	}
 	for remaining := moved; len(remaining) > 0; {
+		if page := s.Archive.findPageFor(remaining[0].Number, uint64(s.PageLength)); page != nil {
+			s.retainPage(page) // The added messages bring their references.
+		}
 		page, count := s.Archive.addEntries(remaining, uint64(s.PageLength))
 		for name, spans := range computeSpans(page, s.Archive.loadPage(page)) {
-			s.Senders[name].replaceSpans(page, spans[0].First, spans)
+			s.Archive.replaceSpans(s.Senders[name], page, spans[0].First, spans)
 		}
 		remaining = remaining[count:]
 	}

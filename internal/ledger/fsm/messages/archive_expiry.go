@@ -15,16 +15,14 @@ func (s *Store) ExpireDueArchived(restarted core.MembersBySite) {
 		return
 	}
 	count := 0
-	for _, page := range s.Archive.Pages {
-		if page.nextExpiry <= s.Stamp.Lower && count < maxExpiriesPerCommand {
-			s.expireInPage(page, func(m *archivedMessage) bool {
-				if m.expiresAt > s.Stamp.Lower {
-					return false
-				}
-				count++
-				return !s.postponeArchivedExpiry(m, restarted)
-			})
-		}
+	for page := range s.Archive.allDuePages(func(d deadlines) bool { return d.nextExpiry <= s.Stamp.Lower && count < maxExpiriesPerCommand }) {
+		s.expireInPage(page, func(m *archivedMessage) bool {
+			if m.expiresAt > s.Stamp.Lower {
+				return false
+			}
+			count++
+			return !s.postponeArchivedExpiry(m, restarted)
+		})
 	}
 	s.Archive.updateDeadlines()
 }
@@ -38,14 +36,14 @@ func (s *Store) expireInPage(page *ArchivePage, isSelected func(*archivedMessage
 	messages := s.Archive.loadPage(page)
 	for _, m := range messages {
 		if !m.isExpired && isSelected(m) {
-			s.expireArchived(s.Senders[m.header.Sender], m)
+			s.expireArchived(s.Senders[m.header.Sender], m, page)
 		}
 	}
 	s.Archive.storePage(page, messages)
 }
 
 // expireArchived is ExpireMessage for an archived message. The runs of retained messages keep their range, which no longer describes it.
-func (s *Store) expireArchived(origin *Sender, m *archivedMessage) {
+func (s *Store) expireArchived(origin *Sender, m *archivedMessage, page *ArchivePage) {
 	if m.resolution.IsOpen() {
 		s.endArchivedResolution(origin, m, protocol.FailureExpiredUnresolved)
 	}
@@ -67,21 +65,15 @@ func (s *Store) expireArchived(origin *Sender, m *archivedMessage) {
 	if m.outcome == protocol.OutcomePending {
 		s.updateArchivedOutcome(origin, m, true)
 	}
-	s.messageObserver.ReleasePayload(&m.header)
+	if page.holdsPayloads {
+		s.messageObserver.ReleasePayload(&m.header)
+	}
 	s.notifyArchived(origin, m, InArchive)
 }
 
 // listPurgeablePages returns the pages with a message whose history started before cutoff.
-func (a *archive) listPurgeablePages(cutoff ledgertime.Lower) (pages []*ArchivePage) {
-	if a.nextPurge >= cutoff {
-		return nil
-	}
-	for _, page := range a.Pages {
-		if page.nextPurge < cutoff {
-			pages = append(pages, page)
-		}
-	}
-	return pages
+func (a *archive) listPurgeablePages(cutoff ledgertime.Lower) []*ArchivePage {
+	return slices.Collect(a.allDuePages(func(d deadlines) bool { return d.nextPurge < cutoff }))
 }
 
 func (m *archivedMessage) isPurgeable(cutoff ledgertime.Lower) bool {
@@ -114,7 +106,7 @@ func (s *Store) purgePages(pages []*ArchivePage, cutoff ledgertime.Lower) {
 			origin := s.Senders[m.header.Sender]
 			sequences[origin], shortened[origin] = m.header.Sequence, true
 			s.notifyArchived(origin, m, purged)
-			s.Archive.removeKey(m.key)
+			s.Archive.removeKey(&m.acceptance)
 			origin.PurgedNumber = max(origin.PurgedNumber, m.Number)
 			s.forgetSubject(origin, &m.header)
 			s.Results.Forget(m.header.GetID())
@@ -123,7 +115,7 @@ func (s *Store) purgePages(pages []*ArchivePage, cutoff ledgertime.Lower) {
 		s.Archive.storePage(page, kept)
 		spans := computeSpans(page, kept)
 		for origin, sequence := range sequences {
-			origin.replaceSpans(page, sequence, spans[origin.name])
+			s.Archive.replaceSpans(origin, page, sequence, spans[origin.name])
 		}
 	}
 	for origin := range shortened {

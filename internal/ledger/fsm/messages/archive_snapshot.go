@@ -2,7 +2,6 @@ package messages
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -14,9 +13,11 @@ import (
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
-// archiveView is the part of a snapshot that describes the archive. The summaries, spans and keys follow from the pages.
+// archiveView is the part of a snapshot that describes the archive. A restore reads only its summaries and the filters of its keys.
 type archiveView struct {
-	PageIDs []paging.ID
+	PageIDs, summaryIDs, keyPageIDs []paging.ID
+	// keys is an image of archive.Numbers.
+	keys    []byte
 	streams []streamView
 }
 
@@ -51,7 +52,8 @@ func (a *archive) FlushPages() []paging.ID {
 }
 
 func (s *Store) captureArchive() archiveView {
-	view := archiveView{PageIDs: s.Archive.FlushPages()}
+	view := archiveView{PageIDs: s.Archive.FlushPages(), summaryIDs: s.flushSummaries(), keys: s.Archive.Numbers.AppendImage(nil)}
+	view.keyPageIDs = s.Archive.Numbers.ListPages()
 	for _, origin := range s.Senders {
 		for target, messages := range origin.streams {
 			if runs := messages.Runs; len(runs[0])+len(runs[1]) > 0 {
@@ -64,10 +66,7 @@ func (s *Store) captureArchive() archiveView {
 }
 
 func (v *archiveView) appendTo(buffer []byte) []byte {
-	buffer = codec.AppendUint(buffer, len(v.PageIDs))
-	for _, id := range v.PageIDs {
-		buffer = append(buffer, id[:]...)
-	}
+	buffer = append(feed.AppendPageIDs(feed.AppendPageIDs(buffer, v.PageIDs), v.summaryIDs), v.keys...)
 	for _, messages := range v.streams {
 		buffer = codec.AppendBytes(codec.AppendBytes(buffer, messages.sender), messages.site)
 		for _, runs := range messages.runs {
@@ -82,8 +81,9 @@ func (v *archiveView) appendTo(buffer []byte) []byte {
 }
 
 func (r *Restorer) readArchive(reader *codec.Reader) {
-	r.archivePageIDs = codec.ReadList(reader, feed.ReadPageID)
-	r.PageIDs = append(r.PageIDs, r.archivePageIDs...)
+	r.archivePageIDs, r.summaryIDs = codec.ReadList(reader, feed.ReadPageID), codec.ReadList(reader, feed.ReadPageID)
+	r.store.Archive.Numbers.ReadImage(reader)
+	r.PageIDs = slices.Concat(r.PageIDs, r.archivePageIDs, r.summaryIDs, r.store.Archive.Numbers.ListPages())
 	readRun := func(reader *codec.Reader) receiptRun {
 		return receiptRun{
 			serialRange: serialRange{epoch: message.Epoch(reader.Uint()), First: reader.Uint(), Last: reader.Uint()},
@@ -103,75 +103,34 @@ func (r *Restorer) readArchive(reader *codec.Reader) {
 	}
 }
 
-// indexPages reads each page of the archive once, and keeps none.
+// indexPages checks that every page is stored, and reads the summaries and filters.
 func (r *Restorer) indexPages(pages PageReader) error {
 	missing := &MissingPagesError{Absent: slices.DeleteFunc(slices.Clone(r.PageIDs), pages.HasPage)}
 	if len(missing.Absent) > 0 {
 		return missing
 	}
-	const maxReservedCount = 1 << 20
-	r.store.Archive.Numbers = make(map[uint64]uint64, min(max(len(r.archivePageIDs)*r.store.PageLength, 0), maxReservedCount))
-	var values []archivedMessage
-	for _, id := range r.archivePageIDs {
-		data, err := pages.ReadPage(id, r.frame)
+	readPage := func(id paging.ID) []byte {
+		data, err := pages.ReadPage(id, nil)
 		if err != nil {
 			missing.Unreadable = append(missing.Unreadable, id)
-			continue
 		}
-		r.frame = data
-		messages, err := ArchiveFormat{r.store.FindSite}.decodeInto(data, &values)
-		if err == nil {
-			err = r.store.appendPage(id, messages)
-		}
-		if err != nil {
-			return fmt.Errorf("page %x: %w", id, err)
+		return data
+	}
+	a := &r.store.Archive
+	err := a.Numbers.LoadFilters(readPage)
+	for _, id := range r.summaryIDs {
+		if reader := codec.NewReader(readPage(id)); err == nil && len(missing.Unreadable) == 0 {
+			r.store.readSummary(&reader, id, r.archivePageIDs)
+			err = reader.Finish()
 		}
 	}
-	if len(missing.Unreadable) > 0 {
+	switch {
+	case len(missing.Unreadable) > 0:
 		return missing
+	case err == nil && len(a.Pages) != len(r.archivePageIDs):
+		return fmt.Errorf("the summaries describe %d pages, expected %d", len(a.Pages), len(r.archivePageIDs))
+	case len(a.Pages) > 0:
+		a.uncountedEnd = a.Pages[len(a.Pages)-1].lastNumber + 1
 	}
-	return nil
-}
-
-func (s *Store) appendPage(id paging.ID, messages []*archivedMessage) error {
-	page := &ArchivePage{Content: paging.NewPage[[]*archivedMessage](id)}
-	s.Archive.Pages = append(s.Archive.Pages, page)
-	s.Archive.summarizePage(page, messages)
-	for _, m := range messages {
-		s.Archive.addKey(&m.acceptance)
-	}
-	for name, spans := range computeSpans(page, messages) {
-		origin := s.Senders[name]
-		if origin == nil {
-			return errors.New("a message has an unknown sender")
-		}
-		origin.Spans = append(origin.Spans, spans...)
-	}
-	return nil
-}
-
-// visitRetainedHeaders passes the header of each retained message to visit, unless its page is among skipped.
-func (a *archive) visitRetainedHeaders(skipped []paging.ID, visit func(*feed.Header)) {
-	isSkipped := make(map[paging.ID]bool, len(skipped))
-	for _, id := range skipped {
-		isSkipped[id] = true
-	}
-	for i, id := range a.FlushPages() {
-		if !isSkipped[id] {
-			a.visitPageHeaders(a.Pages[i], visit)
-		}
-	}
-}
-
-// visitPageHeaders skips a page that it cannot read, which the cache then reports.
-func (a *archive) visitPageHeaders(page *ArchivePage, visit func(*feed.Header)) {
-	if page.totals.retainedCount == 0 {
-		return
-	}
-	defer paging.Recover()
-	for _, m := range a.Cache.Load(&page.Content) {
-		if !m.isExpired {
-			visit(&m.header)
-		}
-	}
+	return err
 }

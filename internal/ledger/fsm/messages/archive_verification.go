@@ -22,16 +22,17 @@ func (a *archive) summarizeUnverifiedSites(page *ArchivePage, messages []*archiv
 		if !m.resolution.IsOpen() || i > 0 && m.resolution == messages[i-1].resolution {
 			continue
 		}
-		if a.UnverifiedPageCounts == nil {
-			a.UnverifiedPageCounts = map[*core.Site]int{}
-		}
 		for _, u := range m.resolution.unresolved {
 			if !u.isOutdated && !slices.Contains(page.unverifiedSites, u.site) {
-				page.unverifiedSites = append(page.unverifiedSites, u.site)
-				a.UnverifiedPageCounts[u.site]++
+				a.addUnverifiedSite(page, u.site)
 			}
 		}
 	}
+}
+
+func (a *archive) addUnverifiedSite(page *ArchivePage, target *core.Site) {
+	page.unverifiedSites = append(page.unverifiedSites, target)
+	a.UnverifiedPageCounts[target]++
 }
 
 // ListResolveBatches returns the messages of the first page that waits for target, or none if that page cannot be read.

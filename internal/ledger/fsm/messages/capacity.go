@@ -58,14 +58,28 @@ func (s *Store) GetRetainedBytes() uint64 {
 	return s.Recent.payloadBytes + uint64(s.Archive.Totals.payloadBytes)
 }
 
-// EstimateMemory extends entryView.estimateMemory to all messages. An archived one keeps the prefix of its key and
-// its entry in the relay's index, the location of its payload while it is retained, and possibly an entry in an unread inbox.
+// payloadLocationBytes is what the payload store takes for a payload that it has not evicted, besides its share of the size.
+const payloadLocationBytes = 140
+
+func estimateLocationBytes(size uint32) int64 {
+	if size <= protocol.MaxInlinePayload {
+		return 0
+	}
+	return payloadLocationBytes + int64(size)/payloadDivisor
+}
+
+// EstimateMemory extends entryView.estimateMemory to all messages. An archived one has a share of the summaries of its pages,
+// in the ledger and the relay, and of the filters for its key and its payload. It may also have an entry in an unread inbox.
 func (s *Store) EstimateMemory() uint64 {
-	const indexBytes, payloadLocationBytes, runBytes, inboxEntryBytes, maxInboxCount = 88, 140, 320, 160, 1 << 19
+	const pageBytes, feedPageBytes, spanBytes, evictedPayloadBytes, runBytes, inboxEntryBytes, maxInboxCount = 580, 170, 44, 2, 320, 160, 1 << 19
 	const subjectBytes = 192 // With its copy in a snapshot.
-	totals := s.Archive.Totals
-	return s.Recent.MemoryBytes + uint64(indexBytes*totals.MessageCount+inboxEntryBytes*min(totals.MessageCount, maxInboxCount)+
-		payloadLocationBytes*totals.retainedCount+totals.payloadBytes/payloadDivisor+runBytes*int64(s.Archive.RunCount)+subjectBytes*int64(s.SubjectCount))
+	a := &s.Archive
+	totalBytes := a.Numbers.EstimateMemory() + pageBytes*len(a.Pages) + spanBytes*a.spanCount + runBytes*a.RunCount + subjectBytes*s.SubjectCount
+	for _, target := range s.Sites {
+		totalBytes += feedPageBytes * target.Feed.CountPages()
+	}
+	payloadBytes := a.Totals.locationBytes + evictedPayloadBytes*a.Totals.retainedCount + payloadLocationBytes*min(a.Totals.retainedCount, s.residentPayloadCount)
+	return s.Recent.MemoryBytes + uint64(totalBytes) + uint64(payloadBytes+inboxEntryBytes*min(a.Totals.MessageCount, maxInboxCount))
 }
 
 // Capacity is the part of the leader's Limits that a message of one priority may use.

@@ -44,7 +44,7 @@ func ComputeKey(request *protocol.Request) (key IdempotencyKey) {
 	return IdempotencyKey(digest[:len(key)])
 }
 
-// MayHaveKey is true if a message has key, and almost never otherwise. It reads no page.
+// MayHaveKey is true if a message has key, and almost never otherwise. It reads no page of messages.
 func (s *Store) MayHaveKey(key IdempotencyKey) bool {
 	return s.Recent.keys.Find(key) != nil || s.Archive.hasKeyPrefix(key)
 }

@@ -22,22 +22,6 @@ import (
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
-// ListRetainedPayloads omits those of unreadable pages, which therefore stay on the disk until the node restarts.
-func (s *Store) ListRetainedPayloads() (digests []message.Digest) {
-	s.Archive.visitRetainedHeaders(nil, func(header *feed.Header) {
-		// An interrupted archival leaves a message in both places.
-		if _, isRecent := s.Senders[header.Sender].SearchSequence(header.Sequence); !isRecent {
-			digests = append(digests, header.Digest)
-		}
-	})
-	for _, e := range s.Entries {
-		if !e.Progress.IsExpired() {
-			digests = append(digests, e.Header.Digest)
-		}
-	}
-	return digests
-}
-
 // Restorer builds a state from a snapshot. The checksum is verified only
 // afterwards, so no input may make it panic.
 type Restorer struct {
@@ -49,9 +33,9 @@ type Restorer struct {
 	siteNumbers map[*core.Site]int
 	encoded     []byte
 	// records collects the records of each feed.
-	records        map[*core.Site][]*feed.Record
-	isPaged        bool
-	archivePageIDs []paging.ID
+	records                    map[*core.Site][]*feed.Record
+	isPaged                    bool
+	archivePageIDs, summaryIDs []paging.ID
 	// previous has the last delivery to each site.
 	previous map[*core.Site]delivery
 	Err      error
@@ -78,9 +62,8 @@ func (r *RestoredMessages) TakeSharedValues() {
 	}
 }
 
-// TransferPayloads moves the references to payloads from this state to the messages of another.
+// TransferPayloads moves the references to payloads from this state to the messages of another, whose CountReferences must follow.
 func (s *Store) TransferPayloads(restored *RestoredMessages) {
-	restored.store.Archive.visitRetainedHeaders(s.Archive.FlushPages(), func(header *feed.Header) { s.messageObserver.RetainPayload(header, nil) })
 	var released []*Entry
 	remaining := s.Entries
 	for _, view := range restored.Entries {
@@ -94,7 +77,7 @@ func (s *Store) TransferPayloads(restored *RestoredMessages) {
 		}
 	}
 	// Releasing last keeps the payloads that both states have.
-	s.Archive.visitRetainedHeaders(restored.store.Archive.FlushPages(), s.messageObserver.ReleasePayload)
+	s.transferPages(&restored.store.Archive)
 	for _, e := range append(released, remaining...) {
 		if !e.Progress.IsExpired() {
 			s.messageObserver.ReleasePayload(&e.Header)

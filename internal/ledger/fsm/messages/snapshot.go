@@ -68,7 +68,7 @@ func (s *Store) CaptureMessages() *View {
 
 // ListPages returns the pages to which the snapshot refers.
 func (v *View) ListPages() []paging.ID {
-	lists := [][]paging.ID{v.Archive.PageIDs}
+	lists := [][]paging.ID{v.Archive.PageIDs, v.Archive.summaryIDs, v.Archive.keyPageIDs}
 	for i := range v.Sites {
 		lists = append(lists, v.Sites[i].Feed.PageIDs)
 	}

@@ -16,7 +16,7 @@ const maxLatencyPageCount = 64
 type pendingMessages [message.Bulk + 1]pendingCount
 
 type pendingCount struct {
-	count            int
+	count            int64
 	oldestAcceptedAt ledgertime.Wall
 }
 
@@ -61,7 +61,7 @@ func (s *Store) ComputeMessageStatistics(now ledgertime.Wall) []protocol.Message
 	statistics := make([]protocol.MessageStatistics, len(pending))
 	for priority, sorted := range latencies {
 		current := &statistics[priority]
-		current.Priority, current.PendingCount, current.CompletedCount = message.Priority(priority), pending[priority].count, len(sorted)
+		current.Priority, current.PendingCount, current.CompletedCount = message.Priority(priority), int(pending[priority].count), len(sorted)
 		if current.PendingCount > 0 {
 			current.OldestPendingAge = max(time.Duration(now-pending[priority].oldestAcceptedAt), 0)
 		}

@@ -9,10 +9,11 @@ import (
 	"github.com/kernwick/kernwick/internal/base/paging"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/results"
-	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/feed"
+	"github.com/kernwick/kernwick/internal/model/limits"
 	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/storage/hashpages"
 )
 
 // Observer receives the changes of messages.
@@ -31,7 +32,9 @@ type Store struct {
 	Archive archive
 	// feedPager stores the old records of the feeds.
 	feedPager *feed.Pager
-	Results   results.Table
+	// residentPayloadCount is the number of small payloads whose locations the node keeps in memory.
+	residentPayloadCount int64
+	Results              results.Table
 }
 
 // RecentMessages has the senders, and the messages that are in memory.
@@ -75,7 +78,9 @@ func NewStore(sites *core.SiteTable, observer Observer, pages paging.Store, cach
 		SiteTable: sites, messageObserver: observer, Senders: map[message.Sender]*Sender{}, Backlogs: backlogTable{}, Unverified: backlogTable{},
 		Recent: recentIndex{keys: hashindex.New(func(e *Entry) IdempotencyKey { return e.key })},
 	}
-	s := &Store{RecentMessages: recent, Archive: archive{Numbers: map[uint64]uint64{}, nextExpiry: ledgertime.NeverDue, nextPurge: ledgertime.NeverDue}}
+	s := &Store{RecentMessages: recent, Archive: archive{
+		store: pages, Numbers: hashpages.New(pages, 0), deadlines: noDeadlines, UnverifiedPageCounts: map[*core.Site]int{},
+	}, residentPayloadCount: int64(cacheBytes / limits.CacheBytesPerResidentPayload)}
 	s.Archive.Cache = paging.NewCache[[]*archivedMessage](pages, ArchiveFormat{s.FindSite}, cacheBytes/2)
 	// A purge works on two pages of each feed.
 	s.feedPager = feed.NewPager(pages, 2*cacheBytes, s.findHeader)
@@ -83,7 +88,9 @@ func NewStore(sites *core.SiteTable, observer Observer, pages paging.Store, cach
 }
 
 // GetReadError is not nil once a page could not be read. The state is then unusable.
-func (s *Store) GetReadError() error { return cmp.Or(s.Archive.Cache.Err(), s.feedPager.Err()) }
+func (s *Store) GetReadError() error {
+	return cmp.Or(s.Archive.Cache.Err(), s.Archive.Numbers.Err(), s.feedPager.Err())
+}
 
 func (s *RecentMessages) addSender(name message.Sender) *Sender {
 	created := &Sender{name: name, subjects: map[string]message.Serial{}, streams: map[*core.Site]*stream{}}
