@@ -7,7 +7,7 @@ import (
 	"github.com/kernwick/kernwick/internal/base/job"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/base/paging"
-	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
+	"github.com/kernwick/kernwick/internal/ledger/fsm"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
@@ -99,7 +99,7 @@ func (r *Replica) reopenState(now monotonic.Time) (err error) {
 func (r *Replica) endFailedRun() {
 	err := cmp.Or(r.reopening.readErr, r.state.GetReadError())
 	r.reopening.isPending, r.reopening.hasStarted, r.fetch = true, false, nil
-	r.reopening.holdReferences(r.state.Store)
+	r.reopening.holdReferences(r.state)
 	if closeErr := r.Close(); err != nil {
 		r.config.Logger.Error("reopening the ledger, because stored messages are unreadable", "error", errors.Join(err, closeErr))
 	}
@@ -108,7 +108,7 @@ func (r *Replica) endFailedRun() {
 	}
 }
 
-func (o *reopening) holdReferences(failed *messages.Store) {
+func (o *reopening) holdReferences(failed *fsm.State) {
 	digests, pageIDs := failed.ListRetainedPayloads()
 	o.heldPayloads, o.wasCountingReferences = append(o.heldPayloads, digests...), o.wasCountingReferences || failed.IsCountingReferences()
 	if o.heldPages == nil {

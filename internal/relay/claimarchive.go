@@ -147,7 +147,7 @@ func (s *Server) checkFormerClaims(key claimant, archive *claimArchive) bool {
 func (s *Server) newFormerClaimVisitor(now monotonic.Time, key claimant) claimVisitor {
 	source := s.streams[key.sender]
 	return func(claim *receipt.Claim) (isObsolete bool) {
-		_, isCovered := source.searchClaim(claim)
+		isCovered := source.coversClaim(claim)
 		if isCovered {
 			s.reportDurableClaim(now, claim, key.member, 0, false)
 		}

@@ -144,20 +144,19 @@ func (s *Session) noteIfObsolete(progress *cursor, claim *receipt.Claim) bool {
 	if source == nil || source.origin == nil {
 		return false
 	}
-	index, isCovered := source.searchClaim(claim)
-	switch {
-	case isCovered:
+	if source.coversClaim(claim) {
 		return false
-	case index == 0 && len(source.entries) > 0:
+	}
+	start := message.Serial{Epoch: claim.Epoch, Sequence: claim.First}
+	previous, hasPrevious := source.findSerialBefore(start)
+	switch {
+	case !hasPrevious && !source.isEmpty():
 	case source.origin.isOtherHistory(claim.Epoch):
 		return false
-	case index == len(source.entries) && !source.origin.feed.Base.FindLastPurged(claim.Sender, s.member).After(claim.End()):
+	case (source.isEmpty() || start.After(source.getLastSerial())) && !source.origin.feed.Base.FindLastPurged(claim.Sender, s.member).After(claim.End()):
 		return false
 	}
-	purged := purgedRange{last: claim.End()}
-	if index > 0 {
-		purged.previous = source.entries[index-1].serial
-	}
+	purged := purgedRange{previous: previous, last: claim.End()}
 	progress.purgedClaimCount++
 	if last := len(progress.purgedRanges) - 1; last < 0 || progress.purgedRanges[last].previous != purged.previous {
 		progress.purgedRanges = append(progress.purgedRanges, purged)
@@ -191,13 +190,14 @@ func (s *stream) countEntries() int {
 	if s == nil {
 		return 0
 	}
-	return len(s.entries)
+	return s.count
 }
 
-// searchClaim returns the index of the first entry that does not precede claim, and whether claim covers that entry.
-func (s *stream) searchClaim(claim *receipt.Claim) (index int, isCovered bool) {
-	if start := (message.Serial{Epoch: claim.Epoch, Sequence: claim.First}); len(s.entries) > 0 && start.After(s.entries[0].serial) {
-		index, _ = s.searchSerial(start)
+// coversClaim reports whether claim covers an entry. That needs no page for the usual claim, which ends with one.
+func (s *stream) coversClaim(claim *receipt.Claim) bool {
+	if index, found := searchSerial(s.tail, claim.End()); found && s.tail[index].serial.Sequence >= claim.First {
+		return true
 	}
-	return index, index < len(s.entries) && !s.entries[index].serial.After(claim.End())
+	next, found := s.findSerialFrom(message.Serial{Epoch: claim.Epoch, Sequence: claim.First})
+	return found && !next.After(claim.End())
 }

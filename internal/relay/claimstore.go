@@ -218,7 +218,7 @@ func (s *Session) persistClaim(progress *cursor, claim *receipt.Claim) {
 		return
 	}
 	site := s.server.config.GetRoster()
-	_, isCovered := progress.stream.searchClaim(claim)
+	isCovered := progress.stream.coversClaim(claim)
 	if member := site.GetMember(s.member); member != nil && !s.isReplaced() && isCovered && progress.stream.hasReached(claim.End()) {
 		file := s.server.claimStore.getFile(getClaimFileKey(claim))
 		file.addClaim(claim, s.member, member.GetFingerprint())
@@ -232,8 +232,7 @@ func (s *stream) hasReached(serial message.Serial) bool {
 		return false
 	}
 	base := &s.origin.feed.Base
-	index, _ := s.searchSerial(serial)
-	return index < len(s.entries) || serial.Epoch < base.Epoch || base.IsInHistory(s.sender, serial)
+	return !s.isEmpty() && !serial.After(s.getLastSerial()) || serial.Epoch < base.Epoch || base.IsInHistory(s.sender, serial)
 }
 
 // SyncClaimFiles writes the changed files, deletes those whose messages are purged, and passes restored ones to the replay.
@@ -245,7 +244,7 @@ func (s *Server) SyncClaimFiles(files ClaimFiles) {
 			file.removeMember(duplicate) // Its claims may be those of a clone.
 		}
 		if span, source := file.getSpan(), s.streams[file.key.sender]; source != nil && source.hasReached(span.End()) {
-			if _, isCovered := source.searchClaim(&span); !isCovered {
+			if !source.coversClaim(&span) {
 				files.Delete(file.key.getName())
 				delete(store.byKey, file.key)
 				return true

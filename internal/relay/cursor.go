@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -115,13 +116,31 @@ func (c *cursor) restartAfter(from message.Serial, member memberset.Index) {
 	c.latest, c.latestSafety, c.latestUrgent = message.Serial{}, message.Serial{}, message.Serial{}
 	c.deferred, c.deferredBacklog = nil, message.Serial{}
 	if c.stream != nil && c.stream.targeted.Contains(member) {
-		for _, later := range c.stream.getEntriesAfter(from) {
-			if c.stream.isTarget(later, member) {
-				c.noteTargeted(later, member)
-			}
-		}
+		c.findLatestEntries(from, member)
 	}
 	c.seekNextEntry(member)
+}
+
+// findLatestEntries sets latest, latestSafety and latestUrgent, which are zero. It skips each page that can change none of them.
+func (c *cursor) findLatestEntries(after message.Serial, member memberset.Index) {
+	isNeeded := func(targets *pageTargets) bool {
+		return c.latest.Sequence == 0 && targets.all.Contains(member) || c.latestSafety.Sequence == 0 && targets.safety.Contains(member) ||
+			targets.urgent.Contains(member)
+	}
+	for earlier := range c.stream.allBackward(after, lastSerial, isNeeded) {
+		if !c.stream.isTarget(earlier, member) {
+			continue
+		}
+		c.latest = cmp.Or(c.latest, earlier.serial)
+		if earlier.priority != message.Safety {
+			continue
+		}
+		c.latestSafety = cmp.Or(c.latestSafety, earlier.serial)
+		if earlier.Required.Contains(member) {
+			c.latestUrgent = earlier.serial
+			return
+		}
+	}
 }
 
 func (c *cursor) noteTargeted(targeted entry, member memberset.Index) {
@@ -153,7 +172,7 @@ func (c *cursor) seekNextEntry(member memberset.Index) {
 }
 
 func (c *cursor) findTargeted(after message.Serial, member memberset.Index) entry {
-	for _, later := range c.stream.getEntriesAfter(after) {
+	for later := range c.stream.allAfter(after, func(targets *pageTargets) bool { return targets.all.Contains(member) }) {
 		if c.stream.isTarget(later, member) {
 			return later
 		}
@@ -226,7 +245,7 @@ func (c *cursor) getChunkClass(requested entry) link.Class {
 // getCurrentAt returns the last time at which the device lacked no safety message of the sender.
 func (c *cursor) getCurrentAt(member memberset.Index) monotonic.Time {
 	if c.latestSafety.After(c.resolved) {
-		for _, later := range c.stream.getEntriesAfter(c.resolved) {
+		for later := range c.stream.allAfter(c.resolved, func(targets *pageTargets) bool { return targets.safety.Contains(member) }) {
 			if later.priority == message.Safety && c.stream.isTarget(later, member) {
 				return later.currentAt
 			}

@@ -12,7 +12,7 @@ import (
 func TestReceiptOfARemoteSafetyMessageWaitsForItsSummary(t *testing.T) {
 	f, source := newFixture(t), &feed.Feed{Base: feed.Base{Epoch: 1}}
 	f.server.config.StoresSummaries = true
-	f.server.Load(f.now, remoteSite, source)
+	f.server.Load(f.now, remoteSite, source, nil)
 	f.receive(wire.Attach{}.Append(nil))
 	expectReportedThrough := func(expected uint64) {
 		t.Helper()
@@ -38,7 +38,7 @@ func TestReceiptOfARemoteSafetyMessageWaitsForItsSummary(t *testing.T) {
 
 func TestRemoteSafetyMessageOfUnknownRetentionNeverLapses(t *testing.T) {
 	f, source := newFixture(t), &feed.Feed{Base: feed.Base{Epoch: 1}}
-	f.server.Load(f.now, remoteSite, source)
+	f.server.Load(f.now, remoteSite, source, nil)
 	f.receive(wire.Attach{}.Append(nil))
 	for index, retentions := range []wire.Retentions{nil, {remoteSender: time.Second}} {
 		f.server.NoteRetention(f.now, remoteSender, retentions)

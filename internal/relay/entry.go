@@ -34,7 +34,8 @@ type details struct {
 
 	// The next three fields are set only while the message is recent. Its details then belong to it alone, and change in place.
 	header *feed.Header
-	blob   *payload.Blob
+	// blob is also nil while the reference is postponed.
+	blob *payload.Blob
 	// arrivedAt is also 0 for a message that was old when it reached this relay.
 	arrivedAt monotonic.Time
 	// expired is the result of getExpired, or nil.
@@ -42,6 +43,9 @@ type details struct {
 }
 
 func (e entry) exists() bool { return e.details != nil }
+
+// isAssumed reports whether e stands for an entry of an unreadable page.
+func (e entry) isAssumed() bool { return e.position == 0 }
 
 // getExpired returns the details that an old entry has after its expiry.
 func (d *details) getExpired() *details {
@@ -77,12 +81,12 @@ func (s *Server) compactEntries(now monotonic.Time, feedOrigin *origin) {
 			return
 		}
 		feedOrigin.recent.Drop(1)
-		if indexed := s.streams[oldest.header.Sender].findEntry(oldest.serial); indexed != nil {
-			indexed.details = feedOrigin.shareDetails(sharedKey{oldest.Audience, oldest.priority}, oldest.currentAt)
-			if oldest.isExpired {
-				indexed.details = indexed.getExpired()
-			}
+		shared, source := feedOrigin.shareDetails(sharedKey{oldest.Audience, oldest.priority}, oldest.currentAt), s.streams[oldest.header.Sender]
+		if oldest.isExpired {
+			shared = shared.getExpired()
 		}
+		source.setDetails(oldest.serial, shared)
+		source.sealOldEntries()
 		oldest.header, oldest.blob = nil, nil
 	}
 }
@@ -100,9 +104,16 @@ func (s *stream) refreshEntry(copied entry) entry {
 }
 
 // loadEntry returns a copy of e that has the header and the blob if the message is retained.
-// It fails if the feed cannot read the header, and then has to be unloaded.
+// It fails if the feed or its index cannot read a page, and then has to be unloaded.
 func (s *Server) loadEntry(source *stream, e entry) (loaded entry, isReadable bool) {
-	if !e.exists() || e.isExpired || e.header != nil {
+	if source.pager.Err() != nil {
+		return entry{}, false
+	}
+	if !e.exists() || e.isExpired || e.blob != nil {
+		return e, true
+	}
+	if e.header != nil {
+		e.blob = s.findPayload(source.origin, e.position, e.header)
 		return e, true
 	}
 	defer paging.Recover()
@@ -110,6 +121,6 @@ func (s *Server) loadEntry(source *stream, e entry) (loaded entry, isReadable bo
 		return entry{}, false
 	}
 	header := source.origin.feed.FindRecord(e.position).Header
-	e.details = &details{Audience: e.Audience, priority: e.priority, header: header, blob: s.config.Payloads.Store().Find(header.Digest)}
+	e.details = &details{Audience: e.Audience, priority: e.priority, header: header, blob: s.findPayload(source.origin, e.position, header)}
 	return e, true
 }

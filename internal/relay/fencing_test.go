@@ -97,7 +97,7 @@ func TestLeaseOfAReloadedFeedFollowsTheLoad(t *testing.T) {
 	f.setBlocks(0)
 	f.confirmLeadership()
 	f.server.Unload(f.now, testSite)
-	f.server.Load(f.now, testSite, f.feed)
+	f.server.Load(f.now, testSite, f.feed, nil)
 	f.server.SetCurrentAt(f.now - 1)
 	f.expectLeaseTime(0)
 	f.confirmLeadership()

@@ -69,7 +69,7 @@ func newFixture(t *testing.T) *fixture {
 		Site: testSite, Store: payloadStore, ListSources: func(monotonic.Time, wire.FeedKey) []*link.Link { return nil },
 	})
 	f.server = NewServer(Config{Site: testSite, Payloads: payloads, Upstream: f})
-	f.server.Load(f.now, testSite, f.feed)
+	f.server.Load(f.now, testSite, f.feed, nil)
 	f.session = f.openSession(f, testMember)
 	return f
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 )
@@ -57,7 +58,7 @@ func (s *Session) isBeyondFeed(position message.ID) bool {
 		return position.Serial.Sequence > 0
 	}
 	return position.Serial.After(known.origin.feed.Base.FindLastPurged(position.Sender, s.member)) &&
-		(len(known.entries) == 0 || position.Serial.After(known.entries[len(known.entries)-1].serial))
+		(known.isEmpty() || position.Serial.After(known.getLastSerial()))
 }
 
 // isForeignPosition reports whether resolved, from an Attach, is a message that does not target the
@@ -67,15 +68,23 @@ func (s *Session) isForeignPosition(resolved message.ID) bool {
 	if known == nil {
 		return false
 	}
-	index, found := known.searchSerial(resolved.Serial)
-	if !found || known.entries[index].Targets.Contains(s.member) {
+	found := known.findEntry(resolved.Serial)
+	if found == nil || found.isAssumed() || found.Targets.Contains(s.member) {
 		return false
 	}
 	// Once the message has expired, its claim is harmful only while it covers a retained one for the device.
-	isRetainedForDevice := func(earlier entry) bool { return !earlier.isExpired && earlier.Targets.Contains(s.member) }
-	if known.entries[index].isExpired && !slices.ContainsFunc(known.entries[:index], isRetainedForDevice) {
+	if found.isExpired && !known.hasRetainedBefore(resolved.Serial, s.member) {
 		return false
 	}
 	// A gap for purged messages may end with any earlier message.
 	return resolved.Serial.After(known.origin.feed.Base.FindLastPurged(resolved.Sender, s.member))
+}
+
+func (s *stream) hasRetainedBefore(end message.Serial, member memberset.Index) bool {
+	for earlier := range s.allBackward(message.Serial{}, end, func(targets *pageTargets) bool { return targets.all.Contains(member) }) {
+		if !earlier.isExpired && !earlier.isAssumed() && earlier.Targets.Contains(member) {
+			return true
+		}
+	}
+	return false
 }

@@ -20,29 +20,43 @@ type origin struct {
 	key     wire.FeedKey
 	feed    *feed.Feed
 	members feedMembers
-	// memoryBytes has entryBytes for each message, and estimatePayloadMemory for each retained one.
-	memoryBytes uint64
+	// pager is nil if the index stays in memory.
+	pager *IndexPager
+	references
+	// entryCount counts the messages, retainedCount those that have not expired, and locationBytes sums estimateLocationBytes of those.
+	entryCount, retainedCount, locationBytes uint64
 	// recent has the entries with a header, by position.
 	recent      queue.Queue[entry]
 	shared      map[sharedKey]*details
 	leaseFloors leaseFloors
 }
 
-// entryBytes approximates the memory of an old entry, with its share of the details.
-const entryBytes = 48
-
-// estimatePayloadMemory approximates the bytes that the payload store needs to locate a payload.
-func estimatePayloadMemory(header *feed.Header) uint64 {
-	const blobBytes, payloadDivisor = 140, 512
-	return blobBytes + uint64(header.Size)/payloadDivisor
+func newOrigin(key wire.FeedKey, source *feed.Feed, pager *IndexPager) *origin {
+	return &origin{key: key, feed: source, pager: pager, shared: map[sharedKey]*details{}, references: references{earlyCounted: map[feed.Position]bool{}}}
 }
 
-// GetMemoryBytes estimates the memory that the messages from originSite take.
-func (s *Server) GetMemoryBytes(originSite string) uint64 {
-	if loaded := s.origins[originSite]; loaded != nil {
-		return loaded.memoryBytes
+// locationBytes is what the payload store takes for a payload that it has not evicted, besides its share of the size.
+const locationBytes = 140
+
+// estimateLocationBytes is 0 for a payload that the store can evict.
+func estimateLocationBytes(header *feed.Header) uint64 {
+	const payloadDivisor = 512
+	if header.Size <= payload.MaxEvictedBytes {
+		return 0
 	}
-	return 0
+	return locationBytes + uint64(header.Size)/payloadDivisor
+}
+
+// GetMemoryBytes estimates the memory that the messages from originSite take beyond the caches.
+func (s *Server) GetMemoryBytes(originSite string) uint64 {
+	// A message has a share of a page of the feed and of the index, and a retained one also of the store's filters and blocks.
+	const feedPageBytes, entryPageBytes, evictedPayloadBytes = 170, 230, 2
+	loaded := s.origins[originSite]
+	if loaded == nil || loaded.pager == nil {
+		return 0
+	}
+	pageBytes := feedPageBytes*uint64(loaded.feed.CountPages()) + entryPageBytes*loaded.entryCount/uint64(loaded.pager.pageLength)
+	return pageBytes + evictedPayloadBytes*loaded.retainedCount + loaded.locationBytes
 }
 
 // stream is the messages of one sender that target the site and are not purged.
@@ -50,8 +64,7 @@ type stream struct {
 	sender message.Sender
 	// origin is nil while the sender's feed is not loaded. The stream is then empty.
 	origin *origin
-	// entries ascend by serial.
-	entries []entry
+	entryList
 	// targeted is a superset of the targets of entries.
 	targeted memberset.Set
 	// versions has the least recently published series first.
@@ -63,32 +76,11 @@ func (s *stream) hasTargeted(member memberset.Index) bool {
 	return s.targeted.Contains(member) || s.origin != nil && s.origin.feed.Base.FindLastPurged(s.sender, member) != message.Serial{}
 }
 
-// getEntriesAfter returns the entries that follow serial.
-func (s *stream) getEntriesAfter(serial message.Serial) []entry {
-	index, found := s.searchSerial(serial)
-	if found {
-		index++
+// sealOldEntries leaves the index of a short feed in memory.
+func (s *stream) sealOldEntries() {
+	if s.origin.pager != nil && s.origin.feed.HasPages() {
+		s.sealPage(s.origin.pager)
 	}
-	return s.entries[index:]
-}
-
-// findEntry returns nil or a pointer that is valid until the stream changes.
-func (s *stream) findEntry(serial message.Serial) *entry {
-	if index, found := s.searchSerial(serial); found {
-		return &s.entries[index]
-	}
-	return nil
-}
-
-func (s *stream) searchSerial(serial message.Serial) (index int, found bool) {
-	// Most searches are for a recent message, and should not touch the memory of the old ones.
-	const recentCount = 64
-	start := max(len(s.entries)-recentCount, 0)
-	if start > 0 && s.entries[start].serial.After(serial) {
-		start = 0
-	}
-	index, found = slices.BinarySearchFunc(s.entries[start:], serial, func(e entry, target message.Serial) int { return e.serial.Compare(target) })
-	return start + index, found
 }
 
 func (s *Server) getStream(sender message.Sender) *stream {
@@ -108,10 +100,11 @@ func (s *Server) IsLoaded(originSite string) bool { return s.origins[originSite]
 // Load starts to serve the feed from originSite. The feed must have every
 // record through its Base.PurgedThrough: a device is told that nothing else
 // targeted it, and that must never be a guess. A long feed needs further calls until IsLoaded.
-func (s *Server) Load(now monotonic.Time, originSite string, source *feed.Feed) {
+// pager may be nil, which keeps the index in memory.
+func (s *Server) Load(now monotonic.Time, originSite string, source *feed.Feed, pager *IndexPager) {
 	suspended := s.suspended[originSite]
 	if suspended == nil {
-		suspended = startIndex(wire.FeedKey{Site: s.config.Site, Origin: originSite}, source)
+		suspended = startIndex(wire.FeedKey{Site: s.config.Site, Origin: originSite}, source, pager)
 		s.suspended[originSite] = suspended
 	}
 	if !s.extendIndex(suspended) {
@@ -137,11 +130,12 @@ func (s *Server) addOldEntry(senderStream *stream, record *feed.Record, isExpire
 	if isExpired {
 		shared = shared.getExpired()
 	} else {
-		blob := s.retainPayload(loaded, record.Header)
+		blob := s.retainPayload(loaded, record, false)
 		s.noteVersion(senderStream, record.Header, blob)
 		s.prefetchPayload(blob, loaded)
 	}
 	senderStream.addEntry(record, shared)
+	senderStream.sealOldEntries()
 }
 
 // Arrival describes how a Publish record reached the relay.
@@ -171,16 +165,11 @@ func (s *Server) Append(now monotonic.Time, originSite string, record *feed.Reco
 	s.updateSummary(loaded, record)
 }
 
-func (s *Server) retainPayload(feedOrigin *origin, header *feed.Header) *payload.Blob {
-	feedOrigin.memoryBytes += estimatePayloadMemory(header)
-	return s.config.Payloads.Store().Retain(header.Digest, header.Size)
-}
-
 func (s *stream) addEntry(record *feed.Record, described *details) entry {
 	added := entry{serial: record.Header.GetSerial(), position: record.Position, details: described}
-	s.entries = append(s.entries, added)
+	s.appendEntry(added)
 	s.targeted.AddAll(record.Targets)
-	s.origin.memoryBytes += entryBytes
+	s.origin.entryCount++
 	return added
 }
 
@@ -191,7 +180,8 @@ func (s *Server) handlePublish(now monotonic.Time, feedOrigin *origin, record *f
 	}
 	extended := s.getStream(record.Header.Sender)
 	added := extended.addEntry(record, &details{
-		Audience: record.Audience, priority: record.Header.Priority, currentAt: currentAt, header: record.Header, blob: s.retainPayload(feedOrigin, record.Header),
+		Audience: record.Audience, priority: record.Header.Priority, currentAt: currentAt, header: record.Header,
+		blob: s.retainPayload(feedOrigin, record, !arrival.IsBacklog || len(arrival.Payload) > 0),
 	})
 	s.noteVersion(extended, record.Header, added.blob)
 	if len(arrival.Payload) > 0 {
@@ -221,8 +211,9 @@ func (s *Server) handlePublish(now monotonic.Time, feedOrigin *origin, record *f
 	s.scheduler.startDueBursts(now)
 }
 
+// prefetchPayload accepts a nil blob.
 func (s *Server) prefetchPayload(blob *payload.Blob, feedOrigin *origin) {
-	if blob.Size() <= s.config.MaxPrefetchBytes {
+	if blob != nil && blob.Size() <= s.config.MaxPrefetchBytes {
 		s.config.Payloads.Prefetch(blob, feedOrigin.key)
 	}
 }
@@ -246,32 +237,37 @@ func (s *Server) releasePayload(now monotonic.Time, feedOrigin *origin, record *
 	if record.Kind != feed.Publish || s.streams[record.Header.Sender] == nil {
 		return
 	}
-	switch expired := s.streams[record.Header.Sender].findEntry(record.Header.GetSerial()); {
-	case expired == nil || expired.isExpired:
+	source := s.streams[record.Header.Sender]
+	switch expired := source.findEntry(record.Header.GetSerial()); {
+	case expired == nil || expired.isExpired || expired.isAssumed():
 		return
 	case expired.header == nil:
-		expired.details = expired.getExpired()
+		source.setDetails(expired.serial, expired.getExpired())
 	default:
 		expired.isExpired, expired.blob = true, nil
 	}
-	feedOrigin.memoryBytes -= estimatePayloadMemory(record.Header)
-	s.config.Payloads.Release(now, record.Header.Digest)
+	feedOrigin.retainedCount, feedOrigin.locationBytes = feedOrigin.retainedCount-1, feedOrigin.locationBytes-estimateLocationBytes(record.Header)
+	if feedOrigin.dropReference(record.Position) {
+		s.config.Payloads.Release(now, record.Header.Digest)
+	}
 }
 
 func (s *Server) purgeEntries(now monotonic.Time, purgedRecords []*feed.Record) {
-	indexes := map[*stream][]int{}
+	serials := map[*stream][]message.Serial{}
+	var shortened []*stream
 	for _, record := range purgedRecords {
 		if record.Kind == feed.Publish {
-			shortened := s.streams[record.Header.Sender]
-			s.releasePayload(now, shortened.origin, record) // resumeIndex cannot find the record of an expiry that is purged.
-			shortened.origin.memoryBytes -= entryBytes
-			if index, found := shortened.searchSerial(record.Header.GetSerial()); found {
-				indexes[shortened] = append(indexes[shortened], index)
+			source := s.streams[record.Header.Sender]
+			s.releasePayload(now, source.origin, record) // resumeIndex cannot find the record of an expiry that is purged.
+			source.origin.entryCount--
+			if serials[source] == nil {
+				shortened = append(shortened, source)
 			}
+			serials[source] = append(serials[source], record.Header.GetSerial())
 		}
 	}
-	for shortened, removed := range indexes {
-		slices.Sort(removed)
-		shortened.entries = queue.RemoveIndexes(shortened.entries, slices.Compact(removed))
+	for _, source := range shortened {
+		slices.SortFunc(serials[source], message.Serial.Compare)
+		source.removeEntries(slices.Compact(serials[source]))
 	}
 }

@@ -30,19 +30,20 @@ func (c *cursor) findDivergence(position message.Serial, member memberset.Index)
 		return nil
 	}
 	found := &divergence{position: position, gapEpoch: base.Epoch}
-	later := c.stream.getEntriesAfter(message.Serial{Epoch: position.Epoch})
-	if len(later) > 0 {
-		found.gapEpoch = later[0].serial.Epoch
+	epochStart := message.Serial{Epoch: position.Epoch}
+	if later, hasLater := c.stream.findSerialFrom(epochStart); hasLater {
+		found.gapEpoch = later.Epoch
 		if found.gapEpoch == position.Epoch {
 			return nil
 		}
 	}
-	earlier := c.stream.entries[:len(c.stream.entries)-len(later)]
-	for _, candidate := range earlier {
-		if candidate.serial.Epoch == earlier[len(earlier)-1].serial.Epoch && c.stream.isTarget(candidate, member) {
+	last, _ := c.stream.findSerialBefore(epochStart)
+	for candidate := range c.stream.allBackward(message.Serial{Epoch: last.Epoch}, epochStart, func(targets *pageTargets) bool { return targets.all.Contains(member) }) {
+		if c.stream.isTarget(candidate, member) {
 			found.bypassed = append(found.bypassed, candidate.serial)
 		}
 	}
+	slices.Reverse(found.bypassed)
 	if found.bypassed == nil {
 		return nil
 	}
@@ -93,7 +94,7 @@ func (c *cursor) findGenerationEnd(last message.Serial) message.Serial {
 
 // mayHaveReusedSequences reports whether end is in a later generation than sent, and nothing shows that the ledger's history includes sent.
 func (c *cursor) mayHaveReusedSequences(end message.Serial) bool {
-	if index, _ := c.stream.searchSerial(c.sent); index < len(c.stream.entries) && c.stream.entries[index].serial.Epoch.Continues(c.sent.Epoch) {
+	if next, found := c.stream.findSerialFrom(c.sent); found && next.Epoch.Continues(c.sent.Epoch) {
 		return false
 	}
 	return !end.Epoch.Continues(c.sent.Epoch) && !c.stream.origin.feed.Base.IsInHistory(c.sender, c.sent)
@@ -111,8 +112,8 @@ func (c *cursor) findCommonSequence() (common uint64) {
 		for _, tombstone := range c.stream.origin.feed.Base.ListTombstones(c.sender) {
 			addKnown(tombstone.Serial)
 		}
-		if count, _ := c.stream.searchSerial(message.Serial{Epoch: reached.Epoch + 1}); count > 0 {
-			addKnown(c.stream.entries[count-1].serial)
+		if last, found := c.stream.findSerialBefore(message.Serial{Epoch: reached.Epoch + 1}); found {
+			addKnown(last)
 		}
 	}
 	addReached(c.sent)

@@ -24,7 +24,7 @@ type version struct {
 	digest message.Digest
 }
 
-// noteVersion makes the previous payload of the same series the base of blob.
+// noteVersion makes the previous payload of the same series the base of blob, which is nil if its reference is postponed.
 func (s *Server) noteVersion(senderStream *stream, header *feed.Header, blob *payload.Blob) {
 	series := delta.GetSeries(header.Priority, header.Subject, header.Size)
 	if series == "" {
@@ -32,7 +32,9 @@ func (s *Server) noteVersion(senderStream *stream, header *feed.Header, blob *pa
 	}
 	versions := senderStream.versions
 	if index := slices.IndexFunc(versions, func(known version) bool { return known.series == series }); index >= 0 {
-		s.config.Payloads.SetBase(blob, versions[index].digest)
+		if blob != nil {
+			s.config.Payloads.SetBase(blob, versions[index].digest)
+		}
 		versions = slices.Delete(versions, index, index+1)
 	}
 	versions = append(versions, version{series, header.Digest})

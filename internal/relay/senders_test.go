@@ -37,7 +37,7 @@ func TestSendersOfOtherDevicesCostASessionNoCursor(t *testing.T) {
 	f.publishClosures(testMember)
 	f.attach(1)
 	f.server.Unload(f.now, testSite)
-	f.server.Load(f.now, testSite, f.feed)
+	f.server.Load(f.now, testSite, f.feed, nil)
 	if len(f.session.cursors) != 1 {
 		t.Errorf("the session has %d cursors, expected 1", len(f.session.cursors))
 	}

@@ -202,7 +202,7 @@ func TestReloadedFeedDoesNotMakeALaggingDeviceCurrent(t *testing.T) {
 	f.server.Unload(f.now, testSite)
 	whileUnloaded := f.session.GetCurrentAt()
 	f.server.SetCurrentAt(f.now.Add(time.Minute))
-	f.server.Load(f.now, testSite, f.feed)
+	f.server.Load(f.now, testSite, f.feed, nil)
 	if afterLoad := f.session.GetCurrentAt(); max(whileUnloaded, afterLoad) > f.now {
 		t.Errorf("current at %d while unloaded and at %d afterwards, expected at most %d", whileUnloaded, afterLoad, f.now)
 	}

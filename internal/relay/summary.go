@@ -73,7 +73,7 @@ func (s *safetySummary) summarizeStream(source *stream, feedEnds retentionEnds) 
 	last := s.findLastSerial(source.sender)
 	delete(s.LastSerials, source.sender)
 	var covered memberset.Set
-	for _, candidate := range slices.Backward(source.entries) {
+	for candidate := range source.allBackward(message.Serial{}, lastSerial, func(targets *pageTargets) bool { return !targets.safety.IsSubsetOf(covered) }) {
 		if candidate.priority == message.Safety && candidate.serial.After(last) {
 			last = candidate.serial
 		}

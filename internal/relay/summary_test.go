@@ -30,10 +30,10 @@ func TestLoadKeepsWithheldMessagesUntilTheFeedReachesThem(t *testing.T) {
 	f.receive(wire.Attach{}.Append(nil))
 	f.server.SetCurrentAt(f.now)
 	first, second := &feed.Feed{Base: feed.Base{Epoch: 1}}, &feed.Feed{Base: feed.Base{Epoch: 1}}
-	f.server.Load(f.now, remoteSite, first)
+	f.server.Load(f.now, remoteSite, first, nil)
 	f.appendRemote(first, newRemoteClosure(1, testMember))
 	f.server.Unload(f.now, remoteSite)
-	f.server.Load(f.now, remoteSite, second)
+	f.server.Load(f.now, remoteSite, second, nil)
 	if f.session.GetCurrentAt() != 0 {
 		t.Error("the device is current after the load of a feed that does not reach its message")
 	}
@@ -47,7 +47,7 @@ func TestLoadKeepsWithheldMessagesUntilTheFeedReachesThem(t *testing.T) {
 func TestDeviceIsNotCurrentWhileItFetchesASummarizedMessage(t *testing.T) {
 	f, source := newFixture(t), &feed.Feed{Base: feed.Base{Epoch: 1}}
 	f.receive(wire.Attach{}.Append(nil))
-	f.server.Load(f.now, remoteSite, source)
+	f.server.Load(f.now, remoteSite, source, nil)
 	closure := newRemoteClosure(1, testMember)
 	summary := wire.SafetySummary{Key: wire.FeedKey{Origin: remoteSite}, Watermark: wire.Watermark{Epoch: 1, Head: 1}}
 	summary.LastSerials.Add(closure.Header.GetID(), closure.Targets)
@@ -61,7 +61,7 @@ func TestDeviceIsNotCurrentWhileItFetchesASummarizedMessage(t *testing.T) {
 
 func TestSummaryFallsBackToAnEarlierMessageWhenTheLastExpires(t *testing.T) {
 	f, source := newFixture(t), &feed.Feed{Base: feed.Base{Epoch: 1}}
-	f.server.Load(f.now, remoteSite, source)
+	f.server.Load(f.now, remoteSite, source, nil)
 	f.appendRemote(source, newRemoteClosure(1, testMember))
 	f.appendRemote(source, newRemoteClosure(2, testMember, otherMember))
 	f.server.TakeChangedSummaries()

@@ -28,9 +28,9 @@ type appendedRecord struct {
 	purged []*feed.Record
 }
 
-func startIndex(key wire.FeedKey, source *feed.Feed) *suspendedIndex {
+func startIndex(key wire.FeedKey, source *feed.Feed, pager *IndexPager) *suspendedIndex {
 	return &suspendedIndex{
-		origin: &origin{key: key, feed: source, shared: map[sharedKey]*details{}}, streams: map[message.Sender]*stream{}, cursor: source.NewCursor(),
+		origin: newOrigin(key, source, pager), streams: map[message.Sender]*stream{}, cursor: source.NewCursor(),
 		expired: source.ListExpired(),
 	}
 }
@@ -101,6 +101,7 @@ func (s *Server) resumeIndex(now monotonic.Time, suspended *suspendedIndex) *ori
 	delete(s.suspended, loaded.key.Origin)
 	s.origins[loaded.key.Origin], loaded.members = loaded, s.feedMembers[loaded.key.Origin]
 	loaded.leaseFloors.recordLoad(now)
+	loaded.countedAt = now
 	for sender, kept := range suspended.streams {
 		*s.streams[sender] = *kept
 	}

@@ -16,7 +16,7 @@ func TestRecordsThatArriveBetweenTheCallsOfLoadAreIndexed(t *testing.T) {
 	for sequence := range uint64(messageCount) {
 		appendRecord(newRemoteClosure(sequence+1, testMember))
 	}
-	f.server.Load(f.now, remoteSite, source)
+	f.server.Load(f.now, remoteSite, source, nil)
 	if f.server.IsLoaded(remoteSite) {
 		t.Fatal("one call has indexed the whole feed")
 	}
@@ -26,10 +26,10 @@ func TestRecordsThatArriveBetweenTheCallsOfLoadAreIndexed(t *testing.T) {
 	appendRecord(feed.Record{Kind: feed.Purge, Reference: source.Head()})
 	appendRecord(feed.Record{Kind: feed.Expire, Reference: 2})
 	appendRecord(newRemoteClosure(messageCount+1, testMember))
-	f.server.Load(f.now, remoteSite, source)
+	f.server.Load(f.now, remoteSite, source, nil)
 
 	header := source.FindRecord(2).Header
-	entries := f.server.streams[header.Sender].entries
+	entries := f.server.streams[header.Sender].tail
 	if len(entries) != messageCount-1 || entries[0].serial.Sequence != 2 || !entries[0].isExpired || entries[1].isExpired {
 		t.Fatalf("the index has %d entries, expected %d of which only sequence 2 has expired", len(entries), messageCount-1)
 	}

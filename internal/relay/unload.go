@@ -52,13 +52,16 @@ func (u *UnloadedFeed) ReleasePayloads(now monotonic.Time) (isFinished bool) {
 }
 
 // FlushPages returns the pages that ReleasePayloads may read.
-func (u *UnloadedFeed) FlushPages() []paging.ID { return u.index.origin.feed.FlushPages() }
+func (u *UnloadedFeed) FlushPages() []paging.ID {
+	return u.index.flushPages(u.index.origin.feed.FlushPages())
+}
 
 func (u *UnloadedFeed) releasePayload(now monotonic.Time, record *feed.Record) {
 	if record.Kind != feed.Publish || u.index.streams[record.Header.Sender] == nil {
 		return
 	}
-	if indexed := u.index.streams[record.Header.Sender].findEntry(record.Header.GetSerial()); indexed != nil && !indexed.isExpired {
+	indexed := u.index.streams[record.Header.Sender].findEntry(record.Header.GetSerial())
+	if indexed != nil && !indexed.isExpired && !indexed.isAssumed() && u.index.origin.dropReference(record.Position) {
 		u.payloads.Release(now, record.Header.Digest)
 	}
 }

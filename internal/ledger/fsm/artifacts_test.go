@@ -185,7 +185,8 @@ func (m *artifactModel) Check(t *rapid.T) {
 			t.Fatalf("robot %d has %q, must have %q, is offered %q, and is reported as %+v", index, robot.held, expected, offered, peer)
 		}
 	}
-	ledgertest.ExpectEqual(t, "references to payloads", len(m.f.ListRetainedPayloads()), m.f.payloads.retainedCount)
+	listed, _ := m.f.ListRetainedPayloads()
+	ledgertest.ExpectEqual(t, "references to payloads", len(listed), m.f.payloads.retainedCount)
 }
 
 func TestRobotsAreOfferedAndReportedWithTheirOwnVersions(t *testing.T) {

@@ -3,12 +3,14 @@ package fsm
 import (
 	"slices"
 
+	"github.com/kernwick/kernwick/internal/base/paging"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
-// ListRetainedPayloads returns one digest for each reference of a message or a stored version.
+// ListRetainedPayloads adds the references of the stored versions to those of the messages.
 func (s *State) ListRetainedPayloads() (digests []message.Digest, otherPageIDs []paging.ID) {
-	return slices.Concat(s.Store.ListRetainedPayloads(), s.Artifacts.ListRetainedPayloads())
+	digests, otherPageIDs = s.Store.ListRetainedPayloads()
+	return slices.Concat(digests, s.Artifacts.ListRetainedPayloads()), otherPageIDs
 }
 
 // TransferPayloads moves the references to payloads from this state to restored. Releasing last keeps those that both have.

@@ -84,6 +84,9 @@ func (f *Feed) HasPages() bool { return len(f.pages) > 0 }
 // CountPages returns the number of those pages.
 func (f *Feed) CountPages() int { return len(f.pages) }
 
+// HasPager reports whether the feed has ever had pages.
+func (f *Feed) HasPager() bool { return f.pager != nil }
+
 // IsOld reports whether position precedes the records in memory.
 func (f *Feed) IsOld(position Position) bool { return len(f.tail) > 0 && position < f.tail[0].Position }
 

@@ -17,7 +17,7 @@ type Ledger struct {
 	MaxRetainedBytes uint64
 	// MaxArtifactBytes bounds the versions of artifacts that the site stores. Default 4 GiB.
 	MaxArtifactBytes uint64
-	// MaxMessageCount bounds the messages that are not yet purged. Default 2,000,000.
+	// MaxMessageCount bounds the messages that are not yet purged. Default 100,000,000.
 	MaxMessageCount int
 	// MaxMessageMemoryBytes bounds the estimated memory of those messages on each voter. Default 352 MiB.
 	MaxMessageMemoryBytes uint64
@@ -49,7 +49,7 @@ func (l Ledger) WithDefaults() Ledger {
 	l.MaxPayloadBytes = cmp.Or(l.MaxPayloadBytes, 64<<20)
 	l.MaxRetainedBytes = cmp.Or(l.MaxRetainedBytes, 16<<30)
 	l.MaxArtifactBytes = cmp.Or(l.MaxArtifactBytes, 4<<30)
-	l.MaxMessageCount = cmp.Or(l.MaxMessageCount, 2_000_000)
+	l.MaxMessageCount = cmp.Or(l.MaxMessageCount, 100_000_000)
 	l.MaxMessageMemoryBytes = cmp.Or(l.MaxMessageMemoryBytes, 352<<20)
 	l.MessageCacheBytes = cmp.Or(l.MessageCacheBytes, min(l.MaxMessageMemoryBytes/22, 16<<20))
 	l.SafetyReservePercent = cmp.Or(l.SafetyReservePercent, 10)

@@ -141,6 +141,7 @@ func (r *relayRole) openReplicator(now monotonic.Time, pool *dial.Pool, fallback
 	if err != nil {
 		return errors.Join(err, files.Close())
 	}
+	r.payloads.Store().AddDeletionHold(r.feedPages.IsCountingReferences)
 	storeConfig.Name = "claims"
 	claimFiles, storedClaims, err := namedlog.Open(storeConfig)
 	if err != nil {

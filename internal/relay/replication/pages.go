@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
-	"github.com/kernwick/kernwick/internal/base/paging"
+	"github.com/kernwick/kernwick/internal/model/codec"
 	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/limits"
 	"github.com/kernwick/kernwick/internal/model/wire"
@@ -19,48 +19,61 @@ import (
 // pageLogName is the name of the log of a relay's pages.
 const pageLogName = "feed"
 
-// collectionInterval is the length of a generation of pages.
+// collectionInterval is the least time between two deletions of obsolete pages.
 const collectionInterval = 10 * time.Second
 
 // maxUnwrittenPageBytes bounds the pages that the copy of a long feed keeps in memory until the disk takes them.
 const maxUnwrittenPageBytes = 16 << 20
 
-// Pages stores the old records of a relay's copies of feeds. No later run uses them, since a relay cannot tell a restored disk from a current one.
+// Pages stores the old records of a relay's copies of feeds, and the old entries of their indexes. A later run uses them only through a checkpoint.
 type Pages struct {
 	store           *pagestore.Store
 	pager           *feed.Pager
+	indexPager      *relay.IndexPager
 	limits          limits.Ledger
 	logger          *slog.Logger
 	collectionTimer monotonic.PeriodicTimer
+	checkpoints     checkpoints
 	// hasIndexingFeed is false if no replica has isIndexing.
 	hasIndexingFeed bool
 	unloadedFeeds   []*relay.UnloadedFeed
+	// isCountingReferences means that a stored payload may lack the reference of a message in a feed.
+	isCountingReferences bool
 }
 
-// OpenPages opens an empty store. The pages of an earlier run are deleted with the second generation, unless it can do so at once.
-func OpenPages(config store.Config, configured limits.Ledger) (*Pages, error) {
-	pages := &Pages{limits: configured.WithDefaults(), logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler))}
-	names, err := config.FS.List()
-	if err != nil {
-		return nil, err
-	}
-	for _, name := range names {
-		if store.IsSegmentName(pageLogName, name) {
-			_ = config.FS.Remove(name) // A relay also starts on a read-only disk.
-		}
+// OpenPages deletes the pages of an earlier run, unless that has left a checkpoint.
+func OpenPages(config store.Config, configured limits.Ledger) (pages *Pages, err error) {
+	pages = &Pages{
+		limits: configured.WithDefaults(), logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		checkpoints: checkpoints{files: config.FS, submit: config.Submit},
 	}
 	config.Name, config.SegmentBytes = pageLogName, pages.limits.GetPageSegmentBytes()
-	pages.store, err = pagestore.Open(config)
-	pages.replacePager()
-	return pages, err
+	checkpoint, openStore := codec.NewReader(readCheckpointFile(config.FS)), pagestore.OpenEmpty
+	if checkpoint.Len() > 0 {
+		pages.checkpoints.runNumber, openStore = checkpoint.Uint()+1, pagestore.Open
+	}
+	if pages.store, err = openStore(config); err != nil {
+		return nil, err
+	}
+	pages.replacePagers()
+	if checkpoint.Len() > 0 {
+		pages.restoreCheckpoint(&checkpoint)
+	}
+	return pages, nil
 }
+
+// IsCountingReferences reports whether a stored payload may lack the reference of a message in a feed.
+func (p *Pages) IsCountingReferences() bool { return p.isCountingReferences }
 
 // Close closes the store.
 func (p *Pages) Close() error { return p.store.Close() }
 
-func (p *Pages) replacePager() {
+func (p *Pages) replacePagers() {
 	p.pager = feed.NewPager(p.store, int(p.limits.MessageCacheBytes), nil)
+	p.indexPager = relay.NewIndexPager(p.store, int(p.limits.MessageCacheBytes), p.limits.GetPageLength(), p.checkpoints.runNumber, func() bool { return p.store.Err() == nil })
 }
+
+func (p *Pages) getReadError() error { return cmp.Or(p.pager.Err(), p.indexPager.Err()) }
 
 // sealPage leaves the records in memory while the disk is failing, since a purge cannot free an unwritten page.
 func (p *Pages) sealPage(sealed *feed.Feed) {
@@ -113,16 +126,32 @@ func (r *Replicator) allReplicas(yield func(*feedReplica) bool) {
 // advancePages copies each paged feed again if a page could not be read.
 func (r *Replicator) advancePages(now monotonic.Time) monotonic.Time {
 	pages := r.config.Pages
-	if err := pages.pager.Err(); err != nil {
+	if err := pages.getReadError(); err != nil {
 		pages.logger.Error("copying the feeds again, because stored records are unreadable", "error", err)
-		pages.replacePager()
+		pages.replacePagers()
+		pages.checkpoints.restored, pages.checkpoints.pageIDs = nil, nil
 		for replica := range r.allReplicas {
-			if replica.feed.Err() != nil {
+			if replica.feed.HasPager() {
 				r.discardReplica(now, replica)
 			}
+			replica.view.server.SetIndexPager(replica.key.Origin, pages.indexPager)
 		}
 	}
-	return min(r.continueIndexing(now), pages.continueUnloading(now), pages.store.Advance(now))
+	deadline := min(r.advanceRestoredFeed(now), r.continueIndexing(now), pages.continueUnloading(now))
+	for _, view := range r.views {
+		deadline = min(deadline, view.server.CountReferences(now))
+	}
+	return min(deadline, pages.store.Advance(now))
+}
+
+// updateCounting also keeps the payloads of a long feed while that is being copied or indexed.
+func (r *Replicator) updateCounting(now monotonic.Time) {
+	isCounting := false
+	for replica := range r.allReplicas {
+		isCopying := replica.feed.HasPages() && !replica.view.server.IsLoaded(replica.key.Origin)
+		isCounting = isCounting || isCopying && now.Sub(replica.view.progressAt) < relay.CountingTimeout
+	}
+	r.config.Pages.isCountingReferences = isCounting || slices.ContainsFunc(r.views, func(view *siteView) bool { return view.server.IsCountingReferences(now) })
 }
 
 // continueIndexing returns now while a feed is being indexed, and once more afterwards.
@@ -149,16 +178,32 @@ func (r *Replicator) discardReplica(now monotonic.Time, replica *feedReplica) {
 
 func (r *Replicator) collectPages(now monotonic.Time) {
 	pages := r.config.Pages
-	if pages.store.CountPages() == 0 || !pages.collectionTimer.IsDue(now, collectionInterval) {
+	r.updateCounting(now)
+	// The pages of a restored feed are in no list until it is adopted.
+	if pages.store.CountPages() == 0 || pages.checkpoints.restored != nil || !pages.collectionTimer.IsDue(now, collectionInterval) {
 		return
 	}
-	var ids []paging.ID
+	r.storeCheckpoint(now)
+	// A collection visits every page, so it waits until a large share is obsolete.
+	neededCount := 0
+	for replica := range r.allReplicas {
+		neededCount += replica.feed.CountPages()
+	}
+	for _, view := range r.views {
+		neededCount += view.server.CountPages()
+	}
+	if pages.store.CountPages() <= neededCount+neededCount/16 {
+		return
+	}
+	ids := slices.Clone(pages.checkpoints.pageIDs)
+	for _, view := range r.views {
+		ids = append(ids, view.server.FlushPages()...)
+	}
 	for replica := range r.allReplicas {
 		ids = append(ids, replica.feed.FlushPages()...)
 	}
 	for _, unloaded := range pages.unloadedFeeds {
 		ids = append(ids, unloaded.FlushPages()...)
 	}
-	pages.store.StartGeneration(ids)
-	pages.store.DropOldGenerations()
+	pages.store.KeepPages(ids)
 }

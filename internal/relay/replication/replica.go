@@ -17,8 +17,8 @@ import (
 // laggingUpstreamDelay is the wait before a copy subscribes again at an upstream that has purged less than the copy's Base.
 const laggingUpstreamDelay = 400 * time.Millisecond
 
-// feedReplica is this relay's copy of one feed. After a restart
-// it is copied again from a neighbor, and the payloads are still on disk.
+// feedReplica is this relay's copy of one feed. After a restart it is
+// copied again from a neighbor or continued from a checkpoint, and the payloads are still on disk.
 type feedReplica struct {
 	view *siteView
 	key  wire.FeedKey
@@ -166,7 +166,7 @@ func (r *Replicator) loadIfComplete(now monotonic.Time, replica *feedReplica) {
 	if replica.isLoading() {
 		return
 	}
-	replica.view.server.Load(now, replica.key.Origin, replica.feed)
+	replica.view.server.Load(now, replica.key.Origin, replica.feed, r.config.Pages.indexPager)
 	replica.isIndexing = !replica.view.server.IsLoaded(replica.key.Origin)
 	r.config.Pages.hasIndexingFeed = r.config.Pages.hasIndexingFeed || replica.isIndexing
 	// While the feed was not loaded, the server has repeated no claims, and may have reported some before there was a replica.
