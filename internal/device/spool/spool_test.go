@@ -119,7 +119,7 @@ func TestIdleSendersStayOutOfEachStateAndSurviveRestarts(t *testing.T) {
 		entry := buildMessage(fmt.Sprint("s00/", index%3), uint64(2+index), "", "")
 		writeEntry(t, spool, entry)
 		expected.Advance(entry.ID)
-		if count := len(spool.stored.Cursor.IDs()); index > 0 && count > 3 {
+		if count := len(spool.stored.changedTexts); index > 0 && count > 3 {
 			t.Errorf("the state of batch %d has %d senders, expected at most 3", index, count)
 		}
 		if index%2 == 1 {

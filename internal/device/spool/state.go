@@ -12,6 +12,8 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/kernwick/kernwick"
 	"github.com/kernwick/kernwick/internal/storage/store"
@@ -29,20 +31,24 @@ const (
 // stateFileNames are overwritten in turn. Each holds a CRC-32, the JSON of a state, and zeros.
 var stateFileNames = [2]string{"state-0", "state-1"}
 
-type state struct {
+// stateOf has the cursor as a kernwick.Cursor, or as its text.
+type stateOf[Cursor any] struct {
 	// Cursor omits the senders that have not changed since baseFileName was written, if HasBase.
-	Cursor  kernwick.Cursor `json:"cursor"`
-	HasBase bool            `json:"has_base,omitempty"`
+	Cursor  Cursor `json:"cursor"`
+	HasBase bool   `json:"has_base,omitempty"`
 	// Count is the number of entries written. It numbers the files.
 	Count uint64 `json:"count"`
 }
 
+type state = stateOf[kernwick.Cursor]
+
 // stateStore keeps the latest state through a power loss.
 type stateStore struct {
+	// state has the Cursor of the start.
 	state
-	// cursors has the whole cursor, and changedSenders the senders of state.Cursor.
-	cursors        senderCursors
-	changedSenders map[string]bool
+	// cursors has the whole cursor. changedTexts has the text of each sender of the stored state, so that a batch encodes only its own.
+	cursors      senderCursors
+	changedTexts map[string]string
 	// baseBudget is the bytes beyond their first block that states may take before a new base is cheaper.
 	baseBudget int
 	files      [len(stateFileNames)]store.File
@@ -81,7 +87,7 @@ func (s *stateStore) loadState(directory string) (damagedPath string, err error)
 			s.state, s.nextIndex, s.isLoaded = stored, index%len(s.files), name != legacyStateFileName
 		}
 	}
-	s.cursors, s.changedSenders = senderCursors{}, map[string]bool{}
+	s.cursors, s.changedTexts = senderCursors{}, map[string]string{}
 	if s.HasBase {
 		if err := s.loadBase(filepath.Join(directory, baseFileName)); err != nil {
 			return "", err
@@ -89,7 +95,7 @@ func (s *stateStore) loadState(directory string) (damagedPath string, err error)
 	}
 	s.cursors.replaceSenders(s.Cursor)
 	for _, id := range s.Cursor.IDs() {
-		s.changedSenders[id.Sender] = true
+		s.changedTexts[id.Sender] = s.cursors[id.Sender].String()
 	}
 	return damagedPath, nil
 }
@@ -120,7 +126,7 @@ func (s *stateStore) renewBase(directory store.FS) error {
 	}
 	if err == nil {
 		s.HasBase, s.baseBudget = true, len(content)
-		clear(s.changedSenders)
+		clear(s.changedTexts)
 	}
 	return err
 }
@@ -130,9 +136,9 @@ func (s *stateStore) storeBatch(ids []kernwick.ID) error {
 	for _, id := range ids {
 		cursor := s.cursors[id.Sender]
 		cursor.Advance(id)
-		s.cursors[id.Sender], s.changedSenders[id.Sender] = cursor, true
+		s.cursors[id.Sender], s.changedTexts[id.Sender] = cursor, cursor.String()
 	}
-	return s.storeState(state{Cursor: s.cursors.selectSenders(maps.Keys(s.changedSenders)), HasBase: s.HasBase, Count: s.Count + uint64(len(ids))})
+	return s.storeState(s.Count + uint64(len(ids)))
 }
 
 // extractVerifiedJSON returns nil if the content of a state file fails its checksum.
@@ -156,7 +162,7 @@ func (s *stateStore) openFiles(directory store.FS) (err error) {
 			return err
 		}
 		// After a failed sync, only another write makes the pages dirty again.
-		if err := s.storeState(s.state); err != nil {
+		if err := s.storeState(s.Count); err != nil {
 			return err
 		}
 	}
@@ -175,14 +181,15 @@ func (s *stateStore) openFiles(directory store.FS) (err error) {
 	return directory.SyncDirectory()
 }
 
-func encodeState(stored state) ([]byte, error) {
+func encodeState[Cursor any](stored stateOf[Cursor]) ([]byte, error) {
 	encoded, err := json.Marshal(stored)
 	content := append(binary.LittleEndian.AppendUint32(nil, crc32.ChecksumIEEE(encoded)), encoded...)
 	return append(content, make([]byte, stateBlockBytes-len(content)%stateBlockBytes)...), err
 }
 
-func (s *stateStore) storeState(next state) error {
-	content, err := encodeState(next)
+func (s *stateStore) storeState(count uint64) error {
+	text := strings.Join(slices.Sorted(maps.Values(s.changedTexts)), ",")
+	content, err := encodeState(stateOf[string]{Cursor: text, HasBase: s.HasBase, Count: count})
 	if err != nil {
 		return err
 	}
@@ -192,7 +199,7 @@ func (s *stateStore) storeState(next state) error {
 	if err := cmp.Or(err, file.Sync()); err != nil {
 		return err
 	}
-	s.state, s.nextIndex = next, (s.nextIndex+1)%len(s.files)
+	s.Count, s.nextIndex = count, (s.nextIndex+1)%len(s.files)
 	return nil
 }
 

@@ -2,6 +2,7 @@ package fsm
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -32,7 +33,7 @@ func TestPagesKeepTheirGoldenFormat(t *testing.T) {
 	original, restored := newGoldenArchive(t), newFixture(t)
 	view := original.CaptureSnapshot()
 	var pages []byte
-	for _, id := range view.ListPages() {
+	for _, id := range slices.Concat(view.Archive.PageIDs, view.Sites[0].Feed.PageIDs, view.Sites[1].Feed.PageIDs) {
 		pages = codec.AppendBytes(append(pages, id[:]...), original.pages[id])
 	}
 	storetest.RequireGolden(t, "testdata/archive.pages", pages)

@@ -18,7 +18,7 @@ import (
 // one frame for each site, one for each recent message, one for each sender, and the order of expiry.
 // Once the state has pages, each site's frame has a feed.Image, an archiveView is the last frame,
 // and a delivery omits its sets if they are those of the previous message to that site.
-const snapshotVersion = 4
+const snapshotVersion = 5
 
 // SnapshotHeader is the first frame of a snapshot.
 type SnapshotHeader struct {

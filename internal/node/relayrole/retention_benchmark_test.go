@@ -63,7 +63,7 @@ func (g *soleGateway) callLedger(request *protocol.Request) (response *protocol.
 func (g *soleGateway) restart() {
 	g.engine.Close(g.now)
 	g.engine, g.longestStall = relayrole.Engine{}, 0
-	for g.start(); !g.engine.GetHealth(g.now).IsReady; {
+	for g.start(); !g.engine.GetHealth(g.now).Ready; {
 		g.advanceEngine()
 	}
 }

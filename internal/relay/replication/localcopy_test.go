@@ -28,6 +28,7 @@ type copyFixture struct {
 	replica     *feedReplica
 	source      *feed.Feed
 	mergedFacts []receipt.Fact
+	driver      *storetest.Driver
 }
 
 func (f *copyFixture) FindHosted(string) HostedLedger   { return f }
@@ -53,8 +54,13 @@ func (*copyFixture) ReportWatermark(monotonic.Time, wire.FeedKey, wire.Watermark
 }
 
 func newCopyFixture(t *testing.T, messageCount uint64) *copyFixture {
-	f, driver := &copyFixture{source: &feed.Feed{Base: feed.Base{Epoch: 1}}}, storetest.NewDriver()
-	config, self := store.Config{FS: store.NewMemFS(), Submit: driver.Submit}, &identity.Certificate{Site: "s00", Role: identity.Gateway}
+	return openCopyFixture(t, store.NewMemFS(), messageCount)
+}
+
+func openCopyFixture(t *testing.T, files store.FS, messageCount uint64) *copyFixture {
+	driver := storetest.NewDriver()
+	f := &copyFixture{source: &feed.Feed{Base: feed.Base{Epoch: 1}}, driver: driver}
+	config, self := store.Config{FS: files, Submit: driver.Submit}, &identity.Certificate{Site: "s00", Role: identity.Gateway}
 	payloads, err := payload.OpenStore(driver.Now, payload.StoreConfig{FS: config.FS, Submit: driver.Submit})
 	storetest.Require(t, err)
 	pages, err := OpenPages(config, limits.Ledger{})
