@@ -11,8 +11,8 @@ import (
 
 const continuedFeedLog = "continuing the stored copy of a feed"
 
-// publishBacklog returns distinct messages, which fill several files of payloads, once the gateways have a checkpoint with some of them.
-func (f *testFleet) publishBacklog() (ids []message.ID) {
+// publishLongHistory returns distinct messages, which fill several files of payloads, once the gateways have a checkpoint with some of them.
+func (f *testFleet) publishLongHistory() (ids []message.ID) {
 	for range 6 {
 		ids = append(ids, f.publishMany(50, protocol.Publish{To: "class=robot", Size: 300})...)
 		f.Run(6 * time.Second)
@@ -24,7 +24,7 @@ func TestLongHistoryIsDeliveredAfterAPowerCutWithoutCopyingItsFeed(t *testing.T)
 	t.Parallel()
 	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3, robot: 2}"}, limits: smallCacheLimits})
 	start := f.injectFault(scenario.ActionKill, robot1)
-	ids := f.publishBacklog()
+	ids := f.publishLongHistory()
 	gateways := []string{"s00-gateway-0000", "s00-gateway-0001", "s00-gateway-0002"}
 	f.cutPower(gateways...)()
 	// Every payload is unreferenced after a restart. This outlasts the grace period.
