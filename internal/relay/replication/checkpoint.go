@@ -2,6 +2,7 @@ package replication
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"hash/crc32"
 	"slices"
@@ -26,6 +27,8 @@ const (
 	checkpointMagic = "KWFEED01"
 	// checkpointInterval is far below the default history, since a checkpoint is useless once the ledger has purged beyond its head.
 	checkpointInterval = 2 * time.Minute
+	// checkpointTimeout is how long a start waits for the ledger to reach the checkpoint, before it also begins a copy.
+	checkpointTimeout = 10 * time.Second
 )
 
 // checkpoints is the state of the checkpoint file.
@@ -46,6 +49,17 @@ type restoredFeed struct {
 	key   wire.FeedKey
 	feed  *feed.Feed
 	index relay.StoredIndex
+	// copyAt is 0 until a copy has been postponed.
+	copyAt monotonic.Time
+}
+
+// postponesCopy reports whether a copy of the ledger's feed would probably be wasted.
+func (c *checkpoints) postponesCopy(now monotonic.Time, key wire.FeedKey) bool {
+	if c.restored == nil || c.restored.key != key {
+		return false
+	}
+	c.restored.copyAt = cmp.Or(c.restored.copyAt, now.Add(checkpointTimeout))
+	return now < c.restored.copyAt
 }
 
 // readCheckpointFile returns the body of the file, or nil unless that is intact.
@@ -86,21 +100,21 @@ func (r *Replicator) advanceRestoredFeed(now monotonic.Time) monotonic.Time {
 	source := ledger.Feed(restored.key.Site)
 	switch {
 	case replica == nil:
+		return monotonic.Never
 	case replica.view.server.IsLoaded(replica.key.Origin) && replica.feed.Head() > 0, source.Base.PurgedThrough > restored.feed.Head():
 		c.restored = nil
 	case source.Head() < restored.feed.Head() || source.Base.Epoch < replica.feed.Base.Epoch: // The ledger has yet to apply its log.
+		return monotonic.Never
 	case source.Head() > restored.feed.Head():
-		if restored.appendRecords(source, r.config.Pages) {
-			return now
+		if !restored.appendRecords(source, r.config.Pages) {
+			c.restored = nil
 		}
-		c.restored = nil
 	default:
 		if c.restored = nil; restored.feed.GetHash() == source.GetHash() && restored.feed.Base.PurgedThrough == source.Base.PurgedThrough {
 			r.adoptRestoredFeed(now, replica, restored, source)
-			return now
 		}
 	}
-	return monotonic.Never
+	return now
 }
 
 // appendRecords reports false if a page is unreadable.
@@ -120,7 +134,7 @@ func (f *restoredFeed) appendRecords(source *feed.Feed, pages *Pages) (isReadabl
 	return true
 }
 
-// adoptRestoredFeed replaces the incomplete copy, which was begun in case the checkpoint is unusable.
+// adoptRestoredFeed replaces the incomplete copy, which has records only if the ledger was late or a neighbor sent them.
 func (r *Replicator) adoptRestoredFeed(now monotonic.Time, replica *feedReplica, restored *restoredFeed, source *feed.Feed) {
 	// A neighbor that was filling the replica has stated that head.
 	replica.expectRecords(wire.Watermark{Epoch: replica.feed.Base.Epoch, Head: max(replica.loadAt, replica.feed.Head())})

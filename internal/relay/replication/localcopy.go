@@ -79,7 +79,7 @@ func (r *Replicator) resetFromLedger(now monotonic.Time, replica *feedReplica, s
 // copyRecords reports whether the replica has reached the head of source.
 func (r *Replicator) copyRecords(now monotonic.Time, replica *feedReplica, source *feed.Feed) bool {
 	for count := 0; count < maxCopiedRecordCount && replica.feed.Head() < source.Head(); {
-		if r.config.Pages.isBacklogged() && source.Head() > replica.feed.Head()+maxCopiedRecordCount {
+		if r.config.Pages.checkpoints.postponesCopy(now, replica.key) || r.config.Pages.isBacklogged() && source.Head() > replica.feed.Head()+maxCopiedRecordCount {
 			break
 		}
 		getRecordsAfter := source.GetRecordsAfter
@@ -103,7 +103,7 @@ func (r *Replicator) copyRecords(now monotonic.Time, replica *feedReplica, sourc
 	return replica.feed.Head() == source.Head()
 }
 
-// copyChangedFeeds returns now if a copy is unfinished, unless it waits for the end of a write.
+// copyChangedFeeds returns now if a copy is unfinished, unless it waits for the end of a write or for a checkpoint.
 func (r *Replicator) copyChangedFeeds(now monotonic.Time) monotonic.Time {
 	unfinished := r.uncopiedFeeds
 	r.uncopiedFeeds = nil
@@ -119,7 +119,8 @@ func (r *Replicator) copyChangedFeeds(now monotonic.Time) monotonic.Time {
 			replica.needsSubscribe = true // The subscription has ended, or is far behind.
 		}
 	}
-	if len(r.uncopiedFeeds) > 0 && !r.config.Pages.isBacklogged() {
+	isCopied := func(key wire.FeedKey) bool { return !r.config.Pages.checkpoints.postponesCopy(now, key) }
+	if slices.ContainsFunc(r.uncopiedFeeds, isCopied) && !r.config.Pages.isBacklogged() {
 		return now
 	}
 	return monotonic.Never
