@@ -47,16 +47,18 @@ func estimateLocationBytes(header *feed.Header) uint64 {
 	return locationBytes + uint64(header.Size)/payloadDivisor
 }
 
-// GetMemoryBytes estimates the memory that the messages from originSite take beyond the caches.
+// GetMemoryBytes estimates the memory that the messages from originSite take.
 func (s *Server) GetMemoryBytes(originSite string) uint64 {
-	// A message has a share of a page of the feed and of the index, and a retained one also of the store's filters and blocks.
-	const feedPageBytes, entryPageBytes, evictedPayloadBytes = 170, 230, 2
+	// pageBytes is that of a page of the index, and the share of the feed's pages that describe its messages.
+	const pageBytes, evictedPayloadBytes, recentEntryBytes = 300, 2, 48
 	loaded := s.origins[originSite]
 	if loaded == nil || loaded.pager == nil {
 		return 0
 	}
-	pageBytes := feedPageBytes*uint64(loaded.feed.CountPages()) + entryPageBytes*loaded.entryCount/uint64(loaded.pager.pageLength)
-	return pageBytes + evictedPayloadBytes*loaded.retainedCount + loaded.locationBytes
+	recentCount := min(uint64(loaded.recent.Len()), loaded.entryCount)
+	recentBytes := recentEntryBytes*recentCount + locationBytes*min(recentCount, loaded.retainedCount)
+	oldBytes := pageBytes * (loaded.entryCount - recentCount) / uint64(loaded.pager.pageLength)
+	return recentBytes + oldBytes + evictedPayloadBytes*loaded.retainedCount + loaded.locationBytes
 }
 
 // stream is the messages of one sender that target the site and are not purged.

@@ -15,7 +15,8 @@ import (
 
 func TestFeedToACutOffSiteStaysWithinThatSitesMemory(t *testing.T) {
 	t.Parallel()
-	const maxMessageCount, messageBytes = 200, 190
+	// That is the memory of an old message with pages of 4. With the default of 256 it is about 3 bytes.
+	const maxMessageCount, messageBytes = 200, 77
 	configure := func(config *engine.Config, _ *fleet.Authority) {
 		if config.Credentials.Certificate.Site == "s00" {
 			config.Limits.MaxMessageMemoryBytes = maxMessageCount * messageBytes

@@ -276,10 +276,10 @@ func TestRestartedRelaysWaitForTheFeedOfASlowSite(t *testing.T) {
 
 func TestFullSiteRefusesTheBusyOriginOnly(t *testing.T) {
 	t.Parallel()
-	// Half of the memory holds 100 messages of 190 bytes.
+	// Half of the memory holds 100 messages of 190 bytes. The cache keeps them from moving to the disk.
 	configure := func(config *engine.Config, _ *fleet.Authority) {
 		if config.Credentials.Certificate.Site == "s00" {
-			config.Limits.MaxMessageMemoryBytes = 2 * 100 * 190
+			config.Limits.MaxMessageMemoryBytes, config.Limits.MessageCacheBytes = 2*100*190, 16<<20
 		}
 	}
 	f := startFleet(t, fleetOptions{
