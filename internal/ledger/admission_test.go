@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/ledger/admission"
@@ -372,9 +371,5 @@ func TestBacklogOfSlowTargetsRefusesNoPublishToOthers(t *testing.T) {
 		}
 		s.runLoad(20*time.Millisecond, publishRates{})
 	}
-	var symptom error
-	if refusedCount > 0 {
-		symptom = fmt.Errorf("%d of 1500 publishes to the fast robots are refused", refusedCount)
-	}
-	knownbug.ExpectFailure(t, "admission-1", symptom)
+	ledgertest.ExpectEqual(t, "refusals among the 1500 publishes to the fast robots", 0, refusedCount)
 }

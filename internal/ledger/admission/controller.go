@@ -61,7 +61,8 @@ type lane struct {
 	window           backlog.Window
 	unconfirmed      []unconfirmedMessage
 	// senders divides the backlog of window.
-	senders map[message.Sender]senderBacklog
+	senders       map[message.Sender]senderBacklog
+	confirmations confirmationRates
 }
 
 func (l *lane) countWaiting() int { return l.heads.Len() + l.successors.Len() }
@@ -109,7 +110,7 @@ func New(now monotonic.Time, sites []*roster.Roster, store *messages.Store, subm
 		memberCount = max(memberCount, len(target.Members))
 	}
 	newLane := func() lane {
-		return lane{window: backlog.NewWindow(now, memberCount), senders: map[message.Sender]senderBacklog{}}
+		return lane{window: backlog.NewWindow(now, memberCount), senders: map[message.Sender]senderBacklog{}, confirmations: confirmationRates{}}
 	}
 	return Controller{
 		store: store, submitPublish: submit, lanes: [...]lane{newLane(), newLane(), newLane()},
@@ -137,6 +138,8 @@ func (a *Controller) AdmitPublish(now monotonic.Time, request *protocol.Request,
 			return err
 		}
 	case isNext && a.getStartTime(now, publish.Priority) == now:
+	case publish.Priority == message.Normal && publish.Size <= protocol.MaxInlinePayload && a.isPromptSender(now, publish.Sender) &&
+		(publish.After == "" || a.isCopy(messages.ComputePredecessorKey(publish))):
 	// The voters' confirmations of a large payload must still hold at its proposal, so it never waits.
 	case publish.Size > protocol.MaxInlinePayload && !a.isOverloaded(now, publish.Priority) && !l.window.IsSuspended(now):
 	case publish.Size > protocol.MaxInlinePayload || l.countWaiting() >= maxQueuedPublishCount:

@@ -82,6 +82,7 @@ func (a *Controller) findObservableEntry(status *protocol.Status) *messages.Entr
 
 // removeConfirmed makes room in the window of l.
 func (l *lane) removeConfirmed(now monotonic.Time, responders *responderTable) {
+	l.confirmations.removeIdleSenders(now)
 	l.unconfirmed = slices.DeleteFunc(l.unconfirmed, func(tracked unconfirmedMessage) bool {
 		age := now.Sub(tracked.acceptedAt)
 		isConfirmed := func(d observedDelivery) bool {
@@ -90,6 +91,7 @@ func (l *lane) removeConfirmed(now monotonic.Time, responders *responderTable) {
 		}
 		if slices.ContainsFunc(tracked.deliveries, isConfirmed) {
 			l.window.RecordConfirmation(now, tracked.cost)
+			l.confirmations.addConfirmation(now, tracked.sender, tracked.cost)
 		} else if age < maxUnconfirmedAge {
 			return false
 		}

@@ -1,6 +1,10 @@
 package admission
 
-import "time"
+import (
+	"time"
+
+	"github.com/kernwick/kernwick/internal/ledger/backlog"
+)
 
 const (
 	// An overloaded site refuses a publish that has waited this long. Both are below a client's failover delay.
@@ -8,6 +12,8 @@ const (
 	maxBulkQueueingDelay   = 100 * time.Millisecond
 	// MaxQueueingDelay lets a burst, or the publishes of a stall, wait for room.
 	MaxQueueingDelay = 2 * time.Second
+	// promptDelay is the backlog, in time, below which a sender is not limited by the window. It is a third of backlog.MaxDelay.
+	promptDelay = backlog.MaxDelay / 3
 	// inheritanceDuration covers the retry of a refused predecessor.
 	inheritanceDuration = 3 * time.Second
 	// saturationReportLifetime spans a few reports, because a saturated gateway sends them late.

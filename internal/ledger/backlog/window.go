@@ -141,6 +141,12 @@ func (w *Window) Suspend(until monotonic.Time) {
 // IsSuspended reports whether the time of the last Suspend is still ahead.
 func (w *Window) IsSuspended(now monotonic.Time) bool { return now < w.suspendedUntil }
 
+// IsRestricted reports whether a suspension or late closures allow no more work, whatever the site confirms.
+func (w *Window) IsRestricted(now monotonic.Time) bool {
+	w.advanceRounds(now)
+	return w.IsSuspended(now) || float64(w.cost) >= w.closureLimit
+}
+
 // RecordWaiting is told, after each attempt to start work, whether some still waits.
 func (w *Window) RecordWaiting(now monotonic.Time, isWaiting bool) {
 	switch {
