@@ -62,8 +62,11 @@ func TestImportKeepsTheExportedFieldsOfScalarsAndMembers(t *testing.T) {
 	member.Lock = keylock.Lock{}.Apply(keylock.Event{Kind: keylock.InheritDuplicate}, 0)
 	// These describe a handshake, and no rule of the ledger reads them.
 	member.Capabilities.HasStallReports = false
+	member.Capabilities.HasFlightLimits = false
+	member.Capabilities.HasParity = false
 	member.Capabilities.HasOfferBatches = false
 	member.Capabilities.HasResults = false
+	member.Capabilities.HasPayloadDeltas = false
 	member.Capabilities.HasPositions = false
 	// Without this, the ledger only paces zone states more cautiously.
 	member.Capabilities.HasStateDeltas = false
