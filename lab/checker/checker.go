@@ -20,6 +20,7 @@ type Checker struct {
 	plan     *scenario.Plan
 	timeline *Timeline
 	health   *health
+	artifact artifactIndex
 	// moves, waypoints and audits are by node.
 	waypoints [][]Waypoint
 	moves     [][]Move
@@ -93,7 +94,7 @@ type Totals struct {
 // New returns a checker for a run of plan.
 func New(s *scenario.Scenario, plan *scenario.Plan, timeline *Timeline) *Checker {
 	c := &Checker{
-		scenario: s, plan: plan, timeline: timeline, health: newHealth(s, timeline),
+		scenario: s, plan: plan, timeline: timeline, health: newHealth(s, timeline), artifact: newArtifactIndex(s, &timeline.Artifact),
 		moves: make([][]Move, len(s.Nodes)), audits: make([][]*Audit, len(s.Nodes)), peers: make([]peer, len(s.Nodes)),
 		senderIndexes: map[message.Sender]int{}, slowDeliveries: map[int]map[delivery]time.Duration{},
 		waypoints: make([][]Waypoint, len(s.Nodes)), leaseReliances: map[int][]leaseReliance{},

@@ -22,6 +22,8 @@ type DeviceCheck struct {
 	member  memberset.Index
 	// cursors is by index into Plan.Senders.
 	cursors map[int]*senderCursor
+	// versionSequences has the sequence with which the application first got each version of the artifact.
+	versionSequences map[int]uint64
 	// currentAt is that of the latest claim of freshness. leaseReliances has the answers that are not judged yet.
 	currentAt      time.Duration
 	leaseReliances []leaseReliance
@@ -41,7 +43,7 @@ func (c *Checker) CheckDevice(node int) *DeviceCheck {
 	device := &c.scenario.Nodes[node]
 	member := memberset.Index(node - c.scenario.Sites[device.SiteIndex].FirstNode)
 	return &DeviceCheck{
-		checker: c, node: device, member: member, cursors: map[int]*senderCursor{},
+		checker: c, node: device, member: member, cursors: map[int]*senderCursor{}, versionSequences: map[int]uint64{},
 		currentAt: -Never, leaseReliances: slices.Clone(c.leaseReliances[node]),
 	}
 }
@@ -75,6 +77,9 @@ func (d *DeviceCheck) CheckHandoff(handoff Handoff) {
 	sender, isKnown := d.checker.senderIndexes[handoff.Sender]
 	if zonestate.IsReserved(handoff.Sender) && d.node.IsRobot() {
 		return // CheckZones covers what a robot knows of zones.
+	} else if handoff.Sender == scenario.ArtifactName.GetSender(d.node.Site) {
+		d.checkVersionHandoff(handoff)
+		return
 	} else if !isKnown {
 		d.reportViolation(RuleNotATarget, "the application got %+v, whose sender published nothing", handoff)
 		return
@@ -181,6 +186,7 @@ func (d *DeviceCheck) wasDiskReplacedSince(at time.Duration) bool {
 func (d *DeviceCheck) Finish() {
 	c := d.checker
 	d.checkLeaseReliances(Never)
+	d.finishArtifact()
 	// The disk of a node that is stopped at the end has been audited instead.
 	isAudited := slices.ContainsFunc(c.audits[d.node.Index], func(audit *Audit) bool { return audit.End >= c.timeline.End })
 	lastWindow := Interval{c.timeline.End - CatchUpTime, c.timeline.End}

@@ -46,6 +46,7 @@ type Timeline struct {
 	Audits          []Audit
 	// ReplacedDisks has the last content of each disk that a fault replaced at Start. Only the simulator records them.
 	ReplacedDisks []Audit
+	Artifact      ArtifactLog `json:",omitzero"`
 	// End is when the clients stopped.
 	End time.Duration
 }

@@ -12,6 +12,9 @@ func (t *Timeline) Merge(other *Timeline) {
 		t.Voters, t.End = other.Voters, other.End
 	}
 	t.End = min(t.End, other.End)
+	if len(other.Artifact.Assignments) > 0 {
+		t.Artifact = other.Artifact // Only the machine of its origin has a log.
+	}
 	t.Faults, t.Moves, t.Audits = append(t.Faults, other.Faults...), append(t.Moves, other.Moves...), append(t.Audits, other.Audits...)
 	t.Recoveries = append(t.Recoveries, other.Recoveries...)
 	t.Waypoints, t.PositionReports = append(t.Waypoints, other.Waypoints...), append(t.PositionReports, other.PositionReports...)
@@ -27,7 +30,7 @@ func (t *Timeline) Widen(tolerance time.Duration) *Timeline {
 			*at += offset
 		}
 	}
-	widened := &Timeline{Voters: t.Voters, Faults: slices.Clone(t.Faults), Moves: slices.Clone(t.Moves), Audits: slices.Clone(t.Audits), End: t.End}
+	widened := &Timeline{Voters: t.Voters, Faults: slices.Clone(t.Faults), Moves: slices.Clone(t.Moves), Audits: slices.Clone(t.Audits), Artifact: t.Artifact, End: t.End}
 	for index := range widened.Faults {
 		fault := &widened.Faults[index]
 		shift(&fault.Start, -tolerance)

@@ -48,6 +48,9 @@ const (
 	RuleClearInHold        Rule = "hold clear"
 	RuleLeaseInHold        Rule = "hold lease"
 	RuleLeaseInPark        Rule = "park lease"
+	RuleFalseVersion       Rule = "artifact false_version"
+	RuleSupersededVersion  Rule = "artifact superseded_version"
+	RuleNeverCurrent       Rule = "artifact never_current"
 	// RuleCrash is a node that ended without a fault that kills it.
 	RuleCrash Rule = "node crash"
 )

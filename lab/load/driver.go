@@ -72,6 +72,9 @@ type Driver struct {
 	// unfinishedClosureCount counts the closures that are yet to be made or released.
 	unfinishedClosureCount int
 
+	// unconvergedSiteCount counts the sites in which a device may lack the last version of the artifact.
+	unconvergedSiteCount int
+
 	// unfinishedFaultCount counts the faults that are yet to be applied or undone.
 	unfinishedFaultCount int
 	// zones and reportedZones are by node, and positionFeeds by site. reportedZones omits the moves that wait in a feed.
@@ -109,8 +112,11 @@ func Start(environment Environment, s *scenario.Scenario, plan *scenario.Plan, h
 	d.schedulePublish(0)
 	d.scheduleClosures()
 	d.startSampling()
+	d.startArtifact()
 	d.Clock.Schedule(s.Duration, func() {
-		d.waitUntil(func() bool { return d.unsettledCount+d.unfinishedFaultCount+d.unfinishedClosureCount == 0 }, s.Duration+s.Drain, d.endLoad)
+		d.waitUntil(func() bool {
+			return d.unsettledCount+d.unfinishedFaultCount+d.unfinishedClosureCount+d.unconvergedSiteCount == 0
+		}, s.Duration+s.Drain, d.endLoad)
 	})
 	return d
 }

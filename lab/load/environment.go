@@ -71,6 +71,7 @@ type Step struct {
 // The driver fills in the times, the request number and the gateway of an observation.
 type API interface {
 	ZoneAPI
+	ArtifactAPI
 	OpenPublisher(route Route, sender scenario.Sender) Publisher
 	GetStatus(route Route, id string, done func(checker.Observation, error))
 	ListPeers(route Route, id string, done func(checker.Observation, error))

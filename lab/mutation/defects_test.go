@@ -21,12 +21,26 @@ type defect struct {
 // scenarioSeeds has the seeds with which each scenario runs.
 var scenarioSeeds = map[string][]int{
 	"braking.yaml": {1, 2, 3}, "clones.yaml": {1, 2, 3, 4, 5, 6}, "cold-start.yaml": {1, 2}, "delay.yaml": {1}, "credit.yaml": {1}, "devices.yaml": {1, 2, 3, 4, 5, 6}, "gossip.yaml": {1}, "zones.yaml": {1, 2, 3},
-	"deltas.yaml": {1, 2}, "suspension.yaml": {1, 2}, "return.yaml": {1}, "short-lookahead.yaml": {1, 2}, "lookahead.yaml": {1, 2}, "parking.yaml": {1, 2}, "unparking.yaml": {1},
+	"artifacts.yaml": {1, 2, 3}, "deltas.yaml": {1, 2}, "suspension.yaml": {1, 2}, "return.yaml": {1}, "short-lookahead.yaml": {1, 2}, "lookahead.yaml": {1, 2}, "parking.yaml": {1, 2}, "unparking.yaml": {1},
 	"voters.yaml":              {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20},
 	"cold-start-rollback.yaml": {1, 2}, "voters-rollback.yaml": {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20},
 }
 
 var defects = []defect{
+	{
+		name: "claim of an earlier version confirms a later one", scenario: "artifacts.yaml", expectedRule: checker.RuleFalseVersion,
+		replacements: []replacement{{"internal/ledger/fsm/artifacts/claims.go", " || p.Serial.After(fact.End())", ""}},
+	},
+	{
+		name: "relay offers a version that is retained for others", scenario: "artifacts.yaml", expectedRule: checker.RuleSupersededVersion, isOnlyRule: true,
+		replacements: []replacement{{"internal/relay/withdrawal.go", "c.latest.After(e.serial) || ", ""}},
+	},
+	{
+		name: "repeated claim of a version is dropped", scenario: "artifacts.yaml", expectedRule: checker.RuleNeverCurrent, isOnlyRule: true,
+		replacements: []replacement{{
+			"internal/ledger/fsm/artifacts/claims.go", "if a := r.findFactArtifact(fact); a != nil {", "if a := r.findFactArtifact(fact); a != nil && fact.Outcome == receipt.Refused {",
+		}},
+	},
 	{
 		name: "rebuilt payload is not verified", scenario: "deltas.yaml", expectedRule: checker.RuleWrongBytes,
 		replacements: []replacement{{

@@ -68,6 +68,7 @@ func Parse(data []byte) (*Scenario, error) {
 		"trend":           s.decodeTrend,
 		"wan":             s.decodeWAN,
 		"positions":       s.decodePositionFeed,
+		"artifact":        s.decodeArtifact,
 		"classes":         func(node *yaml.Node) error { return visitPairs(node, s.decodeClass) },
 		"expect":          s.decodeExpect,
 		"sites":           deferDecoding,

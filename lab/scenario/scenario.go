@@ -44,10 +44,11 @@ type Scenario struct {
 	// Sites has one entry per site, with each `count` expanded.
 	Sites []Site
 	// Nodes is ordered by site, then by class, then by number.
-	Nodes   []Node
-	Traffic []Traffic
-	Faults  []Fault
-	Expect  Expect
+	Nodes    []Node
+	Traffic  []Traffic
+	Artifact ArtifactTraffic
+	Faults   []Fault
+	Expect   Expect
 }
 
 // Trend selects the two windows whose memory, disk use and latency are compared: one begins

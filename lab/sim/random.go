@@ -23,6 +23,7 @@ func ExecuteRandom(ctx context.Context, seed uint64, options Options, descriptio
 	return executeGenerated(ctx, g, options, description, func(plan *scenario.Plan, _ *noise, voters [][]int) {
 		addRecovery(g.scenario, plan, voters)
 		addDrivingRobots(g.scenario, plan)
+		addArtifact(g.scenario, plan)
 	})
 }
 
@@ -105,6 +106,9 @@ func (s *simulation) printPlan(output io.Writer, plan *scenario.Plan) {
 			counts[member.Class.Name]++
 		}
 		fmt.Fprintf(output, "site %s: %d zones, nodes %v, voters %s\n", site.Name, len(site.Zones), counts, s.joinNames(s.voters[index]))
+	}
+	if s.scenario.Artifact.VersionCount > 0 {
+		fmt.Fprintf(output, "artifact %+v\n", s.scenario.Artifact)
 	}
 	for _, traffic := range s.scenario.Traffic {
 		fmt.Fprintf(output, "traffic %+v\n", traffic)
