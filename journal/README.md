@@ -58,6 +58,7 @@ These replace the mechanisms that the entries marked *superseded* describe.
 - [Copying the audit log between voters](decisions/audit-copy.md)
 - [Admission under overload](decisions/admission.md) (*superseded*)
 - [History on disk](decisions/history-on-disk.md)
+- [Long retention](decisions/long-retention.md)
 - [Splitting `Group` and `Link` into parts](decisions/group-and-link-parts.md)
 - [Overshoot of admission, and the backlog of an outage](decisions/overload-recovery.md) (its rate limiters are *superseded*)
 - [Why a remote closure takes two WAN round trips](decisions/remote-closures.md)

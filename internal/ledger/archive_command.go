@@ -4,6 +4,7 @@ import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/fsm"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
+	"github.com/kernwick/kernwick/internal/model/limits"
 )
 
 // archiver is the leader's search for messages to archive.
@@ -16,14 +17,16 @@ type archiver struct {
 
 // proposeArchival archives the oldest messages while the recent ones take more than Limits.MessageCacheBytes.
 func (r *Replica) proposeArchival(now monotonic.Time) monotonic.Time {
-	search, limits := &r.archiver, &r.config.Limits
-	if search.isInFlight || r.state.Recent.MemoryBytes <= limits.MessageCacheBytes || !r.IsLeader() {
+	search, configured := &r.archiver, &r.config.Limits
+	if search.isInFlight || r.state.Recent.MemoryBytes <= configured.MessageCacheBytes || !r.IsLeader() {
 		return monotonic.Never
 	}
 	if now < search.searchAt {
 		return search.searchAt
 	}
-	proposed := &messages.Archival{PageLength: limits.GetPageLength()}
+	// With the default limits, that is 2 million messages.
+	const maxNarrowCount = 8192
+	proposed := &messages.Archival{PageLength: limits.WidenPage(configured.GetPageLength(), len(r.state.Archive.Pages), maxNarrowCount)}
 	proposed.Numbers, search.nextNumber = r.state.SelectArchivable(search.nextNumber, r.clock.GetUpper(now))
 	if len(proposed.Numbers) > 0 {
 		search.isInFlight = r.proposeCommand(now, &fsm.Command{Archival: proposed}, func(monotonic.Time, fsm.Result) { search.isInFlight = false }) == nil

@@ -48,14 +48,12 @@ func (r *Replica) IsCountingReferences() bool {
 	return r.state.IsCountingReferences() || r.reopening.wasCountingReferences
 }
 
-// countReferences returns now while it can continue.
+// countReferences takes one page, which occupies the core for under a millisecond, and returns now while it can continue.
 func (r *Replica) countReferences(now monotonic.Time) monotonic.Time {
-	// That many pages occupy the core for about a millisecond.
-	const maxPageCount = 4
 	if !r.state.IsCountingReferences() || r.config.CanRetainBacklog != nil && !r.config.CanRetainBacklog() {
 		return monotonic.Never
 	}
-	r.state.CountReferences(maxPageCount, r.reopening.heldPages)
+	r.state.CountReferences(1, r.reopening.heldPages)
 	return now
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/kernwick/kernwick/internal/base/paging"
 	"github.com/kernwick/kernwick/internal/base/queue"
 	"github.com/kernwick/kernwick/internal/model/feed"
+	"github.com/kernwick/kernwick/internal/model/limits"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
@@ -228,7 +229,8 @@ func (l *entryList) removeEntries(serials []message.Serial) {
 
 // sealPage moves the oldest entries of tail to a page, once there are enough and none of them has a header.
 func (l *entryList) sealPage(pager *IndexPager) {
-	length := pager.pageLength
+	const maxNarrowCount = 256
+	length := limits.WidenPage(pager.pageLength, len(l.pages), maxNarrowCount)
 	if len(l.tail) <= length+length/4 || l.tail[length-1].header != nil || !pager.canWrite() {
 		return
 	}

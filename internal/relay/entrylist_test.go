@@ -69,8 +69,8 @@ func TestPagedIndexAnswersLikeOneInMemory(t *testing.T) {
 			t.Fatalf("the answers for %v and member %d are %v, expected %v", sought, member, actual, expected)
 		}
 	}
-	if len(paged.tail) > 5 {
-		t.Errorf("%d entries are in memory, expected at most 5", len(paged.tail))
+	if len(paged.tail) > 20 {
+		t.Errorf("%d entries are in memory, expected at most 20", len(paged.tail))
 	}
 }
 

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// maxCountedRecordCount bounds the time for which one CountReferences occupies the core, to about a millisecond.
-	maxCountedRecordCount = 1024
+	// maxCountedRecordCount bounds the time for which one CountReferences occupies the core, to under a millisecond.
+	maxCountedRecordCount = 256
 	// CountingTimeout is how long a relay keeps unreferenced payloads for a feed that makes no progress. It can pull them again.
 	CountingTimeout = time.Minute
 )

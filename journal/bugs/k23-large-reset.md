@@ -31,4 +31,6 @@ Once they are accepted, a relay that postpones or drops some delays healthy devi
 
 ## Status
 
-The attempt failed. Fixes left to try: keep the relay's index (48 B for each message) and the payload store's (140 B) in pages on disk. That redesigns both, and was not attempted.
+The relay's index and the payload store's locations are now [in pages](../decisions/long-retention.md), and a backlog's missing payloads take no memory until their turn.
+An old message of up to 16 KiB then takes about 3 bytes instead of 190, so the default limit is exceeded only beyond 100 million messages. That figure is computed: no test cuts a WAN for so long.
+The cost is not zero, so the argument above still holds, and the expected failure stays, with the bytes of its small pages. Credit for feeds is what is left to try.

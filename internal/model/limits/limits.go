@@ -65,10 +65,23 @@ func (l Ledger) WithDefaults() Ledger {
 	return l
 }
 
+// MaxPageLength bounds GetPageLength.
+const MaxPageLength = 256
+
+// WidenPage returns the length of the next page of a list with pageCount pages, of which the first have length.
+// Each page keeps a summary in memory, so a long list takes longer pages, although the core then needs longer to decode one.
+func WidenPage(length, pageCount, maxNarrowCount int) int {
+	const factor = 4
+	if pageCount > maxNarrowCount {
+		return factor * length
+	}
+	return length
+}
+
 // GetPageLength returns the number of messages that are written to the disk and read from it together.
 func (l *Ledger) GetPageLength() int {
-	const cacheBytesPerMessage, minLength, maxLength = 16 << 10, 4, 256
-	return int(min(max(l.MessageCacheBytes/cacheBytesPerMessage, minLength), maxLength))
+	const cacheBytesPerMessage, minLength = 16 << 10, 4
+	return int(min(max(l.MessageCacheBytes/cacheBytesPerMessage, minLength), MaxPageLength))
 }
 
 // GetPageSegmentBytes returns the size of the files that hold pages.

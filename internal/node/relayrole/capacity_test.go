@@ -31,12 +31,19 @@ type soleGateway struct {
 	deadline monotonic.Time
 	// longestStall is the longest real time of one Advance or one job's Finish.
 	longestStall time.Duration
+	// isInRealTime makes the clock advance by the time that each call takes, so that timers fire during long work.
+	isInRealTime bool
 	publishCount uint64
 	// to selects the targets of each publish.
 	to string
 }
 
 func startSoleGateway(t testing.TB, limits protocol.Limits) *soleGateway {
+	return openSoleGateway(t, limits, t.TempDir())
+}
+
+// openSoleGateway continues the history in directory, if that has one.
+func openSoleGateway(t testing.TB, limits protocol.Limits, directory string) *soleGateway {
 	capabilities := identity.Capabilities{MaxFormat: message.FormatV2, BytesPerSecond: 125_000_000, BufferBytes: 16 << 20, DatagramBytes: 1400}
 	site := fleet.Site{Name: "s00", Nodes: []fleet.Node{
 		{Name: "gateway", Class: "gateway", Role: identity.Gateway, Capabilities: capabilities, Address: netip.MustParseAddrPort("127.0.0.1:1")},
@@ -47,7 +54,7 @@ func startSoleGateway(t testing.TB, limits protocol.Limits) *soleGateway {
 	if err != nil {
 		t.Fatal(err)
 	}
-	files, err := store.NewOSFS(t.TempDir())
+	files, err := store.NewOSFS(directory)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -56,7 +63,11 @@ func startSoleGateway(t testing.TB, limits protocol.Limits) *soleGateway {
 		Credentials: &node.Credentials, Capabilities: capabilities, Rosters: node.Rosters, Limits: limits,
 		FS: files, Random: random, WallTime: time.Now,
 	}}
-	g.start(&protocol.Request{Operation: &protocol.BeginHistory{Request: charter.Request{Kind: charter.Start}}})
+	if names, _ := files.List(); len(names) > 0 {
+		g.start()
+	} else {
+		g.start(&protocol.Request{Operation: &protocol.BeginHistory{Request: charter.Request{Kind: charter.Start}}})
+	}
 	t.Cleanup(func() { g.engine.Close(g.now) })
 	return g
 }
@@ -75,6 +86,9 @@ func (g *soleGateway) measureStall(run func()) {
 	startedAt := time.Now()
 	run()
 	g.longestStall = max(g.longestStall, time.Since(startedAt))
+	if g.isInRealTime {
+		g.now = g.now.Add(time.Since(startedAt))
+	}
 }
 
 func (g *soleGateway) advanceEngine() {

@@ -1,6 +1,7 @@
 package relayrole_test
 
 import (
+	"cmp"
 	"encoding/binary"
 	"flag"
 	"fmt"
@@ -15,8 +16,9 @@ import (
 )
 
 var (
-	retainedCount   = flag.Int("retention.count", 2_000_000, "the number of messages of BenchmarkLongRetention")
-	heapProfilePath = flag.String("retention.heap", "", "the file for a heap profile of the full gateway")
+	retainedCount      = flag.Int("retention.count", 2_000_000, "the number of messages of BenchmarkLongRetention")
+	retentionDirectory = flag.String("retention.directory", "", "a data directory that BenchmarkLongRetention fills further, and keeps")
+	heapProfilePath    = flag.String("retention.heap", "", "the file for a heap profile of the full gateway")
 )
 
 const (
@@ -62,7 +64,7 @@ func (g *soleGateway) callLedger(request *protocol.Request) (response *protocol.
 // restart returns once the gateway's own inbox is current, which takes the ledger, the relay's feed and its index.
 func (g *soleGateway) restart() {
 	g.engine.Close(g.now)
-	g.engine, g.longestStall = relayrole.Engine{}, 0
+	g.engine, g.longestStall, g.isInRealTime = relayrole.Engine{}, 0, true
 	for g.start(); !g.engine.GetHealth(g.now).Ready; {
 		g.advanceEngine()
 	}
@@ -71,9 +73,9 @@ func (g *soleGateway) restart() {
 // BenchmarkLongRetention fills a gateway with messages that stay pending for an absent robot, and restarts it.
 func BenchmarkLongRetention(b *testing.B) {
 	for b.Loop() {
-		g := startSoleGateway(b, protocol.Limits{})
-		for count := 0; count < *retainedCount; {
-			end := min(count+1_000_000, *retainedCount)
+		g := openSoleGateway(b, protocol.Limits{}, cmp.Or(*retentionDirectory, b.TempDir()))
+		for count := g.callLedger(&protocol.Request{Operation: &protocol.HealthQuery{}}).Health.RetainedCount; count < *retainedCount; {
+			end := min((count/1_000_000+1)*1_000_000, *retainedCount)
 			g.longestStall = 0
 			g.publishRetained(count, end, 2500)
 			count = end
@@ -84,14 +86,17 @@ func BenchmarkLongRetention(b *testing.B) {
 		if file, err := os.Create(*heapProfilePath); err == nil {
 			_, _ = pprof.WriteHeapProfile(file), file.Close()
 		}
-		startedAt := time.Now()
+		startedAt, virtualStart := time.Now(), g.now
 		g.restart()
-		b.ReportMetric(time.Since(startedAt).Seconds(), "restart-s")
+		// The sum counts the calls twice, and the timers, which the benchmark skips, once.
+		b.ReportMetric((time.Since(startedAt) + g.now.Sub(virtualStart)).Seconds(), "max-restart-s")
+		b.ReportMetric(time.Since(startedAt).Seconds(), "restart-work-s")
 		if id := g.callLedger(buildRetainedPublish(0)).Status.ID; id.Serial.Sequence != 1 {
 			b.Fatalf("the repetition of the first publish is %s, expected sequence 1", id)
 		}
 		g.longestStall = 0
-		g.runFor(10 * time.Second)
+		g.isInRealTime = false
+		g.runFor(time.Second)
 		b.ReportMetric(time.Since(startedAt).Seconds(), "references-s")
 		b.ReportMetric(g.longestStall.Seconds()*1000, "references-stall-ms")
 		b.ReportMetric(measureLiveHeap()/(1<<20), "restart-heap-MiB")

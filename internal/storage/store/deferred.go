@@ -10,7 +10,7 @@ import (
 
 const (
 	// maxLoadedFrameCount bounds the time for which the records of a deferred segment occupy the core, to about a millisecond.
-	maxLoadedFrameCount = 4096
+	maxLoadedFrameCount = 1024
 	// runSequenceShift separates the sequences of a run that has deferred segments from all earlier ones, which it has not read.
 	runSequenceShift = 32
 )

@@ -165,7 +165,8 @@ func (s *Store) sealFeedPage(target *core.Site) {
 	for _, character := range []byte(target.Name) {
 		offset = (31*offset + int(character)) & 63
 	}
-	target.Feed.SealPage(s.feedPager, s.PageLength-s.PageLength*offset/256)
+	length := min(s.PageLength, limits.MaxPageLength) // The cache must hold two pages of each feed.
+	target.Feed.SealPage(s.feedPager, length-length*offset/256)
 }
 
 // listSenders returns the senders in name order.
