@@ -92,9 +92,3 @@ func (l *Ledger) GetPageSegmentBytes() int64 {
 
 // CacheBytesPerResidentPayload is MessageCacheBytes divided by the number of small payloads whose locations stay in memory.
 const CacheBytesPerResidentPayload = 128
-
-// GetPayloadSegmentBytes returns the size of the files that hold payloads. Only the locations in full ones can leave the memory.
-func (l *Ledger) GetPayloadSegmentBytes() int64 {
-	const cacheFactor, maxSegmentBytes = 64, 16 << 20
-	return int64(min(cacheFactor*l.MessageCacheBytes, maxSegmentBytes))
-}

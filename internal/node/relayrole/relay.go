@@ -81,7 +81,7 @@ func openRelayRole(now monotonic.Time, host engine.Host) (*relayRole, error) {
 	configured := config.Limits.WithDefaults()
 	storeConfig := payload.StoreConfig{
 		FS: config.FS, Submit: host.SubmitJob, CacheBytes: relayCacheBytes, Logger: config.Logger,
-		ResidentCount: max(int(configured.MessageCacheBytes/limits.CacheBytesPerResidentPayload), 1), SegmentBytes: configured.GetPayloadSegmentBytes(),
+		ResidentCount: max(int(configured.MessageCacheBytes/limits.CacheBytesPerResidentPayload), 1),
 	}
 	var gateways *transfer.Gateways
 	if self.Role == identity.Gateway {

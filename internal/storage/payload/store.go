@@ -15,11 +15,12 @@ import (
 )
 
 const (
-	storeLogName         = "payload"
-	locationLogName      = "locations"
-	defaultResidentCount = 1 << 17
-	storeSegmentBytes    = 16 << 20
-	storeBlockBytes      = 64 << 10
+	storeLogName          = "payload"
+	locationLogName       = "locations"
+	minSegmentRecordCount = 64
+	defaultResidentCount  = 1 << 17
+	storeSegmentBytes     = 16 << 20
+	storeBlockBytes       = 64 << 10
 	// storeGracePeriod lets a restarted relay learn again which payloads its feeds refer to.
 	storeGracePeriod = 60 * time.Second
 	// congestionBytes is the amount of unsynced data from which the store asks for backpressure.
@@ -76,6 +77,8 @@ func OpenStore(now monotonic.Time, config StoreConfig) (*Store, error) {
 	}
 	opened.paged, opened.loader = newPagedBlobs(now, opened.Table, pages, cmp.Or(config.ResidentCount, defaultResidentCount)), loader
 	opened.pager, logConfig.Name = opened.paged, storeLogName
+	// Only the payloads of a full segment can be evicted.
+	logConfig.SegmentRecordCount = max(opened.paged.residentCount/2, minSegmentRecordCount)
 	opened.log, err = store.OpenIndexed(logConfig, loader, store.IndexOptions{EagerRecordCount: opened.paged.residentCount, IsBusy: opened.paged.isDiskBehind})
 	if err != nil {
 		return nil, errors.Join(err, pages.Close())

@@ -29,6 +29,8 @@ type Config struct {
 	// SegmentBytes is the size from which the next write starts a new segment; default 16 MiB.
 	// A quarter of it, up to 1 MiB, is the amount of buffered data that starts a background write.
 	SegmentBytes int64
+	// SegmentRecordCount, unless it is 0, is the number of records from which the next write also starts a new segment.
+	SegmentRecordCount int
 	// SpareSegmentCount empty files are created with a segment, for its successors. They share its directory
 	// sync, which would otherwise precede the first sync of each, and so double the wait of an urgent record.
 	SpareSegmentCount uint64

@@ -157,7 +157,7 @@ func (l *Log) prepareWrite() *write {
 	}
 	l.isWriteRunning = true
 	next := &write{config: &l.config, batch: l.writing, target: l.active}
-	if l.active == nil || l.active.syncedBytes >= l.config.SegmentBytes {
+	if l.active == nil || l.active.syncedBytes >= l.config.SegmentBytes || l.config.SegmentRecordCount > 0 && len(l.active.records) >= l.config.SegmentRecordCount {
 		next.previous = l.active
 		next.target = &segment{id: l.nextSegmentID, name: formatSegmentName(l.config.Name, l.nextSegmentID)}
 		l.nextSegmentID++
