@@ -46,14 +46,7 @@ type pageFilter func(*pageTargets) bool
 
 func (l *entryList) isEmpty() bool { return l.count == 0 }
 
-// getFirstSerial and getLastSerial require an entry.
-func (l *entryList) getFirstSerial() message.Serial {
-	if len(l.pages) > 0 {
-		return l.pages[0].first
-	}
-	return l.tail[0].serial
-}
-
+// getLastSerial requires an entry.
 func (l *entryList) getLastSerial() message.Serial {
 	if len(l.tail) > 0 {
 		return l.tail[len(l.tail)-1].serial

@@ -40,7 +40,8 @@ in 512 MiB and with a start of 10 s. [History on disk](history-on-disk.md) had l
 
 ## Measurements
 
-MEASUREMENTS
+`BenchmarkLongRetention` in `internal/node/relayrole` fills one gateway in virtual time, on real files: 10 senders, payloads of 8 bytes, a key for each message, and an absent robot as the only target.
+It ran on a shared machine. With pages of 256, the live heap was 114, 132, 135 and 147 MiB at 1, 2, 3 and 4 million messages.
 
 ## What stands in the way
 
@@ -54,7 +55,7 @@ MEASUREMENTS
 ## Idle senders in `kernwick receive`
 
 The rest that [a device's turn](device-turns.md#idle-senders) left untraced is the state file. It keeps each sender that has changed since the base, up to the 4 KiB of its first block,
-and each batch merged and formatted all of them. A batch now formats only its own senders. RECEIVE
+and each batch merged and formatted all of them. A batch now formats only its own senders.
 
 ## Changed checks
 
