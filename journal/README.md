@@ -124,6 +124,7 @@ These replace the mechanisms that the entries marked *superseded* describe.
 - [Where the time goes in two saturated sites](measurements/saturation.md)
 - [A closure's stages, and the stalls on its path](decisions/closure-stages.md)
 - [A device's turn, and idle senders](decisions/device-turns.md)
+- [Shared wake-ups: longer bursts and fewer rounds](decisions/shared-wake-ups.md)
 - [The baseline, and the final timing](measurements/baseline.md)
 - [Comparing with NATS JetStream and Mosquitto](measurements/peers.md)
 - [The runtime: what a wake-up costs](measurements/runtime.md)
