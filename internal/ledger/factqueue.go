@@ -21,6 +21,8 @@ const (
 	maxQueuedFactBytes = 8 << 20
 	// factCommandBytes is the size at which a command takes no further facts.
 	factCommandBytes = 128 << 10
+	// maxUrgentProposalCount is the number of uncommitted proposals of urgent facts from which further ones wait.
+	maxUrgentProposalCount = 3
 )
 
 // factQueue merges the facts of one urgency that the leader has not yet proposed.
@@ -114,7 +116,7 @@ func (r *Replica) advanceFacts(now monotonic.Time) monotonic.Time {
 	r.mergeEarlyFacts(now)
 	deadline := monotonic.Never
 	if !urgent.isEmpty() {
-		if dueAt := urgent.proposedAt.Add(factDelay); urgent.inFlightCount > 0 && now < dueAt && !r.group.HasDueProposals(now) {
+		if dueAt := urgent.proposedAt.Add(factDelay); urgent.inFlightCount >= maxUrgentProposalCount && now < dueAt && !r.group.HasDueProposals(now) {
 			deadline = dueAt
 		} else {
 			r.proposeFacts(now, urgent)
@@ -148,6 +150,9 @@ func (r *Replica) proposeFacts(now monotonic.Time, queue *factQueue) {
 	proposeBatches := func() {
 		if r.proposeCommand(now, &fsm.Command{Facts: batches}, func(monotonic.Time, fsm.Result) { queue.inFlightCount-- }) == nil {
 			queue.inFlightCount, queue.proposedAt = queue.inFlightCount+1, now
+			if queue == &r.leadership.urgentFacts {
+				r.group.Expedite()
+			}
 		}
 		batches, byteCount = nil, 0
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
+	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
@@ -156,11 +157,24 @@ func (r *Replica) proposeCommand(now monotonic.Time, c *fsm.Command, finish func
 		lead.retryAt = now.Add(busyRetryDelay)
 		return r.convertGroupError(err)
 	}
+	if isOnClosurePath(c) {
+		r.group.Expedite()
+	}
 	lead.lastProposal, r.hasNewWork = c.Proposal, true
 	if watches := lead.deferredWatches.takeAll(); finish != nil || watches != nil {
 		lead.proposals = append(lead.proposals, proposal{number: c.Proposal, finish: finish, watches: watches})
 	}
 	return nil
+}
+
+// isOnClosurePath reports whether c starts a closure or records a clearance.
+func isOnClosurePath(c *fsm.Command) bool {
+	if c.Request == nil {
+		return c.ZoneDecision != nil || c.Decision != nil
+	}
+	_, isClose := c.Request.Operation.(*protocol.CloseZone)
+	publish := c.Request.AsPublish()
+	return isClose || publish != nil && publish.Priority == message.Safety
 }
 
 func (r *Replica) finishProposal(now monotonic.Time, number uint64, outcome fsm.Result) {

@@ -292,7 +292,7 @@ func TestWatchOfAPendingMessageStartsOnlyWithProofOfLeadership(t *testing.T) {
 	}
 }
 
-func TestFactsShareACommandWhileAnotherIsInFlight(t *testing.T) {
+func TestFactsShareACommandWhileOthersAreInFlight(t *testing.T) {
 	c := newTestCluster(t, protocol.Limits{})
 	id := c.mustCall(&protocol.Request{Operation: ledgertest.NewPublish("site=s00,class=robot")}).Status.ID
 	c.runFor(time.Second)
@@ -303,7 +303,7 @@ func TestFactsShareACommandWhileAnotherIsInFlight(t *testing.T) {
 		leader.replica.Advance(leader.getTime())
 	}
 	c.runFor(time.Second)
-	ledgertest.ExpectEqual(t, "commands", 2, leader.replica.leadership.lastProposal-before)
+	ledgertest.ExpectEqual(t, "commands", maxUrgentProposalCount+1, leader.replica.leadership.lastProposal-before)
 	ledgertest.ExpectEqual(t, "outcome", protocol.OutcomeComplete, c.mustCall(&protocol.Request{Operation: &protocol.StatusQuery{ID: id}}).Status.Outcome)
 }
 

@@ -30,6 +30,8 @@ type appendBatcher struct {
 	followers []*followerBatch
 	// commitIndex is the one for which isInQuorum was set, and ownIndex the last that the leader has synced.
 	commitIndex, ownIndex uint64
+	// isExpedited is set from Group.Expedite until the next sendDueBatches.
+	isExpedited bool
 }
 
 // followerBatch is the state of one voting run.
@@ -204,8 +206,13 @@ func (b *appendBatcher) sendBatch(now monotonic.Time, follower *followerBatch) {
 
 func (b *appendBatcher) sendDueBatches(now monotonic.Time, isTransferring bool) {
 	for _, follower := range b.followers {
-		if now >= follower.getDeadline() || isTransferring {
+		if now >= follower.getDeadline() || isTransferring || b.isExpedited {
 			b.sendBatch(now, follower)
 		}
 	}
+	b.isExpedited = false
 }
+
+// Expedite sends the entries that were just proposed to every follower. The fastest majority then commits them, whichever
+// voter is stalled or still syncs an earlier entry. journal/decisions/closure-parity.md has the gain and the cost.
+func (g *Group) Expedite() { g.batcher.isExpedited = true }

@@ -81,3 +81,18 @@ func TestLeaderCountsItsOwnLogOnlyAfterTheSync(t *testing.T) {
 		t.Errorf("one follower committed an entry after %s, expected a wait for the leader's sync of %s", latency, leader.jobDuration)
 	}
 }
+
+func TestExpeditedEntryDoesNotWaitForAStalledFollower(t *testing.T) {
+	c, leader := startConverged(t, clusterOptions{voterCount: 5})
+	counts := c.countAppends(100)
+	slices.MaxFunc(c.listOthers(leader), func(a, b *node) int { return counts[a] - counts[b] }).pauseFor(time.Minute)
+	startedAt := c.now
+	leader.group.Expedite()
+	c.commitEntries(1)
+	if latency := c.now.Sub(startedAt); latency >= hedgeDelay {
+		t.Errorf("the commit took %s, expected less than %s", latency, hedgeDelay)
+	}
+	if leader.group.batcher.isExpedited {
+		t.Error("later entries are expedited too")
+	}
+}
