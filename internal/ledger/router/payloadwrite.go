@@ -2,6 +2,7 @@ package router
 
 import (
 	"slices"
+	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
@@ -11,6 +12,14 @@ import (
 
 // writeSliceBytes bounds the time for which one payload occupies the core, to about half a millisecond.
 const writeSliceBytes = 256 << 10
+
+// Beside closures, a bulk payload gets one slice in each pacedSliceInterval, which leaves the core and the disk to them in between.
+// A slice has at least minPacedSliceBytes, and grows with what is written, so that a very large payload is not slow.
+const (
+	pacedSliceInterval = 2 * time.Millisecond
+	minPacedSliceBytes = 64 << 10
+	pacedSliceDivisor  = 32
+)
 
 // maxUnsyncedBytes pauses a write. Growing a larger write buffer would occupy the core for tens of milliseconds.
 const maxUnsyncedBytes = 8 << 20
@@ -22,9 +31,19 @@ type payloadWrite struct {
 	respond func(*protocol.Response)
 	blob    *payload.Blob
 	offset  int
+	// resumeAt is when the next slice is due after a paced one.
+	resumeAt monotonic.Time
 	// cancelCall is set once the call has started.
 	cancelCall  func()
 	isCancelled bool
+}
+
+// getSender returns the empty sender unless the request is a publish.
+func (w *payloadWrite) getSender() message.Sender {
+	if publish := w.request.AsPublish(); publish != nil {
+		return publish.Sender
+	}
+	return ""
 }
 
 func (r *Router) startPayloadWrite(site string, request *protocol.Request, respond func(*protocol.Response)) (cancel func()) {
@@ -39,10 +58,15 @@ func (r *Router) startPayloadWrite(site string, request *protocol.Request, respo
 	}
 }
 
-func (r *Router) advancePayloadWrites(now monotonic.Time) {
+// advancePayloadWrites returns when the next paced slice is due.
+func (r *Router) advancePayloadWrites(now monotonic.Time) monotonic.Time {
+	deadline := monotonic.Never
 	// A response may start another write.
 	for _, running := range slices.Clone(r.payloadWrites) {
-		if !running.isCancelled && !r.writeNextSlice(running) {
+		if !running.isCancelled && !r.writeNextSlice(now, running) {
+			if now < running.resumeAt {
+				deadline = min(deadline, running.resumeAt)
+			}
 			continue
 		}
 		r.payloadWrites = slices.DeleteFunc(r.payloadWrites, func(other *payloadWrite) bool { return other == running })
@@ -52,16 +76,21 @@ func (r *Router) advancePayloadWrites(now monotonic.Time) {
 		running.request = protocol.Request{}
 		r.config.Payloads.Delete(running.blob.Digest())
 	}
+	return deadline
 }
 
 // writeNextSlice reports whether the write has ended. It waits for the disk, so that the payload is not in memory twice.
-func (r *Router) writeNextSlice(write *payloadWrite) (isFinished bool) {
+func (r *Router) writeNextSlice(now monotonic.Time, write *payloadWrite) (isFinished bool) {
 	payloads, content := r.config.Payloads, write.request.GetContent()
 	if write.blob.IsComplete() || write.offset == len(content.Data) || payloads.Store().Err() != nil {
 		return true
 	}
-	if content.Priority == message.Safety || payloads.Store().UnsyncedBytes() < maxUnsyncedBytes {
-		end := min(write.offset+writeSliceBytes, len(content.Data))
+	if now >= write.resumeAt && (content.Priority == message.Safety || payloads.Store().UnsyncedBytes() < maxUnsyncedBytes) {
+		sliceBytes := writeSliceBytes
+		if content.Priority == message.Bulk && r.config.MustYieldToClosures(now, write.getSender()) {
+			sliceBytes, write.resumeAt = min(max(write.offset/pacedSliceDivisor, minPacedSliceBytes), writeSliceBytes), now.Add(pacedSliceInterval)
+		}
+		end := min(write.offset+sliceBytes, len(content.Data))
 		write.blob.Write(uint32(write.offset), content.Data[write.offset:end])
 		payloads.NotifyWrite(write.blob)
 		write.offset, r.needsAdvance = end, true

@@ -6,7 +6,6 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
-	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/transport/link"
@@ -21,8 +20,6 @@ const (
 	confirmationLifetime = 10 * time.Second
 	// stageInterval is the period at which voters that have not confirmed a payload are asked again.
 	stageInterval = 500 * time.Millisecond
-	// recentRecordCount bounds the search for a sender's safety messages.
-	recentRecordCount = 256
 )
 
 // publication prepares a publish, or a version of an artifact, on the leader. Before the ledger orders it, the other
@@ -78,13 +75,8 @@ func (r *Router) startPublication(now monotonic.Time, hosted *hostedLedger, requ
 // chooseStagePriority raises a bulk payload whose sender also sends safety messages, because the next of those will wait for it.
 func (h *hostedLedger) chooseStagePriority(publish *protocol.Publish) message.Priority {
 	local := h.replica.Feed(h.site)
-	if publish.Priority != message.Bulk || local == nil {
-		return publish.Priority
-	}
-	for record := range local.AllReadableAfter(local.Head() - min(local.Head(), recentRecordCount)) {
-		if record.Kind == feed.Publish && record.Header.Sender == publish.Sender && record.Header.Priority == message.Safety {
-			return message.Safety
-		}
+	if publish.Priority == message.Bulk && local != nil && local.HasRecentSafetyMessage(publish.Sender) {
+		return message.Safety
 	}
 	return publish.Priority
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/relay/directory"
 	"github.com/kernwick/kernwick/internal/relay/transfer"
@@ -39,6 +40,8 @@ type Config struct {
 	WallTime  func() time.Time
 	Logger    *slog.Logger
 	Limits    protocol.Limits
+	// MustYieldToClosures reports whether a large bulk payload of sender, which may be empty, is stored slowly.
+	MustYieldToClosures func(now monotonic.Time, sender message.Sender) bool
 	// ChecksInvariants is that of ledger.ReplicaConfig.
 	ChecksInvariants bool
 }
@@ -258,12 +261,11 @@ func (r *Router) Advance(now monotonic.Time) monotonic.Time {
 		r.updateRoutes(now)
 	}
 	r.needsAdvance = false
-	r.advancePayloadWrites(now)
+	deadline := r.advancePayloadWrites(now)
 	r.advanceStages(now)
 	r.advancePublications(now)
 	r.advancePolls(now)
 	r.advanceFoundings(now)
-	deadline := monotonic.Never
 	for _, hosted := range r.hosted {
 		deadline = min(deadline, hosted.advanceReplica(now))
 	}

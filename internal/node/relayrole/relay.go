@@ -12,6 +12,7 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger/router"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/limits"
+	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/node/engine"
@@ -87,6 +88,7 @@ func openRelayRole(now monotonic.Time, host engine.Host) (*relayRole, error) {
 	if self.Role == identity.Gateway {
 		gateways = &transfer.Gateways{Pool: pool, ListTargets: role.directory.ListGateways}
 		storeConfig.CacheBytes, role.tickInterval = gatewayCacheBytes, gatewayTickInterval
+		storeConfig.SyncsEagerly = true
 		endpoint.EnableReplyForwarding(now, role.directory.ListAllGateways)
 	}
 	payloadStore, err := payload.OpenStore(now, storeConfig)
@@ -101,6 +103,7 @@ func openRelayRole(now monotonic.Time, host engine.Host) (*relayRole, error) {
 	role.router, err = router.New(now, router.Config{
 		Self: self, Pool: pool, Directory: role.directory, Payloads: role.payloads, FS: config.FS, Submit: host.SubmitJob,
 		Random: config.Random, WallTime: config.WallTime, Logger: config.Logger, Limits: config.Limits, ChecksInvariants: config.ChecksInvariants,
+		MustYieldToClosures: role.mustYieldToClosures,
 	})
 	if err != nil {
 		return nil, errors.Join(err, payloadStore.Close(), role.directory.Close())
@@ -190,7 +193,13 @@ func (r *relayRole) Advance(now monotonic.Time) monotonic.Time {
 		r.applyRosters(now)
 	}
 	deadline = min(deadline, r.devices.relayLists.deadline, r.overlay.Advance(now), r.replicator.Advance(now), r.loopback.advance(now))
+	r.host.GetEndpoint().SetLastSafetyTime(r.replicator.GetLastSafetyTime())
 	return min(deadline, r.devices.sendFirstAges(now), r.payloads.Advance(now), r.payloads.Store().Advance(now), r.fallbackFiles.Advance(now))
+}
+
+// mustYieldToClosures reports whether the site has safety messages, none of which would wait for a payload of sender.
+func (r *relayRole) mustYieldToClosures(now monotonic.Time, sender message.Sender) bool {
+	return r.host.GetEndpoint().IsRelayBulkLimited(now) && !r.replicator.HasRecentSafetyMessage(sender)
 }
 
 // applyRosters ends the links of removed members and tells devices about changed relays.

@@ -7,6 +7,7 @@ import (
 	"github.com/kernwick/kernwick/internal/base/paging"
 	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/relay"
 	"github.com/kernwick/kernwick/internal/relay/gossip"
@@ -237,7 +238,19 @@ func (r *Replicator) appendRecord(now monotonic.Time, replica *feedReplica, reco
 	}
 	if !arrival.IsBacklog {
 		replica.trackReceipts(now, record)
+		if record.Kind == feed.Publish && record.Header.Priority == message.Safety {
+			r.lastSafetyAt = now
+		}
 	}
 	replica.view.server.Append(now, replica.key.Origin, record, arrival, purged)
 	return true
+}
+
+// GetLastSafetyTime returns the arrival of the last live safety message, or 0.
+func (r *Replicator) GetLastSafetyTime() monotonic.Time { return r.lastSafetyAt }
+
+// HasRecentSafetyMessage is that of the feed from the site of sender to this one.
+func (r *Replicator) HasRecentSafetyMessage(sender message.Sender) bool {
+	replica := r.views[0].replicas[sender.Site()]
+	return replica != nil && replica.feed.HasRecentSafetyMessage(sender)
 }

@@ -70,7 +70,9 @@ type Replicator struct {
 	summaryWriteDeadline       monotonic.Time
 	nextDigestAt, nextReplayAt monotonic.Time
 	receiptFrameCount          uint64
-	scratch                    []byte
+	// lastSafetyAt is the arrival of the last live safety message, or 0.
+	lastSafetyAt monotonic.Time
+	scratch      []byte
 	// claimant is the set of one member in ReportClaim.
 	claimant memberset.Set
 }

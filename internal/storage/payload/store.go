@@ -28,6 +28,8 @@ const (
 	// maxUnsyncedBytes bounds the unsynced data. The last reserveBytes of it are for payloads of one block, such as closures.
 	maxUnsyncedBytes = 128 << 20
 	reserveBytes     = 32 << 20
+	// eagerSyncBytes takes a disk about as long as a sync of the Raft log.
+	eagerSyncBytes = 128 << 10
 	// From minWatchedBytes of unsynced data, the disk counts as hung if it takes hangTimeout longer than at minBytesPerSecond.
 	minWatchedBytes   = 4 << 20
 	minBytesPerSecond = 8 << 20
@@ -44,6 +46,8 @@ type StoreConfig struct {
 	ResidentCount int
 	// SegmentBytes is the size of a file. The default is 16 MiB.
 	SegmentBytes int64
+	// SyncsEagerly stores a large payload in small writes while the disk keeps up, so that a Raft log on that disk waits behind no large one.
+	SyncsEagerly bool
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -59,6 +63,8 @@ type Store struct {
 	// syncDeadline is 0 unless a sync is being watched, and isHung means that it has passed.
 	syncDeadline monotonic.Time
 	isHung       bool
+	// mayStartEagerSync is StoreConfig.SyncsEagerly, except while such a sync runs.
+	mayStartEagerSync bool
 }
 
 // IsStoreFile reports whether name is that of a Store's file in a data directory.
@@ -67,6 +73,7 @@ func IsStoreFile(name string) bool { return store.IsSegmentName(storeLogName, na
 // OpenStore loads the payloads that FS holds.
 func OpenStore(now monotonic.Time, config StoreConfig) (*Store, error) {
 	opened := &Store{Table: newTable(TableConfig{BlockBytes: storeBlockBytes, GracePeriod: storeGracePeriod, Logger: config.Logger})}
+	opened.mayStartEagerSync = config.SyncsEagerly
 	loader := &storeLoader{store: opened, openedAt: now, proofs: map[string]*store.Record{}}
 	logConfig := store.Config{
 		FS: config.FS, Name: locationLogName, SegmentBytes: cmp.Or(config.SegmentBytes, storeSegmentBytes), Submit: config.Submit, Logger: config.Logger,
@@ -125,6 +132,10 @@ func (s *Store) Advance(now monotonic.Time) monotonic.Time {
 		s.DeleteUnreferenced()
 	}
 	s.watchSync(now)
+	if s.mayStartEagerSync && s.Err() == nil && s.UnsyncedBytes() >= eagerSyncBytes {
+		s.mayStartEagerSync = false
+		s.log.Sync(func(monotonic.Time, error) { s.mayStartEagerSync = true })
+	}
 	deadline := min(s.Table.Advance(now), s.log.Advance(now), s.paged.advance(now))
 	s.loader.discardUnusedProofs()
 	return min(deadline, s.paged.pages.Advance(now))

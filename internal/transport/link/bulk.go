@@ -37,6 +37,8 @@ const (
 type bulkLimits struct {
 	// limitedUntil is safetyMemory after the last safety data to a leaf.
 	limitedUntil monotonic.Time
+	// relaysLimitedUntil is safetyMemory after the time of SetLastSafetyTime.
+	relaysLimitedUntil monotonic.Time
 	// exhaustedResumeAt is the last turn that was given to a patch with an exhausted window.
 	exhaustedResumeAt monotonic.Time
 	// patchQueueDelay is the moving average of the queue delay on links with a patch whose window can shrink.
@@ -65,6 +67,20 @@ type bulkPacing struct {
 	// bulkResumeAt is the link's next turn while its window is exhausted.
 	bulkResumeAt monotonic.Time
 	baseCheck    baseCheck
+}
+
+// SetLastSafetyTime takes the arrival of the last safety message, or 0. A gateway that serves no device, such as the leader, is on the path of closures too.
+func (e *Endpoint) SetLastSafetyTime(at monotonic.Time) {
+	if at != 0 {
+		e.bulk.relaysLimitedUntil = at.Add(safetyMemory)
+	}
+}
+
+// IsRelayBulkLimited reports whether bulk data to other relays gets only a share of the node's rate.
+func (e *Endpoint) IsRelayBulkLimited(now monotonic.Time) bool { return e.bulk.isRelayBulkLimited(now) }
+
+func (l *bulkLimits) isRelayBulkLimited(now monotonic.Time) bool {
+	return now < max(l.limitedUntil, l.relaysLimitedUntil)
 }
 
 // SetPatchLate gives the patches of a leaf its full rate. A device that has fallen behind would otherwise stay behind.
@@ -174,7 +190,7 @@ func (b *bulkPacing) chargeBulkLimits(now monotonic.Time, packet *sentPacket) {
 		if isPatch {
 			b.chargePatchPacket(now, cost)
 		}
-	case isChunk && now < b.shared.limitedUntil:
+	case isChunk && b.shared.isRelayBulkLimited(now):
 		b.chargeRelayPacket(now, float64(cost))
 	}
 }
