@@ -123,6 +123,7 @@ These replace the mechanisms that the entries marked *superseded* describe.
 - [Where the time of a closure goes in the whole fleet](measurements/where-the-time-goes.md)
 - [Where the time goes in two saturated sites](measurements/saturation.md)
 - [A closure's stages, and the stalls on its path](decisions/closure-stages.md)
+- [Parity for closures, and patches out of their way](decisions/closure-parity.md)
 - [A device's turn, and idle senders](decisions/device-turns.md)
 - [Shared wake-ups: longer bursts and fewer rounds](decisions/shared-wake-ups.md)
 - [The baseline, and the final timing](measurements/baseline.md)
