@@ -45,6 +45,9 @@ type Assignment struct {
 	ID string `json:"id"`
 	AssignmentRequest
 	AssignedAt time.Time `json:"assigned_at"`
+	// Rollout is the ID of the rollout that made it. Staged means that it holds only for the devices that the rollout has reached.
+	Rollout string `json:"rollout,omitempty"`
+	Staged  bool   `json:"staged,omitempty" doc:"It holds only for the devices that its rollout has reached."`
 }
 
 // ArtifactResend sends the devices that match To their assigned version again.

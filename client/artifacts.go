@@ -114,10 +114,17 @@ func (c *Client) WaitForArtifact(
 		if observe != nil {
 			observe(status)
 		}
-		select {
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		case <-time.After(min(artifactPollInterval, time.Until(deadline))):
+		if err := waitForNextPoll(ctx, deadline); err != nil {
+			return nil, err
 		}
+	}
+}
+
+func waitForNextPoll(ctx context.Context, deadline time.Time) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(min(artifactPollInterval, time.Until(deadline))):
+		return nil
 	}
 }

@@ -15,6 +15,8 @@ type Settings struct {
 	History Duration `json:"history,omitempty"`
 	// PositionsNeverLapse is for a site without a position feed: a position without a TTL stays valid until it is changed.
 	PositionsNeverLapse bool `json:"positions_never_lapse" required:"false" doc:"For a site without a position feed: a position without a ttl stays valid. If a request omits it, the site keeps its value."`
+	// TimeZone is an IANA name such as Europe/Amsterdam, for the windows of rollouts. If it is empty, the site keeps its value.
+	TimeZone string `json:"time_zone,omitempty" doc:"An IANA name, for the windows of rollouts. If a request omits it, the site keeps its value."`
 	// RosterVersion is the version that was read. Unless it is zero, SetSettings fails with status 409 after any later change of the roster.
 	RosterVersion uint64 `json:"roster_version,omitempty" doc:"In a request, a precondition: any other current version is a 409."`
 }

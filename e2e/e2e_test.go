@@ -103,7 +103,7 @@ func (o *operator) followQuickStart() {
 	replacer := strings.NewReplacer("go install ./cmd/kernwick", "",
 		"127.0.0.1:7401", o.reserveAddress(), "127.0.0.1:7402", o.reserveAddress(), "127.0.0.1:7403", o.reserveAddress())
 	o.runCommandLine(replacer.Replace(script)+"wait", "clear: none of the 2 robots", `"closed":["storage"]`, "released: ",
-		"NOT clear: 1 blocking", "complete: delivered to 2 of 2", "zone_clear_end", "pending: 2 of 3 devices", "complete: 3 of 3 devices", "kernwick.artifact.rotterdam.map",
+		"NOT clear: 1 blocking", "complete: delivered to 2 of 2", "zone_clear_end", "complete: wave 2 of 2", "pending: 2 of 3 devices", "complete: 3 of 3 devices", "kernwick.artifact.rotterdam.map",
 		`data: {"zone":"storage","clear":true`, "\n{}\n", `"sender":"rotterdam/orders","sequence":2,"outcome":"complete"`, `"updated":2`)
 }
 

@@ -34,6 +34,7 @@ These replace the mechanisms that the entries marked *superseded* describe.
 - [The stages of a clearance](decisions/door-latency.md)
 - [Zones as ledger state](decisions/zones.md)
 - [Artifacts](decisions/artifacts.md)
+- [Rollouts](decisions/rollouts.md)
 - [A model review of the promises about zones](reviews/zone-check.md)
 - [Positions that lapse by source, and delayed requests](decisions/position-sources.md) (*superseded*)
 - [Two machines with one identity](decisions/duplicate-identities.md) (*superseded*)

@@ -125,6 +125,9 @@ func newArtifactsShowCommand() *cobra.Command {
 func printAssignments(output io.Writer, assignments []client.Assignment) {
 	var rows [][]string
 	for _, assignment := range assignments {
+		if assignment.Staged {
+			assignment.To += " (those that rollout " + assignment.Rollout + " has reached)"
+		}
 		rows = append(rows, []string{assignment.ID, assignment.Version, assignment.To, strconv.Itoa(int(assignment.Priority)), formatAge(assignment.AssignedAt)})
 	}
 	printTable(output, "ASSIGNMENT VERSION TO PRIORITY ASSIGNED", rows)

@@ -48,7 +48,7 @@ func (c *connection) reportArtifact(name string, selection client.ArtifactQuery,
 	selection.Level = options.level
 	progress := c.newProgressLog()
 	status, err := c.WaitForArtifact(c.command.Context(), name, selection, options.wait, func(status *client.ArtifactStatus) {
-		progress.printLine(describeArtifactCounts(&status.Devices))
+		progress.printChange(fmt.Sprint(status.Devices), describeArtifactCounts(&status.Devices))
 	})
 	for err == nil && status.Next != "" && selection.Limit == client.MaxArtifactPeerLimit {
 		var page *client.ArtifactStatus
@@ -64,10 +64,10 @@ func (c *connection) reportArtifact(name string, selection client.ArtifactQuery,
 	return cmp.Or(printErr, selectExitError(status.Complete, false))
 }
 
-// progressLog prints a line to standard error whenever it has changed.
+// progressLog prints a line to standard error whenever the state that it describes has changed.
 type progressLog struct {
-	output io.Writer
-	last   string
+	output    io.Writer
+	lastState string
 }
 
 func (c *connection) newProgressLog() *progressLog {
@@ -77,9 +77,9 @@ func (c *connection) newProgressLog() *progressLog {
 	return &progressLog{output: c.command.ErrOrStderr()}
 }
 
-func (p *progressLog) printLine(line string) {
-	if line != p.last {
-		p.last = line
+func (p *progressLog) printChange(state, line string) {
+	if state != p.lastState {
+		p.lastState = state
 		fmt.Fprintln(p.output, sanitizeText(line))
 	}
 }

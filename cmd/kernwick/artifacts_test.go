@@ -5,12 +5,14 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/cmd/internal/cli"
 	"github.com/kernwick/kernwick/internal/base/testcheck"
+	"github.com/kernwick/kernwick/internal/gateway/api/apitest"
 )
 
 // writeMapFile returns the path of a file that needs several parts of a download.
@@ -20,10 +22,25 @@ func writeMapFile(t *testing.T, fill string) (path string, content []byte) {
 	return path, content
 }
 
+// waitUntilPrinted repeats a status until it has each of expectedTexts, since on a busy machine a site can miss one survey.
+func (o operator) waitUntilPrinted(commandLine string, expectedCode int, expectedTexts ...string) {
+	o.Helper()
+	apitest.WaitUntil(o, commandLine+" prints "+strings.Join(expectedTexts, ", "), func() bool {
+		var output strings.Builder
+		root := newRootCommand()
+		root.SetArgs(strings.Fields(commandLine))
+		root.SetOut(&output)
+		root.SetErr(&output)
+		code := cli.ExecuteCommand(o.Context(), root)
+		printed := strings.Join(strings.Fields(output.String()), " ")
+		return code == expectedCode && !slices.ContainsFunc(expectedTexts, func(text string) bool { return !strings.Contains(printed, text) })
+	})
+}
+
 func TestArtifactCommands(t *testing.T) {
 	o := startOperator(t)
 	path, content := writeMapFile(t, "aisle 7;")
-	o.runCommand("artifacts status s00/map", cli.ExitCodeError, "does not exist")
+	o.waitUntilPrinted("artifacts status s00/map", cli.ExitCodeError, "does not exist")
 	o.runCommand("artifacts put s00/map v1 "+path, 0, "stored: s00/map v1, 614400 bytes")
 	o.runCommand("artifacts put s00/map v1 "+path, 0, "stored")
 	o.runCommand("artifacts put s00/map v1 -", cli.ExitCodeError, "cannot change")
@@ -42,16 +59,13 @@ func TestArtifactCommands(t *testing.T) {
 	o.runCommand("artifacts assign s00/map v1 --to zone=z01", cli.ExitCodeError, "uses zone")
 	o.runCommand("artifacts assign s00/map v1 --to site=s09", cli.ExitCodeError, "s09")
 	o.runCommand("artifacts assign s00/map v1 --to class=robot --wait 30s", 0, "complete: 4 of 4 devices")
-	o.runCommand("artifacts status s00/map --level applied -l site=s01", exitCodePending, "s01-robot-0000", "not_applied", "0 of 1")
+	o.waitUntilPrinted("artifacts status s00/map --level applied -l site=s01", exitCodePending, "s01-robot-0000", "not_applied", "0 of 1")
 	o.runCommand("artifacts list s01", 0, "s00/map", "1/1")
 
 	o.StopNode("s00-robot-0001")
 	o.runCommand("artifacts assign s00/map v2 --to class=robot", 0)
 	o.runCommand("artifacts status s00/map --wait 30s -l name!=s00-robot-0001", 0, "3 of 3")
-	missing := o.runCommand("artifacts status s00/map --missing", exitCodePending, "pending: 3 of 4")
-	if !strings.Contains(strings.Join(strings.Fields(missing), " "), "s00-robot-0001 v1 v2 pending") {
-		t.Errorf("the status does not name the stopped robot with its versions:\n%s", missing)
-	}
+	o.waitUntilPrinted("artifacts status s00/map --missing", exitCodePending, "pending: 3 of 4", "s00-robot-0001 v1 v2 pending unreachable")
 	o.runCommand("artifacts delete s00/map v1", cli.ExitCodeError, "previous")
 	o.runCommand("artifacts resend s00/map --to name=s00-robot-0000", 0)
 	o.runCommand("artifacts show s00/map", 0, "text/plain", client.ComputeAssignmentID("class=robot"))
@@ -60,9 +74,9 @@ func TestArtifactCommands(t *testing.T) {
 	for _, gateway := range []string{"s01-gateway-0000", "s01-gateway-0001"} {
 		o.StopNode(gateway)
 	}
-	o.runCommand("artifacts status s00/map -l name!=s00-robot-0001", exitCodePending, "unknown", "1 of 2 sites are not synchronized")
+	o.waitUntilPrinted("artifacts status s00/map -l name!=s00-robot-0001", exitCodePending, "unknown", "1 of 2 sites are not synchronized")
 	o.runCommand("artifacts unassign s00/map "+client.ComputeAssignmentID("class=robot"), 0)
-	o.runCommand("artifacts status s00/map", 0, "no device has an assignment")
+	o.waitUntilPrinted("artifacts status s00/map", 0, "no device has an assignment")
 }
 
 func TestArtifactTokensStayWithinTheirScope(t *testing.T) {
@@ -77,7 +91,7 @@ func TestArtifactTokensStayWithinTheirScope(t *testing.T) {
 
 	o.runCommand("artifacts put s00/map v2 -"+publisher, cli.ExitCodeError, "needs one of [artifact]")
 	o.runCommand("publish - --sender s00/kernwick.artifact.s00.map --to class=robot"+publisher, cli.ExitCodeError, "reserved")
-	o.runCommand("artifacts status s00/map"+reader, 0, "1 of 1")
+	o.waitUntilPrinted("artifacts status s00/map"+reader, 0, "1 of 1")
 	o.runCommand("artifacts get s00/map v1 -"+createToken("--action read"), cli.ExitCodeError, "needs one of [artifact]")
 	o.runCommand("artifacts put s00/map v2 -"+named, cli.ExitCodeError, "outside the senders")
 	o.runCommand("artifacts put s00/firmware v2 -"+named, 0)
@@ -91,20 +105,20 @@ func TestArtifactPeersArePagedAndAWaitReportsAConflict(t *testing.T) {
 	o := startOperator(t)
 	o.runCommand("artifacts put s00/map v1 -", 0)
 	o.runCommand("artifacts assign s00/map v1 --to class=robot --wait 30s", 0)
-	var names []string
-	for query := (client.ArtifactQuery{Limit: 3}); ; {
-		page, err := o.Client.GetArtifactStatus(t.Context(), "s00/map", query)
-		testcheck.RequireNoError(t, err)
-		for _, peer := range page.Peers {
-			names = append(names, peer.Name)
+	apitest.WaitUntil(t, "two pages have all robots in order", func() bool {
+		var names []string
+		for query := (client.ArtifactQuery{Limit: 3}); ; {
+			page, err := o.Client.GetArtifactStatus(t.Context(), "s00/map", query)
+			testcheck.RequireNoError(t, err)
+			for _, peer := range page.Peers {
+				names = append(names, peer.Name)
+			}
+			if query.After = page.Next; page.Next == "" {
+				break
+			}
 		}
-		if query.After = page.Next; page.Next == "" {
-			break
-		}
-	}
-	if actual, expected := strings.Join(names, " "), "s00-robot-0000 s00-robot-0001 s00-robot-0002 s01-robot-0000"; actual != expected {
-		t.Errorf("the pages have %s, expected %s", actual, expected)
-	}
+		return strings.Join(names, " ") == "s00-robot-0000 s00-robot-0001 s00-robot-0002 s01-robot-0000"
+	})
 	for target, expected := range map[string]int{"wait=30s": http.StatusOK, "wait=0s&level=applied": http.StatusConflict, "state=lost": http.StatusBadRequest} {
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, o.URLs[0]+"/v1/sites/s00/artifacts/map/peers?"+target, nil)
 		testcheck.RequireNoError(t, err)

@@ -31,6 +31,7 @@ func newRootCommand() *cobra.Command {
 		newClearanceCommand(),
 		newMessagesCommand(),
 		newArtifactsCommand(),
+		newRolloutsCommand(),
 		newMembersCommand(),
 		sites,
 		newGatewaysCommand(),

@@ -21,7 +21,7 @@ var classFlagNames = []string{"robot", "zone-state", "zones-only", "max-stalenes
 // settingsChange holds the flags that change the settings of a site.
 type settingsChange struct {
 	flags                                                     *pflag.FlagSet
-	class                                                     string
+	class, timeZone                                           string
 	isRobot, hasZoneState, isZonesOnly, shouldRemoveGuarantee bool
 	guarantee                                                 client.StopGuarantee
 	history                                                   time.Duration
@@ -47,6 +47,7 @@ func newSitesSettingsCommand() *cobra.Command {
 	change.flags.DurationVar(&change.history, "history", 0, "how long a status and an idempotency key outlive retention")
 	change.flags.BoolVar(&change.positionsNeverLapse, "positions-never-lapse", false,
 		"for a site without a position feed: keep each position without a ttl valid until it is changed; =false undoes that")
+	change.flags.StringVar(&change.timeZone, "time-zone", "", "IANA `name` such as Europe/Amsterdam, for the windows of rollouts")
 	command.MarkFlagsRequiredTogether("max-staleness", "braking-time")
 	command.MarkFlagsMutuallyExclusive("max-staleness", "no-stop-guarantee")
 	command.PreRunE = func(_ *cobra.Command, _ []string) error {
@@ -59,7 +60,7 @@ func newSitesSettingsCommand() *cobra.Command {
 		results := map[string]*client.Settings{}
 		for _, site := range sites {
 			settings, err := api.GetSettings(command.Context(), site)
-			if err == nil && (change.class != "" || change.flags.Changed("history") || change.flags.Changed("positions-never-lapse")) {
+			if err == nil && (change.class != "" || change.timeZone != "" || change.flags.Changed("history") || change.flags.Changed("positions-never-lapse")) {
 				settings, err = api.SetSettings(command.Context(), site, change.applyTo(*settings))
 			}
 			if err != nil {
@@ -72,6 +73,7 @@ func newSitesSettingsCommand() *cobra.Command {
 }
 
 func (c *settingsChange) applyTo(settings client.Settings) client.Settings {
+	settings.TimeZone = c.timeZone
 	if c.flags.Changed("history") {
 		settings.History = client.Duration(c.history)
 	}
@@ -110,7 +112,7 @@ func printSettings(output io.Writer, sites map[string]*client.Settings) {
 	var siteRows, classRows [][]string
 	for _, site := range slices.Sorted(maps.Keys(sites)) {
 		settings := sites[site]
-		siteRows = append(siteRows, []string{site, time.Duration(settings.History).String(), strconv.FormatBool(!settings.PositionsNeverLapse)})
+		siteRows = append(siteRows, []string{site, time.Duration(settings.History).String(), strconv.FormatBool(!settings.PositionsNeverLapse), settings.TimeZone})
 		names := slices.AppendSeq(slices.Clone(settings.RobotClasses), maps.Keys(settings.Classes))
 		slices.Sort(names)
 		for _, name := range slices.Compact(names) {
@@ -124,7 +126,7 @@ func printSettings(output io.Writer, sites map[string]*client.Settings) {
 			})
 		}
 	}
-	printTable(output, "SITE HISTORY POSITIONS-LAPSE", siteRows)
+	printTable(output, "SITE HISTORY POSITIONS-LAPSE TIME-ZONE", siteRows)
 	fmt.Fprintln(output)
 	printTable(output, "SITE CLASS ROBOT ZONE-STATE STOP-GUARANTEE ZONES-ONLY", classRows)
 }

@@ -10,13 +10,16 @@ import (
 // The operations on artifacts. Package distribution writes their answers.
 
 func (r *Replica) newDistributor() *distribution.Distributor {
-	return distribution.New(distribution.Config{State: r.state, CallLedger: r.config.Host.CallLedger, DescribePresence: r.addPresence})
+	return distribution.New(distribution.Config{
+		State: r.state, CallLedger: r.config.Host.CallLedger, Propose: r.proposeCommand, DescribePresence: r.addPresence,
+		GetConnection: r.getConnection, GetLedgerTime: r.clock.GetLower, WallTime: r.config.WallTime,
+	})
 }
 
 func (s submission) submitArtifactOperation() *protocol.Error {
 	distributor := s.leadership.distributor
 	answer := func(now monotonic.Time, response *protocol.Response) {
-		distributor.WriteAnswer(now, s.request.Operation, response)
+		distributor.WriteAnswer(now, s.request, response)
 	}
 	if !s.request.IsMutation() {
 		return s.answerQuery(answer)

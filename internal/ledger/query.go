@@ -56,7 +56,7 @@ func (r *Replica) getHealth(now monotonic.Time, query *protocol.HealthQuery) *pr
 		health.Replacements, health.Losses = r.listReplacements(), current.Losses
 	}
 	if query.IncludeMessages {
-		health.Artifacts = current.Artifacts.CountMembers()
+		health.Artifacts, health.Rollouts = current.Artifacts.CountMembers(), current.Artifacts.ListRolloutStates()
 		health.SoftwareVersions = current.CountSoftwareVersions()
 		health.Messages = current.ComputeMessageStatistics(r.getWallTime())
 	}

@@ -20,6 +20,7 @@ var metricHelp = map[string]string{
 	"connected_members":    "Members of the site that are connected to a relay.",
 	"members_by_version":   "Members by the software version with which they last started.",
 	"artifact_members":     "Members of the site by artifact, and by whether they have its assigned version.",
+	"rollout_state":        "1 for the state of the last rollout of each of the site's own artifacts, and 0 for the others.",
 	"address_mismatches":   "Relays and gateways that do not send from their stored address.",
 	"removed_on_site":      "Removed robots that are not declared off site, and so block every zone.",
 	"unknown_positions":    "Unparked robots without a position.",

@@ -195,6 +195,11 @@ func (s *server) writeLedgerMetrics(output io.Writer) {
 			writeGauge(output, fmt.Sprintf("kernwick_artifact_members{artifact=%q,state=%q}", name, protocol.ArtifactState(state)), count)
 		}
 	}
+	for _, name := range slices.Sorted(maps.Keys(health.Rollouts)) {
+		for state, stateName := range protocol.RolloutStateNames {
+			writeFlag(output, fmt.Sprintf("kernwick_rollout_state{artifact=%q,state=%q}", name, stateName), int(health.Rollouts[name]) == state)
+		}
+	}
 	writeGauge(output, "kernwick_audit_bytes", health.AuditUsage.Bytes)
 	writeFlag(output, "kernwick_audit_failing", health.AuditUsage.IsFailing)
 	writeFlag(output, "kernwick_audit_truncated", health.AuditUsage.IsTruncated)

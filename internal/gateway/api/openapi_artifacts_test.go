@@ -12,11 +12,12 @@ import (
 
 const (
 	artifactPath = "/v1/sites/{site}/artifacts/{name}"
+	rolloutPath  = "/v1/rollouts/{id}"
 	anyMediaType = "*/*"
 )
 
 func init() {
-	artifactType := reflect.TypeFor[client.Artifact]()
+	artifactType, rolloutType := reflect.TypeFor[client.Artifact](), reflect.TypeFor[client.Rollout]()
 	maps.Copy(operations, map[string]operation{
 		"GET /v1/sites/{site}/artifacts":                 {"listArtifacts", "List the site's own artifacts, and those that are assigned in it.", nil, reflect.TypeFor[client.ArtifactList](), ""},
 		"GET " + artifactPath:                            {"getArtifact", "Read the versions and assignments of an artifact.", nil, artifactType, ""},
@@ -27,11 +28,23 @@ func init() {
 		"DELETE " + artifactPath + "/assignments/{id}":   {"deleteAssignment", "Remove an assignment.", nil, artifactType, ""},
 		"POST " + artifactPath + "/resend":               {"resendArtifact", "Send devices their assigned version again.", reflect.TypeFor[client.ArtifactResend](), artifactType, ""},
 		"GET " + artifactPath + "/peers":                 {"getArtifactStatus", "Ask every site which devices have their version. With wait, 200 if all do and otherwise 409.", nil, reflect.TypeFor[client.ArtifactStatus](), ""},
+
+		"POST /v1/sites/{site}/rollouts":    {"startRollout", "Assign a version of one of the site's artifacts wave by wave.", reflect.TypeFor[client.RolloutRequest](), rolloutType, ""},
+		"GET /v1/sites/{site}/rollouts":     {"listRollouts", "List the last rollouts of the site's artifacts.", nil, reflect.TypeFor[client.RolloutList](), ""},
+		"GET " + rolloutPath:                {"getRollout", "Read a rollout. With wait, 200 if it completes and otherwise 409.", nil, rolloutType, ""},
+		"POST " + rolloutPath + "/pause":    {"pauseRollout", "Keep further devices from getting the version.", nil, rolloutType, ""},
+		"POST " + rolloutPath + "/resume":   {"resumeRollout", "Continue a paused or failed rollout.", reflect.TypeFor[client.RolloutResumption](), rolloutType, ""},
+		"POST " + rolloutPath + "/cancel":   {"cancelRollout", "End a rollout. Devices keep the version that they were sent.", nil, rolloutType, ""},
+		"POST " + rolloutPath + "/retry":    {"retryRollout", "Send the failed devices the version again, and continue.", nil, rolloutType, ""},
+		"POST " + rolloutPath + "/rollback": {"rollBackRollout", "Return every device to its earlier assignment.", nil, rolloutType, ""},
 	})
 }
 
 // findArtifactParameter returns nil unless the parameter has a meaning of its own on the route with path.
 func findArtifactParameter(path, name string) *huma.Schema {
+	if strings.HasPrefix(path, rolloutPath) && name == "id" {
+		return describeText("ID of a rollout.")
+	}
 	if !strings.HasPrefix(path, artifactPath) {
 		return nil
 	}

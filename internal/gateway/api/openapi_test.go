@@ -235,7 +235,7 @@ func describeRoute(t *testing.T, schemas huma.Registry, route *route) *huma.Oper
 		result.Responses["409"] = &huma.Response{Description: "Not complete, or not clear. As a problem, the current state forbids the request.", Content: conflict}
 	}
 	if documented.request != nil {
-		result.RequestBody = &huma.RequestBody{Required: documented.id != "putAssignment", Content: describeJSON(jsonContentType, documented.request)}
+		result.RequestBody = &huma.RequestBody{Required: documented.id != "putAssignment" && documented.id != "resumeRollout", Content: describeJSON(jsonContentType, documented.request)}
 	} else if slices.Contains([]string{"publishMessage", "putVersion", "closeZone", "releaseZone"}, documented.id) {
 		result.RequestBody = &huma.RequestBody{Content: map[string]*huma.MediaType{"*/*": {Schema: &huma.Schema{Type: huma.TypeString, Format: "binary"}}}}
 	}

@@ -88,6 +88,10 @@ func InheritSettings(settings roster.Settings, fleet []*roster.Roster, limits pr
 
 func parseSettings(body *client.Settings, site *roster.Roster) (roster.Settings, error) {
 	settings := roster.Settings{RobotClasses: body.RobotClasses, History: time.Duration(body.History), Classes: map[string]roster.ClassSettings{}}
+	if _, err := time.LoadLocation(body.TimeZone); err != nil || body.TimeZone == "Local" {
+		return settings, newProblem(http.StatusUnprocessableEntity, "time_zone", body.TimeZone, "must be an IANA name such as Europe/Amsterdam or UTC")
+	}
+	settings.TimeZone = body.TimeZone
 	for name, class := range body.Classes {
 		declared := roster.ClassSettings{ZoneState: class.ZoneState, ZonesOnly: class.ZonesOnly}
 		if guarantee := class.StopGuarantee; guarantee != nil {
@@ -112,7 +116,7 @@ func parseSettings(body *client.Settings, site *roster.Roster) (roster.Settings,
 func ConvertSettings(settings *roster.Settings) *client.Settings {
 	result := &client.Settings{
 		RobotClasses: settings.RobotClasses, History: client.Duration(settings.GetHistory()), PositionsNeverLapse: settings.PositionsNeverLapse,
-		Classes: map[string]client.ClassSettings{},
+		Classes: map[string]client.ClassSettings{}, TimeZone: settings.TimeZone,
 	}
 	for name, class := range settings.Classes {
 		declared := client.ClassSettings{ZoneState: class.ZoneState, ZonesOnly: class.ZonesOnly}

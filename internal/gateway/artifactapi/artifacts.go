@@ -12,20 +12,27 @@ import (
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
-func listArtifacts(x Exchange) error {
+// fetchPermittedArtifacts returns those artifacts of the site in the path that the token covers.
+func fetchPermittedArtifacts(x Exchange) ([]protocol.ArtifactDescription, error) {
 	site := x.GetRequest().PathValue("site")
 	if err := x.AuthorizeSite(site); err != nil {
-		return err
+		return nil, err
 	}
 	response, err := x.CallLedger(site, &protocol.ArtifactsQuery{})
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(response.Artifacts, func(other protocol.ArtifactDescription) bool { return !isPermitted(x, other.Plan.Artifact) }), nil
+}
+
+func listArtifacts(x Exchange) error {
+	descriptions, err := fetchPermittedArtifacts(x)
 	if err != nil {
 		return err
 	}
 	list := client.ArtifactList{Artifacts: []client.Artifact{}}
-	for i := range response.Artifacts {
-		if description := &response.Artifacts[i]; isPermitted(x, description.Plan.Artifact) {
-			list.Artifacts = append(list.Artifacts, convertArtifact(description))
-		}
+	for i := range descriptions {
+		list.Artifacts = append(list.Artifacts, convertArtifact(&descriptions[i]))
 	}
 	return x.WriteJSON(http.StatusOK, list)
 }
@@ -181,10 +188,14 @@ func convertArtifact(description *protocol.ArtifactDescription) client.Artifact 
 	result := client.Artifact{Name: string(plan.Artifact), Revision: plan.Revision.String(), Assignments: []client.Assignment{}}
 	addCounts(&result.Devices, description.Counts)
 	for _, assignment := range slices.Backward(plan.Assignments) {
-		result.Assignments = append(result.Assignments, client.Assignment{
-			ID: assignment.ID, AssignedAt: assignment.AssignedAt.ToTime(),
+		converted := client.Assignment{
+			ID: assignment.ID, AssignedAt: assignment.AssignedAt.ToTime(), Staged: assignment.Stage != nil,
 			AssignmentRequest: client.AssignmentRequest{Version: assignment.Version.Name, To: assignment.To, Priority: assignment.Priority},
-		})
+		}
+		if assignment.Rollout != (protocol.Revision{}) {
+			converted.Rollout = protocol.RolloutID{Artifact: plan.Artifact, Start: assignment.Rollout}.String()
+		}
+		result.Assignments = append(result.Assignments, converted)
 	}
 	for i := range description.Catalog {
 		result.Versions = append(result.Versions, convertVersion(&description.Catalog[i]))

@@ -63,7 +63,7 @@ type Route struct {
 func ListRoutes() []Route {
 	const artifactPath = "/v1/sites/{site}/artifacts/{name}"
 	read, change := []token.Action{token.Read, token.Artifact}, []token.Action{token.Artifact}
-	return []Route{
+	routes := []Route{
 		{http.MethodGet, "/v1/sites/{site}/artifacts", read, nil, listArtifacts},
 		{http.MethodGet, artifactPath, read, nil, getArtifact},
 		{http.MethodPut, artifactPath + "/versions/{version}", change, nil, putVersion},
@@ -74,7 +74,16 @@ func ListRoutes() []Route {
 		{http.MethodDelete, artifactPath + "/assignments/{id}", change, nil, deleteAssignment},
 		{http.MethodPost, artifactPath + "/resend", change, nil, resendArtifact},
 		{http.MethodGet, artifactPath + "/peers", read, strings.Fields("state selector level wait limit after"), getStatus},
+
+		{http.MethodPost, "/v1/sites/{site}/rollouts", change, nil, startRollout},
+		{http.MethodGet, "/v1/sites/{site}/rollouts", read, nil, listRollouts},
+		{http.MethodGet, "/v1/rollouts/{id}", read, strings.Fields("wait"), getRollout},
 	}
+	for action, name := range protocol.RolloutActionNames {
+		handle := func(x Exchange) error { return changeRollout(x, protocol.RolloutAction(action)) }
+		routes = append(routes, Route{http.MethodPost, "/v1/rollouts/{id}/" + name, change, nil, handle})
+	}
+	return routes
 }
 
 // newProblem returns a problem whose detail is err, which describes the value of parameter.

@@ -1,5 +1,6 @@
 // Package distribution is the leader's part of artifacts. It copies the plans and versions of its own site to the other
-// sites' ledgers. All its state is soft: a new leader asks each site what it has. See journal/decisions/artifacts.md.
+// sites' ledgers, starts the waves of its own rollouts, and admits its site's members to those of any site. All its state is
+// soft: a new leader asks each site what it has. See journal/decisions/artifacts.md and rollouts.md.
 package distribution
 
 import (
@@ -11,15 +12,10 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger/fsm"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/artifacts"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
+	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/artifact"
-)
-
-const (
-	// pollInterval is the period at which a site is asked for its plans. Only a new history of that site takes one from it.
-	pollInterval = 5 * time.Second
-	// retryDelay follows a refusal.
-	retryDelay = time.Second
+	"github.com/kernwick/kernwick/internal/model/memberset"
 )
 
 // Config is what a Distributor needs from its replica.
@@ -29,6 +25,11 @@ type Config struct {
 	CallLedger func(now monotonic.Time, site string, request *protocol.Request, respond func(monotonic.Time, *protocol.Response)) (cancel func())
 	// DescribePresence returns the fields of a member that MembersQuery.PresenceOnly selects.
 	DescribePresence func(now monotonic.Time, member *protocol.Member)
+	GetConnection    func(now monotonic.Time, index memberset.Index) protocol.Connection
+	// Propose calls finish later, unless it returns an error.
+	Propose       func(now monotonic.Time, c *fsm.Command, finish func(monotonic.Time, fsm.Result)) *protocol.Error
+	GetLedgerTime func(now monotonic.Time) ledgertime.Lower
+	WallTime      func() time.Time
 }
 
 // Distributor belongs to one period of leadership.
@@ -36,21 +37,34 @@ type Distributor struct {
 	config   Config
 	registry *artifacts.Registry
 	sites    map[string]*siteCopy
-	// Nothing is due before dueAt, unless changeCount or siteCount differs from that of the state.
-	dueAt       monotonic.Time
-	changeCount uint64
-	siteCount   int
+	// No call is due before dueAt, and no decision before stagesDueAt, unless changeCount or siteCount differs from that of the state.
+	dueAt, stagesDueAt monotonic.Time
+	changeCount        uint64
+	siteCount          int
+
+	inFlight map[decisionKey]bool
+	soakEnds map[artifact.Name]soakEnd
+	// location is the site's time zone, once a window has needed it.
+	location *time.Location
+}
+
+type decisionKey struct {
+	artifact artifact.Name
+	step     artifacts.Step
 }
 
 // siteCopy is what the leader knows of another site, and its calls to that site. No call has a timeout.
 type siteCopy struct {
 	name string
 	// reports is nil until the site has answered a poll.
-	reports map[artifact.Name]protocol.PlanReport
-	// cancelPoll is nil unless a poll is in progress.
+	reports            map[artifact.Name]protocol.PlanReport
+	reportsRequestedAt monotonic.Time
+	// cancelPoll is nil unless a poll is in progress. polledAt is the end of the last one, or 0 if the next one is due at once.
 	cancelPoll func()
-	pollAt     monotonic.Time
-	transfers  map[artifact.Name]*planTransfer
+	polledAt   monotonic.Time
+	// installed has the revisions that the site has confirmed since that poll was answered.
+	installed map[artifact.Name]protocol.Revision
+	transfers map[artifact.Name]*planTransfer
 }
 
 // planTransfer brings one plan to one site: it offers the plan, sends a version that the site lacks, and repeats that.
@@ -67,16 +81,28 @@ type planTransfer struct {
 
 // New returns a distributor that knows nothing of other sites.
 func New(config Config) *Distributor {
-	return &Distributor{config: config, registry: config.State.Artifacts, sites: map[string]*siteCopy{}}
+	return &Distributor{
+		config: config, registry: config.State.Artifacts, sites: map[string]*siteCopy{}, inFlight: map[decisionKey]bool{}, soakEnds: map[artifact.Name]soakEnd{},
+	}
 }
 
-// Advance starts the calls that are due, and returns the next deadline.
+// Advance starts the calls and proposes the decisions that are due, and returns the next deadline.
 func (d *Distributor) Advance(now monotonic.Time) monotonic.Time {
-	state := d.config.State
-	if now < d.dueAt && d.changeCount == d.registry.GetChangeCount() && d.siteCount == len(state.Sites) {
-		return d.dueAt
+	if changeCount, siteCount := d.registry.GetChangeCount(), len(d.config.State.Sites); changeCount != d.changeCount || siteCount != d.siteCount {
+		d.changeCount, d.siteCount, d.dueAt, d.stagesDueAt = changeCount, siteCount, now, now
 	}
-	d.dueAt, d.changeCount, d.siteCount = monotonic.Never, d.registry.GetChangeCount(), len(state.Sites)
+	if now >= d.dueAt {
+		d.advanceCopies(now)
+	}
+	if now >= d.stagesDueAt {
+		d.stagesDueAt = d.advanceStages(now)
+	}
+	return min(d.dueAt, d.stagesDueAt)
+}
+
+func (d *Distributor) advanceCopies(now monotonic.Time) {
+	state := d.config.State
+	d.dueAt = monotonic.Never
 	for _, a := range d.registry.Artifacts {
 		for _, site := range state.Sites {
 			if site != state.Own && d.registry.IsOwn(a) && d.registry.NeedsPlan(a, site) {
@@ -84,7 +110,6 @@ func (d *Distributor) Advance(now monotonic.Time) monotonic.Time {
 			}
 		}
 	}
-	return d.dueAt
 }
 
 // Close cancels every call.
@@ -100,7 +125,7 @@ func (d *Distributor) Close() {
 
 func (d *Distributor) getSiteCopy(site *core.Site) *siteCopy {
 	if d.sites[site.Name] == nil {
-		d.sites[site.Name] = &siteCopy{name: site.Name, transfers: map[artifact.Name]*planTransfer{}}
+		d.sites[site.Name] = &siteCopy{name: site.Name, installed: map[artifact.Name]protocol.Revision{}, transfers: map[artifact.Name]*planTransfer{}}
 	}
 	return d.sites[site.Name]
 }
@@ -133,12 +158,12 @@ func cancelCall(cancel *func()) {
 }
 
 func (d *Distributor) advanceCopy(now monotonic.Time, a *artifacts.Artifact, site *siteCopy) {
-	if site.cancelPoll == nil && d.isDue(now, site.pollAt) {
+	if site.cancelPoll == nil && (site.polledAt == 0 || d.isDue(now, site.polledAt.Add(getPollInterval(a.FindActiveRollout())))) {
 		d.pollSite(now, site)
 	}
 	name := a.Plan.Artifact
 	transfer := site.transfers[name]
-	needsPlan := site.reports != nil && a.Plan.Revision.After(site.reports[name].Revision)
+	needsPlan := site.reports != nil && a.Plan.Revision.After(site.reports[name].Revision) && a.Plan.Revision.After(site.installed[name])
 	if transfer != nil && (!needsPlan || transfer.revision != a.Plan.Revision) {
 		// The site keeps the bytes that it has pulled, in case the next plan needs them too.
 		cancelCall(&transfer.cancel)
@@ -158,11 +183,13 @@ func (d *Distributor) advanceCopy(now monotonic.Time, a *artifacts.Artifact, sit
 }
 
 func (d *Distributor) pollSite(now monotonic.Time, site *siteCopy) {
+	requestedAt := now
 	d.startCall(now, site.name, &protocol.PlansQuery{Origin: d.config.State.SiteName}, &site.cancelPoll, func(now monotonic.Time, response *protocol.Response) {
-		if site.pollAt = now.Add(retryDelay); response.Err != nil {
+		if site.polledAt = now; response.Err != nil {
 			return
 		}
-		site.pollAt, site.reports = now.Add(pollInterval), map[artifact.Name]protocol.PlanReport{}
+		site.reportsRequestedAt, site.reports = requestedAt, map[artifact.Name]protocol.PlanReport{}
+		clear(site.installed)
 		for _, report := range response.Plans {
 			site.reports[report.Artifact] = report
 		}
@@ -184,7 +211,11 @@ func (d *Distributor) continueTransfer(now monotonic.Time, a *artifacts.Artifact
 			version := &installation.Missing[0]
 			transfer.next = &protocol.StoreVersion{Artifact: name, Version: *version, Payload: a.GetInlineData(version), Base: installation.Base}
 		default:
-			site.reports[name] = protocol.PlanReport{Artifact: name, Revision: installation.Revision}
+			// The last counts stay until the next poll, but say nothing about the new plan.
+			site.installed[name] = installation.Revision
+			if a.FindActiveRollout() != nil {
+				site.polledAt = 0
+			}
 		}
 	})
 }

@@ -7,23 +7,26 @@ import (
 	"github.com/kernwick/kernwick/internal/model/artifact"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/wire"
+	"slices"
 )
 
 // WriteAnswer fills in the response to an operation on artifacts, after its commit or its linearizable read.
-func (d *Distributor) WriteAnswer(now monotonic.Time, operation protocol.Operation, response *protocol.Response) {
-	switch o := operation.(type) {
+func (d *Distributor) WriteAnswer(now monotonic.Time, request *protocol.Request, response *protocol.Response) {
+	switch o := request.Operation.(type) {
+	case *protocol.StartRollout:
+		response.Artifacts, response.Err = d.describeStart(now, o.Artifact, request.Nonce)
 	case *protocol.StoreVersion:
 		if o.Artifact.Site() == d.config.State.SiteName {
-			response.Artifacts, response.Err = d.describeArtifacts(o.Artifact)
+			response.Artifacts, response.Err = d.describeArtifacts(now, o.Artifact)
 		}
 	case protocol.ArtifactChange:
-		response.Artifacts, response.Err = d.describeArtifacts(o.GetArtifact())
+		response.Artifacts, response.Err = d.describeArtifacts(now, o.GetArtifact())
 	case *protocol.ArtifactsQuery:
-		response.Artifacts, response.Err = d.describeArtifacts(o.Artifact)
+		response.Artifacts, response.Err = d.describeArtifacts(now, o.Artifact)
 	case *protocol.InstallPlan:
 		response.Installation = d.registry.DescribeInstallation(&o.Plan)
 	case *protocol.PlansQuery:
-		response.Plans = d.registry.ReportPlans(o.Origin)
+		response.Plans = d.reportPlans(now, o.Origin)
 	case *protocol.ArtifactPeersQuery:
 		response.ArtifactPeers, response.Err = d.listPeers(now, o)
 	case *protocol.VersionQuery:
@@ -31,11 +34,26 @@ func (d *Distributor) WriteAnswer(now monotonic.Time, operation protocol.Operati
 	}
 }
 
-func (d *Distributor) describeArtifacts(name artifact.Name) ([]protocol.ArtifactDescription, *protocol.Error) {
+// describeStart omits the rollouts after the one that the call with nonce has started, since a copy of that call may arrive late.
+func (d *Distributor) describeStart(now monotonic.Time, name artifact.Name, nonce uint64) ([]protocol.ArtifactDescription, *protocol.Error) {
+	descriptions, err := d.describeArtifacts(now, name)
+	if err != nil {
+		return nil, err
+	}
+	rollouts := descriptions[0].Rollouts
+	position := slices.IndexFunc(rollouts, func(other protocol.RolloutDescription) bool { return other.Rollout.Nonce == nonce })
+	if position < 0 {
+		return nil, protocol.Errorf(protocol.Gone, "artifact", "the call has started a rollout of %q, which later ones have displaced", name)
+	}
+	descriptions[0].Rollouts = rollouts[position:]
+	return descriptions, nil
+}
+
+func (d *Distributor) describeArtifacts(now monotonic.Time, name artifact.Name) ([]protocol.ArtifactDescription, *protocol.Error) {
 	descriptions, err := d.registry.DescribeArtifacts(name)
 	for i := range descriptions {
 		description := &descriptions[i]
-		description.Refusals = map[string]string{}
+		description.Rollouts, description.Refusals = d.describeRollouts(now, d.registry.FindArtifact(description.Plan.Artifact)), map[string]string{}
 		for _, site := range d.sites {
 			if transfer := site.transfers[description.Plan.Artifact]; transfer != nil && transfer.refusal != "" {
 				description.Refusals[site.name] = transfer.refusal

@@ -16,6 +16,9 @@ type Artifact struct {
 	Catalog     []CatalogEntry `cbor:"8,keyasint,omitempty"`
 	Sites       []string       `cbor:"9,keyasint,omitempty"`
 	IsFleetWide bool           `cbor:"10,keyasint,omitempty"`
+	// Rollouts ascends by start, and is set only by the origin too.
+	Rollouts   []Rollout   `cbor:"11,keyasint,omitempty"`
+	Admissions []Admission `cbor:"12,keyasint,omitempty"`
 }
 
 // Revision orders the changes of an artifact's assignments.
@@ -46,6 +49,9 @@ type Assignment struct {
 	Version    ArtifactVersion `cbor:"3,keyasint"`
 	Priority   int32           `cbor:"4,keyasint,omitempty"`
 	AssignedAt WallTime        `cbor:"5,keyasint"`
+	// Rollout is the start of the rollout that made it, or zero. Stage is set unless that is complete.
+	Rollout Revision `cbor:"6,keyasint,omitzero"`
+	Stage   *Stage   `cbor:"7,keyasint,omitempty"`
 }
 
 // Resend is a request to send members their version again, which each site carries out when it reaches Revision.

@@ -206,6 +206,7 @@ type Settings struct {
 	Classes             map[string]Class `cbor:"2,keyasint,omitempty"`
 	History             time.Duration    `cbor:"3,keyasint,omitempty"`
 	PositionsNeverLapse bool             `cbor:"4,keyasint,omitempty"`
+	TimeZone            string           `cbor:"20,keyasint,omitempty"`
 }
 
 // Class is what the fleet declares about the application of a class.

@@ -221,6 +221,11 @@ func TestExportHasEveryFieldOfAnArtifact(t *testing.T) {
 	// These end with the history.
 	a := expected.Artifacts[0]
 	a.ChangedIndex, a.Publications[0].Refusals = 0, nil
+	a.Rollouts[0].Nonce = 0
+	// These need valid values.
+	rollout := &a.Rollouts[0]
+	rollout.State, rollout.Terms.Level = protocol.RolloutFailed, protocol.LevelApplied
+	a.Plan.Assignments[0].Stage.Level, rollout.Replaced[0].Stage.Level = protocol.LevelApplied, protocol.LevelApplied
 	clear(a.Publications[0].Confirmed[:])
 	actual.ImportArtifacts(expected.ExportArtifacts())
 	if !reflect.DeepEqual(expected, actual) {

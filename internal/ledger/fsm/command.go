@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/kernwick/kernwick/internal/ledger/audit"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/artifacts"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/zones"
@@ -88,6 +89,7 @@ type Command struct {
 	// Withholdings lack ReportedAt.
 	Withholdings []core.Withholding      `cbor:"97,keyasint,omitempty"`
 	Results      *protocol.ReportResults `cbor:"60,keyasint,omitempty"`
+	Rollout      *artifacts.Decision     `cbor:"111,keyasint,omitempty"`
 	// MaxArtifactBytes accompanies an operation on artifacts.
 	MaxArtifactBytes uint64                       `cbor:"110,keyasint,omitempty"`
 	OwnPositions     *protocol.ReportOwnPositions `cbor:"61,keyasint,omitempty"`
@@ -136,6 +138,8 @@ func (s *State) ApplyCommand(c *Command) (outcome Result) { //nolint:gocyclo // 
 		s.ApplyCapabilities(c.Capabilities)
 	case c.ZoneDecision != nil:
 		s.ApplyZoneDecision(c.ZoneDecision)
+	case c.Rollout != nil:
+		s.Artifacts.ApplyDecision(c.Rollout)
 	case c.Withholdings != nil:
 		s.ApplyWithholdings(c.Withholdings)
 	case c.Results != nil:

@@ -17,7 +17,7 @@ func exportRoster(source *roster.Roster) export.Roster {
 		Duplicates: source.Duplicates, HistoryID: uint64(source.HistoryID),
 		Settings: export.Settings{
 			RobotClasses: settings.RobotClasses, Classes: map[string]export.Class{},
-			History: settings.History, PositionsNeverLapse: settings.PositionsNeverLapse,
+			History: settings.History, PositionsNeverLapse: settings.PositionsNeverLapse, TimeZone: settings.TimeZone,
 		},
 	}
 	for name, class := range settings.Classes {
@@ -50,7 +50,7 @@ func importRoster(source *export.Roster) (imported *roster.Roster, err error) {
 		Site: source.Site, Version: source.Version, Zones: source.Zones, FormerStopTime: source.FormerStopTime,
 		Duplicates: source.Duplicates, HistoryID: history.ID(source.HistoryID),
 		Settings: roster.Settings{
-			RobotClasses: settings.RobotClasses, History: settings.History, PositionsNeverLapse: settings.PositionsNeverLapse,
+			RobotClasses: settings.RobotClasses, History: settings.History, PositionsNeverLapse: settings.PositionsNeverLapse, TimeZone: settings.TimeZone,
 		},
 	}
 	if len(settings.Classes) > 0 {

@@ -50,6 +50,9 @@ type Assignment struct {
 	Version    Version         `cbor:"3,keyasint"`
 	Priority   int32           `cbor:"4,keyasint,omitempty"`
 	AssignedAt ledgertime.Wall `cbor:"5,keyasint"`
+	// Rollout, unless zero, is the start of the rollout that made the assignment. Stage is set unless that is complete.
+	Rollout Revision `cbor:"6,keyasint,omitzero"`
+	Stage   *Stage   `cbor:"7,keyasint,omitempty"`
 }
 
 // PlannedResend takes effect in a site once, when its plan reaches or passes Revision.
@@ -72,6 +75,8 @@ type Installation struct {
 type PlanReport struct {
 	Artifact artifact.Name
 	Revision Revision
+	// Stage is nil unless the plan has an active rollout.
+	Stage *StageReport
 }
 
 // CatalogEntry is a version at its origin.
@@ -91,6 +96,8 @@ type ArtifactDescription struct {
 	Previous []Version
 	// The other fields are set only by the origin. Catalog omits the deleted versions.
 	Catalog []CatalogEntry
+	// Rollouts begins with the latest or, in the answer to a StartRollout, with the one that it has started.
+	Rollouts []RolloutDescription
 	// Sites has those that must have the plan, the origin included.
 	Sites []string
 	// LossEpoch is the first epoch of the origin's history. A copy that is newer than Plan and precedes it has a lost change.

@@ -103,6 +103,8 @@ var operations = map[uint64]Operation{
 	117: (*ArtifactsQuery)(nil),
 	118: (*ArtifactPeersQuery)(nil),
 	119: (*VersionQuery)(nil),
+	120: (*StartRollout)(nil),
+	121: (*ChangeRollout)(nil),
 }
 
 // AllOperations yields each key of the table, with a nil pointer to the type of its operation.

@@ -396,6 +396,8 @@ type Health struct {
 	// ArtifactBytes sums the stored versions. Artifacts has the states of the site's members, if the query has IncludeMessages.
 	ArtifactBytes uint64                           `cbor:"110,keyasint,omitempty"`
 	Artifacts     map[artifact.Name]ArtifactCounts `cbor:"111,keyasint,omitempty"`
+	// Rollouts then has the state of the last rollout of each own artifact.
+	Rollouts map[artifact.Name]RolloutState `cbor:"112,keyasint,omitempty"`
 
 	Site    string
 	Leader  string

@@ -63,6 +63,12 @@ var optionalFields = []optionalField{
 		appendTo: (*Roster).appendMachineIDs,
 		read:     (*Roster).readMachineIDs,
 	},
+	{
+		key:      20,
+		isSet:    func(r *Roster) bool { return r.Settings.TimeZone != "" },
+		appendTo: func(r *Roster, buffer []byte) []byte { return codec.AppendBytes(buffer, r.Settings.TimeZone) },
+		read:     func(r *Roster, reader *codec.Reader) { r.Settings.TimeZone = reader.Text(MaxTimeZoneLength) },
+	},
 }
 
 // Append appends the roster. Equal rosters have equal encodings.

@@ -15,6 +15,8 @@ import (
 // Bounds and defaults of Settings.
 const (
 	MaxClassCount = 64
+	// MaxTimeZoneLength bounds Settings.TimeZone.
+	MaxTimeZoneLength = 64
 	// MaxValidity bounds the ttl of a position, and the sum of the durations of a StopGuarantee. A resume waits that
 	// long for what a replaced history may have granted.
 	MaxValidity = time.Minute
@@ -35,6 +37,8 @@ type Settings struct {
 	History time.Duration
 	// PositionsNeverLapse keeps each position valid until it is changed.
 	PositionsNeverLapse bool
+	// TimeZone is the IANA name of the zone in which the windows of rollouts count, or empty.
+	TimeZone string
 }
 
 // ClassSettings is what the fleet declares about the application of a class.
@@ -87,6 +91,9 @@ func (s *Settings) Validate() error {
 	if count := max(len(s.RobotClasses), len(s.Classes)); count > MaxClassCount {
 		return fmt.Errorf("%d classes exceed the limit of %d", count, MaxClassCount)
 	}
+	if len(s.TimeZone) > MaxTimeZoneLength {
+		return fmt.Errorf("time_zone of %d bytes exceeds the limit of %d", len(s.TimeZone), MaxTimeZoneLength)
+	}
 	if s.History < 0 || s.History > MaxHistory {
 		return fmt.Errorf("history %s must be between 0 and %s", s.History, MaxHistory)
 	}
@@ -128,6 +135,9 @@ func (s *Settings) listClassNames() []string { return slices.Sorted(maps.Keys(s.
 func (s *Settings) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "robot_classes=%s history=%s positions_lapse=%t", strings.Join(s.RobotClasses, ","), s.GetHistory(), !s.PositionsNeverLapse)
+	if s.TimeZone != "" {
+		text.WriteString(" time_zone=" + s.TimeZone)
+	}
 	for _, name := range s.listClassNames() {
 		fmt.Fprintf(&text, " %s.zone_state=%t", name, s.Classes[name].ZoneState)
 		if guarantee := s.Classes[name].StopGuarantee; guarantee != nil {

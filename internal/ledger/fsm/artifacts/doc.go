@@ -8,6 +8,7 @@
 //   - A plan's revision only increases, and the site stores every version that the plan can assign to one of its members.
 //   - While the site is serving, the last message of an artifact that targets a member has the version that is assigned to
 //     it, and is retained. In any phase, a last message with another version has expired. Relays offer no earlier one.
+//   - The assignment of an unfinished rollout counts only for the members that their site has admitted.
 //   - A confirmation or a refusal belongs to the member's latest start.
 //   - The observer holds one reference to each stored version that is not in the state itself.
 //   - Slices and sets are replaced, never modified, except Table.Artifacts and Artifact.Publications, which a snapshot copies.

@@ -9,7 +9,7 @@ import (
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
-// An export has everything but the claims, which end with their starts, and the index of the last change.
+// An export has everything but the claims, which end with their starts, and what orders or identifies calls.
 
 func convertAll[From, To any](list []From, convert func(From) To) (converted []To) {
 	for _, element := range list {
@@ -35,11 +35,17 @@ func importRevision(r export.Revision) protocol.Revision {
 }
 
 func exportAssignment(a protocol.Assignment) export.Assignment {
-	return export.Assignment{ID: a.ID, To: a.To, Version: exportVersion(a.Version), Priority: a.Priority, AssignedAt: int64(a.AssignedAt)}
+	return export.Assignment{
+		ID: a.ID, To: a.To, Version: exportVersion(a.Version), Priority: a.Priority, AssignedAt: int64(a.AssignedAt),
+		Rollout: exportRevision(a.Rollout), Stage: exportStage(a.Stage),
+	}
 }
 
 func importAssignment(a export.Assignment) protocol.Assignment {
-	return protocol.Assignment{ID: a.ID, To: a.To, Version: importVersion(a.Version), Priority: a.Priority, AssignedAt: ledgertime.Wall(a.AssignedAt)}
+	return protocol.Assignment{
+		ID: a.ID, To: a.To, Version: importVersion(a.Version), Priority: a.Priority, AssignedAt: ledgertime.Wall(a.AssignedAt),
+		Rollout: importRevision(a.Rollout), Stage: importStage(a.Stage),
+	}
 }
 
 // ExportArtifacts returns the artifacts, in order of name.
@@ -48,6 +54,7 @@ func (t *Table) ExportArtifacts() []export.Artifact {
 		return export.Artifact{
 			Name: string(a.Plan.Artifact), Revision: exportRevision(a.Plan.Revision), Assignments: convertAll(a.Plan.Assignments, exportAssignment),
 			Previous: convertAll(a.Previous, exportVersion), Sites: a.Sites, IsFleetWide: a.IsFleetWide,
+			Rollouts: convertAll(a.Rollouts, exportRollout), Admissions: convertAll(a.Admissions, exportAdmission),
 			Resends: convertAll(a.Plan.Resends, func(r protocol.PlannedResend) export.Resend {
 				return export.Resend{Revision: exportRevision(r.Revision), To: r.To, FailedOnly: r.FailedOnly}
 			}),
@@ -76,6 +83,7 @@ func (t *Table) ImportArtifacts(records []export.Artifact) {
 				}),
 			},
 			Previous: convertAll(a.Previous, importVersion), Sites: a.Sites, IsFleetWide: a.IsFleetWide,
+			Rollouts: convertAll(a.Rollouts, importRollout), Admissions: convertAll(a.Admissions, importAdmission),
 			Contents: convertAll(a.Contents, func(c export.Content) content { return content{Digest: c.Digest, Size: c.Size, Data: c.Data} }),
 			Catalog: convertAll(a.Catalog, func(e export.CatalogEntry) protocol.CatalogEntry {
 				return protocol.CatalogEntry{Version: importVersion(e.Version), CreatedAt: ledgertime.Wall(e.CreatedAt), IsDeleted: e.IsDeleted}

@@ -23,7 +23,10 @@ func (r *Registry) checkArtifact(a *Artifact) error {
 			return fmt.Errorf("version %s is assigned or previous, and not stored", version.Name)
 		}
 	}
-	unsent := groupByVersion(r.evaluatePlan(&a.Plan))
+	if active, staged := a.FindActiveRollout(), FindStage(&a.Plan); r.IsOwn(a) && ((active == nil) != (staged == nil) || active != nil && staged.Rollout != active.Start) {
+		return fmt.Errorf("the active rollout %+v does not match the stage of %+v", active, staged)
+	}
+	unsent := groupByVersion(r.evaluatePlan(a, &a.Plan))
 	var holders memberset.Set
 	for i := range a.Publications {
 		p := &a.Publications[i]

@@ -30,6 +30,10 @@ func (r *Registry) ApplyChange(request *protocol.Request, change protocol.Artifa
 		err = r.removeAssignment(a, change, request.Caller)
 	case *protocol.ResendArtifact:
 		err = r.addResend(a, change, request.Caller)
+	case *protocol.StartRollout:
+		err = r.startRollout(a, request, change)
+	case *protocol.ChangeRollout:
+		err = r.changeRollout(a, change, request.Caller)
 	}
 	if err == nil {
 		a.ChangedIndex = r.store.Tickets.Index
@@ -57,9 +61,13 @@ func (r *Registry) assignVersion(a *Artifact, request *protocol.Assign, caller s
 	}
 	added := protocol.Assignment{ID: request.ID, To: request.To, Version: version, Priority: request.Priority, AssignedAt: r.store.Stamp.Wall}
 	assignments := insertAssignment(a.Plan.Assignments, added)
-	if len(assignments) > MaxAssignmentCount {
-		return protocol.Errorf(protocol.NoCapacity, "id", "assignment %q exceeds the limit of %d assignments of %q; remove one", request.ID, MaxAssignmentCount, request.Artifact)
+	if err := cmp.Or(checkAssignmentCount(&a.Plan, assignments), a.checkActiveRollout(assignments)); err != nil {
+		return err
 	}
+	// What a cancelled rollout has left for the same selector can never win again.
+	assignments = withoutElements(assignments, func(other protocol.Assignment) bool {
+		return other.Stage != nil && other.To == added.To && other.Priority <= added.Priority
+	})
 	r.revisePlan(a, assignments)
 	r.recordEvent(a, caller, "assigned", "version %s to %q with priority %d as assignment %s", version.Name, request.To, request.Priority, request.ID)
 	return nil
@@ -68,14 +76,28 @@ func (r *Registry) assignVersion(a *Artifact, request *protocol.Assign, caller s
 // insertAssignment returns a new list, in which added replaces the assignment with its ID, and is the latest of its priority.
 func insertAssignment(assignments []protocol.Assignment, added protocol.Assignment) []protocol.Assignment {
 	assignments = append(withoutElements(assignments, func(other protocol.Assignment) bool { return other.ID == added.ID }), added)
-	slices.SortStableFunc(assignments, func(a, b protocol.Assignment) int { return cmp.Compare(a.Priority, b.Priority) })
+	sortByPriority(assignments)
 	return assignments
+}
+
+func sortByPriority(assignments []protocol.Assignment) {
+	slices.SortStableFunc(assignments, func(a, b protocol.Assignment) int { return cmp.Compare(a.Priority, b.Priority) })
+}
+
+func checkAssignmentCount(plan *protocol.Plan, assignments []protocol.Assignment) *protocol.Error {
+	if len(assignments) > MaxAssignmentCount {
+		return protocol.Errorf(protocol.NoCapacity, "id", "%d assignments of %q exceed the limit of %d; remove one", len(assignments), plan.Artifact, MaxAssignmentCount)
+	}
+	return nil
 }
 
 func (r *Registry) removeAssignment(a *Artifact, request *protocol.Unassign, caller string) *protocol.Error {
 	assignments := withoutElements(a.Plan.Assignments, func(other protocol.Assignment) bool { return other.ID == request.ID })
 	if len(assignments) == len(a.Plan.Assignments) {
 		return protocol.Errorf(protocol.NotFound, "id", "artifact %q has no assignment %q", request.Artifact, request.ID)
+	}
+	if err := a.checkActiveRollout(assignments); err != nil {
+		return err
 	}
 	r.revisePlan(a, assignments)
 	r.recordEvent(a, caller, "unassigned", "assignment %s", request.ID)
@@ -91,10 +113,14 @@ func (r *Registry) addResend(a *Artifact, request *protocol.ResendArtifact, call
 	return nil
 }
 
+func (r *Registry) getNextRevision(a *Artifact) protocol.Revision {
+	return protocol.Revision{Epoch: r.store.GetMessageEpoch(), Number: a.Plan.Revision.Number + 1}
+}
+
 // revisePlan gives an own artifact its next plan.
 func (r *Registry) revisePlan(a *Artifact, assignments []protocol.Assignment, resends ...protocol.PlannedResend) {
 	next := a.Plan
-	next.Revision, next.Assignments = protocol.Revision{Epoch: r.store.GetMessageEpoch(), Number: a.Plan.Revision.Number + 1}, assignments
+	next.Revision, next.Assignments = r.getNextRevision(a), assignments
 	for _, resend := range resends {
 		resend.Revision = next.Revision
 		next.Resends = withElement(next.Resends[max(len(next.Resends)+1-maxResendCount, 0):], resend)
@@ -162,6 +188,7 @@ func (r *Registry) replacePlan(a *Artifact, next protocol.Plan) {
 		}
 	}
 	a.Plan = next
+	a.dropEndedAdmissions()
 	r.changeCount++
 	r.updatePublications(a, repeated)
 	r.releaseUnusedContents(a)
@@ -198,11 +225,15 @@ type assignedGroup struct {
 }
 
 // evaluatePlan returns disjoint groups of live members, none of which is empty.
-func (r *Registry) evaluatePlan(plan *protocol.Plan) (groups []assignedGroup) {
+func (r *Registry) evaluatePlan(a *Artifact, plan *protocol.Plan) (groups []assignedGroup) {
 	remaining := r.store.Own.Index.Live()
 	for i := len(plan.Assignments) - 1; i >= 0 && !remaining.IsEmpty(); i-- {
 		assignment := &plan.Assignments[i]
-		if matching := r.selectMembers(assignment.To, remaining); !matching.IsEmpty() {
+		candidates := remaining
+		if assignment.Stage != nil {
+			candidates = remaining.Intersection(a.getAdmitted(assignment.Rollout))
+		}
+		if matching := r.selectMembers(assignment.To, candidates); !matching.IsEmpty() {
 			groups, remaining = append(groups, assignedGroup{Assignment: assignment, members: matching}), remaining.Difference(matching)
 		}
 	}

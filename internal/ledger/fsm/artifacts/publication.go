@@ -36,6 +36,7 @@ func (r *Registry) PublishArtifacts() {
 	if current := (basis{RosterVersion: s.Own.GetRoster().Version, VoidNumber: s.History.VoidNumber, IsServing: s.Phase.IsServing()}); current != r.Basis {
 		r.Basis = current
 		for _, a := range r.Artifacts {
+			r.pauseAfterLoss(a)
 			r.updatePublications(a, nil)
 		}
 	}
@@ -65,7 +66,7 @@ func groupByVersion(assigned []assignedGroup) (groups []versionGroup) {
 
 // updatePublications gives each member its assigned version as its last message. Those in repeated get a new one.
 func (r *Registry) updatePublications(a *Artifact, repeated memberset.Set) {
-	unsent := groupByVersion(r.evaluatePlan(&a.Plan))
+	unsent := groupByVersion(r.evaluatePlan(a, &a.Plan))
 	withdrawn, superseded := r.supersedePublications(a, unsent, repeated)
 	// A history that replaces another may have an old plan. Its origin can replace that during the hold.
 	for _, group := range unsent {

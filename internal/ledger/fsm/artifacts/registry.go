@@ -47,9 +47,12 @@ type Artifact struct {
 	Previous []protocol.Version `cbor:"3,keyasint,omitempty"`
 	// Publications ascends by number.
 	Publications []publication `cbor:"4,keyasint,omitempty"`
+	Admissions   []admission   `cbor:"9,keyasint,omitempty"`
 
 	// The other fields are set only at the origin.
 	Catalog []protocol.CatalogEntry `cbor:"5,keyasint,omitempty"`
+	// Rollouts ascends by start.
+	Rollouts []protocol.Rollout `cbor:"10,keyasint,omitempty"`
 	// Sites has the sites that any selector of the plan has ever named. IsFleetWide means that one has named none.
 	Sites       []string `cbor:"6,keyasint,omitempty"`
 	IsFleetWide bool     `cbor:"7,keyasint,omitempty"`
@@ -86,7 +89,7 @@ type Registry struct {
 	store    *messages.Store
 	members  *members.MemberRegistry
 	observer messages.Observer
-	// changeCount counts the changes of plans since this replica has built the state. Nothing replicated depends on it.
+	// changeCount counts the changes of plans and rollouts since this replica has built the state. Nothing replicated depends on it.
 	changeCount uint64
 }
 
@@ -95,7 +98,7 @@ func NewRegistry(store *messages.Store, memberRegistry *members.MemberRegistry, 
 	return &Registry{store: store, members: memberRegistry, observer: observer}
 }
 
-// GetChangeCount returns a number that increases with each change of a plan.
+// GetChangeCount returns a number that increases with each change of a plan or a rollout.
 func (r *Registry) GetChangeCount() uint64 { return r.changeCount }
 
 // IsOwn reports whether this site is the origin of a.

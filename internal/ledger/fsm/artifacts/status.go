@@ -50,7 +50,7 @@ func (r *Registry) ListPeers(query *protocol.ArtifactPeersQuery) (*protocol.Arti
 	}
 	answer, tally := &protocol.ArtifactPeers{Revision: a.Plan.Revision}, versionTally{}
 	var counted memberset.Set
-	for _, group := range r.evaluatePlan(plan) {
+	for _, group := range r.evaluatePlan(a, plan) {
 		if group.members = group.members.Intersection(selected); group.members.IsEmpty() {
 			continue
 		}
@@ -189,7 +189,7 @@ func (r *Registry) CountMembers() map[artifact.Name]protocol.ArtifactCounts {
 }
 
 func (r *Registry) countMembers(a *Artifact) (counts protocol.ArtifactCounts) {
-	for _, group := range r.evaluatePlan(&a.Plan) {
+	for _, group := range r.evaluatePlan(a, &a.Plan) {
 		for state, members := range r.classifyMembers(a, group, protocol.LevelDelivered) {
 			counts[state] += members.Len()
 		}
@@ -197,12 +197,13 @@ func (r *Registry) countMembers(a *Artifact) (counts protocol.ArtifactCounts) {
 	return counts
 }
 
-// ReportPlans describes the site's copies of the plans of origin.
-func (r *Registry) ReportPlans(origin string) (reports []protocol.PlanReport) {
-	for _, a := range r.Artifacts {
-		if a.Plan.Artifact.Site() == origin {
-			reports = append(reports, protocol.PlanReport{Artifact: a.Plan.Artifact, Revision: a.Plan.Revision})
+// ListRolloutStates returns the state of the last rollout of each artifact that has one.
+func (t *Table) ListRolloutStates() map[artifact.Name]protocol.RolloutState {
+	states := map[artifact.Name]protocol.RolloutState{}
+	for _, a := range t.Artifacts {
+		if len(a.Rollouts) > 0 {
+			states[a.Plan.Artifact] = a.Rollouts[len(a.Rollouts)-1].State
 		}
 	}
-	return reports
+	return states
 }

@@ -1,0 +1,79 @@
+package distribution
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/artifacts"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
+	"github.com/kernwick/kernwick/internal/model/memberset"
+)
+
+// Each site admits its own members to a rollout. It admits only connected ones, so that a pause and the end of the window
+// also hold for a member that returns later.
+
+// admitMembers proposes the admission of the connected members of the started waves.
+func (d *Distributor) admitMembers(now monotonic.Time, a *artifacts.Artifact, stage *protocol.Stage) {
+	admissible := d.registry.SelectAdmissible(a)
+	if admissible.IsEmpty() || d.findObstacle(stage) != "" {
+		return
+	}
+	decision := artifacts.Decision{Step: artifacts.Admit}
+	for index := range admissible.All() {
+		if d.config.GetConnection(now, index) == protocol.Connected {
+			decision.Members.Add(index)
+		}
+	}
+	if !decision.Members.IsEmpty() {
+		d.proposeDecision(now, a, decision)
+	}
+}
+
+// findObstacle says why the site admits nobody to an open stage, or returns "".
+func (d *Distributor) findObstacle(stage *protocol.Stage) string {
+	state := d.config.State
+	name := state.GetSettings().TimeZone
+	switch {
+	case !state.Phase.IsServing():
+		return "the site is " + state.Phase.Current.String()
+	case stage.Window.IsWholeDay():
+		return ""
+	case name == "":
+		return "the site has no time zone"
+	}
+	if d.location == nil || d.location.String() != name {
+		location, err := time.LoadLocation(name)
+		if err != nil {
+			return fmt.Sprintf("its leader cannot load the time zone %s: %v", name, err)
+		}
+		d.location = location
+	}
+	if !stage.Window.Contains(d.config.WallTime().In(d.location)) {
+		return fmt.Sprintf("it is outside the window %s in %s", stage.Window, name)
+	}
+	return ""
+}
+
+// reportStage returns nil unless the plan of a has an active rollout.
+func (d *Distributor) reportStage(now monotonic.Time, a *artifacts.Artifact) *protocol.StageReport {
+	staged := artifacts.FindStage(&a.Plan)
+	if staged == nil {
+		return nil
+	}
+	isOffline := func(index memberset.Index) bool { return d.config.GetConnection(now, index) == protocol.Unreachable }
+	report := &protocol.StageReport{Rollout: staged.Rollout, Waves: d.registry.CountWaves(a, isOffline)}
+	if !d.registry.SelectAdmissible(a).IsEmpty() || !d.config.State.Phase.IsServing() {
+		report.Obstacle = d.findObstacle(staged.Stage)
+	}
+	return report
+}
+
+func (d *Distributor) reportPlans(now monotonic.Time, origin string) (reports []protocol.PlanReport) {
+	for _, a := range d.registry.Artifacts {
+		if a.Plan.Artifact.Site() == origin {
+			reports = append(reports, protocol.PlanReport{Artifact: a.Plan.Artifact, Revision: a.Plan.Revision, Stage: d.reportStage(now, a)})
+		}
+	}
+	return reports
+}

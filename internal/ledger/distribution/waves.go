@@ -1,0 +1,157 @@
+package distribution
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger/fsm"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/artifacts"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
+)
+
+// The origin starts a wave only on the reports of every site that has a member in an earlier one. A site that is silent
+// could have exceeded the budget, so it stops the rollout, and no timeout starts it again.
+
+// soakEnd is when this leader has seen that the soak of a rollout was over, under one revision of its plan.
+type soakEnd struct {
+	revision protocol.Revision
+	seenAt   monotonic.Time
+}
+
+// progress sums the reports about an active rollout.
+type progress struct {
+	protocol.RolloutDescription
+	// failedCount is from the reports about the present plan, since earlier ones may precede a retry.
+	failedCount int
+	// requestedAt is when the oldest report of a site with a member in a started wave was requested.
+	requestedAt monotonic.Time
+}
+
+func sumWaves(waves []protocol.WaveCounts) (total protocol.WaveCounts) {
+	for _, wave := range waves {
+		total.AddCounts(wave)
+	}
+	return total
+}
+
+// findReport returns the last report of site about the plan of a, and when it was requested.
+func (d *Distributor) findReport(now monotonic.Time, a *artifacts.Artifact, site *core.Site) (protocol.PlanReport, monotonic.Time) {
+	if site == d.config.State.Own {
+		return protocol.PlanReport{Revision: a.Plan.Revision, Stage: d.reportStage(now, a)}, now
+	}
+	if known := d.sites[site.Name]; known != nil {
+		return known.reports[a.Plan.Artifact], known.reportsRequestedAt
+	}
+	return protocol.PlanReport{}, 0
+}
+
+func (d *Distributor) sumProgress(now monotonic.Time, a *artifacts.Artifact, rollout *protocol.Rollout) *progress {
+	sum := &progress{requestedAt: now}
+	sum.Rollout, sum.Waves, sum.Obstacles = *rollout, make([]protocol.WaveCounts, len(rollout.Terms.Waves)+1), map[string]string{}
+	if rollout.SoakEndsAt != nil {
+		sum.RemainingSoak = max(time.Duration(*rollout.SoakEndsAt-d.config.GetLedgerTime(now)), 0)
+	}
+	for _, site := range d.config.State.Sites {
+		report, requestedAt := d.findReport(now, a, site)
+		hasCounts := report.Stage != nil && report.Stage.Rollout == rollout.Start && len(report.Stage.Waves) == len(sum.Waves)
+		isCurrent := hasCounts && report.Revision == a.Plan.Revision && now.Sub(requestedAt) < getPollInterval(rollout)+reportTimeout
+		waves := make([]protocol.WaveCounts, len(sum.Waves))
+		if hasCounts {
+			waves = report.Stage.Waves
+		} else {
+			for i, size := range d.registry.CountWaveMembers(&a.Plan, site) {
+				waves[i].Waiting = size
+			}
+		}
+		for i := range waves {
+			sum.Waves[i].AddCounts(waves[i])
+		}
+		switch started := sumWaves(waves[:rollout.StartedCount]); {
+		case started.Sum() == 0:
+		case isCurrent:
+			sum.failedCount, sum.requestedAt = sum.failedCount+started.Failed, min(sum.requestedAt, requestedAt)
+			if report.Stage.Obstacle != "" {
+				sum.Obstacles[site.Name] = report.Stage.Obstacle
+			}
+		default:
+			sum.UnknownSites = append(sum.UnknownSites, site.Name)
+		}
+	}
+	return sum
+}
+
+// advanceRollout proposes the next step of a running rollout of an own artifact, if one is due.
+func (d *Distributor) advanceRollout(now monotonic.Time, a *artifacts.Artifact, rollout *protocol.Rollout) {
+	sum := d.sumProgress(now, a, rollout)
+	decision, started := artifacts.Decision{Counts: sum.Waves}, sumWaves(sum.Waves[:rollout.StartedCount])
+	switch limit := rollout.Terms.MaxFailed.ComputeLimit(started.Sum()); {
+	case sum.failedCount > limit:
+		decision.Step = artifacts.Fail
+		decision.Reason = fmt.Sprintf("%d of the %d devices in the started waves have failed, and max_failed %s allows %d",
+			sum.failedCount, started.Sum(), rollout.Terms.MaxFailed, limit)
+	case len(sum.UnknownSites) > 0:
+		return
+	case rollout.SoakEndsAt == nil && isSettled(&sum.Waves[rollout.StartedCount-1], rollout.Terms.Threshold):
+		decision.Step = artifacts.Soak
+	case rollout.SoakEndsAt != nil && sum.RemainingSoak == 0 && sum.requestedAt >= d.noteSoakEnd(now, a):
+		decision.Step = artifacts.Advance
+	default:
+		return
+	}
+	d.proposeDecision(now, a, decision)
+}
+
+// isSettled reports whether enough connected members of a wave have answered. A wave whose members are all offline has tested nothing.
+func isSettled(wave *protocol.WaveCounts, threshold protocol.Threshold) bool {
+	answeredCount, connectedCount := wave.Current+wave.Failed, wave.Sum()-wave.Offline
+	return wave.Sum() == 0 || answeredCount > 0 && int64(answeredCount) >= min(threshold.ComputeCount(connectedCount), int64(connectedCount))
+}
+
+// noteSoakEnd returns a time that follows the end of the soak. A report that was requested later has every failure until then.
+func (d *Distributor) noteSoakEnd(now monotonic.Time, a *artifacts.Artifact) monotonic.Time {
+	if d.soakEnds[a.Plan.Artifact].revision != a.Plan.Revision {
+		d.soakEnds[a.Plan.Artifact] = soakEnd{revision: a.Plan.Revision, seenAt: now}
+	}
+	return d.soakEnds[a.Plan.Artifact].seenAt
+}
+
+// proposeDecision keeps at most one decision of each step and artifact in flight.
+func (d *Distributor) proposeDecision(now monotonic.Time, a *artifacts.Artifact, decision artifacts.Decision) {
+	decision.Artifact, decision.Revision = a.Plan.Artifact, a.Plan.Revision
+	key := decisionKey{artifact: decision.Artifact, step: decision.Step}
+	if !d.inFlight[key] {
+		d.inFlight[key] = d.config.Propose(now, &fsm.Command{Rollout: &decision}, func(monotonic.Time, fsm.Result) { delete(d.inFlight, key) }) == nil
+	}
+}
+
+// advanceStages does the work for the active rollouts, of any origin, and returns when it is due again.
+func (d *Distributor) advanceStages(now monotonic.Time) monotonic.Time {
+	deadline := monotonic.Never
+	for _, a := range d.registry.Artifacts {
+		staged := artifacts.FindStage(&a.Plan)
+		if staged == nil || !staged.Stage.IsOpen {
+			continue
+		}
+		deadline = now.Add(stageInterval)
+		d.admitMembers(now, a, staged.Stage)
+		if rollout := a.FindActiveRollout(); rollout != nil && rollout.State == protocol.RolloutRunning && d.config.State.Phase.IsServing() {
+			d.advanceRollout(now, a, rollout)
+		}
+	}
+	return deadline
+}
+
+// describeRollouts returns the rollouts of a, the latest first.
+func (d *Distributor) describeRollouts(now monotonic.Time, a *artifacts.Artifact) (descriptions []protocol.RolloutDescription) {
+	for _, rollout := range slices.Backward(a.Rollouts) {
+		description := protocol.RolloutDescription{Rollout: rollout, Waves: rollout.Counts}
+		if rollout.State.IsActive() {
+			description = d.sumProgress(now, a, &rollout).RolloutDescription
+		}
+		descriptions = append(descriptions, description)
+	}
+	return descriptions
+}

@@ -1,0 +1,194 @@
+package artifacts
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/ledger/audit"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
+	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
+	"github.com/kernwick/kernwick/internal/model/artifact"
+	"github.com/kernwick/kernwick/internal/model/memberset"
+)
+
+// Connections, time zones and other sites' reports differ between voters, so the leader decides from them, and commits a Decision.
+
+// admission has the members to which the site has given the version of a rollout that has a stage.
+type admission struct {
+	Rollout protocol.Revision `cbor:"1,keyasint"`
+	Members memberset.Set     `cbor:"2,keyasint"`
+}
+
+// Step is the kind of a Decision.
+type Step uint8
+
+const (
+	// Admit gives Decision.Members the version of the open stage. Any site takes it, and only the origin the others.
+	Admit Step = iota
+	// Soak begins the soak of the last started wave.
+	Soak
+	// Advance follows the soak, and starts the next wave or completes the rollout.
+	Advance
+	// Fail stops a rollout that has exceeded its failure budget.
+	Fail
+)
+
+// Decision is a leader's command about a rollout. It has no effect unless the plan still has Revision.
+type Decision struct {
+	Artifact artifact.Name     `cbor:"1,keyasint"`
+	Revision protocol.Revision `cbor:"2,keyasint"`
+	Step     Step              `cbor:"3,keyasint,omitempty"`
+	Members  memberset.Set     `cbor:"4,keyasint,omitzero"`
+	// Counts has the members of each wave in all sites, and Reason explains a Fail.
+	Counts []protocol.WaveCounts `cbor:"5,keyasint,omitempty"`
+	Reason string                `cbor:"6,keyasint,omitempty"`
+}
+
+// FindStage returns the assignment of the active rollout in plan, or nil.
+func FindStage(plan *protocol.Plan) *protocol.Assignment {
+	for i := range plan.Assignments {
+		if stage := plan.Assignments[i].Stage; stage != nil && stage.StartedCount > 0 {
+			return &plan.Assignments[i]
+		}
+	}
+	return nil
+}
+
+// getAdmitted returns the members that the site has admitted to a rollout.
+func (a *Artifact) getAdmitted(rollout protocol.Revision) memberset.Set {
+	for _, admitted := range a.Admissions {
+		if admitted.Rollout == rollout {
+			return admitted.Members
+		}
+	}
+	return nil
+}
+
+// selectWaves returns the members of site in each wave of the active rollout of plan, or nil. It omits those for which another assignment wins.
+func (r *Registry) selectWaves(plan *protocol.Plan, site *core.Site) (waves []memberset.Set) {
+	staged := FindStage(plan)
+	if staged == nil {
+		return nil
+	}
+	remaining := r.getSelector(staged.To).Select(site.Index, nil, site.Index.Live())
+	for i := len(plan.Assignments) - 1; &plan.Assignments[i] != staged; i-- {
+		later := &plan.Assignments[i]
+		matching := r.getSelector(later.To).Select(site.Index, nil, remaining)
+		if later.Stage != nil && site == r.store.Own {
+			matching = matching.Intersection(r.FindArtifact(plan.Artifact).getAdmitted(later.Rollout))
+		} else if later.Stage != nil {
+			continue // Only that site knows whom it has admitted.
+		}
+		remaining = remaining.Difference(matching)
+	}
+	for _, selector := range staged.Stage.Waves {
+		wave := r.getSelector(selector).Select(site.Index, nil, remaining)
+		waves, remaining = append(waves, wave), remaining.Difference(wave)
+	}
+	return append(waves, remaining)
+}
+
+// CountWaveMembers returns the size of each wave of the active rollout of plan, by this ledger's roster of site.
+func (r *Registry) CountWaveMembers(plan *protocol.Plan, site *core.Site) (sizes []int) {
+	for _, wave := range r.selectWaves(plan, site) {
+		sizes = append(sizes, wave.Len())
+	}
+	return sizes
+}
+
+// SelectAdmissible returns the members of the started waves that are not admitted, if the stage is open and the site is serving.
+func (r *Registry) SelectAdmissible(a *Artifact) (members memberset.Set) {
+	staged, active := FindStage(&a.Plan), a.FindActiveRollout()
+	if staged == nil || !staged.Stage.IsOpen || !r.store.Phase.IsServing() || active != nil && active.State != protocol.RolloutRunning {
+		return nil
+	}
+	for _, wave := range r.selectWaves(&a.Plan, r.store.Own)[:staged.Stage.StartedCount] {
+		members.AddAll(wave)
+	}
+	return members.Difference(a.getAdmitted(staged.Rollout))
+}
+
+// CountWaves divides the site's members of each wave of the active rollout of a.
+func (r *Registry) CountWaves(a *Artifact, isOffline func(memberset.Index) bool) []protocol.WaveCounts {
+	staged, waves := FindStage(&a.Plan), r.selectWaves(&a.Plan, r.store.Own)
+	admitted, last := a.getAdmitted(staged.Rollout), staged.Stage.StartedCount-1
+	// An admitted member counts toward the budget, although a new label has moved it to a later wave.
+	for later := last + 1; later < len(waves); later++ {
+		waves[last], waves[later] = waves[last].Union(waves[later].Intersection(admitted)), waves[later].Difference(admitted)
+	}
+	counts := make([]protocol.WaveCounts, len(waves))
+	for i, wave := range waves {
+		states := r.classifyMembers(a, assignedGroup{Assignment: staged, members: wave.Intersection(admitted)}, staged.Stage.Level)
+		counts[i].Current, counts[i].Failed = states[protocol.ArtifactCurrent].Len(), states[protocol.ArtifactRefused].Len()+states[protocol.ArtifactFailed].Len()
+		for index := range wave.Difference(admitted).Union(states[protocol.ArtifactPending]).All() {
+			switch {
+			case isOffline(index):
+				counts[i].Offline++
+			case admitted.Contains(index):
+				counts[i].Pending++
+			default:
+				counts[i].Waiting++
+			}
+		}
+	}
+	return counts
+}
+
+// ApplyDecision applies a leader's command.
+func (r *Registry) ApplyDecision(decision *Decision) {
+	a := r.FindArtifact(decision.Artifact)
+	if a == nil || a.Plan.Revision != decision.Revision || !r.store.Phase.IsServing() {
+		return
+	}
+	if decision.Step == Admit {
+		r.admitMembers(a, decision.Members.Intersection(r.SelectAdmissible(a)))
+	} else if active := a.FindActiveRollout(); active != nil && active.State == protocol.RolloutRunning {
+		r.applyStep(a, *active, decision)
+	}
+}
+
+func (r *Registry) admitMembers(a *Artifact, members memberset.Set) {
+	if members.IsEmpty() {
+		return
+	}
+	rollout := FindStage(&a.Plan).Rollout
+	added := admission{Rollout: rollout, Members: members.Union(a.getAdmitted(rollout))}
+	a.Admissions = append(withoutElements(a.Admissions, func(other admission) bool { return other.Rollout == rollout }), added)
+	r.updatePublications(a, nil)
+	r.store.RecordEvent(audit.Event{
+		Kind: audit.KindRollout, State: "admitted", Members: members, Detail: protocol.RolloutID{Artifact: a.Plan.Artifact, Start: rollout}.String(),
+	})
+}
+
+// dropEndedAdmissions follows a change of the plan.
+func (a *Artifact) dropEndedAdmissions() {
+	a.Admissions = withoutElements(a.Admissions, func(admitted admission) bool {
+		return !slices.ContainsFunc(a.Plan.Assignments, func(other protocol.Assignment) bool { return other.Stage != nil && other.Rollout == admitted.Rollout })
+	})
+}
+
+func (r *Registry) applyStep(a *Artifact, rollout protocol.Rollout, decision *Decision) {
+	now, counts := r.store.Stamp.Lower, &decision.Counts[rollout.StartedCount-1]
+	wave := fmt.Sprintf("wave %d has %d current, %d failed and %d offline members of %d", rollout.StartedCount, counts.Current, counts.Failed, counts.Offline, counts.Sum())
+	switch {
+	case decision.Step == Fail:
+		rollout.State, rollout.Reason = protocol.RolloutFailed, decision.Reason
+		r.publishStage(a, &rollout)
+		r.saveRollout(a, &rollout, "", "failed", decision.Reason)
+	case decision.Step == Soak && rollout.SoakEndsAt == nil:
+		if rollout.SoakEndsAt = new(now); counts.Sum() > 0 {
+			rollout.SoakEndsAt = new(now + ledgertime.Lower(rollout.Terms.Soak))
+		}
+		r.saveRollout(a, &rollout, "", "soaking", wave)
+	case decision.Step != Advance || rollout.SoakEndsAt == nil || now < *rollout.SoakEndsAt:
+	case rollout.StartedCount <= len(rollout.Terms.Waves):
+		rollout.StartedCount, rollout.SoakEndsAt = rollout.StartedCount+1, nil
+		r.publishStage(a, &rollout)
+		r.saveRollout(a, &rollout, "", "advanced", wave)
+	default:
+		rollout.Counts, rollout.SoakEndsAt = decision.Counts, nil
+		r.completeRollout(a, &rollout)
+		r.saveRollout(a, &rollout, "", "complete", wave)
+	}
+}
