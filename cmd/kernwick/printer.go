@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bufio"
 	"cmp"
 	"encoding/json"
 	"fmt"
@@ -40,7 +41,9 @@ func printSentence[T any](p *printer, value T, text string) error {
 
 // printTable aligns rows under header, whose columns are separated by spaces.
 func printTable(output io.Writer, header string, rows [][]string) {
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	// A tabwriter writes each cell and its padding separately.
+	buffered := bufio.NewWriter(output)
+	table := tabwriter.NewWriter(buffered, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, strings.ReplaceAll(header, " ", "\t"))
 	for _, row := range rows {
 		for i, cell := range row {
@@ -49,6 +52,7 @@ func printTable(output io.Writer, header string, rows [][]string) {
 		fmt.Fprintln(table, strings.Join(row, "\t"))
 	}
 	_ = table.Flush()
+	_ = buffered.Flush()
 }
 
 // sanitizeText keeps text that a device or a user supplied from controlling the terminal.
