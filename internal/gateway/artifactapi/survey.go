@@ -14,7 +14,7 @@ import (
 )
 
 // siteTimeout is how long a survey waits for each site. It leaves time to answer within a second.
-const siteTimeout = 750 * time.Millisecond
+const siteTimeout = 600 * time.Millisecond
 
 // survey is one concurrent read of an artifact at its origin and in the sites.
 type survey struct {
