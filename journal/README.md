@@ -143,6 +143,7 @@ These replace the mechanisms that the entries marked *superseded* describe.
 
 ## Checks and reviews
 
+- [Checking artifacts in the lab](decisions/artifact-checks.md)
 - [One black-box checker](decisions/one-checker.md)
 - [Test tiers, and tests that depended on load](decisions/test-tiers.md)
 - [Model review of suspensions, lookahead and parking](reviews/permits.md)

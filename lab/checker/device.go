@@ -75,12 +75,13 @@ func (s *senderCursor) takeThrough(last uint64) []siteSummary {
 // CheckHandoff checks the next line of the log.
 func (d *DeviceCheck) CheckHandoff(handoff Handoff) {
 	sender, isKnown := d.checker.senderIndexes[handoff.Sender]
-	if zonestate.IsReserved(handoff.Sender) && d.node.IsRobot() {
+	switch {
+	case zonestate.IsReserved(handoff.Sender) && d.node.IsRobot():
 		return // CheckZones covers what a robot knows of zones.
-	} else if handoff.Sender == scenario.ArtifactName.GetSender(d.node.Site) {
+	case handoff.Sender == scenario.ArtifactName.GetSender(d.node.Site):
 		d.checkVersionHandoff(handoff)
 		return
-	} else if !isKnown {
+	case !isKnown:
 		d.reportViolation(RuleNotATarget, "the application got %+v, whose sender published nothing", handoff)
 		return
 	}
