@@ -58,7 +58,9 @@ func TestThrottleOfOneOfTwoGatewaysAddsAtMostTwoSecondsToAPatch(t *testing.T) {
 }
 
 func TestMildThrottleOfAGatewayAddsAtMostTwoSecondsToAPatch(t *testing.T) {
-	knownbug.ExpectFailure(t, "RELAYS-6", findLateDelivery(t, "testdata/mild-throttle.yaml", 1, 2, 3, 4))
+	if err := findLateDelivery(t, "testdata/mild-throttle.yaml", 1, 2, 3, 4); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestThrottleOfTheOnlyGatewayAddsAtMostTwoSecondsToAPatch(t *testing.T) {

@@ -97,3 +97,18 @@ func TestSuspendedRobotGetsItsLeaseBackByItself(t *testing.T) {
 		t.Errorf("%s is fresh, and its lease is suspended", robot)
 	}
 }
+
+// A gateway of either site may have the first turn after the outage.
+func TestSuspendedRobotIsFreshSoonAfterItsFirstHandshake(t *testing.T) {
+	t.Parallel()
+	const limit = 300 * time.Millisecond
+	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3, robot: 3}", "{gateway: 3}"}, zoneCount: 2, hasZoneState: true})
+	for round := range 12 {
+		f.Run(5 * time.Second)
+		reconnect := f.injectFault(scenario.ActionIsolate, robot1)
+		f.Run(6*time.Second + time.Duration(round)*170*time.Millisecond)
+		reconnect()
+		f.waitUntil(time.Second, "a link is up", func() bool { return f.GetHealth(robot1).Primary != "" })
+		f.waitUntil(limit, "the robot may move", func() bool { return f.mayMove(robot1, true) })
+	}
+}

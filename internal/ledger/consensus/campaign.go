@@ -35,7 +35,7 @@ func (c *campaigner) hasLiveLeader(now monotonic.Time) bool {
 
 // resetElectionTimer draws a new stagger and starts the election timeout.
 func (c *campaigner) resetElectionTimer(now monotonic.Time) {
-	stagger, self := time.Duration(c.random.Int64N(int64(health.ElectionStagger/2))), c.replica.getMembers().findByName(c.replica.self)
+	stagger, self := time.Duration(c.random.Int64N(int64(health.ElectionStagger/8))), c.replica.getMembers().findByName(c.replica.self)
 	for _, other := range c.replica.getMembers() {
 		// The former leader campaigns last.
 		precedes := compareVoters(other.Voter, self.Voter) < 0 || self.Name == c.election.leaderName

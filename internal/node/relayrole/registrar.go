@@ -28,6 +28,8 @@ type registrar struct {
 	// periods has the ended periods that are neither answered by a leader nor in the unanswered report.
 	periods     []protocol.SightingPeriod
 	isReportDue bool
+	// hasReportFailed describes the last response.
+	hasReportFailed bool
 	// hasNewRegistration brings the next report forward, because the leader times its answer from the last sighting of the former start.
 	hasNewRegistration bool
 	// cancelReport is set while a report waits for its response.
@@ -92,7 +94,7 @@ func (r *registrar) ReportStarts(now monotonic.Time, isUrgent bool, takeStarts f
 		for _, reject := range rejections {
 			reject()
 		}
-	} else if (isUrgent || r.hasNewRegistration) && r.cancelReport == nil && len(r.periods) == 0 {
+	} else if (isUrgent || r.hasNewRegistration) && r.cancelReport == nil && (len(r.periods) == 0 || !r.hasReportFailed) {
 		// While reports fail, further periods would displace the unanswered ones.
 		r.beginPeriod(r.since, takeStarts())
 		r.isReportDue = true
@@ -108,7 +110,7 @@ func (r *registrar) ReportStarts(now monotonic.Time, isUrgent bool, takeStarts f
 	cancel := r.callLedger(now, r.site, &protocol.Request{Operation: report}, func(response *protocol.Response) {
 		isAnswered, r.cancelReport = true, nil
 		r.incompleteStarts = response.IncompleteStarts
-		if response.Time == (protocol.Time{}) {
+		if r.hasReportFailed = response.Time == (protocol.Time{}); r.hasReportFailed {
 			r.periods = slices.Concat(report.Periods, r.periods)
 			return
 		}

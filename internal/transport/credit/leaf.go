@@ -116,7 +116,11 @@ func (p *leafPolicy) getAdvanceWindow(budget *Budget, account *Account) int64 {
 	if budget.isStarting {
 		limit = budget.spareBytes
 	}
-	return min(account.heldWindow+max(limit-budget.heldBytes, 0), (1+failoverAdvanceCount)*p.minWindow)
+	maxWindow := (1 + failoverAdvanceCount) * p.minWindow
+	if account.flight.isSupported {
+		maxWindow = p.steadyWindow // A flight limit leaves that much at a revocation.
+	}
+	return min(account.heldWindow+max(limit-budget.heldBytes, 0), maxWindow)
 }
 
 func (p *leafPolicy) getRate(account *Account, _ int64) int64 {

@@ -18,6 +18,8 @@ const (
 	// MinSilenceTimeout and MaxSilenceTimeout bound the time without an answer after which a link is unresponsive.
 	MinSilenceTimeout = TargetDelay / 2
 	MaxSilenceTimeout = PromisedDelay / 2
+	// MinGatewaySilenceTimeout replaces the lower bound between two gateways of one site, whose probes are frequent. It is most of the time of an election.
+	MinGatewaySilenceTimeout = MinSilenceTimeout - SearchPollInterval
 	// HeartbeatInterval is the longest time between two packets of a leader, or between two gateways of one site.
 	HeartbeatInterval = TargetDelay / 6
 	// SuspicionDelay is by how much an answer may exceed the base round-trip time before the peer is examined more closely.

@@ -3,6 +3,8 @@ package link
 import (
 	"cmp"
 	"errors"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
@@ -229,5 +231,20 @@ func (e *Endpoint) handleReply(now monotonic.Time, source path, data []byte) {
 	link.ownInterest = 1
 	link.pending |= frame.Grant
 	p.dialer.lastError, e.dialError = "", nil
+	if e.self.Role == identity.Leaf && now.Sub(e.heardAt) >= outageDuration && link.Peer().Site != e.self.Site {
+		e.repeatOtherDials(now, p)
+	}
 	link.markEstablished(now)
+}
+
+// repeatOtherDials follows the end of a leaf's outage if another site's gateway happened to have the first turn.
+// That one must first copy the feeds, and the backoff would delay the leaf's own relays by up to maxDialInterval.
+func (e *Endpoint) repeatOtherDials(now monotonic.Time, answered *peer) {
+	e.heardAt = now
+	for _, name := range slices.Sorted(maps.Keys(e.peers)) {
+		if other := e.peers[name]; other != answered && other.dialer.startedAt != 0 {
+			other.dialer.backoff = 0
+			other.scheduleRequest(now)
+		}
+	}
 }

@@ -87,7 +87,11 @@ func (l *liveness) getSilenceDeadline(now monotonic.Time) monotonic.Time {
 	if l.unansweredSince == 0 || l.isSilent {
 		return monotonic.Never
 	}
-	timeout := min(max(steadyProbeCount*l.sender.rtt.ProbeTimeout(), health.MinSilenceTimeout), health.MaxSilenceTimeout)
+	minTimeout := health.MinSilenceTimeout
+	if l.connection.JoinsLocalGateways() {
+		minTimeout = health.MinGatewaySilenceTimeout
+	}
+	timeout := min(max(steadyProbeCount*l.sender.rtt.ProbeTimeout(), minTimeout), health.MaxSilenceTimeout)
 	return max(l.unansweredSince, l.lag.ResumedAt()).Add(timeout + l.lag.GetTimeoutExtension(now))
 }
 

@@ -16,8 +16,10 @@ const (
 	throttledIntervalCount = 2
 	// minThrottleDelay is below the queue that a delay window aims at.
 	minThrottleDelay = 3 * time.Millisecond
-	// A gateway that moves more than 1/throttleRateDivisor of its advertised rate may have filled a working link.
-	throttleRateDivisor = 16
+	// A gateway that moves half of its advertised rate may have filled a working link. From 1/throttleRateDivisor of that rate,
+	// but at least from minBusyBytesPerSecond, its own work on the datagrams can also delay the answers.
+	throttleRateDivisor   = 16
+	minBusyBytesPerSecond = 125_000_000 / throttleRateDivisor
 )
 
 // throttleDetector is an endpoint's state in the interval from startedAt on.
@@ -86,7 +88,8 @@ func (e *Endpoint) shedSlowPatches(now monotonic.Time) {
 		return
 	}
 	e.throttle = throttleDetector{startedAt: now, nextShedAt: previous.nextShedAt, transferredBytes: transferredBytes, idleAt: previous.idleAt}
-	isRateLow := int64(transferredBytes-previous.transferredBytes) < scaleRate(int64(e.local.Capabilities.BytesPerSecond), elapsed)/throttleRateDivisor
+	ownRate := int64(e.local.Capabilities.BytesPerSecond)
+	isRateLow := int64(transferredBytes-previous.transferredBytes) < scaleRate(min(ownRate/2, max(ownRate/throttleRateDivisor, minBusyBytesPerSecond)), elapsed)
 	// With a single witness, the queue may be that gateway's own. It would then limit none of this one's windows.
 	minLateCount := 1
 	if slices.ContainsFunc(previous.patchLinks, func(l *Link) bool { return !l.delayWindow.IsLimitedByQueue(previous.startedAt) }) {
