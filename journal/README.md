@@ -76,6 +76,8 @@ These replace the mechanisms that the entries marked *superseded* describe.
 - [Receipts](decisions/receipts.md)
 - [Transport: our own protocol over UDP](decisions/transport.md)
 - [Credit: windows on packets, leased from one budget](decisions/credit.md)
+- [A failed relay's window: a flight limit](decisions/flight-limit.md)
+- [Robots keep moving through outages and restarts](decisions/radio-outages.md)
 - [Devices that were seconds late after a relay failure](decisions/leaf-failover.md)
 - [Handshake overload](decisions/handshake-overload.md)
 - [An overload that outlived its load](decisions/receive-overload.md)

@@ -60,3 +60,7 @@ A model review that did not write the argument ran nothing for it, so its propos
 **The bound holds for K32,** given a packet lifetime of 1 s. A lost packet and a late one look the same, and reusing the credit of a late one exceeds the buffer. That lifetime is this project's assumption, and not the brief's.
 
 **It does not prove K37 or K28.** At 4% loss the trace has 0.7 MB/s against a bound of 1.0, and attempts have reduced the misses of both. A better division of the buffer is left to try.
+
+## Since then
+
+A [flight limit](../decisions/flight-limit.md) removes the misses of K28 at 3% loss. `lossier-relay-failure.yaml`, K32 and K37 remain.

@@ -21,3 +21,13 @@ Open, and no fix was tried.
 | 9503965 | `8d02c9a2` | A zone is not clear 2.04 s after its close. With the next row and [random-4](random-4-late-duplicate.md), these are the 6 failures of 4,000 runs from seed 9500000. |
 | 9501754, 9502428, 9502548 | `8d02c9a2` | A zone is not clear 2.3 to 2.6 s after its close. Each site has under 8 devices, and a scanner was killed at about that time. The [clock challenge](k13-stopped-quorum-clocks.md), which waits for half of the sampled devices, was the cause of the first and the third, which now pass. The second follows a cold start of the ledger, and has no deadline to prove. |
 | 9700343, 9701632 | `c24628f9` | Deliveries that are 0.6 and 0.8 s late: the only failures of 2,000 runs from seed 9700000. |
+
+## Traced from the nodes' logs
+
+Seeds 143, 9100105 and 4227 pass at `505b35e0`, so they were not traced.
+
+| Seeds | Kind | Why it stays |
+|---|---|---|
+| 9700343 at `505b35e0`, 9800303 | A device restarts within a second before its site's ledger is lost with a disk. Its start is not registered, so its receipts for *other* sites' messages wait for the recovery. | Without a registration, a copy of its key could confirm for it |
+| 9701632 at `505b35e0` | The leader is wiped just after a change of voters. A burst of loss then interrupts the only quorum, across the WAN, and its leader is deposed. The next election takes 1.2 s. | Not fixed: why that election is slow is not established |
+| 9810103 | A site's only gateway is killed during a burst of images | [K29](k29-stays-on-fallback.md) |

@@ -1,4 +1,4 @@
-# random-4: a duplicate is detected late (fixed)
+# random-4: a duplicate is detected late (partly fixed)
 
 - **Found by:** `kernwick lab sim --random` at `8d02c9a2`, seeds 9500345 and 9502669. 10,000 runs before the held registrations had no such case.
 - **Symptom:** `zone unconfirmed_robot`. A zone was clear 4.1 to 5.1 s after a copy of a robot had started beside it, when the checker expects the duplicate to block every zone.
@@ -22,3 +22,8 @@ The detection takes 2 to 3 s from the last committed registration: `OverlapTimeo
   so any other start that is heard `OverlapTimeout` later has run beside it. The wait for the key still counts from the registration. The seed's duplicate is committed after 2.9 s.
 - **Limit:** a copy whose links never last for one message is not detected, and has no lease.
 - **Tests:** `TestCopyWhoseLinksAreReplacedIsADuplicateWithinFourSeconds`, `TestOverlapCountsFromTheFirstRequestOfTheNewStart`. The model of `TestOneMachineIsNeverADuplicate` now delays registrations.
+
+## Restarts beside a copy, and a paused leader (seed 9810404, open)
+
+The original restarts twice beside a copy. Its registration is held for 0.7 s, until its dead first start counts as silent, and the overlap counts only from then. The leader pauses just before the report
+that shows the duplicate, which is committed 4.2 s after the last restart. No start held the key meanwhile, so none had a lease.

@@ -29,3 +29,7 @@ The misses at 3 Mbit/s were not traced, and show with too few seeds for an expec
 
 **Tests.** `TestOnlyAThrottledGatewayShedsItsPatches`. The 1.2 s that remain in the tester's case are within P5. For two gateways:
 `TestThrottleOfOneOfTwoGatewaysAddsAtMostTwoSecondsToAPatch`, `TestQueueOfTheOnlyOtherGatewayShedsNoPatch`.
+
+**Slower gateways.** The bound of 1/16 keeps a gateway's own work from counting as a queue, which depends on its traffic and not on its link. It is now at least 62.5 Mbit/s, and at most half of the advertised rate.
+`mild-throttle.yaml` then passes with seeds 1 to 12, and its test is a regular one. A gateway of 1 Gbit/s that still carries more than that, and a site's only gateway, remain.
+Moving the robots of an only gateway was not built: the witnesses would be across the WAN, whose queue looks the same, and robots leave a fallback as soon as their own gateway is fresh.
