@@ -66,10 +66,30 @@ With 60 sites, three patches within 10 s take at most 7.7 s each.
 |---|---|---|---|
 | No patch | | 138, 139, 138 | 146, 144, 157 |
 | Before | 28.1, 25.2, 25.6 | 138, 138, 139 | 278, 307, 368 |
-| After | 6.1, 6.1, 6.1 | 157, 155, 162 | 210, 227, 283 |
+| **Forwarding** | 6.1, 6.1, 6.0 | 164, 156, 165 | 264, 248, 288 |
+| The origin paces at a fixed 80% of its uplink | 6.1, 6.1, 6.0 | 141, 145, 142 | 232, 232, 226 |
+| No allowance for jitter in the delay window between sites | 6.1, 6.1, 6.1 | 143, 146, 143 | 200, 191, 183 |
+| And a target of 2 ms instead of 5 | 9.8, 10.0, 11.0 | 139, 139, 139 | 168, 159, 175 |
+| An allowance of the mean difference between consecutive samples | 6.1, 6.1, 6.3 | 151, 152, 142 | 208, 231, 180 |
 
-The tail is shorter, and lasts 5 s instead of 25. The median is 20 ms longer meanwhile. I did not separate the causes: forwarders' uplinks now have a queue, and robots get the patch at their full rate.
+The first two rows are of an earlier commit. On the later one, the p99 without a patch is 145, 194 and 210 ms: about 1% of the closures lose a packet.
 Robots that get closures take bulk data at 58% of their rate, which explains the 6.1 s.
+
+Forwarding raised the median, also with gateways as the only targets, so the cause is the queues of the uplinks. A closure crosses them four times.
+The window's target included twice the variation of the round trip, which that queue itself causes.
+
+Nothing knows an uplink's rate, so fixed pacing is only a bound. No allowance at all starves a path with jitter:
+
+| Jitter of each gateway | Patch, s: twice the variation | No allowance | Consecutive samples |
+|---|---|---|---|
+| 5 ms | 6.5, 6.5, 6.6 | 14.4, 10.0, 11.5 | 6.6, 7.1, 6.9 |
+| 10 ms | 7.8, 7.2, 7.6 | | 10.8, 8.3, 7.6 |
+
+The last variant passed every test at first. After a rebase, two flows on one uplink divided it 1 to 3 with it, and evenly without it. The origin then
+moved healthy sites, and `TestTargetSitesForwardALargePayloadAndNoOtherSiteGetsIt` missed its 5 s. So none of the variants is in the code.
+
+The tail of closures is 14 to 80 ms shorter than before, and lasts 5 s instead of 25. Their median is 17 to 27 ms longer meanwhile.
+Fixed pacing shows that about 20 ms of that can go, given a configured or measured rate of the uplink.
 
 ## What stands in the way
 
