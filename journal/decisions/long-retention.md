@@ -36,12 +36,26 @@ in 512 MiB and with a start of 10 s. [History on disk](history-on-disk.md) had l
 - Eviction and compaction undid each other in an endless loop: a block was dissolved for a compaction, and evicted again before that began. A chosen segment is now never detached.
 - The copy of the feed was to run beside the checkpoint's verification, in case that failed. With free CPU time it always won. It now waits up to 10 s.
 - Only full segments can be evicted, and one holds 250,000 payloads of 8 bytes. A gateway with a limit of 32 MiB took 63. A segment now also ends at a count.
+- The checkpoint worked in every small test, and was dropped at 8 million messages. While no message has expired, each change of a lease purged the feed to 4,096 records before its head. That purge now keeps a quarter of the messages' count.
 - A payload that a start found late was merged with its retained, empty copy only after a minute.
 
 ## Measurements
 
 `BenchmarkLongRetention` in `internal/node/relayrole` fills one gateway in virtual time, on real files: 10 senders, payloads of 8 bytes, a key for each message, and an absent robot as the only target.
-It ran on a shared machine. With pages of 256, the live heap was 114, 132, 135 and 147 MiB at 1, 2, 3 and 4 million messages.
+Every figure here is one run on a shared machine with a load average above 100, and none compares closure latencies.
+
+| Messages, millions | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 |
+|---|---|---|---|---|---|---|---|---|
+| Live heap, MiB | 114 | 132 | 135 | 147 | 174 | 190 | 193 | 193 |
+| The ledger's estimate, MiB | 126 | 134 | 141 | 148 | 155 | 159 | 163 | 168 |
+
+- The gateway was restarted at 4.4 million, which filled 35 MiB of caches with pages of feeds. Pages are four times as long from there. 8 million messages took 2.8 GB of disk.
+- **39 million messages were not built.** At the estimate's 4.3 MiB for a million, they take about 330 MiB of heap, without devices. The estimate would be about 300 MiB, near the 317 at which `normal` publishes are refused.
+- With 8 million messages, the gateway's own inbox was ready 3.6 s after a restart, with at most 1 s of timers on top, and the files in the page cache. Without the checkpoint that took 34 s.
+  Loading the old payloads and counting the references took about 100 s of the core, which is 8 minutes at 39 million. The start itself was not extrapolated: its fixed and growing parts were not separated.
+- The longest turn of the core in each million was 79 to 245 ms. How much of that is the machine's load was not traced.
+- Three real gateways on 4 cores took 330,199 messages for an absent robot, and were all killed. A new message was confirmed after 6.3 s, and each continued its checkpoint.
+  The robot then confirmed the last message of each sender, and every sampled one, within 47 s. The highest resident memory was 446 MiB.
 
 ## What stands in the way
 
@@ -56,6 +70,17 @@ It ran on a shared machine. With pages of 256, the live heap was 114, 132, 135 a
 
 The rest that [a device's turn](device-turns.md#idle-senders) left untraced is the state file. It keeps each sender that has changed since the base, up to the 4 KiB of its first block,
 and each batch merged and formatted all of them. A batch now formats only its own senders.
+In `BenchmarkStoreBatch`, a batch made 18, 838, 1,349 and 254 allocations after 1, 100, 1,000 and 3,000 senders, and now makes 20, 32, 34 and 28. It still copies up to 4 KiB of text.
+On real processes, in one run on a shared machine, `receive` took 1.0 ms of CPU for a message with one sender, and 1.2 ms with 3,000.
+
+## Cost by the number of sites
+
+| Simulated | Datagrams, bytes, wake-ups and syncs for a delivery |
+|---|---|
+| `sites-1.yaml` | 1.75, 1,252, 2.46, 0.44 |
+| `sites-6.yaml` | 1.81, 1,251, 2.49, 0.43 |
+
+`sites-60.yaml` was stopped during its boot for lack of CPU time, and `sites-158.yaml` was not run.
 
 ## Changed checks
 

@@ -372,3 +372,15 @@ func TestDistinctSubjectsOfArchivedMessagesCountTowardTheMemoryLimit(t *testing.
 	}
 	ledgertest.ExpectEqual(t, "distinct subjects take more memory", true, estimates[1] > estimates[0])
 }
+
+func TestLeaseRecordsDoNotPurgeTheRecentPartOfALongFeed(t *testing.T) {
+	const messageCount = 8 * messages.KeptLeaseRecordCount
+	f := newFixture(t)
+	for range messageCount {
+		f.mustPublish(ledgertest.NewPublish("site=s00"))
+	}
+	f.SetSiteHold(true)
+	if own := f.Own.Feed; own.Base.PurgedThrough == 0 || own.Head()-own.Base.PurgedThrough < messageCount/4 {
+		t.Errorf("the feed is purged through %d of %d, expected a purge that keeps a quarter", own.Base.PurgedThrough, own.Head())
+	}
+}

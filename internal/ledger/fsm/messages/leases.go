@@ -5,7 +5,7 @@ import (
 	"github.com/kernwick/kernwick/internal/model/feed"
 )
 
-// KeptLeaseRecordCount is the number of the feed's last records that purgeLeaseRecords leaves for relays that lag.
+// KeptLeaseRecordCount is the least number of the feed's last records that purgeLeaseRecords leaves for relays that lag.
 const KeptLeaseRecordCount = 4096
 
 // SetSiteHold sets whether relays refuse a lease to every member of the site.
@@ -28,8 +28,10 @@ func (s *Store) AppendLeaseChange(change feed.LeaseChange) {
 
 // purgeLeaseRecords bounds the feed of a site in which no message expires. Otherwise the next purge of messages does.
 func (s *Store) purgeLeaseRecords() {
-	head := s.Own.Feed.Head()
-	if head >= s.Own.Feed.Base.PurgedThrough+2*KeptLeaseRecordCount && s.GetOldestHistoryStart() == ledgertime.NeverDue {
-		s.appendRecord(s.Own, &feed.Record{Kind: feed.Purge, Reference: head - KeptLeaseRecordCount})
+	// A copy or a checkpoint that a purge has passed starts again, which costs as much as the history is long.
+	const messagesPerKeptRecord = 4
+	head, keptCount := s.Own.Feed.Head(), feed.Position(max(KeptLeaseRecordCount, s.CountMessages()/messagesPerKeptRecord))
+	if head >= s.Own.Feed.Base.PurgedThrough+2*keptCount && s.GetOldestHistoryStart() == ledgertime.NeverDue {
+		s.appendRecord(s.Own, &feed.Record{Kind: feed.Purge, Reference: head - keptCount})
 	}
 }
