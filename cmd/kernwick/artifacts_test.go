@@ -131,3 +131,24 @@ func TestArtifactPeersArePagedAndAWaitReportsAConflict(t *testing.T) {
 		}
 	}
 }
+
+func TestArtifactReachesAnAddedSiteAndATransferredRobot(t *testing.T) {
+	const robot = "s00-robot-0001"
+	o := startOperator(t)
+	path, _ := writeMapFile(t, "dock 3;")
+	o.runCommand("artifacts put s00/map v1 "+path, 0)
+	o.runCommand("artifacts put s00/map v2 -", 0)
+	o.runCommand("artifacts assign s00/map v1 --to class=robot", 0)
+	o.runCommand("artifacts assign s00/map v2 --to class=robot,site=s01 --wait 30s", 0)
+
+	o.StopNode(robot)
+	o.runCommand("members transfer "+robot+" --site s01 --zone z01 --off-site --dir "+o.Directory, 0)
+	o.restartWithEmptyData(robot)
+	o.runCommand("artifacts status s00/map -l site=s01 --wait 30s", 0, "v2:2")
+
+	o.addSite("s02", "")
+	o.StartNode("s02-gateway-0000")
+	o.StartNode("s02-robot-0000")
+	o.runCommand("sites start s02 --dir "+o.Directory, 0)
+	o.runCommand("artifacts status s00/map -l site=s02 --wait 30s", 0, "v1:1")
+}

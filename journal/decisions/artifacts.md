@@ -46,7 +46,10 @@ After such a loss the origin sends its plans to every site, since a lost selecto
 
 A site that has lost history cannot trust its messages. A robot with a lost message 7 claims "1 to 7", which covers the recovered message 5 with an
 older version. So every message through `VoidNumber` is expired and its claims are ignored. New ones wait for the resume, which gives the origin
-time to replace an old plan. Every device then gets its version again. An upgrade loses nothing, and transfers nothing.
+time to replace an old plan. Every device then gets its version again. An upgrade voids no message, so it needs no transfer.
+
+The first version took the bytes of a recovered site for granted. But a majority had them, and the survivor need not be among it: the ledger then had the plan, no voter had
+the version, and its devices stayed pending for ever. A site now marks its copies as unverified after a loss, and the origin sends them again, which costs one sync where they exist.
 
 ## Withdrawing a version from some devices
 
@@ -70,6 +73,21 @@ has deleted. So the ledger drops a member's confirmations when its start changes
 decision of the ledger, and so also while the ledger is down. The only new rule is that such a repeated claim must survive the reduction of facts.
 
 The ledger cannot see an application that has lost its file while its node has not. `artifacts resend` is for that.
+
+## The status
+
+The gateway asks the origin and all sites at once, and each leader lists its own members from sets: 0.4 ms for 633, with the encoding (`BenchmarkListMissingPeers`).
+All timings are from 60 gateway processes on a shared machine, with 37,980 enrolled robots that never ran.
+
+| `artifacts status --missing` | All sites answer | 8 sites are silent |
+|---|---|---|
+| The HTTP request alone, 6.2 MB | 0.17 to 0.20 s | |
+| The first version | 0.86 to 0.91 s | 1.43 to 1.48 s |
+| With a buffer behind the table writer, which wrote each cell separately | 0.39 to 0.55 s | 1.07 to 1.17 s |
+| With 0.6 s instead of 0.75 s for a silent site | 0.41 to 0.50 s | 0.90 to 0.96 s |
+
+The guess was that the ledgers or JSON would be the limit. Most of the time was in the command's own output. A site that needs more than 0.6 s, as over a cold
+route with a long round trip, is unknown in that answer.
 
 ## Smaller decisions
 

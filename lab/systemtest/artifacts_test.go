@@ -3,6 +3,7 @@ package systemtest
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -291,4 +292,28 @@ func TestSiteKeepsAChangeThatItsOriginHasLostUntilTheNextOne(t *testing.T) {
 	f.assignVersion("all", "v3", "site=s00,"+allRobots)
 	f.waitUntilCurrent(settleTimeout, "v3", robot1)
 	f.waitUntilDescribed(settleTimeout, "", otherSiteRobot)
+}
+
+// A majority had the bytes, and the only voter that survives is not among it.
+func TestRecoveredSiteFetchesTheVersionsThatItsSurvivorLacks(t *testing.T) {
+	t.Parallel()
+	f := startMapFleet(t, fleetOptions{sites: twoArtifactSites})
+	gateways := f.listNodes("s01-gateway")
+	f.cutPower(gateways[1:]...)
+	restart := f.cutPower(gateways[0])
+	disk := f.GetDisk(gateways[0])
+	names, err := disk.List()
+	requireNoError(t, err)
+	for _, name := range names {
+		if strings.HasPrefix(name, "payload") {
+			requireNoError(t, disk.Remove(name))
+		}
+	}
+	restart()
+	f.Run(settleTimeout)
+	f.recoverSite("s01")
+	f.wipeNode(otherSiteRobot) // It would otherwise reuse its own copy.
+	f.resumeSite("s01")
+	f.waitUntilCurrent(2*settleTimeout, "v1", otherSiteRobot)
+	f.requireHandedVersions("v1 v1", otherSiteRobot)
 }

@@ -72,7 +72,9 @@ func (d *Distributor) reportStage(now monotonic.Time, a *artifacts.Artifact) *pr
 func (d *Distributor) reportPlans(now monotonic.Time, origin string) (reports []protocol.PlanReport) {
 	for _, a := range d.registry.Artifacts {
 		if a.Plan.Artifact.Site() == origin {
-			reports = append(reports, protocol.PlanReport{Artifact: a.Plan.Artifact, Revision: a.Plan.Revision, Stage: d.reportStage(now, a)})
+			reports = append(reports, protocol.PlanReport{
+				Artifact: a.Plan.Artifact, Revision: a.Plan.Revision, IsIncomplete: len(d.registry.ListMissingVersions(a, &a.Plan)) > 0, Stage: d.reportStage(now, a),
+			})
 		}
 	}
 	return reports

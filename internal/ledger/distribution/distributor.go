@@ -163,7 +163,9 @@ func (d *Distributor) advanceCopy(now monotonic.Time, a *artifacts.Artifact, sit
 	}
 	name := a.Plan.Artifact
 	transfer := site.transfers[name]
-	needsPlan := site.reports != nil && a.Plan.Revision.After(site.reports[name].Revision) && a.Plan.Revision.After(site.installed[name])
+	report := site.reports[name]
+	isOutdated := a.Plan.Revision.After(report.Revision) || a.Plan.Revision == report.Revision && report.IsIncomplete
+	needsPlan := site.reports != nil && isOutdated && a.Plan.Revision.After(site.installed[name])
 	if transfer != nil && (!needsPlan || transfer.revision != a.Plan.Revision) {
 		// The site keeps the bytes that it has pulled, in case the next plan needs them too.
 		cancelCall(&transfer.cancel)

@@ -75,6 +75,8 @@ type Installation struct {
 type PlanReport struct {
 	Artifact artifact.Name
 	Revision Revision
+	// IsIncomplete means that the site may have lost the bytes of a version that the plan needs.
+	IsIncomplete bool
 	// Stage is nil unless the plan has an active rollout.
 	Stage *StageReport
 }

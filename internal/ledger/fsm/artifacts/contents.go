@@ -14,6 +14,8 @@ type content struct {
 	Size   uint32         `cbor:"2,keyasint"`
 	// Data has the bytes if the log entry has carried them. Otherwise they are in the payload store of every voter.
 	Data []byte `cbor:"3,keyasint,omitempty"`
+	// IsUnverified means that the site has lost history, and perhaps every voter that had the bytes. The origin then sends them again.
+	IsUnverified bool `cbor:"4,keyasint,omitempty"`
 }
 
 func (c *content) isInline() bool { return c.Size <= protocol.MaxInlinePayload }
@@ -29,6 +31,21 @@ func (a *Artifact) findContent(digest message.Digest) *content {
 		return &a.Contents[position]
 	}
 	return nil
+}
+
+func (a *Artifact) markContentsUnverified() {
+	a.Contents = slices.Clone(a.Contents)
+	for i := range a.Contents {
+		a.Contents[i].IsUnverified = !a.Contents[i].isInline()
+	}
+}
+
+// ListMissingVersions returns the versions that plan can assign in this site, and that a, which may be nil, may lack.
+func (r *Registry) ListMissingVersions(a *Artifact, plan *protocol.Plan) []protocol.Version {
+	return withoutElements(r.listNeededVersions(plan), func(version protocol.Version) bool {
+		stored := a.findContent(version.Digest)
+		return stored != nil && !stored.IsUnverified
+	})
 }
 
 // GetInlineData returns the bytes of a stored version, or nil if they are in the payload store.
@@ -67,6 +84,8 @@ func (r *Registry) checkSpace(a *Artifact, version *protocol.Version, maxBytes u
 
 func (r *Registry) addContent(a *Artifact, request *protocol.StoreVersion) {
 	if a.findContent(request.Version.Digest) != nil {
+		a.Contents = slices.Clone(a.Contents)
+		a.findContent(request.Version.Digest).IsUnverified = false
 		return
 	}
 	added := content{Digest: request.Version.Digest, Size: request.Version.Size, Data: request.Payload}

@@ -148,8 +148,8 @@ func (r *Registry) DescribeInstallation(plan *protocol.Plan) *protocol.Installat
 			installation.Base = a.Contents[len(a.Contents)-1].Digest
 		}
 	}
-	if plan.Revision.After(installation.Revision) {
-		installation.Missing = withoutElements(r.listNeededVersions(plan), func(version protocol.Version) bool { return a.findContent(version.Digest) != nil })
+	if !installation.Revision.After(plan.Revision) {
+		installation.Missing = r.ListMissingVersions(a, plan)
 	}
 	return installation
 }

@@ -33,13 +33,18 @@ func (r *Registry) PublishArtifacts() {
 	if len(r.Artifacts) == 0 || !s.HasEpoch() {
 		return
 	}
-	if current := (basis{RosterVersion: s.Own.GetRoster().Version, VoidNumber: s.History.VoidNumber, IsServing: s.Phase.IsServing()}); current != r.Basis {
-		r.Basis = current
-		for _, a := range r.Artifacts {
-			r.pauseAfterLoss(a)
-			r.updatePublications(a, nil)
-		}
+	current := basis{RosterVersion: s.Own.GetRoster().Version, VoidNumber: s.History.VoidNumber, IsServing: s.Phase.IsServing(), LossCount: len(s.Losses)}
+	if current == r.Basis {
+		return
 	}
+	for _, a := range r.Artifacts {
+		if current.LossCount != r.Basis.LossCount && !r.IsOwn(a) {
+			a.markContentsUnverified()
+		}
+		r.pauseAfterLoss(a)
+		r.updatePublications(a, nil)
+	}
+	r.Basis = current
 }
 
 // versionGroup has the members to which one version is assigned.

@@ -37,6 +37,7 @@ type basis struct {
 	RosterVersion uint64 `cbor:"1,keyasint,omitempty"`
 	VoidNumber    uint64 `cbor:"2,keyasint,omitempty"`
 	IsServing     bool   `cbor:"3,keyasint,omitempty"`
+	LossCount     int    `cbor:"4,keyasint,omitempty"`
 }
 
 // Artifact is what one site has of an artifact.
