@@ -76,7 +76,8 @@ func (s submission) admitRegistration(request *protocol.Register) *protocol.Erro
 		return s.proposeRegistration(request.Member)
 	}
 	member := &s.state.Members.States[request.Member]
-	if member.Nonce == request.Nonce || !s.mayWaitBesideRunningStart(request.Member) {
+	// A request with an outdated incarnation supersedes nothing, and its refusal dates the overlap of the two starts.
+	if member.Nonce == request.Nonce || request.Expected < member.Lock.Latest || !s.mayWaitBesideRunningStart(request.Member) {
 		return s.proposeRegistration(request.Member)
 	}
 	s.holdRegistration(s.now, request.Member, member.Lock.Start, func(now monotonic.Time) {

@@ -399,3 +399,17 @@ func TestOnlyARobotThatCannotNameItsStartGetsAMarkerInAFirstHistory(t *testing.T
 	ledgertest.ExpectEqual(t, "targets", memberset.Of(ledgertest.Robot0), s.Entries[0].Record.Targets)
 	c.expectLeaseHolder(ledgertest.FirstStart)
 }
+
+func TestFirstRequestIsRecordedWhileAnotherStartWaits(t *testing.T) {
+	c, _ := newLockCluster(t)
+	c.requestRegistration(ledgertest.Robot0, 0)
+	c.reportStart(ledgertest.Robot0, ledgertest.FirstStart)
+	if lock := c.getLock(ledgertest.Robot0); lock.State != keylock.Waiting {
+		t.Fatalf("the lock is %+v, expected a waiting start", lock)
+	}
+	const nonce = 7
+	leader := c.waitForLeader()
+	leader.submitRequest(&protocol.Request{Operation: &protocol.Register{Member: ledgertest.Robot0, Nonce: nonce}})
+	c.runFor(100 * time.Millisecond)
+	ledgertest.ExpectEqual(t, "nonce of the applicant", uint64(nonce), leader.replica.state.Members.States[ledgertest.Robot0].Applicant.Nonce)
+}

@@ -1,4 +1,4 @@
-# random-4: a duplicate is detected late (partly fixed)
+# random-4: a duplicate is detected late (fixed)
 
 - **Found by:** `kernwick lab sim --random` at `8d02c9a2`, seeds 9500345 and 9502669. 10,000 runs before the held registrations had no such case.
 - **Symptom:** `zone unconfirmed_robot`. A zone was clear 4.1 to 5.1 s after a copy of a robot had started beside it, when the checker expects the duplicate to block every zone.
@@ -23,7 +23,10 @@ The detection takes 2 to 3 s from the last committed registration: `OverlapTimeo
 - **Limit:** a copy whose links never last for one message is not detected, and has no lease.
 - **Tests:** `TestCopyWhoseLinksAreReplacedIsADuplicateWithinFourSeconds`, `TestOverlapCountsFromTheFirstRequestOfTheNewStart`. The model of `TestOneMachineIsNeverADuplicate` now delays registrations.
 
-## Restarts beside a copy, and a paused leader (seed 9810404, open)
+## Restarts beside a copy, and a paused leader (seed 9810404, fixed)
 
 The original restarts twice beside a copy. Its registration is held for 0.7 s, until its dead first start counts as silent, and the overlap counts only from then. The leader pauses just before the report
 that shows the duplicate, which is committed 4.2 s after the last restart. No start held the key meanwhile, so none had a lease.
+
+A first request supersedes nothing, so it is no longer held, and its refusal dates the overlap. By then other commits had moved the seed below the checker's limit, but the change still brings its duplicate
+forward by 1.7 s. `TestFirstRequestIsRecordedWhileAnotherStartWaits` fails without it.

@@ -62,6 +62,39 @@ It did not improve p99, which I had expected. I chose it because a door that unl
 **A second suspension** replaced the first, whose closures then waited again. A permit now keeps both. Step 3 of [the argument](permits.md#the-safety-argument) covers that,
 `lab/doormodel` has the rule and a mutant, and `lab/mutation` a planted defect. The checker already counts from the robot's last permit.
 
+## Real processes
+
+`505b35e0` and `5c4932f8` ran alternately on 32 cores, with the new seeds 5501 to 5503. The second has every other change between them too.
+Steal was up to 4%, and 11% in the run marked †. Each run ended 1 s after its load, so patches stayed pending. No run broke a rule of zones.
+
+| Clearance | Before | After | Target |
+|---|---|---|---|
+| 20 s of `zones-lookahead-faults.yaml`, p50 | 90, 272, 144 | 84, 93, 83 | 100: **met** |
+| 10 s of `zones-lookahead.yaml` | 70 / 125, 68 / 111, 71 / 137 | 76 / 190, 76 / 472 †, 65 / 139 | 50 / 80: missed |
+| 10 s of `zones-no-faults.yaml` | 95 / 238, 84 / 201, 89 / 218 | 110 / 272, 81 / 222, 82 / 400 | 85 / 170: p50 met twice, p99 missed |
+| Its devices' CPU time, s | 71, 63, 63 | 75, 61, 64 | |
+
+The saved commit is within the noise, and **p99 is higher in all six pairs**. I did not find why. On a shared machine, `zones-no-faults.yaml` with and without this entry's three changes had a p99 of 283 and 282 ms
+against 305 and 309, which points to another change or to the host. With seed 5502 and faults, one closure was not clear when the run ended, 1 s after the last close. The simulator does not repeat that.
+
+## What stands in the way
+
+**The radio of the lookahead scenarios is full.** A patch of 4 MiB goes to the 50 robots that list a zone, every 10 s: 168 Mbit/s of 300, beside the updates and the states. Simulated:
+
+| `zones-lookahead.yaml` | Longest patch, s | Clearance |
+|---|---|---|
+| All 60 s | 20.6 | 50 / 97 |
+| 22 s | 15.9 | 54 / 102 |
+| One patch | 12.6 | 48 / 87 |
+| 22 s without doors | 10.2 | |
+| 22 s with a radio of 600 Mbit/s | 8.3 | 46 / 67 |
+
+Even without doors a patch outlasts its period, so the backlog grows. Its limit of 15 s is therefore **not restored**: a faster patch needs a longer queue in front of the closures. The same queue is
+most of what separates the simulated p99 from 80 ms. Real processes add about 20 ms at p50: 3 ms for each commit, and the rest in the delivery, which I did not divide further.
+
+**Without lookahead, latency costs device CPU.** Each door needs a sync of all 375 robots, and 22 states a second are the price of a spacing of 40 ms. A longer spacing [adds to every wait](zone-state-speed.md).
+Only a confirmation without a sync would reduce both.
+
 ## Robots that report their own positions
 
 A profile of 1,900 HTTP reports a second showed that a follower spends half of its 0.32 cores in the HTTP server. Merging requests behind it could
