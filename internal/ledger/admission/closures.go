@@ -57,8 +57,8 @@ func (a *Controller) sampleClosure(now monotonic.Time, entry *messages.Entry) {
 	}
 }
 
-// checkSamples removes the samples that have ended or are late, and reports whether one is late.
-func (m *closureMeter) checkSamples(now monotonic.Time) (hasLateSample bool) {
+// checkSamples removes the samples that have ended or are late, and reports whether one is late, and whether one is timely.
+func (m *closureMeter) checkSamples(now monotonic.Time) (hasLateSample, hasTimelySample bool) {
 	m.samples = slices.DeleteFunc(m.samples, func(sample closureSample) bool {
 		delay, isConfirmed := now.Sub(sample.acceptedAt), sample.isConfirmedBy(sample.members, closurePendingPercent)
 		isLate := !isConfirmed && delay-min(m.shortestDelay, m.previousShortestDelay) > maxClosureQueueingDelay
@@ -66,10 +66,10 @@ func (m *closureMeter) checkSamples(now monotonic.Time) (hasLateSample bool) {
 		if isConfirmed || isLate {
 			m.addDelay(now, delay)
 		}
-		hasLateSample = hasLateSample || isLate
+		hasLateSample, hasTimelySample = hasLateSample || isLate, hasTimelySample || isConfirmed
 		return isConfirmed || isLate
 	})
-	return hasLateSample
+	return hasLateSample, hasTimelySample
 }
 
 func (m *closureMeter) addDelay(now monotonic.Time, delay time.Duration) {

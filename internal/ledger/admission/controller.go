@@ -256,9 +256,11 @@ func (a *Controller) Advance(now monotonic.Time) monotonic.Time {
 	a.responders.rotatePeriods(now)
 	a.trackAnswered(now)
 	a.sampleZoneState(now)
-	if a.closures.checkSamples(now) {
+	if isLate, isTimely := a.closures.checkSamples(now); isLate {
 		a.lanes[message.Normal].window.ReportLateClosure(now)
 		a.lanes[message.Bulk].window.ReportLateClosure(now)
+	} else if isTimely {
+		a.lanes[message.Normal].window.ReportTimelyClosure(now)
 	}
 	if a.checkTimer.IsDue(now, checkInterval) {
 		for priority := range a.lanes {

@@ -25,6 +25,9 @@ const (
 	closureDecrease = 0.7
 	// After each other round the limit grows by closureGrowth, or by overloadedClosureGrowth while the site is overloaded.
 	closureGrowth, overloadedClosureGrowth = 1.1, 1.02
+	// While closures are timely, the limit stays within slowStartFactor times the backlog, or a slowStartDivisor of the
+	// initial one. It then grows by slowStartGrowth, so closures can report an overload before a whole window has started.
+	slowStartFactor, slowStartDivisor, slowStartGrowth = 2, 4, 1.2
 )
 
 // Window admits work while the backlog is below what the site has confirmed in the last MaxDelay.
@@ -38,9 +41,9 @@ type Window struct {
 	confirmedCost  int
 	// round counts the RoundDurations since time 0.
 	round int64
-	// closureLimit is infinite until a closure is late.
-	closureLimit   float64
-	hasLateClosure bool
+	// closureLimit is infinite until there is a closure. isSlowStart means that a timely one has set it.
+	closureLimit                float64
+	hasLateClosure, isSlowStart bool
 
 	// minRate is in targets per second. Its token bucket is empty at emptyAt, and holds maxMinRateBurst.
 	minRate int
@@ -67,6 +70,8 @@ func (w *Window) advanceRounds(now monotonic.Time) {
 	growth, round := closureGrowth, getRound(now)
 	if w.IsOverloaded(now) {
 		growth = overloadedClosureGrowth
+	} else if w.isSlowStart {
+		growth = slowStartGrowth
 	}
 	if round <= w.round {
 		return
@@ -130,6 +135,15 @@ func (w *Window) ReportLateClosure(now monotonic.Time) {
 	if w.advanceRounds(now); !w.hasLateClosure {
 		minLimit := float64(w.minRate) * maxMinRateBurst.Seconds()
 		w.closureLimit, w.hasLateClosure = max(closureDecrease*min(w.closureLimit, float64(w.cost)), minLimit), true
+		w.isSlowStart = false
+	}
+}
+
+// ReportTimelyClosure takes back the part of the limit that the backlog does not use, and that no closure has therefore tested.
+func (w *Window) ReportTimelyClosure(now monotonic.Time) {
+	w.advanceRounds(now)
+	if testedLimit := float64(max(slowStartFactor*w.cost, w.initialCost/slowStartDivisor)); testedLimit < w.closureLimit {
+		w.closureLimit, w.isSlowStart = testedLimit, true
 	}
 }
 

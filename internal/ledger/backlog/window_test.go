@@ -46,6 +46,16 @@ func TestLateClosuresShrinkTheLimitOnceInARound(t *testing.T) {
 	expectLimit(t, &w, start.Add(time.Second), 1000*initialBroadcastCount)
 }
 
+func TestTimelyClosuresMakeAnOverloadStartSlowly(t *testing.T) {
+	w := NewWindow(start, 1000)
+	w.ReportTimelyClosure(start)
+	expectLimit(t, &w, start, 20_000)
+	expectLimit(t, &w, start.Add(RoundDuration), 24_000)
+	w.AddWork(20_000)
+	w.ReportTimelyClosure(start.Add(RoundDuration))
+	expectLimit(t, &w, start.Add(time.Second), 1000*initialBroadcastCount)
+}
+
 func TestMinimumRateCoversTheUsualLoadOfALargeSite(t *testing.T) {
 	const memberCount, interval = 2500, time.Second / 11
 	w, now := NewWindow(start, memberCount), start
