@@ -13,7 +13,8 @@ const (
 	// connectedRelayCount is the primary and the standby.
 	connectedRelayCount = 2
 	// dialGrace is how long a dial may take before further relays are dialed in parallel.
-	dialGrace = 150 * time.Millisecond
+	dialGrace        = 150 * time.Millisecond
+	starvedDialGrace = 2 * time.Second
 	// maxParallelDials bounds the unanswered dials. At the bound, dials older than
 	// dialTimeout are suspended for dialCoolDown to make room for other relays.
 	maxParallelDials = 6
@@ -47,6 +48,10 @@ func (s *Selector) updateDialed(now monotonic.Time) monotonic.Time {
 	}
 	deadline := monotonic.Never
 	var counts dialCounts
+	grace := dialGrace
+	if s.isStarved(now) {
+		grace = starvedDialGrace
+	}
 	// A primary of low rank counts too: a third link would take a share of its window.
 	if s.primary != nil && s.primary.isResponsive {
 		counts.usable++
@@ -81,7 +86,7 @@ func (s *Selector) updateDialed(now monotonic.Time) monotonic.Time {
 		if next.missingSince == 0 || !hasCredit && next.link == nil && now.Sub(next.missingSince) <= dialGrace {
 			next.missingSince = now
 		}
-		if graceEnd := next.missingSince.Add(dialGrace); now < graceEnd {
+		if graceEnd := next.missingSince.Add(grace); now < graceEnd {
 			counts.pending++
 			deadline = min(deadline, graceEnd)
 			if !hasCredit {

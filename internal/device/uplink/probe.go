@@ -30,7 +30,7 @@ func (s *Selector) updateProbe(now monotonic.Time, timeoutExtension time.Duratio
 	isBehind := s.primary != nil && s.primary.isResponsive && s.primary.monitor.isBehind()
 	// After a start, the whole site may be starting, and its relays have no handshakes to spare. Such a relay was never current.
 	isSiteStarting := isBehind && s.rotationTimeout == initialRotationTimeout && s.primary.monitor.age >= wire.UnknownAge
-	if !s.probeTimer.Update(now, isBehind && !isSiteStarting, staleHold+timeoutExtension) {
+	if !s.probeTimer.Update(now, isBehind && !isSiteStarting && !s.isStarved(now), staleHold+timeoutExtension) {
 		s.probed, s.probeStartedAt = nil, now
 		if s.primary != nil && s.primary.isFresh(now) {
 			for _, other := range s.candidates {

@@ -135,6 +135,12 @@ func (s *Selector) refreshLinks() {
 	}
 }
 
+// isStarved reports whether this is a device that keeps waiting for its processor. It then neither searches nor probes, and dials slowly.
+// On a machine that it shares with its relays, that work would keep them from answering (journal/bugs/full-machine.md).
+func (s *Selector) isStarved(now monotonic.Time) bool {
+	return s.config.AcceptsAlerts && s.config.Pool.LocalLag().IsStarved(now)
+}
+
 // hasAlert reports whether a standby has reported a suspect gateway since the primary's last poll.
 func (s *Selector) hasAlert() bool {
 	return s.config.AcceptsAlerts && s.primary != nil && s.primary.link != nil && slices.ContainsFunc(s.dialed, func(standby *candidate) bool {
@@ -158,7 +164,7 @@ func (s *Selector) setPrimary(now monotonic.Time, next *candidate) {
 
 // sendPolls polls every relay that is due within a quarter of an interval, so that polls share wake-ups.
 func (s *Selector) sendPolls(now monotonic.Time) {
-	isSearching, hasAlert := s.isSearching(now), s.hasAlert()
+	isSearching, hasAlert := s.isSearching(now) && !s.isStarved(now), s.hasAlert()
 	for _, dialed := range s.dialed {
 		if dialed.link == nil {
 			continue

@@ -14,6 +14,9 @@ const (
 	// maxBacklogDuration bounds the time for which the receiver works without emptying its socket. A gateway's
 	// socket holds many seconds of small datagrams, and behind such a queue every link and election times out.
 	maxBacklogDuration = 250 * time.Millisecond
+	// minBacklogCount datagrams must have been read in that time. A receiver that has only waited for
+	// the processor has a short queue, whose loss would cost more than its handling.
+	minBacklogCount = 4 * maxDrainCount
 	// maxDiscardBatchCount bounds one call of discardBacklog, in case datagrams arrive faster than they can be read.
 	maxDiscardBatchCount   = 1024
 	backlogWarningInterval = time.Minute
@@ -22,18 +25,21 @@ const (
 // backlogTimer detects a standing queue in the socket. See journal/decisions/receive-overload.md.
 type backlogTimer struct {
 	// startedAt is the time of the first of consecutive large batches, or 0.
-	startedAt    monotonic.Time
-	warningTimer monotonic.PeriodicTimer
+	startedAt monotonic.Time
+	// datagramCount sums those batches.
+	datagramCount int
+	warningTimer  monotonic.PeriodicTimer
 }
 
 // recordBatch reports whether the socket has not been empty for maxBacklogDuration, and then restarts the timer.
 func (b *backlogTimer) recordBatch(readTime func() monotonic.Time, datagramCount int) (isOverdue bool) {
+	b.datagramCount += datagramCount
 	switch {
 	case datagramCount < drainThreshold:
 		b.startedAt = 0
 	case b.startedAt == 0:
-		b.startedAt = readTime()
-	case readTime().Sub(b.startedAt) >= maxBacklogDuration:
+		b.startedAt, b.datagramCount = readTime(), datagramCount
+	case b.datagramCount >= minBacklogCount && readTime().Sub(b.startedAt) >= maxBacklogDuration:
 		b.startedAt = 0
 		return true
 	}

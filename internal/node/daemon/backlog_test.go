@@ -22,10 +22,11 @@ func TestOnlyAStandingQueueIsOverdue(t *testing.T) {
 	}{
 		{"small batch", 0, 1, false},
 		{"large batch after a pause", time.Minute, drainThreshold, false},
-		{"short queue", maxBacklogDuration - 1, drainThreshold, false},
+		{"short queue", maxBacklogDuration - 1, minBacklogCount, false},
 		{"end of that queue", 1, drainThreshold - 1, false},
 		{"next queue", 0, drainThreshold, false},
-		{"standing queue", maxBacklogDuration, drainThreshold, true},
+		{"short queue after a wait for the processor", maxBacklogDuration, drainThreshold, false},
+		{"standing queue", 0, minBacklogCount, true},
 		{"batch after the discard", 0, drainThreshold, false},
 	} {
 		now = now.Add(step.elapsed)

@@ -43,6 +43,8 @@ func TestTimeoutExtensionFollowsRecentLateness(t *testing.T) {
 	}{
 		"idle processor":       {time.Millisecond, 1000, 0},
 		"one long pause":       {time.Minute, 1, StallLateness},
+		"repeated pauses":      {2 * lagPeriod, 2, MaxTimeoutExtension},
+		"rare pauses":          {starvationMemory, 5, StallLateness},
 		"three late wake-ups":  {20 * time.Millisecond, 3, 60 * time.Millisecond},
 		"overloaded processor": {50 * time.Millisecond, 1000, MaxTimeoutExtension},
 	}
@@ -57,8 +59,15 @@ func TestTimeoutExtensionFollowsRecentLateness(t *testing.T) {
 		if actual := lag.GetTimeoutExtension(now); actual != test.expected {
 			t.Errorf("%s: the extension is %v, expected %v", name, actual, test.expected)
 		}
-		if actual := lag.GetTimeoutExtension(now.Add(lagPeriod)); actual != 0 {
-			t.Errorf("%s: the extension is %v after %v without lateness, expected 0", name, actual, lagPeriod)
+		recoveryTime := lagPeriod
+		if test.expected == MaxTimeoutExtension {
+			recoveryTime = starvationMemory
+		}
+		if lag.IsStarved(now.Add(recoveryTime-1)) != (test.expected == MaxTimeoutExtension) {
+			t.Errorf("%s: IsStarved is wrong just before %v without lateness", name, recoveryTime)
+		}
+		if actual := lag.GetTimeoutExtension(now.Add(recoveryTime)); actual != 0 {
+			t.Errorf("%s: the extension is %v after %v without lateness, expected 0", name, actual, recoveryTime)
 		}
 	}
 }

@@ -13,6 +13,10 @@ const (
 	StallLateness = 100 * time.Millisecond
 	// lagPeriod is the least time for which a late wake-up counts, and half of the longest.
 	lagPeriod = time.Second
+	// A node is starved for starvationMemory after its score has reached starvedLateness, or after a second pause within that time.
+	// A node that waits for the processor wakes up rarely, so its score alone would fall while the machine is still full.
+	starvedLateness  = 2 * StallLateness
+	starvationMemory = 3 * lagPeriod
 )
 
 // LocalLag scores how late this node runs. A node that lacks CPU time sees every peer as slow, and each election,
@@ -22,6 +26,7 @@ type LocalLag struct {
 	currentSum, previousSum time.Duration
 	periodEndsAt            monotonic.Time
 	laggingUntil, resumedAt monotonic.Time
+	starvedUntil            monotonic.Time
 }
 
 // RecordLateness notes that the node runs lateness after its deadline.
@@ -30,6 +35,7 @@ func (l *LocalLag) RecordLateness(now monotonic.Time, lateness time.Duration) {
 	if lateness < minLateness || l.laggingUntil == now.Add(lagPeriod) {
 		return
 	}
+	isRepeatedPause := lateness > StallLateness && l.resumedAt != 0 && now.Sub(l.resumedAt) < starvationMemory && now.Add(-lateness) >= l.resumedAt
 	if lateness > StallLateness {
 		l.resumedAt = now
 	}
@@ -38,7 +44,13 @@ func (l *LocalLag) RecordLateness(now monotonic.Time, lateness time.Duration) {
 	}
 	l.currentSum += min(lateness, StallLateness)
 	l.laggingUntil = now.Add(lagPeriod)
+	if isRepeatedPause || l.sumLateness(now) > starvedLateness {
+		l.starvedUntil = now.Add(starvationMemory)
+	}
 }
+
+// IsStarved reports whether the node keeps waiting for its processor. Its peers often share that, and then only seem to have failed.
+func (l *LocalLag) IsStarved(now monotonic.Time) bool { return now < l.starvedUntil }
 
 func (l *LocalLag) sumLateness(now monotonic.Time) time.Duration {
 	switch {
@@ -55,6 +67,9 @@ func (l *LocalLag) IsLagging(now monotonic.Time) bool { return now < l.laggingUn
 
 // GetTimeoutExtension returns the time to add to each timeout that replaces a peer: the recent lateness, summed.
 func (l *LocalLag) GetTimeoutExtension(now monotonic.Time) time.Duration {
+	if l.IsStarved(now) {
+		return MaxTimeoutExtension
+	}
 	return min(l.sumLateness(now), MaxTimeoutExtension)
 }
 
