@@ -92,6 +92,7 @@ These replace the mechanisms that the entries marked *superseded* describe.
 - [Failover within 600 ms](decisions/failover-health.md)
 - [A relay that detects its own congestion](decisions/local-congestion.md)
 - [A backlog of 3,000 messages](decisions/long-backlog.md)
+- [Offer batches, and the margin of two saturated sites](decisions/offer-batches.md)
 - [The causes of late deliveries in random runs](decisions/outages.md)
 - [A priority mark for safety datagrams](decisions/priority-mark.md)
 
