@@ -48,10 +48,6 @@ func (s *Selector) updateDialed(now monotonic.Time) monotonic.Time {
 	}
 	deadline := monotonic.Never
 	var counts dialCounts
-	grace := dialGrace
-	if s.isStarved(now) {
-		grace = starvedDialGrace
-	}
 	// A primary of low rank counts too: a third link would take a share of its window.
 	if s.primary != nil && s.primary.isResponsive {
 		counts.usable++
@@ -86,7 +82,7 @@ func (s *Selector) updateDialed(now monotonic.Time) monotonic.Time {
 		if next.missingSince == 0 || !hasCredit && next.link == nil && now.Sub(next.missingSince) <= dialGrace {
 			next.missingSince = now
 		}
-		if graceEnd := next.missingSince.Add(grace); now < graceEnd {
+		if graceEnd := next.missingSince.Add(s.getDialGrace(now)); now < graceEnd {
 			counts.pending++
 			deadline = min(deadline, graceEnd)
 			if !hasCredit {
@@ -103,6 +99,13 @@ func (s *Selector) updateDialed(now monotonic.Time) monotonic.Time {
 		deadline = min(deadline, now.Add(s.suspendOverdueDials(now)))
 	}
 	return deadline
+}
+
+func (s *Selector) getDialGrace(now monotonic.Time) time.Duration {
+	if s.isStarved(now) {
+		return starvedDialGrace
+	}
+	return dialGrace
 }
 
 // isDialable excludes a second fallback beside a busy one. It would take the last credit for a link, and block the return to this site.

@@ -39,7 +39,8 @@ func (w *OfferBatchWriter) Add(header *message.Header, payload []byte, maxBytes 
 	if len(extended)+len(payload)+sha256.Size > maxBytes {
 		return false
 	}
-	w.buffer, w.digests, w.last = append(extended, payload...), append(w.digests, header.Digest[:]...), *header
+	extended = append(extended, payload...)
+	w.buffer, w.digests, w.last = extended, append(w.digests, header.Digest[:]...), *header
 	return true
 }
 
