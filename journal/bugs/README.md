@@ -229,7 +229,7 @@ Each entry by its file, whose name starts with the ID or the area. [Known issues
 - [random-1-clearance-waits-for-dead-leaf](random-1-clearance-waits-for-dead-leaf.md): a clearance waits for the leader's last device
 - [random-2-untraced-delays](random-2-untraced-delays.md): ten of 10,000 random simulations miss P5 (open)
 - [random-3-late-frozen-targets](random-3-late-frozen-targets.md): a recovery ignored the receipts of late-frozen targets
-- [random-4-late-duplicate](random-4-late-duplicate.md): a duplicate is detected late (partly fixed)
+- [random-4-late-duplicate](random-4-late-duplicate.md): a duplicate is detected late (fixed)
 - [record5-1-read-error-loses-payload](record5-1-read-error-loses-payload.md): a second of failed reads destroyed intact data
 - [record5-2-read-error-drops-delivered-message](record5-2-read-error-drops-delivered-message.md): a second of failed reads turned delivered messages into gaps
 - [record5-3-lossy-relays](record5-3-lossy-relays.md): a robot alternates between two lossy gateways
