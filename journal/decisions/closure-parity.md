@@ -6,7 +6,20 @@
 
 ## Result
 
-**Both targets are still missed.** The simulated p50 / p99 / p99.9 fell from 47.8 / 63.5 / 99 ms to 47.0 / 59.7 / 82.
+**Both targets are still missed.** `ad0ef209` alternated with the same commit less `35eae945`, `bb63ef17` and `67b26ff5`, on a machine of 32 cores that ran nothing else.
+The runs are the 60 s of `site.yaml` with the new seeds 8101 to 8103, and a drain of 2 s, which leaves paused devices pending. None had a violation.
+
+| | Without | With | Target |
+|---|---|---|---|
+| Steal | 0, 0, 0 | 0, 0, **19%** | |
+| Closure p50, ms | 57.5, 55.9, 56.2 | 54.7, 55.1, 65.6 | 47 |
+| Closure p99, ms | 98.4, 81.3, 82.2 | 70.4, 72.7, **305** | 65 |
+| Closure p99.9, ms | 123, 113, 109 | 111, 127, 376 | |
+| Gateways' CPU, s | 164, 148, 154 | 160, 165, 189 | 90 |
+| Devices' CPU, s | 170, 155, 160 | 168, 177, 212 | |
+
+The two runs without steal are 9 to 11 ms below the best run without the changes. The third fails the scenario's limit of 250 ms, and no run of the other side had such steal, so it compares with nothing.
+The p99.9 shows no gain. The CPU ranges overlap, and their means without steal are 5% and 7% higher. In the simulator, the prototype's p50 / p99 / p99.9 fell from 47.8 / 63.5 / 99 ms to 47.0 / 59.7 / 82.
 
 ## Method
 
