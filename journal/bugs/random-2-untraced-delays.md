@@ -28,6 +28,11 @@ Seeds 143, 9100105 and 4227 pass at `505b35e0`, so they were not traced.
 
 | Seeds | Kind | Why it stays |
 |---|---|---|
-| 9700343 at `505b35e0`, 9800303 | A device restarts within a second before its site's ledger is lost with a disk. Its start is not registered, so its receipts for *other* sites' messages wait for the recovery. | Without a registration, a copy of its key could confirm for it |
-| 9701632 at `505b35e0` | The leader is wiped just after a change of voters. A burst of loss then interrupts the only quorum, across the WAN, and its leader is deposed. The next election takes 1.2 s. | Not fixed: why that election is slow is not established |
+| 9700343 at `505b35e0`, 9800303, 9820466, 9830102 | A device restarts within a second before its site's ledger is lost with a disk. Its start is not registered, so its receipts for *other* sites' messages wait for the recovery. | Without a registration, a copy of its key could confirm for it |
+| 9701632 at `505b35e0` | The leader is wiped just after a change of voters. A burst of loss then interrupts the only quorum, across the WAN, and its leader is deposed. The next election takes 1.2 s. | Not fixed. The links are idle meanwhile. Probably only the deposed leader has the best log, and it waits for its penalty. |
+| 9830050, 9830443 | Bursts of loss close a scanner's link for 0.6 to 0.9 s of a transfer | Each lost window keeps its credit for 1 s |
+| 9830480, also at `505b35e0` | A zone is clear late beside a change of voters, a rollback of the leader and three dead scanners | Not traced |
 | 9810103 | A site's only gateway is killed during a burst of images | [K29](k29-stays-on-fallback.md) |
+
+These causes are inferred from the faults and the nodes' logs. At about `c83d67df`, 6 of 1,600 runs miss P5: 500 from seed 9810000, 600 from 9820000 and 500 from 9830000.
+That is more than the 2 of 2,000 at `c24628f9`. Three of the six also fail before the [flight limit](../decisions/flight-limit.md). The other 1,594 seeds were not run on an earlier commit, so a regression is neither shown nor excluded.

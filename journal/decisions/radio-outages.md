@@ -61,7 +61,7 @@ and a gateway that runs late still extends the timeout.
 | Before | 366 ms | 367 ms |
 | After | 283 ms | 286 ms |
 
-A client leaves a paused gateway after 275 ms, so a shorter timeout would gain little.
+One run with all 633 processes for 26 s, on a machine that other work kept at 90% load, had a longest closure of 462 ms and a median of 71 ms. A client leaves a paused gateway after 275 ms, so a shorter timeout would gain little.
 
 ## Found on the way
 
