@@ -77,6 +77,17 @@ Steal was up to 4%, and 11% in the run marked †. Each run ended 1 s after its 
 The saved commit is within the noise, and **p99 is higher in all six pairs**. I did not find why. On a shared machine, `zones-no-faults.yaml` with and without this entry's three changes had a p99 of 283 and 282 ms
 against 305 and 309, which points to another change or to the host. With seed 5502 and faults, one closure was not clear when the run ended, 1 s after the last close. The simulator does not repeat that.
 
+`09623a01` then ran against `505b35e0` in the same way, with the seeds 5511 to 5513, steal up to 3% and no violation:
+
+| Clearance | Before | After | Target |
+|---|---|---|---|
+| 18 s of `zones-robots-off.yaml` | 89 / 194, 84 / 175, 83 / 198 | 81 / 172, 76 / 186, 77 / 182 | 85 / 170: p50 met, p99 missed |
+| 20 s of `site-zones.yaml`, p50 | 439, 446, 447 | 318, 252, 219 | None without lookahead |
+| Its CPU time of gateways and devices, s | 60 to 61; 90 to 92 | 68 to 70; 104 to 107 | |
+
+The higher p99 did not recur there. Zones that are clear sooner also reopen sooner: `site-zones.yaml` had 17 to 36% more closed periods, which probably explains its CPU time.
+Its p50 is far above the simulator's 98 ms, which I did not trace.
+
 ## What stands in the way
 
 **The radio of the lookahead scenarios is full.** A patch of 4 MiB goes to the 50 robots that list a zone, every 10 s: 168 Mbit/s of 300, beside the updates and the states. Simulated:
