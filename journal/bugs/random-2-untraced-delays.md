@@ -35,4 +35,4 @@ Seeds 143, 9100105 and 4227 pass at `505b35e0`, so they were not traced.
 | 9810103 | A site's only gateway is killed during a burst of images | [K29](k29-stays-on-fallback.md) |
 
 These causes are inferred from the faults and the nodes' logs. At about `c83d67df`, 6 of 1,600 runs miss P5: 500 from seed 9810000, 600 from 9820000 and 500 from 9830000.
-That is more than the 2 of 2,000 at `c24628f9`. Three of the six also fail before the [flight limit](../decisions/flight-limit.md). The other 1,594 seeds were not run on an earlier commit, so a regression is neither shown nor excluded.
+One more has a [late duplicate](random-4-late-duplicate.md). At `505b35e0`, 4 of the same 1,600 fail, three of them among these.
