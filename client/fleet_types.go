@@ -184,6 +184,9 @@ type Site struct {
 	Zones         []string `json:"zones"`
 	Members       int      `json:"members"`
 	Connected     int      `json:"connected"`
+	// BlockedZones has those of ClosedZones that are not clear. Only a clearance says that one of the others may be entered.
+	ClosedZones  []string `json:"closed_zones,omitempty"`
+	BlockedZones []string `json:"blocked_zones,omitempty" doc:"Those of closed_zones that are not clear. Only a clearance says that one of the others may be entered."`
 	// ConnectionUnknown counts the members of which a new leader has not heard yet. They may be connected.
 	ConnectionUnknown int `json:"connection_unknown,omitempty"`
 	// UnknownPositions is the number of robots without a position.

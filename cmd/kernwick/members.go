@@ -20,7 +20,7 @@ import (
 
 func newMembersCommand() *cobra.Command {
 	return newCommandGroup("members", "List and change the members of the fleet",
-		newMembersListCommand(), newMembersEnrollCommand(), newMembersImportCommand(), devicecli.NewKeygenCommand(), newMembersRenewCommand(), newMembersMoveCommand(),
+		newMembersListCommand(), newMembersShowCommand(), newMembersEnrollCommand(), newMembersImportCommand(), devicecli.NewKeygenCommand(), newMembersRenewCommand(), newMembersMoveCommand(),
 		newMembersLabelCommand(), newMembersTransferCommand(), newMembersRemoveCommand(), newMembersImmobilizeCommand(), newMembersConfirmCommand(),
 		newMembersBindCommand(), newMembersParkCommand(), newMembersUnparkCommand())
 }

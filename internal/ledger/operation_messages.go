@@ -3,6 +3,7 @@ package ledger
 import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/fsm"
+	"github.com/kernwick/kernwick/internal/ledger/pending"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
@@ -56,6 +57,12 @@ func (s submission) submitStatusQuery(q *protocol.StatusQuery) *protocol.Error {
 func (s submission) submitListQuery(q *protocol.ListQuery) *protocol.Error {
 	return s.answerFromPages(s.state.FindListedPages(q), func(_ monotonic.Time, response *protocol.Response) {
 		response.List, response.Err = s.state.ListMessages(q)
+	})
+}
+
+func (s submission) submitPendingQuery(q *protocol.PendingQuery) *protocol.Error {
+	return s.answerFromPages(pending.FindPages(s.state.Store, q), func(_ monotonic.Time, response *protocol.Response) {
+		response.Pending, response.Err = pending.ListMessages(s.state.Store, q)
 	})
 }
 

@@ -60,6 +60,14 @@ func (r *Replica) getHealth(now monotonic.Time, query *protocol.HealthQuery) *pr
 		health.SoftwareVersions = current.CountSoftwareVersions()
 		health.Messages = current.ComputeMessageStatistics(r.getWallTime())
 	}
+	for i := range current.Zones.Zones {
+		if zone := &current.Zones.Zones[i]; zone.IsClosed() {
+			health.ClosedZones = append(health.ClosedZones, zone.Name)
+			if clearance, _, _ := r.evaluateClearance(now, &protocol.ClearanceQuery{Zone: zone.Name}); !clearance.Clear {
+				health.BlockedZones = append(health.BlockedZones, zone.Name)
+			}
+		}
+	}
 	health.Leader, health.Term = r.Leader()
 	for index := range live.All() {
 		switch r.getConnection(now, index) {

@@ -187,6 +187,8 @@ func (s submission) submitOperation() *protocol.Error { //nolint:gocyclo // One 
 		return s.submitStatusQuery(operation)
 	case *protocol.ListQuery:
 		return s.submitListQuery(operation)
+	case *protocol.PendingQuery:
+		return s.submitPendingQuery(operation)
 	case *protocol.PeersQuery:
 		return s.submitPeersQuery(operation)
 	case *protocol.EventsQuery:
@@ -238,7 +240,7 @@ func (s submission) submitOperation() *protocol.Error { //nolint:gocyclo // One 
 	case protocol.ArtifactChange, *protocol.StoreVersion, *protocol.InstallPlan, *protocol.PlansQuery, *protocol.ArtifactsQuery,
 		*protocol.ArtifactPeersQuery, *protocol.VersionQuery:
 		return s.submitArtifactOperation()
-	default: // The router carries out BeginHistory and Transfer.
+	default: // The router carries out BeginHistory, Transfer and LinkQuery.
 		return fsm.NewUnsupportedError()
 	}
 }

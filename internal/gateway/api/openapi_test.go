@@ -54,6 +54,8 @@ var operations = map[string]operation{
 	"GET /v1/sites/{site}/zones/events":      {"streamZones", "Stream zones and heartbeat events (ZoneStates). Silence means not clear.", nil, nil, eventStreamType},
 	"GET /v1/members":                        {"listMembers", "List members.", nil, reflect.TypeFor[client.MemberList](), ""},
 	"GET /v1/members/{name}":                 {"getMember", "Read one member.", nil, memberType, ""},
+	"GET /v1/members/{name}/report":          {"getMemberReport", "Ask a member's site, its relay and the sites of all senders about it.", nil, reflect.TypeFor[client.MemberReport](), ""},
+	"GET /v1/members/{name}/pending":         {"listPending", "List the oldest messages of each sender that are pending for a member. after needs sender.", nil, reflect.TypeFor[client.PendingMessages](), ""},
 	"PATCH /v1/members/{name}":               {"patchMember", "Merge user labels. A null value deletes a label.", reflect.TypeFor[client.MemberPatch](), memberType, ""},
 	"DELETE /v1/members/{name}":              {"removeMember", "Remove a member permanently.", nil, memberType, ""},
 	"PUT /v1/members/{name}/immobilization":  {"immobilizeMember", "State that a robot cannot move.", reflect.TypeFor[client.Immobilization](), memberType, ""},
@@ -293,7 +295,7 @@ func describeParameters(t *testing.T, route *route, operationID string) (paramet
 	}
 	for _, name := range route.parameters {
 		isRequired := name == "to" && operationID != "putAssignment" || name == "zone" || name == "confirm" || name == "closure_id" ||
-			name == "sender" && operationID != "listMessages"
+			name == "sender" && operationID != "listMessages" && operationID != "listPending"
 		parameters = append(parameters, &huma.Param{Name: name, In: "query", Required: isRequired})
 	}
 	for _, parameter := range parameters {

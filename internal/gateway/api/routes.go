@@ -57,6 +57,8 @@ func listRoutes() []route {
 
 		{http.MethodGet, "/v1/members", read, strings.Fields("selector include_removed"), (*exchange).listMembers},
 		{http.MethodGet, "/v1/members/{name}", read, nil, (*exchange).getMember},
+		{http.MethodGet, "/v1/members/{name}/report", read, nil, (*exchange).getMemberReport},
+		{http.MethodGet, "/v1/members/{name}/pending", read, strings.Fields("sender after limit"), (*exchange).listPending},
 		{http.MethodPatch, "/v1/members/{name}", admin, nil, (*exchange).patchMember},
 		{http.MethodDelete, "/v1/members/{name}", admin, strings.Fields("off_site"), (*exchange).removeMember},
 		{http.MethodPost, "/v1/members/{name}/transfer", admin, nil, (*exchange).transferMember},

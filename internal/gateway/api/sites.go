@@ -96,8 +96,8 @@ func convertHealth(health *protocol.Health) client.Site {
 		UnknownPositions: health.UnknownPositionCount, PositionsStale: health.PositionsStale,
 		LapsedPositions: health.LapsedPositionCount, Immobilized: health.ImmobilizedCount, DuplicateIdentities: health.Duplicates,
 		Parked: health.ParkedCount, SuspendedLeases: health.SuspendedCount,
-		UnboundRobots: health.UnboundRobotCount,
-		Senders:       health.SenderCount, RetainedMessages: health.RetainedCount, RetainedBytes: health.RetainedBytes,
+		UnboundRobots: health.UnboundRobotCount, ClosedZones: health.ClosedZones, BlockedZones: health.BlockedZones,
+		Senders: health.SenderCount, RetainedMessages: health.RetainedCount, RetainedBytes: health.RetainedBytes,
 	}
 	usage := health.AuditUsage
 	site.Audit = client.AuditUsage{Bytes: usage.Bytes, OldestAt: usage.Oldest.ToUTC(), Truncated: usage.IsTruncated, Failing: usage.IsFailing}

@@ -215,6 +215,7 @@ func (m *archiveModel) Check(t *rapid.T) {
 	for _, expected := range m.messages {
 		m.checkMessage(t, expected)
 	}
+	m.checkPendingMessages(t)
 	describe := func(f *fixture) (text []string) {
 		now := ledgertime.Wall(f.elapsed + time.Hour)
 		text = append(text, fmt.Sprint(f.ComputeMessageStatistics(now), f.CountMessages(), f.CountRetainedMessages(), f.GetRetainedBytes(), f.SubjectCount, f.payloads))

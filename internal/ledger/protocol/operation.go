@@ -105,6 +105,9 @@ var operations = map[uint64]Operation{
 	119: (*VersionQuery)(nil),
 	120: (*StartRollout)(nil),
 	121: (*ChangeRollout)(nil),
+
+	160: (*PendingQuery)(nil),
+	161: (*LinkQuery)(nil),
 }
 
 // AllOperations yields each key of the table, with a nil pointer to the type of its operation.
@@ -168,7 +171,7 @@ func (r *Request) AsPublish() *Publish {
 // IsListing reports whether the answer to r can be long, so that it should yield to what closures wait for.
 func (r *Request) IsListing() bool {
 	switch r.Operation.(type) {
-	case *MembersQuery, *ListQuery, *PeersQuery, *AuditQuery, *Transfer, *EnrollBatch, *ArtifactPeersQuery, *VersionQuery:
+	case *MembersQuery, *ListQuery, *PeersQuery, *AuditQuery, *Transfer, *EnrollBatch, *ArtifactPeersQuery, *VersionQuery, *PendingQuery, *LinkQuery:
 		return true
 	default:
 		return false

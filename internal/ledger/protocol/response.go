@@ -66,6 +66,9 @@ type Response struct {
 	Plans         []PlanReport          `cbor:"112,keyasint,omitempty"`
 	ArtifactPeers *ArtifactPeers        `cbor:"113,keyasint,omitempty"`
 	VersionPart   *VersionPart          `cbor:"114,keyasint,omitempty"`
+
+	Pending []PendingMessages `cbor:"160,keyasint,omitempty"`
+	Link    *LinkReport       `cbor:"161,keyasint,omitempty"`
 }
 
 // UnresolvedSites lists the sites in which the targets of a message are not frozen.
@@ -411,6 +414,9 @@ type Health struct {
 	Zones         []string
 	Phase         PhaseStatus
 	Settings      roster.Settings
+
+	// BlockedZones has those of ClosedZones that are not clear. The others may lack their audit record, so they are no clearance.
+	ClosedZones, BlockedZones []string `cbor:",omitempty"`
 
 	MemberCount, ConnectedCount int
 	// UnknownConnectionCount counts the members of which a new or resumed leader has not heard yet.

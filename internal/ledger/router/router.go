@@ -14,6 +14,7 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/relay/directory"
@@ -42,6 +43,8 @@ type Config struct {
 	Limits    protocol.Limits
 	// MustYieldToClosures reports whether a large bulk payload of sender, which may be empty, is stored slowly.
 	MustYieldToClosures func(now monotonic.Time, sender message.Sender) bool
+	// DescribeLink answers a protocol.LinkQuery for this node.
+	DescribeLink func(now monotonic.Time, site string, member memberset.Index) *protocol.LinkReport
 	// ChecksInvariants is that of ledger.ReplicaConfig.
 	ChecksInvariants bool
 }

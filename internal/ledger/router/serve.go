@@ -126,6 +126,10 @@ func (r *Router) serveRequest(now monotonic.Time, site string, request *protocol
 		r.serveTransfer(now, site, step, respond)
 		return func() {}
 	}
+	if query, isLink := request.Operation.(*protocol.LinkQuery); isLink && query.IsForwarded {
+		respond(&protocol.Response{Link: r.config.DescribeLink(now, site, query.Member)})
+		return func() {}
+	}
 	hosted := r.findHosted(site)
 	if hosted == nil || !hosted.replica.IsLeader() {
 		return rejectRequest(respond, protocol.NotLeader, "", r.config.Self.Name+" does not lead the ledger of site "+site)
@@ -145,6 +149,8 @@ func (r *Router) serveRequest(now monotonic.Time, site string, request *protocol
 	switch operation := request.Operation.(type) {
 	case *protocol.StoreVersion:
 		return r.serveStoreVersion(now, hosted, request, operation, caller, respond)
+	case *protocol.LinkQuery:
+		return r.forwardLinkQuery(now, site, *operation, respond)
 	case *protocol.VersionQuery:
 		respond = r.addVersionData(operation, respond)
 	}

@@ -38,7 +38,8 @@ type device struct {
 	relayListVersion uint64
 	polls            uplink.PollHistory
 	// firstAgeDeadline is 0 once the session has got an age.
-	firstAgeDeadline monotonic.Time
+	firstAgeDeadline       monotonic.Time
+	rateWindow, lossWindow linkWindow
 }
 
 func newDeviceLinks(self *identity.Certificate, replicator *replication.Replicator, directory *directory.Directory, lists *relayLists) *deviceLinks {
@@ -101,6 +102,8 @@ func (d *deviceLinks) handlePoll(now monotonic.Time, from *link.Link, poll wire.
 	if session := state.session; session != nil {
 		incarnation = session.GetIncarnation()
 		session.SetStorageFailed(poll.StorageFailed)
+		state.rateWindow.advanceWindow(now, from, ratePeriod)
+		state.lossWindow.advanceWindow(now, from, lossPeriod)
 		peerAge = d.computePeerAge(now, from)
 	}
 	d.clocks[from.Peer().Site].recordPoll(now, from, incarnation, poll.Token)

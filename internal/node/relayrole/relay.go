@@ -103,7 +103,7 @@ func openRelayRole(now monotonic.Time, host engine.Host) (*relayRole, error) {
 	role.router, err = router.New(now, router.Config{
 		Self: self, Pool: pool, Directory: role.directory, Payloads: role.payloads, FS: config.FS, Submit: host.SubmitJob,
 		Random: config.Random, WallTime: config.WallTime, Logger: config.Logger, Limits: config.Limits, ChecksInvariants: config.ChecksInvariants,
-		MustYieldToClosures: role.mustYieldToClosures,
+		MustYieldToClosures: role.mustYieldToClosures, DescribeLink: role.describeLink,
 	})
 	if err != nil {
 		return nil, errors.Join(err, payloadStore.Close(), role.directory.Close())

@@ -36,6 +36,7 @@ type sender struct {
 	hedgedOffset uint64
 	redundancy   redundancy
 	isPatchLate  bool
+	ackedBytes   uint64
 
 	flight flight
 	rtt    recovery.RTT
@@ -95,6 +96,7 @@ func (s *sender) handleAckedPacket(now monotonic.Time, packet *sentPacket) int64
 	}
 	s.flight.resolvePacket(packet)
 	s.flight.bytesSinceOutage += int64(packet.cost)
+	s.ackedBytes += uint64(packet.cost)
 	s.size.HandleAcked(now, int(packet.size))
 	if packet.kinds.Has(frame.Stream) {
 		s.lanes[packet.class].messages.Acknowledge(packet.chunk.offset, packet.streamBytes)
