@@ -193,19 +193,94 @@ func TestOfflineCanaryTestsNothingAndGetsNothingDuringAPause(t *testing.T) {
 	f.waitUntilCurrent(settleTimeout, "v3", robot1, otherSiteRobot)
 }
 
+// buildOpenWindow returns a window that is open in UTC, and closed in Asia/Tokyo.
+func (f *rolloutFleet) buildOpenWindow() protocol.Window {
+	f.t.Helper()
+	now := f.callOrigin(&protocol.ArtifactsQuery{Artifact: mapArtifact}).Artifacts[0].Plan.Assignments[0].AssignedAt.ToTime()
+	window, err := protocol.ParseWindow(now.Add(-time.Hour).Format("15:04-") + now.Add(time.Hour).Format("15:04"))
+	requireNoError(f.t, err)
+	return window
+}
+
+func (f *rolloutFleet) setTimeZone(site, timeZone string) {
+	f.t.Helper()
+	settings := f.mustCall(site, protocol.Request{Operation: &protocol.HealthQuery{}}).Health.Settings
+	settings.TimeZone = timeZone
+	f.mustCall(site, protocol.Request{Operation: &protocol.SetSettings{Settings: settings}})
+	f.Run(time.Second)
+}
+
+func TestCompletionSendsNoConnectedDeviceItsVersionOutsideTheWindow(t *testing.T) {
+	t.Parallel()
+	f := newRolloutFleet(t)
+	f.setTimeZone("s00", "UTC")
+	f.setTimeZone("s01", "Asia/Tokyo")
+	f.startRollout(protocol.RolloutTerms{Window: f.buildOpenWindow(), Threshold: protocol.Threshold{Count: 2}})
+	f.Run(time.Minute)
+	f.requireHandedVersions("v1 v2", robot1)
+	f.requireHandedVersions("v1", otherSiteRobot)
+
+	f.setTimeZone("s01", "UTC")
+	f.waitUntilRollout(settleTimeout, "complete 1")
+	f.waitUntilCurrent(settleTimeout, "v2", otherSiteRobot)
+}
+
+func TestRetryWaitsForTheWindow(t *testing.T) {
+	t.Parallel()
+	f := newRolloutFleet(t)
+	f.setTimeZone("s00", "UTC")
+	f.setTimeZone("s01", "UTC")
+	f.startRollout(protocol.RolloutTerms{Waves: []string{"site=s01"}, Soak: rolloutSoak, Window: f.buildOpenWindow()})
+	f.waitUntilRollout(settleTimeout, "running 1 soaking")
+	f.reportFailure(otherSiteRobot)
+	f.waitUntilRollout(settleTimeout, "failed 1 soaking")
+	f.setTimeZone("s01", "Asia/Tokyo")
+	f.changeRollout(protocol.RetryRollout)
+	f.Run(time.Second)
+	f.cutPower(f.listNodes("s01-gateway")...)()
+	f.Run(2 * rolloutSoak)
+	f.requireHandedVersions("v1 v2", otherSiteRobot)
+	f.waitUntilRollout(0, "running 1")
+
+	f.setTimeZone("s01", "UTC")
+	f.waitUntilRollout(3*rolloutSoak, "complete 2")
+	f.requireHandedVersions("v1 v2 v2", otherSiteRobot)
+	f.requireHandedVersions("v1 v2", otherSiteRobot2, robot1)
+}
+
+// The canary fails during the second wave, all of whose devices have answered.
+func TestRetryStartsNoWaveUntilTheFailedDevicesHaveAnswered(t *testing.T) {
+	t.Parallel()
+	for _, action := range []scenario.Action{scenario.ActionKill, scenario.ActionPause} {
+		t.Run(string(action), func(t *testing.T) {
+			t.Parallel()
+			f := newRolloutFleet(t)
+			f.startRollout(protocol.RolloutTerms{Waves: []string{"name=" + otherSiteRobot, "site=s01"}, Soak: rolloutSoak})
+			f.waitUntilRollout(2*rolloutSoak, "running 2 soaking")
+			f.reportFailure(otherSiteRobot)
+			f.waitUntilRollout(settleTimeout, "failed 2 soaking")
+			returnRobot := f.injectFault(action, otherSiteRobot)
+			f.changeRollout(protocol.RetryRollout)
+			f.Run(2 * rolloutSoak)
+			f.requireHandedVersions("v1", robot1)
+			if actual := f.getRollout().BlockingRetryCount; actual != 1 {
+				t.Errorf("BlockingRetryCount is %d, expected 1", actual)
+			}
+
+			returnRobot()
+			f.waitUntilRollout(4*rolloutSoak, "complete 3")
+			f.requireHandedVersions("v1 v2 v2", otherSiteRobot)
+		})
+	}
+}
+
 func TestWindowCountsInTheTimeZoneOfEachSite(t *testing.T) {
 	t.Parallel()
 	f := newRolloutFleet(t)
-	now := f.callOrigin(&protocol.ArtifactsQuery{Artifact: mapArtifact}).Artifacts[0].Plan.Assignments[0].AssignedAt.ToTime()
-	window, err := protocol.ParseWindow(now.Add(-time.Hour).Format("15:04-") + now.Add(time.Hour).Format("15:04"))
-	requireNoError(t, err)
+	window := f.buildOpenWindow()
 	f.requireOriginError(buildRollout(protocol.RolloutTerms{Window: window}), protocol.Invalid)
-	for _, site := range [][2]string{{"s00", "UTC"}, {"s01", "Asia/Tokyo"}} {
-		settings := f.mustCall(site[0], protocol.Request{Operation: &protocol.HealthQuery{}}).Health.Settings
-		settings.TimeZone = site[1]
-		f.mustCall(site[0], protocol.Request{Operation: &protocol.SetSettings{Settings: settings}})
-	}
-	f.Run(time.Second)
+	f.setTimeZone("s00", "UTC")
+	f.setTimeZone("s01", "Asia/Tokyo")
 	f.startRollout(protocol.RolloutTerms{Window: window})
 	f.Run(time.Minute)
 	f.waitUntilCurrent(0, "v2", robot1)

@@ -197,11 +197,13 @@ func describeWait(description *protocol.RolloutDescription, refusals map[string]
 		return "soaking for another " + (description.RemainingSoak + time.Second - 1).Truncate(time.Second).String()
 	case len(unknown) > 0:
 		return strings.TrimSuffix("waiting for a report of "+formatSites(unknown)+": "+refusals[unknown[0]], ": ")
-	case description.Rollout.SoakEndsAt != nil:
-		return "checking the failure budget"
 	case len(description.Obstacles) > 0:
 		sites := slices.Sorted(maps.Keys(description.Obstacles))
 		return fmt.Sprintf("waiting for %s; in %s, %s", formatSites(sites), sites[0], description.Obstacles[sites[0]])
+	case description.BlockingRetryCount > 0:
+		return fmt.Sprintf("waiting for %d retried devices, which could exceed max_failed; resume with a higher one to continue without them", description.BlockingRetryCount)
+	case description.Rollout.SoakEndsAt != nil:
+		return "checking the failure budget"
 	case wave.Offline > 0 && wave.Offline == wave.Sum():
 		return "every device of the wave is offline"
 	default:

@@ -62,7 +62,7 @@ func (d *Distributor) reportStage(now monotonic.Time, a *artifacts.Artifact) *pr
 		return nil
 	}
 	isOffline := func(index memberset.Index) bool { return d.config.GetConnection(now, index) == protocol.Unreachable }
-	report := &protocol.StageReport{Rollout: staged.Rollout, Waves: d.registry.CountWaves(a, isOffline)}
+	report := d.registry.ReportStage(a, isOffline)
 	if !d.registry.SelectAdmissible(a).IsEmpty() || !d.config.State.Phase.IsServing() {
 		report.Obstacle = d.findObstacle(staged.Stage)
 	}

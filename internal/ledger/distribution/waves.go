@@ -26,6 +26,8 @@ type progress struct {
 	protocol.RolloutDescription
 	// failedCount is from the reports about the present plan, since earlier ones may precede a retry.
 	failedCount int
+	// failureLimit is the budget of the started waves.
+	failureLimit int
 	// requestedAt is when the oldest report of a site with a member in a started wave was requested.
 	requestedAt monotonic.Time
 }
@@ -73,12 +75,17 @@ func (d *Distributor) sumProgress(now monotonic.Time, a *artifacts.Artifact, rol
 		case started.Sum() == 0:
 		case isCurrent:
 			sum.failedCount, sum.requestedAt = sum.failedCount+started.Failed, min(sum.requestedAt, requestedAt)
+			sum.BlockingRetryCount += report.Stage.UnansweredRetryCount
 			if report.Stage.Obstacle != "" {
 				sum.Obstacles[site.Name] = report.Stage.Obstacle
 			}
 		default:
 			sum.UnknownSites = append(sum.UnknownSites, site.Name)
 		}
+	}
+	started := sumWaves(sum.Waves[:rollout.StartedCount])
+	if sum.failureLimit = rollout.Terms.MaxFailed.ComputeLimit(started.Sum()); sum.failedCount+sum.BlockingRetryCount <= sum.failureLimit {
+		sum.BlockingRetryCount = 0
 	}
 	return sum
 }
@@ -87,16 +94,18 @@ func (d *Distributor) sumProgress(now monotonic.Time, a *artifacts.Artifact, rol
 func (d *Distributor) advanceRollout(now monotonic.Time, a *artifacts.Artifact, rollout *protocol.Rollout) {
 	sum := d.sumProgress(now, a, rollout)
 	decision, started := artifacts.Decision{Counts: sum.Waves}, sumWaves(sum.Waves[:rollout.StartedCount])
-	switch limit := rollout.Terms.MaxFailed.ComputeLimit(started.Sum()); {
-	case sum.failedCount > limit:
+	// The completion ends the window, so it would send the version at once to the connected members that wait for theirs.
+	awaitsWindow := rollout.StartedCount == len(sum.Waves) && !rollout.Terms.Window.IsWholeDay() && started.Waiting > 0
+	switch {
+	case sum.failedCount > sum.failureLimit:
 		decision.Step = artifacts.Fail
 		decision.Reason = fmt.Sprintf("%d of the %d devices in the started waves have failed, and max_failed %s allows %d",
-			sum.failedCount, started.Sum(), rollout.Terms.MaxFailed, limit)
-	case len(sum.UnknownSites) > 0:
+			sum.failedCount, started.Sum(), rollout.Terms.MaxFailed, sum.failureLimit)
+	case len(sum.UnknownSites) > 0 || sum.BlockingRetryCount > 0:
 		return
 	case rollout.SoakEndsAt == nil && isSettled(&sum.Waves[rollout.StartedCount-1], rollout.Terms.Threshold):
 		decision.Step = artifacts.Soak
-	case rollout.SoakEndsAt != nil && sum.RemainingSoak == 0 && sum.requestedAt >= d.noteSoakEnd(now, a):
+	case rollout.SoakEndsAt != nil && sum.RemainingSoak == 0 && !awaitsWindow && sum.requestedAt >= d.noteSoakEnd(now, a):
 		decision.Step = artifacts.Advance
 	default:
 		return

@@ -21,6 +21,9 @@ type Share = [2]uint32
 type Admission struct {
 	Rollout Revision `cbor:"1,keyasint"`
 	Members Members  `cbor:"2,keyasint"`
+	// Retried has those that have failed and were chosen for a repetition, and Deferred those of them that still wait for it.
+	Retried  Members `cbor:"3,keyasint,omitempty"`
+	Deferred Members `cbor:"4,keyasint,omitempty"`
 }
 
 // Rollout is a rollout at its origin.

@@ -60,6 +60,8 @@ type PlannedResend struct {
 	Revision   Revision `cbor:"1,keyasint"`
 	To         string   `cbor:"2,keyasint"`
 	FailedOnly bool     `cbor:"3,keyasint,omitempty"`
+	// IsRetry limits it to the members of the active rollout, each of which waits for another admission.
+	IsRetry bool `cbor:"4,keyasint,omitempty"`
 }
 
 // Installation answers an InstallPlan.

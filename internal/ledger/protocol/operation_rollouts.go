@@ -270,6 +270,8 @@ type StageReport struct {
 	Waves   []WaveCounts
 	// Obstacle says why the site admits nobody although the stage is open, or is empty.
 	Obstacle string
+	// UnansweredRetryCount is the number of members that have failed, and have not answered the repetition of the version.
+	UnansweredRetryCount int
 }
 
 // RolloutDescription is a rollout with what its origin's leader knows of the sites.
@@ -282,4 +284,6 @@ type RolloutDescription struct {
 	// Obstacles is by site.
 	Obstacles     map[string]string
 	RemainingSoak time.Duration
+	// BlockingRetryCount sums StageReport.UnansweredRetryCount if those members could exceed the failure budget, and is otherwise 0.
+	BlockingRetryCount int
 }

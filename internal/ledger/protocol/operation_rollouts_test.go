@@ -3,6 +3,7 @@ package protocol
 import (
 	"testing"
 	"time"
+	_ "time/tzdata" // The windows must not depend on the files of this machine.
 )
 
 func TestWindowIncludesItsStartAndMayPassMidnight(t *testing.T) {
@@ -37,6 +38,28 @@ func TestFailureBudgetRoundsDown(t *testing.T) {
 	for _, text := range []string{"", "all", "-1", "101%", "0.02"} {
 		if _, err := ParseFailureBudget(text); err == nil {
 			t.Errorf("budget %q is accepted", text)
+		}
+	}
+}
+
+func TestWindowFollowsTheWallClockAcrossADaylightSavingChange(t *testing.T) {
+	location, err := time.LoadLocation("Europe/Amsterdam")
+	if err != nil {
+		t.Fatal(err)
+	}
+	window := Window{Start: 22 * 60, End: 5 * 60}
+	for noon, expected := range map[time.Time]time.Duration{
+		time.Date(2026, time.March, 28, 12, 0, 0, 0, location):   6 * time.Hour,
+		time.Date(2026, time.October, 24, 12, 0, 0, 0, location): 8 * time.Hour,
+	} {
+		var actual time.Duration
+		for instant := noon; instant.Before(noon.AddDate(0, 0, 1)); instant = instant.Add(time.Minute) {
+			if window.Contains(instant) {
+				actual += time.Minute
+			}
+		}
+		if actual != expected {
+			t.Errorf("window %s is open for %s in the night after %s, expected %s", window, actual, noon, expected)
 		}
 	}
 }

@@ -56,7 +56,7 @@ func (t *Table) ExportArtifacts() []export.Artifact {
 			Previous: convertAll(a.Previous, exportVersion), Sites: a.Sites, IsFleetWide: a.IsFleetWide,
 			Rollouts: convertAll(a.Rollouts, exportRollout), Admissions: convertAll(a.Admissions, exportAdmission),
 			Resends: convertAll(a.Plan.Resends, func(r protocol.PlannedResend) export.Resend {
-				return export.Resend{Revision: exportRevision(r.Revision), To: r.To, FailedOnly: r.FailedOnly}
+				return export.Resend{Revision: exportRevision(r.Revision), To: r.To, FailedOnly: r.FailedOnly, IsRetry: r.IsRetry}
 			}),
 			Contents: convertAll(a.Contents, func(c content) export.Content { return export.Content{Digest: c.Digest, Size: c.Size, Data: c.Data} }),
 			Catalog: convertAll(a.Catalog, func(e protocol.CatalogEntry) export.CatalogEntry {
@@ -79,7 +79,7 @@ func (t *Table) ImportArtifacts(records []export.Artifact) {
 			Plan: protocol.Plan{
 				Artifact: artifact.Name(a.Name), Revision: importRevision(a.Revision), Assignments: convertAll(a.Assignments, importAssignment),
 				Resends: convertAll(a.Resends, func(r export.Resend) protocol.PlannedResend {
-					return protocol.PlannedResend{Revision: importRevision(r.Revision), To: r.To, FailedOnly: r.FailedOnly}
+					return protocol.PlannedResend{Revision: importRevision(r.Revision), To: r.To, FailedOnly: r.FailedOnly, IsRetry: r.IsRetry}
 				}),
 			},
 			Previous: convertAll(a.Previous, importVersion), Sites: a.Sites, IsFleetWide: a.IsFleetWide,

@@ -184,7 +184,9 @@ func (r *Registry) replacePlan(a *Artifact, next protocol.Plan) {
 			if resend.FailedOnly {
 				selected = selected.Intersection(r.selectUnsuccessful(a))
 			}
-			repeated.AddAll(selected)
+			if r.recordRetries(a, &next, selected, resend.IsRetry); !resend.IsRetry {
+				repeated.AddAll(selected)
+			}
 		}
 	}
 	a.Plan = next
@@ -231,7 +233,7 @@ func (r *Registry) evaluatePlan(a *Artifact, plan *protocol.Plan) (groups []assi
 		assignment := &plan.Assignments[i]
 		candidates := remaining
 		if assignment.Stage != nil {
-			candidates = remaining.Intersection(a.getAdmitted(assignment.Rollout))
+			candidates = remaining.Intersection(a.getAdmission(assignment.Rollout).Members)
 		}
 		if matching := r.selectMembers(assignment.To, candidates); !matching.IsEmpty() {
 			groups, remaining = append(groups, assignedGroup{Assignment: assignment, members: matching}), remaining.Difference(matching)

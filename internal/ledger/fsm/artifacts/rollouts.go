@@ -165,7 +165,7 @@ func (r *Registry) changeRollout(a *Artifact, change *protocol.ChangeRollout, ca
 	case action == protocol.RetryRollout:
 		// The repeated members must answer and soak again.
 		rollout.State, rollout.SoakEndsAt = protocol.RolloutRunning, nil
-		resends = []protocol.PlannedResend{{To: rollout.Terms.To, FailedOnly: true}}
+		resends = []protocol.PlannedResend{{To: rollout.Terms.To, FailedOnly: true, IsRetry: true}}
 	}
 	rollout.Reason, rollout.LossCount = "", len(r.store.Losses)
 	r.publishStage(a, &rollout, resends...)

@@ -18,7 +18,14 @@ import (
 type admission struct {
 	Rollout protocol.Revision `cbor:"1,keyasint"`
 	Members memberset.Set     `cbor:"2,keyasint"`
+	// Retried has those that have failed and were chosen for a repetition. Until one answers, it may still exceed the failure budget.
+	Retried memberset.Set `cbor:"3,keyasint,omitzero"`
+	// Deferred has those of Retried that get the repetition with their next admission, and so only within the window.
+	Deferred memberset.Set `cbor:"4,keyasint,omitzero"`
 }
+
+// selectSent returns the members that need no further admission.
+func (a admission) selectSent() memberset.Set { return a.Members.Difference(a.Deferred) }
 
 // Step is the kind of a Decision.
 type Step uint8
@@ -55,14 +62,34 @@ func FindStage(plan *protocol.Plan) *protocol.Assignment {
 	return nil
 }
 
-// getAdmitted returns the members that the site has admitted to a rollout.
-func (a *Artifact) getAdmitted(rollout protocol.Revision) memberset.Set {
+// getAdmission returns the members that the site has admitted to a rollout.
+func (a *Artifact) getAdmission(rollout protocol.Revision) admission {
 	for _, admitted := range a.Admissions {
 		if admitted.Rollout == rollout {
-			return admitted.Members
+			return admitted
 		}
 	}
-	return nil
+	return admission{Rollout: rollout}
+}
+
+func (a *Artifact) setAdmission(changed admission) {
+	a.Admissions = append(withoutElements(a.Admissions, func(other admission) bool { return other.Rollout == changed.Rollout }), changed)
+}
+
+// recordRetries notes which of the members that a resend of plan has selected are failed members of its active rollout.
+func (r *Registry) recordRetries(a *Artifact, plan *protocol.Plan, selected memberset.Set, isDeferred bool) {
+	staged := FindStage(plan)
+	if staged == nil {
+		return
+	}
+	admitted := a.getAdmission(staged.Rollout)
+	failed := selected.Intersection(admitted.Members).Intersection(r.selectUnsuccessful(a))
+	if admitted.Retried = admitted.Retried.Union(failed); isDeferred {
+		admitted.Deferred = admitted.Deferred.Union(failed)
+	} else {
+		admitted.Deferred = admitted.Deferred.Difference(selected)
+	}
+	a.setAdmission(admitted)
 }
 
 // selectWaves returns the members of site in each wave of the active rollout of plan, or nil. It omits those for which another assignment wins.
@@ -76,7 +103,7 @@ func (r *Registry) selectWaves(plan *protocol.Plan, site *core.Site) (waves []me
 		later := &plan.Assignments[i]
 		matching := r.getSelector(later.To).Select(site.Index, nil, remaining)
 		if later.Stage != nil && site == r.store.Own {
-			matching = matching.Intersection(r.FindArtifact(plan.Artifact).getAdmitted(later.Rollout))
+			matching = matching.Intersection(r.FindArtifact(plan.Artifact).getAdmission(later.Rollout).Members)
 		} else if later.Stage != nil {
 			continue // Only that site knows whom it has admitted.
 		}
@@ -97,42 +124,49 @@ func (r *Registry) CountWaveMembers(plan *protocol.Plan, site *core.Site) (sizes
 	return sizes
 }
 
-// SelectAdmissible returns the members of the started waves that are not admitted, if the stage is open and the site is serving.
+// SelectAdmissible returns the members of the started waves that need an admission, if the stage is open and the site is serving.
 func (r *Registry) SelectAdmissible(a *Artifact) (members memberset.Set) {
 	staged, active := FindStage(&a.Plan), a.FindActiveRollout()
 	if staged == nil || !staged.Stage.IsOpen || !r.store.Phase.IsServing() || active != nil && active.State != protocol.RolloutRunning {
 		return nil
 	}
-	for _, wave := range r.selectWaves(&a.Plan, r.store.Own)[:staged.Stage.StartedCount] {
+	for _, wave := range r.selectOwnWaves(a, staged)[:staged.Stage.StartedCount] {
 		members.AddAll(wave)
 	}
-	return members.Difference(a.getAdmitted(staged.Rollout))
+	return members.Difference(a.getAdmission(staged.Rollout).selectSent())
 }
 
-// CountWaves divides the site's members of each wave of the active rollout of a.
-func (r *Registry) CountWaves(a *Artifact, isOffline func(memberset.Index) bool) []protocol.WaveCounts {
-	staged, waves := FindStage(&a.Plan), r.selectWaves(&a.Plan, r.store.Own)
-	admitted, last := a.getAdmitted(staged.Rollout), staged.Stage.StartedCount-1
-	// An admitted member counts toward the budget, although a new label has moved it to a later wave.
+// selectOwnWaves is selectWaves for the own site. An admitted member counts toward the budget, although a new label has moved it to a later wave.
+func (r *Registry) selectOwnWaves(a *Artifact, staged *protocol.Assignment) []memberset.Set {
+	waves, admitted, last := r.selectWaves(&a.Plan, r.store.Own), a.getAdmission(staged.Rollout).Members, staged.Stage.StartedCount-1
 	for later := last + 1; later < len(waves); later++ {
 		waves[last], waves[later] = waves[last].Union(waves[later].Intersection(admitted)), waves[later].Difference(admitted)
 	}
-	counts := make([]protocol.WaveCounts, len(waves))
+	return waves
+}
+
+// ReportStage divides the site's members of each wave of the active rollout of a. The report has no obstacle.
+func (r *Registry) ReportStage(a *Artifact, isOffline func(memberset.Index) bool) *protocol.StageReport {
+	staged := FindStage(&a.Plan)
+	admitted, waves := a.getAdmission(staged.Rollout), r.selectOwnWaves(a, staged)
+	sent, report := admitted.selectSent(), &protocol.StageReport{Rollout: staged.Rollout, Waves: make([]protocol.WaveCounts, len(waves))}
 	for i, wave := range waves {
-		states := r.classifyMembers(a, assignedGroup{Assignment: staged, members: wave.Intersection(admitted)}, staged.Stage.Level)
-		counts[i].Current, counts[i].Failed = states[protocol.ArtifactCurrent].Len(), states[protocol.ArtifactRefused].Len()+states[protocol.ArtifactFailed].Len()
-		for index := range wave.Difference(admitted).Union(states[protocol.ArtifactPending]).All() {
+		counts, states := &report.Waves[i], r.classifyMembers(a, assignedGroup{Assignment: staged, members: wave.Intersection(sent)}, staged.Stage.Level)
+		counts.Current, counts.Failed = states[protocol.ArtifactCurrent].Len(), states[protocol.ArtifactRefused].Len()+states[protocol.ArtifactFailed].Len()
+		unanswered := wave.Difference(sent).Union(states[protocol.ArtifactPending])
+		report.UnansweredRetryCount += unanswered.Intersection(admitted.Retried).Len()
+		for index := range unanswered.All() {
 			switch {
 			case isOffline(index):
-				counts[i].Offline++
-			case admitted.Contains(index):
-				counts[i].Pending++
+				counts.Offline++
+			case sent.Contains(index):
+				counts.Pending++
 			default:
-				counts[i].Waiting++
+				counts.Waiting++
 			}
 		}
 	}
-	return counts
+	return report
 }
 
 // ApplyDecision applies a leader's command.
@@ -153,9 +187,11 @@ func (r *Registry) admitMembers(a *Artifact, members memberset.Set) {
 		return
 	}
 	rollout := FindStage(&a.Plan).Rollout
-	added := admission{Rollout: rollout, Members: members.Union(a.getAdmitted(rollout))}
-	a.Admissions = append(withoutElements(a.Admissions, func(other admission) bool { return other.Rollout == rollout }), added)
-	r.updatePublications(a, nil)
+	admitted := a.getAdmission(rollout)
+	repeated := members.Intersection(admitted.Deferred)
+	admitted.Members, admitted.Deferred = admitted.Members.Union(members), admitted.Deferred.Difference(members)
+	a.setAdmission(admitted)
+	r.updatePublications(a, repeated)
 	r.store.RecordEvent(audit.Event{
 		Kind: audit.KindRollout, State: "admitted", Members: members, Detail: protocol.RolloutID{Artifact: a.Plan.Artifact, Start: rollout}.String(),
 	})
