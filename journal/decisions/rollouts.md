@@ -19,6 +19,7 @@ A rollback removes the assignment, so members fall back to the earlier one, whic
 
 At its completion a rollout becomes an ordinary assignment. A robot that was off throughout then gets the version whenever it returns, also outside the window.
 Keeping the window for ever would give a newly enrolled robot the old map until the night.
+A [model review](../reviews/artifacts-and-rollouts.md) found that the completion and a retry also escaped the window for other robots, and has the rules that now prevent it.
 
 ## When the next wave starts
 

@@ -315,3 +315,41 @@ func TestRestoredOriginDoesNotContinueARolloutThatWasRolledBack(t *testing.T) {
 	f.changeRollout(protocol.ResumeRollout)
 	f.waitUntilRollout(3*rolloutSoak, "complete 2")
 }
+
+// The gateway of the robot is no voter, and has deleted the payload of v1 by the time of the rollback.
+func TestRollbackReachesTheRobotOfAGatewayThatIsNoVoter(t *testing.T) {
+	t.Parallel()
+	f := &rolloutFleet{artifactFleet: startMapFleet(t, fleetOptions{
+		sites: []string{defaultSite, "{gateway: 4, robot: 3}"}, limits: protocol.Limits{History: 5 * time.Second},
+	})}
+	f.pinRelay(otherSiteRobot, "s01-gateway-0003")
+	f.startRollout(protocol.RolloutTerms{})
+	f.waitUntilRollout(2*settleTimeout, "complete 1")
+	f.Run(3 * time.Minute)
+	f.wipeNode(f.findLeader("s01"))
+	f.changeRollout(protocol.RollBackRollout)
+	f.waitUntilCurrent(settleTimeout, "v1", otherSiteRobot)
+	f.requireHandedVersions("v1 v2 v1", otherSiteRobot)
+}
+
+func TestRadioOutageBeforeItsWindowDoesNotCompleteASite(t *testing.T) {
+	t.Parallel()
+	f := newRolloutFleet(t)
+	f.setTimeZone("s00", "UTC")
+	f.setTimeZone("s01", "Asia/Tokyo")
+	f.startRollout(protocol.RolloutTerms{Window: f.buildOpenWindow()})
+	heal := f.injectFault(scenario.ActionIsolate, f.listNodes("s01-robot")...)
+	f.Run(time.Minute)
+	heal()
+	f.Run(settleTimeout)
+	f.requireHandedVersions("v1", otherSiteRobot)
+
+	// Devices that miss their window delay nothing, even if no other device of their site is connected.
+	f.injectFault(scenario.ActionIsolate, f.listNodes("s01-robot")...)
+	f.Run(settleTimeout)
+	f.setTimeZone("s01", "UTC")
+	f.waitUntilRollout(settleTimeout, "complete 1")
+	if actual, expected := f.getRollout().Waves[0], (protocol.WaveCounts{Current: 3, Offline: 3}); actual != expected {
+		t.Errorf("the wave has %+v, expected %+v", actual, expected)
+	}
+}

@@ -25,7 +25,7 @@ func (d *Distributor) admitMembers(now monotonic.Time, a *artifacts.Artifact, st
 			decision.Members.Add(index)
 		}
 	}
-	if !decision.Members.IsEmpty() {
+	if !decision.Members.IsEmpty() || a.HasUnopenedWave() {
 		d.proposeDecision(now, a, decision)
 	}
 }

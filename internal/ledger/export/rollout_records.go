@@ -24,6 +24,8 @@ type Admission struct {
 	// Retried has those that have failed and were chosen for a repetition, and Deferred those of them that still wait for it.
 	Retried  Members `cbor:"3,keyasint,omitempty"`
 	Deferred Members `cbor:"4,keyasint,omitempty"`
+	// OpenedCount is the number of waves that had started at the last admission.
+	OpenedCount int `cbor:"5,keyasint,omitempty"`
 }
 
 // Rollout is a rollout at its origin.

@@ -249,7 +249,7 @@ type Rollout struct {
 // WaveCounts divides the members of a wave. Each is in one field.
 type WaveCounts struct {
 	_ struct{} `cbor:",toarray"`
-	// Failed includes refusals. Offline has the unreachable members that are neither current nor failed.
+	// Failed includes refusals. Offline has the unreachable members that are neither current nor failed, unless their wave awaits its first window.
 	Current, Failed, Offline int
 	// Pending members are admitted and have not answered. Waiting ones are not admitted, or their site has not reported.
 	Pending, Waiting int

@@ -34,11 +34,11 @@ func importStage(s *export.Stage) *protocol.Stage {
 }
 
 func exportAdmission(a admission) export.Admission {
-	return export.Admission{Rollout: exportRevision(a.Rollout), Members: a.Members, Retried: a.Retried, Deferred: a.Deferred}
+	return export.Admission{Rollout: exportRevision(a.Rollout), Members: a.Members, Retried: a.Retried, Deferred: a.Deferred, OpenedCount: a.OpenedCount}
 }
 
 func importAdmission(a export.Admission) admission {
-	return admission{Rollout: importRevision(a.Rollout), Members: a.Members, Retried: a.Retried, Deferred: a.Deferred}
+	return admission{Rollout: importRevision(a.Rollout), Members: a.Members, Retried: a.Retried, Deferred: a.Deferred, OpenedCount: a.OpenedCount}
 }
 
 func exportRollout(r protocol.Rollout) export.Rollout {

@@ -22,6 +22,14 @@ type admission struct {
 	Retried memberset.Set `cbor:"3,keyasint,omitzero"`
 	// Deferred has those of Retried that get the repetition with their next admission, and so only within the window.
 	Deferred memberset.Set `cbor:"4,keyasint,omitzero"`
+	// OpenedCount is the number of waves that had started at the last admission. A member of a later one has not missed a window.
+	OpenedCount int `cbor:"5,keyasint,omitempty"`
+}
+
+// HasUnopenedWave reports whether the active rollout of a has started a wave since the site's last admission.
+func (a *Artifact) HasUnopenedWave() bool {
+	staged := FindStage(&a.Plan)
+	return a.getAdmission(staged.Rollout).OpenedCount < staged.Stage.StartedCount
 }
 
 // selectSent returns the members that need no further admission.
@@ -31,7 +39,7 @@ func (a admission) selectSent() memberset.Set { return a.Members.Difference(a.De
 type Step uint8
 
 const (
-	// Admit gives Decision.Members the version of the open stage. Any site takes it, and only the origin the others.
+	// Admit gives Decision.Members, which may be empty, the version of the open stage. Any site takes it, and only the origin the others.
 	Admit Step = iota
 	// Soak begins the soak of the last started wave.
 	Soak
@@ -155,9 +163,10 @@ func (r *Registry) ReportStage(a *Artifact, isOffline func(memberset.Index) bool
 		counts.Current, counts.Failed = states[protocol.ArtifactCurrent].Len(), states[protocol.ArtifactRefused].Len()+states[protocol.ArtifactFailed].Len()
 		unanswered := wave.Difference(sent).Union(states[protocol.ArtifactPending])
 		report.UnansweredRetryCount += unanswered.Intersection(admitted.Retried).Len()
+		isUnopened := admitted.OpenedCount <= i && i < staged.Stage.StartedCount
 		for index := range unanswered.All() {
 			switch {
-			case isOffline(index):
+			case isOffline(index) && (sent.Contains(index) || !isUnopened):
 				counts.Offline++
 			case sent.Contains(index):
 				counts.Pending++
@@ -183,17 +192,20 @@ func (r *Registry) ApplyDecision(decision *Decision) {
 }
 
 func (r *Registry) admitMembers(a *Artifact, members memberset.Set) {
-	if members.IsEmpty() {
+	staged := FindStage(&a.Plan)
+	if staged == nil {
 		return
 	}
-	rollout := FindStage(&a.Plan).Rollout
-	admitted := a.getAdmission(rollout)
+	admitted := a.getAdmission(staged.Rollout)
 	repeated := members.Intersection(admitted.Deferred)
 	admitted.Members, admitted.Deferred = admitted.Members.Union(members), admitted.Deferred.Difference(members)
-	a.setAdmission(admitted)
+	admitted.OpenedCount = staged.Stage.StartedCount
+	if a.setAdmission(admitted); members.IsEmpty() {
+		return
+	}
 	r.updatePublications(a, repeated)
 	r.store.RecordEvent(audit.Event{
-		Kind: audit.KindRollout, State: "admitted", Members: members, Detail: protocol.RolloutID{Artifact: a.Plan.Artifact, Start: rollout}.String(),
+		Kind: audit.KindRollout, State: "admitted", Members: members, Detail: protocol.RolloutID{Artifact: a.Plan.Artifact, Start: staged.Rollout}.String(),
 	})
 }
 
