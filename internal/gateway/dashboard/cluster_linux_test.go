@@ -96,6 +96,14 @@ func TestDashboardFollowsAPausedRobotAndAPausedGateway(t *testing.T) {
 	b.waitForCount(".stale", 0)
 	b.saveScreenshot("dashboard")
 
+	b.waitForText("#sites a", "1 closed 1 blocked")
+	b.submitSearch("member-search", robot.Name)
+	b.waitForText("#member-facts", "unreachable")
+	b.waitForText("#member-pending", robot.Site+"/closures #6")
+	b.checkWidths("paused-robot")
+	b.runActions(chromedp.Evaluate[chromedp.Void](`void history.back()`))
+	b.waitForVerdict("not-clear")
+
 	requireSuccess(t, syscall.Kill(robot.PID, syscall.SIGCONT))
 	b.waitForVerdict("clear")
 	b.waitForCount("#zones .pending", 0)

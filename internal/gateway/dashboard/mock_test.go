@@ -81,6 +81,7 @@ func (g *mockGateway) newHandler() http.Handler {
 		}
 		_ = json.NewEncoder(writer).Encode(list)
 	})
+	serveJSON(mux, "/v1/sites/{site}/artifacts", client.ArtifactList{Artifacts: []client.Artifact{}})
 	serveJSON(mux, "/v1/messages", client.MessagePage{Messages: []client.Status{status, withMarkup}})
 	serveJSON(mux, "/v1/messages/{id}", status)
 	serveJSON(mux, "/v1/messages/{id}/peers", client.PeerPage{Peers: []client.Peer{{Name: "s00-robot-0300", Cause: client.CauseStorageFull}}})

@@ -37,6 +37,11 @@ async function sendRequest(path, signal) {
   throw new Problem(detail);
 }
 
+// fetchOptional returns the answer to one GET, or null after any failure.
+export function fetchOptional(path) {
+  return sendRequest(path, AbortSignal.timeout(requestTimeoutMillis)).then((response) => response.json()).catch(() => null);
+}
+
 // Poll repeats a GET until signal is aborted. It calls onChange after each attempt, and when its value becomes stale.
 export class Poll {
   value = null;

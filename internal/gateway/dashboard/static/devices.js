@@ -1,5 +1,5 @@
 // The grid of one site's devices by zone and state, and the table of those that are missing.
-import { createElement, formatAge, getElement, setChildren, setText } from "./dom.js";
+import { createElement, createMemberLink, createRow, formatAge, getElement, setChildren, setText } from "./dom.js";
 
 const wideZoneDeviceCount = 100;
 const sparseSiteDeviceCount = 80;
@@ -16,15 +16,23 @@ const causes = {
   version: "Refused: it cannot use this message",
   expired: "Expired before it confirmed",
   removed: "Removed from the fleet",
+  site_behind: "Its site does not have the assignment yet",
+  site_held: "Its site is held",
+  restarted: "It has restarted, and not confirmed again",
+  duplicate_identity: "Several devices use its credentials",
 };
 
-// describeCause falls back on the member's connection if the page of pending peers does not reach this device.
-function describeCause(member, target, peer) {
+// describeCause accepts a cause that is absent or of a later release.
+export function describeCause(cause, detail) {
+  const text = cause ? causes[cause] ?? cause : "No known fault";
+  return detail ? `${text} (${detail})` : text;
+}
+
+// describeTargetCause falls back on the member's connection if the page of pending peers does not reach this device.
+function describeTargetCause(member, target, peer) {
   const memberCause = member.connection === "unreachable" ? "unreachable" : member.storage_failed && "storage_full";
   const cause = target.reason ?? peer?.cause ?? memberCause;
-  const text = cause ? causes[cause] ?? cause : "No known fault";
-  const detail = cause === "blocked" ? peer.blocked_by : target.detail;
-  return detail ? `${text} (${detail})` : text;
+  return describeCause(cause, cause === "blocked" ? peer.blocked_by : target.detail);
 }
 
 // renderDevices takes the site's members, the state of each target by its index, and the pending peers.
@@ -37,7 +45,7 @@ export function renderDevices({ members, targets, pendingPeers, subject }) {
   const devices = [...members.filter((member) => !member.removed || targets.has(member.index)), ...unlisted].map((member) => {
     const target = targets.get(member.index);
     const isMissing = target !== undefined && target.state !== "delivered";
-    return { ...member, state: target?.state ?? "untargeted", required: target?.required, cause: isMissing ? describeCause(member, target, peers.get(member.name)) : "" };
+    return { ...member, state: target?.state ?? "untargeted", required: target?.required, cause: isMissing ? describeTargetCause(member, target, peers.get(member.name)) : "" };
   });
   renderMissing(devices.filter((device) => device.cause));
   renderZones(devices, subject);
@@ -47,11 +55,11 @@ function renderMissing(missing) {
   missing.sort((a, b) => b.required - a.required);
   getElement("missing-section").hidden = missing.length === 0;
   setText("missing-count", String(missing.length));
-  setChildren("missing", missing.map((device) => createElement("tr", { className: device.required ? "warning" : "" },
-    ...[
-      device.name, device.zones.join(", ") || "unknown", device.required ? "yes" : "no", device.cause,
-      device.last_seen_at ? formatAge(device.last_seen_at) : "unknown",
-    ].map((text) => createElement("td", {}, text)))));
+  setChildren("missing", missing.map((device) => createRow(device.required ? "warning" : "", [
+    ["", device.site ? createMemberLink(device.site, device.name) : device.name],
+    ["", device.zones.join(", ") || "unknown"], ["required", device.required ? "yes" : "no"], ["", device.cause],
+    ["", device.last_seen_at ? formatAge(device.last_seen_at) : "unknown"],
+  ])));
 }
 
 function renderZones(devices, subject) {

@@ -42,6 +42,30 @@ export function createLink(selection, isCurrent, properties, ...children) {
   return createElement("a", { href: `#${new URLSearchParams(selection)}`, ariaCurrent: String(isCurrent), ...properties }, ...children);
 }
 
+export const createMemberLink = (site, name) => createLink({ site, member: `${site}/${name}` }, false, {}, name);
+
+// createFacts returns the items of a description list. Each fact is [name, value, className], or false.
+export function createFacts(facts) {
+  return facts.filter(Boolean).map(([name, value, className = ""]) =>
+    createElement("div", {}, createElement("dt", {}, name), createElement("dd", { className }, value)));
+}
+
+// createRow takes each cell as [label, content]. A narrow screen has no table header, and shows the label instead.
+export function createRow(className, cells) {
+  return createElement("tr", { className }, ...cells.map(([label, content]) => {
+    const cell = createElement("td", {}, content);
+    if (label) cell.dataset.label = label;
+    return cell;
+  }));
+}
+
+export const formatNumber = (number) => number.toLocaleString("en");
+
+export function formatBytes(byteCount) {
+  if (byteCount < 1024) return `${byteCount} B`;
+  return byteCount < 2 ** 20 ? `${(byteCount / 1024).toFixed(1)} KiB` : `${(byteCount / 2 ** 20).toFixed(2)} MiB`;
+}
+
 export function formatAge(time) {
   const seconds = Math.max(0, Math.round((getGatewayTime() - Date.parse(time)) / 1000));
   if (seconds < 120) return `${seconds} s ago`;

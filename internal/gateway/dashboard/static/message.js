@@ -2,18 +2,19 @@
 import { followStream, Poll } from "./api.js";
 import { followClearance } from "./clearance.js";
 import { renderDevices } from "./devices.js";
-import { createElement, formatAge, getElement, outcomeClasses, setChildren, setText } from "./dom.js";
+import { createElement, createFacts, createMemberLink, createRow, formatAge, getElement, outcomeClasses, setChildren, setText } from "./dom.js";
 
 const statusIntervalMillis = 1000;
 const detailIntervalMillis = 2000;
 const renderDelayMillis = 100;
+const maxResultCount = 200;
 // Over HTTP/1.1, all windows share six connections, and the streams of zones and clearances need them more.
 const hasFewConnections = performance.getEntriesByType("navigation")[0]?.nextHopProtocol === "http/1.1";
 
 // MessageView updates the page until signal is aborted. getZones returns the zones of a site, or undefined while they are unknown.
 export class MessageView {
   #id; #signal; #getZones; #targetSite;
-  #status; #members; #pendingPeers;
+  #status; #members; #pendingPeers; #failedPeers;
   // #targets maps a site to the state of each target by its index.
   #targets = new Map();
   #isStreamCurrent = false;
@@ -62,12 +63,13 @@ export class MessageView {
       return;
     }
     this.#startDependentSources(status);
-    const sources = [this.#status, this.#members, this.#pendingPeers].filter(Boolean);
+    const sources = [this.#status, this.#members, this.#pendingPeers, this.#failedPeers].filter(Boolean);
     const isFresh = this.#isStreamCurrent && sources.every((source) => source.isFresh());
     const staleReason = sources.find((source) => source.error)?.error ?? "Waiting for the gateway.";
     setText("message-error", isFresh ? "" : `What follows may be out of date. ${staleReason}`);
     getElement("delivery-data").classList.toggle("stale", !isFresh);
     renderFacts(status);
+    renderResults(status.failed_results ?? 0, this.#failedPeers);
     renderTargetSites(status, this.#targetSite);
     renderDevices({
       members: this.#members?.value?.members ?? [],
@@ -83,6 +85,9 @@ export class MessageView {
       this.#targetSite = [this.#targetSite, senderSite, ...Object.keys(status.sites)].find((site) => Object.hasOwn(status.sites, site));
       const query = new URLSearchParams({ selector: `site=${this.#targetSite}`, include_removed: true });
       this.#members = new Poll(`members?${query}`, detailIntervalMillis, this.#signal, this.#scheduleRender);
+    }
+    if (status.failed_results > 0) {
+      this.#failedPeers ??= new Poll(`messages/${encodeURIComponent(this.#id)}/peers?has_result=true&limit=${maxResultCount}`, detailIntervalMillis, this.#signal, this.#scheduleRender);
     }
     // The message that carries the payload of a closure ends before that closure, whose clearance is in the zone's tile.
     const isClosurePayload = status.sender === `${senderSite}/kernwick.closures`;
@@ -104,14 +109,25 @@ function renderFacts(status) {
     ["Required", `${status.required.delivered} of ${status.required.total}`],
     ["Threshold", String(status.threshold_count)],
     ["All targets", `${status.targets.delivered} of ${status.targets.total}`],
+    status.failed_results > 0 && ["Failed in the application", String(status.failed_results), "bad"],
     ["Priority", status.priority],
     ["Size", `${status.size.toLocaleString("en")} B`],
     ["Subject", status.subject ?? "none"],
     ["Accepted", formatAge(status.accepted_at)],
     [status.expired ? "Expired" : "Expires", new Date(status.expires_at).toLocaleString()],
   ];
-  setChildren("message-facts", facts.map(([name, value, className = ""]) =>
-    createElement("div", {}, createElement("dt", {}, name), createElement("dd", { className }, value))));
+  setChildren("message-facts", createFacts(facts));
+}
+
+// renderResults takes the poll of the peers with a result, which is undefined until the status counts one.
+function renderResults(failedCount, poll) {
+  const peers = poll?.value?.peers.filter(({ result }) => result) ?? [];
+  getElement("results-section").hidden = failedCount === 0;
+  setText("results-count", peers.length < failedCount ? `${peers.length} of ${failedCount} shown` : String(failedCount));
+  setChildren("results", peers.map(({ site, name, result }) => createRow("", [
+    ["", createMemberLink(site, name)], ["code", result.code],
+    ["", result.detail_omitted ? "Only the audit log has the detail." : result.detail ?? ""],
+  ])));
 }
 
 function renderTargetSites(status, selected) {

@@ -23,14 +23,14 @@ export function followMessages(filter, selectedID, signal) {
     shown = isHeld ? shown.map((status) => latest.find(({ id }) => id === status.id) ?? status) : latest;
     setText("messages-held", isHeld ? "Paused while the pointer or the focus is in the list." : "");
     list.classList.toggle("stale", !poll.isFresh());
-    setText("messages-note", poll.error || (shown.length === 0 ? "No messages." : ""));
+    setText("messages-note", poll.error || (shown.length > 0 ? "" : sender ? `No messages from the sender ${sender}.` : "No messages."));
     setChildren("messages", shown.map((status) => createRow(filter, status, status.id === selectedID)));
   });
 }
 
 function createRow(filter, status, isSelected) {
   const title = [status.sender, status.subject].filter(Boolean).join(" · ");
-  const details = [`#${status.sequence}`, status.priority, formatAge(status.accepted_at), status.superseded && "superseded"];
+  const details = [`#${status.sequence}`, status.priority, formatAge(status.accepted_at), status.superseded && "superseded", status.failed_results > 0 && `${status.failed_results} failed`];
   return createLink({ ...filter, message: status.id }, isSelected, {},
     createElement("span", {}, title),
     createElement("span", { className: outcomeClasses[status.outcome] }, status.outcome),

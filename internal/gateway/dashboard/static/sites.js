@@ -32,6 +32,12 @@ function describeSite(site) {
   return `${site.name}: ${reachableCount} of ${site.voters.length} voters, leader ${site.leader}, ${site.connected} of ${site.members} members connected${unknown}${parked}${suspended}`;
 }
 
+// createZoneBadges never says that a zone is clear, because the list of sites has no validity.
+function createZoneBadges({ closed_zones: closed = [], blocked_zones: blocked = [] }) {
+  return [[closed, "closed"], [blocked, "blocked"]].filter(([zones]) => zones.length > 0).flatMap(([zones, state]) =>
+    [" ", createElement("small", { className: state, title: `${state}: ${zones.join(", ")}` }, `${zones.length} ${state}`)]);
+}
+
 export function renderSites(poll, selectedName) {
   getElement("sites-panel").classList.toggle("stale", !poll.isFresh());
   const sites = poll.value?.sites ?? [];
@@ -40,7 +46,8 @@ export function renderSites(poll, selectedName) {
   setText("site-summary", selected ? `${quorumCount} of ${sites.length} with a quorum · ${describeSite(selected)}` : "");
   setChildren("sites", sites.map((site) => {
     const severity = listProblems(site)[0]?.severity ?? "";
-    return createLink({ site: site.name }, site === selected, { className: severity, title: describeSite(site) }, severity ? `${site.name} !` : site.name);
+    return createLink({ site: site.name }, site === selected, { className: severity, title: describeSite(site) },
+      severity ? `${site.name} !` : site.name, ...createZoneBadges(site));
   }));
   const problems = sites.flatMap((site) => listProblems(site).map((problem) => ({ ...problem, site: site.name })));
   problems.sort((a, b) => (b.severity === "bad") - (a.severity === "bad"));

@@ -1,7 +1,7 @@
 // The zones of a site. Only a closed zone can be green, and only while its result is provably fresh.
 import { Poll } from "./api.js";
 import { describeClearance } from "./clearance.js";
-import { createElement, formatAge, formatCount, getElement, patchChildren, setChildren, setText } from "./dom.js";
+import { createElement, createMemberLink, formatAge, formatCount, getElement, patchChildren, setChildren, setText } from "./dom.js";
 import { followValidStates } from "./validity.js";
 
 // The order of the keys is that of the tiles.
@@ -34,7 +34,7 @@ export function followZones(site, signal) {
       announceChanges(zones, state.zones);
       zones = state.zones.toSorted((a, b) => getRank(a) - getRank(b));
       setText("zones-note", zones.length === 0 ? "This site has no zones." : "");
-      const tiles = zones.map((zone) => createTile(zone.zone, getVerdict(zone), zone.closed ? listDetails(zone, describeRobot) : []));
+      const tiles = zones.map((zone) => createTile(zone.zone, getVerdict(zone), zone.closed ? listDetails(site, zone, describeRobot) : []));
       patchChildren(getElement("zone-states"), tiles);
     },
     showUnknown(reason) {
@@ -51,19 +51,26 @@ function announceChanges(previousZones, zones) {
   if (changed.length > 0) setText("zone-changes", changed.map((zone) => `${zone.zone}: ${titles[getVerdict(zone)]}.`).join(" "));
 }
 
+// linkRobot turns the name with which a line about a robot begins into a link.
+function linkRobot(site, line) {
+  const [name] = line.split(" ", 1);
+  return [createMemberLink(site, name), line.slice(name.length)];
+}
+
+// createList takes the content of each item.
 function createList(lines, noun) {
   const isLong = lines.length > maxShortListLength;
-  const list = createElement("ul", { className: isLong ? "long" : "" }, ...lines.map((text) => createElement("li", {}, text)));
+  const list = createElement("ul", { className: isLong ? "long" : "" }, ...lines.map((content) => createElement("li", {}, ...content)));
   return isLong ? [list, createElement("small", {}, `${formatCount(lines.length, noun)} in all. Scroll the list.`)] : [list];
 }
 
-function listDetails(zone, describeRobot) {
+function listDetails(site, zone, describeRobot) {
   const { reason, details } = describeClearance(zone, "the closure", describeRobot);
   const holders = (zone.holders ?? []).map((holder) => {
     const closure = holder.closure_id ? ` (closure ${holder.closure_id})` : "";
     return `Held by ${holder.name}${closure}, ${formatAge(holder.closed_at)}${holder.reason ? `: ${holder.reason}` : ""}`;
   });
-  return [createElement("p", {}, reason), ...createList(details, "robot"), ...createList(holders, "holder")];
+  return [createElement("p", {}, reason), ...createList(details.map((line) => linkRobot(site, line)), "robot"), ...createList(holders.map((line) => [line]), "holder")];
 }
 
 function createTile(name, verdict, details) {
