@@ -55,7 +55,11 @@ func (c *connection) fetchRemainingPages(name string, sender *client.PendingSend
 	return nil
 }
 
-const unknownText = "unknown"
+const (
+	unknownText = "unknown"
+	// maxNamedSiteCount keeps the note short for a token of one site.
+	maxNamedSiteCount = 8
+)
 
 func printMemberFacts(output io.Writer, report *client.MemberReport) {
 	member := &report.Member
@@ -163,7 +167,11 @@ func printPendingMessages(output io.Writer, report *client.MemberReport) {
 		printTable(output, "PENDING PRIORITY SUBJECT ACCEPTED BYTES CAUSE DETAIL", rows)
 	}
 	if sites := report.Pending.UnknownSites; len(sites) > 0 {
-		notes = append(notes, "Unknown: the messages from "+strings.Join(sites, ", ")+". These sites did not answer, or are outside the token.")
+		names := strings.Join(sites, ", ")
+		if len(sites) > maxNamedSiteCount {
+			names = fmt.Sprintf("%d sites", len(sites))
+		}
+		notes = append(notes, "Unknown: the messages from "+names+". These sites did not answer, or are outside the token.")
 	} else if len(rows)+len(notes) == 0 {
 		notes = append(notes, fmt.Sprintf("No message is pending. `kernwick messages list --peer %s` also has refused and expired ones.", report.Member.Name))
 	}

@@ -64,6 +64,7 @@ func TestMembersShowListsWhatARobotLacksFromEverySite(t *testing.T) {
 		}
 	}
 	o.runCommand("members show no-such-robot", 1)
+	checkReportOfSiteToken(t, o, robot)
 
 	o.StartNode(robot)
 	waitForReport(robot, "nothing is pending", func(report *client.MemberReport) bool {
@@ -74,6 +75,25 @@ func TestMembersShowListsWhatARobotLacksFromEverySite(t *testing.T) {
 	waitForReport(robot, "s01 is unknown", func(report *client.MemberReport) bool { return slices.Contains(report.Pending.UnknownSites, "s01") })
 	if output := o.runCommand("members show "+robot, 0, "Unknown: the messages from"); strings.Contains(output, "No message is pending") {
 		t.Errorf("the output denies pending messages although a site is unknown: %s", output)
+	}
+}
+
+// checkReportOfSiteToken requires that robot, of s00, has pending messages from s00/notices and s01/closures.
+func checkReportOfSiteToken(t *testing.T, o operator, robot string) {
+	secret := strings.TrimSpace(o.runCommand("tokens create team --action read --site s00 --dir "+o.Directory, 0))
+	scoped, err := client.New(client.Config{Addresses: o.URLs, Token: secret})
+	testcheck.RequireNoError(t, err)
+	defer scoped.Close()
+	report, err := scoped.GetMemberReport(t.Context(), robot)
+	testcheck.RequireNoError(t, err)
+	isForeign := func(sender client.PendingSender) bool { return sender.Sender == "s01/closures" }
+	if slices.ContainsFunc(report.Pending.Senders, isForeign) || !slices.Contains(report.Pending.UnknownSites, "s01") {
+		t.Errorf("pending is %+v, expected s01 only among the unknown sites", report.Pending)
+	}
+	_, reportErr := scoped.GetMemberReport(t.Context(), "s01-robot-0000")
+	_, listErr := scoped.ListPendingMessages(t.Context(), robot, client.PendingFilter{Sender: "s01/closures"})
+	if client.GetStatusCode(reportErr) != http.StatusForbidden || client.GetStatusCode(listErr) != http.StatusForbidden {
+		t.Errorf("the errors for a member and a sender of s01 are %v and %v, expected status 403", reportErr, listErr)
 	}
 }
 

@@ -64,7 +64,7 @@ func fetchLink(x Exchange, member *protocol.Member) (link *protocol.LinkReport, 
 	} else if err != nil {
 		return nil, err.Error()
 	} else if response.Link == nil {
-		return nil, "the member has left its last relay " + member.Relay
+		return nil, "its last relay " + member.Relay + " no longer serves it"
 	}
 	return response.Link, ""
 }

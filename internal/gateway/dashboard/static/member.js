@@ -7,6 +7,7 @@ import { createElement, createFacts, createLink, createRow, formatAge, formatByt
 const pollIntervalMillis = 2000;
 const expiryWarningDays = 30;
 const lossWarningShare = 0.05;
+const maxNamedSiteCount = 8;
 const unknown = "unknown";
 
 const leaseTexts = {
@@ -106,7 +107,7 @@ function createProgress({ size, progress }) {
 function createPendingRow(site, sender, message, sequenceByID) {
   const blocker = sequenceByID.has(message.blocked_by) ? `#${sequenceByID.get(message.blocked_by)}` : message.blocked_by;
   return createRow(message.priority === "safety" ? "warning" : "", [
-    ["", createLink({ site, message: message.id }, false, {}, `${sender} #${message.sequence}`)],
+    ["", createLink({ site, message: message.id, target: site }, false, {}, `${sender} #${message.sequence}`)],
     ["", [message.priority, message.subject].filter(Boolean).join(" · ")],
     ["", formatAge(message.accepted_at)],
     ["", describeCause(message.cause, message.cause === "blocked" ? blocker : message.detail)],
@@ -118,10 +119,12 @@ function formatRange(minCount, maxCount) {
   return minCount === maxCount ? formatNumber(minCount) : `${formatNumber(minCount)} to ${formatNumber(maxCount)}`;
 }
 
+const describeSites = (names) => (names.length > maxNamedSiteCount ? `${names.length} sites` : names.join(", "));
+
 function renderPending({ member, pending: { senders, unknown_sites: unknownSites } }) {
   const sumCounts = (key) => senders.reduce((sum, sender) => sum + sender[key], 0);
   setText("member-pending-count", senders.length === 0 ? "" : formatRange(sumCounts("min_count"), sumCounts("max_count")) + (unknownSites ? ", or more" : ""));
-  setText("member-pending-unknown", unknownSites ? `Unknown: the messages from ${unknownSites.join(", ")}. These sites do not answer, or are outside the token.` : "");
+  setText("member-pending-unknown", unknownSites ? `Unknown: the messages from ${describeSites(unknownSites)}. These sites do not answer, or are outside the token.` : "");
   setText("member-pending-note", senders.length === 0 && !unknownSites ? "No message is pending. Refused and expired ones are not listed." : "");
   getElement("member-pending-table").hidden = senders.length === 0;
   patchChildren(getElement("member-pending"), senders.flatMap(({ sender, messages, next, min_count: minCount, max_count: maxCount }) => {
