@@ -117,6 +117,7 @@ These replace the mechanisms that the entries marked *superseded* describe.
 - [Devices that do not run the Go API](decisions/integration.md)
 - [Class settings, member names and the zone API](decisions/operator-interfaces.md)
 - [Changing a running fleet](decisions/fleet-changes.md)
+- [Identity without the root key](decisions/identity.md)
 - [The cost of each interface](measurements/interfaces.md)
 - [Timing every path that users call](measurements/user-paths.md)
 - [A device build with only the device](decisions/device-build.md)

@@ -138,6 +138,12 @@ groups:
         annotations:
           summary: The {{ $labels.certificate }} certificate expires within 30 days.
           runbook: docs/operate/operations.md#renew-certificates
+      - alert: KernwickTokenExpiring
+        expr: min by (site) ((kernwick_token_expiry_timestamp_seconds - time() < 14 * 86400) * on (instance) group_left (site) instance:kernwick_site:info)
+        labels: {severity: warning}
+        annotations:
+          summary: An API token expires within 14 days.
+          runbook: docs/reference/identity.md#list-tokens
       - alert: KernwickDuplicateName
         expr: max by (site) ((kernwick_duplicate_names > 0) * on (instance) group_left (site) instance:kernwick_site:info)
         for: 1m

@@ -99,10 +99,8 @@ func TestLaterCertificatesHaveTheLifetimeOfTheFleetFile(t *testing.T) {
 	} {
 		node, err := config.Load(fleet.GetConfigPath(o.Directory, name))
 		o.requireNoError(err)
-		certificate := node.Credentials.Certificate
-		if renewed, err := config.ReadRenewal(node.RenewalPath, &node.Credentials); err == nil {
-			certificate = renewed
-		}
+		renewed, _ := config.ApplyRenewal(node.RenewalPath, &node.Credentials) // Most have no renewal file.
+		certificate := renewed.Certificate
 		if actual := time.Until(time.Unix(certificate.NotAfter, 0)).Round(time.Hour).Hours(); actual != expectedHours {
 			t.Errorf("the certificate of %s lasts %v hours, expected %v", name, actual, expectedHours)
 		}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/cmd/internal/cli"
+	"github.com/kernwick/kernwick/cmd/internal/devicecli"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/gateway/token"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
@@ -82,8 +83,24 @@ func (o *issuerOptions) openIssuer(api *connection) (*fleet.Issuer, error) {
 	if err != nil {
 		return nil, err
 	}
-	// The gateway has just accepted the token, so the token's signer is its authority.
-	if _, err := token.Verify(issuer.Authority.PublicKey(), api.token); err != nil {
+	// The gateway has just accepted the token, so the token's signer is one of its roots.
+	trust := issuer.Authority.GetTrust()
+	isSigner := func(root identity.Root) bool {
+		_, err := token.Verify(root.PublicKey[:], api.token)
+		return err == nil
+	}
+	for _, site := range issuer.Rosters {
+		if site.Issuer == nil {
+			continue
+		}
+		if later, err := trust.SelectLater(&site.Issuer.Trust); err != nil {
+			return nil, fmt.Errorf("--dir %s holds the authority of another fleet than the gateway's, or of another rotation", o.fleetDirectory)
+		} else if later.GetLatest() > trust.GetLatest() {
+			return nil, fmt.Errorf("--dir %s holds root %d, and the fleet has root %d: use the %s that `kernwick authority rotate` wrote",
+				o.fleetDirectory, trust.GetLatest(), later.GetLatest(), fleet.AuthorityFileName)
+		}
+	}
+	if !slices.ContainsFunc(trust.Roots, isSigner) {
 		return nil, fmt.Errorf("--dir %s holds the authority of another fleet than the gateway's", o.fleetDirectory)
 	}
 	return issuer, nil
@@ -144,7 +161,7 @@ func (c *connection) fetchRostersWith(members ...fleet.Member) ([]*roster.Roster
 // discardInterruptedNode deletes the credentials of an enrollment that has left its pending key, unless they hold another key.
 func discardInterruptedNode(directory string) error {
 	path := filepath.Join(directory, config.CredentialsFileName)
-	pendingData, _ := os.ReadFile(filepath.Join(directory, pendingKeyFileName))
+	pendingData, _ := os.ReadFile(filepath.Join(directory, devicecli.PendingKeyFileName))
 	pendingKey, isPending := config.DecodePrivateKey(pendingData)
 	data, err := os.ReadFile(path)
 	if key, hasKey := config.DecodePrivateKey(data); isPending && err == nil && (!hasKey || key == pendingKey) {

@@ -36,6 +36,7 @@ func newRootCommand() *cobra.Command {
 		sites,
 		newGatewaysCommand(),
 		newTokensCommand(),
+		newAuthorityCommand(),
 		newAuditCommand(),
 		labcli.NewLabCommand(),
 		labcli.NewDemoCommand(),

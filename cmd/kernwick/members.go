@@ -22,7 +22,7 @@ func newMembersCommand() *cobra.Command {
 	return newCommandGroup("members", "List and change the members of the fleet",
 		newMembersListCommand(), newMembersShowCommand(), newMembersEnrollCommand(), newMembersImportCommand(), devicecli.NewKeygenCommand(), newMembersRenewCommand(), newMembersMoveCommand(),
 		newMembersLabelCommand(), newMembersTransferCommand(), newMembersRemoveCommand(), newMembersImmobilizeCommand(), newMembersConfirmCommand(),
-		newMembersBindCommand(), newMembersParkCommand(), newMembersUnparkCommand())
+		newMembersBindCommand(), newMembersParkCommand(), newMembersUnparkCommand(), newMembersApproveCommand())
 }
 
 func newMembersListCommand() *cobra.Command {

@@ -16,7 +16,6 @@ import (
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/cmd/internal/cli"
 	"github.com/kernwick/kernwick/cmd/internal/devicecli"
-	"github.com/kernwick/kernwick/internal/base/durable"
 	"github.com/kernwick/kernwick/internal/base/units"
 	"github.com/kernwick/kernwick/internal/base/yamlfile"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
@@ -29,9 +28,6 @@ import (
 
 // removalSpreadTimeout is how long an enrollment waits until its site learns of a removal in another.
 const removalSpreadTimeout = 5 * time.Second
-
-// pendingKeyFileName holds a generated key in the node directory until the credentials have it.
-const pendingKeyFileName = "pending.key"
 
 // enrollOptions holds the flags that describe a new member.
 type enrollOptions struct {
@@ -105,19 +101,6 @@ func (o *enrollOptions) selectKey() (publicKey identity.PublicKey, err error) {
 		return publicKey, fmt.Errorf("--public-key %q is not what `kernwick members keygen` printed", o.publicKey)
 	}
 	return identity.PublicKey(decoded), nil
-}
-
-// loadOrCreateKey returns the private key at path, which an enrollment with an unknown outcome may have left, or else stores a new one there.
-func loadOrCreateKey(path string) (key identity.PrivateKey, isNew bool, err error) {
-	data, err := os.ReadFile(path)
-	if key, found := config.DecodePrivateKey(data); found {
-		return key, false, nil
-	} else if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return key, false, err
-	}
-	key = devicecli.GeneratePrivateKey()
-	// A file without a key was never synced, so no ledger has that key.
-	return key, true, cmp.Or(os.RemoveAll(path), durable.CreateKeyFile(path, config.EncodePrivateKey(key)))
 }
 
 func (o *enrollOptions) parseMemberFlags() (err error) {
@@ -196,9 +179,9 @@ func (o *enrollOptions) enrollMember(api *connection, publicKey identity.PublicK
 	if err := prepareNodeDirectory(nodeDirectory); err != nil {
 		return err
 	}
-	keyPath, isKeyNew := filepath.Join(nodeDirectory, pendingKeyFileName), false
+	keyPath, isKeyNew := filepath.Join(nodeDirectory, devicecli.PendingKeyFileName), false
 	if o.publicKey == "" {
-		if o.member.PrivateKey, isKeyNew, err = loadOrCreateKey(keyPath); err != nil {
+		if o.member.PrivateKey, isKeyNew, err = devicecli.LoadOrCreateKey(keyPath); err != nil {
 			return err
 		}
 		publicKey = config.ComputePublicKey(o.member.PrivateKey)

@@ -39,6 +39,20 @@ func newMembersUnparkCommand() *cobra.Command {
 	})
 }
 
+func newMembersApproveCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "approve NAME", Short: "Accept a robot that has joined with a token", Args: cobra.ExactArgs(1),
+		Long: "Accept a robot that has joined with a token. Once it also has a position, it gets leases, and clearance waits for it.",
+	}
+	return addAPIAction(command, func(api *connection, arguments []string) error {
+		member, err := api.ApproveMember(command.Context(), arguments[0])
+		if err != nil {
+			return err
+		}
+		return printSentence(&api.printer, member, "approved; "+describeMemberParking(member))
+	})
+}
+
 func describeMemberParking(member *client.Member) string {
 	if member.Parked == nil {
 		return member.Name + " is not parked"

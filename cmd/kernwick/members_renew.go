@@ -136,7 +136,7 @@ func (o *renewOptions) renewMembers(output *printer, issuer *fleet.Issuer, names
 		}
 	}
 	if len(report.RenewedTLS) > 0 {
-		if err := issuer.RenewTLSAuthority(o.fleetDirectory); err != nil {
+		if err := issuer.Authority.WriteTLSAuthorities(o.fleetDirectory); err != nil {
 			return err
 		}
 	}

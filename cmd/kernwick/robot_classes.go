@@ -11,18 +11,13 @@ import (
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
-// checkRobotClass keeps a robot from joining a site whose clearance ignores its class. A class counts as
-// no robot only if it is built in or has a member already, and if no site lists it in robot_classes.
+// checkRobotClass keeps a robot from joining a site whose clearance ignores its class.
 func (o *issuerOptions) checkRobotClass(class, siteName string, rosters []*roster.Roster) error {
 	site := roster.FindSite(siteName, rosters)
 	if site == nil {
-		return fmt.Errorf("--site %q is not a site of the fleet; `kernwick sites` lists them", siteName)
+		return newUnknownSiteError("--site", siteName)
 	}
-	hasMember := func(other *roster.Roster) bool {
-		return slices.ContainsFunc(other.Members, func(member roster.Member) bool { return member.Class == class })
-	}
-	isRobotIn := func(other *roster.Roster) bool { return slices.Contains(other.Settings.RobotClasses, class) }
-	if class != fleet.RobotClass && !slices.ContainsFunc(rosters, isRobotIn) && (fleet.IsBuiltinClass(class) || slices.ContainsFunc(rosters, hasMember)) {
+	if fleet.IsKnownNonRobot(class, rosters) {
 		return nil
 	}
 	robotClasses := site.Settings.RobotClasses
@@ -36,8 +31,7 @@ func (o *issuerOptions) checkRobotClass(class, siteName string, rosters []*roste
 	if slices.Contains(robotClasses, class) {
 		return nil
 	}
-	return fmt.Errorf("clearance would not wait for class %q, because site %s has robot_classes %v: "+
-		"run `kernwick sites settings %[2]s --class %[1]s --robot`, or pass --not-robot if it need not wait", class, siteName, robotClasses)
+	return fleet.NewIgnoredClassError(class, siteName, robotClasses)
 }
 
 // warnOfUnpositionedRobots names the robots among the new members that have no zone. In a site with zones, each is parked.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -23,39 +24,61 @@ const defaultTokenLifetime = 365 * 24 * time.Hour
 
 // tokenOptions holds the flags of a new token.
 type tokenOptions struct {
-	printer
-	fleetDirectory          string
+	fleetDirectory, class   string
 	actions, sites, senders []string
 	lifetime                time.Duration
+	useCount                int
+	isNotRobot              bool
 }
 
 func newTokensCommand() *cobra.Command {
-	return newCommandGroup("tokens", "Create, inspect and revoke API tokens", newTokensCreateCommand(), newTokensInspectCommand(), newTokensRevokeCommand())
+	return newCommandGroup("tokens", "Create, list and revoke API tokens and join tokens",
+		newTokensCreateCommand(), newTokensListCommand(), newTokensRecordCommand(), newTokensInspectCommand(), newTokensRevokeCommand())
 }
 
 func newTokensCreateCommand() *cobra.Command {
 	var options tokenOptions
 	command := &cobra.Command{
-		Use:     "create NAME --action ACTION --dir FLEET_DIRECTORY",
-		Short:   "Sign a token with the fleet authority",
-		Long:    "Sign a token with the fleet authority, and print it. No gateway is contacted, and no copy is kept:\nrecord the ID, which revocation needs.",
-		Example: "  kernwick tokens create door-s00 --dir fleet --action zone --site s00",
-		Args:    cobra.ExactArgs(1),
-		RunE:    options.createToken,
+		Use:   "create NAME --action ACTION [--dir FLEET_DIRECTORY]",
+		Short: "Sign an API token with the fleet authority, or create a join token",
+		Long: "Sign a token with the fleet authority in --dir, and print it. If a gateway is selected and answers, the fleet\n" +
+			"records its ID, scopes and expiry. No copy of the token is kept.\n\n" +
+			"With --action enroll, a gateway creates a token for `kernwick join`. That needs no authority, but an admin token\n" +
+			"for the site, and `kernwick authority delegate`.",
+		Example: "  kernwick tokens create door-s00 --dir fleet --action zone --site s00\n" +
+			"  kernwick tokens create dock --action enroll --site s00 --class robot --uses 20 --lifetime 8h",
+		Args: cobra.ExactArgs(1),
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.fleetDirectory, "dir", "", fleetDirectoryHelp)
-	flags.StringSliceVar(&options.actions, "action", nil, "permitted `actions`: read, publish, position, zone, immobilize, artifact, admin")
+	flags.StringSliceVar(&options.actions, "action", nil, "permitted `actions`: read, publish, position, zone, immobilize, artifact, admin; or only enroll")
 	flags.StringSliceVar(&options.sites, "site", nil, "permitted `sites` (default all)")
 	flags.StringSliceVar(&options.senders, "sender", nil, "permitted `senders`, each as SITE/NAME (default all)")
-	flags.DurationVar(&options.lifetime, "lifetime", defaultTokenLifetime, "validity of the token; 0 for no expiry")
-	options.addFlag(command)
-	markRequired(command, "dir", "action")
+	flags.DurationVar(&options.lifetime, "lifetime", defaultTokenLifetime, "validity of the token; 0 for no expiry; 24h by default for a join token, which must expire")
+	flags.StringVar(&options.class, "class", "", "class of the devices that a join token admits")
+	flags.IntVar(&options.useCount, "uses", 1, "number of devices that a join token admits")
+	flags.BoolVar(&options.isNotRobot, "not-robot", false, "confirm that clearance need not wait for a --class that is new to the fleet")
+	markRequired(command, "action")
+	createJoinToken := addAPIAction(command, options.createJoinToken).RunE
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		if !slices.Contains(options.actions, string(token.Enroll)) {
+			return options.createToken(command, arguments[0])
+		} else if err := setFleetDefaults(command, options.fleetDirectory); err != nil {
+			return err
+		}
+		return createJoinToken(command, arguments)
+	}
 	return command
 }
 
-func (o *tokenOptions) createToken(command *cobra.Command, arguments []string) error {
-	claims, err := o.buildClaims(command, arguments[0])
+func (o *tokenOptions) createToken(command *cobra.Command, name string) error {
+	claims, err := o.buildClaims(command, name)
+	flags := command.Flags()
+	if err == nil && o.fleetDirectory == "" {
+		err = errors.New(`required flag "dir" is not set`)
+	} else if err == nil && slices.ContainsFunc([]string{"class", "uses", "not-robot"}, flags.Changed) {
+		err = errors.New("--class, --uses and --not-robot need --action enroll")
+	}
 	if err != nil {
 		return cli.ExitError{Code: cli.ExitCodeUsage, Err: err}
 	}
@@ -70,7 +93,11 @@ func (o *tokenOptions) createToken(command *cobra.Command, arguments []string) e
 	if len(result.Token) > token.MaxLength {
 		return fmt.Errorf("token of %d bytes exceeds the limit of %d: list fewer sites or senders", len(result.Token), token.MaxLength)
 	}
-	return printResult(&o.printer, result, func(output io.Writer) {
+	if err := o.recordToken(command, result.Token, &claims); err != nil {
+		return err
+	}
+	isJSON, _ := flags.GetBool("json")
+	return printResult(&printer{isJSON: isJSON, getOutput: command.OutOrStdout}, result, func(output io.Writer) {
 		fmt.Fprintf(command.ErrOrStderr(), "Token %s has the ID %s.\n", claims.Name, claims.ID)
 		fmt.Fprintln(output, result.Token)
 	})

@@ -133,3 +133,20 @@ func (s submission) submitMembersQuery(q *protocol.MembersQuery) *protocol.Error
 	s.sendAnswer(s.now, list)
 	return nil
 }
+
+func (s submission) submitIdentityOperation() *protocol.Error {
+	switch operation := s.request.Operation.(type) {
+	case *protocol.CertificatesQuery:
+		return s.answerQuery(func(_ monotonic.Time, response *protocol.Response) {
+			response.Certificates = &protocol.CertificateList{RosterVersion: s.Roster().Version, Uses: s.state.ListCertificateUses()}
+		})
+	case *protocol.Join:
+		return s.submitEnroll(operation.ToEnroll())
+	case *protocol.ReportCertificates:
+		if s.state.HasCertificateUses(operation.Uses) {
+			s.call.SendResponse(&protocol.Response{})
+			return nil
+		}
+	}
+	return s.proposeRequest(nil)
+}

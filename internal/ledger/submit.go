@@ -237,6 +237,8 @@ func (s submission) submitOperation() *protocol.Error { //nolint:gocyclo // One 
 		return s.submitWatchClockChallenges()
 	case *protocol.StartReport:
 		return s.submitStartReport(operation)
+	case protocol.IdentityChange, *protocol.CertificatesQuery:
+		return s.submitIdentityOperation()
 	case protocol.ArtifactChange, *protocol.StoreVersion, *protocol.InstallPlan, *protocol.PlansQuery, *protocol.ArtifactsQuery,
 		*protocol.ArtifactPeersQuery, *protocol.VersionQuery:
 		return s.submitArtifactOperation()

@@ -105,3 +105,17 @@ tests:
       - expr: count by (alertname, site, phase) (ALERTS{alertstate="firing"})
         eval_time: 1m
         exp_samples: [{labels: '{alertname="KernwickSiteNotServing", site="a", phase="held"}', value: 1}]
+
+  - name: a token alerts in its last 14 days
+    interval: 1m
+    input_series:
+      - {series: 'kernwick_info{job="kernwick", instance="a1", site="a"}', values: 1x5}
+      - {series: 'kernwick_info{job="kernwick", instance="b1", site="b"}', values: 1x5}
+      - {series: 'up{job="kernwick", instance="a1"}', values: 1x5}
+      - {series: 'up{job="kernwick", instance="b1"}', values: 1x5}
+      - {series: 'kernwick_token_expiry_timestamp_seconds{instance="a1"}', values: 1123200x5}
+      - {series: 'kernwick_token_expiry_timestamp_seconds{instance="b1"}', values: 1296000x5}
+    promql_expr_test:
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples: [{labels: '{alertname="KernwickTokenExpiring", site="a"}', value: 1}]

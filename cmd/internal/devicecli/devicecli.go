@@ -1,4 +1,4 @@
-// Package devicecli has the commands that run on a device: node, receive and bridge.
+// Package devicecli has the commands that run on a device: node, receive, bridge and join.
 package devicecli
 
 import (
@@ -24,7 +24,7 @@ type RelaySupport struct {
 
 // AddCommands adds the commands to root.
 func AddCommands(root *cobra.Command, support *RelaySupport) {
-	root.AddCommand(newNodeCommand(support), newReceiveCommand(support), newBridgeCommand())
+	root.AddCommand(newNodeCommand(support), newReceiveCommand(support), newBridgeCommand(), newJoinCommand())
 }
 
 // openNode starts the node of a process that does little else, and also returns the daemon behind it.

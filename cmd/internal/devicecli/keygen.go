@@ -1,9 +1,12 @@
 package devicecli
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/base64"
+	"errors"
 	"fmt"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -32,4 +35,20 @@ func NewKeygenCommand() *cobra.Command {
 func GeneratePrivateKey() (key identity.PrivateKey) {
 	_, _ = rand.Read(key[:]) // It never fails.
 	return key
+}
+
+// PendingKeyFileName holds a generated key in the node directory until the credentials have it.
+const PendingKeyFileName = "pending.key"
+
+// LoadOrCreateKey returns the private key at path, which an enrollment with an unknown outcome may have left, or else stores a new one there.
+func LoadOrCreateKey(path string) (key identity.PrivateKey, isNew bool, err error) {
+	data, err := os.ReadFile(path)
+	if key, found := config.DecodePrivateKey(data); found {
+		return key, false, nil
+	} else if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return key, false, err
+	}
+	key = GeneratePrivateKey()
+	// A file without a key was never synced, so no ledger has that key.
+	return key, true, cmp.Or(os.RemoveAll(path), durable.CreateKeyFile(path, config.EncodePrivateKey(key)))
 }

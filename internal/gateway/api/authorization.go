@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/gateway/identityapi"
 	"github.com/kernwick/kernwick/internal/gateway/token"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/labelselector"
@@ -27,7 +28,7 @@ func (x *exchange) verifyToken() error {
 		return newTokenProblem(http.StatusUnauthorized, `header must have the form "Bearer TOKEN"`)
 	}
 	var err error
-	if x.claims, err = x.verifier.Verify(text, time.Now()); err != nil {
+	if x.claims, err = x.identities.VerifyToken(text); err != nil {
 		return newTokenProblem(http.StatusUnauthorized, "%v", err)
 	}
 	return nil
@@ -64,13 +65,16 @@ func newTokenProblem(status int, format string, arguments ...any) error {
 	return wrapProblem(status, authorizationHeader, "", fmt.Errorf(format, arguments...))
 }
 
-// checkTokenIsCurrent fails if the token has expired, or if any site has revoked it.
+// checkTokenIsCurrent fails if the token has expired, has ended with its root, or if any site has revoked it.
 func (x *exchange) checkTokenIsCurrent(rosters []*roster.Roster) error {
 	if err := x.claims.CheckExpiry(time.Now()); err != nil {
 		return newTokenProblem(http.StatusUnauthorized, "%v", err)
 	}
 	if isTokenRevoked(x.claims.ID, rosters) {
 		return newTokenProblem(http.StatusUnauthorized, "token %q with ID %s is revoked", x.claims.Name, x.claims.ID)
+	}
+	if err := x.identities.CheckRoot(x.claims, rosters); err != nil {
+		return newTokenProblem(http.StatusUnauthorized, "%v", err)
 	}
 	return nil
 }
@@ -159,6 +163,7 @@ func (x *exchange) getSiteRoster() (*roster.Roster, error) {
 }
 
 // revokeToken commits the revocation in the gateway's own site, whose roster then spreads it.
+// A site's administrator can revoke only that site's join tokens, and commits there.
 func (x *exchange) revokeToken() error {
 	revocation := &protocol.RevokeToken{ID: x.request.PathValue("token_id")}
 	revocation.NotAfter = parseParameter(&x.query, "expires_at", 0, func(text string) (int64, error) {
@@ -168,19 +173,23 @@ func (x *exchange) revokeToken() error {
 		}
 		return expiresAt.Unix(), nil
 	})
-	if err := cmp.Or(x.authorizeFleet(), x.query.err); err != nil {
+	home, scopeErr := x.site, x.authorizeFleet()
+	if site := identityapi.FindJoinSite(revocation.ID, x.rosters); scopeErr != nil && site != "" && x.claims.AllowsSite(site) {
+		home, scopeErr = site, nil
+	}
+	if err := cmp.Or(scopeErr, x.query.err); err != nil {
 		return err
 	}
 	if !token.IsValidID(revocation.ID) {
 		return newProblem(http.StatusBadRequest, "token_id", revocation.ID, "must have %s", token.IDFormat)
 	}
-	if _, err := x.callLedger(x.site, &protocol.Request{Operation: revocation}, ledgerTimeout); err != nil {
+	if _, err := x.callLedger(home, &protocol.Request{Operation: revocation}, ledgerTimeout); err != nil {
 		return err
 	}
 	rosters := x.waitForRosters(func(rosters []*roster.Roster) bool { return isTokenRevoked(revocation.ID, rosters) })
 	result := client.Revocation{}
 	for i, confirmation := range fanOut(rosters, func(site *roster.Roster) (bool, error) {
-		return site.Site == x.site || x.waitForRevocation(site.Site, revocation.ID), nil
+		return site.Site == home || x.waitForRevocation(site.Site, revocation.ID), nil
 	}) {
 		if !confirmation.value {
 			result.UnconfirmedSites = append(result.UnconfirmedSites, rosters[i].Site)

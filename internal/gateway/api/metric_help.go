@@ -50,6 +50,10 @@ var metricHelp = map[string]string{
 	"disk_size_bytes":      "Size of the file system of the data directory.",
 
 	"certificate_expiry_timestamp_seconds": "Unix time at which a certificate expires.",
+	"token_expiry_timestamp_seconds":       "Unix time at which the first of the site's recorded API tokens without a successor expires.",
+	"root_generation":                      "The root that has signed this gateway's certificate.",
+	"former_root_members":                  "Members of the site that depend on the former root.",
+	"issuer_key_holders":                   "Gateways that can sign with the site's issuer.",
 	"expiring_peer_certificates":           "Connected peers whose certificate expires within 30 days.",
 
 	"links":                            "Open links.",

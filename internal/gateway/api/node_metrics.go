@@ -58,6 +58,7 @@ func (s *server) writeNodeMetrics(output io.Writer) {
 	}
 	s.writeTrafficMetrics(output)
 	s.writeCertificateMetrics(output)
+	s.identities.WriteMetrics(output)
 	s.writeLedgerMetrics(output)
 }
 

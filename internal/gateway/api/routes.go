@@ -65,6 +65,7 @@ func listRoutes() []route {
 		{http.MethodPut, "/v1/members/{name}/immobilization", immobilize, nil, (*exchange).immobilizeMember},
 		{http.MethodPut, "/v1/members/{name}/parking", immobilize, nil, (*exchange).parkMember},
 		{http.MethodDelete, "/v1/members/{name}/parking", immobilize, nil, (*exchange).unparkMember},
+		{http.MethodPost, "/v1/members/{name}/approval", admin, nil, (*exchange).approveMember},
 		{http.MethodPut, "/v1/members/{name}/original", admin, nil, (*exchange).confirmOriginal},
 		{http.MethodPut, "/v1/members/{name}/machine", admin, nil, (*exchange).bindMember},
 		{http.MethodDelete, "/v1/members/{name}/machine", admin, nil, (*exchange).unbindMember},
@@ -93,7 +94,7 @@ func listRoutes() []route {
 		{http.MethodGet, "/readyz", nil, nil, (*exchange).getReadiness},
 		{http.MethodGet, "/metrics", nil, nil, (*exchange).getMetrics},
 		{http.MethodGet, "/openapi.json", nil, nil, (*exchange).getSpecification},
-	}, listArtifactRoutes()...)
+	}, slices.Concat(listArtifactRoutes(), listIdentityRoutes())...)
 }
 
 func (s *server) buildHandler() http.Handler {

@@ -13,7 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/gateway/token"
+	"github.com/kernwick/kernwick/internal/gateway/identityapi"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/node/config"
@@ -51,7 +51,7 @@ type server struct {
 	dataDirectory  string
 	limits         protocol.Limits
 	logger         *slog.Logger
-	verifier       *token.Verifier
+	identities     *identityapi.Service
 	uploads        *uploadBudget
 	activeUploads  activeUploads
 	publishSlots   publishSlots
@@ -94,6 +94,7 @@ func ServeListener(
 	ctx, cancelChecks := context.WithCancel(ctx)
 	defer cancelChecks()
 	go apiServer.checkOwnMember(node)
+	go apiServer.identities.RunRenewals(ctx)
 	handler := apiServer.buildHandler()
 	for _, wrap := range middleware {
 		handler = wrap(handler)
@@ -157,7 +158,7 @@ func newServer(gateway Gateway, node *config.Node, logger *slog.Logger) *server 
 		limits:        node.Limits.WithDefaults(),
 		tls:           source,
 		logger:        logger,
-		verifier:      token.NewVerifier(node.Credentials.Authority),
+		identities:    newIdentityService(gateway, node, logger),
 		uploads:       uploads,
 		metrics:       newServerMetrics(uploads),
 	}

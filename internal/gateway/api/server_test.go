@@ -17,10 +17,14 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/roster"
+	"github.com/kernwick/kernwick/internal/node/config"
 	"github.com/kernwick/kernwick/internal/node/engine"
 )
 
 func newTestExchange(apiServer *server, body io.Reader, contentLength int64) *exchange {
+	if apiServer.identities == nil {
+		apiServer.identities = newIdentityService(apiServer.gateway, &config.Node{}, slog.Default())
+	}
 	request := httptest.NewRequest(http.MethodPost, "/", body)
 	request.ContentLength = contentLength
 	return &exchange{server: apiServer, writer: httptest.NewRecorder(), request: request, claims: &token.Claims{}}

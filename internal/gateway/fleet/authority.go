@@ -8,16 +8,25 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/model/codec"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/roster"
+	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
-// Authority is the key that signs every certificate and token of a fleet.
+// rootsBlockType is the PEM block of an authority's file that follows the keys after a rotation.
+const rootsBlockType = "KERNWICK ROOTS"
+
+// Authority is the root key, which signs the tokens, the issuers and the relays of a fleet.
 type Authority struct {
 	Key ed25519.PrivateKey
+	// Trust is empty until the first rotation. FormerKey is set from a rotation until the retirement.
+	Trust     identity.Trust
+	FormerKey ed25519.PrivateKey
 }
 
 // LoadAuthority reads the authority's key from path, which is the key file or the fleet directory.
@@ -29,25 +38,97 @@ func LoadAuthority(path string) (Authority, error) {
 	if err != nil {
 		return Authority{}, fmt.Errorf("read the fleet authority: %w", err)
 	}
-	if block, _ := pem.Decode(data); block != nil {
-		parsed, _ := x509.ParsePKCS8PrivateKey(block.Bytes)
-		if key, isEd25519 := parsed.(ed25519.PrivateKey); isEd25519 {
-			return Authority{Key: key}, nil
-		}
+	authority, isValid := decodeAuthority(data)
+	if !isValid {
+		return Authority{}, fmt.Errorf("%s is not the %s that `kernwick init` wrote", path, AuthorityFileName)
 	}
-	return Authority{}, fmt.Errorf("%s is not the %s that `kernwick init` wrote", path, AuthorityFileName)
+	return authority, nil
 }
 
-// PublicKey returns the key that verifies certificates and tokens.
+func decodeAuthority(data []byte) (authority Authority, isValid bool) {
+	for block, rest := pem.Decode(data); block != nil; block, rest = pem.Decode(rest) {
+		parsed, _ := x509.ParsePKCS8PrivateKey(block.Bytes)
+		if key, isKey := parsed.(ed25519.PrivateKey); isKey && authority.Key == nil {
+			authority.Key = key
+		} else if isKey {
+			authority.FormerKey = key
+		} else if reader := codec.NewReader(block.Bytes); block.Type == rootsBlockType {
+			if authority.Trust = identity.ReadTrust(&reader); reader.Finish() != nil {
+				return authority, false
+			}
+		}
+	}
+	if authority.Key == nil || authority.Trust.IsRotating() != (authority.FormerKey != nil) {
+		return authority, false
+	}
+	return authority, !slices.ContainsFunc(authority.listSigners(), func(root signer) bool {
+		return authority.GetTrust().Roots[root.generation].PublicKey != identity.GetSigningKey(root.key)
+	})
+}
+
+// Save replaces the authority of a fleet directory in one step, and adds its TLS authority to the earlier ones.
+func (a Authority) Save(directory string) error {
+	var data []byte
+	for _, root := range a.listSigners() {
+		encoded, err := encodePrivateKey(root.key)
+		if err != nil {
+			return err
+		}
+		data = append(data, encoded...)
+	}
+	data = append(data, pem.EncodeToMemory(&pem.Block{Type: rootsBlockType, Bytes: a.GetTrust().Append(nil)})...)
+	if err := store.ReplaceOSFile(filepath.Join(directory, AuthorityFileName), data, 0o600); err != nil {
+		return fmt.Errorf("write the fleet authority: %w", err)
+	}
+	return a.WriteTLSAuthorities(directory)
+}
+
+// Rotate returns a with a new random root. a must have no former one.
+func (a Authority) Rotate() (Authority, error) {
+	if a.Trust.GetLatest() == identity.MaxGeneration {
+		return a, fmt.Errorf("the fleet has had the limit of %d rotations", identity.MaxGeneration)
+	}
+	_, key, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return a, err
+	}
+	return Authority{Key: key, FormerKey: a.Key, Trust: a.GetTrust().AddRoot(a.Key, identity.GetSigningKey(key))}, nil
+}
+
+// RetireFormerRoot returns a with only its latest root accepted.
+func (a Authority) RetireFormerRoot() Authority {
+	return Authority{Key: a.Key, Trust: a.Trust.RetireFormerRoots(a.Key)}
+}
+
+// PublicKey returns the latest root.
 func (a Authority) PublicKey() ed25519.PublicKey { return a.Key.Public().(ed25519.PublicKey) }
 
-// SignCertificate returns the certificate of the member at index in site.
-func (a Authority) SignCertificate(site *roster.Roster, index memberset.Index, notAfter time.Time) identity.Certificate {
-	member := &site.Members[index]
-	certificate := identity.Certificate{
-		Name: member.Name, Site: site.Site, Index: index, Role: member.Role, PublicKey: member.PublicKey, NotAfter: notAfter.Unix(),
+// GetTrust returns every root that the fleet has had.
+func (a Authority) GetTrust() *identity.Trust {
+	if len(a.Trust.Roots) == 0 {
+		return new(identity.NewTrust(a.PublicKey()))
 	}
-	certificate.Sign(a.Key)
+	return &a.Trust
+}
+
+// signer is the private key of an accepted root.
+type signer struct {
+	key        ed25519.PrivateKey
+	generation identity.Generation
+}
+
+// listSigners returns the latest root first.
+func (a Authority) listSigners() []signer {
+	signers := []signer{{a.Key, a.Trust.GetLatest()}}
+	if a.FormerKey != nil {
+		signers = append(signers, signer{a.FormerKey, a.Trust.GetLatest() - 1})
+	}
+	return signers
+}
+
+func (s signer) signCertificate(site *roster.Roster, index memberset.Index, notAfter time.Time) identity.Certificate {
+	certificate := site.BuildCertificate(index, identity.Validity{Generation: s.generation, NotAfter: notAfter.Unix()})
+	certificate.Sign(s.key)
 	return certificate
 }
 

@@ -118,23 +118,25 @@ func (i *Issuer) GetNotAfter(site string) time.Time {
 	return cmp.Or(i.NotAfterBySite[site], i.NotAfter)
 }
 
+// BuildSettings returns the part of the node's configuration that depends on no key and no roster.
+func (n *Node) BuildSettings() *config.Node {
+	return &config.Node{
+		Listen:         cmp.Or(n.Listen, n.Address),
+		DataDirectory:  cmp.Or(n.DataDirectory, config.DataDirectoryName),
+		Socket:         cmp.Or(n.Socket, config.SocketName),
+		SocketDecoders: n.SocketDecoders,
+		MachineIDPath:  n.MachineIDPath,
+		Capabilities:   n.Capabilities,
+	}
+}
+
 // Configure signs the certificate of member and returns its configuration, with
 // paths that are relative to its directory. It panics unless Rosters has the member.
 func (i *Issuer) Configure(member *Member) *config.Node {
 	site := roster.FindSite(member.Site, i.Rosters)
-	node := &config.Node{
-		Listen:         cmp.Or(member.Listen, member.Address),
-		DataDirectory:  cmp.Or(member.DataDirectory, config.DataDirectoryName),
-		Socket:         cmp.Or(member.Socket, config.SocketName),
-		SocketDecoders: member.SocketDecoders,
-		MachineIDPath:  member.MachineIDPath,
-		Capabilities:   member.Capabilities,
-		Credentials: identity.Credentials{
-			Certificate: i.Authority.SignCertificate(site, member.Index, i.GetNotAfter(member.Site)),
-			PrivateKey:  member.PrivateKey,
-			Authority:   i.Authority.PublicKey(),
-		},
-	}
+	node := member.BuildSettings()
+	node.Credentials = *i.signCredentials(site, member.Index)
+	node.Credentials.PrivateKey = member.PrivateKey
 	switch member.Role {
 	case identity.Leaf:
 		node.Relays = i.listRelays(member.Site)

@@ -82,9 +82,9 @@ func TestGoldenNodeDirectoriesLoadWhole(t *testing.T) {
 
 func TestGoldenRenewalTokenAndTLSCertificateStayValid(t *testing.T) {
 	robot := loadGoldenNode(t, "robot")
-	renewed, err := config.ReadRenewal(robot.RenewalPath, &robot.Credentials)
-	if err != nil || renewed.NotAfter <= robot.Credentials.Certificate.NotAfter {
-		t.Errorf("the renewed certificate is %+v with error %v, expected a later expiry", renewed, err)
+	renewed, err := config.ApplyRenewal(robot.RenewalPath, &robot.Credentials)
+	if err != nil || renewed.Certificate.NotAfter <= robot.Credentials.Certificate.NotAfter {
+		t.Errorf("the renewed certificate is %+v with error %v, expected a later expiry", renewed.Certificate, err)
 	}
 
 	authority, err := LoadAuthority(goldenDirectory)

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/rand"
 	"crypto/x509"
@@ -10,8 +11,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/node/config"
@@ -21,12 +24,12 @@ import (
 // Renew signs a new certificate for the key that the member at index of site already has, and writes it to the
 // member's directory within a fleet directory. If that holds a TLS certificate from the fleet's CA, it is renewed too.
 func (i *Issuer) Renew(directory string, site *roster.Roster, index memberset.Index) (hasTLS bool, err error) {
-	certificate := i.Authority.SignCertificate(site, index, i.GetNotAfter(site.Site))
-	nodeDirectory := GetNodeDirectory(directory, certificate.Name)
+	credentials := i.signCredentials(site, index)
+	nodeDirectory := GetNodeDirectory(directory, credentials.Certificate.Name)
 	if err := store.CreateDirectory(nodeDirectory, 0o700); err != nil {
 		return false, err
 	}
-	if err := store.ReplaceOSFile(filepath.Join(nodeDirectory, config.RenewalFileName), config.EncodeCertificate(&certificate), 0o644); err != nil {
+	if err := store.ReplaceOSFile(filepath.Join(nodeDirectory, config.RenewalFileName), config.EncodeRenewal(credentials), 0o644); err != nil {
 		return false, err
 	}
 	return i.renewTLSCertificate(filepath.Join(nodeDirectory, TLSCertificateFileName), i.GetNotAfter(site.Site))
@@ -49,10 +52,13 @@ func (i *Issuer) renewTLSCertificate(path string, notAfter time.Time) (isRenewed
 	if err := cmp.Or(parseErr, err); err != nil {
 		return false, fmt.Errorf("%s: %w", path, err)
 	}
-	if current.CheckSignatureFrom(parent) != nil {
+	isIssuer := func(root identity.Root) bool {
+		return current.Issuer.CommonName == formatTLSAuthorityName(root.PublicKey[:])
+	}
+	if !slices.ContainsFunc(i.Authority.GetTrust().Roots, isIssuer) {
 		return false, nil // The operator's own CA issued it.
 	}
-	current.SerialNumber, current.NotBefore, current.NotAfter = nil, tlsNotBefore, notAfter
+	current.SerialNumber, current.AuthorityKeyId, current.NotBefore, current.NotAfter = nil, nil, tlsNotBefore, notAfter
 	encoded, err := x509.CreateCertificate(rand.Reader, current, parent, current.PublicKey, parentKey)
 	if err != nil {
 		return false, fmt.Errorf("renew %s: %w", path, err)
@@ -60,11 +66,29 @@ func (i *Issuer) renewTLSCertificate(path string, notAfter time.Time) (isRenewed
 	return true, store.ReplaceOSFile(path, encodeTLSCertificate(encoded), 0o644)
 }
 
-// RenewTLSAuthority rewrites the CA certificate in a fleet directory. Its key and name stay, so clients may keep an older copy.
-func (i *Issuer) RenewTLSAuthority(directory string) error {
-	certificate, err := i.Authority.EncodeTLSAuthority()
+// WriteTLSAuthorities rewrites the CA certificates in a fleet directory. The key and name of each stay, so clients may keep an older copy.
+func (a Authority) WriteTLSAuthorities(directory string) error {
+	certificates, err := a.readTLSAuthorities(directory)
+	if a.Trust.GetLatest() == 0 {
+		certificates, err = a.EncodeTLSAuthority() // It replaces the first release's, which is valid only from 2020.
+	}
 	if err != nil {
 		return err
 	}
-	return store.ReplaceOSFile(filepath.Join(directory, TLSAuthorityFileName), certificate, 0o644)
+	return store.ReplaceOSFile(filepath.Join(directory, TLSAuthorityFileName), certificates, 0o644)
+}
+
+// readTLSAuthorities returns the PEM certificates of a fleet directory, followed by that of the latest root if they lack it.
+func (a Authority) readTLSAuthorities(directory string) ([]byte, error) {
+	latest, err := a.EncodeTLSAuthority()
+	if err != nil {
+		return nil, err
+	}
+	stored, err := os.ReadFile(filepath.Join(directory, TLSAuthorityFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return latest, nil
+	} else if err != nil || bytes.Contains(stored, latest) {
+		return stored, err
+	}
+	return slices.Concat(bytes.TrimSpace(stored), []byte("\n"), latest), nil
 }

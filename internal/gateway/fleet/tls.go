@@ -22,6 +22,10 @@ var (
 	tlsNoExpiry = time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC)
 )
 
+const tlsCertificateBlockType = "CERTIFICATE"
+
+func formatTLSAuthorityName(root []byte) string { return fmt.Sprintf("Kernwick fleet %x", root[:8]) }
+
 // deriveTLSAuthority returns the CA of the gateways' HTTPS servers. Its key is
 // derived from the fleet authority, so that operators guard one secret. It is a
 // P-256 key, because browsers do not accept Ed25519 certificates.
@@ -36,7 +40,7 @@ func (a Authority) deriveTLSAuthority() (*x509.Certificate, *ecdsa.PrivateKey, e
 	}
 	template := &x509.Certificate{
 		SerialNumber: big.NewInt(2), // Number 1, of the first release, is valid from 2020.
-		Subject:      pkix.Name{CommonName: fmt.Sprintf("Kernwick fleet %x", a.PublicKey()[:8])},
+		Subject:      pkix.Name{CommonName: formatTLSAuthorityName(a.PublicKey())},
 		NotBefore:    tlsNotBefore, NotAfter: tlsNoExpiry,
 		KeyUsage: x509.KeyUsageCertSign,
 		IsCA:     true, BasicConstraintsValid: true, MaxPathLenZero: true,
@@ -91,5 +95,5 @@ func (a Authority) issueTLSCertificate(node *Node, notAfter time.Time) (certific
 }
 
 func encodeTLSCertificate(data []byte) []byte {
-	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: data})
+	return pem.EncodeToMemory(&pem.Block{Type: tlsCertificateBlockType, Bytes: data})
 }

@@ -5,6 +5,8 @@ package token
 
 import (
 	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/sha256"
 	"encoding/base64"
 	"encoding/json"
 	"errors"
@@ -13,7 +15,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
 // MaxLength bounds the text of a token, in bytes.
@@ -41,16 +45,18 @@ const (
 	Immobilize Action = "immobilize"
 	// Artifact covers the versions, assignments and rollouts of artifacts. Claims.Senders also limits their names.
 	Artifact Action = "artifact"
+	// Enroll covers joining a site as a device. A token with it is a join token, and has no other action.
+	Enroll Action = "enroll"
 	// Admin covers every request.
 	Admin Action = "admin"
 )
 
 // ParseAction parses the name of an action.
 func ParseAction(text string) (Action, error) {
-	if action := Action(text); slices.Contains([]Action{Read, Publish, Position, Zone, Immobilize, Artifact, Admin}, action) {
+	if action := Action(text); slices.Contains([]Action{Read, Publish, Position, Zone, Immobilize, Artifact, Enroll, Admin}, action) {
 		return action, nil
 	}
-	return "", fmt.Errorf("action %q must be read, publish, position, zone, immobilize, artifact or admin", text)
+	return "", fmt.Errorf("action %q must be read, publish, position, zone, immobilize, artifact, enroll or admin", text)
 }
 
 // Claims is what a token states about its bearer.
@@ -67,7 +73,23 @@ type Claims struct {
 	Sites []string `json:"sites,omitempty"`
 	// Senders limits access to messages to those of these senders. Empty means every sender.
 	Senders []message.Sender `json:"senders,omitempty"`
+
+	// A join token admits Uses devices of Class. They verify their credentials with Fleet, the first root, and gateways with the DER certificates in TLSAuthorities.
+	Class          string `json:"class,omitempty"`
+	Uses           int    `json:"uses,omitempty"`
+	Fleet          []byte `json:"fleet,omitempty"`
+	TLSAuthorities []byte `json:"tls_authorities,omitempty"`
+
+	// A gateway sets Digest, and Generation to the root that has signed the token.
+	Digest     roster.TokenDigest  `json:"-"`
+	Generation identity.Generation `json:"-"`
 }
+
+// IsJoinToken reports whether the token has a random secret in place of a signature.
+func (c *Claims) IsJoinToken() bool { return slices.Contains(c.Actions, Enroll) }
+
+// ComputeDigest returns the digest under which a roster records the token with text.
+func ComputeDigest(text string) roster.TokenDigest { return sha256.Sum256([]byte(text)) }
 
 // AllowsAction reports whether the token covers action.
 func (c *Claims) AllowsAction(action Action) bool {
@@ -94,13 +116,24 @@ func (c *Claims) CheckExpiry(wallTime time.Time) error {
 
 // Issue signs claims. The result depends only on the arguments.
 func Issue(authority ed25519.PrivateKey, claims Claims) string {
+	signedText := encodeClaims(claims)
+	signature := ed25519.Sign(authority, []byte(signatureContext+signedText))
+	return signedText + "." + base64.RawURLEncoding.EncodeToString(signature)
+}
+
+// IssueJoinToken returns claims with a random secret. It is valid once a roster has its digest.
+func IssueJoinToken(claims Claims) string {
+	var secret [ed25519.SignatureSize]byte
+	_, _ = rand.Read(secret[:]) // It never fails.
+	return encodeClaims(claims) + "." + base64.RawURLEncoding.EncodeToString(secret[:])
+}
+
+func encodeClaims(claims Claims) string {
 	encodedClaims, err := json.Marshal(claims)
 	if err != nil {
 		panic(fmt.Sprintf("encoding token claims: %v", err))
 	}
-	signedText := prefix + base64.RawURLEncoding.EncodeToString(encodedClaims)
-	signature := ed25519.Sign(authority, []byte(signatureContext+signedText))
-	return signedText + "." + base64.RawURLEncoding.EncodeToString(signature)
+	return prefix + base64.RawURLEncoding.EncodeToString(encodedClaims)
 }
 
 var errMalformed = errors.New(`token is malformed: expected "` + prefix + `CLAIMS.SIGNATURE", as printed by "kernwick tokens create"`)

@@ -16,7 +16,7 @@ var (
 )
 
 func TestACachedTokenStillExpires(t *testing.T) {
-	verifier, text := NewVerifier(publicKey), Issue(authority, door)
+	verifier, text := NewVerifier(func(text string) (*Claims, error) { return Verify(publicKey, text) }), Issue(authority, door)
 	if claims, err := verifier.Verify(text, time.Unix(1000, 0)); err != nil || !reflect.DeepEqual(*claims, door) {
 		t.Fatalf("claims are %+v with error %v, expected %+v", claims, err, door)
 	}
@@ -61,7 +61,7 @@ func FuzzVerify(f *testing.F) {
 }
 
 func BenchmarkVerify(b *testing.B) {
-	verifier, text := NewVerifier(publicKey), Issue(authority, door)
+	verifier, text := NewVerifier(func(text string) (*Claims, error) { return Verify(publicKey, text) }), Issue(authority, door)
 	b.Run("uncached", func(b *testing.B) {
 		for b.Loop() {
 			_, _ = Verify(publicKey, text)

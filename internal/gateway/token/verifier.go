@@ -1,7 +1,6 @@
 package token
 
 import (
-	"crypto/ed25519"
 	"crypto/sha256"
 	"sync"
 	"time"
@@ -13,16 +12,16 @@ const maxCacheSize = 1024
 // Verifier verifies tokens and caches the valid ones, because a signature check
 // costs more than the rest of a publish request. It is safe for concurrent use.
 type Verifier struct {
-	authority ed25519.PublicKey
+	authenticate func(text string) (*Claims, error)
 
 	mutex sync.Mutex
 	// cache is keyed by digest, so that lookup time reveals nothing about a cached token.
 	cache map[[sha256.Size]byte]*Claims
 }
 
-// NewVerifier returns a Verifier of the tokens that authority signed.
-func NewVerifier(authority ed25519.PublicKey) *Verifier {
-	return &Verifier{authority: authority, cache: map[[sha256.Size]byte]*Claims{}}
+// NewVerifier returns a Verifier of the tokens that authenticate accepts.
+func NewVerifier(authenticate func(text string) (*Claims, error)) *Verifier {
+	return &Verifier{authenticate: authenticate, cache: map[[sha256.Size]byte]*Claims{}}
 }
 
 // Verify checks the signature of text and its expiry at wallTime. The caller
@@ -34,7 +33,7 @@ func (v *Verifier) Verify(text string, wallTime time.Time) (*Claims, error) {
 	v.mutex.Unlock()
 	if claims == nil {
 		var err error
-		if claims, err = Verify(v.authority, text); err != nil {
+		if claims, err = v.authenticate(text); err != nil {
 			return nil, err
 		}
 		v.cacheClaims(key, claims)

@@ -90,12 +90,15 @@ const (
 	KindPark
 	KindArtifact
 	KindRollout
+	KindAuthority
+	KindToken
+	KindCertificate
 )
 
 var kindNames = strings.Fields(`epoch recovery history_lost publish receipt clearance position position_ttl
 	register immobilize expire remove enroll labels zones voters add_site revoke_token
 	settings duplicate zone_close zone_release zone_clear zone_clear_end resolve connection phase start bind lease park
-	artifact rollout`)
+	artifact rollout authority token certificate`)
 
 func (k Kind) String() string {
 	if k == 0 || int(k) > len(kindNames) {

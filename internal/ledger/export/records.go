@@ -169,6 +169,9 @@ type Roster struct {
 	Duplicates Members `cbor:"9,keyasint,omitempty"`
 	// HistoryID is that of the history which wrote Version, or 0.
 	HistoryID uint64 `cbor:"10,keyasint,omitempty"`
+	// Issuer and Tokens are encoded as in a stored roster. They have no secret in clear text.
+	Issuer []byte `cbor:"21,keyasint,omitempty"`
+	Tokens []byte `cbor:"22,keyasint,omitempty"`
 }
 
 // Enrollment is one member of a roster.
@@ -255,6 +258,8 @@ type Parking struct {
 	Reason string   `cbor:"1,keyasint"`
 	Caller string   `cbor:"2,keyasint,omitempty"`
 	Since  WallTime `cbor:"3,keyasint"`
+	// AwaitsApproval means that the robot has joined with a token, and that only an approval ends the parking.
+	AwaitsApproval bool `cbor:"4,keyasint,omitempty"`
 }
 
 // Capabilities is what a start has advertised.

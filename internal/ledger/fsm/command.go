@@ -270,6 +270,8 @@ func (s *State) applyMutation(c *Command) Result { //nolint:gocyclo // One case 
 		return Result{Err: s.Artifacts.InstallPlan(&operation.Plan)}
 	case protocol.ArtifactChange:
 		return Result{Err: s.Artifacts.ApplyChange(c.Request, operation)}
+	case protocol.IdentityChange:
+		return s.applyIdentityChange(operation, c)
 	case *protocol.CancelCall:
 		return s.applyCancelCall()
 	default:

@@ -6,6 +6,7 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger/position"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
 func (s *State) applyEnrollBatch(b *protocol.EnrollBatch, c *Command) Result {
@@ -22,13 +23,20 @@ func (s *State) enrollMembers(batch *protocol.EnrollBatch, envelope *protocol.Re
 	if len(added) == 0 {
 		return nil, err
 	}
-	next := s.Own.GetRoster().CloneNextVersion()
+	if err := s.addMembers(s.Own.GetRoster().CloneNextVersion(), added, envelope); err != nil {
+		return nil, err
+	}
+	return added, nil
+}
+
+// addMembers installs next, the next version of the own roster, with a result of SelectNewMembers.
+func (s *State) addMembers(next *roster.Roster, added []*protocol.Enroll, envelope *protocol.Request) *protocol.Error {
 	firstIndex := len(next.Members)
 	for _, request := range added {
 		next.Members = append(next.Members, request.ToMember())
 	}
 	if err := s.growRoster(next); err != nil {
-		return nil, err
+		return err
 	}
 	deadline := position.Time(members.ComputeTicketDeadline(envelope, protocol.DefaultPositionTTL))
 	for offset, request := range added {
@@ -37,5 +45,5 @@ func (s *State) enrollMembers(batch *protocol.EnrollBatch, envelope *protocol.Re
 			s.AssumeLostLeases(memberset.Index(firstIndex+offset), s.Commits.RecordCommit())
 		}
 	}
-	return added, nil
+	return nil
 }

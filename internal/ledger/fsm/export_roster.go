@@ -1,9 +1,11 @@
 package fsm
 
 import (
+	"cmp"
 	"net/netip"
 
 	"github.com/kernwick/kernwick/internal/ledger/export"
+	"github.com/kernwick/kernwick/internal/model/codec"
 	"github.com/kernwick/kernwick/internal/model/history"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/memberset"
@@ -40,6 +42,12 @@ func exportRoster(source *roster.Roster) export.Roster {
 	}
 	for _, token := range source.RevokedTokens {
 		exported.RevokedTokens = append(exported.RevokedTokens, export.Revocation(token))
+	}
+	if source.Issuer != nil {
+		exported.Issuer = source.Issuer.Append(nil)
+	}
+	if len(source.Tokens) > 0 {
+		exported.Tokens = roster.AppendTokens(nil, source.Tokens)
 	}
 	return exported
 }
@@ -83,7 +91,14 @@ func importRoster(source *export.Roster) (imported *roster.Roster, err error) {
 	for _, token := range source.RevokedTokens {
 		imported.RevokedTokens = append(imported.RevokedTokens, roster.RevokedToken(token))
 	}
-	return imported, nil
+	issuerReader, tokenReader := codec.NewReader(source.Issuer), codec.NewReader(source.Tokens)
+	if len(source.Issuer) > 0 {
+		imported.Issuer = roster.ReadIssuer(&issuerReader)
+	}
+	if len(source.Tokens) > 0 {
+		imported.Tokens = roster.ReadTokens(&tokenReader)
+	}
+	return imported, cmp.Or(issuerReader.Finish(), tokenReader.Finish())
 }
 
 func exportCapabilities(c *identity.Capabilities) *export.Capabilities {

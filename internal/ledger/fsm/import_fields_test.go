@@ -35,7 +35,7 @@ var fieldClassesByType = map[reflect.Type]ledgertest.FieldClasses{
 	reflect.TypeFor[members.MemberState](): {
 		Exported: "Lock Capabilities Zones IsOffSite WithdrawnName IsUnreachable Parking", Derived: "Permit WasLocated",
 		Ended: "RevokedAt Nonce Applicant Position Immobilization RegisteredAt EmptyStartEpoch ReportedMachineID RefusedMachineIDs " +
-			"CapabilitiesIncarnation Withdrawals Order IsSuspended",
+			"CapabilitiesIncarnation Withdrawals Order IsSuspended Certificate",
 	},
 }
 
@@ -67,7 +67,7 @@ func TestImportKeepsTheExportedFieldsOfScalarsAndMembers(t *testing.T) {
 	member.Capabilities.HasOfferBatches = false
 	member.Capabilities.HasResults = false
 	member.Capabilities.HasPayloadDeltas = false
-	member.Capabilities.HasPositions = false
+	member.Capabilities.HasPositions, member.Capabilities.HasRenewals = false, false
 	// Without this, the ledger only paces zone states more cautiously.
 	member.Capabilities.HasStateDeltas = false
 	f.AnsweredMembers = map[string]core.AnsweredMembers{f.SiteName: {Fingerprints: []uint32{77}, ExtensionCount: 1}}

@@ -16,6 +16,7 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger/fsm/zones"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
+	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
@@ -162,6 +163,10 @@ func TestExportHasEveryFieldOfARoster(t *testing.T) {
 	var expected roster.Roster
 	fillValue(reflect.ValueOf(&expected).Elem())
 	expected.LostRevocations = nil // No ledger's roster has any.
+	// The first root has no signature, and generations are bounded.
+	issuer := expected.Issuer
+	issuer.Trust.Roots = append([]identity.Root{{PublicKey: identity.SigningKey{1}}}, issuer.Trust.Roots...)
+	issuer.Trust.FirstAccepted, issuer.Certificates[0].Validity.Generation = 1, 1
 	actual, err := importRoster(new(exportRoster(&expected)))
 	if err != nil || !reflect.DeepEqual(&expected, actual) {
 		t.Fatalf("the roster\n%+v\nis imported as\n%+v\nwith the error %v", &expected, actual, err)

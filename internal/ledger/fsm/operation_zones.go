@@ -35,9 +35,13 @@ func (s *State) applyPark(p *protocol.Park, c *Command) Result {
 }
 
 func (s *State) applyUnpark(u *protocol.Unpark, c *Command) Result {
-	index, err := s.UnparkRobot(u.Name)
+	unpark, state := s.UnparkRobot, "unparked"
+	if u.IsApproval {
+		unpark, state = s.ApproveRobot, "approved"
+	}
+	index, err := unpark(u.Name)
 	if err == nil {
 		s.PublishLeaseTerms(index)
 	}
-	return s.recordMemberChange(c, err, u.Name, audit.Event{Kind: audit.KindPark, State: "unparked"})
+	return s.recordMemberChange(c, err, u.Name, audit.Event{Kind: audit.KindPark, State: state})
 }

@@ -106,6 +106,13 @@ var operations = map[uint64]Operation{
 	120: (*StartRollout)(nil),
 	121: (*ChangeRollout)(nil),
 
+	150: (*SetIssuer)(nil),
+	151: (*RecordToken)(nil),
+	152: (*Join)(nil),
+	153: (*InstallCertificates)(nil),
+	154: (*ReportCertificates)(nil),
+	155: (*CertificatesQuery)(nil),
+
 	160: (*PendingQuery)(nil),
 	161: (*LinkQuery)(nil),
 }
@@ -171,7 +178,7 @@ func (r *Request) AsPublish() *Publish {
 // IsListing reports whether the answer to r can be long, so that it should yield to what closures wait for.
 func (r *Request) IsListing() bool {
 	switch r.Operation.(type) {
-	case *MembersQuery, *ListQuery, *PeersQuery, *AuditQuery, *Transfer, *EnrollBatch, *ArtifactPeersQuery, *VersionQuery, *PendingQuery, *LinkQuery:
+	case *MembersQuery, *ListQuery, *PeersQuery, *AuditQuery, *Transfer, *EnrollBatch, *CertificatesQuery, *ArtifactPeersQuery, *VersionQuery, *PendingQuery, *LinkQuery:
 		return true
 	default:
 		return false

@@ -131,7 +131,11 @@ func (p *SetPositions) RequiresLapsing() bool { return p.TTL != 0 || p.Lookahead
 type Park struct{ Name, Reason string }
 
 // Unpark ends a Park. It is answered with Member.
-type Unpark struct{ Name string }
+type Unpark struct {
+	Name string
+	// IsApproval ends only the parking with which a robot has joined, which nothing else ends.
+	IsApproval bool `cbor:",omitempty"`
+}
 
 // Immobilize states that a robot cannot move, so that it does not block clearance.
 // It is answered with Member.

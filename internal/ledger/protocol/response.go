@@ -55,9 +55,10 @@ type Response struct {
 	// Refusals has the reason for each refused report of a ReportOwnPositions, by its index.
 	Refusals map[int]string `cbor:"62,keyasint,omitempty"`
 	// Unresolved accompanies Events.
-	Unresolved UnresolvedSites `cbor:"60,keyasint,omitzero"`
-	Sender     *SenderEvents   `cbor:"61,keyasint,omitempty"`
-	Transfer   *TransferResult `cbor:"85,keyasint,omitempty"`
+	Unresolved   UnresolvedSites  `cbor:"60,keyasint,omitzero"`
+	Sender       *SenderEvents    `cbor:"61,keyasint,omitempty"`
+	Transfer     *TransferResult  `cbor:"85,keyasint,omitempty"`
+	Certificates *CertificateList `cbor:"150,keyasint,omitempty"`
 	// Charter answers a BeginHistory.
 	Charter *charter.Charter `cbor:"31,keyasint,omitempty"`
 

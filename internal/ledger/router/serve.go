@@ -90,7 +90,7 @@ func (r *Router) isForwarded(caller *identity.Certificate, site string, operatio
 	case *protocol.FeedWitness:
 		return caller.Role != identity.Gateway && site == caller.Site
 	case *protocol.Register, *protocol.StartReport, *protocol.WatchClockChallenges, *protocol.PositionWitness, *protocol.ReportLostMembers,
-		*protocol.ReportSiteWitnesses, *protocol.ReportOwnPositions:
+		*protocol.ReportSiteWitnesses, *protocol.ReportOwnPositions, *protocol.ReportCertificates:
 		return caller.Role != identity.Gateway && site == caller.Site
 	default:
 		return false

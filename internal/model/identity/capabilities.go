@@ -35,6 +35,8 @@ type Capabilities struct {
 	HasStallReports bool `cbor:"-"`
 	// HasPositions means that a device can send wire.Position, or that a relay takes it. It is like HasStallReports.
 	HasPositions bool `cbor:"-"`
+	// HasRenewals means that a device stores a wire.TypeRenewal, or that a relay sends it. It is like HasStallReports.
+	HasRenewals bool `cbor:"-"`
 	// HasResults means that a device can send wire.TypeResult, or that a relay takes it. It is like HasStallReports.
 	HasResults bool `cbor:"-"`
 	// HasOfferBatches means that a leaf reads, or that a relay sends, wire.TypeOfferBatch. It concerns only the link, and is not part of Append.

@@ -44,19 +44,27 @@ type Certificate struct {
 	PublicKey PublicKey
 	// NotAfter is the last valid second, in Unix time.
 	NotAfter  int64
-	Signature [ed25519.SignatureSize]byte
+	Signature Signature
+	// Generation is that of the root behind Signature. It is not encoded: Trust.VerifyCertificate sets it.
+	Generation Generation
 }
 
 // Credentials is what a node needs to authenticate itself and its peers.
 type Credentials struct {
 	Certificate Certificate
 	PrivateKey  PrivateKey
-	Authority   ed25519.PublicKey
+	// Authority is the fleet's first root, which identifies it. Trust may be empty if that is the only one.
+	Authority ed25519.PublicKey
+	Trust     Trust
+	// Delegations has the issuer of Certificate, unless a root has signed that.
+	Delegations []Delegation
+	// Former is a relay's certificate from the former root, while that is accepted.
+	Former *Certificate
 }
 
 const signatureContext = "kernwick certificate v1\x00"
 
-// Sign sets Signature with the fleet authority's key.
+// Sign sets Signature with the key of a root or of a site's issuer.
 func (c *Certificate) Sign(authority ed25519.PrivateKey) {
 	copy(c.Signature[:], ed25519.Sign(authority, c.appendFields([]byte(signatureContext))))
 }
@@ -69,10 +77,12 @@ func (c *Certificate) Verify(authority ed25519.PublicKey, wallTime time.Time) er
 // VerifySignature checks that authority signed the certificate.
 func (c *Certificate) VerifySignature(authority ed25519.PublicKey) error {
 	if !ed25519.Verify(authority, c.appendFields([]byte(signatureContext)), c.Signature[:]) {
-		return errors.New("certificate is not signed by this fleet's authority")
+		return errForeignCertificate
 	}
 	return nil
 }
+
+var errForeignCertificate = errors.New("certificate is not signed by this fleet's authority")
 
 // ErrExpired is wrapped by the error about an expired certificate.
 var ErrExpired = errors.New("expired")

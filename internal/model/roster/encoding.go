@@ -69,6 +69,18 @@ var optionalFields = []optionalField{
 		appendTo: func(r *Roster, buffer []byte) []byte { return codec.AppendBytes(buffer, r.Settings.TimeZone) },
 		read:     func(r *Roster, reader *codec.Reader) { r.Settings.TimeZone = reader.Text(MaxTimeZoneLength) },
 	},
+	{
+		key:      21,
+		isSet:    func(r *Roster) bool { return r.Issuer != nil },
+		appendTo: func(r *Roster, buffer []byte) []byte { return r.Issuer.Append(buffer) },
+		read:     func(r *Roster, reader *codec.Reader) { r.Issuer = ReadIssuer(reader) },
+	},
+	{
+		key:      22,
+		isSet:    func(r *Roster) bool { return len(r.Tokens) > 0 },
+		appendTo: func(r *Roster, buffer []byte) []byte { return AppendTokens(buffer, r.Tokens) },
+		read:     func(r *Roster, reader *codec.Reader) { r.Tokens = ReadTokens(reader) },
+	},
 }
 
 // Append appends the roster. Equal rosters have equal encodings.

@@ -68,6 +68,10 @@ type Roster struct {
 	// FormerStopTime is the longest max_staleness plus braking_time of a guarantee that was shortened or withdrawn.
 	// A robot keeps such limits until its next start, and a ledger that has lost its history knows them only from here.
 	FormerStopTime time.Duration
+	// Issuer is nil until the fleet authority has delegated to the site.
+	Issuer *Issuer
+	// Tokens is replaced, never modified.
+	Tokens []Token
 	// LostRevocations are those of a lost history that a gateway knows. They are not encoded, and no ledger's roster has any.
 	LostRevocations []RevokedToken
 }
@@ -133,5 +137,7 @@ func (r *Roster) CloneNextVersion() *Roster {
 		Duplicates:    r.Duplicates.Clone(),
 
 		FormerStopTime: r.FormerStopTime,
+		Issuer:         r.Issuer,
+		Tokens:         r.Tokens,
 	}
 }

@@ -16,7 +16,9 @@ const (
 	FileName            = "node.yaml"
 	CredentialsFileName = "credentials.pem"
 	RenewalFileName     = "certificate.pem"
-	RostersFileName     = "rosters.bin"
+	// ReceivedRenewalFileName has the roots and certificates that a node has got over its links. It writes that next to its credentials.
+	ReceivedRenewalFileName = "renewed.pem"
+	RostersFileName         = "rosters.bin"
 	// KnownRostersFileName is a newer rosters file that a relay or gateway writes next to its credentials.
 	KnownRostersFileName = "known-rosters.bin"
 	DataDirectoryName    = "data"

@@ -16,14 +16,17 @@ const (
 	certificateBlockType = "KERNWICK CERTIFICATE"
 	privateKeyBlockType  = "KERNWICK PRIVATE KEY"
 	authorityBlockType   = "KERNWICK AUTHORITY PUBLIC KEY"
+	// chainBlockType has an identity.Chain, unless the fleet's only root has signed the certificate. Released nodes ignore it.
+	chainBlockType = "KERNWICK CHAIN"
 )
 
 // EncodeCredentials returns the content of a credentials file. If the private key is zero, it
 // is left out, and the device that generated the key appends the result of EncodePrivateKey.
 func EncodeCredentials(credentials *identity.Credentials) []byte {
 	data := slices.Concat(
-		EncodeCertificate(&credentials.Certificate),
-		pem.EncodeToMemory(&pem.Block{Type: authorityBlockType, Bytes: credentials.Authority}),
+		EncodeRenewal(credentials),
+		// A released node trusts only this key, and relays answer it with a certificate of the same root as its own.
+		pem.EncodeToMemory(&pem.Block{Type: authorityBlockType, Bytes: credentials.GetTrust().Roots[credentials.Certificate.Generation].PublicKey[:]}),
 	)
 	if credentials.PrivateKey == (identity.PrivateKey{}) {
 		return data
@@ -37,7 +40,7 @@ func EncodePrivateKey(key identity.PrivateKey) []byte {
 }
 
 // DecodeCredentials parses a credentials file, and checks that the private key
-// matches the certificate. It does not verify the certificate.
+// matches the certificate. It verifies the certificate only if the file has a chain.
 func DecodeCredentials(data []byte) (identity.Credentials, error) {
 	blocks := decodeBlocks(data)
 	certificate, err := decodeCertificate(blocks)
@@ -54,7 +57,26 @@ func DecodeCredentials(data []byte) (identity.Credentials, error) {
 	if ComputePublicKey(credentials.PrivateKey) != credentials.Certificate.PublicKey {
 		return identity.Credentials{}, errors.New("the private key does not match the certificate")
 	}
+	if encoded := blocks[chainBlockType]; encoded != nil {
+		if err := applyOwnChain(&credentials, encoded); err != nil {
+			return identity.Credentials{}, fmt.Errorf("block %s: %w", chainBlockType, err)
+		}
+	}
 	return credentials, nil
+}
+
+func applyOwnChain(credentials *identity.Credentials, encoded []byte) error {
+	chain, err := decodeChain(encoded)
+	if err != nil {
+		return err
+	}
+	credentials.Authority, credentials.Delegations = chain.Trust.Roots[0].PublicKey[:], chain.Delegations
+	if err := chain.Trust.VerifyCertificate(&credentials.Certificate, chain.Delegations); err != nil {
+		return err
+	}
+	complete, err := credentials.Renew(chain)
+	*credentials = *complete
+	return err
 }
 
 // ComputePublicKey returns the X25519 public key of privateKey.

@@ -228,10 +228,8 @@ func (l *loader) loadRosters() (err error) {
 	return nil
 }
 
-// Write creates directory, and in it the credentials and node.yaml. It does not
-// write the rosters file or the TLS files. If the directory already has
-// credentials, the error wraps fs.ErrExist.
-func Write(directory string, node *Node) error {
+// EncodeSettings returns the content of node.yaml.
+func EncodeSettings(node *Node) ([]byte, error) {
 	file := nodeFile{
 		Listen: Address(node.Listen), Credentials: CredentialsFileName, DataDirectory: node.DataDirectory, Socket: node.Socket,
 		MachineIDFile:  node.MachineIDPath,
@@ -246,6 +244,16 @@ func Write(directory string, node *Node) error {
 		file.Rosters = RostersFileName
 	}
 	text, err := yaml.Marshal(&file)
+	certificate := &node.Credentials.Certificate
+	title := fmt.Appendf(nil, "# Kernwick %s %s of site %s. Paths are relative to this file.\n", certificate.Role, certificate.Name, certificate.Site)
+	return append(title, text...), err
+}
+
+// Write creates directory, and in it the credentials and node.yaml. It does not
+// write the rosters file or the TLS files. If the directory already has
+// credentials, the error wraps fs.ErrExist.
+func Write(directory string, node *Node) error {
+	text, err := EncodeSettings(node)
 	if err := cmp.Or(err, os.MkdirAll(directory, 0o700)); err != nil {
 		return err
 	}
@@ -257,7 +265,5 @@ func Write(directory string, node *Node) error {
 	if err := cmp.Or(err, credentials.Close()); err != nil {
 		return err
 	}
-	certificate := &node.Credentials.Certificate
-	title := fmt.Appendf(nil, "# Kernwick %s %s of site %s. Paths are relative to this file.\n", certificate.Role, certificate.Name, certificate.Site)
-	return os.WriteFile(filepath.Join(directory, FileName), append(title, text...), 0o644)
+	return os.WriteFile(filepath.Join(directory, FileName), text, 0o644)
 }

@@ -9,9 +9,13 @@ import (
 	"github.com/kernwick/kernwick/internal/model/identity"
 )
 
-// EncodeCertificate returns the PEM block of a certificate, which is also the content of a renewal file.
-func EncodeCertificate(certificate *identity.Certificate) []byte {
-	return pem.EncodeToMemory(&pem.Block{Type: certificateBlockType, Bytes: certificate.Append(nil)})
+// EncodeRenewal returns the content of a renewal file: the certificate and, if that needs one, its chain.
+func EncodeRenewal(credentials *identity.Credentials) []byte {
+	data := pem.EncodeToMemory(&pem.Block{Type: certificateBlockType, Bytes: credentials.Certificate.Append(nil)})
+	if credentials.Trust.GetLatest() == 0 && len(credentials.Delegations) == 0 {
+		return data
+	}
+	return append(data, pem.EncodeToMemory(&pem.Block{Type: chainBlockType, Bytes: credentials.GetChain().Append(nil)})...)
 }
 
 func decodeBlocks(data []byte) map[string][]byte {
@@ -31,24 +35,32 @@ func decodeCertificate(blocks map[string][]byte) (identity.Certificate, error) {
 	return certificate, nil
 }
 
-// ReadRenewal returns the certificate at path, if the authority of current signed it for the same member and key.
-func ReadRenewal(path string, current *identity.Credentials) (identity.Certificate, error) {
+func decodeChain(encoded []byte) (*identity.Chain, error) {
+	reader := codec.NewReader(encoded)
+	chain := identity.ReadChain(&reader)
+	if len(chain.Trust.Roots) == 0 {
+		reader.Fail("chain has no root")
+	}
+	return &chain, reader.Finish()
+}
+
+// ApplyRenewal returns the result of current.Renew for the renewal file at path. It is never nil.
+func ApplyRenewal(path string, current *identity.Credentials) (renewed *identity.Credentials, err error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
-		return identity.Certificate{}, err
+		return current, err
 	}
-	renewed, err := decodeCertificate(decodeBlocks(data))
-	if err == nil {
-		err = renewed.VerifySignature(current.Authority)
+	blocks := decodeBlocks(data)
+	certificate, err := decodeCertificate(blocks)
+	chain := &identity.Chain{Trust: *current.GetTrust(), Certificates: []identity.Certificate{certificate}}
+	if encoded := blocks[chainBlockType]; err == nil && encoded != nil {
+		chain, err = decodeChain(encoded)
 	}
-	expected := current.Certificate
-	expected.NotAfter, expected.Signature = renewed.NotAfter, renewed.Signature
-	if err == nil && renewed != expected {
-		err = fmt.Errorf("it is for %s, member %d of site %s, and this node is %s, member %d of site %s, or has another key",
-			renewed.Name, renewed.Index, renewed.Site, expected.Name, expected.Index, expected.Site)
+	if renewed = current; err == nil {
+		renewed, err = current.Renew(chain)
 	}
 	if err != nil {
-		return identity.Certificate{}, fmt.Errorf("%s: %w", path, err)
+		return renewed, fmt.Errorf("%s: %w", path, err)
 	}
 	return renewed, nil
 }

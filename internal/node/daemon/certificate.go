@@ -1,14 +1,17 @@
 package daemon
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
+	"path/filepath"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/job"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/node/config"
+	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
 const (
@@ -33,7 +36,7 @@ type CertificateStatus struct {
 // GetCertificateStatus reports the expiry of the node's certificate and of its peers'.
 func (d *Daemon) GetCertificateStatus() CertificateStatus {
 	d.mutex.Lock()
-	status, peers := CertificateStatus{NotAfter: d.certificate.NotAfter}, d.engine.ListPeerCertificates()
+	status, peers := CertificateStatus{NotAfter: d.GetCredentials().Certificate.NotAfter}, d.engine.ListPeerCertificates()
 	d.mutex.Unlock()
 	threshold := d.wallTime().Add(RenewalPeriod).Unix()
 	for _, peer := range peers {
@@ -47,28 +50,65 @@ func (d *Daemon) GetCertificateStatus() CertificateStatus {
 	return status
 }
 
-// ReloadCertificate adopts the certificate in the node's renewal file, if there is one that expires later than the
+// GetCredentials returns the configured credentials, or their latest renewal. They are immutable.
+func (d *Daemon) GetCredentials() *identity.Credentials { return d.credentials.Load() }
+
+// ReloadCertificate adopts the certificate in the node's renewal file, if there is one that is later than the
 // current one. After an error the current certificate stays in use. The node also calls it once a minute.
-func (d *Daemon) ReloadCertificate() error {
-	renewed, err := config.ReadRenewal(d.config.RenewalPath, &d.config.Credentials)
+func (d *Daemon) ReloadCertificate() error { return d.adoptRenewalFile(d.config.RenewalPath) }
+
+func (d *Daemon) getReceivedRenewalPath() string {
+	return filepath.Join(filepath.Dir(d.config.RenewalPath), config.ReceivedRenewalFileName)
+}
+
+func (d *Daemon) adoptRenewalFile(path string) error {
+	d.renewalMutex.Lock()
+	defer d.renewalMutex.Unlock()
+	renewed, err := config.ApplyRenewal(path, d.GetCredentials())
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
-	} else if err != nil {
-		return err
 	}
+	d.adoptCredentials(renewed)
+	return err
+}
+
+// adoptOfferedChain stores a renewal before the node presents it, because the ledger takes that as proof that the node no longer needs a former root.
+func (d *Daemon) adoptOfferedChain() error {
+	d.renewalMutex.Lock()
+	defer d.renewalMutex.Unlock()
+	current := d.GetCredentials()
+	renewed, err := current.Renew(d.unstoredChain)
+	if renewed != current {
+		if err := store.ReplaceOSFile(d.getReceivedRenewalPath(), config.EncodeRenewal(renewed), 0o644); err != nil {
+			return err
+		}
+		d.adoptCredentials(renewed)
+	}
+	d.unstoredChain = nil
+	return err
+}
+
+// adoptCredentials requires renewalMutex.
+func (d *Daemon) adoptCredentials(renewed *identity.Credentials) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.err == nil && renewed.NotAfter > d.certificate.NotAfter {
-		d.certificate = renewed
-		d.engine.RenewCertificate(renewed)
-		d.logger.Info("adopted a renewed certificate", "expires_at", identity.FormatExpiry(renewed.NotAfter))
+	if d.err == nil && renewed != d.credentials.Swap(renewed) {
+		d.engine.RenewCredentials(renewed)
+		d.logger.Info("adopted a renewed certificate", "expires_at", identity.FormatExpiry(renewed.Certificate.NotAfter),
+			"root", renewed.Certificate.Generation, "first_accepted_root", renewed.Trust.FirstAccepted)
 	}
-	return nil
 }
 
 // checkCertificates looks for a renewal and, at most once in renewalWarningInterval, logs what needs an operator.
 func (d *Daemon) checkCertificates() {
-	err := d.ReloadCertificate()
+	var err error
+	// A node without a configuration file has no directory for renewals.
+	if d.config.RenewalPath != "" {
+		err = cmp.Or(d.adoptRenewalFile(d.getReceivedRenewalPath()), d.ReloadCertificate())
+		if d.unstoredChain != nil {
+			err = cmp.Or(d.adoptOfferedChain(), err)
+		}
+	}
 	if time.Since(d.certificateWarnedAt) < renewalWarningInterval {
 		return
 	}
@@ -92,7 +132,12 @@ func (d *Daemon) checkCertificates() {
 // startCertificateCheck runs checkCertificates as a job if that is due. A Go timer
 // would instead make the runtime program a kernel timer for each wait of the process.
 func (d *Daemon) startCertificateCheck(now monotonic.Time) {
-	if now < d.certificateCheckAt {
+	if d.certificateCheckAt == monotonic.Never {
+		return
+	}
+	if offered := d.engine.TakeRenewal(); offered != nil {
+		d.unstoredChain = offered
+	} else if now < d.certificateCheckAt {
 		return
 	}
 	d.certificateCheckAt = monotonic.Never

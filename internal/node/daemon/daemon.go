@@ -98,11 +98,14 @@ type Daemon struct {
 	closeErr     error
 	// certificateWarnedAt belongs to checkCertificates, which never runs twice at once.
 	certificateWarnedAt time.Time
+	// unstoredChain, which belongs to it too, is an offer of the engine that has not been written yet.
+	unstoredChain *identity.Chain
+	// credentials are the configured ones, or their latest renewal. renewalMutex orders their changes, and precedes mutex.
+	credentials  atomic.Pointer[identity.Credentials]
+	renewalMutex sync.Mutex
 
 	mutex  sync.Mutex
 	engine *engine.Engine
-	// certificate is the configured one, or its latest renewal.
-	certificate identity.Certificate
 	// certificateCheckAt is Never while a check runs.
 	certificateCheckAt monotonic.Time
 	// grantRecordAt is the earliest next job of recordLargeGrants, and Never while one runs.
@@ -131,9 +134,10 @@ func Start(node *config.Node, options Options) (*Daemon, error) {
 		TuneRuntime(node.Credentials.Certificate.Role)
 	}
 	d := &Daemon{
-		config: node, certificate: node.Credentials.Certificate, wallTime: options.WallTime, logger: cmp.Or(options.Logger, slog.Default()),
+		config: node, wallTime: options.WallTime, logger: cmp.Or(options.Logger, slog.Default()),
 		idleWorkers: make(chan job.Job), receiverDone: make(chan struct{}), done: make(chan struct{}),
 	}
+	d.credentials.Store(&node.Credentials)
 	if d.wallTime == nil {
 		d.wallTime = time.Now
 	}
@@ -244,7 +248,7 @@ func getMaxQuietDelay(role identity.Role) time.Duration {
 const minDurableGatewayCount = 3
 
 func (d *Daemon) logConfigurationRisks(node *config.Node) {
-	if err := d.Certificate().VerifySignature(node.Credentials.Authority); err != nil {
+	if err := node.Credentials.GetTrust().VerifyCertificate(new(*d.Certificate()), node.Credentials.Delegations); err != nil {
 		d.logger.Warn("peers reject this node's certificate", "error", err)
 	}
 	for _, path := range node.ExposedSecretPaths {

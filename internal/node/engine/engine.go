@@ -108,6 +108,9 @@ type Counters struct {
 
 // Engine is one node.
 type Engine struct {
+	// offeredChain is the next result of TakeRenewal.
+	offeredChain *identity.Chain
+
 	config   Config
 	endpoint *link.Endpoint
 	inbox    *inbox.Inbox
@@ -173,13 +176,13 @@ func (e *Engine) openEndpoint(now monotonic.Time, handler link.Handler) *link.En
 	config := e.config
 	capabilities := config.Capabilities
 	capabilities.HasPayloadDeltas = !config.RefusesPayloadDeltas
-	capabilities.HasResults, capabilities.HasPositions = true, true
+	capabilities.HasResults, capabilities.HasPositions, capabilities.HasRenewals = true, true, true
 	capabilities.HasStallReports, capabilities.HasStateDeltas = true, !config.RefusesStateDeltas
 	capabilities.HasFlightLimits, capabilities.HasParity = true, true
 	capabilities.HasOfferBatches = !config.RefusesOfferBatches
 	e.endpoint = link.NewEndpoint(now, link.Config{
 		Credentials: config.Credentials, Capabilities: capabilities, Random: config.Random, WallTime: config.WallTime,
-		Logger: config.Logger, Handler: handler,
+		Logger: config.Logger, Handler: handler, ListDelegations: e.listDelegations,
 	})
 	return e.endpoint
 }
@@ -284,11 +287,6 @@ func (e *Engine) GetRoster(site string) *roster.Roster { return roster.FindSite(
 
 // GetCounters returns the totals since New.
 func (e *Engine) GetCounters() Counters { return e.role.GetCounters(e.endpoint.Counters()) }
-
-// RenewCertificate replaces the node's certificate with one that differs only in its expiry.
-func (e *Engine) RenewCertificate(certificate identity.Certificate) {
-	e.endpoint.RenewCertificate(certificate)
-}
 
 // ListPeerCertificates returns the certificates of the linked peers, in no particular order. They are immutable.
 func (e *Engine) ListPeerCertificates() []*identity.Certificate {

@@ -179,6 +179,12 @@ func (l *leafRole) HandleMessage(now monotonic.Time, from *link.Link, _ link.Cla
 		}
 		return err
 	}
+	if wire.GetType(data) == wire.TypeRenewal {
+		return wire.Handle(data, identity.ReadChain, func(chain identity.Chain) error {
+			l.engine.offerRenewal(&chain)
+			return nil
+		})
+	}
 	if wire.GetType(data) == wire.TypePositionAnswer {
 		return wire.Handle(data, wire.ReadPositionAnswer, l.positions.handleAnswer)
 	}

@@ -3,6 +3,7 @@ package engine
 import (
 	"bytes"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -51,10 +52,20 @@ func (o *owner) isSame(other *owner) bool {
 }
 
 func (o *owner) writeFile(files store.FS) error {
-	return store.ReplaceFile(files, OwnerFileName, o.certificate.Append(slices.Clone(o.authority)))
+	content := o.certificate.Append(slices.Clone(o.authority))
+	if o.certificate.VerifySignature(o.authority) != nil {
+		content = append(content, o.computeChecksum()...)
+	}
+	return store.ReplaceFile(files, OwnerFileName, content)
 }
 
-// readOwner returns nil if the file is missing or damaged. The certificate's signature is its checksum.
+func (o *owner) computeChecksum() []byte {
+	digest := sha256.Sum256(o.certificate.Append(slices.Clone(o.authority)))
+	return digest[:]
+}
+
+// readOwner returns nil if the file is missing or damaged. The certificate's signature is its checksum, unless the
+// first root has not made that. A digest then follows.
 func readOwner(files store.FS) (*owner, error) {
 	content, err := store.ReadFile(files, OwnerFileName)
 	if errors.Is(err, fs.ErrNotExist) || store.IsMediaError(err) {
@@ -64,7 +75,8 @@ func readOwner(files store.FS) (*owner, error) {
 	}
 	reader := codec.NewReader(content)
 	stored := &owner{authority: reader.Fixed(ed25519.PublicKeySize), certificate: identity.ReadCertificate(&reader)}
-	if isIntact := reader.Err() == nil && stored.certificate.VerifySignature(stored.authority) == nil; !isIntact {
+	if isIntact := reader.Err() == nil &&
+		(stored.certificate.VerifySignature(stored.authority) == nil || bytes.Equal(reader.Rest(), stored.computeChecksum())); !isIntact {
 		return nil, nil
 	}
 	return stored, nil

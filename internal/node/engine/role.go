@@ -87,3 +87,6 @@ func (h Host) IsAdoptionPending() bool { return h.engine.adoptAt != monotonic.Ne
 
 // GetEndpoint returns the result of OpenEndpoint.
 func (h Host) GetEndpoint() *link.Endpoint { return h.engine.endpoint }
+
+// OfferRenewal makes chain the next result of Engine.TakeRenewal.
+func (h Host) OfferRenewal(chain *identity.Chain) { h.engine.offerRenewal(chain) }

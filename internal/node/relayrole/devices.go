@@ -37,6 +37,7 @@ type device struct {
 	session          *relay.Session
 	relayListVersion uint64
 	polls            uplink.PollHistory
+	renewal          renewalState
 	// firstAgeDeadline is 0 once the session has got an age.
 	firstAgeDeadline       monotonic.Time
 	rateWindow, lossWindow linkWindow

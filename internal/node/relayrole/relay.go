@@ -56,6 +56,7 @@ type relayRole struct {
 	unlisted    *directory.UnlistedGateways
 	lostMembers lostMembers
 	positions   []*positionQueue
+	renewals    renewals
 	// links has every established link, for revocation.
 	links               []*link.Link
 	directoryGeneration uint64
@@ -184,6 +185,7 @@ func (r *relayRole) Advance(now monotonic.Time) monotonic.Time {
 		r.payloads.Tick(now)
 		r.updatePartition(now)
 		r.reportLostMembers(now)
+		r.advanceRenewals(now)
 	}
 	r.reportSiteWitnesses(now)
 	r.forwardPositions(now)
@@ -210,6 +212,7 @@ func (r *relayRole) applyRosters(now monotonic.Time) {
 	}
 	r.directoryGeneration, r.fallbackVersion = r.directory.Generation(), r.overlay.GetReceivedFallbackVersion()
 	r.devices.relayLists.updateLists(now, r.directory.Rosters(), r.overlay.GetFallbacks)
+	r.offerOwnRenewal()
 	for _, peer := range r.links {
 		if err := r.Authorize(peer.Peer()); err != nil {
 			peer.Close(now, err.Error())

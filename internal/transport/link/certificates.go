@@ -21,12 +21,13 @@ const (
 	expiryLogInterval = 10 * time.Second
 )
 
-// RenewCertificate makes later handshakes present newCertificate, which must differ from the current certificate
-// only in its expiry. The established links are reopened gradually, so that their peers learn of it.
-func (e *Endpoint) RenewCertificate(newCertificate identity.Certificate) {
-	credentials := *e.local.Credentials
-	credentials.Certificate = newCertificate
-	e.local.Credentials = &credentials
+// GetCertificate returns the latest certificate of this node. It is immutable.
+func (e *Endpoint) GetCertificate() *identity.Certificate { return &e.local.Credentials.Certificate }
+
+// RenewCredentials makes later handshakes use credentials, which must be of the same member and key.
+// The established links are reopened gradually, so that their peers learn of a new certificate.
+func (e *Endpoint) RenewCredentials(credentials *identity.Credentials) {
+	e.local.Credentials = credentials
 	for _, p := range e.peers {
 		p.discardAttempt()
 	}
@@ -43,16 +44,31 @@ func (e *Endpoint) ListPeerCertificates() []*identity.Certificate {
 	return certificates
 }
 
-// checkCertificates closes the links whose peer's certificate has expired, and some that predate a renewal.
+// predatesRenewal reports whether this node would now present another certificate to the peer.
+func (l *Link) predatesRenewal(current *identity.Credentials) bool {
+	if peer := l.Peer(); l.ownCredentials != current && peer.Role == identity.Leaf {
+		return l.ownCredentials.SelectCertificate(peer.Generation).Signature != current.SelectCertificate(peer.Generation).Signature
+	}
+	return l.ownCredentials != current && l.ownCredentials.Certificate.Signature != current.Certificate.Signature
+}
+
+func (l *Link) checkPeerCertificate(trust *identity.Trust, wallTime time.Time) error {
+	if peer := l.Peer(); peer.Generation < trust.FirstAccepted {
+		return fmt.Errorf("certificate of %s is from the retired root %d", peer.Name, peer.Generation)
+	}
+	return l.Peer().CheckExpiry(wallTime)
+}
+
+// checkCertificates closes the links whose peer's certificate has expired or is retired, and some that predate a renewal.
 func (e *Endpoint) checkCertificates(now monotonic.Time) {
 	if now < e.certificateCheckAt {
 		return
 	}
 	e.certificateCheckAt = now.Add(certificateCheckInterval)
-	wallTime, ownNotAfter := e.local.WallTime(), e.local.Credentials.Certificate.NotAfter
+	wallTime, own := e.local.WallTime(), e.local.Credentials
 	var outdated []*Link
 	for _, p := range e.peers {
-		if l := p.link; l != nil && (l.ownNotAfter != ownNotAfter || l.Peer().CheckExpiry(wallTime) != nil) {
+		if l := p.link; l != nil && (l.predatesRenewal(own) || l.checkPeerCertificate(&own.Trust, wallTime) != nil) {
 			outdated = append(outdated, l)
 		}
 	}
@@ -63,7 +79,7 @@ func (e *Endpoint) checkCertificates(now monotonic.Time) {
 		if l.Peer().Role == identity.Leaf {
 			quota = &leafQuota
 		}
-		if err := l.Peer().CheckExpiry(wallTime); err != nil {
+		if err := l.checkPeerCertificate(&own.Trust, wallTime); err != nil {
 			l.closeWithError(now, fmt.Errorf("authentication failed: %w", err))
 		} else if *quota > 0 {
 			*quota--

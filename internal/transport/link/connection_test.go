@@ -212,10 +212,10 @@ func TestLinkEndsWithItsCertificateUnlessItIsRenewed(t *testing.T) {
 	n.connect(renewed, gateway)
 	n.connect(expiring, gateway)
 	for _, each := range []*node{gateway, renewed} {
-		certificate := each.credentials.Certificate
-		certificate.NotAfter += 3600
-		certificate.Sign(testAuthority)
-		each.endpoint.RenewCertificate(certificate)
+		credentials := *each.credentials
+		credentials.Certificate.NotAfter += 3600
+		credentials.Certificate.Sign(testAuthority)
+		each.endpoint.RenewCredentials(&credentials)
 	}
 	n.runFor(5 * time.Second)
 	checkEqual(t, "expiry that the gateway sees", gateway.findLink(renewed).Peer().NotAfter, testWallTime.Unix()+3601)

@@ -103,7 +103,7 @@ func NewEndpoint(now monotonic.Time, config Config) *Endpoint {
 		self: &config.Credentials.Certificate,
 		local: handshake.Local{
 			Credentials: config.Credentials, Capabilities: &config.Capabilities, Random: config.Random, WallTime: config.WallTime,
-			Protocol: wire.RelayProtocol,
+			Protocol: wire.RelayProtocol, ListDelegations: config.ListDelegations,
 		},
 		handler:   config.Handler,
 		logger:    cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),

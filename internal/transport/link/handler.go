@@ -46,6 +46,8 @@ type Config struct {
 	WallTime func() time.Time
 	Logger   *slog.Logger
 	Handler  Handler
+	// ListDelegations is that of handshake.Local.
+	ListDelegations func(site string) []identity.Delegation
 }
 
 // Handler receives the events of an Endpoint. Its methods may call any method

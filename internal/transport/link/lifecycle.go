@@ -28,7 +28,7 @@ const (
 // newLink returns a half-open link without a session, or nil if the receive buffer is exhausted.
 func (p *peer) newLink(now monotonic.Time, id handshake.ConnectionID, remote *handshake.Peer, source path) *Link {
 	e := p.endpoint
-	l := &Link{endpoint: e, peer: p, id: id, createdAt: now, ownNotAfter: e.local.Credentials.Certificate.NotAfter}
+	l := &Link{endpoint: e, peer: p, id: id, createdAt: now, ownCredentials: e.local.Credentials}
 	l.connection = connection{self: e.self, ownCapabilities: e.local.Capabilities, remote: remote, path: source}
 	l.receiver = receiver{ackDueAt: monotonic.Never, lastReceivedAt: now}
 	l.sender = sender{connection: &l.connection, resumeAt: monotonic.Never, isToLeaf: remote.Certificate.Role == identity.Leaf}

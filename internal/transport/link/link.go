@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/transport/link/frame"
 	"github.com/kernwick/kernwick/internal/transport/link/handshake"
 )
@@ -30,8 +31,8 @@ type Link struct {
 	isReset   bool
 	createdAt monotonic.Time
 	timer     timer
-	// ownNotAfter is the expiry of the certificate that this node presented.
-	ownNotAfter int64
+	// ownCredentials are those that this node had in the handshake.
+	ownCredentials *identity.Credentials
 	// requestKey and reply belong to a responder.
 	requestKey handshake.RequestKey
 	reply      []byte

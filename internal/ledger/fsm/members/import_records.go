@@ -17,7 +17,7 @@ func (s *MemberRegistry) ImportMember(record *export.Member) {
 	// The hold that follows assumes earlier leases for each member that is no spare.
 	member.WasLocated = !record.IsSpare
 	if parked := record.Parking; parked != nil {
-		member.Parking = &parkingStatement{Reason: parked.Reason, Caller: parked.Caller, Since: ledgertime.Wall(parked.Since)}
+		member.Parking = &parkingStatement{Reason: parked.Reason, Caller: parked.Caller, Since: ledgertime.Wall(parked.Since), AwaitsApproval: parked.AwaitsApproval}
 	}
 	if len(record.LastZones) > 0 {
 		s.DeclarePosition(index, record.LastZones, position.Lapsed)

@@ -16,11 +16,16 @@ import (
 // spareReason is the protocol.Parking.Reason of a robot that no operator has parked.
 const spareReason = "it has never had a lease or a position"
 
+// unapprovedReason is that of a robot that has joined with a token.
+const unapprovedReason = "it has joined, and is not approved"
+
 // parkingStatement is the audited statement that a robot stands still until it is unparked.
 type parkingStatement struct {
 	Reason string          `cbor:"Reason"`
 	Caller string          `cbor:"Caller"`
 	Since  ledgertime.Wall `cbor:"Since"`
+	// AwaitsApproval means that the robot has joined with a token. Such a parking is never replaced.
+	AwaitsApproval bool `cbor:"AwaitsApproval,omitempty"`
 }
 
 // ExportParking returns nil unless an operator has parked the member.
@@ -28,7 +33,7 @@ func (m *MemberState) ExportParking() *export.Parking {
 	if m.Parking == nil {
 		return nil
 	}
-	return &export.Parking{Reason: m.Parking.Reason, Caller: m.Parking.Caller, Since: int64(m.Parking.Since)}
+	return &export.Parking{Reason: m.Parking.Reason, Caller: m.Parking.Caller, Since: int64(m.Parking.Since), AwaitsApproval: m.Parking.AwaitsApproval}
 }
 
 // IsSpare reports whether the member has never had a lease, and no report has given it a position.
@@ -79,6 +84,9 @@ func (s *MemberRegistry) ParkRobot(request *protocol.Park, caller string) (membe
 		return 0, protocol.Errorf(protocol.Conflict, "name", "%q has the class %s, which is not among robot_classes, so it blocks no zone",
 			request.Name, s.Own.GetRoster().Members[index].Class)
 	}
+	if err := s.checkApproved(index); err != nil {
+		return 0, err
+	}
 	s.Members.States[index].Parking = &parkingStatement{Reason: request.Reason, Caller: caller, Since: s.Stamp.Wall}
 	s.InvalidateClearances()
 	return index, nil
@@ -90,6 +98,9 @@ func (s *MemberRegistry) UnparkRobot(name string) (memberset.Index, *protocol.Er
 	if err != nil {
 		return 0, err
 	}
+	if err := s.checkApproved(index); err != nil {
+		return 0, err
+	}
 	member := &s.Members.States[index]
 	if member.Parking == nil && s.IsParked(index) {
 		return 0, protocol.Errorf(protocol.Conflict, "name", "%q is parked until it has a position; report one, or run `kernwick members move`", name)
@@ -97,6 +108,31 @@ func (s *MemberRegistry) UnparkRobot(name string) (memberset.Index, *protocol.Er
 	member.Parking = nil
 	s.InvalidateClearances()
 	return index, nil
+}
+
+// RequireApproval parks a member that has just joined with the named token, if it is a robot.
+func (s *MemberRegistry) RequireApproval(index memberset.Index, tokenName string) {
+	if s.IsRobot(index) {
+		s.Members.States[index].Parking = &parkingStatement{Reason: unapprovedReason, Caller: tokenName, Since: s.Stamp.Wall, AwaitsApproval: true}
+		s.InvalidateClearances()
+	}
+}
+
+// ApproveRobot ends the parking of RequireApproval, and no other.
+func (s *MemberRegistry) ApproveRobot(name string) (memberset.Index, *protocol.Error) {
+	index, err := s.FindLiveMember(name)
+	if err == nil && s.checkApproved(index) != nil {
+		s.Members.States[index].Parking = nil
+		s.InvalidateClearances()
+	}
+	return index, err
+}
+
+func (s *MemberRegistry) checkApproved(index memberset.Index) *protocol.Error {
+	if parking := s.Members.States[index].Parking; parking == nil || !parking.AwaitsApproval {
+		return nil
+	}
+	return protocol.Errorf(protocol.Conflict, "name", "%q is parked until an administrator runs `kernwick members approve`", s.Own.GetRoster().Members[index].Name)
 }
 
 // SetSuspended suspends or reinstates those of robots whose key has a holder, and returns the ones that it has changed.

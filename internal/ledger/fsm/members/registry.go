@@ -6,6 +6,7 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
 	"github.com/kernwick/kernwick/internal/ledger/permit"
 	"github.com/kernwick/kernwick/internal/ledger/position"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -66,6 +67,8 @@ type MemberState struct {
 	Parking     *parkingStatement `cbor:"14,keyasint,omitempty"`
 	// WasLocated means that a report has listed a zone for the member.
 	WasLocated bool `cbor:"15,keyasint,omitempty"`
+	// Certificate is nil until a relay of this history reports it, which needs an issuer. It is replaced, never modified.
+	Certificate *protocol.CertificateUse `cbor:"150,keyasint,omitempty"`
 }
 
 // RestoreStates fills an empty table from a snapshot.

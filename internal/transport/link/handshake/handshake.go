@@ -51,6 +51,8 @@ type Local struct {
 	Capabilities *identity.Capabilities
 	Random       io.Reader
 	WallTime     func() time.Time
+	// ListDelegations returns the issuers of a site's leaves. It may be nil.
+	ListDelegations func(site string) []identity.Delegation
 	// Protocol has no effect on a leaf.
 	Protocol wire.ProtocolVersion
 	// staticKey is Credentials.PrivateKey, from the first handshake on.
@@ -81,9 +83,9 @@ func (l *Local) newState(isInitiator bool, random io.Reader) (*noise.HandshakeSt
 	})
 }
 
-// appendHello appends the fields that start both payloads.
-func (l *Local) appendHello(buffer []byte, id ConnectionID) []byte {
-	return l.Capabilities.Append(l.Credentials.Certificate.Append(binary.BigEndian.AppendUint32(buffer, uint32(id))))
+// encodeHello returns the fields that start both payloads.
+func (l *Local) encodeHello(own *identity.Certificate, id ConnectionID) []byte {
+	return l.Capabilities.Append(own.Append(binary.BigEndian.AppendUint32(nil, uint32(id))))
 }
 
 func readHello(reader *codec.Reader) (ConnectionID, Peer) {
@@ -101,7 +103,15 @@ func (l *Local) verifyPeer(peer *Peer, state *noise.HandshakeState) error {
 		return fmt.Errorf("capabilities with format %d and rate %d must have positive values",
 			peer.Capabilities.MaxFormat, peer.Capabilities.BytesPerSecond)
 	}
-	if err := peer.Certificate.Verify(l.Credentials.Authority, l.WallTime()); err != nil {
+	var delegations []identity.Delegation
+	if l.ListDelegations != nil && peer.Certificate.Role == identity.Leaf {
+		delegations = l.ListDelegations(peer.Certificate.Site)
+	}
+	err := l.Credentials.GetTrust().VerifyCertificate(&peer.Certificate, delegations)
+	if err == nil {
+		err = peer.Certificate.CheckExpiry(l.WallTime())
+	}
+	if err != nil {
 		return fmt.Errorf("authentication failed: %w", err)
 	}
 	return nil
@@ -218,9 +228,14 @@ func (l *Local) ReadRequest(request []byte) (*Request, error) {
 // Verify checks the peer's certificate and capabilities.
 func (r *Request) Verify() error { return r.local.verifyPeer(&r.Peer, r.state) }
 
+// encodeHello has the certificate of the initiator's own root, since a released robot knows no other.
+func (r *Request) encodeHello(id ConnectionID) []byte {
+	return r.local.encodeHello(r.local.Credentials.SelectCertificate(r.Peer.Certificate.Generation), id)
+}
+
 // Accept returns the reply that opens a link whose packets will carry id.
 func (r *Request) Accept(id ConnectionID, grant credit.Grant) ([]byte, *Session, error) {
-	payload := frame.AppendGrantFields(codec.AppendBool(r.local.appendHello(nil, id), true), grant)
+	payload := frame.AppendGrantFields(codec.AppendBool(r.encodeHello(id), true), grant)
 	if r.local.isRelayLink(&r.Peer) {
 		payload = codec.AppendUint(payload, r.local.Protocol)
 	} else if extensions := encodeExtensions(&r.Peer.Capabilities); extensions != 0 {
@@ -240,7 +255,7 @@ func (r *Request) Reject(cause error) ([]byte, error) {
 	if isMismatch {
 		reason = mismatch.formatReason()
 	}
-	payload := codec.AppendBytes(codec.AppendBool(r.local.appendHello(nil, 0), false), reason[:min(len(reason), maxReasonBytes)])
+	payload := codec.AppendBytes(codec.AppendBool(r.encodeHello(0), false), reason[:min(len(reason), maxReasonBytes)])
 	if isMismatch {
 		payload = codec.AppendUint(payload, r.local.Protocol)
 	}

@@ -27,6 +27,9 @@ const extensionResults = 1 << 5
 // extensionPositions is the bit of identity.Capabilities.HasPositions.
 const extensionPositions = 1 << 7
 
+// extensionRenewals is the bit of identity.Capabilities.HasRenewals.
+const extensionRenewals = 1 << 8
+
 // extensionPayloadDeltas is the bit of identity.Capabilities.HasPayloadDeltas.
 const extensionPayloadDeltas = 1 << 4
 
@@ -36,6 +39,9 @@ func encodeExtensions(capabilities *identity.Capabilities) (extensions uint64) {
 	}
 	if capabilities.HasPositions {
 		extensions |= extensionPositions
+	}
+	if capabilities.HasRenewals {
+		extensions |= extensionRenewals
 	}
 	if capabilities.HasResults {
 		extensions |= extensionResults
@@ -82,7 +88,7 @@ func (l *Local) isRelayLink(peer *Peer) bool {
 }
 
 func (l *Local) buildRequestPayload(id ConnectionID) []byte {
-	payload := l.appendHello(nil, id)
+	payload := l.encodeHello(&l.Credentials.Certificate, id)
 	if extensions := encodeExtensions(l.Capabilities); l.isLeaf() && extensions != 0 {
 		return codec.AppendUint(l.Capabilities.AppendOptionalFields(payload), extensions)
 	}
@@ -100,6 +106,7 @@ func (l *Local) readProtocol(peer *Peer, reader *codec.Reader) {
 		common := reader.Uint() & encodeExtensions(l.Capabilities)
 		peer.Capabilities.HasPayloadDeltas = common&extensionPayloadDeltas != 0
 		peer.Capabilities.HasPositions = common&extensionPositions != 0
+		peer.Capabilities.HasRenewals = common&extensionRenewals != 0
 		peer.Capabilities.HasResults = common&extensionResults != 0
 		peer.Capabilities.HasParity = common&extensionParity != 0
 		peer.Capabilities.HasStallReports, peer.Capabilities.HasStateDeltas = common&extensionStallReports != 0, common&extensionStateDeltas != 0

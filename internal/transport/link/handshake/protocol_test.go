@@ -28,7 +28,7 @@ func TestRequestOfAReleasedRelayIsRefused(t *testing.T) {
 	for _, softwareVersion := range []string{"", "0865a17"} {
 		scanner, gateway := newScannerAndGateway(t)
 		scanner.Capabilities.SoftwareVersion = softwareVersion
-		payload := scanner.Capabilities.AppendMachineID(scanner.Capabilities.AppendSoftwareVersion(scanner.appendHello(nil, 1)))
+		payload := scanner.Capabilities.AppendMachineID(scanner.Capabilities.AppendSoftwareVersion(scanner.encodeHello(&scanner.Credentials.Certificate, 1)))
 		attempt := &Attempt{local: scanner, payload: payload}
 		storetest.Require(t, attempt.writeRequest())
 		request, err := gateway.ReadRequest(attempt.Datagram)

@@ -1,0 +1,96 @@
+package fsm
+
+import (
+	"crypto/ed25519"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
+	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/model/roster"
+)
+
+// newJoinFixture has an issuer, and a token for two robots that lasts an hour.
+func newJoinFixture(t *testing.T) *fixture {
+	f := newFixture(t)
+	issuer := roster.Issuer{Trust: identity.NewTrust(make([]byte, ed25519.PublicKeySize)), Delegations: []identity.Delegation{{Site: f.SiteName}}}
+	f.mustSubmit(&protocol.Request{Operation: &protocol.SetIssuer{Encoded: issuer.Append(nil)}})
+	f.mustSubmit(&protocol.Request{Operation: &protocol.RecordToken{Token: roster.Token{
+		ID: "ID", Name: "dock", Digest: roster.TokenDigest{1}, NotAfter: f.Stamp.Wall.ToTime().Add(time.Hour).Unix(), Class: "robot", MaxUseCount: 2,
+	}}})
+	return f
+}
+
+// expectResult requires success if expectedDetail is empty.
+func (f *fixture) expectResult(operation protocol.Operation, expectedDetail string) {
+	f.t.Helper()
+	err := f.submitRequest(&protocol.Request{Operation: operation}).Err
+	if (err == nil) != (expectedDetail == "") || err != nil && !strings.Contains(err.Detail, expectedDetail) {
+		f.t.Fatalf("%+v has the error %v, expected %q", operation, err, expectedDetail)
+	}
+}
+
+func newJoin(name string, key byte) *protocol.Join {
+	return &protocol.Join{Token: roster.TokenDigest{1}, Name: name, Class: "robot", PublicKey: identity.PublicKey{0xee, key}}
+}
+
+func TestJoinCountsEachKeyOnce(t *testing.T) {
+	f := newJoinFixture(t)
+	f.expectResult(newJoin("r1", 1), "")
+	f.restoreFromSnapshot()
+	f.expectResult(newJoin("r1", 1), "")
+	f.expectResult(newJoin("r1", 2), "already belongs")
+	f.expectResult(newJoin("r9", 1), "another name")
+	f.expectResult(newJoin("r2", 2), "")
+	f.expectResult(newJoin("r3", 3), "used up")
+	f.expectResult(newJoin("r2", 2), "")
+	f.expectResult(&protocol.Remove{Name: "r2", IsOffSite: true}, "")
+	f.expectResult(newJoin("r2", 2), "is removed")
+	f.reloadExport(0)
+	ledgertest.ExpectEqual(t, "uses after an import", len(f.Own.GetRoster().Tokens[0].Members), 2)
+}
+
+func TestLedgerRefusesAnInvalidJoinToken(t *testing.T) {
+	f := newJoinFixture(t)
+	unknown, otherClass := newJoin("r1", 1), newJoin("r1", 1)
+	unknown.Token, otherClass.Class = roster.TokenDigest{2}, "scanner"
+	f.expectResult(unknown, "no such join token")
+	f.expectResult(otherClass, "no such join token")
+	f.advanceTime(2 * time.Hour)
+	f.expectResult(newJoin("r1", 1), "has expired")
+
+	f = newJoinFixture(t)
+	f.expectResult(&protocol.RevokeToken{ID: "ID"}, "")
+	f.expectResult(newJoin("r1", 1), "is revoked")
+}
+
+func TestOnlyAnApprovalEndsTheParkingOfAJoinedRobot(t *testing.T) {
+	f := newJoinFixture(t)
+	f.expectResult(newJoin("r1", 1), "")
+	index, _ := f.Own.Index.FindLatest("r1")
+	f.setPosition("r1", f.Own.GetRoster().Zones[0])
+	f.expectResult(&protocol.Park{Name: "r1", Reason: "weekend"}, "members approve")
+	f.expectResult(&protocol.Unpark{Name: "r1"}, "members approve")
+	ledgertest.ExpectEqual(t, "parked with a position", f.IsParked(index), true)
+	f.expectResult(&protocol.Unpark{Name: "r1", IsApproval: true}, "")
+	ledgertest.ExpectEqual(t, "parked after the approval", f.IsParked(index), false)
+	f.expectResult(&protocol.Park{Name: "r1", Reason: "weekend"}, "")
+	f.expectResult(&protocol.Unpark{Name: "r1", IsApproval: true}, "")
+	ledgertest.ExpectEqual(t, "parked by an operator after a second approval", f.IsParked(index), true)
+}
+
+func TestRosterKeepsARenewalUntilItsLeafPresentsIt(t *testing.T) {
+	f := newJoinFixture(t)
+	f.expectResult(newJoin("r1", 1), "")
+	index, _ := f.Own.Index.FindLatest("r1")
+	validity := identity.Validity{NotAfter: 1000}
+	gateway, unknown := roster.IssuedCertificate{Validity: validity}, roster.IssuedCertificate{Index: index + 1, Validity: validity}
+	f.expectResult(&protocol.InstallCertificates{Certificates: []roster.IssuedCertificate{gateway, unknown, {Index: index, Validity: validity}}}, "")
+	f.expectResult(&protocol.InstallCertificates{}, "")
+	ledgertest.ExpectEqual(t, "certificates before the report", len(f.Own.GetRoster().Issuer.Certificates), 1)
+	f.expectResult(&protocol.ReportCertificates{Uses: []protocol.CertificateUse{{Index: index, Validity: validity}, {Index: index + 1}}}, "")
+	f.expectResult(&protocol.InstallCertificates{}, "")
+	ledgertest.ExpectEqual(t, "certificates after the report", len(f.Own.GetRoster().Issuer.Certificates), 0)
+}
