@@ -45,6 +45,17 @@ func TestPatchKeepsItsRateUnderPowerSave(t *testing.T) {
 	}
 }
 
+func TestNormalDataKeepsItsRateUnderPowerSaveBesideClosures(t *testing.T) {
+	const size = 1 << 20
+	n, gateway, robots := newNearbyRobots(t, 1, &bottleneck{bytesPerSecond: 1000 * megabit})
+	gateway.endpoint.bulk.limitedUntil, robots[0].beaconInterval = monotonic.Never, beaconInterval
+	gateway.startTransfer(robots[0], Normal, size)
+	startedAt := n.now
+	waitForTransfer(robots[0], size, 30*time.Minute)
+	// A window of one datagram needs about 900 intervals.
+	checkAtMost(t, "the duration", n.now.Sub(startedAt), 130*beaconInterval)
+}
+
 func TestQueueEndsAfterPowerSaveEnds(t *testing.T) {
 	radio := &bottleneck{bytesPerSecond: 2 * megabit}
 	n, gateway, robots := newNearbyRobots(t, 1, radio)

@@ -59,6 +59,13 @@ func (a *admission) waitForSlowPath(now monotonic.Time, class Class) bool {
 	if path.limitBytes == 0 || class < Normal || s.flight.bytes < path.limitBytes || s.flight.elicitingCount == 0 {
 		return false
 	}
+	// Power save looks like a slow path, until the delay window's hold probes have added its delay to the base.
+	if probeAt := s.delayWindow.GetHoldProbeTime(); a.needsDelayWindow(class) {
+		if now >= probeAt {
+			return false
+		}
+		s.resumeAt = min(s.resumeAt, probeAt)
+	}
 	path.limitedAt = now
 	if s.flight.unrequestedBytes >= minSlowPathBytes {
 		s.pending |= frame.Ping
