@@ -95,6 +95,7 @@ func TestReturningVoterFetchesOnlyThePagesThatItLacks(t *testing.T) {
 		t.Errorf("the follower fetches %d pages, expected about half of the %d of its 1200 messages", count, storedCount)
 	}
 	c.waitUntilEqual()
+	c.waitUntil("the follower has counted its references", func() bool { return !follower.replica.IsCountingReferences() })
 	ledgertest.ExpectEqual(t, "references to payloads", c.waitForLeader().payloads, follower.payloads)
 }
 
