@@ -28,6 +28,7 @@ type holdingsTracker struct {
 	// needsSync means that a payload may be complete without being durable.
 	needsSync, isSyncing bool
 	completeIndex        uint64
+	stallQuery           stallQuery
 }
 
 type missingPayload struct {
@@ -35,6 +36,8 @@ type missingPayload struct {
 	missingBytes uint32
 	// previousIndex is below the index of the entry that retained blob.
 	previousIndex uint64
+	// isQueried means that the element precedes the last query of queryStalledPayloads.
+	isQueried bool
 }
 
 func (t *holdingsTracker) getHoldings() consensus.Holdings {

@@ -59,6 +59,7 @@ func decrementCount(counts map[message.Digest]int, digest message.Digest) bool {
 
 // reclaimPayloads sends the next query while the disk keeps the replica from following its leader.
 func (h *hostedLedger) reclaimPayloads(now monotonic.Time) {
+	h.queryStalledPayloads(now)
 	r, payloads := &h.reclaimer, h.router.config.Payloads.Store()
 	isBlocked := now.Sub(h.currentAt) > reclaimInterval && (payloads.Err() != nil || h.replica.GetProgress(now).IsStorageFailed)
 	if !isBlocked || !r.timer.IsDue(now, reclaimInterval) {
@@ -120,6 +121,8 @@ func (h *hostedLedger) handleReclaimMessage(now monotonic.Time, from string, dat
 		h.replica.ConfirmCurrency(now, func(monotonic.Time) { h.answerReclaimQuery(from, queryID, digests) })
 	case queryID == h.reclaimer.queryID:
 		h.releaseUnneededPayloads(now, digests)
+	case queryID == h.holdings.stallQuery.id:
+		h.holdings.dropUnneededPayloads(digests)
 	}
 	return nil
 }
