@@ -13,21 +13,27 @@ const (
 	deferredRoundSpacing = 25 * time.Millisecond
 	// maxDeferredBytes bounds what an urgent proposal can find in front of it.
 	maxDeferredBytes = 32 << 10
-	// deferralSuspension follows a wait that no other proposal has joined. Its caller may need each answer before it proposes again.
-	deferralSuspension = time.Second
+	// Callers that need each answer before they propose again are silent for the last idleWait of every round.
+	// deferralSuspension follows maxIdleRoundCount such rounds in a row. At 150 independent proposals a second, one round in 2,000 ends such a series.
+	idleWait           = deferredRoundSpacing / 2
+	maxIdleRoundCount  = 4
+	deferralSuspension = 1500 * time.Millisecond
 )
 
 // proposalDeferral decides when the queued proposals start their round. The zero value has no deferrable proposal.
 type proposalDeferral struct {
 	hasUrgentProposal bool
 	byteCount         int
-	// hasWaited means that the queued proposals were not due at an earlier attempt to submit them.
-	hasWaited                   bool
+	// hasNewProposal means a deferrable one. It lasts until the next attempt to submit the queued proposals, which sets joinedAt.
+	hasNewProposal bool
+	joinedAt       monotonic.Time
+	// idleRoundCount is the number of consecutive rounds that have waited idleWait in vain. Those that start early do not count.
+	idleRoundCount              int
 	nextRoundAt, suspendedUntil monotonic.Time
 }
 
 func (d *proposalDeferral) addProposal(byteCount int, isDeferrable bool) {
-	d.byteCount += byteCount
+	d.byteCount, d.hasNewProposal = d.byteCount+byteCount, d.hasNewProposal || isDeferrable
 	d.hasUrgentProposal = d.hasUrgentProposal || !isDeferrable
 }
 
@@ -39,9 +45,21 @@ func (d *proposalDeferral) getDueTime() monotonic.Time {
 	return d.nextRoundAt
 }
 
-func (d *proposalDeferral) recordRound(now monotonic.Time, proposalCount int) {
-	if d.hasWaited && proposalCount == 1 {
-		d.suspendedUntil = now.Add(deferralSuspension)
+func (d *proposalDeferral) recordAttempt(now monotonic.Time) {
+	if d.hasNewProposal {
+		d.hasNewProposal, d.joinedAt = false, now
 	}
-	*d = proposalDeferral{nextRoundAt: now.Add(deferredRoundSpacing), suspendedUntil: d.suspendedUntil}
+}
+
+func (d *proposalDeferral) recordRound(now monotonic.Time) {
+	switch {
+	case d.joinedAt == 0 || now < d.nextRoundAt:
+	case now.Sub(d.joinedAt) < idleWait:
+		d.idleRoundCount = 0
+	case d.idleRoundCount < maxIdleRoundCount-1:
+		d.idleRoundCount++
+	default:
+		d.idleRoundCount, d.suspendedUntil = 0, now.Add(deferralSuspension)
+	}
+	*d = proposalDeferral{nextRoundAt: now.Add(deferredRoundSpacing), suspendedUntil: d.suspendedUntil, idleRoundCount: d.idleRoundCount}
 }

@@ -60,21 +60,25 @@ func TestUrgentOrLargeProposalEndsTheDeferral(t *testing.T) {
 	}
 }
 
-func TestCallerThatWaitsForEachCommitIsRarelyDeferred(t *testing.T) {
-	const proposalCount = 1000
-	var durations [2]time.Duration
-	for index, propose := range []func(*cluster){
-		func(c *cluster) { _ = c.findLeader().proposeEntry(100) },
-		func(c *cluster) { c.proposeDeferrable(100) },
-	} {
-		c, leader := startConverged(t, clusterOptions{voterCount: 3})
-		for range proposalCount {
-			expected := leader.machine.state.count + 1
-			propose(c)
-			durations[index] += c.waitUntilCount(leader, expected)
+func TestCallersThatWaitForEachCommitAreRarelyDeferred(t *testing.T) {
+	const roundCount = 1000
+	for _, callerCount := range []int{1, 3} {
+		var durations [2]time.Duration
+		for index, propose := range []func(*cluster){
+			func(c *cluster) { _ = c.findLeader().proposeEntry(100) },
+			func(c *cluster) { c.proposeDeferrable(100) },
+		} {
+			c, leader := startConverged(t, clusterOptions{voterCount: 3})
+			for range roundCount {
+				expected := leader.machine.state.count + callerCount
+				for range callerCount {
+					propose(c)
+				}
+				durations[index] += c.waitUntilCount(leader, expected)
+			}
 		}
-	}
-	if durations[1] > durations[0]*11/10 {
-		t.Errorf("%d deferrable proposals took %v, and urgent ones %v", proposalCount, durations[1], durations[0])
+		if durations[1] > durations[0]*11/10 {
+			t.Errorf("%d deferrable proposals of each of %d callers took %v, and urgent ones %v", roundCount, callerCount, durations[1], durations[0])
+		}
 	}
 }

@@ -95,12 +95,12 @@ func (q *requestQueues) addRead(now monotonic.Time, done func(now monotonic.Time
 // submitRequests passes the queued requests to the library, and reports whether there were any.
 // Proposals wait while leadership is being transferred or the disk is failing.
 func (q *requestQueues) submitRequests(now monotonic.Time, isTransferring bool) bool {
-	q.deferral.hasWaited = q.deferral.hasWaited || q.getDeadline(now) != monotonic.Never
+	q.deferral.recordAttempt(now)
 	hasProposals := q.hasDueProposals(now) && !isTransferring && q.replica.storage.log.Err() == nil
 	if hasProposals {
 		mustSucceed(q.replica.proposeEntries(q.proposals))
 		q.batches = append(q.batches, proposalBatch{submittedAt: now, unappliedCount: len(q.proposals)})
-		q.deferral.recordRound(now, len(q.proposals))
+		q.deferral.recordRound(now)
 		clear(q.proposals)
 		q.proposals = q.proposals[:0]
 	}
