@@ -50,7 +50,9 @@ func (r *retentionRun) requireReplay(index int) {
 	}
 }
 
-func (r *retentionRun) runBriefly() { r.Run(time.Duration(r.choices.IntN(1<<r.choices.IntN(13))) * time.Millisecond) }
+func (r *retentionRun) runBriefly() {
+	r.Run(time.Duration(r.choices.IntN(1<<r.choices.IntN(13))) * time.Millisecond)
+}
 
 // runFault restarts one gateway or all, and mostly adds a second fault while they count their references.
 func (r *retentionRun) runFault() {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/paging"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
@@ -32,11 +33,16 @@ func newGoldenArchive(t *testing.T) *fixture {
 func TestPagesKeepTheirGoldenFormat(t *testing.T) {
 	original, restored := newGoldenArchive(t), newFixture(t)
 	view := original.CaptureSnapshot()
-	var pages []byte
-	for _, id := range slices.Concat(view.Archive.PageIDs, view.Sites[0].Feed.PageIDs, view.Sites[1].Feed.PageIDs) {
-		pages = codec.AppendBytes(append(pages, id[:]...), original.pages[id])
+	encodePages := func(ids []paging.ID) (pages []byte) {
+		for _, id := range ids {
+			pages = codec.AppendBytes(append(pages, id[:]...), original.pages[id])
+		}
+		return pages
 	}
-	storetest.RequireGolden(t, "testdata/archive.pages", pages)
+	recordIDs := slices.Concat(view.Archive.PageIDs, view.Sites[0].Feed.PageIDs, view.Sites[1].Feed.PageIDs)
+	storetest.RequireGolden(t, "testdata/archive.pages", encodePages(recordIDs))
+	otherIDs := slices.DeleteFunc(view.ListPages(), func(id paging.ID) bool { return slices.Contains(recordIDs, id) })
+	storetest.RequireGolden(t, "testdata/archive-summaries.pages", encodePages(otherIDs))
 
 	snapshot := ledgertest.SerializeView(t, view)
 	restored.pages = original.pages

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/transport/credit"
 	"github.com/kernwick/kernwick/internal/transport/link/frame"
 	"github.com/kernwick/kernwick/internal/transport/link/parity"
 )
@@ -112,6 +114,39 @@ func TestParityKeepsMessagesIntactAndInOrder(t *testing.T) {
 	n.waitUntil(time.Minute, "every message", func() bool { return len(robot.messages[Safety]) >= len(expected) })
 	if !slices.EqualFunc(robot.messages[Safety], expected, bytes.Equal) {
 		t.Error("the messages differ from those that were sent")
+	}
+}
+
+// The network checks the robot's buffer and rate.
+func TestParityKeepsTheLimitsOfASmallBufferUnderBurstLoss(t *testing.T) {
+	for _, bufferBytes := range []uint64{credit.MinBufferBytes, 64 << 10} {
+		for _, class := range []profile{robotProfile, slowRobotProfile} {
+			class.capabilities.BufferBytes = bufferBytes
+			n, gateway, robot := newParityPair(t, class, true)
+			robot.findLink(gateway).SetPreferred(false)
+			robot.receiveAndFlush()
+			n.runFor(5 * time.Second)
+			n.reordering = 0.01
+			var burstEndsAt monotonic.Time
+			n.isDropped = func(_, _ *node, _ []byte) bool {
+				if n.now >= burstEndsAt && n.random.IntN(100) == 0 {
+					burstEndsAt = n.now.Add(time.Duration(1+n.random.IntN(100)) * time.Millisecond)
+				}
+				return n.now < burstEndsAt
+			}
+			gateway.startTransfer(robot, Bulk, 1<<30)
+			var expected [][]byte
+			for index := range 600 {
+				robot.findLink(gateway).SetPreferred(index >= 50) // Until then, the gateway has the window of a standby.
+				expected = append(expected, testPayload[index:][:maxTripledBytes+n.random.IntN(900)])
+				gateway.sendMessage(robot, Safety, expected[index])
+				n.runFor(time.Duration(n.random.IntN(2)*n.random.IntN(200)) * time.Millisecond)
+			}
+			n.waitUntil(time.Minute, "every message", func() bool { return len(robot.messages[Safety]) >= len(expected) })
+			if !slices.EqualFunc(robot.messages[Safety], expected, bytes.Equal) {
+				t.Errorf("with a buffer of %d bytes, the messages differ from those that were sent", bufferBytes)
+			}
+		}
 	}
 }
 
