@@ -45,10 +45,10 @@ func (m *archiveModel) checkPendingMessages(t *rapid.T) {
 	}
 }
 
-// BenchmarkPendingMessages reads the first page for a robot that has missed 150 fleet-wide messages a second for an hour.
+// BenchmarkPendingMessages reads the first page for a robot that has missed 150 fleet-wide messages a second for ten minutes.
 func BenchmarkPendingMessages(b *testing.B) {
 	l := startSteadyLedger(b)
-	for range 3590 {
+	for range 600 {
 		l.runSecond()
 	}
 	home := l.Sites[0]
