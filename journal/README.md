@@ -148,6 +148,7 @@ These replace the mechanisms that the entries marked *superseded* describe.
 
 ## Checks and reviews
 
+- [One member at a glance](decisions/member-report.md)
 - [Checking artifacts in the lab](decisions/artifact-checks.md)
 - [One black-box checker](decisions/one-checker.md)
 - [Test tiers, and tests that depended on load](decisions/test-tiers.md)
