@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -15,6 +16,9 @@ import (
 	"testing"
 
 	"github.com/kernwick/kernwick/internal/base/testtier"
+	"github.com/kernwick/kernwick/internal/gateway/fleet"
+	"github.com/kernwick/kernwick/internal/model/roster"
+	"github.com/kernwick/kernwick/internal/node/config"
 )
 
 const identityFleetFile = `
@@ -157,6 +161,33 @@ func (i *identityTest) checkRefusedTokens() {
 	i.runExpecting(1, "kernwick members list | grep intruder")
 }
 
+// signWithIssuer gives the named node a certificate from the issuer that gateway holds.
+func (i *identityTest) signWithIssuer(name, gateway string) {
+	rosters, err := config.DecodeRosters([]byte(i.runCommandLine(`curl -sS -H "Authorization: Bearer $KERNWICK_TOKEN" ` + i.plainURL + "/v1/rosters")))
+	i.requireSuccess(err)
+	holder, err := config.Load(filepath.Join(i.directory, "machines", gateway))
+	i.requireSuccess(err)
+	issuer := roster.FindSite(holder.Credentials.Certificate.Site, rosters).Issuer
+	key, err := fleet.OpenIssuerKey(issuer, issuer.SealedKeys[0], holder.Credentials.PrivateKey)
+	i.requireSuccess(err)
+	node, err := config.Load(filepath.Join(i.directory, "machines", name))
+	i.requireSuccess(err)
+	node.Credentials.Certificate.Sign(key)
+	i.writeFile("machines/"+name+"/credentials.pem", string(config.EncodeCredentials(&node.Credentials)))
+}
+
+func TestIssuerOfAnotherSiteAdmitsNobody(t *testing.T) {
+	i := startIdentityTest(t)
+	i.runCommandLine("kernwick authority delegate --all --dir fleet; kernwick members enroll r17 --site rotterdam --class scanner --dir fleet --output-directory machines/r17")
+	i.signWithIssuer("r17", antwerpGateway)
+	i.startNode("r17")
+	i.waitUntilPrinted(formatHealthCommand("r17"), "not signed by this fleet's authority", `"ready":false`)
+	i.stopCommand("r17", syscall.SIGTERM)
+	i.signWithIssuer("r17", gateway0)
+	i.startNode("r17")
+	i.waitUntilReady("r17")
+}
+
 func TestCertificateIsRenewedOverTheLinks(t *testing.T) {
 	i := startIdentityTest(t)
 	i.runCommandLine("kernwick members enroll short --site rotterdam --class scanner --dir fleet --lifetime 1h")
@@ -199,6 +230,7 @@ func TestRootIsRotatedUnderClosures(t *testing.T) {
 	i.exportVariable("DOOR", i.runCommandLine("KERNWICK_API= kernwick tokens create door --action zone --dir fleet"))
 	fleetID := i.runCommandLine(formatHealthCommand(robot0) + " | jq .fleet")
 	i.runExpecting(exitCodeError, "kernwick authority retire --dir fleet", "no former root")
+	i.runExpecting(exitCodeError, "flock fleet kernwick authority rotate --dir fleet", "another `kernwick authority`")
 	stopClosing := i.keepClosing()
 
 	i.runCommandLine("kernwick authority rotate --dir fleet", "root 1")

@@ -48,6 +48,11 @@ func (o *authorityOptions) bindCommand(command *cobra.Command, run func(*connect
 	addFleetDirectoryFlag(command, &o.fleetDirectory, fleetDirectoryHelp)
 	markRequired(command, "dir")
 	return addAPIAction(command, func(api *connection, arguments []string) error {
+		lock, err := fleet.LockAuthority(o.fleetDirectory)
+		if err != nil {
+			return err
+		}
+		defer lock.Close()
 		signing := issuerOptions{fleetDirectory: o.fleetDirectory, isLifetimeSet: func() bool { return false }}
 		issuer, err := signing.openIssuer(api)
 		if err != nil {

@@ -5,11 +5,15 @@ import (
 	"crypto/ed25519"
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/kernwick/kernwick/internal/model/codec"
 	"github.com/kernwick/kernwick/internal/model/identity"
@@ -64,6 +68,19 @@ func decodeAuthority(data []byte) (authority Authority, isValid bool) {
 	return authority, !slices.ContainsFunc(authority.listSigners(), func(root signer) bool {
 		return authority.GetTrust().Roots[root.generation].PublicKey != identity.GetSigningKey(root.key)
 	})
+}
+
+// LockAuthority excludes other processes from a fleet directory until the result is closed.
+// Of two concurrent rotations, one would overwrite the only copy of the other's root.
+func LockAuthority(directory string) (io.Closer, error) {
+	file, err := os.Open(directory)
+	if err != nil {
+		return nil, fmt.Errorf("open the fleet directory: %w", err)
+	}
+	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return nil, errors.Join(fmt.Errorf("lock %s, which another `kernwick authority` may be using: %w", directory, err), file.Close())
+	}
+	return file, nil
 }
 
 // Save replaces the authority of a fleet directory in one step, and adds its TLS authority to the earlier ones.

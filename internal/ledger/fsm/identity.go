@@ -114,8 +114,10 @@ func (s *State) applyRecordToken(token roster.Token, c *Command) Result {
 		return Result{}
 	}
 	next := own.CloneNextVersion()
+	// An API token of a retired root ends with its record, so a leader's wrong wall clock must not drop that from a table with room.
+	isFull := len(own.Tokens) >= roster.MaxTokenCount
 	next.Tokens = slices.DeleteFunc(slices.Clone(own.Tokens), func(known roster.Token) bool {
-		return s.isRecordExpired(&known) || len(own.Tokens) >= roster.MaxTokenCount && s.CheckToken(known.ID) != nil
+		return (isFull || known.Class != "") && s.isRecordExpired(&known) || isFull && s.CheckToken(known.ID) != nil
 	})
 	if len(next.Tokens) >= roster.MaxTokenCount {
 		return Result{Err: protocol.Errorf(protocol.NoCapacity, "name", "token %q exceeds the limit of %d valid tokens of site %s; revoke some",

@@ -94,3 +94,11 @@ func TestRosterKeepsARenewalUntilItsLeafPresentsIt(t *testing.T) {
 	f.expectResult(&protocol.InstallCertificates{}, "")
 	ledgertest.ExpectEqual(t, "certificates after the report", len(f.Own.GetRoster().Issuer.Certificates), 0)
 }
+
+func TestNewRecordDropsOnlyExpiredJoinTokens(t *testing.T) {
+	f := newJoinFixture(t)
+	f.expectResult(&protocol.RecordToken{Token: roster.Token{Name: "door", Digest: roster.TokenDigest{2}, NotAfter: f.Own.GetRoster().Tokens[0].NotAfter}}, "")
+	f.advanceTime(2 * time.Hour)
+	f.expectResult(&protocol.RecordToken{Token: roster.Token{Name: "feed", Digest: roster.TokenDigest{3}}}, "")
+	ledgertest.ExpectEqual(t, "first token", f.Own.GetRoster().Tokens[0].Name, "door")
+}

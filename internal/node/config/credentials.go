@@ -70,6 +70,9 @@ func applyOwnChain(credentials *identity.Credentials, encoded []byte) error {
 	if err != nil {
 		return err
 	}
+	if len(chain.Certificates) == 0 || chain.Certificates[0].Signature != credentials.Certificate.Signature {
+		return nil // A transfer has appended a certificate that needs no chain.
+	}
 	credentials.Authority, credentials.Delegations = chain.Trust.Roots[0].PublicKey[:], chain.Delegations
 	if err := chain.Trust.VerifyCertificate(&credentials.Certificate, chain.Delegations); err != nil {
 		return err
