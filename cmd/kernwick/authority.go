@@ -90,7 +90,7 @@ func (o *authorityOptions) delegateToSites(api *connection, issuer *fleet.Issuer
 	if o.isAll {
 		sites = issuer.Rosters
 	}
-	if err := o.installIssuers(api, issuer, sites, true); err != nil {
+	if err := o.installIssuers(api, issuer, sites); err != nil {
 		return err
 	}
 	report := buildAuthorityReport(issuer, sites)
@@ -111,7 +111,7 @@ func buildAuthorityReport(issuer *fleet.Issuer, sites []*roster.Roster) authorit
 }
 
 // installIssuers tries every one of sites, also after a failure.
-func (o *authorityOptions) installIssuers(api *connection, issuer *fleet.Issuer, sites []*roster.Roster, renewsRelays bool) error {
+func (o *authorityOptions) installIssuers(api *connection, issuer *fleet.Issuer, sites []*roster.Roster) error {
 	errs, slots := make([]error, len(sites)), make(chan struct{}, maxConcurrentDelegations)
 	var group sync.WaitGroup
 	for index, site := range sites {
@@ -119,10 +119,8 @@ func (o *authorityOptions) installIssuers(api *connection, issuer *fleet.Issuer,
 		group.Go(func() {
 			defer func() { <-slots }()
 			delegated, err := issuer.Delegate(o.fleetDirectory, site, o.lifetime)
-			if err == nil && renewsRelays {
-				delegated.Certificates = issuer.SignRelayCertificates(site)
-			}
 			if err == nil {
+				delegated.Certificates = issuer.SignRelayCertificates(site)
 				err = api.SetIssuer(api.command.Context(), site.Site, client.IssuerUpdate{Issuer: delegated.Append(nil)})
 			}
 			if err != nil {
@@ -155,12 +153,7 @@ func (o *authorityOptions) rotateRoot(api *connection, issuer *fleet.Issuer, _ [
 	if err := issuer.Authority.Save(o.fleetDirectory); err != nil {
 		return err
 	}
-	// A gateway that presented its new certificate to a site without the new root would be rejected, so all sites get the root first.
-	err := o.installIssuers(api, issuer, issuer.Rosters, false)
-	if err == nil {
-		err = o.installIssuers(api, issuer, issuer.Rosters, true)
-	}
-	if err != nil {
+	if err := o.installIssuers(api, issuer, issuer.Rosters); err != nil {
 		return fmt.Errorf("the rotation is incomplete and both roots work, so repeat the command: %w", err)
 	}
 	report := buildAuthorityReport(issuer, issuer.Rosters)
@@ -193,7 +186,7 @@ func (o *authorityOptions) retireFormerRoot(api *connection, issuer *fleet.Issue
 		return err
 	}
 	issuer.Authority = issuer.Authority.RetireFormerRoot()
-	if err := o.installIssuers(api, issuer, issuer.Rosters, true); err != nil {
+	if err := o.installIssuers(api, issuer, issuer.Rosters); err != nil {
 		return fmt.Errorf("the retirement is incomplete, so repeat the command: %w", err)
 	}
 	if err := issuer.Authority.Save(o.fleetDirectory); err != nil {

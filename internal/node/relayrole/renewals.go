@@ -2,6 +2,7 @@ package relayrole
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
@@ -41,21 +42,35 @@ type renewalState struct {
 	offered, reported identity.Validity
 }
 
-// offerOwnRenewal follows each change of the rosters. Any site's roots count, so a gateway accepts a rotated site before its own rotates.
+// offerOwnRenewal follows each change of the rosters.
 func (r *relayRole) offerOwnRenewal() {
-	self, chain := &r.host.Config().Credentials.Certificate, &identity.Chain{}
-	if own := r.directory.Get(self.Site); own.Issuer != nil {
-		chain = own.BuildChain(self.Index)
-	}
-	for _, site := range r.directory.Rosters() {
-		if site.Issuer != nil && site.Issuer.Trust.GetVersion() > chain.Trust.GetVersion() {
-			chain.Trust = site.Issuer.Trust
-		}
-	}
+	chain := buildOwnChain(&r.host.Config().Credentials.Certificate, r.directory.Rosters())
 	if encoded := chain.Append(nil); len(chain.Trust.Roots) > 0 && !bytes.Equal(encoded, r.renewals.ownChain) {
 		r.renewals.ownChain = encoded
 		r.host.OfferRenewal(chain)
 	}
+}
+
+// buildOwnChain takes the latest roots of any site, so a gateway accepts a rotated site before its own rotates.
+// It withholds a certificate of the new root while a site lacks that root, since that site could reject it.
+func buildOwnChain(self *identity.Certificate, rosters []*roster.Roster) *identity.Chain {
+	chain, commonGeneration := &identity.Chain{}, identity.MaxGeneration
+	if own := roster.FindSite(self.Site, rosters); own.Issuer != nil {
+		chain = own.BuildChain(self.Index)
+	}
+	for _, site := range rosters {
+		var trust identity.Trust
+		if site.Issuer != nil {
+			trust = site.Issuer.Trust
+		}
+		if commonGeneration = min(commonGeneration, trust.GetLatest()); trust.GetVersion() > chain.Trust.GetVersion() {
+			chain.Trust = trust
+		}
+	}
+	chain.Certificates = slices.DeleteFunc(chain.Certificates, func(certificate identity.Certificate) bool {
+		return certificate.Generation > max(commonGeneration, chain.Trust.FirstAccepted) || certificate.Generation < chain.Trust.FirstAccepted
+	})
+	return chain
 }
 
 // advanceRenewals needs no deadline, because the tick wakes the role.
