@@ -9,6 +9,8 @@ import (
 	"io"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/node/relayrole"
+	"github.com/kernwick/kernwick/internal/transport/credit"
 	"github.com/kernwick/kernwick/lab/checker"
 	"github.com/kernwick/kernwick/lab/cluster"
 	"github.com/kernwick/kernwick/lab/load"
@@ -24,6 +26,11 @@ const (
 	barrierMargin = 5 * time.Second
 	// barrierTimeout is how long after the end of a phase a machine counts as failed.
 	barrierTimeout = 20 * time.Second
+	// warmUpDelay lasts from a new fleet's readiness until its devices have stored their first relay list. Each has run for
+	// credit.ReclaimDelay by then. They all create a file at the same instant, which stalls a disk that they share by 15 to 50 ms.
+	warmUpDelay = relayrole.FirstRelayListDelay - credit.ReclaimDelay + 500*time.Millisecond
+	// minWarmUpNodeCount is the smallest fleet whose load waits for warmUpDelay. On several machines, barrierMargin covers it.
+	minWarmUpNodeCount = 100
 )
 
 // execution is this machine's part of one run.
@@ -152,6 +159,9 @@ func (e *execution) waitForStart(ctx context.Context, names *converter) (voters 
 		return nil, err
 	}
 	if e.barriers == nil {
+		if len(e.scenario.Nodes) >= minWarmUpNodeCount {
+			sleepWithContext(e.loop.ctx, warmUpDelay)
+		}
 		e.startUsage, e.loop.startedAt = e.cluster.GetUsage(), time.Now()
 		return voters, nil
 	}

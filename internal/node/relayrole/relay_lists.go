@@ -15,6 +15,8 @@ const (
 	// relayRemovalDelay lets a removed relay become stale, and its devices leave it, before a list omits it.
 	// A device of the first two releases can crash if a list omits its primary while that is fresh.
 	relayRemovalDelay = 5 * time.Second
+	// FirstRelayListDelay is the time from a relay's start to its first lists, because a relay may have been removed just before.
+	FirstRelayListDelay = relayRemovalDelay
 )
 
 // relayLists holds the list of relays that the devices of each site get.
@@ -22,7 +24,7 @@ type relayLists struct {
 	bySite map[string]*relayListState
 	// deadline is the earliest dueAt of a list that is not announced yet.
 	deadline monotonic.Time
-	// firstDueAt delays the first lists, because a relay may have been removed just before this one started.
+	// firstDueAt is when the first lists are announced.
 	firstDueAt monotonic.Time
 }
 
@@ -32,7 +34,7 @@ type relayListState struct {
 }
 
 func newRelayLists(startedAt monotonic.Time) *relayLists {
-	return &relayLists{bySite: map[string]*relayListState{}, deadline: monotonic.Never, firstDueAt: startedAt.Add(relayRemovalDelay)}
+	return &relayLists{bySite: map[string]*relayListState{}, deadline: monotonic.Never, firstDueAt: startedAt.Add(FirstRelayListDelay)}
 }
 
 // getAnnounced returns an empty list with version 0 for a site that updateLists has not seen.
