@@ -22,6 +22,8 @@ const (
 	MaxBucketLength = 512
 	// sparseDivisor is the inverse of the share of its numbers below which a run takes more memory than the overflow would.
 	sparseDivisor = 32
+	// movedEntryCount is the mean number of entries that one Add stores or dissolves, so that a batch of them occupies the core only briefly.
+	movedEntryCount = 32
 	// overflowEntryBytes approximates the memory of one number in Index.overflow.
 	overflowEntryBytes = 64
 )
@@ -113,6 +115,10 @@ func (x *Index) Add(hash, number uint64) {
 		r.count, x.runCount, x.bufferedCount = r.count+1, x.runCount+1, x.bufferedCount+1
 	} else {
 		x.addOverflow(hash, number)
+	}
+	// The hash selects the additions that do further work, since the numbers may have any stride.
+	if hash>>offsetBits%uint64(max(x.bucketLength/movedEntryCount, 1)) != 0 {
+		return
 	}
 	// A run waits for late numbers during an eighth of the next one.
 	if index, _ := x.findRun(number - min(number, uint64(x.getRunLength()/8))); index > 0 {

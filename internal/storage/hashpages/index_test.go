@@ -138,3 +138,21 @@ func TestUnreadablePageIsNoAnswer(t *testing.T) {
 		t.Errorf("Err = %v, expected %v", index.Err(), pagestore.ErrUnknownPage)
 	}
 }
+
+// A relay adds 1,024 numbers in one turn, for which closures wait.
+func TestBucketsOfAFullRunAreStoredOverManyAdditions(t *testing.T) {
+	const bucketCount, batchLength, maxPageCount = 2 * hashpages.MaxBucketLength, 1024, 100
+	random, pages := rand.New(rand.NewPCG(1, 0)), newCountingPages()
+	index, storedCount := hashpages.New(pages, hashpages.MaxBucketLength), 0
+	for number := range uint64(bucketCount * hashpages.MaxBucketLength * 5 / 4) {
+		if index.Add(random.Uint64(), number); number%batchLength == 0 {
+			if count := len(pages.pages) - storedCount; count > maxPageCount {
+				t.Fatalf("%d additions stored %d pages, expected at most %d", batchLength, count, maxPageCount)
+			}
+			storedCount = len(pages.pages)
+		}
+	}
+	if len(pages.pages) != bucketCount {
+		t.Errorf("%d buckets are stored, expected %d", len(pages.pages), bucketCount)
+	}
+}
