@@ -1,9 +1,7 @@
 package export
 
 import (
-	"bytes"
 	"io"
-	"maps"
 	"slices"
 )
 
@@ -15,8 +13,17 @@ type Summary struct {
 	MessageCount, ClosureCount, AuditEventCount int
 	// PayloadBytes sums the payloads that the export has.
 	PayloadBytes uint64
-	// lackedPayloads has the size of each payload that a retained message or an artifact needs and the export lacks.
-	lackedPayloads map[Digest]uint32
+	// lackedPayloads has each payload that a retained message or an artifact needs and the export lacks.
+	lackedPayloads map[Digest]lackedPayload
+	referenceCount uint32
+}
+
+// lackedPayload has the index of a payload's last reference among those of the export.
+type lackedPayload struct{ size, referenceIndex uint32 }
+
+func (s *Summary) addLackedPayload(digest Digest, size uint32) {
+	s.lackedPayloads[digest] = lackedPayload{size: size, referenceIndex: s.referenceCount}
+	s.referenceCount++
 }
 
 // PayloadReference names a payload.
@@ -29,7 +36,7 @@ type PayloadReference struct {
 func (s *Summary) AddRecord(record Record) {
 	switch record := record.(type) {
 	case *Header:
-		s.Header, s.lackedPayloads = *record, map[Digest]uint32{}
+		s.Header, s.lackedPayloads = *record, map[Digest]lackedPayload{}
 	case *Site:
 		if record.Roster.Site == s.Header.Site {
 			s.Roster = record.Roster
@@ -37,14 +44,14 @@ func (s *Summary) AddRecord(record Record) {
 		for i := range record.Artifacts {
 			for _, content := range record.Artifacts[i].Contents {
 				if len(content.Data) < int(content.Size) {
-					s.lackedPayloads[content.Digest] = content.Size
+					s.addLackedPayload(content.Digest, content.Size)
 				}
 			}
 		}
 	case *Message:
 		s.MessageCount++
 		if !record.IsExpired && record.Size > 0 {
-			s.lackedPayloads[record.Digest] = record.Size
+			s.addLackedPayload(record.Digest, record.Size)
 		}
 	case *Zone:
 		s.ClosureCount += len(record.Closures)
@@ -56,13 +63,14 @@ func (s *Summary) AddRecord(record Record) {
 	}
 }
 
-// ListLackedPayloads returns, by digest, the payloads that a retained message or an artifact needs and the export lacks.
-func (s *Summary) ListLackedPayloads() (lacked []PayloadReference) {
-	compareDigests := func(a, b Digest) int { return bytes.Compare(a[:], b[:]) }
-	for _, digest := range slices.SortedFunc(maps.Keys(s.lackedPayloads), compareDigests) {
-		lacked = append(lacked, PayloadReference{Digest: digest, Size: s.lackedPayloads[digest]})
+// ListLackedPayloads returns the payloads that a retained message or an artifact needs and the export lacks, in the order of the export.
+// A payload store pages its index in order of arrival, so in a random order each lookup would load a page, in the core.
+func (s *Summary) ListLackedPayloads() []PayloadReference {
+	references := make([]PayloadReference, s.referenceCount)
+	for digest, lacked := range s.lackedPayloads {
+		references[lacked.referenceIndex] = PayloadReference{Digest: digest, Size: lacked.size}
 	}
-	return lacked
+	return slices.DeleteFunc(references, func(reference PayloadReference) bool { return reference == PayloadReference{} })
 }
 
 // Summarize verifies a whole export.
