@@ -39,3 +39,44 @@ A rotation carries over what the ledgers hold. After a leak, the members and the
 
 They never get a renewal, because they do not announce the extension. They depend on their root until someone replaces their `credentials.pem`,
 so `retire` refuses until then. At most two roots are accepted at once, which bounds a handshake at four signature checks, and so a second rotation waits too.
+
+## Measurements
+
+All are single runs on a shared machine with a load average of 60 to 150 on 32 cores. They show magnitudes, and no gain.
+
+`BenchmarkIdentity` has 37,980 members in 60 sites, of which the 62 gateways run. Each of them holds about three ledgers.
+
+| Command | Two passes (58df52af), ms | One pass (69711b95), ms |
+|---|---|---|
+| `authority rotate` | 59,121 | 20,491 |
+| `authority retire` | 36,677 | 20,119 |
+| `authority delegate --all` | 19,837 | 21,108 |
+| `authority delegate SITE` | 247 | 356 |
+| `authority status` | 138 | 119 |
+| `join` | 1,138 | 794 |
+| `tokens create`: recorded, offline, for a join | 210, 344, 434 | 90, 525, 113 |
+| `tokens list`; `members approve` | 22; 44 | 43; 52 |
+
+Only the code of `rotate` differs, so the other rows show the noise. It first sent every site the root, and then the relays' certificates, because a site
+without the root would reject a gateway that had one. Now a gateway withholds its new certificate until every roster has the root. That is 60 roster versions instead of 120.
+
+**What stands in the way:** each version of a roster is gossiped whole, and every ledger of the fleet commits it. A pass is thus 3,600 commits of a whole roster, each on three voters.
+That is the probable cost; it was not profiled. In a fleet whose devices run, each site adds versions for the renewals and for dropping them. Roster deltas would remove it, and were not built.
+
+One site with 125 robots as processes, 1% loss and 20 closures a second was rotated and retired during `lab run`. Every member had moved after about 6 s.
+All 1,197 closures became clear, the slowest after 1.06 s, with no violation. The p99 was 579 ms, and 686 ms in a concurrent run without a rotation.
+Without a `drain` in the scenario, both kinds of run report their last closures as violations.
+
+`TestRootIsRotatedUnderClosures` passes with a robot of 0.3.0 (two passes) and of 0.1.0 (one pass), through `-upgrade-from`. The C leaf was not run.
+
+## What failed
+
+- The first token check read the rosters before a publish had its slot. `TestPublishesThatWaitForTheCoreAreBounded` found that. Only join tokens and those of retired roots read them now.
+- Dropping every expired record let one leader with a wrong clock end the tokens of a retired root. Only a full table drops those of API tokens now.
+- `members transfer` appends a certificate to a file that may have the chain of a join. A chain counts only for its own certificate.
+
+## Not built
+
+- The simulator adopts no renewal, because the daemon stores it. Rotation is tested only on real processes, and not under partitions or crashes.
+- A gateway's TLS certificate is still copied by hand, and `authority status` does not know which root it is from.
+- The ledger knows each member's expiry once a site has an issuer, but no metric has it yet.
