@@ -43,6 +43,8 @@ type cursor struct {
 	latestUrgent message.Serial
 	// latestTransfer is the last offered message that is too large for any offer.
 	latestTransfer message.Serial
+	// latestBulkChunks is the last message with chunks in the bulk class. It is zero once those are promoted.
+	latestBulkChunks message.Serial
 	// deferred has the unresolved offers that left out a small payload. deferredBacklog is the last old message among them.
 	deferred        []deferredOffer
 	deferredBacklog message.Serial
@@ -240,6 +242,13 @@ func (c *cursor) getChunkClass(requested entry) link.Class {
 		class = min(class, link.Promoted)
 	}
 	return class
+}
+
+// noteChunks records that the payloads through serial are sent as chunks of class.
+func (c *cursor) noteChunks(serial message.Serial, class link.Class) {
+	if class == link.Bulk && serial.After(c.latestBulkChunks) {
+		c.latestBulkChunks = serial
+	}
 }
 
 // getCurrentAt returns the last time at which the device lacked no safety message of the sender.

@@ -49,7 +49,8 @@ type fixture struct {
 	isClosed, isWindowLimited, isPatchLate bool
 	sent                                   []string
 	// moreFlags has Offer.More of every offer so far.
-	moreFlags []bool
+	promotionCount int
+	moreFlags      []bool
 	// inlineBytes sums the payloads in offers.
 	inlineBytes int
 

@@ -11,15 +11,16 @@ import (
 // A device with identity.Capabilities.HasOfferBatches gets a backlog of small messages in unordered batches. They fill each datagram,
 // need no Want, and continue while the device syncs. journal/decisions/offer-batches.md has the measurements.
 
-// maxBatchTransmission bounds a batch on a slow link, since a batch that is queued cannot be promoted.
+// maxBatchTransmission bounds a batch on a slow link, where other data of its class waits for it.
 const maxBatchTransmission = 20 * time.Millisecond
 
-// unorderedSink is the part of a link that batches use. The relay's own inbox has none.
-type unorderedSink interface {
+// chunkSink is the part of a link that batches and promotions use. The relay's own inbox has none.
+type chunkSink interface {
 	SendUnordered(class link.Class, message []byte)
+	PromoteChunks()
 }
 
-var _ unorderedSink = (*link.Link)(nil)
+var _ chunkSink = (*link.Link)(nil)
 
 // sendBatch sends next and the following messages of progress in one batch, and reports whether they qualify for that.
 func (s *Session) sendBatch(now monotonic.Time, progress *cursor, next entry, class link.Class) bool {
@@ -27,7 +28,7 @@ func (s *Session) sendBatch(now monotonic.Time, progress *cursor, next entry, cl
 	if !progress.isCatchingUp(now) || !s.connection.Capabilities().HasOfferBatches || s.incarnation == 0 || s.hasAskedToRegister {
 		return false
 	}
-	sink, isLink := s.connection.(unorderedSink)
+	sink, isLink := s.connection.(chunkSink)
 	if !isLink {
 		return false
 	}
@@ -48,6 +49,7 @@ func (s *Session) sendBatch(now monotonic.Time, progress *cursor, next entry, cl
 		return false
 	}
 	progress.followsBatch = progress.next.exists()
+	progress.noteChunks(progress.sent, class)
 	s.scheduleCursor(now, progress)
 	sink.SendUnordered(class, batch.Finish(s.queues[class].Len() > 0 && !wasUrgent))
 	s.finishBurst()

@@ -20,6 +20,8 @@ func (f *fixture) SendUnordered(class link.Class, data []byte) {
 	f.sent = append(f.sent, fmt.Sprintf("%s batch %d-%d after %d", classNames[class], first.Header.ID.Serial.Sequence, last.Header.ID.Serial.Sequence, first.Previous.Sequence))
 }
 
+func (f *fixture) PromoteChunks() { f.promotionCount++ }
+
 func newBatchFixture(t *testing.T, priority message.Priority, messageCount int) *fixture {
 	f := newBacklogFixture(t, priority, messageCount)
 	f.capabilities.HasOfferBatches = true
@@ -62,4 +64,19 @@ func TestDeviceThatHasJustStartedCanSkipItsBacklog(t *testing.T) {
 	f := newBatchFixture(t, message.Normal, 1)
 	f.session.hasAskedToRegister = true
 	f.expectSent("bulk offer 1 after 0")
+}
+
+// A promotion also moves a block of each other transfer, so a closure that waits for no bulk chunk must cause none.
+func TestOnlyTheFirstClosureBehindAnUnresolvedBatchPromotesChunks(t *testing.T) {
+	for resolvedCount, expected := range map[uint64]int{3: 1, 4: 0} {
+		f := newBatchFixture(t, message.Normal, 4)
+		f.expectSent("bulk batch 1-4 after 0")
+		f.confirm(1, resolvedCount)
+		for range 2 {
+			f.publish(message.Header{Priority: message.Safety, Size: smallSize}, testMember)
+		}
+		if f.promotionCount != expected {
+			t.Errorf("%d promotions with %d of 4 messages resolved, expected %d", f.promotionCount, resolvedCount, expected)
+		}
+	}
 }

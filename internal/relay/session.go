@@ -305,7 +305,7 @@ func (s *Session) handlePublish(now monotonic.Time, senderStream *stream, newEnt
 	}
 	s.cancelSupersededUploads(now, progress)
 	if newEntry.priority == message.Safety {
-		s.uploads.Promote(senderStream.sender)
+		s.promoteSender(progress)
 	}
 	s.nextBurst.joinGroup(newEntry.Targets)
 	s.queueCursor(now, progress)
@@ -318,6 +318,15 @@ func (s *Session) handlePublish(now monotonic.Time, senderStream *stream, newEnt
 	default:
 		s.server.scheduler.addOffer(now, s, holds, newEntry.header.Size)
 	}
+}
+
+// promoteSender raises the payloads for which a new safety message of progress waits, also the chunks that the link already holds.
+func (s *Session) promoteSender(progress *cursor) {
+	s.uploads.Promote(progress.sender)
+	if sink, isLink := s.connection.(chunkSink); isLink && progress.latestBulkChunks.After(progress.resolved) {
+		sink.PromoteChunks()
+	}
+	progress.latestBulkChunks = message.Serial{}
 }
 
 func (s *Session) handleExpiry(now monotonic.Time, id message.ID) {
@@ -399,6 +408,7 @@ func (s *Session) prepareUpload(now monotonic.Time, want wire.Want) (*transfer.U
 		s.connection.SetPatchLate(s.recordPatchRequest(now, loaded.arrivedAt) || loaded.isBacklog(now))
 	}
 	class := progress.getChunkClass(loaded)
+	progress.noteChunks(loaded.serial, class)
 	return &transfer.Upload{
 		Transfer: want.Transfer, Blob: loaded.blob, Key: progress.stream.origin.key, Class: class, Ranges: want.Ranges, ID: want.ID,
 	}, nil
