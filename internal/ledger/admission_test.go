@@ -115,6 +115,23 @@ func TestIdleSiteAdmitsItsFullBroadcastRateAtOnce(t *testing.T) {
 	expectLatencyAtMost(t, results.maxLatencies[message.Normal], 30*time.Millisecond)
 }
 
+func TestBurstStartsSlowlyOnlyBesideTimelyClosures(t *testing.T) {
+	const burstSize = 60
+	for closureRate, isLimited := range map[int]bool{0: false, 20: true} {
+		s, refusedCount := newLoadedSite(t, 0), 0
+		s.runLoad(2*time.Second, publishRates{message.Safety: closureRate})
+		s.minLatency = time.Second
+		for range burstSize {
+			s.submitTimed(s.waitForLeader(), newPrioritizedRequest(message.Normal, "", ""), &refusedCount)
+		}
+		acceptedCount := s.runLoad(100*time.Millisecond, publishRates{}).acceptedCounts[message.Normal]
+		if acceptedCount < burstSize != isLimited || refusedCount > 0 {
+			t.Errorf("with %d closures a second, %d of %d publishes are accepted and %d refused; expected isLimited %t and no refusal",
+				closureRate, acceptedCount, burstSize, refusedCount, isLimited)
+		}
+	}
+}
+
 func TestTenfoldOverloadRefusesBulkThenNormalAndKeepsClosuresTimely(t *testing.T) {
 	testtier.SkipUnlessLong(t)
 	s, usualRates := newLoadedSite(t, 0), publishRates{10, 50, 1}

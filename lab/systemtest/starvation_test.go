@@ -1,9 +1,12 @@
 package systemtest
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -36,24 +39,83 @@ func TestBacklogArrivesWholeWithAndWithoutBatches(t *testing.T) {
 func TestStarvedDeviceDoesNotSearchForAnotherRelay(t *testing.T) {
 	t.Parallel()
 	const roundCount, roundDuration = 25, 400 * time.Millisecond
-	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 8, robot: 3}"}})
+	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 8, robot: 12}"}})
 	f.Run(5 * time.Second)
 	var resumeVoters []func()
 	for _, voter := range f.scenario.Nodes[:3] {
 		resumeVoters = append(resumeVoters, f.injectFault(scenario.ActionPause, voter.Name))
 	}
-	starvedBefore, otherBefore := f.GetCounters(robot1).Link, f.GetCounters(robot2).Link
+	countLinks := func(robots []string) (count uint64) {
+		for _, robot := range robots {
+			count += f.GetCounters(robot).Link.OpenedLinks
+		}
+		return count
+	}
+	starved, others := f.listNodes("s00-robot")[:6], f.listNodes("s00-robot")[6:]
+	starvedBefore, otherBefore := countLinks(starved), countLinks(others)
 	for range roundCount {
-		f.Schedule(roundDuration*9/10, f.injectFault(scenario.ActionPause, robot1))
+		f.Schedule(roundDuration*9/10, f.injectFault(scenario.ActionPause, starved...))
 		f.Run(roundDuration)
 	}
-	starvedCount, otherCount := f.GetCounters(robot1).Link.OpenedLinks-starvedBefore.OpenedLinks, f.GetCounters(robot2).Link.OpenedLinks-otherBefore.OpenedLinks
+	starvedCount, otherCount := countLinks(starved)-starvedBefore, countLinks(others)-otherBefore
 	if 3*starvedCount >= 2*otherCount {
-		t.Errorf("the starved robot opened %d links and another %d, expected less than two thirds of that", starvedCount, otherCount)
+		t.Errorf("the starved robots opened %d links and the others %d, expected less than two thirds of that", starvedCount, otherCount)
 	}
 	for _, resume := range resumeVoters {
 		resume()
 	}
 	f.Run(2 * time.Second)
 	f.requireConfirmedWithin(2*time.Second, protocol.Publish{})
+}
+
+// startStarvedFleet returns a fleet in which robot1 is starved, and has its two relays among nonVoters.
+func startStarvedFleet(t *testing.T) (f *testFleet, voters, nonVoters []string) {
+	f = startFleet(t, fleetOptions{sites: []string{"{gateway: 8, robot: 1}"}, robotClass: fastRobotClass})
+	gateways := f.listNodes("s00-gateway")
+	voters, nonVoters = gateways[:3], gateways[3:]
+	f.cutPaths([]string{robot1}, voters)
+	f.Run(8 * time.Second)
+	f.SetFilter(nil)
+	var pauseRobot func()
+	pauseRobot = func() {
+		f.Schedule(250*time.Millisecond, f.Apply(scenario.Fault{Action: scenario.ActionPause}, robot1))
+		f.Schedule(350*time.Millisecond, pauseRobot)
+	}
+	pauseRobot()
+	f.Run(4 * time.Second)
+	return f, voters, nonVoters
+}
+
+// A robot that is not starved probes the other gateways, and needs about 1.5 s.
+func TestStarvedDeviceLeavesRelaysThatAreCutOffFromTheLedger(t *testing.T) {
+	t.Parallel()
+	f, voters, nonVoters := startStarvedFleet(t)
+	f.cutPaths(voters, nonVoters)
+	id := f.publishMessage(protocol.Publish{})
+	var symptom error
+	if delay := f.waitUntil(2*time.Minute, "the robot has the message", func() bool { return len(f.ListHandoffs(robot1)) > 0 }); delay > 2*isolationLimit {
+		symptom = fmt.Errorf("%s reached the starved robot after %v", id, delay)
+	}
+	knownbug.ExpectFailure(t, "starved-1", symptom)
+}
+
+func TestStarvedDeviceMovesToItsStandbyWithinTheDelayOfAFault(t *testing.T) {
+	t.Parallel()
+	f, _, _ := startStarvedFleet(t)
+	f.injectFault(scenario.ActionKill, f.GetHealth(robot1).Primary)
+	f.requireConfirmedWithin(isolationLimit, protocol.Publish{})
+}
+
+func TestStarvedDeviceWaitsForItsRelaysBeforeItDialsOthers(t *testing.T) {
+	t.Parallel()
+	f, voters, nonVoters := startStarvedFleet(t)
+	f.injectFault(scenario.ActionPause, slices.Concat(voters, nonVoters)...)
+	destinations := map[string]bool{}
+	f.SetFilter(func(_, to *scenario.Node, _ []byte) bool {
+		destinations[to.Name] = true
+		return true
+	})
+	if f.Run(2500 * time.Millisecond); len(destinations) != 2 {
+		t.Errorf("the robot has sent datagrams to %v, expected only its primary and its standby", destinations)
+	}
 }
