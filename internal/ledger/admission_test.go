@@ -116,7 +116,7 @@ func TestIdleSiteAdmitsItsFullBroadcastRateAtOnce(t *testing.T) {
 }
 
 func TestBurstStartsSlowlyOnlyBesideTimelyClosures(t *testing.T) {
-	const burstSize = 60
+	const burstSize = 80 // The initial window holds it, and the bucket of the minimum rate does not.
 	for closureRate, isLimited := range map[int]bool{0: false, 20: true} {
 		s, refusedCount := newLoadedSite(t, 0), 0
 		s.runLoad(2*time.Second, publishRates{message.Safety: closureRate})
@@ -124,7 +124,7 @@ func TestBurstStartsSlowlyOnlyBesideTimelyClosures(t *testing.T) {
 		for range burstSize {
 			s.submitTimed(s.waitForLeader(), newPrioritizedRequest(message.Normal, "", ""), &refusedCount)
 		}
-		acceptedCount := s.runLoad(100*time.Millisecond, publishRates{}).acceptedCounts[message.Normal]
+		acceptedCount := s.runLoad(50*time.Millisecond, publishRates{}).acceptedCounts[message.Normal]
 		if acceptedCount < burstSize != isLimited || refusedCount > 0 {
 			t.Errorf("with %d closures a second, %d of %d publishes are accepted and %d refused; expected isLimited %t and no refusal",
 				closureRate, acceptedCount, burstSize, refusedCount, isLimited)
