@@ -12,54 +12,26 @@ import (
 // checks it, because a release without versions ignores the field and accepts. A leaf neither sends nor receives it.
 // Its request may end with a set of extensions instead. Only then does the reply end with the common ones.
 
-// The bits of the extensions in identity.Capabilities.
-const (
-	extensionStallReports = 1 << iota
-	extensionStateDeltas
-	extensionFlightLimits
-	extensionOfferBatches
-	extensionParity = 1 << 6
-)
-
-// extensionResults is the bit of identity.Capabilities.HasResults.
-const extensionResults = 1 << 5
-
-// extensionPositions is the bit of identity.Capabilities.HasPositions.
-const extensionPositions = 1 << 7
-
-// extensionRenewals is the bit of identity.Capabilities.HasRenewals.
-const extensionRenewals = 1 << 8
-
-// extensionPayloadDeltas is the bit of identity.Capabilities.HasPayloadDeltas.
-const extensionPayloadDeltas = 1 << 4
+// listExtensions returns the flags of c by bit. docs/reference/link-protocol.md has the same table.
+func listExtensions(c *identity.Capabilities) []*bool {
+	return []*bool{
+		0: &c.HasStallReports,
+		1: &c.HasStateDeltas,
+		2: &c.HasFlightLimits,
+		3: &c.HasOfferBatches,
+		4: &c.HasPayloadDeltas,
+		5: &c.HasResults,
+		6: &c.HasParity,
+		7: &c.HasPositions,
+		8: &c.HasRenewals,
+	}
+}
 
 func encodeExtensions(capabilities *identity.Capabilities) (extensions uint64) {
-	if capabilities.HasPayloadDeltas {
-		extensions |= extensionPayloadDeltas
-	}
-	if capabilities.HasPositions {
-		extensions |= extensionPositions
-	}
-	if capabilities.HasRenewals {
-		extensions |= extensionRenewals
-	}
-	if capabilities.HasResults {
-		extensions |= extensionResults
-	}
-	if capabilities.HasStallReports {
-		extensions |= extensionStallReports
-	}
-	if capabilities.HasStateDeltas {
-		extensions |= extensionStateDeltas
-	}
-	if capabilities.HasFlightLimits {
-		extensions |= extensionFlightLimits
-	}
-	if capabilities.HasOfferBatches {
-		extensions |= extensionOfferBatches
-	}
-	if capabilities.HasParity {
-		extensions |= extensionParity
+	for bit, isSet := range listExtensions(capabilities) {
+		if *isSet {
+			extensions |= 1 << bit
+		}
 	}
 	return extensions
 }
@@ -104,14 +76,9 @@ func (l *Local) readProtocol(peer *Peer, reader *codec.Reader) {
 		peer.protocol = wire.ProtocolVersion(reader.Uint32())
 	} else if reader.Len() > 0 {
 		common := reader.Uint() & encodeExtensions(l.Capabilities)
-		peer.Capabilities.HasPayloadDeltas = common&extensionPayloadDeltas != 0
-		peer.Capabilities.HasPositions = common&extensionPositions != 0
-		peer.Capabilities.HasRenewals = common&extensionRenewals != 0
-		peer.Capabilities.HasResults = common&extensionResults != 0
-		peer.Capabilities.HasParity = common&extensionParity != 0
-		peer.Capabilities.HasStallReports, peer.Capabilities.HasStateDeltas = common&extensionStallReports != 0, common&extensionStateDeltas != 0
-		peer.Capabilities.HasFlightLimits = common&extensionFlightLimits != 0
-		peer.Capabilities.HasOfferBatches = common&extensionOfferBatches != 0
+		for bit, isSet := range listExtensions(&peer.Capabilities) {
+			*isSet = common&(1<<bit) != 0
+		}
 	}
 }
 
