@@ -40,7 +40,7 @@ The cores were computing throughout, about half for the gateways and half for th
 | Also bursts that are spread over three quarters of the backoff (dropped) | | 0.61 / 5.3 and 0.18 / 2.0 |
 
 No run lost an accepted message. With the changes, the longest closure of the first 2 s after the cores returned took 1.2 to 1.3 s. The slow start showed no effect by itself.
-The cost: a device that is starved when its relay fails changes it about a second later, by estimate.
+The cost: a device that is starved when its relay fails changes it about a second later. If it loses both relays, it needs [4 to over 30 s](../reviews/batches-and-failover.md).
 
 ## What stands in the way
 
