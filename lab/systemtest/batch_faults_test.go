@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/node/engine"
+	"github.com/kernwick/kernwick/lab/checker"
 	"github.com/kernwick/kernwick/lab/cluster"
 	"github.com/kernwick/kernwick/lab/scenario"
 	"github.com/kernwick/kernwick/lab/sim"
@@ -182,5 +184,31 @@ func TestClosureBehindBulkChunksDoesNotWaitForAnotherTransfer(t *testing.T) {
 				f.requireConfirmedWithin(limit, protocol.Publish{To: target})
 			})
 		}
+	}
+}
+
+// The batch of v3 is sent at some instant of the range, so v4 withdraws that version before, while or after it is in flight.
+func TestBatchedCatchUpSkipsWithdrawnVersions(t *testing.T) {
+	t.Parallel()
+	for delay := time.Duration(0); delay < 300*time.Millisecond; delay += 60 * time.Millisecond {
+		f := newArtifactFleet(startFleet(t, fleetOptions{robotClass: fastRobotClass, discardsLog: true}))
+		f.putVersions(6000, "v1", "v2", "v3", "v4")
+		f.assignVersion("all", "v1", allRobots)
+		f.waitUntilCurrent(settleTimeout, "v1", robot1)
+		resume := f.injectFault(scenario.ActionPause, robot1)
+		for _, version := range []string{"v2", "v3"} {
+			f.assignVersion("all", version, allRobots)
+			f.waitUntilCurrent(settleTimeout, version, robot2)
+		}
+		f.Run(backlogAge)
+		resume()
+		f.Run(delay)
+		f.assignVersion("all", "v4", allRobots)
+		f.waitUntilCurrent(isolationLimit, "v4", robot1)
+		expected := "v1 v4"
+		if messages := slices.DeleteFunc(f.ListHandoffs(robot1), func(handoff *checker.Handoff) bool { return handoff.IsGap }); len(messages) > 2 {
+			expected = "v1 v3 v4"
+		}
+		f.requireHandedVersions(expected, robot1)
 	}
 }
