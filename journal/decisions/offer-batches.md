@@ -24,6 +24,7 @@ A batch has up to 16 KiB of consecutive messages of one sender, with 3 bytes in 
 The device stores one record for a message instead of two, and 256 offers of a sender may be unresolved instead of 64. The batches that wait for a lost packet are in memory, like the unsynced chunks of a transfer.
 
 A device that has just started gets no batches, because it may [skip what its application has committed](catch-up.md#committed-messages-go-last). Released robots and C leaves fetch a backlog as before.
+A closure [promotes the batch that the link already holds](../reviews/batches-and-failover.md).
 
 ## Results
 
