@@ -122,6 +122,7 @@ Each entry by its file, whose name starts with the ID or the area. [Known issues
 - [divergence-1-software-version](divergence-1-software-version.md): Voters could publish different zone states after a loss of history
 - [feed-roster-delays-slow-relay](feed-roster-delays-slow-relay.md): Roster changes delayed `safety` messages to a slow relay (FEED-ROSTER)
 - [full-machine](full-machine.md): A full machine turns into seconds of delay
+- [starved-1](../reviews/batches-and-failover.md): A starved device finds a third relay late
 - [guarantee-of-a-copy](guarantee-of-a-copy.md): The original kept the stop guarantee that its copy had registered
 - [handled-state-of-earlier-start](handled-state-of-earlier-start.md): `PUT /v1/zones/handled` accepted a state of the previous start
 - [history2-2-gap-after-wipe](history2-2-gap-after-wipe.md): After a wipe and a cold start, a gap covered handled messages
