@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	// cloneDetectionTime is how long a robot and its clone must both run before the ledger has to know of that.
+	// cloneDetectionTime is how long a robot and its clone must both run before the ledger has to know of that, unless a relay fails.
+	// The rules for motion hold without the detection.
 	cloneDetectionTime = 4 * time.Second
 	// cloneRecoveryTime is how long after the end of its clone a node still counts as unhealthy.
 	cloneRecoveryTime = 15 * time.Second
@@ -47,8 +48,20 @@ func silencesNode(action scenario.Action) bool {
 	return action != scenario.ActionClone && action != scenario.ActionThrottle
 }
 
-// findDetectionTime returns when node and its clone had first been reachable together, with a quorum, for cloneDetectionTime, or Never.
-func (h *health) findDetectionTime(node int, clone *Fault) time.Duration {
+// computeDetectionDuration returns how long a detection from start may take. Each of failovers, which are sorted, adds the delay that P5 allows.
+func computeDetectionDuration(start time.Duration, failovers []time.Duration) time.Duration {
+	duration := cloneDetectionTime
+	for _, failedAt := range failovers {
+		if offset := failedAt - start; -MaxAddedDelay < offset && offset <= duration {
+			duration += MaxAddedDelay + min(offset, 0)
+		}
+	}
+	return duration
+}
+
+// findDetectionTime returns when node and its clone had first been reachable together, with a quorum, for computeDetectionDuration, or Never.
+// The exemptions for a clone pass no failovers, so they end at the earliest such time.
+func (h *health) findDetectionTime(node int, clone *Fault, failovers []time.Duration) time.Duration {
 	interruptions := slices.Clone(h.outages[h.scenario.Nodes[node].SiteIndex])
 	for _, fault := range h.nodeFaults[node] {
 		if silencesNode(fault.Action) {
@@ -58,14 +71,15 @@ func (h *health) findDetectionTime(node int, clone *Fault) time.Duration {
 	slices.SortFunc(interruptions, func(a, b Interval) int { return cmp.Compare(a.Start, b.Start) })
 	start := clone.Start
 	for _, interruption := range interruptions {
-		if interruption.Start-cloneDetectionTime <= start {
+		if interruption.Start-computeDetectionDuration(start, failovers) <= start {
 			start = max(start, interruption.End)
 		}
 	}
-	if start >= clone.UndoneAt-cloneDetectionTime {
+	duration := computeDetectionDuration(start, failovers)
+	if start >= clone.UndoneAt-duration {
 		return Never
 	}
-	return start + cloneDetectionTime
+	return start + duration
 }
 
 // hasUndetectableClone reports whether a clone of node that ran between since and the end of answer could not be told
@@ -73,14 +87,15 @@ func (h *health) findDetectionTime(node int, clone *Fault) time.Duration {
 func (h *health) hasUndetectableClone(node int, since time.Duration, answer Interval) bool {
 	return slices.ContainsFunc(h.nodeFaults[node], func(clone *Fault) bool {
 		return clone.Action == scenario.ActionClone && (Interval{since, answer.End}).Overlaps(Interval{clone.Start, clone.UndoneAt}) &&
-			h.wasSilentBeforeDetection(node, clone, answer.End) && answer.Start < h.findDetectionTime(node, clone)
+			h.wasSilentBeforeDetection(node, clone, answer.End) && answer.Start < h.findDetectionTime(node, clone, nil)
 	})
 }
 
 // isKnownDuplicate reports whether the ledger had to know of a clone of node that ran for all of window.
 func (h *health) isKnownDuplicate(node int, window Interval) bool {
+	failovers := h.failovers[h.scenario.Nodes[node].SiteIndex]
 	return slices.ContainsFunc(h.nodeFaults[node], func(clone *Fault) bool {
-		return clone.Action == scenario.ActionClone && window.End < clone.UndoneAt && h.findDetectionTime(node, clone) < window.Start
+		return clone.Action == scenario.ActionClone && window.End < clone.UndoneAt && h.findDetectionTime(node, clone, failovers) < window.Start
 	})
 }
 
@@ -97,6 +112,6 @@ func (h *health) wasSilentBeforeDetection(node int, clone *Fault, end time.Durat
 // hasClone reports whether a clone of node ran during window, before the ledger had to know of it.
 func (h *health) hasClone(node int, window Interval) bool {
 	return slices.ContainsFunc(h.nodeFaults[node], func(fault *Fault) bool {
-		return fault.Action == scenario.ActionClone && window.Overlaps(Interval{fault.Start, min(fault.UndoneAt, h.findDetectionTime(node, fault))})
+		return fault.Action == scenario.ActionClone && window.Overlaps(Interval{fault.Start, min(fault.UndoneAt, h.findDetectionTime(node, fault, nil))})
 	})
 }

@@ -31,6 +31,8 @@ type health struct {
 	// partitions and outages are by site. In an outage, the site's ledger has no quorum.
 	partitions []intervals
 	outages    []intervals
+	// failovers has, by site, the sorted starts of the faults of its relays and voters.
+	failovers [][]time.Duration
 }
 
 func newHealth(s *scenario.Scenario, timeline *Timeline) *health {
@@ -58,6 +60,7 @@ func newHealth(s *scenario.Scenario, timeline *Timeline) *health {
 	}
 	for site, voters := range timeline.Voters {
 		h.outages = append(h.outages, h.findOutages(site, voters))
+		h.failovers = append(h.failovers, h.listFailovers(site, voters))
 	}
 	for _, change := range timeline.VoterChanges {
 		site := change.Site
@@ -145,6 +148,18 @@ func (h *health) findOutages(site int, voters []int) intervals {
 		wasAvailable = isAvailable
 	}
 	return outages
+}
+
+func (h *health) listFailovers(site int, voters []int) (starts []time.Duration) {
+	for _, node := range h.scenario.Nodes {
+		if node.SiteIndex == site && node.Class.IsRelay || slices.Contains(voters, node.Index) {
+			for _, fault := range h.nodeFaults[node.Index] {
+				starts = append(starts, fault.Start)
+			}
+		}
+	}
+	slices.Sort(starts)
+	return slices.Compact(starts)
 }
 
 // stopsVoter reports whether a voter cannot acknowledge entries during a fault. A throttled one can.

@@ -46,6 +46,14 @@ func TestZoneRules(t *testing.T) {
 		f.addFault(scenario.ActionPause, 9600*millisecond, 15*second, robotC)
 		f.addFault(scenario.ActionClone, 9700*millisecond, 15*second, robotC)
 	}
+	// A clone runs from 7 s, so without the pause of a gateway it must be detected by 11 s.
+	cloneBesidePause := func(pausedAt time.Duration) func(*fixture) {
+		return func(f *fixture) {
+			confirm(f)
+			f.addFault(scenario.ActionClone, 7*second, 15*second, robotC)
+			f.addFault(scenario.ActionPause, pausedAt, 15*second, gatewayB)
+		}
+	}
 	for name, test := range map[string]struct {
 		clearAt  time.Duration
 		alter    func(*fixture)
@@ -108,6 +116,10 @@ func TestZoneRules(t *testing.T) {
 			f.addFault(scenario.ActionKill, 2*second, 3*second, gatewayA, gatewayB, gatewayC)
 			f.addFault(scenario.ActionPause, 9600*millisecond, 15*second, robotC)
 		}, []Rule{RuleUnconfirmedRobot}},
+		"detection during a failover":       {12900 * millisecond, cloneBesidePause(10 * second), nil},
+		"late detection despite a failover": {13100 * millisecond, cloneBesidePause(10 * second), []Rule{RuleUnconfirmedRobot}},
+		"late detection after a failover":   {11100 * millisecond, cloneBesidePause(5 * second), []Rule{RuleUnconfirmedRobot}},
+		"late detection before a failover":  {11200 * millisecond, cloneBesidePause(11100 * millisecond), []Rule{RuleUnconfirmedRobot}},
 		"clone with a valid open state": {11 * second, func(f *fixture) {
 			confirm(f)
 			f.Zones.Clones = []CloneViews{{Node: robotC, Views: []ZoneView{{Interval: Interval{9500 * millisecond, 9500 * millisecond}, ValidFor: 2 * second}}}}

@@ -1,6 +1,7 @@
 package keylock
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -178,7 +179,8 @@ func TestEachRuleOfTheModelIsNeeded(t *testing.T) {
 func TestOneMachineIsNeverADuplicate(t *testing.T) {
 	t.Parallel()
 	violation, _ := searchModel(modelRules{machineCount: 1, delaysRegistration: true}, func(s modelState) string {
-		if start := s.machines[0].start; s.lock.State == Duplicate || start != 0 && s.lock.Start != start {
+		// Until a start has registered, the lock stays with its predecessor.
+		if s.lock.State == Duplicate || s.lock.Start != cmp.Or(s.machines[0].start, s.lock.Latest) {
 			return "the only running start neither holds the key nor waits for it"
 		}
 		return ""
