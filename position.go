@@ -28,8 +28,8 @@ type Position struct {
 	Lookahead time.Duration
 }
 
-// ReportPosition reports the position of this node, which must be a leaf, over its link to a relay. That needs no token, and costs
-// the gateways far less than an HTTP request. It returns the ticket for the next report once the site's ledger has committed this one.
+// ReportPosition reports the position of this node, which must be a leaf whose class has reports_position, over its link to a relay.
+// That needs no token, and costs the gateways less than an HTTP request. It returns the ticket for the next report once the site's ledger has committed this one.
 // Only then may the robot enter a newly listed zone.
 //
 // It waits through an outage until ctx ends, after which the report may still take effect. A second call makes a waiting one fail.

@@ -30,6 +30,8 @@ type ClassSettings struct {
 	// ZonesOnly declares that only zone state gates the robot's motion, so that it is ready and fresh while it lacks
 	// other safety messages. It requires ZoneState.
 	ZonesOnly bool `json:"zones_only,omitempty" doc:"Only zone state gates the robot's motion, so it is ready and fresh while it lacks other safety messages. Requires zone_state."`
+	// ReportsPosition allows each member to report its own position through its node, without a token.
+	ReportsPosition bool `json:"reports_position,omitempty" doc:"Each member may report its own position through its node, without a token."`
 }
 
 // StopGuarantee declares that a robot stands still within BrakingTime once its staleness reaches MaxStaleness, also if its node hangs.

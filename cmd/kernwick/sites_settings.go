@@ -16,7 +16,7 @@ import (
 )
 
 // classFlagNames lists the flags that change the class that --class names.
-var classFlagNames = []string{"robot", "zone-state", "zones-only", "max-staleness", "no-stop-guarantee"}
+var classFlagNames = []string{"robot", "zone-state", "zones-only", "reports-position", "max-staleness", "no-stop-guarantee"}
 
 // settingsChange holds the flags that change the settings of a site.
 type settingsChange struct {
@@ -25,7 +25,7 @@ type settingsChange struct {
 	isRobot, hasZoneState, isZonesOnly, shouldRemoveGuarantee bool
 	guarantee                                                 client.StopGuarantee
 	history                                                   time.Duration
-	positionsNeverLapse                                       bool
+	positionsNeverLapse, reportsPosition                      bool
 }
 
 func newSitesSettingsCommand() *cobra.Command {
@@ -41,6 +41,7 @@ func newSitesSettingsCommand() *cobra.Command {
 	change.flags.BoolVar(&change.isRobot, "robot", false, "whether clearance waits for the class")
 	change.flags.BoolVar(&change.hasZoneState, "zone-state", false, "whether the application of every member of the class reads zone state")
 	change.flags.BoolVar(&change.isZonesOnly, "zones-only", false, "whether only zone state gates the motion of the class, and no other safety message")
+	change.flags.BoolVar(&change.reportsPosition, "reports-position", false, "whether each member of the class may report its own position, which can make a zone clear")
 	change.flags.DurationVar((*time.Duration)(&change.guarantee.MaxStaleness), "max-staleness", 0, "stop guarantee: the staleness at which a robot brakes by itself")
 	change.flags.DurationVar((*time.Duration)(&change.guarantee.BrakingTime), "braking-time", 0, "stop guarantee: the longest time from then until it stands still")
 	change.flags.BoolVar(&change.shouldRemoveGuarantee, "no-stop-guarantee", false, "withdraw the stop guarantee")
@@ -52,7 +53,7 @@ func newSitesSettingsCommand() *cobra.Command {
 	command.MarkFlagsMutuallyExclusive("max-staleness", "no-stop-guarantee")
 	command.PreRunE = func(_ *cobra.Command, _ []string) error {
 		if (change.class != "") != slices.ContainsFunc(classFlagNames, change.flags.Changed) {
-			return errors.New("--class and at least one of --robot, --zone-state, --zones-only, --max-staleness and --no-stop-guarantee must be given together")
+			return errors.New("--class and at least one of --robot, --zone-state, --zones-only, --reports-position, --max-staleness and --no-stop-guarantee must be given together")
 		}
 		return nil
 	}
@@ -96,6 +97,9 @@ func (c *settingsChange) applyTo(settings client.Settings) client.Settings {
 	if c.flags.Changed("zones-only") {
 		declared.ZonesOnly = c.isZonesOnly
 	}
+	if c.flags.Changed("reports-position") {
+		declared.ReportsPosition = c.reportsPosition
+	}
 	if c.flags.Changed("max-staleness") {
 		declared.StopGuarantee = &c.guarantee
 	} else if c.shouldRemoveGuarantee {
@@ -122,11 +126,11 @@ func printSettings(output io.Writer, sites map[string]*client.Settings) {
 			}
 			classRows = append(classRows, []string{
 				site, name, strconv.FormatBool(slices.Contains(settings.RobotClasses, name)), strconv.FormatBool(declared.ZoneState), guaranteeText,
-				strconv.FormatBool(declared.ZonesOnly),
+				strconv.FormatBool(declared.ZonesOnly), strconv.FormatBool(declared.ReportsPosition),
 			})
 		}
 	}
 	printTable(output, "SITE HISTORY POSITIONS-LAPSE TIME-ZONE", siteRows)
 	fmt.Fprintln(output)
-	printTable(output, "SITE CLASS ROBOT ZONE-STATE STOP-GUARANTEE ZONES-ONLY", classRows)
+	printTable(output, "SITE CLASS ROBOT ZONE-STATE STOP-GUARANTEE ZONES-ONLY REPORTS-POSITION", classRows)
 }

@@ -21,6 +21,31 @@ type positionAnswer struct {
 	isDone bool
 }
 
+// startReportingFleet allows the robots of s00 to report their own positions.
+func startReportingFleet(t *testing.T, options fleetOptions) *testFleet {
+	t.Helper()
+	f := startFleet(t, options)
+	f.allowOwnPositions(true)
+	return f
+}
+
+func (f *testFleet) allowOwnPositions(isAllowed bool) {
+	f.t.Helper()
+	settings := f.mustCall("s00", protocol.Request{Operation: &protocol.HealthQuery{}}).Health.Settings
+	declared := settings.Classes[scenario.RobotClass]
+	declared.ReportsPosition = isAllowed
+	settings.Classes = map[string]roster.ClassSettings{scenario.RobotClass: declared}
+	f.mustCall("s00", protocol.Request{Operation: &protocol.SetSettings{Settings: settings}})
+}
+
+// measurePosition reports zone with a new ticket, the longest ttl and a sufficient lookahead.
+func (f *testFleet) measurePosition(name, zone string) error {
+	f.t.Helper()
+	ticket, _ := f.awaitPosition(f.startPositionReport(name, wire.Position{}))
+	_, err := f.awaitPosition(f.startPositionReport(name, wire.Position{Ticket: ticket, Zones: []string{zone}, TTL: time.Minute, Lookahead: time.Minute}))
+	return err
+}
+
 func (f *testFleet) startPositionReport(name string, report wire.Position) *positionAnswer {
 	answer := &positionAnswer{}
 	f.Enter(name, func(_ monotonic.Time, target *engine.Engine) {
@@ -52,7 +77,7 @@ func (f *testFleet) requireZones(name string, expected ...string) {
 func TestOwnPositionFollowsTheRulesOfAFeed(t *testing.T) {
 	t.Parallel()
 	for _, nodes := range []string{"{gateway: 3, robot: 3}", "{gateway: 1, relay: 6, robot: 3}"} {
-		f := startFleet(t, fleetOptions{sites: []string{nodes}, zoneCount: 3, hasZoneState: true})
+		f := startReportingFleet(t, fleetOptions{sites: []string{nodes}, zoneCount: 3, hasZoneState: true})
 		first := f.mustReportPosition(robot1, wire.Position{})
 		second := f.mustReportPosition(robot1, wire.Position{Ticket: first, Zones: []string{"z01"}})
 		f.requireZones(robot1, "z01")
@@ -77,7 +102,7 @@ func TestOwnPositionFollowsTheRulesOfAFeed(t *testing.T) {
 
 func TestInvalidOwnPositionSparesTheOthersOfItsBatch(t *testing.T) {
 	t.Parallel()
-	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 1, robot: 6}"}, zoneCount: 2})
+	f := startReportingFleet(t, fleetOptions{sites: []string{"{gateway: 1, robot: 6}"}, zoneCount: 2})
 	robots, ticket := f.listNodes("s00-robot"), f.mustReportPosition(robot1, wire.Position{})
 	cases := []struct {
 		report       wire.Position
@@ -104,7 +129,7 @@ func TestInvalidOwnPositionSparesTheOthersOfItsBatch(t *testing.T) {
 
 func TestOwnPositionsOfOneRelayShareACommand(t *testing.T) {
 	t.Parallel()
-	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 1, robot: 30}"}})
+	f := startReportingFleet(t, fleetOptions{sites: []string{"{gateway: 1, robot: 30}"}})
 	ticket := f.mustReportPosition(robot1, wire.Position{})
 	var answers []*positionAnswer
 	for _, name := range f.listNodes("s00-robot") {
@@ -125,7 +150,7 @@ func TestOwnPositionsOfOneRelayShareACommand(t *testing.T) {
 func TestOwnPositionSurvivesTheFailureOfEachGateway(t *testing.T) {
 	t.Parallel()
 	for index := range 3 {
-		f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3, robot: 3}"}, zoneCount: 2})
+		f := startReportingFleet(t, fleetOptions{sites: []string{"{gateway: 3, robot: 3}"}, zoneCount: 2})
 		ticket := f.mustReportPosition(robot1, wire.Position{})
 		f.injectFault(scenario.ActionKill, f.listNodes("s00-gateway")[index])
 		replaced := f.startPositionReport(robot1, wire.Position{})
@@ -139,7 +164,7 @@ func TestOwnPositionSurvivesTheFailureOfEachGateway(t *testing.T) {
 
 func TestCopyOfAKeyCannotMoveItsOriginal(t *testing.T) {
 	t.Parallel()
-	f := startFleet(t, fleetOptions{zoneCount: 2, manualApplications: []string{robot1}})
+	f := startReportingFleet(t, fleetOptions{zoneCount: 2, manualApplications: []string{robot1}})
 	f.mustReportPosition(robot1, wire.Position{Ticket: f.mustReportPosition(robot1, wire.Position{}), Zones: []string{"z00"}, TTL: time.Minute})
 	ticket, cloneName := f.mustReportPosition(robot1, wire.Position{}), f.StartClone(robot1)
 	for range 20 {
@@ -151,11 +176,11 @@ func TestCopyOfAKeyCannotMoveItsOriginal(t *testing.T) {
 
 func TestRestartedRobotReportsOnceItsFormerStartCannotMove(t *testing.T) {
 	t.Parallel()
-	f := startFleet(t, fleetOptions{zoneCount: 2, hasZoneState: true})
+	f := startReportingFleet(t, fleetOptions{zoneCount: 2, hasZoneState: true})
 	const stopTime = 8 * time.Second
 	settings := f.getGossipedRoster(f.findLeader("s00"), "s00").Settings
 	settings.Classes = map[string]roster.ClassSettings{
-		scenario.RobotClass: {ZoneState: true, StopGuarantee: &roster.StopGuarantee{MaxStaleness: 2 * time.Second, BrakingTime: stopTime - 2*time.Second}},
+		scenario.RobotClass: {ZoneState: true, ReportsPosition: true, StopGuarantee: &roster.StopGuarantee{MaxStaleness: 2 * time.Second, BrakingTime: stopTime - 2*time.Second}},
 	}
 	f.mustCall("s00", protocol.Request{Operation: &protocol.SetSettings{Settings: settings}})
 	f.cutPower(robot1)()
@@ -166,4 +191,116 @@ func TestRestartedRobotReportsOnceItsFormerStartCannotMove(t *testing.T) {
 	if delay < stopTime {
 		t.Errorf("a report is accepted %v after the restart, expected at least %v", delay, stopTime)
 	}
+}
+
+func TestRobotClearsNoZoneByItsOwnReportUnlessItsClassMay(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{zoneCount: 2, hasZoneState: true})
+	for _, isAllowed := range []bool{false, true, false} {
+		f.reportPositions("s00")
+		if err := f.measurePosition(robot1, "z01"); isAllowed {
+			requireNoError(t, err)
+			f.requireZones(robot1, "z01")
+		} else if f.requireZones(robot1, "z00"); err == nil || !strings.Contains(err.Error(), "--class robot --reports-position") {
+			t.Fatalf("the report gives %v, expected the command that allows it", err)
+		}
+		f.allowOwnPositions(!isAllowed)
+	}
+}
+
+// The original stands in emptyZone. While it is cut off, a copy gets its key and reports z00.
+func TestReportOfACopyDoesNotCoverItsReturnedOriginal(t *testing.T) {
+	t.Parallel()
+	f := startReportingFleet(t, fleetOptions{zoneCount: 2, hasZoneState: true})
+	requireNoError(t, f.measurePosition(robot1, emptyZone))
+	reconnect, cloneName := f.injectFault(scenario.ActionIsolate, robot1), f.StartClone(robot1)
+	f.waitUntil(settleTimeout, "the copy has reported", func() bool { return f.measurePosition(cloneName, "z00") == nil })
+	f.injectFault(scenario.ActionKill, cloneName)
+	reconnect()
+	f.Run(settleTimeout)
+	f.confirmRobot1()
+	f.waitUntil(2*settleTimeout, "the original may move", func() bool { return f.mayMove(robot1, true) })
+	f.injectFault(scenario.ActionIsolate, robot1)
+	if f.closeEmptyZone(); !f.isBlockingEmptyZone(robot1) {
+		t.Errorf("%s does not block %s, in which it may move without the closure", robot1, emptyZone)
+	}
+}
+
+func TestOwnPositionPassesEachKindOfRelay(t *testing.T) {
+	t.Parallel()
+	for _, kind := range relayKinds {
+		f := startPermitFleet(t, true)
+		f.allowOwnPositions(true)
+		f.pinRelay(robot1, f.selectRelay(kind))
+		requireNoError(t, f.measurePosition(robot1, "z01"))
+		f.requireZones(robot1, "z01")
+	}
+}
+
+func TestOwnPositionLeavesARobotParked(t *testing.T) {
+	t.Parallel()
+	f := startReportingFleet(t, fleetOptions{zoneCount: 2, hasZoneState: true})
+	f.parkRobot1()
+	requireNoError(t, f.measurePosition(robot1, "z01"))
+	f.requireStandstill(3*time.Second, true, robot1)
+}
+
+func TestOwnPositionNeedsANewTicketInANewHistory(t *testing.T) {
+	t.Parallel()
+	for name, replaceHistory := range map[string]func(*testFleet){
+		"backup": func(f *testFleet) {
+			backup := f.writeBackup("s00")
+			f.wipeVoters("s00")
+			f.restoreBackup("s00", backup)
+		},
+		"recovery": func(f *testFleet) {
+			f.injectFault(scenario.ActionKill, excludeNames(f.listNodes("s00-gateway"), f.findLeader("s00"))...)
+			f.Run(settleTimeout)
+			f.recoverSite("s00")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := startReportingFleet(t, fleetOptions{zoneCount: 2, hasZoneState: true})
+			oldTicket := f.mustReportPosition(robot1, wire.Position{})
+			replaceHistory(f)
+			f.waitUntil(2*settleTimeout, "a report is accepted", func() bool { return f.measurePosition(robot1, "z01") == nil })
+			if slices.Contains(f.getPhase("s00").Unpositioned, robot1) {
+				t.Errorf("the resumption still needs a position of %s", robot1)
+			}
+			next, err := f.awaitPosition(f.startPositionReport(robot1, wire.Position{Ticket: oldTicket, Zones: []string{"z00"}}))
+			if !errors.Is(err, engine.ErrPositionRefused) || next == "" {
+				t.Errorf("the old ticket gives %v and the ticket %q, expected a refusal and a ticket", err, next)
+			}
+			f.requireZones(robot1, "z01")
+		})
+	}
+}
+
+// The robot has a lease of the new history when it loses that ledger, and reaches only the excluded voters.
+func TestExcludedVotersAcceptNoPositionOfARobotOfTheNewHistory(t *testing.T) {
+	t.Parallel()
+	f := startReportingFleet(t, fleetOptions{zoneCount: 2, hasZoneState: true})
+	leader := f.findLeader("s00")
+	followers := excludeNames(f.listNodes("s00-gateway"), leader)
+	survivor, excluded := followers[0], []string{leader, followers[1]}
+	newSide := append(f.listNodes("s00-robot"), survivor)
+	f.cutPaths(newSide, excluded)
+	f.recoverAndResume(survivor)
+	f.waitUntil(settleTimeout, "the robot may move", func() bool { return f.mayMove(robot1, true) })
+	f.cutPaths(excludeNames(newSide, robot1), append(excluded, robot1))
+	f.waitUntil(time.Minute, "an excluded voter refuses the report as halted", func() bool {
+		ticket := f.startPositionReport(robot1, wire.Position{})
+		for endAt := f.Now() + time.Second; !ticket.isDone && f.Now() < endAt; {
+			f.Run(time.Millisecond)
+		}
+		if !ticket.isDone {
+			return false
+		}
+		_, err := f.awaitPosition(f.startPositionReport(robot1, wire.Position{Ticket: ticket.ticket, Zones: []string{"z01"}}))
+		if err == nil {
+			t.Fatalf("t=%v: an excluded voter accepts the report", f.Now())
+		}
+		return strings.Contains(err.Error(), "halted")
+	})
 }

@@ -93,7 +93,7 @@ func parseSettings(body *client.Settings, site *roster.Roster) (roster.Settings,
 	}
 	settings.TimeZone = body.TimeZone
 	for name, class := range body.Classes {
-		declared := roster.ClassSettings{ZoneState: class.ZoneState, ZonesOnly: class.ZonesOnly}
+		declared := roster.ClassSettings{ZoneState: class.ZoneState, ZonesOnly: class.ZonesOnly, ReportsPosition: class.ReportsPosition}
 		if guarantee := class.StopGuarantee; guarantee != nil {
 			declared.StopGuarantee = &roster.StopGuarantee{MaxStaleness: time.Duration(guarantee.MaxStaleness), BrakingTime: time.Duration(guarantee.BrakingTime)}
 		}
@@ -119,7 +119,7 @@ func ConvertSettings(settings *roster.Settings) *client.Settings {
 		Classes: map[string]client.ClassSettings{}, TimeZone: settings.TimeZone,
 	}
 	for name, class := range settings.Classes {
-		declared := client.ClassSettings{ZoneState: class.ZoneState, ZonesOnly: class.ZonesOnly}
+		declared := client.ClassSettings{ZoneState: class.ZoneState, ZonesOnly: class.ZonesOnly, ReportsPosition: class.ReportsPosition}
 		if guarantee := class.StopGuarantee; guarantee != nil {
 			declared.StopGuarantee = &client.StopGuarantee{MaxStaleness: client.Duration(guarantee.MaxStaleness), BrakingTime: client.Duration(guarantee.BrakingTime)}
 		}

@@ -28,10 +28,11 @@ type fleetFile struct {
 }
 
 type classFile struct {
-	Class         `yaml:",inline"`
-	ZoneState     bool `yaml:"zone_state"`
-	ZonesOnly     bool `yaml:"zones_only"`
-	StopGuarantee *struct {
+	Class           `yaml:",inline"`
+	ZoneState       bool `yaml:"zone_state"`
+	ZonesOnly       bool `yaml:"zones_only"`
+	ReportsPosition bool `yaml:"reports_position"`
+	StopGuarantee   *struct {
 		MaxStaleness time.Duration `yaml:"max_staleness"`
 		BrakingTime  time.Duration `yaml:"braking_time"`
 	} `yaml:"stop_guarantee"`
@@ -178,7 +179,7 @@ func (b *specBuilder) addDeclarations(classes map[string]classFile, position yam
 		if err := declared.Validate(); err != nil {
 			return position.Key(name).Key("zones_only").Wrap(err)
 		}
-		if declared.ZoneState {
+		if declared.ReportsPosition = classes[name].ReportsPosition; declared != (roster.ClassSettings{}) {
 			b.spec.ClassSettings[name] = declared
 		}
 	}

@@ -82,6 +82,9 @@ func (s *State) applyLockEvent(index memberset.Index, event keylock.Event, machi
 			s.WithdrawGuaranteeOfLaterStart(index)
 		}
 	}
+	if previous.State == keylock.Waiting && next.State == keylock.Held {
+		s.LapseOwnPosition(index)
+	}
 	s.PublishLeaseTerms(index)
 	s.listAsDuplicate(index, next.State == keylock.Duplicate)
 	return true

@@ -27,6 +27,10 @@ func (s *State) applyOwnPosition(own *protocol.OwnPosition) *protocol.Error {
 	if err != nil {
 		return err
 	}
+	if class := s.Own.GetRoster().Members[index].Class; !s.MayReportPosition(index) {
+		return protocol.Errorf(protocol.Conflict, "class", "class %[1]s may not report its own position; "+
+			"`kernwick sites settings %[2]s --class %[1]s --reports-position` allows that", class, s.SiteName)
+	}
 	// A copy of the key could otherwise report another place while the original still moves. AppliedAt is in both times, so every voter agrees.
 	holder := s.Members.States[index].Lock.GetHolder()
 	if holder == 0 || holder != own.Incarnation || s.ComputeFormerMotionEnd(index) > s.AppliedAt || s.Own.Index.Removed().Contains(index) {

@@ -50,6 +50,8 @@ type ClassSettings struct {
 	// ZonesOnly means that only zone state gates the application's motion, so that it may move while it lacks other
 	// safety messages. It requires ZoneState.
 	ZonesOnly bool
+	// ReportsPosition allows each member to report its own position, which can make a zone clear.
+	ReportsPosition bool
 }
 
 // StopGuarantee declares that a robot stands still within BrakingTime once its staleness reaches MaxStaleness.
@@ -145,6 +147,9 @@ func (s *Settings) String() string {
 		}
 		if s.Classes[name].ZonesOnly {
 			fmt.Fprintf(&text, " %s.zones_only=true", name)
+		}
+		if s.Classes[name].ReportsPosition {
+			fmt.Fprintf(&text, " %s.reports_position=true", name)
 		}
 	}
 	return text.String()

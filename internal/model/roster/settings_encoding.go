@@ -11,6 +11,7 @@ import (
 const (
 	zoneStateFlag = 1 << iota
 	zonesOnlyFlag
+	reportsPositionFlag
 )
 
 func (c ClassSettings) getFlags() (flags uint64) {
@@ -19,6 +20,9 @@ func (c ClassSettings) getFlags() (flags uint64) {
 	}
 	if c.ZonesOnly {
 		flags |= zonesOnlyFlag
+	}
+	if c.ReportsPosition {
+		flags |= reportsPositionFlag
 	}
 	return flags
 }
@@ -39,8 +43,8 @@ func (s *Settings) appendTo(buffer []byte) []byte {
 func readSettings(reader *codec.Reader) Settings {
 	settings := Settings{RobotClasses: readNames(reader), History: readDuration(reader), PositionsNeverLapse: reader.Bool()}
 	for range reader.Bounded(MaxClassCount) {
-		name, flags := readName(reader), reader.Bounded(zoneStateFlag|zonesOnlyFlag)
-		class := ClassSettings{ZoneState: flags&zoneStateFlag != 0, ZonesOnly: flags&zonesOnlyFlag != 0}
+		name, flags := readName(reader), reader.Bounded(zoneStateFlag|zonesOnlyFlag|reportsPositionFlag)
+		class := ClassSettings{ZoneState: flags&zoneStateFlag != 0, ZonesOnly: flags&zonesOnlyFlag != 0, ReportsPosition: flags&reportsPositionFlag != 0}
 		if reader.Bool() {
 			class.StopGuarantee = &StopGuarantee{MaxStaleness: readDuration(reader), BrakingTime: readDuration(reader)}
 		}

@@ -158,6 +158,20 @@ func (s *MemberRegistry) InvalidatePositions() {
 	})
 }
 
+// MayReportPosition reports whether an operator has allowed the class of a member to report its own position.
+func (s *MemberRegistry) MayReportPosition(index memberset.Index) bool {
+	return s.GetSettings().Classes[s.Own.GetRoster().Members[index].Class].ReportsPosition
+}
+
+// LapseOwnPosition follows the grant of a member's key. The new holder may be another machine than the one that has
+// reported, and is not bound by its zones or its lookahead.
+func (s *MemberRegistry) LapseOwnPosition(index memberset.Index) {
+	if s.MayReportPosition(index) {
+		s.Members.setPosition(index, s.Members.States[index].Position.LapseDeadlines())
+		s.InvalidateClearances()
+	}
+}
+
 // SwitchLapsing follows a change of Settings.PositionsNeverLapse.
 func (s *MemberRegistry) SwitchLapsing() {
 	s.changePositions(func(register position.Register) position.Register {
