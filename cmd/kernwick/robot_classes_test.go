@@ -39,6 +39,8 @@ sites: [{name: s00, gateways: [{address: ADDRESS}], devices: [{class: robot}]}]`
 	o.runCommand("sites settings s00 --history 1h", 0, "3s + 500ms", "1h0m0s")
 	o.runCommand(change+"--zone-state=false", cli.ExitCodeError, "stop_guarantee requires zone_state")
 	o.runCommand(change+"--no-stop-guarantee --json", 0, `"robot":{"zone_state":true}`)
+	o.runCommand(change+"--reports-position --json", 0, `"robot":{"zone_state":true,"reports_position":true}`)
+	o.runCommand(change+"--reports-position=false --json", 0, `"robot":{"zone_state":true}`)
 	o.runCommand("sites settings s00 --class scanner --robot", 0)
 	o.runCommand(change+"--robot=false", cli.ExitCodeError, "would not wait for s00-robot-0000")
 	o.runCommand("sites settings s00 --robot", cli.ExitCodeUsage, "--class")

@@ -151,9 +151,9 @@ func (h *health) findOutages(site int, voters []int) intervals {
 }
 
 func (h *health) listFailovers(site int, voters []int) (starts []time.Duration) {
-	for _, node := range h.scenario.Nodes {
-		if node.SiteIndex == site && node.Class.IsRelay || slices.Contains(voters, node.Index) {
-			for _, fault := range h.nodeFaults[node.Index] {
+	for index, node := range h.scenario.Nodes {
+		for _, fault := range h.nodeFaults[index] {
+			if slices.Contains(voters, index) || node.SiteIndex == site && node.Class.IsRelay {
 				starts = append(starts, fault.Start)
 			}
 		}

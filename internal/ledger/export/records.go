@@ -214,9 +214,10 @@ type Settings struct {
 
 // Class is what the fleet declares about the application of a class.
 type Class struct {
-	ZoneState     bool           `cbor:"1,keyasint,omitempty"`
-	StopGuarantee *StopGuarantee `cbor:"2,keyasint,omitempty"`
-	ZonesOnly     bool           `cbor:"3,keyasint,omitempty"`
+	ZoneState       bool           `cbor:"1,keyasint,omitempty"`
+	StopGuarantee   *StopGuarantee `cbor:"2,keyasint,omitempty"`
+	ZonesOnly       bool           `cbor:"3,keyasint,omitempty"`
+	ReportsPosition bool           `cbor:"4,keyasint,omitempty"`
 }
 
 // StopGuarantee declares that a robot stands still within BrakingTime once its staleness reaches MaxStaleness.

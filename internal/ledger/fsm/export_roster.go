@@ -25,6 +25,7 @@ func exportRoster(source *roster.Roster) export.Roster {
 	for name, class := range settings.Classes {
 		exported.Settings.Classes[name] = export.Class{
 			ZoneState: class.ZoneState, StopGuarantee: (*export.StopGuarantee)(class.StopGuarantee), ZonesOnly: class.ZonesOnly,
+			ReportsPosition: class.ReportsPosition,
 		}
 	}
 	for _, member := range source.Members {
@@ -67,6 +68,7 @@ func importRoster(source *export.Roster) (imported *roster.Roster, err error) {
 	for name, class := range settings.Classes {
 		imported.Settings.Classes[name] = roster.ClassSettings{
 			ZoneState: class.ZoneState, StopGuarantee: (*roster.StopGuarantee)(class.StopGuarantee), ZonesOnly: class.ZonesOnly,
+			ReportsPosition: class.ReportsPosition,
 		}
 	}
 	for _, enrollment := range source.Members {
