@@ -35,4 +35,4 @@ forward by 1.7 s. `TestFirstRequestIsRecordedWhileAnotherStartWaits` fails witho
 
 All three seeds broke only the checker's 4 s. No design can keep a fixed time, because a leader may pause just before it commits the duplicate. What holds by construction is that each machine has the closure or no lease,
 and `moving_robot` checks that for the original and each clone at every clear answer. The time is a delay like any other, so P5 applies to it: each fault of a relay or voter of the site adds at most 2 s.
-The manual and the checker now say so. [The review](../reviews/door-mechanisms.md#changed-checks) lists the changed check.
+The manual and the checker now say so.
