@@ -169,6 +169,7 @@ These replace the mechanisms that the entries marked *superseded* describe.
 - [Wrong answers, memory and failover delays](decisions/hardening.md)
 - [Assumptions about dependencies](reviews/assumptions.md)
 - [Review of the message path](reviews/message-path.md)
+- [Review of own positions, clear periods and duplicates](reviews/door-mechanisms.md)
 - [Known weaknesses: which are faults](reviews/release-check.md)
 - [The 2 s of P5 as a checker rule](decisions/delay-rule.md)
 - [Do the tests of the first release's wrong answers fail there?](reviews/released-cases.md)
