@@ -168,6 +168,7 @@ These replace the mechanisms that the entries marked *superseded* describe.
 - [The soak's three misses](measurements/soak.md)
 - [Wrong answers, memory and failover delays](decisions/hardening.md)
 - [Assumptions about dependencies](reviews/assumptions.md)
+- [Model review of long retention, parity and shared commits](reviews/retention-and-parity.md)
 - [Review of the message path](reviews/message-path.md)
 - [Review of own positions, clear periods and duplicates](reviews/door-mechanisms.md)
 - [Known weaknesses: which are faults](reviews/release-check.md)

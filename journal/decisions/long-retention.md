@@ -53,7 +53,7 @@ Every figure here is one run on a shared machine with a load average above 100, 
 - **39 million messages were not built.** At the estimate's 4.3 MiB for a million, they take about 330 MiB of heap, without devices. The estimate would be about 300 MiB, near the 317 at which `normal` publishes are refused.
 - With 8 million messages, the gateway's own inbox was ready 3.6 s after a restart, with at most 1 s of timers on top, and the files in the page cache. Without the checkpoint that took 34 s.
   Loading the old payloads and counting the references took about 100 s of the core, which is 8 minutes at 39 million. The start itself was not extrapolated: its fixed and growing parts were not separated.
-- The longest turn of the core in each million was 79 to 245 ms. How much of that is the machine's load was not traced.
+- The longest turn of the core in each million was 79 to 245 ms. [A later trace](../reviews/retention-and-parity.md#the-longest-turns) found at most 70 ms of CPU time in one, and removed one cause.
 - Three real gateways on 4 cores took 330,199 messages for an absent robot, and were all killed. A new message was confirmed after 6.3 s, and each continued its checkpoint.
   The robot then confirmed the last message of each sender, and every sampled one, within 47 s. The highest resident memory was 446 MiB.
 

@@ -77,7 +77,7 @@ Only the sum was timed on the idle machine. The last column is from the shared o
 | A fact skips the closures that it cannot confirm, without an allocation | At 5,000 devices this search took about 65 ms/s of the leader | Not isolated |
 
 **Only a publish with a `Kernwick-Publisher-Id` waits.** A client that needs each answer before its next publish would fall from about 300 to 40 a second. An ordered publisher can be used that way too,
-so a wait that no other proposal joins suspends the rule for a second. Several such publishers at once still get 40 rounds a second. Any other proposal starts the round at once, with at most 32 KiB in front of it.
+so four rounds in a row that wait 12.5 ms in vain suspend the rule for 1.5 s. [The first rule](../reviews/retention-and-parity.md#what-failed) helped only a single publisher. Any other proposal starts the round at once, with at most 32 KiB in front of it.
 
 The price is the latency of `normal` messages on a busy site, and 13 ms for their acceptance at saturation.
 

@@ -148,10 +148,8 @@ func (s *sender) getPacerCapacity(burst time.Duration) int64 {
 
 // needsDelayWindow reports whether the next packet of class counts against the delay window.
 // A WAN can be far slower than the granted rate, so normal data to another site needs the window too.
-// On a slow path that allows only one datagram, normal data needs its hold probes.
 func (a *admission) needsDelayWindow(class Class) bool {
-	return class.isDelayLimited() || class == Normal && a.slowPath.limitBytes == minSlowPathBytes ||
-		a.isNormalBetweenSites(class) && a.sender.flight.bytes >= unlimitedWANFlightBytes-a.sender.exemptionCutBytes
+	return class.isDelayLimited() || a.isNormalBetweenSites(class) && a.sender.flight.bytes >= unlimitedWANFlightBytes-a.sender.exemptionCutBytes
 }
 
 func (a *admission) isNormalBetweenSites(class Class) bool {
