@@ -42,7 +42,12 @@ func BenchmarkBackup(b *testing.B) {
 	r.runUnderLoad(func() {
 		time.Sleep(5 * time.Second)
 		measurePhase("before", func() { time.Sleep(15 * time.Second) })
-		measurePhase("backup", func() { b.Log(r.runCommandLine("kernwick sites backup s00 --output site.kwx; ls -l site.kwx")) })
+		measurePhase("backup", func() {
+			// A backup can outlast commandTimeout.
+			output, err := r.newCommand(b.Context(), "kernwick sites backup s00 --output site.kwx").CombinedOutput()
+			b.Logf("%s", output)
+			r.requireSuccess(err)
+		})
 		measurePhase("after", func() { time.Sleep(10 * time.Second) })
 	})
 	b.ReportMetric(0, "ns/op")

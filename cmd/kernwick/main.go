@@ -37,6 +37,7 @@ func newRootCommand() *cobra.Command {
 		newGatewaysCommand(),
 		newTokensCommand(),
 		newAuthorityCommand(),
+		newEventsCommand(),
 		newAuditCommand(),
 		labcli.NewLabCommand(),
 		labcli.NewDemoCommand(),

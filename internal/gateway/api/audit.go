@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/gateway/eventapi"
 	"github.com/kernwick/kernwick/internal/ledger/audit"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
@@ -132,10 +133,10 @@ func (e *auditExport) writeSite(site *roster.Roster, filter audit.Filter) error 
 	merge := &audit.Merge{
 		Voters: site.ListVoterNames(e.gateway.GetRosters()), Filter: filter,
 		HandleEvents: func(events []audit.Event) error {
-			return e.writeEvents(site.Site, omitOtherMembers(filter.SelectEvents(events), filter.MemberName, e.replacements, e.gateway.GetRosters()))
+			return e.writeEvents(site.Site, eventapi.OmitOtherMembers(filter.SelectEvents(events), filter.MemberName, e.replacements, e.gateway.GetRosters()))
 		},
-		HandleGap:  func(gap audit.Gap) error { return e.writeLine(convertGap(site.Site, &gap)) },
-		HandleLoss: func(loss audit.Loss) error { return e.writeLine(convertLoss(site.Site, loss)) },
+		HandleGap:  func(gap audit.Gap) error { return e.writeLine(eventapi.ConvertGap(site.Site, &gap)) },
+		HandleLoss: func(loss audit.Loss) error { return e.writeLine(eventapi.ConvertLoss(site.Site, loss)) },
 	}
 	hasReplacements := false
 	merge.Fetch = func(voter string, query audit.Query) (*audit.Page, error) {
@@ -152,32 +153,17 @@ func (e *auditExport) writeSite(site *roster.Roster, filter audit.Filter) error 
 			return response.Audit, nil
 		}
 		filter.Members = maps.Clone(filter.Members) // The ledger may still read request.
-		addFormerMembers(&filter, e.replacements)
+		eventapi.AddFormerMembers(&filter, e.replacements)
 		merge.Filter, query.Filter = filter, filter
 		return merge.Fetch(voter, query)
 	}
 	e.replacements = nil
 	if response, err := e.callLedger(site.Site, &protocol.Request{Operation: &protocol.HealthQuery{IncludeReplacements: true}}, auditTimeout); err == nil {
-		merge.Head, merge.Voters, e.replacements = &response.Health.AuditHead, rankVoters(response.Health), response.Health.Replacements
-		addFormerMembers(&filter, e.replacements)
+		merge.Head, merge.Voters, e.replacements = &response.Health.AuditHead, eventapi.RankVoters(response.Health), response.Health.Replacements
+		eventapi.AddFormerMembers(&filter, e.replacements)
 		merge.Filter, merge.Losses = filter, response.Health.Losses
 	}
 	return merge.Run()
-}
-
-// rankVoters puts healthy followers before the leader, which has other work, and unreachable voters last.
-func rankVoters(health *protocol.Health) []string {
-	var followers, others []string
-	for _, voter := range health.Voters {
-		switch {
-		case voter.Name == health.Leader:
-		case voter.Reachable:
-			followers = append(followers, voter.Name)
-		default:
-			others = append(others, voter.Name)
-		}
-	}
-	return slices.Concat(followers, []string{health.Leader}, others)
 }
 
 // writeEvents writes a space, which JSON ignores, for an empty page, so that a long search is not silent.
@@ -187,7 +173,7 @@ func (e *auditExport) writeEvents(site string, events []audit.Event) error {
 	}
 	rosters := e.gateway.GetRosters()
 	for i := range events {
-		event := convertAuditEvent(site, &events[i], rosters, e.replacements)
+		event := eventapi.ConvertEvent(site, &events[i], rosters, e.replacements)
 		if !e.claims.AllowsSite(cmp.Or(events[i].Site, site)) {
 			event.Members, event.MemberIndexes = nil, nil
 		}

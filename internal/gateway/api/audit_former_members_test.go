@@ -5,6 +5,7 @@ import (
 	"io"
 	"testing"
 
+	"github.com/kernwick/kernwick/internal/gateway/eventapi"
 	"github.com/kernwick/kernwick/internal/ledger/audit"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
@@ -36,7 +37,7 @@ func TestExportWithoutAQuorumSearchesTheFormerIndexOfAMember(t *testing.T) {
 	if err := export.writeSite(x.gateway.GetRosters()[0], audit.Filter{MemberName: "lost", Members: map[string]memberset.Set{}}); err != nil {
 		t.Fatal(err)
 	}
-	if name := findFormerName(export.replacements, &audit.Event{Site: "s01"}, 7); name != "lost" || !searched.Contains(7) {
+	if name := eventapi.FindFormerName(export.replacements, &audit.Event{Site: "s01"}, 7); name != "lost" || !searched.Contains(7) {
 		t.Errorf("index 7 has the name %q, and the export searched %v", name, searched)
 	}
 }

@@ -42,7 +42,7 @@ const (
 var operations = map[string]operation{
 	"POST /v1/messages":                      {"publishMessage", "Publish the body. 202 once accepted or, with wait, 200 if complete and otherwise 409.", nil, statusType, ""},
 	"GET /v1/messages":                       {"listMessages", "List recent messages, newest first.", nil, reflect.TypeFor[client.MessagePage](), ""},
-	"GET /v1/events":                         {"streamSender", "Stream messages events (StatusBatch): each message of a sender, and then its outcome.", nil, nil, eventStreamType},
+	"GET /v1/events":                         {"streamSender", "Stream messages events (StatusBatch): each message of a sender, and then its outcome. Without sender, stream the events of a site (SiteEvent).", nil, nil, eventStreamType},
 	"GET /v1/messages/{id}":                  {"getStatus", "Read the status. With wait, 200 if complete and otherwise 409.", nil, statusType, ""},
 	"GET /v1/messages/{id}/status/events":    {"streamStatus", "Stream status events (Status) until the outcome is not pending.", nil, nil, eventStreamType},
 	"GET /v1/messages/{id}/peers":            {"listPeers", "List the state of each target.", nil, reflect.TypeFor[client.PeerPage](), ""},
@@ -121,7 +121,7 @@ var parameterSchemas = map[string]*huma.Schema{
 	"peer":                describeText("Name of a target."),
 	"outcome":             describeText("Only messages with this outcome.", "pending", "complete", "failed"),
 	"state":               describeText("Only targets in this state.", "pending", "delivered", "refused"),
-	"after":               describeText("In a list, the next of the previous page. In a publish, the Idempotency-Key of the sender's publish that must be accepted first."),
+	"after":               describeText("In a list, the next of the previous page. In a publish, the Idempotency-Key of the sender's publish that must be accepted first. In a site's events, a cursor or now."),
 	"format":              describeText("How peers are identified. Default: names.", "names", "ranges"),
 	"zone":                describeText("A declared zone of the site or, for a message, of its sender's site."),
 	"holder":              describeText("Name of who needs the zone closed, such as a door."),
@@ -145,10 +145,11 @@ var parameterSchemas = map[string]*huma.Schema{
 	"expires_at":          describeText("Expiry of the token (RFC 3339), after which the revocation is forgotten."),
 	"since":               describeText("Earliest time (RFC 3339)."),
 	"until":               describeText("Latest time (RFC 3339)."),
-	"kind":                describeText("Kinds of audit event, separated by commas."),
+	"kind":                describeText("Kinds of audit event, separated by commas. A site's events also have refusal, result, zone, member and all."),
 	"message":             describeText("Only the events of the message with this ID."),
 	"allow_empty_require": {Type: huma.TypeBoolean, Description: "Accept a require that matches no target."},
 	"heartbeat":           {Type: huma.TypeString, Description: "The period of comment lines, from 250ms (the default) to 4s."},
+	"follow":              {Type: huma.TypeBoolean, Description: "false ends the stream of a site at its latest event."},
 	"outcome_only":        {Type: huma.TypeBoolean, Description: "Send only changes of the outcome."},
 	"include_removed":     {Type: huma.TypeBoolean, Description: "Also list removed members."},
 	"has_result":          {Type: huma.TypeBoolean, Description: "Only targets whose application has reported a failure."},
@@ -263,7 +264,7 @@ func describeRoute(t *testing.T, schemas huma.Registry, route *route) *huma.Oper
 
 // streamEvents has, by operation, the type of each event's data. Every stream also has the events end and error.
 var streamEvents = map[string]map[string]reflect.Type{
-	"streamSender":        {client.EventMessages: reflect.TypeFor[client.StatusBatch]()},
+	"streamSender":        {client.EventMessages: reflect.TypeFor[client.StatusBatch](), client.EventSite: reflect.TypeFor[client.SiteEvent](), client.EventCursor: reflect.TypeFor[client.SiteEvent]()},
 	"streamStatus":        {client.EventStatus: statusType},
 	"streamPeers":         {client.EventPeers: reflect.TypeFor[client.PeerGroup](), client.EventProgress: reflect.TypeFor[client.Progress]()},
 	"streamClearance":     {client.EventClearance: reflect.TypeFor[client.Clearance](), client.EventHeartbeat: reflect.TypeFor[client.Clearance]()},
@@ -295,7 +296,7 @@ func describeParameters(t *testing.T, route *route, operationID string) (paramet
 	}
 	for _, name := range route.parameters {
 		isRequired := name == "to" && operationID != "putAssignment" || name == "zone" || name == "confirm" || name == "closure_id" ||
-			name == "sender" && operationID != "listMessages" && operationID != "listPending"
+			name == "sender" && operationID != "listMessages" && operationID != "listPending" && operationID != "streamSender"
 		parameters = append(parameters, &huma.Param{Name: name, In: "query", Required: isRequired})
 	}
 	for _, parameter := range parameters {

@@ -2,7 +2,6 @@ package api
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"net/http"
 	"slices"
@@ -137,10 +136,5 @@ func addStall(peer *client.Peer, id message.ID, member *protocol.Member) {
 
 // getMemberName returns SITE#INDEX for a member that gossip has not yet brought to this gateway.
 func getMemberName(site string, siteRoster *roster.Roster, index memberset.Index) string {
-	if siteRoster != nil {
-		if member := siteRoster.GetMember(index); member != nil && member.Name != "" {
-			return member.Name
-		}
-	}
-	return fmt.Sprintf("%s#%d", site, index)
+	return roster.GetMemberName(site, siteRoster, index)
 }

@@ -39,7 +39,7 @@ func listRoutes() []route {
 		{http.MethodPost, "/v1/messages", publish, strings.Fields(
 			"sender to require allow_empty_require threshold priority retention min_format subject if_latest after resend_of resend_to attribute wait level cancel payload_size payload_sha256"), (*exchange).publishMessage},
 		{http.MethodGet, "/v1/messages", readMessages, strings.Fields("site sender peer outcome limit after"), (*exchange).listMessages},
-		{http.MethodGet, "/v1/events", readMessages, strings.Fields("sender first_sequence level heartbeat"), (*exchange).streamSender},
+		{http.MethodGet, "/v1/events", readMessages, strings.Fields("sender first_sequence level site kind after follow heartbeat"), (*exchange).streamEvents},
 		{http.MethodGet, "/v1/messages/{id}", readMessages, strings.Fields("wait level resend_key"), (*exchange).getStatus},
 		{http.MethodGet, "/v1/messages/{id}/status/events", readMessages, strings.Fields("level outcome_only heartbeat"), (*exchange).streamStatus},
 		{http.MethodGet, "/v1/messages/{id}/peers", readMessages, strings.Fields("state required_only has_result limit after"), (*exchange).listPeers},

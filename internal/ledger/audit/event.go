@@ -93,18 +93,27 @@ const (
 	KindAuthority
 	KindToken
 	KindCertificate
+	KindOutcome
 )
 
 var kindNames = strings.Fields(`epoch recovery history_lost publish receipt clearance position position_ttl
 	register immobilize expire remove enroll labels zones voters add_site revoke_token
 	settings duplicate zone_close zone_release zone_clear zone_clear_end resolve connection phase start bind lease park
-	artifact rollout authority token certificate`)
+	artifact rollout authority token certificate outcome`)
 
 func (k Kind) String() string {
 	if k == 0 || int(k) > len(kindNames) {
 		return fmt.Sprintf("unknown_%d", uint8(k))
 	}
 	return kindNames[k-1]
+}
+
+// ListKinds returns every kind.
+func ListKinds() (kinds []Kind) {
+	for index := range kindNames {
+		kinds = append(kinds, Kind(index+1))
+	}
+	return kinds
 }
 
 // ParseKinds parses names of kinds that are separated by commas.

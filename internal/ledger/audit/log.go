@@ -51,6 +51,9 @@ type Log struct {
 	reads     []pendingRead
 	isWorking bool
 	usage     Usage
+	// writtenThrough is the last event in the files after the last job.
+	writtenThrough Position
+	recent         recentEvents
 
 	// head is the last event of the ledger's applied state.
 	head Position
@@ -86,6 +89,7 @@ func (l *Log) Append(event *Event) {
 		l.skipCount++ // Other voters may have the events of a history that the ledger has lost.
 	}
 	l.head = event.Position
+	l.recent.appendEvent(event)
 	if len(l.pending) < maxPendingEventCount {
 		l.pending = append(l.pending, *event)
 	}
@@ -102,8 +106,11 @@ func (l *Log) setHead(head Position) {
 // Flush calls done once every appended event is durable, or the attempt has failed.
 func (l *Log) Flush(done func(monotonic.Time)) { l.flushes = append(l.flushes, done) }
 
-// Read calls done with a page of the log, which includes the events appended so far.
+// Read calls done, possibly before it returns, with a page of the log, which includes the events appended so far.
 func (l *Log) Read(query Query, done func(*Page)) error {
+	if query.IsStream && l.readRecent(query, done) {
+		return nil
+	}
 	if len(l.reads) >= maxPendingReadCount {
 		return ErrBusy
 	}
@@ -132,11 +139,28 @@ func (l *Log) advanceJobs(now monotonic.Time) monotonic.Time {
 	}
 	isRequested := len(l.flushes)+len(l.reads) > 0 || l.copy != nil
 	isEarly := (len(l.pending) >= flushEventCount || hasSkipped) && !l.usage.IsFailing
-	if now < l.flushAt && !isRequested && !isEarly {
+	switch {
+	case now >= l.flushAt || isEarly:
+		l.startJob(now)
+	case !isRequested:
 		return l.flushAt
+	case len(l.flushes) == 0 && l.copy == nil && l.reads[0].query.IsStream && l.writtenThrough.After(l.reads[0].query.After):
+		l.startReadJob()
+	default:
+		l.startJob(now)
 	}
-	l.startJob(now)
 	return monotonic.Never
+}
+
+// startReadJob answers the first query from the files as they are.
+func (l *Log) startReadJob() {
+	read := l.reads[0]
+	l.reads, l.isWorking = l.reads[1:], true
+	var page *Page
+	l.archive.config.Submit(job.Job{Run: func() { page = l.archive.readPage(read.query) }, IsLong: true, Finish: func(monotonic.Time) {
+		l.isWorking = false
+		read.done(page)
+	}})
 }
 
 // startJob writes the pending events and copy, prunes, and answers at most one query.
@@ -153,6 +177,7 @@ func (l *Log) startJob(startedAt monotonic.Time) {
 		page  *Page
 		usage Usage
 		holes []hole
+		last  Position
 	)
 	run := func() {
 		if err = l.archive.writeEvents(startedAt, events); err == nil && copied != nil {
@@ -163,7 +188,7 @@ func (l *Log) startJob(startedAt monotonic.Time) {
 		for _, read := range reads {
 			page = l.archive.readPage(read.query)
 		}
-		usage, holes = l.archive.getUsage(), l.archive.listHoles(head)
+		usage, holes, last = l.archive.getUsage(), l.archive.listHoles(head), l.archive.getLastFile().Last
 	}
 	config.Submit(job.Job{Run: run, IsLong: len(events) >= minLongJobEventCount, Finish: func(now monotonic.Time) {
 		usage.IsFailing = err != nil
@@ -176,7 +201,7 @@ func (l *Log) startJob(startedAt monotonic.Time) {
 			clear(events)
 			l.spare = events[:0]
 		}
-		l.isWorking, l.usage = false, usage
+		l.isWorking, l.usage, l.writtenThrough = false, usage, last
 		if err == nil {
 			l.holes, l.listedSkipCount = holes, skipCount
 		}

@@ -42,6 +42,7 @@ type Merge struct {
 	lastTime     Time
 	silentVoters []string
 	isTruncated  bool
+	isStream     bool
 }
 
 // Run reads through Head, or to the end of the voters' logs.
@@ -94,7 +95,7 @@ func (m *Merge) fetchNextPage() (earliest *Page) {
 		if slices.Contains(m.silentVoters, voter) {
 			continue
 		}
-		page, err := m.Fetch(voter, Query{After: m.last, Filter: m.Filter})
+		page, err := m.Fetch(voter, Query{After: m.last, Filter: m.Filter, IsStream: m.isStream})
 		if err != nil {
 			m.silentVoters = append(m.silentVoters, voter)
 			continue

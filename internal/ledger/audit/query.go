@@ -28,6 +28,8 @@ type Filter struct {
 	Members map[string]memberset.Set `cbor:",omitempty"`
 	// MemberName is the name of those members. A decision has only the name of an immobilized robot.
 	MemberName string `cbor:",omitempty"`
+	// ReceiptStates selects among the events of KindReceipt.
+	ReceiptStates []string `cbor:",omitempty"`
 }
 
 // ForSite returns the filter for the log of site, whose events omit that site's name.
@@ -65,13 +67,21 @@ func (f *Filter) overlapsInterval(earliest, latest Time) bool {
 
 func (f *Filter) matchesEvent(event *Event) bool {
 	return f.overlapsInterval(event.Time, event.Time) && (len(f.Kinds) == 0 || slices.Contains(f.Kinds, event.Kind)) &&
-		(f.Message.Sender == "" || f.Message == event.Message) && f.matchesMembers(event)
+		(f.Message.Sender == "" || f.Message == event.Message) && f.matchesMembers(event) &&
+		(event.Kind != KindReceipt || len(f.ReceiptStates) == 0 || slices.Contains(f.ReceiptStates, event.State))
 }
 
 // Query asks one voter for the first consecutive events that it has after a position.
 type Query struct {
 	After  Position
 	Filter Filter
+	// IsStream marks the frequent queries of a Stream. They are answered from memory if possible, and cause no write that they do not need.
+	IsStream bool `cbor:",omitempty"`
+}
+
+// selectsEvent gives a stream the events that reveal a lost history, whatever its filter is.
+func (q *Query) selectsEvent(event *Event) bool {
+	return q.Filter.matchesEvent(event) || q.IsStream && (event.Position.Number == 1 || event.Kind == KindHistoryLost)
 }
 
 // Page answers a Query.
@@ -201,7 +211,7 @@ func (p *pageBuilder) addBlock(next *block) error {
 			return err
 		}
 		for i := range events {
-			if events[i].Position.After(p.After) && p.Filter.matchesEvent(&events[i]) {
+			if events[i].Position.After(p.After) && p.selectsEvent(&events[i]) {
 				p.encoded = appendCBOR(p.encoded, &events[i])
 			}
 		}

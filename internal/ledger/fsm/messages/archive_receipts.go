@@ -21,6 +21,10 @@ type ReceiptChange struct {
 
 func (c *ReceiptChange) isRefusal() bool { return c.Kind == stillPending }
 
+func (c *ReceiptChange) isDeviceRefusal() bool {
+	return c.isRefusal() && c.Reason == protocol.ReasonVersion
+}
+
 // ApplyTo returns the receipts after the change, and leaves current as it is.
 func (c *ReceiptChange) ApplyTo(current *Receipts) Receipts {
 	if c.isRefusal() {
@@ -86,7 +90,7 @@ func (s *Store) applyRunEffects(origin *Sender, change *runChange) {
 	hasWatches := s.messageObserver.HasWatches(origin.name)
 	start, end := SearchRanges(origin.Spans, change.run.serialRange)
 	for i := start; i < end; i++ {
-		if span := &origin.Spans[i]; span.hasEffects || hasWatches {
+		if span := &origin.Spans[i]; span.hasEffects || hasWatches || change.isDeviceRefusal() {
 			if !span.page.Content.IsCached() && i+1 < len(origin.Spans) {
 				s.Archive.Cache.Prefetch(&origin.Spans[i+1].page.Content)
 			}
@@ -111,6 +115,8 @@ func (s *Store) applySpanEffects(origin *Sender, span *archivedSpan, change *run
 		}
 		if s.isAudited(&m.header, &m.terms) {
 			s.recordReceipts(m.header.GetID(), local.site, local.Targets, change.before.restrictTo(local.Targets), change.run.Receipts.restrictTo(local.Targets))
+		} else if change.isDeviceRefusal() && !m.IsZoneMessage() {
+			s.recordRefusals(m.header.GetID(), local.site, change.before.restrictTo(local.Targets), change.run.Receipts, true)
 		}
 		if m.outcome == protocol.OutcomePending && mayDecide {
 			s.updateArchivedOutcome(origin, m, change.isRefusal())
@@ -126,7 +132,7 @@ func (s *Store) applySpanEffects(origin *Sender, span *archivedSpan, change *run
 }
 
 func (s *Store) updateArchivedOutcome(origin *Sender, m *archivedMessage, isRefusal bool) {
-	m.outcome = origin.computeArchivedOutcome(m, isRefusal)
+	s.setArchivedOutcome(m, origin.computeArchivedOutcome(m, isRefusal))
 	if m.outcome == protocol.OutcomeComplete {
 		m.completedAt = s.getCompletionTime(&m.acceptance)
 	}

@@ -96,7 +96,7 @@ func (s *Store) verifyArchived(origin *Sender, m *archivedMessage, target *core.
 		if m.resolution.isRedundant(e) {
 			m.setResolution(nil)
 		}
-		m.outcome = e.GetOutcome(protocol.LevelDelivered)
+		s.setArchivedOutcome(m, e.getDeliveredOutcome())
 	}
 	if m.outcome == protocol.OutcomeComplete && m.completedAt == 0 {
 		m.completedAt = s.getCompletionTime(&m.acceptance)
@@ -109,7 +109,7 @@ func (s *Store) endArchivedResolution(origin *Sender, m *archivedMessage, cause 
 	m.setResolution(m.resolution.withEndCause(cause))
 	e := origin.unpackMessage(m)
 	s.recordUnresolvedSites(e, string(cause))
-	m.outcome = e.GetOutcome(protocol.LevelDelivered)
+	s.setArchivedOutcome(m, e.getDeliveredOutcome())
 }
 
 // setResolution gives m a route of its own, which shares the destinations.

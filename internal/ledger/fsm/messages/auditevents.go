@@ -50,6 +50,27 @@ func (s *RecentMessages) RecordPublish(e *Entry, request *protocol.Request) {
 		}
 		s.recordUnresolvedSites(e, state)
 	}
+	s.recordOutcomeChange(e, protocol.OutcomePending)
+}
+
+// recordOutcomeChange follows a change of e, before which it had the outcome previous. Such changes must not be nested.
+func (s *RecentMessages) recordOutcomeChange(e *Entry, previous protocol.Outcome) {
+	if current := e.getDeliveredOutcome(); current != previous {
+		s.recordOutcome(&e.Header, e.terms, current)
+	}
+}
+
+func (s *RecentMessages) setArchivedOutcome(m *archivedMessage, current protocol.Outcome) {
+	if current != m.outcome {
+		m.outcome = current
+		s.recordOutcome(&m.header, &m.terms, current)
+	}
+}
+
+func (s *RecentMessages) recordOutcome(header *feed.Header, messageTerms *terms, outcome protocol.Outcome) {
+	if outcome != protocol.OutcomePending && !messageTerms.IsZoneMessage() {
+		s.RecordEvent(audit.Event{Kind: audit.KindOutcome, Message: audit.ConvertID(header.GetID()), State: outcome.String()})
+	}
 }
 
 // recordUnresolvedSites records one event for a verification, because a cut-off site has every other site unverified for each message.
@@ -112,7 +133,15 @@ func (s *RecentMessages) recordReceipts(id message.ID, target *core.Site, target
 	s.RecordReceipt(id, target, audit.StateDelivered, "", newReceipts.GetDelivered(targets).Difference(previous.GetDelivered(targets)))
 	s.RecordReceipt(id, target, audit.StateLate, "", newReceipts.getLate().Difference(previous.getLate()))
 	s.RecordReceipt(id, target, audit.StateApplied, "", newReceipts.GetApplied(targets).Difference(previous.GetApplied(targets)))
+	s.recordRefusals(id, target, previous, newReceipts, false)
+}
+
+// recordRefusals records the new refusals. isDeviceOnly omits those by expiry or removal, of which one absent member causes one for every message.
+func (s *RecentMessages) recordRefusals(id message.ID, target *core.Site, previous, newReceipts *Receipts, isDeviceOnly bool) {
 	for _, refusal := range newReceipts.Refusals {
+		if isDeviceOnly && refusal.Reason != protocol.ReasonVersion || !refusal.Members.Intersects(previous.GetPending()) {
+			continue
+		}
 		detail := strings.TrimSuffix(refusal.Reason.String()+": "+refusal.Detail, ": ")
 		s.RecordReceipt(id, target, audit.StateRefused, detail, refusal.Members.Intersection(previous.GetPending()))
 	}

@@ -199,6 +199,13 @@ func (s *RecentMessages) SetReceipts(e *Entry, slot int, newReceipts *Receipts) 
 	edited, before := s.editProgress(e), e.getView().getDelivery(slot)
 	if s.isAudited(&e.Header, e.terms) {
 		s.recordReceipts(e.GetID(), before.Site, before.Record.Targets, before.Receipts, newReceipts)
+	} else if len(newReceipts.Refusals) > 0 && !e.IsZoneMessage() {
+		s.recordRefusals(e.GetID(), before.Site, before.Receipts, newReceipts, true)
+	}
+	// Without a refusal, the only possible change of the outcome is a completion, which saves two evaluations.
+	mayFail, wasIncomplete := len(newReceipts.Refusals) > 0, edited.completedAt == 0
+	if mayFail && wasIncomplete {
+		defer s.recordOutcomeChange(e, e.getDeliveredOutcome())
 	}
 	if slot == 0 {
 		edited.Receipts = newReceipts
@@ -211,6 +218,9 @@ func (s *RecentMessages) SetReceipts(e *Entry, slot int, newReceipts *Receipts) 
 	}
 	if !newReceipts.Awaited[protocol.LevelDelivered].Equal(before.Receipts.Awaited[protocol.LevelDelivered]) {
 		s.recordCompletion(e)
+	}
+	if !mayFail && wasIncomplete && edited.completedAt != 0 {
+		s.recordOutcome(&e.Header, e.terms, protocol.OutcomeComplete)
 	}
 	s.messageObserver.HandleMessageChange(e)
 }

@@ -59,6 +59,7 @@ func (s *Store) FailSoleSiteMessages() {
 	for _, e := range s.Entries {
 		if r := e.Progress.GetResolution(); r.assumesSoleSite() && !r.lacksSite() && e.GetOutcome(protocol.LevelDelivered) == protocol.OutcomePending {
 			s.editProgress(e).otherSites.resolution = r.withEndCause(protocol.FailureRosterOutdated)
+			s.recordOutcomeChange(e, protocol.OutcomePending)
 			s.InvalidateClearances()
 			s.messageObserver.HandleMessageChange(e)
 		}

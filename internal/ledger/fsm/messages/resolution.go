@@ -160,6 +160,7 @@ func (s *Store) freezeTargets(e *Entry, target *core.Site, answer protocol.SiteT
 	if e.Progress.GetResolution().searchSite(target) < 0 || s.IsAnswerOutdated(answer) {
 		return
 	}
+	defer s.recordOutcomeChange(e, e.getDeliveredOutcome())
 	if e.Progress.GetResolution().freezesLate() {
 		s.History.Freezes.Unproven = append(s.History.Freezes.Unproven, e.Number)
 	}
@@ -168,7 +169,7 @@ func (s *Store) freezeTargets(e *Entry, target *core.Site, answer protocol.SiteT
 	index := current.searchSite(target)
 	switch {
 	case current.revealsSite(answer):
-		s.endResolution(e, protocol.FailureRosterOutdated)
+		s.closeResolution(e, protocol.FailureRosterOutdated)
 		return
 	case current.isVerification:
 		s.verifyTargets(e, target, answer)
@@ -215,8 +216,16 @@ func (s *Store) releaseUnrelatedSites(e *Entry, home *core.Site, answer protocol
 	}
 }
 
-// endResolution leaves the unresolved sites of e without targets for good, so that later messages no longer wait for it.
+// endResolution is closeResolution for a caller that does not record the outcome.
 func (s *Store) endResolution(e *Entry, cause protocol.FailureCause) {
+	if e.Progress.GetResolution().IsOpen() {
+		defer s.recordOutcomeChange(e, e.getDeliveredOutcome())
+		s.closeResolution(e, cause)
+	}
+}
+
+// closeResolution leaves the unresolved sites of e without targets for good, so that later messages no longer wait for it.
+func (s *Store) closeResolution(e *Entry, cause protocol.FailureCause) {
 	if !e.Progress.GetResolution().IsOpen() {
 		return
 	}

@@ -69,14 +69,14 @@ func (s *Store) verifyTargets(e *Entry, target *core.Site, answer protocol.SiteT
 	d := e.getView().getDelivery(slot)
 	updated := s.compareAnswer(current, destination{site: target, Audience: d.Record.Audience, rosterVersion: d.rosterVersion}, answer, d.Receipts)
 	if updated == nil {
-		s.endResolution(e, protocol.FailureRosterOutdated)
+		s.closeResolution(e, protocol.FailureRosterOutdated)
 		return
 	}
 	s.Unverified.removeEntry(e, target)
 	others := s.editProgress(e).otherSites
 	others.resolution = updated
 	if others.resolution.hasOnlyOutdatedSites() {
-		s.endResolution(e, protocol.FailureRosterOutdated)
+		s.closeResolution(e, protocol.FailureRosterOutdated)
 	} else if !others.resolution.IsOpen() {
 		s.recordUnresolvedSites(e, audit.StateVerified)
 	}

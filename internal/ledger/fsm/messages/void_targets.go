@@ -72,6 +72,7 @@ func (s *RecentMessages) SelectUnconfirmable(target *core.Site, item StreamItem)
 // markUnconfirmable lets e fail at once if it needs such a target.
 func (s *Store) markUnconfirmable(e *Entry) {
 	if current := e.Progress.GetResolution(); current.endCause == "" {
+		defer s.recordOutcomeChange(e, e.getDeliveredOutcome())
 		s.editProgress(e).otherSites.resolution = current.withEndCause(protocol.FailureHistoryLost)
 		s.messageObserver.HandleMessageChange(e)
 	}

@@ -1,11 +1,9 @@
-package api
+package eventapi
 
 import (
 	"cmp"
 	"encoding/hex"
-	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/kernwick/kernwick/client"
@@ -14,17 +12,17 @@ import (
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
-// convertAuditEvent names members by the current rosters, which keep removed members, unless another site has lost them.
-func convertAuditEvent(site string, event *audit.Event, rosters []*roster.Roster, replacements []protocol.Replacement) *client.AuditEvent {
+// ConvertEvent names members by the current rosters, which keep removed members, unless another site has lost them.
+func ConvertEvent(site string, event *audit.Event, rosters []*roster.Roster, replacements []protocol.Replacement) *client.AuditEvent {
 	result := &client.AuditEvent{
 		Time: event.Time.ToUTC(), Kind: event.Kind.String(), Site: site, Caller: event.Caller, Message: event.Message.String(),
-		Position: fmt.Sprintf("%s~%d", strconv.FormatUint(uint64(event.Position.Epoch), 36), event.Position.Number),
+		Position: formatPosition(event.Position),
 		Zones:    event.Zones, State: event.State, Detail: event.Detail, Duration: client.Duration(event.Duration),
 	}
 	memberSite := cmp.Or(event.Site, site)
 	memberRoster := roster.FindSite(memberSite, rosters)
 	for index := range event.Members.All() {
-		result.Members = append(result.Members, cmp.Or(findFormerName(replacements, event, index), getMemberName(memberSite, memberRoster, index)))
+		result.Members = append(result.Members, cmp.Or(FindFormerName(replacements, event, index), roster.GetMemberName(memberSite, memberRoster, index)))
 		if event.Kind == audit.KindReceipt {
 			result.MemberSite, result.MemberIndexes = memberSite, append(result.MemberIndexes, int(index))
 		}
@@ -42,7 +40,7 @@ func convertAuditEvent(site string, event *audit.Event, rosters []*roster.Roster
 			indexes[result.Members[i]] = int(index)
 		}
 		for _, robot := range d.Blockers {
-			blocker := client.Blocker{Name: getMemberName(memberSite, memberRoster, robot.Member), Cause: robot.Cause}
+			blocker := client.Blocker{Name: roster.GetMemberName(memberSite, memberRoster, robot.Member), Cause: robot.Cause}
 			indexes[blocker.Name] = int(robot.Member)
 			if robot.Cause == client.CauseStopped {
 				clearance.Stopped = append(clearance.Stopped, blocker)
@@ -62,7 +60,8 @@ func convertAuditEvent(site string, event *audit.Event, rosters []*roster.Roster
 	return result
 }
 
-func convertGap(site string, gap *audit.Gap) *client.AuditEvent {
+// ConvertGap explains why events of site are missing.
+func ConvertGap(site string, gap *audit.Gap) *client.AuditEvent {
 	var detail, state string
 	switch {
 	case gap.IsLost:
@@ -82,7 +81,8 @@ func convertGap(site string, gap *audit.Gap) *client.AuditEvent {
 	return &client.AuditEvent{Kind: client.AuditGap, Site: site, Time: gap.Since.ToUTC(), Until: gap.Until.ToUTC(), State: state, Detail: detail}
 }
 
-func convertLoss(site string, loss audit.Loss) *client.AuditEvent {
+// ConvertLoss describes a loss outside the period of an export.
+func ConvertLoss(site string, loss audit.Loss) *client.AuditEvent {
 	return &client.AuditEvent{
 		Kind: client.AuditHistoryChange, Site: site, Time: loss.Until.ToUTC(),
 		Detail: "the ledger has lost history outside the requested period, according to the clocks of its leaders",

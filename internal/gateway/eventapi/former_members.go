@@ -1,4 +1,4 @@
-package api
+package eventapi
 
 import (
 	"cmp"
@@ -10,8 +10,8 @@ import (
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
-// findFormerName returns the name that index had at the time of event, or "" if that is its current one.
-func findFormerName(replacements []protocol.Replacement, event *audit.Event, index memberset.Index) string {
+// FindFormerName returns the name that index had at the time of event, or "" if that is its current one.
+func FindFormerName(replacements []protocol.Replacement, event *audit.Event, index memberset.Index) string {
 	for _, replacement := range replacements {
 		if name := replacement.Names[index]; name != "" && replacement.Site == event.Site && !event.Position.After(replacement.AuditHead) {
 			return name
@@ -20,8 +20,8 @@ func findFormerName(replacements []protocol.Replacement, event *audit.Event, ind
 	return ""
 }
 
-// addFormerMembers adds the indexes that the member of filter had in lost rosters.
-func addFormerMembers(filter *audit.Filter, replacements []protocol.Replacement) {
+// AddFormerMembers adds the indexes that the member of filter had in lost rosters.
+func AddFormerMembers(filter *audit.Filter, replacements []protocol.Replacement) {
 	for _, replacement := range replacements {
 		for index, name := range replacement.Names {
 			if filter.Members != nil && name == filter.MemberName {
@@ -33,9 +33,9 @@ func addFormerMembers(filter *audit.Filter, replacements []protocol.Replacement)
 	}
 }
 
-// omitOtherMembers removes from events the indexes that then had another member than name, unless name is empty.
+// OmitOtherMembers removes from events the indexes that then had another member than name, unless name is empty.
 // It keeps an index whose member of that time is unknown.
-func omitOtherMembers(events []audit.Event, name string, replacements []protocol.Replacement, rosters []*roster.Roster) []audit.Event {
+func OmitOtherMembers(events []audit.Event, name string, replacements []protocol.Replacement, rosters []*roster.Roster) []audit.Event {
 	if name == "" || len(replacements) == 0 {
 		return events
 	}
@@ -45,8 +45,8 @@ func omitOtherMembers(events []audit.Event, name string, replacements []protocol
 			if event.Site == "" {
 				continue
 			}
-			actual := cmp.Or(findFormerName(replacements, event, index), getMemberName(event.Site, roster.FindSite(event.Site, rosters), index))
-			if actual != name && actual != getMemberName(event.Site, nil, index) {
+			actual := cmp.Or(FindFormerName(replacements, event, index), roster.GetMemberName(event.Site, roster.FindSite(event.Site, rosters), index))
+			if actual != name && actual != roster.GetMemberName(event.Site, nil, index) {
 				event.Members.Remove(index)
 			}
 		}
