@@ -50,7 +50,9 @@ func (x *exchange) streamSite() (err error) {
 		return err
 	}
 	err = eventapi.StreamEvents(stream.startWatch(), siteEventExchange{stream, request.After.Site}, request)
-	if errors.Is(err, audit.ErrVoterSilent) {
+	if stream.ctx.Err() != nil {
+		err = nil // finishStream reports the cause.
+	} else if errors.Is(err, audit.ErrVoterSilent) {
 		err = newGeneralProblem(http.StatusServiceUnavailable, "%v", err)
 	}
 	return stream.finishStream(err)

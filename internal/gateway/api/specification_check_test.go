@@ -28,7 +28,7 @@ func TestSpecificationCheckFindsEachKindOfDisagreement(t *testing.T) {
 		{"/v1/sites/s00/zones/events", streamType, 200, ":\n\nevent: zones\ndata: {\"zones\": 1}\n\n", "oneOf"},
 		{"/v1/sites/s00/zones/events", streamType, 200, "event: other\ndata: {}\n\n", "oneOf"},
 		{"/v1/audit", "application/jsonl", 200, "{\"kind\": \"end\"}\n{}\n", "missing property"},
-		{"/v1/events", streamType, 200, "", "without the required parameter sender"},
+		{"/v1/messages/m/clearance/events", streamType, 200, "", "without the required parameter zone"},
 	} {
 		var reported error
 		specification.CheckExchanges(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {

@@ -27,8 +27,10 @@ const leaseRecordCount = 4
 // payloadCounter is an observer that counts references to payloads.
 type payloadCounter struct {
 	retainedCount int
-	// receiptEvents counts each distinct audit event of a receipt, unless it is nil.
+	// receiptEvents counts each distinct audit event of a receipt or an outcome, unless it is nil.
 	receiptEvents map[string]int
+	// observeEvent may be nil.
+	observeEvent func(*audit.Event)
 }
 
 func (c *payloadCounter) RetainPayload(*feed.Header, []byte) { c.retainedCount++ }
@@ -42,8 +44,14 @@ func (*payloadCounter) HandleRosterChange()                  {}
 func (*payloadCounter) ShareRoster(decoded *roster.Roster) *roster.Roster { return decoded }
 
 func (c *payloadCounter) HandleAuditEvent(event *audit.Event) {
-	if c.receiptEvents == nil || event.Kind != audit.KindReceipt {
+	if c.observeEvent != nil {
+		c.observeEvent(event)
+	}
+	if c.receiptEvents == nil || event.Kind != audit.KindReceipt && event.Kind != audit.KindOutcome {
 		return
+	}
+	if event.Kind == audit.KindOutcome {
+		c.receiptEvents[fmt.Sprintln(event.Message, event.State, event.Time)]++
 	}
 	for member := range event.Members.All() {
 		c.receiptEvents[fmt.Sprintln(event.Message, event.Site, member, event.State, event.Detail, event.Time)]++

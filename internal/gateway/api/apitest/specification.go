@@ -159,6 +159,9 @@ func (s *Specification) checkResponse(described *operation, recorded *recordedEx
 func convertEvents(stream string) []byte {
 	var events []string
 	for block := range strings.SplitSeq(stream, "\n\n") {
+		if strings.HasPrefix(block, "id: ") {
+			_, block, _ = strings.Cut(block, "\n")
+		}
 		if name, data, isEvent := strings.Cut(strings.TrimPrefix(block, "event: "), "\ndata: "); isEvent {
 			events = append(events, fmt.Sprintf(`{"event": %q, "data": %s}`, name, data))
 		}
