@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"path"
 	"strings"
 	"syscall"
 	"testing"
@@ -17,25 +18,37 @@ sites:
     devices: [{class: robot, zone: storage}]
 `
 
-func TestBackupRestoresASiteWithTheCommands(t *testing.T) {
-	testtier.SkipUnlessFull(t)
-	s, gateways := installBinary(t), []string{gateway0, gateway1, gateway2}
+// readBackupCommands returns the manual's commands for a backup and for a restore.
+func (s *shell) readBackupCommands() []string {
+	blocks := s.readCommands("operate/upgrade.md")
+	return strings.Split(blocks[len(blocks)-1], "\n")
+}
+
+// backUpSite starts three gateways, and writes rotterdam.kwx with a closure and the pending message id.
+func (s *shell) backUpSite() (id string) {
 	addresses := []string{s.reserveAddress(), s.reserveAddress(), s.reserveAddress()}
 	s.writeFile("fleet.yaml", fmt.Sprintf(backupFleetFile, addresses[0], addresses[1], addresses[2]))
 	s.runCommandLine("kernwick init fleet.yaml --dir fleet; head -c 600000 /dev/urandom >map; echo closed >closure")
 	s.exportVariable("KERNWICK_API", "http://"+strings.Join(addresses, ",http://"))
 	s.exportVariable("KERNWICK_TOKEN", s.runCommandLine("cat fleet/admin.token"))
-	s.deployNodes(gateways...)
+	s.deployNodes(gateway0, gateway1, gateway2)
 	s.runCommandLine("kernwick sites start --dir fleet")
-	id := strings.TrimSpace(s.runCommandLine("kernwick publish map --sender rotterdam/maps --to class=robot --wait 0 --json | jq -r .id || true"))
+	id = strings.TrimSpace(s.runCommandLine("kernwick publish map --sender rotterdam/maps --to class=robot --wait 0 --json | jq -r .id || true"))
 	s.runCommandLine("kernwick zones close rotterdam/storage --holder door --payload closure --wait 0 || true", "closed")
 
-	s.runCommandLine("kernwick sites backup rotterdam --output site.kwx", "1 closures")
-	s.runExpecting(exitCodeError, "cp site.kwx kept.kwx; kernwick sites backup nowhere --output site.kwx", "names no site")
+	s.runCommandLine(s.readBackupCommands()[0], "1 closures")
+	return id
+}
+
+func TestBackupRestoresASiteWithTheCommands(t *testing.T) {
+	testtier.SkipUnlessFull(t)
+	s, gateways := installBinary(t), []string{gateway0, gateway1, gateway2}
+	id := s.backUpSite()
+	s.runExpecting(exitCodeError, "cp rotterdam.kwx kept.kwx; kernwick sites backup nowhere --output rotterdam.kwx", "names no site")
 	s.runExpecting(exitCodeUsage, "kernwick sites backup rotterdam --output -", "name a file")
-	s.runCommandLine("cmp site.kwx kept.kwx; test -z \"$(ls | grep partial)\"; head -c 300000 site.kwx >short.kwx")
+	s.runCommandLine("cmp rotterdam.kwx kept.kwx; test -z \"$(ls | grep partial)\"; head -c 300000 rotterdam.kwx >short.kwx")
 	const restore = "kernwick sites recover rotterdam --accept-data-loss --dir fleet --from "
-	s.runExpecting(exitCodeError, restore+"site.kwx", "has a quorum")
+	s.runExpecting(exitCodeError, restore+"rotterdam.kwx", "has a quorum")
 	s.runExpecting(exitCodeError, restore+"short.kwx", "truncated")
 	s.runExpecting(exitCodeError, restore+"fleet.yaml", "not a Kernwick export")
 
@@ -44,10 +57,45 @@ func TestBackupRestoresASiteWithTheCommands(t *testing.T) {
 		s.runCommandLine("rm -r machines/" + name)
 	}
 	s.deployNodes(gateway0, gateway1)
-	s.waitUntilPrinted("kernwick sites recover rotterdam --from site.kwx", "would begin", "confirm with --accept-data-loss")
-	s.runCommandLine(restore+"site.kwx", "began history 2", "no longer voters: "+gateway2)
+	s.waitUntilPrinted("kernwick sites recover rotterdam --from rotterdam.kwx", "would begin", "confirm with --accept-data-loss")
+	s.runCommandLine(s.readBackupCommands()[1], "began history 2", "no longer voters: "+gateway2)
 	s.runCommandLine("kernwick zones list rotterdam || true", "door", "held")
 	s.deployNodes(robot0)
 	s.runCommandLine("kernwick status "+id+" --wait 30s", "complete")
 	s.runCommandLine("kernwick audit export --site rotterdam", "zone_close", "from a backup")
+}
+
+func TestBackupRestoresASiteAtOtherAddressesAsTheManualSays(t *testing.T) {
+	testtier.SkipUnlessFull(t)
+	s := installBinary(t)
+	id := s.backUpSite()
+	s.runCommandLine("kernwick zones close rotterdam/storage --holder lost --wait 0 || true", "closed")
+	lostCursor := strings.TrimSpace(s.runCommandLine("kernwick events --kind zone_close --json | tail -n 1 | jq -r .cursor"))
+	for _, name := range []string{gateway0, gateway1, gateway2} {
+		s.stopCommand(name, syscall.SIGKILL)
+	}
+	temporaryAddress, newAddress := s.reserveAddress(), s.reserveAddress()
+	drill := strings.NewReplacer("192.0.2.21:7500", temporaryAddress, "127.0.0.1:7500", temporaryAddress, "192.0.2.21:7400", newAddress,
+		"192.0.2.22:7400", s.reserveAddress(), "192.0.2.23:7400", s.reserveAddress()).Replace(strings.Join(s.readCommands("reference/restore.md"), ""))
+	if strings.Contains(drill, "192.0.2.") {
+		t.Fatalf("the drill has an address that is not reserved:\n%s", drill)
+	}
+	for line := range strings.Lines(drill) {
+		if command, isNode := strings.CutSuffix(line, " &\n"); isNode {
+			name := path.Base(path.Dir(command[strings.LastIndexByte(command, ' ')+1:]))
+			s.startCommand(name, command)
+			s.waitUntilLogged(name, "node started")
+		} else if address, isExport := strings.CutPrefix(line, "export KERNWICK_API="); isExport {
+			s.exportVariable("KERNWICK_API", address)
+		} else {
+			s.runCommandLine(line)
+		}
+	}
+	s.stopCommand("temporary", syscall.SIGKILL)
+	s.exportVariable("KERNWICK_API", "http://"+newAddress)
+	s.runCommandLine(fmt.Sprintf("sed -i '/^relays:/a\\    - {name: rotterdam-a, address: %q, weight: 1}' fleet/nodes/%s/node.yaml", newAddress, robot0))
+	s.deployNodes(robot0)
+	s.runCommandLine("kernwick status "+id+" --wait 50s", "complete")
+	s.runCommandLine("kernwick zones list rotterdam || true", "door", "held")
+	s.runExpecting(exitCodePending, "kernwick events --kind outcome --after "+lostCursor, "not in the ledger's history", "outcome  "+id+"  complete")
 }

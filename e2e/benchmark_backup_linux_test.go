@@ -12,10 +12,18 @@ import (
 var backupMessageCount = flag.Int64("backup.messages", retainedMessageCount, "messages that BenchmarkBackup publishes before the backup")
 
 // BenchmarkBackup times closures under the usual load before, during and after a backup of a site with a large history.
-// The same closures in a fleet without a backup show what the machine adds.
+// The same closures in a fleet without a backup show what the machine adds. It also times the command events on the small and the large log.
 func BenchmarkBackup(b *testing.B) {
 	r := &historyRun{benchmarkFleet: startBenchmarkFleet(b, 1, benchmarkZoneCount), benchmark: b, peakMemory: map[string]float64{}}
 	r.control = &historyRun{benchmarkFleet: startBenchmarkFleet(b, 1, benchmarkZoneCount)}
+	timeEvents := func(size string) {
+		for label, arguments := range map[string]string{"default": "", "all": "--kind all --json", "now": "--after now"} {
+			startedAt := time.Now()
+			r.runCommandLine("kernwick events " + arguments + " | wc -l")
+			r.reportMetric(time.Since(startedAt).Seconds()*1000, "events-"+size+"-"+label+"-ms")
+		}
+	}
+	timeEvents("small")
 	var lastIndex atomic.Int64
 	var workers sync.WaitGroup
 	for range fillConcurrency {
@@ -50,6 +58,7 @@ func BenchmarkBackup(b *testing.B) {
 		})
 		measurePhase("after", func() { time.Sleep(10 * time.Second) })
 	})
+	timeEvents("large")
 	b.ReportMetric(0, "ns/op")
 	if len(r.failures) > 0 {
 		b.Errorf("%d requests failed, the first with: %v", len(r.failures), r.failures[0])

@@ -84,9 +84,9 @@ const synchronousKill = `kill() {
 `
 
 // readCommands returns the shell blocks of a page of the manual.
-func (o *operator) readCommands(path string) (blocks []string) {
+func (s *shell) readCommands(path string) (blocks []string) {
 	page, err := os.ReadFile("../docs/" + path)
-	o.requireSuccess(err)
+	s.requireSuccess(err)
 	for _, match := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(string(page), -1) {
 		blocks = append(blocks, match[1])
 	}
