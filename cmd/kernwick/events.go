@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bufio"
 	"cmp"
 	"errors"
 	"fmt"
@@ -31,6 +32,11 @@ func newEventsCommand() *cobra.Command {
 	flags.StringVar(&options.After, "after", "", "start after this `CURSOR`, or now (default: at the oldest event)")
 	flags.BoolVarP(&options.Follow, "follow", "f", false, "wait for new events")
 	return addAPIAction(command, func(api *connection, _ []string) (result error) {
+		if !options.Follow {
+			buffered := bufio.NewWriter(command.OutOrStdout())
+			api.getOutput = func() io.Writer { return buffered }
+			defer func() { result = cmp.Or(buffered.Flush(), result) }()
+		}
 		for event, err := range api.WatchEvents(command.Context(), options) {
 			switch {
 			case err != nil && options.Follow && command.Context().Err() != nil:

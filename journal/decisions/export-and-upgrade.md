@@ -46,6 +46,25 @@ different pages, and an archival is replicated state.
   gateways can shorten that, and the resume rightly refuses meanwhile. The test and the manual now wait for it.
 - A restore sent payloads before the state's first bytes had left its buffer, so the voter had no session yet.
 
+## Closures during a backup
+
+`BenchmarkBackup` backs up 204,000 messages of 1 KiB under 150 messages and 30 closures a second. A second fleet without a backup gets the same closures.
+Each row is one run on a shared machine, so only the large difference means anything.
+
+| Order of the payloads | Backup | Closure p50 (control) | Closure p99 (control) | Peak memory of a voter before, after |
+|---|---|---|---|---|
+| By digest | 63 s | 72 ms (10) | 198 ms (32) | 348, 455 MiB |
+| As their messages | 18 s | 9 ms (7) | 25 ms (30) | 377, 450 MiB |
+
+The payload index is paged in order of arrival. In digest order, most of the 256 lookups of a step loaded a page, in the core. A restore used the same list.
+The leader still reads the bytes of a step in the core. These runs had them in the page cache; a cold, slow disk was not measured.
+
+## Other addresses
+
+A roster changes only through a running ledger, so a restore cannot start on gateways that the backup does not name. A charter with new members would be a second
+way to enroll. Instead one old identity runs at any address, restores alone, and hands over with the usual commands. That works because a leader dials its new voters.
+`TestBackupRestoresASiteAtOtherAddressesAsTheManualSays` runs the manual's commands.
+
 ## What remains
 
 - Old copies of all voters' directories, with no newer roster on a voter and no record in the fleet directory, upgrade as if current. The
