@@ -81,7 +81,7 @@ func TestEveryVoterDerivesTheSameAuditEvents(t *testing.T) {
 	expected := []string{
 		"publish maps", "publish door", "receipt delivered [4 5]", "register [4]", "receipt reconfirmed [4]", "receipt applied [4]",
 		"position feed [5] [z0 z1]", "immobilize admin parked [6]", "clearance door [4 5 6] [z0] clear=true blockers=0",
-		"receipt refused removed [7]", "remove admin [7]", "expire admin", "receipt refused expired [6]", "receipt late [6]",
+		"receipt refused removed [7]", "outcome failed", "remove admin [7]", "expire admin", "receipt refused expired [6]", "outcome failed", "receipt late [6]",
 	}
 	for _, voter := range c.nodes {
 		ledgertest.ExpectEqual(t, "events of "+voter.name, expected, c.exportAudit([]*testNode{voter})[initialCount:])

@@ -43,3 +43,4 @@ Without a cursor the voter decodes the whole log, since no file has an index of 
 | Test | Now |
 |---|---|
 | `TestSpecificationCheckFindsEachKindOfDisagreement` | `sender` is no longer required, so the case of a missing required parameter uses `zone` of a clearance stream. The check skips the `id` line of an event. |
+| `TestEveryVoterDerivesTheSameAuditEvents` | It also expects the two outcomes. |
