@@ -57,6 +57,7 @@ These replace the mechanisms that the entries marked *superseded* describe.
 - [A throttled gateway delayed healthy devices by more than 2 s](decisions/throttled-leader.md)
 - [The audit log and the dashboard's freshness](decisions/audit.md)
 - [Copying the audit log between voters](decisions/audit-copy.md)
+- [The event stream of a site](decisions/event-stream.md)
 - [Admission under overload](decisions/admission.md) (*superseded*)
 - [History on disk](decisions/history-on-disk.md)
 - [Long retention](decisions/long-retention.md)
