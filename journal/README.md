@@ -114,6 +114,7 @@ These replace the mechanisms that the entries marked *superseded* describe.
 - [An entry that MQTT cannot take blocks only its sender](decisions/bridge-lanes.md)
 - [Which process runs a node](decisions/node-handover.md)
 - [The HTTP API and its client](decisions/http-api.md)
+- [The Python client](decisions/python-client.md)
 - [What the client may believe](decisions/client-answers.md)
 - [Devices that do not run the Go API](decisions/integration.md)
 - [Class settings, member names and the zone API](decisions/operator-interfaces.md)

@@ -42,6 +42,17 @@ Zone deltas and exact cursors took `examples/robot` to 5,509,282 bytes. The file
 
 What remains is mostly libraries: YAML with `regexp`, zstd, JSON, and the NIST curves and BLAKE2 that the Noise library registers. The next device feature needs one of them replaced, or a higher limit.
 
+## The limit rose to 5.75 MB
+
+Results, deltas of payloads, offer batches, parity, flight limits, own positions and the renewal of certificates took `examples/robot` from 5,492,898 to 5,697,698 bytes. They added no library. **That misses the target of 5.5 MB, and the test's limit was raised.**
+
+| Option, none of them taken | Saves | Why not |
+|---|---|---|
+| A parser of our own for the zone state, in place of the JSON decoder | 70 KB, measured | Not enough, and it reads what decides a robot's motion |
+| Our own Noise handshake, without that library's BLAKE2 | About 110 KB, estimated from symbols | Cryptography should come from a library |
+| And X25519 from outside the standard library, whose package keeps the NIST curves | About 200 KB more | The same |
+| No YAML, which also keeps `regexp` and the Unicode tables | About 500 KB | Released programs pass the path of `node.yaml` |
+
 ## Runtime tuning for embedders
 
 `WithRuntimeTuning` is what the commands use: one processor, and writes that bypass the scheduler. A leaf read and committed 400

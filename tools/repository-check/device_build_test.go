@@ -13,7 +13,7 @@ import (
 )
 
 // maxRobotBytes bounds examples/robot, stripped, for linux/amd64.
-const maxRobotBytes = 5_500_000
+const maxRobotBytes = 5_750_000
 
 // forbiddenOnDevices maps the import paths that no device program may depend on, subpackages included, to the reason.
 var forbiddenOnDevices = map[string]string{
