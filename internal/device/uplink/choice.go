@@ -19,6 +19,8 @@ const (
 	minRotationTimeout     = time.Second
 	initialRotationTimeout = 5 * time.Second
 	maxRotationTimeout     = 30 * time.Second
+	// starvedRotationTimeout is the minimum on a starved device. Each rotation costs a handshake and an Attach.
+	starvedRotationTimeout = initialRotationTimeout
 )
 
 // choice decides which relay is the primary. It reads only the linkState and the Monitor of each candidate.
@@ -33,6 +35,8 @@ type choice struct {
 
 	returnTimer, idleTimer, rotationTimer monotonic.HoldTimer
 	rotationTimeout                       time.Duration
+	// isRotationSlow applies starvedRotationTimeout.
+	isRotationSlow bool
 }
 
 // findDialed returns the best-ranked dialed candidate that matches, or nil.
@@ -50,7 +54,11 @@ func (c *choice) choosePrimary(now monotonic.Time, timeoutExtension time.Duratio
 	if fresh != nil {
 		c.rotationTimeout = minRotationTimeout
 	}
-	shouldRotate := c.rotationTimer.Update(now, fresh == nil && standby != nil, c.rotationTimeout+timeoutExtension)
+	rotationTimeout := c.rotationTimeout + timeoutExtension
+	if c.isRotationSlow {
+		rotationTimeout = max(rotationTimeout, starvedRotationTimeout)
+	}
+	shouldRotate := c.rotationTimer.Update(now, fresh == nil && standby != nil, rotationTimeout)
 	shouldReturn := c.updateReturnTimer(now, fresh)
 	if c.isAwaitingBestRelay(now) {
 		return nil

@@ -105,7 +105,7 @@ func (s *Selector) getDialGrace(now monotonic.Time) time.Duration {
 	if s.isStarved(now) {
 		return starvedDialGrace
 	}
-	return dialGrace
+	return dialGrace + s.config.Pool.LocalLag().GetTimeoutExtension(now)
 }
 
 // isDialable excludes a second fallback beside a busy one. It would take the last credit for a link, and block the return to this site.

@@ -114,6 +114,7 @@ func (s *Selector) Advance(now monotonic.Time) monotonic.Time {
 	}
 	s.refreshLinks()
 	timeoutExtension := s.config.Pool.LocalLag().GetTimeoutExtension(now)
+	s.isRotationSlow = s.isStarved(now)
 	s.demoteLossyRelays(now)
 	s.setPrimary(now, s.choosePrimary(now, timeoutExtension))
 	s.sortCandidates(now)

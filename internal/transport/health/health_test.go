@@ -39,20 +39,22 @@ func TestTimeoutExtensionFollowsRecentLateness(t *testing.T) {
 	tests := map[string]struct {
 		lateness    time.Duration
 		wakeUpCount int
+		runningTime time.Duration
 		expected    time.Duration
 	}{
-		"idle processor":       {time.Millisecond, 1000, 0},
-		"one long pause":       {time.Minute, 1, StallLateness},
-		"repeated pauses":      {2 * lagPeriod, 2, MaxTimeoutExtension},
-		"rare pauses":          {starvationMemory, 5, StallLateness},
-		"three late wake-ups":  {20 * time.Millisecond, 3, 60 * time.Millisecond},
-		"overloaded processor": {50 * time.Millisecond, 1000, MaxTimeoutExtension},
+		"idle processor":       {time.Millisecond, 1000, 0, 0},
+		"one long pause":       {time.Minute, 1, 0, StallLateness},
+		"repeated pauses":      {2 * lagPeriod, 2, 0, MaxTimeoutExtension},
+		"rare pauses":          {starvationMemory, 5, lagPeriod, StallLateness},
+		"long pauses in a row": {starvationMemory, 2, 0, MaxTimeoutExtension},
+		"three late wake-ups":  {20 * time.Millisecond, 3, 0, 60 * time.Millisecond},
+		"overloaded processor": {50 * time.Millisecond, 1000, 0, MaxTimeoutExtension},
 	}
 	for name, test := range tests {
 		var lag LocalLag
 		now := monotonic.Time(time.Hour)
 		for range test.wakeUpCount {
-			now = now.Add(test.lateness)
+			now = now.Add(test.runningTime + test.lateness)
 			lag.RecordLateness(now, test.lateness)
 			lag.RecordLateness(now, test.lateness) // A second report of one wake-up does not count.
 		}

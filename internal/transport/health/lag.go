@@ -35,7 +35,10 @@ func (l *LocalLag) RecordLateness(now monotonic.Time, lateness time.Duration) {
 	if lateness < minLateness || l.laggingUntil == now.Add(lagPeriod) {
 		return
 	}
-	isRepeatedPause := lateness > StallLateness && l.resumedAt != 0 && now.Sub(l.resumedAt) < starvationMemory && now.Add(-lateness) >= l.resumedAt
+	// A wait for the processor may itself outlast starvationMemory, so a pause of any length counts if the node ran only briefly before it.
+	runningTime := now.Add(-lateness).Sub(l.resumedAt)
+	isRepeatedPause := lateness > StallLateness && l.resumedAt != 0 && runningTime >= 0 &&
+		(now.Sub(l.resumedAt) < starvationMemory || runningTime < lagPeriod)
 	if lateness > StallLateness {
 		l.resumedAt = now
 	}

@@ -115,6 +115,9 @@ func (l *liveness) getProbeDeadline() monotonic.Time {
 	if l.probeCount >= steadyProbeCount && (l.isSilent || !l.connection.JoinsLocalGateways()) {
 		interval = max(interval, min(interval<<min(l.probeCount-steadyProbeCount+1, 8), maxProbeInterval))
 	}
+	if l.probeCount > 0 && l.connection.hasLeaf() && l.lag.IsStarved(l.lastElicitingAt) {
+		interval = max(interval, starvedProbeInterval)
+	}
 	// The probes that still fit the window must last for most of the lease.
 	remainingLease := l.leaseExpiresAt.Sub(l.lastElicitingAt)
 	if l.probeCount > 0 {

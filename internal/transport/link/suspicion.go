@@ -52,8 +52,9 @@ func (l *Link) updateSuspicion(now monotonic.Time) {
 	}
 }
 
+// alertLeaves does nothing on a starved gateway: it suspects every other, and each alert costs four datagrams for each leaf.
 func (e *Endpoint) alertLeaves(now monotonic.Time) {
-	if now < e.nextAlertAt {
+	if now < e.nextAlertAt || e.lag.IsStarved(now) {
 		return
 	}
 	e.nextAlertAt = now.Add(minAlertInterval)
