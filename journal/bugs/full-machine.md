@@ -52,6 +52,53 @@ The cost: a device that is starved when its relay fails changes it about a secon
 - A lease lasts 2 s in wire format v1. Once a process waits that long, it needs new handshakes, whatever its timeouts are.
 - `sites start` on a starved machine was not reproduced. Its devices now dial and probe less, which is untested for that case.
 
+## A second stable state
+
+In `kestrel.yaml` on 80 machines, one site of 700 nodes was alone on 8 cores that lost 44% to steal. It normally takes a quarter of them, and stayed at 95% for 180 s. Publishes waited up to 148 s.
+**It had no cold start.** Its Raft terms were consecutive, and each leader has its own epoch. A voter logs the advice about a cold start after any 3 s without a leader.
+
+The reproduction is that site with 7 broadcasts and 1.5 closures a second for 36 s, which needs 1.2 to 2.3 cores, depending on the machine's other work. From second 4 to 14 its nodes had one core.
+They then had four, on each of which a process of higher priority ran 42% of the time, in bursts of 250 ms on average. That gave the same log lines, and no recovery in one of two runs.
+
+1. A process that waits 1.25 to 2 s loses its links, so 1,400 handshakes are needed.
+2. A dial replaced its request after about 700 ms. That invalidated the reply, which the gateway still computed. Devices began 400 to 1,000 attempts a second, and about half of the opened links were closed as not needed.
+3. A device that waited more than 3 s for each turn was never starved, because two wake-ups had to be within 3 s. So it dialled six relays.
+4. Gateways sent 3,000 to 5,000 probes a second to devices that only waited for a core.
+5. With that load the gateways lost leases and the leader again. By the code, each return of the ledger also resets every device's rotation timeout to 1 s.
+
+In a profile of one recovery, receivers took 41% of the cores, and the two ends of handshakes about 5% without the requests. The rest was flat. Registrations and replays of claims were not counted separately.
+
+| Rule | Applies to |
+|---|---|
+| After a burst of two, one handshake attempt in 2.4 s, which outlasts the reply's timeout | A starved leaf |
+| Probes after the first are 400 ms apart on a link with a leaf | A starved node |
+| No alert to leaves | A starved gateway |
+| The rotation timeout is at least 5 s | A starved device |
+| A pause of any length that follows another within 1 s of running time starts the starved state | Every node |
+| The 150 ms before a further dial get the timeout extension | A node that runs late |
+
+Each pair ran at the same time on a shared machine. The counts begin with the overload, and the closure p99 includes its 10 s.
+
+| Pair | Variant | Attempts of devices | Computed replies | Lost quorums | Closure p99, s |
+|---|---|---|---|---|---|
+| 1 | Before | 19,300 | 10,400 | 4 | 2,773 deliveries stayed pending |
+| 1 | All rules | 7,400 | 4,500 | 2 | 20 |
+| 2 | Before | 14,700 | 9,200 | 3 | 23 |
+| 2 | All rules | 5,200 | 4,500 | 0 | 17 |
+| 3 | The first four | 3,400 | 3,200 | 0 | 15 |
+| 3 | All rules | 1,400 | 1,300 | 0 | 11 |
+
+With two undisturbed cores after the overload, the handshakes ended after 14 s before, and after 8 s with the first four rules. No rule was measured by itself.
+
+**The target of 5 s is missed.** Under the bursts, handshakes stayed above 100 a second for 4 to 18 s after the overload. What remains:
+
+- Leases still lapse in each long stall, and the backlog of the overload needs the same cores.
+- The lab gives gateways priority, so on one core they were often not starved while their devices were, and still sent 3,000 probes a second. A gateway would need a signal that most of its leaves are late.
+- A starved device still dials a better-ranked relay while it has two, which was about a third of its handshakes.
+- Released robots and C leaves keep their rates. `sites start` on a starved machine is still untested.
+
+The cost: [starved-1](../reviews/batches-and-failover.md) takes longer, since a lone starved device dials and rotates more slowly. That was not measured.
+
 ## Two limits of admission
 
 **admission-1 is fixed.** A `normal` publish does not wait for a full window while its sender's own backlog is below what that sender has had confirmed in 500 ms. All such senders together hold at most 500 ms of the site's work.
@@ -64,6 +111,7 @@ Late closures and a gateway's report still stop them. One sender that addresses 
 | Test | Change |
 |---|---|
 | `TestTimeoutExtensionFollowsRecentLateness` | The full extension now ends after 3 s instead of 1 s. It has two more cases. |
+| The same test, case `rare pauses` | Its pauses of 3 s had no running time between them, which is starvation. They are now 1 s apart, and the former input expects the full extension. |
 | `TestOnlyAStandingQueueIsOverdue` | A standing queue needs 2,048 datagrams, and a short one after a wait must not count |
 | `TestBacklogOfSlowTargetsRefusesNoPublishToOthers` | No longer an expected failure |
 | `TestBackoffLastsWhileBroadcastsSaturateTheSite` | Replaced with its mechanism by `TestBackoffHasAMinimumWhileBroadcastsSaturateTheSite` |
