@@ -129,3 +129,48 @@ The leader of `s00` ran for 0.59 s of each second. At four times the closures it
 - **A remote closure** spends 40 of its 156 ms on the second WAN round trip.
 - **At four times the closures, the busiest site gives way first in the radio's two directions:** 74 ms instead of 35. The shared radio and the test network's tunnel were not told apart.
   Its slowest 1% wait about a second in the relay, for under a tenth of their robots. 50 of those 70 fall in seconds 32 and 33, when paused and throttled robots have just returned, so the probable cause is their backlog of `safety` messages.
+
+## After parity and offer batches
+
+The same placement at `6fd82e2b`, on 80 other machines; one run. The probe traced 6,410 of the 6,746 local closures of a zone. Clocks were aligned by the least delay in each direction of the radio.
+The median steal was 8.5% and the highest 55%, and two of the four gateway machines of `s00` lost 33 and 46%. **So this is like the first run, and cannot be compared with the second.**
+
+**The run failed.** The machine of `s20` was full from the first second to the last, at 44% steal, and its ledger [never recovered](../bugs/full-machine.md). One of the four senders of fleet notices is in that site, so 187 of
+its publishes were never accepted, which makes nearly all of the 1,394,387 violations. 1,441 deliveries expired, and 8 answers were `pending` although 95% had confirmed, probably because `s20` had not verified its targets.
+
+| Closures, ms | Count | p50 | p90 | p99 | Limit, p50 / p99 |
+|---|---|---|---|---|---|
+| All | 8,517 | 92 | | **704** | 43 / 86 |
+| Local sender | 6,746 | 87 | | 617 | 43 / 46 |
+| - 13 sites on one machine each, steal below 5% | 243 | **53** | 69 | 128 | 43 / 46 |
+| - 23 such sites, steal 5 to 15% | 693 | 55 | 82 | 270 | |
+| - 14 such sites, steal 15 to 30% | 444 | 64 | 166 | 2,864 | |
+| - `s00`, with steal of 7 to 46% on its gateways | 3,588 | 103 | 197 | 402 | |
+| Remote sender | 607 | 181 | | 1,827 | 83 / 86 |
+
+The indented rows and the phases have only the traced closures, which omit those that never finished. The columns are as in the first table of phases.
+
+| Phase, ms | Limit | Typical, steal below 5% | Typical | Slowest 1% | Half / 90% / last, typical | The same, slowest |
+|---|---|---|---|---|---|---|
+| Client to proposal | 0.4 | 1.2 | 1.0 | 1.4 | 1.0 | 1.4 |
+| Commit of the publish | 1.8 | 2.8 | 4.6 | 5.9 | 5.8 | 7.9 |
+| Feed to the relay | 0.4 | 0.9 | 5.5 | 16 | 9 / 15 / 16 | 12 / 28 / 46 |
+| Wait in the relay | 0 | 0.2 | 0.2 | 1.8 | 9 / 15 / 17 | 13 / 62 / 122 |
+| Downlink | 14.6 | 16.3 | 21.4 | **96** | 26 / 36 / 42 | 34 / 198 / 342 |
+| Store on the robot | 10 | 10.3 | 11.8 | 48 | 37 / 49 / 57 | 44 / 276 / 437 |
+| Uplink | 13.6 | 13.8 | 16.2 | 39 | 52 / 66 / 74 | 59 / 314 / 475 |
+| To the leader, and commit of the receipt | 2.2 | 4.1 | 8.5 | 18 | 65 / 78 / 82 | 79 / 346 / 495 |
+| Leader to the client | 0.4 | 1.7 | 1.6 | 3.4 | 84 | 496 |
+
+| Share of a machine's 8 cores in one minute of the load, % | Median | p90 | Highest |
+|---|---|---|---|
+| Computing, in user mode | 6.9 | 9.6 | 26.6 |
+| In the kernel: sockets, disk and scheduler; network interrupts | 11.4; 2.3 | 14.9; 2.9 | 20.1; 3.5 |
+| Idle with a disk request | 1.8 | 2.7 | 7.0 |
+| Waiting for the hypervisor | 8.4 | 36.7 | 67.3 |
+| Idle, waiting for a datagram or a timer | 68.5 | 78.9 | 87.2 |
+
+**Why the last were last: a slower machine.** 57 of the slowest 65 closures have a machine with at least 18% steal on the path of their last robot. Half of their robots are still done after 79 ms.
+The commits no longer give way: the main excess is the downlink in 21 of them, the robot's sync in 15, the uplink in 11 and the wait in the relay in 10.
+
+On a quiet machine the median is 1.2 times the limit, and p99 2.8 times. What would help next is to repeat a slow relay's work through the standby, which [is not built](../decisions/closure-parity.md), and to end the second stable state of a starved site.
