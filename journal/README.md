@@ -168,6 +168,7 @@ These replace the mechanisms that the entries marked *superseded* describe.
 - [The independent promise check](reviews/promise-check.md)
 - [A promise check on several machines](reviews/fault-check.md)
 - [The soak's three misses](measurements/soak.md)
+- [The sum of six changes to the closure's path](measurements/combined-closure-path.md)
 - [Wrong answers, memory and failover delays](decisions/hardening.md)
 - [Assumptions about dependencies](reviews/assumptions.md)
 - [Model review of long retention, parity and shared commits](reviews/retention-and-parity.md)
