@@ -40,9 +40,9 @@ One run each at `ba30d4ef`, on virtual machines of 8 cores whose processors diff
 The 24 machines were those with the least steal in the preceding run of 80. Three of them then lost over 20%.
 
 In the full run every publish was accepted, 99.97% of the deliveries were confirmed, and no receipt, order or limit was wrong. A node got at most 4,306 receipt frames a second, and robots got 1.0005 bytes for each byte of payload.
-The cost of a delivery is 13% above that of six sites. A gateway peaked at 459 MiB, against 154 with six sites.
+The cost of a delivery is 10 to 15% above that of six sites. A gateway peaked at 459 MiB, against 154 with six sites.
 
-The violations that the report lists are in sites with a machine that was full through steal: `s03` of the first run (over 90% for 20 s), and `s33` of the last (65% steal). `s00`, one of the six senders' sites,
+The violations that the report lists are in sites with a machine that was full through steal: `s03` of the first run (about 90% for 20 s), and `s33` of the last (65% steal). `s00`, one of the six senders' sites,
 had a machine with 59% steal, and took 35 s to accept some publishes. Twelve of the 240 machines lost over 40%.
 
 **So the first question is open.** A message's delay is that of its slowest site, and a record keeps no times by site, so these runs cannot show whether the sites on quiet machines met the 2 s. A ledger did carry

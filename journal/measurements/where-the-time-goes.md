@@ -135,8 +135,8 @@ The leader of `s00` ran for 0.59 s of each second. At four times the closures it
 The same placement at `6fd82e2b`, on 80 other machines; one run. The probe traced 6,410 of the 6,746 local closures of a zone. Clocks were aligned by the least delay in each direction of the radio.
 The median steal was 8.5% and the highest 55%, and two of the four gateway machines of `s00` lost 33 and 46%. **So this is like the first run, and cannot be compared with the second.**
 
-**The run failed.** The machine of `s20` was full from the first second to the last, at 44% steal, and its ledger [never recovered](../bugs/full-machine.md). One of the four senders of fleet notices is in that site, so 187 of
-its publishes were never accepted, which makes nearly all of the 1,394,387 violations. 1,441 deliveries expired, and 8 answers were `pending` although 95% had confirmed, probably because `s20` had not verified its targets.
+**The run failed.** The machine of `s20` was full from the first second to the last, at 44% steal, and it had [no steady ledger](../bugs/full-machine.md) for over two minutes. 187 fleet notices were never accepted, which is the share of one of their
+four senders, probably one in that site. Nearly all of the 1,394,387 violations are deliveries that were never confirmed. 1,441 expired at healthy devices, and 8 answers were `pending` although 95% had confirmed, probably because `s20` had not verified its targets.
 
 | Closures, ms | Count | p50 | p90 | p99 | Limit, p50 / p99 |
 |---|---|---|---|---|---|
