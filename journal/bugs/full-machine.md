@@ -95,9 +95,10 @@ With two undisturbed cores after the overload, the handshakes ended after 14 s b
 - Leases still lapse in each long stall, and the backlog of the overload needs the same cores.
 - The lab gives gateways priority, so on one core they were often not starved while their devices were, and still sent 3,000 probes a second. A gateway would need a signal that most of its leaves are late.
 - A starved device still dials a better-ranked relay while it has two, which was about a third of its handshakes.
-- Released robots and C leaves keep their rates. `sites start` on a starved machine is still untested.
+- Released robots and C leaves keep their rates.
+- A start is still a storm. On three cores with those bursts, the site was ready after 39 s before and 31 s now, in one pair. Devices made 18,700 and 11,200 attempts, and both runs ended with unconfirmed closures.
 
-The cost: [starved-1](../reviews/batches-and-failover.md) takes longer, since a lone starved device dials and rotates more slowly. That was not measured.
+The cost: [starved-1](../reviews/batches-and-failover.md) takes longer, since a lone starved device dials and rotates more slowly. Its simulated test went from 10.6 to 23.3 s.
 
 ## Two limits of admission
 
