@@ -158,6 +158,7 @@ These replace the mechanisms that the entries marked *superseded* describe.
 - [Model review of demotions, held registrations, the clock challenge and site witnesses](reviews/demotion-and-clocks.md)
 - [Model review of state deltas, cursor summaries and the merged checker](reviews/deltas-and-cursors.md)
 - [Model review of artifacts, results, rollouts and deltas](reviews/artifacts-and-rollouts.md)
+- [Model review of joining, renewal and root rotation](reviews/identity.md)
 - [Model review of five changes for speed](reviews/speed-mechanisms.md)
 - [From the README to the code](reviews/readme-to-code.md)
 - [The checker, the load driver and the simulator](decisions/checker.md)
