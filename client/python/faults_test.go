@@ -16,7 +16,7 @@ import (
 	"github.com/kernwick/kernwick/internal/base/testlock"
 )
 
-// A call that must succeed has longTimeout. No assertion depends on how fast the machine is.
+// A client whose calls must all succeed has longTimeout. One with shortTimeout needs only two exchanges on loopback within it.
 const longTimeout, shortTimeout = time.Minute, 3 * time.Second
 
 const successBody = `{"id": "m", "sequence": 1, "outcome": "pending", "threshold_count": 1, "closure_id": "own", "ticket": "t", "clear": false,

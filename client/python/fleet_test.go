@@ -22,6 +22,12 @@ func buildCommand(t *testing.T, script string, arguments ...string) *exec.Cmd {
 	return command
 }
 
+func TestInterleavingsThatNeedMocks(t *testing.T) {
+	if output, err := buildCommand(t, "interleavings.py").CombinedOutput(); err != nil {
+		t.Fatalf("interleavings.py: %v\n%s", err, output)
+	}
+}
+
 func TestExamplesOfTheReadmeWorkWithTheFirstGatewayDown(t *testing.T) {
 	fleet := apitest.StartZoneFleet(t)
 	fleet.StopNode("s00-gateway-0000")

@@ -48,8 +48,25 @@ class CallRunner:
         self._last_error: Exception = TimeoutError("no gateway has answered")
         #: A rejection of one copy, which stands once the open ones have ended too. No further copy is sent.
         self._rejection: RejectedError | None = None
+        #: Guards the next two fields. A copy that connects after the call has ended is not sent, so it leaves no outcome unknown.
+        self._lock = threading.Lock()
+        self._has_ended = False
+        self._sent_count = 0
+        #: The sent copies that a gateway has answered with a problem.
+        self._refused_count = 0
 
     def run_call(self) -> Document:
+        try:
+            document = self._wait_for_document()
+        finally:
+            with self._lock:
+                self._has_ended = True
+        if document is None:
+            raise self._build_error()
+        return document
+
+    def _wait_for_document(self) -> Document | None:
+        """Returns None at the deadline, or once a rejection stands."""
         while (now := time.monotonic()) < self._deadline and not (self._rejection and not any(self._open_counts)):
             wake_at = min(self._deadline, self._deadline if self._rejection else self._start_copy_if_due(now))
             try:
@@ -61,7 +78,7 @@ class CallRunner:
                 self._gateways.preferred_index = index
                 return answer
             self._record_failure(index, answer)
-        raise self._build_error()
+        return None
 
     def _start_copy_if_due(self, now: float) -> float:
         """Returns when to check again."""
@@ -86,13 +103,22 @@ class CallRunner:
         request = self._call.request
         timeout = COPY_TIMEOUT + self._call.failover_delay + len(request.body) / (1 << 20)
         try:
-            self._answers.put((index, self._gateways.gateways[index].fetch_document(request, timeout, self._postpone_next_copy)))
+            self._answers.put((index, self._gateways.gateways[index].fetch_document(request, timeout, self._admit_copy, self._postpone_next_copy)))
         except Exception as error:  # The caller's thread decides what each means.
             self._answers.put((index, error))
 
+    def _admit_copy(self) -> None:
+        with self._lock:
+            if self._has_ended:
+                raise NotSentError("the call has ended")
+            self._sent_count += 1
+
     def _record_failure(self, index: int, error: Exception) -> None:
         now = time.monotonic()
-        self._last_error, self._next_copy_at, self._available_at[index] = error, now, now + RETRY_DELAY
+        self._next_copy_at, self._available_at[index] = now, now + RETRY_DELAY
+        if not (isinstance(error, NotSentError) and isinstance(self._last_error, BusyError)):  # A gateway's answer explains more.
+            self._last_error = error
+        self._refused_count += isinstance(error, (RejectedError, BusyError))
         if isinstance(error, RejectedError):
             if error.is_final or not self._is_change:
                 raise error
@@ -105,7 +131,7 @@ class CallRunner:
 
     def _build_error(self) -> Exception:
         request, cause = self._call.request, self._rejection or self._last_error
-        self._call.has_unknown_copy = self._call.has_unknown_copy or any(self._open_counts)
+        self._call.has_unknown_copy = self._call.has_unknown_copy or self._sent_count > self._refused_count
         if self._is_change and self._call.has_unknown_copy:
             return OutcomeUnknownError(f"the outcome of {request.method} {request.path} is unknown: {cause}")
         if isinstance(cause, BusyError) and cause.rejection.status == 429:

@@ -40,7 +40,7 @@ class Request:
 
 
 class NotSentError(Exception):
-    """No connection could be opened, so the gateway has nothing of the request."""
+    """No connection could be opened before the call ended, so the gateway has nothing of the request."""
 
 
 class NoAnswerError(Exception):
@@ -157,10 +157,11 @@ class Gateway:
         except (ConnectionError, ssl.SSLEOFError):
             pass  # A gateway rejects some requests without reading their body, and its answer says why.
 
-    def fetch_document(self, request: Request, timeout: float, on_progress: Callable[[], None]) -> Document:
-        """Sends one copy of request. Raises what open_connection and start_exchange raise."""
+    def fetch_document(self, request: Request, timeout: float, on_connected: Callable[[], None], on_progress: Callable[[], None]) -> Document:
+        """Sends one copy of request, unless on_connected raises. Raises what open_connection and start_exchange raise."""
         connection = self.open_connection(timeout)
         try:
+            on_connected()
             response = self.start_exchange(connection, request, on_progress)
             try:
                 document: Document = json.loads(response.read() or b"{}")

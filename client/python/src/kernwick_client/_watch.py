@@ -160,8 +160,11 @@ class ClearanceWatch:
                     if name in ("clearance", "heartbeat"):
                         document: Document = json.loads(data)
                         age = now - sent_at - document.get("elapsed_ms", 0) / 1000
-                        # A large lead means that this machine's clock has stood still, for which time the event may have waited.
-                        if age < -MAX_CLOCK_LEAD or not self._gateways.fence.admit_history(document.get("history", "")):
+                        if not self._gateways.fence.admit_history(document.get("history", "")):
+                            return
+                        # A large lead means that this machine's clock has stood still, so neither this event nor the previous one holds.
+                        if age < -MAX_CLOCK_LEAD:
+                            self._store_event(document, valid_until=0.0)
                             return
                         sent_at, event_at = sent_at + min(age, 0.0), now  # The gateway's clock may run faster.
                         self._store_event(document, valid_until=now - max(age, 0.0) + document.get("valid_for_ms", 0) / 1000)
