@@ -174,6 +174,7 @@ These replace the mechanisms that the entries marked *superseded* describe.
 - [Assumptions about dependencies](reviews/assumptions.md)
 - [Model review of long retention, parity and shared commits](reviews/retention-and-parity.md)
 - [Review of the message path](reviews/message-path.md)
+- [Model review of member reports, backups, events and the Python client](reviews/operations-interfaces.md)
 - [Review of own positions, clear periods and duplicates](reviews/door-mechanisms.md)
 - [Known weaknesses: which are faults](reviews/release-check.md)
 - [The 2 s of P5 as a checker rule](decisions/delay-rule.md)
