@@ -34,7 +34,28 @@ Clearing the missing payloads when the ledger reopens did not end the first: the
 | That, and `normal` data uses the delay window at the lowest limit | 7.5 | 43 / 5 / 9 | no |
 | The delay window replaces the limit | 8.1 | 30 / 5 / 13 | no |
 
-**That scenario already failed.** The violations that were read are all patches that are late or expire, at robots without a fault by then. The cause is not traced. A guess is that the delay window, which a throttle has shrunk, grows too slowly afterwards.
+### Late patches
+
+That scenario already failed, and has regressed. Most violations are patches that are late or expire, at robots without a fault by then. From `35eae945` on, seed 1 also has 6 to 8 updates that exceed P5's 2 s. Each figure is one whole simulated run.
+
+| Build | Violations, seeds 1 / 3 | Clearance p50, ms, seed 3 |
+|---|---|---|
+| `505b35e0` | 2 (an earlier run) / 2 | 194 |
+| `8ae9fe80`, before the limit of a slow path | 4 / 2 | 270 |
+| `f5a411e2`, that limit | 1 / 2 | 67 |
+| `35eae945`, parity | 19 / 4 | 66 |
+| `67b26ff5`, pacing | 13 / 5 | 70 |
+| `27331b6f` | 35 / 7 | 67 |
+| That, without the limit | 3 / 8 | 246 |
+| That, without the limit while the radio is full | 3 / 7 | 240 |
+| That, with bulk data exempt from the limit | 8 / 7 | 70 |
+
+The regression begins in the 28 commits after `f5a411e2`, through `35eae945`. The limit alone does not cause it, but multiplies it with seed 1.
+
+A trace of the first 29 s of seed 1 does not support the guess that a shrunken delay window grows too slowly. Of five throttled robots, those with a `normal` backlog kept their initial window during the throttle, and two had 6 and 30 KB right after it.
+The queue of the full radio is 13 to 18 ms on average and reaches 34 ms, which exceeds the limit's target of 25 ms. The probable cause, which is not proven, is that this radio has no spare capacity, so any added traffic makes a patch miss its retention.
+
+No variant was kept. Removing the limit misses the clearance target of 100 ms. The exemption is the most promising, but helps with one seed only, and no small test fails without it: with 16 robots on a full radio, all variants deliver a patch 4 to 7 s after a throttle.
 
 ## The longest turns
 
