@@ -9,11 +9,12 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/kernwick/kernwick/client"
-	"github.com/kernwick/kernwick/internal/base/testlock"
+	"github.com/kernwick/kernwick/internal/base/testcheck"
 )
 
 // A client whose calls must all succeed has longTimeout. One with shortTimeout needs only two exchanges on loopback within it.
@@ -74,6 +75,19 @@ func (l *changeLog) startGateway(t *testing.T, handle http.HandlerFunc) string {
 	return server.URL
 }
 
+// bindRefusingAddress returns the address of a socket that never listens. The listener with which
+// testlock.ReserveAddress probes a port can outlive that call in a forked process, and accept a connection.
+func bindRefusingAddress(t *testing.T) string {
+	descriptor, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
+	testcheck.RequireNoError(t, err)
+	t.Cleanup(func() { _ = syscall.Close(descriptor) })
+	syscall.CloseOnExec(descriptor)
+	testcheck.RequireNoError(t, syscall.Bind(descriptor, &syscall.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}}))
+	address, err := syscall.Getsockname(descriptor)
+	testcheck.RequireNoError(t, err)
+	return fmt.Sprintf("127.0.0.1:%d", address.(*syscall.SockaddrInet4).Port)
+}
+
 func succeed(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, successBody) }
 
 func pause(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() }
@@ -118,7 +132,7 @@ func TestChangeFailsOverAsOneCall(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runWithEachClient(t, func(t *testing.T, start starter) {
 				var faulty, healthy changeLog
-				start(longTimeout, testlock.ReserveAddress(t), faulty.startGateway(t, fault), healthy.startGateway(t, succeed)).expectOutcome(t, done, "publish", "a")
+				start(longTimeout, bindRefusingAddress(t), faulty.startGateway(t, fault), healthy.startGateway(t, succeed)).expectOutcome(t, done, "publish", "a")
 				calls := healthy.listCalls()
 				if len(calls) != 1 || calls[0].callID == "" || calls[0].key != "a" || slices.ContainsFunc(faulty.listCalls(), func(c change) bool { return c != calls[0] }) {
 					t.Errorf("the healthy gateway got %+v and the faulty one %+v, expected copies of one call", calls, faulty.listCalls())
@@ -143,7 +157,7 @@ func TestOutcomeOfAChangeWithoutASuccess(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithEachClient(t, func(t *testing.T, start starter) {
-				addresses, timeout := []string{testlock.ReserveAddress(t)}, shortTimeout
+				addresses, timeout := []string{bindRefusingAddress(t)}, shortTimeout
 				for _, handler := range test.handlers {
 					addresses = append(addresses, new(changeLog).startGateway(t, handler))
 				}

@@ -21,6 +21,8 @@ A model used each from the manual, on three gateways and two robots as real proc
 - A refused connection after a 429 replaced it as the call's error, which the test of an overload could also meet under load.
 - An event that showed that the door's clock had stood still was discarded, but the previous one stayed valid for up to 1 s. Now that ends it. The Go client's decoder also discards such an event, and was not changed.
 
+On a saturated machine, the Go client's case `rejection` once ended as unknown, 2.05 s after its start. That fits a connection to the supposedly closed port: a process that is being forked
+inherits the listener with which `testlock.ReserveAddress` probes it. This cause is inferred, and was not reproduced. The tests now use a socket that is bound and never listens.
 The fault tests that expect an unknown outcome still need their exchanges on loopback to finish within 3 s.
 
 ## Open
