@@ -36,3 +36,5 @@ Seeds 143, 9100105 and 4227 pass at `505b35e0`, so they were not traced.
 
 These causes are inferred from the faults and the nodes' logs. At about `c83d67df`, 6 of 1,600 runs miss P5: 500 from seed 9810000, 600 from 9820000 and 500 from 9830000.
 One more has a [late duplicate](random-4-late-duplicate.md). At `505b35e0`, 4 of the same 1,600 fail, three of them among these.
+
+At `27331b6f`, 4 of 2,000 runs from seed 31000000 miss P5, and none breaks another promise. They are not traced: 31000536, 31000565 and 31001486 have a delivery that is 0.2 to 0.6 s late, and 31001974 a zone that is not clear after 2.2 s.
