@@ -43,6 +43,7 @@ That scenario already failed, and has regressed. Most violations are patches tha
 | `505b35e0` | 2 (an earlier run) / 2 | 194 |
 | `8ae9fe80`, before the limit of a slow path | 4 / 2 | 270 |
 | `f5a411e2`, that limit | 1 / 2 | 67 |
+| `5c4932f8`, the parent of parity | 1 / not run | |
 | `35eae945`, parity | 19 / 4 | 66 |
 | `67b26ff5`, pacing | 13 / 5 | 70 |
 | `27331b6f` | 35 / 7 | 67 |
@@ -50,10 +51,10 @@ That scenario already failed, and has regressed. Most violations are patches tha
 | That, without the limit while the radio is full | 3 / 7 | 240 |
 | That, with bulk data exempt from the limit | 8 / 7 | 70 |
 
-The regression begins in the 28 commits after `f5a411e2`, through `35eae945`. The limit alone does not cause it, but multiplies it with seed 1.
+With seed 1 the regression begins at `35eae945`: five commits between the limit and it have 1 to 3 violations. That commit raises the amplification from 1.043 to 1.060, and the bytes per delivery from 5,785 to 5,941. The limit alone does not cause the regression, but multiplies it with seed 1.
 
 A trace of the first 29 s of seed 1 does not support the guess that a shrunken delay window grows too slowly. Of five throttled robots, those with a `normal` backlog kept their initial window during the throttle, and two had 6 and 30 KB right after it.
-The queue of the full radio is 13 to 18 ms on average and reaches 34 ms, which exceeds the limit's target of 25 ms. The probable cause, which is not proven, is that this radio has no spare capacity, so any added traffic makes a patch miss its retention.
+The queue of the full radio is 13 to 18 ms on average and reaches 34 ms, which exceeds the limit's target of 25 ms. The probable cause, which is not proven, is that this radio has no spare capacity, so the traffic that parity adds makes a patch miss its retention. Sending no parity while the radio is full was not tried.
 
 No variant was kept. Removing the limit misses the clearance target of 100 ms. The exemption is the most promising, but helps with one seed only, and no small test fails without it: with 16 robots on a full radio, all variants deliver a patch 4 to 7 s after a throttle.
 
