@@ -54,9 +54,19 @@ That scenario already failed, and has regressed. Most violations are patches tha
 With seed 1 the regression begins at `35eae945`: five commits between the limit and it have 1 to 3 violations. That commit raises the amplification from 1.043 to 1.060, and the bytes per delivery from 5,785 to 5,941. The limit alone does not cause the regression, but multiplies it with seed 1.
 
 A trace of the first 29 s of seed 1 does not support the guess that a shrunken delay window grows too slowly. Of five throttled robots, those with a `normal` backlog kept their initial window during the throttle, and two had 6 and 30 KB right after it.
-The queue of the full radio is 13 to 18 ms on average and reaches 34 ms, which exceeds the limit's target of 25 ms. The probable cause, which is not proven, is that this radio has no spare capacity, so the traffic that parity adds makes a patch miss its retention. Sending no parity while the radio is full was not tried.
+The queue of the full radio is 13 to 18 ms on average and reaches 34 ms, which exceeds the limit's target of 25 ms. The probable cause, which is not proven, is that this radio has no spare capacity, so the traffic that parity adds makes a patch miss its retention.
 
 No variant was kept. Removing the limit misses the clearance target of 100 ms. The exemption is the most promising, but helps with one seed only, and no small test fails without it: with 16 robots on a full radio, all variants deliver a patch 4 to 7 s after a throttle.
+
+Two further variants of `36994cdf` support that cause. Each adds one condition to `planRedundancy`: whether `slowdown.radioFullUntil` was in the future at the link's last round-trip sample.
+
+| While the radio is full | Violations, seeds 1 / 2 / 3 | Clearance p50, ms | Amplification |
+|---|---|---|---|
+| Unchanged (seeds 1 and 3 at `27331b6f`) | 35 / 1 / 7 | 73 / 67 / 67 | 1.060 / 1.072 / not read |
+| No third copy of small data | 5 / 0 / 2 | 71 / 63 / 65 | 1.042 / 1.048 / 1.049 |
+| No redundancy | 1 / 0 / 0 | 98 / 79 / 88 | 1.021 / 1.024 / 1.022 |
+
+Neither is merged yet. The radio of `site.yaml` is also full during a patch, so each needs a measurement of that closure p99, and a test.
 
 ## The longest turns
 
