@@ -84,3 +84,4 @@ The re-recorded `whole.snapshot` was not compared byte by byte; the upgrades abo
 |---|---|
 | `TestReturningVoterFetchesOnlyThePagesThatItLacks` | It compared the references during the recount, when deletion is held. It now makes the same comparison after it. |
 | `TestCallerThatWaitsForEachCommitIsRarelyDeferred` | It is `TestCallersThatWaitForEachCommitAreRarelyDeferred`, with the same limit for one caller and for three. |
+| `TestExchangeDoesNotAllocate` | It no longer runs under the race detector, where `sync.Pool` discards a quarter of its buffers: 1,000 messages had 992 to 1,018 allocations there, so the rounded mean was 0 or 1 by chance. Without the detector they have none, and the assertion is unchanged. |

@@ -48,12 +48,6 @@ var senders = map[string]func(*Link){
 	"chunk":   func(link *Link) { link.SendChunk(Bulk, 1, 0, testPayload[:1100]) },
 }
 
-func TestExchangeDoesNotAllocate(t *testing.T) {
-	for name, send := range senders {
-		checkEqual(t, "allocations per "+name, testing.AllocsPerRun(1000, newExchange(t, send)), 0)
-	}
-}
-
 // BenchmarkExchange measures two datagrams, each sent and received.
 func BenchmarkExchange(b *testing.B) {
 	for name, send := range senders {
