@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"iter"
 	"time"
 
@@ -20,6 +22,9 @@ const (
 	// lapseCheckInterval bounds how long a watch overlooks a suspend, which timers do not count.
 	lapseCheckInterval = 20 * time.Millisecond
 )
+
+// errClockStopped comes with an event that has already lapsed.
+var errClockStopped = fmt.Errorf("%w: this machine's clock has stood still", errStreamDelayed)
 
 // validityRules describes a stream whose events are states that hold only for a period.
 type validityRules[T any] struct {
@@ -88,6 +93,13 @@ func watchValidity[T any](ctx context.Context, client *Client, request *request,
 // receiveTimedEvents keeps the latest event in events, and closes it at the end of the stream.
 func receiveTimedEvents[T any](ctx context.Context, client *Client, request *request, rules *validityRules[T], events chan timedEvent[T]) {
 	defer close(events)
+	replaceLatest := func(event timedEvent[T]) {
+		select {
+		case <-events:
+		default:
+		}
+		events <- event
+	}
 	newDecoder := func(sentAt monotonic.Time) eventDecoder[timedEvent[T]] {
 		decode := rules.newDecoder(client.readClock, sentAt)
 		return func(name string, data []byte) (timedEvent[T], bool, error) {
@@ -95,16 +107,15 @@ func receiveTimedEvents[T any](ctx context.Context, client *Client, request *req
 			if event.state != nil && client.histories.admitHistory(rules.getHistory(event.state)) != nil {
 				return timedEvent[T]{}, true, errStreamDelayed // Another gateway may have the latest history.
 			}
+			if errors.Is(err, errClockStopped) {
+				replaceLatest(event) // The previous event's validity was measured by that clock.
+			}
 			return event, isKnown, err
 		}
 	}
 	for event, err := range watchConnections(ctx, client, request, newDecoder) {
 		event.err = err
-		select {
-		case <-events:
-		default:
-		}
-		events <- event
+		replaceLatest(event)
 	}
 }
 
@@ -120,7 +131,10 @@ func (r *validityRules[T]) newDecoder(readClock func() monotonic.Time, sentAt mo
 		now := readClock()
 		age := now.Sub(sentAt) - time.Duration(elapsedMillis)*time.Millisecond
 		// A large lead means that this machine's clock has stood still, for which time the event may have waited.
-		if age < -maxClockLead || age > maxEventAge && now.Sub(sentAt) > minStreamLifetime {
+		if age < -maxClockLead {
+			return timedEvent[T]{state: state}, true, errClockStopped
+		}
+		if age > maxEventAge && now.Sub(sentAt) > minStreamLifetime {
 			return timedEvent[T]{}, true, errStreamDelayed
 		}
 		if age < 0 {
