@@ -488,3 +488,10 @@ A model that did not write them reviewed these. No existing test of `internal/le
 | `cbor-schema.txt` lists two more fields of `positionReport` | As strict: no line changed, and both fields are omitted until the revised rules set them. |
 | `TestReplacingEveryVoterOfAFirstReleaseSiteIsRefused` and `TestFirstReleaseGatewayGetsNoChangeOfEveryVoter` | Stricter: each keeps its cases, and adds an unreachable and a recovering voter. The first no longer counts a health query, which changes nothing, as a call of the ledger. |
 | `TestAuditExplainCreditsNoReceiptFromTheFormerSiteOfARobot` shares a helper with a new test | As strict: the code only moved. |
+
+## The donor of a foreign disk
+
+At `72af9b29`, one run of `tools/fault-check` failed the rule `foreign_disk`: a robot started on a copy of another's directory. The donor had started 115 ms before it, on an empty disk. That run's record was not kept.
+A node writes `owner` before any other file, so a copy without it has no data, and any node may start on it. An experiment gave the same symptom: copies taken 2, 10 and 20 ms after the donor's start were empty and were accepted, and those taken after 30 to 300 ms were refused with exit code 1.
+
+The fault now repeats the copy until it has any file other than the temporary one of `owner`. The expected exit code is unchanged.

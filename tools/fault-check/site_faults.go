@@ -168,15 +168,22 @@ func (s *site) cutInboundLinks(ctx context.Context, n *node) {
 // installForeignDisk starts n on the data directory of another node, and then on an empty one.
 func (s *site) installForeignDisk(ctx context.Context, n *node) {
 	donor := drawElement(slices.DeleteFunc(s.listGateways(), func(gateway *node) bool { return gateway == n }))
-	if n.class == classGateway {
-		backUpData(donor)
-	} else if r := drawElement(s.listRobots()); r.node != n && !r.isReleased() && !n.isReleased() && r.faultMutex.TryLock() {
+	if n.class != classGateway {
+		r := drawElement(s.listRobots())
+		if r.node == n || r.isReleased() || n.isReleased() || !r.faultMutex.TryLock() {
+			return
+		}
 		defer r.faultMutex.Unlock()
 		donor = r.node
-		backUpData(donor)
-	} else {
-		return
 	}
+	// A donor that has just started on an empty disk may have written at most the temporary file of its owner.
+	// Any node may start on such a copy.
+	waitUntil(ctx, "the data directory of "+donor.name+" is not empty", func() bool {
+		backUpData(donor)
+		entries, err := os.ReadDir(donor.getPath("backup"))
+		exitOnError(err)
+		return slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return entry.Name() != "owner.new" })
+	})
 	defer killNodes(ctx, n)()
 	n.replaceData(donor)
 	processContext, cancel := context.WithTimeout(ctx, time.Minute)
