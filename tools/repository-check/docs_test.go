@@ -107,7 +107,7 @@ func TestJournalIndexesListEveryEntry(t *testing.T) {
 func TestChangelogStaysShort(t *testing.T) {
 	const maxWordCount = 500
 	t.Chdir(rootDirectory)
-	for _, release := range strings.Split(readFiles(t, "CHANGELOG.md")["CHANGELOG.md"], "\n## ") {
+	for release := range strings.SplitSeq(readFiles(t, "CHANGELOG.md")["CHANGELOG.md"], "\n## ") {
 		if words := strings.Fields(release); len(words) > maxWordCount {
 			t.Errorf("the release %s has %d words in CHANGELOG.md, expected at most %d", words[0], len(words), maxWordCount)
 		}
