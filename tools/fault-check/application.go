@@ -11,15 +11,16 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
-	"strconv"
 	"strings"
 	"time"
+
+	"github.com/kernwick/kernwick/tools/fault-check/record"
 )
 
 const (
-	// commitPeriod is long, so that a disk probe finds recent messages uncommitted. It applies to the robots of profileLoad.
+	// commitPeriod is long, so that a disk probe finds recent messages uncommitted. It applies to the robots of ProfileLoad.
 	commitPeriod = 4 * time.Second
-	// skipRatio is how many messages a robot gets for each one that it skips. In failingSite it omits as many.
+	// skipRatio is how many messages a robot gets for each one that it skips. In FailingSite it omits as many.
 	skipRatio = 32
 )
 
@@ -47,7 +48,7 @@ func newApplication(n *node) *application {
 	for _, e := range events {
 		if e.Handoff != nil {
 			a.cursor.addEntry(e.Handoff)
-		} else if e.Fault != nil && e.Fault.Action == actionReset {
+		} else if e.Fault != nil && e.Fault.Action == record.ActionReset {
 			a.resetCursor()
 		}
 	}
@@ -67,7 +68,7 @@ func (a *application) openRequest(ctx context.Context, method, path string, body
 }
 
 func (a *application) sendRequest(ctx context.Context, method, path string, body any) response {
-	start := getTime()
+	start := record.GetTime()
 	answer, err := a.openRequest(ctx, method, path, body)
 	return readResponse(start, answer, err)
 }
@@ -76,7 +77,7 @@ func (a *application) sendRequest(ctx context.Context, method, path string, body
 func (a *application) commitCursor(ctx context.Context, request cursorRequest) bool {
 	answer := a.sendRequest(ctx, http.MethodPut, "/v1/commit", request)
 	if answer.code == http.StatusBadRequest || answer.code == http.StatusUnprocessableEntity {
-		a.recordComparison("status_code", a.name+" commits: "+string(answer.body), answer.code, http.StatusNoContent)
+		a.recordComparison("status_code", a.Name+" commits: "+string(answer.body), answer.code, http.StatusNoContent)
 	}
 	return answer.code == http.StatusNoContent
 }
@@ -90,13 +91,6 @@ type frame struct {
 	Reason        string `json:"reason"`
 }
 
-func parseID(id string) (sender, epoch string, sequence uint64) {
-	parts := strings.Split(id, "~")
-	sequence, err := strconv.ParseUint(parts[len(parts)-1], 10, 64)
-	exitOnError(err)
-	return parts[0] + "/" + parts[1], parts[2], sequence
-}
-
 // listCursorIDs returns the ID of each element of a cursor.
 func listCursorIDs(text string) (ids []string) {
 	for element := range strings.SplitSeq(text, ",") {
@@ -107,13 +101,13 @@ func listCursorIDs(text string) (ids []string) {
 	return ids
 }
 
-func newHandoff(device string, header frame, payload []byte) *handoff {
+func newHandoff(device string, header frame, payload []byte) *record.Handoff {
 	key, _, _ := bytes.Cut(payload[:min(len(payload), 64)], []byte("\n"))
-	h := &handoff{Time: getTime(), Device: device, GapStart: header.FirstSequence, GapReason: header.Reason,
-		Key: string(key), Checksum: crc32.ChecksumIEEE(payload), Statement: statementHandled}
-	h.Sender, h.Epoch, h.Sequence = parseID(header.ID)
+	h := &record.Handoff{Time: record.GetTime(), Device: device, GapStart: header.FirstSequence, GapReason: header.Reason,
+		Key: string(key), Checksum: crc32.ChecksumIEEE(payload), Statement: record.StatementHandled}
+	h.Sender, h.Epoch, h.Sequence = record.ParseID(header.ID)
 	if h.GapStart != 0 {
-		h.Statement = statementGap
+		h.Statement = record.StatementGap
 	}
 	return h
 }
@@ -137,35 +131,35 @@ func (a *application) readEntries(ctx context.Context, request any, handle func(
 			return
 		}
 	}
-	log.Printf("%s: a subscription has the status %s", a.name, stream.Status)
+	log.Printf("%s: a subscription has the status %s", a.Name, stream.Status)
 }
 
-func (a *application) drawStatement(h *handoff) statement {
+func (a *application) drawStatement(h *record.Handoff) record.Statement {
 	switch {
-	case h.Statement == statementGap || a.class != classRobot:
+	case h.Statement == record.StatementGap || a.Class != record.ClassRobot:
 		return h.Statement
 	case h.Checksum%skipRatio == 0:
-		return statementSkipped
-	case a.site == failingSite && rand.IntN(skipRatio) == 0:
-		return statementOmitted
+		return record.StatementSkipped
+	case a.Site == record.FailingSite && rand.IntN(skipRatio) == 0:
+		return record.StatementOmitted
 	}
-	return statementHandled
+	return record.StatementHandled
 }
 
 // handleEntries is an application that stores its own cursor, which survives the node's disk.
 func (a *application) handleEntries(ctx context.Context) {
 	for sleepFor(ctx, 20*time.Millisecond) {
-		earlierCursor, commitTime := a.cursor.buildRequest(true), getTime()
+		earlierCursor, commitTime := a.cursor.buildRequest(true), record.GetTime()
 		// A commit that omits a message is final, so an application with omissions first presents its whole cursor.
-		if a.site != failingSite && !a.commitCursor(ctx, earlierCursor) {
+		if a.Site != record.FailingSite && !a.commitCursor(ctx, earlierCursor) {
 			continue
 		}
 		a.readEntries(ctx, a.cursor.buildRequest(false), func(header frame, payload []byte) bool {
-			h := newHandoff(a.name, header, payload)
+			h := newHandoff(a.Name, header, payload)
 			h.Generation, h.Statement = a.generation, a.drawStatement(h)
-			a.writeEvent(event{Handoff: h})
+			a.writeEvent(record.Event{Handoff: h})
 			a.cursor.addEntry(h)
-			if a.profile != profileLoad {
+			if a.profile != record.ProfileLoad {
 				a.commitCursor(ctx, a.cursor.buildRequest(true))
 			} else if h.Time-commitTime > commitPeriod {
 				a.commitCursor(ctx, earlierCursor)
@@ -177,13 +171,13 @@ func (a *application) handleEntries(ctx context.Context) {
 }
 
 // readZones returns nil if the node does not answer.
-func (a *application) readZones(ctx context.Context) *zoneAnswer {
+func (a *application) readZones(ctx context.Context) *record.ZoneAnswer {
 	startedAt, result := a.getStartTime(), a.sendRequest(ctx, http.MethodGet, "/v1/zones", nil)
 	if result.code != http.StatusOK {
 		return nil
 	}
-	answer := decodeBody[zoneAnswer](result)
-	answer.interval, answer.Device, answer.StartedAt = result.interval, a.name, startedAt
+	answer := decodeBody[record.ZoneAnswer](result)
+	answer.Interval, answer.Device, answer.StartedAt = result.Interval, a.Name, startedAt
 	return answer
 }
 
@@ -194,7 +188,7 @@ func (a *application) acknowledgeZones(ctx context.Context, id string) bool {
 func (a *application) pollZones(ctx context.Context) {
 	for handledID := ""; sleepFor(ctx, 80*time.Millisecond); {
 		if answer := a.readZones(ctx); answer != nil {
-			a.writeEvent(event{ZoneAnswer: answer})
+			a.writeEvent(record.Event{ZoneAnswer: answer})
 			if answer.ID != "" && answer.ID != handledID && a.acknowledgeZones(ctx, answer.ID) {
 				handledID = answer.ID
 			}
@@ -203,13 +197,13 @@ func (a *application) pollZones(ctx context.Context) {
 }
 
 // readHealth returns nil if the node does not answer.
-func (a *application) readHealth(ctx context.Context) *health {
+func (a *application) readHealth(ctx context.Context) *record.Health {
 	startedAt, result := a.getStartTime(), a.sendRequest(ctx, http.MethodGet, "/v1/health", nil)
 	if result.code != http.StatusOK {
 		return nil
 	}
-	answer := decodeBody[health](result)
-	answer.interval, answer.Device, answer.StartedAt = result.interval, a.name, startedAt
+	answer := decodeBody[record.Health](result)
+	answer.Interval, answer.Device, answer.StartedAt = result.Interval, a.Name, startedAt
 	return answer
 }
 
@@ -223,7 +217,7 @@ func (a *application) pollHealth(ctx context.Context, pollInterval time.Duration
 	for sleepFor(ctx, pollInterval) {
 		if answer := a.readHealth(ctx); answer != nil {
 			answer.Generation = a.generation
-			a.writeEvent(event{Health: answer})
+			a.writeEvent(record.Event{Health: answer})
 		}
 	}
 }
@@ -231,7 +225,7 @@ func (a *application) pollHealth(ctx context.Context, pollInterval time.Duration
 // probeDisk starts the node in an empty network namespace, where it cannot fetch what it has lost.
 func (a *application) probeDisk(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, 20*time.Second)
-	start, command := getTime(), a.startProcess(ctx, false, a.formatNodeCommand()...)
+	start, command := record.GetTime(), a.startProcess(ctx, false, a.formatNodeCommand()...)
 	defer func() { cancel(); _ = command.Wait() }()
 	var state struct {
 		Cursor           string `json:"cursor"`
@@ -243,14 +237,14 @@ func (a *application) probeDisk(ctx context.Context) {
 			return answer.code == http.StatusOK && json.Unmarshal(answer.body, &state) == nil
 		})
 	}
-	probe := diskProbe{Device: a.name, Committed: map[string]uint64{}, Stored: map[string][]uint64{}}
+	probe := record.DiskProbe{Device: a.Name, Committed: map[string]uint64{}, Stored: map[string][]uint64{}}
 	for _, id := range listCursorIDs(state.Cursor) {
-		sender, _, sequence := parseID(id)
+		sender, _, sequence := record.ParseID(id)
 		probe.Committed[sender] = max(probe.Committed[sender], sequence)
 	}
 	if state.UncommittedCount > 0 {
 		a.readEntries(ctx, struct{}{}, func(header frame, _ []byte) bool {
-			if sender, _, sequence := parseID(header.ID); header.FirstSequence == 0 {
+			if sender, _, sequence := record.ParseID(header.ID); header.FirstSequence == 0 {
 				probe.Stored[sender] = append(probe.Stored[sender], sequence)
 			}
 			state.UncommittedCount--
@@ -258,9 +252,9 @@ func (a *application) probeDisk(ctx context.Context) {
 		})
 	}
 	if state.UncommittedCount > 0 || ctx.Err() != nil {
-		log.Printf("%s: the disk probe ended with %d entries unread", a.name, state.UncommittedCount)
+		log.Printf("%s: the disk probe ended with %d entries unread", a.Name, state.UncommittedCount)
 		return
 	}
-	probe.interval = endInterval(start)
-	a.writeEvent(event{DiskProbe: &probe})
+	probe.Interval = record.EndInterval(start)
+	a.writeEvent(record.Event{DiskProbe: &probe})
 }

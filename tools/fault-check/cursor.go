@@ -5,24 +5,15 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"github.com/kernwick/kernwick/tools/fault-check/record"
 )
 
 const maxRangeCount = 30
 
-// statement is what an application says of an entry in its cursor.
-type statement string
-
-const (
-	statementHandled statement = "handled"
-	statementSkipped statement = "skipped"
-	statementGap     statement = "gap"
-	// statementOmitted is absent from a commit, and skipped in a subscription.
-	statementOmitted statement = "omitted"
-)
-
 // cursorRange is a run of one sender's entries with the same epoch and statement.
 type cursorRange struct {
-	statement                   statement
+	statement                   record.Statement
 	epoch                       string
 	firstSequence, lastSequence uint64
 }
@@ -31,9 +22,9 @@ type cursorRange struct {
 type cursor map[string][]cursorRange
 
 // addEntry extends a range across the sequences that targeted other devices.
-func (c cursor) addEntry(h *handoff) {
+func (c cursor) addEntry(h *record.Handoff) {
 	ranges, next := c[h.Sender], cursorRange{h.Statement, h.Epoch, h.Sequence, h.Sequence}
-	if next.statement == statementGap {
+	if next.statement == record.StatementGap {
 		next.firstSequence = h.GapStart
 	} else if last := len(ranges) - 1; last >= 0 && ranges[last].statement == next.statement && ranges[last].epoch == next.epoch {
 		ranges[last].lastSequence = h.Sequence
@@ -45,10 +36,10 @@ func (c cursor) addEntry(h *handoff) {
 func (r cursorRange) formatElement(sender string) string {
 	prefix := strings.ReplaceAll(sender, "/", "~") + "~" + r.epoch
 	switch {
-	case r.statement == statementGap:
+	case r.statement == record.StatementGap:
 		return fmt.Sprintf("%s~0%d:%d", prefix, r.lastSequence, r.firstSequence)
-	case r.statement == statementOmitted:
-		r.statement = statementSkipped
+	case r.statement == record.StatementOmitted:
+		r.statement = record.StatementSkipped
 		return r.formatElement(sender)
 	case r.firstSequence == r.lastSequence:
 		return fmt.Sprintf("%s~%d:%s=%[2]d", prefix, r.lastSequence, r.statement)
@@ -67,7 +58,7 @@ func (c cursor) buildRequest(isCommit bool) cursorRequest {
 	var elements []string
 	for _, sender := range slices.Sorted(maps.Keys(c)) {
 		for _, r := range c[sender] {
-			if !isCommit || r.statement != statementOmitted {
+			if !isCommit || r.statement != record.StatementOmitted {
 				elements = append(elements, r.formatElement(sender))
 			}
 		}

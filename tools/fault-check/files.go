@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/kernwick/kernwick/tools/fault-check/record"
 )
 
 // runReceive runs `kernwick receive` on the node's socket, and kills it at random times.
@@ -31,13 +33,13 @@ func (n *node) consumeFiles(ctx context.Context) {
 		files, _ := os.ReadDir(outputDirectory)
 		for _, file := range files {
 			if !file.IsDir() {
-				exitOnError(os.Rename(filepath.Join(outputDirectory, file.Name()), filepath.Join(consumedDirectory, fmt.Sprintf("%s@%d", file.Name(), getTime()))))
+				exitOnError(os.Rename(filepath.Join(outputDirectory, file.Name()), filepath.Join(consumedDirectory, fmt.Sprintf("%s@%d", file.Name(), record.GetTime()))))
 			}
 		}
 	}
 	files, err := os.ReadDir(consumedDirectory)
 	exitOnError(err)
-	output := openRecorder(n.recordDirectory, n.name+"-files")
+	output := openRecorder(n.recordDirectory, n.Name+"-files")
 	exitOnError(output.file.Truncate(0))
 	for _, file := range files {
 		payload, err := os.ReadFile(filepath.Join(consumedDirectory, file.Name()))
@@ -50,8 +52,8 @@ func (n *node) consumeFiles(ctx context.Context) {
 		_, header.ID, _ = strings.Cut(strings.TrimSuffix(name, filepath.Ext(name)), "-")
 		nanoseconds, err := strconv.ParseInt(timeText, 10, 64)
 		exitOnError(err)
-		entry := newHandoff(n.name, header, payload)
-		entry.Time = timestamp(nanoseconds)
-		output.writeEvent(event{Handoff: entry})
+		entry := newHandoff(n.Name, header, payload)
+		entry.Time = record.Timestamp(nanoseconds)
+		output.writeEvent(record.Event{Handoff: entry})
 	}
 }

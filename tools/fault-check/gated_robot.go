@@ -20,6 +20,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/kernwick/kernwick/tools/fault-check/record"
 )
 
 const gatedContentType, gatedZone = "application/x-gated", "a"
@@ -38,7 +40,7 @@ type gatedNode struct {
 }
 
 func newGatedRobot(ctx context.Context, l *load) *gatedNode {
-	g := &gatedNode{application: connectToNode(openNode(l.options, findMember(gatedRobot))), api: l}
+	g := &gatedNode{application: connectToNode(openNode(l.options, record.FindMember(record.GatedRobot))), api: l}
 	setNodeOption(g.directory, "socket_decoders", "["+gatedContentType+"]")
 	g.startWithDecoder(ctx)
 	return g
@@ -75,7 +77,7 @@ func (g *gatedNode) makeDiskWritable() {
 	exitOnError(err)
 	match := regexp.MustCompile(`(?m)^TracerPid:\s+([1-9]\d*)$`).FindSubmatch(status)
 	if match == nil {
-		log.Fatalf("%s has no tracer", g.name)
+		log.Fatalf("%s has no tracer", g.Name)
 	}
 	tracerID, err := strconv.Atoi(string(match[1]))
 	exitOnError(err)
@@ -96,7 +98,7 @@ func (g *gatedNode) readDataFiles(sample []byte) map[string][]byte {
 		return err
 	}))
 	if len(contents) == 0 {
-		log.Fatalf("%s has confirmed a message that is not in its data directory", g.name)
+		log.Fatalf("%s has confirmed a message that is not in its data directory", g.Name)
 	}
 	return contents
 }

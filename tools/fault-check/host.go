@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/kernwick/kernwick/tools/fault-check/record"
 )
 
 const (
@@ -19,7 +21,7 @@ const (
 func runHost(ctx context.Context, o *options) {
 	var nodes []*node
 	for _, m := range o.listFleet() {
-		if m.machine != noMachine && (o.machine < 0 || m.machine == o.machine) {
+		if m.Machine != record.NoMachine && (o.machine < 0 || m.Machine == o.machine) {
 			nodes = append(nodes, openNode(o, m))
 		}
 	}
@@ -28,7 +30,7 @@ func runHost(ctx context.Context, o *options) {
 	if o.isBusyMachine {
 		api := connectToFleet(o)
 		mayFailGateway = func() bool {
-			return !slices.ContainsFunc(sites, func(site string) bool { return api.findCurrentVoters(ctx, site) == nil })
+			return !slices.ContainsFunc(record.Sites, func(site string) bool { return api.findCurrentVoters(ctx, site) == nil })
 		}
 	}
 	var group sync.WaitGroup
@@ -43,26 +45,26 @@ func (n *node) superviseNode(ctx context.Context, mayFailGateway func() bool) {
 	app := newApplication(n)
 	var group sync.WaitGroup
 	defer group.Wait()
-	if n.class == classScanner {
+	if n.Class == record.ClassScanner {
 		group.Go(func() { n.consumeFiles(ctx) })
 	}
 	data, backup := n.getPath("data"), n.getPath("backup")
 	for ctx.Err() == nil {
-		if _, err := os.Stat(data); err == nil && n.class != classGateway {
+		if _, err := os.Stat(data); err == nil && n.Class != record.ClassGateway {
 			app.probeDisk(ctx)
 		}
 		action := n.runUntilCrash(ctx, app, mayFailGateway)
 		_, backupError := os.Stat(backup)
-		if action.losesDisk() {
+		if action.LosesDisk() {
 			removeDirectory(data)
 		}
 		switch {
-		case action == actionKill && backupError != nil:
+		case action == record.ActionKill && backupError != nil:
 			exitOnError(os.MkdirAll(data, 0o700))
 			copyDirectory(data, backup)
-		case action == actionRestore && backupError == nil:
+		case action == record.ActionRestore && backupError == nil:
 			exitOnError(os.Rename(backup, data))
-		case action == actionReset:
+		case action == record.ActionReset:
 			app.resetCursor()
 		}
 		n.sleepUnreachable(ctx, restartDelay)
@@ -70,7 +72,7 @@ func (n *node) superviseNode(ctx context.Context, mayFailGateway func() bool) {
 }
 
 // runUntilCrash runs the node through its pauses, and returns the fault that ended it.
-func (n *node) runUntilCrash(ctx context.Context, app *application, mayFailGateway func() bool) faultAction {
+func (n *node) runUntilCrash(ctx context.Context, app *application, mayFailGateway func() bool) record.FaultAction {
 	var group sync.WaitGroup
 	defer group.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -80,33 +82,33 @@ func (n *node) runUntilCrash(ctx context.Context, app *application, mayFailGatew
 		<-n.exited
 		cancel()
 	})
-	switch n.class {
-	case classRobot:
+	switch n.Class {
+	case record.ClassRobot:
 		group.Go(func() { app.handleEntries(ctx) })
 		group.Go(func() { app.pollZones(ctx) })
-	case classMonitor:
+	case record.ClassMonitor:
 		group.Go(func() { app.handleEntries(ctx) })
 		group.Go(func() { app.pollHealth(ctx, 20*time.Millisecond) })
-	case classScanner:
+	case record.ClassScanner:
 		group.Go(func() { n.runReceive(ctx) })
 	}
 	for {
 		next := n.drawFault()
-		if !sleepFor(ctx, next.Start-getTime()) {
-			return actionExit
+		if !sleepFor(ctx, next.Start-record.GetTime()) {
+			return record.ActionExit
 		}
-		if n.class == classGateway && !mayFailGateway() {
+		if n.Class == record.ClassGateway && !mayFailGateway() {
 			continue
 		}
-		if getTime()-next.Start > time.Second {
+		if record.GetTime()-next.Start > time.Second {
 			continue // The machine was paused, and a late fault could overlap that of another gateway.
 		}
-		n.writeEvent(event{Fault: &next})
-		if next.Action != actionPause {
+		n.writeEvent(record.Event{Fault: &next})
+		if next.Action != record.ActionPause {
 			return next.Action
 		}
 		n.pauseNode()
-		n.sleepUnreachable(ctx, next.End-getTime())
+		n.sleepUnreachable(ctx, next.End-record.GetTime())
 		n.recordSocketQueue()
 		n.resumeNode()
 	}
@@ -114,30 +116,30 @@ func (n *node) runUntilCrash(ctx context.Context, app *application, mayFailGatew
 
 // drawFault returns the node's next fault. All hosts draw the same gateway for each period, and
 // only each third period loses a disk, so that a ledger never lacks two disks at once.
-func (n *node) drawFault() fault {
-	start := max(getTime(), n.start) + 5*time.Second + rand.N(80*time.Second)
-	actions := []faultAction{actionKill, actionKill, actionPause, actionPause, actionWipe, actionRestore, actionReset}
-	switch n.class {
-	case classScanner:
+func (n *node) drawFault() record.Fault {
+	start := max(record.GetTime(), n.start) + 5*time.Second + rand.N(80*time.Second)
+	actions := []record.FaultAction{record.ActionKill, record.ActionKill, record.ActionPause, record.ActionPause, record.ActionWipe, record.ActionRestore, record.ActionReset}
+	switch n.Class {
+	case record.ClassScanner:
 		actions = actions[:len(actions)-1]
-	case classMonitor:
-		start, actions = max(getTime(), n.start)+2*time.Second+rand.N(4*time.Second), []faultAction{actionPause, actionKill, actionReset, actionReset}
-	case classGateway:
-		gateways := selectNames("", classGateway)
-		period := int64(max(getTime()-n.start, 0)/gatewayFaultPeriod) + 1
-		for gateways[rand.New(rand.NewPCG(uint64(n.start), uint64(period))).IntN(len(gateways))] != n.name {
+	case record.ClassMonitor:
+		start, actions = max(record.GetTime(), n.start)+2*time.Second+rand.N(4*time.Second), []record.FaultAction{record.ActionPause, record.ActionKill, record.ActionReset, record.ActionReset}
+	case record.ClassGateway:
+		gateways := record.SelectNames("", record.ClassGateway)
+		period := int64(max(record.GetTime()-n.start, 0)/gatewayFaultPeriod) + 1
+		for gateways[rand.New(rand.NewPCG(uint64(n.start), uint64(period))).IntN(len(gateways))] != n.Name {
 			period++
 		}
-		start, actions = n.start+time.Duration(period)*gatewayFaultPeriod, []faultAction{actionKill, actionPause}
+		start, actions = n.start+time.Duration(period)*gatewayFaultPeriod, []record.FaultAction{record.ActionKill, record.ActionPause}
 		if period%3 == 0 {
-			actions = []faultAction{actionWipe, actionRestore}
+			actions = []record.FaultAction{record.ActionWipe, record.ActionRestore}
 		}
 	}
 	if start > n.start+n.faultDuration {
-		start = maxTimestamp
+		start = record.MaxTimestamp
 	}
-	next := fault{interval: interval{start, start + restartDelay}, Action: drawElement(actions), Node: n.name}
-	if next.Action == actionPause {
+	next := record.Fault{Interval: record.Interval{Start: start, End: start + restartDelay}, Action: drawElement(actions), Node: n.Name}
+	if next.Action == record.ActionPause {
 		next.End += rand.N(6 * time.Second)
 	}
 	return next

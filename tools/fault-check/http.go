@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/tools/fault-check/record"
 )
 
 const (
@@ -58,7 +59,7 @@ func newPublishCall(p client.Publication) call {
 
 // response has the code 0 if no complete answer has arrived.
 type response struct {
-	interval
+	record.Interval
 	code int
 	body []byte
 }
@@ -92,16 +93,16 @@ func newRequest(ctx context.Context, baseURL string, c call) *http.Request {
 }
 
 // readResponse completes a request that was sent at start.
-func readResponse(start timestamp, answer *http.Response, err error) response {
+func readResponse(start record.Timestamp, answer *http.Response, err error) response {
 	if err != nil {
-		return response{interval: endInterval(start)}
+		return response{Interval: record.EndInterval(start)}
 	}
 	defer answer.Body.Close()
 	body, err := io.ReadAll(answer.Body)
 	if err != nil {
-		return response{interval: endInterval(start)}
+		return response{Interval: record.EndInterval(start)}
 	}
-	return response{endInterval(start), answer.StatusCode, body}
+	return response{record.EndInterval(start), answer.StatusCode, body}
 }
 
 func (l *load) openCall(ctx context.Context, c call) (*http.Response, error) {
@@ -112,7 +113,7 @@ func (l *load) openCall(ctx context.Context, c call) (*http.Response, error) {
 func (l *load) sendOnce(ctx context.Context, c call) response {
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(c.timeout, firstAttemptTimeout))
 	defer cancel()
-	start := getTime()
+	start := record.GetTime()
 	answer, err := l.openCall(ctx, c)
 	return readResponse(start, answer, err)
 }
@@ -122,7 +123,7 @@ func (l *load) sendUntilDefinite(ctx context.Context, c call) (result response) 
 	if c.method != http.MethodGet {
 		c = c.withHeader(client.CallIDHeader, rand.Text())
 	}
-	start := getTime()
+	start := record.GetTime()
 	c.timeout = cmp.Or(c.timeout, firstAttemptTimeout)
 	waitUntil(ctx, fmt.Sprintf("%s %.100s has a definite answer", c.method, c.path), func() bool {
 		result = l.sendOnce(ctx, c)
@@ -136,10 +137,10 @@ func (l *load) sendUntilDefinite(ctx context.Context, c call) (result response) 
 }
 
 // recordClearanceEvents records, for duration, each event of a clearance stream with the fields of template.
-func (l *load) recordClearanceEvents(ctx context.Context, c call, duration time.Duration, template clearance) {
+func (l *load) recordClearanceEvents(ctx context.Context, c call, duration time.Duration, template record.Clearance) {
 	ctx, cancel := context.WithTimeout(ctx, duration)
 	defer cancel()
-	start := getTime()
+	start := record.GetTime()
 	stream, err := l.openCall(ctx, c)
 	if err != nil {
 		return
@@ -150,17 +151,17 @@ func (l *load) recordClearanceEvents(ctx context.Context, c call, duration time.
 		if answer := decodeBody[client.Clearance](response{body: data}); isData && answer.Blocking != nil {
 			validUntil := start + time.Duration(answer.ElapsedMillis+answer.ValidForMillis)*time.Millisecond
 			recorded := template
-			recorded.interval, recorded.Answer = endInterval(max(start, validUntil-maxEventValidity)), answer
-			l.writeEvent(event{Clearance: &recorded})
+			recorded.Interval, recorded.Answer = record.EndInterval(max(start, validUntil-maxEventValidity)), answer
+			l.writeEvent(record.Event{Clearance: &recorded})
 		}
 	}
 }
 
 // recordClearance records the answer to a request for a clearance, if it is one, with the fields of template.
-func (l *load) recordClearance(answer response, template clearance) (isClear bool) {
-	template.interval, template.StatusCode, template.Answer = answer.interval, answer.code, decodeBody[client.Clearance](answer)
+func (l *load) recordClearance(answer response, template record.Clearance) (isClear bool) {
+	template.Interval, template.StatusCode, template.Answer = answer.Interval, answer.code, decodeBody[client.Clearance](answer)
 	if template.Answer.Blocking != nil {
-		l.writeEvent(event{Clearance: &template})
+		l.writeEvent(record.Event{Clearance: &template})
 	}
 	return template.Answer.Clear
 }

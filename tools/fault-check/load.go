@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/tools/fault-check/record"
 )
 
 // load is the state that the workloads share.
@@ -30,14 +31,14 @@ type load struct {
 	rawClient    *http.Client
 
 	mutex    sync.Mutex
-	accepted []*publish
+	accepted []*record.Publish
 }
 
 // newClient prefers the gateways of site, in random order, or all gateways if site is empty.
 func (l *load) newClient(site string) *client.Client {
 	var preferred, others []string
 	for name, address := range l.urls {
-		if site == "" || getSite(name) == site {
+		if site == "" || record.GetSite(name) == site {
 			preferred = slices.Insert(preferred, rand.IntN(len(preferred)+1), address)
 		} else {
 			others = append(others, address)
@@ -54,19 +55,19 @@ func (l *load) connectTo(urls []string, retryTimeout time.Duration) *client.Clie
 
 // continueAfter sleeps for delay, and reports whether the load phase still lasts.
 func (l *load) continueAfter(ctx context.Context, delay time.Duration) bool {
-	remaining := l.start + l.loadDuration - getTime()
+	remaining := l.start + l.loadDuration - record.GetTime()
 	return sleepFor(ctx, min(delay, remaining)) && delay < remaining
 }
 
 // retryCall repeats call until it succeeds, and returns the interval of all attempts.
-func retryCall(ctx context.Context, call func() error) interval {
-	start := getTime()
+func retryCall(ctx context.Context, call func() error) record.Interval {
+	start := record.GetTime()
 	for err := call(); err != nil; err = call() {
 		log.Print(err)
 		sleepFor(ctx, 200*time.Millisecond)
 		exitOnError(ctx.Err())
 	}
-	return endInterval(start)
+	return record.EndInterval(start)
 }
 
 // getRejectionCode returns the status code of a definite rejection, or 0.
@@ -88,12 +89,12 @@ func connectToFleet(o *options) *load {
 	l.rootCAs.AppendCertsFromPEM(authority)
 	l.rawClient = &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: l.rootCAs}, MaxIdleConnsPerHost: 1024}}
 	for _, m := range o.listFleet() {
-		if m.class == classGateway {
+		if m.Class == record.ClassGateway {
 			scheme := "https://"
 			if netip.MustParseAddrPort(o.getAddress(m)).Addr().IsLoopback() {
 				scheme = "http://"
 			}
-			l.urls[m.name], l.gatewayNames = scheme+o.getAddress(m), append(l.gatewayNames, m.name)
+			l.urls[m.Name], l.gatewayNames = scheme+o.getAddress(m), append(l.gatewayNames, m.Name)
 		}
 	}
 	return l
@@ -134,7 +135,7 @@ func (l *load) startSites(ctx context.Context, siteNames ...string) {
 		retryCall(ctx, func() error {
 			settings, err := api.GetSettings(ctx, site)
 			if err == nil {
-				settings.History = client.Duration(parametersBySite[site].history)
+				settings.History = client.Duration(record.ParametersBySite[site].History)
 				_, err = api.SetSettings(ctx, site, *settings)
 			}
 			return err
@@ -142,22 +143,22 @@ func (l *load) startSites(ctx context.Context, siteNames ...string) {
 	}
 }
 
-// runLoad runs the clients of profileLoad.
+// runLoad runs the clients of ProfileLoad.
 func (l *load) runLoad(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, l.start+l.loadDuration+2*stepTimeout-getTime())
+	ctx, cancel := context.WithTimeout(ctx, l.start+l.loadDuration+2*stepTimeout-record.GetTime())
 	defer cancel()
-	l.startSites(ctx, sites...)
+	l.startSites(ctx, record.Sites...)
 	var group sync.WaitGroup
-	for _, site := range sites {
+	for _, site := range record.Sites {
 		api, robotZones := l.newClient(site), map[string][]string{}
-		for index, name := range selectNames(site, classRobot) {
-			robotZones[name] = []string{zones[index%len(zones)]}
+		for index, name := range record.SelectNames(site, record.ClassRobot) {
+			robotZones[name] = []string{record.Zones[index%len(record.Zones)]}
 		}
 		l.reportPositions(ctx, api, site, robotZones)
 		group.Go(func() { l.moveRobots(ctx, api, site, robotZones) })
 	}
-	for _, site := range sites {
-		for _, zone := range zones {
+	for _, site := range record.Sites {
+		for _, zone := range record.Zones {
 			group.Go(func() { l.cycleClosure(ctx, site, zone, "door") })
 			group.Go(func() { l.cycleClosure(ctx, site, zone, "crew") })
 			group.Go(func() { l.watchClearance(ctx, site, zone) })
@@ -181,7 +182,7 @@ func (l *load) runLoad(ctx context.Context) {
 	group.Go(func() { l.transferMembers(ctx) })
 	group.Wait()
 	log.Print("the load has ended")
-	for _, site := range sites {
+	for _, site := range record.Sites {
 		for index, priority := range priorities {
 			p := newPublish(site+"/final", index+1)
 			p.Priority, p.IsFinal = priority, true

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/tools/fault-check/record"
 )
 
 // changeVoters repeatedly makes 3 random connected gateways the voters of site.
@@ -27,10 +28,10 @@ func (l *load) changeVoters(ctx context.Context, site string) {
 			}
 		}
 		if len(voters) >= 3 {
-			start := getTime()
+			start := record.GetTime()
 			err = api.SetVoters(ctx, site, voters[:3])
 			log.Printf("set voters %v: error %v", voters[:3], err)
-			l.writeEvent(event{Fault: &fault{interval: endInterval(start), Action: actionSetVoters}})
+			l.writeEvent(record.Event{Fault: &record.Fault{Interval: record.EndInterval(start), Action: record.ActionSetVoters}})
 		}
 	}
 }
@@ -46,7 +47,7 @@ func (l *load) transferMembers(ctx context.Context) {
 		for _, name := range p.Targets {
 			key, err := ecdh.X25519().GenerateKey(nil)
 			exitOnError(err)
-			batch = append(batch, client.Enrollment{Name: name, Class: classScanner, PublicKey: key.PublicKey().Bytes()})
+			batch = append(batch, client.Enrollment{Name: name, Class: record.ClassScanner, PublicKey: key.PublicKey().Bytes()})
 		}
 		retryCall(ctx, func() error {
 			_, err := api.EnrollMembers(ctx, "north", batch)
@@ -68,12 +69,12 @@ func (l *load) transferMembers(ctx context.Context) {
 		return err
 	})
 	for _, name := range names {
-		result := transfer{Name: name, Destination: "south"}
+		result := record.Transfer{Name: name, Destination: "south"}
 		for _, m := range list.Members {
 			if m.Name == name {
 				result.ActiveSites = append(result.ActiveSites, m.Site)
 			}
 		}
-		l.writeEvent(event{Transfer: &result})
+		l.writeEvent(record.Event{Transfer: &result})
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/tools/fault-check/record"
 )
 
 // digestPrefixBytes is how much of a SHA-256 digest the record has.
@@ -23,16 +24,16 @@ const digestPrefixBytes = 8
 var priorities = []string{"safety", "normal", "bulk"}
 
 // newPublish returns a small message to up to 3 random devices of any site.
-func newPublish(sender string, index int) *publish {
-	devices := slices.Concat(selectNames("", classRobot), selectNames("", classScanner))
+func newPublish(sender string, index int) *record.Publish {
+	devices := slices.Concat(record.SelectNames("", record.ClassRobot), record.SelectNames("", record.ClassScanner))
 	targets := []string{drawElement(devices), drawElement(devices), drawElement(devices)}
 	slices.Sort(targets)
-	return &publish{Sender: sender, Key: fmt.Sprintf("%s.%d", strings.ReplaceAll(sender, "/", "."), index), IssueIndex: index,
-		Priority: "normal", Size: 64 + rand.IntN(1500), Retention: longRetention, Targets: slices.Compact(targets), ThresholdPercent: 100}
+	return &record.Publish{Sender: sender, Key: fmt.Sprintf("%s.%d", strings.ReplaceAll(sender, "/", "."), index), IssueIndex: index,
+		Priority: "normal", Size: 64 + rand.IntN(1500), Retention: record.LongRetention, Targets: slices.Compact(targets), ThresholdPercent: 100}
 }
 
 // buildPublication derives the payload from p.Key, which is also its first line.
-func (p *publish) buildPublication() client.Publication {
+func buildPublication(p *record.Publish) client.Publication {
 	payload := make([]byte, p.Size)
 	_, _ = rand.NewChaCha8(sha256.Sum256([]byte(p.Key))).Read(payload)
 	for index := 24; p.IsCompressible && index < p.Size; index++ {
@@ -54,22 +55,22 @@ func (p *publish) buildPublication() client.Publication {
 	return publication
 }
 
-func (l *load) recordPublish(p *publish, status *client.Status, rejectionCode int) {
-	payload := p.buildPublication().Payload
-	p.End, p.RejectionCode, p.Checksum = getTime(), rejectionCode, crc32.ChecksumIEEE(payload)
+func (l *load) recordPublish(p *record.Publish, status *client.Status, rejectionCode int) {
+	payload := buildPublication(p).Payload
+	p.End, p.RejectionCode, p.Checksum = record.GetTime(), rejectionCode, crc32.ChecksumIEEE(payload)
 	p.Digest = fmt.Sprintf("%.*x", digestPrefixBytes, sha256.Sum256(payload))
 	if status != nil {
 		p.ID, p.Sequence = status.ID, status.Sequence
-		l.recordStatus(endInterval(p.Start), status, "", 0)
+		l.recordStatus(record.EndInterval(p.Start), status, "", 0)
 		l.mutex.Lock()
 		l.accepted = append(l.accepted, p)
 		l.mutex.Unlock()
 	}
-	l.writeEvent(event{Publish: p})
+	l.writeEvent(record.Event{Publish: p})
 }
 
 // recordPublishResponse is recordPublish for a call in plain HTTP.
-func (l *load) recordPublishResponse(p *publish, answer response) {
+func (l *load) recordPublishResponse(p *record.Publish, answer response) {
 	p.Start = answer.Start
 	switch {
 	case answer.code == http.StatusAccepted:
@@ -82,27 +83,27 @@ func (l *load) recordPublishResponse(p *publish, answer response) {
 }
 
 // postOnce sends p once, since the Go client retries a 429.
-func (l *load) postOnce(ctx context.Context, gateway string, p *publish) {
-	request := newPublishCall(p.buildPublication())
+func (l *load) postOnce(ctx context.Context, gateway string, p *record.Publish) {
+	request := newPublishCall(buildPublication(p))
 	request.gateway, request.timeout = gateway, maxAttemptTimeout
 	l.recordPublishResponse(p, l.sendOnce(ctx, request))
 }
 
 // postUntilDefinite repeats p with one key and one call ID.
-func (l *load) postUntilDefinite(ctx context.Context, p *publish) {
-	l.recordPublishResponse(p, l.sendUntilDefinite(ctx, newPublishCall(p.buildPublication())))
+func (l *load) postUntilDefinite(ctx context.Context, p *record.Publish) {
+	l.recordPublishResponse(p, l.sendUntilDefinite(ctx, newPublishCall(buildPublication(p))))
 }
 
 func (l *load) expireMessage(ctx context.Context, id string) {
 	answer := l.sendUntilDefinite(ctx, call{method: http.MethodPost, path: "/v1/messages/" + id + "/expire"})
-	l.writeEvent(event{Expiry: &expiry{answer.interval, id}})
+	l.writeEvent(record.Event{Expiry: &record.Expiry{Interval: answer.Interval, ID: id}})
 	l.recordComparison("status_code", "expire "+id, answer.code, http.StatusOK)
 }
 
 // publishOnce leaves an unknown outcome to the Go client, which must settle it before the sender's next publish.
-func (l *load) publishOnce(ctx context.Context, api *client.Client, p *publish) {
-	p.Start = getTime()
-	status, err := api.Publish(ctx, p.buildPublication())
+func (l *load) publishOnce(ctx context.Context, api *client.Client, p *record.Publish) {
+	p.Start = record.GetTime()
+	status, err := api.Publish(ctx, buildPublication(p))
 	if err != nil {
 		log.Printf("%s: %v", p.Key, err)
 	}
@@ -117,15 +118,15 @@ func (l *load) publishSequentially(ctx context.Context, site, stream string) {
 		p := newPublish(site+"/"+stream, index)
 		switch stream {
 		case "alarm":
-			p.Priority, p.Targets, p.Retention = "safety", selectNames(site, classRobot), 30*time.Second
+			p.Priority, p.Targets, p.Retention = "safety", record.SelectNames(site, record.ClassRobot), 30*time.Second
 		case "zonal":
-			p.Targets, p.Zone, p.ThresholdPercent = nil, drawElement(zones), drawElement([]int{1, 60, 100})
-			p.Retention = drawElement([]time.Duration{4 * time.Second, longRetention})
+			p.Targets, p.Zone, p.ThresholdPercent = nil, drawElement(record.Zones), drawElement([]int{1, 60, 100})
+			p.Retention = drawElement([]time.Duration{4 * time.Second, record.LongRetention})
 		case "brief":
 			p.Retention = time.Second + rand.N(5*time.Second).Truncate(time.Millisecond)
 		case "mixed":
 			p.Priority, p.ThresholdPercent, p.MinFormat = drawElement(priorities), drawElement([]int{34, 51, 100}), drawElement([]int{1, 1, 1, 2})
-			p.Retention = drawElement([]time.Duration{8 * time.Second, longRetention, longRetention})
+			p.Retention = drawElement([]time.Duration{8 * time.Second, record.LongRetention, record.LongRetention})
 			p.IsExpiredEarly = site == "north" && rand.IntN(12) == 0 // South would purge it while its key is still replayed.
 			if p.Priority == "bulk" && rand.IntN(10) == 0 {
 				p.Size += rand.IntN(400 << 10)
@@ -152,17 +153,17 @@ func (l *load) publishSequentially(ctx context.Context, site, stream string) {
 // publishPipelined submits overlapping batches. After a failure it submits the rest again, as the manual prescribes.
 func (l *load) publishPipelined(ctx context.Context, site string) {
 	apis, sender := []*client.Client{l.newClient(site), l.newClient("")}, site+"/pipeline"
-	var batch []*publish
+	var batch []*record.Publish
 	for index := 1; l.continueAfter(ctx, 500*time.Millisecond) || len(batch) > 0 && ctx.Err() == nil; {
 		for ; len(batch) < 32; index++ {
 			p := newPublish(sender, index)
-			p.Start = getTime()
+			p.Start = record.GetTime()
 			batch = append(batch, p)
 		}
 		publisher := drawElement(apis).NewPublisher(sender, len(batch))
 		var results []*client.PendingPublish
 		for _, p := range batch {
-			result, err := publisher.Submit(ctx, p.buildPublication())
+			result, err := publisher.Submit(ctx, buildPublication(p))
 			if err != nil {
 				break
 			}
@@ -183,16 +184,16 @@ func (l *load) publishPipelined(ctx context.Context, site string) {
 
 // floodSite overloads a site until its ledger is full.
 func (l *load) floodSite(ctx context.Context, site string, delay time.Duration, workerCount, size int) {
-	sleepFor(ctx, l.start+delay-getTime())
-	end := getTime() + 25*time.Second
+	sleepFor(ctx, l.start+delay-record.GetTime())
+	end := record.GetTime() + 25*time.Second
 	var group sync.WaitGroup
 	for worker := range workerCount {
 		group.Go(func() {
-			for index := worker; getTime() < end && ctx.Err() == nil; index += workerCount {
+			for index := worker; record.GetTime() < end && ctx.Err() == nil; index += workerCount {
 				p := newPublish(fmt.Sprintf("%s/flood%d", site, worker%4), index)
 				p.IssueIndex, p.Size, p.Retention, p.Priority = 0, size, 25*time.Second, priorities[1+worker%2]
-				p.Targets = []string{drawElement(selectNames(site, classRobot))}
-				if l.postOnce(ctx, drawElement(selectNames(site, classGateway)), p); p.ID == "" {
+				p.Targets = []string{drawElement(record.SelectNames(site, record.ClassRobot))}
+				if l.postOnce(ctx, drawElement(record.SelectNames(site, record.ClassGateway)), p); p.ID == "" {
 					sleepFor(ctx, time.Second)
 				}
 			}
@@ -208,12 +209,12 @@ var boundarySizes = []int{548, 548, 1200, 1200, 1200, 1200, 1452, 1452, 1452, 24
 func (l *load) publishBoundarySizes(ctx context.Context) {
 	const maxHeaderBytes = 260
 	for index := 0; l.continueAfter(ctx, rand.N(8*time.Second)); {
-		site, gateway := drawElement(sites), drawElement(l.gatewayNames)
+		site, gateway := drawElement(record.Sites), drawElement(l.gatewayNames)
 		var group sync.WaitGroup
 		for range 20 + rand.IntN(41) {
 			index++
 			p := newPublish(fmt.Sprintf("%s/burst%d", site, rand.IntN(3)), index)
-			p.IssueIndex, p.IsCompressible, p.Targets = 0, rand.IntN(3) == 0, slices.Concat(selectNames("", classRobot), selectNames("", classScanner))
+			p.IssueIndex, p.IsCompressible, p.Targets = 0, rand.IntN(3) == 0, slices.Concat(record.SelectNames("", record.ClassRobot), record.SelectNames("", record.ClassScanner))
 			p.Size, p.Retention = drawElement(boundarySizes)-drawElement([]int{rand.IntN(5) - 2, rand.IntN(maxHeaderBytes)}), 30*time.Second
 			group.Go(func() { l.postOnce(ctx, gateway, p) })
 		}

@@ -10,21 +10,22 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/tools/fault-check/record"
 )
 
 // settleTimeout bounds the wait for pending targets after the load.
 const settleTimeout = time.Minute
 
-func (l *load) recordStatus(during interval, status *client.Status, level client.Level, waitCode int) {
+func (l *load) recordStatus(during record.Interval, status *client.Status, level client.Level, waitCode int) {
 	digest := status.SHA256[:min(len(status.SHA256), 2*digestPrefixBytes)]
-	l.writeEvent(event{Observation: &observation{interval: during, ID: status.ID, UnresolvedSites: status.UnresolvedSites, UnverifiedSites: status.UnverifiedSites,
-		Status: &statusCounts{status.Required, status.Outcome, status.ThresholdCount, digest, level, waitCode}}})
+	l.writeEvent(record.Event{Observation: &record.Observation{Interval: during, ID: status.ID, UnresolvedSites: status.UnresolvedSites, UnverifiedSites: status.UnverifiedSites,
+		Status: &record.StatusCounts{Counts: status.Required, Outcome: status.Outcome, ThresholdCount: status.ThresholdCount, Digest: digest, Level: level, WaitCode: waitCode}}})
 }
 
 func (l *load) watchPeers(ctx context.Context, api *client.Client, id string) (hasRefusal bool) {
 	ctx, cancel := context.WithTimeout(ctx, 8*time.Second)
 	defer cancel()
-	start := getTime()
+	start := record.GetTime()
 	for update, err := range api.WatchPeers(ctx, id, client.WatchOptions{}) {
 		if err == nil && update.Peers != nil {
 			peers := map[string]client.PeerState{}
@@ -32,29 +33,29 @@ func (l *load) watchPeers(ctx context.Context, api *client.Client, id string) (h
 				peers[name] = update.Peers.PeerState
 			}
 			hasRefusal = hasRefusal || update.Peers.State == client.StateRefused
-			l.writeEvent(event{Observation: &observation{interval: endInterval(start), ID: id, Peers: peers}})
+			l.writeEvent(record.Event{Observation: &record.Observation{Interval: record.EndInterval(start), ID: id, Peers: peers}})
 		}
 	}
 	return hasRefusal
 }
 
 // readPeers reads every page. It omits the peers of a site that was unresolved for any of them.
-func readPeers(ctx context.Context, api *client.Client, id string) (*observation, error) {
-	result := &observation{interval: interval{Start: getTime()}, ID: id, HasAllPeers: true, Peers: map[string]client.PeerState{}}
+func readPeers(ctx context.Context, api *client.Client, id string) (*record.Observation, error) {
+	result := &record.Observation{Interval: record.Interval{Start: record.GetTime()}, ID: id, HasAllPeers: true, Peers: map[string]client.PeerState{}}
 	for filter := (client.PeerFilter{Limit: drawElement([]int{5, 1000, 1000})}); ; {
 		page, err := api.ListPeers(ctx, id, filter)
 		if code := client.GetStatusCode(err); (response{code: code}).isDefinite() {
-			return &observation{interval: endInterval(result.Start), ID: id, ErrorCode: code}, nil
+			return &record.Observation{Interval: record.EndInterval(result.Start), ID: id, ErrorCode: code}, nil
 		} else if err != nil {
 			return nil, err
 		}
-		result.End, result.UnresolvedSites = getTime(), append(result.UnresolvedSites, page.UnresolvedSites...)
+		result.End, result.UnresolvedSites = record.GetTime(), append(result.UnresolvedSites, page.UnresolvedSites...)
 		for _, peer := range page.Peers {
 			result.Peers[peer.Name] = peer.PeerState
 		}
 		if filter.After = page.Next; page.Next == "" {
 			maps.DeleteFunc(result.Peers, func(name string, _ client.PeerState) bool {
-				return slices.Contains(result.UnresolvedSites, getSite(name))
+				return slices.Contains(result.UnresolvedSites, record.GetSite(name))
 			})
 			return result, nil
 		}
@@ -63,21 +64,21 @@ func readPeers(ctx context.Context, api *client.Client, id string) (*observation
 
 func (l *load) recordPeers(ctx context.Context, api *client.Client, id string) {
 	if peers, err := readPeers(ctx, api, id); err == nil {
-		l.writeEvent(event{Observation: peers})
+		l.writeEvent(record.Event{Observation: peers})
 	}
 }
 
 // recordMessage reads the status and the peers of a message.
 func (l *load) recordMessage(ctx context.Context, api *client.Client, id string) {
-	start := getTime()
+	start := record.GetTime()
 	if status, err := api.GetStatus(ctx, id, client.LevelDelivered); err == nil {
-		l.recordStatus(endInterval(start), status, "", 0)
+		l.recordStatus(record.EndInterval(start), status, "", 0)
 	}
 	l.recordPeers(ctx, api, id)
 }
 
 // drawAccepted returns one of the last recentCount accepted messages, or nil.
-func (l *load) drawAccepted(recentCount int) *publish {
+func (l *load) drawAccepted(recentCount int) *record.Publish {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if len(l.accepted) == 0 {
@@ -94,14 +95,14 @@ func (l *load) queryOldMessages(ctx context.Context, api *client.Client) {
 			continue
 		}
 		l.recordMessage(ctx, api, p.ID)
-		if p.Retention+parametersBySite[getSite(p.Sender)].history > longRetention {
+		if p.Retention+record.ParametersBySite[record.GetSite(p.Sender)].History > record.LongRetention {
 			l.replayKey(ctx, api, p)
 		}
 	}
 }
 
-func (l *load) replayKey(ctx context.Context, api *client.Client, p *publish) {
-	publication, result, start := p.buildPublication(), replay{Key: p.Key, HasOtherContent: rand.IntN(4) == 0}, getTime()
+func (l *load) replayKey(ctx context.Context, api *client.Client, p *record.Publish) {
+	publication, result, start := buildPublication(p), record.Replay{Key: p.Key, HasOtherContent: rand.IntN(4) == 0}, record.GetTime()
 	if result.HasOtherContent {
 		publication.Payload[p.Size-1]++
 	}
@@ -109,54 +110,29 @@ func (l *load) replayKey(ctx context.Context, api *client.Client, p *publish) {
 	if err == nil {
 		result.ID, result.IsReplayed = status.ID, status.Replayed
 	}
-	result.interval, result.RejectionCode = endInterval(start), getRejectionCode(err)
-	l.writeEvent(event{Replay: &result})
-}
-
-func (o *observation) hasPendingPeer() bool {
-	for _, peer := range o.Peers {
-		if peer.State == client.StatePending {
-			return true
-		}
-	}
-	return false
-}
-
-// mustBeApplied reports whether device commits every entry, and can still fetch p after the loss of its disk.
-func (p *publish) mustBeApplied(device string) bool {
-	class := findMember(device).class
-	return class == classMonitor || class == classScanner && p.Retention >= longRetention && !p.IsExpiredEarly
-}
-
-// listUnappliedPeers returns the devices that have p and must apply it, but are not reported to have committed it.
-func (o *observation) listUnappliedPeers(p *publish) (names []string) {
-	for name, peer := range o.Peers {
-		if peer.State == client.StateDelivered && !peer.Applied && p.mustBeApplied(name) {
-			names = append(names, name)
-		}
-	}
-	return names
+	result.Interval, result.RejectionCode = record.EndInterval(start), getRejectionCode(err)
+	l.writeEvent(record.Event{Replay: &result})
 }
 
 // readFinalStates records the settled state of every accepted message.
 func (l *load) readFinalStates(ctx context.Context) {
-	deadline := getTime() + settleTimeout
+	deadline := record.GetTime() + settleTimeout
 	var group sync.WaitGroup
 	for chunk := range slices.Chunk(l.accepted, len(l.accepted)/128+1) {
 		group.Go(func() {
 			api := l.newClient("")
 			for len(chunk) > 0 {
-				var result *observation
+				var result *record.Observation
 				retryCall(ctx, func() (err error) {
 					result, err = readPeers(ctx, api, chunk[0].ID)
 					return err
 				})
-				if (result.hasPendingPeer() || len(result.listUnappliedPeers(chunk[0])) > 0) && !chunk[0].mayStayPending && getTime() < deadline {
+				if (result.HasPendingPeer() || len(result.ListUnappliedPeers(chunk[0])) > 0) && !chunk[0].MayStayPending && record.GetTime() < deadline {
 					sleepFor(ctx, 500*time.Millisecond)
 					continue
 				}
 				result.IsFinal, chunk = true, chunk[1:]
-				l.writeEvent(event{Observation: result})
+				l.writeEvent(record.Event{Observation: result})
 			}
 		})
 	}

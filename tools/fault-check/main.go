@@ -14,21 +14,23 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/kernwick/kernwick/tools/fault-check/record"
 )
 
 // stepTimeout bounds a wait for something that the promises guarantee. It is so long that only a site that is stuck reaches it.
 const stepTimeout = 3 * time.Minute
 
 type options struct {
-	profile                                                profile
+	profile                                                record.Profile
 	binary, fleetDirectory, dataDirectory, recordDirectory string
 	addresses                                              []string
 	machine                                                int
-	start                                                  timestamp
+	start                                                  record.Timestamp
 	loadDuration, faultDuration, drainDuration, clockSkew  time.Duration
 	isBusyMachine                                          bool
 
-	// These apply to profileSite.
+	// These apply to ProfileSite.
 	siteFaults        []string
 	releasedBinary    string
 	isStateOnly       bool
@@ -47,7 +49,7 @@ func main() {
 func parseOptions(command string, arguments []string) (*options, error) {
 	var o options
 	flags := flag.NewFlagSet(command, flag.ExitOnError)
-	flags.StringVar((*string)(&o.profile), "profile", string(profileLoad), "load, probe or site")
+	flags.StringVar((*string)(&o.profile), "profile", string(record.ProfileLoad), "load, probe or site")
 	flags.StringVar(&o.binary, "binary", "kernwick", "the kernwick executable")
 	flags.StringVar(&o.fleetDirectory, "fleet", "fleet", "the directory that init writes")
 	flags.StringVar(&o.dataDirectory, "data", "data", "host, load: the directory of the nodes")
@@ -65,7 +67,7 @@ func parseOptions(command string, arguments []string) (*options, error) {
 	flags.BoolVar(&o.isStateOnly, "state-only", false, "profile site: omits the robots without zone_state")
 	flags.IntVar(&o.localGatewayCount, "local-gateway-count", siteGatewayCount, "profile site: the other gateways belong to a second site")
 	exitOnError(flags.Parse(arguments))
-	o.addresses, o.start, o.siteFaults = strings.Split(*addresses, ","), timestamp(*startSeconds)*time.Second, strings.Split(*siteFaults, ",")
+	o.addresses, o.start, o.siteFaults = strings.Split(*addresses, ","), record.Timestamp(*startSeconds)*time.Second, strings.Split(*siteFaults, ",")
 	for _, name := range o.siteFaults {
 		if !slices.Contains(listSiteFaults(), name) {
 			return nil, fmt.Errorf("-site-faults has %q, expected only %q", name, listSiteFaults())
@@ -74,7 +76,7 @@ func parseOptions(command string, arguments []string) (*options, error) {
 	switch {
 	case len(o.addresses) != machineCount:
 		return nil, fmt.Errorf("-addresses has %d values, expected %d", len(o.addresses), machineCount)
-	case rulesByProfile[o.profile] == nil:
+	case record.RulesByProfile[o.profile] == nil:
 		return nil, fmt.Errorf("-profile %q must be load, probe or site", o.profile)
 	case o.localGatewayCount < 1 || o.localGatewayCount > siteGatewayCount:
 		return nil, fmt.Errorf("-local-gateway-count %d must be from 1 to %d", o.localGatewayCount, siteGatewayCount)
@@ -92,14 +94,14 @@ func runCommand(command string, o *options) error {
 		runHost(ctx, o)
 		return nil
 	case "load":
-		map[profile]func(*load, context.Context){profileLoad: (*load).runLoad, profileProbe: (*load).runProbes, profileSite: (*load).runSite}[o.profile](newLoad(o), ctx)
+		map[record.Profile]func(*load, context.Context){record.ProfileLoad: (*load).runLoad, record.ProfileProbe: (*load).runProbes, record.ProfileSite: (*load).runSite}[o.profile](newLoad(o), ctx)
 		return ctx.Err()
 	case "verify":
 		events, err := readRecord(o.recordDirectory)
 		if err != nil {
 			return err
 		}
-		if !verifyRecord(events, o.clockSkew, o.isBusyMachine).printReport(os.Stdout, rulesByProfile[o.profile]) {
+		if !record.VerifyRecord(events, o.clockSkew, o.isBusyMachine).PrintReport(os.Stdout, record.RulesByProfile[o.profile]) {
 			return errors.New("a rule is violated or has no case")
 		}
 		return nil
@@ -125,8 +127,8 @@ func sleepFor(ctx context.Context, duration time.Duration) bool {
 
 // pollUntil reports whether isDone became true within timeout.
 func pollUntil(ctx context.Context, timeout time.Duration, isDone func() bool) bool {
-	for deadline := getTime() + timeout; !isDone(); {
-		if getTime() > deadline || !sleepFor(ctx, 50*time.Millisecond) {
+	for deadline := record.GetTime() + timeout; !isDone(); {
+		if record.GetTime() > deadline || !sleepFor(ctx, 50*time.Millisecond) {
 			return false
 		}
 	}

@@ -6,31 +6,23 @@ import (
 	"log"
 	"math/rand/v2"
 	"net/http"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/tools/fault-check/record"
 )
 
-const (
-	// unrecordedStream begins the names of the senders whose messages the record omits.
-	unrecordedStream = "unrecorded"
-	maxSenderCount   = 4096
-)
-
-func isUnrecordedSender(sender string) bool { return strings.Contains(sender, "/"+unrecordedStream) }
-
-// runProbes runs the clients of profileProbe.
+// runProbes runs the clients of ProfileProbe.
 func (l *load) runProbes(ctx context.Context) {
-	l.startSites(ctx, sites...)
+	l.startSites(ctx, record.Sites...)
 	robot, tokens := newGatedRobot(ctx, l), newTokenProbe(ctx, l)
 	feedContext, stopFeed := context.WithCancel(ctx)
 	var feed, group sync.WaitGroup
 	feed.Go(func() {
 		for api := l.newClient("north"); sleepFor(feedContext, 300*time.Millisecond); {
-			l.reportPositions(ctx, api, "north", map[string][]string{gatedRobot: {gatedZone}})
+			l.reportPositions(ctx, api, "north", map[string][]string{record.GatedRobot: {gatedZone}})
 		}
 	})
 	group.Go(func() { robot.runRounds(ctx) })
@@ -39,8 +31,8 @@ func (l *load) runProbes(ctx context.Context) {
 	for _, gateway := range l.gatewayNames {
 		group.Go(func() { tokens.probeRestarts(ctx, gateway) })
 	}
-	for _, monitor := range selectNames("", classMonitor) {
-		for _, site := range sites {
+	for _, monitor := range record.SelectNames("", record.ClassMonitor) {
+		for _, site := range record.Sites {
 			group.Go(func() { l.publishToMonitor(ctx, site, monitor) })
 		}
 		group.Go(func() { l.readIncarnations(ctx, monitor) })
@@ -63,7 +55,7 @@ func (l *load) publishToMonitor(ctx context.Context, site, monitor string) {
 	defer group.Wait()
 	for index := 1; l.continueAfter(ctx, rand.N(800*time.Millisecond)); index++ {
 		p := newPublish(site+"/to-"+monitor, index)
-		p.Targets, p.Priority = append(selectNames(getSite(monitor), classScanner), monitor), drawElement([]string{"safety", "safety", "safety", "bulk"})
+		p.Targets, p.Priority = append(record.SelectNames(record.GetSite(monitor), record.ClassScanner), monitor), drawElement([]string{"safety", "safety", "safety", "bulk"})
 		p.Size = drawElement([]int{64, 64, 64, 64, 1100, 1100, 1100, 9000, 40_000})
 		if l.publishOnce(ctx, api, p); p.ID != "" {
 			group.Go(func() { l.watchPeers(ctx, api, p.ID) })
@@ -72,10 +64,10 @@ func (l *load) publishToMonitor(ctx context.Context, site, monitor string) {
 }
 
 // readIncarnation returns nil unless the device's ledger answers.
-func (l *load) readIncarnation(ctx context.Context, device string) *incarnation {
+func (l *load) readIncarnation(ctx context.Context, device string) *record.Incarnation {
 	answer := l.sendOnce(ctx, newRead("/v1/members/%s", device))
 	if number := decodeBody[client.Member](answer).Incarnation; number > 0 {
-		return &incarnation{answer.interval, device, number}
+		return &record.Incarnation{Interval: answer.Interval, Device: device, Number: number}
 	}
 	return nil
 }
@@ -83,7 +75,7 @@ func (l *load) readIncarnation(ctx context.Context, device string) *incarnation 
 func (l *load) readIncarnations(ctx context.Context, device string) {
 	for l.continueAfter(ctx, 20*time.Millisecond) {
 		if answer := l.readIncarnation(ctx, device); answer != nil {
-			l.writeEvent(event{Incarnation: answer})
+			l.writeEvent(record.Event{Incarnation: answer})
 		}
 	}
 }
@@ -92,17 +84,17 @@ func (l *load) readIncarnations(ctx context.Context, device string) {
 func (l *load) overloadGateways(ctx context.Context) {
 	const floodCount, safetyCount, reuseCount = 400, 4, 3
 	index := 0
-	newOverloadPublish := func(site, priority string) *publish {
+	newOverloadPublish := func(site, priority string) *record.Publish {
 		index++
 		p := newPublish(site+"/overload", index)
-		p.IssueIndex, p.Priority, p.Size, p.Targets = 0, priority, 64, []string{drawElement(selectNames(site, classScanner))}
+		p.IssueIndex, p.Priority, p.Size, p.Targets = 0, priority, 64, []string{drawElement(record.SelectNames(site, record.ClassScanner))}
 		return p
 	}
 	for delay := 3 * time.Second; l.continueAfter(ctx, delay); delay = 6*time.Second + rand.N(8*time.Second) {
-		siteIndex, priority := rand.IntN(len(sites)), drawElement(priorities[1:])
-		site, gateway := sites[siteIndex], drawElement(selectNames(sites[1-siteIndex], classGateway))
+		siteIndex, priority := rand.IntN(len(record.Sites)), drawElement(priorities[1:])
+		site, gateway := record.Sites[siteIndex], drawElement(record.SelectNames(record.Sites[1-siteIndex], record.ClassGateway))
 		var group sync.WaitGroup
-		var burst []*publish
+		var burst []*record.Publish
 		for len(burst) < floodCount+safetyCount {
 			if len(burst) == floodCount {
 				priority = "safety"
@@ -129,12 +121,12 @@ func (l *load) overloadGateways(ctx context.Context) {
 func (l *load) exhaustSenders(ctx context.Context, site string) {
 	const workerCount = 32
 	post := func(senderIndex int64, priority, key string) response {
-		return l.sendUntilDefinite(ctx, newPublishCall(client.Publication{Sender: fmt.Sprintf("%s/%s%d", site, unrecordedStream, senderIndex),
-			To: "site=" + site + ",name=" + site + "-g0", Priority: priority, Retention: longRetention, Threshold: "all", IdempotencyKey: key, Payload: []byte(priority)}))
+		return l.sendUntilDefinite(ctx, newPublishCall(client.Publication{Sender: fmt.Sprintf("%s/%s%d", site, record.UnrecordedStream, senderIndex),
+			To: "site=" + site + ",name=" + site + "-g0", Priority: priority, Retention: record.LongRetention, Threshold: "all", IdempotencyKey: key, Payload: []byte(priority)}))
 	}
 	createSender := func(senderIndex int64, priority string) response {
 		answer := post(senderIndex, priority, "first")
-		l.writeEvent(event{NewSender: &newSender{answer.interval, priority, answer.code}})
+		l.writeEvent(record.Event{NewSender: &record.NewSender{Interval: answer.Interval, Priority: priority, StatusCode: answer.code}})
 		return answer
 	}
 	expectSequence := func(description string, answer response, expected int) {
@@ -147,7 +139,7 @@ func (l *load) exhaustSenders(ctx context.Context, site string) {
 		var group sync.WaitGroup
 		for worker := range refusedIndexes {
 			group.Go(func() {
-				for isAccepted := true; isAccepted && senderCount.Load() < 2*maxSenderCount; {
+				for isAccepted := true; isAccepted && senderCount.Load() < 2*record.MaxSenderCount; {
 					refusedIndexes[worker] = senderCount.Add(1)
 					isAccepted = createSender(refusedIndexes[worker], priority).code == http.StatusAccepted
 				}

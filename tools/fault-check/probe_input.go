@@ -11,10 +11,11 @@ import (
 	"strings"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/tools/fault-check/record"
 )
 
 const (
-	inputSender = "north/" + unrecordedStream + "-input"
+	inputSender = "north/" + record.UnrecordedStream + "-input"
 	// longWait is the wait for something that must happen.
 	longWait = "60s"
 )
@@ -125,7 +126,7 @@ func (p inputProbe) sendQueries(ctx context.Context) {
 
 func (p inputProbe) sendChanges(ctx context.Context) {
 	newChange := func(method, path, body string) call {
-		return call{method: method, path: path, body: []byte(strings.ReplaceAll(body, "ROBOT", gatedRobot))}.withHeader("Content-Type", "application/json")
+		return call{method: method, path: path, body: []byte(strings.ReplaceAll(body, "ROBOT", record.GatedRobot))}.withHeader("Content-Type", "application/json")
 	}
 	fetchTicket := func() string {
 		answer := p.expectCall(ctx, newChange(http.MethodPut, "/v1/sites/north/positions", `{"positions": {}}`), http.StatusOK)
@@ -146,9 +147,9 @@ func (p inputProbe) sendChanges(ctx context.Context) {
 		p.expectCall(ctx, newReport(`{"positions": {"`+name+`": ["a"]}, "as_of": "TICKET"}`), http.StatusNotFound, http.StatusUnprocessableEntity)
 	}
 	for _, labels := range []string{`{"class": "scanner"}`, `{"zone": "b"}`, `{"a b": "c"}`, `{"team": 1}`} {
-		p.expectCall(ctx, newChange(http.MethodPatch, "/v1/members/"+gatedRobot, `{"labels": `+labels+`}`), invalidInputCodes...)
+		p.expectCall(ctx, newChange(http.MethodPatch, "/v1/members/"+record.GatedRobot, `{"labels": `+labels+`}`), invalidInputCodes...)
 	}
-	statement := newChange(http.MethodPut, "/v1/members/"+gatedRobot+"/immobilization", `{"duration": "25h", "reason": "x"}`)
+	statement := newChange(http.MethodPut, "/v1/members/"+record.GatedRobot+"/immobilization", `{"duration": "25h", "reason": "x"}`)
 	p.expectCall(ctx, statement.withHeader(client.TicketHeader, fetchTicket()), invalidInputCodes...)
 	p.expectCall(ctx, call{method: http.MethodDelete, path: "/v1/members/nobody"}, http.StatusNotFound)
 }
@@ -184,7 +185,7 @@ func (p inputProbe) runCommands(ctx context.Context) {
 // sendRandomDatagrams sends each first byte to this fleet's nodes with a fixed port. Every node must then confirm a message.
 func (p inputProbe) sendRandomDatagrams(ctx context.Context) {
 	for _, m := range p.listFleet() {
-		if m.port == 0 {
+		if m.Port == 0 {
 			continue
 		}
 		socket, err := net.Dial("udp", p.getAddress(m))

@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"slices"
 	"time"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/tools/fault-check/record"
 )
 
 const observationTime = 800 * time.Millisecond
@@ -45,14 +45,14 @@ func (g *gatedNode) runRounds(ctx context.Context) {
 }
 
 func (r *restartRound) publishGated(ctx context.Context, site string, payload []byte, query url.Values) (id string) {
-	query.Set("sender", site+"/"+unrecordedStream+"-gated")
-	query.Set("to", "site=north,name="+gatedRobot)
+	query.Set("sender", site+"/"+record.UnrecordedStream+"-gated")
+	query.Set("to", "site=north,name="+record.GatedRobot)
 	query.Set("priority", "safety")
 	request := call{method: http.MethodPost, path: "/v1/messages?" + query.Encode(), body: payload,
 		headers: map[string]string{"Idempotency-Key": rand.Text(), "Content-Type": gatedContentType}}
 	answer := r.api.sendUntilDefinite(ctx, request)
 	if answer.code != http.StatusAccepted {
-		exitOnError(fmt.Errorf("a publish to %s has the status %d: %s", gatedRobot, answer.code, answer.body))
+		exitOnError(fmt.Errorf("a publish to %s has the status %d: %s", record.GatedRobot, answer.code, answer.body))
 	}
 	return decodeBody[client.Status](answer).ID
 }
@@ -74,14 +74,14 @@ func (r *restartRound) deliverMessages(ctx context.Context) {
 		_, isUndecided := r.undecidedIDs.Load(r.closureID)
 		return isUndecided
 	})
-	r.observeRobot(ctx, gatedExpectation{Cause: "undecoded", BlocksZone: true})
+	r.observeRobot(ctx, record.GatedExpectation{Cause: "undecoded", BlocksZone: true})
 	r.waitAndAccept(ctx, r.closureID)
 	r.waitForClearance(ctx)
 }
 
 // rollBack accepts the two messages in a random order. The robot is not ready before the second.
 func (r *restartRound) rollBack(ctx context.Context) {
-	expected := gatedExpectation{Cause: "rollback", BlocksZone: true, HasReceipt: true, IsUnready: true}
+	expected := record.GatedExpectation{Cause: "rollback", BlocksZone: true, HasReceipt: true, IsUnready: true}
 	r.restartRobot(ctx, expected, func() { r.replaceData(r.node) })
 	r.observeRobot(ctx, expected)
 	firstID := drawElement([]string{r.closureID, r.remoteID})
@@ -92,14 +92,14 @@ func (r *restartRound) rollBack(ctx context.Context) {
 
 // restartUnwritable expects that a killed node confirms its last batch only after it has synced it again.
 func (r *restartRound) restartUnwritable(ctx context.Context) {
-	expected := gatedExpectation{Cause: "unwritable_disk", HasReceipt: true}
+	expected := record.GatedExpectation{Cause: "unwritable_disk", HasReceipt: true}
 	r.restartRobot(ctx, expected, func() { expected.BlocksZone = !r.isLastSyncProven() }, unwritableDiskPrefix...)
 	r.observeRobot(ctx, expected)
 	r.makeDiskWritable()
 }
 
 func (r *restartRound) restartDamaged(ctx context.Context) {
-	expected := gatedExpectation{Cause: "damaged_payload", BlocksZone: true, HasReceipt: true, IsUnready: true}
+	expected := record.GatedExpectation{Cause: "damaged_payload", BlocksZone: true, HasReceipt: true, IsUnready: true}
 	r.restartRobot(ctx, expected, func() { r.damagePayload(r.closurePayload) })
 	r.observeRobot(ctx, expected)
 }
@@ -107,14 +107,14 @@ func (r *restartRound) restartDamaged(ctx context.Context) {
 // restartAfterCommit leaves a robot that must confirm a closure which it has deleted.
 func (r *restartRound) restartAfterCommit(ctx context.Context) {
 	r.commitMessages(ctx)
-	r.restartRobot(ctx, gatedExpectation{}, func() {})
+	r.restartRobot(ctx, record.GatedExpectation{}, func() {})
 }
 
 // restartRobot returns once the ledger has the new start. Until then, only expected.IsUnready applies.
-func (r *restartRound) restartRobot(ctx context.Context, expected gatedExpectation, changeDisk func(), commandPrefix ...string) {
-	var previous *incarnation
+func (r *restartRound) restartRobot(ctx context.Context, expected record.GatedExpectation, changeDisk func(), commandPrefix ...string) {
+	var previous *record.Incarnation
 	waitUntil(ctx, "the ledger names the incarnation of the gated robot", func() bool {
-		previous = r.api.readIncarnation(ctx, gatedRobot)
+		previous = r.api.readIncarnation(ctx, record.GatedRobot)
 		return previous != nil
 	})
 	r.killNode()
@@ -123,15 +123,15 @@ func (r *restartRound) restartRobot(ctx context.Context, expected gatedExpectati
 	sleepFor(ctx, drawElement([]time.Duration{0, 200 * time.Millisecond, 500 * time.Millisecond}))
 	r.startWithDecoder(ctx, commandPrefix...)
 	waitUntil(ctx, "the gated robot has registered its start", func() bool {
-		r.writeEvent(event{GatedRead: &gatedRead{gatedExpectation: expected, Health: r.readHealth(ctx)}})
-		current := r.api.readIncarnation(ctx, gatedRobot)
+		r.writeEvent(record.Event{GatedRead: &record.GatedRead{GatedExpectation: expected, Health: r.readHealth(ctx)}})
+		current := r.api.readIncarnation(ctx, record.GatedRobot)
 		return current != nil && current.Number > previous.Number
 	})
 }
 
-func (r *restartRound) observeRobot(ctx context.Context, expected gatedExpectation) {
+func (r *restartRound) observeRobot(ctx context.Context, expected record.GatedExpectation) {
 	pollUntil(ctx, observationTime, func() bool {
-		r.writeEvent(event{GatedRead: &gatedRead{expected, r.readClearance(ctx), r.readTargets(ctx, r.closureID), r.readHealth(ctx)}})
+		r.writeEvent(record.Event{GatedRead: &record.GatedRead{GatedExpectation: expected, Clearance: r.readClearance(ctx), Targets: r.readTargets(ctx, r.closureID), Health: r.readHealth(ctx)}})
 		return false
 	})
 }
@@ -161,8 +161,4 @@ func (r *restartRound) commitMessages(ctx context.Context) {
 	waitUntil(ctx, "the gated robot has committed its messages", func() bool {
 		return r.commitCursor(ctx, cursorRequest{Cursor: r.closureID + "," + r.remoteID, IsSync: true})
 	})
-}
-
-func containsBlocker(blockers []client.Blocker, name string) bool {
-	return slices.ContainsFunc(blockers, func(blocker client.Blocker) bool { return blocker.Name == name })
 }

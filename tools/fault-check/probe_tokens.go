@@ -9,6 +9,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/kernwick/kernwick/tools/fault-check/record"
 )
 
 // revocationPeriod is the time between two revocations. Every gateway must know a revocation once the next is confirmed.
@@ -63,7 +65,7 @@ func newTokenProbe(ctx context.Context, l *load) *tokenProbe {
 	}
 	// The retention of these two ends before the first request to expire them.
 	own, otherSender := publishMessage("publish", time.Second), publishMessage("publish_as_other_sender", time.Second)
-	otherSite, emptyReport := publishMessage("publish_from_other_site", longRetention), map[string]any{"positions": struct{}{}}
+	otherSite, emptyReport := publishMessage("publish_from_other_site", record.LongRetention), map[string]any{"positions": struct{}{}}
 	sleepFor(ctx, time.Second)
 	t.calls = map[string]call{
 		"read_message": newRead("%s", own), "read_other_sender": newRead("%s/peers", otherSender), "read_other_site": newRead("%s", otherSite),
@@ -72,7 +74,7 @@ func newTokenProbe(ctx context.Context, l *load) *tokenProbe {
 		"expire_other_sender": {method: http.MethodPost, path: otherSender + "/expire"},
 		"move":                {method: http.MethodPut, path: "/v1/sites/north/positions", body: emptyReport},
 		"move_in_other_site":  {method: http.MethodPut, path: "/v1/sites/south/positions", body: emptyReport},
-		"immobilize":          {method: http.MethodPut, path: "/v1/members/" + gatedRobot + "/immobilization", body: map[string]string{"duration": "0s"}},
+		"immobilize":          {method: http.MethodPut, path: "/v1/members/" + record.GatedRobot + "/immobilization", body: map[string]string{"duration": "0s"}},
 	}
 	return t
 }
@@ -82,10 +84,10 @@ func (t *tokenProbe) createToken(ctx context.Context, name, arguments string) *t
 	return decodeBody[token](response{body: output})
 }
 
-func (t *tokenProbe) newScopedPublish(operation string) *publish {
+func (t *tokenProbe) newScopedPublish(operation string) *record.Publish {
 	t.publishCount++
 	p := newPublish(tokenPublishes[operation].sender, t.publishCount)
-	p.SelectorPrefix, p.Targets = tokenPublishes[operation].selectorPrefix, selectNames("north", classScanner)
+	p.SelectorPrefix, p.Targets = tokenPublishes[operation].selectorPrefix, record.SelectNames("north", record.ClassScanner)
 	return p
 }
 
@@ -113,7 +115,7 @@ func (t *tokenProbe) sendOperation(ctx context.Context, tokenName, operation str
 	} else {
 		p := t.newScopedPublish(operation)
 		p.HasScopedToken = true
-		answer, expectedCode = t.sendUntilDefinite(ctx, t.tokens[tokenName].authorizeCall(newPublishCall(p.buildPublication()))), http.StatusAccepted
+		answer, expectedCode = t.sendUntilDefinite(ctx, t.tokens[tokenName].authorizeCall(newPublishCall(buildPublication(p)))), http.StatusAccepted
 		t.recordPublishResponse(p, answer)
 	}
 	if !slices.Contains(strings.Fields(tokenScopes[tokenName].operations), operation) {

@@ -15,16 +15,15 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-)
 
-// actionExit records a node that ended without a signal from this tool.
-const actionExit faultAction = "exit"
+	"github.com/kernwick/kernwick/tools/fault-check/record"
+)
 
 // node is the directory, the process and the record of one member. Only one goroutine at a time may control the process.
 type node struct {
 	*options
 	recorder
-	member
+	record.Member
 	directory string
 	// startedAt precedes the latest start of the process. Any goroutine may read it.
 	startedAt atomic.Int64
@@ -34,20 +33,20 @@ type node struct {
 }
 
 // openNode installs the node of m in the data directory, unless it is there.
-func openNode(o *options, m member) *node {
-	n := &node{options: o, recorder: openRecorder(o.recordDirectory, m.name), member: m, directory: filepath.Join(o.dataDirectory, m.name)}
+func openNode(o *options, m record.Member) *node {
+	n := &node{options: o, recorder: openRecorder(o.recordDirectory, m.Name), Member: m, directory: filepath.Join(o.dataDirectory, m.Name)}
 	if _, err := os.Stat(n.directory); err != nil {
-		copyDirectory(filepath.Join(o.fleetDirectory, "nodes", m.name), n.directory)
+		copyDirectory(filepath.Join(o.fleetDirectory, "nodes", m.Name), n.directory)
 	}
 	return n
 }
 
 func (n *node) getPath(name string) string { return filepath.Join(n.directory, name) }
 
-func (n *node) getStartTime() timestamp { return timestamp(n.startedAt.Load()) }
+func (n *node) getStartTime() record.Timestamp { return record.Timestamp(n.startedAt.Load()) }
 
 func (n *node) formatNodeCommand() []string {
-	if n.isReleased() {
+	if n.IsReleased() {
 		return []string{n.releasedBinary, "node", "--config", n.getPath("node.yaml")}
 	}
 	return []string{n.binary, "node", "--config", n.getPath("node.yaml")}
@@ -55,7 +54,7 @@ func (n *node) formatNodeCommand() []string {
 
 // startProcess starts a program, which is killed when ctx ends.
 func (n *node) startProcess(ctx context.Context, hasNetwork bool, arguments ...string) *exec.Cmd {
-	logFile, err := os.OpenFile(filepath.Join(n.recordDirectory, n.name+".log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	logFile, err := os.OpenFile(filepath.Join(n.recordDirectory, n.Name+".log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 	exitOnError(err)
 	defer logFile.Close()
 	command := exec.Command(arguments[0], arguments[1:]...)
@@ -73,13 +72,13 @@ func (n *node) startProcess(ctx context.Context, hasNetwork bool, arguments ...s
 
 // startNode starts `kernwick node`, as an argument of commandPrefix if that is not empty. An exit with an error is recorded.
 func (n *node) startNode(ctx context.Context, commandPrefix ...string) {
-	n.startedAt.Store(int64(getTime()))
+	n.startedAt.Store(int64(record.GetTime()))
 	command, exited := n.startProcess(ctx, true, slices.Concat(commandPrefix, n.formatNodeCommand())...), make(chan struct{})
 	n.command, n.exited = command, exited
 	go func() {
 		defer close(exited)
 		if command.Wait() != nil && command.ProcessState.Exited() {
-			n.writeEvent(event{Fault: &fault{interval: endInterval(getTime()), Action: actionExit, Node: n.name}})
+			n.writeEvent(record.Event{Fault: &record.Fault{Interval: record.EndInterval(record.GetTime()), Action: record.ActionExit, Node: n.Name}})
 		}
 	}()
 }
@@ -102,16 +101,16 @@ func (n *node) resumeNode() { _ = n.command.Process.Signal(syscall.SIGCONT) }
 
 // sleepUnreachable records that the node, which the caller has stopped or cut off, can receive nothing for duration.
 func (n *node) sleepUnreachable(ctx context.Context, duration time.Duration) {
-	start := getTime()
+	start := record.GetTime()
 	sleepFor(ctx, duration)
-	n.writeEvent(event{Period: &period{endInterval(start), periodUnreachable, n.name}})
+	n.writeEvent(record.Event{Period: &record.Period{Interval: record.EndInterval(start), Kind: record.PeriodUnreachable, Node: n.Name}})
 }
 
 // recordSocketQueue records the sum over the UDP sockets of the paused process.
 func (n *node) recordSocketQueue() {
 	processDirectory := fmt.Sprintf("/proc/%d/", n.command.Process.Pid)
 	paths, _ := filepath.Glob(processDirectory + "fd/*")
-	targets, queue := map[string]bool{}, socketQueue{Node: n.name}
+	targets, queue := map[string]bool{}, record.SocketQueue{Node: n.Name}
 	for _, path := range paths {
 		target, _ := os.Readlink(path)
 		targets[target] = true
@@ -129,7 +128,7 @@ func (n *node) recordSocketQueue() {
 		}
 	}
 	if queue.SocketCount > 0 {
-		n.writeEvent(event{SocketQueue: &queue})
+		n.writeEvent(record.Event{SocketQueue: &queue})
 	}
 }
 

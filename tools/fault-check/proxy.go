@@ -5,16 +5,18 @@ import (
 	"net"
 	"net/netip"
 	"sync/atomic"
+
+	"github.com/kernwick/kernwick/tools/fault-check/record"
 )
 
 const (
-	// slotCount bounds the nodes of profileSite. A node's slot is its port minus firstSitePort.
+	// slotCount bounds the nodes of ProfileSite. A node's slot is its port minus FirstSitePort.
 	slotCount       = 16
 	lossProbability = 0.01
 )
 
-// proxy carries all datagrams between the nodes of profileSite, loses some of them, and cuts links.
-// A node listens on its port, and its peers see it at that port plus publicPortOffset.
+// proxy carries all datagrams between the nodes of ProfileSite, loses some of them, and cuts links.
+// A node listens on its port, and its peers see it at that port plus PublicPortOffset.
 type proxy struct {
 	sockets [slotCount]*net.UDPConn
 	// cutCounts has the number of active cuts, by source and destination.
@@ -29,7 +31,7 @@ func getLoopbackAddress(port int) netip.AddrPort {
 func startProxy() *proxy {
 	p := &proxy{}
 	for slot := range p.sockets {
-		socket, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(getLoopbackAddress(firstSitePort+publicPortOffset+slot)))
+		socket, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(getLoopbackAddress(record.FirstSitePort+record.PublicPortOffset+slot)))
 		exitOnError(err)
 		exitOnError(socket.SetReadBuffer(4 << 20))
 		p.sockets[slot] = socket
@@ -44,9 +46,9 @@ func (p *proxy) forwardDatagrams(destination int) {
 	for buffer := make([]byte, 1<<16); ; {
 		size, from, err := p.sockets[destination].ReadFromUDPAddrPort(buffer)
 		exitOnError(err)
-		source := int(from.Port()) - firstSitePort
+		source := int(from.Port()) - record.FirstSitePort
 		if source >= 0 && source < slotCount && p.cutCounts[source][destination].Load() == 0 && rand.Float64() >= lossProbability {
-			_, _ = p.sockets[source].WriteToUDPAddrPort(buffer[:size], getLoopbackAddress(firstSitePort+destination)) // The datagram is lost.
+			_, _ = p.sockets[source].WriteToUDPAddrPort(buffer[:size], getLoopbackAddress(record.FirstSitePort+destination)) // The datagram is lost.
 		}
 	}
 }
@@ -55,7 +57,7 @@ func (p *proxy) forwardDatagrams(destination int) {
 func (p *proxy) cutLinks(isOneWay bool, nodes ...*node) (undo func()) {
 	var isInside [slotCount]bool
 	for _, n := range nodes {
-		isInside[n.port-firstSitePort] = true
+		isInside[n.Port-record.FirstSitePort] = true
 	}
 	addCuts := func(increment int32) {
 		for source := range slotCount {

@@ -7,23 +7,21 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
+
+	"github.com/kernwick/kernwick/tools/fault-check/record"
 )
 
 const (
 	siteGatewayCount = 4
-	sitePath         = "/v1/sites/" + failingSite
-	// resumeWait is the hold after a recovery whose replaced history may still run.
-	resumeWait = 61 * time.Second
+	sitePath         = "/v1/sites/" + record.FailingSite
 )
 
 var (
-	siteZones = parametersBySite[failingSite].zones
 	// permanentZone is closed throughout a run. No door closes the zone before it, so robots can always move.
-	permanentZone, doorZones = siteZones[5], siteZones[:4]
+	permanentZone, doorZones = record.SiteZones[5], record.SiteZones[:4]
 )
 
-// site runs the nodes, the clients and the faults of profileSite in one process.
+// site runs the nodes, the clients and the faults of ProfileSite in one process.
 type site struct {
 	*load
 	proxy    *proxy
@@ -66,14 +64,14 @@ func (g *loopGroup) stopLoops() {
 	g.group.Wait()
 }
 
-// runSite runs profileSite.
+// runSite runs ProfileSite.
 func (l *load) runSite(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	s := &site{load: l, proxy: startProxy()}
 	s.feeds = []*feed{{site: s, source: "fetch"}, {site: s, source: "echo", echoesTicket: true}}
 	for _, m := range l.listFleet() {
-		if m.class == classGateway {
+		if m.Class == record.ClassGateway {
 			gateway := connectToNode(openNode(l.options, m))
 			gateway.startNode(ctx)
 			s.gateways = append(s.gateways, gateway)
@@ -81,7 +79,7 @@ func (l *load) runSite(ctx context.Context) {
 			s.startRobot(ctx, m)
 		}
 	}
-	l.startSites(ctx, failingSite)
+	l.startSites(ctx, record.FailingSite)
 	var feeds, clients, robotFaults loopGroup
 	for _, f := range s.feeds {
 		feeds.startLoop(ctx, f.reportPositions)
@@ -96,7 +94,7 @@ func (l *load) runSite(ctx context.Context) {
 	clients.stopLoops()
 	log.Print("the load has ended")
 	l.readFinalStates(ctx)
-	for _, zone := range siteZones {
+	for _, zone := range record.SiteZones {
 		if zone != permanentZone {
 			s.closePermanently(ctx, zone)
 		}
@@ -116,8 +114,8 @@ func (s *site) injectSiteFaults(ctx context.Context) {
 			}
 			s.injectSiteFault(ctx, s.siteFaults[index])
 			if round == 0 && position == 0 {
-				s.repeatKernwick(ctx, nil, "members", "enroll", lateRobot, "--site", failingSite, "--class", classRobot, "--dir", s.fleetDirectory)
-				s.startRobot(ctx, findMember(lateRobot))
+				s.repeatKernwick(ctx, nil, "members", "enroll", record.LateRobot, "--site", record.FailingSite, "--class", record.ClassRobot, "--dir", s.fleetDirectory)
+				s.startRobot(ctx, record.FindMember(record.LateRobot))
 			}
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/tools/fault-check/record"
 )
 
 const keptCallCount = 300
@@ -73,24 +74,24 @@ func (s *site) replayCall(ctx context.Context) {
 
 // observeSite reads the site's phase and all its zones, as a dashboard does.
 func (s *site) observeSite(ctx context.Context) {
-	start := getTime()
-	if state := s.readSite(ctx, failingSite); state.Quorum {
-		s.writeEvent(event{SiteAnswer: &siteAnswer{endInterval(start), state.History, state.Phase}})
+	start := record.GetTime()
+	if state := s.readSite(ctx, record.FailingSite); state.Quorum {
+		s.writeEvent(record.Event{SiteAnswer: &record.SiteAnswer{Interval: record.EndInterval(start), History: state.History, Phase: state.Phase}})
 	}
 	answer := s.sendOnce(ctx, newRead("%s/zones?level=applied", sitePath))
 	for _, zone := range decodeBody[client.ZoneStates](answer).Zones {
-		s.writeEvent(event{Clearance: &clearance{interval: answer.interval, Site: failingSite, Zone: zone.Zone, Level: client.LevelApplied, Answer: &zone.Clearance}})
+		s.writeEvent(record.Event{Clearance: &record.Clearance{Interval: answer.Interval, Site: record.FailingSite, Zone: zone.Zone, Level: client.LevelApplied, Answer: &zone.Clearance}})
 	}
 	sleepFor(ctx, 50*time.Millisecond)
 }
 
 func (s *site) readZoneClearance(ctx context.Context, zone string, level client.Level, wait string) (isClear bool) {
 	answer := s.sendOnce(ctx, newRead("%s/zones/%s/clearance?level=%s%s", sitePath, zone, level, wait))
-	return s.recordClearance(answer, clearance{Site: failingSite, Zone: zone, Level: level})
+	return s.recordClearance(answer, record.Clearance{Site: record.FailingSite, Zone: zone, Level: level})
 }
 
 // closeZone returns a closure without a release, which the caller must record.
-func (s *site) closeZone(ctx context.Context, zone, holder string, level client.Level, hasPayload bool) *closure {
+func (s *site) closeZone(ctx context.Context, zone, holder string, level client.Level, hasPayload bool) *record.Closure {
 	request := call{method: http.MethodPut, path: fmt.Sprintf("%s/zones/%s/closures/%s?level=%s", sitePath, zone, holder, level)}
 	if hasPayload {
 		request.body = zoneChange{zone, true}
@@ -98,13 +99,13 @@ func (s *site) closeZone(ctx context.Context, zone, holder string, level client.
 	answer := s.sendChange(ctx, request)
 	s.recordComparison("status_code", request.path+": "+string(answer.body), answer.code, http.StatusAccepted)
 	answer.code = 0 // It is not that of the clearance.
-	s.recordClearance(answer, clearance{Site: failingSite, Zone: zone, Level: level})
-	return &closure{Site: failingSite, Zone: zone, Holder: holder, ID: decodeBody[client.ClosureResult](answer).ClosureID, HasPayload: hasPayload,
-		Close: answer.interval, Release: interval{maxTimestamp, maxTimestamp}}
+	s.recordClearance(answer, record.Clearance{Site: record.FailingSite, Zone: zone, Level: level})
+	return &record.Closure{Site: record.FailingSite, Zone: zone, Holder: holder, ID: decodeBody[client.ClosureResult](answer).ClosureID, HasPayload: hasPayload,
+		Close: answer.Interval, Release: record.Interval{Start: record.MaxTimestamp, End: record.MaxTimestamp}}
 }
 
 func (s *site) closePermanently(ctx context.Context, zone string) {
-	s.writeEvent(event{Closure: s.closeZone(ctx, zone, "permanent", client.LevelDelivered, true)})
+	s.writeEvent(record.Event{Closure: s.closeZone(ctx, zone, "permanent", client.LevelDelivered, true)})
 }
 
 // door closes, watches and releases zones.
@@ -121,20 +122,20 @@ func (d *door) releaseZone(ctx context.Context, zone, closureID string) response
 
 func (d *door) holdZone(ctx context.Context) {
 	zone, level := drawElement(doorZones), drawElement([]client.Level{client.LevelApplied, client.LevelApplied, client.LevelDelivered})
-	record := d.closeZone(ctx, zone, d.holder, level, rand.IntN(100) < 85)
+	closure := d.closeZone(ctx, zone, d.holder, level, rand.IntN(100) < 85)
 	if previousID := d.previousIDs[zone]; previousID != "" && rand.IntN(5) == 0 {
-		record.StaleReleaseCode = d.releaseZone(ctx, zone, previousID).code
+		closure.StaleReleaseCode = d.releaseZone(ctx, zone, previousID).code
 	}
 	if duration := 200*time.Millisecond + rand.N(3800*time.Millisecond); rand.IntN(2) == 0 {
-		d.recordClearanceEvents(ctx, newRead("%s/zones/%s/clearance/events?level=%s", sitePath, zone, level), duration, clearance{Site: failingSite, Zone: zone, Level: level})
+		d.recordClearanceEvents(ctx, newRead("%s/zones/%s/clearance/events?level=%s", sitePath, zone, level), duration, record.Clearance{Site: record.FailingSite, Zone: zone, Level: level})
 	} else {
 		pollUntil(ctx, duration, func() bool {
 			d.readZoneClearance(ctx, zone, level, drawElement([]string{"", "&wait=300ms"}))
 			return false
 		})
 	}
-	d.previousIDs[zone], record.Release = record.ID, d.releaseZone(ctx, zone, record.ID).interval
-	d.writeEvent(event{Closure: record})
+	d.previousIDs[zone], closure.Release = closure.ID, d.releaseZone(ctx, zone, closure.ID).Interval
+	d.writeEvent(record.Event{Closure: closure})
 	sleepFor(ctx, drawElement([]time.Duration{0, time.Second, 3 * time.Second}))
 }
 
@@ -149,14 +150,14 @@ type sitePublisher struct {
 
 func (s *sitePublisher) publishMessage(ctx context.Context) {
 	s.publishCount++
-	p := newPublish(failingSite+"/"+s.priority, s.publishCount)
+	p := newPublish(record.FailingSite+"/"+s.priority, s.publishCount)
 	p.Priority, p.Size, p.Targets = s.priority, 64+rand.IntN(s.maxSize-63), nil
 	for _, r := range s.listRobots() {
-		p.Targets = append(p.Targets, r.name)
+		p.Targets = append(p.Targets, r.Name)
 	}
 	lossVersion := s.lossVersion.Load()
-	answer := s.sendChange(ctx, newPublishCall(p.buildPublication()))
-	p.mayStayPending = lossVersion%2 == 1 || lossVersion != s.lossVersion.Load()
+	answer := s.sendChange(ctx, newPublishCall(buildPublication(p)))
+	p.MayStayPending = lossVersion%2 == 1 || lossVersion != s.lossVersion.Load()
 	s.recordPublishResponse(p, answer)
 	sleepFor(ctx, s.delay)
 }

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/kernwick/kernwick/tools/fault-check/record"
 )
 
 // clone is a second machine with the key of original and a copy of its disk.
@@ -19,20 +21,20 @@ type clone struct {
 
 // runWithClone gives action a clone that does not run yet. Afterwards it confirms the original, which must become current.
 func (s *site) runWithClone(ctx context.Context, action func(*clone)) {
-	original := drawElement(slices.DeleteFunc(s.listRobots(), func(r *robot) bool { return r.class != classRobot }))
+	original := drawElement(slices.DeleteFunc(s.listRobots(), func(r *robot) bool { return r.Class != record.ClassRobot }))
 	original.faultMutex.Lock()
 	defer original.faultMutex.Unlock()
-	copied := &node{options: s.options, recorder: s.recorder, member: original.member, directory: filepath.Join(s.dataDirectory, "clone")}
-	copied.port = firstSitePort + slotCount - 1
+	copied := &node{options: s.options, recorder: s.recorder, Member: original.Member, directory: filepath.Join(s.dataDirectory, "clone")}
+	copied.Port = record.FirstSitePort + slotCount - 1
 	removeDirectory(copied.directory)
 	exitOnError(os.Mkdir(copied.directory, 0o700))
 	exitOnError(exec.Command("find", original.directory, "-maxdepth", "1", "-type", "f", "-exec", "cp", "-a", "{}", copied.directory, ";").Run())
-	setNodeOption(copied.directory, "listen", s.getAddress(copied.member))
+	setNodeOption(copied.directory, "listen", s.getAddress(copied.Member))
 	backUpData(original.node)
 	copied.replaceData(original.node)
 	action(&clone{connectToNode(copied), original, s})
-	s.repeatKernwick(ctx, nil, "members", "confirm", original.name)
-	waitUntil(ctx, original.name+" is current", func() bool {
+	s.repeatKernwick(ctx, nil, "members", "confirm", original.Name)
+	waitUntil(ctx, original.Name+" is current", func() bool {
 		answer := original.readZones(ctx)
 		return answer != nil && answer.ValidForMillis > 0
 	})
@@ -51,7 +53,7 @@ func (c *clone) acknowledgeStates(ctx context.Context, duration time.Duration) {
 	pollUntil(ctx, duration, func() bool {
 		if answer := c.readZones(ctx); answer != nil {
 			answer.IsClone = true
-			c.writeEvent(event{ZoneAnswer: answer})
+			c.writeEvent(record.Event{ZoneAnswer: answer})
 			c.acknowledgeZones(ctx, answer.ID)
 		}
 		return false
@@ -60,7 +62,7 @@ func (c *clone) acknowledgeStates(ctx context.Context, duration time.Duration) {
 
 // runBesideOriginal runs action while both machines are connected, at least at first, and then stops the clone.
 func (c *clone) runBesideOriginal(ctx context.Context, action func()) {
-	c.site.recordPeriod(periodClone, c.name, func() {
+	c.site.recordPeriod(record.PeriodClone, c.Name, func() {
 		action()
 		c.killNode()
 		sleepFor(ctx, 7*time.Second) // A duplicate must not end by itself.
@@ -100,7 +102,7 @@ func (s *site) cloneDuringRecovery(ctx context.Context, _ *node) {
 		reconnect()
 		c.runBesideOriginal(ctx, func() {
 			var group sync.WaitGroup
-			group.Go(func() { c.acknowledgeStates(ctx, resumeWait+20*time.Second) })
+			group.Go(func() { c.acknowledgeStates(ctx, record.ResumeWait+20*time.Second) })
 			s.resumeSite(ctx)
 			group.Wait()
 		})

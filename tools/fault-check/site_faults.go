@@ -13,16 +13,17 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/tools/fault-check/record"
 )
 
-// A fault of profileSite ends before its function returns.
+// A fault of ProfileSite ends before its function returns.
 type siteFault func(*site, context.Context, *node)
 
 // nodeFaults apply to robots and to gateways.
 var nodeFaults = map[string]siteFault{
-	string(actionPause): (*site).pauseBriefly, string(actionKill): (*site).killBriefly, string(actionWipe): (*site).wipeNode,
-	string(actionRestore): (*site).rollBackNode, "isolate": (*site).isolateNode, "cut_inbound": (*site).cutInboundLinks,
-	string(actionForeignDisk): (*site).installForeignDisk,
+	string(record.ActionPause): (*site).pauseBriefly, string(record.ActionKill): (*site).killBriefly, string(record.ActionWipe): (*site).wipeNode,
+	string(record.ActionRestore): (*site).rollBackNode, "isolate": (*site).isolateNode, "cut_inbound": (*site).cutInboundLinks,
+	string(record.ActionForeignDisk): (*site).installForeignDisk,
 }
 
 // wholeSiteFaults get a gateway that is often the leader.
@@ -40,13 +41,13 @@ func listSiteFaults() []string {
 
 // applyFault returns once the node is ready again. No robot is ready in a hold, and its faults go on.
 func (s *site) applyFault(ctx context.Context, name string, apply siteFault, target *application) {
-	start := getTime()
+	start := record.GetTime()
 	apply(s, ctx, target.node)
-	s.writeEvent(event{Fault: &fault{interval: endInterval(start), Action: faultAction(name), Node: target.name}})
-	if target.class == classGateway && s.localGatewayCount < siteGatewayCount {
+	s.writeEvent(record.Event{Fault: &record.Fault{Interval: record.EndInterval(start), Action: record.FaultAction(name), Node: target.Name}})
+	if target.Class == record.ClassGateway && s.localGatewayCount < siteGatewayCount {
 		s.recoverNeighborSite(ctx)
 	}
-	waitUntil(ctx, target.name+" is ready after "+name, func() bool { return s.isHeld.Load() || target.isReady(ctx) })
+	waitUntil(ctx, target.Name+" is ready after "+name, func() bool { return s.isHeld.Load() || target.isReady(ctx) })
 }
 
 func drawFaultDelay() time.Duration { return 2*time.Second + rand.N(2*time.Second) }
@@ -67,13 +68,13 @@ func (s *site) injectSiteFault(ctx context.Context, name string) {
 	sleepFor(ctx, drawFaultDelay())
 	leader, target := s.waitForVoters(ctx)[0], drawElement(s.gateways)
 	if rand.IntN(10) < 6 {
-		target = s.gateways[leader.port-firstSitePort]
+		target = s.gateways[leader.Port-record.FirstSitePort]
 	}
 	apply := wholeSiteFaults[name]
 	if apply == nil {
 		apply = nodeFaults[name]
 	}
-	log.Printf("fault %s, with %s", name, target.name)
+	log.Printf("fault %s, with %s", name, target.Name)
 	s.applyFault(ctx, name, apply, target)
 }
 
@@ -88,19 +89,19 @@ func (s *site) listGateways() (nodes []*node) {
 func (s *site) waitForVoters(ctx context.Context) (voters []*node) {
 	var names []string
 	waitUntil(ctx, "three voters are current", func() bool {
-		names = s.findCurrentVoters(ctx, failingSite)
+		names = s.findCurrentVoters(ctx, record.FailingSite)
 		return names != nil
 	})
 	for _, name := range names {
-		voters = append(voters, s.gateways[findMember(name).port-firstSitePort].node)
+		voters = append(voters, s.gateways[record.FindMember(name).Port-record.FirstSitePort].node)
 	}
 	return voters
 }
 
-func (s *site) recordPeriod(kind periodKind, nodeName string, action func()) {
-	start := getTime()
+func (s *site) recordPeriod(kind record.PeriodKind, nodeName string, action func()) {
+	start := record.GetTime()
 	action()
-	s.writeEvent(event{Period: &period{endInterval(start), kind, nodeName}})
+	s.writeEvent(record.Event{Period: &record.Period{Interval: record.EndInterval(start), Kind: kind, Node: nodeName}})
 }
 
 // killNodes kills all of nodes at once, and returns the function that starts them again.
@@ -168,9 +169,9 @@ func (s *site) cutInboundLinks(ctx context.Context, n *node) {
 // installForeignDisk starts n on the data directory of another node, and then on an empty one.
 func (s *site) installForeignDisk(ctx context.Context, n *node) {
 	donor := drawElement(slices.DeleteFunc(s.listGateways(), func(gateway *node) bool { return gateway == n }))
-	if n.class != classGateway {
+	if n.Class != record.ClassGateway {
 		r := drawElement(s.listRobots())
-		if r.node == n || r.isReleased() || n.isReleased() || !r.faultMutex.TryLock() {
+		if r.node == n || r.IsReleased() || n.IsReleased() || !r.faultMutex.TryLock() {
 			return
 		}
 		defer r.faultMutex.Unlock()
@@ -178,7 +179,7 @@ func (s *site) installForeignDisk(ctx context.Context, n *node) {
 	}
 	// A donor that has just started on an empty disk may have written at most the temporary file of its owner.
 	// Any node may start on such a copy.
-	waitUntil(ctx, "the data directory of "+donor.name+" is not empty", func() bool {
+	waitUntil(ctx, "the data directory of "+donor.Name+" is not empty", func() bool {
 		backUpData(donor)
 		entries, err := os.ReadDir(donor.getPath("backup"))
 		exitOnError(err)
@@ -190,7 +191,7 @@ func (s *site) installForeignDisk(ctx context.Context, n *node) {
 	defer cancel()
 	command := n.startProcess(processContext, true, n.formatNodeCommand()...)
 	_ = command.Wait() // ProcessState has the result.
-	n.recordComparison("foreign_disk", "exit code of "+n.name+" on the disk of "+donor.name, command.ProcessState.ExitCode(), 1)
+	n.recordComparison("foreign_disk", "exit code of "+n.Name+" on the disk of "+donor.Name, command.ProcessState.ExitCode(), 1)
 	n.replaceData(nil)
 }
 
@@ -219,7 +220,7 @@ func (s *site) overlapFaults(ctx context.Context, _ *node) {
 
 func (s *site) killGateways(ctx context.Context, _ *node) {
 	defer killNodes(ctx, s.listGateways()...)()
-	s.recordPeriod(periodNoGateway, "", func() { sleepFor(ctx, 2*time.Second) })
+	s.recordPeriod(record.PeriodNoGateway, "", func() { sleepFor(ctx, 2*time.Second) })
 }
 
 // cutPower kills every node. All return with their disks, and nobody runs a command.
@@ -229,7 +230,7 @@ func (s *site) cutPower(ctx context.Context, _ *node) {
 	restart := killNodes(ctx, append(robots, s.listGateways()...)...)
 	sleepFor(ctx, drawFaultDuration())
 	restart()
-	s.recordPeriod(periodColdStart, "", func() {
+	s.recordPeriod(record.PeriodColdStart, "", func() {
 		waitUntil(ctx, "a zone is clear after a power cut", func() bool { return s.readZoneClearance(ctx, permanentZone, client.LevelDelivered, "") })
 	})
 }
@@ -244,7 +245,7 @@ func (s *site) cutPowerWithOldDisk(ctx context.Context, gateway *node) {
 	gateway.replaceData(drawElement([]*node{gateway, nil}))
 	wiped := drawElement(robots)
 	wiped.replaceData(nil)
-	s.writeEvent(event{Fault: &fault{interval: endInterval(getTime()), Action: actionWipe, Node: wiped.name}})
+	s.writeEvent(record.Event{Fault: &record.Fault{Interval: record.EndInterval(record.GetTime()), Action: record.ActionWipe, Node: wiped.Name}})
 	sleepFor(ctx, drawFaultDuration())
 	restart()
 	sleepFor(ctx, time.Second)
@@ -261,9 +262,9 @@ func (s *site) cutPowerWithOldDisk(ctx context.Context, gateway *node) {
 }
 
 func (s *site) setVoters(ctx context.Context, voters ...*node) {
-	arguments := []string{"sites", "set-voters", failingSite}
+	arguments := []string{"sites", "set-voters", record.FailingSite}
 	for _, voter := range voters {
-		arguments = append(arguments, voter.name)
+		arguments = append(arguments, voter.Name)
 	}
 	s.repeatKernwick(ctx, nil, arguments...)
 }
@@ -279,10 +280,10 @@ func (s *site) replaceVoter(ctx context.Context, _ *node) {
 }
 
 func (s *site) silenceFeed(ctx context.Context, _ *node) {
-	duration := 2 * parametersBySite[failingSite].positionTTL
+	duration := 2 * record.ParametersBySite[record.FailingSite].PositionTTL
 	for _, silent := range [][]*feed{{drawElement(s.feeds)}, s.feeds} {
 		for _, f := range silent {
-			f.silentUntil.Store(int64(getTime() + duration))
+			f.silentUntil.Store(int64(record.GetTime() + duration))
 		}
 		sleepFor(ctx, duration+time.Second)
 	}
@@ -290,21 +291,21 @@ func (s *site) silenceFeed(ctx context.Context, _ *node) {
 
 // recoverSite runs `sites recover` through the named gateways or all, with or without the fleet directory.
 func (s *site) recoverSite(ctx context.Context, gatewayNames []string) {
-	arguments := append([]string{"sites", "recover", failingSite, "--accept-data-loss"}, drawElement([][]string{nil, {"--dir", s.fleetDirectory}})...)
-	s.recordPeriod(periodRecovery, "", func() { s.repeatKernwick(ctx, gatewayNames, arguments...) })
+	arguments := append([]string{"sites", "recover", record.FailingSite, "--accept-data-loss"}, drawElement([][]string{nil, {"--dir", s.fleetDirectory}})...)
+	s.recordPeriod(record.PeriodRecovery, "", func() { s.repeatKernwick(ctx, gatewayNames, arguments...) })
 }
 
-// recoverNeighborSite recovers that site if it has had no quorum for 10 s. It shares voters with failingSite, and has no robots to resume.
+// recoverNeighborSite recovers that site if it has had no quorum for 10 s. It shares voters with FailingSite, and has no robots to resume.
 func (s *site) recoverNeighborSite(ctx context.Context) {
 	isRunning := func() bool {
-		state := s.readSite(ctx, neighborSite)
+		state := s.readSite(ctx, record.NeighborSite)
 		return state.Quorum && state.Phase != client.PhaseHalted
 	}
-	waitUntil(ctx, neighborSite+" is recovered", func() bool {
+	waitUntil(ctx, record.NeighborSite+" is recovered", func() bool {
 		if pollUntil(ctx, 10*time.Second, isRunning) {
 			return true
 		}
-		exitCode, _ := s.runKernwick(ctx, nil, "sites", "recover", neighborSite, "--accept-data-loss")
+		exitCode, _ := s.runKernwick(ctx, nil, "sites", "recover", record.NeighborSite, "--accept-data-loss")
 		return exitCode == 0
 	})
 }
@@ -314,13 +315,13 @@ func (s *site) resumeSite(ctx context.Context) {
 	s.isHeld.Store(true)
 	defer s.isHeld.Store(false)
 	sleepFor(ctx, 5*time.Second)
-	s.recordPeriod(periodResume, "", func() { s.repeatKernwick(ctx, nil, "sites", "resume", failingSite, "--yes") })
+	s.recordPeriod(record.PeriodResume, "", func() { s.repeatKernwick(ctx, nil, "sites", "resume", record.FailingSite, "--yes") })
 }
 
 // loseHistory runs action, which must end with the death of the gateways that have the latest entries.
 func (s *site) loseHistory(action func()) {
 	s.lossVersion.Add(1)
-	s.recordPeriod(periodLoss, "", action)
+	s.recordPeriod(record.PeriodLoss, "", action)
 	s.lossVersion.Add(1)
 }
 
@@ -335,17 +336,17 @@ func (s *site) recoverFromSurvivor(ctx context.Context) {
 	survivor, lost := voters[index], slices.Delete(slices.Clone(voters), index, index+1)
 	var restart func()
 	s.loseHistory(func() {
-		waitUntil(ctx, survivor.name+" has every earlier entry", func() bool {
-			state := s.readSite(ctx, failingSite)
+		waitUntil(ctx, survivor.Name+" has every earlier entry", func() bool {
+			state := s.readSite(ctx, record.FailingSite)
 			return state.Quorum && slices.ContainsFunc(state.Voters, func(voter client.Voter) bool {
-				return voter.Name == survivor.name && voter.Reachable && !voter.Recovering && voter.Lag == 0 && voter.MissingBytes == 0
+				return voter.Name == survivor.Name && voter.Reachable && !voter.Recovering && voter.Lag == 0 && voter.MissingBytes == 0
 			})
 		})
 		defer s.proxy.cutLinks(false, survivor)()
 		sleepFor(ctx, 3*time.Second)
 		restart = killNodes(ctx, lost...)
 	})
-	s.recoverSite(ctx, []string{survivor.name})
+	s.recoverSite(ctx, []string{survivor.Name})
 	for _, n := range lost[:rand.IntN(3)] {
 		n.replaceData(nil)
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/tools/fault-check/record"
 )
 
 // keptReportCount is about 5 s of both feeds.
@@ -22,17 +23,17 @@ type feed struct {
 	echoesTicket bool
 	silentUntil  atomic.Int64
 	ticket       string
-	ticketAt     timestamp
+	ticketAt     record.Timestamp
 }
 
 type sentReport struct {
 	client.Positions
-	ticketAt timestamp
+	ticketAt record.Timestamp
 }
 
 func (s *site) sendReport(ctx context.Context, sent sentReport) response {
 	if len(sent.Positions.Positions) > 0 {
-		s.writeEvent(event{Report: &report{getTime(), sent.ticketAt, sent.Source}})
+		s.writeEvent(record.Event{Report: &record.Report{SentAt: record.GetTime(), TicketAt: sent.ticketAt, Source: sent.Source}})
 	}
 	return s.sendOnce(ctx, call{method: http.MethodPut, path: sitePath + "/positions", body: sent.Positions})
 }
@@ -47,16 +48,16 @@ func (f *feed) exchangeTicket(ctx context.Context, positions client.Positions) b
 }
 
 func (f *feed) reportPositions(ctx context.Context) {
-	sleepFor(ctx, max(100*time.Millisecond, timestamp(f.silentUntil.Load())-getTime()))
+	sleepFor(ctx, max(100*time.Millisecond, record.Timestamp(f.silentUntil.Load())-record.GetTime()))
 	if (!f.echoesTicket || f.ticket == "") && !f.exchangeTicket(ctx, client.Positions{Positions: map[string][]string{}}) {
 		return
 	}
-	ttl, numbers := client.TTL(parametersBySite[failingSite].positionTTL), map[*robot]int{}
+	ttl, numbers := client.TTL(record.ParametersBySite[record.FailingSite].PositionTTL), map[*robot]int{}
 	positions := client.Positions{Positions: map[string][]string{}, Source: f.source, AsOf: f.ticket, TTL: &ttl}
 	for _, r := range f.listRobots() {
 		if r.source == f.source {
 			r.mutex.Lock()
-			positions.Positions[r.name], numbers[r] = r.announcedZones, r.announcementCount
+			positions.Positions[r.Name], numbers[r] = r.announcedZones, r.announcementCount
 			r.mutex.Unlock()
 		}
 	}
@@ -83,10 +84,10 @@ func (s *site) replayReport(ctx context.Context) {
 		return
 	}
 	s.sendReport(ctx, drawElement(reports))
-	answer := s.sendOnce(ctx, newRead("/v1/members?selector=site=%s,zone%%20in%%20(%s)", failingSite, strings.Join(siteZones, ",")))
+	answer := s.sendOnce(ctx, newRead("/v1/members?selector=site=%s,zone%%20in%%20(%s)", record.FailingSite, strings.Join(record.SiteZones, ",")))
 	for _, listed := range decodeBody[client.MemberList](answer).Members {
 		if !listed.PositionLapsed {
-			s.writeEvent(event{ListedPosition: &listedPosition{answer.interval, listed.Name, listed.Zones}})
+			s.writeEvent(record.Event{ListedPosition: &record.ListedPosition{Interval: answer.Interval, Device: listed.Name, Zones: listed.Zones}})
 		}
 	}
 }

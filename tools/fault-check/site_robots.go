@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/kernwick/kernwick/tools/fault-check/record"
 )
 
 const robotPollInterval = 40 * time.Millisecond
@@ -22,7 +24,7 @@ type robot struct {
 	faultMutex sync.Mutex
 
 	mutex                sync.Mutex
-	deadline, nextStepAt timestamp
+	deadline, nextStepAt record.Timestamp
 	// The robot enters a zone only after it has announced that, and its feed has a confirmation from the ledger.
 	zones, announcedZones              []string
 	targetZone                         string
@@ -31,13 +33,13 @@ type robot struct {
 	closedZones []string
 }
 
-func (s *site) startRobot(ctx context.Context, m member) {
-	r := &robot{application: connectToNode(openNode(s.options, m)), source: s.feeds[m.port%len(s.feeds)].source, targetZone: drawElement(siteZones[:5])}
+func (s *site) startRobot(ctx context.Context, m record.Member) {
+	r := &robot{application: connectToNode(openNode(s.options, m)), source: s.feeds[m.Port%len(s.feeds)].source, targetZone: drawElement(record.SiteZones[:5])}
 	setNodeOption(r.directory, "listen", s.getAddress(m))
 	r.moveTo([]string{r.targetZone})
 	r.announceZones(r.zones)
 	r.startNode(ctx)
-	if m.class == classRobot {
+	if m.Class == record.ClassRobot {
 		go r.handleEntries(ctx)
 		go r.driveByZones(ctx)
 		go r.pollHealth(ctx, 100*time.Millisecond)
@@ -56,7 +58,7 @@ func hasCommonZone(first, second []string) bool {
 
 func (r *robot) moveTo(zones []string) {
 	r.zones = zones
-	r.writeEvent(event{Location: &location{r.name, r.source, getTime(), zones}})
+	r.writeEvent(record.Event{Location: &record.Location{Device: r.Name, Source: r.source, Time: record.GetTime(), Zones: zones}})
 }
 
 func (r *robot) announceZones(zones []string) {
@@ -64,30 +66,30 @@ func (r *robot) announceZones(zones []string) {
 	r.announcementCount++
 }
 
-func (r *robot) setDeadline(now, deadline timestamp) {
+func (r *robot) setDeadline(now, deadline record.Timestamp) {
 	r.deadline = deadline
-	r.writeEvent(event{Motion: &motion{r.name, now, deadline}})
+	r.writeEvent(record.Event{Motion: &record.Motion{Device: r.Name, Time: now, Deadline: deadline}})
 }
 
 func (r *robot) applyBrake() {
-	if now := getTime(); now < r.deadline {
+	if now := record.GetTime(); now < r.deadline {
 		r.setDeadline(now, now)
 	}
 }
 
 // getStandstillTime returns when the robot stands still, unless it gets a further permit.
-func (r *robot) getStandstillTime() timestamp {
-	return r.deadline + parametersBySite[r.site].brakingTime
+func (r *robot) getStandstillTime() record.Timestamp {
+	return r.deadline + record.ParametersBySite[r.Site].BrakingTime
 }
 
 // applyPermit drives, or brakes in a closed zone.
-func (r *robot) applyPermit(permit *zoneAnswer) {
-	now := getTime()
-	if hasCommonZone(r.zones, permit.Closed) || now >= permit.getExpiry() {
+func (r *robot) applyPermit(permit *record.ZoneAnswer) {
+	now := record.GetTime()
+	if hasCommonZone(r.zones, permit.Closed) || now >= permit.GetExpiry() {
 		r.applyBrake()
 		return
 	}
-	r.setDeadline(now, permit.getExpiry())
+	r.setDeadline(now, permit.GetExpiry())
 	switch {
 	case now < r.nextStepAt || r.confirmedNumber != r.announcementCount:
 		return
@@ -99,7 +101,7 @@ func (r *robot) applyPermit(permit *zoneAnswer) {
 		r.moveTo([]string{r.targetZone})
 		r.announceZones(r.zones)
 	default:
-		r.targetZone = drawElement(slices.DeleteFunc(slices.Clone(siteZones), func(zone string) bool { return slices.Contains(permit.Closed, zone) }))
+		r.targetZone = drawElement(slices.DeleteFunc(slices.Clone(record.SiteZones), func(zone string) bool { return slices.Contains(permit.Closed, zone) }))
 		r.announceZones(slices.Compact([]string{r.zones[0], r.targetZone}))
 		return
 	}
@@ -113,13 +115,13 @@ func (r *robot) driveByZones(ctx context.Context) {
 		if answer == nil {
 			continue
 		}
-		r.writeEvent(event{ZoneAnswer: answer})
+		r.writeEvent(record.Event{ZoneAnswer: answer})
 		if answer.ValidForMillis == 0 {
 			continue
 		}
 		r.mutex.Lock()
 		r.applyPermit(answer)
-		isObeyed := !hasCommonZone(r.zones, answer.Closed) || getTime() > r.getStandstillTime()
+		isObeyed := !hasCommonZone(r.zones, answer.Closed) || record.GetTime() > r.getStandstillTime()
 		r.mutex.Unlock()
 		if isObeyed {
 			r.acknowledgeZones(ctx, answer.ID)
@@ -138,9 +140,9 @@ func (r *robot) driveByHealth(ctx context.Context) {
 			continue
 		}
 		r.mutex.Lock()
-		if validForMillis := parametersBySite[r.site].maxStaleness.Milliseconds() - answer.StalenessMillis; validForMillis > 0 && r.closedZones != nil {
-			permit := &zoneAnswer{interval: endInterval(answer.Start), Device: r.name, StartedAt: answer.StartedAt, Closed: r.closedZones, ValidForMillis: validForMillis}
-			r.writeEvent(event{ZoneAnswer: permit})
+		if validForMillis := record.ParametersBySite[r.Site].MaxStaleness.Milliseconds() - answer.StalenessMillis; validForMillis > 0 && r.closedZones != nil {
+			permit := &record.ZoneAnswer{Interval: record.EndInterval(answer.Start), Device: r.Name, StartedAt: answer.StartedAt, Closed: r.closedZones, ValidForMillis: validForMillis}
+			r.writeEvent(record.Event{ZoneAnswer: permit})
 			r.applyPermit(permit)
 		}
 		r.mutex.Unlock()
@@ -171,13 +173,13 @@ func (r *robot) handlePayloads(ctx context.Context) {
 			exitOnError(json.Unmarshal(committed.State, &closedZones))
 		}
 		r.generation++
-		r.writeEvent(event{Subscription: &subscription{r.name, r.generation, listCursorIDs(committed.Cursor)}})
+		r.writeEvent(record.Event{Subscription: &record.Subscription{Device: r.Name, Generation: r.generation, IDs: listCursorIDs(committed.Cursor)}})
 		r.setClosedZones(closedZones)
 		r.readEntries(ctx, cursorRequest{Cursor: committed.Cursor}, func(header frame, payload []byte) bool {
-			h := newHandoff(r.name, header, payload)
+			h := newHandoff(r.Name, header, payload)
 			h.Generation = r.generation
-			r.writeEvent(event{Handoff: h})
-			if h.Sender == failingSite+"/kernwick.closures" && len(payload) > 0 {
+			r.writeEvent(record.Event{Handoff: h})
+			if h.Sender == record.FailingSite+"/kernwick.closures" && len(payload) > 0 {
 				closedZones = r.obeyChange(ctx, decodeBody[zoneChange](response{body: payload}))
 			}
 			state, err := json.Marshal(closedZones)
@@ -197,12 +199,12 @@ func (r *robot) obeyChange(ctx context.Context, change *zoneChange) []string {
 		closedZones = append(closedZones, change.Zone)
 	}
 	r.closedZones = closedZones
-	var standstillTime timestamp
+	var standstillTime record.Timestamp
 	if hasCommonZone(r.zones, closedZones) {
 		r.applyBrake()
 		standstillTime = r.getStandstillTime()
 	}
 	r.mutex.Unlock()
-	sleepFor(ctx, standstillTime-getTime())
+	sleepFor(ctx, standstillTime-record.GetTime())
 	return closedZones
 }

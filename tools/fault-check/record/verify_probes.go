@@ -1,4 +1,4 @@
-package main
+package record
 
 import (
 	"net/http"
@@ -14,19 +14,19 @@ const roundingError = 2 * time.Millisecond
 
 // safetyMessage is a message that a device's site had at arrivalTime.
 type safetyMessage struct {
-	*publish
-	arrivalTime timestamp
+	*Publish
+	arrivalTime Timestamp
 }
 
 // listSafetyMessages returns the retained ones of device. Those of another site have targets in one site only, so any receipt shows that they have reached it.
-func (v *verifier) listSafetyMessages(device string) (messages []safetyMessage) {
+func (v *Verifier) listSafetyMessages(device string) (messages []safetyMessage) {
 	for _, p := range v.publishes {
-		if p.ID == "" || p.Priority != "safety" || p.Retention < longRetention || !slices.Contains(p.Targets, device) || v.mayBeLost(p.interval) {
+		if p.ID == "" || p.Priority != "safety" || p.Retention < LongRetention || !slices.Contains(p.Targets, device) || v.mayBeLost(p.Interval) {
 			continue
 		}
 		arrivalTime := p.End
-		if getSite(p.Sender) != getSite(device) {
-			arrivalTime = maxTimestamp
+		if GetSite(p.Sender) != GetSite(device) {
+			arrivalTime = MaxTimestamp
 			for _, o := range v.observationsByID[p.ID] {
 				for _, peer := range o.Peers {
 					if peer.State == client.StateDelivered {
@@ -42,22 +42,22 @@ func (v *verifier) listSafetyMessages(device string) (messages []safetyMessage) 
 
 // checkReadiness compares what each device claims with what it holds. Its application records an entry before it commits it.
 // So each message for which a health answer vouches, and that the application lacks, must count as uncommitted.
-func (v *verifier) checkReadiness() {
+func (v *Verifier) checkReadiness() {
 	for device, answers := range v.healthByDevice {
 		messages := v.listSafetyMessages(device)
-		var registeredStart timestamp
+		var registeredStart Timestamp
 		for _, h := range answers {
 			staleCount, unreadyCount := 0, 0
 			for _, m := range messages {
 				isBeforeCurrent, isBeforeStart := m.arrivalTime+v.clockSkew+roundingError < h.getCurrentTime(), m.arrivalTime+v.clockSkew < h.StartedAt
-				if entry, _ := v.findHandoff(m.publish, device, h.Generation); entry != nil && entry.Time <= h.End {
+				if entry, _ := v.findHandoff(m.Publish, device, h.Generation); entry != nil && entry.Time <= h.End {
 					continue
 				}
 				staleCount, unreadyCount = staleCount+countIf(isBeforeCurrent), unreadyCount+countIf(isBeforeStart)
 			}
 			v.expectRule("staleness", staleCount <= h.UncommittedCount, "the application lacks %d messages: %+v", staleCount, h)
-			for _, outage := range v.periodsByKind[periodNoGateway] {
-				if outage.contains(h.interval) {
+			for _, outage := range v.periodsByKind[PeriodNoGateway] {
+				if outage.contains(h.Interval) {
 					v.expectRule("stale_without_ledger", h.getCurrentTime() <= outage.Start+v.clockSkew+roundingError, "no gateway runs since %d: %+v", outage.Start, h)
 				}
 			}
@@ -80,7 +80,7 @@ func countIf(condition bool) int {
 }
 
 // checkRegistration expects that the ledger has a new incarnation once a start is ready.
-func (v *verifier) checkRegistration(h *health) {
+func (v *Verifier) checkRegistration(h *Health) {
 	reads := v.incarnations[h.Device]
 	before := sort.Search(len(reads), func(index int) bool { return reads[index].End+v.clockSkew >= h.StartedAt }) - 1
 	after := sort.Search(len(reads), func(index int) bool { return reads[index].Start > h.End+v.clockSkew })
@@ -90,10 +90,10 @@ func (v *verifier) checkRegistration(h *health) {
 }
 
 // checkGatedRead expects no receipt, clearance or readiness while the gated robot cannot have confirmed since its start.
-func (v *verifier) checkGatedRead(read *gatedRead) {
+func (v *Verifier) checkGatedRead(read *GatedRead) {
 	if answer := read.Clearance; answer != nil && read.BlocksZone {
 		v.coverage["clearance of the gated robot, "+read.Cause]++
-		v.expectRule("gated_clearance", !answer.Clear && (answer.Cause != "" || containsBlocker(answer.Blocking, gatedRobot)), "%s: %+v", read.Cause, answer)
+		v.expectRule("gated_clearance", !answer.Clear && (answer.Cause != "" || containsBlocker(answer.Blocking, GatedRobot)), "%s: %+v", read.Cause, answer)
 	}
 	if read.Targets != nil {
 		v.expectRule("gated_receipt", read.Targets.Delivered == countIf(read.HasReceipt), "%s: %+v", read.Cause, read.Targets)
@@ -105,12 +105,12 @@ func (v *verifier) checkGatedRead(read *gatedRead) {
 
 // checkSenderLimit expects the limits of docs/reference/configuration.md. The other clients have
 // created an unknown but small number of senders, so only the reserve for safety is exact.
-func (v *verifier) checkSenderLimit() {
+func (v *Verifier) checkSenderLimit() {
 	if len(v.newSenders) == 0 {
 		return
 	}
-	const reserveCount, maxOtherCount = maxSenderCount / 10, 100
-	acceptedCounts, refusalTimes := map[string]int{}, map[string]timestamp{"normal": maxTimestamp, "safety": maxTimestamp}
+	const reserveCount, maxOtherCount = MaxSenderCount / 10, 100
+	acceptedCounts, refusalTimes := map[string]int{}, map[string]Timestamp{"normal": MaxTimestamp, "safety": MaxTimestamp}
 	for _, s := range v.newSenders {
 		if s.StatusCode != http.StatusAccepted {
 			v.expectRule("sender_limit", s.StatusCode == http.StatusInsufficientStorage, "%+v", s)
@@ -124,5 +124,5 @@ func (v *verifier) checkSenderLimit() {
 		}
 	}
 	total := acceptedCounts["normal"] + acceptedCounts["safety"]
-	v.expectRule("sender_limit", acceptedCounts["safety"] == reserveCount && total > maxSenderCount-maxOtherCount && total <= maxSenderCount, "accepted senders: %v", acceptedCounts)
+	v.expectRule("sender_limit", acceptedCounts["safety"] == reserveCount && total > MaxSenderCount-maxOtherCount && total <= MaxSenderCount, "accepted senders: %v", acceptedCounts)
 }

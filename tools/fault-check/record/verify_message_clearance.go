@@ -1,4 +1,4 @@
-package main
+package record
 
 import (
 	"fmt"
@@ -9,7 +9,7 @@ import (
 )
 
 // checkPrecondition expects that the accepted messages on a subject form one chain, and that a 412 has a rival that explains it.
-func (v *verifier) checkPrecondition(p *publish) {
+func (v *Verifier) checkPrecondition(p *Publish) {
 	latestID, isCorrect := "none", false
 	for _, other := range v.publishesBySender[p.Sender] {
 		if other.Subject != p.Subject {
@@ -22,7 +22,7 @@ func (v *verifier) checkPrecondition(p *publish) {
 }
 
 // checkMessageClearance expects that an answer without a cause could have been true at one instant of its request.
-func (v *verifier) checkMessageClearance(c *clearance) {
+func (v *Verifier) checkMessageClearance(c *Clearance) {
 	if c.Answer.Cause == "" {
 		objection := v.findObjection(c, v.publishByID[c.MessageID])
 		v.expectRule("clear_message", objection == "", "%s: %+v", objection, c)
@@ -30,8 +30,8 @@ func (v *verifier) checkMessageClearance(c *clearance) {
 }
 
 // findObjection returns why c cannot be true, or an empty string.
-func (v *verifier) findObjection(c *clearance, p *publish) (objection string) {
-	hasEarlierExpiry := func(o *observation) bool {
+func (v *Verifier) findObjection(c *Clearance, p *Publish) (objection string) {
+	hasEarlierExpiry := func(o *Observation) bool {
 		for _, peer := range o.Peers {
 			if peer.Reason == "expired" && o.End < c.Start {
 				return true
@@ -39,7 +39,7 @@ func (v *verifier) findObjection(c *clearance, p *publish) (objection string) {
 		}
 		return false
 	}
-	isSuccessor := func(other *publish) bool {
+	isSuccessor := func(other *Publish) bool {
 		return other.Subject == p.Subject && other.Sequence > p.Sequence && other.End < c.Start
 	}
 	switch request := v.expiryByID[p.ID]; {
@@ -51,7 +51,7 @@ func (v *verifier) findObjection(c *clearance, p *publish) (objection string) {
 		return "the retention had ended"
 	}
 	objection = "no position was reported"
-	for _, report := range v.findReports(c.Site, c.interval) {
+	for _, report := range v.findReports(c.Site, c.Interval) {
 		if objection = v.findPositionObjection(c, p, report); objection == "" {
 			break
 		}
@@ -61,7 +61,7 @@ func (v *verifier) findObjection(c *clearance, p *publish) (objection string) {
 
 // findPositionObjection takes an answer to assert a confirmation by each robot that it does not list, and that is in the zone or has no position.
 // A stop guarantee never replaces the confirmation of a message.
-func (v *verifier) findPositionObjection(c *clearance, p *publish, report *positions) string {
+func (v *Verifier) findPositionObjection(c *Clearance, p *Publish, report *Positions) string {
 	if c.Answer.Clear && !report.mayBeValid(c.Start) {
 		return "the positions had lapsed"
 	}
@@ -78,9 +78,9 @@ func (v *verifier) findPositionObjection(c *clearance, p *publish, report *posit
 	return ""
 }
 
-func (v *verifier) mayHaveConfirmed(c *clearance, p *publish, name string) bool {
-	return slices.Contains(p.Targets, name) && !v.isAlwaysUnreachable(name, interval{p.Start, c.End}) &&
-		!slices.ContainsFunc(v.observationsByID[p.ID], func(o *observation) bool {
+func (v *Verifier) mayHaveConfirmed(c *Clearance, p *Publish, name string) bool {
+	return slices.Contains(p.Targets, name) && !v.isAlwaysUnreachable(name, Interval{p.Start, c.End}) &&
+		!slices.ContainsFunc(v.observationsByID[p.ID], func(o *Observation) bool {
 			peer, isListed := o.Peers[name]
 			return isListed && o.Start > c.End && (peer.State != client.StateDelivered || o.HasAllPeers && c.Level == client.LevelApplied && !peer.Applied)
 		})

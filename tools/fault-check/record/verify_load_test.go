@@ -1,4 +1,4 @@
-package main
+package record
 
 import (
 	"net/http"
@@ -12,44 +12,44 @@ const firstRobot, secondRobot = "north-r0", "north-r1"
 type loadRecord struct {
 	testRecord
 	alarm, nextAlarm, zonal, brief, resend, version, closureMessage recordedMessage
-	rejected, rival                                                 publish
-	replay                                                          replay
-	probe                                                           diskProbe
-	closure                                                         closure
-	clearance, messageClearance                                     clearance
-	positions                                                       positions
-	immobilization                                                  immobilization
-	earlierAnswer, laterAnswer, stoppedAnswer                       zoneAnswer
-	transfer                                                        transfer
-	fault                                                           fault
-	socketQueue                                                     socketQueue
+	rejected, rival                                                 Publish
+	replay                                                          Replay
+	probe                                                           DiskProbe
+	closure                                                         Closure
+	clearance, messageClearance                                     Clearance
+	positions                                                       Positions
+	immobilization                                                  Immobilization
+	earlierAnswer, laterAnswer, stoppedAnswer                       ZoneAnswer
+	transfer                                                        Transfer
+	fault                                                           Fault
+	socketQueue                                                     SocketQueue
 }
 
-func newCompleteStatus() *statusCounts {
-	return &statusCounts{Counts: client.Counts{Total: 1, Delivered: 1}, Outcome: client.OutcomeComplete, ThresholdCount: 1}
+func newCompleteStatus() *StatusCounts {
+	return &StatusCounts{Counts: client.Counts{Total: 1, Delivered: 1}, Outcome: client.OutcomeComplete, ThresholdCount: 1}
 }
 
-// newLoadRecord has a case for each rule of profileLoad.
+// newLoadRecord has a case for each rule of ProfileLoad.
 func newLoadRecord() *loadRecord {
 	r := &loadRecord{
-		rejected: publish{Sender: "north/flood", Key: "rejected", Targets: []string{firstRobot}, RejectionCode: http.StatusInsufficientStorage},
-		rival: publish{interval: newInterval(10, 11), Sender: "north/closures", Key: "rival", Priority: "safety", Subject: "a", IfLatest: "none",
+		rejected: Publish{Sender: "north/flood", Key: "rejected", Targets: []string{firstRobot}, RejectionCode: http.StatusInsufficientStorage},
+		rival: Publish{Interval: newInterval(10, 11), Sender: "north/closures", Key: "rival", Priority: "safety", Subject: "a", IfLatest: "none",
 			RejectionCode: http.StatusPreconditionFailed},
-		probe: diskProbe{newInterval(30, 31), firstRobot, map[string]uint64{"north/zonal": 1, "north/resend": 1, "north/closures": 1},
+		probe: DiskProbe{newInterval(30, 31), firstRobot, map[string]uint64{"north/zonal": 1, "north/resend": 1, "north/closures": 1},
 			map[string][]uint64{"north/alarm": {1, 2}}},
-		closure:   closure{"north", "a", "door", "id", false, newInterval(1, 2), newInterval(30, 31), http.StatusPreconditionFailed},
-		positions: positions{newInterval(8, 9), "north", map[string][]string{firstRobot: {"a", "b"}, secondRobot: {"a"}}},
-		clearance: clearance{interval: newInterval(10, 10), Site: "north", Zone: "a", Level: client.LevelApplied, StatusCode: http.StatusOK,
+		closure:   Closure{"north", "a", "door", "id", false, newInterval(1, 2), newInterval(30, 31), http.StatusPreconditionFailed},
+		positions: Positions{newInterval(8, 9), "north", map[string][]string{firstRobot: {"a", "b"}, secondRobot: {"a"}}},
+		clearance: Clearance{Interval: newInterval(10, 10), Site: "north", Zone: "a", Level: client.LevelApplied, StatusCode: http.StatusOK,
 			Answer: &client.Clearance{Clear: true, Total: 2, Stopped: []client.Blocker{{Name: secondRobot}}, Holders: []client.Holder{{Name: "door", ClosureID: "id"}}}},
-		messageClearance: clearance{interval: newInterval(12, 13), Site: "north", Zone: "a",
+		messageClearance: Clearance{Interval: newInterval(12, 13), Site: "north", Zone: "a",
 			Answer: &client.Clearance{Clear: true, Total: 2, Immobilized: []client.Override{{Name: secondRobot}}}},
-		immobilization: immobilization{newInterval(11, 11.5), secondRobot, time.Second, true},
-		earlierAnswer:  zoneAnswer{interval: newInterval(9, 9), Device: firstRobot, Closed: []string{"a"}, ValidForMillis: 1900},
-		laterAnswer:    zoneAnswer{interval: newInterval(11, 11), Device: firstRobot, Closed: []string{"a"}, ValidForMillis: 1900},
-		stoppedAnswer:  zoneAnswer{interval: newInterval(1, 1), Device: secondRobot, ValidForMillis: 1900},
-		transfer:       transfer{"north-x1", "south", []string{"south"}},
-		fault:          fault{interval: newInterval(25, 28), Action: actionKill, Node: firstRobot},
-		socketQueue:    socketQueue{Node: firstRobot, QueuedBytes: 6 * 64 << 10},
+		immobilization: Immobilization{newInterval(11, 11.5), secondRobot, time.Second, true},
+		earlierAnswer:  ZoneAnswer{Interval: newInterval(9, 9), Device: firstRobot, Closed: []string{"a"}, ValidForMillis: 1900},
+		laterAnswer:    ZoneAnswer{Interval: newInterval(11, 11), Device: firstRobot, Closed: []string{"a"}, ValidForMillis: 1900},
+		stoppedAnswer:  ZoneAnswer{Interval: newInterval(1, 1), Device: secondRobot, ValidForMillis: 1900},
+		transfer:       Transfer{"north-x1", "south", []string{"south"}},
+		fault:          Fault{Interval: newInterval(25, 28), Action: ActionKill, Node: firstRobot},
+		socketQueue:    SocketQueue{Node: firstRobot, QueuedBytes: 6 * 64 << 10},
 	}
 	addMessage := func(stream string, index int, state client.PeerState) recordedMessage {
 		return r.addMessage("north/"+stream, index, firstRobot, state)
@@ -64,13 +64,13 @@ func newLoadRecord() *loadRecord {
 	r.brief.publish.Retention, r.version.publish.MinFormat = time.Second, 2
 	r.closureMessage.publish.Subject, r.closureMessage.publish.IfLatest, r.messageClearance.MessageID = "a", "none", r.closureMessage.publish.ID
 	r.closureMessage.status.Level, r.closureMessage.status.WaitCode = client.LevelApplied, http.StatusConflict
-	r.replay = replay{Key: r.alarm.publish.Key, ID: r.alarm.publish.ID, IsReplayed: true}
+	r.replay = Replay{Key: r.alarm.publish.Key, ID: r.alarm.publish.ID, IsReplayed: true}
 	r.addPeers(r.alarm, newInterval(22, 23), applied)
 	r.addComparisons("status_code")
-	r.addEvents(event{Publish: &r.rejected}, event{Publish: &r.rival}, event{Replay: &r.replay}, event{DiskProbe: &r.probe}, event{Closure: &r.closure},
-		event{Clearance: &r.clearance}, event{Clearance: &r.messageClearance}, event{Positions: &r.positions}, event{Immobilization: &r.immobilization},
-		event{ZoneAnswer: &r.earlierAnswer}, event{ZoneAnswer: &r.laterAnswer}, event{ZoneAnswer: &r.stoppedAnswer},
-		event{Transfer: &r.transfer}, event{Fault: &r.fault}, event{SocketQueue: &r.socketQueue})
+	r.addEvents(Event{Publish: &r.rejected}, Event{Publish: &r.rival}, Event{Replay: &r.replay}, Event{DiskProbe: &r.probe}, Event{Closure: &r.closure},
+		Event{Clearance: &r.clearance}, Event{Clearance: &r.messageClearance}, Event{Positions: &r.positions}, Event{Immobilization: &r.immobilization},
+		Event{ZoneAnswer: &r.earlierAnswer}, Event{ZoneAnswer: &r.laterAnswer}, Event{ZoneAnswer: &r.stoppedAnswer},
+		Event{Transfer: &r.transfer}, Event{Fault: &r.fault}, Event{SocketQueue: &r.socketQueue})
 	return r
 }
 
@@ -78,7 +78,7 @@ var messageCorruptions = []corruption[*loadRecord]{
 	{"receipt_on_disk", "lost message", func(r *loadRecord) { r.probe.Stored["north/alarm"] = []uint64{1} }},
 	{"receipt_readable", "gap for a confirmed message", func(r *loadRecord) { r.brief.final.Peers[firstRobot] = delivered }},
 	{"payload_intact", "changed bytes", func(r *loadRecord) { r.alarm.handoff.Checksum++ }},
-	{"applied_stated", "skipped message", func(r *loadRecord) { r.alarm.handoff.Statement = statementSkipped }},
+	{"applied_stated", "skipped message", func(r *loadRecord) { r.alarm.handoff.Statement = StatementSkipped }},
 	{"applied_stated", "message in a gap", func(r *loadRecord) { r.alarm.handoff.makeGap(1) }},
 	{"applied_stated", "later handoff", func(r *loadRecord) { r.alarm.handoff.Time = time.Minute }},
 	{"frozen_targets", "dropped target", func(r *loadRecord) { clear(r.alarm.final.Peers) }},
@@ -86,9 +86,9 @@ var messageCorruptions = []corruption[*loadRecord]{
 	{"zone_targets", "robot outside", func(r *loadRecord) { r.zonal.final.Peers[secondRobot] = delivered }},
 	{"resend_targets", "dropped target", func(r *loadRecord) { clear(r.resend.final.Peers) }},
 	{"final_states", "delivered then expired", func(r *loadRecord) {
-		r.addEvents(event{Observation: &observation{ID: r.brief.publish.ID, Peers: r.alarm.final.Peers}})
+		r.addEvents(Event{Observation: &Observation{ID: r.brief.publish.ID, Peers: r.alarm.final.Peers}})
 	}},
-	{"final_states", "delivered then pending", func(r *loadRecord) { r.alarm.final.interval = newInterval(8, 9) }},
+	{"final_states", "delivered then pending", func(r *loadRecord) { r.alarm.final.Interval = newInterval(8, 9) }},
 	{"outcome", "complete below the threshold", func(r *loadRecord) { r.alarm.status.Outcome = client.OutcomeComplete }},
 	{"outcome", "complete with an unverified site", func(r *loadRecord) {
 		r.zonal.final.UnverifiedSites = []string{"south"}
@@ -101,12 +101,12 @@ var messageCorruptions = []corruption[*loadRecord]{
 	{"refusal_reason", "usable message", func(r *loadRecord) { r.version.publish.MinFormat = 1 }},
 	{"no_early_expiry", "retained message", func(r *loadRecord) { r.brief.publish.Retention = time.Minute }},
 	{"settled", "pending target", func(r *loadRecord) { r.alarm.final.Peers[firstRobot] = pending }},
-	{"transfer", "member in both sites", func(r *loadRecord) { r.transfer.ActiveSites = sites }},
-	{"once_in_order", "repetition", func(r *loadRecord) { r.addEvents(event{Handoff: r.nextAlarm.handoff}) }},
+	{"transfer", "member in both sites", func(r *loadRecord) { r.transfer.ActiveSites = Sites }},
+	{"once_in_order", "repetition", func(r *loadRecord) { r.addEvents(Event{Handoff: r.nextAlarm.handoff}) }},
 	{"once_in_order", "gap over a handled message", func(r *loadRecord) { r.nextAlarm.handoff.makeGap(1) }},
 	{"issued_order", "swap", func(r *loadRecord) { r.alarm.publish.IssueIndex = 3 }},
 	{"issued_order", "call that ended before its predecessor began", func(r *loadRecord) {
-		r.nextAlarm.publish.IssueIndex, r.nextAlarm.publish.interval = 0, newInterval(8, 9)
+		r.nextAlarm.publish.IssueIndex, r.nextAlarm.publish.Interval = 0, newInterval(8, 9)
 	}},
 	{"receipt_readable", "unusable format", func(r *loadRecord) { r.alarm.publish.MinFormat = 2 }},
 	{"status_code", "safety message beyond the capacity", func(r *loadRecord) { r.rejected.Priority = "safety" }},
@@ -119,16 +119,16 @@ var messageCorruptions = []corruption[*loadRecord]{
 	{"safety_admitted", "rejection", func(r *loadRecord) { r.rejected.Priority = "safety" }},
 	{"rejected_absent", "delivery", func(r *loadRecord) { r.resend.handoff.Key = r.rejected.Key }},
 	{"recovery", "rejection", func(r *loadRecord) { r.rejected.IsFinal = true }},
-	{"no_exit", "exit", func(r *loadRecord) { r.fault.Action = actionExit }},
+	{"no_exit", "exit", func(r *loadRecord) { r.fault.Action = ActionExit }},
 	{"accepted_saved", "unknown ID", func(r *loadRecord) { r.alarm.final.ErrorCode = http.StatusNotFound }},
 	{"accepted_saved", "early purge", func(r *loadRecord) { r.alarm.final.ErrorCode = http.StatusGone }},
 	{"accepted_saved", "reused sequence", func(r *loadRecord) { r.nextAlarm.publish.ID = r.alarm.publish.ID }},
 	{"idempotent_key", "new ID", func(r *loadRecord) { r.replay.ID = "other" }},
 	{"idempotent_key", "other content", func(r *loadRecord) { r.replay.HasOtherContent = true }},
 	{"receipt_reachable", "paused robot", func(r *loadRecord) {
-		r.addEvents(event{Period: &period{newInterval(9, 22), periodUnreachable, firstRobot}})
+		r.addEvents(Event{Period: &Period{newInterval(9, 22), PeriodUnreachable, firstRobot}})
 	}},
-	{"applied_stated", "omitted message", func(r *loadRecord) { r.alarm.handoff.Statement = statementOmitted }},
+	{"applied_stated", "omitted message", func(r *loadRecord) { r.alarm.handoff.Statement = StatementOmitted }},
 	{"applied_stated", "applied while pending", func(r *loadRecord) {
 		r.addPeers(r.alarm, newInterval(13, 14), client.PeerState{State: client.StatePending, Required: true, Applied: true})
 	}},
@@ -147,13 +147,13 @@ var messageCorruptions = []corruption[*loadRecord]{
 	}},
 	{"once_in_order", "swapped entries", func(r *loadRecord) { *r.alarm.handoff, *r.nextAlarm.handoff = *r.nextAlarm.handoff, *r.alarm.handoff }},
 	{"once_in_order", "passed notice without a loss", func(r *loadRecord) {
-		r.addEvents(event{Handoff: &handoff{Device: firstRobot, Sender: "north/alarm", GapStart: 1, Sequence: 1, GapReason: "passed"}})
+		r.addEvents(Event{Handoff: &Handoff{Device: firstRobot, Sender: "north/alarm", GapStart: 1, Sequence: 1, GapReason: "passed"}})
 	}},
 	{"no_omission", "gap notice", func(r *loadRecord) { r.brief.handoff.Device = secondRobot }},
 	{"accepted_saved", "other digest", func(r *loadRecord) { r.alarm.status.Digest = "other" }},
 	{"idempotent_key", "no flag", func(r *loadRecord) { r.replay.IsReplayed = false }},
 	{"if_latest", "ignored precondition", func(r *loadRecord) { r.closureMessage.publish.IfLatest = "other" }},
-	{"if_latest", "rejection without a rival", func(r *loadRecord) { r.rival.interval = newInterval(8, 9) }},
+	{"if_latest", "rejection without a rival", func(r *loadRecord) { r.rival.Interval = newInterval(8, 9) }},
 	{"socket_queue", "drop", func(r *loadRecord) { r.socketQueue.DropCount = 1 }},
 	{"socket_queue", "overflow", func(r *loadRecord) { r.socketQueue.QueuedBytes++ }},
 	{"status_code", "rejection without a cause", func(r *loadRecord) { r.rejected.RejectionCode = http.StatusUnprocessableEntity }},
@@ -164,19 +164,19 @@ var zoneCorruptions = []corruption[*loadRecord]{
 	{"clear_closed", "released zone", func(r *loadRecord) { r.closure.Release = newInterval(8, 9) }},
 	{"clear_confirmed", "not applied", func(r *loadRecord) { r.earlierAnswer.Closed = nil }},
 	{"clear_confirmed", "not delivered", func(r *loadRecord) { r.laterAnswer.Closed = nil }},
-	{"clear_positions", "lapsed report", func(r *loadRecord) { r.positions.interval = newInterval(5, 6) }},
+	{"clear_positions", "lapsed report", func(r *loadRecord) { r.positions.Interval = newInterval(5, 6) }},
 	{"clear_positions", "omitted robot", func(r *loadRecord) { r.clearance.Answer.Total = 1 }},
 	{"stop_guarantee", "recent closure of a robot with a permit", func(r *loadRecord) {
-		r.closure.Close, r.stoppedAnswer.interval = newInterval(8, 8), newInterval(7.9, 7.9)
+		r.closure.Close, r.stoppedAnswer.Interval = newInterval(8, 8), newInterval(7.9, 7.9)
 		r.clearance.Answer.Clear = false
 	}},
-	{"stop_guarantee", "braking robot", func(r *loadRecord) { r.stoppedAnswer.interval = newInterval(8, 8) }},
-	{"zone_state", "stale answer", func(r *loadRecord) { r.stoppedAnswer.interval = newInterval(3, 3) }},
+	{"stop_guarantee", "braking robot", func(r *loadRecord) { r.stoppedAnswer.Interval = newInterval(8, 8) }},
+	{"zone_state", "stale answer", func(r *loadRecord) { r.stoppedAnswer.Interval = newInterval(3, 3) }},
 	{"stale_release", "success", func(r *loadRecord) { r.closure.StaleReleaseCode = http.StatusOK }},
 	{"clear_positions", "further robot", func(r *loadRecord) { r.clearance.Answer.Total = 3 }},
 	{"clear_positions", "omitted robot beside a late report", func(r *loadRecord) {
 		r.clearance.Answer.Total = 1
-		r.addEvents(event{Period: &period{newInterval(5, 20), periodLateReport, "north"}})
+		r.addEvents(Event{Period: &Period{newInterval(5, 20), PeriodLateReport, "north"}})
 	}},
 	{"clear_answer", "status 409", func(r *loadRecord) { r.clearance.StatusCode = http.StatusConflict }},
 	{"clear_answer", "clear with a blocker", func(r *loadRecord) { r.clearance.Answer.Blocking = r.clearance.Answer.Stopped }},
@@ -187,10 +187,10 @@ var zoneCorruptions = []corruption[*loadRecord]{
 	{"clear_confirmed", "robot outside the zone", func(r *loadRecord) { r.positions.Zones[firstRobot], r.laterAnswer.Closed = []string{"b"}, nil }},
 	{"clear_confirmed", "not applied in an unknown position", func(r *loadRecord) { r.positions.Zones[firstRobot], r.earlierAnswer.Closed = nil, nil }},
 	{"zone_state", "state from before the start", func(r *loadRecord) {
-		r.stoppedAnswer.interval, r.stoppedAnswer.StartedAt, r.stoppedAnswer.ValidForMillis = newInterval(3, 3), toTimestamp(2.5), 100
+		r.stoppedAnswer.Interval, r.stoppedAnswer.StartedAt, r.stoppedAnswer.ValidForMillis = newInterval(3, 3), toTimestamp(2.5), 100
 	}},
 	{"zone_state", "validity above max_staleness", func(r *loadRecord) { r.laterAnswer.ValidForMillis = 2001 }},
-	{"zone_state", "zone that was never closed", func(r *loadRecord) { r.laterAnswer.Closed = zones }},
+	{"zone_state", "zone that was never closed", func(r *loadRecord) { r.laterAnswer.Closed = Zones }},
 }
 
 // blockOnlyByAnother keeps the answer about the message from being clear, by a robot outside the fleet.
@@ -202,10 +202,10 @@ var messageClearanceCorruptions = []corruption[*loadRecord]{
 	{"clear_message", "other subject", func(r *loadRecord) { r.closureMessage.publish.Subject = "b" }},
 	{"clear_message", "superseded", func(r *loadRecord) { r.addMessage("north/closures", 2, firstRobot, delivered).publish.Subject = "a" }},
 	{"clear_message", "expired by request", func(r *loadRecord) {
-		r.addEvents(event{Expiry: &expiry{newInterval(11, 11), r.closureMessage.publish.ID}})
+		r.addEvents(Event{Expiry: &Expiry{newInterval(11, 11), r.closureMessage.publish.ID}})
 	}},
 	{"clear_message", "seen as expired", func(r *loadRecord) { r.addPeers(r.closureMessage, newInterval(11, 11), expired) }},
-	{"clear_message", "lapsed positions", func(r *loadRecord) { r.positions.interval = newInterval(7, 8) }},
+	{"clear_message", "lapsed positions", func(r *loadRecord) { r.positions.Interval = newInterval(7, 8) }},
 	{"clear_message", "wrong total", func(r *loadRecord) { r.messageClearance.Answer.Total = 1 }},
 	{"clear_message", "pending", func(r *loadRecord) { r.addPeers(r.closureMessage, newInterval(14, 15), pending) }},
 	{"clear_message", "unknown position", func(r *loadRecord) { r.positions.Zones["north-r2"] = nil }},
@@ -214,7 +214,7 @@ var messageClearanceCorruptions = []corruption[*loadRecord]{
 		r.messageClearance.Answer.Immobilized, r.messageClearance.Answer.Stopped = nil, []client.Blocker{{Name: secondRobot}}
 	}},
 	{"clear_message", "paused robot", func(r *loadRecord) {
-		r.addEvents(event{Period: &period{newInterval(9, 14), periodUnreachable, firstRobot}})
+		r.addEvents(Event{Period: &Period{newInterval(9, 14), PeriodUnreachable, firstRobot}})
 	}},
 	{"clear_message", "omitted pending blocker", func(r *loadRecord) {
 		r.blockOnlyByAnother()
@@ -226,6 +226,6 @@ var messageClearanceCorruptions = []corruption[*loadRecord]{
 	}},
 	{"immobilized", "ended statement", func(r *loadRecord) { r.immobilization.Duration /= 10 }},
 	{"immobilized", "withdrawn statement", func(r *loadRecord) {
-		r.addEvents(event{Immobilization: &immobilization{newInterval(11.6, 11.7), secondRobot, 0, true}})
+		r.addEvents(Event{Immobilization: &Immobilization{newInterval(11.6, 11.7), secondRobot, 0, true}})
 	}},
 }

@@ -1,4 +1,4 @@
-package main
+package record
 
 import (
 	"fmt"
@@ -17,52 +17,52 @@ var (
 	expired   = client.PeerState{State: client.StateRefused, Required: true, Reason: "expired"}
 )
 
-func toTimestamp(seconds float64) timestamp { return timestamp(seconds * float64(time.Second)) }
+func toTimestamp(seconds float64) Timestamp { return Timestamp(seconds * float64(time.Second)) }
 
-func newInterval(startSeconds, endSeconds float64) interval {
-	return interval{toTimestamp(startSeconds), toTimestamp(endSeconds)}
+func newInterval(startSeconds, endSeconds float64) Interval {
+	return Interval{toTimestamp(startSeconds), toTimestamp(endSeconds)}
 }
 
 // testRecord is a correct record. The fields of the types that embed it point into events.
-type testRecord struct{ events []event }
+type testRecord struct{ events []Event }
 
-func (r *testRecord) addEvents(events ...event) { r.events = append(r.events, events...) }
+func (r *testRecord) addEvents(events ...Event) { r.events = append(r.events, events...) }
 
-func (r *testRecord) getEvents() []event { return r.events }
+func (r *testRecord) getEvents() []Event { return r.events }
 
 // recordedMessage has the events of a message with one target, which is published from 10 s to 11 s.
 type recordedMessage struct {
-	publish *publish
-	status  *statusCounts
-	final   *observation
-	handoff *handoff
+	publish *Publish
+	status  *StatusCounts
+	final   *Observation
+	handoff *Handoff
 }
 
 func (r *testRecord) addMessage(sender string, index int, target string, state client.PeerState) recordedMessage {
-	p := newPublish(sender, index)
-	p.interval, p.Sequence, p.Targets = newInterval(10, 11), uint64(index), []string{target}
+	p := &Publish{Interval: newInterval(10, 11), Sender: sender, Key: fmt.Sprintf("%s.%d", strings.ReplaceAll(sender, "/", "."), index), IssueIndex: index,
+		Priority: "normal", Retention: LongRetention, Targets: []string{target}, ThresholdPercent: 100, Sequence: uint64(index)}
 	p.ID = fmt.Sprintf("%s~1~%d", strings.ReplaceAll(sender, "/", "~"), index)
-	m := recordedMessage{p, &statusCounts{Counts: client.Counts{Total: 1, Pending: 1}, Outcome: client.OutcomePending, ThresholdCount: 1},
-		&observation{interval: newInterval(20, 21), ID: p.ID, Peers: map[string]client.PeerState{target: state}, HasAllPeers: true, IsFinal: true},
-		&handoff{Time: 12 * time.Second, Device: target, Sender: sender, Epoch: "1", Sequence: p.Sequence, Key: p.Key, Statement: statementHandled}}
+	m := recordedMessage{p, &StatusCounts{Counts: client.Counts{Total: 1, Pending: 1}, Outcome: client.OutcomePending, ThresholdCount: 1},
+		&Observation{Interval: newInterval(20, 21), ID: p.ID, Peers: map[string]client.PeerState{target: state}, HasAllPeers: true, IsFinal: true},
+		&Handoff{Time: 12 * time.Second, Device: target, Sender: sender, Epoch: "1", Sequence: p.Sequence, Key: p.Key, Statement: StatementHandled}}
 	if state.State != client.StateDelivered {
 		m.handoff.makeGap(p.Sequence)
 	}
-	r.addEvents(event{Publish: p}, event{Observation: &observation{interval: p.interval, ID: p.ID, Status: m.status}},
-		event{Observation: m.final}, event{Handoff: m.handoff})
+	r.addEvents(Event{Publish: p}, Event{Observation: &Observation{Interval: p.Interval, ID: p.ID, Status: m.status}},
+		Event{Observation: m.final}, Event{Handoff: m.handoff})
 	return m
 }
 
-func (h *handoff) makeGap(start uint64) { h.GapStart, h.Statement = start, statementGap }
+func (h *Handoff) makeGap(start uint64) { h.GapStart, h.Statement = start, StatementGap }
 
 // addPeers adds a list of the peers of m, which has one.
-func (r *testRecord) addPeers(m recordedMessage, during interval, state client.PeerState) {
-	r.addEvents(event{Observation: &observation{interval: during, ID: m.publish.ID, HasAllPeers: true, Peers: map[string]client.PeerState{m.handoff.Device: state}}})
+func (r *testRecord) addPeers(m recordedMessage, during Interval, state client.PeerState) {
+	r.addEvents(Event{Observation: &Observation{Interval: during, ID: m.publish.ID, HasAllPeers: true, Peers: map[string]client.PeerState{m.handoff.Device: state}}})
 }
 
-func (r *testRecord) addComparisons(names ...rule) {
+func (r *testRecord) addComparisons(names ...Rule) {
 	for _, name := range names {
-		r.addEvents(event{Comparison: &comparison{Rule: name, Actual: "correct", Expected: []string{"correct", "also correct"}}})
+		r.addEvents(Event{Comparison: &Comparison{Rule: name, Actual: "correct", Expected: []string{"correct", "also correct"}}})
 	}
 }
 
@@ -76,20 +76,20 @@ func (r *testRecord) falsifyComparisons() {
 
 // corruption is a change of a correct record that rule must report.
 type corruption[R any] struct {
-	rule          rule
+	rule          Rule
 	name          string
 	corruptRecord func(R)
 }
 
 // checkCorruptions returns the rules that corruptions test.
-func checkCorruptions[R interface{ getEvents() []event }](t *testing.T, newRecord func() R, corruptions []corruption[R]) (names []rule) {
-	if violations := verifyRecord(newRecord().getEvents(), 0, false).violations; len(violations) > 0 {
+func checkCorruptions[R interface{ getEvents() []Event }](t *testing.T, newRecord func() R, corruptions []corruption[R]) (names []Rule) {
+	if violations := VerifyRecord(newRecord().getEvents(), 0, false).violations; len(violations) > 0 {
 		t.Errorf("the correct %T has the violations %v", newRecord(), violations)
 	}
 	for _, test := range corruptions {
 		record := newRecord()
 		test.corruptRecord(record)
-		if violations := verifyRecord(record.getEvents(), 0, false).violations; len(violations[test.rule]) == 0 {
+		if violations := VerifyRecord(record.getEvents(), 0, false).violations; len(violations[test.rule]) == 0 {
 			t.Errorf("rule %s misses the corruption %q; violations: %v", test.rule, test.name, violations)
 		}
 		names = append(names, test.rule)
@@ -127,7 +127,7 @@ func TestVerdict(t *testing.T) {
 			record := newLoadRecord()
 			test.corruptRecord(record)
 			var report strings.Builder
-			if actual := verifyRecord(record.events, 0, isBusy).printReport(&report, rulesByProfile[profileLoad]); actual != expected {
+			if actual := VerifyRecord(record.events, 0, isBusy).PrintReport(&report, RulesByProfile[ProfileLoad]); actual != expected {
 				t.Errorf("%s, with a busy machine=%t: the verdict is %t, expected %t\n%s", name, isBusy, actual, expected, &report)
 			}
 		}

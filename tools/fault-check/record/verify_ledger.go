@@ -1,4 +1,4 @@
-package main
+package record
 
 import (
 	"cmp"
@@ -11,7 +11,7 @@ import (
 )
 
 // getEarliestExpiry returns when the retention of p may have ended.
-func (v *verifier) getEarliestExpiry(p *publish) timestamp {
+func (v *Verifier) getEarliestExpiry(p *Publish) Timestamp {
 	if request := v.expiryByID[p.ID]; request != nil {
 		return min(request.Start, p.Start+p.Retention)
 	}
@@ -19,14 +19,14 @@ func (v *verifier) getEarliestExpiry(p *publish) timestamp {
 }
 
 // mayBeRejected reports whether p gives a cause for its RejectionCode.
-func (p *publish) mayBeRejected() bool {
+func (p *Publish) mayBeRejected() bool {
 	return map[int]bool{
 		http.StatusTooManyRequests: true, http.StatusInsufficientStorage: p.Priority != "safety", http.StatusPreconditionFailed: p.IfLatest != "",
 		http.StatusUnprocessableEntity: p.Targets == nil, http.StatusForbidden: p.HasScopedToken,
 	}[p.RejectionCode]
 }
 
-func (v *verifier) checkPublish(p *publish) {
+func (v *Verifier) checkPublish(p *Publish) {
 	if p.IfLatest != "" {
 		v.checkPrecondition(p)
 	}
@@ -44,18 +44,18 @@ func (v *verifier) checkPublish(p *publish) {
 		return
 	}
 	v.checkAppliedPeers(p)
-	if v.mayBeLost(p.interval) {
+	if v.mayBeLost(p.Interval) {
 		v.coverage["publish accepted, and perhaps lost"]++
 		return
 	}
 	v.coverage["publish accepted"]++
 	observations := v.observationsByID[p.ID]
 	settledBy, targets := v.findSettlements(p)
-	v.expectRule("settled", slices.ContainsFunc(observations, func(o *observation) bool {
-		return o.IsFinal && !o.hasPendingPeer() && (len(o.UnresolvedSites)+len(o.UnverifiedSites) == 0 || p.Retention < longRetention)
+	v.expectRule("settled", slices.ContainsFunc(observations, func(o *Observation) bool {
+		return o.IsFinal && !o.HasPendingPeer() && (len(o.UnresolvedSites)+len(o.UnverifiedSites) == 0 || p.Retention < LongRetention)
 	}), "%s has no final observation, or a pending target in it", p.ID)
 	for _, o := range observations {
-		mayBePurged := o.End >= v.getEarliestExpiry(p)+parametersBySite[getSite(p.Sender)].history
+		mayBePurged := o.End >= v.getEarliestExpiry(p)+ParametersBySite[GetSite(p.Sender)].History
 		v.expectRule("accepted_saved", (o.ErrorCode == 0 || o.ErrorCode == http.StatusGone && mayBePurged) && (o.Status == nil || o.Status.Digest == p.Digest), "%+v", o)
 		if o.Status != nil {
 			v.checkOutcome(p, o)
@@ -77,14 +77,14 @@ func (v *verifier) checkPublish(p *publish) {
 }
 
 // findSettlements returns the first lasting observation in which each peer of p is not pending, and every peer that any names.
-func (v *verifier) findSettlements(p *publish) (settledBy map[string]*observation, targets []string) {
-	settledBy, targets = map[string]*observation{}, slices.Clone(p.Targets)
+func (v *Verifier) findSettlements(p *Publish) (settledBy map[string]*Observation, targets []string) {
+	settledBy, targets = map[string]*Observation{}, slices.Clone(p.Targets)
 	for _, o := range v.observationsByID[p.ID] {
 		for name, peer := range o.Peers {
 			if !slices.Contains(targets, name) {
 				targets = append(targets, name)
 			}
-			if peer.State != client.StatePending && (settledBy[name] == nil || o.End < settledBy[name].End) && !v.mayBeLost(o.interval) {
+			if peer.State != client.StatePending && (settledBy[name] == nil || o.End < settledBy[name].End) && !v.mayBeLost(o.Interval) {
 				settledBy[name] = o
 			}
 		}
@@ -93,19 +93,19 @@ func (v *verifier) findSettlements(p *publish) (settledBy map[string]*observatio
 }
 
 // checkAppliedPeers expects that `applied` is true, is never withdrawn, and arrives from a device that commits each entry.
-func (v *verifier) checkAppliedPeers(p *publish) {
-	appliedTimes := map[string]timestamp{}
+func (v *Verifier) checkAppliedPeers(p *Publish) {
+	appliedTimes := map[string]Timestamp{}
 	for _, o := range v.observationsByID[p.ID] {
 		for name, peer := range o.Peers {
 			if peer.Applied {
 				v.checkApplied(p, name, o.End)
 				v.expectRule("applied_stated", peer.State != client.StatePending, "%s is applied and pending in %+v", name, o)
 			}
-			if peer.Applied && !v.mayBeLost(o.interval) && !v.mayBeLost(p.interval) {
-				appliedTimes[name] = min(o.End, cmp.Or(appliedTimes[name], maxTimestamp))
+			if peer.Applied && !v.mayBeLost(o.Interval) && !v.mayBeLost(p.Interval) {
+				appliedTimes[name] = min(o.End, cmp.Or(appliedTimes[name], MaxTimestamp))
 			}
 			if o.IsFinal && p.mustBeApplied(name) {
-				v.expectRule("applied_reported", !slices.Contains(o.listUnappliedPeers(p), name), "%s never applies %s", name, p.ID)
+				v.expectRule("applied_reported", !slices.Contains(o.ListUnappliedPeers(p), name), "%s never applies %s", name, p.ID)
 			}
 		}
 	}
@@ -118,7 +118,7 @@ func (v *verifier) checkAppliedPeers(p *publish) {
 	}
 }
 
-func (v *verifier) checkOutcome(p *publish, o *observation) {
+func (v *Verifier) checkOutcome(p *Publish, o *Observation) {
 	status, expected := o.Status, client.OutcomePending
 	thresholdCount, confirmedCount := (status.Total*p.ThresholdPercent+99)/100, status.Delivered
 	if status.Level == client.LevelApplied {
@@ -146,15 +146,15 @@ func (v *verifier) checkOutcome(p *publish, o *observation) {
 }
 
 // checkCounts compares a status with the other answers about its message.
-func (v *verifier) checkCounts(p *publish, o *observation, settledBy map[string]*observation) {
+func (v *Verifier) checkCounts(p *Publish, o *Observation, settledBy map[string]*Observation) {
 	status := o.Status
 	for _, other := range v.observationsByID[p.ID] {
-		if earlier := other.Status; earlier != nil && other.End < o.Start && !v.mayBeLost(other.interval) {
+		if earlier := other.Status; earlier != nil && other.End < o.Start && !v.mayBeLost(other.Interval) {
 			isSameLevel := (earlier.Level == client.LevelApplied) == (status.Level == client.LevelApplied)
 			v.expectRule("final_states", earlier.Delivered <= status.Delivered && earlier.Refused <= status.Refused &&
 				(earlier.Outcome == client.OutcomePending || earlier.Outcome == status.Outcome || !isSameLevel), "%s: %+v after %+v", p.ID, status, earlier)
 		}
-		if other.HasAllPeers && other.Start > o.End && len(other.UnresolvedSites) == 0 && !v.mayBeLost(o.interval) {
+		if other.HasAllPeers && other.Start > o.End && len(other.UnresolvedSites) == 0 && !v.mayBeLost(o.Interval) {
 			later := other.countRequiredPeers()
 			v.expectRule("final_states", status.Delivered <= later.Delivered && (status.Total == later.Total || len(o.UnresolvedSites) > 0), "%s: %+v before peers %+v", p.ID, status, later)
 			if status.Level == client.LevelApplied {
@@ -171,7 +171,7 @@ func (v *verifier) checkCounts(p *publish, o *observation, settledBy map[string]
 	v.expectRule("final_states", counts[client.StateDelivered] <= status.Delivered && counts[client.StateRefused] <= status.Refused, "%s: %+v after peers %v", p.ID, status, counts)
 }
 
-func (o *observation) countRequiredPeers() (counts client.Counts) {
+func (o *Observation) countRequiredPeers() (counts client.Counts) {
 	for _, peer := range o.Peers {
 		if peer.Required {
 			counts.Total, counts.Delivered = counts.Total+1, counts.Delivered+countIf(peer.State == client.StateDelivered)
@@ -182,14 +182,14 @@ func (o *observation) countRequiredPeers() (counts client.Counts) {
 }
 
 // checkTargets compares a complete peer list with targets, the union of all, and with the selector.
-func (v *verifier) checkTargets(p *publish, o *observation, targets []string) {
+func (v *Verifier) checkTargets(p *Publish, o *Observation, targets []string) {
 	names := slices.Sorted(maps.Keys(o.Peers))
-	expected := slices.DeleteFunc(slices.Sorted(slices.Values(targets)), func(name string) bool { return slices.Contains(o.UnresolvedSites, getSite(name)) })
+	expected := slices.DeleteFunc(slices.Sorted(slices.Values(targets)), func(name string) bool { return slices.Contains(o.UnresolvedSites, GetSite(name)) })
 	v.expectRule("frozen_targets", slices.Equal(names, expected) && (p.Targets == nil || len(names) == len(p.Targets)), "%s has targets %v, expected %v", p.ID, names, expected)
 	for name, peer := range o.Peers {
 		isAlwaysRequired, isEverRequired := true, true
 		if p.Subject != "" {
-			isAlwaysRequired, isEverRequired = v.locateRobot(name, p.Subject, p.interval)
+			isAlwaysRequired, isEverRequired = v.locateRobot(name, p.Subject, p.Interval)
 		}
 		v.expectRule("frozen_targets", peer.Required && isEverRequired || !peer.Required && !isAlwaysRequired, "%s: %s is required: %t", p.ID, name, peer.Required)
 	}
@@ -205,18 +205,18 @@ func (v *verifier) checkTargets(p *publish, o *observation, targets []string) {
 	}
 }
 
-func (v *verifier) checkZoneTargets(p *publish, o *observation) {
-	for _, site := range sites {
+func (v *Verifier) checkZoneTargets(p *Publish, o *Observation) {
+	for _, site := range Sites {
 		if slices.Contains(o.UnresolvedSites, site) {
 			continue
 		}
-		freeze := interval{p.Start, o.End}
+		freeze := Interval{p.Start, o.End}
 		for _, other := range v.observationsByID[p.ID] {
 			if (other.Status != nil || other.HasAllPeers) && !slices.Contains(other.UnresolvedSites, site) {
 				freeze.End = min(freeze.End, other.End)
 			}
 		}
-		for _, name := range selectNames(site, classRobot) {
+		for _, name := range SelectNames(site, ClassRobot) {
 			_, isTarget := o.Peers[name]
 			isAlwaysInside, isEverInside := v.locateRobot(name, p.Zone, freeze)
 			v.expectRule("zone_targets", isTarget && isEverInside || !isTarget && !isAlwaysInside, "%s to zone %s: %s is a target: %t", p.ID, p.Zone, name, isTarget)
@@ -224,8 +224,8 @@ func (v *verifier) checkZoneTargets(p *publish, o *observation) {
 	}
 }
 
-func (v *verifier) checkRefusal(p *publish, name string, first *observation) {
-	reason, class := first.Peers[name].Reason, findMember(name).class
+func (v *Verifier) checkRefusal(p *Publish, name string, first *Observation) {
+	reason, class := first.Peers[name].Reason, FindMember(name).Class
 	v.coverage["refusal "+reason]++
 	if reason == "expired" {
 		v.expectRule("no_early_expiry", first.End >= v.getEarliestExpiry(p), "%s expired after %s of %s", p.ID, first.End-p.Start, p.Retention)
@@ -235,7 +235,7 @@ func (v *verifier) checkRefusal(p *publish, name string, first *observation) {
 	v.expectRule("refusal_reason", reason == "version" && p.isUnusableFor(name) || reason == "removed" && isImported, "%s: %s refused with reason %q", p.ID, name, reason)
 }
 
-func (v *verifier) checkReplay(r *replay) {
+func (v *Verifier) checkReplay(r *Replay) {
 	if r.ID == "" && r.RejectionCode == 0 || r.RejectionCode == http.StatusTooManyRequests {
 		return
 	}

@@ -1,16 +1,16 @@
-package main
+package record
 
 import (
 	"slices"
 	"strings"
 )
 
-// rule is one testable consequence of a promise. README.md defines each.
-type rule string
+// Rule is one testable consequence of a promise. README.md defines each.
+type Rule string
 
-func parseRules(text string) (names []rule) {
+func parseRules(text string) (names []Rule) {
 	for name := range strings.FieldsSeq(text) {
-		names = append(names, rule(name))
+		names = append(names, Rule(name))
 	}
 	return names
 }
@@ -21,13 +21,13 @@ var (
 	// zoneRules are those of the two profiles with robots.
 	zoneRules = parseRules("clear_closed clear_confirmed clear_answer closure_stands stop_guarantee zone_state stale_release status_code applied_final")
 
-	// rulesByProfile has the rules for which a run with all its faults must have a case. Every rule applies to every record.
-	rulesByProfile = map[profile][]rule{
-		profileLoad: slices.Concat(messageRules, zoneRules, parseRules(`receipt_on_disk zone_targets resend_targets refusal_reason no_early_expiry transfer
+	// RulesByProfile has the rules for which a run with all its faults must have a case. Every rule applies to every record.
+	RulesByProfile = map[Profile][]Rule{
+		ProfileLoad: slices.Concat(messageRules, zoneRules, parseRules(`receipt_on_disk zone_targets resend_targets refusal_reason no_early_expiry transfer
 			justified_gap isolation rejected_absent recovery socket_queue applied_count if_latest clear_positions clear_message immobilized`)),
-		profileProbe: slices.Concat(messageRules, parseRules(`rejected_absent socket_queue applied_reported staleness ready_complete ready_registered
+		ProfileProbe: slices.Concat(messageRules, parseRules(`rejected_absent socket_queue applied_reported staleness ready_complete ready_registered
 			gated_clearance gated_receipt gated_ready token_scope token_revoked token_revoked_at_start sender_limit bad_input`)),
-		profileSite: slices.Concat(messageRules, zoneRules, parseRules(`staleness ready_complete stale_without_ledger no_motion positions_lapse
+		ProfileSite: slices.Concat(messageRules, zoneRules, parseRules(`staleness ready_complete stale_without_ledger no_motion positions_lapse
 			latest_position one_result unsupported_blocks recovery_holds hold_grants_nothing loss_grants_nothing cold_start
 			clone_detected clone_blocks one_machine foreign_disk clear_at_last`)),
 	}
@@ -37,8 +37,8 @@ var (
 )
 
 // listAllRules returns each rule once.
-func listAllRules() (names []rule) {
-	for _, name := range slices.Concat(rulesByProfile[profileLoad], rulesByProfile[profileProbe], rulesByProfile[profileSite]) {
+func listAllRules() (names []Rule) {
+	for _, name := range slices.Concat(RulesByProfile[ProfileLoad], RulesByProfile[ProfileProbe], RulesByProfile[ProfileSite]) {
 		if !slices.Contains(names, name) {
 			names = append(names, name)
 		}

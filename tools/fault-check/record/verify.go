@@ -1,4 +1,4 @@
-package main
+package record
 
 import (
 	"cmp"
@@ -23,57 +23,58 @@ type machineKey struct {
 	isClone bool
 }
 
-// verifier has the indexed record, and the results. Lists keep the order of the record.
+// Verifier has the indexed record, and the results. Lists keep the order of the record.
 // A request takes effect at an unknown instant of its interval, so a rule reports only what is wrong for each of them.
-type verifier struct {
+type Verifier struct {
 	clockSkew     time.Duration
 	isBusyMachine bool
 
-	publishes         []*publish
-	publishByKey      map[string]*publish
-	publishByID       map[string]*publish
-	publishesBySender map[string][]*publish
-	expiryByID        map[string]*expiry
-	observationsByID  map[string][]*observation
-	newSenders        []*newSender
+	publishes         []*Publish
+	publishByKey      map[string]*Publish
+	publishByID       map[string]*Publish
+	publishesBySender map[string][]*Publish
+	expiryByID        map[string]*Expiry
+	observationsByID  map[string][]*Observation
+	newSenders        []*NewSender
 
-	handoffsByStream   map[streamKey][]*handoff
-	passedNotices      []*handoff
-	subscriptions      []*subscription
+	handoffsByStream   map[streamKey][]*Handoff
+	passedNotices      []*Handoff
+	subscriptions      []*Subscription
 	generationByDevice map[string]int
-	probesByDevice     map[string][]*diskProbe
-	healthByDevice     map[string][]*health
-	incarnations       map[string][]*incarnation
+	probesByDevice     map[string][]*DiskProbe
+	healthByDevice     map[string][]*Health
+	incarnations       map[string][]*Incarnation
 
-	closuresByZone    map[zoneKey][]*closure
-	clearances        []*clearance
-	answersByMachine  map[machineKey][]*zoneAnswer
-	positionsBySite   map[string][]*positions
-	immobilizations   map[string][]*immobilization
-	reportsBySource   map[string][]*report
-	motionsByDevice   map[string][]*motion
-	locationsByDevice map[string][]*location
-	siteAnswers       []*siteAnswer
+	closuresByZone    map[zoneKey][]*Closure
+	clearances        []*Clearance
+	answersByMachine  map[machineKey][]*ZoneAnswer
+	positionsBySite   map[string][]*Positions
+	immobilizations   map[string][]*Immobilization
+	reportsBySource   map[string][]*Report
+	motionsByDevice   map[string][]*Motion
+	locationsByDevice map[string][]*Location
+	siteAnswers       []*SiteAnswer
 
-	faults        []*fault
-	periodsByKind map[periodKind][]*period
+	faults        []*Fault
+	periodsByKind map[PeriodKind][]*Period
 
-	caseCounts map[rule]int
-	violations map[rule][]string
+	caseCounts map[Rule]int
+	violations map[Rule][]string
 	// coverage counts the situations that the run has exercised.
 	coverage map[string]int
 }
 
-func verifyRecord(events []event, clockSkew time.Duration, isBusyMachine bool) *verifier {
-	v := &verifier{clockSkew: clockSkew, isBusyMachine: isBusyMachine, publishByKey: map[string]*publish{}, publishByID: map[string]*publish{},
-		expiryByID: map[string]*expiry{}, generationByDevice: map[string]int{},
-		caseCounts: map[rule]int{}, violations: map[rule][]string{}, coverage: map[string]int{}}
+// VerifyRecord applies every rule to events. clockSkew is the largest difference between the clocks that recorded them.
+func VerifyRecord(events []Event, clockSkew time.Duration, isBusyMachine bool) *Verifier {
+	v := &Verifier{clockSkew: clockSkew, isBusyMachine: isBusyMachine, publishByKey: map[string]*Publish{}, publishByID: map[string]*Publish{},
+		expiryByID: map[string]*Expiry{}, generationByDevice: map[string]int{},
+		caseCounts: map[Rule]int{}, violations: map[Rule][]string{}, coverage: map[string]int{}}
 	for _, e := range events {
 		v.indexMessageEvent(e)
 		v.indexZoneEvent(e)
 	}
 	for _, publishes := range v.publishesBySender {
-		slices.SortStableFunc(publishes, func(a, b *publish) int { return cmp.Compare(a.Sequence, b.Sequence) })
+		slices.SortStableFunc(publishes, func(a, b *Publish) int { return cmp.Compare(a.Sequence, b.Sequence) })
 	}
 	v.indexReports()
 	v.checkHandoffs()
@@ -87,7 +88,7 @@ func verifyRecord(events []event, clockSkew time.Duration, isBusyMachine bool) *
 	return v
 }
 
-func (v *verifier) checkEvent(e event) {
+func (v *Verifier) checkEvent(e Event) {
 	switch {
 	case e.Publish != nil:
 		v.checkPublish(e.Publish)
@@ -101,16 +102,16 @@ func (v *verifier) checkEvent(e event) {
 		v.checkListedPosition(e.ListedPosition)
 	case e.GatedRead != nil:
 		v.checkGatedRead(e.GatedRead)
-	case e.Closure != nil && e.Closure.StaleReleaseCode != 0 && !v.mayBeLost(interval{e.Closure.Close.Start, e.Closure.Release.Start}):
+	case e.Closure != nil && e.Closure.StaleReleaseCode != 0 && !v.mayBeLost(Interval{e.Closure.Close.Start, e.Closure.Release.Start}):
 		v.expectRule("stale_release", e.Closure.StaleReleaseCode == 412, "%+v", e.Closure)
 	case e.Transfer != nil:
 		v.expectRule("transfer", slices.Equal(e.Transfer.ActiveSites, []string{e.Transfer.Destination}), "%+v", e.Transfer)
 	case e.Comparison != nil:
 		v.expectRule(e.Comparison.Rule, slices.Contains(e.Comparison.Expected, e.Comparison.Actual), "%+v", e.Comparison)
 	case e.SocketQueue != nil: // Linux charges a datagram up to about six times its length.
-		v.expectRule("socket_queue", e.SocketQueue.DropCount == 0 && e.SocketQueue.QueuedBytes <= 6*findMember(e.SocketQueue.Node).getBufferBytes(), "%+v", e.SocketQueue)
+		v.expectRule("socket_queue", e.SocketQueue.DropCount == 0 && e.SocketQueue.QueuedBytes <= 6*FindMember(e.SocketQueue.Node).getBufferBytes(), "%+v", e.SocketQueue)
 	case e.Fault != nil:
-		v.expectRule("no_exit", e.Fault.Action != actionExit, "%+v", e.Fault)
+		v.expectRule("no_exit", e.Fault.Action != ActionExit, "%+v", e.Fault)
 	}
 }
 
@@ -122,7 +123,7 @@ func appendByKey[K comparable, V any](table *map[K][]V, key K, value V) {
 	(*table)[key] = append((*table)[key], value)
 }
 
-func (v *verifier) indexMessageEvent(e event) {
+func (v *Verifier) indexMessageEvent(e Event) {
 	switch {
 	case e.Publish != nil:
 		v.publishes, v.publishByKey[e.Publish.Key] = append(v.publishes, e.Publish), e.Publish
@@ -152,14 +153,14 @@ func (v *verifier) indexMessageEvent(e event) {
 		appendByKey(&v.periodsByKind, e.Period.Kind, e.Period)
 	case e.Fault != nil:
 		v.faults = append(v.faults, e.Fault)
-		v.coverage[fmt.Sprintf("fault %s %s", e.Fault.Action, findMember(e.Fault.Node).class)]++
-		if e.Fault.Action == actionReset {
+		v.coverage[fmt.Sprintf("fault %s %s", e.Fault.Action, FindMember(e.Fault.Node).Class)]++
+		if e.Fault.Action == ActionReset {
 			v.generationByDevice[e.Fault.Node]++
 		}
 	}
 }
 
-func (v *verifier) indexZoneEvent(e event) {
+func (v *Verifier) indexZoneEvent(e Event) {
 	switch {
 	case e.Closure != nil:
 		appendByKey(&v.closuresByZone, zoneKey{e.Closure.Site, e.Closure.Zone}, e.Closure)
@@ -182,7 +183,7 @@ func (v *verifier) indexZoneEvent(e event) {
 	}
 }
 
-func (v *verifier) expectRule(name rule, holds bool, format string, arguments ...any) {
+func (v *Verifier) expectRule(name Rule, holds bool, format string, arguments ...any) {
 	v.caseCounts[name]++
 	if !holds {
 		v.violations[name] = append(v.violations[name], fmt.Sprintf(format, arguments...))
@@ -190,13 +191,13 @@ func (v *verifier) expectRule(name rule, holds bool, format string, arguments ..
 }
 
 // hasLostDisk reports whether device was wiped or restored in period.
-func (v *verifier) hasLostDisk(device string, period interval) bool {
-	return slices.ContainsFunc(v.faults, func(f *fault) bool { return f.Node == device && f.Action.losesDisk() && f.overlaps(period) })
+func (v *Verifier) hasLostDisk(device string, period Interval) bool {
+	return slices.ContainsFunc(v.faults, func(f *Fault) bool { return f.Node == device && f.Action.LosesDisk() && f.overlaps(period) })
 }
 
-// printReport reports whether no rule is violated, and each of requiredRules has a case.
+// PrintReport reports whether no rule is violated, and each of requiredRules has a case.
 // On a busy machine it disregards timedRules, and only needs a case for most of requiredRules.
-func (v *verifier) printReport(output io.Writer, requiredRules []rule) bool {
+func (v *Verifier) PrintReport(output io.Writer, requiredRules []Rule) bool {
 	for _, situation := range slices.Sorted(maps.Keys(v.coverage)) {
 		fmt.Fprintf(output, "%-44s %8d\n", situation, v.coverage[situation])
 	}

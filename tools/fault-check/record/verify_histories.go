@@ -1,4 +1,4 @@
-package main
+package record
 
 import (
 	"slices"
@@ -11,45 +11,47 @@ const (
 	// duplicateDetectionTime counts from the clone's connection. The manual has about 3 s from its registration.
 	duplicateDetectionTime = 4 * time.Second
 	maxColdStartTime       = 5 * time.Second
+	// ResumeWait is the hold after a recovery whose replaced history may still run.
+	ResumeWait = 61 * time.Second
 )
 
 // findLoss returns the loss of history that may have undone an attempt of a call, or nil.
-func (v *verifier) findLoss(call interval) *period {
-	losses := v.periodsByKind[periodLoss]
-	if index := slices.IndexFunc(losses, func(loss *period) bool { return loss.overlaps(call) }); index >= 0 {
+func (v *Verifier) findLoss(call Interval) *Period {
+	losses := v.periodsByKind[PeriodLoss]
+	if index := slices.IndexFunc(losses, func(loss *Period) bool { return loss.overlaps(call) }); index >= 0 {
 		return losses[index]
 	}
 	return nil
 }
 
-func (v *verifier) mayBeLost(call interval) bool { return v.findLoss(call) != nil }
+func (v *Verifier) mayBeLost(call Interval) bool { return v.findLoss(call) != nil }
 
-// findNextStart returns when the first period of kind began after instant, or maxTimestamp.
-func (v *verifier) findNextStart(kind periodKind, instant timestamp) timestamp {
+// findNextStart returns when the first period of kind began after instant, or MaxTimestamp.
+func (v *Verifier) findNextStart(kind PeriodKind, instant Timestamp) Timestamp {
 	for _, next := range v.periodsByKind[kind] {
 		if next.Start >= instant {
 			return next.Start
 		}
 	}
-	return maxTimestamp
+	return MaxTimestamp
 }
 
 // checkHolds expects that only a recovery changes the number of the history, and that the site then grants nothing until the resume.
-func (v *verifier) checkHolds() {
-	var hold *interval
+func (v *Verifier) checkHolds() {
+	var hold *Interval
 	for index, answer := range v.siteAnswers {
 		recoveryCount, isHeld, isRecovering, previous := 0, false, false, v.siteAnswers[max(index-1, 0)]
-		for _, recovery := range v.periodsByKind[periodRecovery] {
+		for _, recovery := range v.periodsByKind[PeriodRecovery] {
 			if recovery.End < answer.Start {
-				recoveryCount, isHeld = recoveryCount+1, answer.End < v.findNextStart(periodResume, recovery.End)
+				recoveryCount, isHeld = recoveryCount+1, answer.End < v.findNextStart(PeriodResume, recovery.End)
 			}
-			isRecovering = isRecovering || recovery.overlaps(interval{previous.Start, answer.End})
+			isRecovering = isRecovering || recovery.overlaps(Interval{previous.Start, answer.End})
 		}
 		v.expectRule("recovery_holds", answer.History > recoveryCount && (answer.Phase == client.PhaseHeld || !isHeld) &&
 			(answer.History == previous.History || answer.History > previous.History && isRecovering), "%+v after %+v", answer, previous)
 		switch {
 		case answer.Phase != client.PhaseServing && hold == nil:
-			hold = &interval{answer.End, answer.End}
+			hold = &Interval{answer.End, answer.End}
 		case answer.Phase != client.PhaseServing:
 			hold.End = answer.Start
 		}
@@ -58,25 +60,25 @@ func (v *verifier) checkHolds() {
 			hold = nil
 		}
 	}
-	for _, loss := range v.periodsByKind[periodLoss] {
-		v.expectNoGrant("loss_grants_nothing", interval{loss.End, v.findNextStart(periodRecovery, loss.End) + resumeWait})
+	for _, loss := range v.periodsByKind[PeriodLoss] {
+		v.expectNoGrant("loss_grants_nothing", Interval{loss.End, v.findNextStart(PeriodRecovery, loss.End) + ResumeWait})
 	}
-	for _, coldStart := range v.periodsByKind[periodColdStart] {
+	for _, coldStart := range v.periodsByKind[PeriodColdStart] {
 		v.expectRule("cold_start", coldStart.End-coldStart.Start <= maxColdStartTime, "a zone is clear after %s", coldStart.End-coldStart.Start)
 	}
 }
 
 // expectNoGrant expects that no zone is clear and no permit is renewed in hold.
-func (v *verifier) expectNoGrant(name rule, hold interval) {
+func (v *Verifier) expectNoGrant(name Rule, hold Interval) {
 	var grants []any
 	for _, c := range v.clearances {
-		if c.Answer.Clear && hold.contains(c.interval) {
+		if c.Answer.Clear && hold.contains(c.Interval) {
 			grants = append(grants, *c)
 		}
 	}
 	for _, answers := range v.answersByMachine {
 		for _, a := range answers {
-			if a.ValidForMillis > 0 && hold.contains(interval{a.getCurrentTime() - roundingError, a.End}) {
+			if a.ValidForMillis > 0 && hold.contains(Interval{a.getCurrentTime() - roundingError, a.End}) {
 				grants = append(grants, *a)
 			}
 		}
@@ -85,17 +87,17 @@ func (v *verifier) expectNoGrant(name rule, hold interval) {
 }
 
 // checkClones expects that two machines with one key are detected, never have permits together, and block every zone until `members confirm`.
-func (v *verifier) checkClones() {
-	for _, duplicate := range v.periodsByKind[periodClone] {
-		detectionTime := maxTimestamp
+func (v *Verifier) checkClones() {
+	for _, duplicate := range v.periodsByKind[PeriodClone] {
+		detectionTime := MaxTimestamp
 		for _, c := range v.clearances {
 			if c.Start > duplicate.Start && slices.Contains(c.Answer.Blocking, client.Blocker{Name: duplicate.Node, Cause: "duplicate"}) {
 				detectionTime = min(detectionTime, c.End)
 			}
 		}
-		for name, start := range map[rule]timestamp{"clone_blocks": detectionTime, "clone_detected": duplicate.Start + duplicateDetectionTime} {
+		for name, start := range map[Rule]Timestamp{"clone_blocks": detectionTime, "clone_detected": duplicate.Start + duplicateDetectionTime} {
 			for _, c := range v.clearances {
-				if (interval{start, duplicate.End}).contains(c.interval) {
+				if (Interval{start, duplicate.End}).contains(c.Interval) {
 					v.expectRule(name, !c.Answer.Clear, "%s has a clone since %d: %+v", duplicate.Node, duplicate.Start, c)
 				}
 			}
@@ -104,8 +106,8 @@ func (v *verifier) checkClones() {
 	for machine, answers := range v.answersByMachine {
 		for _, a := range answers {
 			if machine.isClone && a.ValidForMillis > 0 {
-				v.expectRule("one_machine", !slices.ContainsFunc(v.answersByMachine[machineKey{device: machine.device}], func(original *zoneAnswer) bool {
-					return max(original.End, a.End) < min(original.getExpiry(), a.getExpiry())
+				v.expectRule("one_machine", !slices.ContainsFunc(v.answersByMachine[machineKey{device: machine.device}], func(original *ZoneAnswer) bool {
+					return max(original.End, a.End) < min(original.GetExpiry(), a.GetExpiry())
 				}), "the original has a permit beside %+v", a)
 			}
 		}
