@@ -3,13 +3,15 @@
 //
 // Each package imports only those below it:
 //
-//	ledger                  the replica: proposals, reads, watches, voters, recovery
-//	admission, clock        soft state of a leader; ledger time
-//	fsm                     commands, snapshots, exports, and changes that span several parts
-//	fsm/zones               closures, clearance and holds
-//	fsm/messages, members   messages and receipts; starts and positions
-//	fsm/core                rosters, epochs, the phase, and audit positions
-//	protocol, ledgertime    requests and responses; the types of time
+//	ledger                     the replica: proposals, reads, watches, voters, recovery
+//	admission, clock           soft state of a leader; ledger time
+//	messagewatch               the leader's watches of messages and senders
+//	fsm                        commands, snapshots, exports, and changes that span several parts
+//	fsm/zones                  closures, clearance and holds
+//	fsm/messages, members      messages and receipts; starts and positions
+//	fsm/receipts, resolution   the targets' states; the sites that have not frozen their targets
+//	fsm/core                   rosters, epochs, the phase, and audit positions
+//	protocol, ledgertime       requests and responses; the types of time
 //
 // Invariants:
 //

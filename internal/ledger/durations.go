@@ -74,9 +74,6 @@ const reopenInterval = time.Second
 // resolveRetryDelay follows a round in which a call or a proposal failed.
 const resolveRetryDelay = 100 * time.Millisecond
 
-// senderPageInterval separates the pages of a watch that is behind.
-const senderPageInterval = 5 * time.Millisecond
-
 // silentVoterTimeout is the duration of the survey that precedes a recovery without the other voters.
 const silentVoterTimeout = 3 * time.Second
 
@@ -106,19 +103,6 @@ const (
 	// A voter that an operator must help says so after adviceDelay, which lets it find a leader first, and then periodically.
 	adviceDelay    = 3 * time.Second
 	adviceInterval = time.Minute
-)
-
-// For watchpacing.go.
-const (
-	// These two limit the reports of a change that decides nothing, unless the message has the priority safety.
-	// firstProgressDelay outlasts the bursts in which relays offer a normal message, so most messages need no such report.
-	firstProgressDelay = 200 * time.Millisecond
-	// progressInterval separates the later ones.
-	progressInterval = 50 * time.Millisecond
-	// lateProgressAge is the time after a message's first receipt from which only devices that catch up can still confirm it.
-	lateProgressAge = 2 * time.Second
-	// lateProgressInterval separates the batches of such reports.
-	lateProgressInterval = 10 * time.Millisecond
 )
 
 // For withheld_receipts.go.

@@ -14,6 +14,7 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
+	"github.com/kernwick/kernwick/internal/ledger/messagewatch"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/roster"
@@ -53,7 +54,7 @@ type leadership struct {
 	earlyFacts                 queue.Queue[earlyFact]
 	appliedFacts               appliedFactQueue
 	withholdings               withholdingQueue
-	watches                    messageWatches
+	watches                    messagewatch.Table
 	clearance                  clearanceWatches
 	clearPeriods               clearPeriods
 	uptime                     leaderUptime
@@ -124,7 +125,7 @@ func (r *Replica) stepDown() {
 	ended.order.endAll(err)
 	ended.reports.endAll(err)
 	ended.admission.EndAll(err)
-	ended.watches.endAll(err)
+	ended.watches.EndAll(err)
 	ended.clearance.endAll(err)
 }
 
@@ -195,7 +196,7 @@ func (r *Replica) advanceLeadership(now monotonic.Time) monotonic.Time {
 	if lead == nil {
 		return monotonic.Never
 	}
-	deadline := min(lead.watches.notifyChanged(now), r.advanceClearanceWatches(now, lead))
+	deadline := min(lead.watches.NotifyChanged(now), r.advanceClearanceWatches(now, lead))
 	if r.leadership != lead {
 		return monotonic.Never
 	}

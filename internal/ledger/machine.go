@@ -149,7 +149,7 @@ func (m machine) HandleFeedChange(site string) { m.config.Host.HandleFeedChange(
 
 func (m machine) HandleMessageChange(e *messages.Entry) {
 	if m.leadership != nil {
-		m.leadership.watches.markChanged(e)
+		m.leadership.watches.MarkChanged(e)
 	}
 }
 

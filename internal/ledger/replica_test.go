@@ -9,6 +9,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
+	"github.com/kernwick/kernwick/internal/ledger/messagewatch"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/memberset"
@@ -92,7 +93,7 @@ func TestWatchesFollowTheMessageUntilItIsPurged(t *testing.T) {
 	ledgertest.ExpectEqual(t, "response counts", []int{3, 2, 1}, []int{len(events.responses), len(outcomes.responses), len(cancelled.responses)})
 	c.runFor(62 * time.Second)
 	ledgertest.ExpectError(t, events.getLast().Err, protocol.Gone, "id")
-	ledgertest.ExpectEqual(t, "open watches", 0, c.waitForLeader().replica.leadership.watches.count)
+	ledgertest.ExpectEqual(t, "open watches", 0, c.waitForLeader().replica.leadership.watches.Len())
 }
 
 func TestWatchCountIsBounded(t *testing.T) {
@@ -318,10 +319,10 @@ func TestProgressOfAnOrdinaryMessageIsCoalescedButNotItsOutcome(t *testing.T) {
 	}
 	commitReceipt(ledgertest.Robot0)
 	ledgertest.ExpectEqual(t, "pending right after the first receipt", 4, watch.getLast().Events.PendingCount)
-	c.runFor(firstProgressDelay - progressInterval/2)
+	c.runFor(messagewatch.FirstProgressDelay - messagewatch.ProgressInterval/2)
 	commitReceipt(ledgertest.Robot1)
 	ledgertest.ExpectEqual(t, "pending right after the second receipt", 3, watch.getLast().Events.PendingCount)
-	c.runFor(progressInterval)
+	c.runFor(messagewatch.ProgressInterval)
 	ledgertest.ExpectEqual(t, "pending after the interval", 2, watch.getLast().Events.PendingCount)
 	commitReceipt(ledgertest.Robot2)
 	commitReceipt(ledgertest.Robot3)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
+	"github.com/kernwick/kernwick/internal/ledger/messagewatch"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -27,7 +28,7 @@ func TestReturningDevicesShareTheReportsOfOldMessages(t *testing.T) {
 	}
 	s.runFor(100 * time.Millisecond)
 	s.confirmDelivery(lastID, s.answering...)
-	s.runFor(lateProgressAge + time.Second)
+	s.runFor(messagewatch.LateProgressAge + time.Second)
 	earlierCount := countReports()
 	for index := range pausedCount - 1 {
 		s.confirmDelivery(lastID, ledgertest.Robot0+memberset.Index(index))

@@ -1,4 +1,4 @@
-package ledger
+package messagewatch
 
 import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
@@ -14,21 +14,21 @@ const lastTargetsDivisor = 8
 // for each would keep the leader from serving those devices, whereas a message that waits gets one report for all of them.
 const lateBatchLength = 8
 
-// notifyChanged reports the changes that are due, and returns when the others will be.
-func (m *messageWatches) notifyChanged(now monotonic.Time) monotonic.Time {
+// NotifyChanged reports the changes that are due, and returns when the others will be.
+func (m *Table) NotifyChanged(now monotonic.Time) monotonic.Time {
 	deadline := m.senders.notifyChanged(now)
 	m.classifyChanges(now)
 	return min(deadline, m.notifyPostponed(now), m.notifyLate(now))
 }
 
 // classifyChanges reports the urgent changes, and queues the others.
-func (m *messageWatches) classifyChanges(now monotonic.Time) {
+func (m *Table) classifyChanges(now monotonic.Time) {
 	changed := m.changed
 	m.changed = nil
 	for _, watched := range changed {
 		watched.isChanged = false
 		if watched.notifiedAt == 0 {
-			watched.firstChangedAt, watched.notifiedAt = now, now.Add(firstProgressDelay-progressInterval)
+			watched.firstChangedAt, watched.notifiedAt = now, now.Add(FirstProgressDelay-ProgressInterval)
 			watched.outcomes = outcomes{delivered: protocol.OutcomePending, applied: protocol.OutcomePending, hasPending: true}
 		}
 		switch {
@@ -41,14 +41,14 @@ func (m *messageWatches) classifyChanges(now monotonic.Time) {
 			watched.notifyWatches(now)
 		case !watched.isPostponed:
 			if len(m.postponed) == 0 {
-				m.postponedUntil = now.Add(progressInterval)
+				m.postponedUntil = now.Add(ProgressInterval)
 			}
 			watched.isPostponed, m.postponed = true, append(m.postponed, watched)
 		}
 	}
 }
 
-func (m *messageWatches) notifyLate(now monotonic.Time) monotonic.Time {
+func (m *Table) notifyLate(now monotonic.Time) monotonic.Time {
 	if m.late.Len() > 0 && m.lateTimer.IsDue(now, lateProgressInterval) {
 		for range min(m.late.Len(), lateBatchLength) {
 			watched := m.late.Pop()
@@ -62,12 +62,12 @@ func (m *messageWatches) notifyLate(now monotonic.Time) monotonic.Time {
 	return m.lateTimer.Deadline()
 }
 
-func (m *messageWatches) notifyPostponed(now monotonic.Time) monotonic.Time {
+func (m *Table) notifyPostponed(now monotonic.Time) monotonic.Time {
 	if len(m.postponed) > 0 && now < m.postponedUntil {
 		return m.postponedUntil
 	}
 	postponed, deadline := m.postponed, monotonic.Never
-	m.postponed, m.postponedUntil = nil, now.Add(progressInterval)
+	m.postponed, m.postponedUntil = nil, now.Add(ProgressInterval)
 	for _, watched := range postponed {
 		if watched.isPostponed && now < watched.notifiedAt {
 			m.postponed, deadline = append(m.postponed, watched), m.postponedUntil
@@ -81,13 +81,13 @@ func (m *messageWatches) notifyPostponed(now monotonic.Time) monotonic.Time {
 // hasLateProgress reports whether the change is the progress of an old ordinary message, and changes no outcome.
 func (w *watchedMessage) hasLateProgress(now monotonic.Time) bool {
 	e := w.entry
-	return now.Sub(w.firstChangedAt) >= lateProgressAge && e.Header.Priority != message.Safety && !e.IsPurged() && summarizeOutcomes(e) == w.outcomes
+	return now.Sub(w.firstChangedAt) >= LateProgressAge && e.Header.Priority != message.Safety && !e.IsPurged() && summarizeOutcomes(e) == w.outcomes
 }
 
 // isUrgent is false only for the progress of an ordinary message that was reported recently.
 func (w *watchedMessage) isUrgent(now monotonic.Time) bool {
 	e := w.entry
-	return e.Header.Priority == message.Safety || e.IsPurged() || now.Sub(w.notifiedAt) >= progressInterval ||
+	return e.Header.Priority == message.Safety || e.IsPurged() || now.Sub(w.notifiedAt) >= ProgressInterval ||
 		summarizeOutcomes(e) != w.outcomes || hasFewPendingTargets(e)
 }
 

@@ -1,4 +1,4 @@
-package ledger
+package messagewatch
 
 import (
 	"cmp"
@@ -13,8 +13,8 @@ import (
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
-// messageWatches has the status and peer-event watches of one period of leadership.
-type messageWatches struct {
+// Table has the status and peer-event watches of one period of leadership. The zero value is ready to use.
+type Table struct {
 	// bySender has the watched messages of each sender by sequence.
 	bySender map[message.Sender]map[uint64]*watchedMessage
 	byNumber map[uint64]*watchedMessage
@@ -34,7 +34,7 @@ type watchedMessage struct {
 	entry                  *messages.Entry
 	watches                []*messageWatch
 	isChanged, isPostponed bool
-	// isLate means that the message is in messageWatches.late.
+	// isLate means that the message is in Table.late.
 	isLate         bool
 	firstChangedAt monotonic.Time
 	// outcomes is as of notifiedAt.
@@ -48,31 +48,18 @@ type messageWatch struct {
 	report func(*messages.Entry) *protocol.Response
 }
 
-func (r *Replica) checkWatchCount() *protocol.Error {
-	if limit := r.config.Limits.MaxWatchCount; r.leadership.watches.count+r.leadership.watches.senders.count+r.leadership.clearance.count >= limit {
-		return protocol.Errorf(protocol.Overloaded, "", "the ledger of site %s has reached its limit of %d watches", r.config.Site, limit)
-	}
-	return nil
-}
+// Len returns the number of open watches.
+func (m *Table) Len() int { return m.count + m.senders.count }
 
-func (r *Replica) watchMessage(request *protocol.Request, c *protocol.Call) {
-	query := request.GetWatchQuery()
-	if query.Sender != nil {
-		r.watchSender(query.Sender, request.IsCallerBacklogged, c)
-		return
-	}
-	e, err := r.state.FindEntry(query.ID)
-	if err = cmp.Or(err, r.checkWatchCount()); err != nil {
-		c.SendError(err)
-		return
-	}
+// AddMessageWatch sends the current state of e to c, and then each change. request is an EventsQuery or a StatusQuery.
+func (m *Table) AddMessageWatch(state *fsm.State, e *messages.Entry, request *protocol.Request, c *protocol.Call) {
 	watch := &messageWatch{call: c}
 	if events, isEvents := request.Operation.(*protocol.EventsQuery); isEvents {
-		watch.report = r.state.AddFormerNames(messages.NewEventReporter(e, events.SkipApplied))
+		watch.report = state.AddFormerNames(messages.NewEventReporter(e, events.SkipApplied))
 	} else {
-		watch.report = newStatusReporter(r.state, query.OutcomeOnly)
+		watch.report = newStatusReporter(state, request.GetWatchQuery().OutcomeOnly)
 	}
-	r.leadership.watches.addWatch(e, watch)
+	m.addWatch(e, watch)
 	watch.sendChanges(e)
 }
 
@@ -94,7 +81,7 @@ func (w *messageWatch) sendChanges(e *messages.Entry) {
 	}
 }
 
-func (m *messageWatches) addWatch(e *messages.Entry, watch *messageWatch) {
+func (m *Table) addWatch(e *messages.Entry, watch *messageWatch) {
 	if m.byNumber == nil {
 		m.byNumber, m.bySender = map[uint64]*watchedMessage{}, map[message.Sender]map[uint64]*watchedMessage{}
 	}
@@ -118,15 +105,18 @@ func (m *messageWatches) addWatch(e *messages.Entry, watch *messageWatch) {
 	}
 }
 
-func (m *messageWatches) HasWatches(name message.Sender) bool {
+// HasWatches reports whether a watch follows the sender, or one of its messages.
+func (m *Table) HasWatches(name message.Sender) bool {
 	return len(m.bySender[name])+len(m.senders.bySender[name]) > 0
 }
 
-func (m *messageWatches) IsWatched(id message.ID, isDecided bool) bool {
+// IsWatched reports whether a watch needs a change of id. One that follows the sender needs it only if isDecided.
+func (m *Table) IsWatched(id message.ID, isDecided bool) bool {
 	return m.bySender[id.Sender][id.Serial.Sequence] != nil || isDecided && m.senders.isUndecided(id)
 }
 
-func (m *messageWatches) markChanged(e *messages.Entry) {
+// MarkChanged queues e for the next NotifyChanged.
+func (m *Table) MarkChanged(e *messages.Entry) {
 	m.senders.markChanged(e)
 	watched := m.byNumber[e.Number]
 	if watched == nil {
@@ -165,7 +155,8 @@ func (w *watchedMessage) notifyWatches(now monotonic.Time) {
 	}
 }
 
-func (m *messageWatches) endAll(err *protocol.Error) {
+// EndAll ends every watch with err.
+func (m *Table) EndAll(err *protocol.Error) {
 	m.senders.endAll(err)
 	all := slices.SortedFunc(maps.Values(m.byNumber), func(a, b *watchedMessage) int { return cmp.Compare(a.entry.Number, b.entry.Number) })
 	for _, watched := range all {

@@ -1,4 +1,4 @@
-package ledger
+package messagewatch
 
 import (
 	"cmp"
@@ -40,18 +40,15 @@ type senderWatch struct {
 	nextPageAt monotonic.Time
 }
 
-func (r *Replica) watchSender(query *protocol.SenderQuery, isCallerBacklogged func() bool, c *protocol.Call) {
-	if err := r.checkWatchCount(); err != nil {
-		c.SendError(err)
-		return
-	}
-	all, name := &r.leadership.watches.senders, query.Sender
+// AddSenderWatch follows every message of the query's sender. The next NotifyChanged sends its first page to c.
+func (m *Table) AddSenderWatch(state *fsm.State, query *protocol.SenderQuery, isCallerBacklogged func() bool, c *protocol.Call) {
+	all, name := &m.senders, query.Sender
 	if all.bySender == nil {
 		all.bySender = map[message.Sender][]*senderWatch{}
 	}
-	first, isRewound := r.state.FindWatchStart(query)
+	first, isRewound := state.FindWatchStart(query)
 	watch := &senderWatch{
-		call: c, state: r.state, query: *query, isCallerBacklogged: isCallerBacklogged,
+		call: c, state: state, query: *query, isCallerBacklogged: isCallerBacklogged,
 		nextSequence: first, resumeSequence: first, undecided: map[uint64]bool{}, isChanged: true,
 		isRewound: isRewound,
 	}
