@@ -185,7 +185,7 @@ var defects = []defect{
 	{
 		name: "refusal counted as delivered", scenario: "devices.yaml", expectedRule: checker.RuleWrongCounts,
 		replacements: []replacement{{
-			"internal/ledger/fsm/messages/receipts.go", "counts.Refused += bits.OnesCount64(refused)", "counts.Delivered += bits.OnesCount64(refused)",
+			"internal/ledger/fsm/receipts/state.go", "counts.Refused += bits.OnesCount64(refused)", "counts.Delivered += bits.OnesCount64(refused)",
 		}},
 	},
 	{

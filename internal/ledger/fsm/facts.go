@@ -5,6 +5,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/receipts"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/zones"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/codec"
@@ -33,7 +34,7 @@ func (s *State) applyFact(target *core.Site, fact *receipt.Fact) {
 		s.ChangeArchivedReceipts(origin, target, messages.GetSerialRange(fact), &change)
 	}
 	// Consecutive messages usually share their receipts, and then the result too.
-	var before, after *messages.Receipts
+	var before, after *receipts.State
 	for item := range siteStream.FindOpen(messages.FactKinds[fact.Outcome], messages.GetFirstSerial(fact), fact.End(), &fact.Members) {
 		if ignored := s.SelectUnconfirmable(target, item); !ignored.IsEmpty() {
 			partial := messages.ReceiptChange{Kind: change.Kind, Members: fact.Members.Difference(ignored), Reason: change.Reason, Detail: change.Detail}
@@ -94,7 +95,7 @@ func (s *State) narrowFact(target *core.Site, fact *receipt.Fact) receipt.Fact {
 	}
 	include := func(e *messages.Entry, members memberset.Set) { includeSequence(e.GetSerial().Sequence, members) }
 	kind := messages.FactKinds[fact.Outcome]
-	var included *messages.Receipts
+	var included *receipts.State
 	for item := range siteStream.FindOpen(kind, messages.GetFirstSerial(fact), fact.End(), &fact.Members) {
 		var open memberset.Set
 		if ignored := s.SelectUnconfirmable(target, item); !ignored.IsEmpty() {
@@ -105,7 +106,7 @@ func (s *State) narrowFact(target *core.Site, fact *receipt.Fact) receipt.Fact {
 		include(item.Entry, open)
 	}
 	for _, runs := range siteStream.Runs {
-		start, end := messages.SearchRanges(runs, messages.GetSerialRange(fact))
+		start, end := receipts.SearchRanges(runs, messages.GetSerialRange(fact))
 		for _, run := range runs[start:end] {
 			if open := run.Receipts.GetOpen(kind); open.Intersects(fact.Members) {
 				changed := run.Intersect(messages.GetSerialRange(fact))

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/receipts"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/zones"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
@@ -144,7 +145,7 @@ func TestRefusalDetailsAreBounded(t *testing.T) {
 		f.mergeFacts("s00", fact)
 	}
 	ledgertest.ExpectEqual(t, "refused", 40, f.mustGetStatus(id).Targets.Refused)
-	ledgertest.ExpectEqual(t, "details", messages.MaxRefusalCount+1, len(f.mustFind(id).Progress.Receipts.Refusals))
+	ledgertest.ExpectEqual(t, "details", receipts.MaxRefusalCount+1, len(f.mustFind(id).Progress.Receipts.Refusals))
 }
 
 func drawFact(t *rapid.T, lastSequence uint64, outcomes ...receipt.Outcome) receipt.Fact {
@@ -169,7 +170,7 @@ func TestConfirmationsEqualTheUnionOfFactsInAnyOrder(t *testing.T) {
 			f.mergeFacts("s00", command...)
 		}
 		for _, e := range f.Entries {
-			var expected messages.LevelSets
+			var expected receipts.LevelSets
 			for _, fact := range facts {
 				for level := range zones.GetFactLevel(&fact) + 1 {
 					if fact.First <= e.Number && e.Number <= fact.Last {

@@ -12,7 +12,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/ledger/export"
-	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/receipts"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/zones"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
@@ -191,7 +191,7 @@ func TestExportHasEveryLastingFieldOfTheZones(t *testing.T) {
 	robot := &expected.Robots[0]
 	robot.FirstSequence, robot.Confirmed, robot.IsGuaranteeSuspended, robot.GuaranteeIncarnation, robot.GuaranteeMark = 0, [2]uint64{}, false, 0, 0
 	for _, payload := range []*zones.PublishedPayload{&expected.Zones[0].Reopening, &expected.Zones[0].Closures[0].Payload} {
-		payload.Confirmed, payload.AddedMark, payload.Digest = messages.LevelSets{}, 0, zones.NewPublishedPayload(payload.ZonePayload).Digest
+		payload.Confirmed, payload.AddedMark, payload.Digest = receipts.LevelSets{}, 0, zones.NewPublishedPayload(payload.ZonePayload).Digest
 	}
 	ledgertest.ExpectEqual(t, "zones", fmt.Sprintf("%x", protocol.EncodeCBOR(&expected)), fmt.Sprintf("%x", protocol.EncodeCBOR(&actual)))
 }

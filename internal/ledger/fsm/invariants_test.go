@@ -7,6 +7,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/receipts"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
 	"github.com/kernwick/kernwick/internal/ledger/permit"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
@@ -30,10 +31,10 @@ func TestCheckedCommandReportsACorruptState(t *testing.T) {
 		"the feed gives a lease to":    func(f *fixture, _ *messages.Entry) { f.Members.States[ledgertest.Robot0].Lock.Start-- },
 		"contradicts the feed's terms": func(f *fixture, _ *messages.Entry) { f.Members.States[ledgertest.Robot0].Permit = permit.Permit{} },
 		"it was complete, and is now": func(_ *fixture, e *messages.Entry) {
-			e.Progress.Receipts = &messages.Receipts{Awaited: messages.LevelSets{robot, robot}}
+			e.Progress.Receipts = &receipts.State{Awaited: receipts.LevelSets{robot, robot}}
 		},
 		"are not nested in the targets": func(_ *fixture, e *messages.Entry) {
-			e.Progress.Receipts = &messages.Receipts{Awaited: messages.LevelSets{protocol.LevelDelivered: robot}}
+			e.Progress.Receipts = &receipts.State{Awaited: receipts.LevelSets{protocol.LevelDelivered: robot}}
 		},
 		"is confirmed by": func(f *fixture, _ *messages.Entry) {
 			f.Senders[ledgertest.TestSender].Closures[0].Confirmed[protocol.LevelDelivered] = memberset.Of(ledgertest.Scanner)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/ledger/audit"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/receipts"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/results"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/artifact"
@@ -50,7 +51,7 @@ func (p *publication) dropClaims(members memberset.Set) {
 func (p *publication) addRefusal(members memberset.Set, detail string) {
 	p.dropClaims(members)
 	hasDetail := func(refusal protocol.Refusal) bool { return refusal.Detail == detail }
-	if len(p.Refusals) >= messages.MaxRefusalCount && !slices.ContainsFunc(p.Refusals, hasDetail) {
+	if len(p.Refusals) >= receipts.MaxRefusalCount && !slices.ContainsFunc(p.Refusals, hasDetail) {
 		detail = ""
 	}
 	if position := slices.IndexFunc(p.Refusals, hasDetail); position >= 0 {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/receipts"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
@@ -23,7 +24,7 @@ type publication struct {
 	Members memberset.Set `cbor:"5,keyasint,omitzero"`
 	Former  memberset.Set `cbor:"6,keyasint,omitzero"`
 	// Confirmed and Refusals have what the latest start of each of those has claimed. They are disjoint.
-	Confirmed messages.LevelSets `cbor:"7,keyasint,omitzero"`
+	Confirmed receipts.LevelSets `cbor:"7,keyasint,omitzero"`
 	Refusals  []protocol.Refusal `cbor:"8,keyasint,omitempty"`
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/paging"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/receipts"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -66,7 +67,7 @@ func (t *archiveTotals) addTotals(other archiveTotals, sign int64) {
 
 // archivedSpan locates the messages of one sender and epoch in one page.
 type archivedSpan struct {
-	serialRange
+	receipts.SerialRange
 	page *ArchivePage
 	// hasEffects is false if a receipt can neither decide an outcome nor be audited, and so needs no read of the page.
 	hasEffects     bool
@@ -222,7 +223,7 @@ func (a *archive) findSequence(origin *Sender, sequence uint64) *archivedMessage
 }
 
 // listSpanMessages returns the messages of origin in the page of span that are within serials.
-func (a *archive) listSpanMessages(origin *Sender, span *archivedSpan, serials serialRange) (selected []*archivedMessage) {
+func (a *archive) listSpanMessages(origin *Sender, span *archivedSpan, serials receipts.SerialRange) (selected []*archivedMessage) {
 	serials = span.Intersect(serials)
 	for _, m := range a.loadPage(span.page) {
 		if serials.First <= m.header.Sequence && m.header.Sequence <= serials.Last && m.header.Sender == origin.name {
@@ -281,8 +282,8 @@ func computeSpans(page *ArchivePage, messages []*archivedMessage) map[message.Se
 	bySender := map[message.Sender][]archivedSpan{}
 	for _, m := range messages {
 		spans := bySender[m.header.Sender]
-		if len(spans) == 0 || spans[len(spans)-1].epoch != m.header.Epoch {
-			spans = append(spans, archivedSpan{serialRange: newSerialRange(m.header.GetSerial()), page: page})
+		if len(spans) == 0 || spans[len(spans)-1].Epoch != m.header.Epoch {
+			spans = append(spans, archivedSpan{SerialRange: receipts.NewSerialRange(m.header.GetSerial()), page: page})
 			bySender[m.header.Sender] = spans
 		}
 		span := &spans[len(spans)-1]

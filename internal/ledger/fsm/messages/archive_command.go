@@ -3,6 +3,7 @@ package messages
 import (
 	"slices"
 
+	"github.com/kernwick/kernwick/internal/ledger/fsm/receipts"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
@@ -43,7 +44,7 @@ func (s *Store) isArchivable(e *Entry) bool {
 	current := e.Progress
 	// Its subject may be declared as a zone later.
 	mayClearZone := e.Header.Priority == message.Safety && e.Header.Subject != "" && !current.isSuperseded
-	if e.Number > s.StartedThrough || current.GetResolution().freezesLate() || !current.IsExpired() && (mayClearZone || e.IsZoneMessage()) {
+	if e.Number > s.StartedThrough || current.GetResolution().FreezesLate() || !current.IsExpired() && (mayClearZone || e.IsZoneMessage()) {
 		return false
 	}
 	return e.isAnnounced() && s.Senders[e.Header.Sender].SearchClosure(e) < 0
@@ -72,16 +73,16 @@ func (s *Store) ApplyArchival(order *Archival) {
 	for _, e := range moved {
 		origin := s.Senders[e.Header.Sender]
 		for _, d := range e.AllDeliveries {
-			s.Archive.editRuns(origin.streams[d.Site].getRuns(e.Progress.IsExpired()), func(runs *receiptRuns) {
-				runs.addMessage(e.GetSerial(), d.Record.Targets, d.Receipts)
+			s.Archive.editRuns(origin.streams[d.Site].getRuns(e.Progress.IsExpired()), func(runs *receipts.Runs) {
+				runs.AddMessage(e.GetSerial(), d.Record.Targets, d.Receipts)
 			})
 		}
 		if !e.Progress.IsExpired() {
 			s.Recent.stopRetention(e)
 		}
 		if current := e.Progress.GetResolution(); current.IsOpen() {
-			for _, u := range current.unresolved {
-				s.Unverified.removeEntry(e, u.site)
+			for _, u := range current.Unresolved {
+				s.Unverified.removeEntry(e, u.Site)
 			}
 		}
 	}
@@ -94,7 +95,7 @@ func (s *Store) ApplyArchival(order *Archival) {
 }
 
 // editRuns keeps RunCount current.
-func (a *archive) editRuns(runs *receiptRuns, edit func(*receiptRuns)) {
+func (a *archive) editRuns(runs *receipts.Runs, edit func(*receipts.Runs)) {
 	a.RunCount -= len(*runs)
 	edit(runs)
 	a.RunCount += len(*runs)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/receipts"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/feed"
@@ -52,12 +53,12 @@ func (s *Store) expireArchived(origin *Sender, m *archivedMessage, page *Archive
 		if d.Targets.IsEmpty() {
 			continue
 		}
-		before := origin.findArchivedReceipts(m, &d).restrictTo(d.Targets)
+		before := origin.findArchivedReceipts(m, &d).RestrictTo(d.Targets)
 		after := s.Interner.internExpiry(before)
 		if isAudited {
 			s.recordReceipts(m.header.GetID(), d.site, d.Targets, before, after)
 		}
-		s.Archive.editRuns(origin.streams[d.site].getRuns(true), func(runs *receiptRuns) { runs.addMessage(m.header.GetSerial(), d.Targets, after) })
+		s.Archive.editRuns(origin.streams[d.site].getRuns(true), func(runs *receipts.Runs) { runs.AddMessage(m.header.GetSerial(), d.Targets, after) })
 		s.appendRecord(d.site, &feed.Record{Kind: feed.Expire, Reference: positions[slot]})
 		positions[slot] = d.site.Feed.Head()
 	}
@@ -125,13 +126,13 @@ func (s *Store) purgePages(pages []*ArchivePage, cutoff ledgertime.Lower) {
 }
 
 func (a *archive) dropUnusedRuns(origin *Sender) {
-	isUnused := func(run receiptRun) bool {
-		start, end := SearchRanges(origin.Spans, run.serialRange)
+	isUnused := func(run receipts.Run) bool {
+		start, end := receipts.SearchRanges(origin.Spans, run.SerialRange)
 		return start == end
 	}
 	for _, messages := range origin.streams {
 		for i := range messages.Runs {
-			a.editRuns(&messages.Runs[i], func(runs *receiptRuns) { *runs = slices.DeleteFunc(*runs, isUnused) })
+			a.editRuns(&messages.Runs[i], func(runs *receipts.Runs) { *runs = slices.DeleteFunc(*runs, isUnused) })
 		}
 	}
 }

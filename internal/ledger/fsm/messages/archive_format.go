@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/resolution"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/codec"
 	"github.com/kernwick/kernwick/internal/model/feed"
@@ -24,7 +25,7 @@ func (ArchiveFormat) EncodePage(messages []*archivedMessage) []byte {
 		buffer = codec.AppendUint(buffer, uint64(r.commonTerms.ThresholdCount))
 		if r.resolution != nil {
 			// A route has a destination, so a count of 0 marks this field.
-			buffer = codec.AppendBytes(codec.AppendUint(buffer, 0), r.resolution.appendTo(nil))
+			buffer = codec.AppendBytes(codec.AppendUint(buffer, 0), r.resolution.AppendTo(nil))
 		}
 		buffer = codec.AppendUint(buffer, len(r.destinations))
 		for _, d := range r.destinations {
@@ -119,7 +120,7 @@ func (f ArchiveFormat) readRoute(reader *codec.Reader, audiences []feed.Audience
 	}
 	if len(encodedResolution) > 0 {
 		nested := codec.NewReader(encodedResolution)
-		parsed.resolution = readResolution(&nested, len(parsed.destinations), func(slot int) *core.Site { return parsed.destinations[slot].site })
+		parsed.resolution = resolution.Read(&nested, len(parsed.destinations), func(slot int) *core.Site { return parsed.destinations[slot].site })
 		if nested.Finish() != nil {
 			reader.Fail("route has an invalid resolution")
 		}

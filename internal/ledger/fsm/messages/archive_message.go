@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/receipts"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/resolution"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/codec"
@@ -35,7 +37,7 @@ type route struct {
 	// destinations is by slot.
 	destinations []destination
 	// resolution is nil unless it is a verification.
-	resolution *resolution
+	resolution *resolution.State
 }
 
 type destination struct {
@@ -88,7 +90,7 @@ func (t *terms) withRetention(retention time.Duration) terms {
 }
 
 func (r *route) matchesEntry(e *Entry) bool {
-	if r.commonTerms != e.withRetention(0) || len(r.destinations) != e.Progress.CountDeliveries() || !r.resolution.isEqual(e.Progress.GetResolution()) {
+	if r.commonTerms != e.withRetention(0) || len(r.destinations) != e.Progress.CountDeliveries() || !r.resolution.IsEqual(e.Progress.GetResolution()) {
 		return false
 	}
 	for slot, d := range e.getView().allSlots {
@@ -147,7 +149,7 @@ func (s *Sender) unpackMessage(m *archivedMessage) *Entry {
 	for slot, d := range m.destinations {
 		records[slot] = feed.Record{Position: published[slot], Kind: feed.Publish, Header: &e.Header, Audience: d.Audience}
 		deliveries[slot] = delivery{
-			Site: d.site, Record: &records[slot], Receipts: s.findArchivedReceipts(m, &d).restrictTo(d.Targets),
+			Site: d.site, Record: &records[slot], Receipts: s.findArchivedReceipts(m, &d).RestrictTo(d.Targets),
 			rosterVersion: d.rosterVersion, expirePosition: expired[slot],
 		}
 	}
@@ -165,19 +167,19 @@ func (s *Sender) unpackMessage(m *archivedMessage) *Entry {
 }
 
 // findArchivedReceipts returns the receipts of m in d. They may also list members that m does not target.
-func (s *Sender) findArchivedReceipts(m *archivedMessage, d *destination) *Receipts {
+func (s *Sender) findArchivedReceipts(m *archivedMessage, d *destination) *receipts.State {
 	if d.Targets.IsEmpty() {
-		return &Receipts{}
+		return &receipts.State{}
 	}
-	return s.streams[d.site].getRuns(m.isExpired).findReceipts(m.header.GetSerial())
+	return s.streams[d.site].getRuns(m.isExpired).FindReceipts(m.header.GetSerial())
 }
 
 // computeArchivedOutcome returns the outcome of m, which was pending before some of its targets confirmed or were refused.
 // It stops at the first site that rules out the only outcome to which that change can lead.
 func (s *Sender) computeArchivedOutcome(m *archivedMessage, isRefusal bool) protocol.Outcome {
-	if m.resolution != nil && isRefusal || m.resolution.hasFinalThreshold() {
+	if m.resolution != nil && isRefusal || m.resolution.HasFinalThreshold() {
 		return s.unpackMessage(m).GetOutcome(protocol.LevelDelivered)
-	} else if m.resolution.canRequire() {
+	} else if m.resolution.CanRequire() {
 		return protocol.OutcomePending
 	}
 	var required protocol.Counts

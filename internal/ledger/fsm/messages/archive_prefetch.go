@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 
+	"github.com/kernwick/kernwick/internal/ledger/fsm/receipts"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
@@ -28,8 +29,8 @@ func (s *Store) FindListedPages(query *protocol.ListQuery) []*ArchivePage {
 }
 
 // PrefetchEffects starts to read the first page that a change of the receipts within serials needs.
-func (a *archive) PrefetchEffects(origin *Sender, serials serialRange) {
-	if start, end := SearchRanges(origin.Spans, serials); start < end && origin.Spans[start].hasEffects {
+func (a *archive) PrefetchEffects(origin *Sender, serials receipts.SerialRange) {
+	if start, end := receipts.SearchRanges(origin.Spans, serials); start < end && origin.Spans[start].hasEffects {
 		a.Cache.Prefetch(&origin.Spans[start].page.Content)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"sort"
 
 	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/receipts"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
@@ -17,7 +18,7 @@ const MaxBlockerPageCount = 8
 // ListArchivedFrom returns copies of up to limit archived messages of origin, from sequence on.
 func (a *archive) ListArchivedFrom(origin *Sender, sequence uint64, limit int) (entries []*Entry) {
 	for i := origin.searchSpan(sequence); i < len(origin.Spans) && len(entries) < limit; i++ {
-		messages := a.listSpanMessages(origin, &origin.Spans[i], serialRange{First: sequence, Last: math.MaxUint64})
+		messages := a.listSpanMessages(origin, &origin.Spans[i], receipts.SerialRange{First: sequence, Last: math.MaxUint64})
 		for _, m := range messages[:min(len(messages), limit-len(entries))] {
 			entries = append(entries, origin.unpackMessage(m))
 		}
@@ -54,14 +55,14 @@ func (a *archive) allArchivedBefore(origin *Sender, number uint64) iter.Seq[*arc
 // listBlockers is the search of GetStatus among the archived messages. It reads
 // a page only if a pending target of e is also pending in a range with a lower priority.
 func (a *archive) listBlockers(origin *Sender, e *Entry, limit int) (blockers []message.ID) {
-	earlier := serialRange{First: e.Header.Sequence - min(e.Header.Sequence, blockerSearchDepth), Last: e.Header.Sequence - 1}
+	earlier := receipts.SerialRange{First: e.Header.Sequence - min(e.Header.Sequence, blockerSearchDepth), Last: e.Header.Sequence - 1}
 	pageCount := 0
 	for i := min(origin.searchSpan(earlier.Last), len(origin.Spans)-1); i >= 0 && origin.Spans[i].Last >= earlier.First; i-- {
 		span := &origin.Spans[i]
 		if len(blockers) == limit || pageCount == MaxBlockerPageCount {
 			break
 		}
-		if span.lowestPriority <= e.Header.Priority || !origin.hasPendingTargetIn(span.serialRange, e) {
+		if span.lowestPriority <= e.Header.Priority || !origin.hasPendingTargetIn(span.SerialRange, e) {
 			continue
 		}
 		pageCount++
@@ -74,18 +75,13 @@ func (a *archive) listBlockers(origin *Sender, e *Entry, limit int) (blockers []
 	return blockers
 }
 
-func (s *Sender) hasPendingTargetIn(serials serialRange, e *Entry) bool {
+func (s *Sender) hasPendingTargetIn(serials receipts.SerialRange, e *Entry) bool {
 	for _, d := range e.AllDeliveries {
-		if messages := s.streams[d.Site]; messages != nil && messages.getRuns(false).hasPending(serials, d.Receipts.GetPending()) {
+		if messages := s.streams[d.Site]; messages != nil && messages.getRuns(false).HasPending(serials, d.Receipts.GetPending()) {
 			return true
 		}
 	}
 	return false
-}
-
-func (l receiptRuns) hasPending(serials serialRange, members memberset.Set) bool {
-	start, end := SearchRanges(l, serials)
-	return slices.ContainsFunc(l[start:end], func(run receiptRun) bool { return run.Receipts.GetPending().Intersects(members) })
 }
 
 // findBlockers is Store.findBlockers among the archived messages. It consumes members.
@@ -93,11 +89,11 @@ func (a *archive) findBlockers(origin *Sender, e *Entry, target *core.Site, memb
 	pageCount := 0
 	for i := 0; i < len(origin.Spans) && origin.Spans[i].First < e.Header.Sequence && pageCount < MaxBlockerPageCount && !members.IsEmpty(); i++ {
 		span := &origin.Spans[i]
-		if span.page.totals.retainedCount == 0 || !origin.streams[target].getRuns(false).hasPending(span.serialRange, members) {
+		if span.page.totals.retainedCount == 0 || !origin.streams[target].getRuns(false).HasPending(span.SerialRange, members) {
 			continue
 		}
 		pageCount++
-		for _, m := range a.listSpanMessages(origin, span, serialRange{Last: e.Header.Sequence - 1}) {
+		for _, m := range a.listSpanMessages(origin, span, receipts.SerialRange{Last: e.Header.Sequence - 1}) {
 			if d := m.findDestination(target); d != nil && !m.isExpired {
 				blockers.addBlocker(m.header.GetID(), origin.findArchivedReceipts(m, d).GetPending().Intersection(d.Targets), &members)
 			}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/receipts"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -13,29 +14,29 @@ import (
 // ReceiptChange confirms or refuses the open ones of members.
 type ReceiptChange struct {
 	// Kind is stillPending for a refusal, and otherwise the level of the confirmation.
-	Kind    openKind
+	Kind    receipts.OpenKind
 	Members memberset.Set
 	Reason  protocol.Reason
 	Detail  string
 }
 
-func (c *ReceiptChange) isRefusal() bool { return c.Kind == stillPending }
+func (c *ReceiptChange) isRefusal() bool { return c.Kind == receipts.StillPending }
 
 func (c *ReceiptChange) isDeviceRefusal() bool {
 	return c.isRefusal() && c.Reason == protocol.ReasonVersion
 }
 
 // ApplyTo returns the receipts after the change, and leaves current as it is.
-func (c *ReceiptChange) ApplyTo(current *Receipts) Receipts {
+func (c *ReceiptChange) ApplyTo(current *receipts.State) receipts.State {
 	if c.isRefusal() {
-		return current.withRefusal(c.Members, c.Reason, c.Detail)
+		return current.WithRefusal(c.Members, c.Reason, c.Detail)
 	}
-	return current.withConfirmation(c.Members, protocol.Level(c.Kind))
+	return current.WithConfirmation(c.Members, protocol.Level(c.Kind))
 }
 
 // getRuns returns the receipts of the archived messages that have expired, or of the others.
 // Separate lists keep the runs long although a sender's messages have different retentions.
-func (s *stream) getRuns(isExpired bool) *receiptRuns {
+func (s *stream) getRuns(isExpired bool) *receipts.Runs {
 	if isExpired {
 		return &s.Runs[1]
 	}
@@ -43,23 +44,23 @@ func (s *stream) getRuns(isExpired bool) *receiptRuns {
 }
 
 // ChangeArchivedReceipts applies change to the archived messages of origin for target within serials.
-func (s *Store) ChangeArchivedReceipts(origin *Sender, target *core.Site, serials serialRange, change *ReceiptChange) {
+func (s *Store) ChangeArchivedReceipts(origin *Sender, target *core.Site, serials receipts.SerialRange, change *ReceiptChange) {
 	for _, isExpired := range [...]bool{true, false} {
 		runs := origin.streams[target].getRuns(isExpired)
-		start, _ := SearchRanges(*runs, serials)
+		start, _ := receipts.SearchRanges(*runs, serials)
 		index, hasChanged := start, false
-		for ; index < len(*runs) && (*runs)[index].overlaps(serials); index++ {
+		for ; index < len(*runs) && (*runs)[index].Overlaps(serials); index++ {
 			before := (*runs)[index].Receipts
 			if !before.GetOpen(change.Kind).Intersects(change.Members) {
 				continue
 			}
-			s.Archive.editRuns(runs, func(runs *receiptRuns) { index = runs.splitRun(index, serials) })
+			s.Archive.editRuns(runs, func(runs *receipts.Runs) { index = runs.SplitRun(index, serials) })
 			run := &(*runs)[index]
 			run.Receipts, hasChanged = s.Interner.InternReceipts(change.ApplyTo(before)), true
 			s.applyRunEffects(origin, &runChange{ReceiptChange: *change, run: *run, before: before, site: target, isExpired: isExpired})
 		}
 		if hasChanged {
-			s.Archive.editRuns(runs, func(runs *receiptRuns) { runs.mergeRuns(start, index) })
+			s.Archive.editRuns(runs, func(runs *receipts.Runs) { runs.MergeRuns(start, index) })
 		}
 	}
 }
@@ -68,18 +69,18 @@ func (s *Store) ChangeArchivedReceipts(origin *Sender, target *core.Site, serial
 func (s *Store) refuseArchived(origin *Sender, target *core.Site, refusal *ReceiptChange) {
 	var epochs []message.Epoch
 	for _, run := range *origin.streams[target].getRuns(false) {
-		epochs = append(epochs, run.epoch)
+		epochs = append(epochs, run.Epoch)
 	}
 	for _, epoch := range slices.Compact(epochs) {
-		s.ChangeArchivedReceipts(origin, target, serialRange{epoch: epoch, Last: math.MaxUint64}, refusal)
+		s.ChangeArchivedReceipts(origin, target, receipts.SerialRange{Epoch: epoch, Last: math.MaxUint64}, refusal)
 	}
 }
 
 // runChange describes a run whose receipts were just replaced.
 type runChange struct {
 	ReceiptChange
-	run       receiptRun
-	before    *Receipts
+	run       receipts.Run
+	before    *receipts.State
 	site      *core.Site
 	isExpired bool
 }
@@ -88,7 +89,7 @@ type runChange struct {
 // It reads only the pages in which there can be any.
 func (s *Store) applyRunEffects(origin *Sender, change *runChange) {
 	hasWatches := s.messageObserver.HasWatches(origin.name)
-	start, end := SearchRanges(origin.Spans, change.run.serialRange)
+	start, end := receipts.SearchRanges(origin.Spans, change.run.SerialRange)
 	for i := start; i < end; i++ {
 		if span := &origin.Spans[i]; span.hasEffects || hasWatches || change.isDeviceRefusal() {
 			if !span.page.Content.IsCached() && i+1 < len(origin.Spans) {
@@ -104,7 +105,7 @@ func (s *Store) applySpanEffects(origin *Sender, span *archivedSpan, change *run
 	var lastRoute *route
 	var local *destination
 	var isChanged, mayDecide, hasNewOutcome bool
-	for _, m := range s.Archive.listSpanMessages(origin, span, change.run.serialRange) {
+	for _, m := range s.Archive.listSpanMessages(origin, span, change.run.SerialRange) {
 		if m.route != lastRoute {
 			lastRoute, local = m.route, m.findDestination(change.site)
 			isChanged = local != nil && local.Targets.Intersects(members)
@@ -114,9 +115,9 @@ func (s *Store) applySpanEffects(origin *Sender, span *archivedSpan, change *run
 			continue
 		}
 		if s.isAudited(&m.header, &m.terms) {
-			s.recordReceipts(m.header.GetID(), local.site, local.Targets, change.before.restrictTo(local.Targets), change.run.Receipts.restrictTo(local.Targets))
+			s.recordReceipts(m.header.GetID(), local.site, local.Targets, change.before.RestrictTo(local.Targets), change.run.Receipts.RestrictTo(local.Targets))
 		} else if change.isDeviceRefusal() && !m.IsZoneMessage() {
-			s.recordRefusals(m.header.GetID(), local.site, change.before.restrictTo(local.Targets), change.run.Receipts, true)
+			s.recordRefusals(m.header.GetID(), local.site, change.before.RestrictTo(local.Targets), change.run.Receipts, true)
 		}
 		if m.outcome == protocol.OutcomePending && mayDecide {
 			s.updateArchivedOutcome(origin, m, change.isRefusal())

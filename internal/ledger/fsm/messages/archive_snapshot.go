@@ -7,6 +7,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/paging"
 	"github.com/kernwick/kernwick/internal/ledger/consensus"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/receipts"
 	"github.com/kernwick/kernwick/internal/model/codec"
 	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/memberset"
@@ -24,7 +25,7 @@ type archiveView struct {
 type streamView struct {
 	sender message.Sender
 	site   string
-	runs   [2]receiptRuns
+	runs   [2]receipts.Runs
 }
 
 // PageReader lets the job of a restore read pages.
@@ -57,7 +58,7 @@ func (s *Store) captureArchive() archiveView {
 	for _, origin := range s.Senders {
 		for target, messages := range origin.streams {
 			if runs := messages.Runs; len(runs[0])+len(runs[1]) > 0 {
-				view.streams = append(view.streams, streamView{origin.name, target.Name, [...]receiptRuns{slices.Clone(runs[0]), slices.Clone(runs[1])}})
+				view.streams = append(view.streams, streamView{origin.name, target.Name, [...]receipts.Runs{slices.Clone(runs[0]), slices.Clone(runs[1])}})
 			}
 		}
 	}
@@ -72,8 +73,8 @@ func (v *archiveView) appendTo(buffer []byte) []byte {
 		for _, runs := range messages.runs {
 			buffer = codec.AppendUint(buffer, len(runs))
 			for _, run := range runs {
-				buffer = codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, run.epoch), run.First), run.Last)
-				buffer = run.Receipts.appendTo(run.targets.Append(buffer))
+				buffer = codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, run.Epoch), run.First), run.Last)
+				buffer = run.Receipts.AppendTo(run.Targets.Append(buffer))
 			}
 		}
 	}
@@ -84,10 +85,10 @@ func (r *Restorer) readArchive(reader *codec.Reader) {
 	r.archivePageIDs, r.summaryIDs = codec.ReadList(reader, feed.ReadPageID), codec.ReadList(reader, feed.ReadPageID)
 	r.store.Archive.Numbers.ReadImage(reader)
 	r.PageIDs = slices.Concat(r.PageIDs, r.archivePageIDs, r.summaryIDs, r.store.Archive.Numbers.ListPages())
-	readRun := func(reader *codec.Reader) receiptRun {
-		return receiptRun{
-			serialRange: serialRange{epoch: message.Epoch(reader.Uint()), First: reader.Uint(), Last: reader.Uint()},
-			targets:     r.store.Interner.internSet(memberset.Read(reader)), Receipts: r.store.Interner.InternReceipts(readReceipts(reader)),
+	readRun := func(reader *codec.Reader) receipts.Run {
+		return receipts.Run{
+			SerialRange: receipts.SerialRange{Epoch: message.Epoch(reader.Uint()), First: reader.Uint(), Last: reader.Uint()},
+			Targets:     r.store.Interner.internSet(memberset.Read(reader)), Receipts: r.store.Interner.InternReceipts(receipts.Read(reader)),
 		}
 	}
 	for reader.Len() > 0 {
@@ -98,7 +99,7 @@ func (r *Restorer) readArchive(reader *codec.Reader) {
 		}
 		messages := origin.findOrAddStream(target)
 		for i := range messages.Runs {
-			r.store.Archive.editRuns(&messages.Runs[i], func(runs *receiptRuns) { *runs = codec.ReadList(reader, readRun) })
+			r.store.Archive.editRuns(&messages.Runs[i], func(runs *receipts.Runs) { *runs = codec.ReadList(reader, readRun) })
 		}
 	}
 }

@@ -130,7 +130,7 @@ func encodeSummary(pages []*ArchivePage, senders []*Sender) []byte {
 		pageIndex := 0
 		for _, span := range spans {
 			pageIndex += slices.Index(pages[pageIndex:], span.page)
-			buffer = codec.AppendUint(codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, pageIndex), span.epoch), span.First), span.Last-span.First)
+			buffer = codec.AppendUint(codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, pageIndex), span.Epoch), span.First), span.Last-span.First)
 			buffer = codec.AppendUint(codec.AppendBool(buffer, span.hasEffects), span.lowestPriority)
 		}
 	}
@@ -177,7 +177,7 @@ func (s *Store) readSummary(reader *codec.Reader, summaryID paging.ID, pageIDs [
 		}
 		for range reader.Count() {
 			span := archivedSpan{page: pages[reader.Bounded(uint64(len(pages)-1))]}
-			span.epoch, span.First = message.Epoch(reader.Uint()), reader.Uint()
+			span.Epoch, span.First = message.Epoch(reader.Uint()), reader.Uint()
 			span.Last, span.hasEffects, span.lowestPriority = span.First+reader.Uint(), reader.Bool(), message.Priority(reader.Byte())
 			origin.Spans, a.spanCount = append(origin.Spans, span), a.spanCount+1
 		}

@@ -6,6 +6,7 @@ import (
 	"github.com/kernwick/kernwick/internal/base/paging"
 	"github.com/kernwick/kernwick/internal/ledger/audit"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/resolution"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
@@ -22,9 +23,9 @@ func (a *archive) summarizeUnverifiedSites(page *ArchivePage, messages []*archiv
 		if !m.resolution.IsOpen() || i > 0 && m.resolution == messages[i-1].resolution {
 			continue
 		}
-		for _, u := range m.resolution.unresolved {
-			if !u.isOutdated && !slices.Contains(page.unverifiedSites, u.site) {
-				a.addUnverifiedSite(page, u.site)
+		for _, u := range m.resolution.Unresolved {
+			if !u.IsOutdated && !slices.Contains(page.unverifiedSites, u.Site) {
+				a.addUnverifiedSite(page, u.Site)
 			}
 		}
 	}
@@ -43,7 +44,7 @@ func (a *archive) ListResolveBatches(target *core.Site) (batches []ResolveBatch)
 	defer paging.Recover()
 	index := slices.IndexFunc(a.Pages, func(page *ArchivePage) bool { return slices.Contains(page.unverifiedSites, target) })
 	for _, m := range a.loadPage(a.Pages[index]) {
-		if m.resolution.searchSite(target) >= 0 {
+		if m.resolution.SearchSite(target) >= 0 {
 			batches = addToBatch(batches, m.resolution, m.Number)
 		}
 	}
@@ -65,7 +66,7 @@ func (s *Store) verifyArchivedTargets(frozen *Freeze, target *core.Site) {
 		if numbers[count-1] >= page.firstNumber && slices.Contains(page.unverifiedSites, target) {
 			messages := s.Archive.loadPage(page)
 			for _, m := range messages {
-				if _, isListed := slices.BinarySearch(numbers[:count], m.Number); isListed && m.resolution.searchSite(target) >= 0 {
+				if _, isListed := slices.BinarySearch(numbers[:count], m.Number); isListed && m.resolution.SearchSite(target) >= 0 {
 					s.verifyArchived(s.Senders[m.header.Sender], m, target, frozen.Answer)
 				}
 			}
@@ -77,14 +78,14 @@ func (s *Store) verifyArchivedTargets(frozen *Freeze, target *core.Site) {
 
 // verifyArchived is verifyTargets for an archived message.
 func (s *Store) verifyArchived(origin *Sender, m *archivedMessage, target *core.Site, answer protocol.SiteTargets) {
-	current, _ := m.resolution.withNamedMembersOf(target, answer)
+	current, _ := m.resolution.WithNamedMembersOf(target, answer)
 	m.setResolution(current)
-	slot := current.unresolved[current.searchSite(target)].slot
+	slot := current.Unresolved[current.SearchSite(target)].Slot
 	updated := s.compareAnswer(current, m.destinations[slot], answer, origin.findArchivedReceipts(m, &m.destinations[slot]))
 	switch {
-	case current.revealsSite(answer) || updated == nil:
+	case current.RevealsSite(answer) || updated == nil:
 		s.endArchivedResolution(origin, m, protocol.FailureRosterOutdated)
-	case updated.hasOnlyOutdatedSites():
+	case updated.HasOnlyOutdatedSites():
 		m.setResolution(updated)
 		s.endArchivedResolution(origin, m, protocol.FailureRosterOutdated)
 	default:
@@ -93,7 +94,7 @@ func (s *Store) verifyArchived(origin *Sender, m *archivedMessage, target *core.
 		if !m.resolution.IsOpen() {
 			s.recordUnresolvedSites(e, audit.StateVerified)
 		}
-		if m.resolution.isRedundant(e) {
+		if e.isRedundantResolution(m.resolution) {
 			m.setResolution(nil)
 		}
 		s.setArchivedOutcome(m, e.getDeliveredOutcome())
@@ -106,14 +107,14 @@ func (s *Store) verifyArchived(origin *Sender, m *archivedMessage, target *core.
 
 // endArchivedResolution is endResolution for an archived message.
 func (s *Store) endArchivedResolution(origin *Sender, m *archivedMessage, cause protocol.FailureCause) {
-	m.setResolution(m.resolution.withEndCause(cause))
+	m.setResolution(m.resolution.WithEndCause(cause))
 	e := origin.unpackMessage(m)
 	s.recordUnresolvedSites(e, string(cause))
 	s.setArchivedOutcome(m, e.getDeliveredOutcome())
 }
 
 // setResolution gives m a route of its own, which shares the destinations.
-func (m *archivedMessage) setResolution(updated *resolution) {
+func (m *archivedMessage) setResolution(updated *resolution.State) {
 	changed := *m.route
 	changed.resolution, m.route = updated, &changed
 }

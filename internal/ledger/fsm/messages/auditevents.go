@@ -7,6 +7,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/ledger/audit"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/receipts"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/memberset"
@@ -15,12 +16,12 @@ import (
 
 // confirmationCache saves the allocations of an event. Consecutive messages usually have the same change of receipts.
 type confirmationCache struct {
-	previous, updated *Receipts
+	previous, updated *receipts.State
 	// confirmed has the members that previous awaits and updated does not.
-	confirmed LevelSets
+	confirmed receipts.LevelSets
 }
 
-func (a *confirmationCache) getConfirmed(previous, newReceipts *Receipts) *LevelSets {
+func (a *confirmationCache) getConfirmed(previous, newReceipts *receipts.State) *receipts.LevelSets {
 	if a.previous != previous || a.updated != newReceipts {
 		a.previous, a.updated = previous, newReceipts
 		for level, awaited := range previous.Awaited {
@@ -45,7 +46,7 @@ func (s *RecentMessages) RecordPublish(e *Entry, request *protocol.Request) {
 	})
 	if r := e.Progress.GetResolution(); r != nil {
 		state := audit.StateUnresolved
-		if r.isVerification {
+		if r.IsVerification {
 			state = audit.StateUnverified
 		}
 		s.recordUnresolvedSites(e, state)
@@ -76,13 +77,13 @@ func (s *RecentMessages) recordOutcome(header *feed.Header, messageTerms *terms,
 // recordUnresolvedSites records one event for a verification, because a cut-off site has every other site unverified for each message.
 func (s *RecentMessages) recordUnresolvedSites(e *Entry, state string) {
 	r := e.Progress.GetResolution()
-	if r.isVerification {
-		detail := fmt.Sprintf("%d sites have not answered", len(r.unresolved))
+	if r.IsVerification {
+		detail := fmt.Sprintf("%d sites have not answered", len(r.Unresolved))
 		s.RecordEvent(audit.Event{Kind: audit.KindResolve, Message: audit.ConvertID(e.GetID()), State: state, Detail: detail})
 		return
 	}
-	for _, u := range r.unresolved {
-		s.recordResolution(e, u.site, state)
+	for _, u := range r.Unresolved {
+		s.recordResolution(e, u.Site, state)
 	}
 }
 
@@ -122,7 +123,7 @@ func (s *RecentMessages) isAudited(header *feed.Header, messageTerms *terms) boo
 }
 
 // recordReceipts records how the receipts of targets in one site change.
-func (s *RecentMessages) recordReceipts(id message.ID, target *core.Site, targets memberset.Set, previous, newReceipts *Receipts) {
+func (s *RecentMessages) recordReceipts(id message.ID, target *core.Site, targets memberset.Set, previous, newReceipts *receipts.State) {
 	if len(newReceipts.Refusals) == 0 {
 		// The usual case, in which the members that are no longer awaited are exactly those that confirmed.
 		confirmed := s.confirmations.getConfirmed(previous, newReceipts)
@@ -131,13 +132,13 @@ func (s *RecentMessages) recordReceipts(id message.ID, target *core.Site, target
 		return
 	}
 	s.RecordReceipt(id, target, audit.StateDelivered, "", newReceipts.GetDelivered(targets).Difference(previous.GetDelivered(targets)))
-	s.RecordReceipt(id, target, audit.StateLate, "", newReceipts.getLate().Difference(previous.getLate()))
+	s.RecordReceipt(id, target, audit.StateLate, "", newReceipts.GetLate().Difference(previous.GetLate()))
 	s.RecordReceipt(id, target, audit.StateApplied, "", newReceipts.GetApplied(targets).Difference(previous.GetApplied(targets)))
 	s.recordRefusals(id, target, previous, newReceipts, false)
 }
 
 // recordRefusals records the new refusals. isDeviceOnly omits those by expiry or removal, of which one absent member causes one for every message.
-func (s *RecentMessages) recordRefusals(id message.ID, target *core.Site, previous, newReceipts *Receipts, isDeviceOnly bool) {
+func (s *RecentMessages) recordRefusals(id message.ID, target *core.Site, previous, newReceipts *receipts.State, isDeviceOnly bool) {
 	for _, refusal := range newReceipts.Refusals {
 		if isDeviceOnly && refusal.Reason != protocol.ReasonVersion || !refusal.Members.Intersects(previous.GetPending()) {
 			continue

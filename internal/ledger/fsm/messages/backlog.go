@@ -52,7 +52,7 @@ func (t backlogTable) removeEntry(e *Entry, target *core.Site) {
 // drainBacklog announces the messages that precede the first one for which target is unresolved.
 func (s *Store) drainBacklog(name message.Sender, target *core.Site) {
 	items := s.Backlogs.getItems(name, target)
-	for len(items) > 0 && !items[0].Entry.Progress.GetResolution().blocksFeed(target) {
+	for len(items) > 0 && !items[0].Entry.Progress.GetResolution().BlocksFeed(target) {
 		s.announceDelivery(items[0])
 		items[0], items = StreamItem{}, items[1:]
 	}
@@ -79,7 +79,7 @@ func (s *RecentMessages) RefuseRemovedInBacklogs(target *core.Site, members memb
 	for _, name := range s.Backlogs[target].listSenders() {
 		for _, item := range s.Backlogs.getItems(name, target) {
 			if current := item.GetReceipts(); current.GetPending().Intersects(members) {
-				s.SetReceipts(item.Entry, item.Slot, s.Interner.InternReceipts(current.withRefusal(members, protocol.ReasonRemoved, "")))
+				s.SetReceipts(item.Entry, item.Slot, s.Interner.InternReceipts(current.WithRefusal(members, protocol.ReasonRemoved, "")))
 			}
 		}
 	}

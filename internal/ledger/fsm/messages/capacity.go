@@ -20,14 +20,14 @@ const (
 func (v entryView) estimateMemory() uint64 {
 	const messageBytes, otherSiteBytes = 465, 150
 	return uint64(messageBytes + otherSiteBytes*(v.progress.CountDeliveries()-1) +
-		int(v.Entry.getChargedSize())/payloadDivisor + unsharedUnitBytes*int(v.progress.unsharedUnits) + v.progress.GetResolution().estimateMemory())
+		int(v.Entry.getChargedSize())/payloadDivisor + unsharedUnitBytes*int(v.progress.unsharedUnits) + v.progress.GetResolution().EstimateMemory())
 }
 
 // getWeight returns what a message counts toward capacity.Weight. Stored commands depend on the
 // constants: with others, a replay would accept a publish that was refused, or the reverse.
 func (v entryView) getWeight() uint64 {
 	const messageWeight, siteWeight, attributeWeight, sizeDivisor = 950, 170, 32, 512
-	total := messageWeight + siteWeight*v.progress.CountDeliveries() + int(v.Entry.getChargedSize())/sizeDivisor + v.progress.GetResolution().estimateMemory()
+	total := messageWeight + siteWeight*v.progress.CountDeliveries() + int(v.Entry.getChargedSize())/sizeDivisor + v.progress.GetResolution().EstimateMemory()
 	for _, attribute := range v.Entry.Header.Attributes {
 		total += attributeWeight + len(attribute.Key) + len(attribute.Value)
 	}

@@ -10,6 +10,6 @@
 //   - A feed has each sender's messages in order, so an unresolved site keeps the later ones in a backlog.
 //   - A target leaves the pending state at most once, and a refused target never counts as delivered.
 //   - A fact changes only messages that exist. Nothing of it is kept, so it cannot confirm a later one.
-//   - [Receipts] and their sets are immutable, and progress is copied on write, so a snapshot copies only pointers.
+//   - Receipts and resolutions are immutable, and progress is copied on write, so a snapshot copies only pointers.
 //   - The [Observer] holds one reference to the payload of each retained message.
 package messages

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/receipts"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/resolution"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/feed"
@@ -56,7 +58,7 @@ type progress struct {
 	ExpiresAt   ledgertime.Lower
 	completedAt ledgertime.Wall
 	// Receipts belongs to the first delivery.
-	Receipts *Receipts
+	Receipts *receipts.State
 	// expiry is nil until the message expires.
 	expiry *expiry
 	// otherSites is nil for a message to one site.
@@ -80,7 +82,7 @@ type otherSites struct {
 	deliveries []delivery
 	// required counts the required targets of deliveries.
 	required   protocol.Counts
-	resolution *resolution
+	resolution *resolution.State
 }
 
 // delivery is the state of one message in one target site. One without targets only fills a slot: that of
@@ -89,7 +91,7 @@ type delivery struct {
 	Site *core.Site
 	// Record is the Publish record in the site's feed, and holds the targets.
 	Record         *feed.Record
-	Receipts       *Receipts
+	Receipts       *receipts.State
 	rosterVersion  uint64
 	expirePosition feed.Position
 }
@@ -122,7 +124,7 @@ func (p *progress) CountDeliveries() int {
 	return 1 + len(p.otherSites.deliveries)
 }
 
-func (p *progress) GetReceipts(slot int) *Receipts {
+func (p *progress) GetReceipts(slot int) *receipts.State {
 	if slot > 0 {
 		return p.otherSites.deliveries[slot-1].Receipts
 	}
@@ -195,7 +197,7 @@ func (s *RecentMessages) editProgress(e *Entry) *progress {
 }
 
 // SetReceipts replaces the receipts of the delivery at slot and updates what follows from them.
-func (s *RecentMessages) SetReceipts(e *Entry, slot int, newReceipts *Receipts) {
+func (s *RecentMessages) SetReceipts(e *Entry, slot int, newReceipts *receipts.State) {
 	edited, before := s.editProgress(e), e.getView().getDelivery(slot)
 	if s.isAudited(&e.Header, e.terms) {
 		s.recordReceipts(e.GetID(), before.Site, before.Record.Targets, before.Receipts, newReceipts)
@@ -211,7 +213,7 @@ func (s *RecentMessages) SetReceipts(e *Entry, slot int, newReceipts *Receipts) 
 		edited.Receipts = newReceipts
 	} else {
 		edited.otherSites.deliveries[slot-1].Receipts = newReceipts
-		edited.otherSites.required.AddCounts(before.Receipts.countChanges(newReceipts, before.Record.Required), 1)
+		edited.otherSites.required.AddCounts(before.Receipts.CountChanges(newReceipts, before.Record.Required), 1)
 	}
 	if e.IsZoneMessage() && len(newReceipts.Refusals) > 0 && !edited.IsExpired() {
 		s.InvalidateClearances()
@@ -243,12 +245,12 @@ func (s *RecentMessages) indexEntry(origin *Sender, added entryView) {
 	s.Recent.addEntry(added)
 	for slot, d := range added.allSlots {
 		item, current := StreamItem{Entry: e, Slot: slot}, added.progress.GetResolution()
-		if slot > 0 && current.searchSite(d.Site) >= 0 && current.isVerification {
+		if slot > 0 && current.SearchSite(d.Site) >= 0 && current.IsVerification {
 			s.Unverified.setItems(origin.name, d.Site, append(s.Unverified.getItems(origin.name, d.Site), item))
 		}
 		if d.isAnnounced() {
 			origin.appendToStream(item, &d)
-		} else if !d.Record.Targets.IsEmpty() || current.blocksFeed(d.Site) {
+		} else if !d.Record.Targets.IsEmpty() || current.BlocksFeed(d.Site) {
 			s.Backlogs.setItems(origin.name, d.Site, append(s.Backlogs.getItems(origin.name, d.Site), item))
 		}
 	}

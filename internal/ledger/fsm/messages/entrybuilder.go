@@ -52,7 +52,7 @@ func (b *entryBuilder) addDelivery(added delivery, audience feed.Audience) *feed
 		others.deliveries = append(others.deliveries, added)
 		others.required.AddCounts(protocol.Counts{Total: latest.requiredCount, Pending: latest.requiredCount}, 1)
 		if added.Receipts != latest.pending {
-			others.required.AddCounts(latest.pending.countChanges(added.Receipts, shared.Required), 1)
+			others.required.AddCounts(latest.pending.CountChanges(added.Receipts, shared.Required), 1)
 		}
 	}
 	*added.Record = feed.Record{Kind: feed.Publish, Header: &e.Header, Audience: shared}

@@ -30,7 +30,7 @@ func (s *Store) postponeArchivedExpiry(m *archivedMessage, restarted core.Member
 	}
 	for _, d := range m.destinations {
 		if members := restarted[d.site.Name]; d.Targets.Intersects(members) &&
-			s.Senders[m.header.Sender].findArchivedReceipts(m, &d).restrictTo(d.Targets).GetPending().Intersects(members) {
+			s.Senders[m.header.Sender].findArchivedReceipts(m, &d).RestrictTo(d.Targets).GetPending().Intersects(members) {
 			m.expiresAt = s.Stamp.Lower + ledgertime.Lower(core.ExpiryRecheckInterval)
 			return true
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/ledger/export"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/resolution"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -97,20 +98,20 @@ func compareRefusals(a, b protocol.Refusal) int {
 	return cmp.Or(cmp.Compare(getRank(a.Reason), getRank(b.Reason)), cmp.Compare(a.Detail, b.Detail))
 }
 
-func exportResolution(r *resolution) *export.Resolution {
+func exportResolution(r *resolution.State) *export.Resolution {
 	if r == nil {
 		return nil
 	}
 	exported := &export.Resolution{
-		To: r.selectors.To, Require: r.selectors.Require, AllowEmptyRequire: r.allowEmptyRequire,
-		ThresholdCount: r.threshold.Count, ThresholdPartsPerMillion: r.threshold.PartsPerMillion,
-		EndCause: string(r.endCause), IsVerification: r.isVerification, SiteCount: r.siteCount, MayHaveExcess: r.mayHaveExcess,
+		To: r.Selectors.To, Require: r.Selectors.Require, AllowEmptyRequire: r.AllowEmptyRequire,
+		ThresholdCount: r.Threshold.Count, ThresholdPartsPerMillion: r.Threshold.PartsPerMillion,
+		EndCause: string(r.EndCause), IsVerification: r.IsVerification, SiteCount: r.SiteCount, MayHaveExcess: r.MayHaveExcess,
 	}
-	for _, u := range r.unresolved {
+	for _, u := range r.Unresolved {
 		exported.Sites = append(exported.Sites, export.UnresolvedSite{
-			Slot: u.slot, CanRequire: u.canRequire, IsOutdated: u.isOutdated, Confirmed: u.confirmed, HasEveryTarget: u.hasEveryTarget,
-			Named: u.transfer.Named, MayBeRequired: u.transfer.MayBeRequired,
-			IsAwaitedForTransfer: u.transfer.IsAwaitedForTransfer, IsRequiredForTransfer: u.transfer.IsRequiredForTransfer,
+			Slot: u.Slot, CanRequire: u.CanRequire, IsOutdated: u.IsOutdated, Confirmed: u.Confirmed, HasEveryTarget: u.HasEveryTarget,
+			Named: u.Transfer.Named, MayBeRequired: u.Transfer.MayBeRequired,
+			IsAwaitedForTransfer: u.Transfer.IsAwaitedForTransfer, IsRequiredForTransfer: u.Transfer.IsRequiredForTransfer,
 		})
 	}
 	return exported

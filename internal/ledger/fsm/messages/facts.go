@@ -2,6 +2,7 @@ package messages
 
 import (
 	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/receipts"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -16,7 +17,7 @@ type SiteFacts struct {
 }
 
 // FactKinds maps an outcome to the targets that it can change. Skipped changes none.
-var FactKinds = [...]openKind{receipt.Delivered: awaitingDelivered, receipt.Applied: awaitingApplied, receipt.Refused: stillPending}
+var FactKinds = [...]receipts.OpenKind{receipt.Delivered: receipts.AwaitingDelivered, receipt.Applied: receipts.AwaitingApplied, receipt.Refused: receipts.StillPending}
 
 // GetFirstSerial returns the first message that fact covers.
 func GetFirstSerial(fact *receipt.Fact) message.Serial {
@@ -24,8 +25,8 @@ func GetFirstSerial(fact *receipt.Fact) message.Serial {
 }
 
 // GetSerialRange returns the messages that fact covers.
-func GetSerialRange(fact *receipt.Fact) serialRange {
-	return serialRange{epoch: fact.Epoch, First: fact.First, Last: fact.Last}
+func GetSerialRange(fact *receipt.Fact) receipts.SerialRange {
+	return receipts.SerialRange{Epoch: fact.Epoch, First: fact.First, Last: fact.Last}
 }
 
 // FindStream returns the messages that fact can concern, or a nil stream.
@@ -41,9 +42,9 @@ func (s *RecentMessages) FindStream(target *core.Site, fact *receipt.Fact) (*Sen
 func (s *Store) RefuseRemoved(target *core.Site, members memberset.Set) {
 	for _, origin := range s.listSenders() {
 		if messages := origin.streams[target]; messages != nil {
-			s.refuseArchived(origin, target, &ReceiptChange{Kind: stillPending, Members: members, Reason: protocol.ReasonRemoved})
-			for item := range messages.FindOpen(stillPending, message.Serial{}, lastSerial, &members) {
-				s.SetReceipts(item.Entry, item.Slot, s.Interner.InternReceipts(item.GetReceipts().withRefusal(members, protocol.ReasonRemoved, "")))
+			s.refuseArchived(origin, target, &ReceiptChange{Kind: receipts.StillPending, Members: members, Reason: protocol.ReasonRemoved})
+			for item := range messages.FindOpen(receipts.StillPending, message.Serial{}, lastSerial, &members) {
+				s.SetReceipts(item.Entry, item.Slot, s.Interner.InternReceipts(item.GetReceipts().WithRefusal(members, protocol.ReasonRemoved, "")))
 			}
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"reflect"
 	"testing"
 
+	"github.com/kernwick/kernwick/internal/ledger/fsm/receipts"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/resolution"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/feed"
@@ -26,12 +28,12 @@ func TestEveryStoredFieldOfAMessageIsClassifiedForTheExport(t *testing.T) {
 		reflect.TypeFor[expiry]():           {Exported: "record at"},
 		reflect.TypeFor[otherSites]():       {Exported: "deliveries resolution", Derived: "required"},
 		reflect.TypeFor[delivery]():         {Exported: "site record receipts rosterVersion expirePosition"},
-		reflect.TypeFor[Receipts]():         {Exported: "awaited refusals"},
+		reflect.TypeFor[receipts.State]():   {Exported: "awaited refusals"},
 		reflect.TypeFor[protocol.Refusal](): {Exported: "Reason Detail Members"},
-		reflect.TypeFor[resolution](): {
+		reflect.TypeFor[resolution.State](): {
 			Exported: "selectors threshold allowEmptyRequire unresolved endCause isVerification siteCount mayHaveExcess",
 		},
-		reflect.TypeFor[unresolvedSite]():         {Exported: "slot canRequire isOutdated confirmed hasEveryTarget transfer", Derived: "site"},
+		reflect.TypeFor[resolution.Site]():        {Exported: "slot canRequire isOutdated confirmed hasEveryTarget transfer", Derived: "site"},
 		reflect.TypeFor[protocol.TransferCheck](): {Exported: "named mayBeRequired isAwaitedForTransfer isRequiredForTransfer"},
 		reflect.TypeFor[feed.Base]():              {Exported: "PurgedThrough Tombstones earlierEnds", Derived: "Epoch", Ended: "Leases"},
 		reflect.TypeFor[feed.Audience]():          {Exported: "Targets Required"},

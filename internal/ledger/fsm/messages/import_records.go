@@ -8,6 +8,8 @@ import (
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/ledger/export"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/receipts"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/resolution"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/feed"
@@ -62,7 +64,7 @@ func (m *Importer) AddMessage(record *export.Message) error {
 	origin := m.Senders[e.Header.Sender]
 	e.Progress.isSuperseded = e.Header.Subject != "" && origin.subjects[e.Header.Subject] != e.GetSerial()
 	m.indexEntry(origin, e.getView())
-	if e.Progress.GetResolution().freezesLate() {
+	if e.Progress.GetResolution().FreezesLate() {
 		// An export does not say which freezes were in the tail of a log.
 		m.History.Freezes.Contested = append(m.History.Freezes.Contested, e.Number)
 	}
@@ -123,7 +125,7 @@ func (m *Importer) addDelivery(builder *entryBuilder, record *export.Delivery) e
 	if target == nil {
 		return errors.New("it has a target in the unknown site " + record.Site)
 	}
-	imported := Receipts{Awaited: LevelSets{protocol.LevelDelivered: record.Undelivered, protocol.LevelApplied: record.Unapplied}}
+	imported := receipts.State{Awaited: receipts.LevelSets{protocol.LevelDelivered: record.Undelivered, protocol.LevelApplied: record.Unapplied}}
 	for _, refusal := range record.Refusals {
 		reason, err := protocol.ParseEnum[protocol.Reason]("reason", refusal.Reason, protocol.ReasonNames)
 		if err != nil {
@@ -143,18 +145,18 @@ func (m *Importer) addDelivery(builder *entryBuilder, record *export.Delivery) e
 	return nil
 }
 
-func importResolution(record *export.Resolution, view entryView) *resolution {
-	imported := &resolution{
-		selectors: protocol.Resolve{To: record.To, Require: record.Require}, allowEmptyRequire: record.AllowEmptyRequire,
-		threshold: protocol.Threshold{Count: record.ThresholdCount, PartsPerMillion: record.ThresholdPartsPerMillion},
-		endCause:  protocol.FailureCause(record.EndCause), isVerification: record.IsVerification,
-		siteCount: record.SiteCount, mayHaveExcess: record.MayHaveExcess,
+func importResolution(record *export.Resolution, view entryView) *resolution.State {
+	imported := &resolution.State{
+		Selectors: protocol.Resolve{To: record.To, Require: record.Require}, AllowEmptyRequire: record.AllowEmptyRequire,
+		Threshold: protocol.Threshold{Count: record.ThresholdCount, PartsPerMillion: record.ThresholdPartsPerMillion},
+		EndCause:  protocol.FailureCause(record.EndCause), IsVerification: record.IsVerification,
+		SiteCount: record.SiteCount, MayHaveExcess: record.MayHaveExcess,
 	}
 	for _, u := range record.Sites {
-		imported.unresolved = append(imported.unresolved, unresolvedSite{
-			site: view.getDelivery(u.Slot).Site, slot: u.Slot, canRequire: u.CanRequire,
-			isOutdated: u.IsOutdated, confirmed: u.Confirmed, hasEveryTarget: u.HasEveryTarget,
-			transfer: protocol.TransferCheck{
+		imported.Unresolved = append(imported.Unresolved, resolution.Site{
+			Site: view.getDelivery(u.Slot).Site, Slot: u.Slot, CanRequire: u.CanRequire,
+			IsOutdated: u.IsOutdated, Confirmed: u.Confirmed, HasEveryTarget: u.HasEveryTarget,
+			Transfer: protocol.TransferCheck{
 				Named: u.Named, MayBeRequired: u.MayBeRequired,
 				IsAwaitedForTransfer: u.IsAwaitedForTransfer, IsRequiredForTransfer: u.IsRequiredForTransfer,
 			},

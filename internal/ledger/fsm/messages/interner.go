@@ -4,6 +4,7 @@ import (
 	"hash/maphash"
 
 	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/receipts"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/memberset"
@@ -21,14 +22,14 @@ type interner struct {
 	feed.Interner
 	terms    [1 << internerBits]*terms
 	sets     [1 << internerBits]memberset.Set
-	receipts [1 << internerBits]*Receipts
+	receipts [1 << internerBits]*receipts.State
 	latest   map[*core.Site]siteAudience
 }
 
 // siteAudience is the audience of the last message to a site, and what follows from it.
 type siteAudience struct {
 	audience      *feed.Audience
-	pending       *Receipts
+	pending       *receipts.State
 	requiredCount int
 }
 
@@ -38,7 +39,7 @@ func (n *interner) internSiteAudience(target *core.Site, value feed.Audience) (l
 		return latest, 0
 	}
 	latest.audience, addedBytes = n.internTargets(value)
-	latest.pending, latest.requiredCount = n.InternReceipts(newReceipts(value.Targets)), value.Required.Len()
+	latest.pending, latest.requiredCount = n.InternReceipts(receipts.New(value.Targets)), value.Required.Len()
 	if n.latest == nil {
 		n.latest = map[*core.Site]siteAudience{}
 	}
@@ -61,21 +62,21 @@ func (n *interner) internTargets(value feed.Audience) (shared *feed.Audience, ad
 	return n.InternAudience(feed.Audience{Targets: n.internSet(value.Targets), Required: n.internSet(value.Required)})
 }
 
-func (n *interner) InternReceipts(value Receipts) *Receipts {
+func (n *interner) InternReceipts(value receipts.State) *receipts.State {
 	hash := value.Awaited[protocol.LevelApplied].Hash(value.Awaited[protocol.LevelDelivered].Hash(0))
 	for i := range value.Refusals {
 		hash = value.Refusals[i].Members.Hash(hash)
 	}
 	slot := &n.receipts[hash>>(64-internerBits)]
-	if *slot == nil || !(*slot).isEqual(&value) {
+	if *slot == nil || !(*slot).IsEqual(&value) {
 		*slot = new(value)
 	}
 	return *slot
 }
 
 // internExpiry returns current after the end of the retention.
-func (n *interner) internExpiry(current *Receipts) *Receipts {
-	return n.InternReceipts(current.withRefusal(current.GetPending(), protocol.ReasonExpired, ""))
+func (n *interner) internExpiry(current *receipts.State) *receipts.State {
+	return n.InternReceipts(current.WithRefusal(current.GetPending(), protocol.ReasonExpired, ""))
 }
 
 func (n *interner) internTerms(value terms) *terms {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/receipts"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
 	"github.com/kernwick/kernwick/internal/ledger/permit"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
@@ -27,7 +28,7 @@ func (s *RecentMessages) FindMessageCause(e *Entry, zone string, now ledgertime.
 		return protocol.CauseHistoryLost
 	case e.Progress.IsExpired() || now >= e.ClearableUntil:
 		return protocol.CauseExpired
-	case e.Progress.GetResolution().canRequire():
+	case e.Progress.GetResolution().CanRequire():
 		return protocol.CauseUnresolvedSites // The cause may yet become CauseWrongSite.
 	default:
 		return ""
@@ -53,7 +54,7 @@ type Closure struct {
 	Entry *Entry
 	// Confirmed has, for each level, the targets in the own site that have
 	// confirmed the message with their current incarnation. The sets are immutable.
-	Confirmed LevelSets
+	Confirmed receipts.LevelSets
 	// AppliedAt is a time on this replica's clock that is not before the commit of entry.
 	AppliedAt monotonic.Time
 	// LastMark is such that each later mark follows the commit of entry.

@@ -1,6 +1,7 @@
 package messages
 
 import (
+	"github.com/kernwick/kernwick/internal/ledger/fsm/resolution"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 )
@@ -10,30 +11,22 @@ import (
 // In a hold, every such message gets a resolution, so that it can still fail when the first witness arrives.
 // See journal/bugs/operations2-1-unknown-site.md.
 
-// assumesSoleSite reports whether the message was accepted by a ledger that may have lacked a site with a required target.
-func (r *resolution) assumesSoleSite() bool { return r != nil && r.siteCount == 1 }
-
-// lacksSite reports whether that assumption is refuted.
-func (r *resolution) lacksSite() bool {
-	return r.assumesSoleSite() && r.endCause == protocol.FailureRosterOutdated
-}
-
 // mayLackSite reports whether the site has lost its log, and knows no other site. Elsewhere a witness has a mistyped fallback.
 func (s *Store) mayLackSite() bool { return len(s.Sites) == 1 && s.Charters.HasLostLog }
 
 func (s *Store) hasSiteWitness() bool { return s.History.SiteWitnesses.Intersects(s.Own.Index.Live()) }
 
 // newSoleSiteResolution returns nil unless request needs one.
-func (s *Store) newSoleSiteResolution(request *protocol.Publish) *resolution {
+func (s *Store) newSoleSiteResolution(request *protocol.Publish) *resolution.State {
 	if !s.mayLackSite() || request.ResendOf != "" || request.Retention == 0 || s.Phase.Current != protocol.PhaseHeld && !s.hasSiteWitness() {
 		return nil
 	}
 	created := s.newResolution(request, nil, false)
-	if !created.assumesSoleSite() {
+	if !created.AssumesSoleSite() {
 		return nil
 	}
 	if s.hasSiteWitness() {
-		created.endCause = protocol.FailureRosterOutdated
+		created.EndCause = protocol.FailureRosterOutdated
 	}
 	return created
 }
@@ -57,8 +50,8 @@ func (s *Store) AddSiteWitnesses(members memberset.Set) {
 // FailSoleSiteMessages follows the first sign of another site.
 func (s *Store) FailSoleSiteMessages() {
 	for _, e := range s.Entries {
-		if r := e.Progress.GetResolution(); r.assumesSoleSite() && !r.lacksSite() && e.GetOutcome(protocol.LevelDelivered) == protocol.OutcomePending {
-			s.editProgress(e).otherSites.resolution = r.withEndCause(protocol.FailureRosterOutdated)
+		if r := e.Progress.GetResolution(); r.AssumesSoleSite() && !r.LacksSite() && e.GetOutcome(protocol.LevelDelivered) == protocol.OutcomePending {
+			s.editProgress(e).otherSites.resolution = r.WithEndCause(protocol.FailureRosterOutdated)
 			s.recordOutcomeChange(e, protocol.OutcomePending)
 			s.InvalidateClearances()
 			s.messageObserver.HandleMessageChange(e)

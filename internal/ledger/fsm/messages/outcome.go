@@ -2,7 +2,6 @@ package messages
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
@@ -13,7 +12,7 @@ func (e *Entry) countRequired() (required protocol.Counts, thresholdCount int) {
 	if others := e.Progress.otherSites; others != nil {
 		required.AddCounts(others.required, 1)
 		if others.resolution != nil {
-			return required, int(others.resolution.threshold.ComputeCount(required.Total))
+			return required, int(others.resolution.Threshold.ComputeCount(required.Total))
 		}
 	}
 	return required, int(e.ThresholdCount)
@@ -27,7 +26,7 @@ func (e *Entry) GetOutcome(level protocol.Level) protocol.Outcome {
 			return computeOutcome(verified, thresholdCount, level)
 		}
 		// Further required targets can make up for a refusal, unless all must confirm. A verification adds none.
-		isRefusalDecisive := r.threshold.RequiresAll() || r.isVerification && required.Total-required.Refused < thresholdCount
+		isRefusalDecisive := r.Threshold.RequiresAll() || r.IsVerification && required.Total-required.Refused < thresholdCount
 		if e.findSelectionFailure(required.Total) != "" || required.Refused > 0 && isRefusalDecisive {
 			return protocol.OutcomeFailed
 		}
@@ -38,29 +37,18 @@ func (e *Entry) GetOutcome(level protocol.Level) protocol.Outcome {
 	return computeOutcome(required, thresholdCount, level)
 }
 
-// hasCountThreshold reports whether the message needs a number of receipts that no further required target can change.
-func (r *resolution) hasCountThreshold() bool {
-	return r != nil && r.threshold.Count > 0
-}
-
-// hasFinalThreshold reports whether no answer of a site can raise the number of receipts that the message needs.
-func (r *resolution) hasFinalThreshold() bool {
-	return r.hasCountThreshold() || r.canRequire() && !r.lacksSite() &&
-		!slices.ContainsFunc(r.unresolved, func(u unresolvedSite) bool { return u.canRequire && !u.isOutdated })
-}
-
 // countVerifiedRequired returns the states of the required targets that are known to match. isSufficient
 // means that a site has not confirmed all of its own, and that these targets alone can meet a final threshold.
 func (e *Entry) countVerifiedRequired() (verified protocol.Counts, isSufficient bool) {
 	r := e.Progress.GetResolution()
-	if !r.hasFinalThreshold() || !r.canRequire() {
+	if !r.HasFinalThreshold() || !r.CanRequire() {
 		return verified, false
 	}
 	verified, thresholdCount := e.countRequired()
-	for _, u := range r.unresolved {
-		if u.canRequire && r.mayHaveExcess {
-			d := e.getView().getDelivery(u.slot)
-			verified.AddCounts(d.Receipts.CountStates(d.Record.Required.Difference(u.confirmed)), -1)
+	for _, u := range r.Unresolved {
+		if u.CanRequire && r.MayHaveExcess {
+			d := e.getView().getDelivery(u.Slot)
+			verified.AddCounts(d.Receipts.CountStates(d.Record.Required.Difference(u.Confirmed)), -1)
 		}
 	}
 	return verified, verified.Total-verified.Refused >= thresholdCount
@@ -90,10 +78,10 @@ func (e *Entry) findSelectionFailure(requiredCount int) protocol.FailureCause {
 	case isSufficient || r.IsOpen() && e.isSelectionIncomplete():
 		return ""
 	case e.isSelectionIncomplete():
-		return cmp.Or(r.endCause, protocol.FailureNoTargets)
-	case requiredCount == 0 && !r.allowEmptyRequire:
+		return cmp.Or(r.EndCause, protocol.FailureNoTargets)
+	case requiredCount == 0 && !r.AllowEmptyRequire:
 		return protocol.FailureNoRequiredTargets
-	case r.threshold.ComputeCount(requiredCount) > int64(requiredCount):
+	case r.Threshold.ComputeCount(requiredCount) > int64(requiredCount):
 		return protocol.FailureThresholdTooHigh
 	default:
 		return ""
@@ -103,7 +91,7 @@ func (e *Entry) findSelectionFailure(requiredCount int) protocol.FailureCause {
 // isSelectionIncomplete reports whether e has no target, or may lack required ones.
 func (e *Entry) isSelectionIncomplete() bool {
 	for range e.AllDeliveries {
-		return e.Progress.GetResolution().canRequire()
+		return e.Progress.GetResolution().CanRequire()
 	}
 	return true
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/receipts"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -41,7 +42,7 @@ func (s *Store) ListPeers(query *protocol.PeersQuery) (*protocol.PeerList, *prot
 	if err != nil {
 		return nil, err
 	}
-	list, limit := &protocol.PeerList{Unresolved: e.Progress.GetResolution().describeSites()}, ClampLimit(query.Limit, protocol.DefaultPeerLimit, protocol.MaxPeerLimit)
+	list, limit := &protocol.PeerList{Unresolved: e.Progress.GetResolution().DescribeSites()}, ClampLimit(query.Limit, protocol.DefaultPeerLimit, protocol.MaxPeerLimit)
 	for _, d := range e.AllDeliveries {
 		if d.Site.Name < after.site {
 			continue
@@ -96,7 +97,7 @@ func (d *delivery) selectPeers(query *protocol.PeersQuery) memberset.Set {
 }
 
 func (s *Store) appendPeers(peers []protocol.Peer, e *Entry, d *delivery, members memberset.Set) []protocol.Peer {
-	pending, late, applied := d.Receipts.GetPending(), d.Receipts.getLate(), d.Receipts.GetApplied(members)
+	pending, late, applied := d.Receipts.GetPending(), d.Receipts.GetLate(), d.Receipts.GetApplied(members)
 	var blockers blockerTable
 	formerNames, failures := s.listFormerNames(e.GetID(), d), s.Results.Find(e.GetID(), d.Site.Name)
 	backlogBlocker := s.Backlogs.findBlocker(e, d)
@@ -141,7 +142,7 @@ func (s *Store) findBlockers(e *Entry, target *core.Site, members memberset.Set)
 	blockers := blockerTable{}
 	s.Archive.findBlockers(s.Senders[e.Header.Sender], e, target, members.Clone(), blockers)
 	previous := message.Serial{Epoch: e.GetSerial().Epoch, Sequence: e.GetSerial().Sequence - 1}
-	for item := range s.Senders[e.Header.Sender].streams[target].FindOpen(stillPending, message.Serial{}, previous, &members) {
+	for item := range s.Senders[e.Header.Sender].streams[target].FindOpen(receipts.StillPending, message.Serial{}, previous, &members) {
 		blockers.addBlocker(item.Entry.GetID(), item.GetReceipts().GetPending(), &members)
 	}
 	return blockers
@@ -149,11 +150,11 @@ func (s *Store) findBlockers(e *Entry, target *core.Site, members memberset.Set)
 
 // diffEvents returns what changed in e since reported, which has the receipts of each
 // delivery as a watch last reported them, or nil for none. It updates reported.
-func diffEvents(e *Entry, reported []*Receipts, skipsApplied bool) *protocol.Events {
+func diffEvents(e *Entry, reported []*receipts.State, skipsApplied bool) *protocol.Events {
 	events := &protocol.Events{Outcome: e.GetOutcome(protocol.LevelDelivered), AppliedOutcome: e.GetOutcome(protocol.LevelApplied)}
-	areEqual := (*Receipts).isEqual
+	areEqual := (*receipts.State).IsEqual
 	if skipsApplied {
-		areEqual = (*Receipts).hasSameDeliveries
+		areEqual = (*receipts.State).HasSameDeliveries
 	}
 	for slot, d := range e.AllDeliveries {
 		events.PendingCount += d.Receipts.GetPending().Len()
@@ -165,15 +166,15 @@ func diffEvents(e *Entry, reported []*Receipts, skipsApplied bool) *protocol.Eve
 	return events
 }
 
-func (d *delivery) diffReceipts(before *Receipts) protocol.SiteEvents {
+func (d *delivery) diffReceipts(before *receipts.State) protocol.SiteEvents {
 	events := protocol.SiteEvents{Site: d.Site.Name}
 	if before == nil {
 		events.Targets, events.Required = d.Record.Targets, d.Record.Required
-		before = new(newReceipts(events.Targets))
+		before = new(receipts.New(events.Targets))
 	}
 	events.Delivered = d.Receipts.GetDelivered(before.GetPending())
 	events.Applied = d.Receipts.GetApplied(before.Awaited[protocol.LevelApplied])
-	events.LateReceipt = d.Receipts.getLate().Intersection(before.Awaited[protocol.LevelDelivered])
+	events.LateReceipt = d.Receipts.GetLate().Intersection(before.Awaited[protocol.LevelDelivered])
 	for _, refusal := range d.Receipts.Refusals {
 		refusal.Members = refusal.Members.Intersection(before.GetPending())
 		if !refusal.Members.IsEmpty() {

@@ -3,6 +3,7 @@ package messages
 import (
 	"iter"
 
+	"github.com/kernwick/kernwick/internal/ledger/fsm/receipts"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/memberset"
@@ -40,7 +41,7 @@ func describePending(header *feed.Header, accepted *acceptance) protocol.Pending
 func (p PendingIndex) AllRecent(origin *Sender) iter.Seq[protocol.PendingMessage] {
 	return func(yield func(protocol.PendingMessage) bool) {
 		if announced := origin.streams[p.peer.home]; announced != nil {
-			for item := range announced.FindOpen(stillPending, message.Serial{}, lastSerial, new(memberset.Of(p.peer.index))) {
+			for item := range announced.FindOpen(receipts.StillPending, message.Serial{}, lastSerial, new(memberset.Of(p.peer.index))) {
 				if !yield(describePending(&item.Entry.Header, &item.Entry.acceptance)) {
 					return
 				}
@@ -58,7 +59,7 @@ func (p PendingIndex) AllRecent(origin *Sender) iter.Seq[protocol.PendingMessage
 func (p PendingIndex) ListSpans(origin *Sender) (spans []*PendingSpan) {
 	announced, members := origin.streams[p.peer.home], memberset.Of(p.peer.index)
 	for i := 0; announced != nil && i < len(origin.Spans); i++ {
-		if span := &origin.Spans[i]; span.page.totals.retainedCount > 0 && announced.getRuns(false).hasPending(span.serialRange, members) {
+		if span := &origin.Spans[i]; span.page.totals.retainedCount > 0 && announced.getRuns(false).HasPending(span.SerialRange, members) {
 			spans = append(spans, span)
 		}
 	}
@@ -68,7 +69,7 @@ func (p PendingIndex) ListSpans(origin *Sender) (spans []*PendingSpan) {
 // AllArchived yields the pending messages of span in ascending order.
 func (p PendingIndex) AllArchived(origin *Sender, span *PendingSpan) iter.Seq[protocol.PendingMessage] {
 	return func(yield func(protocol.PendingMessage) bool) {
-		for _, m := range p.store.Archive.listSpanMessages(origin, span, span.serialRange) {
+		for _, m := range p.store.Archive.listSpanMessages(origin, span, span.SerialRange) {
 			d := m.findDestination(p.peer.home)
 			isPending := d != nil && !m.isExpired && d.Targets.Contains(p.peer.index) && origin.findArchivedReceipts(m, d).GetPending().Contains(p.peer.index)
 			if isPending && !yield(describePending(&m.header, &m.acceptance)) {

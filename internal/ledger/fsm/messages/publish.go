@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/resolution"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/codec"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -98,7 +99,7 @@ func (s *Store) AcceptMessage(request *protocol.Publish, targets []protocol.Site
 		ContentType: request.ContentType, Subject: request.Subject, Attributes: request.Attributes,
 	}, len(targets))
 	s.messageObserver.RetainPayload(&builder.entry.Header, getInlinePayload(request))
-	var unresolved []unresolvedSite
+	var unresolved []resolution.Site
 	for slot, inSite := range targets {
 		target := s.FindSite(inSite.Site)
 		if target == s.Own {
@@ -107,7 +108,7 @@ func (s *Store) AcceptMessage(request *protocol.Publish, targets []protocol.Site
 		s.RecordAnsweredMembers(target, inSite)
 		record := builder.addDelivery(delivery{Site: target, rosterVersion: inSite.RosterVersion}, inSite.GetAudience())
 		if inSite.AwaitsAnswer() {
-			unresolved = append(unresolved, unresolvedSite{site: target, slot: slot, canRequire: inSite.CanRequire, transfer: inSite.Transfer})
+			unresolved = append(unresolved, resolution.Site{Site: target, Slot: slot, CanRequire: inSite.CanRequire, Transfer: inSite.Transfer})
 		}
 		if !inSite.Targets.IsEmpty() && !mustWait(inSite) {
 			s.appendRecord(target, record)

@@ -12,13 +12,12 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/paging"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/receipts"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/resolution"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
-	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/codec"
 	"github.com/kernwick/kernwick/internal/model/feed"
-	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
-	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
@@ -259,31 +258,9 @@ func (r *Restorer) readNewEntry(reader *codec.Reader, header *message.Header, nu
 		e.Progress.expiry = &expiry{record: feed.Record{Kind: feed.Expire, Position: firstExpirePosition, Reference: e.Record.Position}, at: expiredAt}
 	}
 	if reader.Len() > 0 && siteCount > 1 {
-		e.Progress.otherSites.resolution = readResolution(reader, siteCount, func(slot int) *core.Site { return e.getView().getDelivery(slot).Site })
+		e.Progress.otherSites.resolution = resolution.Read(reader, siteCount, func(slot int) *core.Site { return e.getView().getDelivery(slot).Site })
 	}
 	return e.getView()
-}
-
-func readResolution(reader *codec.Reader, slotCount int, getSite func(slot int) *core.Site) *resolution {
-	parsed := &resolution{
-		selectors:         protocol.Resolve{To: reader.Text(roster.MaxSelectorLength), Require: reader.Text(roster.MaxSelectorLength)},
-		threshold:         protocol.Threshold{Count: uint32(reader.Uint()), PartsPerMillion: uint32(reader.Uint())},
-		allowEmptyRequire: reader.Bool(), endCause: protocol.FailureCause(reader.Text(protocol.MaxErrorLength)),
-		isVerification: reader.Bool(), siteCount: int(reader.Bounded(protocol.MaxSiteCount)), mayHaveExcess: reader.Bool(),
-	}
-	for reader.Len() > 0 && reader.Err() == nil {
-		slot := int(reader.Bounded(uint64(slotCount - 1)))
-		siteState := reader.Bounded(1 | outdatedSiteState | transferCheckFlag)
-		u := unresolvedSite{site: getSite(slot), slot: slot, canRequire: siteState&1 != 0, isOutdated: siteState&outdatedSiteState != 0}
-		if siteState&transferCheckFlag != 0 {
-			u.transfer = readTransferCheck(reader)
-		}
-		if u.isOutdated && u.canRequire {
-			u.confirmed, u.hasEveryTarget = memberset.Read(reader), reader.Bool()
-		}
-		parsed.unresolved = append(parsed.unresolved, u)
-	}
-	return parsed
 }
 
 func (r *Restorer) readDelivery(reader *codec.Reader, builder *entryBuilder) (expirePosition feed.Position) {
@@ -294,7 +271,7 @@ func (r *Restorer) readDelivery(reader *codec.Reader, builder *entryBuilder) (ex
 	if last := r.previous[d.Site]; r.isPaged && reader.Bool() && last.Record != nil {
 		audience, d.Receipts = *last.Record.Audience, last.Receipts
 	} else {
-		audience, d.Receipts = feed.ReadAudience(reader), r.store.Interner.InternReceipts(readReceipts(reader))
+		audience, d.Receipts = feed.ReadAudience(reader), r.store.Interner.InternReceipts(receipts.Read(reader))
 	}
 	if d.Site == r.store.Own {
 		builder.addInboxMemory(r.sites[r.siteNumbers[d.Site]].Index, audience.Targets)
@@ -302,20 +279,6 @@ func (r *Restorer) readDelivery(reader *codec.Reader, builder *entryBuilder) (ex
 	d.Record = builder.addDelivery(d, audience)
 	d.Record.Position, r.previous[d.Site] = position, d
 	return d.expirePosition
-}
-
-func readReceipts(reader *codec.Reader) Receipts {
-	value := Receipts{Awaited: readLevelSets(reader)}
-	for count := reader.Count(); count > 0 && reader.Err() == nil; count-- {
-		value.Refusals = append(value.Refusals, protocol.Refusal{
-			Reason: protocol.Reason(reader.Bounded(uint64(protocol.ReasonRemoved))), Detail: reader.Text(receipt.MaxDetailLength), Members: memberset.Read(reader),
-		})
-	}
-	return value
-}
-
-func readLevelSets(reader *codec.Reader) LevelSets {
-	return LevelSets{memberset.Read(reader), memberset.Read(reader)}
 }
 
 func (r *Restorer) readSender(reader *codec.Reader) {
@@ -327,7 +290,7 @@ func (r *Restorer) readSender(reader *codec.Reader) {
 	}
 	r.store.SubjectCount += len(origin.subjects)
 	for reader.Len() > 0 {
-		origin.Closures = append(origin.Closures, Closure{Entry: r.readEntryNumber(reader), Confirmed: readLevelSets(reader)})
+		origin.Closures = append(origin.Closures, Closure{Entry: r.readEntryNumber(reader), Confirmed: receipts.ReadLevelSets(reader)})
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 	"github.com/kernwick/kernwick/internal/base/paging"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
-	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/codec"
 	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/roster"
@@ -149,54 +148,17 @@ func (v entryView) appendTo(buffer []byte, siteNumbers map[*core.Site]int, previ
 		isRepeated := false
 		if previous != nil {
 			last := &previous[siteNumbers[d.Site]]
-			isRepeated = last.Record != nil && last.Record.Equal(d.Record.Audience) && last.Receipts.isEqual(d.Receipts)
+			isRepeated = last.Record != nil && last.Record.Equal(d.Record.Audience) && last.Receipts.IsEqual(d.Receipts)
 			buffer, *last = codec.AppendBool(buffer, isRepeated), d
 		}
 		if !isRepeated {
-			buffer = d.Receipts.appendTo(d.Record.Audience.Append(buffer))
+			buffer = d.Receipts.AppendTo(d.Record.Audience.Append(buffer))
 		}
 	}
 	if r := current.GetResolution(); r != nil {
-		buffer = r.appendTo(buffer)
+		buffer = r.AppendTo(buffer)
 	}
 	return buffer
-}
-
-func (r *resolution) appendTo(buffer []byte) []byte {
-	buffer = codec.AppendBytes(codec.AppendBytes(buffer, r.selectors.To), r.selectors.Require)
-	buffer = codec.AppendUint(codec.AppendUint(buffer, r.threshold.Count), r.threshold.PartsPerMillion)
-	buffer = codec.AppendBytes(codec.AppendBool(buffer, r.allowEmptyRequire), r.endCause)
-	buffer = codec.AppendBool(codec.AppendUint(codec.AppendBool(buffer, r.isVerification), r.siteCount), r.mayHaveExcess)
-	for _, u := range r.unresolved {
-		siteState := 0
-		if u.isOutdated {
-			siteState = outdatedSiteState
-		}
-		if u.canRequire {
-			siteState |= 1
-		}
-		if buffer = codec.AppendUint(buffer, u.slot); u.transfer.IsZero() {
-			buffer = codec.AppendUint(buffer, siteState)
-		} else {
-			buffer = u.transfer.AppendTo(codec.AppendUint(buffer, siteState|transferCheckFlag))
-		}
-		if u.isOutdated && u.canRequire {
-			buffer = codec.AppendBool(u.confirmed.Append(buffer), u.hasEveryTarget)
-		}
-	}
-	return buffer
-}
-
-func (r *Receipts) appendTo(buffer []byte) []byte {
-	buffer = codec.AppendUint(r.Awaited.appendTo(buffer), len(r.Refusals))
-	for _, refusal := range r.Refusals {
-		buffer = refusal.Members.Append(codec.AppendBytes(codec.AppendUint(buffer, refusal.Reason), refusal.Detail))
-	}
-	return buffer
-}
-
-func (l *LevelSets) appendTo(buffer []byte) []byte {
-	return l[protocol.LevelApplied].Append(l[protocol.LevelDelivered].Append(buffer))
 }
 
 func (s *Sender) appendTo(buffer []byte) []byte {
@@ -206,7 +168,7 @@ func (s *Sender) appendTo(buffer []byte) []byte {
 		buffer = s.subjects[subject].Append(codec.AppendBytes(buffer, subject))
 	}
 	for i := range s.Closures {
-		buffer = s.Closures[i].Confirmed.appendTo(codec.AppendUint(buffer, s.Closures[i].Entry.Number))
+		buffer = s.Closures[i].Confirmed.AppendTo(codec.AppendUint(buffer, s.Closures[i].Entry.Number))
 	}
 	return buffer
 }

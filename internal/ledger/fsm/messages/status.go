@@ -43,10 +43,10 @@ func (e *Entry) SummarizeStatus(visitSite func(protocol.SiteStatus)) protocol.St
 		}
 	}
 	if r := current.GetResolution(); r != nil {
-		status.Unresolved, status.Cause = r.describeSites(), e.findSelectionFailure(status.Required.Total)
-		for _, u := range r.unresolved {
-			if u.hasEveryTarget && status.Outcome == protocol.OutcomeComplete { // The receipts that do not count no longer explain anything.
-				status.Unresolved.Unverified = slices.DeleteFunc(status.Unresolved.Unverified, func(name string) bool { return name == u.site.Name })
+		status.Unresolved, status.Cause = r.DescribeSites(), e.findSelectionFailure(status.Required.Total)
+		for _, u := range r.Unresolved {
+			if u.HasEveryTarget && status.Outcome == protocol.OutcomeComplete { // The receipts that do not count no longer explain anything.
+				status.Unresolved.Unverified = slices.DeleteFunc(status.Unresolved.Unverified, func(name string) bool { return name == u.Site.Name })
 			}
 		}
 	}

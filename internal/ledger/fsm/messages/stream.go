@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/kernwick/kernwick/internal/ledger/fsm/receipts"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
@@ -21,24 +22,6 @@ const (
 // lastSerial follows every message.
 var lastSerial = message.Serial{Epoch: math.MaxUint64, Sequence: math.MaxUint64}
 
-// openKind selects a set of targets whose state can still change.
-type openKind uint8
-
-const (
-	awaitingDelivered openKind = iota
-	awaitingApplied
-	stillPending
-	openKindCount
-)
-
-// GetOpen returns the targets that a change of that kind can affect.
-func (r *Receipts) GetOpen(kind openKind) memberset.Set {
-	if kind == stillPending {
-		return r.GetPending()
-	}
-	return r.Awaited[kind]
-}
-
 // stream has the messages of one sender to one site, in order. Claims are
 // cumulative and repeat, so a search skips each block in which none of the
 // claiming members is open, and usually all old blocks at once. A member that
@@ -46,10 +29,10 @@ func (r *Receipts) GetOpen(kind openKind) memberset.Set {
 type stream struct {
 	blocks []block
 	// oldOpen summarizes the first oldCount blocks, as block.open does its items.
-	oldOpen  [openKindCount]memberset.Set
+	oldOpen  [receipts.OpenKindCount]memberset.Set
 	oldCount int
 	// Runs has the receipts of the archived messages, and blocks the recent messages.
-	Runs [2]receiptRuns
+	Runs [2]receipts.Runs
 }
 
 type block struct {
@@ -57,7 +40,7 @@ type block struct {
 	items       []StreamItem
 	first, last message.Serial
 	// open has, for each kind, a superset of the union over items. A search tightens it.
-	open [openKindCount]memberset.Set
+	open [receipts.OpenKindCount]memberset.Set
 }
 
 // StreamItem refers to the delivery of entry at slot.
@@ -67,9 +50,9 @@ type StreamItem struct {
 }
 
 // GetReceipts returns the current receipts of the delivery.
-func (i StreamItem) GetReceipts() *Receipts { return i.Entry.Progress.GetReceipts(i.Slot) }
+func (i StreamItem) GetReceipts() *receipts.State { return i.Entry.Progress.GetReceipts(i.Slot) }
 
-func (s *stream) appendItem(item StreamItem, current *Receipts) {
+func (s *stream) appendItem(item StreamItem, current *receipts.State) {
 	serial := item.Entry.GetSerial()
 	if len(s.blocks) == s.oldCount || len(s.blocks[len(s.blocks)-1].items) == BlockLength {
 		// Many streams never fill their first block.
@@ -77,7 +60,7 @@ func (s *stream) appendItem(item StreamItem, current *Receipts) {
 	}
 	if len(s.blocks)-s.oldCount > 2*RecentBlockCount {
 		for range RecentBlockCount {
-			for kind := range openKindCount {
+			for kind := range receipts.OpenKindCount {
 				s.oldOpen[kind].AddAll(s.blocks[s.oldCount].open[kind])
 			}
 			s.oldCount++
@@ -85,7 +68,7 @@ func (s *stream) appendItem(item StreamItem, current *Receipts) {
 	}
 	newest := &s.blocks[len(s.blocks)-1]
 	newest.items, newest.last = append(newest.items, item), serial
-	for kind := range openKindCount {
+	for kind := range receipts.OpenKindCount {
 		newest.open[kind].AddAll(current.GetOpen(kind))
 	}
 }
@@ -106,7 +89,7 @@ func (p memberProbe) intersects(other memberset.Set) bool {
 
 // FindOpen yields the messages in [first, last] in which one of *members is open.
 // The loop body may replace their receipts, and may shrink *members.
-func (s *stream) FindOpen(kind openKind, first, last message.Serial, members *memberset.Set) iter.Seq[StreamItem] {
+func (s *stream) FindOpen(kind receipts.OpenKind, first, last message.Serial, members *memberset.Set) iter.Seq[StreamItem] {
 	return func(yield func(StreamItem) bool) {
 		start, probe := s.oldCount, newMemberProbe(members)
 		if probe.intersects(s.oldOpen[kind]) {
@@ -122,7 +105,7 @@ func (s *stream) FindOpen(kind openKind, first, last message.Serial, members *me
 }
 
 // tightenOldSummary drops those of *members that no old block has in its summary.
-func (s *stream) tightenOldSummary(kind openKind, members *memberset.Set) {
+func (s *stream) tightenOldSummary(kind receipts.OpenKind, members *memberset.Set) {
 	closed := s.oldOpen[kind].Intersection(*members)
 	for i := s.oldCount - 1; i >= 0 && !closed.IsEmpty(); i-- {
 		closed.RemoveAll(s.blocks[i].open[kind])
@@ -135,7 +118,7 @@ func (s *stream) searchBlock(start int, serial message.Serial) int {
 	return start + sort.Search(len(s.blocks)-start, func(i int) bool { return !serial.After(s.blocks[start+i].last) })
 }
 
-func (b *block) scanItems(kind openKind, first, last message.Serial, probe memberProbe, yield func(StreamItem) bool) (keepGoing bool) {
+func (b *block) scanItems(kind receipts.OpenKind, first, last message.Serial, probe memberProbe, yield func(StreamItem) bool) (keepGoing bool) {
 	start, end := 0, len(b.items)
 	if first.After(b.first) {
 		start, _ = slices.BinarySearchFunc(b.items, first, compareItem)
@@ -144,7 +127,7 @@ func (b *block) scanItems(kind openKind, first, last message.Serial, probe membe
 		end = sort.Search(end, func(i int) bool { return b.items[i].Entry.GetSerial().After(last) })
 	}
 	// Consecutive messages often share their receipts.
-	var closed *Receipts
+	var closed *receipts.State
 	hasMatch := false
 	for _, item := range b.items[start:max(start, end)] {
 		current := item.GetReceipts()

@@ -54,11 +54,11 @@ func (s *Store) contestUnprovenFreezes() {
 // mayHaveOtherTargets reports whether a lost history can have frozen other targets for e.
 func (s *RecentMessages) mayHaveOtherTargets(e *Entry) bool {
 	r := e.Progress.GetResolution()
-	if e.Number > s.History.VoidNumber || !r.freezesLate() {
+	if e.Number > s.History.VoidNumber || !r.FreezesLate() {
 		return false
 	}
 	_, isContested := slices.BinarySearch(s.History.Freezes.Contested, e.Number)
-	return isContested || len(r.unresolved) > 0
+	return isContested || len(r.Unresolved) > 0
 }
 
 // SelectUnconfirmable returns the targets of item, a delivery to target, whose claims do not count.
@@ -71,16 +71,16 @@ func (s *RecentMessages) SelectUnconfirmable(target *core.Site, item StreamItem)
 
 // markUnconfirmable lets e fail at once if it needs such a target.
 func (s *Store) markUnconfirmable(e *Entry) {
-	if current := e.Progress.GetResolution(); current.endCause == "" {
+	if current := e.Progress.GetResolution(); current.EndCause == "" {
 		defer s.recordOutcomeChange(e, e.getDeliveredOutcome())
-		s.editProgress(e).otherSites.resolution = current.withEndCause(protocol.FailureHistoryLost)
+		s.editProgress(e).otherSites.resolution = current.WithEndCause(protocol.FailureHistoryLost)
 		s.messageObserver.HandleMessageChange(e)
 	}
 }
 
 // needsUnconfirmable reports whether the other targets of e are too few for its threshold.
 func (e *Entry) needsUnconfirmable() bool {
-	if r := e.Progress.GetResolution(); !r.freezesLate() || r.endCause != protocol.FailureHistoryLost {
+	if r := e.Progress.GetResolution(); !r.FreezesLate() || r.EndCause != protocol.FailureHistoryLost {
 		return false
 	}
 	required, thresholdCount := e.countRequired()

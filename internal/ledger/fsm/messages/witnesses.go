@@ -18,7 +18,7 @@ func (s *Store) LacksMessage(id message.ID) bool {
 		return true
 	}
 	if span := origin.findSpan(id.Serial.Sequence); span != nil {
-		return span.epoch > id.Serial.Epoch
+		return span.Epoch > id.Serial.Epoch
 	}
 	index, isRecent := origin.SearchSequence(id.Serial.Sequence)
 	return isRecent && origin.Entries[index].GetSerial().Epoch > id.Serial.Epoch

@@ -5,6 +5,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/receipts"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
@@ -39,8 +40,8 @@ type messageEvidence struct {
 	registry  *ZoneRegistry
 	entry     *messages.Entry
 	targets   memberset.Set
-	receipts  *messages.Receipts
-	confirmed messages.LevelSets
+	receipts  *receipts.State
+	confirmed receipts.LevelSets
 	level     protocol.Level
 	// canClear is false if the message has a cause of its own. published is then unset.
 	canClear  bool
@@ -64,7 +65,7 @@ func (s *ZoneRegistry) collectEvidence(e *messages.Entry, level protocol.Level) 
 		}
 	} else {
 		// The message has a cause of its own, so the receipts only keep the list of robots informative.
-		evidence.confirmed = messages.LevelSets{local.Receipts.GetDelivered(evidence.targets), local.Receipts.GetApplied(evidence.targets)}
+		evidence.confirmed = receipts.LevelSets{local.Receipts.GetDelivered(evidence.targets), local.Receipts.GetApplied(evidence.targets)}
 	}
 	return evidence
 }

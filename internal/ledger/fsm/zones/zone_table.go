@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
+	"github.com/kernwick/kernwick/internal/ledger/fsm/receipts"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
 	"github.com/kernwick/kernwick/internal/ledger/permit"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
@@ -85,7 +85,7 @@ type PublishedPayload struct {
 	Digest               message.Digest `cbor:"4,keyasint"`
 	Publication          publication    `cbor:"2,keyasint,omitzero"`
 	// Confirmed has, for each level, the robots that have confirmed the payload since their latest start.
-	Confirmed messages.LevelSets `cbor:"3,keyasint,omitzero"`
+	Confirmed receipts.LevelSets `cbor:"3,keyasint,omitzero"`
 	// Refusers have refused a message with the payload, and have not confirmed one since.
 	Refusers memberset.Set `cbor:"10,keyasint,omitzero"`
 	// AddedMark belongs to the closure that brought the payload.

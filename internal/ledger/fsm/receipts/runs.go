@@ -1,4 +1,4 @@
-package messages
+package receipts
 
 import (
 	"slices"
@@ -9,69 +9,72 @@ import (
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
-// serialRange is the sequences first to last, inclusive, of one sender and epoch.
-type serialRange struct {
-	epoch       message.Epoch
+// SerialRange is the sequences first to last, inclusive, of one sender and epoch.
+type SerialRange struct {
+	Epoch       message.Epoch
 	First, Last uint64
 }
 
-func newSerialRange(serial message.Serial) serialRange {
-	return serialRange{epoch: serial.Epoch, First: serial.Sequence, Last: serial.Sequence}
+// NewSerialRange returns the range that has only serial.
+func NewSerialRange(serial message.Serial) SerialRange {
+	return SerialRange{Epoch: serial.Epoch, First: serial.Sequence, Last: serial.Sequence}
 }
 
-func (r serialRange) precedes(other serialRange) bool {
-	return r.epoch < other.epoch || r.epoch == other.epoch && r.Last < other.First
+func (r SerialRange) precedes(other SerialRange) bool {
+	return r.Epoch < other.Epoch || r.Epoch == other.Epoch && r.Last < other.First
 }
 
-func (r serialRange) overlaps(other serialRange) bool {
+// Overlaps reports whether the ranges have a serial in common.
+func (r SerialRange) Overlaps(other SerialRange) bool {
 	return !r.precedes(other) && !other.precedes(r)
 }
 
 // Intersect requires that the ranges overlap.
-func (r serialRange) Intersect(other serialRange) serialRange {
-	return serialRange{epoch: r.epoch, First: max(r.First, other.First), Last: min(r.Last, other.Last)}
+func (r SerialRange) Intersect(other SerialRange) SerialRange {
+	return SerialRange{Epoch: r.Epoch, First: max(r.First, other.First), Last: min(r.Last, other.Last)}
 }
 
-func (r serialRange) getRange() serialRange { return r }
+func (r SerialRange) getRange() SerialRange { return r }
 
 // SearchRanges returns the bounds of the elements that overlap serials. The elements are disjoint and ascend.
-func SearchRanges[T interface{ getRange() serialRange }](elements []T, serials serialRange) (start, end int) {
+func SearchRanges[T interface{ getRange() SerialRange }](elements []T, serials SerialRange) (start, end int) {
 	start = sort.Search(len(elements), func(i int) bool { return !elements[i].getRange().precedes(serials) })
 	return start, start + sort.Search(len(elements)-start, func(i int) bool { return serials.precedes(elements[start+i].getRange()) })
 }
 
-// receiptRun has the receipts of all archived messages in a range. Each member has the same state in all of
+// Run has the receipts of all archived messages in a range. Each member has the same state in all of
 // them that target it, so the receipts of one message are those of the run, restricted to its targets.
-type receiptRun struct {
-	serialRange
-	// targets is a superset of the targets of each message. It is immutable.
-	targets  memberset.Set
-	Receipts *Receipts
+type Run struct {
+	SerialRange
+	// Targets is a superset of the targets of each message. It is immutable.
+	Targets  memberset.Set
+	Receipts *State
 }
 
-// receiptRuns are disjoint and ascend. A run says nothing about a message that was not added to this list.
-type receiptRuns []receiptRun
+// Runs are disjoint and ascend. A run says nothing about a message that was not added to this list.
+type Runs []Run
 
-// findReceipts returns the unrestricted receipts of a message that was added.
-func (l receiptRuns) findReceipts(serial message.Serial) *Receipts {
-	index, _ := SearchRanges(l, newSerialRange(serial))
+// FindReceipts returns the unrestricted receipts of a message that was added.
+func (l Runs) FindReceipts(serial message.Serial) *State {
+	index, _ := SearchRanges(l, NewSerialRange(serial))
 	return l[index].Receipts
 }
 
-func (l *receiptRuns) addMessage(serial message.Serial, targets memberset.Set, current *Receipts) {
-	added := receiptRun{serialRange: newSerialRange(serial), targets: targets, Receipts: current}
-	index, end := SearchRanges(*l, added.serialRange)
+// AddMessage sets the receipts of the message with serial, in place of any run that covers it.
+func (l *Runs) AddMessage(serial message.Serial, targets memberset.Set, current *State) {
+	added := Run{SerialRange: NewSerialRange(serial), Targets: targets, Receipts: current}
+	index, end := SearchRanges(*l, added.SerialRange)
 	if index < end {
-		index = l.splitRun(index, added.serialRange)
+		index = l.SplitRun(index, added.SerialRange)
 		(*l)[index] = added
 	} else {
 		*l = slices.Insert(*l, index, added)
 	}
-	l.mergeRuns(index, index+1)
+	l.MergeRuns(index, index+1)
 }
 
-// splitRun separates the part of a run that is within serials from the rest, and returns the index of that part.
-func (l *receiptRuns) splitRun(index int, serials serialRange) int {
+// SplitRun separates the part of a run that is within serials from the rest, and returns the index of that part.
+func (l *Runs) SplitRun(index int, serials SerialRange) int {
 	if later := (*l)[index]; later.Last > serials.Last {
 		later.First, (*l)[index].Last = serials.Last+1, serials.Last
 		*l = slices.Insert(*l, index+1, later)
@@ -84,8 +87,8 @@ func (l *receiptRuns) splitRun(index int, serials serialRange) int {
 	return index
 }
 
-// mergeRuns merges the runs from start to end, exclusive, with each other and with their neighbors where they agree.
-func (l *receiptRuns) mergeRuns(start, end int) {
+// MergeRuns merges the runs from start to end, exclusive, with each other and with their neighbors where they agree.
+func (l *Runs) MergeRuns(start, end int) {
 	runs, kept := *l, max(start-1, 0)
 	end = min(end+1, len(runs))
 	for i := kept + 1; i < end; i++ {
@@ -98,34 +101,34 @@ func (l *receiptRuns) mergeRuns(start, end int) {
 }
 
 // extendRun extends r through next, unless a common target has different states in them.
-func (r *receiptRun) extendRun(next *receiptRun) bool {
+func (r *Run) extendRun(next *Run) bool {
 	switch {
-	case r.epoch != next.epoch:
+	case r.Epoch != next.Epoch:
 		return false
-	case r.Receipts == next.Receipts && next.targets.IsSubsetOf(r.targets):
+	case r.Receipts == next.Receipts && next.Targets.IsSubsetOf(r.Targets):
 	case !r.agreesWith(next):
 		return false
-	case !next.targets.IsSubsetOf(r.targets):
+	case !next.Targets.IsSubsetOf(r.Targets):
 		union := r.Receipts.unite(next.Receipts)
 		if len(union.Refusals) > MaxRefusalCount/2 {
 			return false // Each message keeps room for further details.
 		}
-		r.targets, r.Receipts = r.targets.Union(next.targets), &union
+		r.Targets, r.Receipts = r.Targets.Union(next.Targets), &union
 	}
 	r.Last = next.Last
 	return true
 }
 
-func (r *receiptRun) agreesWith(other *receiptRun) bool {
+func (r *Run) agreesWith(other *Run) bool {
 	areEqualInCommon := func(a, b memberset.Set) bool {
-		for i := range min(len(r.targets), len(other.targets)) {
-			if (getWord(a, i)^getWord(b, i))&r.targets[i]&other.targets[i] != 0 {
+		for i := range min(len(r.Targets), len(other.Targets)) {
+			if (getWord(a, i)^getWord(b, i))&r.Targets[i]&other.Targets[i] != 0 {
 				return false
 			}
 		}
 		return true
 	}
-	hasRefusalsOf := func(a, b *Receipts) bool {
+	hasRefusalsOf := func(a, b *State) bool {
 		return !slices.ContainsFunc(b.Refusals, func(refusal protocol.Refusal) bool { return !areEqualInCommon(refusal.Members, a.getRefused(&refusal)) })
 	}
 	a, b := r.Receipts, other.Receipts
@@ -134,7 +137,7 @@ func (r *receiptRun) agreesWith(other *receiptRun) bool {
 }
 
 // getRefused returns the members with the reason and the detail of refusal.
-func (r *Receipts) getRefused(refusal *protocol.Refusal) memberset.Set {
+func (r *State) getRefused(refusal *protocol.Refusal) memberset.Set {
 	if index := r.searchRefusal(refusal.Reason, refusal.Detail); index >= 0 {
 		return r.Refusals[index].Members
 	}
@@ -142,8 +145,8 @@ func (r *Receipts) getRefused(refusal *protocol.Refusal) memberset.Set {
 }
 
 // unite returns the receipts for the targets of both r and other, which agree on their common ones.
-func (r *Receipts) unite(other *Receipts) Receipts {
-	union := Receipts{Refusals: slices.Clone(r.Refusals)}
+func (r *State) unite(other *State) State {
+	union := State{Refusals: slices.Clone(r.Refusals)}
 	for level := range union.Awaited {
 		union.Awaited[level] = r.Awaited[level].Union(other.Awaited[level])
 	}
@@ -160,13 +163,13 @@ func (r *Receipts) unite(other *Receipts) Receipts {
 	return union
 }
 
-// restrictTo returns the receipts of a subset of the targets.
-func (r *Receipts) restrictTo(targets memberset.Set) *Receipts {
+// RestrictTo returns the receipts of a subset of the targets.
+func (r *State) RestrictTo(targets memberset.Set) *State {
 	isOutside := func(refusal protocol.Refusal) bool { return !refusal.Members.IsSubsetOf(targets) }
 	if r.Awaited[protocol.LevelApplied].IsSubsetOf(targets) && !slices.ContainsFunc(r.Refusals, isOutside) {
 		return r
 	}
-	restricted := &Receipts{Awaited: LevelSets{r.Awaited[protocol.LevelDelivered].Intersection(targets), r.Awaited[protocol.LevelApplied].Intersection(targets)}}
+	restricted := &State{Awaited: LevelSets{r.Awaited[protocol.LevelDelivered].Intersection(targets), r.Awaited[protocol.LevelApplied].Intersection(targets)}}
 	for _, refusal := range r.Refusals {
 		refusal.Members = refusal.Members.Intersection(targets)
 		if !refusal.Members.IsEmpty() {
@@ -174,4 +177,10 @@ func (r *Receipts) restrictTo(targets memberset.Set) *Receipts {
 		}
 	}
 	return restricted
+}
+
+// HasPending reports whether one of members is pending in a run that overlaps serials.
+func (l Runs) HasPending(serials SerialRange, members memberset.Set) bool {
+	start, end := SearchRanges(l, serials)
+	return slices.ContainsFunc(l[start:end], func(run Run) bool { return run.Receipts.GetPending().Intersects(members) })
 }

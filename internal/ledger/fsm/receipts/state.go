@@ -1,4 +1,4 @@
-package messages
+package receipts
 
 import (
 	"math/bits"
@@ -14,10 +14,10 @@ const MaxRefusalCount = 16
 // LevelSets has one set for each Level.
 type LevelSets [2]memberset.Set
 
-// Receipts is the state of the targets of one message in one site. The value and
+// State is the state of the targets of one message in one site. The value and
 // its sets are immutable, so that messages, snapshots and watches share them.
 // It lists exceptions only, and is empty once every target has applied the message.
-type Receipts struct {
+type State struct {
 	// Awaited has, for each level, the targets whose confirmation would change
 	// something: it has not arrived, and they are not refused except by expiry.
 	Awaited LevelSets
@@ -25,12 +25,12 @@ type Receipts struct {
 	Refusals []protocol.Refusal
 }
 
-// newReceipts returns the state in which all targets are pending.
-func newReceipts(targets memberset.Set) Receipts {
-	return Receipts{Awaited: LevelSets{targets, targets}}
+// New returns the state in which all targets are pending.
+func New(targets memberset.Set) State {
+	return State{Awaited: LevelSets{targets, targets}}
 }
 
-func (r *Receipts) getExpired() memberset.Set {
+func (r *State) getExpired() memberset.Set {
 	if last := len(r.Refusals) - 1; last >= 0 && r.Refusals[last].Reason == protocol.ReasonExpired {
 		return r.Refusals[last].Members
 	}
@@ -38,7 +38,7 @@ func (r *Receipts) getExpired() memberset.Set {
 }
 
 // GetPending returns the targets that have neither confirmed nor been refused.
-func (r *Receipts) GetPending() memberset.Set {
+func (r *State) GetPending() memberset.Set {
 	if !r.getExpired().IsEmpty() {
 		return nil
 	}
@@ -46,7 +46,7 @@ func (r *Receipts) GetPending() memberset.Set {
 }
 
 // GetDelivered returns those of targets that have confirmed before the expiry.
-func (r *Receipts) GetDelivered(targets memberset.Set) memberset.Set {
+func (r *State) GetDelivered(targets memberset.Set) memberset.Set {
 	delivered := targets.Difference(r.Awaited[protocol.LevelDelivered])
 	for i := range r.Refusals {
 		delivered.RemoveAll(r.Refusals[i].Members)
@@ -54,12 +54,13 @@ func (r *Receipts) GetDelivered(targets memberset.Set) memberset.Set {
 	return delivered
 }
 
-func (r *Receipts) getLate() memberset.Set {
+// GetLate returns the expired targets that have confirmed since.
+func (r *State) GetLate() memberset.Set {
 	return r.getExpired().Difference(r.Awaited[protocol.LevelDelivered])
 }
 
 // GetApplied omits expired targets: an application may have committed the gap notice, and not the message.
-func (r *Receipts) GetApplied(targets memberset.Set) memberset.Set {
+func (r *State) GetApplied(targets memberset.Set) memberset.Set {
 	applied := targets.Difference(r.Awaited[protocol.LevelApplied])
 	for i := range r.Refusals {
 		applied.RemoveAll(r.Refusals[i].Members)
@@ -68,7 +69,7 @@ func (r *Receipts) GetApplied(targets memberset.Set) memberset.Set {
 }
 
 // FindRefusal returns nil unless member is refused.
-func (r *Receipts) FindRefusal(member memberset.Index) *protocol.Refusal {
+func (r *State) FindRefusal(member memberset.Index) *protocol.Refusal {
 	for i := range r.Refusals {
 		if r.Refusals[i].Members.Contains(member) {
 			return &r.Refusals[i]
@@ -79,7 +80,7 @@ func (r *Receipts) FindRefusal(member memberset.Index) *protocol.Refusal {
 
 // CountStates is the refusal accounting: a refused target stays in Total and is
 // never Delivered or Applied. subset is part of the targets.
-func (r *Receipts) CountStates(subset memberset.Set) protocol.Counts {
+func (r *State) CountStates(subset memberset.Set) protocol.Counts {
 	var counts protocol.Counts
 	for i, word := range subset {
 		var refused uint64
@@ -96,8 +97,8 @@ func (r *Receipts) CountStates(subset memberset.Set) protocol.Counts {
 	return counts
 }
 
-// countChanges returns the CountStates of updated, which is a later state, minus that of r.
-func (r *Receipts) countChanges(updated *Receipts, subset memberset.Set) protocol.Counts {
+// CountChanges returns the CountStates of updated, which is a later state, minus that of r.
+func (r *State) CountChanges(updated *State, subset memberset.Set) protocol.Counts {
 	if len(updated.Refusals) > 0 {
 		changes := updated.CountStates(subset)
 		changes.AddCounts(r.CountStates(subset), -1)
@@ -119,8 +120,8 @@ func getWord(set memberset.Set, index int) uint64 {
 	return 0
 }
 
-// withConfirmation returns the receipts after members have confirmed at level and the levels below it.
-func (r *Receipts) withConfirmation(members memberset.Set, level protocol.Level) Receipts {
+// WithConfirmation returns the receipts after members have confirmed at level and the levels below it.
+func (r *State) WithConfirmation(members memberset.Set, level protocol.Level) State {
 	updated := *r
 	if level == protocol.LevelApplied && r.Awaited[protocol.LevelDelivered].Equal(r.Awaited[protocol.LevelApplied]) {
 		remaining := r.Awaited[protocol.LevelApplied].Difference(members)
@@ -135,15 +136,15 @@ func (r *Receipts) withConfirmation(members memberset.Set, level protocol.Level)
 	return updated
 }
 
-// withRefusal returns the receipts after those of members that are pending are refused.
-func (r *Receipts) withRefusal(members memberset.Set, reason protocol.Reason, detail string) Receipts {
+// WithRefusal returns the receipts after those of members that are pending are refused.
+func (r *State) WithRefusal(members memberset.Set, reason protocol.Reason, detail string) State {
 	refused := members.Intersection(r.GetPending())
 	if refused.IsEmpty() {
 		return *r
 	}
 	updated := *r
 	if reason != protocol.ReasonExpired {
-		updated = r.withConfirmation(refused, protocol.LevelApplied)
+		updated = r.WithConfirmation(refused, protocol.LevelApplied)
 	}
 	position := r.searchRefusal(reason, detail)
 	if position < 0 && len(r.Refusals) >= MaxRefusalCount {
@@ -160,16 +161,17 @@ func (r *Receipts) withRefusal(members memberset.Set, reason protocol.Reason, de
 	return updated
 }
 
-func (r *Receipts) searchRefusal(reason protocol.Reason, detail string) int {
+func (r *State) searchRefusal(reason protocol.Reason, detail string) int {
 	return slices.IndexFunc(r.Refusals, func(refusal protocol.Refusal) bool { return refusal.Reason == reason && refusal.Detail == detail })
 }
 
-func (r *Receipts) isEqual(other *Receipts) bool {
-	return r.Awaited[protocol.LevelApplied].Equal(other.Awaited[protocol.LevelApplied]) && r.hasSameDeliveries(other)
+// IsEqual reports whether every target has the same state in r and other.
+func (r *State) IsEqual(other *State) bool {
+	return r.Awaited[protocol.LevelApplied].Equal(other.Awaited[protocol.LevelApplied]) && r.HasSameDeliveries(other)
 }
 
-// hasSameDeliveries reports whether r and other differ at most in who has applied the message.
-func (r *Receipts) hasSameDeliveries(other *Receipts) bool {
+// HasSameDeliveries reports whether r and other differ at most in who has applied the message.
+func (r *State) HasSameDeliveries(other *State) bool {
 	return r.Awaited[protocol.LevelDelivered].Equal(other.Awaited[protocol.LevelDelivered]) &&
 		slices.EqualFunc(r.Refusals, other.Refusals, func(a, b protocol.Refusal) bool {
 			return a.Reason == b.Reason && a.Detail == b.Detail && a.Members.Equal(b.Members)
