@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/gateway/artifactapi"
+	"github.com/kernwick/kernwick/internal/gateway/httpserver"
 	"github.com/kernwick/kernwick/internal/gateway/token"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -85,6 +86,6 @@ func (x artifactExchange) StartBody(header http.Header, contentType string, size
 	maps.Copy(x.writer.Header(), header)
 	setContentType(x.writer.Header(), contentType)
 	x.writer.Header().Set("Content-Length", strconv.Itoa(size))
-	_ = http.NewResponseController(x.writer).SetWriteDeadline(time.Now().Add(writeTimeout + time.Duration(size)*time.Second/minUploadBytesPerSecond))
+	_ = http.NewResponseController(x.writer).SetWriteDeadline(time.Now().Add(httpserver.WriteTimeout + time.Duration(size)*time.Second/minUploadBytesPerSecond))
 	return x.writer
 }

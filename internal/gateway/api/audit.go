@@ -13,6 +13,7 @@ import (
 
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/gateway/eventapi"
+	"github.com/kernwick/kernwick/internal/gateway/httpserver"
 	"github.com/kernwick/kernwick/internal/ledger/audit"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
@@ -185,12 +186,12 @@ func (e *auditExport) writeEvents(site string, events []audit.Event) error {
 }
 
 func (e *auditExport) writeLine(event *client.AuditEvent) error {
-	_ = http.NewResponseController(e.writer).SetWriteDeadline(time.Now().Add(writeTimeout))
+	_ = http.NewResponseController(e.writer).SetWriteDeadline(time.Now().Add(httpserver.WriteTimeout))
 	return json.NewEncoder(e.output).Encode(event)
 }
 
 func (e *auditExport) flushLines() error {
 	controller := http.NewResponseController(e.writer)
-	_ = controller.SetWriteDeadline(time.Now().Add(writeTimeout))
+	_ = controller.SetWriteDeadline(time.Now().Add(httpserver.WriteTimeout))
 	return cmp.Or(e.output.Flush(), controller.Flush(), e.request.Context().Err())
 }

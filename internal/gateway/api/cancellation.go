@@ -9,6 +9,7 @@ import (
 	"strconv"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/gateway/httpserver"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
@@ -36,7 +37,7 @@ func (x *exchange) parseCancellation() error {
 
 // readBodyParameters adds the URL-encoded parameters in the body of a publish's cancellation to x.query.
 func (x *exchange) readBodyParameters(allowedNames []string) error {
-	body, release, err := x.readBody(controlPool, maxHeaderBytes)
+	body, release, err := x.readBody(controlPool, httpserver.MaxHeaderBytes)
 	if err != nil {
 		return err
 	}

@@ -3,10 +3,12 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"time"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/gateway/clearancewatch"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
@@ -74,7 +76,7 @@ func (x *exchange) waitForClearance(ctx context.Context, query protocol.Clearanc
 		err := x.watchClearance(ctx, query, func(clearance *protocol.Clearance) bool {
 			// A single read claims no period of validity, so it works at any distance. It also proves that no clock has stopped
 			// since the watch began, which the client of a stream would deduct itself.
-			if isClear := x.convertOwnClearance(clearance).Clear; isClear || clearance.Cause == causeLedgerDistant {
+			if isClear := x.convertOwnClearance(clearance).Clear; isClear || clearance.Cause == clearancewatch.CauseLedgerDistant {
 				if response, err := x.callLedger(x.getClearanceSite(query), &protocol.Request{Operation: &query}, ledgerTimeout); err == nil {
 					clearance = response.Clearance
 				} else if isClear {
@@ -152,4 +154,18 @@ func convertOverride(override protocol.Override) client.Override {
 
 func convertParking(parked protocol.Parking) client.Parking {
 	return client.Parking{Name: parked.Name, Reason: parked.Reason, Caller: parked.Caller, Since: parked.Since.UTC()}
+}
+
+// watchValidResponses watches a clearance or a zone list, and passes responses whose ValidFor counts from validFrom.
+func (x *exchange) watchValidResponses(
+	ctx context.Context, site string, request protocol.Request, handle func(response *protocol.Response, validFrom time.Time) (keepGoing bool),
+) error {
+	watchLedger := func(ctx context.Context, request *protocol.Request, handle func(*protocol.Response) bool) error {
+		return x.watchLedger(ctx, site, request, ledgerTimeout, handle)
+	}
+	err := x.sharedWatches.Watch(ctx, site, x.claims.Name, request, watchLedger, handle)
+	if errors.Is(err, clearancewatch.ErrInterrupted) {
+		return newGeneralProblem(http.StatusServiceUnavailable, "%v", err)
+	}
+	return err
 }

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/gateway/clearancewatch"
+	"github.com/kernwick/kernwick/internal/gateway/httpserver"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
@@ -102,7 +104,7 @@ func (s *eventStream) flushRenewal(validFor time.Duration) bool {
 		return false
 	}
 	timeout := protocol.MaxClearanceValidity
-	if validFor < protocol.MaxClearanceValidity-maxClearanceDelay {
+	if validFor < protocol.MaxClearanceValidity-clearancewatch.MaxClearanceDelay {
 		timeout = ledgerTimeout // The events of a distant ledger are a round trip apart.
 	}
 	s.renewalTimer = time.AfterFunc(timeout, func() {
@@ -172,7 +174,7 @@ func (s *eventStream) flushWriter() {
 
 // extendWriteDeadline runs between writes, so only a client that stops reading reaches the deadline.
 func (s *eventStream) extendWriteDeadline() {
-	_ = http.NewResponseController(s.writer).SetWriteDeadline(time.Now().Add(writeTimeout))
+	_ = http.NewResponseController(s.writer).SetWriteDeadline(time.Now().Add(httpserver.WriteTimeout))
 }
 
 // sendHeartbeat writes a comment, by which a client tells an idle stream from a dead gateway.

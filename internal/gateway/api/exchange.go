@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/gateway/httpserver"
 	"github.com/kernwick/kernwick/internal/gateway/token"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
@@ -44,7 +45,7 @@ func (x *exchange) serveRoute(route *route) error {
 		if err := x.verifyToken(); err != nil {
 			return err
 		}
-		x.connections.markAuthorized(x.request.Context())
+		x.transport.MarkAuthorized(x.request.Context())
 		queryErr = cmp.Or(queryErr, x.parseCancellation(), x.parseTickets())
 		if route.isPublish() && !x.isCancellation {
 			if err := x.admitPublish(); err != nil {
@@ -82,7 +83,7 @@ func writeBody(writer http.ResponseWriter, statusCode int, contentType string, b
 	header := writer.Header()
 	setContentType(header, contentType)
 	header.Set("Content-Length", strconv.Itoa(len(body)))
-	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(writeTimeout))
+	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(httpserver.WriteTimeout))
 	writer.WriteHeader(statusCode)
 	_, _ = writer.Write(body)
 }

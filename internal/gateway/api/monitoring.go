@@ -11,6 +11,7 @@ import (
 	"github.com/VictoriaMetrics/metrics"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/gateway/monitoring"
 )
 
 // specification is generated from the routes and the types of package client by "go test -update".
@@ -22,7 +23,6 @@ var specification []byte
 type serverMetrics struct {
 	set         *metrics.Set
 	openStreams *metrics.Gauge
-	ledger      ledgerSample
 }
 
 func newServerMetrics(uploads *uploadBudget) *serverMetrics {
@@ -45,10 +45,10 @@ func (m *serverMetrics) newRouteObserver(method, path string) func(statusCode in
 
 func (x *exchange) getMetrics() error {
 	var body bytes.Buffer
-	x.writeNodeMetrics(&body)
+	x.nodeMetrics.WriteMetrics(&body)
 	x.metrics.set.WritePrometheus(&body)
 	metrics.WriteProcessMetrics(&body)
-	x.writeBody(http.StatusOK, "text/plain; version=0.0.4; charset=utf-8", formatExposition(body.Bytes()))
+	x.writeBody(http.StatusOK, "text/plain; version=0.0.4; charset=utf-8", monitoring.FormatExposition(body.Bytes()))
 	return nil
 }
 

@@ -1,8 +1,6 @@
 package api
 
 import (
-	"fmt"
-	"io"
 	"net/http"
 
 	"github.com/kernwick/kernwick/client"
@@ -38,10 +36,4 @@ func convertPhase(status *protocol.PhaseStatus) client.SitePhase {
 		}
 	}
 	return converted
-}
-
-func writePhaseMetrics(output io.Writer, current protocol.Phase) {
-	for _, phase := range []protocol.Phase{protocol.PhaseServing, protocol.PhaseHeld, protocol.PhaseHalted} {
-		writeFlag(output, fmt.Sprintf("kernwick_ledger_phase{phase=%q}", phase), phase == current)
-	}
 }

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/gateway/httpserver"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
@@ -16,7 +17,7 @@ const (
 	maxRemoteSubmissionCount = 1024
 	maxSiteSubmissionCount   = 256
 	// maxOutcomeWaitCount lets every stream of one HTTP/2 connection wait.
-	maxOutcomeWaitCount = maxStreamsPerConnection
+	maxOutcomeWaitCount = httpserver.MaxStreamsPerConnection
 )
 
 type slotKind uint8

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/gateway/clearancewatch"
 	"github.com/kernwick/kernwick/internal/gateway/token"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -153,7 +154,7 @@ func TestClearanceWatchOfADistantLedgerIsShortenedOrSaysWhyNot(t *testing.T) {
 	for roundTrip, expected := range map[time.Duration]protocol.Clearance{
 		100 * time.Millisecond: {Clear: true, ValidFor: 900 * time.Millisecond},
 		600 * time.Millisecond: {Clear: true, ValidFor: 400 * time.Millisecond},
-		900 * time.Millisecond: {Cause: causeLedgerDistant, ValidFor: 100 * time.Millisecond},
+		900 * time.Millisecond: {Cause: clearancewatch.CauseLedgerDistant, ValidFor: 100 * time.Millisecond},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			x := newTestExchange(&server{gateway: distantGateway{roundTrip: roundTrip}}, nil, 0)

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/gateway/clearancewatch"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
@@ -98,8 +99,8 @@ func TestEqualWatchersShareOneLedgerWatchThatASlowOneCannotDelay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const watcherCount = 15_000
 		c := startWatcherGroup(t, watcherCount)
-		if c.watchCount.Load() != maxUnsharedWatchCount+1 || c.clearCount.Load() != watcherCount {
-			t.Errorf("%d watchers are clear through %d ledger watches, expected %d through %d", c.clearCount.Load(), c.watchCount.Load(), watcherCount, maxUnsharedWatchCount+1)
+		if c.watchCount.Load() != clearancewatch.MaxUnsharedWatchCount+1 || c.clearCount.Load() != watcherCount {
+			t.Errorf("%d watchers are clear through %d ledger watches, expected %d through %d", c.clearCount.Load(), c.watchCount.Load(), watcherCount, clearancewatch.MaxUnsharedWatchCount+1)
 		}
 		c.startWatcher(t, 1100*time.Millisecond)
 		time.Sleep(2 * protocol.ClearanceHeartbeatInterval)
@@ -115,7 +116,7 @@ func TestEqualWatchersShareOneLedgerWatchThatASlowOneCannotDelay(t *testing.T) {
 
 func TestJoiningWatcherGetsNoStateFromBeforeItsRequest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := startWatcherGroup(t, maxUnsharedWatchCount+1)
+		c := startWatcherGroup(t, clearancewatch.MaxUnsharedWatchCount+1)
 		// The response for this watcher is clear, and still in flight when the next one joins.
 		c.startWatcher(t, 0)
 		synctest.Wait()
@@ -134,7 +135,7 @@ func TestJoiningWatcherGetsNoStateFromBeforeItsRequest(t *testing.T) {
 
 func TestErrorOfASharedWatchEndsAllItsWatchers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const watcherCount = maxUnsharedWatchCount + 100
+		const watcherCount = clearancewatch.MaxUnsharedWatchCount + 100
 		c := startWatcherGroup(t, watcherCount)
 		c.state.Store(&protocol.Response{Err: &protocol.Error{Code: protocol.Unavailable}})
 		time.Sleep(time.Second)

@@ -208,3 +208,13 @@ func (u *upload) convertReadError(err error) error {
 	// Not a 400, which says that every copy of the request is malformed.
 	return wrapProblem(http.StatusRequestTimeout, "body", "", err)
 }
+
+// limitUnreadBodies bounds the time for which HTTP/1 discards a body that next does not read. readBody replaces the deadline.
+func limitUnreadBodies(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.ProtoMajor == 1 && request.ContentLength != 0 {
+			_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(uploadBaseTimeout))
+		}
+		next.ServeHTTP(writer, request)
+	})
+}

@@ -1,4 +1,4 @@
-package api
+package clearancewatch
 
 import (
 	"context"
@@ -14,21 +14,27 @@ const (
 	maxUsualAge = 2 * protocol.ClearanceHeartbeatInterval
 	// maxAgeGrowth is how much older than the first a response of a distant ledger may be.
 	maxAgeGrowth = 50 * time.Millisecond
-	// maxClearanceDelay is the longest delay after which a response is still valid until the next one.
-	maxClearanceDelay = protocol.MaxClearanceValidity - protocol.ClearanceHeartbeatInterval - maxAgeGrowth
+	// MaxClearanceDelay is the longest delay after which a response is still valid until the next one.
+	MaxClearanceDelay = protocol.MaxClearanceValidity - protocol.ClearanceHeartbeatInterval - maxAgeGrowth
 
-	causeLedgerDistant = protocol.Cause(client.CauseLedgerDistant)
+	// CauseLedgerDistant replaces "clear" in a response that is older than that.
+	CauseLedgerDistant = protocol.Cause(client.CauseLedgerDistant)
 )
 
-// watchValidResponses watches a clearance or a zone list, and passes responses whose ValidFor counts from validFrom.
+// ledgerWatch runs one watch of request in the site's ledger. It may modify request.
+type ledgerWatch func(ctx context.Context, request *protocol.Request, handle func(*protocol.Response) (keepGoing bool)) error
+
+// Watch follows a clearance or a zone list of site for caller, and passes responses whose ValidFor counts from validFrom.
 // A handler must not use a later reading of the clock instead, since the process may be paused at any time.
-func (x *exchange) watchValidResponses(
-	ctx context.Context, site string, request protocol.Request, handle func(response *protocol.Response, validFrom time.Time) (keepGoing bool),
+// It returns the error of watchLedger, or one that wraps ErrInterrupted.
+func (s *Table) Watch(
+	ctx context.Context, site, caller string, request protocol.Request, watchLedger ledgerWatch,
+	handle func(response *protocol.Response, validFrom time.Time) (keepGoing bool),
 ) error {
 	source := func(ctx context.Context, handle func(timedResponse) bool) error {
-		return x.watchTimedResponses(ctx, site, request, handle)
+		return watchTimedResponses(ctx, watchLedger, request, handle)
 	}
-	return x.sharedWatches.watchResponses(ctx, newWatchKey(site, x.claims.Name, &request), source, func(response timedResponse) bool {
+	return s.watchResponses(ctx, newWatchKey(site, caller, &request), source, func(response timedResponse) bool {
 		now := time.Now()
 		return handle(deductAge(*response.Response, now.Sub(response.madeAt)), now)
 	})
@@ -39,11 +45,11 @@ func (x *exchange) watchValidResponses(
 // The leader made each response no earlier than its Elapsed after the request was sent, which bounds
 // its age whatever has delayed it. A response that is older than usual is discarded, and a new watch
 // starts. A long first delay counts only if it recurs, since an election causes one too.
-func (x *exchange) watchTimedResponses(ctx context.Context, site string, request protocol.Request, handle func(timedResponse) (keepGoing bool)) error {
+func watchTimedResponses(ctx context.Context, watchLedger ledgerWatch, request protocol.Request, handle func(timedResponse) (keepGoing bool)) error {
 	var firstAge time.Duration
 	for {
 		sentAt, isFirst, shouldRestart := time.Now(), true, false
-		err := x.watchLedger(ctx, site, new(request), ledgerTimeout, func(response *protocol.Response) bool {
+		err := watchLedger(ctx, new(request), func(response *protocol.Response) bool {
 			now := time.Now()
 			age := max(now.Sub(sentAt)-response.Elapsed, 0)
 			if isFirst {
@@ -55,7 +61,7 @@ func (x *exchange) watchTimedResponses(ctx context.Context, site string, request
 			if shouldRestart || !handle(timedResponse{Response: response, madeAt: now.Add(-age), maxAge: maxAge}) {
 				return false
 			}
-			shouldRestart = age > maxClearanceDelay
+			shouldRestart = age > MaxClearanceDelay
 			return !shouldRestart
 		})
 		if err != nil || !shouldRestart {
@@ -83,7 +89,7 @@ func deductAge(response protocol.Response, age time.Duration) *protocol.Response
 
 func shortenClearance(clearance *protocol.Clearance, age time.Duration) {
 	clearance.ValidFor = max(clearance.ValidFor-age, 0)
-	if clearance.Clear && age > maxClearanceDelay {
-		clearance.Clear, clearance.Cause = false, causeLedgerDistant
+	if clearance.Clear && age > MaxClearanceDelay {
+		clearance.Clear, clearance.Cause = false, CauseLedgerDistant
 	}
 }

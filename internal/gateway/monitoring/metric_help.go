@@ -1,4 +1,4 @@
-package api
+package monitoring
 
 // metricHelp has the HELP text of each of the product's metrics, by its name without the prefix "kernwick_".
 var metricHelp = map[string]string{

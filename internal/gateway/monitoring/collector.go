@@ -1,4 +1,4 @@
-package api
+package monitoring
 
 import (
 	"cmp"
@@ -16,11 +16,38 @@ import (
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/base/buildinfo"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
+	"github.com/kernwick/kernwick/internal/model/roster"
+	"github.com/kernwick/kernwick/internal/node/daemon"
+	"github.com/kernwick/kernwick/internal/node/engine"
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
 
 // ledgerMetricsLifetime bounds the work that scrapes, which need no token, can cause on the ledger's leader.
 const ledgerMetricsLifetime = 2 * time.Second
+
+// Node is the running node.
+type Node interface {
+	Call(ctx context.Context, site string, request *protocol.Request, handle func(*protocol.Response) (keepGoing bool)) error
+	GetHealth() engine.Health
+	GetRosters() []*roster.Roster
+	GetCounters() engine.Counters
+	GetCertificateStatus() daemon.CertificateStatus
+}
+
+// Collector samples one gateway. All exported fields are required, and it is safe for concurrent use.
+type Collector struct {
+	Gateway Node
+	// Site is the gateway's own site.
+	Site, DataDirectory string
+	Limits              protocol.Limits
+	// LedgerTimeout is the wait after which the ledger is reported as without a quorum.
+	LedgerTimeout        time.Duration
+	ListDuplicateNames   func([]*roster.Roster) []string
+	GetTLSExpiry         func() (notAfter time.Time, isKnown bool)
+	WriteIdentityMetrics func(io.Writer)
+
+	ledger ledgerSample
+}
 
 // ledgerSample is the latest answer of the own site's ledger.
 type ledgerSample struct {
@@ -43,27 +70,28 @@ func writeFlag(output io.Writer, name string, isSet bool) {
 	writeGauge(output, name, value)
 }
 
-func (s *server) writeNodeMetrics(output io.Writer) {
-	health, rosters := s.gateway.GetHealth(), s.gateway.GetRosters()
-	writeGauge(output, fmt.Sprintf("kernwick_info{site=%q}", s.site), 1)
+// WriteMetrics writes the samples of the node and of its site's ledger, without HELP lines.
+func (c *Collector) WriteMetrics(output io.Writer) {
+	health, rosters := c.Gateway.GetHealth(), c.Gateway.GetRosters()
+	writeGauge(output, fmt.Sprintf("kernwick_info{site=%q}", c.Site), 1)
 	writeGauge(output, fmt.Sprintf("kernwick_build_info{version=%q}", buildinfo.GetVersion()), 1)
 	writeFlag(output, "kernwick_ready", health.Ready)
 	writeGauge(output, "kernwick_staleness_seconds", health.Staleness.Seconds())
 	writeGauge(output, "kernwick_sites", len(rosters))
-	writeGauge(output, "kernwick_duplicate_names", len(s.duplicateNames.listNames(rosters)))
+	writeGauge(output, "kernwick_duplicate_names", len(c.ListDuplicateNames(rosters)))
 	var disk unix.Statfs_t
-	if unix.Statfs(s.dataDirectory, &disk) == nil {
+	if unix.Statfs(c.DataDirectory, &disk) == nil {
 		writeGauge(output, "kernwick_disk_available_bytes", float64(disk.Bavail)*float64(disk.Bsize))
 		writeGauge(output, "kernwick_disk_size_bytes", float64(disk.Blocks)*float64(disk.Bsize))
 	}
-	s.writeTrafficMetrics(output)
-	s.writeCertificateMetrics(output)
-	s.identities.WriteMetrics(output)
-	s.writeLedgerMetrics(output)
+	c.writeTrafficMetrics(output)
+	c.writeCertificateMetrics(output)
+	c.WriteIdentityMetrics(output)
+	c.writeLedgerMetrics(output)
 }
 
-func (s *server) writeTrafficMetrics(output io.Writer) {
-	counters := s.gateway.GetCounters()
+func (c *Collector) writeTrafficMetrics(output io.Writer) {
+	counters := c.Gateway.GetCounters()
 	metrics.WriteCounterUint64(output, "kernwick_payload_bytes_total", counters.PayloadBytes)
 	metrics.WriteCounterUint64(output, "kernwick_distinct_payload_bytes_total", counters.DistinctPayloadBytes)
 	metrics.WriteCounterUint64(output, "kernwick_wan_payload_bytes_total", counters.WANPayloadBytes)
@@ -85,42 +113,43 @@ func (s *server) writeTrafficMetrics(output io.Writer) {
 	}
 }
 
-func (s *server) writeCertificateMetrics(output io.Writer) {
+func (c *Collector) writeCertificateMetrics(output io.Writer) {
 	const name = "kernwick_certificate_expiry_timestamp_seconds"
-	status := s.gateway.GetCertificateStatus()
+	status := c.Gateway.GetCertificateStatus()
 	writeGauge(output, name+`{certificate="node"}`, status.NotAfter)
 	if status.EarliestPeerNotAfter != 0 {
 		writeGauge(output, name+`{certificate="earliest_peer"}`, status.EarliestPeerNotAfter)
 	}
-	if s.tls != nil {
-		if certificate, err := s.tls.getCertificate(nil); err == nil && certificate.Leaf != nil {
-			writeGauge(output, name+`{certificate="tls"}`, certificate.Leaf.NotAfter.Unix())
-		}
+	if notAfter, isKnown := c.GetTLSExpiry(); isKnown {
+		writeGauge(output, name+`{certificate="tls"}`, notAfter.Unix())
 	}
 	writeGauge(output, "kernwick_expiring_peer_certificates", len(status.ExpiringPeers))
 }
 
 // sampleLedger does not use the request's context, so that a scrape that leaves early cannot record a lost quorum.
-func (s *server) sampleLedger() (*protocol.Health, *protocol.ZoneList) {
-	sample := &s.metrics.ledger
+func (c *Collector) sampleLedger() (*protocol.Health, *protocol.ZoneList) {
+	sample := &c.ledger
 	sample.mutex.Lock()
 	defer sample.mutex.Unlock()
 	if time.Since(sample.takenAt) >= ledgerMetricsLifetime {
-		requests := []*protocol.Request{{Operation: &protocol.HealthQuery{IncludeMessages: true}}, {Operation: &protocol.ZonesQuery{}}}
-		results := fanOut(requests, s.queryOwnLedger)
-		sample.health, sample.zones, sample.takenAt = results[0].value.Health, results[1].value.Zones, time.Now()
+		var calls sync.WaitGroup
+		calls.Go(func() { sample.health = c.queryOwnLedger(&protocol.HealthQuery{IncludeMessages: true}).Health })
+		calls.Go(func() { sample.zones = c.queryOwnLedger(&protocol.ZonesQuery{}).Zones })
+		calls.Wait()
+		sample.takenAt = time.Now()
 	}
 	return sample.health, sample.zones
 }
 
-func (s *server) queryOwnLedger(request *protocol.Request) (response protocol.Response, err error) {
-	ctx, cancel := context.WithTimeout(context.Background(), fanOutTimeout)
+// queryOwnLedger returns an empty response if the ledger does not answer.
+func (c *Collector) queryOwnLedger(query protocol.Operation) (response protocol.Response) {
+	ctx, cancel := context.WithTimeout(context.Background(), c.LedgerTimeout)
 	defer cancel()
-	err = s.gateway.Call(ctx, s.site, request, func(first *protocol.Response) bool {
+	_ = c.Gateway.Call(ctx, c.Site, &protocol.Request{Operation: query}, func(first *protocol.Response) bool {
 		response = *first
 		return false
 	})
-	return response, err
+	return response
 }
 
 func writeZoneMetrics(output io.Writer, zones []protocol.Clearance) {
@@ -150,8 +179,8 @@ func writeVersionMetrics(output io.Writer, counts map[string]int) {
 	}
 }
 
-func (s *server) writeLedgerMetrics(output io.Writer) {
-	health, zones := s.sampleLedger()
+func (c *Collector) writeLedgerMetrics(output io.Writer) {
+	health, zones := c.sampleLedger()
 	if zones != nil {
 		writeZoneMetrics(output, zones.Zones)
 	}
@@ -186,11 +215,11 @@ func (s *server) writeLedgerMetrics(output io.Writer) {
 	writeGauge(output, "kernwick_unbound_keys", health.UnboundRobotCount)
 	writeGauge(output, "kernwick_duplicate_identities", len(health.Duplicates))
 	writeFlag(output, "kernwick_positions_stale", health.PositionsStale)
-	writeGauge(output, `kernwick_capacity_used_ratio{limit="max_retained"}`, float64(health.RetainedBytes)/float64(s.limits.MaxRetainedBytes))
-	writeGauge(output, `kernwick_capacity_used_ratio{limit="max_message_count"}`, float64(health.MessageCount)/float64(s.limits.MaxMessageCount))
-	writeGauge(output, `kernwick_capacity_used_ratio{limit="max_message_memory"}`, float64(health.MessageMemoryBytes)/float64(s.limits.MaxMessageMemoryBytes))
-	writeGauge(output, `kernwick_capacity_used_ratio{limit="max_sender_count"}`, float64(health.SenderCount)/float64(s.limits.MaxSenderCount))
-	writeGauge(output, `kernwick_capacity_used_ratio{limit="max_artifact_size"}`, float64(health.ArtifactBytes)/float64(s.limits.MaxArtifactBytes))
+	writeGauge(output, `kernwick_capacity_used_ratio{limit="max_retained"}`, float64(health.RetainedBytes)/float64(c.Limits.MaxRetainedBytes))
+	writeGauge(output, `kernwick_capacity_used_ratio{limit="max_message_count"}`, float64(health.MessageCount)/float64(c.Limits.MaxMessageCount))
+	writeGauge(output, `kernwick_capacity_used_ratio{limit="max_message_memory"}`, float64(health.MessageMemoryBytes)/float64(c.Limits.MaxMessageMemoryBytes))
+	writeGauge(output, `kernwick_capacity_used_ratio{limit="max_sender_count"}`, float64(health.SenderCount)/float64(c.Limits.MaxSenderCount))
+	writeGauge(output, `kernwick_capacity_used_ratio{limit="max_artifact_size"}`, float64(health.ArtifactBytes)/float64(c.Limits.MaxArtifactBytes))
 	for _, name := range slices.Sorted(maps.Keys(health.Artifacts)) {
 		for state, count := range health.Artifacts[name] {
 			writeGauge(output, fmt.Sprintf("kernwick_artifact_members{artifact=%q,state=%q}", name, protocol.ArtifactState(state)), count)
@@ -212,5 +241,11 @@ func (s *server) writeLedgerMetrics(output io.Writer) {
 			writeGauge(output, "kernwick_completion_median_seconds"+label, messages.MedianLatency.Seconds())
 			writeGauge(output, "kernwick_completion_p99_seconds"+label, messages.P99Latency.Seconds())
 		}
+	}
+}
+
+func writePhaseMetrics(output io.Writer, current protocol.Phase) {
+	for _, phase := range []protocol.Phase{protocol.PhaseServing, protocol.PhaseHeld, protocol.PhaseHalted} {
+		writeFlag(output, fmt.Sprintf("kernwick_ledger_phase{phase=%q}", phase), phase == current)
 	}
 }

@@ -1,4 +1,4 @@
-package api
+package monitoring
 
 import (
 	"bytes"
@@ -18,9 +18,9 @@ type metricFamily struct {
 	samples    []byte
 }
 
-// formatExposition makes the library's output valid in the Prometheus text format:
+// FormatExposition makes the library's output valid in the Prometheus text format:
 // the samples of a family are adjacent, and follow one HELP and one TYPE line.
-func formatExposition(output []byte) []byte {
+func FormatExposition(output []byte) []byte {
 	var families []*metricFamily
 	familiesByName := map[string]*metricFamily{}
 	declareFamily := func(name, kind string) *metricFamily {

@@ -1,4 +1,4 @@
-package api
+package clearancewatch
 
 import (
 	"context"
@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// maxUnsharedWatchCount is the number of a gateway's watchers that have a ledger watch of their own. A shared
+	// MaxUnsharedWatchCount is the number of a gateway's watchers that have a ledger watch of their own. A shared
 	// one restarts for new watchers, which interrupts the others for a round trip to the leader.
-	maxUnsharedWatchCount = 256
+	MaxUnsharedWatchCount = 256
 	// minRenewalInterval is the least time between two unchanged responses to the watchers of a shared watch.
 	minRenewalInterval = protocol.ClearanceHeartbeatInterval / 2
 )
@@ -43,8 +43,8 @@ type timedResponse struct {
 // watchSource runs one ledger watch. Each call begins with a linearizable read.
 type watchSource func(ctx context.Context, handle func(timedResponse) (keepGoing bool)) error
 
-// sharedWatches lets equal watchers share one ledger watch. The zero value is ready to use.
-type sharedWatches struct {
+// Table lets equal watchers share one ledger watch. The zero value is ready to use.
+type Table struct {
 	notifier watcherNotifier
 
 	mutex         sync.Mutex
@@ -52,7 +52,7 @@ type sharedWatches struct {
 	watches       map[watchKey]*sharedWatch
 }
 
-// sharedWatch is guarded by sharedWatches.mutex.
+// sharedWatch is guarded by Table.mutex.
 type sharedWatch struct {
 	// A watcher stays in joining until the source starts again, because it must not get a state from before its request.
 	watchers, joining map[*watcher]struct{}
@@ -66,7 +66,7 @@ type sharedWatch struct {
 }
 
 // watchResponses passes the responses of source, or of an equal one, to handle. A slow handler skips to the latest.
-func (s *sharedWatches) watchResponses(ctx context.Context, key watchKey, source watchSource, handle func(timedResponse) (keepGoing bool)) error {
+func (s *Table) watchResponses(ctx context.Context, key watchKey, source watchSource, handle func(timedResponse) (keepGoing bool)) error {
 	self := newWatcher()
 	shared := s.addWatcher(ctx, key, source, self)
 	defer s.removeWatcher(shared, self)
@@ -77,11 +77,11 @@ func (s *sharedWatches) watchResponses(ctx context.Context, key watchKey, source
 }
 
 // addWatcher returns nil if newWatcher may run source itself.
-func (s *sharedWatches) addWatcher(ctx context.Context, key watchKey, source watchSource, newWatcher *watcher) *sharedWatch {
+func (s *Table) addWatcher(ctx context.Context, key watchKey, source watchSource, newWatcher *watcher) *sharedWatch {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	// A zone list can name every robot in every zone, which is too much for the leader to send to each watcher.
-	if !key.zones.Watch && s.unsharedCount < maxUnsharedWatchCount {
+	if !key.zones.Watch && s.unsharedCount < MaxUnsharedWatchCount {
 		s.unsharedCount++
 		return nil
 	}
@@ -104,7 +104,7 @@ func (s *sharedWatches) addWatcher(ctx context.Context, key watchKey, source wat
 	return shared
 }
 
-func (s *sharedWatches) removeWatcher(watch *sharedWatch, oldWatcher *watcher) {
+func (s *Table) removeWatcher(watch *sharedWatch, oldWatcher *watcher) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if watch == nil {
@@ -119,7 +119,7 @@ func (s *sharedWatches) removeWatcher(watch *sharedWatch, oldWatcher *watcher) {
 }
 
 // runSource admits the joining watchers and runs source once. Without watchers it removes watch instead.
-func (s *sharedWatches) runSource(ctx context.Context, key watchKey, watch *sharedWatch, source watchSource) (hasRun bool) {
+func (s *Table) runSource(ctx context.Context, key watchKey, watch *sharedWatch, source watchSource) (hasRun bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	s.mutex.Lock()
@@ -148,7 +148,7 @@ func (s *sharedWatches) runSource(ctx context.Context, key watchKey, watch *shar
 	return true
 }
 
-func (s *sharedWatches) distributeResponse(watch *sharedWatch, response timedResponse, newWatchers []*watcher) {
+func (s *Table) distributeResponse(watch *sharedWatch, response timedResponse, newWatchers []*watcher) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if watch.latest == nil || !watch.latest.HasSameClearances(response.Response) {

@@ -1,9 +1,10 @@
-package api
+package clearancewatch
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"iter"
-	"net/http"
 	"sync"
 	"time"
 
@@ -16,6 +17,9 @@ const (
 	notifyBatchSize = 256
 	notifyTimeout   = 5 * time.Millisecond
 )
+
+// ErrInterrupted means that the context of a watcher of a shared watch is done.
+var ErrInterrupted = errors.New("watch is interrupted")
 
 type watchUpdate struct {
 	// response may be nil if isLast.
@@ -45,7 +49,7 @@ func (w *watcher) receiveUpdates(ctx context.Context, handle func(timedResponse)
 	for {
 		select {
 		case <-ctx.Done():
-			return newGeneralProblem(http.StatusServiceUnavailable, "watch is interrupted: %v", ctx.Err())
+			return fmt.Errorf("%w: %w", ErrInterrupted, ctx.Err())
 		case update := <-w.updates:
 			response := update.response
 			if response.Response != previous.response.Response && (update.isLast && update.err == nil || time.Since(response.madeAt) <= response.maxAge) {

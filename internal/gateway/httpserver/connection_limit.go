@@ -1,4 +1,4 @@
-package api
+package httpserver
 
 import (
 	"cmp"
@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"sync"
 	"syscall"
-	"time"
 )
 
 // anonymousShareDivisor gives the part of a full table up to which anonymous connections replace idle ones.
@@ -93,14 +92,4 @@ func (t *connectionTable) handleStateChange(connection net.Conn, state http.Conn
 			entry.element = t.idle.PushBack(connection)
 		}
 	}
-}
-
-// limitUnreadBodies bounds the time for which HTTP/1 discards a body that next does not read. readBody replaces the deadline.
-func limitUnreadBodies(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.ProtoMajor == 1 && request.ContentLength != 0 {
-			_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(uploadBaseTimeout))
-		}
-		next.ServeHTTP(writer, request)
-	})
 }

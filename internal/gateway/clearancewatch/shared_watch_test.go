@@ -1,4 +1,4 @@
-package api
+package clearancewatch
 
 import (
 	"context"
@@ -11,7 +11,7 @@ import (
 
 func TestWatchersOfAZoneListShareOneLedgerWatch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var watches sharedWatches
+		var watches Table
 		var sourceCount atomic.Int64
 		source := func(ctx context.Context, _ func(timedResponse) bool) error {
 			sourceCount.Add(1)
@@ -20,7 +20,9 @@ func TestWatchersOfAZoneListShareOneLedgerWatch(t *testing.T) {
 		}
 		key := newWatchKey("s00", "dashboard", &protocol.Request{Operation: &protocol.ZonesQuery{Watch: true}})
 		for range 3 {
-			go func() { _ = watches.watchResponses(t.Context(), key, source, func(timedResponse) bool { return true }) }()
+			go func() {
+				_ = watches.watchResponses(t.Context(), key, source, func(timedResponse) bool { return true })
+			}()
 		}
 		synctest.Wait()
 		if count := sourceCount.Load(); count != 1 {
