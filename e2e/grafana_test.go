@@ -16,8 +16,8 @@ import (
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/base/testcheck"
 	"github.com/kernwick/kernwick/internal/base/testlock"
+	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/gateway/api/apitest"
-	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
 )
 
 // grafanaDashboard has the queries of grafana.json.
@@ -73,7 +73,7 @@ func checkQuery(prometheusURL, query string, labels []string) error {
 
 func TestEveryGrafanaQueryHasDataInPrometheus(t *testing.T) {
 	fleet := apitest.StartZoneFleet(t)
-	fleettest.RequireProgram(t, "prometheus")
+	testtier.RequireProgram(t, "prometheus")
 	var dashboard grafanaDashboard
 	text, err := os.ReadFile("../packaging/grafana.json")
 	testcheck.RequireNoError(t, err)

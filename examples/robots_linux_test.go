@@ -70,7 +70,7 @@ func TestRobots(t *testing.T) {
 					fleettest.RequireSuccess(t, os.Symlink(f.device.Socket, socketLink))
 					f.commandLines = [][]string{
 						{filepath.Join(directory, "kernwick"), "node", "--config", f.DeviceConfig},
-						{fleettest.RequireProgram(t, "python3"), "-B", "python/robot.py", socketLink, fleettest.Zone},
+						{testtier.RequireProgram(t, "python3"), "-B", "python/robot.py", socketLink, fleettest.Zone},
 					}
 				}
 				f.startRobot()

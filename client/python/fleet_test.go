@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"github.com/kernwick/kernwick/internal/base/testcheck"
+	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/gateway/api/apitest"
-	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
 )
 
 // buildCommand returns a command that runs script with a copy of the client. Reading the sources makes them part of the key of go test's cache.
@@ -17,7 +17,7 @@ func buildCommand(t *testing.T, script string, arguments ...string) *exec.Cmd {
 	t.Helper()
 	directory := t.TempDir()
 	testcheck.RequireNoError(t, os.CopyFS(directory, os.DirFS(".")))
-	command := exec.CommandContext(t.Context(), fleettest.RequireProgram(t, "python3"), append([]string{"-B", filepath.Join("testdata", script)}, arguments...)...)
+	command := exec.CommandContext(t.Context(), testtier.RequireProgram(t, "python3"), append([]string{"-B", filepath.Join("testdata", script)}, arguments...)...)
 	command.Dir, command.Env = directory, append(os.Environ(), "PYTHONPATH=src")
 	return command
 }

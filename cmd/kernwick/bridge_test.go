@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/kernwick/kernwick/cmd/internal/cli"
+	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
@@ -21,8 +22,8 @@ func TestBridgeServesAnMQTT311Consumer(t *testing.T) {
 	host, port, _ := strings.Cut(broker, ":")
 	brokerConfigPath := filepath.Join(t.TempDir(), "mosquitto.conf")
 	fleettest.RequireSuccess(t, os.WriteFile(brokerConfigPath, fmt.Appendf(nil, "listener %s %s\nallow_anonymous true\n", port, host), 0o600))
-	fleet.StartProcess(fleettest.RequireProgram(t, "mosquitto"), "-c", brokerConfigPath)
-	subscriber, publisher := fleettest.RequireProgram(t, "mosquitto_sub"), fleettest.RequireProgram(t, "mosquitto_pub")
+	fleet.StartProcess(testtier.RequireProgram(t, "mosquitto"), "-c", brokerConfigPath)
+	subscriber, publisher := testtier.RequireProgram(t, "mosquitto_sub"), testtier.RequireProgram(t, "mosquitto_pub")
 	runClient := func(program string, arguments ...string) ([]byte, error) {
 		return exec.CommandContext(fleet.Context, program, append(arguments, "-h", host, "-p", port, "-V", "311", "-q", "1")...).Output()
 	}

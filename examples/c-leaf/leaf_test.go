@@ -36,17 +36,17 @@ func buildLeaf(t *testing.T) string {
 
 func buildProgram(t *testing.T, linkerFlags string) string {
 	testtier.SkipUnlessLong(t)
-	probe := exec.Command(fleettest.RequireProgram(t, "cc"), "-E", "-")
+	probe := exec.Command(testtier.RequireProgram(t, "cc"), "-E", "-")
 	probe.Stdin = strings.NewReader("#include <openssl/evp.h>\n")
 	if probe.Run() != nil {
-		fleettest.SkipOutsideCI(t, "the OpenSSL headers (Debian: libssl-dev) are not installed")
+		testtier.SkipOutsideCI(t, "the OpenSSL headers (Debian: libssl-dev) are not installed")
 	}
 	// Reading the sources makes them part of the key of go test's cache.
 	for _, sources := range []string{"src", "testdata"} {
 		fleettest.RequireSuccess(t, os.CopyFS(t.TempDir(), os.DirFS(sources)))
 	}
 	directory := t.TempDir()
-	output, err := exec.Command(fleettest.RequireProgram(t, "make"), "BUILD_DIRECTORY="+directory,
+	output, err := exec.Command(testtier.RequireProgram(t, "make"), "BUILD_DIRECTORY="+directory,
 		"CFLAGS=-O1 -g -Werror -fsanitize=address,undefined -fno-sanitize-recover=all", "LDFLAGS="+linkerFlags).CombinedOutput()
 	if err != nil {
 		t.Fatalf("make: %v\n%s", err, output)

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/kernwick/kernwick"
+	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/device/local"
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
@@ -28,7 +29,7 @@ func TestClientDecodesReportsGapsAndKeepsState(t *testing.T) {
 		return local.NewServer(node, decoders).Serve(ctx, listener)
 	})
 	startApplication := func() (*fleettest.Output, func()) {
-		return fleet.StartProcess(fleettest.RequireProgram(t, "python3"), "-B", "testdata/application.py", socketPath)
+		return fleet.StartProcess(testtier.RequireProgram(t, "python3"), "-B", "testdata/application.py", socketPath)
 	}
 
 	output, kill := startApplication()

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/kernwick/kernwick"
-	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
+	"github.com/kernwick/kernwick/internal/base/testtier"
 )
 
 func TestCursorStatesOnlyTheEntriesThatItIsGiven(t *testing.T) {
@@ -22,7 +22,7 @@ for sequence, previous in (15, 12), (20, 17): cursor = advance_cursor(cursor, bu
 print(advance_cursor(cursor, build_entry(13, "10")))
 `
 	const expected = "s~a~z~7:handled=1-4+7,s~a~z~8:skipped,s~a~z~011:9,s~a~z~20:handled=12-15+20,s~a~10~13,s~b~z~1"
-	output, err := exec.CommandContext(t.Context(), fleettest.RequireProgram(t, "python3"), "-B", "-c", script).CombinedOutput()
+	output, err := exec.CommandContext(t.Context(), testtier.RequireProgram(t, "python3"), "-B", "-c", script).CombinedOutput()
 	var cursor kernwick.Cursor
 	if err := errors.Join(err, cursor.UnmarshalText(output)); err != nil || cursor.String() != expected {
 		t.Errorf("cursor %s = %s with error %v, expected %s", output, cursor, err, expected)

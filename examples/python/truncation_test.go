@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
 )
 
@@ -37,7 +38,7 @@ func TestSubscriptionEndsNormallyOnlyWhenItIsReplaced(t *testing.T) {
 			}
 		})}
 		go func() { _ = server.Serve(listener) }()
-		output, err := exec.CommandContext(t.Context(), fleettest.RequireProgram(t, "python3"), "-B", "-c", subscriberScript, socketPath).CombinedOutput()
+		output, err := exec.CommandContext(t.Context(), testtier.RequireProgram(t, "python3"), "-B", "-c", subscriberScript, socketPath).CombinedOutput()
 		if err != nil || strings.TrimSpace(string(output)) != "first\n"+expected {
 			t.Errorf("output = %q with error %v, expected %s", output, err, expected)
 		}

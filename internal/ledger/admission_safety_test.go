@@ -13,6 +13,7 @@ import (
 
 // No gateway reports this flood, as if it filled the radio or the gateways of another site.
 func TestSiteRecoversWithinFiveSecondsOfAFloodOfClosures(t *testing.T) {
+	testtier.SkipUnlessLong(t)
 	s, usualRates := newLoadedSite(t, 0), publishRates{message.Safety: 10}
 	flood := s.runLoad(5*time.Second, publishRates{message.Safety: 3 * deliveryCapacity})
 	expectLatencyAtMost(t, flood.maxLatencies[message.Safety], 2*time.Second)
@@ -30,6 +31,7 @@ func (s *loadedSite) startClosure(sender message.Sender, refusedCount *int) {
 }
 
 func TestFloodOfClosuresRefusesNoLightSender(t *testing.T) {
+	testtier.SkipUnlessLong(t)
 	s, floodRefusedCount, lightRefusedCount := newLoadedSite(t, 0), 0, 0
 	for range 60 {
 		floodRefusedCount += s.runLoad(100*time.Millisecond, publishRates{message.Safety: 3 * deliveryCapacity}).refusedCounts[message.Safety]

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/kernwick/kernwick/internal/base/testtier"
 )
 
 var isExhaustive = flag.Bool("exhaustive", false, "also search the configurations that take minutes")
@@ -75,6 +77,7 @@ var (
 )
 
 func TestProtocolIsSafe(t *testing.T) {
+	testtier.SkipUnlessLong(t)
 	for _, test := range []struct {
 		name      string
 		config    configuration
@@ -147,6 +150,7 @@ func runCounterexampleTests(t *testing.T, tests []counterexampleTest) {
 }
 
 func TestEachRuleIsNeeded(t *testing.T) {
+	testtier.SkipUnlessLong(t)
 	fork := func(removed mutant) configuration {
 		return configuration{exclusion: excludedKeepRunning, recoveryCount: 1, survivorSets: []gatewaySet{0b0001}, mutant: removed}
 	}
@@ -173,6 +177,7 @@ func TestEachRuleIsNeeded(t *testing.T) {
 }
 
 func TestEachAssumptionIsNeeded(t *testing.T) {
+	testtier.SkipUnlessLong(t)
 	survivors := []gatewaySet{0b0001, 0b1000}
 	runCounterexampleTests(t, []counterexampleTest{
 		{"a majority is rolled back", configuration{rollbackCount: 2}, lostEntry},

@@ -105,6 +105,7 @@ func simulateRecordedScenario(t *testing.T) (*simulation, *scenario.Plan, *repor
 }
 
 func TestMergeGivesTheReportOfTheWholeRun(t *testing.T) {
+	testtier.SkipUnlessLong(t)
 	t.Parallel()
 	simulation, plan, expected := simulateRecordedScenario(t)
 	merged, err := record.Merge(writeRecords(t, splitBySite(t, simulation, plan)), 0)

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/gateway/migration"
 	"github.com/kernwick/kernwick/internal/ledger/charter"
 	"github.com/kernwick/kernwick/internal/ledger/consensus"
@@ -48,9 +49,10 @@ var buildConverter = sync.OnceValues(func() (path string, err error) {
 
 func requireConverter(t *testing.T) string {
 	t.Helper()
+	testtier.SkipUnlessFull(t)
 	path, err := buildConverter()
-	if errors.Is(err, errNoRelease) && os.Getenv("CI") != "true" {
-		t.Skip(err)
+	if errors.Is(err, errNoRelease) {
+		testtier.SkipOutsideCI(t, err.Error())
 	}
 	requireNoError(t, err)
 	return path

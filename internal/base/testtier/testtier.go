@@ -7,6 +7,7 @@ package testtier
 import (
 	"flag"
 	"os"
+	"os/exec"
 	"testing"
 )
 
@@ -34,4 +35,25 @@ func SkipUnlessFull(test testing.TB) {
 	if testing.Short() {
 		test.Skip("this long test does not run with -short")
 	}
+}
+
+// SkipOutsideCI skips a test that lacks a dependency. With CI=true the test fails instead.
+func SkipOutsideCI(t *testing.T, reason string) {
+	t.Helper()
+	if os.Getenv("CI") == "true" {
+		t.Fatalf("%s, and CI=true requires this test", reason)
+	}
+	t.Skip(reason)
+}
+
+// RequireProgram returns the path of a program, or calls SkipOutsideCI.
+func RequireProgram(t *testing.T, name string) string {
+	t.Helper()
+	for _, candidate := range []string{name, "/usr/sbin/" + name} {
+		if path, err := exec.LookPath(candidate); err == nil {
+			return path
+		}
+	}
+	SkipOutsideCI(t, name+" is not installed")
+	return ""
 }

@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/kernwick/kernwick"
+	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/device/local"
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
@@ -145,7 +146,7 @@ func TestGapNoticeIsRetained(t *testing.T) {
 func TestPasswordIsCheckedAndNotLogged(t *testing.T) {
 	f := startFixture(t, CommitOnAck)
 	passwordPath := filepath.Join(t.TempDir(), "passwords")
-	fleettest.RequireSuccess(t, exec.Command(fleettest.RequireProgram(t, "mosquitto_passwd"), "-b", "-c", passwordPath, "bridge", "correct").Run())
+	fleettest.RequireSuccess(t, exec.Command(testtier.RequireProgram(t, "mosquitto_passwd"), "-b", "-c", passwordPath, "bridge", "correct").Run())
 	f.killBroker()
 	f.startBroker("password_file " + passwordPath)
 	var log fleettest.Output

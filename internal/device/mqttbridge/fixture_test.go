@@ -18,6 +18,7 @@ import (
 	"github.com/eclipse/paho.golang/paho"
 
 	"github.com/kernwick/kernwick"
+	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/device/local"
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -75,7 +76,7 @@ func (f *fixture) startBroker(settings string) {
 	path := filepath.Join(f.t.TempDir(), "mosquitto.conf")
 	text := fmt.Appendf(nil, "listener %s %s\nuser %s\nset_tcp_nodelay true\n%s\n", port, host, account.Username, settings)
 	fleettest.RequireSuccess(f.t, os.WriteFile(path, text, 0o600))
-	_, f.killBroker = f.StartProcess(fleettest.RequireProgram(f.t, "mosquitto"), "-c", path)
+	_, f.killBroker = f.StartProcess(testtier.RequireProgram(f.t, "mosquitto"), "-c", path)
 	f.WaitUntil("Mosquitto listens", func() bool {
 		connection, err := net.Dial("tcp", f.config.BrokerAddress)
 		return err == nil && connection.Close() == nil

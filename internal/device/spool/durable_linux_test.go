@@ -10,6 +10,7 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
+	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
 )
 
@@ -27,7 +28,7 @@ func TestEachStepOfAWriteIsSyncedBeforeTheNext(t *testing.T) {
 	}
 	outputDirectory, err := filepath.EvalSymlinks(t.TempDir())
 	fleettest.RequireSuccess(t, err)
-	command := exec.CommandContext(t.Context(), fleettest.RequireProgram(t, "strace"),
+	command := exec.CommandContext(t.Context(), testtier.RequireProgram(t, "strace"),
 		"--follow-forks", "--decode-fds=path", "--trace=fsync,fdatasync,/^rename", os.Args[0], "-test.run=^"+t.Name()+"$")
 	command.Env = append(os.Environ(), outputVariable+"="+outputDirectory, "GOMAXPROCS=2") // One processor would sync through io_submit.
 	trace, err := command.CombinedOutput()

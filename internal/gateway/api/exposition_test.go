@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
+	"github.com/kernwick/kernwick/internal/base/testtier"
 )
 
 func TestEachMetricFamilyIsDeclaredOnceBeforeItsSamples(t *testing.T) {
@@ -42,7 +42,7 @@ func TestEachMetricFamilyIsDeclaredOnceBeforeItsSamples(t *testing.T) {
 		}
 	}
 
-	command := exec.Command(fleettest.RequireProgram(t, "promtool"), "check", "metrics")
+	command := exec.Command(testtier.RequireProgram(t, "promtool"), "check", "metrics")
 	command.Stdin = bytes.NewBufferString(ownText)
 	if output, err := command.CombinedOutput(); err != nil {
 		t.Errorf("promtool: %v\n%s", err, output)

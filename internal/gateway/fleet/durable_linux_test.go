@@ -8,8 +8,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kernwick/kernwick/internal/base/testcheck"
+	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
-	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
 )
 
 // outputVariable names the directory in which the traced child process writes.
@@ -19,12 +20,12 @@ const outputVariable = "KERNWICK_TEST_FLEET_OUTPUT"
 func writeFleetAndNode(t *testing.T, outputDirectory string) {
 	specPath := filepath.Join(t.TempDir(), "fleet.yaml")
 	const text = "sites: [{name: s00, gateways: [{address: 192.0.2.1:7400}, {address: 192.0.2.2:7400}], devices: [{class: robot}]}]"
-	fleettest.RequireSuccess(t, os.WriteFile(specPath, []byte(text), 0o600))
+	testcheck.RequireNoError(t, os.WriteFile(specPath, []byte(text), 0o600))
 	spec, err := fleet.LoadSpec(specPath)
-	fleettest.RequireSuccess(t, err)
+	testcheck.RequireNoError(t, err)
 	created, err := fleet.Create(spec, filepath.Join(outputDirectory, "new", "fleet"), fleet.CreateOptions{})
-	fleettest.RequireSuccess(t, err)
-	fleettest.RequireSuccess(t, created.WriteNode(filepath.Join(outputDirectory, "enrolled", "node"), &created.Members[0]))
+	testcheck.RequireNoError(t, err)
+	testcheck.RequireNoError(t, created.WriteNode(filepath.Join(outputDirectory, "enrolled", "node"), &created.Members[0]))
 }
 
 func TestEveryCreatedFileAndDirectoryIsSynced(t *testing.T) {
@@ -33,15 +34,15 @@ func TestEveryCreatedFileAndDirectoryIsSynced(t *testing.T) {
 		return
 	}
 	outputDirectory, err := filepath.EvalSymlinks(t.TempDir())
-	fleettest.RequireSuccess(t, err)
-	command := exec.CommandContext(t.Context(), fleettest.RequireProgram(t, "strace"),
+	testcheck.RequireNoError(t, err)
+	command := exec.CommandContext(t.Context(), testtier.RequireProgram(t, "strace"),
 		"--follow-forks", "--decode-fds=path", "--trace=fsync", os.Args[0], "-test.run=^"+t.Name()+"$")
 	command.Env = append(os.Environ(), outputVariable+"="+outputDirectory)
 	trace, err := command.CombinedOutput()
 	if err != nil {
 		t.Fatalf("%v: %s", err, trace)
 	}
-	fleettest.RequireSuccess(t, filepath.WalkDir(outputDirectory, func(path string, _ fs.DirEntry, err error) error {
+	testcheck.RequireNoError(t, filepath.WalkDir(outputDirectory, func(path string, _ fs.DirEntry, err error) error {
 		if !strings.Contains(string(trace), "<"+path+">") {
 			t.Errorf("%s was not synced", strings.TrimPrefix(path, outputDirectory))
 		}

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
@@ -30,6 +31,7 @@ type faultInjector struct {
 }
 
 func TestRandomFaults(t *testing.T) {
+	testtier.SkipUnlessLong(t)
 	first, last := uint64(1), *seedCount
 	if *replaySeed != 0 {
 		first, last = *replaySeed, *replaySeed
@@ -44,6 +46,7 @@ func TestRandomFaults(t *testing.T) {
 
 // A voter is demoted after two heartbeats, so that most faults meet a change of the quorum.
 func TestRandomFaultsWithDemotions(t *testing.T) {
+	testtier.SkipUnlessLong(t)
 	for seed := cmp.Or(*replaySeed, 1); seed <= cmp.Or(*replaySeed, *seedCount); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -157,6 +157,7 @@ func drawFact(t *rapid.T, lastSequence uint64, outcomes ...receipt.Outcome) rece
 }
 
 func TestConfirmationsEqualTheUnionOfFactsInAnyOrder(t *testing.T) {
+	testtier.SkipUnlessLong(t)
 	const messageCount = 2*messages.RecentBlockCount*messages.BlockLength + 10
 	rapid.Check(t, func(t *rapid.T) {
 		f := newFixture(t)

@@ -163,6 +163,7 @@ func TestClearZoneImpliesThatEachMachineHasTheClosureOrNoLease(t *testing.T) {
 }
 
 func TestEachRuleOfTheModelIsNeeded(t *testing.T) {
+	testtier.SkipUnlessLong(t)
 	t.Parallel()
 	for name, rules := range map[string]modelRules{
 		"relays fence":                    {machineCount: 2, skipsFencing: true},

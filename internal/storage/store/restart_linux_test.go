@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
+	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/storage/store"
 	"github.com/kernwick/kernwick/internal/storage/store/storetest"
 )
@@ -24,7 +24,7 @@ func TestOpeningAnExistingDirectorySyncsItAndItsParent(t *testing.T) {
 	}
 	directory, err := filepath.EvalSymlinks(t.TempDir())
 	storetest.Require(t, err)
-	command := exec.CommandContext(t.Context(), fleettest.RequireProgram(t, "strace"),
+	command := exec.CommandContext(t.Context(), testtier.RequireProgram(t, "strace"),
 		"--follow-forks", "--decode-fds=path", "--trace=fsync", os.Args[0], "-test.run=^"+t.Name()+"$")
 	command.Env = append(os.Environ(), directoryVariable+"="+directory)
 	trace, err := command.CombinedOutput()

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/transport/credit"
 )
 
@@ -153,6 +154,7 @@ func TestRelayWithASmallBufferServesManyLeaves(t *testing.T) {
 
 // TestLimitsHoldUnderFaults relies on the network's monitor while every sender has unlimited data.
 func TestLimitsHoldUnderFaults(t *testing.T) {
+	testtier.SkipUnlessLong(t)
 	for seed := range uint64(64) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			n := newNetwork(t, seed)

@@ -9,33 +9,11 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
-	"testing"
 
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/gateway/api"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 )
-
-// SkipOutsideCI skips a test that lacks a dependency. With CI=true the test fails instead.
-func SkipOutsideCI(t *testing.T, reason string) {
-	t.Helper()
-	if os.Getenv("CI") == "true" {
-		t.Fatalf("%s, and CI=true requires this test", reason)
-	}
-	t.Skip(reason)
-}
-
-// RequireProgram returns the path of a program, or calls SkipOutsideCI.
-func RequireProgram(t *testing.T, name string) string {
-	t.Helper()
-	for _, candidate := range []string{name, "/usr/sbin/" + name} {
-		if path, err := exec.LookPath(candidate); err == nil {
-			return path
-		}
-	}
-	SkipOutsideCI(t, name+" is not installed")
-	return ""
-}
 
 // ServeAPI serves the gateway's HTTP API until stop is called or the test ends.
 func (f *Fleet) ServeAPI() (gateways *client.Client, stop func()) {
