@@ -39,6 +39,28 @@ func TestPublishIsRepeatedAfterAnAnswerThatEndsWithItsConnection(t *testing.T) {
 	})
 }
 
+func TestNameThatAPathWouldLoseIsRejectedWithoutARequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, ctx := startVirtualGateways(t, func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path != healthPath {
+				t.Errorf("the client has sent %s %s", request.Method, request.RequestURI)
+			}
+			fmt.Fprint(writer, `{}`)
+		}), t.Context()
+		for _, name := range []string{"", ".", ".."} {
+			_, closeErr := client.CloseZone(ctx, Closure{Site: "s00", Zone: name, Holder: "door"})
+			_, approveErr := client.ApproveMember(ctx, name)
+			_, recoverErr := client.RecoverSiteWithReport(ctx, name)
+			for prefix, err := range map[string]error{"sites/s00/zones": closeErr, "members": approveErr, "sites": recoverErr} {
+				expected := fmt.Sprintf("the name %q after /v1/%s/ is invalid", name, prefix)
+				if err == nil || !strings.HasPrefix(err.Error(), expected) || errors.Is(err, ErrOutcomeUnknown) {
+					t.Errorf("error is %v, expected %s", err, expected)
+				}
+			}
+		}
+	})
+}
+
 func TestPublishFailsOverWithOneKeyAndRemembersTheGateway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		keys := make(chan string, 100)

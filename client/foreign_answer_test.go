@@ -67,7 +67,7 @@ func TestNoMethodTakesAForeignAnswerForAResultOrARejection(t *testing.T) {
 func TestChangeThatAProxyRejectsHasAnUnknownOutcome(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		client := startVirtualGateways(t, respondAsProxy(http.StatusPreconditionFailed, `{"detail": "no", "final": true}`))
-		if err := client.ReleaseZone(t.Context(), Release{ClosureID: "c1"}); !errors.Is(err, ErrOutcomeUnknown) {
+		if err := client.ReleaseZone(t.Context(), Release{Site: "s00", Zone: "z01", Holder: "door", ClosureID: "c1"}); !errors.Is(err, ErrOutcomeUnknown) {
 			t.Errorf("error is %v, expected ErrOutcomeUnknown", err)
 		}
 	})
@@ -122,12 +122,15 @@ func TestCloseThatAProxyWouldRefuseForItsSizeDoesNotBlockItsHolder(t *testing.T)
 			}
 			fmt.Fprint(writer, `{}`)
 		})
-		for _, oversized := range []Closure{{Reason: string(make([]byte, 3<<10))}, {Payload: make([]byte, MaxZonePayloadBytes+1)}} {
+		for _, oversized := range []Closure{
+			{Site: "s00", Zone: "z01", Holder: "door", Reason: string(make([]byte, 3<<10))},
+			{Site: "s00", Zone: "z01", Holder: "door", Payload: make([]byte, MaxZonePayloadBytes+1)},
+		} {
 			if _, err := client.CloseZone(t.Context(), oversized); !isFinal(err) || err == nil {
 				t.Errorf("error is %v, expected a final rejection", err)
 			}
 		}
-		if _, err := client.CloseZone(t.Context(), Closure{}); err != nil {
+		if _, err := client.CloseZone(t.Context(), Closure{Site: "s00", Zone: "z01", Holder: "door"}); err != nil {
 			t.Errorf("the next close failed: %v", err)
 		}
 	})

@@ -22,7 +22,9 @@ import (
 type request struct {
 	method string
 	// target is the path and the query.
-	target         string
+	target string
+	// targetErr, if set, says why target would name another resource. No copy of such a request is sent.
+	targetErr      error
 	body           []byte
 	contentType    string
 	idempotencyKey string
@@ -107,8 +109,13 @@ func (r *reply) closeStream() {
 
 func newRequest(method string, parameters query, segments ...string) *request {
 	var target strings.Builder
+	var targetErr error
 	target.WriteString("/v1")
 	for index, segment := range segments {
+		if targetErr == nil && (segment == "" || segment == "." || segment == "..") { // Servers and proxies remove these from a path.
+			detail := fmt.Sprintf(`the name %q after %s/ is invalid: a name must not be empty, "." or ".."`, segment, target.String())
+			targetErr = &Problem{Status: http.StatusBadRequest, Title: http.StatusText(http.StatusBadRequest), Detail: detail, Final: true}
+		}
 		if index == 1 && segments[0] == "members" {
 			segment = strings.Replace(segment, "/", ":", 1) // Proxies decode or refuse the %2F of SITE/NAME.
 		}
@@ -117,7 +124,7 @@ func newRequest(method string, parameters query, segments ...string) *request {
 	if len(parameters) > 0 {
 		target.WriteString("?" + url.Values(parameters).Encode())
 	}
-	return &request{method: method, target: target.String()}
+	return &request{method: method, target: target.String(), targetErr: targetErr}
 }
 
 func newJSONRequest[T any](method string, body T, segments ...string) *request {
@@ -192,6 +199,9 @@ func (c *Client) buildHTTPRequest(ctx context.Context, route *route, request *re
 
 // sendAttempt sends request to one gateway. It stores in answer the whole body, or a stream that the caller must close. progress may be nil.
 func (c *Client) sendAttempt(ctx context.Context, answer *reply, request *request, progress *uploadProgress) error {
+	if request.targetErr != nil {
+		return request.targetErr
+	}
 	route, requestID := c.routes[answer.gatewayIndex], rand.Text()
 	if progress != nil && len(request.body) > minProbedBodyBytes {
 		probeContext, stopProbes := context.WithCancel(context.Background()) // ctx has the trace of this attempt's connection.

@@ -30,7 +30,7 @@ func TestCallThroughOneAddressFailsOverWithinTwoSeconds(t *testing.T) {
 				fmt.Fprint(writer, `{}`)
 			})
 			startedAt := time.Now()
-			if _, err := client.CloseZone(t.Context(), Closure{}); err != nil || time.Since(startedAt) > 2*time.Second {
+			if _, err := client.CloseZone(t.Context(), Closure{Site: "s00", Zone: "z01", Holder: "door"}); err != nil || time.Since(startedAt) > 2*time.Second {
 				t.Errorf("with %d silent attempts, error is %v after %s", silentCount, err, time.Since(startedAt))
 			}
 		})
@@ -47,7 +47,7 @@ func TestSlowGatewayBehindOneAddressAnswersTheFirstAttempt(t *testing.T) {
 			fmt.Fprint(writer, `{}`)
 		})
 		startedAt := time.Now()
-		_, err := client.CloseZone(t.Context(), Closure{})
+		_, err := client.CloseZone(t.Context(), Closure{Site: "s00", Zone: "z01", Holder: "door"})
 		if elapsed := time.Since(startedAt); err != nil || elapsed != latency || requestCount.Load() > maxRequestCount {
 			t.Errorf("error is %v after %s and %d requests, expected nil after %s and at most %d",
 				err, elapsed, requestCount.Load(), latency, maxRequestCount)

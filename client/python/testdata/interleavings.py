@@ -24,6 +24,14 @@ class InterleavingTest(unittest.TestCase):
                     thread.join()
         connection.putrequest.assert_not_called()
 
+    def test_dot_name_opens_no_connection(self):
+        client = Client("127.0.0.1:1", "token")
+        with mock.patch.object(Gateway, "open_connection") as open_connection:
+            for name in ("", ".", ".."):
+                self.assertRaisesRegex(ValueError, f'"{name}" after /v1/sites/s00/zones/ is invalid', client.close_zone, "s00", name, "door")
+                self.assertRaisesRegex(ValueError, f'"{name}" after /v1/sites/ is invalid', client.get_clearance, name, "z01")
+        open_connection.assert_not_called()
+
     def test_refused_connection_does_not_hide_an_overload(self):
         runner = CallRunner(GatewayList(["127.0.0.1:1", "127.0.0.1:2"], "token", None), Call(Request("PUT", "/"), 0.25), deadline=0.0)
         overload = RejectedError(429, "overloaded", "priority", is_final=False)

@@ -24,8 +24,10 @@ MAX_REASON_BYTES, MAX_ZONE_PAYLOAD_BYTES, MAX_QUERY_BYTES = 2 << 10, 16 << 10, 4
 
 
 def build_path(*segments: str) -> str:
-    if any(segment in ("", ".", "..") for segment in segments):
-        raise ValueError(f"each of {segments!r} must be a name")
+    for index, segment in enumerate(segments):
+        if segment in ("", ".", ".."):  # Servers and proxies remove these from a path.
+            prefix = "/".join(segments[:index])
+            raise ValueError(f'the name "{segment}" after /v1/{prefix}/ is invalid: a name must not be empty, "." or ".."')
     return "/v1/" + "/".join(urllib.parse.quote(segment, safe="") for segment in segments)
 
 
