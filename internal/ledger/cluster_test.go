@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -52,6 +53,7 @@ type testNode struct {
 	events        []func()
 	deadline      monotonic.Time
 	payloads      map[message.Digest]int
+	warnings      bytes.Buffer
 }
 
 // newTestCluster returns a cluster whose positions do not lapse.
@@ -94,6 +96,7 @@ func (n *testNode) startReplica() {
 		Site: "s00", Self: n.name, Rosters: c.rosters, FS: n.getFiles(), Random: c.random, Limits: c.limits, Host: n,
 		WallTime: func() time.Time { return time.Unix(1_800_000_000, int64(c.now)).Add(n.wallOffset) },
 		Submit:   n.submitJob, ChecksInvariants: true,
+		Logger: slog.New(slog.NewTextHandler(&n.warnings, &slog.HandlerOptions{Level: slog.LevelWarn})),
 	})
 	if err != nil {
 		c.t.Fatal(err)

@@ -45,6 +45,8 @@ type voterStanding struct {
 	gossipedVoters []consensus.Voter
 	hasReleasedLog bool
 	adviseAt       monotonic.Time
+	// hasSeenLeader selects only the advice for an operator.
+	hasSeenLeader bool
 	// cancelReport is nil unless a SupersededLog is on its way. The next one waits for reportAt.
 	cancelReport func()
 	reportAt     monotonic.Time
@@ -259,7 +261,7 @@ func (r *Replica) answerAcceptances() {
 func (r *Replica) adviseOperator(now monotonic.Time) {
 	v := &r.standing
 	if leader, _ := r.group.Leader(); leader != "" {
-		v.adviseAt = now.Add(adviceDelay)
+		v.adviseAt, v.hasSeenLeader = now.Add(adviceDelay), true
 	}
 	if now < v.adviseAt {
 		return
@@ -277,8 +279,11 @@ func (r *Replica) adviseOperator(now monotonic.Time) {
 		advice = "this voter's history has ended; unless `kernwick sites` shows that a later one runs, run " + recoverCommand
 	case !standing.CountsInColdStart():
 		advice = "this voter lacks its original disk, and finds no leader to join; unless `kernwick sites` shows one, run " + recoverCommand
+	case v.hasSeenLeader:
+		advice = "this voter has lost the leader: it is cut off, or most voters are down or overloaded; `kernwick sites` says what is missing"
 	default:
-		advice = "the ledger has no leader, and a cold start needs every voter with its original disk; `kernwick sites` says what is missing"
+		advice = "this voter has found no leader since its start; if most voters have restarted, a cold start needs every voter " +
+			"with its original disk; `kernwick sites` says what is missing"
 	}
 	r.config.Logger.Warn(advice, "standing", v.record.Standing)
 }

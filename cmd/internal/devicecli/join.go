@@ -116,7 +116,7 @@ func (o *joinOptions) printResult(command *cobra.Command, certificate *identity.
 			"name": certificate.Name, "site": certificate.Site, "config": configPath, "parked": isParked, "expires_at": identity.FormatExpiry(certificate.NotAfter),
 		})
 	}
-	fmt.Fprintf(output, "%s has joined site %s. Run: kernwick node --config %s\n", certificate.Name, certificate.Site, configPath)
+	fmt.Fprintf(output, "%s has joined site %s. Run: %s node --config %s\n", certificate.Name, certificate.Site, command.Root().Name(), configPath)
 	if isParked {
 		fmt.Fprintf(output, "It is parked until an administrator runs `kernwick members approve %s`, and it has a position.\n", certificate.Name)
 	}
