@@ -25,11 +25,13 @@ On a saturated machine, the Go client's case `rejection` once ended as unknown, 
 inherits the listener with which `testlock.ReserveAddress` probes it. This cause is inferred, and was not reproduced. The tests now use a socket that is bound and never listens.
 The fault tests that expect an unknown outcome still need their exchanges on loopback to finish within 3 s.
 
-## Open
+## Fixed after the review
 
 - **stored-relays.** After the drill, neither robot connected although `relays` named a new gateway: `openLeafRole` replaces the configured list with the stored one. The drill's test misses it, because its robot first starts after the restore.
-  Both connected once `data/directory-*.log` was deleted, which the manual now says, and the site then resumed and cleared a zone. Merging both lists would admit a removed relay again. The fix is that of a relay's fallbacks: store the configured list beside the learned one, and drop the latter after an edit.
-- **dot-names.** Rejecting such paths in the Go client failed four of its tests, which close zones with empty names. It was not kept.
+  Both connected once `data/directory-*.log` was deleted, and the site then resumed and cleared a zone. Merging both lists would admit a removed relay again. A leaf now stores the configured list beside the learned one, as a relay does for its fallbacks, and drops the latter after an edit.
+  It keeps learned fallbacks if the edit has none, because they may be the only evidence of a second site. A list of an earlier release does not show an edit, so it is stored again with the configuration of that start.
+- **dot-names.** The Go client, and thus each command, now rejects such a path before it sends anything, as the Python client does. Four of its tests closed zones with empty names, and now use real ones with the same assertions.
+- **Advice on a cold start** was logged after any 3 s without a leader. A voter that has seen a leader since its start now reports only that it has lost it.
 
 ## Changed checks
 

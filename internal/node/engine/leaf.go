@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -43,37 +44,13 @@ func openLeafRole(now monotonic.Time, engine *Engine) (*leafRole, error) {
 		SendPoll:            func(relay *link.Link, token uint64) { leaf.sendPoll(relay, token, link.NoteEliciting) },
 		HandlePrimaryChange: leaf.handlePrimaryChange,
 	})
-	leaf.selector.SetRelays(leaf.relays.Relays)
-	for _, data := range stored {
-		if _, err := leaf.adoptRelayList(data); err != nil {
-			return nil, fmt.Errorf("stored relay list: %w", err)
+	if len(stored) > 0 {
+		if err := leaf.restoreRelayList(stored[len(stored)-1]); err != nil {
+			return nil, errors.Join(fmt.Errorf("stored relay list: %w", err), files.Close())
 		}
 	}
+	leaf.selector.SetRelays(leaf.relays.Relays)
 	return leaf, nil
-}
-
-func isFallback(relay wire.RelayAddress) bool { return relay.Weight == 0 }
-
-// adoptRelayList parses a RelayList and uses it if it is newer. A list from a
-// relay that knows no other site has no fallback relays, so the known ones stay.
-func (l *leafRole) adoptRelayList(data []byte) (isNewer bool, err error) {
-	err = wire.Handle(data, wire.ReadRelayList, func(list wire.RelayList) error {
-		isNewer = list.Version > l.relays.Version
-		if !isNewer {
-			return nil
-		}
-		if !slices.ContainsFunc(list.Relays, isFallback) {
-			for _, known := range l.relays.Relays {
-				if isFallback(known) {
-					list.Relays = append(list.Relays, known)
-				}
-			}
-		}
-		l.relays = list
-		l.selector.SetRelays(list.Relays)
-		return nil
-	})
-	return isNewer, err
 }
 
 func (l *leafRole) sendPoll(relay *link.Link, token uint64, mode link.NoteMode) {
@@ -173,11 +150,7 @@ func (l *leafRole) HandleResponsiveness(monotonic.Time, *link.Link) {
 
 func (l *leafRole) HandleMessage(now monotonic.Time, from *link.Link, _ link.Class, data []byte) error {
 	if wire.GetType(data) == wire.TypeRelayList {
-		isNewer, err := l.adoptRelayList(data)
-		if isNewer {
-			l.files.Put("relays", l.relays.Append(nil))
-		}
-		return err
+		return wire.Handle(data, wire.ReadRelayList, l.adoptRelayList)
 	}
 	if wire.GetType(data) == wire.TypeRenewal {
 		return wire.Handle(data, identity.ReadChain, func(chain identity.Chain) error {
