@@ -56,6 +56,8 @@ type Member struct {
 	Immobilized *Override `json:"immobilized,omitempty"`
 	// Parked is set while the robot gets no lease and blocks no zone.
 	Parked *Parking `json:"parked,omitempty"`
+	// Unapproved reports that the robot has joined with a token, and gets no lease until Client.ApproveMember.
+	Unapproved bool `json:"unapproved,omitempty" doc:"The robot has joined with a token, and gets no lease until it is approved."`
 	// LeaseSuspended reports that the robot has been silent, and gets no lease until the ledger hears it again.
 	LeaseSuspended bool `json:"lease_suspended,omitempty" doc:"The robot has been silent, and gets no lease until the ledger hears it again."`
 	// Voter reports that the member votes in its own site's ledger.

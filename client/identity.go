@@ -141,7 +141,7 @@ func (c *Client) Join(ctx context.Context, site string, request JoinRequest) (*J
 	return callAPI[JoinResult](ctx, c, newJSONRequest(http.MethodPost, request, "sites", site, "join"))
 }
 
-// ApproveMember ends the parking with which a robot has joined. It changes nothing for another member.
+// ApproveMember permits leases for a robot that has joined with a token, and ends the parking of that join. It changes nothing for another member.
 func (c *Client) ApproveMember(ctx context.Context, name string) (*Member, error) {
 	return mutateInOrder[Member](ctx, c, newRequest(http.MethodPost, nil, "members", name, "approval"))
 }

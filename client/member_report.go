@@ -49,6 +49,7 @@ const (
 	LeaseWithheld    LeaseState = "withheld"
 	LeaseSuspended   LeaseState = "suspended"
 	LeaseParked      LeaseState = "parked"
+	LeaseUnapproved  LeaseState = "unapproved"
 	LeaseAwaitingKey LeaseState = "awaiting_key"
 	LeaseDuplicate   LeaseState = "duplicate"
 	LeaseRemoved     LeaseState = "removed"
@@ -57,7 +58,7 @@ const (
 
 // Lease is for diagnosis. Only a clearance says that a zone may be entered.
 type Lease struct {
-	State LeaseState `json:"state" enum:"granted,withheld,suspended,parked,awaiting_key,duplicate,removed,unknown"`
+	State LeaseState `json:"state" enum:"granted,withheld,suspended,parked,unapproved,awaiting_key,duplicate,removed,unknown"`
 	// AgeMillis is, with LeaseGranted, the time since the member provably had every safety message.
 	AgeMillis int64 `json:"age_ms,omitempty" doc:"If granted, the time since the member provably had every safety message."`
 }

@@ -24,7 +24,7 @@ func (s *shell) readBackupCommands() []string {
 	return strings.Split(blocks[len(blocks)-1], "\n")
 }
 
-// backUpSite starts three gateways, and writes rotterdam.kwx with a closure and the pending message id.
+// backUpSite starts three gateways, connects the robot once, and writes rotterdam.kwx with a closure and the pending message id.
 func (s *shell) backUpSite() (id string) {
 	addresses := []string{s.reserveAddress(), s.reserveAddress(), s.reserveAddress()}
 	s.writeFile("fleet.yaml", fmt.Sprintf(backupFleetFile, addresses[0], addresses[1], addresses[2]))
@@ -33,6 +33,9 @@ func (s *shell) backUpSite() (id string) {
 	s.exportVariable("KERNWICK_TOKEN", s.runCommandLine("cat fleet/admin.token"))
 	s.deployNodes(gateway0, gateway1, gateway2)
 	s.runCommandLine("kernwick sites start --dir fleet")
+	s.deployNodes(robot0) // It stores the list of these gateways.
+	s.waitUntilPrinted("grep -alF "+gateway0+" machines/"+robot0+"/data/directory-*.log", "directory-")
+	s.stopCommand(robot0, syscall.SIGTERM)
 	id = strings.TrimSpace(s.runCommandLine("kernwick publish map --sender rotterdam/maps --to class=robot --wait 0 --json | jq -r .id || true"))
 	s.runCommandLine("kernwick zones close rotterdam/storage --holder door --payload closure --wait 0 || true", "closed")
 
@@ -60,9 +63,36 @@ func TestBackupRestoresASiteWithTheCommands(t *testing.T) {
 	s.waitUntilPrinted("kernwick sites recover rotterdam --from rotterdam.kwx", "would begin", "confirm with --accept-data-loss")
 	s.runCommandLine(s.readBackupCommands()[1], "began history 2", "no longer voters: "+gateway2)
 	s.runCommandLine("kernwick zones list rotterdam || true", "door", "held")
-	s.deployNodes(robot0)
+	s.startNode(robot0)
 	s.runCommandLine("kernwick status "+id+" --wait 30s", "complete")
 	s.runCommandLine("kernwick audit export --site rotterdam", "zone_close", "from a backup")
+}
+
+func TestRobotThatJoinedAfterTheBackupStillNeedsAnApproval(t *testing.T) {
+	testtier.SkipUnlessFull(t)
+	s := installBinary(t)
+	s.backUpSite()
+	s.runCommandLine("kernwick authority delegate rotterdam --dir fleet")
+	s.exportVariable("DOCK", s.runCommandLine(createJoinToken+"dock"))
+	s.runCommandLine(formatJoinCommand("${KERNWICK_API%%,*}", "DOCK", "r17"))
+	gateways := []string{gateway0, gateway1, gateway2}
+	for _, name := range gateways {
+		s.waitUntilPrinted("grep -alF r17 machines/"+name+"/data/directory-*.log", "directory-")
+		s.stopCommand(name, syscall.SIGKILL)
+	}
+	// The gateways remember the roster, and lose their logs.
+	s.runCommandLine("rm machines/*/data/ledger*")
+	for _, name := range gateways {
+		s.startNode(name)
+	}
+	s.waitUntilPrinted("kernwick sites recover rotterdam --from rotterdam.kwx", "would begin")
+	s.runCommandLine(s.readBackupCommands()[1], "began history 2")
+	s.startNode("r17")
+	s.runCommandLine("kernwick members move r17 --zone storage")
+	s.runCommandLine("kernwick members list -l name=r17", "unapproved")
+	s.runCommandLine("kernwick members show r17", "none until `kernwick members approve`")
+	s.runCommandLine("kernwick members approve r17", "is not parked")
+	s.runCommandLine("kernwick members show r17 --json | jq -e '.lease.state != \"unapproved\" and (.member.unapproved | not)'")
 }
 
 func TestBackupRestoresASiteAtOtherAddressesAsTheManualSays(t *testing.T) {
@@ -93,8 +123,8 @@ func TestBackupRestoresASiteAtOtherAddressesAsTheManualSays(t *testing.T) {
 	}
 	s.stopCommand("temporary", syscall.SIGKILL)
 	s.exportVariable("KERNWICK_API", "http://"+newAddress)
-	s.runCommandLine(fmt.Sprintf("sed -i '/^relays:/a\\    - {name: rotterdam-a, address: %q, weight: 1}' fleet/nodes/%s/node.yaml", newAddress, robot0))
-	s.deployNodes(robot0)
+	s.runCommandLine(fmt.Sprintf("sed -i '/^relays:/a\\    - {name: rotterdam-a, address: %q, weight: 1}' machines/%s/node.yaml", newAddress, robot0))
+	s.startNode(robot0)
 	s.runCommandLine("kernwick status "+id+" --wait 50s", "complete")
 	s.runCommandLine("kernwick zones list rotterdam || true", "door", "held")
 	s.runExpecting(exitCodePending, "kernwick events --kind outcome --after "+lostCursor, "not in the ledger's history", "outcome  "+id+"  complete")

@@ -59,7 +59,7 @@ func describeMemberState(member *client.Member) string {
 	for name, isSet := range map[string]bool{
 		"storage_full": member.StorageFailed, "immobilized": member.Immobilized != nil, "position_lapsed": member.PositionLapsed,
 		"duplicate": member.Duplicate, "off_site": member.OffSite, "awaiting_key": member.AwaitingKey, "unbound": member.Unbound,
-		"parked": member.Parked != nil, "lease_suspended": member.LeaseSuspended,
+		"parked": member.Parked != nil, "unapproved": member.Unapproved, "lease_suspended": member.LeaseSuspended,
 		"no_machine_id": member.Unbound && member.Incarnation != 0 && !member.Duplicate && member.ReportedMachineID == "",
 	} {
 		if isSet {

@@ -122,6 +122,8 @@ func describeLease(report *client.MemberReport) string {
 	switch lease := report.Lease; lease.State { //nolint:exhaustive // The names of the others suffice.
 	case client.LeaseGranted:
 		return fmt.Sprintf("granted, with an age of %s", time.Duration(lease.AgeMillis)*time.Millisecond)
+	case client.LeaseUnapproved:
+		return "none until `kernwick members approve`"
 	case client.LeaseParked:
 		return "parked: " + report.Member.Parked.Reason
 	default:

@@ -18,6 +18,7 @@ Released robots and the C leaf cannot change. They present a certificate in a fr
 | Who signs for a `join`? | The gateway that was called; the site's renewal loop | The loop. Any gateway answers for any site, and one function uses the key. A join costs two roster versions. |
 | What is a join token? | Signed by the issuer; a random secret whose digest the ledger has | A secret. The ledger must count its uses anyway, and it needs no key to create. |
 | What makes a use count once? | A call ID; the device's key | The key, which is on the device's disk before the first request. The record lists the members that a token has admitted, and a removed key cannot join again. |
+| Where is the need for an approval? | In the member's parking; derived from the certificate's issuer; derived from the token's list of members; a flag in the roster | The flag, in the roster version that adds the member. The parking alone was lost with the log, while the roster survived. An issuer also signs the renewals of enrolled robots, and expired tokens are dropped. The flag only withholds the lease: a robot whose parking is lost may have been approved and driven, so clearance waits for it. An approval now costs one roster version. |
 | What does a relay present during a rotation? | The old certificate until the end; the new one; that of the initiator's root | The initiator's root. A released robot sees no change, and a handshake with a new certificate proves that its node has stored the new root. |
 | What is the fleet's identity? | A new ID; the first root's public key | The first root, which data directories already name. Each later root is signed by its predecessor. |
 | Do tokens end with their root? | Yes; no; those that no ledger has recorded | The last. Otherwise every door of 60 sites needs a new token. A gateway records each token of the old root that is used during a rotation. |

@@ -21,13 +21,13 @@ The reviewer followed [the manual](../../docs/reference/identity.md) on real pro
 
 ## Findings
 
-- **A restore can skip an approval (join-restore, open).** A robot joined after the backup. The gateways remembered it as a member, but its parking was only in the lost log, so it got a lease at the resume.
+- **A restore can skip an approval (join-restore, fixed).** A robot joined after the backup. The gateways remembered it as a member, but its parking was only in the lost log, so it got a lease at the resume.
   It blocks zones like any other robot. Parking every such robot again was rejected: one that was approved after the backup may be driving, and would then block no door.
-  A fix needs a state that gets no lease and still blocks.
+  The roster now has [a flag](../decisions/identity.md#decisions) that withholds the lease and excuses nothing. `TestRecoveryKeepsTheNeedForAnApproval` covers a backup, an earlier log and no log.
 - **An unapproved device counts in receipts.** It is a required target from its `join`, so one that is off keeps a message `pending`, and its receipt counts toward a threshold.
   The word "approve" suggests otherwise. The manual now says so.
 - The running nodes of a site that is added during a rotation are `not_seen`, with the advice to start them. The manual now has the remedy.
-- `kernwick-device join` advises `kernwick node`, although the device may have only `kernwick-device`. Not changed.
+- `kernwick-device join` advises `kernwick node`, although the device may have only `kernwick-device`. It now names its own program.
 
 ## Changed checks
 

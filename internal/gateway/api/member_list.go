@@ -129,7 +129,7 @@ func convertMember(member *protocol.Member) client.Member {
 		Incarnation: int(member.Incarnation), Connection: client.Connection(member.Connection.String()),
 		StorageFailed: member.StorageFailed, Relay: member.Relay, LastSeenAt: member.LastSeenAt.UTC(),
 		PositionLapsed: member.PositionLapsed, Duplicate: member.Duplicate, OffSite: member.OffSite,
-		PublicKey: member.PublicKey[:], AwaitingKey: member.IsAwaitingKey, Unbound: member.IsUnboundRobot,
+		PublicKey: member.PublicKey[:], AwaitingKey: member.IsAwaitingKey, Unbound: member.IsUnboundRobot, Unapproved: member.AwaitsApproval,
 		MachineID: formatOptionalMachineID(member.MachineID), ReportedMachineID: formatOptionalMachineID(member.ReportedMachineID),
 	}
 	if result.Labels == nil {

@@ -59,8 +59,11 @@ func (x *exchange) transferMember() error {
 }
 
 // checkDeparture protects against a mistyped name: a transfer ends the member's part in its site's clearances.
-// It also keeps an operator's parking, which the destination would lack.
+// It also keeps an operator's parking and the need for an approval, which the destination would lack.
 func checkDeparture(member *protocol.Member, transfer *client.Transfer) error {
+	if member.AwaitsApproval {
+		return newProblem(http.StatusConflict, "name", member.Name, "is not approved, and would get a lease in site %s; remove it, and let it join that site", transfer.Site)
+	}
 	if parked := member.Parked; parked != nil && parked.Caller != "" && !member.Removed {
 		return newProblem(http.StatusConflict, "name", member.Name, "is parked by %s, and would get a lease in site %s; unpark it first", parked.Caller, transfer.Site)
 	}

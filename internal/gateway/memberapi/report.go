@@ -91,6 +91,8 @@ func describeLease(member *protocol.Member, link *protocol.LinkReport) client.Le
 		return client.Lease{State: client.LeaseDuplicate}
 	case member.Parked != nil:
 		return client.Lease{State: client.LeaseParked}
+	case member.AwaitsApproval:
+		return client.Lease{State: client.LeaseUnapproved}
 	case member.IsAwaitingKey:
 		return client.Lease{State: client.LeaseAwaitingKey}
 	case member.IsLeaseSuspended:

@@ -189,6 +189,8 @@ type Enrollment struct {
 	IsRemoved      bool     `cbor:"9,keyasint,omitempty"`
 	// MachineID is that of the only machine that may use the key, or 0.
 	MachineID uint64 `cbor:"10,keyasint,omitempty"`
+	// AwaitsApproval means that the robot has joined with a token, and gets no lease.
+	AwaitsApproval bool `cbor:"11,keyasint,omitempty"`
 }
 
 // Voter is a gateway that votes in a site's ledger.

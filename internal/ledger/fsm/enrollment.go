@@ -23,18 +23,19 @@ func (s *State) enrollMembers(batch *protocol.EnrollBatch, envelope *protocol.Re
 	if len(added) == 0 {
 		return nil, err
 	}
-	if err := s.addMembers(s.Own.GetRoster().CloneNextVersion(), added, envelope); err != nil {
+	next := s.Own.GetRoster().CloneNextVersion()
+	for _, request := range added {
+		next.Members = append(next.Members, request.ToMember())
+	}
+	if err := s.addMembers(next, added, envelope); err != nil {
 		return nil, err
 	}
 	return added, nil
 }
 
-// addMembers installs next, the next version of the own roster, with a result of SelectNewMembers.
+// addMembers installs next, the next version of the own roster, whose last members are those of added, a result of SelectNewMembers.
 func (s *State) addMembers(next *roster.Roster, added []*protocol.Enroll, envelope *protocol.Request) *protocol.Error {
-	firstIndex := len(next.Members)
-	for _, request := range added {
-		next.Members = append(next.Members, request.ToMember())
-	}
+	firstIndex := len(next.Members) - len(added)
 	if err := s.growRoster(next); err != nil {
 		return err
 	}

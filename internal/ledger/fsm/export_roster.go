@@ -32,6 +32,7 @@ func exportRoster(source *roster.Roster) export.Roster {
 		enrollment := export.Enrollment{
 			Name: member.Name, Class: member.Class, Role: uint8(member.Role), PublicKey: member.PublicKey, Labels: member.Labels,
 			BytesPerSecond: member.BytesPerSecond, InitialZones: member.InitialZones, IsRemoved: member.Removed, MachineID: member.MachineID,
+			AwaitsApproval: member.AwaitsApproval,
 		}
 		if member.Address.IsValid() {
 			enrollment.Address = member.Address.String()
@@ -75,7 +76,7 @@ func importRoster(source *export.Roster) (imported *roster.Roster, err error) {
 		member := roster.Member{
 			Name: enrollment.Name, Class: enrollment.Class, Role: identity.Role(enrollment.Role), PublicKey: enrollment.PublicKey,
 			Labels: enrollment.Labels, BytesPerSecond: enrollment.BytesPerSecond, InitialZones: enrollment.InitialZones,
-			Removed: enrollment.IsRemoved, MachineID: enrollment.MachineID,
+			Removed: enrollment.IsRemoved, MachineID: enrollment.MachineID, AwaitsApproval: enrollment.AwaitsApproval,
 		}
 		if member.MachineID != 0 && identity.IsPlaceholderMachineID(member.PublicKey, member.MachineID) {
 			member.MachineID = 0 // The third release bound any ID by itself. This one protects nothing, and an upgraded node omits it.

@@ -174,10 +174,23 @@ func (s *State) applyJoin(join *protocol.Join, c *Command) Result {
 	next := own.CloneNextVersion()
 	token.Members, next.Tokens = append(slices.Clone(token.Members), index), slices.Clone(own.Tokens)
 	next.Tokens[tokenIndex] = token
+	next.Members = append(next.Members, enrollment.ToMember())
+	next.Members[index].AwaitsApproval = slices.Contains(own.Settings.RobotClasses, join.Class)
 	if err := s.addMembers(next, []*protocol.Enroll{enrollment}, c.Request); err != nil {
 		return Result{Err: err}
 	}
 	s.RequestCertificate(index)
-	s.RequireApproval(index, token.Name)
+	s.ParkUntilApproval(index, token.Name)
 	return s.recordMemberChange(c, nil, join.Name, audit.Event{Kind: audit.KindEnroll, State: "joined", Detail: join.Class})
+}
+
+// applyApproval changes nothing for a member that awaits no approval.
+func (s *State) applyApproval(name string, c *Command) Result {
+	index, err := s.FindLiveMember(name)
+	if own := s.Own.GetRoster(); err == nil && own.Members[index].AwaitsApproval {
+		next := own.CloneNextVersion()
+		next.Members[index].AwaitsApproval = false
+		s.installRoster(next)
+	}
+	return s.recordMemberChange(c, err, name, audit.Event{Kind: audit.KindPark, State: "approved"})
 }

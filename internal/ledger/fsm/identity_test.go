@@ -6,8 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/ledger/charter"
+	"github.com/kernwick/kernwick/internal/ledger/keylock"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
+	"github.com/kernwick/kernwick/internal/model/history"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
@@ -79,6 +82,59 @@ func TestOnlyAnApprovalEndsTheParkingOfAJoinedRobot(t *testing.T) {
 	f.expectResult(&protocol.Park{Name: "r1", Reason: "weekend"}, "")
 	f.expectResult(&protocol.Unpark{Name: "r1", IsApproval: true}, "")
 	ledgertest.ExpectEqual(t, "parked by an operator after a second approval", f.IsParked(index), true)
+}
+
+func TestRecoveryKeepsTheNeedForAnApproval(t *testing.T) {
+	// The steps are 0 before the join, 1 after it, and 2 after the approval.
+	const noLog = -1
+	for name, test := range map[string]struct {
+		kind                         charter.Kind
+		logStep, rosterStep          int
+		expectsLease, expectsParking bool
+	}{
+		"backup before the join":               {kind: charter.Restore, logStep: 0, rosterStep: 1},
+		"log before the join":                  {kind: charter.Recover, logStep: 0, rosterStep: 1},
+		"no log":                               {kind: charter.Recover, logStep: noLog, rosterStep: 1},
+		"backup after the join":                {kind: charter.Restore, logStep: 1, rosterStep: 0, expectsParking: true},
+		"approval only in the roster":          {kind: charter.Restore, logStep: 1, rosterStep: 2, expectsLease: true},
+		"no log, and approval in the roster":   {kind: charter.Recover, logStep: noLog, rosterStep: 2, expectsLease: true},
+		"join and approval only in the roster": {kind: charter.Restore, logStep: 0, rosterStep: 2, expectsLease: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			replaySteps := func(stepCount int) *fixture {
+				f := newJoinFixture(t)
+				for _, operation := range []protocol.Operation{newJoin("r1", 1), &protocol.Unpark{Name: "r1", IsApproval: true}}[:stepCount] {
+					f.expectResult(operation, "")
+				}
+				return f
+			}
+			var remembered roster.Roster
+			if err := remembered.UnmarshalBinary(replaySteps(test.rosterStep).Own.GetRoster().Append(nil)); err != nil {
+				t.Fatal(err)
+			}
+			f := replaySteps(max(test.logStep, 0))
+			if test.logStep == noLog {
+				f.State = NewState(f.getStateConfig())
+			} else if test.kind == charter.Restore {
+				f.reloadExport(0)
+			}
+			f.ApplyCharter(charter.Charter{
+				History: history.Identity{Number: 2, ID: 1}, Kind: test.kind, Roster: &remembered, Voters: []charter.Voter{{Member: roster.Voter{Site: f.SiteName}}},
+			}, history.Position{})
+			f.ApplyCommand(&Command{Epoch: f.Epoch + 1})
+			index, _ := f.Own.Index.FindLatest("r1")
+			f.applyLockEvent(index, keylock.Event{Kind: keylock.RegisterFirst, Start: ledgertest.FirstStart}, 0)
+			f.setPosition("r1", remembered.Zones[0])
+			isLeaseAllowed := func() bool {
+				terms := f.Own.Feed.Base.Leases.GetTerms(index)
+				return terms.Holder != 0 && terms.Blocks == 0
+			}
+			ledgertest.ExpectEqual(t, "the terms allow a lease", test.expectsLease, isLeaseAllowed())
+			ledgertest.ExpectEqual(t, "clearance excuses it as parked", test.expectsParking, f.IsParked(index))
+			f.expectResult(&protocol.Unpark{Name: "r1", IsApproval: true}, "")
+			ledgertest.ExpectEqual(t, "the terms allow a lease after an approval", true, isLeaseAllowed())
+		})
+	}
 }
 
 func TestRosterKeepsARenewalUntilItsLeafPresentsIt(t *testing.T) {

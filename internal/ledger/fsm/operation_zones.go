@@ -35,13 +35,12 @@ func (s *State) applyPark(p *protocol.Park, c *Command) Result {
 }
 
 func (s *State) applyUnpark(u *protocol.Unpark, c *Command) Result {
-	unpark, state := s.UnparkRobot, "unparked"
 	if u.IsApproval {
-		unpark, state = s.ApproveRobot, "approved"
+		return s.applyApproval(u.Name, c)
 	}
-	index, err := unpark(u.Name)
+	index, err := s.UnparkRobot(u.Name)
 	if err == nil {
 		s.PublishLeaseTerms(index)
 	}
-	return s.recordMemberChange(c, err, u.Name, audit.Event{Kind: audit.KindPark, State: state})
+	return s.recordMemberChange(c, err, u.Name, audit.Event{Kind: audit.KindPark, State: "unparked"})
 }

@@ -34,6 +34,7 @@ func (s *State) installRoster(next *roster.Roster) {
 	}
 	if target == s.Own {
 		s.Members.GrowStates(len(next.Members))
+		s.UnparkApprovedRobots()
 		s.PublishAllLeaseTerms()
 		s.InvalidateClearances()
 	}

@@ -133,7 +133,7 @@ type Park struct{ Name, Reason string }
 // Unpark ends a Park. It is answered with Member.
 type Unpark struct {
 	Name string
-	// IsApproval ends only the parking with which a robot has joined, which nothing else ends.
+	// IsApproval approves a robot that has joined with a token. It ends only the parking of that join, which nothing else ends.
 	IsApproval bool `cbor:",omitempty"`
 }
 

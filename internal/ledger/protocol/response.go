@@ -385,6 +385,8 @@ type Member struct {
 	Parked *Parking `cbor:"75,keyasint,omitempty"`
 	// IsLeaseSuspended means that the robot gets no lease until the ledger hears it again.
 	IsLeaseSuspended bool `cbor:"76,keyasint,omitempty"`
+	// AwaitsApproval means that the robot has joined with a token, and gets no lease. Parked is nil if a recovery has lost the join.
+	AwaitsApproval bool `cbor:"77,keyasint,omitempty"`
 }
 
 // MemberList is one page of members.

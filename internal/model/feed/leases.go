@@ -25,8 +25,10 @@ const (
 	Suspended
 	// Parked means that an operator has parked the robot, or that it has never had a lease or a position.
 	Parked
+	// Unapproved means that the robot has joined with a token, and that no administrator has approved it.
+	Unapproved
 
-	allLeaseBlocks = Held | Suspended | Parked
+	allLeaseBlocks = Held | Suspended | Parked | Unapproved
 )
 
 // LeaseTerms says which start of one member may get a lease. The zero value permits none.

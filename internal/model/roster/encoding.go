@@ -81,6 +81,14 @@ var optionalFields = []optionalField{
 		appendTo: func(r *Roster, buffer []byte) []byte { return AppendTokens(buffer, r.Tokens) },
 		read:     func(r *Roster, reader *codec.Reader) { r.Tokens = ReadTokens(reader) },
 	},
+	{
+		key: 23,
+		isSet: func(r *Roster) bool {
+			return slices.ContainsFunc(r.Members, func(m Member) bool { return m.AwaitsApproval })
+		},
+		appendTo: (*Roster).appendApprovalFlags,
+		read:     (*Roster).readApprovalFlags,
+	},
 }
 
 // Append appends the roster. Equal rosters have equal encodings.
@@ -143,6 +151,19 @@ func (r *Roster) appendMachineIDs(buffer []byte) []byte {
 func (r *Roster) readMachineIDs(reader *codec.Reader) {
 	for i := range r.Members {
 		r.Members[i].MachineID = reader.Uint()
+	}
+}
+
+func (r *Roster) appendApprovalFlags(buffer []byte) []byte {
+	for i := range r.Members {
+		buffer = codec.AppendBool(buffer, r.Members[i].AwaitsApproval)
+	}
+	return buffer
+}
+
+func (r *Roster) readApprovalFlags(reader *codec.Reader) {
+	for i := range r.Members {
+		r.Members[i].AwaitsApproval = reader.Bool()
 	}
 }
 

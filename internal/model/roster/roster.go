@@ -28,6 +28,9 @@ type Member struct {
 	Removed bool
 	// MachineID is that of the only machine that may use the key, or 0 if the key is unbound.
 	MachineID uint64
+	// AwaitsApproval means that the member is a robot that has joined with a token, and gets no lease. The version that
+	// adds the member sets it, so no recovery can keep the membership and lose the need for an approval.
+	AwaitsApproval bool
 }
 
 // AcceptsMachine reports whether a start that advertises machineID, which is 0 if it has none, may use the member's key.

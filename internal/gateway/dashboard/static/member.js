@@ -13,6 +13,7 @@ const unknown = "unknown";
 const leaseTexts = {
   withheld: "withheld: the site is held, or it has not caught up",
   suspended: "suspended: it has been silent",
+  unapproved: "none until it is approved",
   awaiting_key: "none until its earlier start is silent",
   duplicate: "none: several devices use its credentials",
   removed: "none: it is removed",

@@ -10,8 +10,8 @@ import (
 	"github.com/kernwick/kernwick/internal/model/memberset"
 )
 
-// What keeps the holder of a robot's key from getting a lease: a suspension, or a parking. The caller of each change
-// must publish the member's lease terms. journal/decisions/permits.md has the reasons.
+// What keeps the holder of a robot's key from getting a lease: a suspension, a parking, or the lack of an approval.
+// The caller of each change must publish the member's lease terms. journal/decisions/permits.md has the reasons.
 
 // spareReason is the protocol.Parking.Reason of a robot that no operator has parked.
 const spareReason = "it has never had a lease or a position"
@@ -84,8 +84,8 @@ func (s *MemberRegistry) ParkRobot(request *protocol.Park, caller string) (membe
 		return 0, protocol.Errorf(protocol.Conflict, "name", "%q has the class %s, which is not among robot_classes, so it blocks no zone",
 			request.Name, s.Own.GetRoster().Members[index].Class)
 	}
-	if err := s.checkApproved(index); err != nil {
-		return 0, err
+	if s.Members.States[index].isParkedUntilApproval() {
+		return 0, newUnapprovedError(request.Name)
 	}
 	s.Members.States[index].Parking = &parkingStatement{Reason: request.Reason, Caller: caller, Since: s.Stamp.Wall}
 	s.InvalidateClearances()
@@ -98,8 +98,8 @@ func (s *MemberRegistry) UnparkRobot(name string) (memberset.Index, *protocol.Er
 	if err != nil {
 		return 0, err
 	}
-	if err := s.checkApproved(index); err != nil {
-		return 0, err
+	if s.awaitsApproval(index) {
+		return 0, newUnapprovedError(name)
 	}
 	member := &s.Members.States[index]
 	if member.Parking == nil && s.IsParked(index) {
@@ -110,29 +110,34 @@ func (s *MemberRegistry) UnparkRobot(name string) (memberset.Index, *protocol.Er
 	return index, nil
 }
 
-// RequireApproval parks a member that has just joined with the named token, if it is a robot.
-func (s *MemberRegistry) RequireApproval(index memberset.Index, tokenName string) {
-	if s.IsRobot(index) {
+// ParkUntilApproval follows a join with the named token. Only the log knows that the robot has never had a lease, so a
+// recovery that loses this parking leaves a robot that gets no lease, and that clearance waits for.
+func (s *MemberRegistry) ParkUntilApproval(index memberset.Index, tokenName string) {
+	if s.awaitsApproval(index) {
 		s.Members.States[index].Parking = &parkingStatement{Reason: unapprovedReason, Caller: tokenName, Since: s.Stamp.Wall, AwaitsApproval: true}
 		s.InvalidateClearances()
 	}
 }
 
-// ApproveRobot ends the parking of RequireApproval, and no other.
-func (s *MemberRegistry) ApproveRobot(name string) (memberset.Index, *protocol.Error) {
-	index, err := s.FindLiveMember(name)
-	if err == nil && s.checkApproved(index) != nil {
-		s.Members.States[index].Parking = nil
-		s.InvalidateClearances()
+// UnparkApprovedRobots follows each change of the own roster. It ends the parkings of ParkUntilApproval, and no others.
+func (s *MemberRegistry) UnparkApprovedRobots() {
+	for i := range s.Members.States {
+		if member := &s.Members.States[i]; member.isParkedUntilApproval() && !s.awaitsApproval(memberset.Index(i)) {
+			member.Parking = nil
+		}
 	}
-	return index, err
 }
 
-func (s *MemberRegistry) checkApproved(index memberset.Index) *protocol.Error {
-	if parking := s.Members.States[index].Parking; parking == nil || !parking.AwaitsApproval {
-		return nil
-	}
-	return protocol.Errorf(protocol.Conflict, "name", "%q is parked until an administrator runs `kernwick members approve`", s.Own.GetRoster().Members[index].Name)
+func (m *MemberState) isParkedUntilApproval() bool {
+	return m.Parking != nil && m.Parking.AwaitsApproval
+}
+
+func (s *MemberRegistry) awaitsApproval(index memberset.Index) bool {
+	return s.Own.GetRoster().Members[index].AwaitsApproval
+}
+
+func newUnapprovedError(name string) *protocol.Error {
+	return protocol.Errorf(protocol.Conflict, "name", "%q gets no lease until an administrator runs `kernwick members approve`", name)
 }
 
 // SetSuspended suspends or reinstates those of robots whose key has a holder, and returns the ones that it has changed.
@@ -164,6 +169,9 @@ func (s *MemberRegistry) UpdateLeaseTerms(index memberset.Index) (terms feed.Lea
 		}
 		if s.IsParked(index) {
 			terms.Blocks |= feed.Parked
+		}
+		if s.awaitsApproval(index) {
+			terms.Blocks |= feed.Unapproved
 		}
 	}
 	if next := member.Permit.Update(terms.Holder != 0 && terms.Blocks == 0, &s.Commits); next != member.Permit {
