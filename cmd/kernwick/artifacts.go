@@ -12,6 +12,7 @@ import (
 
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/cmd/internal/cli"
+	"github.com/kernwick/kernwick/cmd/internal/textformat"
 	"github.com/kernwick/kernwick/internal/model/artifact"
 )
 
@@ -96,9 +97,9 @@ func newArtifactsListCommand() *cobra.Command {
 				for _, assignment := range listed.Assignments {
 					versions = append(versions, assignment.Version)
 				}
-				rows = append(rows, []string{listed.Name, strings.Join(versions, ","), formatRatio(listed.Devices.Current, listed.Devices.Total)})
+				rows = append(rows, []string{listed.Name, strings.Join(versions, ","), textformat.FormatRatio(listed.Devices.Current, listed.Devices.Total)})
 			}
-			printTable(output, "ARTIFACT ASSIGNED CURRENT", rows)
+			textformat.PrintTable(output, "ARTIFACT ASSIGNED CURRENT", rows)
 		})
 	})
 }
@@ -113,9 +114,9 @@ func newArtifactsShowCommand() *cobra.Command {
 		return printResult(&api.printer, described, func(output io.Writer) {
 			var rows [][]string
 			for _, version := range described.Versions {
-				rows = append(rows, []string{version.Version, strconv.Itoa(version.Size), version.ContentType, version.SHA256, formatAge(version.CreatedAt)})
+				rows = append(rows, []string{version.Version, strconv.Itoa(version.Size), version.ContentType, version.SHA256, textformat.FormatAge(version.CreatedAt)})
 			}
-			printTable(output, "VERSION BYTES TYPE SHA256 CREATED", rows)
+			textformat.PrintTable(output, "VERSION BYTES TYPE SHA256 CREATED", rows)
 			fmt.Fprintln(output)
 			printAssignments(output, described.Assignments)
 		})
@@ -128,9 +129,9 @@ func printAssignments(output io.Writer, assignments []client.Assignment) {
 		if assignment.Staged {
 			assignment.To += " (those that rollout " + assignment.Rollout + " has reached)"
 		}
-		rows = append(rows, []string{assignment.ID, assignment.Version, assignment.To, strconv.Itoa(int(assignment.Priority)), formatAge(assignment.AssignedAt)})
+		rows = append(rows, []string{assignment.ID, assignment.Version, assignment.To, strconv.Itoa(int(assignment.Priority)), textformat.FormatAge(assignment.AssignedAt)})
 	}
-	printTable(output, "ASSIGNMENT VERSION TO PRIORITY ASSIGNED", rows)
+	textformat.PrintTable(output, "ASSIGNMENT VERSION TO PRIORITY ASSIGNED", rows)
 }
 
 func newArtifactsAssignCommand() *cobra.Command {
@@ -156,7 +157,7 @@ func newArtifactsAssignCommand() *cobra.Command {
 			return err
 		}
 		if !api.isJSON || options.wait == 0 {
-			err = printSentence(&api.printer, described, sanitizeText(fmt.Sprintf("assigned: %s %s to %s, as assignment %s", name, request.Version, request.To, id)))
+			err = printSentence(&api.printer, described, textformat.SanitizeText(fmt.Sprintf("assigned: %s %s to %s, as assignment %s", name, request.Version, request.To, id)))
 		}
 		if err != nil || options.wait == 0 {
 			return err

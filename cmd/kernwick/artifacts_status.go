@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/cmd/internal/textformat"
 )
 
 const (
@@ -80,7 +81,7 @@ func (c *connection) newProgressLog() *progressLog {
 func (p *progressLog) printChange(state, line string) {
 	if state != p.lastState {
 		p.lastState = state
-		fmt.Fprintln(p.output, sanitizeText(line))
+		fmt.Fprintln(p.output, textformat.SanitizeText(line))
 	}
 }
 
@@ -102,7 +103,7 @@ func printArtifactStatus(output io.Writer, status *client.ArtifactStatus) {
 				versions = append(versions, fmt.Sprintf("%s:%d", count.Version, count.Held))
 			}
 		}
-		current := formatRatio(site.Devices.Current, site.Devices.Total)
+		current := textformat.FormatRatio(site.Devices.Current, site.Devices.Total)
 		if site.State != client.SiteSynchronized {
 			unsettledCount++
 		}
@@ -112,7 +113,7 @@ func printArtifactStatus(output io.Writer, status *client.ArtifactStatus) {
 		rows = append(rows, []string{site.Site, site.State, current, strings.Join(versions, " "), site.Detail})
 	}
 	if len(rows) > 0 {
-		printTable(output, "SITE STATE CURRENT VERSIONS DETAIL", rows)
+		textformat.PrintTable(output, "SITE STATE CURRENT VERSIONS DETAIL", rows)
 		fmt.Fprintln(output)
 	}
 	printArtifactPeers(output, status)
@@ -135,9 +136,9 @@ func printArtifactPeers(output io.Writer, status *client.ArtifactStatus) {
 	rows := make([][]string, len(status.Peers))
 	for i := range status.Peers {
 		peer := &status.Peers[i]
-		rows[i] = []string{peer.Name, peer.Has, peer.Assigned, string(peer.State), peer.Cause, formatAge(peer.Since), peer.Detail}
+		rows[i] = []string{peer.Name, peer.Has, peer.Assigned, string(peer.State), peer.Cause, textformat.FormatAge(peer.Since), peer.Detail}
 	}
-	printTable(output, "DEVICE HAS ASSIGNED STATE CAUSE SINCE DETAIL", rows)
+	textformat.PrintTable(output, "DEVICE HAS ASSIGNED STATE CAUSE SINCE DETAIL", rows)
 	if status.Next != "" {
 		fmt.Fprintf(output, "`kernwick artifacts status %s --missing` names the others.\n", status.Artifact)
 	}

@@ -6,18 +6,15 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/cmd/internal/auditreport"
 	"github.com/kernwick/kernwick/cmd/internal/cli"
 )
-
-// auditTimeLayout is RFC 3339 with the precision of the audit log.
-const auditTimeLayout = "2006-01-02T15:04:05.000Z07:00"
 
 // errAuditIncomplete has the exit code of a result that is not final.
 var errAuditIncomplete = cli.ExitError{Code: exitCodePending, Err: errors.New("the audit log is incomplete for this period")}
@@ -31,7 +28,7 @@ type timeFlag time.Time
 
 func (f *timeFlag) Type() string { return "time" }
 
-func (f *timeFlag) String() string { return formatAuditTime(time.Time(*f)) }
+func (f *timeFlag) String() string { return auditreport.FormatTime(time.Time(*f)) }
 
 func (f *timeFlag) Set(text string) error {
 	instant, err := time.Parse(time.RFC3339, text)
@@ -43,13 +40,6 @@ func (f *timeFlag) Set(text string) error {
 	}
 	*f = timeFlag(instant)
 	return nil
-}
-
-func formatAuditTime(instant time.Time) string {
-	if instant.IsZero() {
-		return ""
-	}
-	return instant.UTC().Format(auditTimeLayout)
 }
 
 func newAuditExportCommand() *cobra.Command {
@@ -72,7 +62,7 @@ func newAuditExportCommand() *cobra.Command {
 		write := func(event *client.AuditEvent) error { return json.NewEncoder(output).Encode(event) }
 		switch {
 		case format == "csv" && !api.isJSON:
-			write = newAuditCSVWriter(output)
+			write = auditreport.NewCSVWriter(output)
 		case format != "jsonl":
 			return cli.ExitError{Code: cli.ExitCodeUsage, Err: fmt.Errorf("--format %q must be jsonl or, without --json, csv", format)}
 		}
@@ -88,10 +78,10 @@ func exportAudit(api *connection, filter client.AuditFilter, write func(*client.
 		}
 		switch event.Kind {
 		case client.AuditGap:
-			printAuditGap(api.command.ErrOrStderr(), event)
+			auditreport.PrintGap(api.command.ErrOrStderr(), event)
 			result = errAuditIncomplete
 		case client.AuditHistoryChange:
-			printHistoryChange(api.command.ErrOrStderr(), event)
+			auditreport.PrintHistoryChange(api.command.ErrOrStderr(), event)
 		}
 		isLoss := event.Kind == client.AuditHistoryChange || event.Kind == client.AuditGap && event.State == client.AuditHistoryLost
 		if isLoss && len(filter.Kinds) > 0 && !slices.Contains(filter.Kinds, client.AuditHistoryLost) {
@@ -102,13 +92,4 @@ func exportAudit(api *connection, filter client.AuditFilter, write func(*client.
 		}
 	}
 	return result
-}
-
-func printAuditGap(output io.Writer, gap *client.AuditEvent) {
-	fmt.Fprintf(output, "GAP in %s from %s to %s: %s\n",
-		gap.Site, cmp.Or(formatAuditTime(gap.Time), "the beginning"), cmp.Or(formatAuditTime(gap.Until), "now"), sanitizeText(gap.Detail))
-}
-
-func printHistoryChange(output io.Writer, change *client.AuditEvent) {
-	fmt.Fprintf(output, "NOTE on %s at %s: %s\n", change.Site, formatAuditTime(change.Time), sanitizeText(change.Detail))
 }

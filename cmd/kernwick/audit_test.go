@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/cmd/internal/auditreport"
 	"github.com/kernwick/kernwick/cmd/internal/cli"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/gateway/token"
@@ -18,7 +19,7 @@ import (
 	"github.com/kernwick/kernwick/internal/node/config"
 )
 
-func (o operator) explainDecision(arguments string) (result explanation) {
+func (o operator) explainDecision(arguments string) (result auditreport.MessageExplanation) {
 	o.Helper()
 	if err := json.Unmarshal([]byte(o.runCommand("audit explain --json "+arguments, 0)), &result); err != nil {
 		o.Fatal(err)
@@ -58,7 +59,7 @@ func TestAuditExplainsAClearanceAfterTheLeaderIsLost(t *testing.T) {
 		!immobilized.ConfirmedAt.IsZero() || immobilized.ConfirmedLaterAt.IsZero() {
 		t.Errorf("robots are %+v", result.Robots)
 	}
-	if earlier := o.explainDecision(id + " --at " + formatAuditTime(result.Decisions[0].Time)); earlier.Robots[1].Status != "blocked: pending" {
+	if earlier := o.explainDecision(id + " --at " + auditreport.FormatTime(result.Decisions[0].Time)); earlier.Robots[1].Status != "blocked: pending" {
 		t.Errorf("robots at the first decision are %+v", earlier.Robots)
 	}
 	o.runCommand("audit explain "+id+"0", cli.ExitCodeError, "no message")
@@ -162,15 +163,4 @@ func TestAuditExportChecksScopesAndParameters(t *testing.T) {
 	o.runCommand("audit export --since yesterday", cli.ExitCodeUsage, "yesterday")
 	o.runCommand("audit export --since 1h --until 2h", cli.ExitCodeUsage, "before since")
 	o.runCommand("audit export --format xml", cli.ExitCodeUsage, `"xml"`)
-}
-
-func TestEscapeCell(t *testing.T) {
-	for text, expected := range map[string]string{
-		"": "", "größe": "größe", "=A1": "'=A1", " +1": "' +1", "\t@x": "' @x", "-2": "'-2", "0012": "'0012",
-		"a;=A1": "a;'=A1", "a\n=A1": "a =A1", "a; 3 targets": "a; 3 targets",
-	} {
-		if actual := escapeCell(text); actual != expected {
-			t.Errorf("escapeCell(%q) is %q, expected %q", text, actual, expected)
-		}
-	}
 }

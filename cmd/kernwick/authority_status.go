@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/cmd/internal/textformat"
 )
 
 // maxPrintedDependentCount bounds the table. The JSON has all.
@@ -49,12 +50,12 @@ func printAuthority(output io.Writer, status *client.Authority) {
 			dependents = append(dependents, []string{site.Site + "/" + dependent.Name, dependent.Role, dependent.Cause, dependentAdvice[dependent.Cause]})
 		}
 	}
-	printTable(output, "ROOT KEY STATE", roots)
+	textformat.PrintTable(output, "ROOT KEY STATE", roots)
 	fmt.Fprintln(output)
-	printTable(output, "SITE ISSUER ROOT KEY_HOLDERS MEMBERS DEPENDENTS MANUAL_RENEWALS FIRST_EXPIRY PROBLEM", sites)
+	textformat.PrintTable(output, "SITE ISSUER ROOT KEY_HOLDERS MEMBERS DEPENDENTS MANUAL_RENEWALS FIRST_EXPIRY PROBLEM", sites)
 	if len(dependents) > 0 {
 		fmt.Fprintln(output)
-		printTable(output, "DEPENDENT ROLE CAUSE DO", dependents[:min(len(dependents), maxPrintedDependentCount)])
+		textformat.PrintTable(output, "DEPENDENT ROLE CAUSE DO", dependents[:min(len(dependents), maxPrintedDependentCount)])
 	}
 	if len(dependents) > maxPrintedDependentCount {
 		fmt.Fprintf(output, "and %d more, which --json lists\n", len(dependents)-maxPrintedDependentCount)

@@ -11,6 +11,8 @@ import (
 
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/cmd/internal/cli"
+	"github.com/kernwick/kernwick/cmd/internal/textformat"
+	"github.com/kernwick/kernwick/cmd/internal/zonetext"
 )
 
 // clearanceCauses explains the causes of the API to an operator.
@@ -124,13 +126,13 @@ func newClearancePrinter(zone string, clearance *client.Clearance) func(io.Write
 			rows = append(rows, []string{blocker.Name, blocker.Cause, clearanceCauses[blocker.Cause]})
 		}
 		if len(rows) > 0 {
-			printTable(output, "BLOCKING CAUSE MEANING", rows)
+			textformat.PrintTable(output, "BLOCKING CAUSE MEANING", rows)
 		}
 		for _, override := range clearance.Immobilized {
 			fmt.Fprintln(output, describeOverride(&override))
 		}
 		for _, robot := range clearance.Parked {
-			fmt.Fprintln(output, sanitizeText(robot.Name+" has not confirmed, and is "+describeParking(&robot)))
+			fmt.Fprintln(output, textformat.SanitizeText(robot.Name+" has not confirmed, and is "+zonetext.DescribeParking(&robot)))
 		}
 		for _, robot := range clearance.Stopped {
 			fmt.Fprintf(output, "%s has not confirmed, and counts as %s\n", robot.Name, describeStop(robot))
@@ -139,6 +141,6 @@ func newClearancePrinter(zone string, clearance *client.Clearance) func(io.Write
 }
 
 func describeOverride(override *client.Override) string {
-	return sanitizeText(fmt.Sprintf("%s counts as immobilized until %s, as stated by %s: %s",
+	return textformat.SanitizeText(fmt.Sprintf("%s counts as immobilized until %s, as stated by %s: %s",
 		override.Name, override.Until.Local().Format(time.DateTime), override.Caller, override.Reason))
 }

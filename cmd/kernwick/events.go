@@ -12,7 +12,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/cmd/internal/auditreport"
 	"github.com/kernwick/kernwick/cmd/internal/cli"
+	"github.com/kernwick/kernwick/cmd/internal/textformat"
 )
 
 // maxEventMemberCount bounds the names in one line of text.
@@ -62,11 +64,11 @@ func formatSiteEvent(event *client.SiteEvent) string {
 		members += fmt.Sprintf(" and %d more", omittedCount)
 	}
 	fields := []string{
-		event.Cursor, cmp.Or(formatAuditTime(event.Time), formatAuditTime(event.Until), "-"), event.Kind,
+		event.Cursor, cmp.Or(auditreport.FormatTime(event.Time), auditreport.FormatTime(event.Until), "-"), event.Kind,
 		event.Message, strings.Join(event.Zones, ","), event.State, members, event.Detail,
 	}
 	if event.Caller != "" {
 		fields = append(fields, "by "+event.Caller)
 	}
-	return sanitizeText(strings.Join(slices.DeleteFunc(fields, func(field string) bool { return field == "" }), "  "))
+	return textformat.SanitizeText(strings.Join(slices.DeleteFunc(fields, func(field string) bool { return field == "" }), "  "))
 }

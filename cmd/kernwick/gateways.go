@@ -10,6 +10,7 @@ import (
 
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/cmd/internal/cli"
+	"github.com/kernwick/kernwick/cmd/internal/textformat"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/model/identity"
 )
@@ -48,7 +49,7 @@ func listGateways(api *connection, _ []string) error {
 		})
 	}
 	return printResult(&api.printer, result, func(output io.Writer) {
-		printTable(output, "NAME SITE ADDRESS STATE VOTES-IN LEADS VERSION", rows)
+		textformat.PrintTable(output, "NAME SITE ADDRESS STATE VOTES-IN LEADS VERSION", rows)
 		printUnreachableSites(output, members.UnreachableSites)
 	})
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/cmd/internal/cli"
 	"github.com/kernwick/kernwick/cmd/internal/devicecli"
+	"github.com/kernwick/kernwick/cmd/internal/textformat"
 	"github.com/kernwick/kernwick/internal/base/boottime"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 )
@@ -45,10 +46,10 @@ func newMembersListCommand() *cobra.Command {
 			for _, member := range list.Members {
 				rows = append(rows, []string{
 					member.Name, member.Site, member.Class, strings.Join(member.Zones, ","),
-					describeMemberState(&member), formatAge(member.LastSeenAt), formatLabels(member.Labels), member.Version,
+					describeMemberState(&member), textformat.FormatAge(member.LastSeenAt), formatLabels(member.Labels), member.Version,
 				})
 			}
-			printTable(output, "NAME SITE CLASS ZONES STATE LAST-SEEN LABELS VERSION", rows)
+			textformat.PrintTable(output, "NAME SITE CLASS ZONES STATE LAST-SEEN LABELS VERSION", rows)
 			printUnreachableSites(output, list.UnreachableSites)
 		})
 	})

@@ -1,11 +1,11 @@
 package main
 
 import (
-	"fmt"
-
 	"github.com/spf13/cobra"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/cmd/internal/textformat"
+	"github.com/kernwick/kernwick/cmd/internal/zonetext"
 )
 
 func newMembersParkCommand() *cobra.Command {
@@ -57,14 +57,7 @@ func describeMemberParking(member *client.Member) string {
 	if member.Parked == nil {
 		return member.Name + " is not parked"
 	}
-	return sanitizeText(member.Name + " is " + describeParking(member.Parked))
-}
-
-func describeParking(parked *client.Parking) string {
-	if parked.Caller == "" {
-		return "parked: " + parked.Reason
-	}
-	return fmt.Sprintf("parked by %s: %s", parked.Caller, parked.Reason)
+	return textformat.SanitizeText(member.Name + " is " + zonetext.DescribeParking(member.Parked))
 }
 
 // describeStop says why a robot of Clearance.Stopped stands still.

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/cmd/internal/textformat"
 )
 
 func newMembersShowCommand() *cobra.Command {
@@ -65,7 +66,7 @@ func printMemberFacts(output io.Writer, report *client.MemberReport) {
 	member := &report.Member
 	printFact := func(name, value string) {
 		if value != "" {
-			fmt.Fprintf(output, "%-13s%s\n", name, sanitizeText(value))
+			fmt.Fprintf(output, "%-13s%s\n", name, textformat.SanitizeText(value))
 		}
 	}
 	position := cmp.Or(strings.Join(member.Zones, ", "), unknownText)
@@ -80,7 +81,7 @@ func printMemberFacts(output io.Writer, report *client.MemberReport) {
 	printFact("Labels", formatLabels(member.Labels))
 	printFact("State", describeMemberState(member))
 	printFact("Relay", cmp.Or(member.Relay, unknownText))
-	printFact("Last seen", cmp.Or(formatAge(member.LastSeenAt), unknownText))
+	printFact("Last seen", cmp.Or(textformat.FormatAge(member.LastSeenAt), unknownText))
 	printFact("Link", describeLink(report))
 	printFact("Position", position)
 	printFact("Lease", describeLease(report))
@@ -139,14 +140,14 @@ func printMemberArtifacts(output io.Writer, report *client.MemberReport) {
 		if state.Unverified != "" {
 			detail = strings.TrimSpace(detail + " (unverified: " + state.Unverified + ")")
 		}
-		rows = append(rows, []string{state.Artifact, state.Has, state.Assigned, string(state.State), state.Cause, formatAge(state.Since), detail})
+		rows = append(rows, []string{state.Artifact, state.Has, state.Assigned, string(state.State), state.Cause, textformat.FormatAge(state.Since), detail})
 	}
 	fmt.Fprintln(output)
 	if len(rows) > 0 {
-		printTable(output, "ARTIFACT HAS ASSIGNED STATE CAUSE SINCE DETAIL", rows)
+		textformat.PrintTable(output, "ARTIFACT HAS ASSIGNED STATE CAUSE SINCE DETAIL", rows)
 	}
 	if report.ArtifactsUnknown != "" {
-		fmt.Fprintln(output, "Artifacts may be missing here: "+sanitizeText(report.ArtifactsUnknown))
+		fmt.Fprintln(output, "Artifacts may be missing here: "+textformat.SanitizeText(report.ArtifactsUnknown))
 	} else if len(rows) == 0 {
 		fmt.Fprintln(output, "No artifact is assigned to it.")
 	}
@@ -166,7 +167,7 @@ func printPendingMessages(output io.Writer, report *client.MemberReport) {
 	}
 	fmt.Fprintln(output)
 	if len(rows) > 0 {
-		printTable(output, "PENDING PRIORITY SUBJECT ACCEPTED BYTES CAUSE DETAIL", rows)
+		textformat.PrintTable(output, "PENDING PRIORITY SUBJECT ACCEPTED BYTES CAUSE DETAIL", rows)
 	}
 	if sites := report.Pending.UnknownSites; len(sites) > 0 {
 		names := strings.Join(sites, ", ")
@@ -178,14 +179,14 @@ func printPendingMessages(output io.Writer, report *client.MemberReport) {
 		notes = append(notes, fmt.Sprintf("No message is pending. `kernwick messages list --peer %s` also has refused and expired ones.", report.Member.Name))
 	}
 	for _, note := range notes {
-		fmt.Fprintln(output, sanitizeText(note))
+		fmt.Fprintln(output, textformat.SanitizeText(note))
 	}
 }
 
 func describePendingMessage(pending *client.PendingMessage) []string {
 	bytes := strconv.Itoa(pending.Size)
 	if progress := pending.Progress; progress != nil {
-		if bytes = formatRatio(progress.DoneBytes, progress.TotalBytes); progress.Delta {
+		if bytes = textformat.FormatRatio(progress.DoneBytes, progress.TotalBytes); progress.Delta {
 			bytes += " (delta)"
 		}
 	}
@@ -193,5 +194,5 @@ func describePendingMessage(pending *client.PendingMessage) []string {
 	if pending.Cause == client.CauseBlocked {
 		detail = "by " + pending.BlockedBy
 	}
-	return []string{pending.ID, pending.Priority, pending.Subject, formatAge(pending.AcceptedAt), bytes, cmp.Or(pending.Cause, "no receipt yet"), detail}
+	return []string{pending.ID, pending.Priority, pending.Subject, textformat.FormatAge(pending.AcceptedAt), bytes, cmp.Or(pending.Cause, "no receipt yet"), detail}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/cmd/internal/textformat"
 )
 
 func newMessagesCommand() *cobra.Command {
@@ -38,8 +39,8 @@ func printMessagePage(output io.Writer, page *client.MessagePage, hasPeer bool) 
 	var rows [][]string
 	for _, status := range page.Messages {
 		rows = append(rows, []string{
-			status.ID, string(status.Outcome), formatRatio(status.Required.Delivered, status.Required.Total),
-			formatRatio(status.Targets.Delivered, status.Targets.Total), status.Priority, status.Subject, formatAge(status.AcceptedAt),
+			status.ID, string(status.Outcome), textformat.FormatRatio(status.Required.Delivered, status.Required.Total),
+			textformat.FormatRatio(status.Targets.Delivered, status.Targets.Total), status.Priority, status.Subject, textformat.FormatAge(status.AcceptedAt),
 		})
 	}
 	header := "ID OUTCOME REQUIRED TARGETS PRIORITY SUBJECT ACCEPTED"
@@ -49,7 +50,7 @@ func printMessagePage(output io.Writer, page *client.MessagePage, hasPeer bool) 
 			rows[i] = append(rows[i], formatPeerState(page.Messages[i].Peer))
 		}
 	}
-	printTable(output, header, rows)
+	textformat.PrintTable(output, header, rows)
 	printUnreachableSites(output, page.UnreachableSites)
 	if page.Next != "" {
 		fmt.Fprintln(output, "Next page: --after", page.Next)

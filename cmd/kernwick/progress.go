@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/cmd/internal/textformat"
 )
 
 const (
@@ -110,7 +111,7 @@ func formatBar(status *client.Status, level client.Level) string {
 
 func formatCounts(status *client.Status, level client.Level) string {
 	text := fmt.Sprintf("%s required, %s targets",
-		formatRatio(countConfirmed(status.Required, level), status.Required.Total), formatRatio(countConfirmed(status.Targets, level), status.Targets.Total))
+		textformat.FormatRatio(countConfirmed(status.Required, level), status.Required.Total), textformat.FormatRatio(countConfirmed(status.Targets, level), status.Targets.Total))
 	if len(status.UnverifiedSites) > 0 {
 		text += ", unverified sites: " + strings.Join(status.UnverifiedSites, " ")
 	}

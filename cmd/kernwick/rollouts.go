@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/cmd/internal/textformat"
 )
 
 const rolloutExitCodesHelp = "Exit code: 0 complete, 3 running or paused, 4 failed, cancelled or rolled back, 1 error, 2 usage."
@@ -82,9 +83,9 @@ func newRolloutsListCommand() *cobra.Command {
 			var rows [][]string
 			for i := range list.Rollouts {
 				r := &list.Rollouts[i]
-				rows = append(rows, []string{r.ID, r.Artifact, r.Version, r.To, string(r.State), formatRatio(r.Wave, len(r.Waves)+1), formatAge(r.StartedAt)})
+				rows = append(rows, []string{r.ID, r.Artifact, r.Version, r.To, string(r.State), textformat.FormatRatio(r.Wave, len(r.Waves)+1), textformat.FormatAge(r.StartedAt)})
 			}
-			printTable(output, "ID ARTIFACT VERSION TO STATE WAVE STARTED", rows)
+			textformat.PrintTable(output, "ID ARTIFACT VERSION TO STATE WAVE STARTED", rows)
 		})
 	})
 }
@@ -136,7 +137,7 @@ func describeRollout(rollout *client.Rollout) string {
 }
 
 func printRollout(output io.Writer, rollout *client.Rollout) {
-	fmt.Fprintln(output, sanitizeText(fmt.Sprintf("%s %s to %s, with soak %s and max-failed %s", rollout.Artifact, rollout.Version, rollout.To, time.Duration(rollout.Soak), rollout.MaxFailed)))
+	fmt.Fprintln(output, textformat.SanitizeText(fmt.Sprintf("%s %s to %s, with soak %s and max-failed %s", rollout.Artifact, rollout.Version, rollout.To, time.Duration(rollout.Soak), rollout.MaxFailed)))
 	var rows [][]string
 	for i, wave := range rollout.Progress {
 		row := []string{strconv.Itoa(i + 1), cmp.Or(wave.Selector, "(all others)")}
@@ -146,9 +147,9 @@ func printRollout(output io.Writer, rollout *client.Rollout) {
 		rows = append(rows, row)
 	}
 	if len(rows) > 0 {
-		printTable(output, "WAVE SELECTOR DEVICES CURRENT FAILED OFFLINE PENDING WAITING", rows)
+		textformat.PrintTable(output, "WAVE SELECTOR DEVICES CURRENT FAILED OFFLINE PENDING WAITING", rows)
 	}
-	fmt.Fprintln(output, sanitizeText(describeRollout(rollout)))
+	fmt.Fprintln(output, textformat.SanitizeText(describeRollout(rollout)))
 	if rollout.State == client.RolloutFailed {
 		fmt.Fprintf(output, "`kernwick artifacts status %s` names the failures. Then run `kernwick rollouts retry`, `resume --max-failed` or `rollback`.\n", rollout.Artifact)
 	}

@@ -10,6 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/cmd/internal/auditreport"
+	"github.com/kernwick/kernwick/cmd/internal/textformat"
 )
 
 func newSitesCommand() *cobra.Command {
@@ -29,7 +31,7 @@ func listSites(api *connection, _ []string) error {
 			rows = append(rows, formatSiteRow(&site))
 			advice = append(advice, listSiteAdvice(&site)...)
 		}
-		printTable(output, "SITE QUORUM HISTORY PHASE LEADER VOTERS CONNECTED ZONES MESSAGES RETAINED", rows)
+		textformat.PrintTable(output, "SITE QUORUM HISTORY PHASE LEADER VOTERS CONNECTED ZONES MESSAGES RETAINED", rows)
 		fmt.Fprint(output, strings.Join(advice, ""))
 	})
 }
@@ -37,14 +39,14 @@ func listSites(api *connection, _ []string) error {
 func formatSiteRow(site *client.Site) []string {
 	zoneCount := strconv.Itoa(len(site.Zones))
 	if !site.Quorum {
-		return []string{site.Name, "NO", strconv.Itoa(site.History), "", "", formatRatio(0, len(site.Voters)), fmt.Sprintf("?/%d", site.Members), zoneCount, "", ""}
+		return []string{site.Name, "NO", strconv.Itoa(site.History), "", "", textformat.FormatRatio(0, len(site.Voters)), fmt.Sprintf("?/%d", site.Members), zoneCount, "", ""}
 	}
-	connected := formatRatio(site.Connected, site.Members)
+	connected := textformat.FormatRatio(site.Connected, site.Members)
 	if site.ConnectionUnknown > 0 {
 		connected = fmt.Sprintf("?/%d", site.Members)
 	}
 	return []string{
-		site.Name, "yes", strconv.Itoa(site.History), site.Phase, site.Leader, formatRatio(countActiveVoters(site), len(site.Voters)),
+		site.Name, "yes", strconv.Itoa(site.History), site.Phase, site.Leader, textformat.FormatRatio(countActiveVoters(site), len(site.Voters)),
 		connected, zoneCount, strconv.Itoa(site.RetainedMessages), humanize.IBytes(site.RetainedBytes),
 	}
 }
@@ -75,7 +77,7 @@ func listSiteAdvice(site *client.Site) (lines []string) {
 	lines = append(lines, listRobotAdvice(site)...)
 	if site.Audit.Truncated {
 		lines = append(lines, fmt.Sprintf("%s: the audit log has reached max_audit_size, and keeps only events since %s. Raise that limit.\n",
-			site.Name, formatAuditTime(site.Audit.OldestAt)))
+			site.Name, auditreport.FormatTime(site.Audit.OldestAt)))
 	}
 	if site.Audit.Failing {
 		lines = append(lines, fmt.Sprintf("%s: %s cannot write the audit log. Check its disk.\n", site.Name, site.Leader))

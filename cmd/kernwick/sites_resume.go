@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/cmd/internal/textformat"
 )
 
 const (
@@ -182,11 +183,11 @@ func describePhase(site *client.Site) string {
 	switch {
 	case site.Phase == client.PhaseHalted:
 		return fmt.Sprintf("site %s is halted, because %s. No robot moves, no zone is clear, and changes are refused. "+
-			"See `kernwick sites recover --help`", site.Name, sanitizeText(site.PhaseReason))
+			"See `kernwick sites recover --help`", site.Name, textformat.SanitizeText(site.PhaseReason))
 	case site.Hold == nil:
 		return ""
 	}
-	text := fmt.Sprintf("site %s is held, because %s. No robot moves and no zone is clear. ", site.Name, sanitizeText(site.PhaseReason))
+	text := fmt.Sprintf("site %s is held, because %s. No robot moves and no zone is clear. ", site.Name, textformat.SanitizeText(site.PhaseReason))
 	if count := len(site.Hold.UnmarkedRobots); count > 0 {
 		text += fmt.Sprintf("Robots that have not reached this history: %d. ", count)
 	}

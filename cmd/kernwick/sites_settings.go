@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/cmd/internal/textformat"
 )
 
 // classFlagNames lists the flags that change the class that --class names.
@@ -130,7 +131,7 @@ func printSettings(output io.Writer, sites map[string]*client.Settings) {
 			})
 		}
 	}
-	printTable(output, "SITE HISTORY POSITIONS-LAPSE TIME-ZONE", siteRows)
+	textformat.PrintTable(output, "SITE HISTORY POSITIONS-LAPSE TIME-ZONE", siteRows)
 	fmt.Fprintln(output)
-	printTable(output, "SITE CLASS ROBOT ZONE-STATE STOP-GUARANTEE ZONES-ONLY REPORTS-POSITION", classRows)
+	textformat.PrintTable(output, "SITE CLASS ROBOT ZONE-STATE STOP-GUARANTEE ZONES-ONLY REPORTS-POSITION", classRows)
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/cmd/internal/textformat"
 )
 
 // maxPrintedPeerCount bounds the table of missing devices. JSON has all of them.
@@ -81,7 +82,7 @@ func (r *statusReport) printResults(output io.Writer) {
 		}
 		rows = append(rows, []string{peer.Name, peer.Result.Code, detail})
 	}
-	printTable(output, "FAILED-ON CODE DETAIL", rows)
+	textformat.PrintTable(output, "FAILED-ON CODE DETAIL", rows)
 	if omittedCount := r.FailedResults - len(rows); omittedCount > 0 {
 		fmt.Fprintf(output, "and %d more, which --json lists\n", omittedCount)
 	}
@@ -113,9 +114,9 @@ func (r *statusReport) printText(output io.Writer) {
 	if len(r.Missing) > 0 {
 		var rows [][]string
 		for _, peer := range r.Missing {
-			rows = append(rows, []string{peer.Name, string(peer.State), describePeerCause(&peer), formatAge(peer.LastSeenAt)})
+			rows = append(rows, []string{peer.Name, string(peer.State), describePeerCause(&peer), textformat.FormatAge(peer.LastSeenAt)})
 		}
-		printTable(output, "MISSING STATE CAUSE LAST-SEEN", rows)
+		textformat.PrintTable(output, "MISSING STATE CAUSE LAST-SEEN", rows)
 	}
 	if r.omittedCount > 0 {
 		fmt.Fprintf(output, "and %d more, which --json lists\n", r.omittedCount)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/cmd/internal/cli"
+	"github.com/kernwick/kernwick/cmd/internal/textformat"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/gateway/token"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -145,7 +146,7 @@ func newTokensInspectCommand() *cobra.Command {
 				if claims.NotAfter != 0 {
 					expiry = time.Unix(claims.NotAfter, 0).UTC().Format(time.RFC3339)
 				}
-				printTable(output, "NAME ID EXPIRES ACTIONS SITES SENDERS",
+				textformat.PrintTable(output, "NAME ID EXPIRES ACTIONS SITES SENDERS",
 					[][]string{{claims.Name, claims.ID, expiry, formatScope(claims.Actions), formatScope(claims.Sites), formatScope(claims.Senders)}})
 			})
 		},

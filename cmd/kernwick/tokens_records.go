@@ -14,6 +14,7 @@ import (
 
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/cmd/internal/cli"
+	"github.com/kernwick/kernwick/cmd/internal/textformat"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/gateway/token"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -112,13 +113,13 @@ func newTokensListCommand() *cobra.Command {
 			for _, listed := range list.Tokens {
 				uses := ""
 				if listed.Class != "" {
-					uses = formatRatio(len(listed.Members), listed.MaxUses)
+					uses = textformat.FormatRatio(len(listed.Members), listed.MaxUses)
 				}
 				rows = append(rows, []string{
 					listed.Name, listed.ID, listed.State, cmp.Or(formatDate(listed.ExpiresAt), "never"), formatScope(listed.Actions), formatScope(listed.Sites), listed.Class, uses,
 				})
 			}
-			printTable(output, "NAME ID STATE EXPIRES ACTIONS SITES CLASS USES", rows)
+			textformat.PrintTable(output, "NAME ID STATE EXPIRES ACTIONS SITES CLASS USES", rows)
 		})
 	})
 }

@@ -5,17 +5,14 @@ import (
 	"fmt"
 	"io"
 	"strconv"
-	"strings"
 	"sync"
 
 	"github.com/spf13/cobra"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/cmd/internal/textformat"
 	"github.com/kernwick/kernwick/cmd/internal/zonetext"
 )
-
-// maxListedBlockerCount bounds the robots that one row of the list names.
-const maxListedBlockerCount = 3
 
 // zoneReport is a zone and its site.
 type zoneReport struct {
@@ -76,25 +73,14 @@ func (r zoneListReport) printText(output io.Writer) {
 	var zoneRows, holderRows [][]string
 	for _, zone := range r.Zones {
 		path := zone.Site + "/" + zone.Zone
-		zoneRows = append(zoneRows, []string{path, zonetext.DescribeState(&zone.ZoneState), strconv.Itoa(zone.Total), summarizeBlockers(zone.Blocking)})
+		zoneRows = append(zoneRows, []string{path, zonetext.DescribeState(&zone.ZoneState), strconv.Itoa(zone.Total), zonetext.SummarizeBlockers(zone.Blocking)})
 		for _, holder := range zone.Holders {
-			holderRows = append(holderRows, []string{path, holder.Name, holder.ClosureID, holder.Caller, formatAge(holder.ClosedAt), holder.Reason})
+			holderRows = append(holderRows, []string{path, holder.Name, holder.ClosureID, holder.Caller, textformat.FormatAge(holder.ClosedAt), holder.Reason})
 		}
 	}
-	printTable(output, "ZONE STATE ROBOTS BLOCKING", zoneRows)
+	textformat.PrintTable(output, "ZONE STATE ROBOTS BLOCKING", zoneRows)
 	if len(holderRows) > 0 {
 		fmt.Fprintln(output)
-		printTable(output, "ZONE HOLDER CLOSURE-ID CALLER CLOSED REASON", holderRows)
+		textformat.PrintTable(output, "ZONE HOLDER CLOSURE-ID CALLER CLOSED REASON", holderRows)
 	}
-}
-
-func summarizeBlockers(blockers []client.Blocker) string {
-	var texts []string
-	for _, blocker := range blockers[:min(len(blockers), maxListedBlockerCount)] {
-		texts = append(texts, fmt.Sprintf("%s (%s)", blocker.Name, blocker.Cause))
-	}
-	if omittedCount := len(blockers) - len(texts); omittedCount > 0 {
-		texts = append(texts, fmt.Sprintf("%d more", omittedCount))
-	}
-	return strings.Join(texts, ", ")
 }
