@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/kernwick/kernwick/tools/fault-check/record"
@@ -30,6 +31,8 @@ type application struct {
 	socket     *http.Client
 	cursor     cursor
 	generation int
+	// mayBeParked is set while an operator may keep the node from becoming ready.
+	mayBeParked atomic.Bool
 }
 
 // connectToNode returns an application without a cursor.
@@ -138,9 +141,9 @@ func (a *application) drawStatement(h *record.Handoff) record.Statement {
 	switch {
 	case h.Statement == record.StatementGap || a.Class != record.ClassRobot:
 		return h.Statement
-	case h.Checksum%skipRatio == 0:
+	case h.Checksum%skipRatio == 0 || isFaultyVersion(h):
 		return record.StatementSkipped
-	case a.Site == record.FailingSite && rand.IntN(skipRatio) == 0:
+	case a.Site == record.FailingSite && h.Sender != record.ArtifactSender && rand.IntN(skipRatio) == 0: // An omitted version would need a resend.
 		return record.StatementOmitted
 	}
 	return record.StatementHandled
@@ -159,6 +162,9 @@ func (a *application) handleEntries(ctx context.Context) {
 			h.Generation, h.Statement = a.generation, a.drawStatement(h)
 			a.writeEvent(record.Event{Handoff: h})
 			a.cursor.addEntry(h)
+			if isFaultyVersion(h) {
+				a.sendRequest(ctx, http.MethodPut, "/v1/results/"+header.ID, map[string]string{"status": "failed", "code": "E1"})
+			}
 			if a.profile != record.ProfileLoad {
 				a.commitCursor(ctx, a.cursor.buildRequest(true))
 			} else if h.Time-commitTime > commitPeriod {

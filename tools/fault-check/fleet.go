@@ -21,7 +21,7 @@ const (
 func (o *options) listFleet() []record.Member {
 	return slices.DeleteFunc(slices.Clone(record.Members), func(m record.Member) bool {
 		isOmittedTugger := m.Class == record.ClassTugger && (o.isStateOnly || m.IsReleased() && o.releasedBinary == "")
-		return !slices.Contains(m.Profiles, o.profile) || isOmittedTugger || m.Name == record.LateRobot
+		return !slices.Contains(m.Profiles, o.profile) || isOmittedTugger || m.IsNew()
 	})
 }
 
@@ -35,13 +35,15 @@ func (o *options) getAddress(m record.Member) string {
 func (o *options) formatDeclarations() string {
 	const smallDevice = "{formats: [1], rate: 10Mbit, buffer: 64KiB, content_types: ['application/*']}"
 	formatRobot := func(site string) string {
-		return fmt.Sprintf("{zone_state: true, stop_guarantee: {max_staleness: %s, braking_time: %s}}", record.ParametersBySite[site].MaxStaleness, record.ParametersBySite[site].BrakingTime)
+		return fmt.Sprintf("{zone_state: true, reports_position: %t, stop_guarantee: {max_staleness: %s, braking_time: %s}}", o.profile == record.ProfileOperations,
+			record.ParametersBySite[site].MaxStaleness, record.ParametersBySite[site].BrakingTime)
 	}
 	return map[record.Profile]string{
 		record.ProfileLoad: fmt.Sprintf("classes: {robot: %s}\nlimits: {message_cache: 64KiB, max_retained: 192MiB, max_payload: %dB, max_message_count: 70000}\n",
 			formatRobot("north"), maxPayloadBytes),
-		record.ProfileProbe: fmt.Sprintf("classes: {monitor: %s}\nlimits: {robot_classes: [robot], max_payload: %dB}\n", smallDevice, maxPayloadBytes),
-		record.ProfileSite:  fmt.Sprintf("classes: {robot: %s, tugger: %s}\nlimits: {robot_classes: [robot, tugger]}\n", formatRobot(record.FailingSite), smallDevice),
+		record.ProfileProbe:      fmt.Sprintf("classes: {monitor: %s}\nlimits: {robot_classes: [robot], max_payload: %dB}\n", smallDevice, maxPayloadBytes),
+		record.ProfileSite:       fmt.Sprintf("classes: {robot: %s, tugger: %s}\nlimits: {robot_classes: [robot, tugger]}\n", formatRobot(record.FailingSite), smallDevice),
+		record.ProfileOperations: fmt.Sprintf("classes: {robot: %s}\n", formatRobot(record.FailingSite)),
 	}[o.profile]
 }
 

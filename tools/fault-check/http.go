@@ -181,7 +181,7 @@ func (l *load) runKernwick(ctx context.Context, gatewayNames []string, arguments
 	command.Stdin, command.Stderr = strings.NewReader("x"), &errorOutput
 	output, err := command.Output()
 	if err != nil {
-		log.Printf("kernwick %q: %v: %.400s", arguments, err, &errorOutput)
+		log.Printf("kernwick %.80q: %v: %.400s", arguments, err, &errorOutput)
 	}
 	return command.ProcessState.ExitCode(), output
 }

@@ -30,7 +30,7 @@ type options struct {
 	loadDuration, faultDuration, drainDuration, clockSkew  time.Duration
 	isBusyMachine                                          bool
 
-	// These apply to ProfileSite.
+	// These apply to ProfileSite and ProfileOperations.
 	siteFaults        []string
 	releasedBinary    string
 	isStateOnly       bool
@@ -49,7 +49,7 @@ func main() {
 func parseOptions(command string, arguments []string) (*options, error) {
 	var o options
 	flags := flag.NewFlagSet(command, flag.ExitOnError)
-	flags.StringVar((*string)(&o.profile), "profile", string(record.ProfileLoad), "load, probe or site")
+	flags.StringVar((*string)(&o.profile), "profile", string(record.ProfileLoad), "load, probe, site or operations")
 	flags.StringVar(&o.binary, "binary", "kernwick", "the kernwick executable")
 	flags.StringVar(&o.fleetDirectory, "fleet", "fleet", "the directory that init writes")
 	flags.StringVar(&o.dataDirectory, "data", "data", "host, load: the directory of the nodes")
@@ -57,12 +57,12 @@ func parseOptions(command string, arguments []string) (*options, error) {
 	addresses := flags.String("addresses", "127.0.0.1,127.0.0.1,127.0.0.1,127.0.0.1,127.0.0.1", "the IP addresses of the 5 machines")
 	flags.IntVar(&o.machine, "machine", -1, "host: the index of this machine, or -1 for all")
 	startSeconds := flags.Int64("start", time.Now().Unix(), "the Unix time at which the run starts, equal on all machines; also the seed of gateway faults")
-	flags.DurationVar(&o.loadDuration, "load-duration", 3*time.Minute, "load: how long to publish. The profile site continues until it has had each fault.")
+	flags.DurationVar(&o.loadDuration, "load-duration", 3*time.Minute, "load: how long to publish. The profiles site and operations continue until they have had each fault.")
 	flags.DurationVar(&o.faultDuration, "fault-duration", 150*time.Second, "host: how long to inject process and disk faults")
 	flags.DurationVar(&o.drainDuration, "drain-duration", 5*time.Second, "load: the time in which applications read the last entries")
 	flags.DurationVar(&o.clockSkew, "clock-skew", 50*time.Millisecond, "verify: the largest difference between the machines' clocks")
 	flags.BoolVar(&o.isBusyMachine, "busy-machine", false, "host: fail a gateway only while all voters are current; verify: only print the violations of time limits, and the rules without a case")
-	siteFaults := flags.String("site-faults", strings.Join(listSiteFaults(), ","), "load, profile site: the faults of gateways and of the whole site")
+	siteFaults := flags.String("site-faults", strings.Join(listSiteFaults(), ","), "load, profiles site and operations: the faults of gateways and of the whole site")
 	flags.StringVar(&o.releasedBinary, "released-binary", "", "profile site: adds two robots that run this executable of an earlier release")
 	flags.BoolVar(&o.isStateOnly, "state-only", false, "profile site: omits the robots without zone_state")
 	flags.IntVar(&o.localGatewayCount, "local-gateway-count", siteGatewayCount, "profile site: the other gateways belong to a second site")
@@ -77,7 +77,7 @@ func parseOptions(command string, arguments []string) (*options, error) {
 	case len(o.addresses) != machineCount:
 		return nil, fmt.Errorf("-addresses has %d values, expected %d", len(o.addresses), machineCount)
 	case record.RulesByProfile[o.profile] == nil:
-		return nil, fmt.Errorf("-profile %q must be load, probe or site", o.profile)
+		return nil, fmt.Errorf("-profile %q must be load, probe, site or operations", o.profile)
 	case o.localGatewayCount < 1 || o.localGatewayCount > siteGatewayCount:
 		return nil, fmt.Errorf("-local-gateway-count %d must be from 1 to %d", o.localGatewayCount, siteGatewayCount)
 	}
@@ -94,7 +94,8 @@ func runCommand(command string, o *options) error {
 		runHost(ctx, o)
 		return nil
 	case "load":
-		map[record.Profile]func(*load, context.Context){record.ProfileLoad: (*load).runLoad, record.ProfileProbe: (*load).runProbes, record.ProfileSite: (*load).runSite}[o.profile](newLoad(o), ctx)
+		map[record.Profile]func(*load, context.Context){record.ProfileLoad: (*load).runLoad, record.ProfileProbe: (*load).runProbes,
+			record.ProfileSite: (*load).runSite, record.ProfileOperations: (*load).runSite}[o.profile](newLoad(o), ctx)
 		return ctx.Err()
 	case "verify":
 		events, err := readRecord(o.recordDirectory)

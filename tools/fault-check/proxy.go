@@ -11,7 +11,7 @@ import (
 
 const (
 	// slotCount bounds the nodes of ProfileSite. A node's slot is its port minus FirstSitePort.
-	slotCount       = 16
+	slotCount       = 18
 	lossProbability = 0.01
 )
 

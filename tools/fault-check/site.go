@@ -13,7 +13,9 @@ import (
 
 const (
 	siteGatewayCount = 4
-	sitePath         = "/v1/sites/" + record.FailingSite
+	// sharedFeedCount feeds come first. In ProfileOperations, selfReportingCount robots have one of their own.
+	sharedFeedCount, selfReportingCount = 2, 2
+	sitePath                            = "/v1/sites/" + record.FailingSite
 )
 
 var (
@@ -21,7 +23,7 @@ var (
 	permanentZone, doorZones = record.SiteZones[5], record.SiteZones[:4]
 )
 
-// site runs the nodes, the clients and the faults of ProfileSite in one process.
+// site runs the nodes, the clients and the faults of ProfileSite or ProfileOperations in one process.
 type site struct {
 	*load
 	proxy    *proxy
@@ -29,7 +31,9 @@ type site struct {
 	feeds    []*feed
 	// lossVersion is odd while entries may be lost, and rises at the start and the end of each such period.
 	lossVersion atomic.Int64
-	isHeld      atomic.Bool
+	// lossMutex is held throughout each such period.
+	lossMutex sync.Mutex
+	isHeld    atomic.Bool
 
 	listMutex sync.Mutex
 	robots    []*robot
@@ -64,7 +68,7 @@ func (g *loopGroup) stopLoops() {
 	g.group.Wait()
 }
 
-// runSite runs ProfileSite.
+// runSite runs ProfileSite or ProfileOperations.
 func (l *load) runSite(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -76,7 +80,11 @@ func (l *load) runSite(ctx context.Context) {
 			gateway.startNode(ctx)
 			s.gateways = append(s.gateways, gateway)
 		} else {
-			s.startRobot(ctx, m)
+			r := s.newRobot(m)
+			if l.profile == record.ProfileOperations && len(s.robots) < selfReportingCount {
+				r.source, s.feeds = r.Name, append(s.feeds, &feed{site: s, source: r.Name, reporter: r, echoesTicket: len(s.robots) > 0})
+			}
+			s.startRobot(ctx, r)
 		}
 	}
 	l.startSites(ctx, record.FailingSite)
@@ -86,6 +94,10 @@ func (l *load) runSite(ctx context.Context) {
 	}
 	s.closePermanently(ctx, permanentZone)
 	s.startClients(ctx, &clients)
+	finishOperations := func() {}
+	if l.profile == record.ProfileOperations {
+		finishOperations = s.startOperations(ctx, &clients)
+	}
 	for range 3 {
 		robotFaults.startLoop(ctx, s.injectRobotFault)
 	}
@@ -101,6 +113,7 @@ func (l *load) runSite(ctx context.Context) {
 		isClear := pollUntil(ctx, stepTimeout, func() bool { return s.readZoneClearance(ctx, zone, "applied", "&wait=300ms") })
 		l.recordComparison("clear_at_last", "zone "+zone+" is clear after the faults", isClear, true)
 	}
+	finishOperations()
 	feeds.stopLoops()
 }
 
@@ -115,7 +128,7 @@ func (s *site) injectSiteFaults(ctx context.Context) {
 			s.injectSiteFault(ctx, s.siteFaults[index])
 			if round == 0 && position == 0 {
 				s.repeatKernwick(ctx, nil, "members", "enroll", record.LateRobot, "--site", record.FailingSite, "--class", record.ClassRobot, "--dir", s.fleetDirectory)
-				s.startRobot(ctx, record.FindMember(record.LateRobot))
+				s.startRobot(ctx, s.newRobot(record.FindMember(record.LateRobot)))
 			}
 		}
 	}

@@ -19,9 +19,16 @@ type clone struct {
 	site     *site
 }
 
-// runWithClone gives action a clone that does not run yet. Afterwards it confirms the original, which must become current.
-func (s *site) runWithClone(ctx context.Context, action func(*clone)) {
-	original := drawElement(slices.DeleteFunc(s.listRobots(), func(r *robot) bool { return r.Class != record.ClassRobot }))
+// listCloneableRobots omits the joined robots, which may get no permit until the end of the run.
+func (s *site) listCloneableRobots() []*robot {
+	return slices.DeleteFunc(s.listRobots(), func(r *robot) bool {
+		return r.Class != record.ClassRobot || slices.Contains(record.JoiningRobots, r.Name)
+	})
+}
+
+// runWithClone gives action a clone of one of candidates, which does not run yet. Afterwards it confirms the original, which must become current.
+func (s *site) runWithClone(ctx context.Context, candidates []*robot, action func(*clone)) {
+	original := drawElement(candidates)
 	original.faultMutex.Lock()
 	defer original.faultMutex.Unlock()
 	copied := &node{options: s.options, recorder: s.recorder, Member: original.Member, directory: filepath.Join(s.dataDirectory, "clone")}
@@ -34,10 +41,7 @@ func (s *site) runWithClone(ctx context.Context, action func(*clone)) {
 	copied.replaceData(original.node)
 	action(&clone{connectToNode(copied), original, s})
 	s.repeatKernwick(ctx, nil, "members", "confirm", original.Name)
-	waitUntil(ctx, original.Name+" is current", func() bool {
-		answer := original.readZones(ctx)
-		return answer != nil && answer.ValidForMillis > 0
-	})
+	original.waitForPermit(ctx)
 }
 
 func (c *clone) startClone(ctx context.Context) {
@@ -71,7 +75,7 @@ func (c *clone) runBesideOriginal(ctx context.Context, action func()) {
 
 // cloneRobot runs a copy beside a robot, and then cuts off the original.
 func (s *site) cloneRobot(ctx context.Context, _ *node) {
-	s.runWithClone(ctx, func(c *clone) {
+	s.runWithClone(ctx, s.listCloneableRobots(), func(c *clone) {
 		c.startClone(ctx)
 		c.runBesideOriginal(ctx, func() {
 			c.acknowledgeStates(ctx, 6*time.Second)
@@ -83,7 +87,7 @@ func (s *site) cloneRobot(ctx context.Context, _ *node) {
 
 // cloneIsolatedRobot runs a copy while the original is cut off, so that the copy gets the key. The original then returns.
 func (s *site) cloneIsolatedRobot(ctx context.Context, _ *node) {
-	s.runWithClone(ctx, func(c *clone) {
+	s.runWithClone(ctx, s.listCloneableRobots(), func(c *clone) {
 		reconnect := s.proxy.cutLinks(false, c.original.node)
 		c.startClone(ctx)
 		c.acknowledgeStates(ctx, 7*time.Second)
@@ -94,7 +98,8 @@ func (s *site) cloneIsolatedRobot(ctx context.Context, _ *node) {
 
 // cloneDuringRecovery lets a copy have the key when the history is lost. Its original returns in the hold, and both run into the new history.
 func (s *site) cloneDuringRecovery(ctx context.Context, _ *node) {
-	s.runWithClone(ctx, func(c *clone) {
+	// A duplicate cannot report its own position, which the resume needs.
+	s.runWithClone(ctx, slices.DeleteFunc(s.listCloneableRobots(), func(r *robot) bool { return r.source == r.Name }), func(c *clone) {
 		reconnect := s.proxy.cutLinks(false, c.original.node)
 		c.startClone(ctx)
 		c.acknowledgeStates(ctx, 5*time.Second)

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -32,14 +33,14 @@ var wholeSiteFaults = map[string]siteFault{
 	"cut_power": (*site).cutPower, "cut_power_with_old_disk": (*site).cutPowerWithOldDisk, "replace_voter": (*site).replaceVoter,
 	"silence_feed": (*site).silenceFeed, "clone": (*site).cloneRobot, "clone_isolated": (*site).cloneIsolatedRobot,
 	"clone_during_recovery": (*site).cloneDuringRecovery, "force_recovery": (*site).forceRecovery,
-	"roll_back_site": (*site).rollBackSite, "roll_back_volumes": (*site).rollBackVolumes,
+	"roll_back_site": (*site).rollBackSite, "roll_back_volumes": (*site).rollBackVolumes, "restore_backup": (*site).restoreBackup,
 }
 
 func listSiteFaults() []string {
 	return slices.Concat(slices.Sorted(maps.Keys(nodeFaults)), slices.Sorted(maps.Keys(wholeSiteFaults)))
 }
 
-// applyFault returns once the node is ready again. No robot is ready in a hold, and its faults go on.
+// applyFault returns once the node is ready again. No robot is ready in a hold or while it is parked, and its faults go on.
 func (s *site) applyFault(ctx context.Context, name string, apply siteFault, target *application) {
 	start := record.GetTime()
 	apply(s, ctx, target.node)
@@ -47,7 +48,7 @@ func (s *site) applyFault(ctx context.Context, name string, apply siteFault, tar
 	if target.Class == record.ClassGateway && s.localGatewayCount < siteGatewayCount {
 		s.recoverNeighborSite(ctx)
 	}
-	waitUntil(ctx, target.Name+" is ready after "+name, func() bool { return s.isHeld.Load() || target.isReady(ctx) })
+	waitUntil(ctx, target.Name+" is ready after "+name, func() bool { return s.isHeld.Load() || target.mayBeParked.Load() || target.isReady(ctx) })
 }
 
 func drawFaultDelay() time.Duration { return 2*time.Second + rand.N(2*time.Second) }
@@ -320,6 +321,8 @@ func (s *site) resumeSite(ctx context.Context) {
 
 // loseHistory runs action, which must end with the death of the gateways that have the latest entries.
 func (s *site) loseHistory(action func()) {
+	s.lossMutex.Lock()
+	defer s.lossMutex.Unlock()
 	s.lossVersion.Add(1)
 	s.recordPeriod(record.PeriodLoss, "", action)
 	s.lossVersion.Add(1)
@@ -379,5 +382,25 @@ func (s *site) restoreGateways(ctx context.Context, isSnapshot bool) {
 	restart()
 	sleepFor(ctx, 8*time.Second)
 	s.recoverSite(ctx, nil)
+	s.resumeSite(ctx)
+}
+
+// restoreBackup loses the disks of all gateways 4 s after `sites backup`, and recovers from that file.
+func (s *site) restoreBackup(ctx context.Context, _ *node) {
+	path := filepath.Join(s.dataDirectory, "backup.kwx")
+	exitOnError(os.RemoveAll(path))
+	var restart func()
+	s.loseHistory(func() {
+		s.repeatKernwick(ctx, nil, "sites", "backup", record.FailingSite, "--output", path)
+		sleepFor(ctx, 4*time.Second)
+		restart = killNodes(ctx, s.listGateways()...)
+	})
+	for _, n := range s.listGateways() {
+		n.replaceData(nil)
+	}
+	restart()
+	s.recordPeriod(record.PeriodRecovery, "", func() {
+		s.repeatKernwick(ctx, nil, "sites", "recover", record.FailingSite, "--accept-data-loss", "--from", path, "--dir", s.fleetDirectory)
+	})
 	s.resumeSite(ctx)
 }

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kernwick/kernwick/tools/fault-check/record"
@@ -20,6 +21,8 @@ const robotPollInterval = 40 * time.Millisecond
 type robot struct {
 	*application
 	source string
+	// isUnreported makes its feed omit the robot.
+	isUnreported atomic.Bool
 	// faultMutex belongs to whoever controls the node's process.
 	faultMutex sync.Mutex
 
@@ -29,17 +32,22 @@ type robot struct {
 	zones, announcedZones              []string
 	targetZone                         string
 	announcementCount, confirmedNumber int
+	// The robot keeps to the zones that its feed has measured until lookaheadEnd, so it enters an announced one only from earliestEntryTime.
+	lookaheadEnd, earliestEntryTime record.Timestamp
 	// closedZones is the state of a tugger. It is nil without a subscription.
 	closedZones []string
 }
 
-func (s *site) startRobot(ctx context.Context, m record.Member) {
-	r := &robot{application: connectToNode(openNode(s.options, m)), source: s.feeds[m.Port%len(s.feeds)].source, targetZone: drawElement(record.SiteZones[:5])}
-	setNodeOption(r.directory, "listen", s.getAddress(m))
-	r.moveTo([]string{r.targetZone})
+func (s *site) newRobot(m record.Member) *robot {
+	return &robot{application: connectToNode(openNode(s.options, m)), source: s.feeds[m.Port%sharedFeedCount].source, targetZone: drawElement(record.SiteZones[:5])}
+}
+
+func (s *site) startRobot(ctx context.Context, r *robot) {
+	setNodeOption(r.directory, "listen", s.getAddress(r.Member))
+	r.moveTo(record.GetTime(), []string{r.targetZone})
 	r.announceZones(r.zones)
 	r.startNode(ctx)
-	if m.Class == record.ClassRobot {
+	if r.Class == record.ClassRobot {
 		go r.handleEntries(ctx)
 		go r.driveByZones(ctx)
 		go r.pollHealth(ctx, 100*time.Millisecond)
@@ -56,13 +64,13 @@ func hasCommonZone(first, second []string) bool {
 	return slices.ContainsFunc(first, func(zone string) bool { return slices.Contains(second, zone) })
 }
 
-func (r *robot) moveTo(zones []string) {
+func (r *robot) moveTo(now record.Timestamp, zones []string) {
 	r.zones = zones
-	r.writeEvent(record.Event{Location: &record.Location{Device: r.Name, Source: r.source, Time: record.GetTime(), Zones: zones}})
+	r.writeEvent(record.Event{Location: &record.Location{Device: r.Name, Source: r.source, Time: now, Zones: zones}})
 }
 
 func (r *robot) announceZones(zones []string) {
-	r.announcedZones = zones
+	r.announcedZones, r.earliestEntryTime = zones, r.lookaheadEnd
 	r.announcementCount++
 }
 
@@ -96,9 +104,12 @@ func (r *robot) applyPermit(permit *record.ZoneAnswer) {
 	case hasCommonZone(r.announcedZones, permit.Closed):
 		r.announceZones(r.zones)
 	case !slices.Equal(r.announcedZones, r.zones):
-		r.moveTo(r.announcedZones)
+		if now < r.earliestEntryTime {
+			return
+		}
+		r.moveTo(now, r.announcedZones)
 	case len(r.zones) > 1:
-		r.moveTo([]string{r.targetZone})
+		r.moveTo(now, []string{r.targetZone})
 		r.announceZones(r.zones)
 	default:
 		r.targetZone = drawElement(slices.DeleteFunc(slices.Clone(record.SiteZones), func(zone string) bool { return slices.Contains(permit.Closed, zone) }))
@@ -106,6 +117,13 @@ func (r *robot) applyPermit(permit *record.ZoneAnswer) {
 		return
 	}
 	r.nextStepAt = now + 100*time.Millisecond + rand.N(700*time.Millisecond)
+}
+
+func (r *robot) waitForPermit(ctx context.Context) {
+	waitUntil(ctx, r.Name+" has a permit", func() bool {
+		answer := r.readZones(ctx)
+		return answer != nil && answer.ValidForMillis > 0
+	})
 }
 
 // driveByZones moves by GET /v1/zones, and sometimes hangs.

@@ -26,6 +26,8 @@ const (
 	ProfileProbe Profile = "probe"
 	// ProfileSite has one site with moving robots, whose faults include clones and the loss of history.
 	ProfileSite Profile = "site"
+	// ProfileOperations has the same site and faults without tuggers, and adds lookahead, parking, joins, artifacts and the event stream.
+	ProfileOperations Profile = "operations"
 )
 
 // SiteParameters is what the fleet file, the settings and the position feed of a site declare.
@@ -51,11 +53,15 @@ var (
 		"south":     {Zones, 20 * time.Second, 2 * time.Second, time.Second, 3 * time.Second},
 		FailingSite: {[]string{"a", "b", "c", "d", "e", "f"}, 15 * time.Minute, time.Second, 400 * time.Millisecond, 2 * time.Second},
 	}
+	// SiteZones are those of FailingSite.
 	SiteZones = ParametersBySite[FailingSite].Zones
-	Members   = listMembers()
+	// JoiningRobots compete for a join token.
+	JoiningRobots = []string{"west-j0", "west-j1", "west-j2"}
+	// Members has the members of all profiles.
+	Members = listMembers()
 )
 
-// The classes name what runs on a node. getFleetClass returns the class of the fleet file.
+// The classes name what runs on a node. GetFleetClass returns the class of the fleet file.
 const (
 	ClassGateway = "gateway"
 	// ClassRobot has zone_state, a stop guarantee and its own cursor.
@@ -71,7 +77,7 @@ const (
 )
 
 const (
-	// GatedRobot is the only member of ClassGated.
+	// GatedRobot is the only member of classGated.
 	GatedRobot = "north-gated"
 	// LateRobot is enrolled during the run.
 	LateRobot = "west-late"
@@ -86,7 +92,7 @@ const (
 // Member is a node of one or more profiles.
 type Member struct {
 	Name, Site, Class string
-	// port is 0 for a device that takes another at each start.
+	// Port is 0 for a device that takes another at each start.
 	Machine, Port int
 	Profiles      []Profile
 }
@@ -110,15 +116,22 @@ func listMembers() []Member {
 	}
 	list = append(list, Member{GatedRobot, "north", classGated, NoMachine, 11852, probe})
 	// The tuggers o0 and o1 run an earlier release.
-	for index, name := range strings.Fields("g0 g1 g2 g3 r0 r1 r2 r3 r4 t0 t1 o0 o1 late") {
-		class := map[byte]string{'g': ClassGateway, 'r': ClassRobot, 'l': ClassRobot, 't': ClassTugger, 'o': ClassTugger}[name[0]]
-		list = append(list, Member{FailingSite + "-" + name, FailingSite, class, NoMachine, FirstSitePort + index, []Profile{ProfileSite}})
+	for index, name := range strings.Fields("g0 g1 g2 g3 r0 r1 r2 r3 r4 t0 t1 o0 o1 late j0 j1 j2") {
+		class := map[byte]string{'g': ClassGateway, 'r': ClassRobot, 'l': ClassRobot, 'j': ClassRobot, 't': ClassTugger, 'o': ClassTugger}[name[0]]
+		profiles := []Profile{ProfileSite, ProfileOperations}
+		if class == ClassTugger {
+			profiles = []Profile{ProfileSite}
+		}
+		list = append(list, Member{FailingSite + "-" + name, FailingSite, class, NoMachine, FirstSitePort + index, profiles})
 	}
 	return list
 }
 
 // IsReleased reports whether m runs an earlier release.
 func (m Member) IsReleased() bool { return strings.HasPrefix(m.Name, FailingSite+"-o") }
+
+// IsNew reports whether m is absent from the fleet file, and enrolls or joins during a run.
+func (m Member) IsNew() bool { return m.Name == LateRobot || slices.Contains(JoiningRobots, m.Name) }
 
 // GetFleetClass gives the monitor of north only wire format v1.
 func (m Member) GetFleetClass() string {

@@ -60,6 +60,12 @@ type Event struct {
 	Location       *Location       `json:",omitempty"`
 	SiteAnswer     *SiteAnswer     `json:",omitempty"`
 
+	Measurement    *Measurement    `json:",omitempty"`
+	Parking        *Parking        `json:",omitempty"`
+	Offer          *Offer          `json:",omitempty"`
+	ArtifactStatus *ArtifactStatus `json:",omitempty"`
+	StreamEvent    *StreamEvent    `json:",omitempty"`
+
 	Fault  *Fault  `json:",omitempty"`
 	Period *Period `json:",omitempty"`
 }

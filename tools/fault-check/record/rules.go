@@ -18,8 +18,11 @@ func parseRules(text string) (names []Rule) {
 var (
 	messageRules = parseRules(`receipt_readable receipt_reachable payload_intact applied_stated frozen_targets final_states outcome settled
 		once_in_order issued_order no_omission only_targets accepted_saved idempotent_key safety_admitted no_exit`)
-	// zoneRules are those of the two profiles with robots.
+	// zoneRules are those of the profiles with robots.
 	zoneRules = parseRules("clear_closed clear_confirmed clear_answer closure_stands stop_guarantee zone_state stale_release status_code applied_final")
+	// siteRules are those of the two profiles with FailingSite.
+	siteRules = parseRules(`staleness ready_complete stale_without_ledger no_motion no_entry positions_lapse latest_position one_result
+		recovery_holds hold_grants_nothing loss_grants_nothing cold_start clone_detected clone_blocks one_machine foreign_disk clear_at_last`)
 
 	// RulesByProfile has the rules for which a run with all its faults must have a case. Every rule applies to every record.
 	RulesByProfile = map[Profile][]Rule{
@@ -27,9 +30,9 @@ var (
 			justified_gap isolation rejected_absent recovery socket_queue applied_count if_latest clear_positions clear_message immobilized`)),
 		ProfileProbe: slices.Concat(messageRules, parseRules(`rejected_absent socket_queue applied_reported staleness ready_complete ready_registered
 			gated_clearance gated_receipt gated_ready token_scope token_revoked token_revoked_at_start sender_limit bad_input`)),
-		ProfileSite: slices.Concat(messageRules, zoneRules, parseRules(`staleness ready_complete stale_without_ledger no_motion positions_lapse
-			latest_position one_result unsupported_blocks recovery_holds hold_grants_nothing loss_grants_nothing cold_start
-			clone_detected clone_blocks one_machine foreign_disk clear_at_last`)),
+		ProfileSite: slices.Concat(messageRules, zoneRules, siteRules, parseRules("unsupported_blocks")),
+		ProfileOperations: slices.Concat(messageRules, zoneRules, siteRules, parseRules(`lookahead parked_no_lease parked_listed stale_ticket joined_no_lease join_refused
+			artifact_intact artifact_assigned artifact_current artifact_at_last rollout_waves event_order event_complete event_outcome`)),
 	}
 
 	// timedRules have a limit of a few seconds, or need spare CPU. A busy machine can violate them, and no other rule.
@@ -38,7 +41,7 @@ var (
 
 // listAllRules returns each rule once.
 func listAllRules() (names []Rule) {
-	for _, name := range slices.Concat(RulesByProfile[ProfileLoad], RulesByProfile[ProfileProbe], RulesByProfile[ProfileSite]) {
+	for _, name := range slices.Concat(RulesByProfile[ProfileLoad], RulesByProfile[ProfileProbe], RulesByProfile[ProfileSite], RulesByProfile[ProfileOperations]) {
 		if !slices.Contains(names, name) {
 			names = append(names, name)
 		}

@@ -55,6 +55,11 @@ type Verifier struct {
 	locationsByDevice map[string][]*Location
 	siteAnswers       []*SiteAnswer
 
+	measurementsByDevice map[string][]*Measurement
+	parkingsByDevice     map[string][]*Parking
+	offersByVersion      map[string][]*Offer
+	eventsByReader       map[string][]*StreamEvent
+
 	faults        []*Fault
 	periodsByKind map[PeriodKind][]*Period
 
@@ -72,6 +77,7 @@ func VerifyRecord(events []Event, clockSkew time.Duration, isBusyMachine bool) *
 	for _, e := range events {
 		v.indexMessageEvent(e)
 		v.indexZoneEvent(e)
+		v.indexOperationEvent(e)
 	}
 	for _, publishes := range v.publishesBySender {
 		slices.SortStableFunc(publishes, func(a, b *Publish) int { return cmp.Compare(a.Sequence, b.Sequence) })
@@ -82,6 +88,7 @@ func VerifyRecord(events []Event, clockSkew time.Duration, isBusyMachine bool) *
 	v.checkSenderLimit()
 	v.checkHolds()
 	v.checkClones()
+	v.checkEventStreams()
 	for _, e := range events {
 		v.checkEvent(e)
 	}
@@ -100,6 +107,10 @@ func (v *Verifier) checkEvent(e Event) {
 		v.checkZoneAnswer(e.ZoneAnswer)
 	case e.ListedPosition != nil:
 		v.checkListedPosition(e.ListedPosition)
+	case e.Parking != nil:
+		v.checkParking(e.Parking)
+	case e.ArtifactStatus != nil:
+		v.checkArtifactStatus(e.ArtifactStatus)
 	case e.GatedRead != nil:
 		v.checkGatedRead(e.GatedRead)
 	case e.Closure != nil && e.Closure.StaleReleaseCode != 0 && !v.mayBeLost(Interval{e.Closure.Close.Start, e.Closure.Release.Start}):
@@ -180,6 +191,19 @@ func (v *Verifier) indexZoneEvent(e Event) {
 		appendByKey(&v.locationsByDevice, e.Location.Device, e.Location)
 	case e.SiteAnswer != nil:
 		v.siteAnswers = append(v.siteAnswers, e.SiteAnswer)
+	}
+}
+
+func (v *Verifier) indexOperationEvent(e Event) {
+	switch {
+	case e.Measurement != nil:
+		appendByKey(&v.measurementsByDevice, e.Measurement.Device, e.Measurement)
+	case e.Parking != nil:
+		appendByKey(&v.parkingsByDevice, e.Parking.Device, e.Parking)
+	case e.Offer != nil:
+		appendByKey(&v.offersByVersion, e.Offer.Version, e.Offer)
+	case e.StreamEvent != nil:
+		appendByKey(&v.eventsByReader, e.StreamEvent.Reader, e.StreamEvent)
 	}
 }
 

@@ -74,6 +74,9 @@ func (v *Verifier) checkHandoffs() {
 			case h.GapStart != 0:
 			case isLedgerSender(h.Sender):
 				bindContent(message, fmt.Sprint(h.Checksum))
+				if h.Sender == ArtifactSender {
+					v.checkVersion(h)
+				}
 			default:
 				v.expectRule("payload_intact", p != nil && p.Checksum == h.Checksum && p.Sender == h.Sender, "%+v", h)
 				if p != nil {

@@ -116,7 +116,7 @@ func (v *Verifier) checkClearPositions(c *Clearance) {
 	for name, locations := range v.locationsByDevice {
 		hasValidPosition = hasValidPosition || !v.hasLapsed(locations[0].Source, c.Interval)
 		// A robot that is enrolled later has no position until its first report.
-		isReported := name != LateRobot || len(locations) > 1 && locations[1].Time < c.Start
+		isReported := !FindMember(name).IsNew() || len(locations) > 1 && locations[1].Time < c.Start
 		insideCount += countIf(isReported && v.isAlwaysLocated(name, c.Zone, c.Interval))
 	}
 	v.expectRule("positions_lapse", hasValidPosition, "%+v", c)

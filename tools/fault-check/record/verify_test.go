@@ -99,7 +99,8 @@ func checkCorruptions[R interface{ getEvents() []Event }](t *testing.T, newRecor
 
 func TestEachRuleFailsOnACorruptedRecord(t *testing.T) {
 	testedRules := slices.Concat(checkCorruptions(t, newLoadRecord, slices.Concat(messageCorruptions, zoneCorruptions, messageClearanceCorruptions)),
-		checkCorruptions(t, newProbeRecord, probeCorruptions), checkCorruptions(t, newSiteRecord, siteCorruptions))
+		checkCorruptions(t, newProbeRecord, probeCorruptions), checkCorruptions(t, newSiteRecord, siteCorruptions),
+		checkCorruptions(t, newOperationsRecord, operationsCorruptions))
 	for _, name := range listAllRules() {
 		if !slices.Contains(testedRules, name) {
 			t.Errorf("rule %s has no corrupted record", name)

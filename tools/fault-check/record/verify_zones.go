@@ -94,6 +94,9 @@ func (v *Verifier) checkClearance(c *Clearance) {
 	for _, override := range answer.Immobilized {
 		v.expectRule("immobilized", v.mayBeImmobilized(override.Name, c.Interval), "%+v lists %+v", c, override)
 	}
+	for _, listed := range answer.Parked {
+		v.checkListedParking(c, listed)
+	}
 	if c.MessageID != "" {
 		v.checkMessageClearance(c)
 		return
@@ -110,13 +113,22 @@ func (v *Verifier) checkClearance(c *Clearance) {
 	if answer.Clear {
 		v.checkHolders(c)
 		v.checkClearPositions(c)
-		for machine, answers := range v.answersByMachine {
-			if GetSite(machine.device) == c.Site && !v.mayBeImmobilized(machine.device, c.Interval) {
-				v.checkNextPermit(c, answers)
-				if !machine.isClone {
-					v.checkEarlierPermit(c, machine.device, answers)
-				}
-			}
+		v.checkMachines(c)
+	}
+}
+
+// checkMachines compares a clear answer with what each machine was allowed to do, and did.
+func (v *Verifier) checkMachines(c *Clearance) {
+	for machine, answers := range v.answersByMachine {
+		if GetSite(machine.device) != c.Site || v.mayBeImmobilized(machine.device, c.Interval) {
+			continue
+		}
+		v.checkNextPermit(c, answers)
+		if !machine.isClone {
+			v.checkEarlierPermit(c, machine.device, answers)
+		}
+		if !machine.isClone && c.Level == client.LevelApplied && FindMember(machine.device).Class == ClassRobot {
+			v.checkNextEntry(c, machine.device)
 		}
 	}
 }
@@ -173,6 +185,7 @@ func (v *Verifier) checkStopGuarantee(c *Clearance, name string) {
 }
 
 // checkNextPermit expects that after a clear answer, the next permit of a machine has the closure, in the zone or outside it.
+// Only a lookahead excuses it.
 func (v *Verifier) checkNextPermit(c *Clearance, answers []*ZoneAnswer) {
 	later := answers[sort.Search(len(answers), func(index int) bool { return answers[index].Start > c.End+v.clockSkew }):]
 	index := slices.IndexFunc(later, func(a *ZoneAnswer) bool { return a.ValidForMillis > 0 })
@@ -184,8 +197,13 @@ func (v *Verifier) checkNextPermit(c *Clearance, answers []*ZoneAnswer) {
 	if !mayHaveReopened && FindMember(permit.Device).Class == ClassRobot {
 		period.Start = c.End
 	}
-	if v.mustKnowClosure(permit.Device, c.Zone, period) {
-		v.expectRule("clear_confirmed", slices.Contains(permit.Closed, c.Zone), "%+v is clear before %+v", c, permit)
+	if !v.mustKnowClosure(permit.Device, c.Zone, period) {
+		return
+	}
+	if hasClosure := slices.Contains(permit.Closed, c.Zone); hasClosure || len(v.measurementsByDevice[permit.Device]) == 0 {
+		v.expectRule("clear_confirmed", hasClosure, "%+v is clear before %+v", c, permit)
+	} else {
+		v.expectRule("lookahead", v.mayBeExcusedByLookahead(permit.Device, c), "%+v is clear before %+v", c, permit)
 	}
 }
 
