@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/kernwick/kernwick/internal/gateway/api/apitest"
+	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/node/config"
 )
 
@@ -16,7 +17,7 @@ func TestGatewayWithEmptyDataKnowsTheVotersWithoutAnyPeer(t *testing.T) {
 	o.StopNode(first)
 	o.requireNoError(os.RemoveAll(o.getNodePath(first, config.DataDirectoryName)))
 	o.StartNode(first)
-	if voters := o.GetDaemon(first).GetRoster("s00").Voters; len(voters) != 2 {
+	if voters := roster.FindSite("s00", o.GetDaemon(first).GetRosters()).Voters; len(voters) != 2 {
 		t.Errorf("the voters are %v, expected both gateways", voters)
 	}
 }

@@ -43,6 +43,8 @@ The first series has a probe, 27 s of load and 4 s of drain, and two seeds. A ru
 What then remained were stalls of the shared disk of 400 to 900 ms, at 22,000 to 30,000 requests a second. Each sync costs about four of them.
 The relays lengthened their holds only after such a stall. From 100 broadcasts a second the hold is now at least 420 ms, which replaces the slower decay of the backoff. A normal broadcast is that much later at such a load.
 
+The commits `33bda431` and `4ea1f624` were rebased, and were not kept.
+
 | The unchanged file, seeds 5201 to 5203 | Batches (`33bda431`, before a rebase) | Also the minimum hold (`4ea1f624`, landed as `7a6ca8a7`) |
 |---|---|---|
 | Longest healthy delay, ms | **16,647**; 1,918; 1,678 | 1,289; 1,314; **5,217** |

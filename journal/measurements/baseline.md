@@ -1,6 +1,6 @@
 # The baseline, and the final timing
 
-The tag `baseline` is `47368159dc18`. It was timed against `d402e03` on the unmodified `scenarios/site.yaml`, alternately
+In the journal, `baseline` is the commit `47368159dc18`. Its tag was not kept. It was timed against `d402e03` on the unmodified `scenarios/site.yaml`, alternately
 and without warm-up runs, on an otherwise idle 32-core AMD EPYC virtual machine. Commits after `d402e03` were not timed on
 this scenario.
 

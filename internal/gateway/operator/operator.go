@@ -67,9 +67,7 @@ func (o *Operator) ListSites() (sites []string) {
 // StartResult is the outcome of StartSite.
 type StartResult struct {
 	Site string
-	// Charter is nil if Err is set, or if an earlier, interrupted command had already sent it.
-	Charter *client.Charter
-	Err     error
+	Err  error
 }
 
 // StartSites calls StartSite for each of sites concurrently, since one may wait for a voter that another lends.
@@ -79,7 +77,7 @@ func (o *Operator) StartSites(ctx context.Context, sites []string) []StartResult
 	for i, site := range sites {
 		group.Go(func() {
 			results[i].Site = site
-			results[i].Charter, results[i].Err = o.StartSite(ctx, site)
+			_, results[i].Err = o.StartSite(ctx, site)
 		})
 	}
 	group.Wait()

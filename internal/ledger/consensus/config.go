@@ -14,7 +14,6 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/base/job"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
@@ -131,6 +130,4 @@ type VoterHealth struct {
 	IsStorageFailed bool
 	// LagEntries is the number of committed entries that the voter has not acknowledged.
 	LagEntries uint64
-	// SinceContact is the age of the voter's last message, or of this run if there was none.
-	SinceContact time.Duration
 }

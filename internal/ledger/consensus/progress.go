@@ -83,7 +83,6 @@ func (g *Group) GetHealth(now monotonic.Time) []VoterHealth {
 			voterHealth.IsRecovering, voterHealth.IsStorageFailed = !g.replica.isVoter(), !g.replica.isStorageUsable(now)
 		} else {
 			other := g.peers.getPeer(candidate.Name)
-			voterHealth.SinceContact = now.Sub(max(other.heardAt, g.openedAt))
 			voterHealth.IsRecovering = voterHealth.IsReachable && other.id != candidate.voterID
 			voterHealth.IsStorageFailed = other.hasStatus(now) && other.status.isStorageFailed
 			if g.replica.role == raft.StateLeader {

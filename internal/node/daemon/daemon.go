@@ -280,9 +280,6 @@ func (d *Daemon) Config() *config.Node { return d.config }
 // Address returns the local address of the UDP socket.
 func (d *Daemon) Address() netip.AddrPort { return d.address }
 
-// WallTime reads the node's wall clock.
-func (d *Daemon) WallTime() time.Time { return d.wallTime() }
-
 // GetHealth reports readiness and staleness at this instant. A closed node is not ready.
 func (d *Daemon) GetHealth() engine.Health {
 	d.mutex.Lock()
@@ -302,13 +299,6 @@ func (d *Daemon) exportRosters() {
 		d.rosters.Store(new(slices.Clone(current)))
 		d.knownRosters.needsReview = true
 	}
-}
-
-// GetRoster returns the latest known roster of site, or nil.
-func (d *Daemon) GetRoster(site string) *roster.Roster {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	return d.engine.GetRoster(site)
 }
 
 // GetCounters returns the counters since Start.

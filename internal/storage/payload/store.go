@@ -178,8 +178,5 @@ func (s *Store) IsCongested() bool { return s.log.BufferedBytes() >= congestionB
 // UnsyncedBytes returns the size of the data that waits in memory for the disk.
 func (s *Store) UnsyncedBytes() int { return s.log.BufferedBytes() }
 
-// CorruptionCount returns the number of damaged regions found on the disk.
-func (s *Store) CorruptionCount() int { return s.log.CorruptionCount() }
-
 // Close closes the log.
 func (s *Store) Close() error { return errors.Join(s.log.Close(), s.paged.pages.Close()) }

@@ -23,8 +23,6 @@ type TableConfig struct {
 	Log *store.Log
 	// BlockBytes bounds the size of an extent, which is the unit of buffering and of loss in a crash.
 	BlockBytes uint32
-	// CacheBytes bounds the recently written or read bytes that stay in memory. It may be 0.
-	CacheBytes int
 	// GracePeriod is how long an unreferenced blob survives.
 	GracePeriod time.Duration
 	// Logger may be nil.
@@ -86,7 +84,7 @@ func LoadTable(now monotonic.Time, config TableConfig, records []*store.Record) 
 			table.log.Discard(record)
 		}
 	}
-	table.verifyLoadedBlobs(config.CacheBytes)
+	table.verifyLoadedBlobs(0)
 	return table
 }
 

@@ -35,9 +35,6 @@ func (r *Record) Size() int { return int(r.size) }
 // Checksum returns the CRC-32C of the body.
 func (r *Record) Checksum() uint32 { return r.checksum }
 
-// Sequence returns the position of the record in the order of appends. Compaction keeps it.
-func (r *Record) Sequence() uint64 { return r.sequence }
-
 func (r *Record) getFrameBytes() int64 { return frameHeaderBytes + int64(r.size) }
 
 // location is where a record's body is at one instant.

@@ -28,8 +28,8 @@ func (r DropReason) String() string {
 
 // Counters are totals since the Endpoint was created.
 type Counters struct {
-	SentDatagrams, SentBytes         uint64
-	ReceivedDatagrams, ReceivedBytes uint64
+	SentDatagrams, SentBytes uint64
+	ReceivedBytes            uint64
 	// LostPackets counts sent packets that were declared lost.
 	LostPackets uint64
 	// ProbeTimeouts counts expiries of the probe timer.

@@ -148,7 +148,6 @@ func IsHandshake(data []byte) bool {
 
 // HandleDatagram processes one received datagram. It may overwrite the data, and retains none of it.
 func (e *Endpoint) HandleDatagram(now monotonic.Time, received datagram.Datagram) {
-	e.counters.ReceivedDatagrams++
 	e.counters.ReceivedBytes += uint64(len(received.Data))
 	e.dispatchDatagram(now, path{address: received.Address}, received.Data)
 	for e.tunnelled.Len() > 0 {
