@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/testcheck"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
 	"github.com/kernwick/kernwick/internal/ledger/keylock"
-	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/transport/credit"
@@ -16,7 +16,7 @@ func TestDurationsKeepTheOrderThatSafetyNeeds(t *testing.T) {
 	hold := core.Hold{NeedsWait: true}
 	hold.RestartWait(0)
 	resumeWait := time.Duration(hold.WaitEndsAt)
-	ledgertest.ExpectDurationOrders(t, []ledgertest.DurationOrder{
+	testcheck.ExpectDurationOrders(t, []testcheck.DurationOrder{
 		{Shorter: protocol.MaxPositionTTL * 101 / 100, Longer: resumeWait,
 			Consequence: "a position of a replaced history outlasts the hold on a clock that is 1% slow"},
 		{Shorter: roster.MaxStopDuration * 101 / 100, Longer: resumeWait,
@@ -35,7 +35,7 @@ func TestDurationsKeepTheOrderThatSafetyNeeds(t *testing.T) {
 }
 
 func TestDurationsKeepTheOrderThatProgressNeeds(t *testing.T) {
-	ledgertest.ExpectDurationOrders(t, []ledgertest.DurationOrder{
+	testcheck.ExpectDurationOrders(t, []testcheck.DurationOrder{
 		{Shorter: 2 * protocol.ClearanceHeartbeatInterval, Longer: protocol.MaxClearanceValidity,
 			Consequence: "one lost heartbeat ends the clearance of a watch"},
 		{Shorter: presenceTimeout, Longer: outageTimeout, Consequence: "a failover is audited as an outage of every member"},

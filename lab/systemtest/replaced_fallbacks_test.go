@@ -27,10 +27,8 @@ func TestRobotLearnsThatItsFallbackGatewaysWereRemoved(t *testing.T) {
 	}
 }
 
-func TestRestartedRelayKnowsTheGatewaysThatReplacedItsFallbacks(t *testing.T) {
-	t.Parallel()
-	const relay = "s00-relay-0000"
-	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 1, relay: 1}", "{gateway: 6}"}})
+// replaceInitialFallbacks moves both ledgers to the last three gateways of s01, removes its first three, and stops all but the new voters.
+func (f *testFleet) replaceInitialFallbacks() {
 	remoteGateways := f.listNodes("s01-gateway")
 	for _, site := range []string{"s00", "s01"} {
 		f.changeVoters(settleTimeout, site, remoteGateways[3:]...)
@@ -40,6 +38,13 @@ func TestRestartedRelayKnowsTheGatewaysThatReplacedItsFallbacks(t *testing.T) {
 	}
 	f.Run(settleTimeout)
 	f.injectFault(scenario.ActionKill, append(f.listNodes("s00-gateway"), remoteGateways[:3]...)...)
+}
+
+func TestRestartedRelayKnowsTheGatewaysThatReplacedItsFallbacks(t *testing.T) {
+	t.Parallel()
+	const relay = "s00-relay-0000"
+	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 1, relay: 1}", "{gateway: 6}"}})
+	f.replaceInitialFallbacks()
 	f.cutPower(relay)()
 	f.waitUntilReady(relay)
 }
@@ -48,15 +53,7 @@ func TestRestartedRelayPassesItsStoredFallbacksToAWipedRobot(t *testing.T) {
 	t.Parallel()
 	const relay, robot = "s00-relay-0000", "s00-robot-0000"
 	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 1, relay: 1, robot: 1}", "{gateway: 6}"}})
-	remoteGateways := f.listNodes("s01-gateway")
-	for _, site := range []string{"s00", "s01"} {
-		f.changeVoters(settleTimeout, site, remoteGateways[3:]...)
-	}
-	for _, name := range remoteGateways[:3] {
-		f.tryCall(remoteGateways[3], "s01", protocol.Request{Operation: &protocol.Remove{Name: name}}, settleTimeout)
-	}
-	f.Run(settleTimeout)
-	f.injectFault(scenario.ActionKill, append(f.listNodes("s00-gateway"), remoteGateways[:3]...)...)
+	f.replaceInitialFallbacks()
 	f.cutPower(relay)()
 	f.injectFault(scenario.ActionWipe, robot)()
 	f.waitUntilReady(relay, robot)

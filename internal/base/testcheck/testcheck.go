@@ -1,8 +1,9 @@
-// Package testcheck has the assertion that the tests of every layer share.
+// Package testcheck has the assertions and measurements that the tests of every layer share.
 package testcheck
 
 import (
 	"errors"
+	"runtime"
 	"testing"
 )
 
@@ -12,4 +13,12 @@ func RequireNoError(t testing.TB, errs ...error) {
 	if err := errors.Join(errs...); err != nil {
 		t.Fatal(err)
 	}
+}
+
+// MeasureLiveHeap collects garbage, and returns the bytes of the heap that remain.
+func MeasureLiveHeap() float64 {
+	var statistics runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&statistics)
+	return float64(statistics.HeapAlloc)
 }

@@ -1,13 +1,12 @@
 package inbox
 
 import (
-	"time"
-
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/transport/datagram"
 )
 
 // lostSafetyDelay is how long the relay must have had the Attach after a rewind. It exceeds the lifetime of an earlier receipt's packet.
-const lostSafetyDelay = 2 * time.Second
+const lostSafetyDelay = 2 * datagram.MaxLifetime
 
 // maxLostSafetyIDCount keeps an Attach that reports lost messages of many senders within the limit of a message.
 const maxLostSafetyIDCount = 1024

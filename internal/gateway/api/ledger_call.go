@@ -14,8 +14,7 @@ import (
 )
 
 const (
-	// ledgerTimeout covers an election, after which a silent ledger has probably lost its quorum.
-	ledgerTimeout = 5 * time.Second
+	ledgerTimeout = protocol.CallTimeout
 	// fanOutTimeout is how long a request about several sites waits for each.
 	fanOutTimeout = 1200 * time.Millisecond
 	// rosterTimeout is how long a request waits for gossip to bring a committed roster.

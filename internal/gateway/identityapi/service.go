@@ -16,8 +16,6 @@ import (
 )
 
 const (
-	// ledgerTimeout covers an election.
-	ledgerTimeout = 5 * time.Second
 	// surveyTimeout is how long the status waits for each site.
 	surveyTimeout = 2 * time.Second
 	// rosterPollInterval is how fast the issuer notices a join, and certificateCheckInterval how fast it notices a relay's report.
@@ -73,7 +71,7 @@ func (s *Service) findRoster(site string) *roster.Roster {
 
 // callLedger makes a call of the gateway's own.
 func (s *Service) callLedger(ctx context.Context, site string, request *protocol.Request) (response *protocol.Response, err error) {
-	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
+	ctx, cancel := context.WithTimeout(ctx, protocol.CallTimeout)
 	defer cancel()
 	err = s.gateway.Call(ctx, site, request, func(first *protocol.Response) bool {
 		response = first

@@ -78,7 +78,7 @@ func (s *Service) recordFormerToken(claims *token.Claims) {
 	request := &protocol.Request{Operation: &protocol.RecordToken{Token: buildRecord(claims)}, Caller: claims.Name, TokenID: claims.ID}
 	if _, err := s.callLedger(context.Background(), s.selectHomeSite(claims), request); err != nil {
 		s.logger.Warn("cannot record a token of the former root, so it would end with that root", "token", claims.Name, "error", err)
-		time.Sleep(ledgerTimeout)
+		time.Sleep(protocol.CallTimeout)
 	}
 }
 

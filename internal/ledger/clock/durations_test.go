@@ -3,13 +3,13 @@ package clock
 import (
 	"testing"
 
-	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
+	"github.com/kernwick/kernwick/internal/base/testcheck"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/transport/health"
 )
 
 func TestDurationsKeepTheOrderThatSafetyNeeds(t *testing.T) {
-	ledgertest.ExpectDurationOrders(t, []ledgertest.DurationOrder{
+	testcheck.ExpectDurationOrders(t, []testcheck.DurationOrder{
 		{Shorter: health.MaxSilenceTimeout, Longer: VerificationTimeout,
 			Consequence: "a leader keeps its quorum with voters that cannot reveal its pause"},
 		{Shorter: health.IdlePollInterval, Longer: protocol.ClockChallengeTimeout,

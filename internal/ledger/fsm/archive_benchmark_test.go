@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/testcheck"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
@@ -111,7 +112,7 @@ func BenchmarkFullHistory(b *testing.B) {
 	}
 	b.ReportMetric(float64(l.CountMessages()), "messages")
 	b.ReportMetric(float64(l.Archive.RunCount), "runs")
-	b.ReportMetric(measureHeap()/(1<<20), "heap-MiB")
+	b.ReportMetric(testcheck.MeasureLiveHeap()/(1<<20), "heap-MiB")
 	data := ledgertest.SerializeView(b, view)
 	b.ReportMetric(float64(len(data))/(1<<20), "snapshot-MiB")
 	l.measureStep("restore", func() { l.restoreSnapshot(data) })

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/testcheck"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
@@ -99,23 +100,16 @@ func BenchmarkSnapshotOf100000Messages(b *testing.B) {
 	})
 }
 
-func measureHeap() float64 {
-	var statistics runtime.MemStats
-	runtime.GC()
-	runtime.ReadMemStats(&statistics)
-	return float64(statistics.HeapAlloc)
-}
-
 func BenchmarkMemory(b *testing.B) {
 	const messageCount = 20_000
 	for _, to := range []string{"site=s01", "site"} {
 		b.Run(to, func(b *testing.B) {
 			for b.Loop() {
-				before := measureHeap()
+				before := testcheck.MeasureLiveHeap()
 				f := newFleetFixture(b)
-				withRosters := measureHeap()
+				withRosters := testcheck.MeasureLiveHeap()
 				f.fillWithMessages(messageCount, to)
-				b.ReportMetric((measureHeap()-withRosters)/messageCount, "B/message")
+				b.ReportMetric((testcheck.MeasureLiveHeap()-withRosters)/messageCount, "B/message")
 				b.ReportMetric(withRosters-before, "B/rosters")
 				runtime.KeepAlive(f)
 			}

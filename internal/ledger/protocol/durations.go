@@ -21,3 +21,6 @@ const MaxLookahead = 2 * roster.MaxValidity
 // ClockChallengeTimeout is how long a clear answer waits for the devices. A running device needs at most that long after a pause of
 // all voters to dial again, attach and poll.
 const ClockChallengeTimeout = 1800 * time.Millisecond
+
+// CallTimeout is how long a gateway waits for a ledger. It covers an election, after which a silent ledger has probably lost its quorum.
+const CallTimeout = 5 * time.Second

@@ -2,6 +2,8 @@
 package receipt
 
 import (
+	"time"
+
 	"github.com/kernwick/kernwick/internal/model/codec"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -9,6 +11,9 @@ import (
 
 // MaxDetailLength bounds Claim.Detail.
 const MaxDetailLength = 200
+
+// ReplayInterval is the period at which a relay repeats all claims of its devices.
+const ReplayInterval = 2 * time.Second
 
 // Outcome is what a device did with a range of messages.
 type Outcome uint8

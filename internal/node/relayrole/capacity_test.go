@@ -4,13 +4,13 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"net/netip"
-	"runtime"
 	"runtime/debug"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/base/testcheck"
 	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/ledger/charter"
@@ -150,13 +150,6 @@ func (g *soleGateway) publishUntilRefused(payloadSize int, timeout time.Duration
 	return acceptedCount
 }
 
-func measureLiveHeap() float64 {
-	var statistics runtime.MemStats
-	runtime.GC()
-	runtime.ReadMemStats(&statistics)
-	return float64(statistics.HeapAlloc)
-}
-
 func TestPublishesAreRefusedBeforeTheirMemoryExceedsTheLimit(t *testing.T) {
 	testtier.SkipUnlessLong(t)
 	if build, _ := debug.ReadBuildInfo(); slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
@@ -166,9 +159,9 @@ func TestPublishesAreRefusedBeforeTheirMemoryExceedsTheLimit(t *testing.T) {
 	const auditBytes = 1152 << 10
 	const limit, allowance = 32 << 20, 8<<20 + auditBytes
 	g := startSoleGateway(t, protocol.Limits{MaxMessageMemoryBytes: limit})
-	before := measureLiveHeap()
+	before := testcheck.MeasureLiveHeap()
 	count := g.publishUntilRefused(8, time.Hour)
-	if growth := measureLiveHeap() - before; growth > limit+allowance || growth < limit/2 {
+	if growth := testcheck.MeasureLiveHeap() - before; growth > limit+allowance || growth < limit/2 {
 		t.Errorf("%d messages take %.0f bytes, expected about the limit of %d", count, growth, limit)
 	}
 }
@@ -180,7 +173,7 @@ func BenchmarkFullGateway(b *testing.B) {
 		g.to = "class=robot"
 		count := g.publishUntilRefused(1024, 80*time.Minute)
 		b.ReportMetric(float64(count), "messages")
-		b.ReportMetric(measureLiveHeap()/(1<<20), "heap-MiB")
+		b.ReportMetric(testcheck.MeasureLiveHeap()/(1<<20), "heap-MiB")
 		b.ReportMetric(g.longestStall.Seconds()*1000, "fill-stall-ms")
 		g.engine.Close(g.now)
 		g.engine, g.longestStall = relayrole.Engine{}, 0
@@ -188,10 +181,10 @@ func BenchmarkFullGateway(b *testing.B) {
 		g.start()
 		b.ReportMetric(time.Since(startedAt).Seconds(), "restart-s")
 		b.ReportMetric(g.longestStall.Seconds()*1000, "restart-stall-ms")
-		b.ReportMetric(measureLiveHeap()/(1<<20), "restart-heap-MiB")
+		b.ReportMetric(testcheck.MeasureLiveHeap()/(1<<20), "restart-heap-MiB")
 		g.longestStall = 0
 		g.runFor(80 * time.Minute)
 		b.ReportMetric(g.longestStall.Seconds()*1000, "expiry-stall-ms")
-		b.ReportMetric(measureLiveHeap()/(1<<20), "final-heap-MiB")
+		b.ReportMetric(testcheck.MeasureLiveHeap()/(1<<20), "final-heap-MiB")
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/testcheck"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/node/relayrole"
@@ -80,9 +81,9 @@ func BenchmarkLongRetention(b *testing.B) {
 			g.publishRetained(count, end, 2500)
 			count = end
 			estimate := g.callLedger(&protocol.Request{Operation: &protocol.HealthQuery{}}).Health.MessageMemoryBytes
-			fmt.Printf("%d messages: heap %.0f MiB, estimate %d MiB, longest stall %v\n", count, measureLiveHeap()/(1<<20), estimate>>20, g.longestStall)
+			fmt.Printf("%d messages: heap %.0f MiB, estimate %d MiB, longest stall %v\n", count, testcheck.MeasureLiveHeap()/(1<<20), estimate>>20, g.longestStall)
 		}
-		b.ReportMetric(measureLiveHeap()/(1<<20), "heap-MiB")
+		b.ReportMetric(testcheck.MeasureLiveHeap()/(1<<20), "heap-MiB")
 		if file, err := os.Create(*heapProfilePath); err == nil {
 			_, _ = pprof.WriteHeapProfile(file), file.Close()
 		}
@@ -99,6 +100,6 @@ func BenchmarkLongRetention(b *testing.B) {
 		g.runFor(time.Second)
 		b.ReportMetric(time.Since(startedAt).Seconds(), "references-s")
 		b.ReportMetric(g.longestStall.Seconds()*1000, "references-stall-ms")
-		b.ReportMetric(measureLiveHeap()/(1<<20), "restart-heap-MiB")
+		b.ReportMetric(testcheck.MeasureLiveHeap()/(1<<20), "restart-heap-MiB")
 	}
 }

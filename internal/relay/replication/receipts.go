@@ -27,8 +27,6 @@ const (
 	mergeInterval       = 40 * time.Millisecond
 	// wanReportSpacing times the number of sites is the least interval over the WAN, so a ledger gets at most 1,000 such reports/s.
 	wanReportSpacing = time.Millisecond
-	// replayInterval is the period at which a relay repeats all claims of its devices.
-	replayInterval = 2 * time.Second
 	// maxFactsPerMessage keeps a Facts message under the link's limit.
 	maxFactsPerMessage = 128
 	// maxQueuedFactBytes bounds the facts that wait on a link. The replay repairs what is dropped.

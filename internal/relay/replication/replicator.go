@@ -14,6 +14,7 @@ import (
 	"github.com/kernwick/kernwick/internal/base/queue"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/relay"
 	"github.com/kernwick/kernwick/internal/relay/directory"
@@ -122,10 +123,10 @@ func New(now monotonic.Time, config Config) *Replicator {
 	return replicator
 }
 
-// computeReplayPhase spreads consecutive indexes evenly over replayInterval. Relays that start
+// computeReplayPhase spreads consecutive indexes evenly over receipt.ReplayInterval. Relays that start
 // together would otherwise send all their claims to the leader at the same time.
 func computeReplayPhase(index memberset.Index) time.Duration {
-	return replayInterval * time.Duration(bits.Reverse8(uint8(index))) >> 8
+	return receipt.ReplayInterval * time.Duration(bits.Reverse8(uint8(index))) >> 8
 }
 
 // ReceiptFrameCount returns the number of Facts messages received.
@@ -273,7 +274,7 @@ func (r *Replicator) Tick(now monotonic.Time) {
 		r.sendDigests(now)
 	}
 	if now >= r.nextReplayAt {
-		r.nextReplayAt = now.Add(replayInterval)
+		r.nextReplayAt = now.Add(receipt.ReplayInterval)
 		for _, view := range r.views {
 			view.server.ReplayClaims(now, "")
 		}

@@ -1,6 +1,10 @@
 package core
 
-import "time"
+import (
+	"time"
+
+	"github.com/kernwick/kernwick/internal/model/receipt"
+)
 
 const (
 	// TickDelay is how long a due change of ledger time waits for a command that would carry it anyway.
@@ -20,6 +24,6 @@ const (
 	// ExpiryRecheckInterval is the time by which one command postpones an expiry.
 	ExpiryRecheckInterval = 500 * time.Millisecond
 
-	// WitnessTimeout is how long after a resumption clearance waits for evidence. Relays repeat claims every 2 s.
-	WitnessTimeout = 3 * time.Second
+	// WitnessTimeout is how long after a resumption clearance waits for evidence. It outlasts one repetition of the claims.
+	WitnessTimeout = receipt.ReplayInterval + time.Second
 )
