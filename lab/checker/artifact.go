@@ -9,13 +9,6 @@ import (
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
-const (
-	// MaxConvergenceTime is how long a device may lack its version while it, its site and the origin are healthy.
-	MaxConvergenceTime = 20 * time.Second
-	// maxFeedDelay is how long a healthy relay may lack what its site's ledger has committed.
-	maxFeedDelay = MaxAddedDelay
-)
-
 // ArtifactLog is what the client did and saw of scenario.ArtifactName. A version is its number, and 0 is none.
 type ArtifactLog struct {
 	// Assignments has each version in order, from the first request until the acknowledgement of its assignment.

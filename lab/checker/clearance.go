@@ -9,12 +9,6 @@ import (
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
-// maxExpiryLag bounds how late a ledger whose voters have no faults may end retention.
-const maxExpiryLag = 2 * time.Second
-
-// maxExpiryLagAfterFault is what P2 allows any other ledger beyond the length of its outages.
-const maxExpiryLagAfterFault = 30 * time.Second
-
 // reliance is a clear answer for a zone in which a robot with a restart was positioned.
 type reliance struct {
 	message   *summary

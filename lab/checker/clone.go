@@ -8,14 +8,6 @@ import (
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
-const (
-	// cloneDetectionTime is how long a robot and its clone must both run before the ledger has to know of that, unless a relay fails.
-	// The rules for motion hold without the detection.
-	cloneDetectionTime = 4 * time.Second
-	// cloneRecoveryTime is how long after the end of its clone a node still counts as unhealthy.
-	cloneRecoveryTime = 15 * time.Second
-)
-
 // extendClone adds the time until an operator has confirmed the duplicate. A real node that is silent when its clone ends
 // shows that duplicate only when it returns.
 func extendClone(clone Fault, faults []Fault) *Fault {

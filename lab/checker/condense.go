@@ -10,13 +10,6 @@ import (
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
-const (
-	// faultStartMargin is the distance from the planned start of a fault within which a receipt keeps its exact time.
-	faultStartMargin = time.Second
-	// MaxFaultLag is how much later than planned a fault may end, if condensed records are to give true latencies.
-	MaxFaultLag = 10 * time.Second
-)
-
 // Condenser shrinks the records of one machine, which does not know when other
 // machines really applied their faults. It runs the checks that compare the
 // answers about one peer with each other, since they need no timeline. Then it

@@ -10,8 +10,6 @@ import (
 )
 
 const (
-	// MaxAddedDelay is what P5 lets faults add to the delay that the scenario forces on a healthy device.
-	MaxAddedDelay = 2 * time.Second
 	// bulkPacingFactor multiplies the time for which a bulk message waits for the transmission of bulk data, which must leave the queues of a shared link empty.
 	bulkPacingFactor = 2
 )

@@ -11,10 +11,6 @@ import (
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
-// CatchUpTime is how long a node without faults may take to hand its application what it is owed:
-// a gap notice, or a message that it must fetch again. Clients keep the fleet running that long after the last change.
-const CatchUpTime = 5 * time.Second
-
 // DeviceCheck checks the application log of one node, line by line.
 type DeviceCheck struct {
 	checker *Checker

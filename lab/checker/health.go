@@ -7,9 +7,6 @@ import (
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
-// HealthMargin is how long before a publish a device must be free of faults to count as healthy.
-const HealthMargin = 2 * time.Second
-
 // intervals is a set of instants.
 type intervals []Interval
 

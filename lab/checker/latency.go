@@ -11,9 +11,6 @@ import (
 // NoNode is the Delay.Node of a message without a healthy device.
 const NoNode = -1
 
-// SteadyMargin replaces HealthMargin in Sample.Steady, which so omits the devices that may still have a backlog from a fault.
-const SteadyMargin = 10 * time.Second
-
 // Delay is the time from a scheduled publish until the client saw the last of some healthy devices confirmed.
 type Delay struct {
 	// Duration is Never for a miss.

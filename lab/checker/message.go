@@ -10,9 +10,6 @@ import (
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
-// defaultMaxCatchUpTime is several times what the largest backlog of a scenario needs.
-const defaultMaxCatchUpTime = 15 * time.Second
-
 // peer is what the client has seen of one target of the message that is being checked.
 type peer struct {
 	state State

@@ -9,8 +9,6 @@ import (
 )
 
 const (
-	// referenceStep is the resolution of the reference schedule.
-	referenceStep = 10 * time.Millisecond
 	// datagramBytes is what one stream sends per turn, and messageHeaderBytes what a message costs beyond its payload.
 	datagramBytes      = 1200
 	messageHeaderBytes = 128

@@ -7,9 +7,6 @@ import (
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
-// keyWaitTime is how long after its start a robot may wait for its key. That delays its clearance, but not its receipts.
-const keyWaitTime = 4 * time.Second
-
 // CheckClearanceDelays applies MaxAddedDelay to each closure in a site whose robots are all healthy.
 func (c *Checker) CheckClearanceDelays(log *ZoneLog) {
 	for _, closure := range log.Closures {

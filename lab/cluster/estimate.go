@@ -10,12 +10,6 @@ import (
 
 // The CPU time of each kind of work (journal/measurements/several-machines.md). Only the ratios matter.
 const (
-	idleDeviceCostPerSecond  = 500 * time.Microsecond
-	idleGatewayCostPerSecond = 80 * time.Millisecond
-	deviceCostPerDelivery    = 200 * time.Microsecond
-	gatewayCostPerDelivery   = 150 * time.Microsecond
-	gatewayCostPerPublish    = 10 * time.Millisecond
-	leaderCostPerPublish     = 5 * time.Millisecond
 	// remoteDeviceFactor is how much more a device costs its machine if its gateways are on another.
 	remoteDeviceFactor = 2
 	// bytesPerDelivery is the payload size that costs as much as a further delivery.

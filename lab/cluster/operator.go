@@ -12,8 +12,6 @@ import (
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
-const inspectionInterval = 2 * time.Second
-
 // isOperatorOf reports whether the first gateway of site is on this machine.
 func (c *Cluster) isOperatorOf(site string) bool {
 	first := slices.IndexFunc(c.Nodes, func(node Node) bool { return node.Site == site && node.API != "" })

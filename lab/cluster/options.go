@@ -13,9 +13,7 @@ import (
 )
 
 const (
-	// DefaultStartTimeout is the default of Options.StartTimeout.
-	DefaultStartTimeout = 2 * time.Minute
-	defaultBasePort     = 7400
+	defaultBasePort = 7400
 )
 
 // Options says where and how a scenario's fleet runs.

@@ -17,10 +17,6 @@ import (
 )
 
 const (
-	// stopTimeout is how long a node may take to exit after SIGTERM, before it gets SIGKILL.
-	stopTimeout = 5 * time.Second
-	// pauseTimeout is how long the threads of a node may take to stop after SIGSTOP.
-	pauseTimeout = time.Minute
 	// nodesPerProcessor sets GOMAXPROCS for a shared process.
 	nodesPerProcessor = 64
 	// maxCrashOutputBytes bounds what a crash report quotes of the process's output.

@@ -14,7 +14,6 @@ import (
 )
 
 const (
-	pollInterval = 20 * time.Millisecond
 	// maxListedNameCount bounds the node names in an error.
 	maxListedNameCount = 5
 )

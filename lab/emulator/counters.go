@@ -6,10 +6,6 @@ import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 )
 
-// ReportInterval is the least time between two reports of a node's counters. A
-// kill loses what the node counted since its last report.
-const ReportInterval = 100 * time.Millisecond
-
 // Counters are the engine counters of one node, over all of its incarnations.
 type Counters struct {
 	PayloadBytes, DistinctPayloadBytes       uint64

@@ -3,16 +3,11 @@ package emulator
 import (
 	"container/heap"
 	"net/netip"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 )
 
 const (
-	// tickDuration is the resolution of delays. Datagrams that are due in one tick share a wake-up.
-	tickDuration = time.Millisecond
-	// maxQuietDelay is how late a quiet datagram reaches the socket if no other follows it.
-	maxQuietDelay = 20 * time.Millisecond
 	// maxHeldBytes bounds a delay line, which drops what it cannot hold.
 	maxHeldBytes = 128 << 20
 	// maxFreeCount bounds the buffers that a delay line keeps for reuse.

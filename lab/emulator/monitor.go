@@ -6,14 +6,12 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
-	"github.com/kernwick/kernwick/internal/transport/datagram"
 )
 
 // Bytes in the network are counted by the period in which they were offered, so
 // that those of a killed sender stop counting after datagram.MaxLifetime.
 const (
-	periodCount    = 16
-	periodDuration = datagram.MaxLifetime / periodCount
+	periodCount = 16
 	// A period's counter has the period number above this many bits of byte count.
 	byteCountBits = 36
 	byteCountMask = 1<<byteCountBits - 1

@@ -3,7 +3,6 @@ package emulator
 import (
 	"net/netip"
 	"sort"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/transport/datagram"
@@ -32,7 +31,6 @@ func (s *SharedState) divideRadios() {
 
 // A gateway reports its usage of a WAN queue when that reaches wanUsageStep of the queue's time, or maxUsageBytes.
 const (
-	wanUsageStep  = 2 * time.Millisecond
 	maxUsageBytes = 1 << 20
 )
 

@@ -13,11 +13,6 @@ import (
 // MTU. Rates and buffers count UDP payload bytes only.
 const HeaderBytes = 28
 
-// lookahead is how long before its arrival a datagram may enter a queue. It lets
-// a datagram cross a path without backlog in one step. A later arrival waits,
-// so that it takes no capacity from datagrams that arrive before it.
-const lookahead = 2 * time.Millisecond
-
 // Stage is a position on the path between two nodes.
 type Stage uint8
 

@@ -13,9 +13,6 @@ import (
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
 
-// pausePollInterval is how often a paused node in a shared process checks whether it may resume.
-const pausePollInterval = 5 * time.Millisecond
-
 // Socket is what Transport wraps and implements, with the semantics of daemon.Transport.
 // An empty result of Receive must mean that the socket was empty, and Send must be safe for concurrent use.
 type Socket interface {

@@ -8,9 +8,6 @@ import (
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
-// artifactSampleInterval separates two reads of one site's devices.
-const artifactSampleInterval = 200 * time.Millisecond
-
 // ArtifactAPI is the part of API that is about scenario.ArtifactName.
 type ArtifactAPI interface {
 	PutVersion(route Route, version string, payload []byte, done func(error))

@@ -10,15 +10,6 @@ import (
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
-const (
-	// retryDelay separates two attempts of a request whose outcome is unknown.
-	retryDelay = 100 * time.Millisecond
-	// pollInterval is how often the driver looks for the end of a phase.
-	pollInterval = 50 * time.Millisecond
-	// ReviewTimeout ends the final reads if none of them is answered for that long.
-	ReviewTimeout = 60 * time.Second
-)
-
 // phase is a part of a run. Each follows the previous one.
 type phase uint8
 

@@ -9,14 +9,6 @@ import (
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
-const (
-	// rollbackAge is how long before a rollback the copy that it restores is taken.
-	rollbackAge = 3 * time.Second
-	// leaderLookupLead is how long before a fault the leader is looked up if its voters are on several
-	// machines. Otherwise one machine could stop the leader, and a slower one its successor.
-	leaderLookupLead = time.Second
-)
-
 func (d *Driver) scheduleFaults() {
 	for index := range d.plan.Faults {
 		event := &d.plan.Faults[index]

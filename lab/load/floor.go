@@ -8,9 +8,6 @@ import (
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
-// drivingStep is how often each robot decides whether and where it drives.
-const drivingStep = 50 * time.Millisecond
-
 // Controllers tells what the motion controllers of the robots permit.
 type Controllers interface {
 	// MayDriveIn reports whether node has a permit or is still braking, and does not know zone to be closed.

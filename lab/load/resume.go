@@ -6,9 +6,6 @@ import (
 	"github.com/kernwick/kernwick/lab/checker"
 )
 
-// absenceTimeout is how long the operator waits for a robot to reach a new history, before naming it as absent.
-const absenceTimeout = 3 * time.Second
-
 // Hold is what a held site needs before it can resume.
 type Hold struct {
 	// AwaitedRobots lack the marker or a position.

@@ -9,10 +9,6 @@ import (
 )
 
 const (
-	// fleetSampleInterval separates the rounds of extra reads of all machines together. A round
-	// asks for one clearance and one status, and one in roundsPerListing also lists peers.
-	fleetSampleInterval = 100 * time.Millisecond
-	roundsPerListing    = 4
 	// reviewConcurrency bounds the final reads that are in flight, per site.
 	reviewConcurrency = 16
 )

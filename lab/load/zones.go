@@ -10,9 +10,6 @@ import (
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
-// maxClearanceWait bounds one request that waits for a clearance.
-const maxClearanceWait = 20 * time.Second
-
 // holder is one sender's hold on one zone. It has at most one change in flight. A closure replaces
 // the previous one, so the holder releases the zone only when none of its closures needs it any more.
 type holder struct {

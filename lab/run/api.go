@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"time"
 
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
@@ -14,9 +13,6 @@ import (
 	"github.com/kernwick/kernwick/lab/load"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
-
-// attemptTimeout bounds a request that the client does not repeat through another gateway by itself.
-const attemptTimeout = 2 * time.Second
 
 // httpAPI implements load.API with the public client.
 type httpAPI struct {

@@ -19,8 +19,6 @@ const (
 	labSenderPrefix = "lab."
 	// barrierReady precedes the publish phase.
 	barrierReady load.Barrier = "ready"
-	// barrierPollInterval separates two reads of a barrier.
-	barrierPollInterval = time.Second
 	// arrivalFormat is the subject of an arrival: the machine's index and its time in Unix milliseconds.
 	arrivalFormat = "machine-%d-at-%d"
 )

@@ -7,9 +7,6 @@ import (
 	"time"
 )
 
-// diskProbeInterval separates two syncs of measureLongestSync.
-const diskProbeInterval = 100 * time.Millisecond
-
 // measureLongestSync overwrites and syncs one block in directory until ctx ends. All nodes
 // of a machine share its disk, so a stall of that disk delays them all, like no real fault.
 func (m *stallMeter) measureLongestSync(ctx context.Context, readTime func() time.Duration, directory string) (longest time.Duration, err error) {

@@ -9,8 +9,6 @@ import (
 	"io"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/node/relayrole"
-	"github.com/kernwick/kernwick/internal/transport/credit"
 	"github.com/kernwick/kernwick/lab/checker"
 	"github.com/kernwick/kernwick/lab/cluster"
 	"github.com/kernwick/kernwick/lab/load"
@@ -20,15 +18,6 @@ import (
 )
 
 const (
-	// progressInterval separates two lines of progress.
-	progressInterval = 5 * time.Second
-	// barrierMargin is how long after the last arrival at a barrier every machine has seen it.
-	barrierMargin = 5 * time.Second
-	// barrierTimeout is how long after the end of a phase a machine counts as failed.
-	barrierTimeout = 20 * time.Second
-	// warmUpDelay lasts from a new fleet's readiness until its devices have stored their first relay list. Each has run for
-	// credit.ReclaimDelay by then. They all create a file at the same instant, which stalls a disk that they share by 15 to 50 ms.
-	warmUpDelay = relayrole.FirstRelayListDelay - credit.ReclaimDelay + 500*time.Millisecond
 	// minWarmUpNodeCount is the smallest fleet whose load waits for warmUpDelay. On several machines, barrierMargin covers it.
 	minWarmUpNodeCount = 100
 )

@@ -11,12 +11,6 @@ import (
 	"github.com/kernwick/kernwick/lab/report"
 )
 
-const (
-	timerProbeInterval = 10 * time.Millisecond
-	// A timer or a sync stalls for the time that it takes beyond these.
-	usualTimerLag, usualSyncTime = 2 * time.Millisecond, 20 * time.Millisecond
-)
-
 // stallMeter sums, for each second of a run, the time for which the machine delayed the lab's own probes.
 type stallMeter struct {
 	mutex     sync.Mutex

@@ -168,9 +168,6 @@ func parseNumber(low, high float64) func(string) (float64, error) {
 	return parseInRange(func(text string) (float64, error) { return strconv.ParseFloat(text, 64) }, "a number", low, high)
 }
 
-// maxDuration bounds every duration, so that sums of them cannot overflow.
-const maxDuration = 100_000 * time.Hour
-
 func parseDuration(low time.Duration) func(string) (time.Duration, error) {
 	return parseInRange(time.ParseDuration, "a duration with a unit", low, maxDuration)
 }

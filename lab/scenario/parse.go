@@ -30,8 +30,6 @@ const (
 	maxMTU = 65535
 	// minBufferBytes holds a few datagrams.
 	minBufferBytes = 4096
-	// minHistory leaves the load driver time to read each status again.
-	minHistory = 10 * time.Second
 )
 
 // Load reads and parses the scenario file at path.

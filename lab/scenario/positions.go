@@ -8,13 +8,6 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
-// The limits of the API for a position report, and the least ttl that a feed can renew in time.
-const (
-	minPositionTTL = 100 * time.Millisecond
-	maxPositionTTL = time.Minute
-	maxLookahead   = 2 * time.Minute
-)
-
 // PositionFeed reports the position of every robot several times per TTL, except
 // from SilentFrom to SilentUntil. With a TTL of zero there is no feed, and positions never lapse.
 type PositionFeed struct {

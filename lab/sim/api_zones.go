@@ -52,9 +52,6 @@ func (a *engineAPI) GetZoneClearance(route load.Route, site, zone string, wait t
 	}
 }
 
-// clearanceSilenceTimeout is how long a clearance watch stays on a gateway that sends no response.
-const clearanceSilenceTimeout = 750 * time.Millisecond
-
 // expectHeartbeat ends the stream unless another response arrives within clearanceSilenceTimeout.
 func (c *call) expectHeartbeat() {
 	stream, responseCount := c.stream, c.stream.responseCount

@@ -6,7 +6,6 @@ import (
 	"io"
 	"maps"
 	"slices"
-	"time"
 	"unique"
 
 	"github.com/kernwick/kernwick/internal/device/inbox"
@@ -14,9 +13,6 @@ import (
 	"github.com/kernwick/kernwick/internal/storage/store"
 	"github.com/kernwick/kernwick/lab/checker"
 )
-
-// commitDelay is the time from the first uncommitted entry until the cursor is committed.
-const commitDelay = time.Second
 
 // application does what the lab's real application does: it logs each entry,
 // and recovers its cursor from that log, which no fault alters.

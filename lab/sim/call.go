@@ -13,17 +13,6 @@ import (
 	"github.com/kernwick/kernwick/lab/load"
 )
 
-// The timing of the real HTTP server, which an attempt imitates.
-const (
-	// attemptTimeout is when a gateway gives up on a ledger.
-	attemptTimeout = 5 * time.Second
-	// retryAfter accompanies each 429 and 503.
-	retryAfter = time.Second
-)
-
-// connectionTimeout is when the real client's HTTP/2 transport closes a connection whose ping has no answer.
-const connectionTimeout = hedge.PingInterval + hedge.DefaultFailoverDelay
-
 var silenceTimeout = hedge.ComputeSilenceTimeout(hedge.DefaultFailoverDelay)
 
 var (

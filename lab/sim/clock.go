@@ -6,12 +6,6 @@ import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 )
 
-// The default and the largest Options.Tick.
-const (
-	DefaultTick = 100 * time.Microsecond
-	MaxTick     = 2 * time.Millisecond
-)
-
 // event is something that happens at a virtual time.
 type event interface{ handleEvent() }
 

@@ -1,16 +1,10 @@
 package sim
 
-import (
-	"time"
-
-	"github.com/kernwick/kernwick/lab/checker"
-)
+import "github.com/kernwick/kernwick/lab/checker"
 
 const (
 	// maxObservedNodeCount bounds the nodes whose freshness is recorded, and so the memory of a large run.
 	maxObservedNodeCount = 2000
-	// freshnessResolution is the least gain in freshness that is recorded.
-	freshnessResolution = time.Millisecond
 )
 
 // freshnessClaim is a claim that a node made when its application log had lineCount lines.

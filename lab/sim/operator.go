@@ -13,9 +13,6 @@ import (
 const (
 	// operatorName names the simulated operator in the ledgers.
 	operatorName = "operator"
-	// startRetryDelay is the pause before the operator repeats a start, and inspectionInterval that between two looks at a site.
-	startRetryDelay    = 50 * time.Millisecond
-	inspectionInterval = time.Second
 )
 
 // siteOperator acts for one site only where a person would have to: it starts the ledger at the first boot, and

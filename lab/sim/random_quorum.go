@@ -2,14 +2,11 @@ package sim
 
 import (
 	"slices"
-	"time"
 
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
 const (
-	// recoveryTime is how long a voter still counts as failed after its fault, because it has to catch up.
-	recoveryTime = 3 * time.Second
 	// wholeLedger is a weight that no ledger tolerates beside another failure.
 	wholeLedger = -1
 )

@@ -11,11 +11,6 @@ import (
 const (
 	scannerClass = "scanner"
 	megabit      = 125_000
-	// randomDuration is the publish phase of a random run. randomDrain outlasts every retention.
-	randomDuration = 10 * time.Second
-	randomDrain    = 40 * time.Second
-	// randomCatchUpTime lets the slowest robot reconnect and fetch the traffic of a whole run.
-	randomCatchUpTime = 8 * time.Second
 )
 
 // generator draws a random run.

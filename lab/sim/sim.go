@@ -29,16 +29,6 @@ import (
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
-const (
-	// bootTime is when the first node starts. The others follow within bootSpread.
-	bootTime   = monotonic.Time(time.Hour)
-	bootSpread = 200 * time.Millisecond
-	// startTimeout bounds the virtual time until every node is ready.
-	startTimeout = time.Minute
-	// readinessInterval is how often readiness is polled, and the context too.
-	readinessInterval = 50 * time.Millisecond
-)
-
 // wallEpoch is the wall clock at bootTime.
 var wallEpoch = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
 

@@ -15,16 +15,10 @@ import (
 	"github.com/kernwick/kernwick/internal/device/local"
 	"github.com/kernwick/kernwick/internal/node/engine"
 	"github.com/kernwick/kernwick/internal/storage/store"
-	"github.com/kernwick/kernwick/internal/transport/credit"
 )
 
 // One process at a time runs the node of a data directory, and `kernwick node` takes precedence over `kernwick receive`.
 // The socket is the request: only the former listens on it, and the latter stops its node when it can connect.
-const (
-	socketPollInterval = 100 * time.Millisecond
-	// handoverTimeout covers a process that has locked the directory and still waits out the spacing of starts.
-	handoverTimeout = 2 * credit.ReclaimDelay
-)
 
 var errNodeRequested = errors.New("`kernwick node` has taken over the node")
 

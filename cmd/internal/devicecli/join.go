@@ -20,8 +20,6 @@ import (
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
-const defaultJoinTimeout = 30 * time.Second
-
 // joinOptions holds the flags of join.
 type joinOptions struct {
 	token, name, directory, caPath string

@@ -25,9 +25,6 @@ import (
 // The one request of the HTTP API that a device makes. It has its own types, because a device links neither the client nor the gateway.
 
 const (
-	// joinAttemptTimeout covers a gateway's waits for its ledger and for the certificate.
-	joinAttemptTimeout = 12 * time.Second
-	joinRetryDelay     = 250 * time.Millisecond
 	maxJoinAnswerBytes = 1 << 20
 )
 

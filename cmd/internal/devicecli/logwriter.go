@@ -12,8 +12,6 @@ import (
 
 const (
 	maxQueuedLineCount = 1024
-	// logFlushTimeout bounds how long a process that exits waits for the reader of its log.
-	logFlushTimeout = time.Second
 )
 
 // logWriter never blocks, because the node logs under its lock. It drops the lines that exceed its queue.

@@ -21,9 +21,6 @@ import (
 	"github.com/kernwick/kernwick/internal/node/daemon"
 )
 
-// unreadWarningInterval is how long entries may wait with no reader before the node says so, and says so again.
-const unreadWarningInterval = time.Minute
-
 type nodeFlags struct {
 	configPath string
 	logLevel   string

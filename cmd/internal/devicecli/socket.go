@@ -10,8 +10,6 @@ import (
 	"time"
 )
 
-const listenRetryDelay = 250 * time.Millisecond
-
 func isDiskFailure(err error) bool {
 	return slices.ContainsFunc([]error{syscall.EROFS, syscall.ENOSPC, syscall.EDQUOT, syscall.EIO}, func(cause error) bool { return errors.Is(err, cause) })
 }

@@ -30,10 +30,6 @@ sites:
 const (
 	demoSite   = "s00"
 	demoHolder = "door"
-	// demoTimeout bounds a step that is expected to succeed.
-	demoTimeout = time.Minute
-	// demoPauseDuration is how long the demo shows the paused robot as pending.
-	demoPauseDuration = 3 * time.Second
 )
 
 // NewDemoCommand returns `kernwick demo`.

@@ -15,9 +15,6 @@ import (
 	"github.com/kernwick/kernwick/lab/sim"
 )
 
-// simProgressInterval is the least real time between two lines of progress.
-const simProgressInterval = 15 * time.Second
-
 // simFlags are the flags of `lab sim`.
 type simFlags struct {
 	scenarioFlags

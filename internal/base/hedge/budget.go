@@ -9,7 +9,6 @@ import (
 // RetryInterval, and retriesPerAnswer for each answer, so that a backlog drains as fast as the gateways answer.
 const (
 	MaxRetryCount    = 100
-	RetryInterval    = 20 * time.Millisecond
 	retriesPerAnswer = 2
 )
 

@@ -5,18 +5,7 @@ import (
 	"time"
 )
 
-// The defaults of a client.
 const (
-	DefaultFailoverDelay = 500 * time.Millisecond
-	DefaultRetryTimeout  = 30 * time.Second
-)
-
-const (
-	// PingInterval is how long a connection that carries streams may be idle before the client pings the gateway.
-	PingInterval = 150 * time.Millisecond
-	// RetryDelay is the mean delay before a gateway is tried again. It doubles maxRetryDoublings times.
-	RetryDelay        = 100 * time.Millisecond
-	maxRetryDoublings = 3
 	// uploadBytesPerSecond is the rate that a gateway must sustain to avoid a second upload to another one.
 	uploadBytesPerSecond = 4 << 20
 )

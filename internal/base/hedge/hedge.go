@@ -8,15 +8,6 @@ import (
 	"time"
 )
 
-const (
-	// slowLatency is the latency above which an answer is slow. A sender waits for each answer, so one
-	// that publishes 40 times a second falls behind on a slower gateway, long before a failover.
-	slowLatency = 25 * time.Millisecond
-	// The interval between hedged requests doubles, maxDoublings times, after each pass over all gateways.
-	minInterval  = 250 * time.Millisecond
-	maxDoublings = 4
-)
-
 // Policy is the state of one client. It is safe for concurrent use. Its times count from any fixed instant.
 type Policy struct {
 	gatewayCount int

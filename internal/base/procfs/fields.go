@@ -8,9 +8,6 @@ import (
 	"time"
 )
 
-// tickDuration is the unit of the times in /proc.
-const tickDuration = 10 * time.Millisecond
-
 // readFile returns the content of /proc/NAME, which is empty if the file cannot be read.
 func readFile(name string) string {
 	content, _ := os.ReadFile("/proc/" + name)

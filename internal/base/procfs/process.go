@@ -10,9 +10,6 @@ import (
 	"time"
 )
 
-// stopPollInterval separates two readings of the states of a process's threads.
-const stopPollInterval = 2 * time.Millisecond
-
 // Memory is the resident memory of a process. The private figures leave out the binary and other mapped files.
 type Memory struct {
 	PeakBytes, PeakPrivateBytes, PrivateBytes uint64

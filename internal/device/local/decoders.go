@@ -12,13 +12,6 @@ import (
 	"github.com/kernwick/kernwick"
 )
 
-const (
-	// programTimeout is how long a message waits for a program to request it, before the node turns to other messages.
-	programTimeout = time.Second
-	// verdictTimeout is how long the program then has to read it and answer.
-	verdictTimeout = 30 * time.Second
-)
-
 // Decoders lets a program on the socket accept or reject messages before their
 // receipts. While no program answers, those messages stay pending.
 type Decoders struct {

@@ -18,8 +18,7 @@ import (
 
 const (
 	// maxBodyBytes allows the largest state in base64, and a cursor of the most senders that a node can have.
-	maxBodyBytes      = 64 << 20
-	readHeaderTimeout = 10 * time.Second
+	maxBodyBytes = 64 << 20
 )
 
 // Server serves the device API of one node.

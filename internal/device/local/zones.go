@@ -17,8 +17,7 @@ import (
 )
 
 const (
-	zonesPath   = "/v1/zones"
-	maxZoneWait = time.Minute
+	zonesPath = "/v1/zones"
 )
 
 // Zones is the response of GET /v1/zones. kernwick.Zones describes the fields.

@@ -43,7 +43,6 @@ type Config struct {
 const (
 	DefaultTopicTemplate  = "kernwick/{node}/messages/{sender}/{subject}"
 	DefaultPrefixTemplate = "kernwick/{node}"
-	DefaultRetryInterval  = time.Second
 )
 
 // Validate returns an error that names the first invalid field by its command-line flag.

@@ -14,9 +14,6 @@ import (
 )
 
 const (
-	statusInterval = 250 * time.Millisecond
-	// statusValidity is how long a consumer may rely on one status.
-	statusValidity = time.Second
 	// unknownStalenessMilliseconds exceeds every limit, and fits a 32-bit integer.
 	unknownStalenessMilliseconds = math.MaxInt32
 )

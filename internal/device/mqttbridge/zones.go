@@ -17,12 +17,6 @@ import (
 	"github.com/kernwick/kernwick/internal/model/zonestate"
 )
 
-// zonesInterval is the time between publications while the zone state does not change.
-const zonesInterval = 100 * time.Millisecond
-
-// zoneAckTimeout is how long an id of a zone state may stay unacknowledged before it changes.
-const zoneAckTimeout = 2 * time.Second
-
 // zonesNotice is the payload of the zones topic.
 type zonesNotice struct {
 	// ID is the result of zoneIDs.formatID.

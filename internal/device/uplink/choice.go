@@ -10,19 +10,6 @@ import (
 	"github.com/kernwick/kernwick/internal/transport/health"
 )
 
-const (
-	// staleHold replaces health.SwitchHold for a primary that answers promptly but is stale.
-	// After a ledger election all relays recover within it, and nobody moves.
-	staleHold = 2 * health.HeartbeatInterval
-	// When no connected relay is fresh, the node tries the next one after a
-	// timeout that doubles each time, because the ledger itself may be down.
-	minRotationTimeout     = time.Second
-	initialRotationTimeout = 5 * time.Second
-	maxRotationTimeout     = 30 * time.Second
-	// starvedRotationTimeout is the minimum on a starved device. Each rotation costs a handshake and an Attach.
-	starvedRotationTimeout = initialRotationTimeout
-)
-
 // choice decides which relay is the primary. It reads only the linkState and the Monitor of each candidate.
 type choice struct {
 	// dialed is in order of preference.

@@ -2,7 +2,6 @@ package uplink
 
 import (
 	"slices"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 )
@@ -10,7 +9,6 @@ import (
 // A relay that loses many packets recovers between its failures, so it would remain the standby and become the primary again.
 // It therefore ranks last in its site until demotionPeriod after its link was last lossy.
 const (
-	demotionPeriod  = 30 * time.Second
 	maxDemotedCount = 3
 )
 

@@ -12,14 +12,6 @@ import (
 const (
 	// connectedRelayCount is the primary and the standby.
 	connectedRelayCount = 2
-	// dialGrace is how long a dial may take before further relays are dialed in parallel.
-	dialGrace        = 150 * time.Millisecond
-	starvedDialGrace = 2 * time.Second
-	// maxParallelDials bounds the unanswered dials. At the bound, dials older than
-	// dialTimeout are suspended for dialCoolDown to make room for other relays.
-	maxParallelDials = 6
-	dialTimeout      = 450 * time.Millisecond
-	dialCoolDown     = 5 * time.Second
 )
 
 // dialCounts classifies the relays that rank before a candidate.

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
-	"github.com/kernwick/kernwick/internal/transport/health"
 )
 
 // A robot stops when its staleness reaches its limit. It polls by that staleness, so that it outlasts
@@ -12,10 +11,6 @@ import (
 const (
 	// The staleness at which a robot polls, and from which it repeats an unanswered poll quickly, in percent of the limit.
 	renewalStalenessPercent, urgentStalenessPercent = 29, 60
-	// minRenewalInterval bounds the polls while the relay's ages are old, as during an election or a catch-up.
-	minRenewalInterval = health.IdlePollInterval / 2
-	// urgentPollInterval exceeds a radio's round trip.
-	urgentPollInterval = 40 * time.Millisecond
 )
 
 // SetMaxStaleness sets the staleness at which this device stops, or 0 if it knows of no such limit.

@@ -7,13 +7,6 @@ import (
 	"github.com/kernwick/kernwick/internal/model/wire"
 )
 
-const (
-	// staleMargin is how far a relay's age may exceed its usual age.
-	staleMargin = 500 * time.Millisecond
-	// maxUsualAge bounds the usual age, so that a relay that was always far behind is stale too.
-	maxUsualAge = 2 * time.Second
-)
-
 // Monitor polls one relay and derives from the answers how current that relay
 // and this node are. Ages are counted from the moment of the poll, so a delayed
 // answer, or a pause of either node, can only make the result more conservative.

@@ -11,9 +11,6 @@ import (
 const (
 	// maxPollCount bounds a PollHistory. A full one drops every second poll, so it still reaches back to the first.
 	maxPollCount = 17
-	// Tokens are not microseconds if maxImplausibleCount intervals of at least minCheckedInterval contradict that, and none agrees.
-	maxImplausibleCount = 5
-	minCheckedInterval  = 50 * time.Millisecond
 	// maxTokenSpan is the largest difference of two tokens that an age can express.
 	maxTokenSpan = uint64(wire.UnknownAge / time.Microsecond)
 )

@@ -10,8 +10,6 @@ import (
 const (
 	// A probe's handshake may take dialGrace and probeRoundTripCount of the primary's round trips.
 	probeRoundTripCount = 3
-	// fallbackProbeExtension is added for a fallback, whose round-trip time is unknown.
-	fallbackProbeExtension = dialTimeout
 	// probeBackoffGain is the least time between two probes, as a multiple of that between two polls of a search.
 	probeBackoffGain = 8
 )

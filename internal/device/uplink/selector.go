@@ -13,9 +13,6 @@ import (
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
 
-// busyPollInterval applies to a primary whose grant limits it. Its backlog would grow fastest if it failed.
-const busyPollInterval = 150 * time.Millisecond
-
 // Config holds the dependencies of a Selector.
 type Config struct {
 	// Name is this node's name, which determines its ranking of the relays.

@@ -23,8 +23,6 @@ import (
 
 const (
 	jsonLinesContentType = "application/jsonl"
-	// auditTimeout is how long an export waits for each answer. It covers an election.
-	auditTimeout = 3 * time.Second
 )
 
 // auditExport writes the response of one export.

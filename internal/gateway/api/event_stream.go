@@ -15,9 +15,6 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
-// tokenCheckInterval sets how soon a revoked or expired token ends an open stream.
-const tokenCheckInterval = 2 * time.Second
-
 // maxFrequentStreamCount is the number of open indirect streams up to which a new one gets the shortest heartbeat interval,
 // whatever it asks for. Behind a proxy that answers pings, only heartbeats show a client that the gateway has stopped.
 const maxFrequentStreamCount = 256

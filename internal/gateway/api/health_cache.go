@@ -8,8 +8,6 @@ import (
 	"github.com/kernwick/kernwick/internal/node/engine"
 )
 
-const healthCacheLifetime = 50 * time.Millisecond
-
 // healthCache keeps a burst of requests from queueing at the core's lock for their authorization. The zero value is ready to use.
 type healthCache struct {
 	mutex  sync.Mutex

@@ -13,15 +13,6 @@ import (
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
-const (
-	ledgerTimeout = protocol.CallTimeout
-	// fanOutTimeout is how long a request about several sites waits for each.
-	fanOutTimeout = 1200 * time.Millisecond
-	// rosterTimeout is how long a request waits for gossip to bring a committed roster.
-	rosterTimeout      = 2 * time.Second
-	rosterPollInterval = 10 * time.Millisecond
-)
-
 var errLedgerTimeout = errors.New("the ledger did not answer")
 
 // callLedger sends a request that has one response.

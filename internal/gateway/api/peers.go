@@ -5,7 +5,6 @@ import (
 	"maps"
 	"net/http"
 	"slices"
-	"time"
 
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
@@ -14,10 +13,6 @@ import (
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/model/wire"
 )
-
-// presenceTimeout is short because presence only annotates an answer. It is
-// below client.DefaultFailoverDelay, so a cut-off site causes no failover.
-const presenceTimeout = 400 * time.Millisecond
 
 func (x *exchange) listPeers() error {
 	query := &protocol.PeersQuery{

@@ -19,8 +19,6 @@ const (
 	formContentType = "application/x-www-form-urlencoded"
 	// replicationBytesPerSecond extends the timeout of a publish, whose payload must reach a majority of voters.
 	replicationBytesPerSecond = 1 << 20
-	// maxRetention only keeps the value in range. The ledger applies the configured limit.
-	maxRetention = 100 * 365 * 24 * time.Hour
 )
 
 func (x *exchange) publishMessage() error {

@@ -9,8 +9,6 @@ import (
 )
 
 const (
-	// A window limits publishes for windowLifetime after the ledger's last refusal.
-	windowLifetime = 2 * time.Second
 	// Each refusal multiplies the limit by windowDecrease, and each acceptance adds windowIncrease.
 	windowDecrease = 0.9
 	windowIncrease = 0.5

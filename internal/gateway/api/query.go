@@ -14,7 +14,6 @@ import (
 )
 
 const (
-	maxWait = 24 * time.Hour
 	// attributeParameter is the only parameter that may be repeated.
 	attributeParameter = "attribute"
 )

@@ -10,9 +10,6 @@ import (
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
-// finalReadTimeout bounds the read that refreshes the counts at the end of an unsuccessful wait.
-const finalReadTimeout = 500 * time.Millisecond
-
 func (x *exchange) getStatus() error {
 	wait, level, key := x.query.getWait(), x.query.getLevel(), x.query.getText("resend_key")
 	id, err := x.getMessageID()

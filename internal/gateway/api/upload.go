@@ -24,9 +24,6 @@ const (
 	// mediumBodyReserveBytes keeps one slow upload of the maximum size from excluding bodies up to maxMediumBodyBytes.
 	mediumBodyReserveBytes = 4 << 20
 	maxMediumBodyBytes     = 512 << 10
-	// An upload may be silent, or behind minUploadBytesPerSecond, for uploadBaseTimeout.
-	uploadBaseTimeout       = 10 * time.Second
-	minUploadBytesPerSecond = 128 << 10
 	// minParallelBodyBytes is the size of a body that takes about a millisecond of CPU time.
 	minParallelBodyBytes = 256 << 10
 )

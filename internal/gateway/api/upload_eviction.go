@@ -6,14 +6,6 @@ import (
 	"time"
 )
 
-const (
-	// stallTimeout is how long an upload may be silent, or behind minUploadBytesPerSecond, while another request needs its resources.
-	stallTimeout = 500 * time.Millisecond
-	// evictionTimeout bounds the wait until evicted uploads have released their resources.
-	evictionTimeout      = 250 * time.Millisecond
-	evictionPollInterval = 2 * time.Millisecond
-)
-
 // activeUploads has the request bodies that are being read. The zero value is ready to use.
 type activeUploads struct {
 	mutex   sync.Mutex

@@ -13,14 +13,6 @@ import (
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
-const (
-	// reconfigurationTimeout is how long a request waits for a change of voters in which no payload bytes arrive.
-	reconfigurationTimeout = 20 * time.Second
-	// maxReconfigurationWait bounds the wait while they do.
-	maxReconfigurationWait      = 5 * time.Minute
-	reconfigurationPollInterval = 50 * time.Millisecond
-)
-
 func convertVoters(voters []protocol.VoterHealth) (converted []client.Voter) {
 	for _, voter := range voters {
 		converted = append(converted, client.Voter{

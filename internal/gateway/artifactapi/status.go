@@ -17,9 +17,6 @@ import (
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
-// pollInterval is the period at which a request with wait repeats its read.
-const pollInterval = 250 * time.Millisecond
-
 // getStatus needs no permission for the origin, and covers only the token's sites.
 func getStatus(x Exchange) error {
 	query := protocol.ArtifactPeersQuery{Selector: x.ReadText("selector"), Level: x.ReadLevel()}

@@ -6,15 +6,11 @@ import (
 	"net/http"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/labelselector"
 )
-
-// siteTimeout is how long a survey waits for each site. It leaves time to answer within a second.
-const siteTimeout = 600 * time.Millisecond
 
 // survey is one concurrent read of an artifact at its origin and in the sites.
 type survey struct {

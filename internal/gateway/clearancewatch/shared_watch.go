@@ -14,8 +14,6 @@ const (
 	// MaxUnsharedWatchCount is the number of a gateway's watchers that have a ledger watch of their own. A shared
 	// one restarts for new watchers, which interrupts the others for a round trip to the leader.
 	MaxUnsharedWatchCount = 256
-	// minRenewalInterval is the least time between two unchanged responses to the watchers of a shared watch.
-	minRenewalInterval = protocol.ClearanceHeartbeatInterval / 2
 )
 
 // watchKey is equal for watchers that get the same responses. The audit log records decisions by caller.

@@ -10,12 +10,6 @@ import (
 )
 
 const (
-	// maxUsualAge is the age of a response above which a new watch measures the delay again.
-	maxUsualAge = 2 * protocol.ClearanceHeartbeatInterval
-	// maxAgeGrowth is how much older than the first a response of a distant ledger may be.
-	maxAgeGrowth = 50 * time.Millisecond
-	// MaxClearanceDelay is the longest delay after which a response is still valid until the next one.
-	MaxClearanceDelay = protocol.MaxClearanceValidity - protocol.ClearanceHeartbeatInterval - maxAgeGrowth
 
 	// CauseLedgerDistant replaces "clear" in a response that is older than that.
 	CauseLedgerDistant = protocol.Cause(client.CauseLedgerDistant)

@@ -11,13 +11,6 @@ import (
 	"github.com/kernwick/kernwick/internal/base/queue"
 )
 
-const (
-	// Go's scheduler has no priorities, so thousands of runnable watchers would delay the protocol and every
-	// other request. At most notifyBatchSize are woken at once, and those that block are left after notifyTimeout.
-	notifyBatchSize = 256
-	notifyTimeout   = 5 * time.Millisecond
-)
-
 // ErrInterrupted means that the context of a watcher of a shared watch is done.
 var ErrInterrupted = errors.New("watch is interrupted")
 

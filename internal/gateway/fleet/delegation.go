@@ -15,9 +15,6 @@ import (
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
-// MinIssuerLifetime leaves the gateways several checks between the half of a certificate's lifetime and its end.
-const MinIssuerLifetime = 10 * time.Second
-
 // Delegate returns the issuer of site, with the classes and TLS authorities of a fleet directory, and without any certificate.
 // A zero lifetime keeps that of the site's present issuer, or else takes that of the directory.
 func (i *Issuer) Delegate(directory string, site *roster.Roster, lifetime time.Duration) (issuer *roster.Issuer, err error) {

@@ -16,9 +16,6 @@ import (
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
-// DefaultCertificateLifetime applies when a Spec sets none.
-const DefaultCertificateLifetime = 10 * 365 * 24 * time.Hour
-
 // Spec describes a fleet.
 type Spec struct {
 	Sites []Site

@@ -16,11 +16,6 @@ import (
 )
 
 const (
-	readHeaderTimeout = 10 * time.Second
-	// WriteTimeout bounds each write of a response. The handler sets that deadline, since a stream has many writes.
-	WriteTimeout    = 30 * time.Second
-	idleTimeout     = 2 * time.Minute
-	shutdownTimeout = 2 * time.Second
 	// MaxHeaderBytes leaves room for two percent-encoded selectors of the maximum length.
 	MaxHeaderBytes = 7 * roster.MaxSelectorLength
 	// MaxStreamsPerConnection lets one HTTP/2 connection follow every message in flight.

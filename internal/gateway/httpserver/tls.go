@@ -10,9 +10,6 @@ import (
 	"github.com/kernwick/kernwick/internal/node/config"
 )
 
-// tlsReloadInterval is the least time between two reads of the TLS files.
-const tlsReloadInterval = time.Second
-
 // tlsSource provides the server's certificate, and follows changes of its files.
 type tlsSource struct {
 	settings config.API

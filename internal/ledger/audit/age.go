@@ -11,8 +11,6 @@ import (
 const (
 	// agesFileName has one frame with the ageCheckpoints. If it is missing or damaged, every age starts at zero.
 	agesFileName = filePrefix + "ages"
-	// maxAgesWriteInterval bounds the running time that a restart omits from the ages.
-	maxAgesWriteInterval = time.Hour
 )
 
 // ageCheckpoint states that this voter has run for Age since it had the event Through.

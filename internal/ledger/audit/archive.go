@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/storage/store"
@@ -14,9 +13,6 @@ import (
 const (
 	// blockBytes is the size, before compression, at which a block takes no further events.
 	blockBytes = 64 << 10
-	// A file is sealed at maxFileBytes or maxFileAge, which are thus the steps of pruning.
-	maxFileBytes = 4 << 20
-	maxFileAge   = 24 * time.Hour
 	// minFileCount keeps the steps small under a low Config.MaxBytes.
 	minFileCount = 16
 	// minRetentionFileCount does the same under a short Config.Retention.

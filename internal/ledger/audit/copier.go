@@ -7,16 +7,6 @@ import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 )
 
-const (
-	// answerTimeout is how long a query may stay unanswered before the next one is sent, possibly to another voter.
-	answerTimeout = 250 * time.Millisecond
-	// maxRetryDelay bounds the time after which a query to a slow voter is repeated.
-	maxRetryDelay = time.Minute
-	// A voter that leaves silentQueryCount queries unanswered is asked at most once in silentRetryDelay.
-	silentQueryCount = 12
-	silentRetryDelay = 5 * time.Second
-)
-
 // CopyConfig connects a Log to its ledger.
 type CopyConfig struct {
 	// GetHead returns the last event of the ledger's applied state.

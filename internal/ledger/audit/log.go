@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// flushDelay is long because the consensus log keeps the events recoverable until Flush.
-	flushDelay = 5 * time.Second
 	// flushEventCount starts a write before flushDelay has passed.
 	flushEventCount = 2048
 	// minLongJobEventCount events take over a millisecond to encode. All voters do that at once, so on one processor it would stop commits.

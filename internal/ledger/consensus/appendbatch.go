@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -12,14 +11,6 @@ import (
 
 // A commit needs only a majority, and each append costs its receiver a sync and several wake-ups. A busy leader therefore
 // sends at once only to the followers that completed the last commit. journal/decisions/gateway-events.md has the measurements.
-const (
-	// batchInterval is the least time between two appends to any other follower.
-	batchInterval = 50 * time.Millisecond
-	// hedgeDelay is how long an entry may be uncommitted before every follower gets it.
-	hedgeDelay = 5 * time.Millisecond
-	// commitNoticeDelay is how long an append without entries waits for the next one, which makes it redundant.
-	commitNoticeDelay = 10 * time.Millisecond
-)
 
 // appendBatcher merges the appends that no commit waits for.
 type appendBatcher struct {

@@ -9,13 +9,6 @@ import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 )
 
-const (
-	// maxCatchUpDelay is the queueing delay from which a catchUpWindow shrinks. It is below leaderLease.
-	maxCatchUpDelay = 100 * time.Millisecond
-	// catchUpProbeInterval is how long a full window holds the next append, whose answer reveals a loss.
-	catchUpProbeInterval = time.Second
-)
-
 // catchUpWindow paces the appends to a run that is behind the quorum by their round-trip time. The library sends
 // maxInflightBytes at once, which on a slow link delays heartbeats by seconds and overflows the link's queue.
 type catchUpWindow struct {

@@ -22,14 +22,6 @@ import (
 // current one of the majority that committed an entry. The entry survives any minority of old disks.
 // A log that is known to be incomplete, as on an empty disk, is not eligible, and so stops the cold start.
 const (
-	// electionWait leaves time for an ordinary election if some voters did not restart.
-	electionWait = 500 * time.Millisecond
-	// missingVoterTimeout leaves time for a voter to coordinate, if the best log is that of a node that was being added or removed.
-	missingVoterTimeout = 2 * time.Second
-	// stalledElectionTimeout applies if a majority claims to be voters, and yet elects nobody.
-	stalledElectionTimeout = 10 * time.Second
-	// A node that joined a cold start begins no other for attemptTimeout, doubled for each attempt in a row.
-	attemptTimeout      = 1500 * time.Millisecond
 	maxAttemptDoublings = 3
 	// termGapLimit bounds the random gap between terms. It keeps the terms of
 	// histories distinct even if all disks that knew one of them are lost.

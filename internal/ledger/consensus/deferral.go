@@ -1,23 +1,12 @@
 package consensus
 
-import (
-	"time"
-
-	"github.com/kernwick/kernwick/internal/base/monotonic"
-)
+import "github.com/kernwick/kernwick/internal/base/monotonic"
 
 // A round costs each voter a sync and several wake-ups, and what it commits then wakes every relay and client.
 // Proposals that share a round share all of those. journal/decisions/shared-wake-ups.md has the measurements.
 const (
-	// deferredRoundSpacing is the least time between a round and the next one that only deferrable proposals start.
-	deferredRoundSpacing = 25 * time.Millisecond
 	// maxDeferredBytes bounds what an urgent proposal can find in front of it.
 	maxDeferredBytes = 32 << 10
-	// Callers that need each answer before they propose again are silent for the last idleWait of every round.
-	// deferralSuspension follows maxIdleRoundCount such rounds in a row. At 150 independent proposals a second, one round in 2,000 ends such a series.
-	idleWait           = deferredRoundSpacing / 2
-	maxIdleRoundCount  = 4
-	deferralSuspension = 1500 * time.Millisecond
 )
 
 // proposalDeferral decides when the queued proposals start their round. The zero value has no deferrable proposal.

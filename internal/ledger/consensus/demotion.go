@@ -3,7 +3,6 @@ package consensus
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/transport/health"
@@ -13,8 +12,6 @@ import (
 // The leader therefore demotes it. The node stays desired, and is admitted again like any new voter.
 // See journal/decisions/voter-demotion.md.
 const (
-	// demotionTimeout outlasts a reboot, which thus changes no quorum.
-	demotionTimeout = time.Minute
 	// demotionTickCount counts heartbeats, so that a pause of the leader itself is no voter's silence.
 	demotionTickCount = int(demotionTimeout / health.HeartbeatInterval)
 	// minVoterCountAfterDemotion keeps every committed entry on two disks.

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"math/bits"
 	"slices"
-	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -18,9 +17,7 @@ import (
 const (
 	chunkBytes = 64 << 10
 	// batchBytes has one chunk for each bit of fetchBody.mask.
-	batchBytes = 32 * chunkBytes
-	// fetchTimeout is how long a follower waits for a chunk before it probes. It doubles with each unanswered probe.
-	fetchTimeout      = time.Second
+	batchBytes        = 32 * chunkBytes
 	maxFetchDoublings = 4
 )
 

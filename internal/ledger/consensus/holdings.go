@@ -19,8 +19,6 @@ const (
 	// reportTimeoutTickCount is the number of answered heartbeats after which a run without a report
 	// is taken for a release that sends none. Its log alone then decides.
 	reportTimeoutTickCount = 30
-	// reportLifetime bounds the time for which a run that has ended still counts as complete.
-	reportLifetime = 4 * health.HeartbeatInterval
 )
 
 // Holdings says how much of the data outside the log a node has.

@@ -2,13 +2,9 @@ package consensus
 
 import (
 	"math"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 )
-
-// lineageTimeout is how long a run waits for a leader of its own lineage before it joins an older one.
-const lineageTimeout = 2 * time.Second
 
 // identity is one run of a node, as Raft sees it.
 //

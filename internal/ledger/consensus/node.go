@@ -3,7 +3,6 @@ package consensus
 import (
 	"errors"
 	"fmt"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -20,10 +19,6 @@ const (
 	// One Advance applies at most maxDrainSteps * maxApplyBytes, so that a replay does not stall the core.
 	maxApplyBytes = 256 << 10
 	maxDrainSteps = 16
-	// syncTimeout is the age of an unfinished sync at which the disk counts as failing.
-	syncTimeout = 2 * time.Second
-	// maxBypassedSyncTime is the age of an unfinished sync from which a leader waits for it. Its slow commits then cause a handover.
-	maxBypassedSyncTime = 50 * time.Millisecond
 )
 
 func (g *Group) handleRaftMessage(now monotonic.Time, sender *peer, header envelope, message *pb.Message) error {

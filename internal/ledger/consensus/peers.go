@@ -14,8 +14,6 @@ import (
 const (
 	// maxPeers bounds the peer table. The peer that was silent for longest is evicted.
 	maxPeers = 64
-	// statusLifetime is how long a peer counts as reachable, and its status as current.
-	statusLifetime = time.Second
 )
 
 // peer is what this node knows about another one.

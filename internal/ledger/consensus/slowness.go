@@ -9,17 +9,8 @@ import (
 )
 
 const (
-	// A leader is slow if, in slowTickLimit heartbeat intervals in a row, even the fastest entry
-	// took longer to apply than both minSlowLatency and slowLatencyFactor times the usual latency.
-	minSlowLatency    = 200 * time.Millisecond
-	slowLatencyFactor = 4
-	slowTickLimit     = 4
 	// usualLatencyWeight is the inverse weight of an interval in the moving average.
 	usualLatencyWeight = 64
-
-	// A penalty lasts minPenalty, or twice the previous one if that ended less than maxPenalty ago.
-	minPenalty = 10 * time.Second
-	maxPenalty = 160 * time.Second
 )
 
 // slownessDetector finds a leader whose commits are slow for any cause, such as its disk.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/storage/store"
@@ -16,11 +15,8 @@ const (
 	defaultSnapshotThresholdBytes = 4 << 20
 	// maxGrownThresholdBytes bounds the threshold that follows the size of the snapshot, because the log is in memory.
 	maxGrownThresholdBytes = 16 << 20
-	snapshotRetryInterval  = time.Second
 	// maxPostponementFactor limits the log growth, in thresholds, while a follower catches up.
 	maxPostponementFactor = 3
-	// laggingFollowerTimeout is the silence after which a follower no longer postpones a snapshot.
-	laggingFollowerTimeout = 5 * time.Second
 )
 
 // snapshotActivity is the operation that owns the snapshot file. There is one at a time.

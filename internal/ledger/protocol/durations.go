@@ -24,3 +24,22 @@ const ClockChallengeTimeout = 1800 * time.Millisecond
 
 // CallTimeout is how long a gateway waits for a ledger. It covers an election, after which a silent ledger has probably lost its quorum.
 const CallTimeout = 5 * time.Second
+
+// For limits.go.
+const (
+	// MaxImmobilization bounds Immobilize.Duration.
+	MaxImmobilization = 24 * time.Hour
+	// MaxPositionTTL bounds SetPositions.TTL.
+	MaxPositionTTL     = roster.MaxValidity
+	DefaultPositionTTL = 10 * time.Second
+	DefaultRetention   = time.Hour
+	// ClearanceHeartbeatInterval is the longest silence of a healthy clearance watch.
+	ClearanceHeartbeatInterval = 250 * time.Millisecond
+	// MaxClearanceValidity bounds Clearance.ValidFor.
+	MaxClearanceValidity = time.Second
+)
+
+// For operation_rollouts.go.
+const (
+	MaxSoak = 30 * 24 * time.Hour
+)

@@ -15,7 +15,6 @@ import (
 // The bounds of a rollout.
 const (
 	MaxWaveCount = 16
-	MaxSoak      = 30 * 24 * time.Hour
 )
 
 // RolloutTerms is what an operator has asked of a rollout.

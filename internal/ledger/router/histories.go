@@ -13,18 +13,6 @@ import (
 	"github.com/kernwick/kernwick/internal/model/identity"
 )
 
-const (
-	// gatherTimeout is how long a command dials the gateways before it asks for their final reports. A command that
-	// replaces a history always waits that long, so that a quorum shows and gossip brings the newest rosters.
-	gatherTimeout = 2 * time.Second
-	// reportTimeout bounds the wait for those reports. A voter that stays silent through both is excluded.
-	reportTimeout = 1500 * time.Millisecond
-	// foundingTimeout bounds the wait for the voters to store the charter, and then that for their leader.
-	foundingTimeout = 10 * time.Second
-	// BeginHistoryTimeout bounds the time in which a BeginHistory is answered.
-	BeginHistoryTimeout = gatherTimeout + reportTimeout + 2*foundingTimeout + time.Second
-)
-
 // founding is a BeginHistory in progress.
 type founding struct {
 	router  *Router
@@ -195,11 +183,6 @@ func (r *Router) restoreRemovals(now monotonic.Time) {
 		r.restorations[site.Site], r.restoreAt = current, min(r.restoreAt, current.retryAt)
 	}
 }
-
-const (
-	minRestorationInterval = 2 * time.Second
-	maxRestorationInterval = time.Hour
-)
 
 type restoration struct {
 	attempt  restorationAttempt

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/base/queue"
@@ -18,12 +17,6 @@ import (
 	"github.com/kernwick/kernwick/internal/transport/dial"
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
-
-// importInterval is the period at which a ledger and the directory exchange the rosters of all sites.
-const importInterval = 100 * time.Millisecond
-
-// openRetryInterval follows an attempt to open a ledger in which a read has failed.
-const openRetryInterval = time.Second
 
 // hostedLedger is this gateway's replica of one site's ledger. It implements ledger.Host.
 type hostedLedger struct {

@@ -2,7 +2,6 @@ package router
 
 import (
 	"fmt"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
@@ -10,9 +9,6 @@ import (
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/transport/dial"
 )
-
-// linkQueryTimeout covers a handshake and one repetition with a relay on a radio.
-const linkQueryTimeout = 600 * time.Millisecond
 
 // forwardLinkQuery runs on the leader of site. It dials a relay to which it has no link, for the duration of the query.
 func (r *Router) forwardLinkQuery(now monotonic.Time, site string, query protocol.LinkQuery, respond func(*protocol.Response)) (cancel func()) {

@@ -1,8 +1,6 @@
 package router
 
 import (
-	"time"
-
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/identity"
 )
@@ -10,7 +8,6 @@ import (
 // A throttle without a queue drops datagrams and delays none, so round-trip times do not reveal it.
 // See journal/bugs/relays3-6-throttle-without-queue.md.
 const (
-	lossInterval = 500 * time.Millisecond
 	// A sample is lossy if one in lossDivisor of at least minSampledPacketCount packets is lost.
 	minSampledPacketCount = 20
 	lossDivisor           = 8

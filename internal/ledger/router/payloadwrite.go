@@ -2,7 +2,6 @@ package router
 
 import (
 	"slices"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
@@ -16,7 +15,6 @@ const writeSliceBytes = 256 << 10
 // Beside closures, a bulk payload gets one slice in each pacedSliceInterval, which leaves the core and the disk to them in between.
 // A slice has at least minPacedSliceBytes, and grows with what is written, so that a very large payload is not slow.
 const (
-	pacedSliceInterval = 2 * time.Millisecond
 	minPacedSliceBytes = 64 << 10
 	pacedSliceDivisor  = 32
 )

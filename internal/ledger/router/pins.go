@@ -2,22 +2,10 @@ package router
 
 import (
 	"slices"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/storage/payload"
-)
-
-const (
-	// pinDuration exceeds the time from a voter's confirmation of a payload to the commit of its message.
-	pinDuration = 2 * confirmationLifetime
-	// maxStagingLag is how long a replica may be behind its leader and still stage payloads. It bounds the pins.
-	maxStagingLag = 30 * time.Second
-	// checkpointInterval is far more than a node needs, after a pause, to read the entries that were sent to it.
-	checkpointInterval = time.Second
-	// maxPinDuration applies to a replica that stays current.
-	maxPinDuration = pinDuration + 3*checkpointInterval
 )
 
 // pin is a reference to a large payload that a committed entry may need, although this replica has not applied that entry.

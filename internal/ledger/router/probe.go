@@ -9,9 +9,6 @@ import (
 	"github.com/kernwick/kernwick/internal/transport/health"
 )
 
-// maxDistantRTT bounds the extension of health.StreamTimeout for a distant ledger, whose link may have been made while the gateway was throttled.
-const maxDistantRTT = 700 * time.Millisecond
-
 // probe measures how far the replies of a leader lag. A throttled gateway still has a
 // leader most of the time, but the states of its streams wait for seconds in the link.
 type probe struct {

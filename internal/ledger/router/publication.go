@@ -11,17 +11,6 @@ import (
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
 
-const (
-	// A site that has not answered after resolveTimeout and resolveRoundTripCount round trips
-	// stays unresolved. That covers one retransmission, and keeps the sender's next closure below 500 ms.
-	resolveTimeout        = 150 * time.Millisecond
-	resolveRoundTripCount = 2
-	// confirmationLifetime is the age at which a voter must confirm a payload again, because its pin ends.
-	confirmationLifetime = 10 * time.Second
-	// stageInterval is the period at which voters that have not confirmed a payload are asked again.
-	stageInterval = 500 * time.Millisecond
-)
-
 // publication prepares a publish, or a version of an artifact, on the leader. Before the ledger orders it, the other
 // sites that answer in time evaluate zone selectors on their current positions, and
 // a large payload must be on the disks of a majority of voters (promise P6).

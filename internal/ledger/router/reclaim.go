@@ -2,7 +2,6 @@ package router
 
 import (
 	"maps"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
@@ -24,8 +23,6 @@ const (
 )
 
 const (
-	// reclaimInterval is the period of the queries, and how long a replica must be behind before the first.
-	reclaimInterval       = time.Second
 	maxReclaimDigestCount = 1 << 14
 )
 

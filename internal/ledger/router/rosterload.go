@@ -1,13 +1,6 @@
 package router
 
-import (
-	"time"
-
-	"github.com/kernwick/kernwick/internal/base/monotonic"
-)
-
-// rosterLoadTimeout lets a gateway serve without its site's leader, which a forced recovery needs.
-const rosterLoadTimeout = 5 * time.Second
+import "github.com/kernwick/kernwick/internal/base/monotonic"
 
 // IsLoadingRosters is true from the start, which may be from an old or empty disk, until
 // this node has the rosters of its site's leader, or for rosterLoadTimeout.

@@ -3,7 +3,6 @@ package router
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger"
@@ -12,15 +11,6 @@ import (
 	"github.com/kernwick/kernwick/internal/transport/dial"
 	"github.com/kernwick/kernwick/internal/transport/health"
 	"github.com/kernwick/kernwick/internal/transport/link"
-)
-
-const (
-	// routeIdleTimeout is how long the links of an unused route stay open.
-	routeIdleTimeout = 5 * time.Minute
-	// A route links to all voters until searchHold after its leader's packets have queued for health.SwitchMargin.
-	// A throttled leader stays responsive, and its notice that it was replaced can take seconds.
-	// searchHold is long, because the handshakes of every site would add to the load of a busy one each time.
-	searchHold = 15 * time.Second
 )
 
 // Leader is the way to the leader of a ledger. At most one of Replica and Link

@@ -1,17 +1,12 @@
 package router
 
 import (
-	"time"
-
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/codec"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
-
-// minSaturationTime exceeds the time in which a gateway with spare CPU time sends what a stall of the ledger has held back.
-const minSaturationTime = 500 * time.Millisecond
 
 // reportSaturation makes the leader of this gateway's site suspend its admission while the gateway cannot deliver what is accepted.
 func (r *Router) reportSaturation(now monotonic.Time) {

@@ -11,9 +11,6 @@ import (
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
 
-// stageTimeout ends a stage that the leader no longer asks for.
-const stageTimeout = 4 * stageInterval
-
 // stage is a voter's work to make a large payload durable before its message is
 // ordered. A pin then keeps the payload until the ledger retains it.
 type stage struct {

@@ -2,15 +2,11 @@ package router
 
 import (
 	"slices"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/charter"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
-
-// surveyTimeout is how long a report of a site's health waits for a voter.
-const surveyTimeout = 400 * time.Millisecond
 
 // listVoters returns the voters of site according to the gossiped roster and to this node's replica.
 func (r *Router) listVoters(site string) []string {

@@ -8,7 +8,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/base/job"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
@@ -23,10 +22,6 @@ import (
 )
 
 const (
-	// TransferStepTimeout bounds the time in which a protocol.Transfer is answered.
-	TransferStepTimeout = 6 * time.Second
-	// TransferIdleTimeout ends a session whose command has disappeared.
-	TransferIdleTimeout = 2 * time.Minute
 	// maxTransferCount bounds the sessions of a gateway. A further one ends the one that has been idle longest.
 	maxTransferCount = 8
 	// maxPinBatchLength bounds the references to payloads that one turn of the core takes or drops.

@@ -11,15 +11,11 @@ import (
 )
 
 const (
-	// maxBacklogDuration bounds the time for which the receiver works without emptying its socket. A gateway's
-	// socket holds many seconds of small datagrams, and behind such a queue every link and election times out.
-	maxBacklogDuration = 250 * time.Millisecond
-	// minBacklogCount datagrams must have been read in that time. A receiver that has only waited for
+	// minBacklogCount datagrams must have been read in maxBacklogDuration. A receiver that has only waited for
 	// the processor has a short queue, whose loss would cost more than its handling.
 	minBacklogCount = 4 * maxDrainCount
 	// maxDiscardBatchCount bounds one call of discardBacklog, in case datagrams arrive faster than they can be read.
-	maxDiscardBatchCount   = 1024
-	backlogWarningInterval = time.Minute
+	maxDiscardBatchCount = 1024
 )
 
 // backlogTimer detects a standing queue in the socket. See journal/decisions/receive-overload.md.

@@ -15,11 +15,7 @@ import (
 )
 
 const (
-	// RenewalPeriod is how long before its expiry a certificate causes warnings.
-	RenewalPeriod = 30 * 24 * time.Hour
 
-	renewalCheckInterval   = time.Minute
-	renewalWarningInterval = time.Hour
 	// maxLoggedPeerCount bounds the names in one warning.
 	maxLoggedPeerCount = 20
 )

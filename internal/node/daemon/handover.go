@@ -7,9 +7,6 @@ import (
 	"github.com/kernwick/kernwick/internal/node/engine"
 )
 
-// handoverCheckInterval is about the time of an election in a LAN.
-const handoverCheckInterval = 2 * time.Millisecond
-
 // handOver keeps the node running until other nodes have taken over its ledgers, or engine.HandoverTimeout has passed.
 func (d *Daemon) handOver() {
 	for deadline := readClock().Add(engine.HandoverTimeout); readClock() < deadline; time.Sleep(handoverCheckInterval) {

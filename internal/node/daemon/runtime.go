@@ -22,7 +22,6 @@ const (
 	// limit rises with them, because the collector would otherwise run continuously and delay every request.
 	usualGoroutineCount = 1024
 	bytesPerGoroutine   = 32 << 10
-	memoryLimitInterval = 250 * time.Millisecond
 )
 
 var isDedicatedProcess atomic.Bool

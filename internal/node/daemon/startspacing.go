@@ -15,9 +15,6 @@ import (
 // apart, after which the grants of all runs before the first have lapsed. The owner file's modification time is credit.ReclaimDelay
 // before the earliest next start. It is that of the last start, unless the grants have since left no room for another run.
 
-// grantRecordInterval separates the updates of that time. Each covers two intervals in advance.
-const grantRecordInterval = 150 * time.Millisecond
-
 // getStartDelay returns how long a start at now in dataDirectory must wait. A clock that has moved back costs one whole delay.
 func getStartDelay(dataDirectory string, now time.Time) time.Duration {
 	owner, err := os.Stat(filepath.Join(dataDirectory, engine.OwnerFileName))

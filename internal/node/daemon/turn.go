@@ -22,9 +22,6 @@ const (
 
 	// MaxDeferredCount bounds the events that share one Advance while goroutines contend for the lock.
 	MaxDeferredCount = 16
-
-	// maxReceiverDelay is how far past its deadline the receiver may be before other goroutines stop advancing the engine.
-	maxReceiverDelay = 20 * time.Millisecond
 )
 
 var pastDeadline = time.Unix(1, 0)

@@ -9,25 +9,11 @@ import (
 const (
 	// burstDatagramBytes is the size from which a datagram is likely to be part of a burst.
 	burstDatagramBytes = 900
-	// burstReadDelay lets the next datagrams of a burst share one wake-up. The delay is longer only while
-	// the rest of a burst is expected to occupy the link, when a closure would queue behind it anyway.
-	burstReadDelay = 4 * time.Millisecond
-	// burstEndMargin covers packet headers and a burst that is slightly longer than expected.
-	burstEndMargin = 2 * time.Millisecond
-	// On a busy processor, closures wait for it anyway. The delay then grows by latenessFactor times the usual lateness of a wake-up.
+	// On a busy processor, closures wait for it anyway. The read delay then grows by latenessFactor times the usual lateness of a wake-up.
 	latenessFactor = 8
-	// idleLateness is what a wake-up and a read take on an idle processor.
-	idleLateness = 300 * time.Microsecond
-	// maxReadDelay is below the link's delay for acknowledgements.
-	maxReadDelay = 15 * time.Millisecond
 	// A wake-up for a datagram that finds minWholeBurstCount of them ends a burst that was marked quiet, so no further one is expected.
 	minWholeBurstCount = 8
-	// closureActivityTimeout is how long a device expects further closures after one.
-	closureActivityTimeout = 2 * time.Second
-	// Chunks that take saturationPercent of the rate in one saturationPeriod need the whole window, which a read delay would waste.
-	saturationPeriod  = 40 * time.Millisecond
-	saturationPercent = 65
-	// minBacklogPayloadCount payloads in one period are a backlog, which needs the window too. On a busy
+	// minBacklogPayloadCount payloads in one saturationPeriod are a backlog, which needs the window too. On a busy
 	// processor the read delay itself would keep its chunks below saturationPercent.
 	minBacklogPayloadCount = 6
 )

@@ -32,9 +32,6 @@ import (
 // maxPassCount bounds the rounds of internal work in one Advance, so that sending is never starved.
 const maxPassCount = 4
 
-// minRemovalStaleness keeps one peer's rejection from disabling, or counting as the problem of, a node that its own ledger still serves.
-const minRemovalStaleness = time.Second
-
 // Config describes a node.
 type Config struct {
 	Credentials  *identity.Credentials

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/device/uplink"
@@ -14,9 +13,6 @@ import (
 	"github.com/kernwick/kernwick/internal/transport/dial"
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
-
-// leafPollInterval is how long a leaf goes without a status from its primary relay before it asks for one.
-const leafPollInterval = 580 * time.Millisecond
 
 // leafRole connects the inbox to a primary relay.
 type leafRole struct {

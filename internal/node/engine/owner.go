@@ -10,7 +10,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/base/job"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
@@ -22,8 +21,6 @@ import (
 const (
 	// OwnerFileName is the file with the fleet authority's public key and the certificate of the node that owns a data directory.
 	OwnerFileName = "owner"
-	// adoptionRetryDelay is the time between two attempts to write that file to a directory that has data.
-	adoptionRetryDelay = time.Second
 	// fingerprintBytes is the part of a public key that an error shows.
 	fingerprintBytes = 4
 )

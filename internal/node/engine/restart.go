@@ -4,11 +4,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
-	"github.com/kernwick/kernwick/internal/transport/health"
 )
-
-// HandoverTimeout is how long a node that stops calls HandOver at most. An election without it would take no longer.
-const HandoverTimeout = health.ElectionTimeout
 
 // HandOver prepares a planned stop: the node transfers the leadership of its ledgers, and accepts none. It
 // reports whether Close would now cause no election. Until then the driver advances the engine and calls it again.

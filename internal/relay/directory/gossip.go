@@ -2,20 +2,12 @@ package directory
 
 import (
 	"slices"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/transport/link"
-)
-
-const (
-	// digestInterval is the period of the full digest, which repairs a lost announcement or request.
-	digestInterval = time.Second
-	// requestTimeout is how long a roster is requested from one neighbor only.
-	requestTimeout = 500 * time.Millisecond
 )
 
 // Neighbor is the part of a link to another relay that a Directory uses.

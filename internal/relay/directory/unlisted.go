@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"slices"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/identity"
@@ -22,10 +21,6 @@ type UnlistedGateways struct {
 	// soleOffers has, in order of arrival, the rosters of unknown sites that one of their own gateways has sent.
 	soleOffers []soleOffer
 }
-
-// soleOfferDelay lets any listed gateway supply the roster of an unknown site first. That site may have only one
-// gateway, so its word must then suffice: without the roster, messages would be complete without its members.
-const soleOfferDelay = time.Second
 
 type soleOffer struct {
 	peer   Neighbor

@@ -10,15 +10,6 @@ import (
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
 
-const (
-	// A round sends a digest to digestFanout neighbors, and lasts digestSpacing for each one, but at least minDigestInterval.
-	digestFanout      = 6
-	digestSpacing     = 200 * time.Millisecond
-	minDigestInterval = 400 * time.Millisecond
-	// pullDelay gives a push that is in flight time to arrive, so that a pull does not duplicate it.
-	pullDelay = 300 * time.Millisecond
-)
-
 // SendDigest sends digest, unless it is empty, to random responsive neighbors. It returns the duration of the round.
 func SendDigest[L Link](random *rand.Rand, digest wire.Digest, neighbors []L) time.Duration {
 	if len(digest.Entries) == 0 {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/identity"
@@ -12,9 +11,6 @@ import (
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
-
-// detourDelay lets a change reach all neighbors before a relay acts on a difference between their routes.
-const detourDelay = 150 * time.Millisecond
 
 // Routes is a path-vector protocol among the relays of one site. Each announces its route when that
 // changes. A relay whose parent has a worse route than a neighbor takes a detour through that neighbor.

@@ -3,22 +3,16 @@ package gossip
 import (
 	"math/rand/v2"
 	"slices"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/transport/dial"
 )
 
 const (
-	// sampleInterval is the period at which unreachable neighbors are replaced, and a surplus one is dropped.
-	sampleInterval = 3 * time.Second
 	// searchNeighborCount is the number of links that a search keeps, so a site whose ledger is down makes few handshakes.
 	searchNeighborCount = 12
 	// Until a search has backed off, each unanswered dial adds one to its next round, up to maxExtraDialCount.
 	maxExtraDialCount = 24
-	// A search replaces unanswered dials after minSearchInterval, or after its duration divided by searchBackoffDivisor.
-	minSearchInterval    = 200 * time.Millisecond
-	searchBackoffDivisor = 10
 )
 
 // Sampler chooses the random neighbors that a relay dials. It tries every relay once before it repeats one.

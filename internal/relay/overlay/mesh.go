@@ -16,17 +16,6 @@ import (
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
 
-const (
-	// meshStartUp is how long a new gateway assumes that the others are alive.
-	meshStartUp = time.Second
-	// meshPollInterval is the period at which a gateway polls those of its site that do not lead the ledger.
-	meshPollInterval = 2 * pollInterval
-	// lagHold is how long a gateway must be stale or congested, while another is fresh, to lose its WAN feeds.
-	lagHold = 400 * time.Millisecond
-	// maxOwnAge is the age beyond which this gateway counts itself as stale.
-	maxOwnAge = 750 * time.Millisecond
-)
-
 // gatewayMesh is the topology of a gateway. The gateways of a site are fully
 // connected. Each takes its own site's feed from that ledger's leader. For every
 // other site, one gateway, the WAN subscriber, subscribes at the leader and pushes to the

@@ -15,9 +15,6 @@ import (
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
 
-// pollInterval is the period at which a relay asks its upstream how current it is.
-const pollInterval = 150 * time.Millisecond
-
 // Upstream pushes the records of a feed and receives its receipts. The zero value means that there is none.
 type Upstream struct {
 	// IsLocal means that this node leads the feed's ledger. Link is then nil.

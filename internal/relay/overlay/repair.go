@@ -3,7 +3,6 @@ package overlay
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/device/uplink"
@@ -17,10 +16,6 @@ import (
 const (
 	// randomNeighborCount is the number of relays that a relay other than a gateway dials for gossip. About as many dial it.
 	randomNeighborCount = 3
-	// electionTimeout is how long a missing leader or a high age counts as an election, and not as a fault of the route.
-	electionTimeout = time.Second
-	// startUpTimeout is how long a new relay waits for its parents before it searches for other neighbors.
-	startUpTimeout = 1500 * time.Millisecond
 )
 
 // treeRepair connects gossip to the links: it dials the random neighbors, and polls the detour as a parent.

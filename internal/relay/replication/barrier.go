@@ -2,21 +2,12 @@ package replication
 
 import (
 	"slices"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/receipt"
-)
-
-const (
-	// barrierTimeout bounds the wait after the first receipt of a message. It covers radio jitter and half of a device's sync.
-	barrierTimeout = 15 * time.Millisecond
-	// A barrier tracks the latest maxBarrierMessageCount messages, each for barrierLifetime.
-	maxBarrierMessageCount = 64
-	barrierLifetime        = 500 * time.Millisecond
 )
 
 // receiptBarrier decides when the receipts of recent safety messages are forwarded: when the last required member

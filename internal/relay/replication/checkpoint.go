@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"slices"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/base/job"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
@@ -25,10 +24,6 @@ const (
 	checkpointFileName = "feed-checkpoint"
 	// checkpointMagic names the formats of the file and its pages. A checkpoint with another is ignored.
 	checkpointMagic = "KWFEED01"
-	// checkpointInterval is far below the default history, since a checkpoint is useless once the ledger has purged beyond its head.
-	checkpointInterval = 2 * time.Minute
-	// checkpointTimeout is how long a start waits for the ledger to reach the checkpoint, before it also begins a copy.
-	checkpointTimeout = 10 * time.Second
 )
 
 // checkpoints is the state of the checkpoint file.

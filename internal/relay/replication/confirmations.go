@@ -2,17 +2,9 @@ package replication
 
 import (
 	"slices"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/wire"
-)
-
-const (
-	// minConfirmationInterval bounds the extra confirmations that one relay causes when many devices connect.
-	minConfirmationInterval = 20 * time.Millisecond
-	// minConfirmationDelay exceeds the resolution of a token: only a confirmation that begins after a poll gives that poll an age.
-	minConfirmationDelay = 2 * time.Microsecond
 )
 
 // confirmations has the requests for confirmations of a ledger outside its heartbeats.

@@ -11,13 +11,6 @@ import (
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
 
-const (
-	// A new view reports itself current only after minWarmUp, and once it has the feed of every
-	// site. It counts the remaining sites as unreachable when no feed has made progress for loadTimeout.
-	minWarmUp   = time.Second
-	loadTimeout = 5 * time.Second
-)
-
 // sitePolls has the polls of one neighbor about the ledger of one site. Each is answered at
 // once, and again when a confirmation of the ledger that began after its arrival has reached this relay.
 type sitePolls struct {

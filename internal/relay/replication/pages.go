@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"log/slog"
 	"slices"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/codec"
@@ -18,9 +17,6 @@ import (
 
 // pageLogName is the name of the log of a relay's pages.
 const pageLogName = "feed"
-
-// collectionInterval is the least time between two deletions of obsolete pages.
-const collectionInterval = 10 * time.Second
 
 // maxUnwrittenPageBytes bounds the pages that the copy of a long feed keeps in memory until the disk takes them.
 const maxUnwrittenPageBytes = 16 << 20

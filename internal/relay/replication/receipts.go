@@ -18,15 +18,6 @@ import (
 )
 
 const (
-	// urgentReportSpacing is the least time between two urgent reports on one feed. The first is not delayed.
-	urgentReportSpacing = time.Millisecond
-	// A gateway reports other receipts of its own site's feed within localReportInterval, but no sooner than localReportSpacing
-	// after the last ones, unless they join an urgent report. All the rest wait for mergeInterval.
-	localReportInterval = 10 * time.Millisecond
-	localReportSpacing  = 30 * time.Millisecond
-	mergeInterval       = 40 * time.Millisecond
-	// wanReportSpacing times the number of sites is the least interval over the WAN, so a ledger gets at most 1,000 such reports/s.
-	wanReportSpacing = time.Millisecond
 	// maxFactsPerMessage keeps a Facts message under the link's limit.
 	maxFactsPerMessage = 128
 	// maxQueuedFactBytes bounds the facts that wait on a link. The replay repairs what is dropped.

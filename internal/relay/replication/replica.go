@@ -1,8 +1,6 @@
 package replication
 
 import (
-	"time"
-
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/base/paging"
 	"github.com/kernwick/kernwick/internal/model/feed"
@@ -14,9 +12,6 @@ import (
 	"github.com/kernwick/kernwick/internal/relay/overlay"
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
-
-// laggingUpstreamDelay is the wait before a copy subscribes again at an upstream that has purged less than the copy's Base.
-const laggingUpstreamDelay = 400 * time.Millisecond
 
 // feedReplica is this relay's copy of one feed. After a restart it is
 // copied again from a neighbor or continued from a checkpoint, and the payloads are still on disk.

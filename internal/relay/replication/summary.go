@@ -2,7 +2,6 @@ package replication
 
 import (
 	"fmt"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/identity"
@@ -12,9 +11,6 @@ import (
 
 // Feeds are kept in memory, so a site whose relays all restart without the WAN has none from other sites.
 // Each relay therefore stores a wire.SafetySummary of each such feed, and asks its neighbors for theirs.
-
-// summaryWriteTimeout is the duration from which a write counts as failed. Other relays are then asked to store a copy.
-const summaryWriteTimeout = time.Second
 
 // AdoptStoredSummary passes one content of Config.SummaryFiles to the server that stores it.
 func (r *Replicator) AdoptStoredSummary(data []byte) error {

@@ -2,7 +2,6 @@ package replication
 
 import (
 	"slices"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/identity"
@@ -13,9 +12,6 @@ import (
 	"github.com/kernwick/kernwick/internal/relay"
 	"github.com/kernwick/kernwick/internal/relay/overlay"
 )
-
-// viewIdleTimeout is how long the view of another site outlives its last device.
-const viewIdleTimeout = 10 * time.Second
 
 // siteView is everything that this relay holds for the devices of one site.
 type siteView struct {

@@ -16,7 +16,6 @@ import (
 const (
 	maxBackgroundPulls      = 32
 	maxSmallBackgroundPulls = 512
-	rateInterval            = 250 * time.Millisecond
 )
 
 // queueKey separates the slots, so that an unreachable origin, a lower class or a backlog delays no other payload.

@@ -24,13 +24,6 @@ const (
 	// maxDeltaCount bounds the deltas that a relay knows, and maxDeltaWaiterCount the peers that wait for one.
 	maxDeltaCount       = 256
 	maxDeltaWaiterCount = 1 << 14
-	// deltaLifetime follows the last request for a delta.
-	deltaLifetime = time.Minute
-	// deltaTimeout is the wait for an answer, plus the encoding at minEncodedBytesPerSecond, and then for each further byte.
-	deltaTimeout             = 3 * stallTimeout
-	minEncodedBytesPerSecond = 16 << 20
-	// deltaRetryDelay is how long "no delta" stands, unless this gateway has found the payloads too different.
-	deltaRetryDelay = time.Second
 )
 
 type deltaPhase uint8

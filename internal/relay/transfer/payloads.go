@@ -5,7 +5,6 @@ package transfer
 import (
 	"log/slog"
 	"slices"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/base/job"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
@@ -17,8 +16,6 @@ import (
 )
 
 const (
-	// stallTimeout is how long a pull may make no progress before it moves to the next source.
-	stallTimeout = time.Second
 	// maxWaitedCycleCount is the number of blocks for each active pull after which one without progress has missed its turn.
 	maxWaitedCycleCount = 2
 	// maxPullRanges bounds the ranges in one Pull. The rest is pulled after a stall.

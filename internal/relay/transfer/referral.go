@@ -2,7 +2,6 @@ package transfer
 
 import (
 	"slices"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/identity"
@@ -11,17 +10,6 @@ import (
 	"github.com/kernwick/kernwick/internal/storage/payload"
 	"github.com/kernwick/kernwick/internal/transport/dial"
 	"github.com/kernwick/kernwick/internal/transport/link"
-)
-
-const (
-	// dialTimeout plus dialRoundTripCount round trips to the tracker is the time in which a referred gateway must answer.
-	dialTimeout        = 300 * time.Millisecond
-	dialRoundTripCount = 3
-	// referralTimeout is the time without a byte after which a pull ignores referrals. The tracker repairs its tree much sooner.
-	// It must outlast a congestion of the origin's uplink: that stalls all members, and their direct pulls would sustain it.
-	referralTimeout = 30 * time.Second
-	// linkIdleTimeout keeps the link to a referred gateway for the next payload, whose tree is usually the same.
-	linkIdleTimeout = 5 * time.Second
 )
 
 // referral is the position of a pull in the forwarding tree of its payload.

@@ -2,7 +2,6 @@ package transfer
 
 import (
 	"slices"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/transport/health"
@@ -15,10 +14,6 @@ const minIntervalBytes = 64 << 10
 
 // On a slow WAN every source looks throttled, and each move sends a block twice and starts another window. Once a pull has found a
 // second source of another site throttled, such a source counts as throttled for slowWANHold only with slowWANMargin more delay.
-const (
-	slowWANHold   = 10 * time.Second
-	slowWANMargin = 300 * time.Millisecond
-)
 
 // sourceRates counts the bytes of each source in the current rateInterval.
 type sourceRates struct {

@@ -21,8 +21,6 @@ const (
 	maxUploadCount = 1 << 14
 	// maxRangeCount bounds the byte ranges of those uploads at 8 MiB.
 	maxRangeCount = 1 << 20
-	// maxPullWait is the time after which a pull gets a block out of turn, so that its relay does not take it for stalled.
-	maxPullWait = stallTimeout / 3
 )
 
 // Sink is the part of a link that uploads use.

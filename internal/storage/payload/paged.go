@@ -4,7 +4,6 @@ import (
 	"maps"
 	"math/bits"
 	"slices"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/base/paging"
@@ -26,8 +25,6 @@ const (
 	sparseBlockDivisor = 4
 	// maxUnwrittenPageBytes pauses eviction until the disk has taken the pages.
 	maxUnwrittenPageBytes = 8 << 20
-	// pagingRetryInterval follows a step that made no progress.
-	pagingRetryInterval = time.Second
 )
 
 // pagedBlobs implements blobPager. Beyond residentCount small payloads, it evicts the oldest in blocks, and keeps about

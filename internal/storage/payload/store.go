@@ -21,8 +21,6 @@ const (
 	defaultResidentCount  = 1 << 17
 	storeSegmentBytes     = 16 << 20
 	storeBlockBytes       = 64 << 10
-	// storeGracePeriod lets a restarted relay learn again which payloads its feeds refer to.
-	storeGracePeriod = 60 * time.Second
 	// congestionBytes is the amount of unsynced data from which the store asks for backpressure.
 	congestionBytes = 32 << 20
 	// maxUnsyncedBytes bounds the unsynced data. The last reserveBytes of it are for payloads of one block, such as closures.
@@ -30,10 +28,6 @@ const (
 	reserveBytes     = 32 << 20
 	// eagerSyncBytes takes a disk about as long as a sync of the Raft log.
 	eagerSyncBytes = 128 << 10
-	// From minWatchedBytes of unsynced data, the disk counts as hung if it takes hangTimeout longer than at minBytesPerSecond.
-	minWatchedBytes   = 4 << 20
-	minBytesPerSecond = 8 << 20
-	hangTimeout       = 500 * time.Millisecond
 )
 
 // StoreConfig describes a Store.

@@ -11,13 +11,6 @@ import (
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
-const (
-	// expiryResolution lets one wake-up delete many blobs.
-	expiryResolution = time.Second
-	// flushInterval bounds how long an extent stays open, and so what a crash loses of a slow transfer.
-	flushInterval = time.Second
-)
-
 // TableConfig describes a Table.
 type TableConfig struct {
 	Log *store.Log

@@ -8,12 +8,6 @@ import (
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
-// The delay between two passes over the unreadable extents doubles, since reading a bad sector can occupy the disk.
-const (
-	minRereadDelay = 250 * time.Millisecond
-	maxRereadDelay = 4 * time.Second
-)
-
 // rereadQueue has the blobs that may have unreadable extents. A pass reads them one blob at a time.
 type rereadQueue struct {
 	currentPass, nextPass []*Blob

@@ -5,16 +5,9 @@ import (
 	"errors"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/base/job"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
-)
-
-const (
-	// Verification of the indexed segments starts after verificationDelay, and takes one in each verificationInterval.
-	verificationDelay    = 30 * time.Second
-	verificationInterval = time.Second
 )
 
 // Indexer is the owner of a log that is too large to read at each start. Each full segment gets an index file with a summary of its records.

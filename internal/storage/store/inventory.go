@@ -17,12 +17,6 @@ import (
 // ErrFilesLost is wrapped by every error of an OSFS once another process has deleted or replaced one of its files.
 var ErrFilesLost = errors.New("was deleted or replaced while it was in use")
 
-// Two changes of a directory within these periods can have the same modification time.
-const (
-	fineTimestampResolution   = 20 * time.Millisecond
-	coarseTimestampResolution = 2 * time.Second
-)
-
 // inventory detects that a directory no longer has the files that this process
 // relies on. The kernel does not: it writes and syncs an unlinked file without an error.
 type inventory struct {

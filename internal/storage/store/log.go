@@ -15,10 +15,6 @@ const (
 	// maxBackgroundBytes bounds the data that waits for a background write,
 	// and so the data that an urgent Sync has to write along with its own.
 	maxBackgroundBytes = 1 << 20
-	// backgroundDelay bounds the time for which data stays in memory when nobody calls Sync.
-	backgroundDelay = time.Second
-	minRetryDelay   = 50 * time.Millisecond
-	maxRetryDelay   = time.Second
 )
 
 // Config describes a Log.

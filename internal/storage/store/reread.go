@@ -4,16 +4,13 @@ import (
 	"errors"
 	"io/fs"
 	"syscall"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/base/job"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 )
 
 const (
-	// UnreadableTimeout is the least time for which reads of data must fail before it counts as lost.
-	UnreadableTimeout = 10 * time.Second
-	probeFileName     = "probe" + TemporarySuffix
+	probeFileName = "probe" + TemporarySuffix
 	// maxProbeFailureCount bounds the failed reads of one probe, since each can block for the device's timeout.
 	maxProbeFailureCount = 3
 )

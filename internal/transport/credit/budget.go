@@ -22,9 +22,6 @@ const (
 	LocalGatewayWeight Weight = 64
 )
 
-// rebalanceIntervalPerAccount limits the CPU share of rebalancing, which visits every account.
-const rebalanceIntervalPerAccount = 10 * time.Microsecond
-
 // Account is the receiver's record of one link's grant.
 type Account struct {
 	grant Grant

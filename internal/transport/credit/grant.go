@@ -3,26 +3,9 @@
 // per link, and each sender obeys its grant through an Allowance.
 package credit
 
-import (
-	"cmp"
-	"time"
-
-	"github.com/kernwick/kernwick/internal/transport/datagram"
-)
+import "cmp"
 
 const (
-	// Lease is how long a grant stays valid after the sender sent a packet that was acknowledged.
-	Lease = 2 * time.Second
-	// ReclaimDelay is the time after the last packet from a sender at which its
-	// lease has lapsed and the network holds none of its packets.
-	ReclaimDelay = Lease + datagram.MaxLifetime
-	// FullWindowLease is the part of a lease in which a sender may fill a leaf's whole window with data.
-	// Afterwards GetRenewalLimit applies, so a leaf that restarts can soon grant most of its buffer again.
-	FullWindowLease = 400 * time.Millisecond
-	// FullWindowReclaimDelay is the time after the last packet from a sender at which the network holds no more of its packets than that limit.
-	FullWindowReclaimDelay = FullWindowLease + datagram.MaxLifetime
-	// BlockedInterval is the least time between two reports of a sender that its grant is too small.
-	BlockedInterval = 250 * time.Millisecond
 	// MinWindow is the smallest window of a grant.
 	MinWindow = 512
 	// MinFlightLimit is the smallest flight limit of a grant that has one.

@@ -1,14 +1,10 @@
 package credit
 
-import (
-	"github.com/kernwick/kernwick/internal/base/monotonic"
-)
+import "github.com/kernwick/kernwick/internal/base/monotonic"
 
 const (
 	// minWeightCapacity bounds the default windows of a relay with few links.
 	minWeightCapacity = 256
-	// blockedPeriod is how much older than the latest report a sender's own may be for it to share the surplus.
-	blockedPeriod = 4 * BlockedInterval
 	// maxLeafSurplusFactor bounds a blocked leaf's surplus, as a multiple of its default window.
 	maxLeafSurplusFactor = 7
 	// steadySurplusDivisor leaves room for several successors of a silent upstream.

@@ -11,10 +11,6 @@ const (
 	// A leaf's primary relay is busy once busyWindowCount steady windows, or smaller granted ones, have arrived within usageRoundTripCount round trips.
 	usageRoundTripCount = 9
 	busyWindowCount     = 4
-	// minUsagePeriod covers the time that a sender on a short path needs to react to an acknowledgement.
-	minUsagePeriod = 90 * time.Millisecond
-	// busyHold is how long it stays busy after the last such period. A relay's sender is busy if it is blocked twice within it.
-	busyHold = 2 * BlockedInterval
 )
 
 // usage detects that its grant, rather than its demand, limits a sender. Only such a busy sender gets

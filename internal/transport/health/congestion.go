@@ -8,9 +8,6 @@ import (
 	"github.com/kernwick/kernwick/internal/transport/datagram"
 )
 
-// minDelaySum is more than jitter or reordering adds to consecutive samples. A longer queue thus needs fewer of them.
-const minDelaySum = MinSilenceTimeout
-
 // RoundTrip is one sample of a link.
 type RoundTrip struct {
 	// Relay names the peer, unless that is a leaf. A slow leaf has a queue of its own, so congestion needs two relays.

@@ -6,19 +6,6 @@ import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 )
 
-const (
-	// minLateness is more than a wake-up takes on a processor that has time to spare.
-	minLateness = 10 * time.Millisecond
-	// StallLateness is the lateness from which the node counts as having been paused. One wake-up adds at most that to the score.
-	StallLateness = 100 * time.Millisecond
-	// lagPeriod is the least time for which a late wake-up counts, and half of the longest.
-	lagPeriod = time.Second
-	// A node is starved for starvationMemory after its score has reached starvedLateness, or after a second pause within that time.
-	// A node that waits for the processor wakes up rarely, so its score alone would fall while the machine is still full.
-	starvedLateness  = 2 * StallLateness
-	starvationMemory = 3 * lagPeriod
-)
-
 // LocalLag scores how late this node runs. A node that lacks CPU time sees every peer as slow, and each election,
 // handshake or failover would add to its load, so its failure detectors wait longer. The zero value is ready to use.
 type LocalLag struct {

@@ -21,8 +21,6 @@ const (
 	gatewayReplyReserve = 100
 	// maxQueuedReplyCount bounds the replies between two calls of Flush.
 	maxQueuedReplyCount = 1024
-	// replySpacing is the period in which one initiator gets one new reply. It is below any interval between its requests.
-	replySpacing = minDialInterval / 2
 )
 
 var errBufferExhausted = errors.New("the receive buffer has no room for another link")

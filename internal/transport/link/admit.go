@@ -18,9 +18,6 @@ const (
 	minMessageRunBytes = 2 * unpacedPayloadBytes
 	// Up to unlimitedWANFlightBytes in flight, normal data between sites is exempt from the delay window.
 	unlimitedWANFlightBytes = 16 << 10
-	// That much overloads a slow WAN. Each sample above maxExemptQueueDelay cuts the exemption by a quarter, and each other one restores exemptionStepBytes.
-	maxExemptQueueDelay = 25 * time.Millisecond
-	exemptionStepBytes  = 256
 )
 
 // admission decides whether a packet may be sent now, and how large it may be.

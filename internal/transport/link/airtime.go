@@ -10,8 +10,6 @@ import (
 const (
 	// liveShare is the share of the time that live data takes at its mean rate.
 	liveShare = 0.45
-	// maxLiveBacklog bounds the time for which patches still yield after a peak of live data.
-	maxLiveBacklog = 40 * time.Millisecond
 )
 
 // patchClock paces the patches of a relay. Each packet of live data to a leaf stops it for a time, so patches fill

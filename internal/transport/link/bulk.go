@@ -14,8 +14,7 @@ import (
 // the radio, the receivers' disks and the node's own loop full, with a short queue in front of each.
 // journal/decisions/bulk-pacing.md has the measurements.
 const (
-	safetyMemory = time.Second
-	// Bulk data then gets bulkShare of a leaf's rate, and toward all relays from initialRelayShare to bulkShare of this node's.
+	// For safetyMemory after safety data, bulk data gets bulkShare of a leaf's rate, and toward all relays from initialRelayShare to bulkShare of this node's.
 	bulkShare         = 0.58
 	initialRelayShare = 0.25
 	// minGatewayBulkBytesPerSecond exempts a slow gateway, which can fill neither its loop nor a receiver's disk.
@@ -24,13 +23,8 @@ const (
 	minBulkBytesPerSecond = 500_000
 	// unpacedPayloadBytes exempts the start of each payload to a leaf, and so all of a small one.
 	unpacedPayloadBytes = 16 << 10
-	// promotedQueueDelay and backlogQueueDelay make the windows of other relays yield too.
-	promotedQueueDelay = 12 * time.Millisecond
-	backlogQueueDelay  = promotedQueueDelay / 3
 	// closureReserveBytes holds two more closures and their copies. A busy zone often gets three in one round trip.
 	closureReserveBytes = 5000
-	// maxPatchSample keeps a throttled link from dominating patchQueueDelay.
-	maxPatchSample = 100 * time.Millisecond
 )
 
 // bulkLimits is the state that the links of an endpoint share, because they share a radio.

@@ -12,13 +12,9 @@ import (
 )
 
 const (
-	// certificateCheckInterval has no timer of its own: the keepalives of any established link cause a Flush.
-	certificateCheckInterval = time.Second
 	// After a renewal, each check reopens this many links to leaves and one link to a relay. A leaf
 	// so keeps one of its two relays, and a ledger's leader its quorum.
 	reopenedLeafLinkCount = 32
-	// expiryLogInterval bounds the warnings about expired peers, which dial again and again.
-	expiryLogInterval = 10 * time.Second
 )
 
 // GetCertificate returns the latest certificate of this node. It is immutable.

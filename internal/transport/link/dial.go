@@ -16,24 +16,10 @@ import (
 )
 
 const (
-	minDialInterval = 100 * time.Millisecond
-	maxDialInterval = 800 * time.Millisecond
-	// CreditPollInterval is the period at which a dial that waits for HasLinkCredit checks it again.
-	CreditPollInterval = 50 * time.Millisecond
-	// The first lease is timed from the first transmission of a request. So a request
-	// is repeated only for requestRepeatPeriod, and its reply is used only within replyTimeout.
-	requestRepeatPeriod = 550 * time.Millisecond
-	replyTimeout        = credit.Lease - 400*time.Millisecond
 
 	// A leaf sends at most 11 requests in one packet lifetime. Their replies fit its handshake reserve.
 	leafRequestBurst      = 8
 	leafRequestsPerSecond = 3
-	// Each request costs both ends public-key operations. Dials that have gone unanswered
-	// for outageDuration share a lower rate, or a crowd of nodes could keep a slow relay
-	// from ever answering in time. The leaf's rate is just below leafRequestsPerSecond.
-	outageDuration             = 3 * time.Second
-	leafOutageRequestInterval  = 350 * time.Millisecond
-	relayOutageRequestInterval = 25 * time.Millisecond
 )
 
 // dialer repeats handshake requests to one peer.

@@ -21,9 +21,6 @@ import (
 	"github.com/kernwick/kernwick/internal/transport/link/recovery"
 )
 
-// egressBurst is the time that the node's own link needs for one burst of data that is not urgent.
-const egressBurst = 4 * time.Millisecond
-
 // Endpoint holds all links of one node. It is not safe for concurrent use.
 type Endpoint struct {
 	self     *identity.Certificate

@@ -4,11 +4,7 @@ import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/transport/link/frame"
-	"github.com/kernwick/kernwick/internal/transport/link/recovery"
 )
-
-// hedgeAdvance shortens the probe timeout for safety data on a lossy link. Its receipt usually brings the acknowledgement early.
-const hedgeAdvance = recovery.MaxAckDelay / 2
 
 // findUnhedgedPacket returns the oldest unacknowledged packet with safety data for a leaf that
 // hedgeSafetyData has not repeated, and when to do so. Without such a packet it returns Never.

@@ -9,9 +9,6 @@ import (
 	"github.com/kernwick/kernwick/internal/transport/link/handshake"
 )
 
-// incompatibilityLifetime is how long a peer is listed after its last handshake. It covers the slowest repetition of a dial.
-const incompatibilityLifetime = 10 * outageDuration
-
 // incompatiblePeer is a relay or gateway whose last handshake had another relay protocol version.
 // It is only for display, since a request proves no possession of the certificate's key.
 type incompatiblePeer struct {

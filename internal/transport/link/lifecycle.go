@@ -3,7 +3,6 @@ package link
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/identity"
@@ -16,10 +15,6 @@ import (
 )
 
 const (
-	// pacingBurst is the time that the peer's link needs for one burst of data that is not urgent.
-	pacingBurst = 8 * time.Millisecond
-	// longPacingBurst replaces it while no closure would wait for that burst alone.
-	longPacingBurst = 2 * pacingBurst
 	// Hundreds of leaves on one radio may start a transfer together, so their delay window starts small.
 	leafInitialDatagramCount  = 3
 	relayInitialDatagramCount = 16

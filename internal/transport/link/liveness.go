@@ -13,14 +13,9 @@ import (
 )
 
 const (
-	// defaultKeepalive renews both leases: each PING also acknowledges the answer to the previous one.
-	defaultKeepalive = 600 * time.Millisecond
-	// leaseMargin is the remaining lease at which an idle link probes. It outlasts an outage of 400 ms.
-	leaseMargin = 750 * time.Millisecond
 	// steadyProbeCount is the number of probe timeouts before backoff starts. At 5%
 	// loss each way, four transmissions all go unanswered once in 10,000 times.
 	steadyProbeCount = 4
-	maxProbeInterval = 200 * time.Millisecond
 	// probeCost is the approximate cost of a packet with PING and ACK frames.
 	probeCost = 64
 )

@@ -14,10 +14,6 @@ import (
 // Each side of a link between gateways chooses its own sending path. It tests another path with a path probe, which
 // follows a packet on the current one, and moves its data only when an acknowledgement has proved the other path better.
 const (
-	// searchInterval separates the path probes of a link that gets no answer.
-	searchInterval = health.HeartbeatInterval
-	// directProbeInterval separates those of a working tunnel.
-	directProbeInterval = 5 * searchInterval
 	// maxPathProbeCount covers the path probes of one lease.
 	maxPathProbeCount = int(credit.Lease / searchInterval)
 )

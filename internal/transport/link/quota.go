@@ -8,16 +8,6 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/base/queue"
-	"github.com/kernwick/kernwick/internal/transport/health"
-)
-
-const (
-	// After minBacklogSaturation, the delayed messages are about to become a backlog, which is bulk data.
-	minBacklogSaturation = health.PromisedDelay
-	// backlogSaturationHold spans the round trips in which every link with such a backlog waits for its window.
-	backlogSaturationHold = health.PromisedDelay / 2
-	// maxSaturationStep keeps a pause of the process from counting as a saturation.
-	maxSaturationStep = 100 * time.Millisecond
 )
 
 var unlimitedQuota = LeafQuota{UrgentCount: math.MaxInt, OrdinaryCount: math.MaxInt, HandshakeCount: math.MaxInt}

@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// ackDelay outlasts a device's fsync, so that its receipt carries the acknowledgement.
-	ackDelay = 20 * time.Millisecond
 	// ackGranularity aligns the acknowledgement timers of all links, so that they share wake-ups.
 	ackGranularity = monotonic.Time(4 * time.Millisecond)
 )

@@ -5,7 +5,6 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/identity"
-	"github.com/kernwick/kernwick/internal/transport/health"
 	"github.com/kernwick/kernwick/internal/transport/link/handshake"
 )
 
@@ -14,9 +13,6 @@ import (
 // does not know resets drops it as one for an unknown connection. A reset is not authenticated, so it only starts a dial.
 const (
 	resetBytes = handshake.HeaderBytes + handshake.TagBytes
-	// resetInterval is the period in which one address gets one reset, and at most maxResetCount addresses do.
-	resetInterval = health.HeartbeatInterval
-	maxResetCount = maxQueuedReplyCount / 2
 )
 
 // resets is an endpoint's state for stateless resets.

@@ -10,14 +10,6 @@ import (
 // A link that opens on a full radio takes the queue for part of its base round trip. Its patch then keeps a longer
 // queue, and starves every link whose base is right. So a relay briefly limits all its patches to one datagram in flight,
 // which lets such links measure the drained radio. journal/bugs/k31-inflated-base.md has the measurements.
-const (
-	// A slowdown starts at a multiple of slowdownInterval on the wall clock, so that the relays of a radio drain it together.
-	// Clocks that disagree only make more slowdowns necessary. It is also how long a radio counts as full after it has reduced a window.
-	slowdownInterval    = time.Second
-	maxSlowdownDuration = slowdownInterval / 4
-	// baseTolerance is the largest decrease of a base that does not call for another slowdown.
-	baseTolerance = 2 * time.Millisecond
-)
 
 // slowdown is the state that the links of an endpoint share.
 type slowdown struct {

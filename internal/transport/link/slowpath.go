@@ -11,11 +11,6 @@ import (
 // seconds to drain, and a closure waits behind it in the network. On such a path, the backlog waits at the relay instead,
 // where a closure overtakes it. journal/decisions/door-latency.md has the measurements.
 const (
-	// A path is slow after minSlowSampleCount consecutive samples with slowQueueDelay, which exceeds the jitter of a radio.
-	slowQueueDelay     = 40 * time.Millisecond
-	minSlowSampleCount = 4
-	// The limit shrinks by a quarter with each sample above slowPathTargetDelay, and grows by half with each other one.
-	slowPathTargetDelay = 25 * time.Millisecond
 	// minSlowPathBytes admits a datagram beside small packets, and not beside another. Above maxSlowPathBytes the limit ends.
 	minSlowPathBytes = 600
 	maxSlowPathBytes = 16 << 10

@@ -10,15 +10,8 @@ import (
 // A starved node often shares its processors with its peers, whose answers are then late and not lost. Each repetition
 // takes CPU time from the node that must answer, so a starved node repeats less (journal/bugs/full-machine.md).
 const (
-	// starvedAttemptInterval is the mean time between two handshake attempts of a starved leaf. It exceeds
-	// replyTimeout, because a new attempt invalidates the reply that the relay may already have computed.
-	starvedAttemptInterval = replyTimeout * 3 / 2
 	// starvedAttemptBurst covers the primary and the standby.
 	starvedAttemptBurst = 2
-	// starvationCheckInterval is the period at which a postponed attempt checks whether the leaf is still starved.
-	starvationCheckInterval = starvedAttemptInterval / 4
-	// starvedProbeInterval separates the probes after the first on a link with a leaf. A lease still has room for four.
-	starvedProbeInterval = 2 * maxProbeInterval
 )
 
 // waitForStarvedTurn reports whether the dial may send a request now. Otherwise it schedules the next check.

@@ -11,9 +11,6 @@ import (
 // A leaf polls rarely, because each wake-up is costly. The gateways of a site therefore watch each other, and one that
 // suspects another alerts its leaves with a bare PING. A leaf that gets it from its standby polls its primary at once.
 
-// minAlertInterval bounds the packets that a gateway with an unsteady link causes.
-const minAlertInterval = health.IdlePollInterval
-
 // LocalLag returns the score of this node's own lateness. Flush records the endpoint's deadlines in it.
 func (e *Endpoint) LocalLag() *health.LocalLag { return &e.lag }
 

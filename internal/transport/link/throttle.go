@@ -11,11 +11,8 @@ import (
 // The delay windows keep the queue of a throttled gateway too short for health.LocalCongestion, while its patches crawl.
 // Unlike the queue of a full radio, that one also delays the answers of the other gateways.
 const (
-	throttleInterval = 3 * health.HeartbeatInterval
 	// A gateway is throttled after throttledIntervalCount consecutive intervals with that evidence.
 	throttledIntervalCount = 2
-	// minThrottleDelay is below the queue that a delay window aims at.
-	minThrottleDelay = 3 * time.Millisecond
 	// A gateway that moves half of its advertised rate may have filled a working link. From 1/throttleRateDivisor of that rate,
 	// but at least from minBusyBytesPerSecond, its own work on the datagrams can also delay the answers.
 	throttleRateDivisor   = 16

@@ -11,10 +11,6 @@ import (
 )
 
 const (
-	// tunnelDialDelay is how long a dial goes unanswered before it also tries tunnels.
-	tunnelDialDelay = 2 * minDialInterval
-	// After an envelope, a forwarder dials the target for transitDialPeriod, or keeps its link for the lease of the tunnelled one.
-	transitDialPeriod = 4 * minDialInterval
 	// maxTunnelBacklogBytes bounds the unsent envelopes of a link. Further ones are dropped.
 	maxTunnelBacklogBytes = 256 << 10
 	// maxPeerCount bounds the peer table when envelopes name unknown targets.

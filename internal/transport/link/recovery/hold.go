@@ -15,10 +15,6 @@ const (
 	holdProbeCount = 4
 	// Two periods are the same if they differ by at most a tenth.
 	periodToleranceDivisor = 10
-	// A hold counts for minHoldLifetime, or for holdLifetimePeriods if that is longer, since finding it again takes about a tenth of those.
-	// That bounds how long a window can keep a queue after the hold has ended.
-	minHoldLifetime     = 10 * time.Second
-	holdLifetimePeriods = 150
 )
 
 // holdEstimate finds the round-trip time of datagrams that the path holds without a queue.

@@ -7,9 +7,6 @@ import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 )
 
-// minimumSpacing separates two samples that count as independent. It covers the time to read a full socket.
-const minimumSpacing = 20 * time.Millisecond
-
 // minimumFilter finds the lowest round-trip time that two independent samples have reached. A clock that stops, as in
 // a suspended virtual machine, makes the samples of one round trip far too low. Every later one would look like a queue.
 type minimumFilter struct {

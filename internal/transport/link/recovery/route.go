@@ -10,20 +10,6 @@ import (
 // every window that sees one pauses until the same wall-clock time, and then sends a route probe over the drained path.
 // Each pause removes at least the node's own queue, so the queue stays bounded if the clocks disagree.
 // journal/bugs/relays3-4-longer-route.md has the measurements.
-const (
-	// A window pauses once a delay has lasted for minStandingDuration, so that it does so before any other raises its base after routeChangeTimeout.
-	minStandingDuration = 250 * time.Millisecond
-	routeChangeTimeout  = 2 * minStandingDuration
-	routeProbeInterval  = time.Second
-	// smallDelayProbeInterval applies to a delay between half of the target and the target, which every full path has,
-	// and to one that the last probe has shown to be a queue.
-	smallDelayProbeInterval = 4 * routeProbeInterval
-	// maxDrainDuration bounds the pause, which is twice the delay.
-	maxDrainDuration = 100 * time.Millisecond
-	// pingCount pings, pingSpacing apart, tolerate a loss and a small difference between the clocks.
-	pingCount   = 2
-	pingSpacing = 5 * time.Millisecond
-)
 
 // ProbeClock aligns the route probes of the windows that may share a path with each other, and with the wall clock.
 type ProbeClock struct {

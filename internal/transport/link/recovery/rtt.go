@@ -10,19 +10,6 @@ import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 )
 
-const (
-	// MaxAckDelay is the longest time for which a receiver holds an acknowledgement.
-	MaxAckDelay = 25 * time.Millisecond
-
-	initialRTT = 100 * time.Millisecond
-	// timerGranularity is the least margin of a timeout.
-	timerGranularity = 2 * time.Millisecond
-	// basePeriod is how long the lowest sample is remembered, at least.
-	basePeriod = time.Minute
-	// inheritedBasePeriod is short, because the path may have become slower since the earlier link.
-	inheritedBasePeriod = 3 * time.Second
-)
-
 // RTT estimates the round-trip time, as in RFC 9002 section 5.
 type RTT struct {
 	latest, smoothed, variation time.Duration

@@ -1,10 +1,6 @@
 package recovery
 
-import (
-	"time"
-
-	"github.com/kernwick/kernwick/internal/base/monotonic"
-)
+import "github.com/kernwick/kernwick/internal/base/monotonic"
 
 const (
 	// V1DatagramBytes is the largest datagram of format v1.
@@ -18,8 +14,6 @@ const (
 	blackHoleRoundCount = 5
 	// sizeTolerance makes datagrams that differ only in their frame headers count as equally large.
 	sizeTolerance = 16
-	// sizeRetryInterval is the time after which the negotiated size is tried again.
-	sizeRetryInterval = time.Minute
 )
 
 // DatagramSize finds a size that passes a path which silently drops large datagrams.

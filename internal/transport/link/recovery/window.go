@@ -7,13 +7,8 @@ import (
 )
 
 const (
-	targetQueueDelay = 5 * time.Millisecond
-	// MaxJitterAllowance bounds the part of a delay that counts as jitter, because a queue also causes jitter.
-	MaxJitterAllowance = 20 * time.Millisecond
 	// minRoundSampleCount is the least number of samples whose minimum can shrink the window.
 	minRoundSampleCount = 4
-	// idleTimeout is the time without data after which the window restarts: other links may now use the path.
-	idleTimeout = 500 * time.Millisecond
 	// overloadLossCount is the least number of packets lost in a round that counts as overload rather than noise.
 	overloadLossCount = 8
 )

@@ -55,3 +55,23 @@ const (
 	// StreamTimeout is how far a leader's replies may lag before a gateway ends its streams. It outlasts an election.
 	StreamTimeout = ElectionTimeout + ElectionStagger
 )
+
+// For congestion.go.
+const (
+	// minDelaySum is more than jitter or reordering adds to consecutive samples. A longer queue thus needs fewer of them.
+	minDelaySum = MinSilenceTimeout
+)
+
+// For lag.go.
+const (
+	// minLateness is more than a wake-up takes on a processor that has time to spare.
+	minLateness = 10 * time.Millisecond
+	// StallLateness is the lateness from which the node counts as having been paused. One wake-up adds at most that to the score.
+	StallLateness = 100 * time.Millisecond
+	// lagPeriod is the least time for which a late wake-up counts, and half of the longest.
+	lagPeriod = time.Second
+	// A node is starved for starvationMemory after its score has reached starvedLateness, or after a second pause within that time.
+	// A node that waits for the processor wakes up rarely, so its score alone would fall while the machine is still full.
+	starvedLateness  = 2 * StallLateness
+	starvationMemory = 3 * lagPeriod
+)
