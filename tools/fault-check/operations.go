@@ -20,6 +20,9 @@ func (s *site) startOperations(ctx context.Context, clients *loopGroup) (finish 
 	for _, step := range []func(context.Context){s.parkRobot, s.parkRobot, operator.changeVersion, operator.observeStatus, readers[0].followEvents, readers[1].followEvents} {
 		clients.startLoop(ctx, step)
 	}
+	for _, holder := range []string{"door-4", "door-5"} {
+		clients.startLoop(ctx, (&door{s, holder, map[string]string{}}).holdZoneDuringOutage)
+	}
 	return func() {
 		joins.finishJoins(ctx)
 		operator.finishOffers(ctx)
@@ -27,6 +30,20 @@ func (s *site) startOperations(ctx context.Context, clients *loopGroup) (finish 
 			waitUntil(ctx, "the reader "+reader.name+" has the last event", func() bool { return reader.readEvents(ctx, false) == nil })
 		}
 	}
+}
+
+// holdZoneDuringOutage closes a zone just after a robot has been cut off, so that only its lookahead can end the wait before its permit does.
+func (d *door) holdZoneDuringOutage(ctx context.Context) {
+	r := drawElement(d.listRobots())
+	if !sleepFor(ctx, robotPollInterval) || !r.faultMutex.TryLock() {
+		return
+	}
+	reconnect := d.proxy.cutLinks(false, r.node)
+	time.AfterFunc(record.ParametersBySite[r.Site].MaxStaleness, func() {
+		reconnect()
+		r.faultMutex.Unlock()
+	})
+	d.holdZone(ctx)
 }
 
 // repeatUntilKept repeats change until no loss of history has overlapped it, and returns the interval of all attempts.

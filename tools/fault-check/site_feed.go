@@ -113,7 +113,7 @@ func (f *feed) chooseLookahead() time.Duration {
 		return 0
 	}
 	if now := record.GetTime(); now >= f.lookaheadChangeTime {
-		f.lookahead, f.lookaheadChangeTime = time.Duration(drawElement([]int{0, 1420, 1430, 1430, 1430, 1430}))*time.Millisecond, now+4*time.Second
+		f.lookahead, f.lookaheadChangeTime = time.Duration(drawElement([]int{0, 1420, 1420, 1430, 1430, 1430}))*time.Millisecond, now+4*time.Second
 	}
 	return f.lookahead
 }

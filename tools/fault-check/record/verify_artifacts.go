@@ -52,5 +52,14 @@ func (v *Verifier) mayHaveVersion(peer client.ArtifactPeer, status *ArtifactStat
 			return true
 		}
 	}
-	return status.Level != client.LevelApplied && v.hasLostDisk(peer.Name, unread)
+	return status.Level != client.LevelApplied && (v.hasLostDisk(peer.Name, unread) || v.mayBeImpersonated(peer.Name, status.Interval))
+}
+
+// mayBeImpersonated reports whether a clone of device, whose receipts count, may have been its latest start in period.
+func (v *Verifier) mayBeImpersonated(device string, period Interval) bool {
+	return slices.ContainsFunc(v.answersByMachine[machineKey{device, true}], func(a *ZoneAnswer) bool {
+		return a.StartedAt <= period.End && slices.ContainsFunc(v.periodsByKind[PeriodClone], func(clone *Period) bool {
+			return clone.Start == v.findNextStart(PeriodClone, a.StartedAt) && period.Start <= clone.End
+		})
+	})
 }

@@ -10,6 +10,12 @@ import (
 // checkEventStreams expects that all readers get the same events in the same order, each once, and a gap only after a recovery has begun.
 func (v *Verifier) checkEventStreams() {
 	checksumByID, successorByID := map[string]uint32{}, map[string]string{}
+	readerCounts := map[string]int{}
+	for _, events := range v.eventsByReader {
+		for _, e := range events {
+			readerCounts[e.ID]++
+		}
+	}
 	for _, events := range v.eventsByReader {
 		isSeen, previous, lastGapTime := map[string]bool{}, &StreamEvent{ID: "start"}, Timestamp(0)
 		for index, e := range events {
@@ -20,7 +26,7 @@ func (v *Verifier) checkEventStreams() {
 			}
 			checksumByID[e.ID] = cmp.Or(checksumByID[e.ID], e.Checksum)
 			v.expectRule("event_order", !isSeen[e.ID] && checksumByID[e.ID] == e.Checksum, "%+v is repeated, or differs for another reader", e)
-			if previous != nil && !isRecoveredEpoch(events[index:]) {
+			if previous != nil && (readerCounts[e.ID] == len(v.eventsByReader) || !v.mayBeLostEvent(events[index:])) {
 				successorByID[previous.ID] = cmp.Or(successorByID[previous.ID], e.ID)
 				v.expectRule("event_order", successorByID[previous.ID] == e.ID, "%+v follows %s, and for another reader %s does", e, previous.ID, successorByID[previous.ID])
 			}
@@ -33,13 +39,9 @@ func (v *Verifier) checkEventStreams() {
 	}
 }
 
-// isRecoveredEpoch reports whether events start with the first event of a recovered history. Its gap follows the recovery's own events, and precedes any publish.
-func isRecoveredEpoch(events []*StreamEvent) bool {
-	if events[0].Kind != "epoch" {
-		return false
-	}
-	index := slices.IndexFunc(events, func(e *StreamEvent) bool { return e.Kind == "gap" || e.Kind == "publish" })
-	return index >= 0 && events[index].Kind == "gap"
+// mayBeLostEvent reports whether the first of a reader's remaining events arrived after a loss of history began, and before a gap.
+func (v *Verifier) mayBeLostEvent(events []*StreamEvent) bool {
+	return v.mayBeLost(Interval{0, events[0].Time}) && slices.ContainsFunc(events, func(e *StreamEvent) bool { return e.Kind == "gap" })
 }
 
 // countFinalStates returns the states of the targets of p at the end of the run.

@@ -87,6 +87,7 @@ func (v *Verifier) expectNoGrant(name Rule, hold Interval) {
 }
 
 // checkClones expects that two machines with one key are detected, never have permits together, and block every zone until `members confirm`.
+// An operator's parking, which checkListedParking verifies, excuses both.
 func (v *Verifier) checkClones() {
 	for _, duplicate := range v.periodsByKind[PeriodClone] {
 		detectionTime := MaxTimestamp
@@ -98,7 +99,8 @@ func (v *Verifier) checkClones() {
 		for name, start := range map[Rule]Timestamp{"clone_blocks": detectionTime, "clone_detected": duplicate.Start + duplicateDetectionTime} {
 			for _, c := range v.clearances {
 				if (Interval{start, duplicate.End}).contains(c.Interval) {
-					v.expectRule(name, !c.Answer.Clear, "%s has a clone since %d: %+v", duplicate.Node, duplicate.Start, c)
+					isParked := slices.ContainsFunc(c.Answer.Parked, func(p client.Parking) bool { return p.Name == duplicate.Node && p.Caller != "" })
+					v.expectRule(name, !c.Answer.Clear || isParked, "%s has a clone since %d: %+v", duplicate.Node, duplicate.Start, c)
 				}
 			}
 		}

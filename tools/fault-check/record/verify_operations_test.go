@@ -101,7 +101,10 @@ var operationsCorruptions = []corruption[*operationsRecord]{
 	{"event_order", "repeated event", func(r *operationsRecord) { r.addEvents(Event{StreamEvent: &r.outcome}) }},
 	{"event_order", "other content", func(r *operationsRecord) { r.lateCopy.Checksum++ }},
 	{"event_order", "other order", func(r *operationsRecord) { r.closeEvent, r.publishEvent = r.publishEvent, r.closeEvent }},
-	{"event_order", "lost event before a new epoch, without a gap", func(r *operationsRecord) { r.lateCopy.Kind, r.lateCopy.ID = "epoch", "4" }},
+	{"event_order", "other event after a loss, without a gap", func(r *operationsRecord) {
+		r.lateCopy.ID = "4"
+		r.addEvents(Event{Period: &Period{newInterval(11.5, 13), PeriodLoss, ""}})
+	}},
 	{"event_order", "gap without a recovery", func(r *operationsRecord) { r.closeEvent.Kind = "gap" }},
 	{"event_complete", "no close", func(r *operationsRecord) { r.closeEvent.Kind = "position" }},
 	{"event_complete", "no publish", func(r *operationsRecord) { r.publishEvent.Kind = "receipt" }},
