@@ -50,6 +50,7 @@ type testNode struct {
 	wallOffset    time.Duration
 	isIsolated    bool
 	isDiskStalled bool
+	losesHoldings bool
 	events        []func()
 	deadline      monotonic.Time
 	payloads      map[message.Digest]int
@@ -118,6 +119,9 @@ func (n *testNode) submitJob(submittedJob job.Job) {
 func (n *testNode) cutPower() { n.replica, n.disk = nil, n.disk.Crash(nil) }
 
 func (n *testNode) SendToVoter(name string, _ bool, data []byte) {
+	if n.losesHoldings && data[0] == protocol.HoldingsMessage {
+		return
+	}
 	for _, peer := range n.cluster.nodes {
 		if peer.name == name && peer.replica != nil && !peer.isIsolated && !n.isIsolated {
 			data = bytes.Clone(data)

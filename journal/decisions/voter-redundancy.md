@@ -43,3 +43,9 @@ rate it takes 5.4 s. When the preferred sources lacked them too, it had not ende
 Pacing only committed entries left a throttled former leader flooded with new ones: its API gave no answer for 10 s with 12 of 16 seeds
 (6 of 16 in the previous release). Pacing every append to a run that is behind the quorum gave 0 of 16. With that, and with the audit log
 copied too, the slow voter is active after 43 s and 43 to 45 MB.
+
+## A voter that reports nothing
+
+The leader took a run that had answered 30 heartbeats without a report for one of a release that sends none, and judged it by its log alone.
+Relays with different protocol versions [no longer link](one-rule-set.md), so that rule could only count a voter whose reports were all lost as
+redundancy. It is removed: such a voter is `recovering` until a report arrives. `TestVoterIsNoRedundancyUntilItReportsItsHoldings` failed with the rule.

@@ -13,13 +13,9 @@ import (
 // Entries refer to data outside the log, which each node copies by itself. A run votes without that data, so that
 // failover never waits for a transfer. Each run reports its Holdings to the leader, which counts it as redundancy,
 // and removes the voters that it replaces, only once it is complete.
-const (
-	// completionTickCount is the number of heartbeats for which a complete run may lack the data of a new entry.
-	completionTickCount = 20
-	// reportTimeoutTickCount is the number of answered heartbeats after which a run without a report
-	// is taken for a release that sends none. Its log alone then decides.
-	reportTimeoutTickCount = 30
-)
+
+// completionTickCount is the number of heartbeats for which a complete run may lack the data of a new entry.
+const completionTickCount = 20
 
 // Holdings says how much of the data outside the log a node has.
 type Holdings struct {
@@ -37,8 +33,6 @@ type holdingsView struct {
 	joinIndex uint64
 	// reportedAt is when the latest report arrived, or 0.
 	reportedAt monotonic.Time
-	// answeredTickCount counts the heartbeats that the run has answered.
-	answeredTickCount int
 }
 
 // holdingsTracker reports a follower's Holdings, and tells a leader which runs are complete.
@@ -113,7 +107,7 @@ func (h *holdingsTracker) tickCompletion(now monotonic.Time) {
 	indexes[copy(indexes, indexes[1:])] = h.replica.applied.index
 	for _, other := range h.peers.entries {
 		if other.hasResponded(now, other.id, 2*health.HeartbeatInterval) {
-			h.getHoldingsView(other).answeredTickCount++
+			h.getHoldingsView(other) // This sets the joinIndex of a new run.
 		}
 	}
 }
@@ -127,7 +121,7 @@ func (h *holdingsTracker) getHoldings(now monotonic.Time, name string, minIndex 
 	}
 	view := h.getHoldingsView(h.peers.getPeer(name))
 	holdings = view.Holdings
-	if h.readHoldings == nil || view.reportedAt == 0 && view.answeredTickCount >= reportTimeoutTickCount {
+	if h.readHoldings == nil {
 		holdings.CompleteIndex = h.replica.getMatchIndex(view.id)
 	} else if !isRecent(now, view.reportedAt, reportLifetime) {
 		return holdings, false
