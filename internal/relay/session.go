@@ -215,6 +215,7 @@ func (s *Session) handleAttach(now monotonic.Time, attach wire.Attach) {
 	s.server.setAttached(s.member, s)
 	s.witnessAttach(attach.Resolved)
 	s.fallback = attach.GetFallback()
+	s.baseState = offeredState{} // The device may have dropped the offer of the base.
 	s.attachedAt, s.lostSafety = now, attach.ListLostSafety()
 	s.hasLostMessages = isRepeated || len(s.lostSafety) > 0
 	s.senders.isUnlimited, s.skipsClaimed, s.hasRepeatedAttach = attach.IsPartial(), attach.IsPartial(), isRepeated

@@ -57,3 +57,18 @@ func TestDeltaOutlastsItsBaseAndAWantEndsTheChain(t *testing.T) {
 	f.publishState(closedCount + 3)
 	f.expectSent("safety offer 4 after 3")
 }
+
+func TestRepeatedAttachEndsTheChainOfDeltas(t *testing.T) {
+	f := newFixture(t)
+	f.capabilities.HasStateDeltas = true
+	f.attach(0)
+	f.publishState(100)
+	f.expectSent("safety offer 1 after 0")
+	f.expire(1)
+	f.takeSent()
+	id := newID(1)
+	id.Sender = f.server.stateSender
+	f.receive(wire.Attach{Resolved: []message.ID{id}}.Append(nil))
+	f.publishState(101)
+	f.expectSent("safety offer 2 after 1")
+}

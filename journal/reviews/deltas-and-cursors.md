@@ -22,6 +22,10 @@ The random simulations have at most three holders, so their states rarely reach 
 | 102 KB, 1 Mbit/s | 5.0 s | 1.4 s |
 | 130 KB, 10 Mbit/s | 1.8 s | 0.7 s |
 
+That was delta-base among the known issues, and is fixed. A robot that has dropped offers attaches again, but its relay kept the last of them as the base. The next deltas were unreadable,
+and each caused a fetch. An Attach now ends the chain. Over five such faults with 6 KB at 512 kbit/s, the mean standstill fell from 2.87 to 0.89 s, against 0.84 s with whole states. The larger states were not measured again.
+The tests are `TestDeltasDoNotProlongTheStandstillAfterAFullDisk` and `TestRepeatedAttachEndsTheChainOfDeltas`.
+
 By reading: a delta is verified against the header's digest, so a wrong base can only cause a fetch. A position report is answered from its applied command.
 The invariant on invalidations covers closed zones only, not the clearance of a message. No missing invalidation was found there, and a heartbeat evaluates every watch.
 
