@@ -83,7 +83,15 @@ The witnesses are ledger state, so they outlast a cold start. They count until t
 
 **Cost.** About 45 B in each Attach of a fleet with several sites. These messages are not archived. After such a recovery, a mistyped fallback in a fleet with one site fails them until that member is removed; the log names it.
 
+## Relays and C leaves as witnesses
+
+A relay that is no gateway keeps only its own site's roster, so it never passed the added site on. It now reports itself if it has configured, stored or received a fallback gateway (`TestRelayRevealsAnAddedSite`).
+The C leaf names its last relay in each Attach again, as in 0.3.0 (`TestAttachNamesTheFallbackGateway`). Both use the existing report, which only a ledger that has lost its log and knows one site believes.
+
 ## Status
 
-Fixed if a Go device or the added site is reached before the message completes, or for a message after the resume, before its acceptance. Proved without a reachable witness.
-The C leaf of this release and relays that are no gateways are no witnesses, although they could be.
+Fixed if a device, a relay or the added site is reached before the message completes, or for a message after the resume, before its acceptance. Proved without a reachable witness.
+
+Open for a message that is accepted after the resume and before the first witness, which then confirms it. `TestMessageBetweenTheResumeAndTheFirstWitnessDoesNotComplete` is the expected failure.
+A resolution for each such message would fix it, as in the hold. But a message with a resolution is not archived, so a fleet with one site would keep all later messages in memory after any restore.
+A sound fix needs one bit in each archived message, and a pass over the archive at the first witness.

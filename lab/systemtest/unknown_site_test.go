@@ -1,11 +1,13 @@
 package systemtest
 
 import (
+	"fmt"
 	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/ledger/charter"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
@@ -185,4 +187,49 @@ func TestSecondRecoveryDoesNotCompleteWithoutAnAddedSite(t *testing.T) {
 		f.Run(settleTimeout)
 		f.requireFailureWithoutAddedSite(id)
 	}
+}
+
+// The robots are wiped too and cannot reach the relay, so only the relay knows of the added site.
+func TestRelayRevealsAnAddedSite(t *testing.T) {
+	t.Parallel()
+	for _, action := range []scenario.Action{scenario.ActionPause, scenario.ActionKill} {
+		t.Run(string(action), func(t *testing.T) {
+			t.Parallel()
+			const relay = "s00-relay-0000"
+			f := startFleetWithAddedSite(t, "{gateway: 3, relay: 1, robot: 3}", defaultSite)
+			f.cutPaths(f.listNodes("s00-robot"), []string{relay})
+			f.injectFault(scenario.ActionWipe, relay)()
+			f.Run(settleTimeout) // The relay receives and stores its fallbacks.
+			f.injectFault(scenario.ActionKill, f.listNodes("s01")...)
+			restartRelay := f.injectFault(action, relay)
+			f.injectFault(scenario.ActionWipe, slices.Concat(f.listNodes("s00-gateway"), f.listNodes("s00-robot"))...)()
+			restartRelay()
+			f.recoverAndResume("s00-gateway-0000")
+			id := f.publishMessage(protocol.Publish{To: "class=robot"})
+			f.Run(settleTimeout)
+			f.requireFailureWithoutAddedSite(id)
+		})
+	}
+}
+
+// TestMessageThatPrecedesTheFirstSignOfAnAddedSiteDoesNotComplete is the same with a message from before the resume.
+func TestMessageBetweenTheResumeAndTheFirstWitnessDoesNotComplete(t *testing.T) {
+	t.Parallel()
+	f := startFleetWithAddedSite(t, defaultSite, defaultSite)
+	f.Run(settleTimeout) // The robots store a relay list.
+	f.cutPaths(f.listNodes("s00"), f.listNodes("s01"))
+	restartRobots := f.cutPower(f.listNodes("s00-robot")...)
+	f.injectFault(scenario.ActionWipe, f.listNodes("s00-gateway")...)()
+	f.recoverAndResume("s00-gateway-0000")
+	id := f.publishMessage(protocol.Publish{To: "class=robot"})
+	restartRobots()
+	f.Run(settleTimeout)
+	later := f.publishMessage(protocol.Publish{To: "class=robot"})
+	f.Run(settleTimeout)
+	f.requireFailureWithoutAddedSite(later)
+	var symptom error
+	if status := f.getStatus(id); status.Outcome == protocol.OutcomeComplete {
+		symptom = fmt.Errorf("message %s is complete with %d of the 6 robots", id, status.Targets.Total)
+	}
+	knownbug.ExpectFailure(t, "operations2-1", symptom)
 }

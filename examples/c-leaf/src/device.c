@@ -28,7 +28,8 @@ _Static_assert(MAX_RECEIPT_BACKLOG_BYTES + (MAX_CLAIM_COUNT + 1) * (10 + MAX_REC
 
 #define UNKNOWN_AGE UINT32_MAX
 
-void open_device(Device *device, const char *site) {
+void open_device(Device *device, const char *site, const char *fallback_name) {
+    device->fallback_name = fallback_name;
     snprintf(device->inbox.zone_state.sender, MAX_SENDER_BYTES + 1, "%s/kernwick.zones", site);
     open_claims();
     announce_unacknowledged_files();
@@ -104,6 +105,10 @@ static void send_attach(Device *device, Link *link) {
     uint8_t buffer[2 + (MAX_ATTACH_SENDER_COUNT + 1) * MAX_ENCODED_ID_BYTES] = {MESSAGE_ATTACH};
     uint8_t *sender_count = &buffer[1];
     Writer message = {.data = buffer, .capacity = sizeof buffer, .length = 2};
+    char fallback_sender[MAX_SENDER_BYTES + 1];
+    snprintf(fallback_sender, sizeof fallback_sender, "%.63s/kernwick.fallback", device->fallback_name);
+    write_id(&message, fallback_sender, (Serial){0});
+    ++*sender_count;
     rewind_senders();
     for (ClaimList list; *sender_count < MAX_ATTACH_SENDER_COUNT && load_next_claims(&list); ++*sender_count)
         write_id(&message, list.claims[0].sender, get_resolved_serial(&list));

@@ -6,6 +6,7 @@
 
 typedef struct {
     Inbox inbox;
+    const char *fallback_name;
     bool is_attach_due, is_register_due, is_repeating_claims, has_unsent_archived_claims;
     uint64_t nonce, expected_incarnation, last_transfer;
     uint64_t incarnation; // 0 until the registration is accepted
@@ -13,8 +14,9 @@ typedef struct {
     Microseconds current_at; // When the device last held every safety message, or 0
 } Device;
 
-// Opens the claims in the working directory.
-void open_device(Device *device, const char *site);
+// Opens the claims in the working directory. Each Attach names the relay `fallback_name`. If that is a gateway of
+// another site, a recovered ledger learns that the fleet has such a site.
+void open_device(Device *device, const char *site, const char *fallback_name);
 
 // Prepares for a new link, and returns its handler.
 LinkHandler attach_device(Device *device);

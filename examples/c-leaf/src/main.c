@@ -115,7 +115,7 @@ int main(int argc, char **argv) {
     setvbuf(stdout, NULL, _IOLBF, 0);
     load_credentials(&credentials, argv[1]);
     enter_output_directory(argv[2], credentials.identity);
-    open_device(&device, credentials.site);
+    open_device(&device, credentials.site, relays[relay_count - 1].name);
 
     for (int index = 0;; index = (index + 1) % relay_count) {
         // Each attempt has a new socket, which picks up a changed local address.

@@ -8,7 +8,7 @@ int __wrap_main(int argc, char **argv) {
     static Device device = {.incarnation = 1};
     static ClaimList list;
     enter_output_directory(argv[1], (uint8_t[DIGEST_BYTES]){0});
-    open_device(&device, "s00");
+    open_device(&device, "s00", "gateway");
     LinkHandler handler = attach_device(&device);
     for (int index = 2; index < argc; index++) {
         uint8_t buffer[4096];

@@ -118,6 +118,7 @@ func openRelayRole(now monotonic.Time, host engine.Host) (*relayRole, error) {
 	}
 	role.devices = newDeviceLinks(self, role.replicator, role.directory, newRelayLists(now))
 	role.devices.clocks = role.deviceClocks
+	role.checkOwnFallbacks(fallbacks)
 	role.devices.relayLists.updateLists(now, role.directory.Rosters(), role.overlay.GetFallbacks)
 	role.loopback = newLoopback(host, role.replicator)
 	return role, nil
@@ -208,7 +209,9 @@ func (r *relayRole) mustYieldToClosures(now monotonic.Time, sender message.Sende
 func (r *relayRole) applyRosters(now monotonic.Time) {
 	if r.fallbackVersion != r.overlay.GetReceivedFallbackVersion() {
 		config := r.host.Config()
-		r.fallbackFiles.Put(fallbacksName, encodeFallbacks(config.Relays, r.overlay.GetFallbacks(config.Credentials.Certificate.Site)))
+		received := r.overlay.GetFallbacks(config.Credentials.Certificate.Site)
+		r.fallbackFiles.Put(fallbacksName, encodeFallbacks(config.Relays, received))
+		r.checkOwnFallbacks(received.Relays)
 	}
 	r.directoryGeneration, r.fallbackVersion = r.directory.Generation(), r.overlay.GetReceivedFallbackVersion()
 	r.devices.relayLists.updateLists(now, r.directory.Rosters(), r.overlay.GetFallbacks)

@@ -8,12 +8,13 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/roster"
+	"github.com/kernwick/kernwick/internal/model/wire"
 )
 
 // siteWitnessInterval is the period of the reports, which a recovery may need at any time.
 const siteWitnessInterval = 200 * time.Millisecond
 
-// siteWitnesses has the devices that have told this process of another site.
+// siteWitnesses has the devices that have told this process of another site, and the relay itself if it has fallback gateways.
 type siteWitnesses struct {
 	members memberset.Set
 	// reportAt is 0 for a new member, whose report should precede its receipts.
@@ -27,6 +28,13 @@ func (w *siteWitnesses) checkFallback(rosters []*roster.Roster, index memberset.
 		!slices.ContainsFunc(rosters[0].Members, func(member roster.Member) bool { return member.Name == fallback }) {
 		w.members.Add(index)
 		w.reportAt = 0
+	}
+}
+
+// checkOwnFallbacks makes a relay that is no gateway a witness, since it keeps no roster of another site.
+func (r *relayRole) checkOwnFallbacks(fallbacks []wire.RelayAddress) {
+	if len(fallbacks) > 0 {
+		r.devices.siteWitnesses.checkFallback(r.directory.Rosters(), r.devices.self.Index, fallbacks[0].Name)
 	}
 }
 
