@@ -9,6 +9,7 @@ import (
 
 	"github.com/kernwick/kernwick"
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -178,6 +179,24 @@ func TestReleaseOutlastsAWipeInTheCursorThatItIsPassed(t *testing.T) {
 	fleettest.RequireSuccess(t, node.Release(cursor))
 	closeAndWipe(t, fleet, node)
 	requireNeverApplied(t, fleet, openNode(t, fleet), parseCursor(t, cursor.String()), released)
+}
+
+// The program stores its cursor with the entry's effects, and releases the entry without Cursor.Skip.
+func TestReleaseAfterTheLastStoredCursorOutlastsAWipe(t *testing.T) {
+	t.Parallel()
+	fleet := fleettest.Start(t, "{}")
+	released, node := fleet.Publish(protocol.Publish{}, nil), openNode(t, fleet)
+	var cursor kernwick.Cursor
+	cursor.Advance(readEntry(t, fleet, subscribe(t, node, cursor), released).ID)
+	stored := parseCursor(t, cursor.String())
+	fleettest.RequireSuccess(t, errors.Join(node.Release(cursor), node.Sync(fleet.Context)))
+	closeAndWipe(t, fleet, node)
+	applyLaterMessage(t, fleet, openNode(t, fleet), stored)
+	var symptom error
+	if fleet.GetPeer(released).Applied {
+		symptom = errors.New("the released message is applied")
+	}
+	knownbug.ExpectFailure(t, "connectors2-4", symptom)
 }
 
 func TestProgramThatOnlyReleasesGetsNothingAppliedAfterAWipe(t *testing.T) {

@@ -44,12 +44,17 @@ func readGapAndWipe(t *testing.T, fleet *fleettest.Fleet) (id message.ID, restor
 }
 
 // requireNeverApplied commits a later message after cursor, and requires that only that one is applied.
-func requireNeverApplied(t *testing.T, fleet *fleettest.Fleet, node *kernwick.Node, cursor kernwick.Cursor, missedID message.ID) {
+func applyLaterMessage(t *testing.T, fleet *fleettest.Fleet, node *kernwick.Node, cursor kernwick.Cursor) {
 	t.Helper()
 	later := fleet.Publish(protocol.Publish{}, nil)
 	cursor.Advance(readEntry(t, fleet, subscribe(t, node, cursor), later).ID)
 	fleettest.RequireSuccess(t, node.Commit(cursor))
 	fleet.WaitUntilApplied(later)
+}
+
+func requireNeverApplied(t *testing.T, fleet *fleettest.Fleet, node *kernwick.Node, cursor kernwick.Cursor, missedID message.ID) {
+	t.Helper()
+	applyLaterMessage(t, fleet, node, cursor)
 	if fleet.GetPeer(missedID).Applied {
 		t.Error("a message that the program got only as a gap is applied")
 	}

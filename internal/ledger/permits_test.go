@@ -207,6 +207,19 @@ func TestLookaheadWaivesOnlyTheWaitThatItCovers(t *testing.T) {
 	}
 }
 
+// The later report may be the evidence that the lookahead of the earlier one was wrong.
+func TestReportThatAddsAClosedZoneEndsItsClearanceUntilTheRobotConfirms(t *testing.T) {
+	c := newStoppingCluster(t)
+	report := protocol.SetPositions{TTL: time.Minute, Lookahead: stopWait}
+	c.reportPosition(robot1Name, report, "z1")
+	c.closeAndConfirm(ledgertest.Robot1)
+	c.expectClearance(zoneQuery, "clear")
+	c.reportPosition(robot1Name, report, "z0", "z1")
+	c.expectClearance(zoneQuery, "robot-1:pending")
+	c.confirmLatestMessage(stateSender, 1, ledgertest.Robot1)
+	c.expectClearance(zoneQuery, "clear")
+}
+
 func TestLookaheadMakesPositionsLapse(t *testing.T) {
 	c := newStoppingCluster(t)
 	c.reportPosition(robot1Name, protocol.SetPositions{Lookahead: stopWait}, "z1")

@@ -1,11 +1,13 @@
 package ledger
 
 import (
+	"fmt"
 	"math"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
@@ -122,6 +124,20 @@ func TestFaultyDeviceHaltsOnlyItsOwnSiteAndOnlyUntilItIsRemoved(t *testing.T) {
 	ledgertest.ExpectEqual(t, "history of the recovery", 2, c.recoverSite(c.nodes...).History.Number)
 	c.mergeFact(claim)
 	ledgertest.ExpectEqual(t, "phase after the claim of the removed device", protocol.PhaseHeld, c.getPhase().Phase)
+}
+
+func TestInventedClaimOfOneDeviceHaltsNoSite(t *testing.T) {
+	c := newTestCluster(t, protocol.Limits{})
+	invented := c.publishClosure("z0").ID
+	ledgertest.ExpectEqual(t, "phase before the claim", protocol.PhaseServing, c.getPhase().Phase)
+	invented.Serial.Epoch = history.MaxNumber.BaseEpoch() + 1
+	c.confirmDelivery(invented, ledgertest.Robot0)
+	c.runFor(time.Second)
+	var symptom error
+	if status := c.getPhase(); status.Phase == protocol.PhaseHalted {
+		symptom = fmt.Errorf("the site is halted: %s", status.Reason)
+	}
+	knownbug.ExpectFailure(t, "K26", symptom)
 }
 
 func TestRecoveryOfAHaltedLedgerExceedsTheWitnessedHistory(t *testing.T) {

@@ -1,9 +1,11 @@
 package ledger
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/storage/store"
@@ -46,4 +48,15 @@ func TestStartWithoutAGuaranteeGainsNoneFromAReinstallation(t *testing.T) {
 	c.declareRobotClass(newGuaranteedClass(time.Second))
 	c.closeZoneAfterReinstallation(2)
 	c.expectClearance(zoneQuery, "robot-0:pending")
+}
+
+func TestRunningRobotKeepsItsGuaranteeAfterAReinstallation(t *testing.T) {
+	c := newZoneCluster(t, newGuaranteedClass(time.Second))
+	c.closeZoneAfterReinstallation(1)
+	var symptom error
+	if !c.readZoneClearance().Clear {
+		c.expectClearance(zoneQuery, "robot-0:pending")
+		symptom = errors.New("a robot that has started with a stop guarantee blocks its zone a minute after the close")
+	}
+	knownbug.ExpectFailure(t, "t-history-4", symptom)
 }

@@ -100,6 +100,16 @@ With two undisturbed cores after the overload, the handshakes ended after 14 s b
 
 The cost: [starved-1](../reviews/batches-and-failover.md) takes longer, since a lone starved device dials and rotates more slowly. Its simulated test went from 10.6 to 23.3 s.
 
+## A simulated processor
+
+`shareProcessor` in `lab/systemtest` charges the gateways a fixed time for each datagram, and pauses all of them while they have used more time than has passed. So more work causes more delay, in virtual time.
+
+`TestClosuresTakeAtMostTwoSecondsOnGatewaysWithoutSpareCPUTime` is the expected failure. With 30 robots and seeds 1 to 8, the longest closure takes 0.26 to 0.38 s alone, and 2.4 to 5.3 s beside 150 broadcasts a second.
+At 800 µs for a datagram instead of 600, the closures alone missed 2 s with one seed.
+
+The model overstates the bug: the simulator sets no quota for leaves, so a gateway neither postpones `normal` data nor reports its saturation. A fix in that part needs the quota in the simulator first.
+Handshakes cost no more than other datagrams, and the test covers neither the second stable state nor a start.
+
 ## Two limits of admission
 
 **admission-1 is fixed.** A `normal` publish does not wait for a full window while its sender's own backlog is below what that sender has had confirmed in 500 ms. All such senders together hold at most 500 ms of the site's work.

@@ -108,6 +108,7 @@ A pause that explains the silence began before that, so the device has had its f
 - **Failed first:** counting from any challenge. A healthy device can leave one that needs a poll unanswered for 0.5 s, which would have shortened its time to dial. A repeated challenge therefore also reports acknowledgements.
 - **One wait of 1.9 s remains.** Three dead scanners and one robot that answers look exactly like three scanners that dial after a pause of the voters and that robot.
 - **A new leader waits again** (seed 9503965, 2.04 s). Its predecessor's last word on a device can be a second old.
+  This is clock-challenge among the known issues. In its expected failure, `TestNewLeaderDoesNotRestartTheWaitForSilentDevices`, the answer takes 3.6 s with a change of leader and 1.9 s without.
 
 ## Status
 

@@ -36,3 +36,5 @@ The reviewing model did not write the argument, and ran nothing for it.
 ## Status
 
 Proved for a claim that a lost history could have produced, and for a relay that lies about a v1 device. Fixes left to try: none known.
+
+The claim now halts the site instead. `TestInventedClaimOfOneDeviceHaltsNoSite` is the expected failure; no test has a relay that lies.

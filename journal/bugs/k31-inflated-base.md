@@ -45,7 +45,7 @@ Patches on a full radio slow down for at most 250 ms per second while links are 
 
 `TestReturningRobotsAndTwoPausedGatewaysAddAtMostTwoSeconds` runs both. Neither the soak nor a full site at K33's rate was run again on real processes.
 
-## No expected failure, because no simulation shows them
+## No simulation shows them with spare CPU time
 
 | Simulated at `6ac1ff5` | Runs with a violation | Longest healthy delay |
 |---|---|---|
@@ -55,3 +55,19 @@ Patches on a full radio slow down for at most 250 ms per second while links are 
 
 On real processes at `76a812e`, both small scenarios missed P5 in one run each, by 1.6 s and by at least 3.5 s. Other jobs had saturated the machine, and its host withheld 25 to 28% of the CPU time.
 P5 does not hold there, so those runs neither show the bugs nor rule them out.
+
+## They show while processors stall
+
+Every node was paused for part of each 400 ms around the return, without the checker's knowledge. Longest healthy delay, two seeds each:
+
+| Scenario | Stall in each 400 ms | The stalls alone | With the return |
+|---|---|---|---|
+| `return-to-broadcasts.yaml` (K33) | **Processors, 150 ms** | 1.10 and 1.38 s | 3.69 and 4.14 s |
+| The same | All disks, 300 ms | 1.58 and 1.55 s | 1.75 and 1.77 s |
+| `return-from-throttle.yaml` (K31) | Processors, 150 ms | 0.77 s (one seed) | 1.52 and 2.02 s |
+| The same | **Processors, 220 ms** | 1.03 and 0.96 s | 2.80 and 2.91 s |
+
+One stall of all disks for 1.2 s gave no violation in 12 runs with a return. Pauses that the scenario lists gave none either, because the checker excuses an outage of all gateways.
+
+The bold rows are the expected failures `TestReturnFromAPauseWhileProcessorsStallAddsAtMostTwoSeconds` and `TestReturnFromAThrottleWhileProcessorsStallAddsAtMostTwoSeconds`.
+Where the time goes in them was not traced.

@@ -48,6 +48,8 @@ That stage went from 2.1 ms to 0, and clearance in 6 s of `zones-lookahead.yaml`
 
 **A newly listed robot.** An earlier report proves that it cannot enter without the closure, so keeping its waiver would be safe if the feed is right.
 But a robot that is positioned in a zone must confirm, and the later report may be the evidence that the earlier one was wrong. So the rule stays.
+It was a known issue for a while, as clearance-lapse, but is the specified behaviour: [the manual](../../docs/concepts/positions.md#lookahead) states it,
+and `TestReportThatAddsAClosedZoneEndsItsClearanceUntilTheRobotConfirms` requires it.
 
 Healthy robots caused lapses only because their state waited up to 40 ms behind that of the zone. The spacing now shrinks with the share of robots that the last publication reached.
 Seeds 12 and 13 of `zones-lookahead.yaml`, each with and without the patch:

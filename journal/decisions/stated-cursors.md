@@ -42,6 +42,9 @@ The node and the C leaf now keep the last delivered state, and mark it as outdat
 A relay could withhold a receipt that comes with a gap, but the gap can also follow the receipt before the application has asked. Full protection needs the relay to send
 a state's gap only after the next state's payload, or to count a released robot's receipt only after its last permit. Neither is built.
 
+This is state-gap among the known issues. Its expected failure, `TestRobotOfAnEarlierReleaseCanReadTheClosureThatItConfirms`, runs the present node without deltas, and hides an outdated state from the application as a released node does.
+The robot's disk stalls while it gets the closure and then misses 1.2 s of later states. If the stall ends 75 to 150 ms after its return, the zone is clear while the application has about 0.3 s of its permit left.
+
 ## Changed checks
 
 | Test | Now |

@@ -3,10 +3,12 @@ package sim
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/lab/checker"
+	"github.com/kernwick/kernwick/lab/report"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
@@ -22,15 +24,22 @@ func findLateDelivery(t *testing.T, path string, seeds ...uint64) error {
 			t.Fatal(err)
 		}
 		loaded.Seed = seed
-		result := executeScenario(t, loaded)
-		for rule := range result.ViolationsByRule {
-			if rule != checker.RuleHealthyDelay {
-				t.Fatalf("seed %d breaks another promise: %q", seed, result.ViolationDetails)
-			}
+		if err := getLateDelivery(t, seed, executeScenario(t, loaded)); err != nil {
+			return err
 		}
-		if len(result.ViolationDetails) > 0 {
-			return fmt.Errorf("seed %d: %s", seed, result.ViolationDetails[0])
+	}
+	return nil
+}
+
+// getLateDelivery returns the first violation of P5's delay in result, or nil. Any other violation fails the test.
+func getLateDelivery(t *testing.T, seed uint64, result *report.Report) error {
+	for rule := range result.ViolationsByRule {
+		if rule != checker.RuleHealthyDelay {
+			t.Fatalf("seed %d breaks another promise: %q", seed, result.ViolationDetails)
 		}
+	}
+	if len(result.ViolationDetails) > 0 {
+		return fmt.Errorf("seed %d: %s", seed, result.ViolationDetails[0])
 	}
 	return nil
 }
@@ -83,6 +92,61 @@ func TestReturningRobotsAndTwoPausedGatewaysAddAtMostTwoSeconds(t *testing.T) {
 			}
 		})
 	}
+}
+
+// stallProcessors pauses every node for stallDuration in each 400 ms from second 20 to 28 of the plan. The checker does not learn of that.
+func (s *simulation) stallProcessors(stallDuration time.Duration) {
+	if !s.isChecked { // The plan has not started.
+		s.scheduleAfter(readinessInterval, func() { s.stallProcessors(stallDuration) })
+		return
+	}
+	pause, indexes := &scenario.Fault{Action: scenario.ActionPause}, make([]int, len(s.nodes))
+	for index := range indexes {
+		indexes[index] = index
+	}
+	for at := 20 * time.Second; at < 28*time.Second; at += 400 * time.Millisecond {
+		s.Schedule(at, func() { s.Apply(pause, indexes, func(error) {}) })
+		s.Schedule(at+stallDuration, func() { s.Undo(pause, indexes, func(error) {}) })
+	}
+}
+
+// findLateDeliveryBesideStalls adds stalls to a scenario whose robots return at second 21. The stalls alone must keep P5.
+// TestReturningRobotsAndTwoPausedGatewaysAddAtMostTwoSeconds requires the same of the return alone.
+func findLateDeliveryBesideStalls(t *testing.T, path string, stallDuration time.Duration) error {
+	t.Parallel()
+	testtier.SkipUnlessFull(t)
+	findSymptom := func(hasFaults bool) error {
+		loaded, err := scenario.Load(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		simulation, err := newSimulation(loaded, Options{Tick: time.Millisecond})
+		if err != nil {
+			t.Fatal(err)
+		}
+		plan := loaded.BuildPlan()
+		if !hasFaults {
+			plan.Faults = nil
+		}
+		simulation.stallProcessors(stallDuration)
+		result, err := simulation.executePlan(t.Context(), plan)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return getLateDelivery(t, loaded.Seed, result)
+	}
+	if err := findSymptom(false); err != nil {
+		t.Fatalf("with the stalls alone: %v", err)
+	}
+	return findSymptom(true)
+}
+
+func TestReturnFromAThrottleWhileProcessorsStallAddsAtMostTwoSeconds(t *testing.T) {
+	knownbug.ExpectFailure(t, "K31", findLateDeliveryBesideStalls(t, "testdata/return-from-throttle.yaml", 220*time.Millisecond))
+}
+
+func TestReturnFromAPauseWhileProcessorsStallAddsAtMostTwoSeconds(t *testing.T) {
+	knownbug.ExpectFailure(t, "K33", findLateDeliveryBesideStalls(t, "testdata/return-to-broadcasts.yaml", 150*time.Millisecond))
 }
 
 // Only 1 of 1,000 seeds shows random-2, so the test has all that are known. A change of the protocol can make some of them pass.

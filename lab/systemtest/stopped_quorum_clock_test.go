@@ -306,3 +306,24 @@ func TestFirstAnswerAfterAPauseOfAllVotersAndMostLeavesCountsNoEndedImmobilizati
 	}
 	knownbug.ExpectFailure(t, "K13", symptom)
 }
+
+// The change of leader may add its election to the wait for the silent scanners, but not a second wait.
+func TestNewLeaderDoesNotRestartTheWaitForSilentDevices(t *testing.T) {
+	expectFailureOnlyWithTrigger(t, "clock-challenge", func(changesLeader bool) error {
+		f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3, robot: 1, scanner: 3}"}})
+		closure, _ := f.clearByImmobilization(time.Minute)
+		baseline, leader := f.waitUntilClear(settleTimeout, closure), f.findLeader("s00")
+		f.injectFault(scenario.ActionKill, f.listNodes("s00-scanner")...)
+		const firstWait, failoverAllowance = 1500 * time.Millisecond, time.Second
+		if f.tryCall(leader, "s00", protocol.Request{Operation: &protocol.ClearanceQuery{ID: closure, Zone: "z00"}}, firstWait) != nil {
+			t.Fatalf("the leader answers within %v although the scanners are silent", firstWait)
+		}
+		if changesLeader {
+			f.injectFault(scenario.ActionKill, leader)
+		}
+		if delay := firstWait + f.waitUntilClear(settleTimeout, closure); delay > baseline+isolationLimit+failoverAllowance {
+			return fmt.Errorf("the zone is clear %v after the scanners have failed, and %v while they run", delay, baseline)
+		}
+		return nil
+	})
+}
