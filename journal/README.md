@@ -173,6 +173,7 @@ These replace the mechanisms that the entries marked *superseded* describe.
 - [Wrong answers, memory and failover delays](decisions/hardening.md)
 - [Assumptions about dependencies](reviews/assumptions.md)
 - [Model review of long retention, parity and shared commits](reviews/retention-and-parity.md)
+- [The 38 wrong answers of 0.3.0](reviews/wrong-answers.md)
 - [Review of the message path](reviews/message-path.md)
 - [Model review of member reports, backups, events and the Python client](reviews/operations-interfaces.md)
 - [Review of own positions, clear periods and duplicates](reviews/door-mechanisms.md)
