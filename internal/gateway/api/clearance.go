@@ -9,6 +9,7 @@ import (
 
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/gateway/clearancewatch"
+	"github.com/kernwick/kernwick/internal/gateway/convert"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
@@ -60,9 +61,9 @@ func isSettled(clearance *client.Clearance) bool {
 // convertOwnClearance is convertClearance that also requires the closure which this request has made, if any.
 func (x *exchange) convertOwnClearance(clearance *protocol.Clearance) *client.Clearance {
 	if x.closureID == "" {
-		return convertClearance(clearance)
+		return convert.Clearance(clearance)
 	}
-	return convertClearance(clearance).RequireClosure(x.closureID)
+	return convert.Clearance(clearance).RequireClosure(x.closureID)
 }
 
 func newSilentClearance(zone string) *client.Clearance {
@@ -122,7 +123,7 @@ func (x *exchange) serveClearanceStream(query protocol.ClearanceQuery) error {
 }
 
 func (s *eventStream) sendClearance(response *protocol.Response, validFrom time.Time) (keepGoing bool) {
-	event, name := convertClearance(response.Clearance), client.EventClearance
+	event, name := convert.Clearance(response.Clearance), client.EventClearance
 	event.ValidForMillis, event.ElapsedMillis = response.Clearance.ValidFor.Milliseconds(), s.getElapsedMillis(validFrom)
 	event.History = s.answerTicket.formatHistory()
 	if response.Clearance.IsHeartbeat {
@@ -130,30 +131,6 @@ func (s *eventStream) sendClearance(response *protocol.Response, validFrom time.
 	}
 	appendEvent(s, name, event)
 	return !event.IsFinal() && s.flushRenewal(response.Clearance.ValidFor)
-}
-
-func convertClearance(clearance *protocol.Clearance) *client.Clearance {
-	result := &client.Clearance{
-		Clear: clearance.Clear, Cause: string(clearance.Cause), Total: clearance.Total, Blocking: make([]client.Blocker, len(clearance.Blocking)),
-	}
-	for i, robot := range clearance.Blocking {
-		result.Blocking[i] = client.Blocker{Name: robot.Name, Cause: string(robot.Cause)}
-	}
-	for _, override := range clearance.Overrides {
-		result.Immobilized = append(result.Immobilized, convertOverride(override))
-	}
-	for _, parked := range clearance.Parked {
-		result.Parked = append(result.Parked, convertParking(parked))
-	}
-	return addZoneFields(result, clearance)
-}
-
-func convertOverride(override protocol.Override) client.Override {
-	return client.Override{Name: override.Name, Reason: override.Reason, Caller: override.Caller, Until: override.Until.UTC()}
-}
-
-func convertParking(parked protocol.Parking) client.Parking {
-	return client.Parking{Name: parked.Name, Reason: parked.Reason, Caller: parked.Caller, Since: parked.Since.UTC()}
 }
 
 // watchValidResponses watches a clearance or a zone list, and passes responses whose ValidFor counts from validFrom.

@@ -2,9 +2,9 @@ package api
 
 import (
 	"net/http"
-	"slices"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/gateway/convert"
 	"github.com/kernwick/kernwick/internal/ledger/charter"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/ledger/router"
@@ -47,7 +47,7 @@ func (x *exchange) beginHistory(request charter.Request) error {
 	if err != nil {
 		return err
 	}
-	return writeJSON(x, http.StatusOK, convertCharter(response.Charter))
+	return writeJSON(x, http.StatusOK, convert.Charter(response.Charter))
 }
 
 func (x *exchange) parseHistoryNumber(name string) history.Number {
@@ -101,23 +101,6 @@ func (x *exchange) parseRosters(encoded []byte) ([]*roster.Roster, error) {
 		}
 	}
 	return rosters, nil
-}
-
-func convertCharter(planned *charter.Charter) client.Charter {
-	converted := client.Charter{
-		Site: planned.Roster.Site, History: int(planned.History.Number), HistoryID: planned.History.ID.String(),
-		Voters: planned.ListVoterNames(), Excluded: append([]string{}, planned.Excluded...),
-		BaseHistory: int(planned.Base.History.Number), BaseIndex: planned.Base.Position.Index,
-		Complete: planned.Continuity == charter.ContinuityComplete,
-		Members:  []string{}, RosterVersion: planned.Roster.Version, Sites: planned.Sites,
-	}
-	for _, member := range planned.BuildRoster(nil).Members {
-		if !member.Removed {
-			converted.Members = append(converted.Members, member.Name)
-		}
-	}
-	slices.Sort(converted.Members)
-	return converted
 }
 
 // surveySite asks the voters of a site about themselves. It returns nil if this gateway cannot.

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/gateway/convert"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/roster"
@@ -46,7 +47,7 @@ func (x *exchange) enrollMembers() error {
 	}
 	result := client.MemberList{Members: make([]client.Member, len(enrolled))}
 	for i := range enrolled {
-		result.Members[i] = convertMember(&enrolled[i])
+		result.Members[i] = convert.Member(&enrolled[i])
 	}
 	return writeJSON(x, http.StatusOK, result)
 }

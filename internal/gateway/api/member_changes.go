@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/gateway/convert"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/roster"
@@ -104,7 +105,7 @@ func (x *exchange) removeOwnGateway(request *protocol.Request) error {
 	default:
 		return err
 	}
-	return writeJSON(x, http.StatusOK, convertMember(member))
+	return writeJSON(x, http.StatusOK, convert.Member(member))
 }
 
 // checkBorrowingSites refuses the removal of a gateway on which another site's quorum or messages depend, which only that site's leader knows.
@@ -207,7 +208,7 @@ func (x *exchange) changeMember(request *protocol.Request) error {
 	if err != nil {
 		return err
 	}
-	return writeJSON(x, http.StatusOK, convertMember(response.Member))
+	return writeJSON(x, http.StatusOK, convert.Member(response.Member))
 }
 
 func (x *exchange) enrollMember() error {
@@ -239,7 +240,7 @@ func (x *exchange) enrollMember() error {
 	x.waitForRosters(func(rosters []*roster.Roster) bool {
 		return roster.FindSite(site.Site, rosters).GetMember(response.Member.Index) != nil
 	})
-	return writeJSON(x, http.StatusOK, convertMember(response.Member))
+	return writeJSON(x, http.StatusOK, convert.Member(response.Member))
 }
 
 func buildEnrollOperation(member *roster.Member) *protocol.Enroll {

@@ -4,6 +4,7 @@ import (
 	"net/http"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/gateway/convert"
 	"github.com/kernwick/kernwick/internal/gateway/memberapi"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -22,11 +23,11 @@ type memberExchange struct{ artifactExchange }
 func (x memberExchange) FetchMember() (*protocol.Member, error) { return x.fetchNamedMember() }
 
 func (memberExchange) ConvertMember(member *protocol.Member) client.Member {
-	return convertMember(member)
+	return convert.Member(member)
 }
 
 func (memberExchange) ExplainPending(id message.ID, blockedBy *message.ID, member *protocol.Member) client.Peer {
-	peer := convertPeer(&protocol.Peer{Index: member.Index, State: protocol.PeerPending, BlockedBy: blockedBy}, []protocol.Member{*member})
+	peer := convert.Peer(&protocol.Peer{Index: member.Index, State: protocol.PeerPending, BlockedBy: blockedBy}, []protocol.Member{*member})
 	addStall(&peer, id, member)
 	return peer
 }

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/gateway/convert"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
-	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/labelselector"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/roster"
@@ -54,7 +54,7 @@ func (x *exchange) listMembers() error {
 			return result.err
 		}
 		for j := range result.value {
-			list.Members = append(list.Members, convertMember(&result.value[j]))
+			list.Members = append(list.Members, convert.Member(&result.value[j]))
 		}
 	}
 	return writeJSON(x, http.StatusOK, list)
@@ -94,7 +94,7 @@ func (x *exchange) getMember() error {
 	if err != nil {
 		return err
 	}
-	return writeJSON(x, http.StatusOK, convertMember(member))
+	return writeJSON(x, http.StatusOK, convert.Member(member))
 }
 
 // fetchNamedMember reads the member that the path names, even if it is removed.
@@ -120,39 +120,4 @@ func (x *exchange) getMemberName() string {
 
 func newUnknownMemberProblem(name string) error {
 	return newProblem(http.StatusNotFound, "name", name, "is not a member of this fleet; GET /v1/members lists them")
-}
-
-func convertMember(member *protocol.Member) client.Member {
-	result := client.Member{
-		Name: member.Name, Site: member.Site, Index: int(member.Index), Class: member.Class, Role: member.Role.String(),
-		Labels: member.Labels, Zones: append([]string{}, member.Zones...), Voter: member.IsVoter, Removed: member.Removed,
-		Incarnation: int(member.Incarnation), Connection: client.Connection(member.Connection.String()),
-		StorageFailed: member.StorageFailed, Relay: member.Relay, LastSeenAt: member.LastSeenAt.UTC(),
-		PositionLapsed: member.PositionLapsed, Duplicate: member.Duplicate, OffSite: member.OffSite,
-		PublicKey: member.PublicKey[:], AwaitingKey: member.IsAwaitingKey, Unbound: member.IsUnboundRobot, Unapproved: member.AwaitsApproval,
-		MachineID: formatOptionalMachineID(member.MachineID), ReportedMachineID: formatOptionalMachineID(member.ReportedMachineID),
-	}
-	if result.Labels == nil {
-		result.Labels = map[string]string{}
-	}
-	if member.Address.IsValid() {
-		result.Address = member.Address.String()
-	}
-	for _, id := range member.RefusedMachineIDs {
-		result.RefusedMachineIDs = append(result.RefusedMachineIDs, identity.FormatMachineID(id))
-	}
-	if member.Immobilized != nil {
-		result.Immobilized = new(convertOverride(*member.Immobilized))
-	}
-	if result.LeaseSuspended = member.IsLeaseSuspended; member.Parked != nil {
-		result.Parked = new(convertParking(*member.Parked))
-	}
-	if capabilities := member.Capabilities; capabilities != nil {
-		result.Version = cmp.Or(capabilities.SoftwareVersion, client.FirstReleaseVersion)
-		result.Capabilities = &client.Capabilities{
-			MaxFormat: int(capabilities.MaxFormat), BufferBytes: capabilities.BufferBytes, BytesPerSecond: capabilities.BytesPerSecond,
-			DatagramBytes: int(capabilities.DatagramBytes), ContentTypes: capabilities.ContentTypes,
-		}
-	}
-	return result
 }

@@ -4,6 +4,7 @@ import (
 	"net/http"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/gateway/convert"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/receipt"
@@ -44,7 +45,7 @@ func (x *exchange) bindSite() error {
 	}
 	list := client.MemberList{Members: []client.Member{}}
 	for i := range members {
-		list.Members = append(list.Members, convertMember(&members[i]))
+		list.Members = append(list.Members, convert.Member(&members[i]))
 	}
 	return writeJSON(x, http.StatusOK, list)
 }
@@ -58,11 +59,4 @@ func parseSerialNumber(key identity.PublicKey, serialNumber string) (uint64, err
 		return 0, wrapProblem(http.StatusUnprocessableEntity, protocol.MachineParameter, serialNumber, err)
 	}
 	return identity.ComputeMachineID(key, serialNumber), nil
-}
-
-func formatOptionalMachineID(machineID uint64) string {
-	if machineID == 0 {
-		return ""
-	}
-	return identity.FormatMachineID(machineID)
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/gateway/convert"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/roster"
@@ -55,7 +56,7 @@ func (x *exchange) transferMember() error {
 	x.waitForRosters(func(rosters []*roster.Roster) bool {
 		return roster.FindSite(member.Site, rosters).GetMember(member.Index).Removed
 	})
-	return writeJSON(x, http.StatusOK, convertMember(&enrolled[0]))
+	return writeJSON(x, http.StatusOK, convert.Member(&enrolled[0]))
 }
 
 // checkDeparture protects against a mistyped name: a transfer ends the member's part in its site's clearances.

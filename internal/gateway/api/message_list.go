@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/gateway/convert"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/roster"
@@ -68,7 +69,7 @@ func (x *exchange) listMessages() error {
 	var peerResults []*client.Peer
 	for range filter.Limit {
 		if status := takeNewest(listings); status != nil && x.claims.AllowsSender(status.ID.Sender) && (status.Peer == nil || x.claims.AllowsSite(status.Peer.Site)) {
-			result := convertStatus(status, protocol.LevelDelivered)
+			result := convert.Status(status, protocol.LevelDelivered)
 			if status.Peer != nil {
 				result.Peer = &client.Peer{}
 				peers, peerResults = append(peers, *status.Peer), append(peerResults, result.Peer)
@@ -78,7 +79,7 @@ func (x *exchange) listMessages() error {
 	}
 	presence := x.fetchPresence(peers)
 	for i, result := range peerResults {
-		*result = convertPeer(&peers[i], presence[peers[i].Site])
+		*result = convert.Peer(&peers[i], presence[peers[i].Site])
 	}
 	page.Next = formatCursors(listings)
 	return writeJSON(x, http.StatusOK, page)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/gateway/convert"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/roster"
@@ -116,17 +117,13 @@ func (s *peerStream) appendChanges(site *siteState, changes *protocol.SiteEvents
 	s.appendGroups(site, applied, client.PeerState{State: client.StateDelivered, Applied: true})
 
 	for _, refusal := range changes.Refusals {
-		s.appendGroups(site, refusal.Members.Difference(changes.LateReceipt), describeRefusal(refusal, false))
+		s.appendGroups(site, refusal.Members.Difference(changes.LateReceipt), convert.Refusal(refusal, false))
 	}
 	if !changes.LateReceipt.IsEmpty() {
 		for _, refusal := range site.refusals {
-			s.appendGroups(site, refusal.Members.Intersection(changes.LateReceipt), describeRefusal(refusal, true))
+			s.appendGroups(site, refusal.Members.Intersection(changes.LateReceipt), convert.Refusal(refusal, true))
 		}
 	}
-}
-
-func describeRefusal(refusal protocol.Refusal, hasLateReceipt bool) client.PeerState {
-	return client.PeerState{State: client.StateRefused, Reason: refusal.Reason.String(), Detail: refusal.Detail, LateReceipt: hasLateReceipt}
 }
 
 // appendGroups appends the required members, then the others.

@@ -1,12 +1,12 @@
 package api
 
 import (
-	"cmp"
 	"maps"
 	"net/http"
 	"slices"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/gateway/convert"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -34,8 +34,8 @@ func (x *exchange) listPeers() error {
 	presence := x.fetchPresence(peers)
 	page := client.PeerPage{Peers: make([]client.Peer, len(peers)), Next: response.Peers.Next, UnresolvedSites: response.Peers.Unresolved.Names}
 	for i := range peers {
-		page.Peers[i] = convertPeer(&peers[i], presence[peers[i].Site])
-		addStall(&page.Peers[i], query.ID, findMember(presence[peers[i].Site], peers[i].Index))
+		page.Peers[i] = convert.Peer(&peers[i], presence[peers[i].Site])
+		addStall(&page.Peers[i], query.ID, convert.FindMember(presence[peers[i].Site], peers[i].Index))
 		if peers[i].Name == "" {
 			page.Peers[i].Name = getMemberName(peers[i].Site, roster.FindSite(peers[i].Site, x.gateway.GetRosters()), peers[i].Index)
 		}
@@ -63,48 +63,6 @@ func (x *exchange) fetchPresence(peers []protocol.Peer) map[string][]protocol.Me
 		}
 	}
 	return presence
-}
-
-func convertPeer(peer *protocol.Peer, sitePresence []protocol.Member) client.Peer {
-	result := client.Peer{Name: peer.Name, Site: peer.Site, Index: int(peer.Index), PeerState: client.PeerState{
-		State: client.State(peer.State.String()), Required: peer.Required, Reason: peer.Reason.String(), Detail: peer.Detail,
-		LateReceipt: peer.LateReceipt, Applied: peer.Applied,
-	}}
-	if reported := peer.Result; reported != nil {
-		result.Result = &client.Result{Status: client.ResultFailed, Code: reported.Code, Detail: reported.Detail, DetailOmitted: reported.IsDetailOmitted}
-	}
-	if peer.State != protocol.PeerPending {
-		return result
-	}
-	if peer.BlockedBy != nil {
-		result.BlockedBy = peer.BlockedBy.String()
-	}
-	member := findMember(sitePresence, peer.Index)
-	if member == nil {
-		result.Cause = client.CauseSiteUnreachable
-		return result
-	}
-	result.LastSeenAt = member.LastSeenAt.UTC()
-	switch {
-	case member.Connection == protocol.Unreachable:
-		result.Cause = client.CauseUnreachable
-	case member.StorageFailed:
-		result.Cause, result.Detail = client.CauseStorageFull, "the device's disk is full or failing"
-	case peer.BlockedBy != nil:
-		result.Cause = client.CauseBlocked
-	case member.Transferring:
-		result.Cause = client.CauseTransferring
-	}
-	return result
-}
-
-// findMember returns the member with index, or nil.
-func findMember(sitePresence []protocol.Member, index memberset.Index) *protocol.Member {
-	position, isFound := slices.BinarySearchFunc(sitePresence, index, func(m protocol.Member, index memberset.Index) int { return cmp.Compare(m.Index, index) })
-	if !isFound {
-		return nil
-	}
-	return &sitePresence[position]
 }
 
 // addStall explains the state of peer for the message with id, if member, which may be nil, is stalled at or before it.

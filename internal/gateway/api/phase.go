@@ -22,18 +22,3 @@ func (x *exchange) resumeSite() error {
 	}
 	return writeJSON(x, http.StatusOK, struct{}{})
 }
-
-func convertPhase(status *protocol.PhaseStatus) client.SitePhase {
-	converted := client.SitePhase{Phase: status.Phase.String(), PhaseReason: status.Reason}
-	if status.Phase != protocol.PhaseServing {
-		converted.PhaseSince = status.Since.UTC()
-	}
-	if status.Phase == protocol.PhaseHeld {
-		converted.Hold = &client.Hold{
-			UnmarkedRobots:     append([]string{}, status.Unmarked...),
-			UnpositionedRobots: append([]string{}, status.Unpositioned...),
-			RemainingWait:      client.Duration(status.RemainingWait),
-		}
-	}
-	return converted
-}

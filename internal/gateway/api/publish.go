@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/gateway/convert"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
@@ -40,7 +41,7 @@ func (x *exchange) publishMessage() error {
 	x.releaseSubmission()
 	x.writer.Header().Set("Location", "/v1/messages/"+status.ID.String())
 	if wait == nil {
-		return writeJSON(x, http.StatusAccepted, convertStatus(status, level))
+		return writeJSON(x, http.StatusAccepted, convert.Status(status, level))
 	}
 	// The message is accepted, so its ID must reach the caller even if the wait fails or has no slot.
 	latest := status
@@ -48,7 +49,7 @@ func (x *exchange) publishMessage() error {
 		defer release()
 		latest = x.waitForOutcome(status, level, *wait)
 	}
-	result := convertStatus(latest, level)
+	result := convert.Status(latest, level)
 	result.Replayed = status.Replayed
 	return writeWaitResult(x, result)
 }
@@ -152,5 +153,5 @@ func (x *exchange) expireMessage() error {
 	if err != nil {
 		return err
 	}
-	return writeJSON(x, http.StatusOK, convertStatus(response.Status, protocol.LevelDelivered))
+	return writeJSON(x, http.StatusOK, convert.Status(response.Status, protocol.LevelDelivered))
 }

@@ -4,6 +4,7 @@ import (
 	"maps"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/gateway/convert"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
@@ -32,7 +33,7 @@ func (r *reportedStatuses) selectUnreported(page *protocol.SenderEvents, level p
 		if delete(r.pending, sequence); isPending {
 			r.pending[sequence] = true
 		}
-		r.lastSequence, statuses = max(r.lastSequence, sequence), append(statuses, *convertStatus(status, level))
+		r.lastSequence, statuses = max(r.lastSequence, sequence), append(statuses, *convert.Status(status, level))
 	}
 	return statuses
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/gateway/convert"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/roster"
@@ -54,7 +55,7 @@ func (x *exchange) addDuplicateNames(sites []client.Site) {
 func (x *exchange) describeSite(siteRoster *roster.Roster) (client.Site, error) {
 	response, err := x.callLedger(siteRoster.Site, &protocol.Request{Operation: &protocol.HealthQuery{}}, fanOutTimeout)
 	if err == nil {
-		site := convertHealth(response.Health)
+		site := convert.Site(response.Health)
 		site.IncompatibleRelays = listIncompatibleRelays(response.Health)
 		site.AddressMismatches = listAddressMismatches(response.Health, siteRoster)
 		return site, nil
@@ -85,24 +86,6 @@ func listAddressMismatches(health *protocol.Health, site *roster.Roster) (mismat
 		}
 	}
 	return mismatches
-}
-
-func convertHealth(health *protocol.Health) client.Site {
-	site := client.Site{
-		Name: health.Site, Condition: client.ConditionRunning, History: int(health.History.Number), SitePhase: convertPhase(&health.Phase),
-		Quorum: true, Leader: health.Leader, Term: health.Term, RosterVersion: health.RosterVersion,
-		Zones: append([]string{}, health.Zones...), Members: health.MemberCount, Connected: health.ConnectedCount, ConnectionUnknown: health.UnknownConnectionCount,
-		RemovedRobots:    health.RemovedRobotCount,
-		UnknownPositions: health.UnknownPositionCount, PositionsStale: health.PositionsStale,
-		LapsedPositions: health.LapsedPositionCount, Immobilized: health.ImmobilizedCount, DuplicateIdentities: health.Duplicates,
-		Parked: health.ParkedCount, SuspendedLeases: health.SuspendedCount,
-		UnboundRobots: health.UnboundRobotCount, ClosedZones: health.ClosedZones, BlockedZones: health.BlockedZones,
-		Senders: health.SenderCount, RetainedMessages: health.RetainedCount, RetainedBytes: health.RetainedBytes,
-	}
-	usage := health.AuditUsage
-	site.Audit = client.AuditUsage{Bytes: usage.Bytes, OldestAt: usage.Oldest.ToUTC(), Truncated: usage.IsTruncated, Failing: usage.IsFailing}
-	site.Voters = convertVoters(health.Voters)
-	return site
 }
 
 // addSite commits the new roster in the gateway's own site, from where gossip spreads it.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/gateway/convert"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
@@ -23,9 +24,9 @@ func (x *exchange) getStatus() error {
 	}
 	status := response.Status
 	if wait == nil {
-		return writeJSON(x, http.StatusOK, convertStatus(status, level))
+		return writeJSON(x, http.StatusOK, convert.Status(status, level))
 	}
-	return writeWaitResult(x, convertStatus(x.waitForOutcome(status, level, *wait-time.Since(startedAt)), level))
+	return writeWaitResult(x, convert.Status(x.waitForOutcome(status, level, *wait-time.Since(startedAt)), level))
 }
 
 func (x *exchange) readStatus(id message.ID, timeout time.Duration) (*protocol.Status, error) {
@@ -102,54 +103,7 @@ func (x *exchange) streamStatus() error {
 	}
 	request := &protocol.Request{Operation: &protocol.StatusQuery{ID: id, Watch: true, OutcomeOnly: isOutcomeOnly}}
 	return stream.finishStream(x.watchLedger(stream.startWatch(), id.Sender.Site(), request, ledgerTimeout, func(response *protocol.Response) bool {
-		appendEvent(stream, client.EventStatus, convertStatus(response.Status, level))
+		appendEvent(stream, client.EventStatus, convert.Status(response.Status, level))
 		return response.Status.GetOutcome(level) == protocol.OutcomePending && stream.flushEvents()
 	}))
-}
-
-func convertStatus(status *protocol.Status, level protocol.Level) *client.Status {
-	result := &client.Status{
-		ID:              status.ID.String(),
-		Sender:          string(status.ID.Sender),
-		Sequence:        status.ID.Serial.Sequence,
-		Outcome:         client.Outcome(status.GetOutcome(level).String()),
-		Cause:           string(status.Cause),
-		UnresolvedSites: status.Unresolved.Names,
-		UnverifiedSites: status.Unresolved.Unverified,
-		ThresholdCount:  status.ThresholdCount,
-		Targets:         convertCounts(status.Targets),
-		Required:        convertCounts(status.Required),
-		Sites:           make(map[string]client.SiteCounts, len(status.Sites)),
-		Priority:        status.Priority.String(),
-		MinFormat:       int(status.MinFormat),
-		Subject:         status.Subject,
-		ContentType:     status.ContentType,
-		Attributes:      make(map[string]string, len(status.Attributes)),
-		Size:            int(status.Size),
-		SHA256:          status.Digest.String(),
-		AcceptedAt:      status.AcceptedAt.UTC(),
-		CompletedAt:     status.CompletedAt.UTC(),
-		ExpiresAt:       status.ExpiresAt.UTC(),
-		Retention:       client.Duration(status.Retention),
-		Expired:         status.Expired,
-		Superseded:      status.Superseded,
-		Replayed:        status.Replayed,
-		FailedResults:   status.ResultCount,
-	}
-	for _, site := range status.Sites {
-		result.Sites[site.Site] = client.SiteCounts{
-			Targets: convertCounts(site.Targets), Required: convertCounts(site.Required), RosterVersion: site.RosterVersion,
-		}
-	}
-	for _, attribute := range status.Attributes {
-		result.Attributes[attribute.Key] = attribute.Value
-	}
-	for _, id := range status.BlockedBy {
-		result.BlockedBy = append(result.BlockedBy, id.String())
-	}
-	return result
-}
-
-func convertCounts(counts protocol.Counts) client.Counts {
-	return client.Counts{Total: counts.Total, Delivered: counts.Delivered, Pending: counts.Pending, Refused: counts.Refused, Applied: counts.Applied}
 }

@@ -8,20 +8,11 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/gateway/convert"
 	"github.com/kernwick/kernwick/internal/ledger/charter"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
-
-func convertVoters(voters []protocol.VoterHealth) (converted []client.Voter) {
-	for _, voter := range voters {
-		converted = append(converted, client.Voter{
-			Name: voter.Name, Reachable: voter.Reachable, Lag: voter.Lag, Recovering: voter.Recovering, StorageFailed: voter.StorageFailed,
-			MissingBytes: voter.MissingBytes, Leaving: voter.Leaving,
-		})
-	}
-	return converted
-}
 
 // addSurvey describes the voters of a site without a quorum. If this gateway cannot ask them, only their names are known.
 func (x *exchange) addSurvey(site *client.Site, siteRoster *roster.Roster) {
@@ -34,7 +25,7 @@ func (x *exchange) addSurvey(site *client.Site, siteRoster *roster.Roster) {
 		return
 	}
 	site.IncompatibleRelays = listIncompatibleRelays(health)
-	site.Voters, site.History = convertVoters(health.Voters), int(health.Diagnosis.HighestNumber)
+	site.Voters, site.History = convert.Voters(health.Voters), int(health.Diagnosis.HighestNumber)
 	if health.Diagnosis.Condition != charter.Running {
 		site.Condition, site.Advice = client.Condition(health.Diagnosis.Condition.String()), health.Diagnosis.Advice
 	}

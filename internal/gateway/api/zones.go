@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/gateway/convert"
 	"github.com/kernwick/kernwick/internal/gateway/token"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -114,7 +115,7 @@ func (x *exchange) listZones() error {
 	if err != nil {
 		return err
 	}
-	return writeJSON(x, http.StatusOK, convertZones(response.Zones))
+	return writeJSON(x, http.StatusOK, convert.Zones(response.Zones))
 }
 
 func (x *exchange) streamZones() error {
@@ -128,7 +129,7 @@ func (x *exchange) streamZones() error {
 }
 
 func (s *eventStream) sendZones(response *protocol.Response, validFrom time.Time) (keepGoing bool) {
-	event, name := convertZones(response.Zones), client.EventZones
+	event, name := convert.Zones(response.Zones), client.EventZones
 	event.ValidForMillis, event.ElapsedMillis = response.Zones.ValidFor.Milliseconds(), s.getElapsedMillis(validFrom)
 	event.History = s.answerTicket.formatHistory()
 	if response.Zones.IsHeartbeat {
@@ -136,12 +137,4 @@ func (s *eventStream) sendZones(response *protocol.Response, validFrom time.Time
 	}
 	appendEvent(s, name, event)
 	return s.flushRenewal(response.Zones.ValidFor)
-}
-
-func convertZones(list *protocol.ZoneList) *client.ZoneStates {
-	result := &client.ZoneStates{Zones: make([]client.ZoneState, len(list.Zones))}
-	for i := range list.Zones {
-		result.Zones[i] = client.ZoneState{Clearance: *convertClearance(&list.Zones[i]), Closed: len(list.Zones[i].Holders) > 0}
-	}
-	return result
 }
