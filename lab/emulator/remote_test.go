@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
-	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/transport/datagram"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
@@ -163,7 +162,6 @@ func TestRemoteClockIsNeverEarlyAndRemovesVariableDelay(t *testing.T) {
 }
 
 func TestSharedQueuesLimitTheSumOverMachines(t *testing.T) {
-	testtier.SkipUnlessLong(t)
 	for name, paths := range map[string][2][2]int{
 		"radio, toward robots":   {{gatewayA, robotA}, {gatewayB, robotB}},
 		"radio, both directions": {{gatewayA, robotA}, {robotB, gatewayB}},

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/transport/datagram"
 	"github.com/kernwick/kernwick/internal/transport/udp"
 	"github.com/kernwick/kernwick/lab/scenario"
@@ -43,8 +44,10 @@ func newTestFleet(t *testing.T, machines map[int]int) *testFleet {
 	return newScenarioFleet(t, parseTestScenario(t), machines)
 }
 
+// newScenarioFleet runs in real time, in which a stall beyond datagram.MaxLifetime drops the datagrams that a node holds.
 func newScenarioFleet(t *testing.T, spec *scenario.Scenario, machines map[int]int) *testFleet {
 	t.Helper()
+	testtier.SkipUnlessLong(t)
 	fleet := &testFleet{}
 	var placements []Placement
 	for index := range spec.Nodes {
@@ -214,12 +217,14 @@ func TestKilledReceiverAndKernelDropsRaiseNoAlarm(t *testing.T) {
 	state.Statuses[robot].socketPID.Store(0)
 	fleet.sendSlowly(robot, 100)
 	// Reading the socket directly removes datagrams as a kernel drop would.
-	for monitor := &state.Nodes[robot].Monitor; ; {
+	for monitor, deadline := &state.Nodes[robot].Monitor, time.Now().Add(testTimeout); ; {
 		isComplete := monitor.GetEnqueuedBytes() == 100_000
 		if batch, err := fleet.sockets[robot].Receive(time.Now().Add(50 * time.Millisecond)); err != nil {
 			t.Fatal(err)
 		} else if isComplete && len(batch) == 0 {
 			break
+		} else if !isComplete && time.Now().After(deadline) {
+			t.Fatalf("%d of 100,000 B have reached the socket within %v", monitor.GetEnqueuedBytes(), testTimeout)
 		}
 	}
 	state.Statuses[robot].socketPID.Store(int32(os.Getpid()))
