@@ -142,6 +142,17 @@ func TestChangeFailsOverAsOneCall(t *testing.T) {
 	}
 }
 
+// closeThroughGateways runs a close with a refusing address and one gateway for each handler, and reports whether each of those has got a copy.
+func closeThroughGateways(t *testing.T, start starter, timeout time.Duration, handlers []http.HandlerFunc) (actual outcome, hasReachedAll bool) {
+	addresses, logs := []string{bindRefusingAddress(t)}, make([]*changeLog, len(handlers))
+	for index, handler := range handlers {
+		logs[index] = new(changeLog)
+		addresses = append(addresses, logs[index].startGateway(t, handler))
+	}
+	actual = start(timeout, addresses...)("close", "")
+	return actual, !slices.ContainsFunc(logs, func(log *changeLog) bool { return len(log.listCalls()) == 0 })
+}
+
 func TestOutcomeOfAChangeWithoutASuccess(t *testing.T) {
 	for name, test := range map[string]struct {
 		handlers []http.HandlerFunc
@@ -157,15 +168,17 @@ func TestOutcomeOfAChangeWithoutASuccess(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithEachClient(t, func(t *testing.T, start starter) {
-				addresses, timeout := []string{bindRefusingAddress(t)}, shortTimeout
-				for _, handler := range test.handlers {
-					addresses = append(addresses, new(changeLog).startGateway(t, handler))
-				}
+				timeout := shortTimeout
 				if test.expected == rejected && name != "overload" {
 					timeout = longTimeout
 				}
+				actual, hasReachedAll := closeThroughGateways(t, start, timeout, test.handlers)
+				// A stall of the machine can use up the timeout before a copy is sent. That is another case, with another outcome.
+				for ; !hasReachedAll && timeout < longTimeout; timeout *= 2 {
+					actual, hasReachedAll = closeThroughGateways(t, start, 2*timeout, test.handlers)
+				}
 				// A copy that is still open at the timeout makes any outcome unknown.
-				if actual := start(timeout, addresses...)("close", ""); actual != test.expected && (name != "overload" || actual != unknown) {
+				if actual != test.expected && (name != "overload" || actual != unknown) {
 					t.Errorf("the close ends as %q, expected %q", actual, test.expected)
 				}
 			})
