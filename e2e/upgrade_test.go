@@ -38,6 +38,7 @@ sites:
       - {name: firmware, class: robot, zone: storage}
       - {name: absent, class: robot, zone: packing}
       - {name: retired, class: scanner}
+      - {name: sleeper, class: scanner, labels: {shift: night}}
   - name: antwerp
     zones: [dock]
     gateways: [{address: %q}]
@@ -64,6 +65,10 @@ sites:
 	// holdDuration exceeds the time in which a serving ledger gives a marked robot its lease.
 	holdDuration    = 6 * time.Second
 	maxRotationSkip = time.Minute
+	// sleeper confirms one message of the release, and is never started again. Only the converted log has its receipt.
+	sleeper = "sleeper"
+	// describeMembers prints what the rosters have, from the output of `members list --json`.
+	describeMembers = `jq -c '[.members[] | {site, index, name, class, role, labels}] | sort_by(.site, .index)'`
 	listOldLogs     = "ls machines/*/data | grep -cE '^ledger~[a-z]+~(raft|history)' || true"
 )
 
@@ -88,6 +93,8 @@ type upgradeTest struct {
 	accepted []acceptedMessage
 	// unanswered has the publishes that were in progress when the gateways were killed.
 	unanswered []acceptedMessage
+	// sleeperMessageID is the message that sleeper has confirmed.
+	sleeperMessageID string
 }
 
 type acceptedMessage struct {
@@ -304,6 +311,13 @@ func (u *upgradeTest) fillLog() {
 func (u *upgradeTest) changeReleasedFleet() (closureID string) {
 	u.runCommandLine("kernwick-released members remove retired")
 	u.runCommandLine("kernwick-released tokens create lost --action read --dir fleet >lost.token; kernwick-released tokens revoke $(cat lost.token)")
+	u.startReleasedNode(sleeper)
+	confirmed, err := u.sendPublish(u.Context(), gateway0, "sender=rotterdam/notices&to=name%3D"+sleeper, rand.Text(), []byte("notice"))
+	u.requireSuccess(err)
+	u.sleeperMessageID = confirmed.ID
+	u.runCommandLine("kernwick-released status "+confirmed.ID+" --wait 30s", "complete")
+	u.stopCommand(sleeper, syscall.SIGTERM)
+	u.runCommandLine("kernwick-released members list --json | "+describeMembers+" | tee released-members", `"shift":"night"`)
 	if !isFirstRelease() {
 		output := u.runCommandLine("kernwick-released zones close rotterdam/storage --payload closure.json --holder door --wait 0 --json || test $? = 3")
 		closureID = decodeOutput[client.ClosureResult](u.shell, output).ClosureID
@@ -356,7 +370,7 @@ func (u *upgradeTest) countAccepted() int {
 func (u *upgradeTest) checkOldLedgerStaysDown() {
 	const advice = "kernwick sites upgrade rotterdam --dir FLEET"
 	u.waitUntilLogged(gateway0, advice)
-	u.waitUntilPrinted("kernwick sites", advice)
+	u.waitUntilPrinted("kernwick sites", advice, "voter "+gateway0+" is reachable; only the upgrade reads the log")
 	u.runExpecting(exitCodeError, "kernwick sites start rotterdam --dir fleet --wait 20s", advice)
 	u.runExpecting(exitCodeError, "kernwick sites recover rotterdam --accept-data-loss", advice)
 }
@@ -451,16 +465,20 @@ func (u *upgradeTest) upgradeLastSite() {
 }
 
 func (u *upgradeTest) checkLedger() {
-	first := u.accepted[0]
-	replayed, err := u.sendPublish(u.Context(), gateway1, "to=class%3Drobot&sender="+first.Sender, first.key, first.payload)
-	if err != nil || !replayed.Replayed || replayed.ID != first.ID {
-		u.Errorf("the key of %s gives %+v and the error %v", first.ID, replayed, err)
+	for _, sent := range u.accepted {
+		replayed, err := u.sendPublish(u.Context(), gateway1, "to=class%3Drobot&sender="+sent.Sender, sent.key, sent.payload)
+		if err != nil || !replayed.Replayed || replayed.ID != sent.ID {
+			u.Errorf("the key of %s gives %+v and the error %v", sent.ID, replayed, err)
+		}
 	}
+	u.runCommandLine("kernwick status "+u.sleeperMessageID, "complete: delivered to 1 of 1")
+	u.runCommandLine("kernwick members list --json | " + describeMembers + " | diff released-members -")
 	u.runCommandLine("kernwick members list --removed -l name=retired", "removed")
 	u.runExpecting(exitCodeError, "kernwick sites --token $(cat lost.token)", "revoked")
-	u.waitUntilPrinted(`kernwick audit export >audit; grep -o '"position":"[^"]*"' audit >positions; `+
-		`echo "missing $(grep -o '"position":"[^"]*"' released-audit | grep -cvxFf positions), gaps $(grep -c '"kind":"gap"' audit)."`,
-		"missing 0, gaps 0.")
+	// Each event must keep every field that the release has exported.
+	const countChangedEvents = `jq -n --slurpfile old released-audit --slurpfile new audit '($new | INDEX(.site + .position)) as $events | ` +
+		`[$old[] | select(($events[.site + .position] // {}) as $event | $event * . != $event)] | length'`
+	u.waitUntilPrinted(`kernwick audit export >audit; echo "changed $(`+countChangedEvents+`), gaps $(grep -c '"kind":"gap"' audit)."`, "changed 0, gaps 0.")
 }
 
 // upgradeRobot restarts robot0 with this release, on a directory whose messages no application has read yet.

@@ -52,13 +52,14 @@ func listVoterAdvice(site *client.Site) (lines []string) {
 	}
 	for _, voter := range site.Voters {
 		if !site.Quorum || !isVoterActive(voter) {
-			lines = append(lines, fmt.Sprintf("%s: voter %s %s.\n", site.Name, voter.Name, describeVoter(voter, site.Quorum)))
+			lines = append(lines, fmt.Sprintf("%s: voter %s %s.\n", site.Name, voter.Name, describeVoter(voter, site)))
 		}
 	}
 	return lines
 }
 
-func describeVoter(voter client.Voter, hasQuorum bool) string {
+func describeVoter(voter client.Voter, site *client.Site) string {
+	hasQuorum := site.Quorum
 	missing := fmt.Sprintf("lacks %d log entries and %s of payloads", voter.Lag, humanize.IBytes(voter.MissingBytes))
 	switch {
 	case voter.Leaving:
@@ -69,6 +70,8 @@ func describeVoter(voter client.Voter, hasQuorum bool) string {
 		return "is unreachable, or runs a release that is too old for this ledger"
 	case voter.StorageFailed:
 		return "has a failing disk"
+	case site.Condition == client.ConditionNeedsUpgrade && voter.LastIndex == 0:
+		return "is reachable; only the upgrade reads the log of an earlier release"
 	case !hasQuorum && voter.LastIndex == 0:
 		return "is reachable, and has no log"
 	case !hasQuorum:
