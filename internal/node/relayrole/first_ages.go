@@ -6,20 +6,12 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/wire"
-	"github.com/kernwick/kernwick/internal/transport/health"
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
 
 // The first poll of a session gets no age: the relay needs the Attach, the name of the start, and a confirmation of the ledger
 // that follows a poll. A robot that has lost its link may stand still meanwhile. So the relay asks for that confirmation at
 // once, and answers the poll a second time as soon as it has an age.
-
-const (
-	// firstAgeTimeout bounds that work for a device that gets no lease.
-	firstAgeTimeout = health.PromisedDelay
-	// For urgentPeriod, each confirmation that gives no age is followed by another. That spans the commit which ends a suspension.
-	urgentPeriod = health.TargetDelay / 2
-)
 
 // firstAges has the sessions that have not been given an age yet.
 type firstAges struct {

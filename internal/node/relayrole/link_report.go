@@ -11,13 +11,6 @@ import (
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
 
-// A report covers between one and two of these periods, or the time since the device fell silent.
-const (
-	ratePeriod = time.Second
-	// lossPeriod is long because an idle link has only a few packets per second.
-	lossPeriod = 30 * time.Second
-)
-
 // linkReading has a link's totals at one time.
 type linkReading struct {
 	takenAt              monotonic.Time

@@ -1,8 +1,6 @@
 package relayrole
 
 import (
-	"time"
-
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/transport/link"
@@ -10,12 +8,6 @@ import (
 
 // A device of the first two releases dials no third relay while two answer. A relay that has lost its route therefore
 // refuses to be a standby. It keeps the devices that it serves, since it may be their only relay.
-const (
-	// partitionHold lets the relay find another parent or a detour first.
-	partitionHold = 500 * time.Millisecond
-	// standbyRefusalPeriod ends the refusal, so that a device without another relay gets the messages that this one holds.
-	standbyRefusalPeriod = 4 * time.Second
-)
 
 type partitionState struct {
 	endpoint *link.Endpoint

@@ -2,7 +2,6 @@ package relayrole
 
 import (
 	"slices"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
@@ -12,8 +11,6 @@ import (
 )
 
 const (
-	// positionBatchSpacing is the least time between two batches, each of which costs every voter a sync.
-	positionBatchSpacing = 100 * time.Millisecond
 	// maxPositionBatchBytes bounds a ledger entry, so that it delays no closure. The rest follows without the spacing.
 	maxPositionBatchBytes = 64 << 10
 )

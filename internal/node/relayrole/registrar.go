@@ -2,7 +2,6 @@ package relayrole
 
 import (
 	"slices"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
@@ -11,9 +10,6 @@ import (
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/relay"
 )
-
-// minLedgerTimePerPeriod is the least that ledger time advances in one period, if clock rates differ by 2%.
-const minLedgerTimePerPeriod time.Duration = protocol.StartReportInterval * 98 / 100
 
 // maxOpenAnswerCount bounds the answers to challenges that wait for a leader.
 const maxOpenAnswerCount = 64

@@ -28,9 +28,6 @@ import (
 )
 
 const (
-	// The tick is the period of retries, polls and timeouts. Only a gateway's decides how fast a ledger's leader is found.
-	gatewayTickInterval = 50 * time.Millisecond
-	relayTickInterval   = 100 * time.Millisecond
 	// The payload caches hold what many devices read at about the same time.
 	gatewayCacheBytes = 48 << 20
 	relayCacheBytes   = 6 << 20

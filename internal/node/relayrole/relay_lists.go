@@ -2,7 +2,6 @@ package relayrole
 
 import (
 	"slices"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/roster"
@@ -12,11 +11,6 @@ import (
 const (
 	// fallbackVersionBits is the low part of a relay list's version, which holds that of its fallbacks. The rest holds that of the site's roster.
 	fallbackVersionBits = wire.FallbackVersionBits
-	// relayRemovalDelay lets a removed relay become stale, and its devices leave it, before a list omits it.
-	// A device of the first two releases can crash if a list omits its primary while that is fresh.
-	relayRemovalDelay = 5 * time.Second
-	// FirstRelayListDelay is the time from a relay's start to its first lists, because a relay may have been removed just before.
-	FirstRelayListDelay = relayRemovalDelay
 )
 
 // relayLists holds the list of relays that the devices of each site get.

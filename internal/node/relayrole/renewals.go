@@ -3,7 +3,6 @@ package relayrole
 import (
 	"bytes"
 	"slices"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
@@ -15,11 +14,8 @@ import (
 )
 
 const (
-	renewalInterval = 250 * time.Millisecond
 	// maxRenewalOfferCount is for one interval. Each renewed leaf reopens both of its links, and a relay answers 250 handshakes a second.
 	maxRenewalOfferCount = 4
-	// certificateReportSpacing is the least time between two reports, each of which can cost every voter a sync.
-	certificateReportSpacing = time.Second
 )
 
 // renewals passes the roots and certificates in the rosters to this node and to the devices of its site, and tells the site's

@@ -2,7 +2,6 @@ package relayrole
 
 import (
 	"slices"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
@@ -10,9 +9,6 @@ import (
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/model/wire"
 )
-
-// siteWitnessInterval is the period of the reports, which a recovery may need at any time.
-const siteWitnessInterval = 200 * time.Millisecond
 
 // siteWitnesses has the devices that have told this process of another site, and the relay itself if it has fallback gateways.
 type siteWitnesses struct {
