@@ -83,6 +83,7 @@ func TestPackageTestReportsPlantedDefect(t *testing.T) {
 			}
 			run := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlayPath, "-run", "^"+planted.testName+"$", packagePath)
 			run.Dir = moduleRoot
+			run.Env = append(run.Environ(), "RAPID_NOFAILFILE=true") // A failing property test would leave a file in the source tree.
 			if output, _ := run.CombinedOutput(); !strings.Contains(string(output), "--- FAIL: "+planted.testName) {
 				t.Errorf("%s did not fail:\n%s", planted.testName, output)
 			}
