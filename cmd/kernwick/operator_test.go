@@ -82,7 +82,7 @@ func TestPublishStatusAndClearanceExitCodes(t *testing.T) {
 	o.runCommand("clearance "+id+" --zone z01 --wait 30s", 0, "s00-robot-0001 has not confirmed, and is parked")
 	o.runCommand("members list -l name=s00-robot-0001", 0, "parked")
 	o.runCommand("audit export --member s00-robot-0001", 0, `"kind":"park"`, `"parked":[{"name":"s00-robot-0001","reason":"weekend"`)
-	o.runCommand("members unpark ..", cli.ExitCodeError, `the name ".." after /v1/members/ is invalid`)
+	o.runCommand("members unpark ..", cli.ExitCodeUsage, `the name ".." after /v1/members/ is invalid`)
 	o.runCommand("members unpark s00-robot-0001", 0, "is not parked")
 	o.runCommand("clearance "+id+" --zone z01", exitCodePending)
 	o.runCommand("members move s00-robot-0001 --zone z02,z03", 0)
