@@ -107,26 +107,26 @@ func BenchmarkFleet(b *testing.B) {
 		return nil
 	}
 	operations := []operation{
-		{"status", path, "", nil, func() error { return getError(f.api.GetStatus(ctx, id, "")) }},
-		{"all-peers", path + "/peers", "status --json " + id, nil, listAllPeers},
-		{"all-peers-limit-10000", path + "/peers?limit=10000", "status " + id, nil, nil},
+		{name: "status", target: path, call: func() error { return getError(f.api.GetStatus(ctx, id, "")) }},
+		{name: "all-peers", target: path + "/peers", commandLine: "status --json " + id, call: listAllPeers},
+		{name: "all-peers-limit-10000", target: path + "/peers?limit=10000", commandLine: "status " + id},
 		{
-			"clearance", "/v1/messages/" + closure.ID + "/clearance?zone=z03", "clearance --zone z03 " + closure.ID, nil,
-			func() error { return getError(f.api.GetClearance(ctx, closure.ID, "z03", "")) },
+			name: "clearance", target: "/v1/messages/" + closure.ID + "/clearance?zone=z03", commandLine: "clearance --zone z03 " + closure.ID,
+			call: func() error { return getError(f.api.GetClearance(ctx, closure.ID, "z03", "")) },
 		},
-		{"members", "/v1/members", "members list --json", nil, func() error { return getError(f.api.ListMembers(ctx, "")) }},
-		{"sites", "/v1/sites", "sites", nil, func() error { return getError(f.api.ListSites(ctx)) }},
+		{name: "members", target: "/v1/members", commandLine: "members list --json", call: func() error { return getError(f.api.ListMembers(ctx, "")) }},
+		{name: "sites", target: "/v1/sites", commandLine: "sites", call: func() error { return getError(f.api.ListSites(ctx)) }},
 	}
 	for _, targets := range [][2]string{{"1", "name=s41-robot-0007"}, {"633", "site=s00"}, {"1500-by-zone", "zone=z03"}, {"37980", "site"}} {
 		to, payload := targets[1], []byte(strings.Repeat(rand.Text(), 39))
 		operations = append(operations, operation{
-			"publish-to-" + targets[0], "/v1/messages?sender=s00/writes&to=" + to, "publish payload --sender s00/writes --wait 0 --to " + to, payload,
-			func() error {
+			name: "publish-to-" + targets[0], target: "/v1/messages?sender=s00/writes&to=" + to, commandLine: "publish payload --sender s00/writes --wait 0 --to " + to, body: payload,
+			call: func() error {
 				return getError(f.api.Publish(ctx, client.Publication{Sender: "s00/writes", To: to, Payload: payload}))
 			},
 		})
 	}
-	operations = append(operations, operation{"messages", "/v1/messages", "messages list", nil, func() error { return getError(f.api.ListMessages(ctx, client.MessageFilter{})) }})
+	operations = append(operations, operation{name: "messages", target: "/v1/messages", commandLine: "messages list", call: func() error { return getError(f.api.ListMessages(ctx, client.MessageFilter{})) }})
 	for _, measured := range operations {
 		b.Run(measured.name, func(b *testing.B) { f.measureOperation(b, measured) })
 	}

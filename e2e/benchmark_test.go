@@ -2,7 +2,9 @@ package e2e
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/rand"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -33,6 +35,9 @@ type operation struct {
 	name, target, commandLine string
 	body                      []byte
 	call                      func() error
+	// document is sent as JSON instead of body. token replaces that of the administrator. They and ticket apply only to HTTP.
+	document      any
+	token, ticket string
 }
 
 // BenchmarkInterfaces reports the median time of each operation through HTTP, the Go client and the command.
@@ -45,18 +50,18 @@ func BenchmarkInterfaces(b *testing.B) {
 	i.runCommandLine("kernwick status " + status.ID + " --wait 30s")
 	ctx, id := b.Context(), status.ID
 	operations := []operation{
-		{"status", "/v1/messages/" + id, "status " + id, nil, func() error { return getError(i.api.GetStatus(ctx, id, "")) }},
-		{"peers", "/v1/messages/" + id + "/peers", "status --all-targets --level applied " + id, nil,
-			func() error { return getError(i.api.ListPeers(ctx, id, client.PeerFilter{})) }},
-		{"members", "/v1/members?selector=site=s00", "members list -l site=s00", nil, func() error { return getError(i.api.ListMembers(ctx, "site=s00")) }},
+		{name: "status", target: "/v1/messages/" + id, commandLine: "status " + id, call: func() error { return getError(i.api.GetStatus(ctx, id, "")) }},
+		{name: "peers", target: "/v1/messages/" + id + "/peers", commandLine: "status --all-targets --level applied " + id,
+			call: func() error { return getError(i.api.ListPeers(ctx, id, client.PeerFilter{})) }},
+		{name: "members", target: "/v1/members?selector=site=s00", commandLine: "members list -l site=s00", call: func() error { return getError(i.api.ListMembers(ctx, "site=s00")) }},
 	}
 	for _, size := range []int{64, 1 << 10, 16 << 10, 256 << 10, 4 << 20, 64 << 20} {
 		name, payload := strings.ReplaceAll(humanize.IBytes(uint64(size)), " ", ""), make([]byte, size)
 		_, _ = rand.Read(payload)
 		operations = append(operations, operation{
-			"publish-" + name, "/v1/messages?sender=s00/writes&retention=10s&to=" + target,
-			"publish payload --sender s00/writes --retention 10s --wait 0 --to " + target, payload,
-			func() error {
+			name: "publish-" + name, target: "/v1/messages?sender=s00/writes&retention=10s&to=" + target,
+			commandLine: "publish payload --sender s00/writes --retention 10s --wait 0 --to " + target, body: payload,
+			call: func() error {
 				return getError(i.api.Publish(ctx, client.Publication{Sender: "s00/writes", To: target, Retention: 10 * time.Second, Payload: payload}))
 			},
 		})
@@ -131,7 +136,7 @@ func reportMedian(b *testing.B, unit string, samples []time.Duration) {
 // sendRequest follows the cursors of a list of peers.
 func (i *interfaces) sendRequest(method string, timedOperation operation) error {
 	for target := timedOperation.target; ; {
-		body, err := i.fetchPage(method, target, timedOperation.body)
+		body, err := i.fetchPage(method, target, timedOperation)
 		next := nextCursorPattern.FindSubmatch(body[max(len(body)-100, 0):])
 		if err != nil || next == nil || !strings.Contains(target, "/peers") {
 			return err
@@ -143,19 +148,34 @@ func (i *interfaces) sendRequest(method string, timedOperation operation) error 
 	}
 }
 
-func (i *interfaces) fetchPage(method, target string, requestBody []byte) ([]byte, error) {
-	request, err := http.NewRequestWithContext(i.Context(), method, i.url+target, bytes.NewReader(requestBody))
+func (i *interfaces) fetchPage(method, target string, timedOperation operation) (body []byte, err error) {
+	if body = timedOperation.body; timedOperation.document != nil {
+		body, err = json.Marshal(timedOperation.document)
+		i.requireSuccess(err)
+	}
+	request, err := http.NewRequestWithContext(i.Context(), method, i.url+target, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
-	request.Header.Set("Authorization", "Bearer "+i.token)
-	response, err := http.DefaultClient.Do(request)
+	request.Header.Set("Authorization", "Bearer "+cmp.Or(timedOperation.token, i.token))
+	if timedOperation.ticket != "" {
+		request.Header.Set(client.TicketHeader, timedOperation.ticket)
+	}
+	if timedOperation.document != nil {
+		request.Header.Set("Content-Type", "application/json")
+	}
+	return readAnswer(http.DefaultClient, request)
+}
+
+// readAnswer accepts a 409 only for a read, where it is a negative clearance.
+func readAnswer(sender *http.Client, request *http.Request) ([]byte, error) {
+	response, err := sender.Do(request)
 	if err != nil {
 		return nil, err
 	}
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
-	if response.StatusCode > http.StatusAccepted && response.StatusCode != http.StatusConflict {
+	if response.StatusCode > http.StatusNoContent && (response.StatusCode != http.StatusConflict || request.Method != http.MethodGet) {
 		return nil, fmt.Errorf("status %d: %s", response.StatusCode, body)
 	}
 	return body, err
