@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
@@ -28,21 +29,29 @@ type Session struct {
 	ID uint64
 	// SendStep carries out a step, and repeats it after a transient failure.
 	SendStep func(*protocol.Transfer) (*protocol.TransferResult, error)
-	Sleep    func(time.Duration)
+	// IsConcurrent permits concurrent calls of SendStep. A simulation must leave it off.
+	IsConcurrent bool
+	Sleep        func(time.Duration)
 	// Report gets a sentence for the operator at each stage.
 	Report func(format string, arguments ...any)
 
+	// mutex guards the following fields during sendToAll.
+	mutex sync.Mutex
 	// gateways has those that have answered a step of the session.
 	gateways  []string
 	stepCount int
 }
 
 func (s *Session) sendStep(gateway string, step protocol.Transfer) (*protocol.TransferResult, error) {
+	s.mutex.Lock()
 	if s.stepCount++; s.stepCount%keepAliveStepCount == 0 {
 		s.notifyGateways(protocol.TransferKeepAlive)
 	}
+	s.mutex.Unlock()
 	step.Gateway, step.ID = gateway, s.ID
 	result, err := s.SendStep(&step)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if err == nil && step.Action != protocol.TransferDescribe && !slices.Contains(s.gateways, gateway) {
 		s.gateways = append(s.gateways, gateway)
 	}
@@ -147,11 +156,19 @@ func (u *exportUploader) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-func (s *Session) sendToAll(gateways []string, step protocol.Transfer) (err error) {
-	for i := 0; i < len(gateways) && err == nil; i++ {
-		_, err = s.sendStep(gateways[i], step)
+// sendToAll returns the error of the first of gateways that fails.
+func (s *Session) sendToAll(gateways []string, step protocol.Transfer) error {
+	errs := make([]error, len(gateways))
+	var steps sync.WaitGroup
+	for i, gateway := range gateways {
+		if s.IsConcurrent {
+			steps.Go(func() { _, errs[i] = s.sendStep(gateway, step) })
+		} else if _, err := s.sendStep(gateway, step); err != nil {
+			return err
+		}
 	}
-	return err
+	steps.Wait()
+	return cmp.Or(errs...)
 }
 
 // ErrDataLoss is wrapped by the error of a step that only an operator's consent to a loss can pass.

@@ -31,7 +31,7 @@ type Imported struct {
 func (o *Operator) openSession(ctx context.Context, site string) *migration.Session {
 	var random [8]byte
 	_, _ = rand.Read(random[:]) // It never fails.
-	session := &migration.Session{Site: site, ID: binary.LittleEndian.Uint64(random[:]) | 1, Sleep: time.Sleep, Report: func(string, ...any) {}}
+	session := &migration.Session{Site: site, ID: binary.LittleEndian.Uint64(random[:]) | 1, IsConcurrent: true, Sleep: time.Sleep, Report: func(string, ...any) {}}
 	if o.ReportProgress != nil {
 		session.Report = o.ReportProgress
 	}
