@@ -80,6 +80,9 @@ func TestNameOfARobotInTheMessageSearchOpensItsPage(t *testing.T) {
 	}
 	b.waitForText("#member-artifacts", markup)
 	b.checkWidths("member")
+	b.waitUntil(`member.offsetTop < document.getElementById("zones-panel").offsetTop`)
+	b.submitSearch("member-search", "s07-robot-0017")
+	b.waitUntil(`document.getElementById("member-search").value === ""`)
 
 	isUnknown.Store(true)
 	b.waitForText("#member-pending-unknown", "s41")
@@ -124,6 +127,7 @@ func TestArtifactShowsVersionsBySiteAndItsRollout(t *testing.T) {
 	b.waitForText("#artifact-summary", "1 of 2 sites unknown")
 	b.waitForText("#rollouts", "370 of 375 current, 2 failed, 3 offline")
 	b.waitForText("#rollouts", markup)
+	b.waitForText("#artifact-missing", "kernwick artifacts status s00/map --missing")
 	b.checkWidths("artifact")
 }
 

@@ -47,6 +47,8 @@ func TestPageOpensOnZonesAndOnlyAClosedZoneIsGreen(t *testing.T) {
 	b.saveScreenshot("zones")
 	b.runActions(chromedp.EmulateViewport(390, 700))
 	b.waitUntil("document.querySelector('#zone-states .not-clear').getBoundingClientRect().bottom < innerHeight")
+	// Open zones share a row, so that 15 of them do not push the sites' problems off the screen.
+	b.waitUntil("document.querySelector('#zone-states .open').offsetWidth < document.querySelector('#zone-states .clear').offsetWidth / 2")
 	b.saveScreenshot("zones-narrow")
 	gateway.isDelayed.Store(true)
 	b.waitForCount("#zone-states .unknown", 3)

@@ -68,6 +68,7 @@ export function followArtifact(name, signal) {
 function renderSites({ artifact, devices, sites }) {
   const unknownCount = sites.filter(({ state }) => state === "unknown").length;
   setText("artifact-summary", describeCounts(devices) + (unknownCount > 0 ? `; ${unknownCount} of ${sites.length} sites unknown` : ""));
+  setText("artifact-missing", devices.current < devices.total ? `kernwick artifacts status ${artifact} --missing names the devices that are not current.` : "");
   const getClass = (site) => (site.state === "unknown" ? "bad" : getCountsClass(site.devices) || (site.state === "synchronized" ? "" : "warning"));
   const getRank = (site) => ["bad", "warning", ""].indexOf(getClass(site));
   patchChildren(getElement("artifact-sites"), sites.toSorted((a, b) => getRank(a) - getRank(b)).map((site) => {

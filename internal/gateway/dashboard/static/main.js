@@ -105,6 +105,7 @@ getElement("sign-out").addEventListener("click", () => {
 getElement("member-finder").addEventListener("submit", (event) => {
   event.preventDefault();
   select({ site: getSelection().site, member: getElement("member-search").value.trim() });
+  event.target.reset();
 });
 // The suggestions are the members of the selected site. Those of other sites are found by their whole name.
 getElement("member-search").addEventListener("focus", async () => {
