@@ -105,6 +105,7 @@ func TestDevicesJoinWithoutTheRootKey(t *testing.T) {
 	}
 	i.runCommandLine("kernwick audit export --site rotterdam", `"kind":"authority"`, `"kind":"token"`, `"kind":"certificate"`, `"joined"`, `"approved"`)
 	i.runCommandLine("curl -sS "+i.plainURL+"/metrics", "kernwick_token_expiry_timestamp_seconds", "kernwick_issuer_key_holders 3")
+	i.waitUntilPrinted("curl -sS "+i.plainURL+"/metrics", `kernwick_certificate_expiry_timestamp_seconds{certificate="earliest_member"}`)
 }
 
 func (i *identityTest) checkApproval() {

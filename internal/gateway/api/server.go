@@ -94,7 +94,8 @@ func newServer(gateway Gateway, node *config.Node, logger *slog.Logger) *server 
 	}
 	s.nodeMetrics = monitoring.Collector{
 		Gateway: gateway, Site: s.site, DataDirectory: s.dataDirectory, Limits: s.limits, LedgerTimeout: fanOutTimeout,
-		ListDuplicateNames: s.duplicateNames.listNames, GetTLSExpiry: s.transport.GetCertificateExpiry, WriteIdentityMetrics: s.identities.WriteMetrics,
+		ListDuplicateNames: s.duplicateNames.listNames, GetTLSExpiry: s.transport.GetCertificateExpiry,
+		GetMemberExpiry: s.identities.GetMemberExpiry, WriteIdentityMetrics: s.identities.WriteMetrics,
 	}
 	return s
 }

@@ -151,6 +151,16 @@ func addMember(site *client.SiteAuthority, member *roster.Member, use *protocol.
 	}
 }
 
+func (s *Service) getOwnSite() *client.SiteAuthority {
+	return cmp.Or(s.ownSite.Load(), &client.SiteAuthority{})
+}
+
+// GetMemberExpiry returns the earliest expiry among the certificates that relays have reported to the own site, which needs an issuer.
+func (s *Service) GetMemberExpiry() (notAfter time.Time, isKnown bool) {
+	notAfter = s.getOwnSite().FirstExpiresAt
+	return notAfter, !notAfter.IsZero()
+}
+
 // WriteMetrics writes the gauges of the gateway and its own site.
 func (s *Service) WriteMetrics(output io.Writer) {
 	credentials, rosters := s.gateway.GetCredentials(), s.gateway.GetRosters()
@@ -161,7 +171,7 @@ func (s *Service) WriteMetrics(output io.Writer) {
 	}
 	if own.Issuer != nil {
 		metrics.WriteGaugeUint64(output, "kernwick_issuer_key_holders", uint64(len(own.ListKeyHolders())))
-		metrics.WriteGaugeFloat64(output, "kernwick_former_root_members", float64(s.dependentCount.Load()))
+		metrics.WriteGaugeFloat64(output, "kernwick_former_root_members", float64(len(s.getOwnSite().Dependents)))
 	}
 	if notAfter := findFirstTokenExpiry(own, rosters, time.Now()); notAfter != 0 {
 		metrics.WriteGaugeFloat64(output, "kernwick_token_expiry_timestamp_seconds", float64(notAfter))

@@ -51,7 +51,7 @@ func (r *renewer) renewDueLeaves(ctx context.Context, own *roster.Roster) error 
 		return err
 	}
 	uses, credentials, now := response.Certificates.Uses, r.gateway.GetCredentials(), time.Now()
-	r.dependentCount.Store(int64(len(describeSite(own, uses, credentials.GetTrust()).Dependents)))
+	r.ownSite.Store(new(describeSite(own, uses, credentials.GetTrust())))
 	rank := slices.IndexFunc(own.Issuer.SealedKeys, func(sealed roster.SealedKey) bool { return sealed.Index == credentials.Certificate.Index })
 	due, hasArrivals := selectDueLeaves(own, uses, now)
 	if len(due) == 0 {

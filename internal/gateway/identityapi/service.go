@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/gateway/token"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/identity"
@@ -50,8 +51,8 @@ type Service struct {
 	recordedTokens sync.Map
 	// isRecording is set while a token of a former root is being recorded.
 	isRecording atomic.Bool
-	// dependentCount is that of the own site at the last check.
-	dependentCount atomic.Int64
+	// ownSite is the result of the last check, or nil.
+	ownSite atomic.Pointer[client.SiteAuthority]
 }
 
 // NewService returns the service of gateway.

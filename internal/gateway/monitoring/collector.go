@@ -41,10 +41,10 @@ type Collector struct {
 	Site, DataDirectory string
 	Limits              protocol.Limits
 	// LedgerTimeout is the wait after which the ledger is reported as without a quorum.
-	LedgerTimeout        time.Duration
-	ListDuplicateNames   func([]*roster.Roster) []string
-	GetTLSExpiry         func() (notAfter time.Time, isKnown bool)
-	WriteIdentityMetrics func(io.Writer)
+	LedgerTimeout                 time.Duration
+	ListDuplicateNames            func([]*roster.Roster) []string
+	GetTLSExpiry, GetMemberExpiry func() (notAfter time.Time, isKnown bool)
+	WriteIdentityMetrics          func(io.Writer)
 
 	ledger ledgerSample
 }
@@ -122,6 +122,9 @@ func (c *Collector) writeCertificateMetrics(output io.Writer) {
 	}
 	if notAfter, isKnown := c.GetTLSExpiry(); isKnown {
 		writeGauge(output, name+`{certificate="tls"}`, notAfter.Unix())
+	}
+	if notAfter, isKnown := c.GetMemberExpiry(); isKnown {
+		writeGauge(output, name+`{certificate="earliest_member"}`, notAfter.Unix())
 	}
 	writeGauge(output, "kernwick_expiring_peer_certificates", len(status.ExpiringPeers))
 }
