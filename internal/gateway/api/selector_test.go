@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"testing"
 	"time"
+
+	"github.com/kernwick/kernwick/client"
 )
 
 func TestSelectorsRejectUndeclaredSitesAndZones(t *testing.T) {
@@ -32,5 +34,20 @@ func TestSelectorsRejectUndeclaredSitesAndZones(t *testing.T) {
 	}
 	for _, query := range []string{"to=site=s00&require=zone=z03", "to=site&require=zone=z02", "to=site!=s01&require=site!=s01"} {
 		gateway.sendRequest(publish+query, "payload").requireStatus(http.StatusAccepted)
+	}
+}
+
+func TestSelectorMatchesEverySpellingOfALabel(t *testing.T) {
+	running, _ := startFleet(t)
+	for name, label := range map[string][2]string{
+		"s00-robot-0000": {"vendor", "acme"}, "s00-robot-0001": {"Vendor", "acme"}, "s01-robot-0000": {"vendor", "ACME"},
+	} {
+		_, err := running.Client.PatchMember(t.Context(), name, client.MemberPatch{Labels: map[string]*string{label[0]: &label[1]}})
+		requireNoError(t, err)
+	}
+	status, err := running.Client.Publish(t.Context(), client.Publication{Sender: "s00/maps", To: "vendor=acme"})
+	requireNoError(t, err)
+	if status.Required.Total != 3 && len(status.UnverifiedSites) == 0 {
+		t.Errorf("the message requires %d targets and lists no unverified site, expected 3", status.Required.Total)
 	}
 }

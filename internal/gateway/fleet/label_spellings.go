@@ -9,8 +9,8 @@ import (
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
-// LabelSpellings keeps a fleet from having labels that differ only in letter case. Selectors are case-sensitive,
-// so a message to one spelling would be complete without the members that have the other. The zero value is empty.
+// LabelSpellings keeps a fleet from having labels that differ only in letter case. Selectors ignore letter case,
+// so two labels that were meant to differ would select the same members. The zero value is empty.
 type LabelSpellings struct {
 	// spellings has each KEY and each KEY=VALUE by its form in lower case. A running fleet may already have several.
 	spellings map[string][]string
@@ -43,7 +43,7 @@ func (s *LabelSpellings) AddNew(labels map[string]string) error {
 		for _, text := range []string{key, key + "=" + labels[key]} {
 			if known := s.findSpelling(text); known != text {
 				return fmt.Errorf("label %q differs only in letter case from %q, which the fleet uses too, "+
-					"and a selector would match only one of them: spell both alike", text, known)
+					"and no selector can tell them apart: spell both alike", text, known)
 			}
 			s.addSpelling(text)
 		}

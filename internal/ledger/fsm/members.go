@@ -20,16 +20,23 @@ func (s *State) setLabels(request *protocol.SetLabels) *protocol.Error {
 	}
 	labels := map[string]string{}
 	maps.Copy(labels, current.Labels)
+	deleteLabels(labels, slices.Concat(slices.Collect(maps.Keys(request.Set)), request.Delete))
 	maps.Copy(labels, request.Set)
-	for _, key := range request.Delete {
-		delete(labels, key)
-	}
 	if invalid := roster.ValidateLabels(labels); invalid != nil || maps.Equal(labels, current.Labels) {
 		return protocol.NewError(protocol.Invalid, "labels", invalid)
 	}
 	next := s.Own.GetRoster().CloneNextVersion()
 	next.Members[index].Labels = labels
 	return s.growRoster(next)
+}
+
+// deleteLabels deletes keys from labels in any letter case.
+func deleteLabels(labels map[string]string, keys []string) {
+	folded := roster.FoldLabelKeys(slices.Values(keys))
+	maps.DeleteFunc(labels, func(key string, _ string) bool {
+		_, isListed := slices.BinarySearch(folded, roster.FoldLabel(key))
+		return isListed
+	})
 }
 
 func (s *State) removeMember(request *protocol.Remove) *protocol.Error {

@@ -38,6 +38,21 @@ func TestLabelsChangeLaterTargetsOnly(t *testing.T) {
 	ledgertest.ExpectError(t, f.submitRequest(&protocol.Request{Operation: &protocol.SetLabels{Name: "nobody"}}).Err, protocol.NotFound, "name")
 }
 
+func TestLabelChangeReplacesAKeyInAnyLetterCase(t *testing.T) {
+	f := newFixture(t)
+	for _, step := range []struct {
+		key, value string
+		expected   map[string]string
+	}{
+		{"vendor", "acme", map[string]string{"vendor": "acme"}},
+		{"Vendor", "Initech", map[string]string{"Vendor": "Initech"}},
+		{"VENDOR", "", map[string]string{}},
+	} {
+		f.mustSubmit(&protocol.Request{Operation: newLabelChange(step.key, step.value)})
+		ledgertest.ExpectEqual(t, "labels after a change of "+step.key, step.expected, f.Own.GetRoster().Members[ledgertest.Robot0].Labels)
+	}
+}
+
 func TestRemovalKeepsTheQuorumOfEveryLedger(t *testing.T) {
 	f := newFixture(t)
 	borrower := &roster.Roster{Site: "s02", Version: 1, Voters: []roster.Voter{{Site: "s00", Index: 2}, {Site: "s01", Index: 0}}}

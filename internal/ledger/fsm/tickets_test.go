@@ -55,6 +55,7 @@ func TestCallFromBeforeALaterChangeIsRefused(t *testing.T) {
 		"return to the site":         {earlier: []protocol.Operation{removal}, delayed: removal, later: []protocol.Operation{move}},
 		"set label":                  {delayed: newLabelChange("team", ""), later: []protocol.Operation{newLabelChange("team", "red")}},
 		"label deleted to no effect": {delayed: newLabelChange("team", "red"), later: []protocol.Operation{newLabelChange("team", "")}},
+		"label in another case":      {earlier: []protocol.Operation{newLabelChange("Team", "blue")}, delayed: newLabelChange("Team", ""), later: []protocol.Operation{newLabelChange("TEAM", "red")}},
 		"label of a successor":       {delayed: newLabelChange("team", "red"), later: []protocol.Operation{removal, enrollment}},
 		"withdrawn statement":        {delayed: newStatement(), later: []protocol.Operation{newStatement(), withdrawal}},
 		"withdrawal to no effect":    {delayed: newStatement(), later: []protocol.Operation{withdrawal}},

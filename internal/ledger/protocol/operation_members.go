@@ -178,7 +178,7 @@ func (*SetLabels) validate(string, *Limits) *Error { return nil }
 
 // DescribeOrder returns the zero CallOrder for an operation that tickets do not order.
 func (l *SetLabels) describeOrder() CallOrder {
-	keys := slices.Concat(slices.Sorted(maps.Keys(l.Set)), l.Delete)
+	keys := slices.Concat(roster.FoldLabelKeys(maps.Keys(l.Set)), roster.FoldLabelKeys(slices.Values(l.Delete)))
 	return CallOrder{Members: []string{l.Name}, MemberRule: ChangesLabels, Labels: keys}
 }
 

@@ -15,6 +15,7 @@ import (
 
 // Selector is a conjunction of requirements in Kubernetes label syntax. A member
 // may be in several zones: "zone=a" matches if any of them is a, and "zone!=a" if none is.
+// The keys and values of user labels match in any letter case.
 type Selector struct {
 	requirements labels.Requirements
 }
@@ -31,7 +32,33 @@ func Parse(text string) (*Selector, error) {
 	if len(requirements) == 0 {
 		return nil, errors.New(`selector is empty; "site" selects every member of the fleet`)
 	}
+	for i := range requirements {
+		if requirements[i], err = foldValues(&requirements[i]); err != nil {
+			return nil, fmt.Errorf("selector %q: %w", text, err)
+		}
+	}
 	return &Selector{requirements: requirements}, nil
+}
+
+// foldValues returns requirement with the values of a user label as a roster.LabelIndex has them.
+// The key keeps its spelling, because the user label "Class" is not the built-in "class".
+func foldValues(requirement *labels.Requirement) (labels.Requirement, error) {
+	if !isUserLabel(*requirement) {
+		return *requirement, nil
+	}
+	values := requirement.ValuesUnsorted()
+	for i, value := range values {
+		values[i] = roster.FoldLabel(value)
+	}
+	folded, err := labels.NewRequirement(requirement.Key(), requirement.Operator(), values)
+	if err != nil {
+		return labels.Requirement{}, err
+	}
+	return *folded, nil
+}
+
+func isUserLabel(requirement labels.Requirement) bool {
+	return !slices.Contains([]string{roster.NameKey, roster.SiteKey, roster.ClassKey, roster.ZoneKey}, requirement.Key())
 }
 
 // UsesZone reports whether the result depends on positions.
@@ -41,9 +68,7 @@ func (s *Selector) UsesZone() bool {
 
 // UsesLabels reports whether the result depends on labels, which can change after a member's enrollment.
 func (s *Selector) UsesLabels() bool {
-	return slices.ContainsFunc(s.requirements, func(r labels.Requirement) bool {
-		return !slices.Contains([]string{roster.NameKey, roster.SiteKey, roster.ClassKey, roster.ZoneKey}, r.Key())
-	})
+	return slices.ContainsFunc(s.requirements, isUserLabel)
 }
 
 // AllowsSite reports whether site satisfies the requirements on the key "site".
@@ -145,6 +170,8 @@ func (s *Selector) SelectIgnoringZone(index *roster.LabelIndex, candidates membe
 		case roster.SiteKey, roster.ZoneKey:
 		case roster.NameKey:
 			candidates = filterMembers(requirement, candidates, collectMembers(requirement, index.GetNames(), (*memberset.Set).Add))
+		case roster.ClassKey:
+			candidates = filterMembers(requirement, candidates, collectMembers(requirement, index.GetClasses(), (*memberset.Set).AddAll))
 		default:
 			values := index.GetValues(requirement.Key())
 			candidates = filterMembers(requirement, candidates, collectMembers(requirement, values, (*memberset.Set).AddAll))

@@ -14,8 +14,8 @@ func selectIndexes(selector *Selector) []memberset.Index {
 		{Name: "s0-gateway", Class: "gateway"},
 		{Name: "s0-relay", Class: "scanner"},
 		{Name: "r0", Class: "robot", Removed: true},
-		{Name: "r0", Class: "robot", Labels: map[string]string{"ring": "1", "model": "m"}},
-		{Name: "r1", Class: "robot", Labels: map[string]string{"ring": "2"}},
+		{Name: "r0", Class: "robot", Labels: map[string]string{"ring": "1", "model": "m", "vendor": "acme"}},
+		{Name: "r1", Class: "robot", Labels: map[string]string{"ring": "2", "Vendor": "ACME", "Class": "scanner"}},
 		{Name: "old", Class: "gateway", Removed: true},
 	}})
 	zones := map[string]memberset.Set{"a": memberset.Of(2, 3, 4), "b": memberset.Of(1, 4)}
@@ -28,6 +28,8 @@ func TestSelect(t *testing.T) {
 		"name=r0": {3}, "name!=r0": {0, 1, 4}, "name in (r1, old)": {4},
 		"zone=a": {3, 4}, "zone=a,zone=b": {4}, "zone!=a": {0, 1}, "zone": {1, 3, 4}, "!zone": {0},
 		"ring>1": {4}, "ring<2": {3}, "ring": {3, 4}, "!model,class==robot": {4}, "color=red": nil, "color!=red": {0, 1, 3, 4},
+		"vendor=acme": {3, 4}, "VENDOR in (Acme)": {3, 4}, "Vendor": {3, 4}, "vendor!=ACME": {0, 1}, "!vendor": {0, 1},
+		"class=scanner": {1}, "Class=scanner": {4}, "class=Robot": nil,
 	} {
 		selector, err := Parse(text)
 		if err != nil {

@@ -11,7 +11,9 @@ import (
 type LabelIndex struct {
 	roster                  *Roster
 	live, removed, gateways memberset.Set
-	// values maps a key, then a value, to its members, removed ones included.
+	// classes maps a class to its members, removed ones included.
+	classes map[string]memberset.Set
+	// values does the same for the key, and then the value, of a user label. Both are results of FoldLabel.
 	values map[string]map[string]memberset.Set
 	// names is built on first use, since most sites are never selected by name.
 	names map[string]memberset.Index
@@ -19,7 +21,7 @@ type LabelIndex struct {
 
 // NewLabelIndex indexes r.
 func NewLabelIndex(r *Roster) *LabelIndex {
-	index := &LabelIndex{roster: r, values: map[string]map[string]memberset.Set{}}
+	index := &LabelIndex{roster: r, classes: map[string]memberset.Set{}, values: map[string]map[string]memberset.Set{}}
 	for i := range r.Members {
 		member, memberIndex := &r.Members[i], memberset.Index(i)
 		if member.Removed {
@@ -30,9 +32,9 @@ func NewLabelIndex(r *Roster) *LabelIndex {
 		if member.Role == identity.Gateway {
 			index.gateways.Add(memberIndex)
 		}
-		index.addLabel(ClassKey, member.Class, memberIndex)
+		addMember(index.classes, member.Class, memberIndex)
 		for key, value := range member.Labels {
-			index.addLabel(key, value, memberIndex)
+			index.addLabel(FoldLabel(key), FoldLabel(value), memberIndex)
 		}
 	}
 	return index
@@ -42,9 +44,13 @@ func (x *LabelIndex) addLabel(key, value string, member memberset.Index) {
 	if x.values[key] == nil {
 		x.values[key] = map[string]memberset.Set{}
 	}
-	members := x.values[key][value]
+	addMember(x.values[key], value, member)
+}
+
+func addMember(membersByValue map[string]memberset.Set, value string, member memberset.Index) {
+	members := membersByValue[value]
 	members.Add(member)
-	x.values[key][value] = members
+	membersByValue[value] = members
 }
 
 // Roster returns the indexed roster.
@@ -60,7 +66,10 @@ func (x *LabelIndex) Removed() memberset.Set { return x.removed }
 func (x *LabelIndex) Gateways() memberset.Set { return x.gateways }
 
 // GetClassMembers returns the members of class, removed ones included.
-func (x *LabelIndex) GetClassMembers(class string) memberset.Set { return x.values[ClassKey][class] }
+func (x *LabelIndex) GetClassMembers(class string) memberset.Set { return x.classes[class] }
+
+// GetClasses maps each class to its members, removed ones included.
+func (x *LabelIndex) GetClasses() map[string]memberset.Set { return x.classes }
 
 // FindLatest is Roster.FindLatest in constant time.
 func (x *LabelIndex) FindLatest(name string) (index memberset.Index, found bool) {
@@ -68,8 +77,8 @@ func (x *LabelIndex) FindLatest(name string) (index memberset.Index, found bool)
 	return index, found
 }
 
-// GetValues maps each value of the label key to its members, removed ones included.
-func (x *LabelIndex) GetValues(key string) map[string]memberset.Set { return x.values[key] }
+// GetValues maps each value of the user label key, as FoldLabel returns it, to its members, removed ones included.
+func (x *LabelIndex) GetValues(key string) map[string]memberset.Set { return x.values[FoldLabel(key)] }
 
 // GetNames maps each name to the latest member that has it.
 func (x *LabelIndex) GetNames() map[string]memberset.Index {

@@ -3,10 +3,12 @@ package members
 import (
 	"cmp"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
+	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
 // A call can arrive after its caller has given up, and after another process has repeated and undone the change.
@@ -20,7 +22,7 @@ type memberOrder struct {
 	EnrolledIndex uint64 `cbor:"2,keyasint,omitempty"`
 	// ActiveIndex belongs to the last start or change of zone.
 	ActiveIndex uint64 `cbor:"3,keyasint,omitempty"`
-	// LabelIndexes has the labels that a call has set, and is replaced, never modified. All others share
+	// LabelIndexes has the folded keys of the labels that a call has set, and is replaced, never modified. All others share
 	// DeletedLabelIndex, so the map is no larger than the member's labels.
 	LabelIndexes      map[string]uint64 `cbor:"4,keyasint,omitempty"`
 	DeletedLabelIndex uint64            `cbor:"5,keyasint,omitempty"`
@@ -44,8 +46,9 @@ func (m *memberOrder) recordCommand(order protocol.CallOrder, commandIndex uint6
 	case protocol.ChangesLabels:
 		indexes := make(map[string]uint64, len(currentLabels))
 		maps.Copy(indexes, m.LabelIndexes)
+		currentKeys := roster.FoldLabelKeys(maps.Keys(currentLabels))
 		for _, key := range order.Labels {
-			if _, isSet := currentLabels[key]; isSet {
+			if slices.Contains(currentKeys, key) {
 				indexes[key] = commandIndex
 			} else {
 				delete(indexes, key)
