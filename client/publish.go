@@ -41,6 +41,8 @@ type Publication struct {
 	// ResendOf is the ID of an earlier message. To then selects among its targets that ResendTo names, by default ResendRefused.
 	ResendOf string
 	ResendTo ResendScope
+	// KeepRequired limits the required targets to those that ResendOf required, unless that leaves none.
+	KeepRequired bool
 	// CallID is random if empty. Supply the one of an earlier call whose outcome is unknown, and
 	// a rejection holds for that call too. A retry after a rejection needs a new one.
 	CallID  string
@@ -77,7 +79,7 @@ func (p *Publication) buildRequest() *request {
 	parameters := query{}.setText("sender", p.Sender).setText("to", p.To).setText("require", p.Require).
 		setFlag("allow_empty_require", p.AllowEmptyRequire).setText("threshold", p.Threshold).setText("priority", p.Priority).
 		setInteger("min_format", p.MinFormat).setText("subject", p.Subject).setText("if_latest", p.IfLatest).
-		setText("after", p.After).setText("resend_of", p.ResendOf).setText("resend_to", string(p.ResendTo))
+		setText("after", p.After).setText("resend_of", p.ResendOf).setText("resend_to", string(p.ResendTo)).setFlag("keep_required", p.KeepRequired)
 	if p.Retention != 0 {
 		parameters.setText("retention", p.Retention.String())
 	}

@@ -35,13 +35,16 @@ type Resend struct {
 	To ResendScope
 	// Retention is by default that of the earlier message.
 	Retention time.Duration
+	// Threshold is as in a Publication. By default the copy needs the same share of its required targets as the earlier message.
+	Threshold string
 	// IdempotencyKey by default depends only on ID, so a repeated call returns the same message.
 	IdempotencyKey string
 }
 
 func (r *Resend) getKey(id string) string { return cmp.Or(r.IdempotencyKey, "resend-"+id) }
 
-// ResendMessage publishes a copy of a message, under a new ID, to the targets that lack it, and requires all of them.
+// ResendMessage publishes a copy of a message, under a new ID, to the targets that lack it.
+// It requires those of them that the message required, or all if it required none of them.
 // It omits the targets of the sender's later messages with that subject and other content, and fails with status 412 if none remains.
 // For other content or fewer targets, use Publication.ResendOf.
 func (c *Client) ResendMessage(ctx context.Context, resend Resend) (*Status, error) {
@@ -64,11 +67,23 @@ func (c *Client) ResendMessage(ctx context.Context, resend Resend) (*Status, err
 	targetSites := fmt.Sprintf("site in (%s)", strings.Join(slices.Sorted(maps.Keys(original.Sites)), ","))
 	return c.Publish(ctx, Publication{
 		ResendOf: original.ID, ResendTo: cmp.Or(resend.To, ResendUnapplied), To: targetSites,
+		KeepRequired: true, Threshold: cmp.Or(resend.Threshold, formatThresholdShare(original)),
 		Retention: cmp.Or(resend.Retention, time.Duration(original.Retention)), Payload: resend.Payload,
 		Sender: original.Sender, Priority: original.Priority, Subject: original.Subject,
 		ContentType: original.ContentType, Attributes: original.Attributes, MinFormat: original.MinFormat,
 		IdempotencyKey: resend.getKey(original.ID),
 	})
+}
+
+// formatThresholdShare returns the threshold of status as a percentage of its required targets. A count could exceed
+// the required targets of a copy. It rounds down, since the ledger rounds up, so the same targets need the same count.
+func formatThresholdShare(status *Status) string {
+	const partsPerPercent = 10_000
+	if status.ThresholdCount >= status.Required.Total {
+		return "all"
+	}
+	parts := max(int64(status.ThresholdCount)*100*partsPerPercent/int64(status.Required.Total), 1)
+	return fmt.Sprintf("%d.%04d%%", parts/partsPerPercent, parts%partsPerPercent)
 }
 
 // replayResend returns the copy that an earlier call has published under the same key, or else goneErr, which says that the original is purged.

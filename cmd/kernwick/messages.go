@@ -87,6 +87,7 @@ func newMessagesResendCommand() *cobra.Command {
 			"if devices miss that too, resend the copy. The copy omits the targets of later versions of its subject.\n\n" + outcomeExitCodesHelp,
 	}
 	command.Flags().DurationVar(&resend.Retention, "retention", 0, "how long delivery is attempted (default: as for the original)")
+	command.Flags().StringVar(&resend.Threshold, "threshold", "", "required receipts: all, a percentage or a count (default: the same share as for the original)")
 	command.Flags().StringVar((*string)(&resend.To), "resend-to", string(client.ResendUnapplied), resendScopeHelp)
 	command.Flags().StringVar(&resend.IdempotencyKey, "idempotency-key", "", "`key` of a further copy (default: one for each ID)")
 	options.addFlags(command, defaultPublishWait)

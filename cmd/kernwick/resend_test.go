@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"os"
 	"slices"
 	"testing"
@@ -51,4 +52,28 @@ func TestResendOmitsOnlyTheTargetsOfNewerVersions(t *testing.T) {
 	o.runCommand("messages resend "+first+" -", 0, "already accepted: "+resent)
 	o.checkTargets(o.publishMessage("messages resend "+newer+" "+os.DevNull, 0).ID, "s00-robot-0001")
 	o.runCommand("messages expire "+newer, 0, "a wiped or returning device now gets that version")
+}
+
+func TestResendKeepsTheRequiredTargetsAndTheThreshold(t *testing.T) {
+	o := startOperator(t)
+	o.StopNode("s00-robot-0001")
+	o.StopNode("s00-robot-0002")
+	// No application runs on these robots, so a copy has all three as targets unless --resend-to narrows it.
+	for index, test := range []struct {
+		publishFlags, resendFlags                            string
+		targetCount, requiredCount, thresholdCount, exitCode int
+	}{
+		{"--threshold 1", "", 3, 3, 1, 0},
+		{"--threshold 1", "--threshold all --wait 0", 3, 3, 3, exitCodePending},
+		{"--threshold 1", "--resend-to undelivered --wait 0", 2, 2, 1, exitCodePending},
+		{"--require name=s00-robot-0000", "", 3, 1, 1, 0},
+		{"--require name!=s00-robot-0002 --threshold 50%", "", 3, 2, 1, 0},
+		{"--require name=s00-robot-0000", "--resend-to undelivered --wait 0", 2, 2, 2, exitCodePending},
+	} {
+		id := o.publishMessage(fmt.Sprintf("publish - --sender s00/maps%d --to site=s00,class=robot %s", index, test.publishFlags), 0).ID
+		resent := o.publishMessage("messages resend "+id+" - "+test.resendFlags, test.exitCode)
+		if resent.Targets.Total != test.targetCount || resent.Required.Total != test.requiredCount || resent.ThresholdCount != test.thresholdCount {
+			t.Errorf("the copy needs %d of %d required among %d targets, expected %+v", resent.ThresholdCount, resent.Required.Total, resent.Targets.Total, test)
+		}
+	}
 }

@@ -35,13 +35,13 @@ func TestResendReachesOnlyTheDevicesThatMissedAPatch(t *testing.T) {
 
 	o.StartNode("s00-robot-0001")
 	o.StartNode("s01-robot-0000")
-	resent := o.publishMessage("messages resend "+id+" - --resend-to undelivered", 0)
+	resent := o.publishMessage("messages resend "+id+" - --resend-to undelivered --threshold all", 0)
 	if resent.Targets != (client.Counts{Total: 2, Delivered: 2}) || resent.Priority != "bulk" || resent.Subject != "map" || resent.ContentType != "text/plain" {
 		t.Errorf("the copy is %+v, expected the original's parameters and 2 of 2 deliveries", resent.Status)
 	}
 	o.runCommand("audit export --kind receipt --member s01-robot-0000 --message "+id, 0, `"state":"refused"`)
 	o.runCommand("audit export --kind publish --message "+resent.ID, 0, `"detail":"`+id)
-	o.runCommand("messages resend "+id+" -", 0, "already accepted: "+resent.ID)
+	o.runCommand("messages resend "+id+" - --threshold all", 0, "already accepted: "+resent.ID)
 	o.runCommand("messages list --peer s01-robot-0000 --limit 1", 0, resent.ID, "delivered")
 	o.runCommand("messages list --peer s00-robot-0000 --limit 1", 0, id, "delivered")
 }

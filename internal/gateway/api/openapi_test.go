@@ -147,6 +147,7 @@ var parameterSchemas = map[string]*huma.Schema{
 	"until":               describeText("Latest time (RFC 3339)."),
 	"kind":                describeText("Kinds of audit event, separated by commas. A site's events also have refusal, result, zone, member and all."),
 	"message":             describeText("Only the events of the message with this ID."),
+	"keep_required":       {Type: huma.TypeBoolean, Description: "Require only the targets that resend_of required, unless that leaves none."},
 	"allow_empty_require": {Type: huma.TypeBoolean, Description: "Accept a require that matches no target."},
 	"heartbeat":           {Type: huma.TypeString, Description: "The period of comment lines, from 250ms (the default) to 4s."},
 	"follow":              {Type: huma.TypeBoolean, Description: "false ends the stream of a site at its latest event."},

@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	resendParameter      = "resend_of"
-	resendScopeParameter = "resend_to"
+	resendParameter       = "resend_of"
+	resendScopeParameter  = "resend_to"
+	keepRequiredParameter = "keep_required"
 )
 
 var resendScopes = map[client.ResendScope]protocol.ResendScope{
@@ -35,7 +36,7 @@ func (x *exchange) getResendScope() protocol.ResendScope {
 func (x *exchange) parseResend(publish *protocol.Publish) error {
 	id := parseOptional(&x.query, resendParameter, message.ParseID)
 	x.getResendScope()
-	if id == nil && x.query.values.Has(resendScopeParameter) {
+	if keepsRequired := x.query.getFlag(keepRequiredParameter); id == nil && (keepsRequired || x.query.values.Has(resendScopeParameter)) {
 		x.query.requireParameters(resendParameter)
 	}
 	if id == nil || x.query.err != nil {
@@ -85,7 +86,7 @@ func (x *exchange) limitToMissedTargets(publish *protocol.Publish) error {
 	if err != nil {
 		return err
 	}
-	missed := events.ListMissedTargets(x.getResendScope())
+	missed := events.ListMissedTargets(x.getResendScope(), x.query.getFlag(keepRequiredParameter))
 	if publish.Subject != "" && publish.Sender == id.Sender {
 		if err := x.excludeNewerVersions(publish, id, missed); err != nil {
 			return err

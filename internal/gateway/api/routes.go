@@ -37,7 +37,7 @@ func listRoutes() []route {
 	admin := []token.Action{token.Admin}
 	return append([]route{
 		{http.MethodPost, "/v1/messages", publish, strings.Fields(
-			"sender to require allow_empty_require threshold priority retention min_format subject if_latest after resend_of resend_to attribute wait level cancel payload_size payload_sha256"), (*exchange).publishMessage},
+			"sender to require allow_empty_require threshold priority retention min_format subject if_latest after resend_of resend_to keep_required attribute wait level cancel payload_size payload_sha256"), (*exchange).publishMessage},
 		{http.MethodGet, "/v1/messages", readMessages, strings.Fields("site sender peer outcome limit after"), (*exchange).listMessages},
 		{http.MethodGet, "/v1/events", readMessages, strings.Fields("sender first_sequence level site kind after follow heartbeat"), (*exchange).streamEvents},
 		{http.MethodGet, "/v1/messages/{id}", readMessages, strings.Fields("wait level resend_key"), (*exchange).getStatus},

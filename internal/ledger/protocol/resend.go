@@ -15,8 +15,8 @@ const (
 	ResendUnapplied
 )
 
-// ListMissedTargets returns, from initial events, the targets in scope.
-func (e *Events) ListMissedTargets(scope ResendScope) (missed []SiteTargets) {
+// ListMissedTargets returns, from initial events, the targets in scope. If keepsRequired, Required has those of them that the message requires.
+func (e *Events) ListMissedTargets(scope ResendScope, keepsRequired bool) (missed []SiteTargets) {
 	for _, inSite := range e.Sites {
 		var targets memberset.Set
 		switch scope {
@@ -29,7 +29,11 @@ func (e *Events) ListMissedTargets(scope ResendScope) (missed []SiteTargets) {
 		case ResendUnapplied:
 			targets = inSite.Targets.Difference(inSite.Applied)
 		}
-		missed = append(missed, SiteTargets{Site: inSite.Site, Targets: targets})
+		var required memberset.Set
+		if keepsRequired {
+			required = inSite.Required.Intersection(targets)
+		}
+		missed = append(missed, SiteTargets{Site: inSite.Site, Targets: targets, Required: required})
 	}
 	return missed
 }

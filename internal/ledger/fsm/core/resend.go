@@ -1,6 +1,8 @@
 package core
 
 import (
+	"slices"
+
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 )
@@ -48,5 +50,19 @@ func (s *SiteTable) SelectMissedTargets(request *protocol.Publish, selectors Sel
 			"pending targets still get the message itself, and count only with a wider resend_to",
 			request.ResendOf, request.To)
 	}
-	return selected, nil
+	return s.keepRequired(request, selected), nil
+}
+
+// keepRequired limits the required targets of selected to those that the gateway has listed as required in request.Resolved.
+// If that leaves none, it returns selected, because the copy would be complete without any receipt.
+func (s *SiteTable) keepRequired(request *protocol.Publish, selected []protocol.SiteTargets) []protocol.SiteTargets {
+	limited, hasRequired := slices.Clone(selected), false
+	for i := range limited {
+		limited[i].Required = limited[i].Required.Intersection(findAnswer(request.Resolved, s.FindSite(limited[i].Site)).Required)
+		hasRequired = hasRequired || !limited[i].Required.IsEmpty()
+	}
+	if !hasRequired {
+		return selected
+	}
+	return limited
 }
