@@ -111,6 +111,14 @@ groups:
         annotations:
           summary: The ledger is near {{ $labels.limit }}. From 90% it accepts only safety messages.
           runbook: docs/operate/operations.md#sizing
+      # A ledger never frees a sender's name, and a robot of 0.1.0 is full at about 3,200 long ones, before KernwickCapacityLow fires.
+      - alert: KernwickSenderNamesLow
+        expr: max by (site) ((kernwick_capacity_used_ratio{limit="max_sender_count"} > 0.5) * on (instance) group_left (site) instance:kernwick_site:info)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Half of max_sender_count is used, and names are never freed. Find the program that generates sender names, and give it a fixed set.
+          runbook: docs/reference/configuration.md#limits
       - alert: KernwickDiskLow
         expr: (kernwick_disk_available_bytes / kernwick_disk_size_bytes < 0.15) * on (instance) group_left (site) instance:kernwick_site:info
         for: 5m

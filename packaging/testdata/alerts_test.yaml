@@ -119,3 +119,18 @@ tests:
       - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
         eval_time: 3m
         exp_samples: [{labels: '{alertname="KernwickTokenExpiring", site="a"}', value: 1}]
+
+  - name: sender names alert at half of their limit, and other limits do not
+    interval: 1m
+    input_series:
+      - {series: 'kernwick_info{job="kernwick", instance="a1", site="a"}', values: 1x10}
+      - {series: 'kernwick_info{job="kernwick", instance="b1", site="b"}', values: 1x10}
+      - {series: 'up{job="kernwick", instance="a1"}', values: 1x10}
+      - {series: 'up{job="kernwick", instance="b1"}', values: 1x10}
+      - {series: 'kernwick_capacity_used_ratio{instance="a1", limit="max_sender_count"}', values: 0.51x10}
+      - {series: 'kernwick_capacity_used_ratio{instance="b1", limit="max_sender_count"}', values: 0.49x10}
+      - {series: 'kernwick_capacity_used_ratio{instance="b1", limit="max_retained"}', values: 0.7x10}
+    promql_expr_test:
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples: [{labels: '{alertname="KernwickSenderNamesLow", site="a"}', value: 1}]
