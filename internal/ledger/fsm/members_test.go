@@ -53,6 +53,20 @@ func TestLabelChangeReplacesAKeyInAnyLetterCase(t *testing.T) {
 	}
 }
 
+func TestEnrollmentRefusesASecondSpellingOfAClass(t *testing.T) {
+	f := newFixture(t)
+	settings := *f.GetSettings()
+	settings.RobotClasses = []string{"robot", "tugger"}
+	f.mustSubmit(&protocol.Request{Operation: &protocol.SetSettings{Settings: settings}})
+	for _, classes := range [][2]string{{"door", "Robot"}, {"door", "TUGGER"}, {"door", "Gateway"}, {"door", "Door"}} {
+		batch := &protocol.EnrollBatch{Members: []protocol.Enroll{{Name: "a", Class: classes[0]}, {Name: "b", Class: classes[1]}}}
+		ledgertest.ExpectError(t, f.submitRequest(&protocol.Request{Operation: batch}).Err, protocol.Invalid, "class")
+	}
+	// The other site has already removed a transferred member, so a refusal would leave it in no site.
+	f.mustSubmit(&protocol.Request{Operation: &protocol.EnrollBatch{Members: []protocol.Enroll{{Name: "a", Class: "Gateway"}}, RemovedFrom: "s01"}})
+	f.mustSubmit(&protocol.Request{Operation: &protocol.Enroll{Name: "b", Class: "Gateway"}})
+}
+
 func TestRemovalKeepsTheQuorumOfEveryLedger(t *testing.T) {
 	f := newFixture(t)
 	borrower := &roster.Roster{Site: "s02", Version: 1, Voters: []roster.Voter{{Site: "s00", Index: 2}, {Site: "s01", Index: 0}}}

@@ -58,6 +58,12 @@ func (s *MemberRegistry) SelectNewMembers(batch *protocol.EnrollBatch) (selected
 		}
 		selected = append(selected, request)
 	}
+	// A transfer adds no spelling to the fleet, and its member is already removed from the other site.
+	if batch.RemovedFrom == "" {
+		if err := s.checkClassSpellings(selected); err != nil {
+			return nil, err
+		}
+	}
 	return selected, nil
 }
 
