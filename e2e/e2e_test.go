@@ -214,7 +214,9 @@ func (o *operator) enrollWithDeviceKey() {
 	o.runExpecting(1, "grep -r PRIVATE fleet/nodes/r17")
 	o.runCommandLine("cp -r fleet/nodes/r17 machines/; cat device.key >>machines/r17/credentials.pem")
 	o.startNode("r17")
-	o.publishMessage(publishNotice+"name=r17", 0)
+	o.publishMessage(publishNotice+"site=rotterdam,name=r17", 0)
+	// The other sites have never answered, so they may have enrolled this name too.
+	o.runExpecting(exitCodePending, publishNotice+"name=r17 --wait 0", "Unverified sites: s00, s01")
 }
 
 func (o *operator) removeStolenScanner() {
@@ -224,7 +226,7 @@ func (o *operator) removeStolenScanner() {
 	o.stopCommand(scanner, syscall.SIGTERM)
 	o.startNode(scanner)
 	o.waitUntilPrinted(formatHealthCommand(scanner), "was removed from site rotterdam", `"ready":false`)
-	id := o.publishMessage(publishNotice+"name="+scanner+" --wait 1s", exitCodePending)
+	id := o.publishMessage(publishNotice+"site=rotterdam,name="+scanner+" --wait 1s", exitCodePending)
 	o.startNode("replacement")
 	o.runCommandLine("kernwick status "+id+" --wait 30s", "complete")
 	o.runCommandLine(formatHealthCommand(scanner), `"ready":false`)
@@ -285,7 +287,7 @@ func (o *operator) enrollShortLivedDevices() {
 
 func (o *operator) checkExpiry() {
 	o.waitUntilPrinted(formatHealthCommand("forgotten"), "authentication failed: certificate of forgotten expired")
-	id := o.publishMessage(publishNotice+"'name in (renewed,forgotten)' --wait 1s", exitCodePending)
+	id := o.publishMessage(publishNotice+"'site=rotterdam,name in (renewed,forgotten)' --wait 1s", exitCodePending)
 	o.waitUntilPrinted("kernwick status "+id, "delivered to 1 of 2", "forgotten", "unreachable")
 	o.waitUntilPrinted("cat logs/rotterdam-gateway-*.log", "certificate of forgotten expired")
 

@@ -71,6 +71,9 @@ const provenanceTouchInterval = time.Second
 // reopenInterval is the least time between two attempts to reopen a replica.
 const reopenInterval = time.Second
 
+// nameCheckInterval separates the last answer of a nameCheckRound from its evaluation and the next round.
+const nameCheckInterval = 250 * time.Millisecond
+
 // resolveRetryDelay follows a round in which a call or a proposal failed.
 const resolveRetryDelay = 100 * time.Millisecond
 

@@ -65,6 +65,7 @@ type leadership struct {
 	// feedLoads and resolvers are by target site.
 	feedLoads map[string]feedLoad
 	resolvers map[string]*siteResolver
+	nameCheck nameCheckRound
 	// payloadStoreFailedAt has the time of each voter's latest report of that failure.
 	payloadStoreFailedAt map[string]monotonic.Time
 	locks                lockMonitor
@@ -108,6 +109,7 @@ func (r *Replica) stepDown() {
 	}
 	r.leadership = nil
 	ended.cancelResolvers()
+	ended.nameCheck.cancelCalls()
 	ended.distributor.Close()
 	err := r.newNotLeaderError()
 	for _, pending := range ended.proposals {
@@ -210,7 +212,8 @@ func (r *Replica) advanceLeadership(now monotonic.Time) monotonic.Time {
 			r.advanceExclusions(now)
 			r.finishVoterChange(now)
 			deadline = min(deadline, r.advanceClearPeriods(now), r.proposeGrants(now), r.proposeSuspensions(now),
-				r.advanceFacts(now), r.advanceResolvers(now), lead.distributor.Advance(now), r.proposeWithholdings(now), r.proposeTick(now))
+				r.advanceFacts(now), r.advanceResolvers(now), r.advanceNameCheck(now),
+				lead.distributor.Advance(now), r.proposeWithholdings(now), r.proposeTick(now))
 		} else {
 			r.proposeEpoch(now)
 		}

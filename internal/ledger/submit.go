@@ -183,6 +183,8 @@ func (s submission) submitOperation() *protocol.Error { //nolint:gocyclo // One 
 		return s.submitSetVoters(operation)
 	case *protocol.Resolve:
 		return s.submitResolve(operation)
+	case *protocol.RosterCheck:
+		return s.submitRosterCheck(operation)
 	case *protocol.StatusQuery:
 		return s.submitStatusQuery(operation)
 	case *protocol.ListQuery:

@@ -132,6 +132,8 @@ type Site struct {
 	// AnsweredFingerprints identifies the targets whose indexes follow those of Roster.
 	AnsweredFingerprints []uint32      `cbor:"4,keyasint,omitempty"`
 	Replacements         []Replacement `cbor:"5,keyasint,omitempty"`
+	// UncheckedMemberCount counts the last members of Roster, whose names another site may have enrolled too.
+	UncheckedMemberCount uint32 `cbor:"6,keyasint,omitempty"`
 	// Artifacts is set only for the ledger's own site.
 	Artifacts []Artifact `cbor:"20,keyasint,omitempty"`
 }

@@ -95,6 +95,8 @@ type Command struct {
 	OwnPositions     *protocol.ReportOwnPositions `cbor:"61,keyasint,omitempty"`
 	// Capabilities completes registrations.
 	Capabilities []protocol.StartCapabilities `cbor:"53,keyasint,omitempty"`
+	// RosterCheck has succeeded in every other site.
+	RosterCheck *protocol.RosterCheck `cbor:"88,keyasint,omitempty"`
 }
 
 // Result is the outcome of a mutation, from which the leader builds the response.
@@ -148,6 +150,8 @@ func (s *State) ApplyCommand(c *Command) (outcome Result) { //nolint:gocyclo // 
 		outcome = s.applyOwnPositions(c.OwnPositions)
 	case c.Freeze != nil:
 		s.ApplyFreeze(c.Freeze)
+	case c.RosterCheck != nil:
+		s.ApplyRosterCheck(c.RosterCheck)
 	case c.Archival != nil:
 		s.ApplyArchival(c.Archival)
 	case c.Halt != nil:

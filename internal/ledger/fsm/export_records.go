@@ -73,7 +73,7 @@ func (x *Exporter) writeSite(target *core.Site) {
 	base := &target.Feed.Base
 	record := &export.Site{
 		Roster: exportRoster(target.GetRoster()), PurgedThrough: uint64(base.PurgedThrough), Tombstones: map[string][]export.Tombstone{},
-		AnsweredFingerprints: x.AnsweredMembers[target.Name].Fingerprints,
+		AnsweredFingerprints: x.AnsweredMembers[target.Name].Fingerprints, UncheckedMemberCount: uint32(x.CountUnchecked(target.GetRoster())),
 	}
 	if target == x.Own {
 		record.Artifacts = x.Artifacts.ExportArtifacts()

@@ -22,7 +22,7 @@ var fieldClassesByType = map[reflect.Type]ledgertest.FieldClasses{
 	reflect.TypeFor[SnapshotView](): {Exported: "header View"},
 	// Withholdings postpone an expiry by a few seconds.
 	reflect.TypeFor[core.Scalars](): {
-		Exported: "Epoch Stamp History LastNumber AuditHead Losses AnsweredMembers Replacements",
+		Exported: "Epoch Stamp History LastNumber AuditHead Losses AnsweredMembers UncheckedNames Replacements",
 		Derived:  "NeedsEpoch StartedThrough PageLength InterruptedAt",
 		Ended:    "Charters LeavingVoters Phase Timeline Tickets Order Withholdings",
 	},
@@ -72,6 +72,8 @@ func TestImportKeepsTheExportedFieldsOfScalarsAndMembers(t *testing.T) {
 	member.Capabilities.HasStateDeltas = false
 	f.AnsweredMembers = map[string]core.AnsweredMembers{f.SiteName: {Fingerprints: []uint32{77}, ExtensionCount: 1}}
 	f.Replacements[0].Site = f.SiteName
+	f.UncheckedNames = nil
+	f.SetUncheckedCount(f.Own.GetRoster(), 2)
 
 	imported := NewImporter(f.getStateConfig(), &f.limits)
 	for _, record := range readAllRecords(t, f.writeExport()) {

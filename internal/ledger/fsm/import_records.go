@@ -123,6 +123,7 @@ func (m *importer) addSite(record *export.Site) error {
 		return fmt.Errorf("%w: roster of site %s: %w", export.ErrDamaged, record.Roster.Site, err)
 	}
 	m.installRoster(imported)
+	m.SetUncheckedCount(imported, min(int(record.UncheckedMemberCount), len(imported.Members)))
 	target := m.FindSite(imported.Site)
 	if target == m.Own {
 		m.Artifacts.ImportArtifacts(record.Artifacts)

@@ -55,6 +55,7 @@ var operations = map[uint64]Operation{
 	13: (*AddSite)(nil),
 	14: (*RevokeToken)(nil),
 	16: (*Resolve)(nil),
+	88: (*RosterCheck)(nil),
 	17: (*StatusQuery)(nil),
 	18: (*ListQuery)(nil),
 	19: (*PeersQuery)(nil),

@@ -85,7 +85,7 @@ func (r *Router) isForwarded(caller *identity.Certificate, site string, operatio
 	switch operation := operation.(type) {
 	case *protocol.ReportResults:
 		return caller.Role != identity.Gateway && operation.Site == caller.Site
-	case *protocol.Resolve:
+	case *protocol.Resolve, *protocol.RosterCheck:
 		return caller.Role == identity.Gateway && site == r.config.Self.Site && site != caller.Site
 	case *protocol.FeedWitness:
 		return caller.Role != identity.Gateway && site == caller.Site

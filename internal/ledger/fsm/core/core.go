@@ -85,6 +85,8 @@ type Scalars struct {
 	Losses []audit.Loss `cbor:"Losses,omitempty"`
 	// AnsweredMembers is by site. It is replaced, never modified.
 	AnsweredMembers map[string]AnsweredMembers `cbor:"AnsweredMembers,omitempty"`
+	// UncheckedNames is by site. It is replaced, never modified.
+	UncheckedNames map[string]UncheckedNames `cbor:"UncheckedNames,omitempty"`
 	// Withholdings is replaced, never modified.
 	Withholdings []Withholding `cbor:"Withholdings,omitempty"`
 	// Replacements is in order of RosterVersion within a site. It is replaced, never modified.

@@ -60,6 +60,7 @@ func (s *SiteTable) IsNewerRoster(newRoster *roster.Roster) bool {
 
 // SetRoster adds the site of next or replaces its roster, and returns the newly removed members. Its caller must apply the effects on the other parts.
 func (s *SiteTable) SetRoster(next *roster.Roster) (target *Site, removed memberset.Set) {
+	s.recordNewNames(next)
 	index := roster.NewLabelIndex(next)
 	siteIndex, found := s.searchSite(next.Site)
 	if !found {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
+	"github.com/kernwick/kernwick/internal/model/labelselector"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
@@ -15,9 +16,10 @@ import (
 // namedMembers has, by site, every member that a selector can match. It is nil if any site may have another.
 type namedMembers map[*Site]memberset.Set
 
-// locateNames returns nil if names is nil, or one of them belongs to no member. Names are unique in the fleet.
+// locateNames returns nil if names is nil, or one of them belongs to no member, or may have an unknown namesake.
+// That cannot be if selectors allow only the member's own site.
 // A site whose answer is newer than its gossiped roster may have transferred a member that the answer lacks.
-func (s *SiteTable) locateNames(names []string, answers []protocol.SiteTargets) namedMembers {
+func (s *SiteTable) locateNames(names []string, answers []protocol.SiteTargets, selectors ...*labelselector.Selector) namedMembers {
 	if names == nil {
 		return nil
 	}
@@ -30,6 +32,9 @@ func (s *SiteTable) locateNames(names []string, answers []protocol.SiteTargets) 
 		var named memberset.Set
 		for i, name := range names {
 			if index, found := home.Index.FindLatest(name); found && members.Contains(index) {
+				if s.isNameUnchecked(home, index) && !slices.ContainsFunc(selectors, home.isOnlySiteOf) {
+					return nil
+				}
 				named.Add(index)
 				located[home], isLocated[i] = named, true
 			}
@@ -39,6 +44,11 @@ func (s *SiteTable) locateNames(names []string, answers []protocol.SiteTargets) 
 		return nil
 	}
 	return located
+}
+
+// isOnlySiteOf reports whether selector, which may be nil, lists only the site s.
+func (s *Site) isOnlySiteOf(selector *labelselector.Selector) bool {
+	return selector != nil && slices.Equal(selector.ListValues(roster.SiteKey), []string{s.Name})
 }
 
 // mayExceed reports whether target can have a matching member that is not in known.
@@ -71,10 +81,11 @@ func (s *SiteTable) NewRemoteSelection(selectors Selection, answers []protocol.S
 	}
 	remote := RemoteSelection{
 		Selection: selectors, answers: answers,
-		locatedTargets: s.locateNames(selectors.To.ListValues(roster.NameKey), answers), locatedRequired: s.locateNames(selectors.listRequiredNames(), answers),
+		locatedTargets:  s.locateNames(selectors.To.ListValues(roster.NameKey), answers, selectors.To),
+		locatedRequired: s.locateNames(selectors.listRequiredNames(), answers, selectors.To, selectors.Require),
 	}
 	remote.namedTargets, remote.namedRequired = remote.locatedTargets, remote.locatedRequired
-	remote.requiresOnlyOwnSite = selectors.Require != nil && slices.Equal(selectors.Require.ListValues(roster.SiteKey), []string{s.SiteName})
+	remote.requiresOnlyOwnSite = s.Own.isOnlySiteOf(selectors.Require)
 	for _, home := range s.Sites {
 		if home == s.Own {
 			continue
