@@ -165,7 +165,7 @@ Each entry by its file, whose name starts with the ID or the area. [Known issues
 - [k30-released-robots-on-throttled-gateway](k30-released-robots-on-throttled-gateway.md): robots of the first release miss P5 when their gateway is throttled during a patch (open)
 - [k31-inflated-base](k31-inflated-base.md): A returned robot starved behind links that had opened on a full radio
 - [k34-quick-restart](k34-quick-restart.md): A node that restarts within 3 s can grant more than its buffer (partly fixed)
-- [k35-one-name-in-two-sites](k35-one-name-in-two-sites.md): Two cut-off sites can enroll one name (K35, fixed for devices)
+- [k35-one-name-in-two-sites](k35-one-name-in-two-sites.md): Two cut-off sites can enroll one name (K35, fixed for devices and selectors)
 - [k35-one-way-ring](k35-one-way-ring.md): A ring of one-way links carried nothing (K35)
 - [k36-cut-off-origin-stops-robots](k36-cut-off-origin-stops-robots.md): A cut-off site stopped another site's robots beyond retention (with K20)
 - [k38-two-paused-gateways](k38-two-paused-gateways.md): healthy robots waited 2.4 s when two of six gateways paused (not reproduced)

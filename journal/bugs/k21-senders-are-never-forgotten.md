@@ -56,6 +56,11 @@ It does not cover names whose messages every target has applied, as stated above
 A second limit for idle names would make the expected failure pass, but is `max_sender_count` under another name. A fix needs one rule for forgetting a sender, shared by the ledger,
 the tombstones, the inbox and the application's cursor, and must still refuse new names for devices that cannot forget. Without the device's part, a 507 for one sender becomes a robot that is not current.
 
+## An earlier alert, and no command
+
+A command that retires a sender without retained messages frees only the ledger's entry. Devices and cursors keep theirs, so it is the first failed attempt, made by hand, and gains nothing over a higher `max_sender_count`.
+The only alert was at 80% of the limit, or 3,277 names, which is after a robot of 0.1.0 is full of long ones. `KernwickSenderNamesLow` now fires at half. It counts one site's names, while a robot counts those of all sites that address it.
+
 ## Status
 
 Two attempts failed, and it is proved for names whose messages a target has not applied, as in the expected failure.

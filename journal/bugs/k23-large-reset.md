@@ -29,6 +29,18 @@ Once they are accepted, a relay that postpones or drops some delays healthy devi
 | The origin keeps a cut-off site's last report, and refuses at what that site would allow a single origin | The expected failure would pass, but several origins together would still exceed the limit, which is the real case. |
 | Credit for feeds: the origin accepts the message, but keeps it in the sender's backlog until the site grants room | It keeps P5, and a `safety` message of another sender passes. It needs grants that the site's gateways divide and revoke, and backlogs that can be archived. This is the design to try first. |
 
+## Considered a third time: a share at the origin
+
+Rule: an origin refuses a publish to a silent site once its feed there exceeds a share of that site's limit, so that the shares add up to the limit. The figures are computed, for 60 sites, 352 MiB, and 3 bytes a message.
+
+| Share | Why not |
+|---|---|
+| Equal: 6 MiB, or 2 million messages | The documented workload retains 39 million: 72 h at 150 a second. If one site sends most of them to the fleet, any WAN cut would stop its publishes at once. |
+| The use at the last report, and an equal share of the rest | While retention fills, a cut of 4 h stops them. A site that was never started has no report, and stops them for good at 2 million. The report must also survive a change of leader. |
+| In proportion to the use | It fits that workload. But origins that are cut off at different times hold shares from different reports, so the target must store its grants and revoke them with acknowledgements. That is the credit above. |
+
+The first two would cause an outage within the documented workload, to prevent one that needs 2.5 times as many messages.
+
 ## Status
 
 The relay's index and the payload store's locations are now [in pages](../decisions/long-retention.md), and a backlog's missing payloads take no memory until their turn.

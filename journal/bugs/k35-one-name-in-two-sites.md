@@ -44,7 +44,30 @@ Both attempts took the two enrollments for the fault. They are documented, and n
 Requests already took `SITE/NAME`, and feeds and receipts use indexes.
 
 **Not fixed.** A gateway's name is its identity in consensus, tunnels and relay lists, so other sites still reject one that has a namesake.
-A selector with `name=` and no `site=` omits a namesake that the sender's site has not yet learned of.
+
+## Fix: a new name is unchecked until every site has imported it
+
+A selector with `name=` asked only the sites in which the sender's ledger knew that name. So a message was `complete` without a namesake in a cut-off site.
+
+| Option | Verdict |
+|---|---|
+| Ask every site for every name | One silent site would keep each message to a name pending, for all 38,000 members |
+| Mark an enrollment that has skipped a silent site | Unsound. Site b can answer the check of a's enrollment, be cut off before gossip brings the name, and then enroll it. |
+| The member's site proves uniqueness, and puts that in its roster | A second version of the roster for each enrollment, and a new stored format |
+| Each ledger proves it for itself | Chosen |
+
+A ledger refuses every name of a roster that it has imported. So once site X has imported a name, X enrolls no namesake, and an earlier one is in X's roster of that time.
+For each site, a ledger keeps the first index of the names that lack this proof. Its leader asks every other site whether it has those rosters, waits for the rosters that the answers
+name, and commits the result. Until then such a name is treated like an unknown one: every site must answer, a silent one is listed as unverified, and a namesake that its late answer reveals
+fails the message with `roster_outdated`. A selector that lists only the member's site needs no proof. An export keeps the unchecked names.
+
+**Cost.** A name that is enrolled while any site is down, cut off or not yet started stays unchecked until that site answers. A message to it is delivered, but without `site=` it is not `complete`.
+The sender's site gets the same packets whether or not the silent one has a namesake, so that wait is necessary. While names are unchecked and all sites answer, each leader makes up to 4 calls a second to each other site.
+
+**Not fixed.** The rosters with which a ledger is founded count as checked, and so do those of an export of 0.3.0 or earlier. A site that is started, recovered without a log, or upgraded during the very partition can still omit the namesake.
+Otherwise one site that is not yet started or upgraded would keep every message to a name pending.
+
+**Tests.** `lab/systemtest/namesakes_test.go` and `internal/ledger/fsm/unchecked_names_test.go`.
 
 ## Changed checks
 

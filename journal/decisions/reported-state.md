@@ -27,7 +27,12 @@ The first such answer for a closure costs one more commit. An export omits the f
 `label:vendor` and `Label:Vendor` in two files gave two keys, and a publish was `complete` with half of the robots. Lowering every key would
 change what existing selectors match. One table of spellings now serves `init`, `sites add`, `members import`, `enroll` and `label`. A column's
 key adopts the fleet's spelling, since the case of column names is documented as ignored. Any other near-duplicate, values included, is an error.
-The HTTP API stays exact.
+
+The HTTP API still accepted a second spelling. A check there cannot be complete, since two sites that are cut off from each other can each accept one, and a fleet of 0.3.0 may have both.
+Refusing such a selector at a publish would block messages, `safety` ones too, and needs a further verdict from each silent site. So selectors now ignore the letter case of user labels, and a change
+replaces a key in any case. That does widen a selector in a fleet which used `rev=a` and `rev=A` on purpose, as the breaking changes say. The commands keep their error, now for that reason.
+
+A class stays exact, because settings are keyed by it. The API accepted the class `Robot`, whose member then blocked no zone. A ledger now refuses a class that it knows only in another letter case.
 
 ## Changed checks
 

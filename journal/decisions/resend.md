@@ -13,7 +13,18 @@ A later wave to other sites blocked it with a 412.
 | An explicit scope, widest by default | Chosen. `resend_of` in the API keeps its narrow default, on which programs rely. |
 
 A pending target may get the message and then its copy. Omitting it would make the copy `complete` while that robot lacks the content.
-The copy requires all of its targets, since a count or a `require` of the original has no meaning on the subset.
+
+## Threshold
+
+At first the copy required all of its targets. One dead scanner, which the original did not require, then kept the copy pending and failed it.
+
+| Option | Verdict |
+|---|---|
+| The original's `threshold` and `require` as typed | The ledger stores neither. A count can exceed the copy's targets, and a `require` with `zone` would select other robots by now. |
+| The receipts that the original still lacks | None, if it is `complete`, which is the usual reason for a resend |
+| Its required targets among those of the copy, and its share of them | Chosen. If the copy goes to every required target that lacks the message and completes, the two together meet the original's threshold. |
+
+If the original required none of the copy's targets, all are required: the copy would otherwise be `complete` without a receipt.
 
 ## Versions
 
@@ -32,3 +43,4 @@ A new version with a shorter retention than the old one has the same effect, and
 |---|---|
 | `TestResendReachesOnlyTheDevicesThatMissedAPatch` | It no longer expects a refusal while targets are pending, and asks for the scope `undelivered`. `TestResendReachesPendingAndUnappliedTargetsWithTheOriginalRetention` has the new rule. |
 | `TestResendNeverFollowsANewerVersionOrReplacesAClosure` | Its newer version had the same content, which is now allowed. It publishes other content, and still expects the 412. |
+| `TestResendReachesOnlyTheDevicesThatMissedAPatch`, again | Its original has `--threshold 1`, which the copy now keeps. It passes `--threshold all`, and still expects 2 of 2 deliveries. |

@@ -495,3 +495,12 @@ At `72af9b29`, one run of `tools/fault-check` failed the rule `foreign_disk`: a 
 A node writes `owner` before any other file, so a copy without it has no data, and any node may start on it. An experiment gave the same symptom: copies taken 2, 10 and 20 ms after the donor's start were empty and were accepted, and those taken after 30 to 300 ms were refused with exit code 1.
 
 The fault now repeats the copy until it has any file other than the temporary one of `owner`. The expected exit code is unchanged.
+
+## Names that silent sites may have too
+
+`TestOperateAFleetWithTheInstalledBinary` expected three messages to newly enrolled names to be `complete` while 59 sites had never answered. That is [the wrong answer of K35](../bugs/k35-one-name-in-two-sites.md).
+Their selectors now have `site=rotterdam`, with the same assertions, and a fourth message without it must be pending with unverified sites.
+
+## The threshold of a resend
+
+`TestResendReachesOnlyTheDevicesThatMissedAPatch` relied on a copy requiring all of its targets, and a copy now [keeps the original's threshold](../decisions/resend.md#threshold). Its two resends pass `--threshold all`, and its assertions are unchanged.
