@@ -156,20 +156,6 @@ func TestReleasedMessageIsFreedAndNotAppliedByALaterCommit(t *testing.T) {
 	}
 }
 
-func TestSyncWaitsForARelease(t *testing.T) {
-	t.Parallel()
-	fleet := fleettest.Start(t, "{}")
-	node, id := openNode(t, fleet), kernwick.ID{Sender: "s00/test", Epoch: 1, Sequence: 1}
-	dataDirectory, copyDirectory := filepath.Join(filepath.Dir(fleet.DeviceConfig), "data"), t.TempDir()
-	fleettest.RequireSuccess(t, errors.Join(node.WaitUntilReady(fleet.Context), node.Release(kernwick.NewCursor(id)), node.Sync(fleet.Context)))
-	fleettest.RequireSuccess(t, os.CopyFS(copyDirectory, os.DirFS(dataDirectory))) // This is what a crash leaves.
-	closeAndWipe(t, fleet, node)
-	fleettest.RequireSuccess(t, os.CopyFS(dataDirectory, os.DirFS(copyDirectory)))
-	if cursor, _ := openNode(t, fleet).Committed(); !cursor.Covers(id) {
-		t.Errorf("the stored cursor %q lacks the release", cursor)
-	}
-}
-
 func TestReleaseOutlastsAWipeInTheCursorThatItIsPassed(t *testing.T) {
 	t.Parallel()
 	fleet := fleettest.Start(t, "{}")

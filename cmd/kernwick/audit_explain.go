@@ -59,9 +59,6 @@ func (c *connection) fetchAuditEvents(filter client.AuditFilter) (events []*clie
 	return events, nil
 }
 
-// defaultZoneHistory is the period that the explanation of a zone covers without --since.
-const defaultZoneHistory = 24 * time.Hour
-
 func (c *connection) explainZone(path string, since, at time.Time) error {
 	site, zone, err := parseZonePath(path)
 	if err != nil {

@@ -24,7 +24,6 @@ import (
 )
 
 const (
-	rosterPollInterval = 100 * time.Millisecond
 	fleetDirectoryHelp = "fleet `directory` that holds " + fleet.AuthorityFileName
 )
 

@@ -26,9 +26,6 @@ import (
 	"github.com/kernwick/kernwick/internal/node/config"
 )
 
-// removalSpreadTimeout is how long an enrollment waits until its site learns of a removal in another.
-const removalSpreadTimeout = 5 * time.Second
-
 // enrollOptions holds the flags that describe a new member.
 type enrollOptions struct {
 	issuerOptions

@@ -14,10 +14,7 @@ import (
 
 const (
 	progressBarWidth = 24
-	// The intervals limit how often progress is drawn on a terminal, and written to a log.
-	terminalRefreshInterval = 50 * time.Millisecond
-	logRefreshInterval      = time.Second
-	eraseLine               = "\r\x1b[K"
+	eraseLine        = "\r\x1b[K"
 )
 
 // showProgress redraws one line on a terminal, and otherwise writes plain lines. It returns the last status.

@@ -6,7 +6,6 @@ import (
 	"io"
 	"os"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -15,8 +14,6 @@ import (
 	"github.com/kernwick/kernwick/cmd/internal/cli"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
-
-const defaultPublishWait = 30 * time.Second
 
 func newPublishCommand() *cobra.Command {
 	var publication client.Publication

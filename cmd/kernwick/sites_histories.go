@@ -20,8 +20,6 @@ import (
 	siteoperator "github.com/kernwick/kernwick/internal/gateway/operator"
 )
 
-const defaultStartWait = 2 * time.Minute
-
 // addFleetAction is addAPIAction for a command with --dir, whose fleet directory has the defaults of the API's flags.
 func addFleetAction(command *cobra.Command, usage string, run func(*connection, *siteoperator.Operator, []string) error) *cobra.Command {
 	directory := command.Flags().String("dir", "", usage)

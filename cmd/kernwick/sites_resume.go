@@ -17,12 +17,6 @@ import (
 	"github.com/kernwick/kernwick/cmd/internal/textformat"
 )
 
-const (
-	// robotJoinTimeout is how long running robots and a position feed may need to reach a new history.
-	robotJoinTimeout = 10 * time.Second
-	holdPollInterval = 250 * time.Millisecond
-)
-
 // resumeResult is the output of sites resume.
 type resumeResult struct {
 	Site string `json:"site"`

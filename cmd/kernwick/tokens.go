@@ -21,8 +21,6 @@ import (
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
-const defaultTokenLifetime = 365 * 24 * time.Hour
-
 // tokenOptions holds the flags of a new token.
 type tokenOptions struct {
 	fleetDirectory, class   string

@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"os"
 	"slices"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -19,12 +18,6 @@ import (
 	"github.com/kernwick/kernwick/internal/gateway/token"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/roster"
-)
-
-const (
-	defaultJoinTokenLifetime = 24 * time.Hour
-	// recordTimeout is short, because a token must also be creatable while no gateway answers.
-	recordTimeout = 3 * time.Second
 )
 
 func (o *tokenOptions) createJoinToken(api *connection, arguments []string) error {

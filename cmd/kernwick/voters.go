@@ -14,12 +14,6 @@ import (
 	"github.com/kernwick/kernwick/client"
 )
 
-const (
-	voterProgressInterval = 2 * time.Second
-	// voterStallTimeout is how long a command waits for a change of voters that needs an operator.
-	voterStallTimeout = 30 * time.Second
-)
-
 func isVoterWorking(voter client.Voter) bool { return voter.Reachable && !voter.StorageFailed }
 
 func isVoterActive(voter client.Voter) bool {

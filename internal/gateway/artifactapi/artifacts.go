@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/gateway/convert"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/artifact"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -67,7 +68,7 @@ func putVersion(x Exchange) error {
 	}
 	version := protocol.Version{Name: x.GetRequest().PathValue("version")}
 	if err := artifact.ValidateVersion(version.Name); err != nil {
-		return newProblem(http.StatusBadRequest, "version", version.Name, err)
+		return convert.Problem(http.StatusBadRequest, "version", version.Name, err)
 	}
 	payload, contentType, release, err := x.ReadPayload()
 	if err != nil {
@@ -76,7 +77,7 @@ func putVersion(x Exchange) error {
 	defer release()
 	if len(payload) == 0 {
 		// It usually comes from a failed export, and the version could never be corrected.
-		return newProblem(http.StatusBadRequest, "body", "", errors.New("body is empty, and must have the bytes of the version"))
+		return convert.Problem(http.StatusBadRequest, "body", "", errors.New("body is empty, and must have the bytes of the version"))
 	}
 	version.Digest, version.Size, version.ContentType = message.ComputeDigest(payload), uint32(len(payload)), contentType
 	response, err := x.CallLedger(name.Site(), &protocol.StoreVersion{Artifact: name, Version: version, Payload: payload})
@@ -178,7 +179,7 @@ func resendArtifact(x Exchange) error {
 
 func requireField(name, value string) error {
 	if value == "" {
-		return newProblem(http.StatusBadRequest, name, "", errors.New(name+" is missing or empty, and is required"))
+		return convert.Problem(http.StatusBadRequest, name, "", errors.New(name+" is missing or empty, and is required"))
 	}
 	return nil
 }

@@ -11,7 +11,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/gateway/convert"
 	"github.com/kernwick/kernwick/internal/gateway/token"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/artifact"
@@ -86,13 +86,6 @@ func ListRoutes() []Route {
 	return routes
 }
 
-// newProblem returns a problem whose detail is err, which describes the value of parameter.
-func newProblem(status int, parameter, value string, err error) error {
-	return &client.Problem{
-		Status: status, Title: http.StatusText(status), Detail: fmt.Sprintf("%.1000s", err), Parameter: parameter, Value: fmt.Sprintf("%.200s", value),
-	}
-}
-
 // isPermitted reports whether the token's senders, which also name artifacts, include name.
 func isPermitted(x Exchange, name artifact.Name) bool {
 	senders := x.GetClaims().Senders
@@ -103,10 +96,10 @@ func isPermitted(x Exchange, name artifact.Name) bool {
 func parseName(x Exchange, parameter, text string) (artifact.Name, error) {
 	name, err := artifact.ParseName(text)
 	if err != nil {
-		return "", newProblem(http.StatusBadRequest, parameter, text, err)
+		return "", convert.Problem(http.StatusBadRequest, parameter, text, err)
 	}
 	if claims := x.GetClaims(); !isPermitted(x, name) {
-		return "", newProblem(http.StatusForbidden, parameter, text, fmt.Errorf("artifact %q is outside the senders %v of token %q", text, claims.Senders, claims.Name))
+		return "", convert.Problem(http.StatusForbidden, parameter, text, fmt.Errorf("artifact %q is outside the senders %v of token %q", text, claims.Senders, claims.Name))
 	}
 	return name, nil
 }

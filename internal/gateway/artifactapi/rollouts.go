@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/gateway/convert"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
@@ -51,7 +52,7 @@ func parseField[T any](firstErr *error, name, text string, value *T, parse func(
 	}
 	var err error
 	if *value, err = parse(text); err != nil && *firstErr == nil {
-		*firstErr = newProblem(http.StatusBadRequest, name, text, err)
+		*firstErr = convert.Problem(http.StatusBadRequest, name, text, err)
 	}
 }
 
@@ -86,7 +87,7 @@ func authorizeRollout(x Exchange) (protocol.RolloutID, error) {
 	text := x.GetRequest().PathValue("id")
 	id, err := protocol.ParseRolloutID(text)
 	if err != nil {
-		return id, newProblem(http.StatusNotFound, "id", text, err)
+		return id, convert.Problem(http.StatusNotFound, "id", text, err)
 	}
 	_, err = parseName(x, "id", string(id.Artifact))
 	return id, cmp.Or(err, x.AuthorizeSite(id.Artifact.Site()))
@@ -104,7 +105,7 @@ func callForRollout(x Exchange, id protocol.RolloutID, operation protocol.Operat
 			return new(convertRollout(description, &description.Rollouts[i])), nil
 		}
 	}
-	return nil, newProblem(http.StatusNotFound, "id", id.String(), fmt.Errorf("rollout %s does not exist, or later ones of its artifact have displaced it", id))
+	return nil, convert.Problem(http.StatusNotFound, "id", id.String(), fmt.Errorf("rollout %s does not exist, or later ones of its artifact have displaced it", id))
 }
 
 func getRollout(x Exchange) error {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/gateway/convert"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/labelselector"
 	"github.com/kernwick/kernwick/internal/model/memberset"
@@ -78,7 +79,7 @@ func parseStates(text string) ([]protocol.ArtifactState, error) {
 	}
 	state, err := protocol.ParseEnum[protocol.ArtifactState]("state", text, protocol.ArtifactStateNames)
 	if err != nil {
-		return nil, newProblem(http.StatusBadRequest, "state", text, fmt.Errorf("%w, missing, none", err))
+		return nil, convert.Problem(http.StatusBadRequest, "state", text, fmt.Errorf("%w, missing, none", err))
 	}
 	return []protocol.ArtifactState{state}, nil
 }
@@ -88,10 +89,10 @@ func selectSites(x Exchange, text string) (sites []string, err error) {
 	rosters := x.ListRosters()
 	selector, err := labelselector.Parse(cmp.Or(text, roster.SiteKey))
 	if err != nil {
-		return nil, newProblem(http.StatusBadRequest, "selector", text, fmt.Errorf("selector: %w", err))
+		return nil, convert.Problem(http.StatusBadRequest, "selector", text, fmt.Errorf("selector: %w", err))
 	}
 	if err := selector.CheckNames(rosters, rosters); err != nil {
-		return nil, newProblem(http.StatusUnprocessableEntity, "selector", text, fmt.Errorf("selector: %w", err))
+		return nil, convert.Problem(http.StatusUnprocessableEntity, "selector", text, fmt.Errorf("selector: %w", err))
 	}
 	for _, site := range rosters {
 		if selector.AllowsSite(site.Site) && x.GetClaims().AllowsSite(site.Site) {
@@ -99,7 +100,7 @@ func selectSites(x Exchange, text string) (sites []string, err error) {
 		}
 	}
 	if len(sites) == 0 {
-		return nil, newProblem(http.StatusForbidden, "selector", text, errors.New("selector allows none of the sites of the token"))
+		return nil, convert.Problem(http.StatusForbidden, "selector", text, errors.New("selector allows none of the sites of the token"))
 	}
 	slices.Sort(sites)
 	return sites, nil
@@ -118,7 +119,7 @@ func parseCursor(text string) (peerCursor, error) {
 	site, indexText, _ := strings.Cut(text, "~")
 	index, err := strconv.ParseUint(indexText, 10, 32)
 	if err != nil {
-		return peerCursor{}, newProblem(http.StatusBadRequest, "after", text, fmt.Errorf("after %q is not a cursor that a previous page returned", text))
+		return peerCursor{}, convert.Problem(http.StatusBadRequest, "after", text, fmt.Errorf("after %q is not a cursor that a previous page returned", text))
 	}
 	return peerCursor{site: site, index: memberset.Index(index)}, nil
 }

@@ -1,4 +1,4 @@
-// Package convert turns a ledger's answers into the JSON types of package client. It is named for its calls, such as convert.Status.
+// Package convert turns a ledger's answers, and errors, into the JSON types of package client. It is named for its calls, such as convert.Status.
 //
 // Invariants:
 //

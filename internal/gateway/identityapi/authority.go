@@ -13,6 +13,7 @@ import (
 	"github.com/VictoriaMetrics/metrics"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/gateway/convert"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/identity"
@@ -32,7 +33,7 @@ func (s *Service) setIssuer(x Exchange) error {
 		err = verifyIssuer(s.getTrust(), issuer, site)
 	}
 	if err != nil {
-		return newProblem(http.StatusUnprocessableEntity, "issuer", "", fmt.Errorf("issuer of site %s: %w", site.Site, err))
+		return convert.Problem(http.StatusUnprocessableEntity, "issuer", "", fmt.Errorf("issuer of site %s: %w", site.Site, err))
 	}
 	if _, err := x.CallLedger(site.Site, change); err != nil {
 		return err

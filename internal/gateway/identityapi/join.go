@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/gateway/convert"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/gateway/token"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
@@ -24,32 +25,32 @@ import (
 // describeJoiningNode fails unless site can sign a certificate for a leaf of class.
 func describeJoiningNode(site *roster.Roster, class string) (fleet.Node, error) {
 	if site.Issuer == nil || len(site.ListKeyHolders()) == 0 {
-		return fleet.Node{}, newProblem(http.StatusConflict, "site", site.Site,
+		return fleet.Node{}, convert.Problem(http.StatusConflict, "site", site.Site,
 			fmt.Errorf("no gateway of site %[1]s has an issuer; run `kernwick authority delegate %[1]s --dir FLEET`", site.Site))
 	}
 	node, err := fleet.DescribeJoiningNode(site, class)
 	if err != nil {
-		return node, newProblem(http.StatusUnprocessableEntity, "class", class, err)
+		return node, convert.Problem(http.StatusUnprocessableEntity, "class", class, err)
 	}
 	return node, nil
 }
 
 func (s *Service) checkJoinTokenRequest(site *roster.Roster, request *client.JoinTokenRequest) error {
 	if err := message.ValidateName("name", request.Name); err != nil {
-		return newProblem(http.StatusUnprocessableEntity, "name", request.Name, err)
+		return convert.Problem(http.StatusUnprocessableEntity, "name", request.Name, err)
 	}
 	if request.Uses < 1 || uint64(request.Uses) > roster.MaxMemberCount {
-		return newProblem(http.StatusUnprocessableEntity, "uses", strconv.Itoa(request.Uses), fmt.Errorf("uses %d must be from 1 to %d", request.Uses, roster.MaxMemberCount))
+		return convert.Problem(http.StatusUnprocessableEntity, "uses", strconv.Itoa(request.Uses), fmt.Errorf("uses %d must be from 1 to %d", request.Uses, roster.MaxMemberCount))
 	}
 	if lifetime := time.Duration(request.Lifetime); lifetime <= 0 || lifetime > maxJoinTokenLifetime {
-		return newProblem(http.StatusUnprocessableEntity, "lifetime", lifetime.String(),
+		return convert.Problem(http.StatusUnprocessableEntity, "lifetime", lifetime.String(),
 			fmt.Errorf("lifetime %s of a join token must be positive and at most %s", lifetime, maxJoinTokenLifetime))
 	}
 	if _, err := describeJoiningNode(site, request.Class); err != nil {
 		return err
 	}
 	if !request.NotRobot && !slices.Contains(site.Settings.RobotClasses, request.Class) && !fleet.IsKnownNonRobot(request.Class, s.gateway.GetRosters()) {
-		return newProblem(http.StatusUnprocessableEntity, "class", request.Class, fleet.NewIgnoredClassError(request.Class, site.Site, site.Settings.RobotClasses))
+		return convert.Problem(http.StatusUnprocessableEntity, "class", request.Class, fleet.NewIgnoredClassError(request.Class, site.Site, site.Settings.RobotClasses))
 	}
 	return nil
 }
@@ -70,7 +71,7 @@ func (s *Service) createJoinToken(x Exchange) error {
 	}
 	text := token.IssueJoinToken(claims)
 	if len(text) > token.MaxLength {
-		return newProblem(http.StatusConflict, "site", site.Site, fmt.Errorf(
+		return convert.Problem(http.StatusConflict, "site", site.Site, fmt.Errorf(
 			"a token would have %d bytes, more than the limit of %d; remove certificates from %s, and delegate again", len(text), token.MaxLength, fleet.TLSAuthorityFileName))
 	}
 	claims.Digest = token.ComputeDigest(text)
@@ -88,7 +89,7 @@ func parsePublicKey(encoded []byte) (identity.PublicKey, error) {
 		_, err = probe.ECDH(publicKey)
 	}
 	if err != nil {
-		return identity.PublicKey{}, newProblem(http.StatusUnprocessableEntity, "public_key", "", fmt.Errorf("public_key of %d bytes is no valid X25519 key", len(encoded)))
+		return identity.PublicKey{}, convert.Problem(http.StatusUnprocessableEntity, "public_key", "", fmt.Errorf("public_key of %d bytes is no valid X25519 key", len(encoded)))
 	}
 	return identity.PublicKey(encoded), nil
 }
@@ -97,7 +98,7 @@ func (s *Service) joinSite(x Exchange) error {
 	var request client.JoinRequest
 	claims := x.GetClaims()
 	if !claims.IsJoinToken() {
-		return newProblem(http.StatusForbidden, "Authorization", "", errors.New("a device joins only with a token from `kernwick tokens create --action enroll`"))
+		return convert.Problem(http.StatusForbidden, "Authorization", "", errors.New("a device joins only with a token from `kernwick tokens create --action enroll`"))
 	}
 	site, err := s.readSiteRequest(x, &request)
 	if err != nil {
@@ -144,7 +145,7 @@ func (s *Service) waitForCredentials(x Exchange, site string, index memberset.In
 		chain = current.BuildChain(index)
 		return len(chain.Certificates) > 0 && chain.Certificates[0].CheckExpiry(time.Now()) == nil
 	}) {
-		return nil, newProblem(http.StatusServiceUnavailable, "site", site,
+		return nil, convert.Problem(http.StatusServiceUnavailable, "site", site,
 			fmt.Errorf("the device is enrolled, but no gateway of site %s has signed its certificate within %s; repeat the request", site, certificateTimeout))
 	}
 	return &identity.Credentials{

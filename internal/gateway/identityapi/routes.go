@@ -2,11 +2,9 @@ package identityapi
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 	"time"
 
-	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/gateway/token"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/roster"
@@ -47,13 +45,6 @@ func ListRoutes() []Route {
 		{http.MethodPost, "/v1/tokens", signed, (*Service).recordOwnToken},
 		{http.MethodPost, "/v1/sites/{site}/join-tokens", admin, (*Service).createJoinToken},
 		{http.MethodPost, "/v1/sites/{site}/join", []token.Action{token.Enroll}, (*Service).joinSite},
-	}
-}
-
-// newProblem returns a problem whose detail is err, which describes the value of parameter.
-func newProblem(status int, parameter, value string, err error) error {
-	return &client.Problem{
-		Status: status, Title: http.StatusText(status), Detail: fmt.Sprintf("%.1000s", err), Parameter: parameter, Value: fmt.Sprintf("%.200s", value),
 	}
 }
 

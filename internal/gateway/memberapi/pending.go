@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/gateway/convert"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
@@ -38,10 +39,8 @@ func parsePendingQuery(x Exchange) (query protocol.PendingQuery, err error) {
 		return query, err
 	}
 	if query.After, err = strconv.ParseUint(cursor, 10, 64); err != nil || query.Sender == "" {
-		return query, &client.Problem{
-			Status: http.StatusBadRequest, Title: http.StatusText(http.StatusBadRequest), Parameter: "after", Value: fmt.Sprintf("%.200s", cursor),
-			Detail: fmt.Sprintf(`after %.200q must be the "next" of a previous page, and needs sender`, cursor),
-		}
+		return query, convert.Problem(http.StatusBadRequest, "after", cursor,
+			fmt.Errorf(`after %.200q must be the "next" of a previous page, and needs sender`, cursor))
 	}
 	return query, nil
 }

@@ -31,7 +31,7 @@ const (
 
 // For startspacing.go.
 const (
-	// grantRecordInterval separates the updates of that time. Each covers two intervals in advance.
+	// grantRecordInterval separates the updates of the owner file's modification time. Each covers two intervals in advance.
 	grantRecordInterval = 150 * time.Millisecond
 )
 

@@ -9,7 +9,7 @@ import (
 
 // For first_ages.go.
 const (
-	// firstAgeTimeout bounds that work for a device that gets no lease.
+	// firstAgeTimeout bounds the extra polls and answers for a device that gets no lease.
 	firstAgeTimeout = health.PromisedDelay
 	// For urgentPeriod, each confirmation that gives no age is followed by another. That spans the commit which ends a suspension.
 	urgentPeriod = health.TargetDelay / 2
