@@ -69,7 +69,7 @@ func (n *testNode) listPageFiles() []string {
 		n.cluster.t.Fatal(err)
 	}
 	return slices.DeleteFunc(names, func(name string) bool {
-		return !store.IsSegmentName(voterrecord.LogNamePrefix+"1"+voterrecord.LogSeparator+pageLogName, name)
+		return !store.IsSegmentName(voterrecord.LogNamePrefix+"1"+voterrecord.LogSeparator+voterrecord.PageLogName, name)
 	})
 }
 

@@ -6,6 +6,7 @@
 //	ledger                     the replica: proposals, reads, watches, voters, recovery
 //	admission, clock           soft state of a leader; ledger time
 //	messagewatch               the leader's watches of messages and senders
+//	offline                    stored rosters and imports, without a replica
 //	fsm                        commands, snapshots, exports, and changes that span several parts
 //	fsm/zones                  closures, clearance and holds
 //	fsm/messages, members      messages and receipts; starts and positions

@@ -28,7 +28,7 @@ func (r *Replica) removeReleasedLog() {
 	r.config.Submit(job.Job{
 		// The Raft log goes last, because it is what shows that files remain.
 		Run: func() {
-			err = cmp.Or(RemoveFiles(files, pageLogName+"-"), RemoveFiles(files, voterrecord.ReleasedLogPrefix))
+			err = cmp.Or(RemoveFiles(files, voterrecord.PageLogName+"-"), RemoveFiles(files, voterrecord.ReleasedLogPrefix))
 		},
 		Finish: func(monotonic.Time) {
 			if err != nil {

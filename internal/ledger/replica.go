@@ -15,6 +15,7 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger/fsm"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
+	"github.com/kernwick/kernwick/internal/ledger/voterrecord"
 	"github.com/kernwick/kernwick/internal/model/codec"
 	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/roster"
@@ -32,9 +33,6 @@ func (r *Replica) FindFeedRoster(siteName string, known *wire.FeedRoster) *wire.
 func (r *Replica) SetTimeoutExtension(extension time.Duration) {
 	r.group.SetTimeoutExtension(extension)
 }
-
-// pageLogName is the name of the log of a replica's pages.
-const pageLogName = "history"
 
 // minSnapshotThresholdBytes is the least growth of the log between snapshots. The log is in memory, so the threshold follows the cache.
 const minSnapshotThresholdBytes = 64 << 10
@@ -128,7 +126,7 @@ func (r *Replica) openState(now monotonic.Time) error {
 		return err
 	}
 	pages, err := pagestore.Open(store.Config{
-		FS: groupConfig.FS, Name: pageLogName, SegmentBytes: config.Limits.GetPageSegmentBytes(), Submit: config.Submit, Logger: config.Logger,
+		FS: groupConfig.FS, Name: voterrecord.PageLogName, SegmentBytes: config.Limits.GetPageSegmentBytes(), Submit: config.Submit, Logger: config.Logger,
 	})
 	if err != nil {
 		return err

@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
+	"github.com/kernwick/kernwick/internal/ledger/offline"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
+	"github.com/kernwick/kernwick/internal/ledger/voterrecord"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/storage/store"
@@ -35,9 +37,9 @@ func TestRostersAreReadFromAStoredSnapshot(t *testing.T) {
 	names, err := follower.disk.List()
 	ledgertest.ExpectEqual(t, "error of List", nil, err)
 	for _, name := range names {
-		storetest.WriteFile(t, SelectFiles(dataDirectory, "s00"), name, storetest.ReadFile(t, follower.disk, name))
+		storetest.WriteFile(t, voterrecord.SelectFiles(dataDirectory, "s00"), name, storetest.ReadFile(t, follower.disk, name))
 	}
-	rosters, err := ReadStoredRosters(dataDirectory)
+	rosters, err := offline.ReadStoredRosters(dataDirectory)
 	ledgertest.ExpectEqual(t, "error of ReadStoredRosters", nil, err)
 	home, _ := roster.FindMember("s00-new", rosters)
 	ledgertest.ExpectEqual(t, "the enrolled member is found", true, home != nil)

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
+	"github.com/kernwick/kernwick/internal/ledger/voterrecord"
 	"github.com/kernwick/kernwick/internal/storage/store/storetest"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
@@ -57,7 +57,7 @@ func TestEveryRoleStartsWithAnUnreadableSectorInEachFile(t *testing.T) {
 	for _, name := range nodeOfEachRole {
 		disk := f.GetDisk(name).Clone()
 		if strings.Contains(name, "gateway") {
-			storetest.WriteFile(t, ledger.SelectFiles(disk, "s00"), "raft.snapshot", make([]byte, 1024))
+			storetest.WriteFile(t, voterrecord.SelectFiles(disk, "s00"), "raft.snapshot", make([]byte, 1024))
 		}
 		for _, fileName := range f.listFiles(disk) {
 			disk.SetUnreadable(fileName, 0)

@@ -9,6 +9,7 @@ import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/base/queue"
 	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/voterrecord"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/model/wire"
@@ -65,7 +66,7 @@ func (r *Router) openLedger(now monotonic.Time, site string, listStoredPayloads 
 	hosted := &hostedLedger{router: r, site: site, announced: wire.Leadership{Site: site}}
 	hosted.holdings, hosted.currentAt = holdingsTracker{store: config.Payloads.Store()}, now
 	hosted.replica, err = r.openReplica(now, ledger.ReplicaConfig{
-		Site: site, Self: config.Self.Name, Rosters: config.Directory.Rosters(), FS: ledger.SelectFiles(config.FS, site), Submit: config.Submit,
+		Site: site, Self: config.Self.Name, Rosters: config.Directory.Rosters(), FS: voterrecord.SelectFiles(config.FS, site), Submit: config.Submit,
 		Random: config.Random, WallTime: config.WallTime, Logger: config.Logger, Limits: config.Limits, Host: hosted,
 		GetPayloadHoldings: hosted.holdings.getHoldings, ChecksInvariants: config.ChecksInvariants, CanRetainBacklog: config.Payloads.CanRetainBacklog,
 	})

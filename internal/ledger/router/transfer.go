@@ -14,6 +14,7 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/ledger/export"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
+	"github.com/kernwick/kernwick/internal/ledger/voterrecord"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/storage/ledgerfiles"
 	"github.com/kernwick/kernwick/internal/storage/payload"
@@ -222,7 +223,7 @@ func (r *Router) findOrOpenTransfer(now monotonic.Time, site string, step *proto
 }
 
 func (r *Router) addTransfer(now monotonic.Time, site string, id uint64) *transferSession {
-	session := &transferSession{id: id, site: site, usedAt: now, files: ledger.SelectFiles(r.config.FS, site)}
+	session := &transferSession{id: id, site: site, usedAt: now, files: voterrecord.SelectFiles(r.config.FS, site)}
 	r.transfers = append(r.transfers, session)
 	return session
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/ledger/export"
+	"github.com/kernwick/kernwick/internal/ledger/offline"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/storage/payload"
 	"github.com/kernwick/kernwick/internal/storage/store"
@@ -52,7 +53,7 @@ func (r *Router) startImport(session *transferSession, settings protocol.Transfe
 		return
 	}
 	session.imported.isStarted = true
-	config := ledger.ImportConfig{
+	config := offline.ImportConfig{
 		Site: session.site, Files: session.files, Log: ledger.SelectImportedLog(session.files, session.id),
 		Limits: r.config.Limits, Logger: r.config.Logger,
 	}
@@ -69,7 +70,7 @@ func (r *Router) startImport(session *transferSession, settings protocol.Transfe
 		if err != nil {
 			return err
 		}
-		summary, err := ledger.WriteImportedLog(config, bufio.NewReaderSize(io.NewSectionReader(file, 0, size), protocol.MaxTransferBytes))
+		summary, err := offline.WriteImportedLog(config, bufio.NewReaderSize(io.NewSectionReader(file, 0, size), protocol.MaxTransferBytes))
 		if err != nil {
 			return err
 		}

@@ -3,7 +3,7 @@ package relayrole
 
 import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/offline"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/ledger/router"
 	"github.com/kernwick/kernwick/internal/model/identity"
@@ -30,7 +30,7 @@ func (p Provider) Open(now monotonic.Time, host engine.Host) (engine.RelayRole, 
 
 // ReadLedgerRosters implements engine.RelayProvider.
 func (Provider) ReadLedgerRosters(files store.FS) ([]*roster.Roster, error) {
-	return ledger.ReadStoredRosters(files)
+	return offline.ReadStoredRosters(files)
 }
 
 // Engine adds a gateway's calls to an engine that has Provider.

@@ -1,4 +1,4 @@
-package ledger
+package offline
 
 import (
 	"fmt"
@@ -15,11 +15,6 @@ import (
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
-// SelectFiles returns the part of a data directory that holds the replica of site.
-func SelectFiles(files store.FS, site string) store.FS {
-	return store.WithPrefix(files, ledgerfiles.FormatPrefix(site))
-}
-
 // ReadStoredRosters returns the rosters in the live snapshots and logs of a data directory, which it does not change.
 func ReadStoredRosters(files store.FS) (rosters []*roster.Roster, err error) {
 	names, err := files.List()
@@ -27,13 +22,13 @@ func ReadStoredRosters(files store.FS) (rosters []*roster.Roster, err error) {
 		return nil, err
 	}
 	for _, site := range ledgerfiles.ListSites(names) {
-		record, err := voterrecord.Read(SelectFiles(files, site), nil)
+		record, err := voterrecord.Read(voterrecord.SelectFiles(files, site), nil)
 		if err != nil {
 			return nil, fmt.Errorf("read the ledger of site %s: %w", site, err)
 		} else if record.LogName == "" {
 			continue
 		}
-		proposals, err := consensus.ReadStored(voterrecord.SelectLog(SelectFiles(files, site), record.LogName), func(snapshot io.Reader) error {
+		proposals, err := consensus.ReadStored(voterrecord.SelectLog(voterrecord.SelectFiles(files, site), record.LogName), func(snapshot io.Reader) error {
 			found, err := readSnapshotRosters(snapshot)
 			rosters = append(rosters, found...)
 			return err
