@@ -81,6 +81,12 @@ groups:
         annotations:
           summary: A required device has not confirmed a safety message for 30 s.
           runbook: docs/operate/operations.md#a-stuck-robot
+      - alert: KernwickSafetyMessageFailed
+        expr: max by (site) ((kernwick_last_failure_timestamp_seconds{priority="safety"} > 0 > time() - 900) * on (instance) group_left (site) instance:kernwick_site:info)
+        labels: {severity: warning}
+        annotations:
+          summary: A safety message has failed in the last 15 minutes. `kernwick events --kind outcome` names it.
+          runbook: docs/operate/operations.md#a-stuck-robot
       - alert: KernwickSafetyMessagesSlow
         expr: max by (site) ((kernwick_completion_p99_seconds{priority="safety"} > 2) * on (instance) group_left (site) instance:kernwick_site:info)
         for: 5m

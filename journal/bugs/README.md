@@ -321,7 +321,7 @@ Each entry by its file, whose name starts with the ID or the area. [Known issues
 - [t-runbooks-4-two-voters](t-runbooks-4-two-voters.md): a site with two voters looked healthy
 - [t-runbooks-5-interrupted-sites-add](t-runbooks-5-interrupted-sites-add.md): an interrupted `sites add` could not be repeated
 - [t-runbooks-6-transfer-drops-decoders](t-runbooks-6-transfer-drops-decoders.md): a transfer dropped a robot's own decoders
-- [t-runbooks-7-failed-message-without-alert](t-runbooks-7-failed-message-without-alert.md): no alert for a failed safety message (open)
+- [t-runbooks-7-failed-message-without-alert](t-runbooks-7-failed-message-without-alert.md): no alert for a failed safety message
 - [t-zones-5-duplicate-hides-refusal](t-zones-5-duplicate-hides-refusal.md): a duplicate's refusal of a closure was dropped
 - [t-zones-10-cut-off-copy](t-zones-10-cut-off-copy.md): a duplicate ended while the copy had a valid state
 - [upgrade5-1-first-release-backup](upgrade5-1-first-release-backup.md): A backup of the first release hid a loss of history

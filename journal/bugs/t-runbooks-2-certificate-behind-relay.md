@@ -7,5 +7,5 @@
 
 ## Status
 
-Open, and no fix was built. Each relay would have to report the earliest expiry among its peers to the leader, or serve metrics of its own.
-Either is a new feature, and was left out.
+Open only for a site without an issuer. With one, every relay reports its peers' certificates to the ledger, and gateways export the earliest expiry as `earliest_member`, which the alert covers.
+Reporting without an issuer would add commits to the start of every fleet, and was not tried.

@@ -504,3 +504,11 @@ Their selectors now have `site=rotterdam`, with the same assertions, and a fourt
 ## The threshold of a resend
 
 `TestResendReachesOnlyTheDevicesThatMissedAPatch` relied on a copy requiring all of its targets, and a copy now [keeps the original's threshold](../decisions/resend.md#threshold). Its two resends pass `--threshold all`, and its assertions are unchanged.
+
+## A failed safety message, and names in the client's tests
+
+| Check | Change |
+|---|---|
+| `TestStatisticsCountAFailedMessageWithAPendingTarget`, an expected failure | Replaced by `TestStatisticsHaveTheTimeOfTheLastFailure`: the same refusal must show in the statistics, as a failure instead of a pending message. |
+| Four tests of `client` that closed or released a zone with empty names | They use real names, with the same assertions. |
+| The backup drills in `e2e` | Stricter: the robot has connected before, and keeps its data directory. |

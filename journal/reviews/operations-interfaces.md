@@ -41,3 +41,24 @@ The fault tests that expect an unknown outcome still need their exchanges on loo
 | The specification check | As strict for required parameters. It removes only the `id:` line, and still checks that event's data. |
 | The robot's size, from 5.5 to 5.75 MB | Weaker, and [recorded as a miss](../decisions/device-build.md) |
 | The words of `docs/concepts`, from 4,000 to 4,800 | Weaker. The new page on artifacts has 823 of 4,785, so the other pages still meet the old budget. |
+
+## The dashboards
+
+A model later used the dashboard in Chromium at 1,280 and 390 px, with 375 robots and three small sites, paused and parked robots, and a running, a complete and a reverted rollout. No page scrolled sideways.
+
+| Finding | Change |
+|---|---|
+| The search field kept its text, so the next name was appended to it | It is cleared |
+| On a desktop, a device's page opened below the zones, with its pending messages off the screen | It comes first, at full width |
+| On a phone, 14 open zones pushed the sites' problems 1,100 px down | Open zones share rows |
+| An artifact counted its pending devices, with no way to their names | It names the command |
+
+Grafana was not available. The keys and value ranges of `packaging/grafana.json` were compared, by reading, with `kinds/dashboard/dashboard_kind.cue` at commit `00139e84` of Grafana, whose default `schemaVersion` is 36, against the file's 39.
+No key contradicts it. The file omits keys that Grafana is expected to default, such as a variable's `hide`, and that schema does not cover panel options or queries.
+
+## The time of each command
+
+`e2e/time-operations` on a shared machine found two slow commands.
+
+- **A restore** sent each 256 KiB step to one voter after the other. Sending it to all at once cut the import of 60 MiB on three voters from 8.9 and 8.2 s to 4.8 and 4.4 s, in alternating runs. The command's other 9 s did not change.
+- **`rotate`, `retire` and `delegate --all`** took 15 to 21 s for 60 sites and under 0.4 s for 10. [The probable cause](../decisions/identity.md#measurements) is quadratic in the sites, whose 62 gateways shared that machine. They are rare, and were not changed.

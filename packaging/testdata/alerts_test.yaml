@@ -134,3 +134,21 @@ tests:
       - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
         eval_time: 8m
         exp_samples: [{labels: '{alertname="KernwickSenderNamesLow", site="a"}', value: 1}]
+
+  - name: a failed safety message alerts for 15 minutes
+    interval: 1m
+    input_series:
+      - {series: 'kernwick_info{job="kernwick", instance="a1", site="a"}', values: 1x20}
+      - {series: 'kernwick_info{job="kernwick", instance="b1", site="b"}', values: 1x20}
+      - {series: 'up{job="kernwick", instance="a1"}', values: 1x20}
+      - {series: 'up{job="kernwick", instance="b1"}', values: 1x20}
+      - {series: 'kernwick_last_failure_timestamp_seconds{instance="a1", priority="safety"}', values: 0 60x19}
+      - {series: 'kernwick_last_failure_timestamp_seconds{instance="b1", priority="safety"}', values: 0x20}
+      - {series: 'kernwick_last_failure_timestamp_seconds{instance="b1", priority="bulk"}', values: 0 60x19}
+    promql_expr_test:
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples: [{labels: '{alertname="KernwickSafetyMessageFailed", site="a"}', value: 1}]
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 18m
+        exp_samples: []

@@ -240,6 +240,7 @@ func (c *Collector) writeLedgerMetrics(output io.Writer) {
 		label := fmt.Sprintf("{priority=%q}", messages.Priority)
 		writeGauge(output, "kernwick_pending_messages"+label, messages.PendingCount)
 		writeGauge(output, "kernwick_oldest_pending_message_age_seconds"+label, messages.OldestPendingAge.Seconds())
+		writeGauge(output, "kernwick_last_failure_timestamp_seconds"+label, messages.LastFailedAt)
 		if messages.CompletedCount > 0 {
 			writeGauge(output, "kernwick_completion_median_seconds"+label, messages.MedianLatency.Seconds())
 			writeGauge(output, "kernwick_completion_p99_seconds"+label, messages.P99Latency.Seconds())

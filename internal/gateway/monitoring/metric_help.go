@@ -40,6 +40,7 @@ var metricHelp = map[string]string{
 	"capacity_used_ratio":                "Share of a configured limit that is in use.",
 	"pending_messages":                   "Messages of the site's senders whose outcome is pending.",
 	"oldest_pending_message_age_seconds": "Time since the acceptance of the oldest pending message.",
+	"last_failure_timestamp_seconds":     "Unix time at which a message of the site's senders last failed, or 0.",
 	"completion_median_seconds":          "Median time from acceptance to completion in the last minute.",
 	"completion_p99_seconds":             "99th percentile of the time from acceptance to completion in the last minute.",
 

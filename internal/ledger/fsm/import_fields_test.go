@@ -24,7 +24,7 @@ var fieldClassesByType = map[reflect.Type]ledgertest.FieldClasses{
 	reflect.TypeFor[core.Scalars](): {
 		Exported: "Epoch Stamp History LastNumber AuditHead Losses AnsweredMembers UncheckedNames Replacements",
 		Derived:  "NeedsEpoch StartedThrough PageLength InterruptedAt",
-		Ended:    "Charters LeavingVoters Phase Timeline Tickets Order Withholdings",
+		Ended:    "Charters LeavingVoters Phase Timeline Tickets Order Withholdings LastFailedAt",
 	},
 	reflect.TypeFor[core.Inheritance](): {
 		Exported: "VoidNumber ElectionCount", Derived: "InheritedHeads InheritedNumber ResumedAt LossEpoch Freezes", Ended: "EndedRuns ForgottenEpoch SiteWitnesses",

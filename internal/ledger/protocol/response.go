@@ -488,6 +488,8 @@ type MessageStatistics struct {
 	// CompletedCount is the number of messages that completed in the last minute. The latencies are theirs, from acceptance.
 	CompletedCount            int
 	MedianLatency, P99Latency time.Duration
+	// LastFailedAt is in Unix seconds, or 0 if no message has failed.
+	LastFailedAt int64
 }
 
 // AddCounts adds other, or with sign -1 subtracts it.

@@ -81,6 +81,8 @@ type Scalars struct {
 	PageLength int `cbor:"PageLength,omitempty"`
 	// InterruptedAt is the time of the last command before the last resumption, or 0.
 	InterruptedAt ledgertime.Wall `cbor:"InterruptedAt,omitempty"`
+	// LastFailedAt is, by priority, when a message of the site's senders last failed, or 0. It serves only monitoring.
+	LastFailedAt [message.Bulk + 1]ledgertime.Wall `cbor:"LastFailedAt,omitzero"`
 	// Losses is replaced, never modified.
 	Losses []audit.Loss `cbor:"Losses,omitempty"`
 	// AnsweredMembers is by site. It is replaced, never modified.

@@ -71,6 +71,9 @@ func (s *RecentMessages) setArchivedOutcome(m *archivedMessage, current protocol
 func (s *RecentMessages) recordOutcome(header *feed.Header, messageTerms *terms, outcome protocol.Outcome) {
 	if outcome != protocol.OutcomePending && !messageTerms.IsZoneMessage() {
 		s.RecordEvent(audit.Event{Kind: audit.KindOutcome, Message: audit.ConvertID(header.GetID()), State: outcome.String()})
+		if outcome == protocol.OutcomeFailed {
+			s.LastFailedAt[header.Priority] = s.Stamp.Wall
+		}
 	}
 }
 

@@ -65,6 +65,9 @@ func (s *Store) ComputeMessageStatistics(now ledgertime.Wall) []protocol.Message
 		if current.PendingCount > 0 {
 			current.OldestPendingAge = max(time.Duration(now-pending[priority].oldestAcceptedAt), 0)
 		}
+		if failedAt := s.LastFailedAt[priority]; failedAt != 0 {
+			current.LastFailedAt = failedAt.ToTime().Unix()
+		}
 		slices.Sort(sorted)
 		if len(sorted) > 0 {
 			current.MedianLatency, current.P99Latency = sorted[len(sorted)/2], sorted[len(sorted)*99/100]
