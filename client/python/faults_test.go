@@ -142,15 +142,15 @@ func TestChangeFailsOverAsOneCall(t *testing.T) {
 	}
 }
 
-// closeThroughGateways runs a close with a refusing address and one gateway for each handler, and reports whether each of those has got a copy.
-func closeThroughGateways(t *testing.T, start starter, timeout time.Duration, handlers []http.HandlerFunc) (actual outcome, hasReachedAll bool) {
+// closeThroughGateways runs a close with a refusing address and one gateway for each handler, and reports whether one of those has got a copy.
+func closeThroughGateways(t *testing.T, start starter, timeout time.Duration, handlers []http.HandlerFunc) (actual outcome, isReceived bool) {
 	addresses, logs := []string{bindRefusingAddress(t)}, make([]*changeLog, len(handlers))
 	for index, handler := range handlers {
 		logs[index] = new(changeLog)
 		addresses = append(addresses, logs[index].startGateway(t, handler))
 	}
 	actual = start(timeout, addresses...)("close", "")
-	return actual, !slices.ContainsFunc(logs, func(log *changeLog) bool { return len(log.listCalls()) == 0 })
+	return actual, slices.ContainsFunc(logs, func(log *changeLog) bool { return len(log.listCalls()) > 0 })
 }
 
 func TestOutcomeOfAChangeWithoutASuccess(t *testing.T) {
@@ -172,10 +172,10 @@ func TestOutcomeOfAChangeWithoutASuccess(t *testing.T) {
 				if test.expected == rejected && name != "overload" {
 					timeout = longTimeout
 				}
-				actual, hasReachedAll := closeThroughGateways(t, start, timeout, test.handlers)
-				// A stall of the machine can use up the timeout before a copy is sent. That is another case, with another outcome.
-				for ; !hasReachedAll && timeout < longTimeout; timeout *= 2 {
-					actual, hasReachedAll = closeThroughGateways(t, start, 2*timeout, test.handlers)
+				actual, isReceived := closeThroughGateways(t, start, timeout, test.handlers)
+				// A stall of the machine can use up the timeout before any copy is sent. Only then is unavailable correct, and the close is repeated.
+				for ; actual == unavailable && test.expected != unavailable && !isReceived && timeout < longTimeout; timeout *= 2 {
+					actual, isReceived = closeThroughGateways(t, start, 2*timeout, test.handlers)
 				}
 				// A copy that is still open at the timeout makes any outcome unknown.
 				if actual != test.expected && (name != "overload" || actual != unknown) {
