@@ -43,7 +43,7 @@ func readGapAndWipe(t *testing.T, fleet *fleettest.Fleet) (id message.ID, restor
 	return id, restored
 }
 
-// requireNeverApplied commits a later message after cursor, and requires that only that one is applied.
+// applyLaterMessage publishes a message, commits it after cursor, and waits until it is applied.
 func applyLaterMessage(t *testing.T, fleet *fleettest.Fleet, node *kernwick.Node, cursor kernwick.Cursor) {
 	t.Helper()
 	later := fleet.Publish(protocol.Publish{}, nil)
@@ -52,6 +52,7 @@ func applyLaterMessage(t *testing.T, fleet *fleettest.Fleet, node *kernwick.Node
 	fleet.WaitUntilApplied(later)
 }
 
+// requireNeverApplied commits a later message after cursor, and requires that only that one is applied.
 func requireNeverApplied(t *testing.T, fleet *fleettest.Fleet, node *kernwick.Node, cursor kernwick.Cursor, missedID message.ID) {
 	t.Helper()
 	applyLaterMessage(t, fleet, node, cursor)
