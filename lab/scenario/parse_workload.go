@@ -216,6 +216,7 @@ func (s *Scenario) decodeSelection(node *yaml.Node, selection *Selection) error 
 		"site":          decodeScalar(&selection.Site, parseInteger(0, len(s.Sites)-1)),
 		"fraction":      decodeScalar(&selection.Fraction, parseNumber(1e-9, 1)),
 		"count":         decodeScalar(&selection.Count, parseInteger(1, maxNodeCount)),
+		"skip_first":    decodeScalar(&selection.SkippedCount, parseInteger(1, maxNodeCount)),
 		"hosts_sender":  decodeScalar(&selection.HostsSender, parseName),
 		"whole_machine": decodeScalar(&selection.IsWholeMachine, parseBoolean),
 	})
@@ -224,6 +225,8 @@ func (s *Scenario) decodeSelection(node *yaml.Node, selection *Selection) error 
 		return err
 	case entry.hasKey("fraction") && entry.hasKey("count"):
 		return entry.rejectKey("count", "cannot be combined with fraction")
+	case entry.hasKey("hosts_sender") && entry.hasKey("skip_first"):
+		return entry.rejectKey("skip_first", "cannot be combined with hosts_sender")
 	case entry.hasKey("hosts_sender") && s.FindTraffic(selection.HostsSender) < 0:
 		return entry.rejectKey("hosts_sender", "%q is not the name of a traffic entry", selection.HostsSender)
 	case entry.hasKey("hosts_sender") && !slices.Contains([]string{"", GatewayClass}, selection.Class):

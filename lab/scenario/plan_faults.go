@@ -111,7 +111,7 @@ func (s *Scenario) listMatchingNodes(selection *Selection) []int {
 			matches = append(matches, index)
 		}
 	}
-	return matches
+	return matches[min(selection.SkippedCount, len(matches)):]
 }
 
 func (s *Scenario) listHostingSites(selection *Selection) []int {

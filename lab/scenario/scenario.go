@@ -302,6 +302,8 @@ type Selection struct {
 	Site     int
 	Fraction float64
 	Count    int
+	// SkippedCount omits that many of the first nodes that match Class and Site, such as a site's dedicated voters.
+	SkippedCount int
 	// HostsSender names a traffic entry, and selects the ledger leader of one of its senders.
 	HostsSender string
 	// IsWholeMachine extends the selection to every node on the machine of a selected one.

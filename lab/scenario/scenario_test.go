@@ -97,6 +97,8 @@ func TestErrorsNameTheLine(t *testing.T) {
 		{"stop: 8s", "stop: 1s", 10},
 		{"action: pause", "action: throttle", 12},
 		{"count: 3}", "count: 11}", 13},
+		{"count: 3}", "count: 3, skip_first: 8}", 13},
+		{"bursts, count: 1}", "bursts, skip_first: 1}", 14},
 		{"sender: bursts", "sender: other", 14},
 		{"{site: 1}", "{site: 2}", 15},
 		{"closure_p99", "closure_p98", 16},

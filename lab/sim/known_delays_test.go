@@ -85,7 +85,7 @@ func TestClearanceAfterTheRestartOfASoleVoterIsAtMostTwoSecondsLate(t *testing.T
 // These scenarios have the triggers of K31, K33 and K38.
 func TestReturningRobotsAndTwoPausedGatewaysAddAtMostTwoSeconds(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"return-from-throttle.yaml", "return-to-broadcasts.yaml", "two-paused-gateways.yaml"} {
+	for _, name := range []string{"return-from-throttle.yaml", "return-to-broadcasts.yaml", "two-paused-gateways.yaml", "two-paused-relays.yaml"} {
 		t.Run(name, func(t *testing.T) {
 			if err := findLateDelivery(t, "testdata/"+name, 3); err != nil {
 				t.Error(err)

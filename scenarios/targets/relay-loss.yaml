@@ -1,5 +1,5 @@
 # site.yaml in which a random gateway is lost four times, each during a patch: twice killed, and twice paused.
-# The added delay is the longest closure less the median.
+# The first three gateways are dedicated voters, which serve no device. The added delay is the longest closure less the median.
 seed: 2
 duration: 60s
 drain: 45s
@@ -20,6 +20,6 @@ faults:
   - {at: 2s, for: 18s, every: 20s, action: pause, select: {class: robot, fraction: 0.025}}
   - {at: 3s, for: 18s, every: 20s, action: throttle, rate: 256Kbit, select: {class: robot, fraction: 0.025}}
   - {at: 4s, for: 18s, every: 20s, action: pause, select: {class: scanner, fraction: 0.05}}
-  - {at: 11s, for: 4s, every: 30s, action: kill, select: {class: gateway, count: 1}}
-  - {at: 21s, for: 4s, every: 30s, action: pause, select: {class: gateway, count: 1}}
+  - {at: 11s, for: 4s, every: 30s, action: kill, select: {class: gateway, count: 1, skip_first: 3}}
+  - {at: 21s, for: 4s, every: 30s, action: pause, select: {class: gateway, count: 1, skip_first: 3}}
 expect: {violations: 0, max_healthy_delay: 2s, pending_after_drain: 0}
