@@ -34,7 +34,7 @@ func (s *shell) backUpSite() (id string) {
 	s.deployNodes(gateway0, gateway1, gateway2)
 	s.runCommandLine("kernwick sites start --dir fleet")
 	s.deployNodes(robot0) // It stores the list of these gateways.
-	s.waitUntilPrinted("grep -alF "+gateway0+" machines/"+robot0+"/data/directory-*.log", "directory-")
+	s.waitUntilPrinted("grep -qF "+gateway0+" machines/"+robot0+"/data/directory-*.log && echo is-stored", "is-stored")
 	s.stopCommand(robot0, syscall.SIGTERM)
 	id = strings.TrimSpace(s.runCommandLine("kernwick publish map --sender rotterdam/maps --to class=robot --wait 0 --json | jq -r .id || true"))
 	s.runCommandLine("kernwick zones close rotterdam/storage --holder door --payload closure --wait 0 || true", "closed")
@@ -77,7 +77,7 @@ func TestRobotThatJoinedAfterTheBackupStillNeedsAnApproval(t *testing.T) {
 	s.runCommandLine(formatJoinCommand("${KERNWICK_API%%,*}", "DOCK", "r17"))
 	gateways := []string{gateway0, gateway1, gateway2}
 	for _, name := range gateways {
-		s.waitUntilPrinted("grep -alF r17 machines/"+name+"/data/directory-*.log", "directory-")
+		s.waitUntilPrinted("grep -qF r17 machines/"+name+"/data/directory-*.log && echo is-stored", "is-stored")
 		s.stopCommand(name, syscall.SIGKILL)
 	}
 	// The gateways remember the roster, and lose their logs.
