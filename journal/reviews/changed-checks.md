@@ -512,3 +512,13 @@ Their selectors now have `site=rotterdam`, with the same assertions, and a fourt
 | `TestStatisticsCountAFailedMessageWithAPendingTarget`, an expected failure | Replaced by `TestStatisticsHaveTheTimeOfTheLastFailure`: the same refusal must show in the statistics, as a failure instead of a pending message. |
 | Four tests of `client` that closed or released a zone with empty names | They use real names, with the same assertions. |
 | The backup drills in `e2e` | Stricter: the robot has connected before, and keeps its data directory. |
+
+## Lookahead and parking in fault-check
+
+Two rules got an exception that the manual states. Neither applies in the profiles that existed before, which have no lookahead and no parking.
+[The promise check of the release](release-promise-check.md) has the runs. No second model has reviewed these changes.
+
+| Rule | Change | What covers the exception |
+|---|---|---|
+| `clear_confirmed` | The next permit of a robot in the profile `operations` may lack the closure | `lookahead`, `no_entry` |
+| `clone_blocks`, `clone_detected` | A zone may be clear if it lists the duplicate as parked by an operator | `parked_listed`, `parked_no_lease` |

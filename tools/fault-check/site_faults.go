@@ -33,7 +33,7 @@ var wholeSiteFaults = map[string]siteFault{
 	"cut_power": (*site).cutPower, "cut_power_with_old_disk": (*site).cutPowerWithOldDisk, "replace_voter": (*site).replaceVoter,
 	"silence_feed": (*site).silenceFeed, "clone": (*site).cloneRobot, "clone_isolated": (*site).cloneIsolatedRobot,
 	"clone_during_recovery": (*site).cloneDuringRecovery, "force_recovery": (*site).forceRecovery,
-	"roll_back_site": (*site).rollBackSite, "roll_back_volumes": (*site).rollBackVolumes, "restore_backup": (*site).restoreBackup,
+	"roll_back_site": (*site).rollBackSite, string(record.ActionRollBackVolumes): (*site).rollBackVolumes, "restore_backup": (*site).restoreBackup,
 }
 
 func listSiteFaults() []string {

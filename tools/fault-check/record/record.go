@@ -215,6 +215,8 @@ const (
 	ActionForeignDisk FaultAction = "foreign_disk"
 	ActionSetVoters   FaultAction = "set_voters"
 	actionPowerLoss   FaultAction = "power"
+	// ActionRollBackVolumes is outside the failure model.
+	ActionRollBackVolumes FaultAction = "roll_back_volumes"
 	// ActionExit records a node that ended without a signal from this tool.
 	ActionExit FaultAction = "exit"
 )

@@ -24,7 +24,19 @@ func (v *Verifier) checkVersion(h *Handoff) {
 	}
 }
 
+// mayRunOnSnapshots reports whether the voters may have run on rolled-back volumes in period, and so have answered from an earlier state.
+func (v *Verifier) mayRunOnSnapshots(period Interval) bool {
+	return slices.ContainsFunc(v.faults, func(f *Fault) bool {
+		return f.Action == ActionRollBackVolumes && slices.ContainsFunc(v.periodsByKind[PeriodRecovery], func(recovery *Period) bool {
+			return f.contains(recovery.Interval) && period.overlaps(Interval{f.Start, recovery.End})
+		})
+	})
+}
+
 func (v *Verifier) checkArtifactStatus(status *ArtifactStatus) {
+	if v.mayRunOnSnapshots(status.Interval) {
+		return
+	}
 	for _, peer := range status.Peers {
 		v.coverage["artifact "+string(peer.State)+" "+peer.Cause]++
 		isAssigned := slices.ContainsFunc(v.offersByVersion[peer.Assigned], func(offer *Offer) bool { return offer.overlaps(status.Interval) })
