@@ -45,6 +45,7 @@ These replace the mechanisms that the entries marked *superseded* describe.
 ## Ledger
 
 - [Splitting the ledger into packages](decisions/ledger-packages.md)
+- [A limit of 6,000 lines for a package](decisions/package-limit.md)
 - [Admission by the unconfirmed backlog](decisions/admission-window.md)
 - [Demoting a voter that is down](decisions/voter-demotion.md)
 - [The site ledger](decisions/ledger.md)

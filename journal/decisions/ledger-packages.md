@@ -60,9 +60,9 @@ again without an invalidation. The zone could become clear up to one heartbeat l
 - About 830 names had to be exported, about 70 of them only for tests in another package. Fields of the parts are exported for reading,
   and nothing but review keeps another package from writing them.
 - Higher parts still write `Scalars` (the phase, the hold, message numbers, ticket indexes), and a restore in `messages` fills the sites.
-- `ledger` and `fsm/messages` are close to 6,000 lines. The watches, and the receipts with their runs, are the next candidates.
+- `ledger` and `fsm/messages` were close to 6,000 lines, and were [split again](package-limit.md).
 - `core`, `members` and `zones` have no tests of their own: the fixture drives the whole state machine, in `fsm`.
-- The durations were collected, not reduced, and `consensus` and `router` keep theirs beside their code.
+- The durations were collected, [not reduced](package-limit.md#durations).
 - `AddClockMargin` adds 2%, but a clock that is 1% slow against one that is 1% fast needs 2.02%: 12 ms are missing from a minute.
 
 ## Changed checks
