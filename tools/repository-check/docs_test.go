@@ -11,7 +11,7 @@ import (
 )
 
 // maxWordCounts has the budget of each part of the manual that is read from start to end.
-var maxWordCounts = map[string]int{"docs/start": 1200, "docs/concepts": 4800, "docs/integrate": 3500, "docs/operate": 4500}
+var maxWordCounts = map[string]int{"docs/start": 1200, "docs/concepts": 4000, "docs/integrate": 3500, "docs/operate": 4500}
 
 var (
 	linkPattern        = regexp.MustCompile(`\]\(([^):#]*)(?:#([^)]*))?\)`)
