@@ -8,7 +8,6 @@ import (
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/model/wire"
-	"github.com/kernwick/kernwick/internal/model/zonestate"
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
 
@@ -129,8 +128,8 @@ func (s *Session) sendNext(now monotonic.Time, progress *cursor, next entry, cla
 		s.server.scratch = offer.AppendPrefix(s.server.scratch[:0])
 	}
 	s.parts = [2][]byte{s.server.scratch, offer.Payload}
-	// A clearance waits for every robot's zone state.
-	if class == link.Safety && !wasUrgent && !zonestate.IsReserved(progress.sender) {
+	// Only what a closure or a clearance waits for is worth the airtime of redundancy. A zone state requires the robots that can block its zones.
+	if class == link.Safety && !wasUrgent {
 		s.connection.SendQuietly(class, s.parts[:]...)
 	} else {
 		s.connection.Send(class, s.parts[:]...)

@@ -40,3 +40,20 @@ func TestOnlyOffersThatAClosureWaitsForAreAwaited(t *testing.T) {
 		t.Errorf("the offers' awaited flags are %v, expected %v", recorder.awaitedFlags, expected)
 	}
 }
+
+// With a lookahead, many zone states go to robots that no door waits for. Their copies would take the airtime of patches.
+func TestZoneStateIsAwaitedOnlyAtTheRobotsThatItRequires(t *testing.T) {
+	f := newFixture(t)
+	recorder := &awaitedRecorder{fixture: f}
+	f.session = f.openSession(recorder, testMember)
+	f.attach(0)
+	for _, f.isOutsideZone = range []bool{true, false} {
+		f.publishState(1)
+		f.now = f.now.Add(time.Second)
+		f.server.scheduler.startDueBursts(f.now)
+		f.takeSent()
+	}
+	if expected := []bool{false, true}; !slices.Equal(recorder.awaitedFlags, expected) {
+		t.Errorf("the offers' awaited flags are %v, expected %v", recorder.awaitedFlags, expected)
+	}
+}

@@ -21,7 +21,7 @@ func (f *fixture) publishState(closedCount int) {
 	data, targets := state.Encode(), memberset.Of(testMember)
 	header := message.Header{ID: newID(uint64(len(f.positions))), Priority: message.Safety, Size: uint32(len(data)), Digest: message.ComputeDigest(data)}
 	header.ID.Sender = f.server.stateSender
-	f.appendRecord(&feed.Record{Header: feed.NewHeader(&header), Audience: &feed.Audience{Targets: targets, Required: targets}}, data)
+	f.appendRecord(&feed.Record{Header: feed.NewHeader(&header), Audience: &feed.Audience{Targets: targets, Required: f.getRequired(testMember)}}, data)
 }
 
 func TestOnlyADeviceWithTheExtensionGetsDeltas(t *testing.T) {
