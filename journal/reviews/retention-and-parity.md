@@ -66,7 +66,7 @@ Two further variants of `36994cdf` support that cause. Each adds one condition t
 | No third copy of small data | 5 / 0 / 2 | 71 / 63 / 65 | 1.042 / 1.048 / 1.049 |
 | No redundancy | 1 / 0 / 0 | 98 / 79 / 88 | 1.021 / 1.024 / 1.022 |
 
-Neither is merged yet. The radio of `site.yaml` is also full during a patch, so each needs a measurement of that closure p99, and a test.
+Neither was merged: [another rule](../decisions/awaited-redundancy.md) replaced them.
 
 ## The longest turns
 
