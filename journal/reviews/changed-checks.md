@@ -522,3 +522,5 @@ Two rules got an exception that the manual states. Neither applies in the profil
 |---|---|---|
 | `clear_confirmed` | The next permit of a robot in the profile `operations` may lack the closure | `lookahead`, `no_entry` |
 | `clone_blocks`, `clone_detected` | A zone may be clear if it lists the duplicate as parked by an operator | `parked_listed`, `parked_no_lease` |
+
+In `site` too, a loss of history now begins only once every robot has registered. A robot whose only registration is lost has the default `max_staleness`, which the rules do not model.

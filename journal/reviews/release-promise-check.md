@@ -26,7 +26,7 @@ All ran on 4 cores of a shared machine, two or three at a time, at load averages
 | `load`, `-busy-machine` | `79942a05` | 84 | 52,469 | Passed. No time limit was exceeded either. |
 | `probe`, `-busy-machine` | `79942a05` | 64 | 7,360 | The same |
 | `operations`, `-busy-machine` | `79942a05` | 269 | 6,646 | The observation below. The record passes the corrected rule, also with the time limits. |
-| `operations`, 10 runs with some of the faults | While the rules were written | | | The [errors of the check](#errors-of-the-check). Once, at a load average above 200, a zone was clear 4.1 s after a clone had connected; its original was parked. |
+| `operations`, shorter runs with some of the faults | While the rules were written | | | The [errors of the check](#errors-of-the-check). Once, at a load average above 200, a zone was clear 4.1 s after a clone had connected; its original was parked. |
 
 ## Results
 
@@ -49,7 +49,7 @@ The cases are those of the whole run of `operations`, unless another profile is 
 | Parking, across restarts, power cuts and recoveries | `parked_no_lease`; `parked_listed` | 11,002; 37,470 |
 | A key is a lock | `one_machine`; `clone_blocks` | 182; 13,268 |
 | Histories: a hold grants nothing | `hold_grants_nothing`; `loss_grants_nothing` | 6 holds; 5 losses |
-| A restored backup has everything from before it | All rules of messages, closures and parkings, across `restore_backup` | 1 restore, and 3 in shorter runs |
+| A restored backup has everything from before it | All rules of messages, closures and parkings, across `restore_backup` | 1 restore, and more in shorter runs |
 | Joins: no lease without approval and position, and no further use of a token | `joined_no_lease`; `join_refused` | 14,925; 199 |
 | Artifacts: `current` is true, and every robot becomes current | `artifact_current`; `artifact_intact` | 23,216; 617 |
 | Rollouts: no wave follows a failure or precedes a soak | `rollout_waves` | 111 |
@@ -58,7 +58,7 @@ The cases are those of the whole run of `operations`, unless another profile is 
 **Outside the failure model.** After all voters had started from volume snapshots (K6), the robots halted the site at once, and no zone was clear.
 For the 9 s until the recovery, it still answered the status of an artifact from its earlier state: `complete`, although each robot had a later version. No code was changed for this.
 
-**Not checked:** the rates of P3; power losses that drop unsynced writes; artifacts across sites, windows, `pause`, `retry` and `cancel`; a join that a recovery loses; bound keys; the renewal of certificates;
+**Not checked:** the rates of P3; power losses that drop unsynced writes; artifacts across sites, windows, `pause`, `retry` and `cancel`; a join or a first registration that a recovery loses; bound keys; the renewal of certificates;
 `zones_only`; filters and scoped tokens of the event stream; `sites upgrade`; released robots, MQTT and the C leaf.
 
 ## Can the new rules fail?
@@ -82,4 +82,5 @@ That rule still has few cases, from 0 to 51 in a short run, because other failin
 | A zone is clear beside a duplicate | The robot was parked, so neither machine had a lease. The promises list that exception, and the page on keys omitted it. | `clone_blocks` and `clone_detected` accept an operator's parking |
 | A robot is `current` without the version | Its copy had confirmed it while the original was cut off (K2) | `artifact_current` permits that at the level `delivered` |
 | `sites resume` never succeeds | A duplicate cannot report its own position. The runbook has `members move` and `--absent` for that. | `clone_during_recovery` clones a robot of a feed |
+| A joined robot has permits of 2 s in place of 1 s | The restore lost its only registration, and the check omitted step 8 of the runbook. The ledger never counted it as stopped. | A loss of history begins only once every robot has registered |
 | The stale status above | K6 | The status is not checked between `roll_back_volumes` and its recovery |

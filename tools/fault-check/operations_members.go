@@ -71,10 +71,8 @@ func (j *joinOperator) joinAs(ctx context.Context, name string) (exitCode int) {
 	return j.runJoin(ctx, name, filepath.Join(j.fleetDirectory, "nodes", name))
 }
 
-// raceJoins returns the names that have joined. It postpones a loss of history, which may lose a join and the need for its approval.
+// raceJoins returns the names that have joined.
 func (j *joinOperator) raceJoins(ctx context.Context) (winners []string) {
-	j.lossMutex.Lock()
-	defer j.lossMutex.Unlock()
 	j.repeatKernwick(ctx, nil, "authority", "delegate", record.FailingSite, "--dir", j.fleetDirectory)
 	j.token = strings.TrimSpace(string(j.repeatKernwick(ctx, nil, "tokens", "create", "dock", "--action", "enroll", "--site", record.FailingSite,
 		"--class", record.ClassRobot, "--uses", strconv.Itoa(joinUseCount))))
@@ -104,6 +102,7 @@ func (j *joinOperator) raceJoins(ctx context.Context) (winners []string) {
 
 func (j *joinOperator) joinRobots(ctx context.Context, clients *loopGroup) {
 	sleepFor(ctx, drawFaultDelay())
+	j.lossMutex.Lock() // A loss of history may lose a join, and the need for its approval.
 	winners := j.raceJoins(ctx)
 	unreported := j.newRobot(record.FindMember(winners[0]))
 	j.unapproved = j.newRobot(record.FindMember(winners[1]))
@@ -112,6 +111,7 @@ func (j *joinOperator) joinRobots(ctx context.Context, clients *loopGroup) {
 		r.mayBeParked.Store(true)
 		j.startRobot(ctx, r)
 	}
+	j.lossMutex.Unlock()
 	clients.startLoop(ctx, j.sendRefusedCalls)
 	j.approveRobot(ctx, unreported)
 	sleepFor(ctx, 8*time.Second)

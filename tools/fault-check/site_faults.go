@@ -320,9 +320,15 @@ func (s *site) resumeSite(ctx context.Context) {
 }
 
 // loseHistory runs action, which must end with the death of the gateways that have the latest entries.
-func (s *site) loseHistory(action func()) {
+func (s *site) loseHistory(ctx context.Context, action func()) {
 	s.lossMutex.Lock()
 	defer s.lossMutex.Unlock()
+	// A robot whose only registration is lost has no stop guarantee, and the default max_staleness, until it restarts.
+	for _, r := range s.listRobots() {
+		waitUntil(ctx, r.Name+" has registered", func() bool {
+			return decodeBody[client.Member](s.sendUntilDefinite(ctx, newRead("/v1/members/%s", r.Name))).Version != ""
+		})
+	}
 	s.lossVersion.Add(1)
 	s.recordPeriod(record.PeriodLoss, "", action)
 	s.lossVersion.Add(1)
@@ -338,7 +344,7 @@ func (s *site) recoverFromSurvivor(ctx context.Context) {
 	voters, index := s.waitForVoters(ctx), rand.IntN(2)
 	survivor, lost := voters[index], slices.Delete(slices.Clone(voters), index, index+1)
 	var restart func()
-	s.loseHistory(func() {
+	s.loseHistory(ctx, func() {
 		waitUntil(ctx, survivor.Name+" has every earlier entry", func() bool {
 			state := s.readSite(ctx, record.FailingSite)
 			return state.Quorum && slices.ContainsFunc(state.Voters, func(voter client.Voter) bool {
@@ -366,7 +372,7 @@ func (s *site) rollBackVolumes(ctx context.Context, _ *node) { s.restoreGateways
 func (s *site) restoreGateways(ctx context.Context, isSnapshot bool) {
 	gateways := s.listGateways()
 	var restart func()
-	s.loseHistory(func() {
+	s.loseHistory(ctx, func() {
 		backUpData(gateways...)
 		sleepFor(ctx, 4*time.Second)
 		restart = killNodes(ctx, gateways...)
@@ -390,7 +396,7 @@ func (s *site) restoreBackup(ctx context.Context, _ *node) {
 	path := filepath.Join(s.dataDirectory, "backup.kwx")
 	exitOnError(os.RemoveAll(path))
 	var restart func()
-	s.loseHistory(func() {
+	s.loseHistory(ctx, func() {
 		s.repeatKernwick(ctx, nil, "sites", "backup", record.FailingSite, "--output", path)
 		sleepFor(ctx, 4*time.Second)
 		restart = killNodes(ctx, s.listGateways()...)
