@@ -65,6 +65,8 @@ The two runs with heavy steal had 2 and 36 violations, and the others none. In t
 The slow path's limit is mostly off by then: the delay window, at 4 to 15 KB, holds them back, because the radio's queue is above its target. Patches arrive faster than that radio carries them, and a robot with
 two or three patches to fetch has the same delay target as one with a single patch. A remedy would have to serve the oldest patch first across all relays. Two ranks of links did not achieve that.
 
+Without any fault, the whole `zones-lookahead.yaml` (simulated with `--tick 1ms`) has three late patches both before and after. The longest takes 28.5 and 27.3 s, and clearance is 58 / 102 and 59 / 105 ms.
+
 ## Wrong guesses
 
 - That the three copies of each receipt cost as much airtime as those of the states.
