@@ -14,6 +14,7 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/storage/store"
+	"github.com/kernwick/kernwick/internal/storage/store/storetest"
 )
 
 type datedFS struct {
@@ -168,4 +169,14 @@ func TestProvenanceRevealsABackupThatIsRestoredInPlace(t *testing.T) {
 		t.Fatal(err)
 	}
 	ledgertest.ExpectEqual(t, "isCopy after the restore", true, readProvenance(files).isCopy)
+}
+
+// A release that read this file otherwise would take every disk for a restored copy, and refuse its cold start.
+func TestGoldenProvenanceFileNamesItsBirthTime(t *testing.T) {
+	const birthTime = 1_800_000_000_123_456_789
+	files := &inodeFS{FS: store.NewMemFS(), birthTimes: map[string]int64{"provenance": birthTime}}
+	storetest.WriteFile(t, files, "provenance", []byte("\x95\x9a\xbf\xd8\xe9\xce\xb8\xfd\x18"))
+	ledgertest.ExpectEqual(t, "isCopy of the original", false, readProvenance(files).isCopy)
+	files.birthTimes["provenance"]++
+	ledgertest.ExpectEqual(t, "isCopy of a later file", true, readProvenance(files).isCopy)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/history"
 	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/model/zonestate"
 	"github.com/kernwick/kernwick/internal/node/engine"
 	"github.com/kernwick/kernwick/internal/transport/health"
@@ -74,7 +75,7 @@ func (f *testFleet) describeLedgers() string {
 		fmt.Fprintln(&text, "ledger", site, health.RosterVersion, health.Zones, health.SenderCount, health.RetainedCount, health.RetainedBytes)
 		for _, member := range f.mustCall(site, protocol.Request{Operation: &protocol.MembersQuery{IncludeRemoved: true}}).Members.Members {
 			fmt.Fprintln(&text, "  member", member.Index, member.Name, member.Class, member.Role, member.Labels, member.Zones, member.Removed, member.IsVoter)
-			if member.Class == "robot" {
+			if member.Class == "robot" && member.Capabilities != nil {
 				fmt.Fprintln(&text, "    registered", member.Incarnation, member.Capabilities.BufferBytes, member.Capabilities.BytesPerSecond)
 			}
 		}
@@ -131,4 +132,66 @@ func (f *testFleet) describeAuditLog(site, voter string) string {
 	f.Run(2 * health.HeartbeatInterval)
 	requireNoError(f.t, merge.Run())
 	return text.String()
+}
+
+// describeStandingState prints what the descriptions of the releases without histories lack.
+func (f *testFleet) describeStandingState(site string) string {
+	var text strings.Builder
+	call := func(operation protocol.Operation) *protocol.Response {
+		return f.mustCall(site, protocol.Request{Operation: operation})
+	}
+	settings := call(&protocol.HealthQuery{}).Health.Settings
+	fmt.Fprintln(&text, "state", site, settings.RobotClasses, settings.Classes["robot"].ZoneState, settings.History, settings.PositionsNeverLapse, settings.TimeZone)
+	for _, zone := range call(&protocol.ZonesQuery{}).Zones.Zones {
+		for _, holder := range zone.Holders {
+			fmt.Fprintln(&text, "  closure", zone.Zone, holder.Name, holder.ClosureID, holder.Reason, holder.Caller, holder.ClosedAt.UnixNano(), holder.PayloadSize)
+		}
+	}
+	for _, member := range call(&protocol.MembersQuery{}).Members.Members {
+		if parked := member.Parked; parked != nil {
+			fmt.Fprintln(&text, "  parked", member.Name, parked.Reason, parked.Caller, parked.Since.UnixNano(), "machine", member.MachineID)
+		}
+	}
+	for _, listed := range f.listGoldenMessages(site) {
+		if listed.ResultCount > 0 {
+			for _, peer := range call(&protocol.PeersQuery{ID: listed.ID, FailedOnly: true}).Peers.Peers {
+				fmt.Fprintln(&text, "  result", listed.ID, peer.Name, peer.Result.Code, peer.Result.Detail)
+			}
+		}
+	}
+	for _, description := range call(&protocol.ArtifactsQuery{}).Artifacts {
+		text.WriteString(describeArtifact(call(&protocol.ArtifactsQuery{Artifact: description.Plan.Artifact}).Artifacts[0]))
+	}
+	f.Enter(site+"-gateway-0000", func(_ monotonic.Time, target *engine.Engine) {
+		text.WriteString(describeDelegation(roster.FindSite(site, target.GetRosters())))
+	})
+	return text.String()
+}
+
+func describeArtifact(description protocol.ArtifactDescription) string {
+	text := fmt.Sprintln("  artifact", description.Plan.Artifact)
+	for _, entry := range description.Catalog {
+		text += fmt.Sprintln("    version", entry.Version.Name, entry.Version.Size, entry.Version.Digest, entry.Version.ContentType)
+	}
+	for _, assignment := range description.Plan.Assignments {
+		text += fmt.Sprintln("    assignment", assignment.ID, assignment.To, assignment.Version.Name, assignment.Priority, assignment.AssignedAt, assignment.Stage != nil)
+	}
+	for _, described := range description.Rollouts {
+		rollout := described.Rollout
+		text += fmt.Sprintln("    rollout", rollout.Start, rollout.Version.Name, rollout.Terms.To, rollout.Terms.Waves, rollout.Terms.Soak, rollout.StartedCount, rollout.StartedAt)
+		text += fmt.Sprintln("      state", rollout.State, rollout.SoakEndsAt != nil)
+	}
+	return text
+}
+
+func describeDelegation(site *roster.Roster) (text string) {
+	if issuer := site.Issuer; issuer != nil {
+		text = fmt.Sprintf("  issuer %x %v %d %s\n", issuer.Delegations[0].PublicKey, issuer.Lifetime, len(issuer.SealedKeys),
+			message.ComputeDigest([]byte(issuer.SealedKeys[0].Ciphertext+issuer.Classes+issuer.TLSAuthorities)))
+	}
+	for _, token := range site.Tokens {
+		text += fmt.Sprintf("  token %s %s %x %d %v %v %s %d %v\n",
+			token.ID, token.Name, token.Digest, token.NotAfter, token.Actions, token.Sites, token.Class, token.MaxUseCount, token.Members)
+	}
+	return text
 }

@@ -2,14 +2,8 @@ package systemtest
 
 import (
 	"archive/zip"
-	"errors"
-	"flag"
 	"io/fs"
-	"maps"
-	"os"
 	"path"
-	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 
@@ -27,11 +21,9 @@ import (
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
-// A golden archive testdata/NAME.zip has the credentials, the first rosters and the data directory of each node
-// of one fleet. testdata/NAME.txt describes that fleet just before its power was cut. Neither ever changes:
-// a release that changes a stored format adds another pair with -golden.create. The ledgers of the archives
-// data-v1 to data-v3 are those of the three releases without histories, which open through the converter.
-var createdArchiveName = flag.String("golden.create", "", "write testdata/NAME.zip and NAME.txt with the current stored formats")
+// A golden archive NAME.zip has the credentials, the first rosters and the data directory of each node of one fleet.
+// NAME.txt describes that fleet just before its power was cut. Neither changes after its release. The archives data-v1
+// to data-v3 are those of the three releases without histories, which open through the converter. Later ones are in recordedDirectory.
 
 // upgradeOutage is the wall-clock time between the creation of an archive and the start of the fleet that opens it.
 const upgradeOutage = 24 * time.Hour
@@ -57,9 +49,13 @@ func (f *goldenFleet) startNodes(names []string) {
 	}
 }
 
-// loadGoldenFleet returns a fleet whose nodes are all stopped.
+// loadGoldenFleet returns a fleet of a release without histories, whose nodes are all stopped.
 func loadGoldenFleet(t *testing.T, archivePath string) *goldenFleet {
-	converter := relaydaemon.Converter{Program: requireConverter(t)}
+	return loadArchive(t, archivePath, getGoldenOptions(), relaydaemon.Converter{Program: requireConverter(t)})
+}
+
+// loadArchive returns a fleet whose nodes are all stopped. options must be those with which the archive was created.
+func loadArchive(t *testing.T, archivePath string, options fleetOptions, converter relaydaemon.Converter) *goldenFleet {
 	archive, err := zip.OpenReader(archivePath)
 	requireNoError(t, err)
 	t.Cleanup(func() { requireNoError(t, archive.Close()) })
@@ -68,7 +64,7 @@ func loadGoldenFleet(t *testing.T, archivePath string) *goldenFleet {
 		requireNoError(t, err)
 		return data
 	}
-	f, options, isLoaded := &goldenFleet{startFunctions: map[string]func(){}}, getGoldenOptions(), false
+	f, isLoaded := &goldenFleet{startFunctions: map[string]func(){}, messageCacheBytes: options.limits.MessageCacheBytes}, false
 	options.configure = func(node *engine.Config, _ *fleet.Authority) {
 		if !isLoaded {
 			return
@@ -135,39 +131,4 @@ func (f *goldenFleet) requireGoldenFleetContinues() {
 	if difference := cmp.Diff(formatIDs(append(retained, next)...), actual); difference != "" || gapCount != goldenGapCount {
 		f.t.Errorf("%s got gap notices for %d messages, expected %d, and these messages (-expected +actual):\n%s", robot3, gapCount, goldenGapCount, difference)
 	}
-}
-
-func TestCreateGoldenArchive(t *testing.T) {
-	if *createdArchiveName == "" {
-		t.Skip("-golden.create is not set")
-	}
-	files := map[string][]byte{}
-	options := getGoldenOptions()
-	options.configure = func(node *engine.Config, _ *fleet.Authority) {
-		name := node.Credentials.Certificate.Name
-		files[path.Join(name, config.CredentialsFileName)] = config.EncodeCredentials(node.Credentials)
-		files[path.Join(name, config.RostersFileName)] = config.EncodeRosters(node.Rosters)
-	}
-	f := startFleet(t, options)
-	f.runGoldenHistory()
-	description := f.describeRosters() + f.describeLedgers()
-	f.cutPower(f.listNodes("")...)
-	for _, name := range f.listNodes("") {
-		fileNames, err := f.GetDisk(name).List()
-		requireNoError(t, err)
-		for _, fileName := range fileNames {
-			files[path.Join(name, config.DataDirectoryName, fileName)] = storetest.ReadFile(t, f.GetDisk(name), fileName)
-		}
-	}
-	prefix := filepath.Join("testdata", *createdArchiveName)
-	output, err := os.OpenFile(prefix+".zip", os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
-	requireNoError(t, err)
-	archive := zip.NewWriter(output)
-	for _, name := range slices.Sorted(maps.Keys(files)) {
-		writer, err := archive.Create(name)
-		requireNoError(t, err)
-		_, err = writer.Write(files[name])
-		requireNoError(t, err)
-	}
-	requireNoError(t, errors.Join(archive.Close(), output.Close(), os.WriteFile(prefix+".txt", []byte(f.describeInboxes()+description), 0o644)))
 }
