@@ -46,6 +46,7 @@ func (r *Resend) getKey(id string) string { return cmp.Or(r.IdempotencyKey, "res
 // ResendMessage publishes a copy of a message, under a new ID, to the targets that lack it.
 // It requires those of them that the message required, or all if it required none of them.
 // It omits the targets of the sender's later messages with that subject and other content, and fails with status 412 if none remains.
+// It refuses a message that may lack required targets, since the copy would be complete without them.
 // For other content or fewer targets, use Publication.ResendOf.
 func (c *Client) ResendMessage(ctx context.Context, resend Resend) (*Status, error) {
 	original, err := c.GetStatus(ctx, resend.ID, LevelDelivered)
@@ -62,6 +63,10 @@ func (c *Client) ResendMessage(ctx context.Context, resend Resend) (*Status, err
 	case original.Priority == "safety" && original.Subject != "": // The gateway explains why it rejects a closure.
 	case len(original.UnresolvedSites) > 0:
 		return nil, fmt.Errorf("message %s has the unresolved sites %v, in which its targets are unknown: publish it again", original.ID, original.UnresolvedSites)
+	case original.Cause == "roster_outdated":
+		return nil, fmt.Errorf("message %s has failed with roster_outdated, and a copy would omit the same members: publish it again", original.ID)
+	case len(original.UnverifiedSites) > 0 && original.Outcome != OutcomeComplete:
+		return nil, fmt.Errorf("message %s may lack required members of the unverified sites %v, which a copy would omit too: publish it again", original.ID, original.UnverifiedSites)
 	}
 	// A token that is limited to some sites needs a selector that names them.
 	targetSites := fmt.Sprintf("site in (%s)", strings.Join(slices.Sorted(maps.Keys(original.Sites)), ","))
