@@ -67,6 +67,25 @@ func TestEnrollmentRefusesASecondSpellingOfAClass(t *testing.T) {
 	f.mustSubmit(&protocol.Request{Operation: &protocol.Enroll{Name: "b", Class: "Gateway"}})
 }
 
+func TestSettingsRefuseASecondSpellingOfAClass(t *testing.T) {
+	f := newFixture(t)
+	f.mustSubmit(&protocol.Request{Operation: &protocol.Enroll{Name: "a", Class: "agv"}})
+	for _, settings := range []roster.Settings{
+		{RobotClasses: []string{"AGV", "robot"}},
+		{RobotClasses: []string{"Robot"}},
+		{RobotClasses: []string{"robot", "Tugger", "tugger"}},
+		{RobotClasses: []string{"robot"}, Classes: map[string]roster.ClassSettings{"Robot": {ZoneState: true}}},
+	} {
+		ledgertest.ExpectError(t, f.submitRequest(&protocol.Request{Operation: &protocol.SetSettings{Settings: settings}}).Err, protocol.Invalid, "class")
+	}
+	// A class without members can change its spelling, and settings that already have a second spelling can change otherwise.
+	for _, class := range []string{"Tugger", "tugger"} {
+		f.mustSubmit(&protocol.Request{Operation: &protocol.SetSettings{Settings: roster.Settings{RobotClasses: []string{"robot", class}}}})
+	}
+	f.mustSubmit(&protocol.Request{Operation: &protocol.EnrollBatch{Members: []protocol.Enroll{{Name: "b", Class: "Tugger", PublicKey: [32]byte{1}}}, RemovedFrom: "s01"}})
+	f.mustSubmit(&protocol.Request{Operation: &protocol.SetSettings{Settings: roster.Settings{RobotClasses: []string{"agv", "robot", "tugger"}}}})
+}
+
 func TestRemovalKeepsTheQuorumOfEveryLedger(t *testing.T) {
 	f := newFixture(t)
 	borrower := &roster.Roster{Site: "s02", Version: 1, Voters: []roster.Voter{{Site: "s00", Index: 2}, {Site: "s01", Index: 0}}}

@@ -68,6 +68,9 @@ func (s *State) setSettings(request *protocol.SetSettings) *protocol.Error {
 		return protocol.Errorf(protocol.Conflict, "roster_version", "roster_version %d is not the current one, %d", request.IfRosterVersion, version)
 	}
 	settings := request.Settings
+	if err := s.CheckDeclaredClasses(&settings); err != nil {
+		return err
+	}
 	settings.TimeZone = cmp.Or(settings.TimeZone, s.GetSettings().TimeZone)
 	settings.PositionsNeverLapse = *cmp.Or(request.PositionsNeverLapse, &s.GetSettings().PositionsNeverLapse)
 	return s.installSettings(settings)
