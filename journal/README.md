@@ -182,4 +182,5 @@ These replace the mechanisms that the entries marked *superseded* describe.
 - [Known weaknesses: which are faults](reviews/release-check.md)
 - [The 2 s of P5 as a checker rule](decisions/delay-rule.md)
 - [Do the tests of the first release's wrong answers fail there?](reviews/released-cases.md)
+- [Model review of names, resends, approvals and relay lists](reviews/names-and-resends.md)
 - [Do the earlier finds stay fixed in 0.4.0?](reviews/release-earlier-finds.md)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/base/knownbug"
 )
 
 // mapFlags publishes versions of one subject. Standard input is the old version, and os.DevNull the new one.
@@ -76,4 +77,33 @@ func TestResendKeepsTheRequiredTargetsAndTheThreshold(t *testing.T) {
 			t.Errorf("the copy needs %d of %d required among %d targets, expected %+v", resent.ThresholdCount, resent.Required.Total, resent.Targets.Total, test)
 		}
 	}
+}
+
+// A copy goes only to known targets, so it would be complete without a required member of the silent site.
+func TestResendRefusesAMessageWithAnUnverifiedSite(t *testing.T) {
+	o := startOperator(t)
+	o.StopNode("s01-gateway-0000")
+	o.StopNode("s01-gateway-0001")
+	id := o.publishMessage("publish - --sender s00/maps --to class=robot --wait 0", exitCodePending).ID
+	o.runCommand("messages resend "+id+" - --wait 0", 1, "may lack required members", "[s01]", "publish it again")
+	complete := o.publishMessage("publish - --sender s00/maps --to class=robot --threshold 1", 0).ID
+	o.runCommand("messages resend "+complete+" - --threshold 1", 0)
+}
+
+func TestCompleteResendHasReachedADeviceThatLackedTheMessage(t *testing.T) {
+	o := startOperator(t)
+	o.StopNode("s00-robot-0001")
+	o.StopNode("s00-robot-0002")
+	// No application runs on s00-robot-0000, so it has the message and is a target of the copy.
+	id := o.publishMessage("publish - --sender s00/maps --to site=s00,class=robot --threshold 1", 0).ID
+	resent, err := o.Client.ResendMessage(o.Context(), client.Resend{ID: id, Payload: []byte("payload")})
+	o.requireNoError(err)
+	o.waitUntilPrinted("messages list --peer s00-robot-0000 --limit 1", 0, resent.ID, "delivered")
+	resent, err = o.Client.GetStatus(o.Context(), resent.ID, client.LevelDelivered)
+	o.requireNoError(err)
+	var symptom error
+	if resent.Outcome == client.OutcomeComplete {
+		symptom = fmt.Errorf("copy %s is complete with only the receipt of the robot that has %s", resent.ID, id)
+	}
+	knownbug.ExpectFailure(t, "resend-share", symptom)
 }

@@ -67,7 +67,10 @@ The sender's site gets the same packets whether or not the silent one has a name
 **Not fixed.** The rosters with which a ledger is founded count as checked, and so do those of an export of 0.3.0 or earlier. A site that is started, recovered without a log, or upgraded during the very partition can still omit the namesake.
 Otherwise one site that is not yet started or upgraded would keep every message to a name pending.
 
-**Tests.** `lab/systemtest/namesakes_test.go` and `internal/ledger/fsm/unchecked_names_test.go`.
+The proof also assumes that a site keeps what it has imported. One that is restored during a partition can forget a checked name, and enroll it.
+The sender's site gets no packet that shows this, so only asking every site for every name would cover it.
+
+**Tests.** `lab/systemtest/namesakes_test.go`, which has the expected failures, and `internal/ledger/fsm/unchecked_names_test.go`.
 
 ## Changed checks
 

@@ -1,12 +1,18 @@
 package systemtest
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/gateway/fleet"
+	"github.com/kernwick/kernwick/internal/ledger/charter"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/roster"
+	"github.com/kernwick/kernwick/internal/node/engine"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
@@ -71,4 +77,106 @@ func TestNameThatEverySiteHasImportedNeedsOnlyItsOwnSite(t *testing.T) {
 	if err := f.callLedger("s02", protocol.Request{Operation: &protocol.Enroll{Name: namesake, Class: "door"}}).Err; err == nil || err.Code != protocol.Conflict {
 		t.Errorf("the enrollment of a namesake returned %v, expected a conflict", err)
 	}
+}
+
+// checkNamesakeIsAwaited requires that s00 is cut off from s01, and that both have a member named namesake.
+// It returns an error if a message of s00 to that name could complete without the answer of s01.
+func (f *testFleet) checkNamesakeIsAwaited() error {
+	f.t.Helper()
+	status := f.getStatus(f.publishMessage(protocol.Publish{To: "name=" + namesake, Priority: message.Normal}))
+	if !slices.Contains(status.Unresolved.Unverified, "s01") {
+		return fmt.Errorf("message %s requires %d of the 2 namesakes, and does not wait for s01", status.ID, status.Required.Total)
+	}
+	return nil
+}
+
+func TestSiteThatIsStartedDuringAPartitionAwaitsANamesake(t *testing.T) {
+	expectFailureOnlyWithTrigger(t, "K35", func(isInitialMember bool) error {
+		hasInitialNamesake := false
+		f := startFleet(t, fleetOptions{sites: []string{defaultSite, defaultSite}, configure: func(config *engine.Config, _ *fleet.Authority) {
+			if hasInitialNamesake && len(config.Rosters) > 0 {
+				own := *config.Rosters[0]
+				own.Members = append(slices.Clone(own.Members), (&protocol.Enroll{Name: namesake, Class: "scanner", PublicKey: [32]byte{1}}).ToMember())
+				config.Rosters = append([]*roster.Roster{&own}, config.Rosters[1:]...)
+			}
+		}})
+		f.cutPaths(f.listNodes("s00"), f.listNodes("s01"))
+		f.enrollScanner("s01", namesake)
+		hasInitialNamesake = isInitialMember
+		f.injectFault(scenario.ActionWipe, f.listNodes("s00")...)()
+		f.requireNoLedger("s00-gateway-0000", charter.NeedsStart)
+		f.mustCallGateway("s00-gateway-0000", &protocol.BeginHistory{Request: charter.Request{Kind: charter.Start}})
+		if !isInitialMember {
+			f.enrollScanner("s00", namesake)
+		}
+		return f.checkNamesakeIsAwaited()
+	})
+}
+
+// The fourth gateway is no voter, and keeps the roster.
+func TestSiteThatIsRecoveredWithoutALogAwaitsANamesake(t *testing.T) {
+	expectFailureOnlyWithTrigger(t, "K35", func(losesEveryLog bool) error {
+		f := startFleet(t, fleetOptions{sites: []string{"{gateway: 4, robot: 1}", defaultSite}})
+		f.cutPaths(f.listNodes("s00"), f.listNodes("s01"))
+		f.enrollScanner("s00", namesake)
+		f.enrollScanner("s01", namesake)
+		f.Run(nameCheckTime)
+		wiped := f.listNodes("s00-gateway")[:2]
+		if losesEveryLog {
+			wiped = f.listNodes("s00-gateway")[:3]
+		}
+		f.injectFault(scenario.ActionWipe, wiped...)()
+		f.Run(settleTimeout)
+		f.recoverSite("s00")
+		return f.checkNamesakeIsAwaited()
+	})
+}
+
+func TestRestoredSiteEnrollsNoNamesakeOfACheckedName(t *testing.T) {
+	expectFailureOnlyWithTrigger(t, "K35", func(backupLacksName bool) error {
+		f := startFleet(t, fleetOptions{sites: []string{defaultSite, defaultSite}})
+		backup := f.writeBackup("s01")
+		f.enrollScanner("s00", namesake)
+		f.Run(nameCheckTime)
+		if !backupLacksName {
+			backup = f.writeBackup("s01")
+		}
+		f.cutPaths(f.listNodes("s00"), f.listNodes("s01"))
+		f.wipeVoters("s01")
+		f.restoreBackup("s01", backup)
+		enrollment := &protocol.Enroll{Name: namesake, Class: "scanner", PublicKey: [32]byte{1}}
+		if err := f.callLedger("s01", protocol.Request{Operation: enrollment}).Err; err != nil {
+			if err.Code != protocol.Conflict {
+				t.Fatalf("the enrollment of a namesake returned %v, expected success or a conflict", err)
+			}
+			return nil
+		}
+		return f.checkNamesakeIsAwaited()
+	})
+}
+
+// A recovery makes s00 forget s01, so that it accepts the name of a running gateway.
+func TestGatewayWithANamesakeServesAnotherSite(t *testing.T) {
+	expectFailureOnlyWithTrigger(t, "K35", func(hasNamesake bool) error {
+		const gateway = "s01-gateway-0000"
+		f := startFleetWithAddedSite(t, defaultSite, defaultSite)
+		f.cutPaths(f.listNodes("s00"), f.listNodes("s01"))
+		f.injectFault(scenario.ActionWipe, f.listNodes("s00-gateway")...)()
+		f.recoverAndResume("s00-gateway-0000")
+		if hasNamesake {
+			f.enrollScanner("s00", gateway)
+		}
+		f.SetFilter(nil)
+		f.Run(settleTimeout)
+		id := f.publishMessage(protocol.Publish{To: "site=s01,class=robot"})
+		f.Run(settleTimeout)
+		status := f.getStatus(id)
+		if status.Outcome == protocol.OutcomeComplete {
+			return nil
+		}
+		if !strings.Contains(f.log.String(), "name "+gateway+" belongs to members of several sites") {
+			t.Fatalf("message %s is %s, but no gateway has rejected %s", id, status.Outcome, gateway)
+		}
+		return fmt.Errorf("s00 rejects %s, and message %s to the robots of s01 is %s", gateway, id, status.Outcome)
+	})
 }
