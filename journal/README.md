@@ -179,6 +179,7 @@ These replace the mechanisms that the entries marked *superseded* describe.
 - [Review of the message path](reviews/message-path.md)
 - [Model review of member reports, backups, events and the Python client](reviews/operations-interfaces.md)
 - [Review of own positions, clear periods and duplicates](reviews/door-mechanisms.md)
+- [Upgrades, golden files and installation of 0.4.0](reviews/release-installation.md)
 - [Known weaknesses: which are faults](reviews/release-check.md)
 - [The 2 s of P5 as a checker rule](decisions/delay-rule.md)
 - [Do the tests of the first release's wrong answers fail there?](reviews/released-cases.md)
