@@ -167,7 +167,7 @@ These replace the mechanisms that the entries marked *superseded* describe.
 - [The lab's link and disk emulator](decisions/emulator.md)
 - [Scripted system tests and planted defects](decisions/system-tests.md)
 - [Wrong answers that the simulator could not find](decisions/simulated-wrong-answers.md)
-- [Model review of the changed checks](reviews/changed-checks.md)
+- [Model review of the changed checks](reviews/changed-checks.md), and [of those of 0.4.0](reviews/release-changed-checks.md)
 - [The independent promise check](reviews/promise-check.md), and [that of the release](reviews/release-promise-check.md)
 - [A promise check on several machines](reviews/fault-check.md)
 - [The soak's three misses](measurements/soak.md)

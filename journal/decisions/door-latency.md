@@ -102,7 +102,7 @@ Its p50 is far above the simulator's 98 ms, which I did not trace.
 | 22 s without doors | 10.2 | |
 | 22 s with a radio of 600 Mbit/s | 8.3 | 46 / 67 |
 
-Even without doors a patch outlasts its period, so the backlog grows. Its limit of 15 s is therefore **not restored**: a faster patch needs a longer queue in front of the closures. The same queue is
+Even without doors a patch outlasts its period, so the backlog grows. Its limit stayed at 30 s until [a later review](../reviews/release-changed-checks.md#late-patches-without-a-fault): a faster patch needs a longer queue in front of the closures. The same queue is
 most of what separates the simulated p99 from 80 ms. Real processes add about 20 ms at p50: 3 ms for each commit, and the rest in the delivery, which I did not divide further.
 
 **Without lookahead, latency costs device CPU.** Each door needs a sync of all 375 robots, and 22 states a second are the price of a spacing of 40 ms. A longer spacing [adds to every wait](zone-state-speed.md).

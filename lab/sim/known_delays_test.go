@@ -82,6 +82,10 @@ func TestClearanceAfterTheRestartOfASoleVoterIsAtMostTwoSecondsLate(t *testing.T
 	}
 }
 
+func TestPatchesBesideDoorsOnAFullRadioAddAtMostTwoSeconds(t *testing.T) {
+	knownbug.ExpectFailure(t, "full-radio", findLateDelivery(t, "testdata/patches-beside-doors.yaml", 4, 3, 2, 1))
+}
+
 // These scenarios have the triggers of K31, K33 and K38.
 func TestReturningRobotsAndTwoPausedGatewaysAddAtMostTwoSeconds(t *testing.T) {
 	t.Parallel()

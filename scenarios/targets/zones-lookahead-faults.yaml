@@ -20,4 +20,4 @@ faults:
   - {at: 2s, for: 18s, every: 20s, action: pause, select: {class: robot, fraction: 0.025}}
   - {at: 3s, for: 18s, every: 20s, action: throttle, rate: 256Kbit, select: {class: robot, fraction: 0.025}}
   - {at: 4s, for: 18s, every: 20s, action: pause, select: {class: scanner, fraction: 0.05}}
-expect: {violations: 0, clearance_p50: 100ms, clearance_p99: 3300ms, max_healthy_delay: 2s, max_bulk_delay: 30s, max_robot_amplification: 1.25, pending_after_drain: 0}
+expect: {violations: 0, clearance_p50: 100ms, clearance_p99: 3300ms, max_healthy_delay: 2s, max_bulk_delay: 15s, max_robot_amplification: 1.25, pending_after_drain: 0}

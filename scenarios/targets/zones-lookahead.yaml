@@ -1,5 +1,5 @@
 # zones-no-faults.yaml with robots that drive, and a position feed that states a lookahead. A robot lists two zones on average.
-# A message to a zone has twice the targets, so a patch takes twice as long.
+# A message to a zone has twice the targets. The patches miss their limit: see full-radio in docs/known-issues.md.
 seed: 2
 duration: 60s
 drain: 45s
@@ -16,4 +16,4 @@ traffic:
   - {name: updates, senders: 8, origin: local, rate: 74, arrival: poisson, size: [256B, 8KiB], payload: json, priority: normal, scope: zone, classes: [scanner, robot], skew: 1.0, threshold: "95%", retention: 40s}
   - {name: notices, senders: 2, origin: local, rate: 6, arrival: poisson, size: 1KiB, payload: json, priority: normal, scope: site, classes: [gateway, scanner, robot], threshold: "95%", retention: 40s}
   - {name: patches, senders: 1, origin: local, rate: 0.1, arrival: uniform, size: 4MiB, payload: random, priority: bulk, scope: zone, classes: [robot], skew: 1.0, threshold: all, retention: 40s}
-expect: {violations: 0, clearance_p50: 50ms, clearance_p99: 80ms, max_healthy_delay: 2s, max_bulk_delay: 30s, max_robot_amplification: 1.25, pending_after_drain: 0}
+expect: {violations: 0, clearance_p50: 50ms, clearance_p99: 80ms, max_healthy_delay: 2s, max_bulk_delay: 15s, max_robot_amplification: 1.25, pending_after_drain: 0}
