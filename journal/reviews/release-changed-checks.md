@@ -1,6 +1,6 @@
 # Model review of the changed checks of 0.4.0
 
-A model that wrote none of these changes read every modified or removed line of the tests, scenarios, checkers, budgets, `.ci/run` and the manual from `72af9b29` to **`60269e13`**,
+A model that wrote none of these changes read every modified or removed line of the tests, scenarios, checkers, budgets, `.ci/run` and the manual from `72af9b29` to **`87f007b8`**,
 and some older changes that had no review. It ran only the simulations below and the tests that it changed. Its own changes have had no second review.
 
 ## Weaker without need, and restored
@@ -58,6 +58,7 @@ The slowdown since `f34a7235` was not bisected.
 | The tests that moved to the long tier | As strict: `.ci/run` enables that tier, also under `-race -short`. `requireConverter` skips with `-short`, as its callers' `startFleet` already did. |
 | The constants that moved to `durations.go` | Every value is unchanged, also the three that are now derived |
 | `TestUpgrade` | Stricter: every key, the rosters, a receipt, and each field of each audit event |
+| The golden files | Stricter: no released file changed. A robot without capabilities omits a line of the description, which is still compared whole. |
 | t-runbooks-7 | A regular test of the new metric, and a test of its alert |
 | Other moved or merged tests | No test's name is lost. `BenchmarkIdentity` is part of `BenchmarkOperations`, without the timings of `tokens create`. |
 | The budget of `docs/concepts` | 4,000 words in place of 4,800, after two topics moved to the reference, which has no budget |
