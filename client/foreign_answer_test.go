@@ -24,11 +24,26 @@ func respondAsProxy(statusCode int, body string) http.HandlerFunc {
 	}
 }
 
-// callWithZeroArguments returns the error of a method that takes a context. For a sequence, that is its last error.
-func callWithZeroArguments(ctx context.Context, method reflect.Value) (err error) {
+// makeArgument returns the zero value of argumentType, but with a valid name in each string, which the client does not send otherwise.
+func makeArgument(argumentType reflect.Type) reflect.Value {
+	argument := reflect.New(argumentType).Elem()
+	if argumentType == reflect.TypeFor[string]() {
+		argument.SetString("s00/name")
+	} else if argumentType.Kind() == reflect.Struct {
+		for _, name := range []string{"ID", "Site", "Zone", "Holder", "Name", "Artifact", "Version"} {
+			if field := argument.FieldByName(name); field.Kind() == reflect.String {
+				field.SetString("s00/name")
+			}
+		}
+	}
+	return argument
+}
+
+// callMethod returns the error of a method that takes a context. For a sequence, that is its last error.
+func callMethod(ctx context.Context, method reflect.Value) (err error) {
 	arguments := []reflect.Value{reflect.ValueOf(ctx)}
 	for index := 1; index < method.Type().NumIn(); index++ {
-		arguments = append(arguments, reflect.Zero(method.Type().In(index)))
+		arguments = append(arguments, makeArgument(method.Type().In(index)))
 	}
 	results := method.Call(arguments)
 	last := results[len(results)-1]
@@ -53,7 +68,7 @@ func TestNoMethodTakesAForeignAnswerForAResultOrARejection(t *testing.T) {
 			t.Run(fmt.Sprint(method.Name, statusCode), func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
 					client := startVirtualGateways(t, respondAsProxy(statusCode, body))
-					err := callWithZeroArguments(t.Context(), reflect.ValueOf(client).Method(method.Index))
+					err := callMethod(t.Context(), reflect.ValueOf(client).Method(method.Index))
 					foreign, isForeign := errors.AsType[*ForeignAnswerError](err)
 					if !isForeign || foreign.StatusCode != statusCode || GetStatusCode(err) != 0 {
 						t.Errorf("error is %v, expected a ForeignAnswerError and no Problem", err)
