@@ -134,6 +134,7 @@ These replace the mechanisms that the entries marked *superseded* describe.
 - [A closure's stages, and the stalls on its path](decisions/closure-stages.md)
 - [Parity for closures, and patches out of their way](decisions/closure-parity.md)
 - [Redundancy only for what a door waits for](decisions/awaited-redundancy.md)
+- [A full radio is no slow path](decisions/shared-queue.md)
 - [A device's turn, and idle senders](decisions/device-turns.md)
 - [Shared wake-ups: longer bursts and fewer rounds](decisions/shared-wake-ups.md)
 - [The baseline, and the final timing](measurements/baseline.md)

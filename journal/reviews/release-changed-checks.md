@@ -63,3 +63,7 @@ The slowdown since `f34a7235` was not bisected.
 | Other moved or merged tests | No test's name is lost. `BenchmarkIdentity` is part of `BenchmarkOperations`, without the timings of `tokens create`. |
 | The budget of `docs/concepts` | 4,000 words in place of 4,800, after two topics moved to the reference, which has no budget |
 | Rows that left the known issues | Each is fixed and has a test, except clearance-lapse, which the page on positions specifies and a new test asserts |
+
+## Later changes
+
+`TestNoMethodTakesAForeignAnswerForAResultOrARejection` called each method with empty names, which the client now refuses before it sends. It passes valid names, and its assertion is unchanged.

@@ -32,7 +32,9 @@ func (a *admission) adjustSlowPath(now monotonic.Time, sample time.Duration) {
 		*path = slowPath{}
 		return
 	}
-	switch queueDelay := sample - s.delayWindow.GetBase(&s.rtt); {
+	// A queue that the other links see too is the radio's, which this link cannot drain by yielding. Power save can make its mean negative.
+	sharedQueueDelay := min(max(a.bulkPacing.shared.patchQueueDelay, 0), slowPathTargetDelay)
+	switch queueDelay := sample - s.delayWindow.GetBase(&s.rtt) - sharedQueueDelay; {
 	case path.limitBytes == 0 && queueDelay < slowQueueDelay:
 		path.slowSampleCount = 0
 	case path.limitBytes == 0:
