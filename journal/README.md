@@ -145,6 +145,7 @@ These replace the mechanisms that the entries marked *superseded* describe.
 - [A site of 1,500 processes on 8 cores](measurements/crowded-machines.md)
 - [Runs on many machines, and the simulator at 100,000 nodes](measurements/scale.md)
 - [Timings of the first release and of its successor](measurements/release-timings.md)
+- [Timings of 0.4.0, against 0.3.0, the first version and the brokers](measurements/release-0.4.0.md)
 - [The closure tail, cause by cause](decisions/closure-tail.md)
 - [The cost of each event](decisions/event-cost.md)
 - [Fewer events between gateways](decisions/gateway-events.md)

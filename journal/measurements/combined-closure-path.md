@@ -36,7 +36,7 @@ Their closure p50 / p99 was 56 / 84 and 55 / 69 ms. The first second still had a
 
 ## Against `a102d81a`
 
-These runs are of `5043e118`, with the seeds 9341 to 9343. [The manual](../../docs/performance.md#one-machine) has those of `zones-no-faults.yaml`. In `site.yaml`, closure p50 / p99 (steal) was 68 / 1,387 (19), 57 / 100 (0) and 58 / 140 (5) for `a102d81a`,
+These runs are of `5043e118`, with the seeds 9341 to 9343. [The release's timings](release-0.4.0.md#figures-that-these-runs-replaced) have those of `zones-no-faults.yaml`. In `site.yaml`, closure p50 / p99 (steal) was 68 / 1,387 (19), 57 / 100 (0) and 58 / 140 (5) for `a102d81a`,
 and 62 / 152 (13), 56 / 100 (3) and 59 / 414 (13) for `5043e118`. The older lab got the same wait. `site.yaml` had a drain of 2 s, and `zones-no-faults.yaml` of 1 s, which left one patch unconfirmed in all six runs.
 `a102d81a` also broke the healthy delay of P5 in its runs with 19 and 10% steal. `5043e118` had no other violation. All three of its runs of `site.yaml` had steal, so they do not show the closure p99 of a quiet machine.
 
@@ -45,7 +45,7 @@ The return to the preferred relay is unchanged.
 ## On a quiet host
 
 `36994cdf` then alternated with `a102d81a`, whose lab got the same wait, on the unchanged `site.yaml` with the seeds 9441 to 9443. Steal was at most 0.4%, and no run had a violation.
-[Closure p99](../../docs/performance.md#one-machine) fell by 23%, and the ranges do not overlap. The gateways' CPU time fell by 1 to 10%, and the devices' rose by 2 to 16%.
+[Closure p99](release-0.4.0.md#figures-that-these-runs-replaced) fell by 23%, and the ranges do not overlap. The gateways' CPU time fell by 1 to 10%, and the devices' rose by 2 to 16%.
 The longest closure was 143, 125 and 153 ms before, and 101, **304** and 133 ms after. The 304 ms are not traced.
 
 ## Changed checks

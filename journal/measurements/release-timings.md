@@ -1,6 +1,6 @@
 # Timings of the first release and of its successor
 
-These runs are the source of [docs/performance.md](../../docs/performance.md), which has the method. `77f2f04` is the first release.
+These runs and their chart predate [the timings of 0.4.0](release-0.4.0.md). [docs/performance.md](../../docs/performance.md) has the method. `77f2f04` is the first release.
 It alternated with `a017ab3` in one series and with `55b19a1` in another. `1458918` ran alone. Each commit ran its own lab.
 Steal is the share of CPU time that the hypervisor withheld. A run passed without a violation unless its row says otherwise.
 
@@ -189,7 +189,7 @@ go run -C bench . --workloads peer-saturation --systems kernwick,mosquitto-batch
 go run -C bench . plot comparison results/results.json > comparison.svg    # plots the last invocation
 ```
 
-![Kernwick beside NATS and Mosquitto](../../docs/images/comparison.svg)
+![Kernwick beside NATS and Mosquitto, before 0.4.0](../../docs/images/comparison.svg)
 
 `peer-patch.yaml`: 20 closures/s to all devices, while all 375 robots receive 4 MiB patches. The peers pace a patch at 4 Mbit/s.
 

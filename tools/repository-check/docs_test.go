@@ -10,8 +10,11 @@ import (
 	"testing"
 )
 
-// maxWordCounts has the budget of each part of the manual that is read from start to end.
-var maxWordCounts = map[string]int{"docs/start": 1200, "docs/concepts": 4000, "docs/integrate": 3500, "docs/operate": 4500}
+// maxWordCounts has the budget of each directory or page of the manual that is read from start to end.
+var maxWordCounts = map[string]int{
+	"docs/start": 1200, "docs/concepts": 4000, "docs/integrate": 3500, "docs/operate": 4500,
+	"README.md": 700, "docs/performance.md": 700, "docs/known-issues.md": 2000,
+}
 
 var (
 	linkPattern        = regexp.MustCompile(`\]\(([^):#]*)(?:#([^)]*))?\)`)
@@ -118,11 +121,12 @@ func TestGuidesStayShort(t *testing.T) {
 	t.Chdir(rootDirectory)
 	wordCounts := map[string]int{}
 	for path, text := range readFiles(t, ".md") {
-		wordCounts[filepath.Dir(path)] += len(strings.Fields(text))
+		wordCounts[path] = len(strings.Fields(text))
+		wordCounts[filepath.Dir(path)] += wordCounts[path]
 	}
-	for directory, maxCount := range maxWordCounts {
-		if count := wordCounts[directory]; count == 0 || count > maxCount {
-			t.Errorf("%s has %d words, expected 1 to %d; move details to docs/reference", directory, count, maxCount)
+	for path, maxCount := range maxWordCounts {
+		if count := wordCounts[path]; count == 0 || count > maxCount {
+			t.Errorf("%s has %d words, expected 1 to %d; move details to docs/reference", path, count, maxCount)
 		}
 	}
 }
