@@ -14,8 +14,13 @@ import (
 
 // findLateDelivery returns the first violation of P5's delay among seeds, or nil. Any other violation fails the test.
 // Each change of the protocol changes which seeds show a bug, so one seed would not do.
-// The scenario of each expected failure shows its bug with over half of all seeds.
+// The scenario of each expected failure shows its bug with at least half of the seeds tried.
 func findLateDelivery(t *testing.T, path string, seeds ...uint64) error {
+	return findSymptom(t, path, getLateDelivery, seeds)
+}
+
+// findSymptom simulates the scenario at path with each of seeds, until getSymptom returns an error.
+func findSymptom(t *testing.T, path string, getSymptom func(*testing.T, uint64, *report.Report) error, seeds []uint64) error {
 	t.Parallel()
 	testtier.SkipUnlessFull(t)
 	for _, seed := range seeds {
@@ -24,7 +29,7 @@ func findLateDelivery(t *testing.T, path string, seeds ...uint64) error {
 			t.Fatal(err)
 		}
 		loaded.Seed = seed
-		if err := getLateDelivery(t, seed, executeScenario(t, loaded)); err != nil {
+		if err := getSymptom(t, seed, executeScenario(t, loaded)); err != nil {
 			return err
 		}
 	}
@@ -84,6 +89,20 @@ func TestClearanceAfterTheRestartOfASoleVoterIsAtMostTwoSecondsLate(t *testing.T
 
 func TestPatchesBesideDoorsOnAFullRadioAddAtMostTwoSeconds(t *testing.T) {
 	knownbug.ExpectFailure(t, "full-radio", findLateDelivery(t, "testdata/patches-beside-doors.yaml", 4, 3, 2, 1))
+}
+
+func TestPatchReachesARobotBetweenTheEndOfItsThrottleAndTheExpiry(t *testing.T) {
+	getExpiry := func(t *testing.T, seed uint64, result *report.Report) error {
+		expiryCount := result.ViolationsByRule[checker.RuleLostPayload]
+		if expiryCount+result.ViolationsByRule[checker.RuleHealthyDelay] != result.Violations {
+			t.Fatalf("seed %d breaks another promise: %q", seed, result.ViolationDetails)
+		}
+		if expiryCount > 0 {
+			return fmt.Errorf("seed %d: %d patches expired at robots whose throttle had ended", seed, expiryCount)
+		}
+		return nil
+	}
+	knownbug.ExpectFailure(t, "throttled-patch", findSymptom(t, "testdata/throttled-patches.yaml", getExpiry, []uint64{1, 4, 2, 3}))
 }
 
 // These scenarios have the triggers of K31, K33 and K38.
