@@ -77,10 +77,42 @@ With seed 9403, `4736815` missed its limits for the closure p99 (250) and the lo
 | | 9402 | 99.0 / 145 | 17,824 | 25 / 79 / 31 | 0.1 |
 | | 9403 | 98.7 / 142 | 18,087 | 25 / 78 / 30 | 0 |
 
+## The operator's commands
+
+`e2e/time-operations` ran three times at `09309404`, with 5.7, 3.5 and 7.2% steal. All three passed. Cells have HTTP / Go client / command, in ms.
+
+| Operation | One site, run 1 | Run 2 | Run 3 | 60 sites, run 1 | Run 2 | Run 3 |
+|---|---|---|---|---|---|---|
+| show-connected | 2.9/3.0/15 | 1.5/1.5/11 | 2.6/2.3/13 | 12/13/25 | 14/12/22 | 14/15/25 |
+| show-offline | 5.0/4.8/18 | 2.8/2.4/13 | 4.3/3.8/17 | 13/13/23 | 13/12/24 | 15/14/25 |
+| park | 2.4/4.5/16 | 1.4/2.2/11 | 2.4/3.4/15 | 2.4/4.5/15 | 2.9/4.4/14 | 3.3/5.7/16 |
+| unpark | 2.1/3.8/16 | 1.2/2.3/12 | 2.4/3.0/15 | 2.3/4.0/15 | 2.5/3.9/14 | 3.2/4.7/17 |
+| events-all | 75/135/167 | 49/88/118 | 73/118/163 | 66/105/160 | 58/108/135 | 71/123/151 |
+| artifact-put-4MiB | 58/59/87 | 63/53/73 | 55/53/78 | 74/67/91 | 64/66/82 | 68/70/90 |
+| artifact-assign | 1.9/3.1/15 | 1.8/2.6/12 | 2.9/3.9/15 | 16/39/47 | 9.3/10/19 | 11/13/25 |
+| artifact-status | 1.6/1.4/12 | 1.6/1.5/10 | 1.9/1.6/14 | 15/17/65 | 5.8/6.2/38 | 5.9/6.9/37 |
+| rollout-start | 2.3/3.0/14 | 2.6/3.4/13 | 2.9/3.4/13 | 24/20/38 | 5.4/6.9/18 | 7.1/10/28 |
+| rollout-status | 1.1/1.0/12 | 1.1/1.0/9.6 | 1.6/1.5/14 | 2.7/2.7/17 | 1.8/2.0/11 | 2.2/1.8/12 |
+| own-position | 106/104/- | 103/102/- | 120/107/- | 111/104/- | 104/106/- | 105/103/- |
+| delegate-site | -/-/26 | -/-/27 | -/-/29 | -/-/406 | -/-/346 | -/-/301 |
+| join | 46/51/54 | 49/50/52 | 48/50/55 | 283/360/391 | 289/335/333 | 330/322/333 |
+| approve | 4.6/5.3/20 | 2.9/3.5/14 | 4.2/5.3/18 | 49/61/68 | 69/126/134 | 42/70/83 |
+| tokens-list | 0.4/0.5/11 | 0.4/0.4/8.1 | 0.6/0.6/11 | 0.6/0.6/21 | 2.3/1.4/40 | 3.4/1.1/17 |
+| delegate-all | -/-/30 | -/-/25 | -/-/28 | -/-/7158 | -/-/10217 | -/-/8945 |
+| rotate | -/-/45 | -/-/31 | -/-/31 | -/-/6955 | -/-/7136 | -/-/12890 |
+| authority-status | 1.6/2.6/15 | 1.4/2.0/11 | 2.0/3.3/15 | 21/72/115 | 19/76/97 | 24/85/118 |
+| retire | -/-/46 | -/-/30 | -/-/42 | -/-/10528 | -/-/6930 | -/-/7845 |
+| backup | -/-/2743 | -/-/1905 | -/-/2436 | -/-/3592 | -/-/2942 | -/-/2476 |
+| restore | -/-/10573 | -/-/10799 | -/-/10262 | -/-/10725 | -/-/10616 | -/-/10686 |
+
 ## What the runs show
 
 - **`peer-saturation.yaml` has regressed.** Its median was 153 to 179 ms in 0.3.0, 340 ms with [shared wake-ups](../decisions/shared-wake-ups.md), and is 705 to 713 ms in all six runs here.
-  The 22,805 to 24,901 deliveries per CPU-second of that change are gone too. The cause was not examined.
+  The cause is the deliberate [hold of at least 420 ms](../decisions/offer-batches.md) from 100 broadcasts a second (`7a6ca8a7`), with which two saturated sites pass.
+  5 simulated seconds of the scenario (`--tick 1ms`) give a p50 / p99 of 654 / 726 ms with the hold, and 339 / 415 ms without it. The hold stays.
+  The 340 ms, and 22,805 to 24,901 deliveries per CPU-second, were measured on a branch without the hold and without later work. Which change cost that efficiency was not examined.
+- Both series predate `32782d44`, which changes when a link counts as a slow path.
+- With 60 sites, `authority delegate --all`, `rotate` and `retire` take 7 to 13 s, against less than 50 ms with one site.
 - The closure p99 of `site.yaml` is below that of 0.3.0 in each alternating pair, but one run of the second series, with 85 ms, lies within 0.3.0's range. The median is unchanged.
 - The median clearance of `site-zones.yaml` is a seventh to an eighth of 0.3.0's without steal. The devices need about 30% more CPU time there.
 
