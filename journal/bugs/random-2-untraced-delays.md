@@ -38,3 +38,6 @@ These causes are inferred from the faults and the nodes' logs. At about `c83d67d
 One more has a [late duplicate](random-4-late-duplicate.md). At `505b35e0`, 4 of the same 1,600 fail, three of them among these.
 
 At `27331b6f`, 4 of 2,000 runs from seed 31000000 miss P5, and none breaks another promise. They are not traced: 31000536, 31000565 and 31001486 have a delivery that is 0.2 to 0.6 s late, and 31001974 a zone that is not clear after 2.2 s.
+
+At `32782d44`, 17 of 10,000 runs from seed 14100000 miss P5, by up to 2.5 s, and none breaks another promise. They are not traced. 14104260, 14109230 and 14109507 have a late clearance.
+The late deliveries are in 14100656, 14100861, 14100881, 14102783, 14103278, 14103505, 14106867, 14106878, 14106931, 14107118, 14107370, 14108226, 14109004 and 14109157. In 11 of these, the first one is between sites.

@@ -27,3 +27,7 @@ That scenario's late patches remain: 3, 4 and 2 violations, against 4, 4 and 2.
 
 - Applying the rule only to backlogs did not help. I did not trace why.
 - Without the lower bound, `TestPatchKeepsItsRateUnderPowerSave` took 398 s for a patch instead of 85 s. A hold adds a whole beacon interval to the base, so the mean can be negative.
+
+## Remaining weakness
+
+A model review noted that the mean changes only while bulk data is in flight. After the last patch it keeps its value, so a slow path can then have a queue of up to 50 ms instead of 25.

@@ -93,3 +93,21 @@ At `6ac1ff5` the run reached its end on 16 cores, with the data in memory, and *
 - Memory and disk grew by a factor of at most 1.12. The checker found no false receipt, loss or disorder.
 - Two closures required a robot that had left their zone 2 to 4 s earlier, just after three elections. The audit log shows that both moves were committed.
   A contradicted position has that effect, so this is probably [t-history-5](../bugs/t-history-5-sequence-ignored.md); the log does not record contradictions.
+
+## Release 0.4.0
+
+Both runs had 16 cores of a shared machine and their data in memory. **Both failed.** Neither had a false receipt, a loss, a disorder or a pending delivery.
+
+| | `72af9b29` | `32782d44` | Limit |
+|---|---|---|---|
+| CPU load of the machine; steal | 0.78; 6% | 0.61; 9% | |
+| Misses of P5, in 16.7 million deliveries | **150** | **1**: a patch, by 61 ms | 0 |
+| Longest healthy delay, s | **4.21** | 2.32 | 2.5 |
+| Undisturbed closure p99, ms | 405, then 460 | 110, then **251** | A factor of 1.2 |
+| Disturbed closure mean, ms | 143, then **192** | 65, then **92** | The same |
+| Disturbed closure p99, ms | 564, then **1,565** | 270, then **524** | The same |
+| Largest robot's memory, MB | 10.1, then 11.7 | 9.6, then **12.3** | The same |
+| Any other growth of memory or disk use | At most 1.12 | At most 1.15 | The same |
+
+The second run's windows are not comparable: random simulations saturated the other 16 cores during the last one. That was a mistake of planning, and may explain the growth of latency, but no run shows that it does.
+The growth of the largest robot is not traced. The robots' mean grew by 4% in both runs. The scenario needs a run on an idle machine.

@@ -67,3 +67,5 @@ The slowdown since `f34a7235` was not bisected.
 ## Later changes
 
 `TestNoMethodTakesAForeignAnswerForAResultOrARejection` called each method with empty names, which the client now refuses before it sends. It passes valid names, and its assertion is unchanged.
+
+A second model review read that change, this review's own commits (`d7dbfef5`, `c2432cbc`, `e0aff6c5`), the helper that `8f7413ad` extracted from `findLateDelivery`, and the page budgets. It found each as strict or stricter.

@@ -106,3 +106,7 @@ The review of assumptions left no scripts. These tests cover its items, and pass
 | 8: `openapi.json` | `TestSpecificationCheckFindsEachKindOfDisagreement` tests the check that the API tests' fleet applies to each exchange |
 | 9: metrics without types | `TestEachMetricFamilyIsDeclaredOnceBeforeItsSamples` |
 | 10: `/proc/uptime` | None: the manual now requires `CLOCK_BOOTTIME` |
+
+## On the release's code
+
+At `32782d44`, all 138 scripts gave the same verdicts.

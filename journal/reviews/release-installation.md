@@ -81,3 +81,7 @@ The test process and its children were stopped for 0.2 to 1.5 s, again and again
 | The fast tier of 59 other packages, four runs each | No failure | | |
 
 The packages of the ledger, the relay, the link, the models and the simulator were not part of that run. Two other tests of `client/python` still need two exchanges within 3 s.
+
+## On the release's code
+
+At `32782d44`, on 2 cores of a shared machine, both installations, the quick start, the demo and the README's example passed. `go test ./...` took 241 s with an empty build cache, and 80 s after that.

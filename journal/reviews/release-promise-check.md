@@ -84,3 +84,7 @@ That rule still has few cases, from 0 to 51 in a short run, because other failin
 | `sites resume` never succeeds | A duplicate cannot report its own position. The runbook has `members move` and `--absent` for that. | `clone_during_recovery` clones a robot of a feed |
 | A joined robot has permits of 2 s in place of 1 s | The restore lost its only registration, and the check omitted step 8 of the runbook. The ledger never counted it as stopped. | A loss of history begins only once every robot has registered |
 | The stale status above | K6 | The status is not checked between `roll_back_volumes` and its recovery |
+
+## On the release's code
+
+At `32782d44`, the profiles `site`, `operations`, `load` and `probe` each passed once in full, with their time limits, on 4 cores of a shared machine.
