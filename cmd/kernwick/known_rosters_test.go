@@ -21,3 +21,18 @@ func TestGatewayWithEmptyDataKnowsTheVotersWithoutAnyPeer(t *testing.T) {
 		t.Errorf("the voters are %v, expected both gateways", voters)
 	}
 }
+
+func TestGatewaySavesDelegationsAndTokenUsesOutsideItsData(t *testing.T) {
+	o := startOperator(t)
+	waitUntilSaved := func(description string, isMet func(*roster.Roster) bool) {
+		apitest.WaitUntil(t, "the known rosters have "+description, func() bool {
+			saved, err := config.ReadRosters(o.getNodePath("s00-gateway-0001", config.KnownRostersFileName))
+			return err == nil && isMet(roster.FindSite("s00", saved))
+		})
+	}
+	o.runCommand("authority delegate s00 --dir "+o.Directory, 0)
+	waitUntilSaved("the issuer", func(site *roster.Roster) bool { return site.Issuer != nil })
+	text := o.runCommand("tokens create dock --action enroll --site s00 --class robot", 0)
+	o.runCommand("join "+o.URLs[0]+" --name r17 --dir "+t.TempDir()+" --token "+text, 0)
+	waitUntilSaved("the use", func(site *roster.Roster) bool { return len(site.Tokens) == 1 && len(site.Tokens[0].Members) == 1 })
+}

@@ -91,6 +91,16 @@ func (r *Roster) BuildChain(index memberset.Index) *identity.Chain {
 	return chain
 }
 
+// BuildIssuerWithoutRenewals returns what the authority has signed of r.Issuer, which must not be nil.
+func (r *Roster) BuildIssuerWithoutRenewals() *Issuer {
+	issuer := *r.Issuer
+	issuer.Certificates = slices.DeleteFunc(slices.Clone(issuer.Certificates), func(issued IssuedCertificate) bool {
+		member := r.GetMember(issued.Index)
+		return member == nil || member.Role == identity.Leaf
+	})
+	return &issuer
+}
+
 // ListKeyHolders returns the current gateways that can decrypt the key of r.Issuer.
 func (r *Roster) ListKeyHolders() (names []string) {
 	for _, sealed := range r.Issuer.SealedKeys {

@@ -24,6 +24,11 @@ const (
 	handoverCheckInterval = 2 * time.Millisecond
 )
 
+// For known_rosters.go.
+const (
+	knownRostersRetryInterval = time.Second
+)
+
 // For runtime.go.
 const (
 	memoryLimitInterval = 250 * time.Millisecond

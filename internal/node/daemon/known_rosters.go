@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/job"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/codec"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/node/config"
@@ -16,28 +18,39 @@ import (
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
-// knownRosters is the state of a copy of the rosters outside the data directory. With it, a gateway
-// that starts on an empty or old data directory knows the current voters before it reaches any peer.
+// knownRosters is the state of a copy of the rosters outside the data directory. With it, a gateway that starts on an
+// empty or old data directory knows the current voters, and whom it must refuse, before it reaches any peer.
 type knownRosters struct {
 	// path is empty if the node keeps no copy.
 	path string
-	// topology is the result of describeTopology for the rosters with which the next start would begin.
-	topology               []string
+	// saved has the rosters with which the next start would begin.
+	saved                  []*roster.Roster
 	needsReview, isWriting bool
+	// retryAt is 0 unless the last write has failed.
+	retryAt monotonic.Time
 }
 
-// describeTopology lists the histories, the voters, the gateways and the counts of removals. Other changes are frequent, and cause no write.
-func describeTopology(rosters []*roster.Roster) (lines []string) {
-	for _, site := range rosters {
-		lines = append(lines, fmt.Sprint(site.Site, site.History(), site.Voters, site.ListRemovals().Len()))
-		for index := range site.Members {
-			if member := &site.Members[index]; member.Role == identity.Gateway && !member.Removed {
-				lines = append(lines, fmt.Sprint(site.Site, " ", index))
-			}
+// isSaved reports whether a start from state.saved would have the essential parts of each of rosters.
+func (state *knownRosters) isSaved(rosters []*roster.Roster) bool {
+	return !slices.ContainsFunc(rosters, func(site *roster.Roster) bool {
+		saved := roster.FindSite(site.Site, state.saved)
+		return saved == nil || saved.Version != site.Version && !bytes.Equal(encodeEssentialParts(saved), encodeEssentialParts(site))
+	})
+}
+
+// encodeEssentialParts has what a restore must not undo: the history, the voters, the gateways, the removals, the bindings,
+// the tokens with their uses, and the issuer. Other changes, such as the renewals of leaves, are frequent and cause no write.
+func encodeEssentialParts(site *roster.Roster) []byte {
+	encoded := roster.AppendTokens(fmt.Append(nil, site.History(), site.Voters, site.RevokedTokens), site.Tokens)
+	for index := range site.Members {
+		if member := &site.Members[index]; member.Role == identity.Gateway || member.Removed || member.MachineID != 0 {
+			encoded = codec.AppendUint(codec.AppendBool(codec.AppendUint(encoded, index), member.Removed), member.MachineID)
 		}
 	}
-	slices.Sort(lines)
-	return lines
+	if site.Issuer != nil {
+		encoded = site.BuildIssuerWithoutRenewals().Append(encoded)
+	}
+	return encoded
 }
 
 // loadKnownRosters returns the newer of the configured and the saved roster of each site.
@@ -68,7 +81,7 @@ func (d *Daemon) loadKnownRosters() []*roster.Roster {
 			rosters[index] = site
 		}
 	}
-	d.knownRosters.topology = describeTopology(rosters)
+	d.knownRosters.saved = slices.Clone(rosters)
 	return rosters
 }
 
@@ -77,29 +90,30 @@ func hasMember(rosters []*roster.Roster, certificate *identity.Certificate) bool
 	return site != nil && site.GetMember(certificate.Index) != nil && site.GetMember(certificate.Index).PublicKey == certificate.PublicKey
 }
 
-// saveKnownRosters starts a write if the topology has changed. A failed write is repeated after the next change of any roster.
-func (d *Daemon) saveKnownRosters() {
+// saveKnownRosters starts a write if an essential part has changed, or a failed write is due again.
+func (d *Daemon) saveKnownRosters(now monotonic.Time) {
 	state := &d.knownRosters
-	if !state.needsReview || state.isWriting || state.path == "" {
+	if !state.needsReview || state.isWriting || state.path == "" || now < state.retryAt {
 		return
 	}
 	state.needsReview = false
 	rosters := *d.rosters.Load()
-	topology := describeTopology(rosters)
-	if slices.Equal(topology, state.topology) {
+	if state.isSaved(rosters) {
 		return
 	}
 	state.isWriting = true
 	var err error
 	d.startJob(job.Job{
 		Run: func() { err = store.ReplaceOSFile(state.path, config.EncodeRosters(rosters), 0o644) },
-		Finish: func(monotonic.Time) {
-			state.isWriting = false
-			if err == nil {
-				state.topology = topology
-			} else {
+		Finish: func(now monotonic.Time) {
+			if state.isWriting = false; err == nil {
+				state.saved, state.retryAt = rosters, 0
+				return
+			}
+			if state.retryAt == 0 {
 				d.logger.Warn("cannot save the rosters outside the data directory", "error", err)
 			}
+			state.needsReview, state.retryAt = true, now.Add(knownRostersRetryInterval)
 		},
 	})
 }
@@ -107,5 +121,5 @@ func (d *Daemon) saveKnownRosters() {
 // LoadRelayFiles adds the rosters outside the data directory of a relay or gateway to engineConfig, and makes d keep them current.
 func LoadRelayFiles(d *Daemon, engineConfig *engine.Config) {
 	engineConfig.Rosters = d.loadKnownRosters()
-	d.saveRelayFiles = func(monotonic.Time) { d.saveKnownRosters() }
+	d.saveRelayFiles = d.saveKnownRosters
 }
