@@ -15,7 +15,8 @@ const MaxStateBytes = inbox.MaxStateBytes
 const maxReusedSenderCount = 8
 
 // Commit lets the node delete the entries up to the position of cursor. It never deletes a message before.
-// It reports as applied only those that cursor states as handled. It then shortens cursor in place: it joins the
+// A skip passes no other entry: it takes effect once the earlier ones are committed. The position never moves back, and the
+// first commit that passes a message is final. It reports as applied only those that cursor states as handled. It then shortens cursor in place: it joins the
 // ranges between which no message targeted the device, and keeps only the last 32 of each sender that a durable commit has.
 //
 // Commit does not block: the node batches commits and stores them within about
@@ -25,6 +26,7 @@ func (n *Node) Commit(cursor Cursor) error { return n.storeCommit(cursor, daemon
 // CommitState is [Node.Commit], and stores the program's state in the same
 // record. After a crash, [Node.Committed] returns a state and a cursor that
 // belong together, so each entry affects the state exactly once. An empty or nil state erases the stored one.
+// An older cursor therefore moves the position back, unless it has only skips for that sender.
 func (n *Node) CommitState(cursor Cursor, state []byte) error {
 	if state == nil {
 		state = []byte{}
@@ -55,13 +57,16 @@ func (n *Node) storeCommit(cursor Cursor, commit daemon.Commit) error {
 	for _, p := range changes {
 		commit.Cursor[message.Sender(p.sender)] = p.ranges.listRanges()
 	}
-	if err := n.daemon.Commit(commit); err != nil {
+	isBehind, err := n.daemon.Commit(commit)
+	if err != nil {
 		return err
 	}
 	for _, p := range changes {
 		p.ranges.storeSummary(commit.Cursor[message.Sender(p.sender)])
 	}
-	n.committedTree = cursor.tree
+	if n.committedTree = cursor.tree; isBehind {
+		n.committedTree = nil // The same cursor lowers the position if it is committed with a state.
+	}
 	return nil
 }
 

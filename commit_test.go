@@ -88,3 +88,12 @@ func TestWithCursorPresentsTheGapsBeforeAnyReceipt(t *testing.T) {
 		t.Errorf("peer = %+v, expected a refusal", peer)
 	}
 }
+
+func TestCommitStateLowersThePositionAfterACommitOfTheSameCursor(t *testing.T) {
+	t.Parallel()
+	node, older := openNode(t, fleettest.Start(t, "{}")), kernwick.NewCursor(newID(1))
+	fleettest.RequireSuccess(t, errors.Join(node.Commit(kernwick.NewCursor(newID(2))), node.Commit(older), node.CommitState(older, []byte("1"))))
+	if committed, _ := node.Committed(); committed.Covers(newID(2)) {
+		t.Errorf("committed = %s, expected the position of the state", committed)
+	}
+}

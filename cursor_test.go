@@ -148,3 +148,14 @@ func TestInvalidCursorElementIsNamed(t *testing.T) {
 		}
 	}
 }
+
+// A cursor that drops its oldest ranges would otherwise keep only the handled one.
+func TestSkipRemovesItsEntryFromTheHandledRanges(t *testing.T) {
+	cursor := kernwick.NewCursor(newID(1), newID(2), newID(3))
+	cursor.Skip(newID(2))
+	cursor.Advance(newID(2))
+	const expected = "s~a~1~1,s~a~1~2:skipped,s~a~1~3"
+	if parsed := parseCursor(t, "s~a~1~2:skipped,s~a~1~3:handled=1-3"); cursor.String() != expected || parsed.String() != expected {
+		t.Errorf("cursor = %s and parsed = %s, expected %s", cursor, parsed, expected)
+	}
+}

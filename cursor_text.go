@@ -108,6 +108,7 @@ func (e *senderElements) addElement(id ID, suffix string) error {
 	switch {
 	case id.Sequence == 0: // It precedes every entry.
 	case id.isGap() && (suffix == "" || keyword == handledKeyword || keyword == skippedKeyword):
+		stated.IsSkippedGap = keyword == skippedKeyword
 		e.gaps = append(e.gaps, stated)
 	case suffix == "":
 		e.bareIDs = append(e.bareIDs, stated)
@@ -122,7 +123,8 @@ func (e *senderElements) addElement(id ID, suffix string) error {
 	case keyword == handledKeyword, suffix == releasedSuffix:
 		return e.addEpochEnd(stated, suffix == releasedSuffix)
 	default:
-		first, err := strconv.ParseUint(strings.TrimSuffix(suffix[1:], expiredSuffix), 10, 64)
+		suffix, stated.IsSkippedGap = strings.CutSuffix(suffix, ":"+skippedKeyword)
+		first, err := strconv.ParseUint(strings.TrimSuffix(strings.TrimPrefix(suffix, ":"), expiredSuffix), 10, 64)
 		if err != nil || first == 0 || first > id.Sequence {
 			return fmt.Errorf("must end with :handled=SEQUENCES, :skipped, or a gap's first sequence from 1 to %d", id.Sequence)
 		}

@@ -67,7 +67,7 @@ func (id ID) isGap() bool { return id.GapStart > 0 }
 func (id ID) getRange() inbox.Range {
 	stated := inbox.Range{Epoch: message.Epoch(id.Epoch), First: id.Sequence, Last: id.Sequence}
 	if id.isGap() {
-		stated.First, stated.Disposition = min(id.GapStart, id.Sequence), inbox.Missed
+		stated.First, stated.Disposition, stated.IsSkippedGap = min(id.GapStart, id.Sequence), inbox.Missed, id.Skipped
 	} else if id.Skipped {
 		stated.Disposition = inbox.Skipped
 	}

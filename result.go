@@ -2,6 +2,7 @@ package kernwick
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/kernwick/kernwick/internal/device/inbox"
 	"github.com/kernwick/kernwick/internal/model/receipt"
@@ -13,7 +14,7 @@ const MaxResultDetailBytes = receipt.MaxResultDetailLength
 var (
 	// ErrInvalidResult is wrapped by the error for a bad code or detail of [Node.ReportFailure].
 	ErrInvalidResult = inbox.ErrInvalidResult
-	// ErrTooManyResults is wrapped by the error of [Node.ReportFailure] while 256 earlier results wait for their senders' sites.
+	// ErrTooManyResults is wrapped by the error of [Node.ReportFailure] while 256 earlier results wait for their senders' sites, 16 of them of this sender.
 	ErrTooManyResults = inbox.ErrTooManyResults
 )
 
@@ -22,7 +23,10 @@ var (
 //
 // It returns once the result is on the node's disk, from where it reaches the message's status also after a crash or an outage.
 // The message stays delivered. Pass id to [Cursor.Skip], so that it does not become applied.
-// An id that the node has not delivered yet fails with [ErrNotStored].
+// The id of a gap notice, or of a message that the node has not delivered, fails with [ErrNotStored].
 func (n *Node) ReportFailure(ctx context.Context, id ID, code, detail string) error {
+	if id.isGap() {
+		return fmt.Errorf("id %s is that of a gap notice, and a result needs a delivered message: %w", id, ErrNotStored)
+	}
 	return n.daemon.ReportResult(ctx, receipt.Result{ID: importID(id), Code: code, Detail: detail})
 }

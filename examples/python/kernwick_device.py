@@ -53,8 +53,9 @@ def _add_statement(cursor: str, entry: dict, keyword: str) -> str:
     elements = [element for element in cursor.split(",") if element]
     own = [element for element in elements if element.startswith(sender_prefix)]
     if entry.get("gap"):
+        suffix = ":skipped" if keyword == "skipped" else ""
         # The notice of passed messages lies before the position, which must outlast it.
-        own.insert(-1 if entry["reason"] == "passed" else len(own), f"{entry['id']}:{entry['first_sequence']}")
+        own.insert(-1 if entry["reason"] == "passed" else len(own), f"{entry['id']}:{entry['first_sequence']}{suffix}")
     else:
         epoch_prefix, sequence = entry["id"].rsplit("~", 1)
         first = sequence

@@ -126,7 +126,8 @@ func TestResultNeedsADeliveredMessage(t *testing.T) {
 	if err := f.reportResult(robot1, receipt.Result{ID: future, Code: "E1"}); !errors.Is(err, inbox.ErrNotStored) {
 		t.Errorf("a result for a message that does not exist has the error %v", err)
 	}
-	// The node cannot tell which earlier sequences have targeted it.
+	// Once it has deleted them, the node cannot tell which earlier sequences have targeted it.
+	f.waitUntil(settleTimeout, "the message is applied", func() bool { return f.getPeer(own, robot1).Applied })
 	requireNoError(t, f.reportResult(robot1, receipt.Result{ID: other, Code: "E1"}))
 	requireNoError(t, f.reportResult(robot1, receipt.Result{ID: own, Code: "E1"}))
 	f.waitForResult(robot1, receipt.Result{ID: own, Code: "E1"})

@@ -34,10 +34,13 @@ type commits struct {
 	// lastCommit is the first record with the application's last commit, unless hasUnwrittenCommit. It may be nil.
 	lastCommit         *store.Record
 	hasUnwrittenCommit bool
+	// isBehind and exclusionCount are the results of Inbox.IsLastCommitBehind and Inbox.CountExclusions.
+	isBehind       bool
+	exclusionCount uint64
 }
 
 // Commit stores cursor and state in one record, and then deletes the messages
-// through cursor. Only its Handled ranges are claimed as Applied. It copies both. A sender that cursor omits keeps its position;
+// that it passes, by the rules of position.go. Only its Handled ranges are claimed as Applied. It copies both. A sender that cursor omits keeps its position;
 // a nil state keeps the stored one. A commit of neither writes the earlier ones at once.
 //
 // done may be nil. It runs when the record is durable, which takes up to 500 ms,
@@ -53,16 +56,9 @@ func (in *Inbox) Commit(now monotonic.Time, cursor Cursor, state []byte, done fu
 		return false
 	}
 	dueAt, appliedAt := in.commits.dueAt, in.uplink.appliedAt
+	in.commits.isBehind = false
 	in.streams.applyCursor(cursor, func(s *stream, ranges Ranges) {
-		previous := s.committed
-		s.committed = ranges.GetPosition()
-		in.presentRanges(s, ranges, previous)
-		s.markDeclined(previous)
-		if in.subscriber.isOnePerSender && s.committed.After(s.position) {
-			s.position = s.committed
-		}
-		in.subscriber.markReady(s)
-		in.subscriber.markCritical(s)
+		in.commits.isBehind = in.commitRanges(s, ranges, state != nil) || in.commits.isBehind
 	})
 	if state != nil {
 		in.commits.state = append(in.commits.state[:0], state...)
@@ -89,6 +85,9 @@ func (in *Inbox) CountUncommitted() (count int) {
 	}
 	return count
 }
+
+// IsLastCommitBehind reports whether the last Commit has left a sender's position after that of its cursor.
+func (in *Inbox) IsLastCommitBehind() bool { return in.commits.isBehind }
 
 // HasCommitWaiter reports whether a Commit would share its checkpoint, and so its result, with an earlier one that has a done.
 func (in *Inbox) HasCommitWaiter() bool { return len(in.commits.waiters) > 0 }

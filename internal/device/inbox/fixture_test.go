@@ -71,6 +71,7 @@ type fixture struct {
 	wants     []wire.Want
 	registers []wire.Register
 	claims    []receipt.Claim
+	results   []message.ID
 	// incarnation and isUrgent describe the last receipt.
 	incarnation receipt.Incarnation
 	isUrgent    bool
@@ -116,6 +117,8 @@ func (f *fixture) receiveMessage(data []byte, isUrgent bool) {
 		f.wants = append(f.wants, wire.ReadWant(&reader))
 	case wire.TypeRegister:
 		f.registers = append(f.registers, wire.ReadRegister(&reader))
+	case wire.TypeResult:
+		f.results = append(f.results, receipt.ReadResult(&reader).ID)
 	default:
 		received := wire.ReadReceipt(&reader)
 		f.claims, f.incarnation, f.isUrgent = append(f.claims, received.Claims...), received.Incarnation, isUrgent
@@ -228,6 +231,11 @@ func (f *fixture) expectEntries(expected string) {
 func (f *fixture) commitThrough(sequence uint64) {
 	f.inbox.Commit(f.Now, Cursor{closures: handleThrough(sequence)}, nil, nil)
 	f.RunFor(commitDelay)
+}
+
+func (f *fixture) reportFailure(sender message.Sender, sequence uint64) error {
+	defer f.RunFor(0)
+	return f.inbox.ReportResult(f.Now, receipt.Result{ID: message.ID{Sender: sender, Serial: newSerial(sequence)}, Code: "E17"}, func() {})
 }
 
 func hasEqualPositions(a, b Cursor) bool {

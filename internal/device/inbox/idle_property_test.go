@@ -1,6 +1,7 @@
 package inbox
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -29,6 +30,8 @@ type idleModel struct {
 	// published and offered are the last sequences, and durable has those of the commits that were reported as durable.
 	published, offered, durable map[message.Sender]uint64
 	cursor                      Cursor
+	// firstOmitted has the sequence that a skip cannot pass, until a later entry is handled or the application subscribes after it.
+	firstOmitted map[message.Sender]uint64
 	// isHandled has each entry that the application has got, and isApplied each that a claim has covered.
 	isHandled, isApplied map[message.ID]bool
 }
@@ -53,6 +56,9 @@ func (m *idleModel) commitSenders(cursor Cursor) {
 	jobCount, claimCount := len(m.Jobs), len(m.claims)
 	for sender, ranges := range cursor {
 		positions[sender] = ranges.GetPosition().Sequence
+		if omitted := m.firstOmitted[sender]; omitted > 0 {
+			positions[sender] = omitted - sequenceStride
+		}
 	}
 	needsAdvance := m.inbox.Commit(m.Now, cursor, nil, func(_ monotonic.Time, err error) {
 		if err == nil {
@@ -78,9 +84,12 @@ func (m *idleModel) handleEntry() bool {
 	}
 	choice := m.random.IntN(8)
 	if m.isHandled[id] = choice > 1; choice == 0 {
+		m.firstOmitted[id.Sender] = cmp.Or(m.firstOmitted[id.Sender], id.Serial.Sequence)
 		return true
 	} else if choice == 1 {
 		stated.Disposition = Skipped
+	} else {
+		delete(m.firstOmitted, id.Sender)
 	}
 	m.commitSenders(Cursor{id.Sender: m.cursor[id.Sender].Add(stated)})
 	return true
@@ -108,6 +117,7 @@ func (m *idleModel) cutPower() {
 		}
 	}
 	m.inbox.Subscribe(m.cursor)
+	clear(m.firstOmitted)
 	m.commitSenders(maps.Clone(m.cursor))
 	m.resumeOffers()
 }
@@ -152,6 +162,7 @@ func TestIdleSendersLoseNoCommitAndNoAppliedClaim(t *testing.T) {
 			m := &idleModel{
 				fixture: f, random: rand.New(storetest.NewRandom(seed)), cursor: cursor, published: map[message.Sender]uint64{},
 				offered: map[message.Sender]uint64{}, durable: map[message.Sender]uint64{}, isHandled: map[message.ID]bool{}, isApplied: map[message.ID]bool{},
+				firstOmitted: map[message.Sender]uint64{},
 			}
 			for sender := range cursor {
 				m.published[sender], m.offered[sender], m.durable[sender] = 1, 1, 1

@@ -28,29 +28,42 @@ type Range struct {
 	Epoch       message.Epoch
 	First, Last uint64
 	Disposition Disposition
+	// IsSkippedGap marks a Missed range whose notice the application has skipped. Like Skipped, it passes no earlier entry.
+	IsSkippedGap bool
 }
 
 // End returns the serial of the last message in the range.
 func (r Range) End() message.Serial { return message.Serial{Epoch: r.Epoch, Sequence: r.Last} }
 
+func (r Range) getSerialRange() serialRange {
+	return serialRange{message.Serial{Epoch: r.Epoch, Sequence: max(r.First, 1) - 1}, r.End()}
+}
+
+// hasSameKind reports whether r and other differ only in their sequences.
+func (r Range) hasSameKind(other Range) bool {
+	r.First, r.Last = other.First, other.Last
+	return r == other
+}
+
 // IsFollowedBy reports whether one range states exactly r and next, which must not end before r.
 func (r Range) IsFollowedBy(next Range) bool {
-	return r.Epoch == next.Epoch && r.Disposition == next.Disposition && next.First-1 <= r.Last
+	return r.hasSameKind(next) && next.First-1 <= r.Last
 }
 
 func (r Range) containsRange(other Range) bool {
-	return r.Epoch == other.Epoch && r.Disposition == other.Disposition && r.First <= other.First && other.Last <= r.Last
+	return r.hasSameKind(other) && r.First <= other.First && other.Last <= r.Last
 }
 
 // Ranges is one sender's part of a cursor, in order of End. It is immutable. Each range is a statement
-// of the application, so dropping one can lose a receipt but cannot invent one.
+// of the application, and no Handled one overlaps a Skipped one, so dropping one can lose a receipt but cannot invent one.
 type Ranges []Range
 
 // Cursor has the ranges of each sender.
 type Cursor map[message.Sender]Ranges
 
-// NewRanges sorts and joins ranges. It neither drops one, nor adds a sequence.
+// NewRanges sorts and joins ranges. It neither drops a sequence, nor adds one. A sequence that is stated both ways becomes Skipped.
 func NewRanges(ranges ...Range) Ranges {
+	ranges = subtractSkipped(ranges)
 	// All pointer types share one instantiation of SortFunc, which keeps a robot's program small. Equal ends keep their order.
 	indexes, order := make([]int, len(ranges)), make([]*int, len(ranges))
 	for index := range ranges {
@@ -62,6 +75,37 @@ func NewRanges(ranges ...Range) Ranges {
 		result = result.appendRange(ranges[*index])
 	}
 	return result
+}
+
+// subtractSkipped removes the Skipped sequences from the Handled ranges.
+func subtractSkipped(ranges []Range) []Range {
+	var skipped serialSet
+	for _, stated := range ranges {
+		if stated.Disposition == Skipped {
+			skipped.addRange(stated.getSerialRange())
+		}
+	}
+	if len(skipped) == 0 {
+		return ranges
+	}
+	result := make([]Range, 0, len(ranges))
+	for _, stated := range ranges {
+		if stated.Disposition == Handled {
+			result = skipped.appendComplement(result, stated)
+		} else {
+			result = append(result, stated)
+		}
+	}
+	return result
+}
+
+// findTrailingSkips returns the index from which r has only skips.
+func (r Ranges) findTrailingSkips() int {
+	index := len(r)
+	for index > 0 && (r[index-1].Disposition == Skipped || r[index-1].IsSkippedGap) {
+		index--
+	}
+	return index
 }
 
 // GetPosition returns the last entry that the application has passed, or zero.
@@ -102,7 +146,10 @@ func (r Ranges) Add(added Range) Ranges {
 	if index < len(r) && r[index].containsRange(added) {
 		return r
 	}
-	return r[:index].Extend(append([]Range{added}, r[index:]...))
+	if index == len(r) {
+		return r.Extend([]Range{added})
+	}
+	return NewRanges(slices.Concat(r[:index], Ranges{added}, r[index:])...)
 }
 
 // GetRange returns the statement that the application has handled the entry: a message as Handled, and a gap notice as Missed.

@@ -16,13 +16,20 @@ import (
 // kindResult is a receipt.Result that no ledger has acknowledged.
 const kindResult = 32
 
-// maxSentResultCount bounds the unacknowledged results that a relay holds for one origin site. A site that is cut off thus delays no other.
-const maxSentResultCount = 16
+// A ledger refuses the results of one sender while it takes those of others, so each bound has a share for every sender.
+const (
+	// senderResultCount is the number of one sender's results that a relay gets at a time, and that the inbox stores beyond sharedResultCount.
+	senderResultCount = 16
+	// sharedResultCount results may be of any senders. maxStoredResultCount bounds all.
+	sharedResultCount, maxStoredResultCount = 256, 4096
+	// sharedSentCount is the number of unacknowledged results from which a relay gets only one of each further sender.
+	sharedSentCount = receipt.MaxUnacknowledgedResultCount / 2
+)
 
 var (
 	// ErrInvalidResult is wrapped by the error for a bad code or detail.
 	ErrInvalidResult = errors.New("invalid result")
-	// ErrTooManyResults is wrapped by the error for a result beyond receipt.MaxUnacknowledgedResultCount.
+	// ErrTooManyResults is wrapped by the error for a result beyond these bounds.
 	ErrTooManyResults = errors.New("too many results wait for their ledger")
 )
 
@@ -60,13 +67,13 @@ func (in *Inbox) ReportResult(now monotonic.Time, result receipt.Result, onDurab
 	if err := result.Validate(); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidResult, err)
 	}
-	if s := in.streams.bySender[result.ID.Sender]; s == nil || result.ID.Serial.After(s.getConfirmed()) {
-		return fmt.Errorf("id %s is not that of a delivered entry: %w", result.ID, ErrNotStored)
+	if s := in.streams.bySender[result.ID.Sender]; s == nil || !s.hasDelivered(result.ID.Serial) {
+		return fmt.Errorf("id %s is not that of a delivered message: %w", result.ID, ErrNotStored)
 	}
 	t := &in.results
 	index := t.searchResult(result.ID)
 	if index < 0 {
-		if len(t.list) >= receipt.MaxUnacknowledgedResultCount {
+		if t.isFull(result.ID.Sender) {
 			return fmt.Errorf("%w: %d, the oldest for site %s", ErrTooManyResults, len(t.list), t.list[0].ID.Sender.Site())
 		}
 		index, t.list = len(t.list), append(t.list, &storedResult{Result: result, record: t.log.Append(kindResult, result.Append(nil))})
@@ -74,6 +81,26 @@ func (in *Inbox) ReportResult(now monotonic.Time, result receipt.Result, onDurab
 	t.list[index].waiters = append(t.list[index].waiters, onDurable)
 	in.syncs.requestSync(now)
 	return nil
+}
+
+// hasDelivered is false in a gap. Among deleted entries it cannot exclude the messages of other devices, whose results a ledger ignores.
+func (s *stream) hasDelivered(serial message.Serial) bool {
+	if serial.After(s.deleted) {
+		index, isFound := searchEntries(s.backlog[:s.confirmedCount], serial)
+		return isFound && s.backlog[index].gap == nil
+	}
+	run := s.findRun(serial)
+	return run != nil && run.Outcome == receipt.Delivered
+}
+
+func (t *resultTable) isFull(sender message.Sender) bool {
+	count := 0
+	for _, stored := range t.list {
+		if stored.ID.Sender == sender {
+			count++
+		}
+	}
+	return len(t.list) >= maxStoredResultCount || len(t.list) >= sharedResultCount && count >= senderResultCount
 }
 
 func (t *resultTable) searchResult(id message.ID) int {
@@ -97,17 +124,24 @@ func (r *storedResult) notifyWaiters() {
 	r.waiters = nil
 }
 
-// sendResults sends the oldest durable results for each origin site.
+// sendResults sends the oldest durable results of each sender.
 func (t *resultTable) sendResults(u *uplink) {
 	if !t.needsSend || !t.isAccepted || u.send == nil {
 		return
 	}
 	t.needsSend = false
-	counts := map[string]int{}
+	sentCounts, totalCount := map[message.Sender]int{}, 0
 	for _, stored := range t.list {
-		origin := stored.ID.Sender.Site()
-		if counts[origin]++; counts[origin] <= maxSentResultCount && !stored.isSent && t.log.IsDurable(stored.record) {
-			stored.isSent = true
+		if stored.isSent {
+			sentCounts[stored.ID.Sender]++
+			totalCount++
+		}
+	}
+	for _, stored := range t.list {
+		count := sentCounts[stored.ID.Sender]
+		hasRoom := count < senderResultCount && totalCount < sharedSentCount || count == 0 && totalCount < receipt.MaxUnacknowledgedResultCount
+		if hasRoom && !stored.isSent && t.log.IsDurable(stored.record) {
+			stored.isSent, sentCounts[stored.ID.Sender], totalCount = true, count+1, totalCount+1
 			u.sendMessage(wire.AppendResult(u.scratch[:0], &stored.Result), false)
 		}
 	}

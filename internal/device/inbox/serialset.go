@@ -29,6 +29,24 @@ func (s serialSet) containsRange(r serialRange) bool {
 	return !r.last.After(r.previous) || index < len(s) && !s[index].previous.After(r.previous)
 }
 
+// appendComplement appends the parts of whole that s does not contain.
+func (s serialSet) appendComplement(ranges []Range, whole Range) []Range {
+	for _, excluded := range s[s.countBefore(message.Serial{Epoch: whole.Epoch, Sequence: whole.First}):] {
+		if !whole.End().After(excluded.previous) {
+			break
+		}
+		if before := whole; excluded.previous.Epoch == whole.Epoch && excluded.previous.Sequence >= whole.First {
+			before.Last = excluded.previous.Sequence
+			ranges = append(ranges, before)
+		}
+		if !whole.End().After(excluded.last) {
+			return ranges
+		}
+		whole.First = excluded.last.Sequence + 1
+	}
+	return append(ranges, whole)
+}
+
 // addRange drops the oldest range if there would be more than maxStatedRangeCount.
 func (s *serialSet) addRange(added serialRange) {
 	if !added.last.After(added.previous) {

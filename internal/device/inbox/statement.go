@@ -41,8 +41,7 @@ func (s *statement) addRanges(ranges Ranges, floor message.Serial, backlog []*en
 		if !stated.End().After(floor) {
 			continue
 		}
-		previous := message.Serial{Epoch: stated.Epoch, Sequence: max(stated.First, 1) - 1}
-		s[stated.Disposition].addRange(serialRange{previous, stated.End()})
+		s[stated.Disposition].addRange(stated.getSerialRange())
 		if index > 0 && ranges[index-1].Epoch < stated.Epoch && !hasLedTo(backlog, stated) {
 			// A ledger that has lost history can commit messages there. A gap notice names only the epoch of its end, so it covers them.
 			between := bypassed
@@ -73,6 +72,11 @@ func (s *statement) findDisposition(serial message.Serial) (_ Disposition, isSta
 		}
 	}
 	return 0, false
+}
+
+// isHandled is false for a message that is also stated as Skipped.
+func (s *statement) isHandled(serial message.Serial) bool {
+	return s[Handled].containsSerial(serial) && !s[Skipped].containsSerial(serial)
 }
 
 func (s *statement) isEmpty() bool {
@@ -115,12 +119,11 @@ func (s *stream) findPassedClaim(candidate *entry) (claim receipt.Claim, isPasse
 	return claim, true
 }
 
-// presentRanges takes the statement of a cursor whose position s has just got. Confirmed entries through
+// withdrawPassedClaims follows a move of the committed or the subscribed position. Confirmed entries through
 // previous have been checked against an earlier position, and a further statement cannot unconfirm them.
-func (in *Inbox) presentRanges(s *stream, ranges Ranges, previous message.Serial) {
-	s.stated.addRanges(ranges, s.getSettled(), s.backlog)
+func (in *Inbox) withdrawPassedClaims(s *stream, previous, position message.Serial) {
 	confirmed := s.backlog[:s.confirmedCount]
-	end := countThrough(confirmed, ranges.GetPosition())
+	end := countThrough(confirmed, position)
 	for _, candidate := range confirmed[min(countThrough(confirmed, previous), end):end] {
 		claim, isPassed := s.findPassedClaim(candidate)
 		if !isPassed || claim.Outcome == receipt.Skipped && !candidate.isSafety {
@@ -132,17 +135,6 @@ func (in *Inbox) presentRanges(s *stream, ranges Ranges, previous message.Serial
 		if run := s.findRun(candidate.serial); run != nil && run.Outcome == receipt.Delivered {
 			in.uplink.withdrawConfirmation(s, claim)
 			in.subscriber.queueNotice(s, claim)
-		}
-	}
-}
-
-// markDeclined makes the statement of a commit final for the read entries that it passes after previous. Otherwise
-// a later commit before the next checkpoint could state a skipped entry, as a position of the socket does.
-func (s *stream) markDeclined(previous message.Serial) {
-	end := s.countCommitted()
-	for _, passed := range s.backlog[min(countThrough(s.backlog, previous), end):end] {
-		if passed.isRead && (s.stated[Skipped].containsSerial(passed.serial) || !s.stated[Handled].containsSerial(passed.serial)) {
-			passed.isDeclined = true
 		}
 	}
 }
@@ -162,7 +154,7 @@ func (s *stream) recordHandled(count int) {
 	}
 	for index, committed := range s.backlog[:count] {
 		covered := serialRange{s.getSerialBefore(index), committed.serial}
-		isHandled := !committed.isDeclined && s.stated[Handled].containsSerial(committed.serial)
+		isHandled := s.isApplied(committed)
 		if gap := committed.gap; gap != nil && gap.Detail != committedDetail {
 			// No Delivered run includes a gap, so the range may span it.
 			isHandled = len(s.handled) > 0 && s.handled[len(s.handled)-1].last == covered.previous
@@ -177,8 +169,12 @@ func (s *stream) recordHandled(count int) {
 func (s *stream) getCommittedRange() Range {
 	serial := s.committed
 	result := Range{Epoch: serial.Epoch, First: serial.Sequence, Last: serial.Sequence, Disposition: Missed}
-	if disposition, isStated := s.stated.findDisposition(serial); isStated {
+	if disposition, isStated := s.stated.findDisposition(serial); isStated && serial.After(s.getSettled()) {
 		result.Disposition = min(disposition, Missed)
+		if index, isStored := searchEntries(s.backlog, serial); disposition == Handled &&
+			(isStored && !s.isApplied(s.backlog[index]) || !isStored && !s.stated.isHandled(serial)) {
+			result.Disposition = Skipped
+		}
 	} else if run := s.findRun(serial); run != nil && run.Outcome == receipt.Delivered {
 		result.Disposition = Skipped
 		if s.handled.containsSerial(serial) {

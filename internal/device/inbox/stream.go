@@ -82,6 +82,8 @@ type commitState struct {
 	committed message.Serial
 	// durableCommitted is committed in the last durable checkpoint.
 	durableCommitted message.Serial
+	// deferredSkips has the skips after committed that wait for the commit of an earlier entry. It is not stored.
+	deferredSkips serialSet
 	// stated has the application's ranges after getSettled().
 	stated statement
 	// handled has the deleted entries that it stated as Handled. A range also spans gaps and other nodes' sequences.
@@ -138,13 +140,24 @@ type entry struct {
 	isSafety bool
 	// isRead means that a subscriber has got the entry since Open.
 	isRead bool
-	// isDeclined means that the first commit that passed the read entry did not state it as only Handled.
-	isDeclined bool
+	// isEmptyGap means that Next has omitted the entry, so no commit states it.
+	isEmptyGap bool
+	outcome    commitOutcome
 	// isInherited means that the entry was stored before an adoption, perhaps by another node.
 	isInherited bool
 	// lacksVerdict means that a decoder was unavailable or overdue for the message.
 	lacksVerdict bool
 }
+
+// commitOutcome is what the first commit that passed a confirmed entry has stated about it.
+type commitOutcome uint8
+
+const (
+	// outcomeOpen means that the entry is uncommitted, or was committed before the disk had it.
+	outcomeOpen commitOutcome = iota
+	outcomeApplied
+	outcomeDeclined
+)
 
 // arrival is the state of a message that is being fetched or decoded.
 type arrival struct {

@@ -64,9 +64,11 @@ func (in *Inbox) Subscribe(cursor Cursor) {
 	}
 	in.streams.applyCursor(cursor, func(s *stream, ranges Ranges) {
 		s.subscribed, s.position = ranges.GetPosition(), ranges.GetPosition()
-		in.presentRanges(s, ranges, message.Serial{})
+		s.stated.addRanges(ranges, s.getSettled(), s.backlog)
+		in.withdrawPassedClaims(s, message.Serial{}, s.subscribed)
 	})
 	for _, s := range in.streams.list {
+		in.resumeDeferredSkips(s)
 		in.subscriber.queueStoredNotices(s, cursor[s.sender])
 		in.subscriber.markReady(s)
 	}
@@ -107,6 +109,9 @@ func (in *Inbox) Next() (Entry, bool) {
 			in.subscriber.markReady(s)
 			if !isEmptyGap {
 				return next, true
+			}
+			if index, isStored := searchEntries(s.backlog, end); isStored {
+				s.backlog[index].isEmptyGap = true
 			}
 		}
 	}

@@ -74,7 +74,10 @@ func (s *stream) releaseRanges(ranges Ranges) Ranges {
 	return NewRanges(released...)
 }
 
-// ReleaseCursor precedes the Commit of a valid cursor by an application that has handled no entry since its last commit. It changes cursor to state that.
+// ReleaseCursor precedes the Commit of a valid cursor by an application that has handled no entry since its last commit. It changes cursor to state that, and lets it pass the entries that it omits.
 func (in *Inbox) ReleaseCursor(cursor Cursor) {
-	in.streams.applyCursor(cursor, func(s *stream, ranges Ranges) { cursor[s.sender] = s.releaseRanges(ranges) })
+	in.streams.applyCursor(cursor, func(s *stream, ranges Ranges) {
+		cursor[s.sender] = s.releaseRanges(ranges)
+		s.deferredSkips.addRange(serialRange{s.committed, ranges.GetPosition()})
+	})
 }

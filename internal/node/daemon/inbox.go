@@ -151,10 +151,10 @@ func (r *commitResult) finish(_ monotonic.Time, err error) {
 	close(r.done)
 }
 
-// Commit stores a cursor and a state in one record. It does not wait for the disk.
-func (d *Daemon) Commit(commit Commit) error {
+// Commit stores a cursor and a state in one record. It does not wait for the disk. isBehind is inbox.Inbox.IsLastCommitBehind.
+func (d *Daemon) Commit(commit Commit) (isBehind bool, err error) {
 	var argumentErr error
-	err := d.runOptionalTurn(func(now monotonic.Time) (needsAdvance bool) {
+	err = d.runOptionalTurn(func(now monotonic.Time) (needsAdvance bool) {
 		in := d.engine.Inbox()
 		if argumentErr = in.ValidateCommit(commit.Cursor, commit.State); argumentErr != nil {
 			return false
@@ -168,10 +168,11 @@ func (d *Daemon) Commit(commit Commit) error {
 			done = d.lastCommit.finish
 		}
 		needsAdvance = in.Commit(now, commit.Cursor, commit.State, done)
+		isBehind = in.IsLastCommitBehind()
 		in.SummarizeCursor(commit.Cursor)
 		return needsAdvance
 	})
-	return cmp.Or(err, argumentErr)
+	return isBehind, cmp.Or(err, argumentErr)
 }
 
 // WaitForCommit waits until the latest commit is durable, and returns the disk's error if it failed.

@@ -1,0 +1,101 @@
+package inbox
+
+import (
+	"github.com/kernwick/kernwick/internal/model/message"
+)
+
+// These rules move the committed position of a sender, for every connector:
+//
+//   - A handled entry and a release pass all earlier entries.
+//   - A skip passes no other stored entry after the subscription's cursor. It is deferred until commits have covered those.
+//   - Only a commit with a state lowers the position, and never one that has only skips.
+//   - The first commit that passes an entry decides whether it becomes applied.
+//
+// See journal/decisions/skips-and-positions.md.
+
+// commitRanges takes one sender's part of a commit. It reports whether the committed position stays after that of ranges.
+func (in *Inbox) commitRanges(s *stream, ranges Ranges, hasState bool) (isBehind bool) {
+	previous, position, skipIndex := s.committed, ranges.GetPosition(), ranges.findTrailingSkips()
+	s.stated.addRanges(ranges, s.getSettled(), s.backlog)
+	if passed := ranges[:skipIndex].GetPosition(); passed.After(previous) {
+		s.committed = passed
+	} else if hasState && skipIndex > 0 && previous.After(position) && !s.isBypassed(position) {
+		s.committed = position
+	}
+	for _, skipped := range ranges[skipIndex:] {
+		if skipped.End().After(s.committed) {
+			s.deferredSkips.addRange(skipped.getSerialRange())
+			in.commits.exclusionCount++
+		}
+	}
+	in.finishMove(s, previous)
+	return s.committed.After(position)
+}
+
+// resumeDeferredSkips follows a Subscribe. The entries after its cursor are handed over again, and need a new commit.
+func (in *Inbox) resumeDeferredSkips(s *stream) {
+	previous := s.committed
+	s.deferredSkips = s.deferredSkips.selectThrough(s.subscribed)
+	if len(s.deferredSkips) > 0 {
+		in.finishMove(in.streams.activateStream(s.sender), previous)
+		in.commits.isDirty, in.commits.dueAt = true, 0
+	}
+}
+
+// finishMove passes the skips that no longer wait, and decides the entries between previous and the committed position.
+func (in *Inbox) finishMove(s *stream, previous message.Serial) {
+	s.passDeferredSkips()
+	in.withdrawPassedClaims(s, previous, s.committed)
+	end := s.countCommitted()
+	for _, passed := range s.backlog[min(countThrough(s.backlog, previous), end):end] {
+		passed.outcome = outcomeApplied
+		if !s.stated.isHandled(passed.serial) {
+			passed.outcome = outcomeDeclined
+			if passed.gap == nil {
+				in.commits.exclusionCount++
+			}
+		}
+	}
+	if in.subscriber.isOnePerSender && s.committed.After(s.position) {
+		s.position = s.committed
+	}
+	in.subscriber.markReady(s)
+	in.subscriber.markCritical(s)
+}
+
+// passDeferredSkips raises the committed position through the deferred skips, or to the first entry that none of them covers.
+func (s *stream) passDeferredSkips() {
+	if len(s.deferredSkips) == 0 {
+		return
+	}
+	end, start := s.deferredSkips[len(s.deferredSkips)-1].last, s.committed
+	if s.subscribed.After(start) {
+		start = s.subscribed
+	}
+	if s.deleted.After(start) && end.After(s.deleted) && !s.deferredSkips.containsSerial(s.deleted) {
+		return // The subscriber has yet to state the notice of the deleted entries.
+	}
+	for index := countThrough(s.backlog, start); index < s.confirmedCount && end.After(s.backlog[index].serial); index++ {
+		if next := s.backlog[index]; !next.isEmptyGap && !s.deferredSkips.containsSerial(next.serial) {
+			end = s.getSerialBefore(index)
+		}
+	}
+	if end.After(s.committed) {
+		s.committed = end
+	}
+	s.deferredSkips = s.deferredSkips.selectAfter(s.committed)
+}
+
+// isBypassed reports whether serial is in a notice with GapPassed, which lies before the application's position.
+func (s *stream) isBypassed(serial message.Serial) bool {
+	run := s.findRun(serial)
+	return run != nil && run.Detail == bypassedDetail
+}
+
+// isApplied reports whether the application has handled a committed entry.
+func (s *stream) isApplied(committed *entry) bool {
+	return committed.outcome == outcomeApplied || committed.outcome == outcomeOpen && s.stated.isHandled(committed.serial)
+}
+
+// CountExclusions returns a number that increases with each commit that skips a message, releases it, or passes it without a statement.
+func (in *Inbox) CountExclusions() uint64 { return in.commits.exclusionCount }
