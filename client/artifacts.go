@@ -38,6 +38,12 @@ func (c *Client) PutVersion(ctx context.Context, artifact, version, contentType 
 	request := newRequest(http.MethodPut, nil, buildArtifactPath(artifact, "versions", version)...)
 	request.body, request.contentType, request.isBackground = content, contentType, true
 	request.duration = hedge.ComputeUploadTime(len(content))
+	request.ticketSite, _, _ = strings.Cut(artifact, "/")
+	request.maxRenewalAge, request.isIdempotent = maxUnpurgedCallAge, true
+	// With FetchTicket, content would be uploaded twice.
+	if err := c.attachCachedTicket(ctx, request); err != nil {
+		return nil, err
+	}
 	return sendChange[ArtifactVersion](ctx, c, request)
 }
 

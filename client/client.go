@@ -58,9 +58,10 @@ type Client struct {
 	policy    *hedge.Policy
 	createdAt time.Time
 	// readClock counts suspend.
-	readClock func() monotonic.Time
-	tickets   ticketCache
-	histories historyFence
+	readClock    func() monotonic.Time
+	tickets      ticketCache
+	unknownCalls unknownCalls
+	histories    historyFence
 
 	mutex  sync.Mutex
 	scopes map[string]*mutationScope

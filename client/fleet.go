@@ -32,13 +32,20 @@ func (c *Client) PatchMember(ctx context.Context, name string, patch MemberPatch
 }
 
 // RemoveMember removes a member permanently. Its pending messages become refused.
+// Status 412 means that the name was enrolled during the call, so check the member before a new one.
 func (c *Client) RemoveMember(ctx context.Context, name string) (*Member, error) {
-	return mutateInOrder[Member](ctx, c, newRequest(http.MethodDelete, nil, "members", name))
+	return c.endMembership(ctx, newRequest(http.MethodDelete, nil, "members", name))
+}
+
+// endMembership leaves the repetition after a 412 to the caller.
+func (c *Client) endMembership(ctx context.Context, removal *request) (*Member, error) {
+	removal.endsMembership = true
+	return mutateInOrder[Member](ctx, c, removal)
 }
 
 // RemoveMemberOffSite removes a member, unless it is removed already, and declares that it has left its site. It then blocks no zone.
 func (c *Client) RemoveMemberOffSite(ctx context.Context, name string) (*Member, error) {
-	return mutateInOrder[Member](ctx, c, newRequest(http.MethodDelete, query{}.setFlag("off_site", true), "members", name))
+	return c.endMembership(ctx, newRequest(http.MethodDelete, query{}.setFlag("off_site", true), "members", name))
 }
 
 // EnrollMember adds a member to site. Repeating it with the same name and key returns the same member.
@@ -61,17 +68,14 @@ func (c *Client) EnrollMembers(ctx context.Context, site string, enrollments []E
 func (c *Client) TransferMember(ctx context.Context, name string, transfer Transfer) (*Member, error) {
 	request := newJSONRequest(http.MethodPost, transfer, "members", name, "transfer")
 	request.duration = fanOutDuration
-	return mutateInOrder[Member](ctx, c, request)
+	return c.endMembership(ctx, request)
 }
 
 // ImmobilizeMember states, or withdraws the statement, that a robot cannot move. The duration counts from
 // the ticket that the call takes first. After status 412 or ErrStatementTooOld, check the robot again before a new call.
 func (c *Client) ImmobilizeMember(ctx context.Context, name string, immobilization Immobilization) (*Member, error) {
 	request := newJSONRequest(http.MethodPut, immobilization, "members", name, "immobilization")
-	if immobilization.Duration == 0 { // A withdrawal clears no zone.
-		return sendChange[Member](ctx, c, request)
-	}
-	request.isStatement = true
+	request.isStatement = immobilization.Duration != 0
 	return mutateInOrder[Member](ctx, c, request)
 }
 

@@ -13,6 +13,18 @@ const (
 	AnswerToHeader  = "Kernwick-Answer-To"
 )
 
+// A proxy may repeat a request by itself, and return only the answer to its last copy. Every HTTP proxy removes the
+// options of the header Connection, so a gateway sets ProxiedHeader if such a request lacks DirectConnectionOption.
+const (
+	DirectConnectionOption = "Kernwick-Direct"
+	ProxiedHeader          = "Kernwick-Proxied"
+)
+
+// IsRepeatedByProxies reports whether method is that of a change which HTTP permits a proxy to repeat.
+func IsRepeatedByProxies(method string) bool {
+	return method == http.MethodPut || method == http.MethodDelete
+}
+
 // maxForeignBodyBytes bounds the part of a foreign answer that an error quotes.
 const maxForeignBodyBytes = 200
 

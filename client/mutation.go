@@ -27,21 +27,26 @@ func sendMutation[T any](ctx context.Context, client *Client, scopeName string, 
 	}
 	scope := client.acquireScope(scopeName)
 	defer client.releaseScope(scope)
-	if client.adoptUnresolved(scope, mutation) || mutation.callID != "" {
-		// The earlier call may have taken effect, and this one be refused for overload.
-		mutation.unknownCopies = []int{earlierCallIndex}
+	isResumed := client.adoptEarlierCall(scope, mutation)
+	body, err := client.fetchInScope(ctx, scope, mutation)
+	if isResumed && isCancelled(err) {
+		mutation.callID, mutation.unknownCopies = "", nil // The earlier call has had no effect, so this one is new.
+		body, err = client.fetchInScope(ctx, scope, mutation)
 	}
-	if mutation.senderSite != "" {
-		if err := client.attachPublishTicket(ctx, mutation); err != nil {
-			return nil, client.explainUnsent(scope, mutation, err)
-		}
+	return decodeBody[T](body, err)
+}
+
+func (c *Client) fetchInScope(ctx context.Context, scope *mutationScope, mutation *request) (body []byte, err error) {
+	if err := c.attachCachedTicket(ctx, mutation); err != nil {
+		return nil, c.explainUnsent(scope, mutation, err)
 	}
-	if err := client.admitMutation(ctx, scope, mutation); err != nil {
+	if err := c.admitMutation(ctx, scope, mutation); err != nil {
 		return nil, err
 	}
 	mutation.callID = cmp.Or(mutation.callID, rand.Text())
-	defer client.watchForStall(scope, mutation)()
-	body, isOutcomeUnknown, err := client.fetchChange(ctx, mutation)
+	defer c.watchForStall(scope, mutation)()
+	defer func() { c.unknownCalls.recordResult(mutation, err) }()
+	body, isOutcomeUnknown, err := c.fetchChange(ctx, mutation)
 	// No answer may ever resolve the copies of another process, so they must not block the scope.
 	if isOutcomeUnknown && slices.Equal(mutation.unknownCopies, []int{earlierCallIndex}) {
 		isOutcomeUnknown, err = false, mutation.wrapUnknownOutcome(err)
@@ -50,21 +55,26 @@ func sendMutation[T any](ctx context.Context, client *Client, scopeName string, 
 		if mutation.predecessorDone != nil {
 			<-mutation.predecessorDone // A successor that was resolved first would wait for its timeout.
 		}
-		client.addUnresolved(scope, mutation)
+		c.addUnresolved(scope, mutation)
 		return nil, mutation.wrapUnknownOutcome(err)
 	}
 	scope.slots.release()
-	return decodeBody[T](body, err)
+	return body, err
 }
 
-// adoptUnresolved reports whether next repeats an unresolved call. If next.isRepeatable, it takes the ID of an equal call, and so gets that call's answer.
-func (c *Client) adoptUnresolved(scope *mutationScope, next *request) bool {
+// adoptEarlierCall makes the outcome of next unknown from the start if it repeats a call whose outcome is.
+// If next.isRepeatable, it takes that call's ID and so gets its answer, which isResumed reports.
+func (c *Client) adoptEarlierCall(scope *mutationScope, next *request) (isResumed bool) {
+	earlierID, isRemembered := c.unknownCalls.findCallID(next.identity)
+	if isResumed = isRemembered && next.isRepeatable; isResumed {
+		next.callID = earlierID
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if index := slices.IndexFunc(scope.unresolved, next.hasSameContent); index >= 0 && next.isRepeatable {
-		next.callID = scope.unresolved[index].callID
+	if isRemembered || next.callID != "" || slices.ContainsFunc(scope.unresolved, next.isRepetitionOf) {
+		next.unknownCopies = []int{earlierCallIndex}
 	}
-	return slices.ContainsFunc(scope.unresolved, next.isRepetitionOf)
+	return isResumed
 }
 
 func (r *request) isRepetitionOf(earlier *request) bool {

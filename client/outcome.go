@@ -12,14 +12,27 @@ func (r *request) isChange() bool { return r.method != http.MethodGet }
 func (r *request) recordCopy(answer *reply) {
 	status := GetStatusCode(answer.err)
 	isUnexecuted := status != 0 && (status < http.StatusInternalServerError || status == http.StatusInsufficientStorage)
+	// A 403 follows from the token's own claims, so a copy that a proxy has sent before has had it too.
+	mayHaveProxyCopy := answer.header.Get(ProxiedHeader) != "" && status != http.StatusForbidden && r.ticket != FetchTicket
 	switch {
 	case isGatewayRejection(answer.err) && (status == http.StatusBadRequest || status == http.StatusRequestEntityTooLarge):
 		// The request's content alone causes these, so that gateway cannot have executed an earlier copy either.
 		r.unknownCopies = slices.DeleteFunc(r.unknownCopies, func(index int) bool { return index == answer.gatewayIndex })
-	case !r.isChange() || answer.connectionCount == 0 || answer.connectionCount == 1 && isUnexecuted:
+	case !r.isChange() || answer.connectionCount == 0 || answer.connectionCount == 1 && isUnexecuted && !mayHaveProxyCopy:
 	case !slices.Contains(r.unknownCopies, answer.gatewayIndex):
 		r.unknownCopies = append(r.unknownCopies, answer.gatewayIndex)
 	}
+}
+
+// forgetOwnCopies follows an answer which shows that no copy of r has taken effect, or will.
+func (r *request) forgetOwnCopies() {
+	r.unknownCopies = slices.DeleteFunc(r.unknownCopies, func(index int) bool { return index != earlierCallIndex })
+}
+
+// isCancelled reports that the call was cancelled before any copy of it took effect.
+func isCancelled(err error) bool {
+	problem, found := errors.AsType[*Problem](err)
+	return found && problem.Final && problem.Status == http.StatusConflict && problem.Parameter == CallIDHeader
 }
 
 func isTransient(err error) bool { return isTransientStatus(GetStatusCode(err)) }

@@ -79,3 +79,31 @@ func TestPublishWithARandomKeyIsNeverAReplay(t *testing.T) {
 		}
 	})
 }
+
+func TestSuccessorOfAFailedPublishKeepsAnUnknownOutcome(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := startVirtualGateways(t, func(writer http.ResponseWriter, request *http.Request) {
+			switch {
+			case request.URL.Query().Has(cancelParameter):
+				respondWith(http.StatusOK, `{}`)(writer, request)
+			case request.Header.Get("Idempotency-Key") == "lost":
+				staySilent(writer, request)
+			default:
+				respondWith(http.StatusUnprocessableEntity, `{"detail": "invalid", "final": true}`)(writer, request)
+			}
+		})
+		if _, err := client.Publish(t.Context(), Publication{Sender: "s00/a", IdempotencyKey: "lost"}); !errors.Is(err, ErrOutcomeUnknown) {
+			t.Fatalf("error is %v, expected ErrOutcomeUnknown", err)
+		}
+		publisher := client.NewPublisher("s00/a", 0)
+		if _, err := publisher.Submit(t.Context(), Publication{}); err != nil || publisher.Flush(t.Context()) == nil {
+			t.Fatalf("error of Submit is %v, expected only Flush to fail", err)
+		}
+		for key, isUnknown := range map[string]bool{" lost ": true, "new": false} {
+			_, err := publisher.Submit(t.Context(), Publication{IdempotencyKey: key})
+			if !errors.Is(err, ErrPredecessorFailed) || errors.Is(err, ErrOutcomeUnknown) != isUnknown {
+				t.Errorf("error for key %q is %v, expected ErrPredecessorFailed with an unknown outcome=%t", key, err, isUnknown)
+			}
+		}
+	})
+}

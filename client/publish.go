@@ -54,9 +54,10 @@ type Publication struct {
 // An error that wraps ErrOutcomeUnknown means that the message may still be
 // accepted. To make sure that it is, publish it again with the same IdempotencyKey.
 // The next Publish of the same sender first cancels the call, so it cannot be
-// ordered after a later message. After any other error the message is not accepted.
+// ordered after a later message. After any other error the message is not accepted, also
+// if this Client has sent that key before.
 func (c *Client) Publish(ctx context.Context, publication Publication) (*Status, error) {
-	if err := publication.checkHeaders(); err != nil {
+	if err := publication.normalizeHeaders(); err != nil {
 		return nil, err
 	}
 	status, err := sendMutation[Status](ctx, c, publication.getScopeName(), publication.buildRequest())
@@ -68,7 +69,22 @@ func (c *Client) Publish(ctx context.Context, publication Publication) (*Status,
 
 func (p *Publication) getScopeName() string { return "sender " + p.Sender }
 
-func (p *Publication) checkHeaders() error {
+func (p *Publication) getIdentity() callIdentity {
+	if p.IdempotencyKey == "" {
+		return callIdentity{}
+	}
+	return callIdentity{scopeName: p.getScopeName(), key: p.IdempotencyKey}
+}
+
+// normalizeHeaders removes the spaces around the values that are sent as headers, as HTTP/1.1 does and HTTP/2 does not.
+func (p *Publication) normalizeHeaders() error {
+	for _, value := range []*string{&p.IdempotencyKey, &p.After, &p.CallID} {
+		if *value != "" && strings.Trim(*value, " ") == "" {
+			return fmt.Errorf("idempotency key %q, after %q and call ID %q must not consist of spaces", p.IdempotencyKey, p.After, p.CallID)
+		}
+		*value = strings.Trim(*value, " ")
+	}
+	p.ContentType = strings.Trim(p.ContentType, " ")
 	if strings.ContainsFunc(p.ContentType+p.IdempotencyKey+p.CallID, unicode.IsControl) {
 		return fmt.Errorf("content type %q, idempotency key %q and call ID %q must not contain control characters", p.ContentType, p.IdempotencyKey, p.CallID)
 	}
@@ -88,8 +104,8 @@ func (p *Publication) buildRequest() *request {
 	}
 	request := newRequest(http.MethodPost, parameters, "messages")
 	request.body, request.contentType = p.Payload, p.ContentType
-	request.idempotencyKey, request.callID = cmp.Or(p.IdempotencyKey, rand.Text()), p.CallID
-	request.senderSite, _, _ = strings.Cut(p.Sender, "/")
+	request.idempotencyKey, request.callID, request.identity = cmp.Or(p.IdempotencyKey, rand.Text()), p.CallID, p.getIdentity()
+	request.ticketSite, _, _ = strings.Cut(p.Sender, "/")
 	// A message is never purged before its retention has ended, however short the site's history is.
 	request.maxRenewalAge = min(cmp.Or(p.Retention, maxUnpurgedCallAge), maxUnpurgedCallAge)
 	request.isBackground = !p.isSafety()

@@ -24,6 +24,7 @@ const (
 const PublisherIDHeader = "Kernwick-Publisher-Id"
 
 // ErrPredecessorFailed marks a message that is not accepted because an earlier one of its Publisher has failed.
+// If the outcome of an earlier call with its key is unknown, the error also wraps ErrOutcomeUnknown.
 var ErrPredecessorFailed = errors.New("an earlier publish has failed")
 
 // Publisher publishes the messages of one sender in order, without waiting for each answer. It stops at the first
@@ -79,20 +80,21 @@ func (p *Publisher) Submit(ctx context.Context, publication Publication) (*Pendi
 	if publication.Sender != p.sender || publication.After != "" || publication.CallID != "" {
 		return nil, fmt.Errorf("sender %q must be %q, and after %q and call ID %q must be empty", publication.Sender, p.sender, publication.After, publication.CallID)
 	}
-	if err := publication.checkHeaders(); err != nil {
+	if err := publication.normalizeHeaders(); err != nil {
 		return nil, err
 	}
+	identity := publication.getIdentity()
 	publication.IdempotencyKey, publication.Payload = cmp.Or(publication.IdempotencyKey, rand.Text()), clonePayload(publication.Payload)
 	select {
 	case p.slots <- struct{}{}:
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return nil, p.client.unknownCalls.explainUnsent(identity, ctx.Err())
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.failed != nil {
 		p.slots.release()
-		return nil, p.failed.explainToSuccessor()
+		return nil, p.client.unknownCalls.explainUnsent(identity, p.failed.explainToSuccessor())
 	}
 	pending, previous := &PendingPublish{idempotencyKey: publication.IdempotencyKey, payloadBytes: len(publication.Payload), done: make(chan struct{})}, p.last
 	p.last = pending
@@ -191,7 +193,7 @@ func (p *Publisher) runPublish(ctx context.Context, pending, previous, barrier *
 func (p *Publisher) sendAfter(ctx context.Context, index uint64, previous *PendingPublish, publication *Publication) (*Status, error) {
 	for {
 		if err := p.window.waitUntilIncluded(ctx, index); err != nil {
-			return nil, err
+			return nil, p.client.unknownCalls.explainUnsent(publication.getIdentity(), err)
 		}
 		var predecessorDone chan struct{}
 		publication.After = ""
@@ -200,7 +202,7 @@ func (p *Publisher) sendAfter(ctx context.Context, index uint64, previous *Pendi
 		}
 		// An accepted predecessor may be a replay behind the failed message.
 		if failed := p.getFailed(); failed != nil && failed.index < index {
-			return nil, failed.explainToSuccessor()
+			return nil, p.client.unknownCalls.explainUnsent(publication.getIdentity(), failed.explainToSuccessor())
 		}
 		request := publication.buildRequest()
 		request.isMultiplexed, request.predecessorDone = len(publication.Payload) <= maxMultiplexedBytes, predecessorDone

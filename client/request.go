@@ -34,14 +34,19 @@ type request struct {
 	ticket string
 	// isTicketFixed means that the caller has chosen ticket.
 	isTicketFixed bool
-	// senderSite is set for a publish.
-	senderSite string
-	// maxRenewalAge is the age of a publish from which a 410 may be about a copy of it. It is zero for other changes.
+	// ticketSite is set for a change that takes the cached ticket of that site.
+	ticketSite string
+	// maxRenewalAge is the age of the call from which a 410 may be about a copy of it.
 	maxRenewalAge time.Duration
+	// isIdempotent means that a second execution is harmless while the caller waits, so that no 410 ends the call.
+	isIdempotent bool
+	identity     callIdentity
 	// precedesChange is set for a read that a change waits for, and which is therefore as urgent.
 	precedesChange bool
 	// isStatement means that a person has checked what the change states, so that only they can repeat it after a 412.
 	isStatement bool
+	// endsMembership means that a repetition after a 412 could remove another member that has taken the name.
+	endsMembership bool
 	// publisherID is set for a message of a Publisher.
 	publisherID string
 	// uploadID is set for an uploadProbe.
@@ -173,6 +178,9 @@ func (c *Client) buildHTTPRequest(ctx context.Context, route *route, request *re
 	httpRequest.Header.Set("Authorization", c.authorization)
 	httpRequest.Header.Set(RequestIDHeader, requestID)
 	httpRequest.Header.Set(RouteHeader, strconv.Itoa(route.number))
+	if IsRepeatedByProxies(request.method) {
+		httpRequest.Header.Set("Connection", DirectConnectionOption)
+	}
 	if request.contentType != "" {
 		httpRequest.Header.Set("Content-Type", request.contentType)
 	}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -39,7 +40,7 @@ type TicketResult struct {
 	Ticket string `json:"ticket" doc:"An opaque value for the header Kernwick-Ticket, or for as_of."`
 }
 
-// GetTicket returns a new ticket of site. The Client keeps it for its publishes. A safety publish waits for a
+// GetTicket returns a new ticket of site. The Client keeps it for its changes. A close or a safety publish waits for a
 // ticket only if the Client has none of that site, so calling GetTicket at the start saves the first one a round trip.
 func (c *Client) GetTicket(ctx context.Context, site string) (string, error) {
 	request := newRequest(http.MethodGet, nil, "sites", site, "ticket")
@@ -92,13 +93,13 @@ func (c *ticketCache) getLatest(site string) siteTicket {
 	return *c.getSiteLocked(site)
 }
 
-// attachPublishTicket gives a publish a ticket of its sender's site, with which the ledger refuses a copy that arrives
-// after the purge of its message. Any ticket from before the call is safe, so it usually costs no request.
-func (c *Client) attachPublishTicket(ctx context.Context, publish *request) error {
+// attachCachedTicket gives a change a ticket of change.ticketSite, with which the ledger refuses a late copy.
+// Any ticket from before the call is safe, so it usually costs no request.
+func (c *Client) attachCachedTicket(ctx context.Context, change *request) error {
 	isUsable := func(latest siteTicket) bool {
-		return latest.text != "" && (!publish.isBackground || c.readClock().Sub(latest.receivedAt) < maxPublishTicketAge)
+		return latest.text != "" && (!change.isBackground || c.readClock().Sub(latest.receivedAt) < maxPublishTicketAge)
 	}
-	if latest := c.tickets.getLatest(publish.senderSite); !isUsable(latest) {
+	if latest := c.tickets.getLatest(change.ticketSite); !isUsable(latest) {
 		ctx, cancel := context.WithTimeout(ctx, c.retryTimeout)
 		defer cancel()
 		select {
@@ -107,14 +108,14 @@ func (c *Client) attachPublishTicket(ctx context.Context, publish *request) erro
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		if !isUsable(c.tickets.getLatest(publish.senderSite)) {
-			// The publish gets the same rejection, and its own explanation.
-			if _, err := c.GetTicket(ctx, publish.senderSite); err != nil && isTransient(err) {
+		if !isUsable(c.tickets.getLatest(change.ticketSite)) {
+			// The change gets the same rejection, and its own explanation.
+			if _, err := c.GetTicket(ctx, change.ticketSite); err != nil && isTransient(err) {
 				return err
 			}
 		}
 	}
-	publish.ticket = c.tickets.getLatest(publish.senderSite).text
+	change.ticket = cmp.Or(c.tickets.getLatest(change.ticketSite).text, FetchTicket)
 	return nil
 }
 
@@ -133,25 +134,32 @@ func isTicketRequired(err error) bool {
 // fetchChange is fetchBody for a change, and renews the ticket that the Client has chosen for it.
 // isUnresolved means that a copy may yet take effect.
 func (c *Client) fetchChange(ctx context.Context, change *request) (body []byte, isUnresolved bool, err error) {
+	// isForgotten means that a copy may have taken effect, and that no later rejection would tell.
+	isForgotten := false
 	for startedAt := c.readClock(); ; {
 		body, isUnresolved, err = c.fetchBody(ctx, change)
 		problem, age := findTicketProblem(err), c.readClock().Sub(startedAt)
 		switch {
+		case problem == nil && isForgotten && err != nil && !isUnresolved:
+			return nil, false, change.wrapUnknownOutcome(err)
 		case problem == nil || change.ticket == "" || change.isTicketFixed:
 			return body, isUnresolved, err
-		case problem.Status == http.StatusGone && (age >= change.maxRenewalAge):
-			return nil, false, change.wrapUnknownOutcome(err)
+		case problem.Status == http.StatusGone && age < change.maxRenewalAge:
+			// The ticket was outdated before the call. The copies that have it can only get a remembered result.
+		case problem.Status == http.StatusGone && change.isIdempotent && age < c.retryTimeout:
+			isForgotten = true
 		case problem.Status == http.StatusGone:
-			// The ticket was outdated before the call. The copies that have it can only replay the message.
+			return nil, false, change.wrapUnknownOutcome(err)
 		case problem.Status == http.StatusPreconditionRequired && change.isStatement && age > MaxStatementAge:
 			return nil, false, fmt.Errorf("%s was not sent after %s: %w", change.describeCall(), age.Round(time.Millisecond), ErrStatementTooOld)
 		case problem.Status == http.StatusPreconditionRequired && age < c.retryTimeout:
-			change.unknownCopies = nil // They lack the ticket too.
-		case change.isStatement || age >= c.retryTimeout:
+			change.forgetOwnCopies() // They lack the ticket too.
+		case change.isStatement || change.endsMembership || age >= c.retryTimeout:
 			return nil, false, err
 		default:
 			// No copy can take effect. The caller still waits, so its call is concurrent with the later change.
-			change.callID, change.unknownCopies = rand.Text(), nil
+			change.callID = rand.Text()
+			change.forgetOwnCopies()
 		}
 		change.ticket = problem.Ticket
 	}

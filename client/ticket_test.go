@@ -65,7 +65,7 @@ func delayHandler(delay time.Duration, handler http.HandlerFunc) http.HandlerFun
 	}
 }
 
-func TestOnlyTheFirstSafetyPublishWaitsForATicket(t *testing.T) {
+func TestOnlyTheFirstUrgentChangeWaitsForATicket(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		client, log := startTicketGateways(t, acceptChange)
 		closure := Publication{Sender: "s00/a", Priority: "safety"}
@@ -76,7 +76,7 @@ func TestOnlyTheFirstSafetyPublishWaitsForATicket(t *testing.T) {
 		if err := errors.Join(closeErr, firstErr, secondErr); err != nil {
 			t.Fatal(err)
 		}
-		log.expectTickets(t, "", "get", "s00~new", "s00~new")
+		log.expectTickets(t, "get", "s00~new", "s00~new", "s00~new")
 	})
 }
 
@@ -130,7 +130,7 @@ func TestPublishGetsNoNewTicketAfterItsRetention(t *testing.T) {
 	})
 }
 
-func TestOvertakenChangeIsRepeatedUnlessItIsAStatement(t *testing.T) {
+func TestOvertakenChangeIsRepeatedUnlessItIsAStatementOrARemoval(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		client, log := startTicketGateways(t, func(ticket string) http.HandlerFunc {
 			return map[string]http.HandlerFunc{
@@ -139,10 +139,15 @@ func TestOvertakenChangeIsRepeatedUnlessItIsAStatement(t *testing.T) {
 				"second":    acceptChange(ticket),
 			}[ticket]
 		})
-		if _, err := client.RemoveMemberOffSite(t.Context(), "r0"); err != nil {
+		if _, err := client.ParkMember(t.Context(), "r0", "repair"); err != nil {
 			t.Error(err)
 		}
 		log.expectTickets(t, FetchTicket, "first", "second")
+		// A repetition would remove a robot that has taken the name meanwhile.
+		if _, err := client.RemoveMemberOffSite(t.Context(), "r0"); GetStatusCode(err) != http.StatusPreconditionFailed || errors.Is(err, ErrOutcomeUnknown) {
+			t.Errorf("error of the removal is %v, expected a definite one with status 412", err)
+		}
+		log.expectTickets(t, FetchTicket, "first")
 		_, err := client.ImmobilizeMember(t.Context(), "r0", Immobilization{Duration: Duration(time.Hour)})
 		if GetStatusCode(err) != http.StatusPreconditionFailed || errors.Is(err, ErrOutcomeUnknown) {
 			t.Errorf("error is %v, expected a definite one with status 412", err)
@@ -156,7 +161,7 @@ func TestChangeThatIsAlwaysOvertakenEndsWithTheLedgersRefusal(t *testing.T) {
 		client, _ := startTicketGateways(t, func(string) http.HandlerFunc {
 			return delayHandler(20*time.Millisecond, refuseTicket(http.StatusPreconditionFailed, "next"))
 		})
-		if _, err := client.RemoveMember(t.Context(), "r0"); GetStatusCode(err) != http.StatusPreconditionFailed || errors.Is(err, ErrOutcomeUnknown) {
+		if _, err := client.UnparkMember(t.Context(), "r0"); GetStatusCode(err) != http.StatusPreconditionFailed || errors.Is(err, ErrOutcomeUnknown) {
 			t.Errorf("error is %v, expected a definite one with status 412", err)
 		}
 	})
@@ -221,4 +226,35 @@ func TestPositionsAreMeasuredAfterTheirTicketAndNeverGetAnother(t *testing.T) {
 		}
 		log.expectTickets(t, "", "")
 	})
+}
+
+func TestPutAndWithdrawalOfAnImmobilizationHaveTickets(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, log := startTicketGateways(t, acceptChange)
+		_, putErr := client.PutVersion(t.Context(), "s00/map", "v1", "", nil)
+		_, withdrawalErr := client.ImmobilizeMember(t.Context(), "r0", Immobilization{})
+		if err := errors.Join(putErr, withdrawalErr); err != nil {
+			t.Fatal(err)
+		}
+		log.expectTickets(t, "get", "s00~new", FetchTicket)
+	})
+}
+
+func TestReleaseContinuesAfterALate410ButNoRejectionDecidesIt(t *testing.T) {
+	for _, isAccepted := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			client, _ := startTicketGateways(t, func(ticket string) http.HandlerFunc {
+				if ticket != "s00~newer" {
+					return delayHandler(maxUnpurgedCallAge, refuseTicket(http.StatusGone, "s00~newer"))
+				} else if isAccepted {
+					return acceptChange(ticket)
+				}
+				return respondWith(http.StatusPreconditionFailed, `{"detail": "no closure", "final": true}`)
+			})
+			err := client.ReleaseZone(t.Context(), Release{Site: "s00", Zone: "z0", Holder: "door", ClosureID: "1"})
+			if isAccepted && err != nil || !isAccepted && !errors.Is(err, ErrOutcomeUnknown) {
+				t.Errorf("error is %v, although the second attempt has isAccepted=%t", err, isAccepted)
+			}
+		})
+	}
 }

@@ -19,7 +19,7 @@ func (c *Client) CloseZone(ctx context.Context, closure Closure) (*ClosureResult
 	path := buildClosurePath(closure.Site, closure.Zone, closure.Holder)
 	request := newRequest(http.MethodPut, buildLevelQuery(closure.Level).setText("reason", closure.Reason), path...)
 	request.body, request.contentType = closure.Payload, closure.ContentType
-	return sendMutation[ClosureResult](ctx, c, strings.Join(path, "/"), request)
+	return sendZoneChange[ClosureResult](ctx, c, closure.Site, path, request)
 }
 
 // ReleaseZone returns once the release is committed. It fails with status 412 unless release.ClosureID is the holder's latest.
@@ -31,8 +31,15 @@ func (c *Client) ReleaseZone(ctx context.Context, release Release) error {
 	path := buildClosurePath(release.Site, release.Zone, release.Holder)
 	request := newRequest(http.MethodDelete, query{}.setText("closure_id", release.ClosureID), path...)
 	request.body, request.contentType, request.isRepeatable = release.Payload, release.ContentType, true
-	_, err := sendMutation[struct{}](ctx, c, strings.Join(path, "/"), request)
+	request.identity = callIdentity{scopeName: request.target}
+	_, err := sendZoneChange[struct{}](ctx, c, release.Site, path, request)
 	return err
+}
+
+// sendZoneChange sends a close or a release of the closure at path.
+func sendZoneChange[T any](ctx context.Context, client *Client, site string, path []string, change *request) (*T, error) {
+	change.ticketSite, change.maxRenewalAge, change.isIdempotent = site, maxUnpurgedCallAge, true
+	return sendMutation[T](ctx, client, strings.Join(path, "/"), change)
 }
 
 // GetZoneClearance asks whether zone is closed and every robot in it has confirmed that at level, now.

@@ -59,6 +59,7 @@ func (l *changeLog) startGateway(t *testing.T, handle http.HandlerFunc) string {
 			})
 			l.mutex.Unlock()
 		} else if !strings.HasSuffix(request.URL.Path, "/events") {
+			writer.Header().Set(client.TicketHeader, "s00~old")
 			succeed(writer, request)
 			return
 		}
@@ -97,6 +98,13 @@ func reject(status int, isFinal bool) http.HandlerFunc {
 		writer.Header().Set("Content-Type", client.ProblemContentType)
 		writer.WriteHeader(status)
 		fmt.Fprintf(writer, `{"status": %d, "detail": "scripted", "final": %t}`, status, isFinal)
+	}
+}
+
+func rejectBehindProxy(status int) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set(client.ProxiedHeader, "true")
+		reject(status, false)(writer, request)
 	}
 }
 
@@ -162,6 +170,8 @@ func TestOutcomeOfAChangeWithoutASuccess(t *testing.T) {
 		"rejection":                           {[]http.HandlerFunc{reject(403, false)}, rejected},
 		"overload":                            {[]http.HandlerFunc{reject(429, false)}, rejected},
 		"silence":                             {[]http.HandlerFunc{pause}, unknown},
+		"rejection of a proxy's copy":         {[]http.HandlerFunc{rejectBehindProxy(401)}, unknown},
+		"missing permission behind a proxy":   {[]http.HandlerFunc{rejectBehindProxy(403)}, rejected},
 		"rejection by a proxy":                {[]http.HandlerFunc{answerAsProxy(400)}, unknown},
 		"rejection after a silent copy":       {[]http.HandlerFunc{pause, reject(403, false)}, unknown},
 		"final rejection after a silent copy": {[]http.HandlerFunc{pause, reject(422, true)}, rejected},
@@ -221,6 +231,57 @@ func TestRepeatedReleaseLearnsTheOutcomeOfTheUnknownOne(t *testing.T) {
 			t.Errorf("the calls are %+v, expected one", calls)
 		}
 	})
+}
+
+// The second call cancels the first, which may have taken effect before.
+func TestOutcomeStaysUnknownAfterACancellation(t *testing.T) {
+	for first, second := range map[[2]string][2]string{{"publish", "a"}: {"publish", "b"}, {"release", "own"}: {"close", ""}} {
+		t.Run(first[0], func(t *testing.T) {
+			runWithEachClient(t, func(t *testing.T, start starter) {
+				var log changeLog
+				var handler atomic.Pointer[http.HandlerFunc]
+				run := start(shortTimeout, log.startGateway(t, func(writer http.ResponseWriter, request *http.Request) { (*handler.Load())(writer, request) }))
+				for _, step := range []struct {
+					handler  http.HandlerFunc
+					command  [2]string
+					expected outcome
+				}{
+					{reject(503, false), first, unknown}, {succeed, second, done},
+					{reject(401, false), first, unknown}, {reject(401, false), first, unknown},
+					{reject(412, true), first, rejected}, {reject(401, false), first, rejected},
+				} {
+					handler.Store(&step.handler)
+					run.expectOutcome(t, step.expected, step.command[0], step.command[1])
+				}
+				if calls := log.listCalls(); first[0] == "release" && len(calls) != 4 {
+					t.Errorf("the calls are %+v, expected the release, its cancellation, the close, and one release with a new ID", calls)
+				}
+			})
+		})
+	}
+}
+
+func TestChangeHasATicketAndRenewsIt(t *testing.T) {
+	for _, command := range []string{"publish", "close", "release"} {
+		t.Run(command, func(t *testing.T) {
+			runWithEachClient(t, func(t *testing.T, start starter) {
+				var log changeLog
+				start(longTimeout, log.startGateway(t, func(writer http.ResponseWriter, request *http.Request) {
+					switch ticket := request.Header.Get(client.TicketHeader); ticket {
+					case "s00~new":
+						succeed(writer, request)
+					case "s00~old":
+						writer.Header().Set("Content-Type", client.ProblemContentType)
+						writer.WriteHeader(http.StatusPreconditionFailed)
+						fmt.Fprint(writer, `{"detail": "scripted", "parameter": "Kernwick-Ticket", "final": true, "ticket": "s00~new"}`)
+					default:
+						t.Errorf("the %s has the ticket %q", command, ticket)
+						succeed(writer, request)
+					}
+				})).expectOutcome(t, done, command, "a")
+			})
+		})
+	}
 }
 
 // clearEvent describes the events of a stream, each of which says that the zone is clear for 1 s.

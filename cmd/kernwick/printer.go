@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -24,8 +25,10 @@ func printResult[T any](p *printer, value T, printText func(output io.Writer)) e
 	if p.isJSON {
 		return json.NewEncoder(p.getOutput()).Encode(value)
 	}
-	printText(p.getOutput())
-	return nil
+	var text bytes.Buffer
+	printText(&text)
+	_, err := text.WriteTo(p.getOutput())
+	return err
 }
 
 // printSentence prints value as JSON, or else text.

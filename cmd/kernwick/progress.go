@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/cmd/internal/cli"
 	"github.com/kernwick/kernwick/cmd/internal/textformat"
 )
 
@@ -86,7 +87,7 @@ func (d *progressDisplay) drawUpdates(output io.Writer, level client.Level) {
 }
 
 func isTerminalOutput(output io.Writer) bool {
-	file, isFile := output.(*os.File)
+	file, isFile := cli.UnwrapOutput(output).(*os.File)
 	if !isFile || os.Getenv("TERM") == "dumb" {
 		return false
 	}

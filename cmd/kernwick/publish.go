@@ -90,8 +90,12 @@ func (c *connection) reportAcceptance(status *client.Status, options waitOptions
 		fmt.Fprintf(c.getOutput(), "%s: %s\n", verb, status.ID)
 	}
 	// The outcome of a publish is at the level delivered.
-	if options.level == client.LevelApplied && status.Outcome == client.OutcomeComplete && status.Required.Applied < status.ThresholdCount {
-		status.Outcome = client.OutcomePending
+	if options.level == client.LevelApplied && status.Outcome != client.OutcomePending {
+		atLevel, err := c.GetStatus(c.command.Context(), status.ID, options.level)
+		if err != nil {
+			return fmt.Errorf("message %s is accepted, but its status is unknown: %w", status.ID, err)
+		}
+		atLevel.Replayed, status = status.Replayed, atLevel
 	}
 	return c.reportOutcome(status, options, false)
 }

@@ -56,7 +56,7 @@ with Client.from_environment() as client:
     with client.watch_clearance(Closure("s00", "nowhere", "door", "id")) as watch:
         expect_rejection(422, lambda: watch.wait_until_clear(60))
 
-    assert examples["send_order"](client, 1, b"{}") == []
+    assert examples["send_order"](client, 1, b"{}") is None
     first = client.publish(bytes(500_000), sender="s00/maps", to="zone in (z01, z02),site=s00", threshold="95%", retention=60, idempotency_key="ü")
     again = client.publish(bytearray(500_000), sender="s00/maps", to="zone in (z01, z02),site=s00", threshold="95%", retention=60, idempotency_key="ü")
     assert first.id == again.id and client.get_status(first.id, wait=60).required.delivered == 3

@@ -51,7 +51,12 @@ func Run(root *cobra.Command) {
 // error that precedes the RunE of a command is a usage error.
 func ExecuteCommand(ctx context.Context, root *cobra.Command) int {
 	markRunErrors(root)
+	output := &checkedOutput{destination: root.OutOrStdout()}
+	root.SetOut(output)
 	command, err := root.ExecuteContextC(ctx)
+	if exit, _ := errors.AsType[ExitError](err); output.firstErr.Load() != nil && (err == nil || exit.Code != 0 && exit.Err == nil) {
+		err = ExitError{Code: ExitCodeError, Err: fmt.Errorf("output is lost: %w", *output.firstErr.Load())}
+	}
 	if err == nil {
 		return 0
 	}

@@ -67,7 +67,7 @@ func (x *exchange) parsePublish() (*protocol.Publish, error) {
 		MinFormat:         message.Format(query.getInteger("min_format", int(message.FormatV2))),
 		Subject:           query.getText("subject"),
 		IfLatest:          query.getText("if_latest"),
-		After:             query.getText("after"),
+		After:             strings.Trim(query.getText("after"), " \t"),
 		ContentType:       x.request.Header.Get("Content-Type"),
 		IdempotencyKey:    x.request.Header.Get(idempotencyKeyHeader),
 	}

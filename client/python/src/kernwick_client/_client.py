@@ -1,6 +1,7 @@
 """The calls of doors, senders and position feeds."""
 
 import json
+import math
 import os
 import secrets
 import threading
@@ -10,25 +11,19 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 
 from ._errors import RejectedError
 from ._failover import Call, CallRunner
-from ._gateways import GatewayList, Request
+from ._gateways import GatewayList, Request, build_path
 from ._models import Clearance, Closure, Document, Level, Peer, Priority, Status, parse_clearance, parse_peer, parse_status
-from ._ordering import KEY_HEADER, Scope, add_call_id
+from ._ordering import KEY_HEADER, MAX_UNPURGED_CALL_AGE, Change, Scope, UnknownCalls, add_call_id
 from ._watch import ClearanceWatch
 
 FAILOVER_DELAY, URGENT_FAILOVER_DELAY = 0.5, 0.25
 #: A gateway is silent during a wait, so a long one is divided into requests of this length.
 WAIT_STEP = 0.5
+#: An older ticket is likelier to be refused, which would repeat the upload.
+MAX_PUBLISH_TICKET_AGE = 60.0
 MAX_PEER_PAGE_LENGTH = 10_000
 #: A proxy could refuse more, and then also the cancellation for which every later change of that scope would wait.
 MAX_REASON_BYTES, MAX_ZONE_PAYLOAD_BYTES, MAX_QUERY_BYTES = 2 << 10, 16 << 10, 400 << 10
-
-
-def build_path(*segments: str) -> str:
-    for index, segment in enumerate(segments):
-        if segment in ("", ".", ".."):  # Servers and proxies remove these from a path.
-            prefix = "/".join(segments[:index])
-            raise ValueError(f'the name "{segment}" after /v1/{prefix}/ is invalid: a name must not be empty, "." or ".."')
-    return "/v1/" + "/".join(urllib.parse.quote(segment, safe="") for segment in segments)
 
 
 def build_query(**parameters: str | None) -> str:
@@ -66,6 +61,7 @@ class Client:
         self._retry_timeout = retry_timeout
         self._lock = threading.Lock()
         self._scopes: dict[str, Scope] = {}
+        self._unknown_calls = UnknownCalls()
 
     @classmethod
     def from_environment(cls) -> "Client":
@@ -121,10 +117,17 @@ class Client:
             sender=sender, to=to, require=require, allow_empty_require="true" if allow_empty_require else None, threshold=threshold,
             priority=priority, retention=format_duration(retention), subject=subject, if_latest=if_latest,
         )
+        if not sender.partition("/")[0].strip("."):
+            raise RejectedError(400, f"sender {sender!r} must have the form SITE/NAME", "sender", is_final=True)
         check_size("the query", len(query), MAX_QUERY_BYTES)
-        key = secrets.token_urlsafe(16) if idempotency_key is None else idempotency_key
+        key = secrets.token_urlsafe(16) if idempotency_key is None else idempotency_key.strip(" ")  # HTTP removes those spaces.
         request = Request("POST", build_path("messages"), query, copy_payload(payload), build_headers({KEY_HEADER: key, "Content-Type": content_type}))
-        return parse_status(self._send_ordered(sender, request, URGENT_FAILOVER_DELAY if priority == "safety" else FAILOVER_DELAY))
+        change = Change(
+            request, sender.partition("/")[0], URGENT_FAILOVER_DELAY if priority == "safety" else FAILOVER_DELAY,
+            identity=None if idempotency_key is None else (sender, key), max_renewal_age=min(retention or MAX_UNPURGED_CALL_AGE, MAX_UNPURGED_CALL_AGE),
+            max_ticket_age=math.inf if priority == "safety" else MAX_PUBLISH_TICKET_AGE,
+        )
+        return parse_status(self._send_ordered(sender, change))
 
     def get_status(self, message_id: str, *, level: Level = "delivered", wait: float = 0.0) -> Status:
         """Returns the status once its outcome at level is not pending, or after wait seconds."""
@@ -168,17 +171,18 @@ class Client:
         check_size("payload", len(payload), MAX_ZONE_PAYLOAD_BYTES)
         site, zone, holder = names
         path = build_path("sites", site, "zones", zone, "closures", holder)
-        return self._send_ordered(path, Request(method, path, query, copy_payload(payload), build_headers({"Content-Type": content_type})), URGENT_FAILOVER_DELAY)
+        request = Request(method, path, query, copy_payload(payload), build_headers({"Content-Type": content_type}))
+        return self._send_ordered(path, Change(request, site, URGENT_FAILOVER_DELAY, identity=(path, query) if method == "DELETE" else None))
 
     def _send_call(self, request: Request, failover_delay: float = FAILOVER_DELAY) -> Document:
         return CallRunner(self._gateways, Call(request, failover_delay), time.monotonic() + self._retry_timeout).run_call()
 
-    def _send_ordered(self, scope_name: str, request: Request, failover_delay: float) -> Document:
+    def _send_ordered(self, scope_name: str, change: Change) -> Document:
         with self._lock:
-            scope = self._scopes.setdefault(scope_name, Scope())
+            scope = self._scopes.setdefault(scope_name, Scope(self._gateways, self._unknown_calls))
             scope.user_count += 1
         try:
-            return scope.send_change(self._gateways, request, failover_delay, time.monotonic() + self._retry_timeout)
+            return scope.send_change(change, time.monotonic() + self._retry_timeout)
         finally:
             with self._lock:
                 scope.user_count -= 1

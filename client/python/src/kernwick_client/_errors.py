@@ -8,13 +8,17 @@ class KernwickError(Exception):
 class RejectedError(KernwickError):
     """A gateway has rejected the call, which has changed nothing."""
 
-    def __init__(self, status: int, detail: str, parameter: str = "", is_final: bool = False) -> None:
+    def __init__(self, status: int, detail: str, parameter: str = "", is_final: bool = False, ticket: str = "") -> None:
         super().__init__(f"{detail} (status {status})")
         self.status = status
         self.detail = detail
         self.parameter = parameter
         #: Every copy of the call gets this rejection, through any gateway.
         self.is_final = is_final
+        #: A new ticket, if the call is refused for its own.
+        self.ticket = ticket
+        #: The request has passed a proxy, which may have sent an earlier copy of it.
+        self.is_proxied = False
 
 
 class UnavailableError(KernwickError):

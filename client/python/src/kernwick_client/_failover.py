@@ -1,6 +1,7 @@
 """One call, as copies to one gateway after another.
 
 Invariant: RejectedError and UnavailableError are raised for a change only if none of its copies can have taken effect, or still can.
+The exception is a 410 for its ticket, after which only no further copy can.
 """
 
 import queue
@@ -11,6 +12,7 @@ from dataclasses import dataclass
 from ._errors import OutcomeUnknownError, RejectedError, UnavailableError
 from ._gateways import BusyError, GatewayList, NotSentError, Request
 from ._models import Document
+from ._tickets import FETCH_TICKET, TICKET_HEADER
 
 #: A gateway answers 503 after 5 s, and 1 s more for each MiB, so a longer silence is that of a dead connection.
 COPY_TIMEOUT = 6.0
@@ -31,6 +33,8 @@ class Call:
     failover_delay: float
     #: An earlier copy has ended without an answer that excludes its effect.
     has_unknown_copy: bool = False
+    #: The caller has repeated the call after an unknown outcome.
+    is_resumed: bool = False
 
 
 class CallRunner:
@@ -119,8 +123,13 @@ class CallRunner:
         if not (isinstance(error, NotSentError) and isinstance(self._last_error, BusyError)):  # A gateway's answer explains more.
             self._last_error = error
         self._refused_count += isinstance(error, (RejectedError, BusyError))
+        rejection = error.rejection if isinstance(error, BusyError) else error
+        if isinstance(rejection, RejectedError) and rejection.is_proxied and self._may_have_executed_proxy_copy(rejection):
+            self._call.has_unknown_copy = True
         if isinstance(error, RejectedError):
-            if error.is_final or not self._is_change:
+            # The refusal of a ticket holds for every copy that has it, so no further one can take effect.
+            if error.is_final or error.ticket or not self._is_change:
+                self._call.has_unknown_copy = self._call.has_unknown_copy or self._sent_count > self._refused_count
                 raise error
             self._rejection = error
         elif isinstance(error, BusyError) and error.rejection.status == 429:
@@ -128,6 +137,10 @@ class CallRunner:
             self._available_at = [now + max(error.retry_after, RETRY_DELAY)] * len(self._available_at)
         elif not isinstance(error, NotSentError):
             self._call.has_unknown_copy = True
+
+    def _may_have_executed_proxy_copy(self, rejection: RejectedError) -> bool:
+        """A proxy's earlier copy has had each rejection that follows from the request or the token alone."""
+        return rejection.status not in (400, 403, 413, 428) and self._call.request.headers.get(TICKET_HEADER) != FETCH_TICKET
 
     def _build_error(self) -> Exception:
         request, cause = self._call.request, self._rejection or self._last_error

@@ -15,6 +15,7 @@ from dataclasses import dataclass, field
 
 from ._errors import RejectedError
 from ._models import Document
+from ._tickets import TICKET_HEADER, TicketCache
 
 UPLOAD_PART_BYTES = 64 << 10
 MAX_IDLE_CONNECTION_COUNT = 16
@@ -37,6 +38,14 @@ class Request:
     query: str = ""
     body: bytes = b""
     headers: Mapping[str, str] = field(default_factory=dict)
+
+
+def build_path(*segments: str) -> str:
+    for index, segment in enumerate(segments):
+        if segment in ("", ".", ".."):  # Servers and proxies remove these from a path.
+            prefix = "/".join(segments[:index])
+            raise ValueError(f'the name "{segment}" after /v1/{prefix}/ is invalid: a name must not be empty, "." or ".."')
+    return "/v1/" + "/".join(urllib.parse.quote(segment, safe="") for segment in segments)
 
 
 class NotSentError(Exception):
@@ -90,7 +99,7 @@ def is_readable(connection: socket.socket) -> bool:
 class Gateway:
     """One address, and its idle connections."""
 
-    def __init__(self, address: str, token: str, get_tls_context: Callable[[], ssl.SSLContext], fence: HistoryFence) -> None:
+    def __init__(self, address: str, token: str, get_tls_context: Callable[[], ssl.SSLContext], fence: HistoryFence, tickets: TicketCache) -> None:
         parts = urllib.parse.urlsplit(address if "://" in address else "//" + address)
         if not parts.hostname or parts.query or parts.fragment or parts.scheme not in ("", "http", "https"):
             raise ValueError(f"address {address!r} must be HOST:PORT or an http or https URL")
@@ -100,7 +109,7 @@ class Gateway:
         self._host, self._port, self._path_prefix = parts.hostname, parts.port, parts.path.rstrip("/")
         self._tls_context = get_tls_context() if parts.scheme == "https" or not is_loopback(parts.hostname) else None
         self._authorization = "Bearer " + token
-        self._fence = fence
+        self._fence, self._tickets = fence, tickets
         self._lock = threading.Lock()
         self._idle_connections: list[http.client.HTTPConnection] = []
 
@@ -128,6 +137,8 @@ class Gateway:
         """Returns a response that is a result. Raises NoAnswerError, BusyError or RejectedError for any other."""
         request_id = secrets.token_urlsafe(16)
         headers = {**request.headers, "Authorization": self._authorization, "Kernwick-Request-Id": request_id, "Content-Length": str(len(request.body))}
+        if request.method in ("PUT", "DELETE"):  # A proxy may repeat these. It removes the option, which the gateway then reports.
+            headers["Connection"] = "Kernwick-Direct"
         try:
             connection.putrequest(request.method, self._path_prefix + request.path + ("?" + request.query if request.query else ""))
             for name, value in headers.items():
@@ -139,10 +150,12 @@ class Gateway:
                 raise NoAnswerError(f"{self.address}: the response with status {response.status} is not from a gateway")
             if not self._fence.admit_history(response.getheader("Kernwick-History", "")):
                 raise NoAnswerError(f"{self.address}: the answer is from the superseded history {response.getheader('Kernwick-History')}")
+            self._tickets.store_ticket(response.getheader(TICKET_HEADER, ""))
             is_problem = response.getheader("Content-Type", "").startswith("application/problem+json")
             if not is_problem and response.status in (200, 202, 409):
                 return response
             rejection = parse_problem(response.status, json.loads(response.read(MAX_PROBLEM_BYTES)))
+            rejection.is_proxied = response.getheader("Kernwick-Proxied") is not None
             retry_after = int(response.getheader("Retry-After", "0"))
         except (OSError, http.client.HTTPException, ValueError) as error:
             raise NoAnswerError(f"{self.address}: {error or type(error).__name__}") from error
@@ -184,7 +197,7 @@ class Gateway:
 
 
 def parse_problem(status: int, document: Document) -> RejectedError:
-    return RejectedError(status, document.get("detail", ""), document.get("parameter", ""), document.get("final") is True)
+    return RejectedError(status, document.get("detail", ""), document.get("parameter", ""), document.get("final") is True, document.get("ticket", ""))
 
 
 def classify_rejection(rejection: RejectedError, retry_after: float) -> Exception:
@@ -199,6 +212,6 @@ class GatewayList:
     def __init__(self, addresses: Sequence[str], token: str, ca_file: str | None) -> None:
         if not addresses:
             raise ValueError("addresses must name at least one gateway")
-        self.fence = HistoryFence()
-        self.gateways = [Gateway(address, token, lambda: ssl.create_default_context(cafile=ca_file), self.fence) for address in addresses]
+        self.fence, self.tickets = HistoryFence(), TicketCache()
+        self.gateways = [Gateway(address, token, lambda: ssl.create_default_context(cafile=ca_file), self.fence, self.tickets) for address in addresses]
         self.preferred_index = 0

@@ -35,6 +35,8 @@ class Status:
     #: The sites whose targets the counts omit.
     unresolved_sites: tuple[str, ...]
     failed_results: int
+    #: The sites that may have further targets than the counts include.
+    unverified_sites: tuple[str, ...] = ()
 
 
 @dataclass(frozen=True)
@@ -106,6 +108,7 @@ def parse_status(document: Document) -> Status:
         id=document["id"], sequence=document["sequence"], outcome=document["outcome"], threshold_count=document["threshold_count"],
         targets=parse_counts(document["targets"]), required=parse_counts(document["required"]), cause=document.get("cause", ""),
         unresolved_sites=tuple(document.get("unresolved_sites", ())), failed_results=document.get("failed_results", 0),
+        unverified_sites=tuple(document.get("unverified_sites", ())),
     )
 
 
