@@ -69,7 +69,8 @@ sites:
 	sleeper = "sleeper"
 	// describeMembers prints what the rosters have, from the output of `members list --json`.
 	describeMembers = `jq -c '[.members[] | {site, index, name, class, role, labels}] | sort_by(.site, .index)'`
-	listOldLogs     = "ls machines/*/data | grep -cE '^ledger~[a-z]+~(raft|history)' || true"
+	// listOldLogs prints the files of the released logs of the sites that match a regular expression.
+	listOldLogs = "ls machines/*/data | grep -E '^ledger~%s~(raft|history|(log[0-9]+|import[0-9a-f]+)~)'"
 )
 
 var (
@@ -133,7 +134,7 @@ func TestUpgrade(t *testing.T) {
 	u.resumeSite("antwerp", map[string]string{remoteRobot: "dock"}, "")
 	u.checkZones(closureID)
 	u.upgradeLastSite()
-	u.waitUntilPrinted(`echo "old files: $(`+listOldLogs+`)."`, "old files: 0.")
+	u.waitUntilPrinted(`echo "old files: $(`+fmt.Sprintf(listOldLogs, "[a-z]+")+` | wc -l)."`, "old files: 0.")
 
 	u.startReleasedNode(absentRobot)
 	u.checkLedger()
@@ -147,7 +148,8 @@ func TestUpgrade(t *testing.T) {
 func (u *upgradeTest) runUpgrade(site string, expectedTexts ...string) {
 	u.Helper()
 	const maxRepetitionCount = 2
-	commandLine := "kernwick sites upgrade " + site + " --dir fleet"
+	// The first addresses are those of the site that is upgraded last.
+	commandLine := "kernwick sites upgrade " + site + " --dir fleet --api " + u.listURLs(slices.Concat(lastGateways, firstGateways))
 	for ; ; u.repetitionCount++ {
 		_, printed, exitCode := u.executeCommandLine(commandLine)
 		u.Logf("$ %s\n%s", commandLine, printed)
@@ -175,6 +177,16 @@ func isFirstRelease() bool { return strings.HasPrefix(*releasedRevision, "77f2f0
 
 // hasMachineIDs reports whether the release binds a key to the first machine that uses it.
 func hasMachineIDs() bool { return strings.HasPrefix(*releasedRevision, "a102d81a") }
+
+// hasHistories reports whether the release needs `sites start`, and its relays link with those of this one.
+func hasHistories() bool { return strings.HasPrefix(*releasedRevision, "1fa760ee") }
+
+// startReleasedSites begins the first history of each site that needs one.
+func (u *upgradeTest) startReleasedSites() {
+	if hasHistories() {
+		u.runCommandLine("kernwick-released sites start --dir fleet")
+	}
+}
 
 // buildRelease keeps the converter out of PATH.
 func (u *upgradeTest) buildRelease() {
@@ -242,6 +254,7 @@ func (u *upgradeTest) startReleasedFleet() {
 	}
 	u.startCommand(cLeaf, fmt.Sprintf("kernwick-leaf machines/%s/credentials.pem inbox-%[1]s %s=%s %s=%s >leaf-output",
 		cLeaf, gateway0, u.addresses[gateway0], gateway1, u.addresses[gateway1]))
+	u.startReleasedSites()
 	u.waitUntilReady(names...)
 	u.runCommandLine("kernwick-released sites add ghent ghent.yaml --dir fleet")
 	names = append(slices.Clone(lastGateways), lastRobot)
@@ -249,6 +262,7 @@ func (u *upgradeTest) startReleasedFleet() {
 		u.runCommandLine("cp -r fleet/nodes/" + name + " machines/")
 		u.startReleasedNode(name)
 	}
+	u.startReleasedSites()
 	u.waitUntilReady(names...)
 	u.waitUntilPrinted(`echo "sites: $(kernwick-released sites | grep -c 3/3)"`, "sites: 3")
 }
@@ -386,12 +400,14 @@ func (u *upgradeTest) requireRefusal(site string, expectedTexts ...string) {
 	}
 }
 
-// checkReleasedVoterCountsAsDown starts the last voter of rotterdam, at first with the release, which has no link to the others.
+// checkReleasedVoterCountsAsDown starts the last voter of rotterdam, at first with the release, which shares no ledger with the others.
 func (u *upgradeTest) checkReleasedVoterCountsAsDown() {
 	u.startReleasedNode(gateway2)
 	u.requireRefusal("rotterdam", "needs every voter", gateway2)
-	u.runCommandLine("kernwick sites --json --api "+u.listURLs(firstGateways[:2])+
-		` | jq -c '.sites[].voters[] | select(.name == "`+gateway2+`") | [.reachable]' || true`, "[false]")
+	if !hasHistories() {
+		u.runCommandLine("kernwick sites --json --api "+u.listURLs(firstGateways[:2])+
+			` | jq -c '.sites[].voters[] | select(.name == "`+gateway2+`") | [.reachable]' || true`, "[false]")
+	}
 	u.stopCommand(gateway2, syscall.SIGTERM)
 	u.startGateways(gateway2)
 }
@@ -404,7 +420,7 @@ func (u *upgradeTest) reportPositions(zones map[string]string) {
 
 func (u *upgradeTest) waitUntilMarked(site string) {
 	u.Helper()
-	u.runCommandLine("ls machines/*/data/ledger~"+site+"~raft-*", "gateway")
+	u.runCommandLine(fmt.Sprintf(listOldLogs, site), "raft-")
 	u.runCommandLine("kernwick sites | grep "+site+" || true", "held")
 	// While no relay is current, a robot of the first release rotates, and skips each for up to a minute. It may thus be
 	// at a gateway of ghent, which cannot give it this history.
@@ -450,7 +466,11 @@ func (u *upgradeTest) upgradeLastSite() {
 	}
 	u.requireSuccess(u.publishToRobots(u.Context(), gateway0, newMessage("rotterdam/orders", 40_000)))
 	waiting := u.accepted[len(u.accepted)-1].ID
-	u.waitUntilPrinted("kernwick status "+waiting, "pending", "delivered to 4 of 6")
+	expectedCounts := "delivered to 4 of 6"
+	if hasHistories() {
+		expectedCounts = "delivered to 5 of 6"
+	}
+	u.waitUntilPrinted("kernwick status "+waiting, "pending", expectedCounts)
 	u.requireSuccess(u.publishToRobots(u.Context(), lastGateways[0], newMessage("ghent/orders", 40_000)))
 	for _, name := range lastGateways {
 		u.stopCommand(name, syscall.SIGTERM)

@@ -30,6 +30,9 @@ type connection struct {
 	command *cobra.Command
 	printer
 
+	// config is that of Client, as the flags give it.
+	config client.Config
+
 	addresses, token, caPath string
 	timeout                  time.Duration
 }
@@ -47,7 +50,7 @@ func addAPIAction(command *cobra.Command, run func(api *connection, arguments []
 		if err := api.openClient(); err != nil {
 			return cli.ExitError{Code: cli.ExitCodeUsage, Err: err}
 		}
-		defer api.Close()
+		defer func() { api.Close() }() // run may replace the client.
 		return explainAPIError(run(api, arguments))
 	}
 	return command
@@ -70,6 +73,7 @@ func (c *connection) openClient() (err error) {
 			return fmt.Errorf("--ca or %s: %w", caVariable, err)
 		}
 	}
+	c.config = config
 	c.Client, err = client.New(config)
 	return err
 }

@@ -3,12 +3,15 @@ package main
 import (
 	"bufio"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -80,7 +83,7 @@ func newSitesUpgradeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "upgrade SITE --dir FLEET",
 		Short: "Convert the ledger that an earlier release has written",
-		Long: "Convert the site's ledger from a release without histories, and begin a history with the result. Every voter,\n" +
+		Long: "Convert the site's ledger from a release with earlier rules, and begin a history with the result. Every voter,\n" +
 			"borrowed ones too, must run this release, with the program kernwick-convert beside it.\n\n" +
 			"The command compares all their logs and continues the best one. Messages, payloads, receipts, closures, keys,\n" +
 			"members and the audit log survive. Positions and immobilizations end. The site is then held until\n" +
@@ -91,6 +94,10 @@ func newSitesUpgradeCommand() *cobra.Command {
 	command.Flags().BoolVar(&options.AcceptsDataLoss, "accept-data-loss", false, "continue although the voters are known to lack entries or payloads")
 	command.Flags().StringVar(&options.Source, "source", "", "`gateway` whose state continues, if voters with the same log have different states")
 	addFleetAction(command, "fleet `directory`, which records the histories of each site", func(api *connection, fleetOperator *siteoperator.Operator, arguments []string) error {
+		if err := selectUpgradedGateways(api, fleetOperator, arguments[0]); err != nil {
+			return err
+		}
+		fleetOperator = fleetOperator.WithClient(api.Client)
 		reportProgress(api, fleetOperator, arguments[0])
 		imported, err := fleetOperator.UpgradeSite(command.Context(), arguments[0], options)
 		switch {
@@ -105,6 +112,39 @@ func newSitesUpgradeCommand() *cobra.Command {
 	})
 	markRequired(command, "dir")
 	return command
+}
+
+// gatewayProbeTimeout bounds the wait for a gateway that selectUpgradedGateways can do without.
+const gatewayProbeTimeout = 2 * time.Second
+
+// selectUpgradedGateways limits api to the gateways that run this release, if any answers. Those of other sites may not yet.
+func selectUpgradedGateways(api *connection, fleetOperator *siteoperator.Operator, site string) error {
+	ctx, cancel := context.WithTimeout(api.command.Context(), gatewayProbeTimeout)
+	defer cancel()
+	config, selected := api.config, make([]string, len(api.config.Addresses))
+	var probes sync.WaitGroup
+	for i, address := range config.Addresses {
+		single := config
+		single.Addresses = []string{address}
+		probes.Go(func() {
+			if probe, err := client.New(single); err == nil {
+				defer probe.Close()
+				if fleetOperator.WithClient(probe).HasCurrentRules(ctx, site) {
+					selected[i] = address
+				}
+			}
+		})
+	}
+	probes.Wait()
+	if config.Addresses = slices.DeleteFunc(selected, func(address string) bool { return address == "" }); len(config.Addresses) == 0 {
+		return nil
+	}
+	limited, err := client.New(config)
+	if err == nil {
+		api.Close()
+		api.Client = limited
+	}
+	return err
 }
 
 // reportEarlierUpgrade succeeds if the site runs, so that the repetition of an interrupted command does.

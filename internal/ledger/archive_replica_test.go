@@ -69,7 +69,7 @@ func (n *testNode) listPageFiles() []string {
 		n.cluster.t.Fatal(err)
 	}
 	return slices.DeleteFunc(names, func(name string) bool {
-		return !store.IsSegmentName(voterrecord.LogNamePrefix+"1"+voterrecord.LogSeparator+voterrecord.PageLogName, name)
+		return !store.IsSegmentName(voterrecord.FormatLogName(1)+voterrecord.LogSeparator+voterrecord.PageLogName, name)
 	})
 }
 
@@ -272,7 +272,7 @@ func TestSnapshotFollowsTheArchivalOfItsMessages(t *testing.T) {
 
 func readStoredHeader(t *testing.T, disk store.FS) fsm.SnapshotHeader {
 	var header fsm.SnapshotHeader
-	_, err := consensus.ReadStored(voterrecord.SelectLog(disk, voterrecord.LogNamePrefix+"1"), func(snapshot io.Reader) error {
+	_, err := consensus.ReadStored(voterrecord.SelectLog(disk, voterrecord.FormatLogName(1)), func(snapshot io.Reader) error {
 		r := messages.Restorer{Source: bufio.NewReader(snapshot)}
 		r.ReadFrames(1, func(reader *codec.Reader) { header = fsm.ReadSnapshotHeader(reader) })
 		return r.Err

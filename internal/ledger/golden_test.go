@@ -94,7 +94,7 @@ func (s cborSchema) addValueNames(encoded reflect.Type) {
 	}
 }
 
-// Logs and snapshots have these encodings, and gateways of one relay protocol version exchange them.
+// Logs and snapshots have these encodings, and gateways exchange the requests and responses among them.
 // Delete testdata/cbor-schema.txt and run this test to record a new schema.
 func TestCBORSchemaKeepsItsRecordedLines(t *testing.T) {
 	schema := cborSchema{lines: map[string]bool{}, typesByName: map[string]map[reflect.Type]bool{}}
@@ -121,6 +121,6 @@ func TestCBORSchemaKeepsItsRecordedLines(t *testing.T) {
 		t.Fatal(err)
 	}
 	if difference := cmp.Diff(strings.Split(strings.TrimSpace(string(recorded)), "\n"), actual); difference != "" {
-		t.Errorf("%s differs. After a release, a change needs a new relay protocol version (-recorded +actual):\n%s", path, difference)
+		t.Errorf("%s differs. After a release, a change needs a new rule version, and perhaps a new relay protocol version (-recorded +actual):\n%s", path, difference)
 	}
 }

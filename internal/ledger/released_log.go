@@ -11,11 +11,24 @@ import (
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
-// Only the converter reads the log of a release without histories. Its files stay until an operator has resumed the site.
+// Only the converter reads the log of an earlier release. Its files stay until an operator has resumed the site.
 
 // AwaitsUpgrade reports whether the replica's files have such a log, and its state no history that has replaced it.
 // The Host must keep every stored payload meanwhile, since no state refers to them.
-func (r *Replica) AwaitsUpgrade() bool { return r.standing.hasReleasedLog && !r.state.HasEpoch() }
+func (r *Replica) AwaitsUpgrade() bool {
+	v := &r.standing
+	// A gateway that a later history does not list will never get a state.
+	isExcluded := v.gossiped.History().Number > v.getReleasedRecord().Charter.History.Number && v.gossipedVoters != nil && !r.isListed()
+	return v.hasReleasedLog && !r.state.HasEpoch() && !isExcluded
+}
+
+// getReleasedRecord is zero for a release without histories.
+func (v *voterStanding) getReleasedRecord() voterrecord.Record {
+	if v.record.Released == nil {
+		return voterrecord.Record{}
+	}
+	return *v.record.Released
+}
 
 // removeReleasedLog makes one attempt in each process.
 func (r *Replica) removeReleasedLog() {
@@ -26,10 +39,7 @@ func (r *Replica) removeReleasedLog() {
 	var err error
 	files := r.config.FS
 	r.config.Submit(job.Job{
-		// The Raft log goes last, because it is what shows that files remain.
-		Run: func() {
-			err = cmp.Or(RemoveFiles(files, voterrecord.PageLogName+"-"), RemoveFiles(files, voterrecord.ReleasedLogPrefix))
-		},
+		Run: func() { err = removeSelectedFiles(files, voterrecord.IsReleasedFile) },
 		Finish: func(monotonic.Time) {
 			if err != nil {
 				r.config.Logger.Warn("cannot delete the log of the earlier release; the next start tries again", "error", err)
@@ -42,9 +52,13 @@ func (r *Replica) removeReleasedLog() {
 
 // RemoveFiles durably deletes the files whose names start with prefix. It blocks.
 func RemoveFiles(files store.FS, prefix string) error {
+	return removeSelectedFiles(files, func(name string) bool { return strings.HasPrefix(name, prefix) })
+}
+
+func removeSelectedFiles(files store.FS, isSelected func(name string) bool) error {
 	names, err := files.List()
 	for _, name := range names {
-		if strings.HasPrefix(name, prefix) {
+		if isSelected(name) {
 			err = errors.Join(err, files.Remove(name))
 		}
 	}

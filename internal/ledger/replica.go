@@ -168,7 +168,7 @@ func (r *Replica) HandleMessage(now monotonic.Time, from string, data []byte) er
 	case kind == protocol.AuditMessage:
 		return r.handleAuditExchange(from, reader.Rest())
 	default:
-		// A message of a later version.
+		// A message of another rule version.
 		return nil
 	}
 	return reader.Finish()

@@ -3,7 +3,6 @@ package ledger
 import (
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/kernwick/kernwick/internal/base/job"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
@@ -65,10 +64,13 @@ func (r *Replica) loadStanding(now monotonic.Time) error {
 		return err
 	}
 	v.record, v.adviseAt = v.stored, now.Add(adviceDelay)
-	v.hasReleasedLog = slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, voterrecord.ReleasedLogPrefix) })
+	v.hasReleasedLog = slices.ContainsFunc(names, voterrecord.IsReleasedFile)
 	if r.provenance = readProvenance(files); r.provenance.isCopy && v.record.Standing.CountsInColdStart() {
 		r.config.Logger.Warn("the ledger's files are a copy, so this voter counts only once it has joined a running leader")
 		v.record = v.record.WithStanding(charter.Joining)
+	}
+	if released := v.getReleasedRecord(); r.provenance.isCopy && released.Standing.CountsInColdStart() {
+		v.record.Released = new(released.WithStanding(charter.Joining))
 	}
 	if r.provenance.isCopy || !r.provenance.hasBirthTime && v.record.Standing != charter.NoLog {
 		v.version++
@@ -152,7 +154,7 @@ func (r *Replica) isDemoted() bool {
 
 // IsRetired reports whether the replica has no log and is not a voter, so that its host may close it.
 func (r *Replica) IsRetired() bool {
-	return r.standing.record.Standing == charter.NoLog && r.standing.isStored() && !r.hasFailed() &&
+	return r.standing.record.Standing == charter.NoLog && r.standing.isStored() && !r.hasFailed() && !r.AwaitsUpgrade() &&
 		r.reopening.jobCount == 0 && len(r.reopening.heldPayloads) == 0 && r.standing.gossipedVoters != nil && !r.isListed()
 }
 
@@ -270,7 +272,7 @@ func (r *Replica) adviseOperator(now monotonic.Time) {
 	recoverCommand := fmt.Sprintf("`kernwick sites recover %s --accept-data-loss`", r.config.Site)
 	var advice string
 	switch standing := v.record.Standing; {
-	case standing == charter.NoLog && v.record.Latest.Number == 0 && v.hasReleasedLog:
+	case standing == charter.NoLog && v.hasReleasedLog && v.gossiped.History().Number <= v.getReleasedRecord().Charter.History.Number:
 		advice = fmt.Sprintf("the ledger is that of an earlier release; run `kernwick sites upgrade %s --dir FLEET`", r.config.Site)
 	case standing == charter.NoLog && v.gossiped.IsGenesis():
 		advice = fmt.Sprintf("this voter knows no history; if the site is new, run `kernwick sites start %s --dir FLEET`, "+
@@ -291,10 +293,11 @@ func (r *Replica) adviseOperator(now monotonic.Time) {
 // BuildReport describes the replica for a survey. The caller sets RunNonce, Removals and Sites.
 func (r *Replica) BuildReport(now monotonic.Time) charter.Report {
 	v, progress := &r.standing, r.group.GetProgress(now)
-	record := &v.record
+	record, released := &v.record, v.getReleasedRecord()
 	report := charter.Report{
-		Name: r.config.Self, Standing: record.Standing, History: record.Charter.History, Base: record.Charter.Base,
+		Name: r.config.Self, RuleVersion: charter.CurrentRuleVersion, Standing: record.Standing, History: record.Charter.History, Base: record.Charter.Base,
 		HighestNumber: record.Latest.Number, HasReleasedLog: v.hasReleasedLog,
+		ReleasedHistory: released.Charter.History.Number, ReleasedStanding: released.Standing,
 		HasQuorum:     record.TakesPart() && !r.hasFailed() && progress.IsCurrent && r.state.HasEpoch(),
 		IsUnusedStart: record.Standing == charter.Founding && record.Charter.Kind == charter.Start && !r.group.HasPromised(),
 		// While the replica reopens, the group does not describe the log that the record names.

@@ -361,3 +361,7 @@ Each entry by its file, whose name starts with the ID or the area. [Known issues
 - [zones-16-new-subscriber](zones-16-new-subscriber.md): standing payloads were unavailable after `zone_state` was declared
 - [zones-17-early-reopening](zones-17-early-reopening.md): ZONES-17 = HISTORY-7: the payload of a release that left the zone closed was sent later
 - [zones-19-reopenings-block-close](zones-19-reopenings-block-close.md): reopenings blocked a close that lowers the total of payloads
+
+## Found in 0.4.0
+
+- [disks-10: an upgrade on a full disk advised emptying an intact voter](disks-10-upgrade-on-a-full-disk.md)

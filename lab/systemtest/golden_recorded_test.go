@@ -16,6 +16,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
+	"github.com/kernwick/kernwick/internal/ledger/charter"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/artifact"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -36,8 +37,8 @@ var createdVersion = flag.String("golden.create", "", "write VERSION.zip, .txt a
 // storedFileKinds has the name of each file in a data directory, without its site and numbers. A MemFS has no birth times, and so no provenance.
 var storedFileKinds = []string{
 	"claims-N.log", "directory-N.log", "fallbacks-N.log", "feed-N.log", "feed-checkpoint", "inbox-N.log", "ledger~sN~audit-N-N.log", "ledger~sN~charter",
-	"ledger~sN~importN~history-N.log", "ledger~sN~importN~history-N.log.index", "ledger~sN~importN~raft-N.log", "ledger~sN~importN~raft.snapshot",
-	"ledger~sN~logN~history-N.log", "ledger~sN~logN~raft-N.log", "ledger~sN~logN~raft.snapshot",
+	"ledger~sN~importNvN~history-N.log", "ledger~sN~importNvN~history-N.log.index", "ledger~sN~importNvN~raft-N.log", "ledger~sN~importNvN~raft.snapshot",
+	"ledger~sN~logNvN~history-N.log", "ledger~sN~logNvN~raft-N.log", "ledger~sN~logNvN~raft.snapshot",
 	"locations-N.log", "owner", "payload-N.log", "payload-N.log.index", "removals-N.log", "safety-N.log",
 }
 
@@ -63,7 +64,7 @@ func runWithEachRelease(t *testing.T, test func(f *goldenFleet, pathPrefix strin
 	for _, archivePath := range paths {
 		t.Run(filepath.Base(archivePath), func(t *testing.T) {
 			t.Parallel()
-			f := loadArchive(t, archivePath, getRecordedOptions(), relaydaemon.Converter{})
+			f := loadArchive(t, archivePath, getRecordedOptions(), relaydaemon.Converter{Program: requireConverter(t)})
 			f.log.Reset()
 			test(f, strings.TrimSuffix(archivePath, ".zip"))
 		})
@@ -99,6 +100,17 @@ func (f *goldenFleet) findFirstWithheldMessage() message.ID {
 	return messages[len(messages)-1].ID
 }
 
+// upgradeIfNeeded upgrades the sites whose logs have earlier rules, and reports whether there are any.
+func (f *goldenFleet) upgradeIfNeeded(sites ...string) (isUpgraded bool) {
+	for _, site := range sites {
+		if f.diagnoseSite(f.selectGateway(site), site).Condition == charter.NeedsUpgrade {
+			f.upgradeSites(site)
+			isUpgraded = true
+		}
+	}
+	return isUpgraded
+}
+
 func TestRecordedDataDirectoriesOpenInPlace(t *testing.T) {
 	runWithEachRelease(t, func(f *goldenFleet, pathPrefix string) {
 		actual := f.describeInboxes()
@@ -107,15 +119,24 @@ func TestRecordedDataDirectoriesOpenInPlace(t *testing.T) {
 		f.startNodes(f.listGoldenRelays())
 		actual += f.describeRosters()
 		f.cutPaths(f.listNodes("s00"), f.listNodes("s01"))
-		f.requireDescription(string(f.readFile(pathPrefix+".txt")), actual+f.describeSites())
+		expected, normalize := string(f.readFile(pathPrefix+".txt")), func(description string) string { return description }
+		isUpgraded := f.upgradeIfNeeded("s00", "s01")
+		if isUpgraded {
+			normalize = omitEndedParts
+		}
+		f.requireDescription(normalize(expected), normalize(actual+f.describeSites()))
 		for _, name := range f.listNodes("s00-gateway") {
-			if f.countLogLines(name, continuedFeedLog) != 1 {
+			// An import has no lease records, so its feed differs from the stored copy.
+			if !isUpgraded && f.countLogLines(name, continuedFeedLog) != 1 {
 				f.t.Errorf("%s did not continue its stored feed", name)
 			}
 		}
 
 		f.SetDisk(robot1, store.NewMemFS())
 		f.startNodes([]string{robot1})
+		if isUpgraded {
+			f.resumeThrough(goldenVoter0)
+		}
 		if f.Run(settleTimeout); f.GetHealth(robot1).Ready {
 			f.t.Error("a wiped robot is ready without the messages of s01 that the stored safety summaries name")
 		}
@@ -147,6 +168,7 @@ func TestRecordedBackupIsRestored(t *testing.T) {
 		}
 		f.cutPaths(f.listNodes("s00"), f.listNodes("s01"))
 		f.startNodes(f.listGoldenRelays())
+		f.upgradeIfNeeded("s01")
 		f.restoreBackup("s00", f.readFile(pathPrefix+".kwx"))
 		_, expected, _ := strings.Cut(string(f.readFile(pathPrefix+".txt")), "ledger s00")
 		// A restore pauses each rollout, and makes positions lapse again.

@@ -23,7 +23,7 @@ import (
 
 // A golden archive NAME.zip has the credentials, the first rosters and the data directory of each node of one fleet.
 // NAME.txt describes that fleet just before its power was cut. Neither changes after its release. The archives data-v1
-// to data-v3 are those of the three releases without histories, which open through the converter. Later ones are in recordedDirectory.
+// to data-v3 are those of the three releases without histories, and later ones are in recordedDirectory.
 
 // upgradeOutage is the wall-clock time between the creation of an archive and the start of the fleet that opens it.
 const upgradeOutage = 24 * time.Hour

@@ -24,9 +24,13 @@ type Prepared struct {
 	IsComplete bool
 }
 
-// GetMinHistory returns the lowest history whose epochs and roster versions follow those of an export.
+// GetMinHistory returns the lowest history whose epochs and roster versions follow those of an export, and of what has halted its ledger.
 func GetMinHistory(summary *export.Summary) history.Number {
-	return max(history.OfEpoch(message.Epoch(summary.Header.Epoch)), history.OfRosterVersion(summary.Roster.Version)) + 1
+	highest := max(history.OfEpoch(message.Epoch(summary.Header.Epoch)), history.OfRosterVersion(summary.Roster.Version))
+	if halt := summary.Header.Halt; halt != nil {
+		highest = max(highest, history.Number(halt.History))
+	}
+	return highest + 1
 }
 
 // PrepareRestore imports a backup on each of voters, which are those that the charter will have.

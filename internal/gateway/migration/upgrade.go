@@ -8,12 +8,13 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/kernwick/kernwick/internal/ledger/charter"
 	"github.com/kernwick/kernwick/internal/ledger/export"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/history"
 )
 
-// ErrAlreadyUpgraded is wrapped by the error for a site that has had a numbered history. Converting its earlier logs
+// ErrAlreadyUpgraded is wrapped by the error for a site that has had a history after those of its earlier logs. Converting them
 // again would drop what that history has accepted.
 var ErrAlreadyUpgraded = errors.New("already has a history of this release")
 
@@ -23,8 +24,8 @@ type UpgradeOptions struct {
 	Source string
 	// AcceptsDataLoss continues despite evidence that the logs lack committed entries or payloads.
 	AcceptsDataLoss bool
-	// KnownLoss, unless empty, is such evidence that the caller has.
-	KnownLoss string
+	// HasHadHistory means that the caller knows of a numbered history of the site, which an unnumbered log lacks.
+	HasHadHistory bool
 }
 
 // convertedLog is what the converter has made of one voter's log.
@@ -32,16 +33,22 @@ type convertedLog struct {
 	voter         string
 	header        export.Header
 	rosterVersion uint64
+	// history is zero for a release without histories.
+	history history.Identity
 }
 
-// compareLogs is the order of Raft, by which the best log of all voters has every committed entry.
+// compareLogs puts a later history first, and otherwise is the order of Raft, by which the best log of all voters has
+// every committed entry. Logs of conflicting histories are equal, since only an operator chooses between them.
 func compareLogs(a, b convertedLog) int {
+	if a.history != b.history {
+		return cmp.Compare(a.history.Number, b.history.Number)
+	}
 	return cmp.Or(cmp.Compare(a.header.Log.Term, b.header.Log.Term), cmp.Compare(a.header.Log.Index, b.header.Log.Index))
 }
 
 func (l convertedLog) describeState() string {
-	return fmt.Sprintf("%d accepted messages, roster version %d and audit event %x-%d",
-		l.header.LastNumber, l.rosterVersion, l.header.AuditHead.Epoch, l.header.AuditHead.Number)
+	return fmt.Sprintf("history %s, %d accepted messages, roster version %d and audit event %x-%d",
+		l.history, l.header.LastNumber, l.rosterVersion, l.header.AuditHead.Epoch, l.header.AuditHead.Number)
 }
 
 // upgrade is a PrepareUpgrade in progress.
@@ -66,7 +73,11 @@ func (s *Session) PrepareUpgrade(voters []string, options UpgradeOptions) (*Prep
 		if len(u.logs) == 0 {
 			return nil, fmt.Errorf("no voter of site %s has a log of an earlier release; `kernwick sites` says what the site needs", s.Site)
 		}
-		voters = slices.DeleteFunc(slices.Clone(slices.MaxFunc(u.logs, compareLogs).header.Voters), func(name string) bool { return u.voters[name] != nil })
+		voters = nil
+		for _, best := range u.listBestLogs() {
+			voters = append(voters, best.header.Voters...)
+		}
+		voters = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(voters))), func(name string) bool { return u.voters[name] != nil })
 	}
 	best, err := u.chooseLog()
 	if err != nil {
@@ -96,12 +107,26 @@ func (u *upgrade) describeVoters(names []string) error {
 		switch {
 		case err != nil:
 			absent = append(absent, err)
-		case voter.Report.Log.History.Number > 0 || history.OfRosterVersion(voter.RosterVersion) > 0:
-			return fmt.Errorf("site %s %w", u.Site, ErrAlreadyUpgraded)
+			continue
+		case voter.Report.RuleVersion != charter.CurrentRuleVersion:
+			absent = append(absent, fmt.Errorf("gateway %s, or the one that got the command, runs another release", name))
+			continue
 		case voter.ConverterProblem != "":
 			converterless = append(converterless, fmt.Errorf("gateway %s: %s", name, voter.ConverterProblem))
 		}
 		u.voters[name] = voter
+	}
+	var reports []charter.Report
+	var rosterHistory history.Number
+	for _, voter := range u.voters {
+		reports, rosterHistory = append(reports, voter.Report), max(rosterHistory, history.OfRosterVersion(voter.RosterVersion))
+	}
+	if len(absent) > 0 {
+		// An absent voter may have the earlier release's log of that history.
+		rosterHistory = 0
+	}
+	if charter.IsReleasedLogSuperseded(reports, rosterHistory) {
+		return fmt.Errorf("site %s %w", u.Site, ErrAlreadyUpgraded)
 	}
 	if len(absent) > 0 {
 		return fmt.Errorf("the upgrade of site %s needs every voter, borrowed ones too, running this release, "+
@@ -119,7 +144,7 @@ func (u *upgrade) convertLogs(names []string) error {
 	u.Report("converting the logs of %s", strings.Join(names, ", "))
 	results, err := u.runJobs(names, protocol.Transfer{Action: protocol.TransferConvert, Settings: combineSettings(u.voters)})
 	if err != nil {
-		return fmt.Errorf("%w\nif that voter's files are damaged, start it with an empty data directory, and repeat the command", err)
+		return fmt.Errorf("%w\nthe upgrade has changed no log; repeat the command once that is repaired", err)
 	}
 	for _, name := range names {
 		if results[name].Warnings != "" {
@@ -148,18 +173,28 @@ func (u *upgrade) readConvertedLog(voter string) (convertedLog, error) {
 			break
 		}
 	}
-	return convertedLog{voter: voter, header: summary.Header, rosterVersion: summary.Roster.Version}, nil
+	return convertedLog{
+		voter: voter, header: summary.Header, rosterVersion: summary.Roster.Version,
+		history: history.Identity{Number: history.OfRosterVersion(summary.Roster.Version), ID: history.ID(summary.Roster.HistoryID)},
+	}, nil
 }
 
-// chooseLog leaves a choice between states to the operator. A defect of the earlier releases could make equal logs give different ones.
+// listBestLogs returns the logs that no other precedes. There is at least one.
+func (u *upgrade) listBestLogs() []convertedLog {
+	return slices.DeleteFunc(slices.Clone(u.logs), func(candidate convertedLog) bool {
+		return slices.ContainsFunc(u.logs, func(other convertedLog) bool { return compareLogs(candidate, other) < 0 })
+	})
+}
+
+// chooseLog leaves a choice between states to the operator. Histories can conflict, and a defect of the releases without
+// histories could make equal logs give different states.
 func (u *upgrade) chooseLog() (convertedLog, error) {
-	best := slices.MaxFunc(u.logs, compareLogs)
+	candidates := u.listBestLogs()
+	best := candidates[0]
 	var descriptions []string
 	isUnanimous := true
-	for _, candidate := range u.logs {
-		if compareLogs(candidate, best) < 0 {
-			continue
-		} else if candidate.voter == u.options.Source {
+	for _, candidate := range candidates {
+		if candidate.voter == u.options.Source {
 			return candidate, nil
 		}
 		descriptions = append(descriptions, candidate.voter+" has "+candidate.describeState())
@@ -169,18 +204,23 @@ func (u *upgrade) chooseLog() (convertedLog, error) {
 	case u.options.Source != "":
 		return best, fmt.Errorf("source %q is not a voter with the best log: %s", u.options.Source, states)
 	case !isUnanimous:
-		return best, fmt.Errorf("voters with the same log have different states: %s; name the one to continue with --source GATEWAY", states)
+		return best, fmt.Errorf("no log is the best, and the voters have different states: %s; name the one to continue with --source GATEWAY", states)
 	}
 	return best, nil
 }
 
 // findLoss returns evidence that best lacks a committed entry, or "".
 func (u *upgrade) findLoss(best convertedLog) string {
-	empty := slices.DeleteFunc(slices.Clone(best.header.Voters), func(name string) bool {
-		return slices.ContainsFunc(u.logs, func(log convertedLog) bool { return log.voter == name })
-	})
-	if len(empty) > len(best.header.Voters)/2 {
-		return fmt.Sprintf("most voters of site %s have no log: %s", u.Site, strings.Join(empty, ", "))
+	if halt := best.header.Halt; halt != nil {
+		return fmt.Sprintf("site %s is halted, because %s %s", u.Site, cmp.Or(halt.Witness, "a node"), halt.Detail)
+	}
+	if slices.ContainsFunc(u.logs, func(log convertedLog) bool { return log.history.RelateTo(best.history) == history.Conflicting }) {
+		return fmt.Sprintf("voters of site %s have another history with the number %d", u.Site, best.history.Number)
+	}
+	voters := slices.Compact(slices.Sorted(slices.Values(best.header.Voters)))
+	unusable := slices.DeleteFunc(slices.Clone(voters), func(name string) bool { return u.hasOriginalLog(name, best.history) })
+	if len(unusable) > len(voters)/2 {
+		return fmt.Sprintf("most voters of site %s have no log, or a copied, damaged or superseded one: %s", u.Site, strings.Join(unusable, ", "))
 	}
 	for _, name := range slices.Sorted(maps.Keys(u.voters)) {
 		if version := u.voters[name].RosterVersion; version > best.rosterVersion {
@@ -188,5 +228,16 @@ func (u *upgrade) findLoss(best convertedLog) string {
 				name, version, u.Site, best.rosterVersion)
 		}
 	}
-	return u.options.KnownLoss
+	if u.options.HasHadHistory && best.history.Number == 0 {
+		return fmt.Sprintf("the fleet directory shows that site %s has had a later history than its voters' logs", u.Site)
+	}
+	return ""
+}
+
+// hasOriginalLog reports whether the voter with name has every entry of own that it has acknowledged.
+func (u *upgrade) hasOriginalLog(name string, own history.Identity) bool {
+	return slices.ContainsFunc(u.logs, func(log convertedLog) bool {
+		return log.voter == name && log.history == own && !log.header.HasLostEntries &&
+			(own.Number == 0 || u.voters[name].Report.ReleasedStanding.CountsInColdStart())
+	})
 }

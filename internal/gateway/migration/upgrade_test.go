@@ -10,6 +10,7 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger/charter"
 	"github.com/kernwick/kernwick/internal/ledger/export"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
+	"github.com/kernwick/kernwick/internal/model/history"
 )
 
 // fakeVoters answers the steps of an upgrade with one converted export for each voter.
@@ -25,7 +26,8 @@ func (v *fakeVoters) encodeExport(voter string) []byte {
 	writer, header := export.NewWriter(&file), v.headers[voter]
 	header.Site, header.Voters = "s00", []string{"a", "b", "c"}
 	writer.WriteRecord(&header)
-	writer.WriteRecord(&export.Site{Roster: export.Roster{Site: "s00"}})
+	// The epoch stands for the ID of the history.
+	writer.WriteRecord(&export.Site{Roster: export.Roster{Site: "s00", Version: history.OfTerm(header.Log.Term).BaseRosterVersion(), HistoryID: header.Epoch}})
 	if err := writer.Finish(); err != nil {
 		v.t.Fatal(err)
 	}
@@ -34,7 +36,7 @@ func (v *fakeVoters) encodeExport(voter string) []byte {
 
 func (v *fakeVoters) sendStep(step *protocol.Transfer) (*protocol.TransferResult, error) {
 	file := v.encodeExport(step.Gateway)
-	result := &protocol.TransferResult{Voter: &protocol.TransferVoter{Report: charter.Report{HasReleasedLog: true}}, Size: uint64(len(file))}
+	result := &protocol.TransferResult{Voter: &protocol.TransferVoter{Report: charter.Report{HasReleasedLog: true, RuleVersion: charter.CurrentRuleVersion, ReleasedStanding: charter.Original}}, Size: uint64(len(file))}
 	switch step.Action {
 	case protocol.TransferRead:
 		result.Data = file[step.Offset:]
@@ -86,6 +88,39 @@ func TestOperatorChoosesBetweenDivergedVoters(t *testing.T) {
 	}
 	if source, err := prepareUpgrade(t, headers, UpgradeOptions{Source: "b"}); source != "b" || err != nil {
 		t.Fatalf("the source is %q with the error %v, expected b", source, err)
+	}
+}
+
+func TestLongerLogOfAConflictingHistoryIsNotChosenWithoutAnOperator(t *testing.T) {
+	term := history.Number(2).BaseTerm()
+	headers := map[string]export.Header{
+		"a": {Epoch: 1, Log: export.LogPosition{Term: term + 9, Index: 90}},
+		"b": {Epoch: 2, Log: export.LogPosition{Term: term + 1, Index: 20}},
+		"c": {Epoch: 2, Log: export.LogPosition{Term: term + 1, Index: 21}},
+	}
+	for expected, options := range map[string]UpgradeOptions{
+		"--source GATEWAY":                  {AcceptsDataLoss: true},
+		"is not a voter with the best log":  {Source: "b", AcceptsDataLoss: true},
+		"another history with the number 2": {Source: "c"},
+	} {
+		if _, err := prepareUpgrade(t, headers, options); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("the options %+v give the error %v, expected one with %q", options, err, expected)
+		}
+	}
+	if source, err := prepareUpgrade(t, headers, UpgradeOptions{Source: "c", AcceptsDataLoss: true}); source != "c" || err != nil {
+		t.Fatalf("the source is %q with the error %v, expected c", source, err)
+	}
+}
+
+func TestLogOfAnEarlierHistoryOrWithLostEntriesCountsAsNone(t *testing.T) {
+	end := export.LogPosition{Term: history.Number(2).BaseTerm() + 1, Index: 20}
+	headers := map[string]export.Header{
+		"a": {Epoch: 1, Log: export.LogPosition{Term: history.Number(1).BaseTerm() + 9, Index: 90}},
+		"b": {Epoch: 2, Log: end, HasLostEntries: true},
+		"c": {Epoch: 2, Log: end},
+	}
+	if _, err := prepareUpgrade(t, headers, UpgradeOptions{}); !errors.Is(err, ErrDataLoss) || !strings.Contains(err.Error(), "a, b") {
+		t.Fatalf("the error is %v, expected a loss on a and b", err)
 	}
 }
 

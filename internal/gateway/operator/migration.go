@@ -13,6 +13,7 @@ import (
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/gateway/migration"
+	"github.com/kernwick/kernwick/internal/ledger/charter"
 	"github.com/kernwick/kernwick/internal/ledger/export"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/identity"
@@ -76,6 +77,12 @@ func (o *Operator) WriteBackup(ctx context.Context, site string, output io.Write
 	return summary, err
 }
 
+// HasCurrentRules reports whether the gateway that answers has the ledger rules of this release. No other can begin a history with them.
+func (o *Operator) HasCurrentRules(ctx context.Context, site string) bool {
+	result, err := o.openSession(ctx, site).SendStep(&protocol.Transfer{Action: protocol.TransferDescribe})
+	return err == nil && result.Voter != nil && result.Voter.Report.RuleVersion == charter.CurrentRuleVersion
+}
+
 // UpgradeSite begins a history of site with the converted log of an earlier release. It requires a fleet directory.
 func (o *Operator) UpgradeSite(ctx context.Context, site string, options migration.UpgradeOptions) (*Imported, error) {
 	counter, err := o.openCounter(site)
@@ -86,9 +93,7 @@ func (o *Operator) UpgradeSite(ctx context.Context, site string, options migrati
 	if err != nil {
 		return nil, err
 	}
-	if counter.IsMarkedStarted() {
-		options.KnownLoss = fmt.Sprintf("the fleet directory shows that site %s has had a later history than its voters' logs", site)
-	}
+	options.HasHadHistory = counter.IsMarkedStarted()
 	session := o.openSession(ctx, site)
 	defer session.Close()
 	prepared, err := session.PrepareUpgrade(listVoterNames(health), options)
@@ -97,8 +102,8 @@ func (o *Operator) UpgradeSite(ctx context.Context, site string, options migrati
 	} else if err != nil {
 		return nil, err
 	}
-	// The earlier release bound keys by itself, so the directory lacks what a recovery without a log would restore.
-	if err := fleet.WriteBindings(o.directory, site, listBindings(&prepared.Summary.Roster)); err != nil {
+	// The charter takes its bindings from the directory, which lacks those that were made without it, or by release 0.3.0 itself.
+	if err := fleet.WriteBindings(o.directory, site, listBindings(prepared)); err != nil {
 		return nil, fmt.Errorf("record the machine bindings in the fleet directory: %w", err)
 	}
 	imported, err := o.beginImported(ctx, session, prepared)
@@ -108,9 +113,13 @@ func (o *Operator) UpgradeSite(ctx context.Context, site string, options migrati
 	return imported, err
 }
 
-func listBindings(exported *export.Roster) (bindings []roster.Binding) {
-	for _, member := range exported.Members {
-		if member.MachineID != 0 && !member.IsRemoved && !identity.IsPlaceholderMachineID(member.PublicKey, member.MachineID) {
+// listBindings has the unbound keys too if the export is complete, since a record of one is then outdated.
+func listBindings(prepared *migration.Prepared) (bindings []roster.Binding) {
+	for _, member := range prepared.Summary.Roster.Members {
+		if identity.IsPlaceholderMachineID(member.PublicKey, member.MachineID) {
+			member.MachineID = 0
+		}
+		if !member.IsRemoved && (member.MachineID != 0 || prepared.IsComplete) {
 			bindings = append(bindings, roster.Binding{PublicKey: member.PublicKey, MachineID: member.MachineID})
 		}
 	}

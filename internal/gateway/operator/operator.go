@@ -25,6 +25,9 @@ import (
 // retryInterval is the pause before StartSite asks again for a gateway that does not run yet.
 const retryInterval = 50 * time.Millisecond
 
+// diagnosisTimeout bounds a question whose answer only selects an advice.
+const diagnosisTimeout = 5 * time.Second
+
 // ErrAlreadyStarted is wrapped by the error for a site that has had a history.
 var ErrAlreadyStarted = errors.New("has had a history, so it cannot start again")
 
@@ -106,7 +109,7 @@ func (o *Operator) StartSite(ctx context.Context, site string) (*client.Charter,
 	if err != nil {
 		return nil, err
 	} else if hasStarted {
-		return nil, newAlreadyStartedError(site)
+		return nil, o.explainEarlierStart(ctx, site)
 	}
 	var started *client.Charter
 	isReserved := highest == charter.FirstNumber
@@ -147,6 +150,16 @@ func (o *Operator) tryStart(ctx context.Context, site string, counter fleet.Hist
 }
 
 var errNoLeader = errors.New("the site has its charter, but no leader")
+
+// explainEarlierStart does not advise a recovery to a site whose logs only await their upgrade.
+func (o *Operator) explainEarlierStart(ctx context.Context, site string) error {
+	ctx, cancel := context.WithTimeout(ctx, diagnosisTimeout)
+	defer cancel()
+	if health, err := o.api.GetSite(ctx, site); err == nil && health.Condition == client.ConditionNeedsUpgrade {
+		return fmt.Errorf("site %s %w: %s", site, ErrAlreadyStarted, health.Advice)
+	}
+	return newAlreadyStartedError(site)
+}
 
 func newAlreadyStartedError(site string) error {
 	return fmt.Errorf("site %s %w; if its ledger is lost, run `kernwick sites recover %[1]s --accept-data-loss`", site, ErrAlreadyStarted)

@@ -11,6 +11,14 @@ import (
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
+// RuleVersion numbers the rules by which a ledger applies its log. A log is valid only under the rules that wrote it,
+// so a voter never opens a log of another version, nor exchanges a message with a voter of one. Absent, it is 1.
+type RuleVersion uint8
+
+// CurrentRuleVersion must be raised by a release that changes the effect or the encoding of any entry or snapshot.
+// packaging/converter must then export the logs of the former version.
+const CurrentRuleVersion RuleVersion = 2
+
 // Kind is the command that begins a history. The values are stored.
 type Kind uint8
 
@@ -87,6 +95,8 @@ type Charter struct {
 	Bindings []roster.Binding `cbor:"20,keyasint,omitempty"`
 	// Caller names the operator's token.
 	Caller string `cbor:"11,keyasint,omitempty"`
+	// RuleVersion is that of the gateway that has planned the charter.
+	RuleVersion RuleVersion `cbor:"12,keyasint,omitempty"`
 }
 
 // FindVoter returns the voter with name, or nil.

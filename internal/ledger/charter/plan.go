@@ -1,6 +1,7 @@
 package charter
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -35,7 +36,7 @@ type Request struct {
 
 // Plan returns the charter for request, or an error that says what to do next. id is random.
 func Plan(survey *Survey, request Request, id history.ID) (*Charter, error) {
-	planned := &Charter{Kind: request.Kind, Bindings: request.Bindings, Roster: survey.getRoster()}
+	planned := &Charter{Kind: request.Kind, Bindings: request.Bindings, Roster: survey.getRoster(), RuleVersion: CurrentRuleVersion}
 	for _, site := range survey.Rosters {
 		planned.Sites = append(planned.Sites, site.Site)
 	}
@@ -55,7 +56,7 @@ func Plan(survey *Survey, request Request, id history.ID) (*Charter, error) {
 	default:
 		err = planSuccessor(survey, request, planned, id)
 	}
-	if err != nil {
+	if err = cmp.Or(err, survey.checkRuleVersions(planned.ListVoterNames())); err != nil {
 		return nil, err
 	}
 	return planned, nil

@@ -1,6 +1,7 @@
 package charter
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strings"
@@ -24,6 +25,9 @@ func newSurvey(reports ...Report) *Survey {
 	}
 	site.Members = append(site.Members, roster.Member{Name: "robot", Role: identity.Leaf, PublicKey: identity.PublicKey{9}})
 	site.Voters = []roster.Voter{{Site: "s", Index: 0}, {Site: "s", Index: 1}, {Site: "s", Index: 2}}
+	for i := range reports {
+		reports[i].RuleVersion = cmp.Or(reports[i].RuleVersion, CurrentRuleVersion)
+	}
 	return &Survey{Site: "s", Rosters: []*roster.Roster{site}, Reports: reports}
 }
 
@@ -42,6 +46,7 @@ func TestPlanRefusesWithTheNextStep(t *testing.T) {
 		ErrVotersAbsent.Error(): {Request{Kind: Start}, []Report{{Name: "a"}, {Name: "b"}}},
 		"sites recover s":       {Request{Kind: Start}, []Report{{Name: "a"}, {Name: "b"}, newOriginalReport("c", firstHistory, 5)}},
 		"sites upgrade s":       {Request{Kind: Recover}, []Report{{Name: "a", HasReleasedLog: true}}},
+		"other ledger rules":    {Request{Kind: Start}, []Report{{Name: "a"}, {Name: "b", RuleVersion: 1}, {Name: "c"}}},
 		"has a quorum":          {Request{Kind: Recover}, []Report{running}},
 		"repeat the command":    {Request{Kind: Recover, MaxNumber: 2}, []Report{{Name: "a", HighestNumber: 2}}},
 		"history numbers":       {Request{Kind: Recover}, []Report{{Name: "a", HighestNumber: history.MaxNumber}}},

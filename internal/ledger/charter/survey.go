@@ -56,8 +56,13 @@ type Report struct {
 	// IsHalted means that the applied state has met evidence that it cannot explain.
 	IsHalted        bool `cbor:"11,keyasint,omitempty"`
 	IsStorageFailed bool `cbor:"12,keyasint,omitempty"`
-	// HasReleasedLog means that the directory has the log of a release without histories.
+	// HasReleasedLog means that the directory has a log of an earlier release, which only the converter reads.
 	HasReleasedLog bool `cbor:"13,keyasint,omitempty"`
+	// ReleasedHistory and ReleasedStanding are what the voter had with that log. They are 0 for a release without histories.
+	ReleasedHistory  history.Number `cbor:"16,keyasint,omitempty"`
+	ReleasedStanding Standing       `cbor:"17,keyasint,omitempty"`
+	// RuleVersion is 0 if the gateway, or one that has passed the report on, has version 1.
+	RuleVersion RuleVersion `cbor:"18,keyasint,omitempty"`
 	// Removals and Sites are all that the gateway has seen. They are set only for a Plan.
 	Removals roster.Removals `cbor:"14,keyasint,omitzero"`
 	Sites    []string        `cbor:"15,keyasint,omitempty"`
@@ -117,7 +122,33 @@ func (s *Survey) hasHadHistory() bool {
 }
 
 func (s *Survey) needsUpgrade() bool {
-	return s.findHighestNumber() == 0 && slices.ContainsFunc(s.Reports, func(report Report) bool { return report.HasReleasedLog })
+	return slices.ContainsFunc(s.Reports, func(report Report) bool { return report.HasReleasedLog }) &&
+		!IsReleasedLogSuperseded(s.Reports, s.getRoster().History().Number)
+}
+
+// IsReleasedLogSuperseded reports whether the site has had a history after those of the earlier release's logs in reports.
+// rosterHistory is that of the newest known roster. A charter that was never founded supersedes nothing.
+func IsReleasedLogSuperseded(reports []Report, rosterHistory history.Number) bool {
+	var released history.Number
+	for i := range reports {
+		if reports[i].RuleVersion == CurrentRuleVersion && reports[i].Log.History.Number > 0 {
+			return true
+		}
+		released = max(released, reports[i].ReleasedHistory)
+	}
+	return rosterHistory > released
+}
+
+// checkRuleVersions keeps a command from giving one history to voters that would apply it differently.
+func (s *Survey) checkRuleVersions(voters []string) error {
+	others := s.selectNames(func(report *Report) bool {
+		return slices.Contains(voters, report.Name) && report.RuleVersion != CurrentRuleVersion
+	})
+	if len(others) == 0 {
+		return nil
+	}
+	return fmt.Errorf("voters %s of site %s run a release with other ledger rules than this gateway's version %d; "+
+		"install this release on them, or send the command to one of them with --api", strings.Join(others, ", "), s.Site, CurrentRuleVersion)
 }
 
 // Condition is what a site's ledger needs.

@@ -68,6 +68,8 @@ type Content struct {
 	Digest Digest `cbor:"1,keyasint"`
 	Size   uint32 `cbor:"2,keyasint"`
 	Data   []byte `cbor:"3,keyasint,omitempty"`
+	// IsUnverified means that the site may have lost the bytes, so that the origin sends them again.
+	IsUnverified bool `cbor:"4,keyasint,omitempty"`
 }
 
 // ArtifactMessage is a message with a version. It is the last one for Members, and Former may still have it.

@@ -114,6 +114,35 @@ type Header struct {
 	MissingSiteNumber uint64        `cbor:"9,keyasint,omitempty"`
 	AuditHead         AuditPosition `cbor:"10,keyasint"`
 	AuditLosses       []AuditLoss   `cbor:"11,keyasint,omitempty"`
+	// HasLostEntries is set by the converter if the files lack entries that they once had as committed.
+	HasLostEntries bool `cbor:"12,keyasint,omitempty"`
+	// At most one of Hold and Halt is set. Neither is if the ledger was serving.
+	Hold *Hold `cbor:"13,keyasint,omitempty"`
+	Halt *Halt `cbor:"14,keyasint,omitempty"`
+	// LostLog is set if the history, or one that it continues, began from the gateways' files or from a backup.
+	LostLog *LostLog `cbor:"15,keyasint,omitempty"`
+}
+
+// Hold is what the hold of the next history inherits from an unfinished one.
+type Hold struct {
+	// NeedsWait means that another history may still be running.
+	NeedsWait bool `cbor:"1,keyasint,omitempty"`
+	// LostMembers names running devices that the roster lacks.
+	LostMembers []string `cbor:"2,keyasint,omitempty"`
+}
+
+// Halt is the evidence that has halted the ledger.
+type Halt struct {
+	Witness string `cbor:"1,keyasint,omitempty"`
+	Detail  string `cbor:"2,keyasint,omitempty"`
+	// History is a number that the next history must exceed, or 0.
+	History uint16 `cbor:"3,keyasint,omitempty"`
+}
+
+// LostLog is what a ledger knows of sites that it may have forgotten.
+type LostLog struct {
+	// SiteWitnesses has the members that know of a site which the ledger lacks.
+	SiteWitnesses Members `cbor:"1,keyasint,omitempty"`
 }
 
 // AuditLoss is a period, in Unix milliseconds, whose events were lost before Epoch.
@@ -256,6 +285,16 @@ type Member struct {
 	Parking *Parking `cbor:"11,keyasint,omitempty"`
 	// IsSpare means that the member has never had a lease, and that no report has given it a position.
 	IsSpare bool `cbor:"12,keyasint,omitempty"`
+	// Certificate is the one that the member has last presented, or nil.
+	Certificate *CertificateUse `cbor:"30,keyasint,omitempty"`
+}
+
+// CertificateUse describes a certificate. Generation and NotAfter are 0 for a member that has joined, and has not connected since.
+type CertificateUse struct {
+	// Generation is that of its root, and NotAfter its last valid second in Unix time.
+	Generation uint8 `cbor:"1,keyasint,omitempty"`
+	NotAfter   int64 `cbor:"2,keyasint,omitempty"`
+	CanRenew   bool  `cbor:"3,keyasint,omitempty"`
 }
 
 // Parking is an operator's statement that a robot stands still until it is unparked.

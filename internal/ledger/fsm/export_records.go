@@ -7,6 +7,7 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
 	"github.com/kernwick/kernwick/internal/ledger/keylock"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 )
 
@@ -45,6 +46,17 @@ func (x *Exporter) writeHeader() {
 	for _, loss := range x.Losses {
 		header.AuditLosses = append(header.AuditLosses,
 			export.AuditLoss{Since: int64(loss.Since), Until: int64(loss.Until), Epoch: uint64(loss.Epoch)})
+	}
+	switch phase := &x.Phase; phase.Current {
+	case protocol.PhaseServing:
+	case protocol.PhaseHeld:
+		header.Hold = &export.Hold{NeedsWait: phase.Hold.NeedsWait, LostMembers: phase.Hold.LostMembers}
+	case protocol.PhaseHalted:
+		witnessed := x.DescribePhaseAt(x.Stamp.Lower).WitnessedHistory
+		header.Halt = &export.Halt{Witness: phase.Evidence.Witness, Detail: phase.Evidence.Detail, History: uint16(witnessed)}
+	}
+	if x.Charters.HasLostLog {
+		header.LostLog = &export.LostLog{SiteWitnesses: x.History.SiteWitnesses}
 	}
 	x.WriteRecord(header)
 }
@@ -104,5 +116,13 @@ func (x *Exporter) writeMember(index memberset.Index) {
 		StopGuarantee: (*export.StopGuarantee)(robot.Guarantee), EarlierMaxStaleness: robot.EarlierMaxStaleness, EarlierBrakingTime: robot.EarlierBrakingTime,
 		RefusedSequence: robot.RefusedSequence, IsOffSite: member.IsOffSite, WithdrawnName: member.WithdrawnName,
 		IsUnreachable: member.IsUnreachable, LastZones: member.Zones, Parking: member.ExportParking(), IsSpare: member.IsSpare(),
+		Certificate: exportCertificateUse(member.Certificate),
 	})
+}
+
+func exportCertificateUse(use *protocol.CertificateUse) *export.CertificateUse {
+	if use == nil {
+		return nil
+	}
+	return &export.CertificateUse{Generation: uint8(use.Validity.Generation), NotAfter: use.Validity.NotAfter, CanRenew: use.CanRenew}
 }

@@ -23,19 +23,19 @@ var fieldClassesByType = map[reflect.Type]ledgertest.FieldClasses{
 	// Withholdings postpone an expiry by a few seconds.
 	reflect.TypeFor[core.Scalars](): {
 		Exported: "Epoch Stamp History LastNumber AuditHead Losses AnsweredMembers UncheckedNames Replacements",
-		Derived:  "NeedsEpoch StartedThrough PageLength InterruptedAt",
-		Ended:    "Charters LeavingVoters Phase Timeline Tickets Order Withholdings LastFailedAt",
+		Derived:  "NeedsEpoch StartedThrough PageLength InterruptedAt Charters Phase",
+		Ended:    "LeavingVoters Timeline Tickets Order Withholdings LastFailedAt",
 	},
 	reflect.TypeFor[core.Inheritance](): {
-		Exported: "VoidNumber ElectionCount", Derived: "InheritedHeads InheritedNumber ResumedAt LossEpoch Freezes", Ended: "EndedRuns ForgottenEpoch SiteWitnesses",
+		Exported: "VoidNumber ElectionCount SiteWitnesses", Derived: "InheritedHeads InheritedNumber ResumedAt LossEpoch Freezes", Ended: "EndedRuns ForgottenEpoch",
 	},
 	reflect.TypeFor[core.AnsweredMembers](): {Exported: "Fingerprints", Derived: "ExtensionCount"},
 	reflect.TypeFor[protocol.Replacement](): {Exported: "Site RosterVersion AuditHead Names LastSequences LateSequences Fingerprints"},
 	// Of Lock only a duplicate lasts. Each start registers and confirms again, and so repeats its withdrawals.
 	reflect.TypeFor[members.MemberState](): {
-		Exported: "Lock Capabilities Zones IsOffSite WithdrawnName IsUnreachable Parking", Derived: "Permit WasLocated",
+		Exported: "Lock Capabilities Zones IsOffSite WithdrawnName IsUnreachable Parking Certificate", Derived: "Permit WasLocated",
 		Ended: "RevokedAt Nonce Applicant Position Immobilization RegisteredAt EmptyStartEpoch ReportedMachineID RefusedMachineIDs " +
-			"CapabilitiesIncarnation Withdrawals Order IsSuspended Certificate",
+			"CapabilitiesIncarnation Withdrawals Order IsSuspended",
 	},
 }
 
@@ -60,6 +60,7 @@ func TestImportKeepsTheExportedFieldsOfScalarsAndMembers(t *testing.T) {
 	fillValue(reflect.ValueOf(&f.Scalars).Elem())
 	fillValue(reflect.ValueOf(member).Elem())
 	member.Lock = keylock.Lock{}.Apply(keylock.Event{Kind: keylock.InheritDuplicate}, 0)
+	member.Certificate.Index = 1
 	// These describe a handshake, and no rule of the ledger reads them.
 	member.Capabilities.HasStallReports = false
 	member.Capabilities.HasFlightLimits = false
@@ -82,7 +83,7 @@ func TestImportKeepsTheExportedFieldsOfScalarsAndMembers(t *testing.T) {
 		}
 	}
 	expected := f.Scalars
-	expected.Epoch, expected.History = f.GetMessageEpoch(), core.Inheritance{VoidNumber: f.History.VoidNumber}
+	expected.Epoch, expected.History = f.GetMessageEpoch(), core.Inheritance{VoidNumber: f.History.VoidNumber, SiteWitnesses: f.History.SiteWitnesses}
 	expected.Stamp = ledgertime.Stamp{Lower: f.Stamp.Lower, Upper: ledgertime.Upper(f.Stamp.Lower), Wall: f.Stamp.Wall}
 	expectExportedFields(t, expected, imported.Scalars)
 	expectExportedFields(t, *member, imported.Members.States[1])

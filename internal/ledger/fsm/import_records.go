@@ -11,6 +11,7 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/feed"
+	"github.com/kernwick/kernwick/internal/model/history"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/roster"
@@ -109,6 +110,16 @@ func (m *importer) addHeader(header *export.Header) error {
 	m.AuditHead = importAuditPosition(header.AuditHead)
 	for _, loss := range header.AuditLosses {
 		m.Losses = append(m.Losses, audit.Loss{Since: audit.Time(loss.Since), Until: audit.Time(loss.Until), Epoch: message.Epoch(loss.Epoch)})
+	}
+	// The hold with which the history begins takes its wait and its lost members from this phase.
+	if hold := header.Hold; hold != nil {
+		m.Phase = core.PhaseState{Current: protocol.PhaseHeld, Hold: core.Hold{NeedsWait: hold.NeedsWait, LostMembers: hold.LostMembers}}
+	} else if halt := header.Halt; halt != nil {
+		evidence := core.Evidence{Witness: halt.Witness, Detail: halt.Detail, History: history.Number(halt.History)}
+		m.Phase = core.PhaseState{Current: protocol.PhaseHalted, Reason: evidence.String(), Evidence: evidence}
+	}
+	if header.LostLog != nil {
+		m.Charters.HasLostLog, m.History.SiteWitnesses = true, header.LostLog.SiteWitnesses
 	}
 	return nil
 }

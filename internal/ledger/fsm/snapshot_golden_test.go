@@ -18,7 +18,7 @@ import (
 	"github.com/kernwick/kernwick/internal/storage/store/storetest"
 )
 
-// goldenSnapshotPath has a whole snapshot and its pages. Releases with one wire.RelayProtocol exchange snapshots, and open each other's.
+// goldenSnapshotPath has a whole snapshot and its pages. Releases with one charter.RuleVersion exchange snapshots, and open each other's.
 // A change that cannot read it raises that version. Delete the file and its answers, and run the test twice to record them again.
 const goldenSnapshotPath = "testdata/whole.snapshot"
 

@@ -138,6 +138,10 @@ func (r *Router) acceptCharter(now monotonic.Time, site string, request *protoco
 	if self == nil || self.RunNonce != r.runNonce || r.config.Directory.Get(site) == nil {
 		return rejectRequest(respond, protocol.Conflict, "site", fmt.Sprintf("gateway %s has restarted since the survey", r.config.Self.Name))
 	}
+	if request.Operation.(*protocol.AcceptCharter).Charter.RuleVersion != charter.CurrentRuleVersion {
+		return rejectRequest(respond, protocol.Conflict, "site", fmt.Sprintf("gateway %s runs a release with other ledger rules "+
+			"than the gateway that got the command; send the command to the former with --api", r.config.Self.Name))
+	}
 	if err := r.checkImport(site, request.Operation.(*protocol.AcceptCharter).Charter.ImportID); err != nil {
 		return rejectRequest(respond, err.Code, err.Parameter, err.Detail)
 	}

@@ -14,7 +14,7 @@ import (
 
 func TestRunningGatewayOpensALedgerOnlyOnceItsReadsSucceed(t *testing.T) {
 	f, disk, driver := newFixture(t), store.NewMemFS(), storetest.NewDriver()
-	pages, _, err := store.Open(store.Config{FS: voterrecord.SelectFiles(disk, testSite), Name: "log1~history", Submit: driver.Submit})
+	pages, _, err := store.Open(store.Config{FS: voterrecord.SelectFiles(disk, testSite), Name: voterrecord.FormatLogName(1) + "~history", Submit: driver.Submit})
 	f.requireSuccess(err)
 	pages.Append(1, []byte("page"))
 	f.requireSuccess(pages.Close())

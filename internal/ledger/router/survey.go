@@ -57,7 +57,8 @@ func (r *Router) answerSurvey(now monotonic.Time, site string, query *protocol.H
 		voter.StorageFailed, voter.MissingBytes = report.IsStorageFailed, hosted.holdings.missingBytes
 		voter.Recovering = !report.HasQuorum || voter.MissingBytes > 0
 	}
-	report.RunNonce, report.HighestNumber = r.runNonce, max(report.HighestNumber, directory.GetLatestHistory(site).Number)
+	report.RunNonce, report.RuleVersion = r.runNonce, charter.CurrentRuleVersion
+	report.HighestNumber = max(report.HighestNumber, directory.GetLatestHistory(site).Number)
 	if confirmedAt := r.confirmedAt[site]; confirmedAt != 0 && now.Sub(confirmedAt) < query.QuorumWindow {
 		report.HasQuorum = true
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/kernwick/kernwick/internal/base/job"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/charter"
 	"github.com/kernwick/kernwick/internal/ledger/export"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/ledger/voterrecord"
@@ -32,7 +33,7 @@ const (
 	exportedSuffix, importedSuffix = "~out", "~in"
 )
 
-// Converter runs the program that exports the log of a release without histories. Its methods block.
+// Converter runs the program that exports the log of an earlier release. Its methods block.
 type Converter interface {
 	// Check returns an error that says how to get the program, if it is missing.
 	Check() error
@@ -106,8 +107,11 @@ func (s *transferSession) getFileName(suffix string) string {
 // SetConverter must precede the first call.
 func (r *Router) SetConverter(converter Converter) { r.converter = converter }
 
-// forwardTransfer passes a step to its gateway, which may be this one.
+// forwardTransfer passes a step to its gateway, which may be this one. A description without a gateway is of this one.
 func (r *Router) forwardTransfer(now monotonic.Time, site string, step *protocol.Transfer, respond func(*protocol.Response)) (cancel func()) {
+	if step.Gateway == "" && step.Action == protocol.TransferDescribe {
+		step = &protocol.Transfer{Gateway: r.config.Self.Name, Action: step.Action}
+	}
 	if len(r.config.Directory.ListGateways([]string{step.Gateway})) == 0 && step.Gateway != r.config.Self.Name {
 		return rejectRequest(respond, protocol.NotFound, "gateway", fmt.Sprintf("%q is not an enrolled gateway", step.Gateway))
 	}
@@ -176,6 +180,7 @@ func (r *Router) describeVoter(now monotonic.Time, site string, respond func(*pr
 	if replica := r.FindReplica(site); replica != nil {
 		voter.Report = replica.BuildReport(now)
 	}
+	voter.Report.RuleVersion = charter.CurrentRuleVersion
 	r.config.Submit(job.Job{
 		Run: func() {
 			if err := r.checkConverter(); err != nil && voter.Report.HasReleasedLog {

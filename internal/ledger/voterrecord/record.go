@@ -19,18 +19,28 @@ import (
 // A replica's Raft log, snapshot and pages lie below a prefix, the log's name. The charter file says which log is the
 // live one and to which history it belongs, so one atomic replacement of that file moves a log aside.
 const (
-	charterFileName = "charter"
-	LogNamePrefix   = "log"
-	LogSeparator    = "~"
-	// ReleasedLogPrefix begins the names of the log files of a release without histories.
-	ReleasedLogPrefix = "raft"
+	charterFileName  = "charter"
+	logNamePrefix    = "log"
+	importNamePrefix = "import"
+	LogSeparator     = "~"
 	// maxSupersededLogCount bounds the logs that a voter keeps for an investigation.
 	maxSupersededLogCount = 3
 )
 
+// logNameSuffix ends the name of each log of the current rule version, which is thus known without the charter file.
+// The names of version 1 have no suffix.
+var logNameSuffix = "v" + strconv.Itoa(int(charter.CurrentRuleVersion))
+
 var errCharterCorrupt = errors.New("the charter file is corrupt")
 
-// Record is the content of the charter file. Its transitions are pure.
+// versionedRecord is the encoding of a charter file. Version 1 stored the bare Record, and cannot decode this.
+type versionedRecord struct {
+	_           struct{} `cbor:",toarray"`
+	RuleVersion charter.RuleVersion
+	Record      Record
+}
+
+// Record is the content of the charter file. Its transitions are pure. Its logs have the current rule version.
 type Record struct {
 	Standing charter.Standing `cbor:"1,keyasint,omitempty"`
 	// Charter is complete while Standing is Founding. Otherwise only History is certain to be set. It is zero with NoLog.
@@ -46,6 +56,9 @@ type Record struct {
 	LogCount int `cbor:"6,keyasint,omitempty"`
 	// ListedVersion is that of a roster that lists this voter. An earlier one without it is no demotion.
 	ListedVersion uint64 `cbor:"7,keyasint,omitempty"`
+	// Released is the last record of rule version 1, which tells the converter what to export. It is nil once those logs
+	// are deleted, and is replaced, never modified.
+	Released *Record `cbor:"8,keyasint,omitempty"`
 }
 
 // TakesPart reports whether the voter exchanges Raft messages with the other voters of its history.
@@ -88,7 +101,7 @@ func (v Record) WithoutLog(isKept bool) Record {
 
 func (v Record) withNewLog() Record {
 	v.LogCount++
-	v.LogName = LogNamePrefix + strconv.Itoa(v.LogCount)
+	v.LogName = FormatLogName(v.LogCount)
 	return v
 }
 
@@ -116,7 +129,14 @@ func (v Record) WithAccepted(accepted *charter.Charter, keepsLog bool) Record {
 func (v Record) ListLogs() []string { return append(slices.Clip(v.SupersededLogs), v.LogName) }
 
 // FormatImportName returns the name of the log that an import creates.
-func FormatImportName(importID uint64) string { return fmt.Sprintf("import%016x", importID) }
+func FormatImportName(importID uint64) string {
+	return fmt.Sprintf("%s%016x%s", importNamePrefix, importID, logNameSuffix)
+}
+
+// FormatLogName returns the name of the log that a voter creates as its logCount-th.
+func FormatLogName(logCount int) string {
+	return logNamePrefix + strconv.Itoa(logCount) + logNameSuffix
+}
 
 // SelectLog returns the part of a replica's files that holds one log.
 func SelectLog(files store.FS, logName string) store.FS {
@@ -130,25 +150,54 @@ func Read(files store.FS, names []string) (record Record, err error) {
 	if err == nil {
 		encoded := content[min(len(message.Digest{}), len(content)):]
 		if digest := message.ComputeDigest(encoded); bytes.HasPrefix(content, digest[:]) {
-			return record, protocol.UnmarshalCBOR(encoded, &record)
+			return decodeRecord(encoded, names)
 		}
 		err = errCharterCorrupt
 	}
 	if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, errCharterCorrupt) && !store.IsMediaError(err) {
 		return record, fmt.Errorf("read the charter: %w", err)
 	}
-	for _, name := range names {
-		logName, _, _ := strings.Cut(name, LogSeparator)
-		if count, err := strconv.Atoi(strings.TrimPrefix(logName, LogNamePrefix)); err == nil && count > record.LogCount {
-			record = Record{Standing: charter.Stopped, LogName: logName, LogCount: count}
-		}
+	record = findLastLog(names, logNameSuffix)
+	if released := findLastLog(names, ""); released.LogName != "" {
+		record.Released = &released
 	}
 	return record, nil
 }
 
+func decodeRecord(encoded []byte, names []string) (record Record, err error) {
+	var versioned versionedRecord
+	switch err = protocol.UnmarshalCBOR(encoded, &versioned); versioned.RuleVersion {
+	case charter.CurrentRuleVersion:
+		record = versioned.Record
+	case 0:
+		var released Record
+		err = protocol.UnmarshalCBOR(encoded, &released)
+		record = Record{Latest: released.Latest, Released: &released}
+	default:
+		err = fmt.Errorf("the charter has rule version %d, and this release has only version %d; install the later release again",
+			versioned.RuleVersion, charter.CurrentRuleVersion)
+	}
+	if !slices.ContainsFunc(names, IsReleasedFile) {
+		record.Released = nil
+	}
+	return record, err
+}
+
+// findLastLog returns the record of the numbered log whose name has suffix and the highest number.
+func findLastLog(names []string, suffix string) (record Record) {
+	for _, name := range names {
+		logName, _, _ := strings.Cut(name, LogSeparator)
+		text, hasSuffix := strings.CutSuffix(strings.TrimPrefix(logName, logNamePrefix), suffix)
+		if count, err := strconv.Atoi(text); err == nil && hasSuffix && count > record.LogCount {
+			record = Record{Standing: charter.Stopped, LogName: logName, LogCount: count}
+		}
+	}
+	return record
+}
+
 // Write durably replaces the charter file, and then deletes the logs of previous that record has dropped.
 func Write(files store.FS, record, previous Record) error {
-	encoded := protocol.EncodeCBOR(&record)
+	encoded := protocol.EncodeCBOR(&versionedRecord{RuleVersion: charter.CurrentRuleVersion, Record: record})
 	digest := message.ComputeDigest(encoded)
 	if err := store.ReplaceFile(files, charterFileName, append(digest[:], encoded...)); err != nil {
 		return err

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// ConverterName is the program that exports the log of a release without histories.
+	// ConverterName is the program that exports the log of an earlier release.
 	ConverterName = "kernwick-convert"
 	// exitCodeNoLog is the converter's, for a directory without an entry of the ledger.
 	exitCodeNoLog = 3
@@ -62,8 +62,12 @@ func (c Converter) Convert(site string, settings protocol.TransferSettings, outp
 	command := exec.CommandContext(context.Background(), program, "--in-place", "--data-directory", c.DataDirectory, "--site", site,
 		"--robot-classes", strings.Join(settings.RobotClasses, ","), "--history", settings.History.String())
 	var diagnostics strings.Builder
-	command.Stdout, command.Stderr = output, &diagnostics
-	err = command.Run()
+	recorded := &recordingWriter{Writer: output}
+	command.Stdout, command.Stderr = recorded, &diagnostics
+	if err = command.Run(); recorded.err != nil {
+		// The converter has only seen its pipe close.
+		return "", fmt.Errorf("write the export of its log: %w", recorded.err)
+	}
 	// The last lines have the cause of a failure.
 	warnings = strings.TrimSpace(diagnostics.String()[max(diagnostics.Len()-maxWarningBytes, 0):])
 	if exit, isExit := errors.AsType[*exec.ExitError](err); isExit && exit.ExitCode() == exitCodeNoLog {
@@ -72,4 +76,15 @@ func (c Converter) Convert(site string, settings protocol.TransferSettings, outp
 		return "", fmt.Errorf("%s: %w: %s", program, err, warnings)
 	}
 	return warnings, nil
+}
+
+// recordingWriter keeps the error of the last write.
+type recordingWriter struct {
+	io.Writer
+	err error
+}
+
+func (w *recordingWriter) Write(data []byte) (count int, err error) {
+	count, w.err = w.Writer.Write(data)
+	return count, w.err
 }

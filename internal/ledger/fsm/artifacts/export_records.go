@@ -58,7 +58,9 @@ func (t *Table) ExportArtifacts() []export.Artifact {
 			Resends: convertAll(a.Plan.Resends, func(r protocol.PlannedResend) export.Resend {
 				return export.Resend{Revision: exportRevision(r.Revision), To: r.To, FailedOnly: r.FailedOnly, IsRetry: r.IsRetry}
 			}),
-			Contents: convertAll(a.Contents, func(c content) export.Content { return export.Content{Digest: c.Digest, Size: c.Size, Data: c.Data} }),
+			Contents: convertAll(a.Contents, func(c content) export.Content {
+				return export.Content{Digest: c.Digest, Size: c.Size, Data: c.Data, IsUnverified: c.IsUnverified}
+			}),
 			Catalog: convertAll(a.Catalog, func(e protocol.CatalogEntry) export.CatalogEntry {
 				return export.CatalogEntry{Version: exportVersion(e.Version), CreatedAt: int64(e.CreatedAt), IsDeleted: e.IsDeleted}
 			}),
@@ -84,7 +86,9 @@ func (t *Table) ImportArtifacts(records []export.Artifact) {
 			},
 			Previous: convertAll(a.Previous, importVersion), Sites: a.Sites, IsFleetWide: a.IsFleetWide,
 			Rollouts: convertAll(a.Rollouts, importRollout), Admissions: convertAll(a.Admissions, importAdmission),
-			Contents: convertAll(a.Contents, func(c export.Content) content { return content{Digest: c.Digest, Size: c.Size, Data: c.Data} }),
+			Contents: convertAll(a.Contents, func(c export.Content) content {
+				return content{Digest: c.Digest, Size: c.Size, Data: c.Data, IsUnverified: c.IsUnverified}
+			}),
 			Catalog: convertAll(a.Catalog, func(e export.CatalogEntry) protocol.CatalogEntry {
 				return protocol.CatalogEntry{Version: importVersion(e.Version), CreatedAt: ledgertime.Wall(e.CreatedAt), IsDeleted: e.IsDeleted}
 			}),

@@ -5,6 +5,8 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger/keylock"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
 	"github.com/kernwick/kernwick/internal/ledger/position"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
+	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 )
 
@@ -21,6 +23,10 @@ func (s *MemberRegistry) ImportMember(record *export.Member) {
 	}
 	if len(record.LastZones) > 0 {
 		s.DeclarePosition(index, record.LastZones, position.Lapsed)
+	}
+	if use := record.Certificate; use != nil {
+		validity := identity.Validity{Generation: identity.Generation(use.Generation), NotAfter: use.NotAfter}
+		member.Certificate = &protocol.CertificateUse{Index: index, Validity: validity, CanRenew: use.CanRenew}
 	}
 	if record.IsDuplicate {
 		member.Lock = member.Lock.Apply(keylock.Event{Kind: keylock.InheritDuplicate}, 0)
