@@ -141,7 +141,7 @@ func (c *Client) RevokeToken(ctx context.Context, id string, expiresAt time.Time
 	}
 	result, err := callAPI[Revocation](ctx, c, newRequest(http.MethodDelete, parameters, "tokens", id))
 	if err == nil && len(result.UnconfirmedSites) > 0 {
-		return &UnconfirmedRevocationError{TokenID: id, Sites: result.UnconfirmedSites}
+		return &UnconfirmedRevocationError{TokenID: id, Sites: result.UnconfirmedSites, Gateways: result.UnconfirmedGateways}
 	}
 	return err
 }

@@ -38,7 +38,9 @@ type SiteAuthority struct {
 	FirstExpiresAt time.Time `json:"first_expires_at,omitzero"`
 	// Dependents lists the members that a retirement of the former root would cut off.
 	Dependents []Dependent `json:"dependents,omitempty"`
-	// Problem says why the site's ledger did not answer. Dependents is then unknown.
+	// UnconfirmedGateways have not confirmed that they have stored the last retirement, so they may accept the retired root.
+	UnconfirmedGateways []string `json:"unconfirmed_gateways,omitempty"`
+	// Problem says why the site's ledger did not answer, which leaves Dependents unknown, or that the site needs a delegation.
 	Problem string `json:"problem,omitempty"`
 }
 

@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"net/http"
+	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -15,6 +18,7 @@ import (
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/roster"
+	"github.com/kernwick/kernwick/internal/node/config"
 )
 
 // maxConcurrentDelegations bounds the rosters that every gateway and ledger of the fleet must take in at once.
@@ -22,9 +26,9 @@ const maxConcurrentDelegations = 4
 
 // authorityOptions holds the flags of the commands that use the root key.
 type authorityOptions struct {
-	fleetDirectory string
-	lifetime       time.Duration
-	isAll, isForce bool
+	fleetDirectory             string
+	lifetime                   time.Duration
+	isAll, isForce, isRotation bool
 }
 
 // authorityReport is the result of those commands.
@@ -53,13 +57,25 @@ func (o *authorityOptions) bindCommand(command *cobra.Command, run func(*connect
 			return err
 		}
 		defer lock.Close()
-		signing := issuerOptions{fleetDirectory: o.fleetDirectory, isLifetimeSet: func() bool { return false }}
+		signing := issuerOptions{fleetDirectory: o.fleetDirectory, isLifetimeSet: func() bool { return false }, isRotation: o.isRotation}
 		issuer, err := signing.openIssuer(api)
-		if err != nil {
-			return err
+		if err == nil {
+			err = run(api, issuer, arguments)
 		}
-		return run(api, issuer, arguments)
+		if status := client.GetStatusCode(err); errors.Is(err, identity.ErrForeignRoots) || status == http.StatusConflict || status == http.StatusUnprocessableEntity {
+			return cmp.Or(discardLostRoot(api, &signing), err)
+		}
+		return err
 	})
+}
+
+// discardLostRoot returns nil unless the directory's rotation has lost against another. It then undoes that rotation.
+func discardLostRoot(api *connection, signing *issuerOptions) error {
+	if issuer, _ := signing.loadIssuer(api.fetchRosters); issuer != nil && issuer.Authority.HasLostRotation(issuer.Rosters) {
+		return cmp.Or(issuer.Authority.DiscardLatestRoot(signing.fleetDirectory), fmt.Errorf("the rotation of another copy of the fleet directory came first, "+
+			"so --dir %s has discarded its new root; take %s and %s from that copy", signing.fleetDirectory, fleet.AuthorityFileName, fleet.TLSAuthorityFileName))
+	}
+	return nil
 }
 
 func newAuthorityDelegateCommand() *cobra.Command {
@@ -110,11 +126,13 @@ func buildAuthorityReport(issuer *fleet.Issuer, sites []*roster.Roster) authorit
 	return report
 }
 
-// installIssuers tries every one of sites, also after a failure.
+// installIssuers tries every one of sites, also after a failure, but a new root must first commit in the first of them.
+// It then updates the rosters in the fleet directory.
 func (o *authorityOptions) installIssuers(api *connection, issuer *fleet.Issuer, sites []*roster.Roster) error {
 	errs, slots := make([]error, len(sites)), make(chan struct{}, maxConcurrentDelegations)
+	isNewRoot := issuer.Authority.Trust.GetLatest() > 0 && !issuer.Authority.IsLatestRootCommitted(issuer.Rosters)
 	var group sync.WaitGroup
-	for index, site := range sites {
+	for index, site := range slices.SortedFunc(slices.Values(sites), roster.CompareSites) {
 		slots <- struct{}{}
 		group.Go(func() {
 			defer func() { <-slots }()
@@ -127,13 +145,25 @@ func (o *authorityOptions) installIssuers(api *connection, issuer *fleet.Issuer,
 				errs[index] = fmt.Errorf("site %s: %w", site.Site, err)
 			}
 		})
+		if isNewRoot && index == 0 {
+			if group.Wait(); errs[0] != nil {
+				return errs[0]
+			}
+		}
 	}
 	group.Wait()
-	return errors.Join(errs...)
+	if len(sites) > 0 && !slices.Contains(errs, nil) {
+		return errors.Join(errs...)
+	}
+	rosters, err := api.fetchRosters()
+	if err == nil {
+		err = fleet.UpdateRosters(o.fleetDirectory, rosters)
+	}
+	return errors.Join(append(errs, err)...)
 }
 
 func newAuthorityRotateCommand() *cobra.Command {
-	var options authorityOptions
+	options := authorityOptions{isRotation: true}
 	return options.bindCommand(&cobra.Command{
 		Use: "rotate --dir FLEET", Short: "Add a new root key, and move every node to it", Args: cobra.NoArgs,
 		Long: "Add a new root to " + fleet.AuthorityFileName + ", give every site a new issuer, and renew every node over its links.\n" +
@@ -143,11 +173,16 @@ func newAuthorityRotateCommand() *cobra.Command {
 
 func (o *authorityOptions) rotateRoot(api *connection, issuer *fleet.Issuer, _ []string) error {
 	if !issuer.Authority.Trust.IsRotating() {
-		rotated, err := issuer.Authority.Rotate()
+		// A root that no site has committed blocks the directory's other commands.
+		status, err := api.GetAuthority(api.command.Context())
 		if err != nil {
 			return err
+		} else if index := slices.IndexFunc(status.Sites, func(site client.SiteAuthority) bool { return site.Problem != "" }); index >= 0 {
+			return fmt.Errorf("the rotation has not begun, because it needs every site; site %s: %s", status.Sites[index].Site, status.Sites[index].Problem)
 		}
-		issuer.Authority = rotated
+		if issuer.Authority, err = issuer.Authority.Rotate(); err != nil {
+			return err
+		}
 	}
 	// No node may learn of a root whose key a crash could lose.
 	if err := issuer.Authority.Save(o.fleetDirectory); err != nil {
@@ -166,35 +201,69 @@ func newAuthorityRetireCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "retire --dir FLEET", Short: "Make every node refuse the former root", Args: cobra.NoArgs,
 		Long: "Make every node refuse the certificates and issuers of the former root, and its tokens that `kernwick tokens\n" +
-			"list` lacks. This cannot be undone. The command refuses while a member depends on that root.",
+			"list` lacks. This cannot be undone. The command refuses while a member depends on that root.\n\n" +
+			"It exits with 3 and names the gateways that have not stored the retirement. Repeat it until it exits with 0.",
 	}
 	command.Flags().BoolVar(&options.isForce, "force", false, "cut off the leaves that depend on the former root; such a robot blocks its zones")
 	return options.bindCommand(command, options.retireFormerRoot)
 }
 
 func (o *authorityOptions) retireFormerRoot(api *connection, issuer *fleet.Issuer, _ []string) error {
-	ctx := api.command.Context()
-	if !issuer.Authority.Trust.IsRotating() {
+	ctx, latest := api.command.Context(), issuer.Authority.Trust.GetLatest()
+	if latest == 0 {
 		return errors.New("the fleet has no former root to retire; `kernwick authority rotate` adds a new one")
 	}
-	status, err := api.GetAuthority(ctx)
-	if err != nil {
-		return err
+	if issuer.Authority.Trust.IsRotating() {
+		status, err := api.GetAuthority(ctx)
+		if err != nil {
+			return err
+		}
+		// The token of this command must outlast its root.
+		if err := cmp.Or(o.checkRetirement(status, latest), api.RecordToken(ctx)); err != nil {
+			return err
+		}
+		// The directory must know every retirement that a site may have committed.
+		issuer.Authority = issuer.Authority.RetireFormerRoot()
+		if err := issuer.Authority.Save(o.fleetDirectory); err != nil {
+			return err
+		}
 	}
-	// The token of this command must outlast its root.
-	if err := cmp.Or(o.checkRetirement(status, issuer.Authority.Trust.GetLatest()), api.RecordToken(ctx)); err != nil {
-		return err
-	}
-	issuer.Authority = issuer.Authority.RetireFormerRoot()
-	if err := o.installIssuers(api, issuer, issuer.Rosters); err != nil {
-		return fmt.Errorf("the retirement is incomplete, so repeat the command: %w", err)
-	}
-	if err := issuer.Authority.Save(o.fleetDirectory); err != nil {
-		return err
+	remaining := slices.DeleteFunc(slices.Clone(issuer.Rosters), func(site *roster.Roster) bool {
+		return site.Issuer != nil && site.Issuer.Trust.FirstAccepted == latest
+	})
+	if err := errors.Join(o.installIssuers(api, issuer, remaining), confirmRetirement(api, latest)); err != nil {
+		return cli.ExitError{Code: exitCodePending, Err: fmt.Errorf("the retirement of root %d stands, but is incomplete, so repeat the command: %w", latest-1, err)}
 	}
 	report := buildAuthorityReport(issuer, issuer.Rosters)
 	return printSentence(&api.printer, report, fmt.Sprintf("retired root %d. The tokens in `kernwick tokens list` stay valid. "+
 		"Once the gateways' TLS certificates are renewed,\ndelete all but the last certificate from each copy of %s.", report.Generation-1, fleet.TLSAuthorityFileName))
+}
+
+// confirmRetirement fails unless every gateway has stored that only the root latest is accepted.
+func confirmRetirement(api *connection, latest identity.Generation) error {
+	status, err := api.GetAuthority(api.command.Context())
+	if err != nil {
+		return err
+	} else if !isRootRetired(status, latest-1) {
+		return errors.New("the gateway that answers does not know it")
+	} else if unconfirmed := listUnconfirmedGateways(status); len(unconfirmed) > 0 {
+		return fmt.Errorf("these gateways have not stored it, so connect them, free their disks or remove them: %s", strings.Join(unconfirmed, ", "))
+	}
+	return nil
+}
+
+// checkGatewayRoots refuses a recovery through a gateway that accepts a root which the authority in directory has retired.
+func checkGatewayRoots(api *connection, directory string) error {
+	authority, _ := fleet.LoadAuthority(filepath.Join(directory, fleet.AuthorityFileName)) // The key may be offline.
+	if directory == "" || authority.Trust.FirstAccepted == 0 {
+		return nil
+	}
+	status, err := api.GetAuthority(api.command.Context())
+	if retired := authority.Trust.FirstAccepted - 1; err == nil && !isRootRetired(status, retired) {
+		return fmt.Errorf("the gateway accepts root %d, which --dir %s has retired: run `kernwick members renew GATEWAY... --dir %[2]s` for the site's gateways, "+
+			"copy each %s and send SIGHUP; then repeat the command with a token from `kernwick tokens create`", retired, directory, config.RenewalFileName)
+	}
+	return err
 }
 
 func (o *authorityOptions) checkRetirement(status *client.Authority, latest identity.Generation) error {

@@ -32,6 +32,8 @@ type issuerOptions struct {
 	fleetDirectory, limitsPath string
 	lifetime                   time.Duration
 	isLifetimeSet              func() bool
+	// isRotation permits a root that no site has committed.
+	isRotation bool
 }
 
 func (o *issuerOptions) addFlags(command *cobra.Command) {
@@ -93,7 +95,7 @@ func (o *issuerOptions) openIssuer(api *connection) (*fleet.Issuer, error) {
 			continue
 		}
 		if later, err := trust.SelectLater(&site.Issuer.Trust); err != nil {
-			return nil, fmt.Errorf("--dir %s holds the authority of another fleet than the gateway's, or of another rotation", o.fleetDirectory)
+			return nil, fmt.Errorf("--dir %s holds another authority than the gateway's: %w", o.fleetDirectory, err)
 		} else if later.GetLatest() > trust.GetLatest() {
 			return nil, fmt.Errorf("--dir %s holds root %d, and the fleet has root %d: use the %s that `kernwick authority rotate` wrote",
 				o.fleetDirectory, trust.GetLatest(), later.GetLatest(), fleet.AuthorityFileName)
@@ -101,6 +103,9 @@ func (o *issuerOptions) openIssuer(api *connection) (*fleet.Issuer, error) {
 	}
 	if !slices.ContainsFunc(trust.Roots, isSigner) {
 		return nil, fmt.Errorf("--dir %s holds the authority of another fleet than the gateway's", o.fleetDirectory)
+	}
+	if trust.IsRotating() && !o.isRotation && !issuer.Authority.IsLatestRootCommitted(issuer.Rosters) {
+		return nil, fmt.Errorf("--dir %s holds root %d, which no site has committed: repeat `kernwick authority rotate`", o.fleetDirectory, trust.GetLatest())
 	}
 	return issuer, nil
 }

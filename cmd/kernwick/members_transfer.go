@@ -62,6 +62,10 @@ func (o *issuerOptions) transferMember(api *connection, name string, transfer cl
 	if err != nil {
 		return err
 	}
+	// A recovery would apply a record that an earlier stay in either site has left.
+	if err := cmp.Or(recordBindings(o.fleetDirectory, result.Site, *result), recordBindings(o.fleetDirectory, origin.Site, client.Member{PublicKey: result.PublicKey})); err != nil {
+		return err
+	}
 	member.Site, member.Index = result.Site, memberset.Index(result.Index)
 	warnOfUnpositionedRobots(api.command, issuer.Rosters, fleet.Member{Site: result.Site, Node: fleet.Node{Name: result.Name, Class: result.Class, Zones: result.Zones}})
 	if !member.Listen.Addr().IsUnspecified() {

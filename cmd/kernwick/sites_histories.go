@@ -140,6 +140,9 @@ func newSitesRecoverCommand() *cobra.Command {
 	command.MarkFlagsMutuallyExclusive("from", "source")
 	usage := "fleet `directory`, if it is at hand: its counter keeps the history's number unique"
 	return addFleetAction(command, usage, func(api *connection, fleetOperator *siteoperator.Operator, arguments []string) error {
+		if err := checkGatewayRoots(api, command.Flags().Lookup("dir").Value.String()); err != nil {
+			return err
+		}
 		if command.Flags().Changed("from") {
 			return restoreBackup(api, fleetOperator, arguments[0], backupPath, isConfirmed)
 		}

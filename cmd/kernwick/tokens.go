@@ -164,7 +164,7 @@ func formatScope[T ~string](values []T) string {
 func newTokensRevokeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "revoke ID|TOKEN", Short: "Make every gateway reject a token", Args: cobra.ExactArgs(1),
-		Long: "Make every gateway reject a token. The revocation spreads by gossip, so a site that is cut off\naccepts the token until it reconnects. The command then names that site and exits with 3.",
+		Long: "Make every gateway reject a token. The revocation spreads by gossip, so a gateway that is cut off\naccepts the token until it reconnects. The command names each gateway that has not stored it, and exits with 3.",
 	}
 	return addAPIAction(command, func(api *connection, arguments []string) error {
 		claims, expiresAt := &token.Claims{ID: strings.TrimSpace(arguments[0])}, time.Time{}
@@ -178,6 +178,9 @@ func newTokensRevokeCommand() *cobra.Command {
 			}
 		} else if !token.IsValidID(claims.ID) {
 			return fmt.Errorf("%q is neither a token nor a token's ID, which has %s", claims.ID, token.IDFormat)
+		} else if list, err := api.ListTokens(command.Context()); err == nil && !slices.ContainsFunc(list.Tokens, func(listed client.Token) bool { return listed.ID == claims.ID }) {
+			fmt.Fprintf(command.ErrOrStderr(), "Note: no recorded token has the ID %s. If it is mistyped, the token stays valid; "+
+				"compare it with `kernwick tokens list` or `kernwick tokens inspect`.\n", claims.ID)
 		}
 		err := api.RevokeToken(command.Context(), claims.ID, expiresAt)
 		if _, isUnconfirmed := errors.AsType[*client.UnconfirmedRevocationError](err); isUnconfirmed {

@@ -172,11 +172,8 @@ func (e *auditExport) writeEvents(site string, events []audit.Event) error {
 	}
 	rosters := e.gateway.GetRosters()
 	for i := range events {
-		event := eventapi.ConvertEvent(site, &events[i], rosters, e.replacements)
-		if !e.claims.AllowsSite(cmp.Or(events[i].Site, site)) {
-			event.Members, event.MemberIndexes = nil, nil
-		}
-		if err := e.writeLine(event); err != nil {
+		eventapi.RedactEvent(site, &events[i], e.claims, rosters)
+		if err := e.writeLine(eventapi.ConvertEvent(site, &events[i], rosters, e.replacements)); err != nil {
 			return err
 		}
 	}

@@ -132,13 +132,20 @@ func (x *exchange) authorizeFleet() error {
 	if len(x.claims.Sites) > 0 {
 		return newTokenProblem(http.StatusForbidden, "token %q is limited to the sites %v, and this request concerns the whole fleet", x.claims.Name, x.claims.Sites)
 	}
+	return x.authorizeAllSenders()
+}
+
+func (x *exchange) authorizeAllSenders() error {
+	if len(x.claims.Senders) > 0 {
+		return newTokenProblem(http.StatusForbidden, "token %q is limited to the senders %v, and this request concerns every sender", x.claims.Name, x.claims.Senders)
+	}
 	return nil
 }
 
 // listPermittedRosters returns the rosters of the sites that the token covers.
 func (x *exchange) listPermittedRosters() []*roster.Roster {
 	rosters := slices.DeleteFunc(slices.Clone(x.rosters), func(site *roster.Roster) bool { return !x.claims.AllowsSite(site.Site) })
-	slices.SortFunc(rosters, func(a, b *roster.Roster) int { return strings.Compare(a.Site, b.Site) })
+	slices.SortFunc(rosters, roster.CompareSites)
 	return rosters
 }
 
@@ -174,8 +181,9 @@ func (x *exchange) revokeToken() error {
 		return expiresAt.Unix(), nil
 	})
 	home, scopeErr := x.site, x.authorizeFleet()
-	if site := identityapi.FindJoinSite(revocation.ID, x.rosters); scopeErr != nil && site != "" && x.claims.AllowsSite(site) {
-		home, scopeErr = site, nil
+	record, recordSite := identityapi.FindRecord(revocation.ID, x.rosters)
+	if scopeErr != nil && record != nil && record.Class != "" && x.claims.AllowsSite(recordSite) {
+		home, scopeErr = recordSite, nil
 	}
 	if err := cmp.Or(scopeErr, x.query.err); err != nil {
 		return err
@@ -183,16 +191,37 @@ func (x *exchange) revokeToken() error {
 	if !token.IsValidID(revocation.ID) {
 		return newProblem(http.StatusBadRequest, "token_id", revocation.ID, "must have %s", token.IDFormat)
 	}
-	if _, err := x.callLedger(home, &protocol.Request{Operation: revocation}, ledgerTimeout); err != nil {
+	if record != nil {
+		revocation.NotAfter = record.NotAfter
+	}
+	_, err := x.callLedger(home, &protocol.Request{Operation: revocation}, ledgerTimeout)
+	if client.GetStatusCode(err) == http.StatusInsufficientStorage && record != nil && recordSite != home {
+		home = recordSite // That site has reserved the room.
+		_, err = x.callLedger(home, &protocol.Request{Operation: revocation}, ledgerTimeout)
+	}
+	if err != nil {
 		return err
 	}
-	rosters := x.waitForRosters(func(rosters []*roster.Roster) bool { return isTokenRevoked(revocation.ID, rosters) })
-	result := client.Revocation{}
-	for i, confirmation := range fanOut(rosters, func(site *roster.Roster) (bool, error) {
-		return site.Site == home || x.waitForRevocation(site.Site, revocation.ID), nil
-	}) {
-		if !confirmation.value {
-			result.UnconfirmedSites = append(result.UnconfirmedSites, rosters[i].Site)
+	return x.confirmRevocation(home, revocation.ID)
+}
+
+// confirmRevocation answers with the sites whose ledger or gateways may still accept the token with id, which home has revoked.
+func (x *exchange) confirmRevocation(home, id string) error {
+	rosters := x.waitForRosters(func(rosters []*roster.Roster) bool { return isTokenRevoked(id, rosters) })
+	confirming := make(chan []string, 1)
+	go func() {
+		confirming <- x.identities.ListConfirmingGateways(x.request.Context(), roster.Withdrawal{TokenID: id})
+	}()
+	confirmations := fanOut(rosters, func(site *roster.Roster) (bool, error) {
+		return site.Site == home || x.waitForRevocation(site.Site, id), nil
+	})
+	result, confirmingGateways := client.Revocation{}, <-confirming
+	// Gossip may have added a gateway or a site meanwhile.
+	for _, site := range x.gateway.GetRosters() {
+		index := slices.IndexFunc(rosters, func(asked *roster.Roster) bool { return asked.Site == site.Site })
+		unconfirmed := identityapi.ListUnconfirmedGateways(site, confirmingGateways)
+		if index < 0 || !confirmations[index].value || len(unconfirmed) > 0 {
+			result.UnconfirmedSites, result.UnconfirmedGateways = append(result.UnconfirmedSites, site.Site), append(result.UnconfirmedGateways, unconfirmed...)
 		}
 	}
 	if len(result.UnconfirmedSites) > 0 {

@@ -14,8 +14,9 @@ const (
 
 // For event_stream.go.
 const (
-	// tokenCheckInterval sets how soon a revoked or expired token ends an open stream.
-	tokenCheckInterval = 2 * time.Second
+	// tokenCheckInterval sets how soon a revoked or expired token ends an open stream. A token is valid throughout the second
+	// of its expiry, and the stream must end within 2 s of that second's start.
+	tokenCheckInterval = 900 * time.Millisecond
 )
 
 // For health_cache.go.

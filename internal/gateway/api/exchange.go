@@ -96,6 +96,12 @@ func setContentType(header http.Header, contentType string) {
 }
 
 func writeJSON[T any](x *exchange, statusCode int, value T) error {
+	// The token may have ended during the wait. The caller of a change must still learn its outcome.
+	if x.request.Method == http.MethodGet && x.query.values.Has("wait") {
+		if err := x.checkTokenIsCurrent(x.gateway.GetRosters()); err != nil {
+			return err
+		}
+	}
 	body, err := json.Marshal(value)
 	if err == nil {
 		x.writeBody(statusCode, jsonContentType, append(body, '\n'))

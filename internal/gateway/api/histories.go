@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"net/http"
 
 	"github.com/kernwick/kernwick/client"
@@ -31,8 +32,9 @@ func (x *exchange) recoverSite() error {
 
 // beginHistory completes request from the parameters min_history, max_history and dry_run, and from the body.
 func (x *exchange) beginHistory(request charter.Request) error {
+	// A recovery can lose the messages of every sender.
 	site, err := x.getSiteRoster()
-	if err != nil {
+	if err := cmp.Or(err, x.authorizeAllSenders()); err != nil {
 		return err
 	}
 	request.MinNumber, request.MaxNumber = x.parseHistoryNumber("min_history"), x.parseHistoryNumber("max_history")

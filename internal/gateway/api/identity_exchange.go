@@ -39,6 +39,8 @@ type identityExchange struct{ artifactExchange }
 
 func (x identityExchange) AuthorizeFleet() error { return x.authorizeFleet() }
 
+func (x identityExchange) AuthorizeAllSenders() error { return x.authorizeAllSenders() }
+
 func (x identityExchange) ConfirmUniqueName(member *protocol.Member) error {
 	queryName := func(string) protocol.MembersQuery { return protocol.MembersQuery{Selector: "name=" + member.Name} }
 	return x.confirmUniqueNames(member.Site, []protocol.Member{*member}, queryName)

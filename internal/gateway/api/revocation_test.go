@@ -26,6 +26,15 @@ func TestTokenThatIsRevokedDuringAnUploadIsRejected(t *testing.T) {
 	}
 }
 
+func TestTokenThatIsRevokedDuringAWaitGetsNoAnswer(t *testing.T) {
+	x := newRevokedExchange()
+	x.request.Method = http.MethodGet
+	x.query, _ = parseQuery("wait=1m", []string{"wait"})
+	if err := writeJSON(x, http.StatusOK, client.Clearance{}); client.GetStatusCode(err) != http.StatusUnauthorized {
+		t.Errorf("error is %v, expected status 401", err)
+	}
+}
+
 func TestRevocationEndsAStreamBeforeItsNextHeartbeat(t *testing.T) {
 	x := newRevokedExchange()
 	synctest.Test(t, func(t *testing.T) {

@@ -24,7 +24,7 @@ func (g *laggingLedgerGateway) GetRosters() []*roster.Roster {
 }
 
 func (g *laggingLedgerGateway) Call(ctx context.Context, site string, request *protocol.Request, handle func(*protocol.Response) bool) error {
-	response := &protocol.Response{}
+	response := &protocol.Response{Health: &protocol.Health{}}
 	switch {
 	case site == "s02":
 		<-ctx.Done()

@@ -6,7 +6,10 @@ import (
 	"slices"
 	"strings"
 
+	"k8s.io/apimachinery/pkg/labels"
+
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/gateway/token"
 	"github.com/kernwick/kernwick/internal/ledger/audit"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/roster"
@@ -58,6 +61,52 @@ func ConvertEvent(site string, event *audit.Event, rosters []*roster.Roster, rep
 		result.Decision = &client.AuditDecision{Clearance: clearance, Level: client.Level(d.Level), Watch: d.IsWatch, MemberIndexes: indexes}
 	}
 	return result
+}
+
+// RedactEvent deletes from event of site what could name a member of a site that claims do not cover.
+func RedactEvent(site string, event *audit.Event, claims *token.Claims, rosters []*roster.Roster) {
+	if len(claims.Sites) == 0 {
+		return
+	}
+	if !claims.AllowsSite(cmp.Or(event.Site, site)) {
+		event.Members = nil
+	}
+	if event.Publication != nil {
+		redacted := *event.Publication
+		redacted.To, redacted.Require = redactSelector(redacted.To, claims, rosters), redactSelector(redacted.Require, claims, rosters)
+		event.Publication = &redacted
+	}
+}
+
+// redactedSelector replaces a selector that a token may not read.
+const redactedSelector = "(redacted)"
+
+// redactSelector returns text if each name in it is that of a member of a site that claims cover.
+func redactSelector(text string, claims *token.Claims, rosters []*roster.Roster) string {
+	if !strings.Contains(text, roster.NameKey) {
+		return text
+	}
+	requirements, err := labels.ParseToRequirements(text)
+	if err != nil {
+		return redactedSelector
+	}
+	uncovered := map[string]bool{}
+	for _, requirement := range requirements {
+		if requirement.Key() == roster.NameKey {
+			for _, name := range requirement.ValuesUnsorted() {
+				uncovered[name] = true
+			}
+		}
+	}
+	for _, site := range rosters {
+		for i := 0; len(uncovered) > 0 && i < len(site.Members) && claims.AllowsSite(site.Site); i++ {
+			delete(uncovered, site.Members[i].Name)
+		}
+	}
+	if len(uncovered) > 0 {
+		return redactedSelector
+	}
+	return text
 }
 
 // ConvertGap explains why events of site are missing.

@@ -183,11 +183,8 @@ func (s *siteStream) convertItem(item audit.Item) *client.SiteEvent {
 	if len(s.Claims.Senders) > 0 && (event.Message.Sender == "" || !s.Claims.AllowsSender(event.Message.Sender)) {
 		return nil
 	}
-	memberSite := cmp.Or(event.Site, site)
-	if !s.Claims.AllowsSite(memberSite) {
-		event.Members = nil
-	}
-	s.refreshRosterFor(memberSite, event)
+	RedactEvent(site, event, s.Claims, s.ListRosters())
+	s.refreshRosterFor(cmp.Or(event.Site, site), event)
 	converted := &client.SiteEvent{ID: cursor, Cursor: cursor, AuditEvent: *ConvertEvent(site, event, s.ListRosters(), s.replacements)}
 	if event.Kind == audit.KindReceipt {
 		converted.Kind = cmp.Or(receiptKinds[event.State], converted.Kind)

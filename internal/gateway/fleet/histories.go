@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/kernwick/kernwick/internal/base/durable"
 	"github.com/kernwick/kernwick/internal/model/history"
@@ -99,15 +98,8 @@ func ReadRosters(directory string) (rosters []*roster.Roster, err error) {
 		if err != nil {
 			return nil, err
 		}
-		for _, site := range found {
-			if index := slices.IndexFunc(rosters, func(other *roster.Roster) bool { return other.Site == site.Site }); index < 0 {
-				rosters = append(rosters, site)
-			} else if site.Version > rosters[index].Version {
-				rosters[index] = site
-			}
-		}
+		rosters = roster.SelectNewest(rosters, found)
 	}
-	slices.SortFunc(rosters, func(a, b *roster.Roster) int { return strings.Compare(a.Site, b.Site) })
 	return rosters, nil
 }
 

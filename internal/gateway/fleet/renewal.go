@@ -3,6 +3,7 @@ package fleet
 import (
 	"bytes"
 	"cmp"
+	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/x509"
 	"encoding/pem"
@@ -66,12 +67,9 @@ func (i *Issuer) renewTLSCertificate(path string, notAfter time.Time) (isRenewed
 	return true, store.ReplaceOSFile(path, encodeTLSCertificate(encoded), 0o644)
 }
 
-// WriteTLSAuthorities rewrites the CA certificates in a fleet directory. The key and name of each stay, so clients may keep an older copy.
+// WriteTLSAuthorities makes the CA certificates in a fleet directory have that of the latest root. It keeps every other CA.
 func (a Authority) WriteTLSAuthorities(directory string) error {
 	certificates, err := a.readTLSAuthorities(directory)
-	if a.Trust.GetLatest() == 0 {
-		certificates, err = a.EncodeTLSAuthority() // It replaces the first release's, which is valid only from 2020.
-	}
 	if err != nil {
 		return err
 	}
@@ -79,6 +77,7 @@ func (a Authority) WriteTLSAuthorities(directory string) error {
 }
 
 // readTLSAuthorities returns the PEM certificates of a fleet directory, followed by that of the latest root if they lack it.
+// That replaces the one of release 0.1.0, which has the same name and key, and is valid only from 2020.
 func (a Authority) readTLSAuthorities(directory string) ([]byte, error) {
 	latest, err := a.EncodeTLSAuthority()
 	if err != nil {
@@ -90,5 +89,24 @@ func (a Authority) readTLSAuthorities(directory string) ([]byte, error) {
 	} else if err != nil || bytes.Contains(stored, latest) {
 		return stored, err
 	}
-	return slices.Concat(bytes.TrimSpace(stored), []byte("\n"), latest), nil
+	others := bytes.TrimSpace(omitTLSAuthority(stored, a.PublicKey()))
+	if len(others) == 0 {
+		return latest, nil
+	}
+	return slices.Concat(others, []byte("\n"), latest), nil
+}
+
+// omitTLSAuthority returns the PEM text without the CA certificates of root.
+func omitTLSAuthority(text []byte, root ed25519.PublicKey) (kept []byte) {
+	for {
+		block, rest := pem.Decode(text)
+		if block == nil {
+			return append(kept, text...)
+		}
+		part := text[:len(text)-len(rest)]
+		if certificate, err := x509.ParseCertificate(block.Bytes); err == nil && certificate.Subject.CommonName == formatTLSAuthorityName(root) {
+			part = part[:bytes.LastIndex(part, []byte("-----BEGIN"))]
+		}
+		kept, text = append(kept, part...), rest
+	}
 }

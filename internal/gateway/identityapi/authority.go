@@ -15,6 +15,7 @@ import (
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/gateway/convert"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
+	"github.com/kernwick/kernwick/internal/ledger/charter"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/memberset"
@@ -32,6 +33,12 @@ func (s *Service) setIssuer(x Exchange) error {
 	if err == nil {
 		err = verifyIssuer(s.getTrust(), issuer, site)
 	}
+	if err == nil && issuer.Trust.GetLatest() > s.getTrust().GetLatest() {
+		if err := s.checkNewRoot(x, site.Site, &issuer.Trust); err != nil {
+			return err
+		}
+		err = verifyIssuer(s.getTrust(), issuer, site)
+	}
 	if err != nil {
 		return convert.Problem(http.StatusUnprocessableEntity, "issuer", "", fmt.Errorf("issuer of site %s: %w", site.Site, err))
 	}
@@ -39,9 +46,42 @@ func (s *Service) setIssuer(x Exchange) error {
 		return err
 	}
 	waitUntil(x.GetRequest().Context(), surveyTimeout, func() bool {
-		return s.findRoster(site.Site).Version > site.Version && s.getTrust().GetVersion() >= issuer.Trust.GetVersion()
+		return s.findRoster(site.Site).Version > site.Version && s.gateway.GetCredentials().GetTrust().GetVersion() >= issuer.Trust.GetVersion()
 	})
 	return x.WriteJSON(http.StatusOK, struct{}{})
+}
+
+// checkNewRoot lets the ledger of the first site by name choose among concurrent rotations: only it may commit the latest root of offered
+// before another has. A site that was first until `sites add` may have chosen already, so every site must answer with its current roster.
+func (s *Service) checkNewRoot(x Exchange, site string, offered *identity.Trust) error {
+	rosters := s.gateway.GetRosters()
+	errs := make([]error, len(rosters))
+	var group sync.WaitGroup
+	for index, other := range rosters {
+		group.Go(func() { _, _, errs[index] = s.fetchCertificates(x, other.Site) })
+	}
+	group.Wait()
+	if s.getTrust().GetLatest() >= offered.GetLatest() {
+		return nil
+	}
+	if first := slices.MinFunc(s.gateway.GetRosters(), roster.CompareSites).Site; site != first {
+		return convert.Problem(http.StatusConflict, "issuer", "", fmt.Errorf(
+			"root %d is new to the fleet, so site %s must commit it first; run `kernwick authority rotate`, or `delegate --all`", offered.GetLatest(), first))
+	}
+	for index, err := range errs {
+		if err != nil {
+			return convert.Problem(http.StatusServiceUnavailable, "site", rosters[index].Site, fmt.Errorf("a rotation begins only while every site answers: %w", err))
+		}
+	}
+	return nil
+}
+
+// checkIssuerRoot fails if a restore has left site with an issuer whose certificates no relay accepts.
+func checkIssuerRoot(site *roster.Roster, trust *identity.Trust) error {
+	if site.Issuer != nil && site.Issuer.Trust.GetLatest() < trust.FirstAccepted {
+		return fmt.Errorf("the issuer of site %[1]s is from the retired root %[2]d; run `kernwick authority delegate %[1]s --dir FLEET`", site.Site, site.Issuer.Trust.GetLatest())
+	}
+	return nil
 }
 
 // verifyIssuer checks that the roots of issuer are or continue known, and have signed its delegations and certificates for site.
@@ -92,28 +132,47 @@ func (s *Service) getAuthority(x Exchange) error {
 	}
 	var group sync.WaitGroup
 	for index, site := range rosters {
-		group.Go(func() { result.Sites[index] = s.surveySite(x, site, trust) })
+		group.Go(func() { result.Sites[index] = s.surveySite(x, site.Site, trust) })
+	}
+	if retirement := (roster.Withdrawal{FirstAccepted: roster.FindFirstAccepted(s.gateway.GetRosters())}); retirement.FirstAccepted > 0 {
+		confirming := s.ListConfirmingGateways(x.GetRequest().Context(), retirement)
+		group.Wait()
+		for index, site := range rosters {
+			result.Sites[index].UnconfirmedGateways = ListUnconfirmedGateways(s.findRoster(site.Site), confirming)
+		}
 	}
 	group.Wait()
 	return x.WriteJSON(http.StatusOK, result)
 }
 
-func (s *Service) surveySite(x Exchange, site *roster.Roster, trust *identity.Trust) client.SiteAuthority {
+// fetchCertificates asks the ledger of a site, and also returns its roster. That is current unless there is an error.
+func (s *Service) fetchCertificates(x Exchange, name string) (*roster.Roster, *protocol.CertificateList, error) {
 	ctx := x.GetRequest().Context()
-	response, err := x.QueryLedger(ctx, site.Site, &protocol.CertificatesQuery{}, surveyTimeout)
-	// An earlier roster could lack a dependent.
-	if err == nil && !waitUntil(ctx, surveyTimeout, func() bool {
-		site = s.findRoster(site.Site)
-		return site.Version >= response.Certificates.RosterVersion
-	}) {
+	response, err := x.QueryLedger(ctx, name, &protocol.CertificatesQuery{}, surveyTimeout)
+	if err != nil {
+		return s.findRoster(name), nil, err
+	}
+	if !waitUntil(ctx, surveyTimeout, func() bool { return s.findRoster(name).Version >= response.Certificates.RosterVersion }) {
 		err = fmt.Errorf("version %d of its roster has not reached this gateway", response.Certificates.RosterVersion)
 	}
+	return s.findRoster(name), response.Certificates, err
+}
+
+func (s *Service) surveySite(x Exchange, name string, trust *identity.Trust) client.SiteAuthority {
+	site, certificates, err := s.fetchCertificates(x, name)
+	// An earlier roster could lack a dependent.
 	if err != nil {
 		described := describeSite(site, nil, trust)
 		described.Problem, described.Dependents = err.Error(), nil
 		return described
 	}
-	return describeSite(site, response.Certificates.Uses, trust)
+	described := describeSite(site, certificates.Uses, trust)
+	if err := checkIssuerRoot(site, trust); err != nil {
+		described.Problem = err.Error()
+	} else if site.Issuer == nil && trust.FirstAccepted > 0 && site.History().Number > charter.FirstNumber {
+		described.Problem = fmt.Sprintf("its recovery may have lost its issuer; run `kernwick authority delegate %s --dir FLEET`", name)
+	}
+	return described
 }
 
 // describeSite takes uses in the order of their indexes.

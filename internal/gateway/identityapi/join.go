@@ -1,6 +1,7 @@
 package identityapi
 
 import (
+	"cmp"
 	"crypto/ecdh"
 	"crypto/rand"
 	"errors"
@@ -23,10 +24,13 @@ import (
 )
 
 // describeJoiningNode fails unless site can sign a certificate for a leaf of class.
-func describeJoiningNode(site *roster.Roster, class string) (fleet.Node, error) {
+func (s *Service) describeJoiningNode(site *roster.Roster, class string) (fleet.Node, error) {
 	if site.Issuer == nil || len(site.ListKeyHolders()) == 0 {
 		return fleet.Node{}, convert.Problem(http.StatusConflict, "site", site.Site,
 			fmt.Errorf("no gateway of site %[1]s has an issuer; run `kernwick authority delegate %[1]s --dir FLEET`", site.Site))
+	}
+	if err := checkIssuerRoot(site, s.getTrust()); err != nil {
+		return fleet.Node{}, convert.Problem(http.StatusConflict, "site", site.Site, err)
 	}
 	node, err := fleet.DescribeJoiningNode(site, class)
 	if err != nil {
@@ -46,7 +50,7 @@ func (s *Service) checkJoinTokenRequest(site *roster.Roster, request *client.Joi
 		return convert.Problem(http.StatusUnprocessableEntity, "lifetime", lifetime.String(),
 			fmt.Errorf("lifetime %s of a join token must be positive and at most %s", lifetime, maxJoinTokenLifetime))
 	}
-	if _, err := describeJoiningNode(site, request.Class); err != nil {
+	if _, err := s.describeJoiningNode(site, request.Class); err != nil {
 		return err
 	}
 	if !request.NotRobot && !slices.Contains(site.Settings.RobotClasses, request.Class) && !fleet.IsKnownNonRobot(request.Class, s.gateway.GetRosters()) {
@@ -61,7 +65,8 @@ func (s *Service) createJoinToken(x Exchange) error {
 	if err != nil {
 		return err
 	}
-	if err := s.checkJoinTokenRequest(site, &request); err != nil {
+	// A device that joins reads the messages of every sender.
+	if err := cmp.Or(x.AuthorizeAllSenders(), s.checkJoinTokenRequest(site, &request)); err != nil {
 		return err
 	}
 	claims := token.Claims{
@@ -108,7 +113,7 @@ func (s *Service) joinSite(x Exchange) error {
 	if err != nil {
 		return err
 	}
-	node, err := describeJoiningNode(site, claims.Class)
+	node, err := s.describeJoiningNode(site, claims.Class)
 	if err != nil {
 		return err
 	}

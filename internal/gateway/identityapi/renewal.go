@@ -27,6 +27,7 @@ type renewer struct {
 func (s *Service) RunRenewals(ctx context.Context) {
 	state, ticker := renewer{Service: s, prunedAt: time.Now()}, time.NewTicker(rosterPollInterval)
 	defer ticker.Stop()
+	defer close(s.stopped)
 	for {
 		select {
 		case <-ctx.Done():
@@ -51,7 +52,11 @@ func (r *renewer) renewDueLeaves(ctx context.Context, own *roster.Roster) error 
 		return err
 	}
 	uses, credentials, now := response.Certificates.Uses, r.gateway.GetCredentials(), time.Now()
-	r.ownSite.Store(new(describeSite(own, uses, credentials.GetTrust())))
+	trust := r.getTrust()
+	r.ownSite.Store(new(describeSite(own, uses, trust)))
+	if err := checkIssuerRoot(own, trust); err != nil {
+		return err
+	}
 	rank := slices.IndexFunc(own.Issuer.SealedKeys, func(sealed roster.SealedKey) bool { return sealed.Index == credentials.Certificate.Index })
 	due, hasArrivals := selectDueLeaves(own, uses, now)
 	if len(due) == 0 {

@@ -14,8 +14,10 @@ import (
 type Exchange interface {
 	GetRequest() *http.Request
 	GetClaims() *token.Claims
-	// AuthorizeSite refuses a site that is unknown or outside the token, and AuthorizeFleet a token that is limited to sites.
+	// AuthorizeSite refuses a site that is unknown or outside the token, AuthorizeAllSenders a token that is limited to
+	// senders, and AuthorizeFleet one that is limited to either.
 	AuthorizeSite(site string) error
+	AuthorizeAllSenders() error
 	AuthorizeFleet() error
 	ReadJSON(value any) error
 	CallLedger(site string, operation protocol.Operation) (*protocol.Response, error)

@@ -26,6 +26,8 @@ const (
 	takeoverDelay = time.Second
 	// certificateTimeout is how long a join waits for its certificate. It covers a takeover by the third gateway.
 	certificateTimeout = certificateCheckInterval + 3*takeoverDelay
+	// recordRetryInterval separates the attempts to record one token of a former root.
+	recordRetryInterval = time.Second
 	// pruneInterval spaces the roster versions that only drop renewals which have arrived.
 	pruneInterval = time.Minute
 	// tokenWarningPeriod is how long before its expiry packaging/alerts.yaml reports a token.
@@ -49,20 +51,27 @@ type Service struct {
 	verifier *token.Verifier
 	// recordedTokens has, as keys, the digests of the tokens of former roots that a roster was seen to have.
 	recordedTokens sync.Map
-	// isRecording is set while a token of a former root is being recorded.
-	isRecording atomic.Bool
+	// pendingRecords has, as keys, the digests of those that are being recorded.
+	pendingRecords sync.Map
+	// stopped is closed when RunRenewals ends.
+	stopped chan struct{}
 	// ownSite is the result of the last check, or nil.
 	ownSite atomic.Pointer[client.SiteAuthority]
 }
 
 // NewService returns the service of gateway.
 func NewService(gateway Gateway, logger *slog.Logger) *Service {
-	service := &Service{gateway: gateway, logger: logger}
+	service := &Service{gateway: gateway, logger: logger, stopped: make(chan struct{})}
 	service.verifier = token.NewVerifier(service.authenticateToken)
 	return service
 }
 
-func (s *Service) getTrust() *identity.Trust { return s.gateway.GetCredentials().GetTrust() }
+// selectTrust returns the latest roots in the gateway's credentials and in rosters. The credentials follow the rosters only after a write.
+func (s *Service) selectTrust(rosters []*roster.Roster) *identity.Trust {
+	return roster.SelectLatestTrust(s.gateway.GetCredentials().GetTrust(), rosters)
+}
+
+func (s *Service) getTrust() *identity.Trust { return s.selectTrust(s.gateway.GetRosters()) }
 
 func (s *Service) getOwnSiteName() string { return s.gateway.GetCredentials().Certificate.Site }
 

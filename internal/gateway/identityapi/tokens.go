@@ -34,7 +34,7 @@ func (s *Service) authenticateToken(text string) (*token.Claims, error) {
 		claims.Generation = identity.MaxGeneration // It depends on no root.
 		return claims, nil
 	}
-	trust := s.getTrust()
+	trust := s.gateway.GetCredentials().GetTrust()
 	for index := range slices.Backward(trust.Roots) {
 		// Anyone can send an invalid token, so only a recorded one costs a check against each retired root.
 		if index == int(trust.FirstAccepted)-1 && !isTokenRecorded(claims, s.gateway.GetRosters()) {
@@ -54,7 +54,7 @@ func isTokenRecorded(claims *token.Claims, rosters []*roster.Roster) bool {
 
 // CheckRoot refuses a token of a retired root, unless a ledger has recorded it. It starts to record one of a former root.
 func (s *Service) CheckRoot(claims *token.Claims, rosters []*roster.Roster) error {
-	trust := &s.gateway.GetCredentials().Trust
+	trust := s.selectTrust(rosters)
 	if claims.Generation >= trust.GetLatest() {
 		return nil
 	}
@@ -66,19 +66,34 @@ func (s *Service) CheckRoot(claims *token.Claims, rosters []*roster.Roster) erro
 		s.recordedTokens.Store(claims.Digest, struct{}{})
 	case claims.Generation < trust.FirstAccepted:
 		return fmt.Errorf("token %q is signed by a retired root, and was not recorded before", claims.Name)
-	case s.isRecording.CompareAndSwap(false, true):
-		go s.recordFormerToken(claims)
+	default:
+		if _, isPending := s.pendingRecords.LoadOrStore(claims.Digest, struct{}{}); !isPending {
+			go s.recordFormerToken(claims)
+		}
 	}
 	return nil
 }
 
-// recordFormerToken runs beside the request, which it must not delay. A token that finds it busy is recorded at its next use.
+// recordFormerToken runs beside the request, which it must not delay. The token may have no further use, so it repeats
+// the call until a roster has the record, or the token has ended.
 func (s *Service) recordFormerToken(claims *token.Claims) {
-	defer s.isRecording.Store(false)
-	request := &protocol.Request{Operation: &protocol.RecordToken{Token: buildRecord(claims)}, Caller: claims.Name, TokenID: claims.ID}
-	if _, err := s.callLedger(context.Background(), s.selectHomeSite(claims), request); err != nil {
-		s.logger.Warn("cannot record a token of the former root, so it would end with that root", "token", claims.Name, "error", err)
-		time.Sleep(protocol.CallTimeout)
+	defer s.pendingRecords.Delete(claims.Digest)
+	for hasWarned := false; ; {
+		rosters := s.gateway.GetRosters()
+		isRevoked := slices.ContainsFunc(rosters, func(site *roster.Roster) bool { return site.IsTokenRevoked(claims.ID) })
+		if isRevoked || claims.CheckExpiry(time.Now()) != nil || isTokenRecorded(claims, rosters) || claims.Generation < s.selectTrust(rosters).FirstAccepted {
+			return
+		}
+		request := &protocol.Request{Operation: buildRecordOperation(claims), Caller: claims.Name, TokenID: claims.ID}
+		if _, err := s.callLedger(context.Background(), s.selectHomeSite(claims), request); err != nil && !hasWarned {
+			hasWarned = true
+			s.logger.Warn("cannot record a token of the former root yet, so it could end with that root", "token", claims.Name, "error", err)
+		}
+		select {
+		case <-s.stopped:
+			return
+		case <-time.After(recordRetryInterval):
+		}
 	}
 }
 
@@ -88,6 +103,10 @@ func (s *Service) selectHomeSite(claims *token.Claims) string {
 		return claims.Sites[0]
 	}
 	return s.getOwnSiteName()
+}
+
+func buildRecordOperation(claims *token.Claims) *protocol.RecordToken {
+	return &protocol.RecordToken{Token: buildRecord(claims)}
 }
 
 func buildRecord(claims *token.Claims) roster.Token {
@@ -119,7 +138,7 @@ func (s *Service) commitRecord(x Exchange, site string, claims *token.Claims) er
 	if isRecorded() {
 		return nil
 	}
-	_, err := x.CallLedger(site, &protocol.RecordToken{Token: buildRecord(claims)})
+	_, err := x.CallLedger(site, buildRecordOperation(claims))
 	if err == nil {
 		waitUntil(x.GetRequest().Context(), surveyTimeout, isRecorded)
 	}
@@ -176,14 +195,14 @@ func describeToken(record *roster.Token, site *roster.Roster, isRevoked bool) cl
 	return described
 }
 
-// FindJoinSite returns the site of the join token with id, or "".
-func FindJoinSite(id string, rosters []*roster.Roster) string {
-	for _, site := range rosters {
-		if slices.ContainsFunc(site.Tokens, func(record roster.Token) bool { return record.ID == id && record.Class != "" }) {
-			return site.Site
+// FindRecord returns the record of the token with id and its site, or nil.
+func FindRecord(id string, rosters []*roster.Roster) (record *roster.Token, site string) {
+	for _, candidate := range rosters {
+		if index := slices.IndexFunc(candidate.Tokens, func(record roster.Token) bool { return record.ID == id }); index >= 0 {
+			return &candidate.Tokens[index], candidate.Site
 		}
 	}
-	return ""
+	return nil, ""
 }
 
 // findFirstTokenExpiry returns when the first of the API tokens that own has recorded expires, or 0. It skips those that have expired,

@@ -25,6 +25,9 @@ const ClockChallengeTimeout = 1800 * time.Millisecond
 // CallTimeout is how long a gateway waits for a ledger. It covers an election, after which a silent ledger has probably lost its quorum.
 const CallTimeout = 5 * time.Second
 
+// WithdrawalTimeout is how long a survey waits for every gateway to store a revocation or a retirement. It covers a handshake, gossip and a sync.
+const WithdrawalTimeout = 2 * time.Second
+
 // For limits.go.
 const (
 	// MaxImmobilization bounds Immobilize.Duration.

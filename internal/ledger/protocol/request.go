@@ -314,6 +314,8 @@ type HealthQuery struct {
 	IncludeMessages bool `cbor:",omitempty"`
 	// IsSurvey makes the router ask each voter about itself, which needs no leader. The answer has only Site, Voters and Diagnosis.
 	IsSurvey bool `cbor:",omitempty"`
+	// Withdrawal makes a survey ask every gateway of the fleet whether it has stored that. The answer has only Site and ConfirmingGateways.
+	Withdrawal *roster.Withdrawal `cbor:",omitempty"`
 	// IsForPlan asks for the parts of each charter.Report that only a plan needs.
 	IsForPlan bool `cbor:",omitempty"`
 	// IncludeReplacements asks for Health.Replacements.

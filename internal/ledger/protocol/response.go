@@ -410,6 +410,8 @@ type Health struct {
 	Term    uint64
 	Epoch   message.Epoch
 	History history.Identity `cbor:",omitzero"`
+	// ConfirmingGateways answers HealthQuery.Withdrawal.
+	ConfirmingGateways []string `cbor:",omitempty"`
 	// Diagnosis is set only by a survey.
 	Diagnosis     charter.Diagnosis `cbor:",omitzero"`
 	Voters        []VoterHealth

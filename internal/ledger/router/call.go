@@ -53,6 +53,9 @@ func (r *Router) Call(now monotonic.Time, site string, request *protocol.Request
 	if step, isTransfer := request.Operation.(*protocol.Transfer); isTransfer {
 		return r.forwardTransfer(now, site, step, respond)
 	}
+	if query, isHealth := request.Operation.(*protocol.HealthQuery); isHealth && query.IsSurvey && query.Withdrawal != nil {
+		return r.surveyWithdrawal(now, site, query, respond)
+	}
 	respond = r.addObservedAddresses(site, request, respond)
 	if request.IsSurvey() {
 		return r.startSurvey(now, site, respond)

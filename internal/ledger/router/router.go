@@ -16,6 +16,7 @@ import (
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/relay/directory"
 	"github.com/kernwick/kernwick/internal/relay/transfer"
@@ -45,6 +46,8 @@ type Config struct {
 	MustYieldToClosures func(now monotonic.Time, sender message.Sender) bool
 	// DescribeLink answers a protocol.LinkQuery for this node.
 	DescribeLink func(now monotonic.Time, site string, member memberset.Index) *protocol.LinkReport
+	// ListStoredRosters returns the rosters with which this node would start on an empty data directory.
+	ListStoredRosters func() []*roster.Roster
 	// ChecksInvariants is that of ledger.ReplicaConfig.
 	ChecksInvariants bool
 }
@@ -95,6 +98,8 @@ type Router struct {
 	stages        []*stage
 	payloadWrites []*payloadWrite
 	polls         []*gatewayPoll
+	// withdrawalWaits is in the order of arrival.
+	withdrawalWaits []*withdrawalWait
 	// needsAdvance is set when a payload write, a publication or a stage can make progress.
 	needsAdvance bool
 
@@ -303,6 +308,7 @@ func (r *Router) Tick(now monotonic.Time) {
 	r.restoreRemovals(now)
 	r.tickRoutes(now)
 	r.tickRosterLoad(now)
+	r.tickWithdrawalWaits(now)
 	r.reportSaturation(now)
 }
 

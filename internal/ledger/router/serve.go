@@ -116,7 +116,11 @@ func (p *peer) cancelServed() {
 // serveRequest runs request on this node's replica. caller is nil for a call of this node.
 func (r *Router) serveRequest(now monotonic.Time, site string, request *protocol.Request, caller *link.Link, respond func(*protocol.Response)) (cancel func()) {
 	if request.IsSurvey() {
-		respond(r.answerSurvey(now, site, request.Operation.(*protocol.HealthQuery)))
+		query := request.Operation.(*protocol.HealthQuery)
+		if query.Withdrawal != nil {
+			return r.awaitWithdrawal(now, *query.Withdrawal, respond)
+		}
+		respond(r.answerSurvey(now, site, query))
 		return func() {}
 	}
 	if _, isCharter := request.Operation.(*protocol.AcceptCharter); isCharter {

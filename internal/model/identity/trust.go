@@ -55,7 +55,9 @@ type Trust struct {
 
 // NewTrust returns the Trust of a fleet that has only its first root.
 func NewTrust(firstRoot ed25519.PublicKey) Trust {
-	return Trust{Roots: []Root{{PublicKey: SigningKey(firstRoot)}}}
+	trust := Trust{Roots: make([]Root, 1)}
+	copy(trust.Roots[0].PublicKey[:], firstRoot)
+	return trust
 }
 
 // GetLatest returns the generation that signs new certificates and tokens.

@@ -22,6 +22,23 @@ func FindSite(site string, rosters []*Roster) *Roster {
 	return nil
 }
 
+// CompareSites orders rosters by the names of their sites.
+func CompareSites(a, b *Roster) int { return cmp.Compare(a.Site, b.Site) }
+
+// SelectNewest returns, in site order, the roster of each site with the highest version in known or offered.
+func SelectNewest(known, offered []*Roster) []*Roster {
+	newest := slices.Clone(known)
+	for _, site := range offered {
+		if index := slices.IndexFunc(newest, func(other *Roster) bool { return other.Site == site.Site }); index < 0 {
+			newest = append(newest, site)
+		} else if site.Version > newest[index].Version {
+			newest[index] = site
+		}
+	}
+	slices.SortFunc(newest, CompareSites)
+	return newest
+}
+
 // FindMember returns the roster and the index of the member that has name and is not removed, or a nil roster.
 func FindMember(name string, rosters []*Roster) (*Roster, memberset.Index) {
 	for _, candidate := range rosters {
@@ -142,7 +159,7 @@ func CountFallbackChanges(site string, rosters []*Roster) (count uint64) {
 
 func listFallbackGateways(site string, rosters []*Roster) []*Member {
 	others := slices.DeleteFunc(slices.Clone(rosters), func(r *Roster) bool { return r.Site == site })
-	slices.SortFunc(others, func(a, b *Roster) int { return cmp.Compare(a.Site, b.Site) })
+	slices.SortFunc(others, CompareSites)
 	first, _ := slices.BinarySearchFunc(others, site, func(r *Roster, name string) int { return cmp.Compare(r.Site, name) })
 	var chosen []*Member
 	for rank := range fallbackRelayCount {

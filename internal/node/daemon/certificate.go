@@ -68,19 +68,31 @@ func (d *Daemon) adoptRenewalFile(path string) error {
 	return err
 }
 
-// adoptOfferedChain stores a renewal before the node presents it, because the ledger takes that as proof that the node no longer needs a former root.
-func (d *Daemon) adoptOfferedChain() error {
+// adoptOfferedChain stores a renewal before the node presents it, because the ledger takes that as proof that the node no longer
+// needs a former root. A retirement holds even if the write fails. offered is nil when the call only repeats that write.
+func (d *Daemon) adoptOfferedChain(offered *identity.Chain) (err error) {
 	d.renewalMutex.Lock()
 	defer d.renewalMutex.Unlock()
 	current := d.GetCredentials()
-	renewed, err := current.Renew(d.unstoredChain)
-	if renewed != current {
-		if err := store.ReplaceOSFile(d.getReceivedRenewalPath(), config.EncodeRenewal(renewed), 0o644); err != nil {
-			return err
+	renewed := current
+	if d.unstoredChain != nil {
+		renewed, _ = renewed.Renew(d.unstoredChain) // It was valid, so only a part that is retired by now can fail.
+	}
+	if offered != nil {
+		renewed, err = renewed.Renew(offered)
+	}
+	if renewed == current && d.unstoredChain == nil {
+		return err
+	}
+	if err := store.ReplaceOSFile(d.getReceivedRenewalPath(), config.EncodeRenewal(renewed), 0o644); err != nil {
+		if d.unstoredChain = renewed.GetChain(); renewed.Trust.FirstAccepted > current.Trust.FirstAccepted {
+			restricted, _ := current.Renew(&identity.Chain{Trust: renewed.Trust}) // These roots are verified.
+			d.adoptCredentials(restricted)
 		}
-		d.adoptCredentials(renewed)
+		return err
 	}
 	d.unstoredChain = nil
+	d.adoptCredentials(renewed)
 	return err
 }
 
@@ -95,15 +107,13 @@ func (d *Daemon) adoptCredentials(renewed *identity.Credentials) {
 	}
 }
 
-// checkCertificates looks for a renewal and, at most once in renewalWarningInterval, logs what needs an operator.
-func (d *Daemon) checkCertificates() {
+// checkCertificates looks for a renewal, also in offered unless that is nil. At most once in renewalWarningInterval, it logs what needs an operator.
+func (d *Daemon) checkCertificates(offered *identity.Chain) {
 	var err error
 	// A node without a configuration file has no directory for renewals.
 	if d.config.RenewalPath != "" {
 		err = cmp.Or(d.adoptRenewalFile(d.getReceivedRenewalPath()), d.ReloadCertificate())
-		if d.unstoredChain != nil {
-			err = cmp.Or(d.adoptOfferedChain(), err)
-		}
+		err = cmp.Or(d.adoptOfferedChain(offered), err)
 	}
 	if time.Since(d.certificateWarnedAt) < renewalWarningInterval {
 		return
@@ -131,14 +141,13 @@ func (d *Daemon) startCertificateCheck(now monotonic.Time) {
 	if d.certificateCheckAt == monotonic.Never {
 		return
 	}
-	if offered := d.engine.TakeRenewal(); offered != nil {
-		d.unstoredChain = offered
-	} else if now < d.certificateCheckAt {
+	offered := d.engine.TakeRenewal()
+	if offered == nil && now < d.certificateCheckAt {
 		return
 	}
 	d.certificateCheckAt = monotonic.Never
 	d.startJob(job.Job{
-		Run:    d.checkCertificates,
+		Run:    func() { d.checkCertificates(offered) },
 		Finish: func(now monotonic.Time) { d.certificateCheckAt = now.Add(renewalCheckInterval) },
 	})
 }

@@ -98,7 +98,7 @@ type Daemon struct {
 	closeErr     error
 	// certificateWarnedAt belongs to checkCertificates, which never runs twice at once.
 	certificateWarnedAt time.Time
-	// unstoredChain, which belongs to it too, is an offer of the engine that has not been written yet.
+	// unstoredChain, which belongs to it too, has the verified offers of the engine that have not been written yet.
 	unstoredChain *identity.Chain
 	// credentials are the configured ones, or their latest renewal. renewalMutex orders their changes, and precedes mutex.
 	credentials  atomic.Pointer[identity.Credentials]
@@ -186,7 +186,7 @@ func Start(node *config.Node, options Options) (*Daemon, error) {
 	if options.OnStart != nil {
 		options.OnStart(d)
 	}
-	d.checkCertificates()
+	d.checkCertificates(nil)
 	go d.runReceiver()
 	return d, nil
 }

@@ -74,13 +74,7 @@ func (d *Daemon) loadKnownRosters() []*roster.Roster {
 			d.logger.Warn("ignoring the saved rosters", "error", err)
 		}
 	}
-	for _, site := range saved {
-		if index := slices.IndexFunc(rosters, func(other *roster.Roster) bool { return other.Site == site.Site }); index < 0 {
-			rosters = append(rosters, site)
-		} else if site.Version > rosters[index].Version {
-			rosters[index] = site
-		}
-	}
+	rosters = roster.SelectNewest(rosters, saved)
 	d.knownRosters.saved = slices.Clone(rosters)
 	return rosters
 }
@@ -122,4 +116,7 @@ func (d *Daemon) saveKnownRosters(now monotonic.Time) {
 func LoadRelayFiles(d *Daemon, engineConfig *engine.Config) {
 	engineConfig.Rosters = d.loadKnownRosters()
 	d.saveRelayFiles = d.saveKnownRosters
+	if d.knownRosters.path != "" {
+		engineConfig.ListStoredRosters = func() []*roster.Roster { return d.knownRosters.saved }
+	}
 }

@@ -38,6 +38,8 @@ type Config struct {
 	Capabilities identity.Capabilities
 	// Rosters has the initial roster of every site on a gateway, and of its own site on another relay.
 	Rosters []*roster.Roster
+	// ListStoredRosters returns Rosters of the next start. It is nil if the driver keeps no rosters outside the data directory.
+	ListStoredRosters func() []*roster.Roster
 	// Relays has the initial relays of a leaf, or the fallback gateways of a relay.
 	Relays []wire.RelayAddress
 	FS     store.FS

@@ -16,11 +16,19 @@ func (e *Engine) RenewCredentials(credentials *identity.Credentials) {
 	e.endpoint.RenewCredentials(credentials)
 }
 
+// offerRenewal keeps the later roots and the last certificates. Of a leaf's two relays, the one with the older roster must
+// displace neither, because the other does not repeat its offer.
 func (e *Engine) offerRenewal(chain *identity.Chain) {
-	// Of a leaf's two relays, the one with the older roster must not displace the other's certificate.
-	if waiting := e.offeredChain; waiting == nil || len(chain.Certificates) > 0 || chain.Trust.GetVersion() > waiting.Trust.GetVersion() {
-		e.offeredChain = chain
+	merged := *chain
+	if waiting := e.offeredChain; waiting != nil {
+		if len(chain.Certificates) == 0 {
+			merged.Certificates, merged.Delegations = waiting.Certificates, waiting.Delegations
+		}
+		if waiting.Trust.GetVersion() > chain.Trust.GetVersion() {
+			merged.Trust = waiting.Trust
+		}
 	}
+	e.offeredChain = &merged
 }
 
 func (e *Engine) listDelegations(site string) []identity.Delegation {

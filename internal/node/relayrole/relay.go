@@ -75,6 +75,7 @@ func openRelayRole(now monotonic.Time, host engine.Host) (*relayRole, error) {
 	if role.directory, err = directory.Open(self, config.Rosters, host.GetStoreConfig()); err != nil {
 		return nil, err
 	}
+	role.offerOwnRenewal()
 	role.unlisted = directory.NewUnlistedGateways(role.directory)
 	pool.ExcludeLinks(func(peer *link.Link) bool { return role.unlisted.HasPeer(peer) })
 	configured := config.Limits.WithDefaults()
@@ -101,7 +102,7 @@ func openRelayRole(now monotonic.Time, host engine.Host) (*relayRole, error) {
 	role.router, err = router.New(now, router.Config{
 		Self: self, Pool: pool, Directory: role.directory, Payloads: role.payloads, FS: config.FS, Submit: host.SubmitJob,
 		Random: config.Random, WallTime: config.WallTime, Logger: config.Logger, Limits: config.Limits, ChecksInvariants: config.ChecksInvariants,
-		MustYieldToClosures: role.mustYieldToClosures, DescribeLink: role.describeLink,
+		MustYieldToClosures: role.mustYieldToClosures, DescribeLink: role.describeLink, ListStoredRosters: role.listStoredRosters,
 	})
 	if err != nil {
 		return nil, errors.Join(err, payloadStore.Close(), role.directory.Close())
@@ -238,6 +239,13 @@ func (r *relayRole) IsLoadingRosters() bool { return r.router.IsLoadingRosters()
 
 func (r *relayRole) GetRosters() []*roster.Roster { return r.directory.ExportRosters() }
 
+func (r *relayRole) listStoredRosters() []*roster.Roster {
+	if listStored := r.host.Config().ListStoredRosters; listStored != nil {
+		return listStored()
+	}
+	return r.directory.Rosters()
+}
+
 func (r *relayRole) GetCounters(linkCounters link.Counters) engine.Counters {
 	counters := engine.Counters{Link: linkCounters}
 	received := r.payloads.Counters()
@@ -258,6 +266,9 @@ func (r *relayRole) Close() error {
 func isDevice(peer *link.Link) bool { return peer.Peer().Role == identity.Leaf }
 
 func (r *relayRole) Authorize(certificate *identity.Certificate) error {
+	if err := r.renewals.checkRoot(certificate); err != nil {
+		return err
+	}
 	if r.overlay.IsFallback(certificate) || r.unlisted.AcceptsCertificate(certificate) {
 		return nil
 	}

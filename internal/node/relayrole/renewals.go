@@ -2,6 +2,8 @@ package relayrole
 
 import (
 	"bytes"
+	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
@@ -22,6 +24,8 @@ const (
 // ledger which certificates are in use. It does nothing in a fleet without issuers.
 type renewals struct {
 	timer monotonic.PeriodicTimer
+	// trust has the latest roots of any site. They hold at once, whether or not the node can store its credentials with them.
+	trust *identity.Trust
 	// ownChain is the encoding of the last offer to this node.
 	ownChain []byte
 	// own and device.renewal hold what the ledger of reportedHistory was told.
@@ -38,29 +42,41 @@ type renewalState struct {
 	offered, reported identity.Validity
 }
 
-// offerOwnRenewal follows each change of the rosters.
+// offerOwnRenewal follows the start and each change of the rosters.
 func (r *relayRole) offerOwnRenewal() {
-	chain := buildOwnChain(&r.host.Config().Credentials.Certificate, r.directory.Rosters())
-	if encoded := chain.Append(nil); len(chain.Trust.Roots) > 0 && !bytes.Equal(encoded, r.renewals.ownChain) {
+	credentials, rosters := r.host.Config().Credentials, r.directory.Rosters()
+	r.renewals.trust = roster.SelectLatestTrust(cmp.Or(r.renewals.trust, credentials.GetTrust()), rosters)
+	if !slices.ContainsFunc(rosters, func(site *roster.Roster) bool { return site.Issuer != nil }) {
+		return
+	}
+	chain := buildOwnChain(&credentials.Certificate, r.renewals.trust, rosters)
+	if encoded := chain.Append(nil); !bytes.Equal(encoded, r.renewals.ownChain) {
 		r.renewals.ownChain = encoded
 		r.host.OfferRenewal(chain)
 	}
 }
 
-// buildOwnChain takes the latest roots of any site, so a gateway accepts a rotated site before its own rotates.
+// checkRoot refuses a verified certificate whose root is retired.
+func (s *renewals) checkRoot(certificate *identity.Certificate) error {
+	if certificate.Generation < s.trust.FirstAccepted {
+		return fmt.Errorf("certificate of %s is from the retired root %d", certificate.Name, certificate.Generation)
+	}
+	return nil
+}
+
+// buildOwnChain has trust, so a gateway accepts a rotated site before its own rotates.
 // It withholds a certificate of the new root while a site lacks that root, since that site could reject it.
-func buildOwnChain(self *identity.Certificate, rosters []*roster.Roster) *identity.Chain {
+func buildOwnChain(self *identity.Certificate, trust *identity.Trust, rosters []*roster.Roster) *identity.Chain {
 	chain, commonGeneration := &identity.Chain{}, identity.MaxGeneration
 	if own := roster.FindSite(self.Site, rosters); own.Issuer != nil {
 		chain = own.BuildChain(self.Index)
 	}
+	chain.Trust = *trust
 	for _, site := range rosters {
-		var trust identity.Trust
-		if site.Issuer != nil {
-			trust = site.Issuer.Trust
-		}
-		if commonGeneration = min(commonGeneration, trust.GetLatest()); trust.GetVersion() > chain.Trust.GetVersion() {
-			chain.Trust = trust
+		if site.Issuer == nil {
+			commonGeneration = 0
+		} else {
+			commonGeneration = min(commonGeneration, site.Issuer.Trust.GetLatest())
 		}
 	}
 	chain.Certificates = slices.DeleteFunc(chain.Certificates, func(certificate identity.Certificate) bool {

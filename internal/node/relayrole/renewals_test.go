@@ -21,7 +21,7 @@ func TestGatewayTakesItsNewCertificateOnceEverySiteHasTheRoot(t *testing.T) {
 		own := &roster.Roster{Site: "a", Members: []roster.Member{{Role: identity.Gateway}}, Issuer: &roster.Issuer{
 			Trust: test.ownTrust, Certificates: []roster.IssuedCertificate{{Validity: identity.Validity{Generation: 1}}},
 		}}
-		chain := buildOwnChain(&identity.Certificate{Site: "a"}, []*roster.Roster{own, {Site: "b", Issuer: test.otherIssuer}})
+		chain := buildOwnChain(&identity.Certificate{Site: "a"}, &test.ownTrust, []*roster.Roster{own, {Site: "b", Issuer: test.otherIssuer}})
 		if len(chain.Certificates) != test.expectedCount {
 			t.Errorf("%s: the chain has %d certificates, expected %d", name, len(chain.Certificates), test.expectedCount)
 		}

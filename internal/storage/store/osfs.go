@@ -79,7 +79,13 @@ func syncDirectory(path string) error {
 }
 
 // ReplaceOSFile durably writes a file outside any FS. No reader sees a part of it, even after a power loss.
+// If path is a symbolic link, it replaces the target, which may be on an encrypted volume. It fails if that is absent.
 func ReplaceOSFile(path string, content []byte, mode os.FileMode) error {
+	if info, err := os.Lstat(path); err == nil && info.Mode()&os.ModeSymlink != 0 {
+		if path, err = filepath.EvalSymlinks(path); err != nil {
+			return err
+		}
+	}
 	temporaryPath := path + ".new"
 	file, err := os.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, mode)
 	if err != nil {

@@ -1,0 +1,59 @@
+package fleet
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+func newSeededAuthority(seed byte) Authority {
+	return Authority{Key: ed25519.NewKeyFromSeed(bytes.Repeat([]byte{seed}, ed25519.SeedSize))}
+}
+
+func TestSaveWritesThroughASymbolicLink(t *testing.T) {
+	directory, volume := t.TempDir(), t.TempDir()
+	original := newSeededAuthority(1)
+	rotated, err := original.Rotate()
+	if err != nil {
+		t.Fatal(err)
+	}
+	link := filepath.Join(directory, AuthorityFileName)
+	if err := os.Symlink(filepath.Join(volume, AuthorityFileName), link); err != nil {
+		t.Fatal(err)
+	}
+	if rotated.Save(directory) == nil {
+		t.Error("Save has succeeded although the link's target is absent")
+	}
+	if err := original.Save(volume); err != nil {
+		t.Fatal(err)
+	}
+	if err := rotated.Save(directory); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := os.Readlink(link); err != nil {
+		t.Errorf("the link is replaced: %v", err)
+	}
+	if stored, err := LoadAuthority(volume); err != nil || !stored.Key.Equal(rotated.Key) {
+		t.Errorf("the link's target lacks the new root, with the error %v", err)
+	}
+}
+
+func TestWriteTLSAuthoritiesKeepsOtherCertificates(t *testing.T) {
+	directory, authority := t.TempDir(), newSeededAuthority(1)
+	own, _ := authority.EncodeTLSAuthority()
+	foreign, _ := newSeededAuthority(2).EncodeTLSAuthority()
+	path := filepath.Join(directory, TLSAuthorityFileName)
+	for _, stored := range [][]byte{foreign, append(bytes.Clone(own), foreign...)} {
+		if err := os.WriteFile(path, stored, 0o644); err != nil {
+			t.Fatal(err)
+		}
+		if err := authority.WriteTLSAuthorities(directory); err != nil {
+			t.Fatal(err)
+		}
+		if written, _ := os.ReadFile(path); bytes.Count(written, own) != 1 || bytes.Count(written, foreign) != 1 {
+			t.Errorf("%s is\n%s\nexpected each of the two CAs once", path, written)
+		}
+	}
+}
