@@ -5,11 +5,15 @@ import (
 	"net/http/httptest"
 	"testing"
 
+	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/cmd/internal/cli"
 )
 
 func TestNoChangeSucceedsOnTheAnswerOfAProxy(t *testing.T) {
-	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodGet { // A release is sent only once a gateway has issued a ticket.
+			writer.Header().Set(client.AnswerToHeader, request.Header.Get(client.RequestIDHeader))
+		}
 		writer.Header().Set("Content-Type", "application/json")
 		_, _ = writer.Write([]byte(`{"status": "maintenance"}`))
 	}))
