@@ -280,3 +280,16 @@ func readStoredHeader(t *testing.T, disk store.FS) fsm.SnapshotHeader {
 	ledgertest.ExpectEqual(t, "error", nil, err)
 	return header
 }
+
+func TestNextLeaderFinishesARemoval(t *testing.T) {
+	c := newArchivingCluster(t)
+	ids := c.publishAndArchive(200)
+	c.mustCall(&protocol.Request{Operation: &protocol.Remove{Name: "s00-robot-0"}})
+	former := c.waitForLeader()
+	ledgertest.ExpectEqual(t, "unfinished removal", true, former.replica.HasUnfinishedRemoval())
+	former.cutPower()
+	c.waitUntil("the removal is finished", func() bool { return !c.waitForLeader().replica.HasUnfinishedRemoval() })
+	statistics := c.waitForLeader().replica.state.ComputeMessageStatistics(0)
+	ledgertest.ExpectEqual(t, "pending messages", 0, statistics[message.Normal].PendingCount+statistics[message.Safety].PendingCount)
+	ledgertest.ExpectEqual(t, "outcome", protocol.OutcomeFailed, c.mustCall(&protocol.Request{Operation: &protocol.StatusQuery{ID: ids[len(ids)-1]}}).Status.Outcome)
+}

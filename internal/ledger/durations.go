@@ -6,6 +6,9 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
+// removalStepInterval is the pause after a step of a removal, which leaves the voters time for other work.
+const removalStepInterval = 2 * time.Millisecond
+
 // archiveInterval is the pause after a search that found fewer than messages.MaxArchivalLength.
 const archiveInterval = 100 * time.Millisecond
 

@@ -35,6 +35,10 @@ func (r *Replica) CaptureState(now monotonic.Time, done func(*Capture, *protocol
 			done(nil, protocol.Errorf(protocol.Unavailable, "site", "leader %s is still checking its payloads after a restart", r.config.Self))
 			return
 		}
+		if r.HasUnfinishedRemoval() {
+			done(nil, protocol.Errorf(protocol.Unavailable, "site", "leader %s is still recording the removal of a member", r.config.Self))
+			return
+		}
 		captured := &Capture{
 			view: r.state.CaptureSnapshot(), config: r.getStateConfig(), audit: audit.Config{FS: r.config.FS, Logger: r.config.Logger},
 		}

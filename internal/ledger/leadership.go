@@ -31,9 +31,10 @@ type leadership struct {
 	// retryAt suspends the leader's own proposals while the group is busy.
 	retryAt monotonic.Time
 	// rostersInFlight names the sites whose roster is proposed and not yet applied.
-	rostersInFlight                 []string
-	isEpochInFlight, isTickInFlight bool
-	startedAt                       monotonic.Time
+	rostersInFlight                                        []string
+	isEpochInFlight, isTickInFlight, isRemovalStepInFlight bool
+	nextRemovalStepAt                                      monotonic.Time
+	startedAt                                              monotonic.Time
 	// challengeWatches are the calls of WatchClockChallenges.
 	challengeWatches []*protocol.Call
 	// voterChangesInFlight counts the commands with SetVoters that are proposed and not yet applied.
@@ -213,12 +214,15 @@ func (r *Replica) advanceLeadership(now monotonic.Time) monotonic.Time {
 			r.finishVoterChange(now)
 			deadline = min(deadline, r.advanceClearPeriods(now), r.proposeGrants(now), r.proposeSuspensions(now),
 				r.advanceFacts(now), r.advanceResolvers(now), r.advanceNameCheck(now),
-				lead.distributor.Advance(now), r.proposeWithholdings(now), r.proposeTick(now))
+				lead.distributor.Advance(now), r.proposeWithholdings(now), r.proposeRemovalStep(now), r.proposeTick(now))
 		} else {
 			r.proposeEpoch(now)
 		}
 	}
 	lead.uptime.recordTurn(now)
+	if r.auditLog.IsBacklogged() {
+		lead.admission.ObserveSaturation(now)
+	}
 	deadline = min(deadline, r.advanceReports(now))
 	deadline = min(deadline, lead.admission.Advance(now), r.advanceHeldPublishes(now), r.advanceDeferredWatches(now), r.answerRegistrations(now), r.triggerPolls(now))
 	if now < lead.retryAt {

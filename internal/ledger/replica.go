@@ -201,6 +201,7 @@ func (r *Replica) advanceRounds(now monotonic.Time) monotonic.Time {
 	r.advanceLeadership(now)
 	for range maxAdvanceRounds {
 		r.hasNewWork = false
+		r.auditLog.SetLeader(r.leadership != nil)
 		deadline := r.group.Advance(now)
 		deadline = min(deadline, r.advanceLeadership(now), r.clock.Advance(now), r.auditLog.Advance(now))
 		deadline = min(deadline, r.proposeArchival(now), r.advanceFetch(now), r.countReferences(now), r.pages.Advance(now))

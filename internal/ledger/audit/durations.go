@@ -30,4 +30,6 @@ const (
 const (
 	// flushDelay is long because the consensus log keeps the events recoverable until Flush.
 	flushDelay = 5 * time.Second
+	// maxFullDuration outlasts the write of any one command's events on a healthy voter.
+	maxFullDuration = 5 * time.Second
 )

@@ -16,8 +16,11 @@ const (
 	flushEventCount = 2048
 	// minLongJobEventCount events take over a millisecond to encode. All voters do that at once, so on one processor it would stop commits.
 	minLongJobEventCount = 256
-	// maxPendingEventCount bounds the memory while the disk fails. Further events become a gap in this voter's log.
+	// maxPendingEventCount bounds the memory while the disk fails, or a follower stays behind. Further events become a gap
+	// in this voter's log, which it copies from another.
 	maxPendingEventCount = 1 << 17
+	// maxBacklogEventCount is the number of pending events above which the leader slows what can wait.
+	maxBacklogEventCount = 1 << 15
 	// maxPendingReadCount bounds the queries that wait for the disk.
 	maxPendingReadCount = 16
 )
@@ -48,6 +51,10 @@ type Log struct {
 	flushes   []func(monotonic.Time)
 	reads     []pendingRead
 	isWorking bool
+	isLeader  bool
+	// fullSince is 0 unless pending has had maxPendingEventCount events since then. isBehind means that this has lasted for maxFullDuration.
+	fullSince monotonic.Time
+	isBehind  bool
 	usage     Usage
 	// writtenThrough is the last event in the files after the last job.
 	writtenThrough Position
@@ -88,9 +95,25 @@ func (l *Log) Append(event *Event) {
 	}
 	l.head = event.Position
 	l.recent.appendEvent(event)
-	if len(l.pending) < maxPendingEventCount {
+	// All voters get the same events at the same time, so none may drop one merely because a command has many.
+	if len(l.pending) < maxPendingEventCount || !l.usage.IsFailing && (l.isLeader || !l.isBehind) {
 		l.pending = append(l.pending, *event)
 	}
+}
+
+// SetLeader states whether this voter leads. A leader drops no event while its disk works.
+func (l *Log) SetLeader(isLeader bool) { l.isLeader = isLeader }
+
+// IsBacklogged reports whether the disk works, and events arrive faster than it takes them.
+func (l *Log) IsBacklogged() bool { return len(l.pending) > maxBacklogEventCount && !l.usage.IsFailing }
+
+func (l *Log) measureBacklog(now monotonic.Time) {
+	if len(l.pending) < maxPendingEventCount {
+		l.fullSince = 0
+	} else if l.fullSince == 0 {
+		l.fullSince = now
+	}
+	l.isBehind = l.fullSince != 0 && now.Sub(l.fullSince) >= maxFullDuration
 }
 
 // setHead notices that the ledger has restored a snapshot.
@@ -128,6 +151,7 @@ func (l *Log) Advance(now monotonic.Time) monotonic.Time {
 }
 
 func (l *Log) advanceJobs(now monotonic.Time) monotonic.Time {
+	l.measureBacklog(now)
 	hasSkipped := l.listedSkipCount < l.skipCount
 	if len(l.pending) > 0 || hasSkipped {
 		l.flushAt = min(l.flushAt, now.Add(flushDelay))
@@ -194,7 +218,7 @@ func (l *Log) startJob(startedAt monotonic.Time) {
 			if !l.usage.IsFailing {
 				config.Logger.Error("cannot write the audit log", "error", err)
 			}
-			l.pending = append(events, l.pending[:min(len(l.pending), maxPendingEventCount-len(events))]...)
+			l.pending = append(events, l.pending[:min(len(l.pending), max(maxPendingEventCount-len(events), 0))]...)
 		} else if cap(events) <= 2*flushEventCount {
 			clear(events)
 			l.spare = events[:0]

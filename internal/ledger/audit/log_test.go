@@ -373,3 +373,28 @@ func BenchmarkWrite(b *testing.B) {
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(number), "ns/event")
 	b.ReportMetric(float64(v.disk.Size())/float64(number), "bytes/event")
 }
+
+func TestOnlyAFollowerThatStaysBehindDropsEventsWhileItsDiskWorks(t *testing.T) {
+	const burstCount = maxPendingEventCount + 1000
+	for _, isLeader := range []bool{true, false} {
+		v := startVoter(t)
+		v.SetLeader(isLeader)
+		// The first job is slow, and so is unfinished throughout.
+		v.archive.config.Submit = func(job.Job) {}
+		v.appendRange(1, 1)
+		event := newEvent(1)
+		appendEvents := func(count int) {
+			for range count {
+				event.Position.Number++
+				v.Append(&event)
+			}
+		}
+		appendEvents(burstCount)
+		v.driver.RunFor(2 * maxFullDuration)
+		v.Advance(v.driver.Now)
+		appendEvents(1)
+		if expected := map[bool]int{true: burstCount + 1, false: burstCount}[isLeader]; len(v.pending) != expected || !v.IsBacklogged() {
+			t.Errorf("a voter with isLeader=%t has %d pending events, expected a backlog of %d", isLeader, len(v.pending), expected)
+		}
+	}
+}

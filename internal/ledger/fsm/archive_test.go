@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
+	"regexp"
 	"testing"
 	"time"
 
@@ -104,6 +105,8 @@ func (m *modelMessage) getOutcome() protocol.Outcome {
 type archiveModel struct {
 	archiving, plain *fixture
 	messages         []*modelMessage
+	// hasDelayedStep means that time has passed during an unfinished removal, whose further events have the time of their step.
+	hasDelayedStep bool
 }
 
 var modelSenders = []message.Sender{ledgertest.TestSender, "s00/notices"}
@@ -161,6 +164,7 @@ func (m *archiveModel) Confirm(t *rapid.T) {
 
 func (m *archiveModel) AdvanceTime(t *rapid.T) {
 	duration := time.Duration(rapid.IntRange(1, 12).Draw(t, "minutes")) * time.Minute
+	m.hasDelayedStep = len(m.archiving.UnfinishedRemovals) > 0
 	m.applyToBoth(func(f *fixture) { f.advanceTime(duration) })
 	for _, known := range m.messages {
 		if known.dueAt <= m.plain.elapsed {
@@ -195,6 +199,10 @@ func (m *archiveModel) ChangeByOperator(t *rapid.T) {
 	}
 }
 
+func (m *archiveModel) ContinueRemovals(*rapid.T) {
+	m.applyToBoth(func(f *fixture) { f.stampAndApply(&Command{ContinuesRemovals: true}) })
+}
+
 func (m *archiveModel) Archive(t *rapid.T) {
 	order := &messages.Archival{PageLength: rapid.IntRange(1, 6).Draw(t, "page length")}
 	for _, e := range m.archiving.Entries {
@@ -216,9 +224,18 @@ func (m *archiveModel) Check(t *rapid.T) {
 		m.checkMessage(t, expected)
 	}
 	m.checkPendingMessages(t)
+	// The audit events and the statistics follow the steps of a removal. Everything else is equal at once.
+	hasUnfinishedRemoval := len(m.archiving.UnfinishedRemovals) > 0
+	if m.hasDelayedStep {
+		m.plain.LastFailedAt = m.archiving.LastFailedAt
+		m.applyToBoth(func(f *fixture) { f.payloads.receiptEvents = omitEventTimes(f.payloads.receiptEvents) })
+		m.hasDelayedStep = hasUnfinishedRemoval
+	}
 	describe := func(f *fixture) (text []string) {
-		now := ledgertime.Wall(f.elapsed + time.Hour)
-		text = append(text, fmt.Sprint(f.ComputeMessageStatistics(now), f.CountMessages(), f.CountRetainedMessages(), f.GetRetainedBytes(), f.SubjectCount, f.payloads))
+		text = append(text, fmt.Sprint(f.CountMessages(), f.CountRetainedMessages(), f.GetRetainedBytes(), f.SubjectCount))
+		if !hasUnfinishedRemoval {
+			text = append(text, fmt.Sprint(f.ComputeMessageStatistics(ledgertime.Wall(f.elapsed+time.Hour)), f.payloads))
+		}
 		for _, query := range []protocol.ListQuery{{Limit: 3}, {Sender: ledgertest.TestSender, Before: 9}, {Outcome: new(protocol.OutcomePending), Peer: "s00-robot-1"}} {
 			list, _ := f.ListMessages(&query)
 			text = append(text, fmt.Sprintf("%x", protocol.EncodeCBOR(&list.Messages)))
@@ -232,6 +249,16 @@ func (m *archiveModel) Check(t *rapid.T) {
 	if a := &m.archiving.Archive; a.Totals.MessageCount == 0 {
 		ledgertest.ExpectEqual(t, "pages, keys and runs of an empty archive", []int{0, 0, 0}, []int{len(a.Pages), a.Numbers.Len(), a.RunCount})
 	}
+}
+
+var eventTimePattern = regexp.MustCompile(` \d+\n$`)
+
+func omitEventTimes(events map[string]int) map[string]int {
+	untimed := map[string]int{}
+	for event, count := range events {
+		untimed[eventTimePattern.ReplaceAllString(event, "")] += count
+	}
+	return untimed
 }
 
 func (m *archiveModel) checkMessage(t *rapid.T, expected *modelMessage) {
@@ -300,6 +327,34 @@ func TestArchivingChangesNoAnswer(t *testing.T) {
 		model.applyToBoth(func(f *fixture) { f.payloads.receiptEvents = map[string]int{} })
 		t.Repeat(rapid.StateMachineActions(model))
 	})
+}
+
+func TestRemovalDecidesEveryArchivedMessageAtOnceAndVisitsFewPagesInEachCommand(t *testing.T) {
+	const messageCount, pageLength = 2000, 16
+	f := newFixture(t)
+	var last message.ID
+	for range messageCount {
+		last = f.mustPublish(ledgertest.NewPublish("name=s00-robot-0"))
+	}
+	f.advanceTime(time.Second)
+	f.archiveAll(pageLength)
+	firstEventNumber := f.AuditHead.Number
+	for command := (&protocol.Request{Operation: &protocol.Remove{Name: "s00-robot-0"}}); command != nil || len(f.UnfinishedRemovals) > 0; command = nil {
+		previous := f.AuditHead.Number
+		if command != nil {
+			f.mustSubmit(command)
+		} else {
+			f.stampAndApply(&Command{ContinuesRemovals: true})
+		}
+		if count := f.AuditHead.Number - previous; count > messages.MaxRemovalPageCount*pageLength+1 {
+			t.Fatalf("one command has recorded %d events", count)
+		}
+		f.reloadSnapshot()
+		pending, _ := f.ListMessages(&protocol.ListQuery{Outcome: new(protocol.OutcomePending)})
+		ledgertest.ExpectEqual(t, "pending messages", 0, len(pending.Messages))
+		ledgertest.ExpectEqual(t, "outcome of the last message", protocol.OutcomeFailed, f.mustGetStatus(last).Outcome)
+	}
+	ledgertest.ExpectEqual(t, "events of the removal and the outcomes", messageCount+1, int(f.AuditHead.Number-firstEventNumber))
 }
 
 func TestAbsentDeviceCostsRunsAndItsReturnReadsNoPage(t *testing.T) {

@@ -86,6 +86,8 @@ type Command struct {
 	// Rejection accompanies a publish that exceeds the leader's limits.
 	Rejection *protocol.Error    `cbor:"70,keyasint,omitempty"`
 	Archival  *messages.Archival `cbor:"80,keyasint,omitempty"`
+	// ContinuesRemovals is one step of the unfinished removals.
+	ContinuesRemovals bool `cbor:"81,keyasint,omitempty"`
 	// Withholdings lack ReportedAt.
 	Withholdings []core.Withholding      `cbor:"97,keyasint,omitempty"`
 	Results      *protocol.ReportResults `cbor:"60,keyasint,omitempty"`
@@ -154,6 +156,8 @@ func (s *State) ApplyCommand(c *Command) (outcome Result) { //nolint:gocyclo // 
 		s.ApplyRosterCheck(c.RosterCheck)
 	case c.Archival != nil:
 		s.ApplyArchival(c.Archival)
+	case c.ContinuesRemovals:
+		s.ContinueRemovals()
 	case c.Halt != nil:
 		s.ApplyHalt(*c.Halt)
 	case c.LostLog != nil:

@@ -20,11 +20,11 @@ var fieldClassesByType = map[reflect.Type]ledgertest.FieldClasses{
 		Exported: "Artifacts Scalars Members Results Zones", Derived: "Version SiteCount EntryCount SenderCount", Ended: "Nonces NonceFloors Commits",
 	},
 	reflect.TypeFor[SnapshotView](): {Exported: "header View"},
-	// Withholdings postpone an expiry by a few seconds.
+	// Withholdings postpone an expiry by a few seconds. A backup waits for UnfinishedRemovals.
 	reflect.TypeFor[core.Scalars](): {
 		Exported: "Epoch Stamp History LastNumber AuditHead Losses AnsweredMembers UncheckedNames Replacements",
 		Derived:  "NeedsEpoch StartedThrough PageLength InterruptedAt Charters Phase",
-		Ended:    "LeavingVoters Timeline Tickets Order Withholdings LastFailedAt",
+		Ended:    "LeavingVoters Timeline Tickets Order Withholdings LastFailedAt UnfinishedRemovals",
 	},
 	reflect.TypeFor[core.Inheritance](): {
 		Exported: "VoidNumber ElectionCount SiteWitnesses", Derived: "InheritedHeads InheritedNumber ResumedAt LossEpoch Freezes", Ended: "EndedRuns ForgottenEpoch",

@@ -17,7 +17,8 @@ import (
 
 func (r *Router) startCapture(now monotonic.Time, session *transferSession) {
 	task, replica := &session.exported, r.FindReplica(session.site)
-	if task.isStarted {
+	// The command repeats this step, and so waits for the audit events of a removal.
+	if task.isStarted || replica != nil && replica.IsLeader() && replica.HasUnfinishedRemoval() {
 		return
 	}
 	fail := func(cause error) {

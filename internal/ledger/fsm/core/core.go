@@ -91,6 +91,8 @@ type Scalars struct {
 	UncheckedNames map[string]UncheckedNames `cbor:"UncheckedNames,omitempty"`
 	// Withholdings is replaced, never modified.
 	Withholdings []Withholding `cbor:"Withholdings,omitempty"`
+	// UnfinishedRemovals is replaced, never modified.
+	UnfinishedRemovals []UnfinishedRemoval `cbor:"UnfinishedRemovals,omitempty"`
 	// Replacements is in order of RosterVersion within a site. It is replaced, never modified.
 	Replacements []protocol.Replacement `cbor:"Replacements,omitempty"`
 }

@@ -47,7 +47,7 @@ func (s *Store) isArchivable(e *Entry) bool {
 	if e.Number > s.StartedThrough || current.GetResolution().FreezesLate() || !current.IsExpired() && (mayClearZone || e.IsZoneMessage()) {
 		return false
 	}
-	return e.isAnnounced() && s.Senders[e.Header.Sender].SearchClosure(e) < 0
+	return e.isAnnounced() && s.Senders[e.Header.Sender].SearchClosure(e) < 0 && !s.awaitsRemoval(e.Number)
 }
 
 // ApplyArchival skips the messages that are no longer archivable.

@@ -106,6 +106,7 @@ func (s *Store) purgePages(pages []*ArchivePage, cutoff ledgertime.Lower) {
 			}
 			origin := s.Senders[m.header.Sender]
 			sequences[origin], shortened[origin] = m.header.Sequence, true
+			s.finishRemovals(m)
 			s.notifyArchived(origin, m, purged)
 			s.Archive.removeKey(&m.acceptance)
 			origin.PurgedNumber = max(origin.PurgedNumber, m.Number)

@@ -1,14 +1,10 @@
 package messages
 
 import (
-	"math"
-	"slices"
-
 	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/receipts"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
-	"github.com/kernwick/kernwick/internal/model/message"
 )
 
 // ReceiptChange confirms or refuses the open ones of members.
@@ -62,17 +58,6 @@ func (s *Store) ChangeArchivedReceipts(origin *Sender, target *core.Site, serial
 		if hasChanged {
 			s.Archive.editRuns(runs, func(runs *receipts.Runs) { runs.MergeRuns(start, index) })
 		}
-	}
-}
-
-// refuseArchived applies a refusal to every archived message of origin for target.
-func (s *Store) refuseArchived(origin *Sender, target *core.Site, refusal *ReceiptChange) {
-	var epochs []message.Epoch
-	for _, run := range *origin.streams[target].getRuns(false) {
-		epochs = append(epochs, run.Epoch)
-	}
-	for _, epoch := range slices.Compact(epochs) {
-		s.ChangeArchivedReceipts(origin, target, receipts.SerialRange{Epoch: epoch, Last: math.MaxUint64}, refusal)
 	}
 }
 

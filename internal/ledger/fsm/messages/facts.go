@@ -40,9 +40,9 @@ func (s *RecentMessages) FindStream(target *core.Site, fact *receipt.Fact) (*Sen
 
 // RefuseRemoved refuses every pending message of members of target.
 func (s *Store) RefuseRemoved(target *core.Site, members memberset.Set) {
+	s.refuseArchived(target, members)
 	for _, origin := range s.listSenders() {
 		if messages := origin.streams[target]; messages != nil {
-			s.refuseArchived(origin, target, &ReceiptChange{Kind: receipts.StillPending, Members: members, Reason: protocol.ReasonRemoved})
 			for item := range messages.FindOpen(receipts.StillPending, message.Serial{}, lastSerial, &members) {
 				s.SetReceipts(item.Entry, item.Slot, s.Interner.InternReceipts(item.GetReceipts().WithRefusal(members, protocol.ReasonRemoved, "")))
 			}

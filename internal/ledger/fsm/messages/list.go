@@ -62,11 +62,19 @@ func (s *Store) ListMessages(query *protocol.ListQuery) (*protocol.MessageList, 
 		scanCount++
 		id := candidate.GetID()
 		isOfSender := id.Sender == query.Sender || query.Sender == "" && !candidate.IsZoneMessage()
-		if isOfSender && (query.Outcome == nil || candidate.getDeliveredOutcome() == *query.Outcome) && peer.isTargetOf(candidate) {
+		if isOfSender && (query.Outcome == nil || s.getListedOutcome(candidate) == *query.Outcome) && peer.isTargetOf(candidate) {
 			list.Messages = append(list.Messages, s.describeListed(s.findSequence(s.Senders[id.Sender], id.Serial.Sequence), peer))
 		}
 	}
 	return list, nil
+}
+
+// getListedOutcome does not rely on a stored outcome that a removal has yet to update.
+func (s *Store) getListedOutcome(candidate listedMessage) protocol.Outcome {
+	if m, isArchived := candidate.(*archivedMessage); isArchived && s.awaitsRemoval(m.Number) {
+		candidate = s.Senders[m.header.Sender].unpackMessage(m)
+	}
+	return candidate.getDeliveredOutcome()
 }
 
 func (s *Store) describeListed(e *Entry, peer *peerFilter) protocol.Status {
