@@ -220,8 +220,8 @@ func TestOneCommitAppliesEveryHandledEntryBetweenManySkips(t *testing.T) {
 	continued := cursor
 	continued.Advance(readEntry(t, fleet, subscription, fleet.Publish(protocol.Publish{}, nil)).ID)
 	fleettest.RequireSuccess(t, errors.Join(node.Sync(fleet.Context), node.Commit(kernwick.NewCursor(cursor.IDs()...)), node.Commit(cursor)))
-	if text := continued.String(); strings.Count(text, ",")+strings.Count(text, "+") != 31 {
-		t.Errorf("the copy of the committed cursor is %s, expected 32 ranges", text)
+	if text := continued.String(); strings.Count(text, ",")+strings.Count(text, "+") != 32 {
+		t.Errorf("the copy of the committed cursor is %s, expected 32 committed ranges and a new one", text)
 	}
 }
 
@@ -249,7 +249,7 @@ func TestCommitOfACopyJoinsTheSequencesOfOtherDevices(t *testing.T) {
 	}
 	close(copies)
 	fleettest.RequireSuccess(t, <-results)
-	if expected := ids[39].String() + ":handled=2-78+80"; cursor.String() != expected {
+	if expected := ids[38].String() + ":handled=2-78@" + node.Membership() + "," + ids[39].String(); cursor.String() != expected {
 		t.Errorf("cursor = %s, expected %s", cursor, expected)
 	}
 	fleettest.RequireSuccess(t, node.Commit(cursor))

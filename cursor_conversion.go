@@ -25,6 +25,8 @@ type senderElements struct {
 	// epochEnds has each ID:handled and ID:released, and released is the highest of the latter.
 	epochEnds []inbox.Range
 	released  message.Serial
+	// hasUnmarkedGap means that the ID of a gap lacks gapMark, as in the earlier releases.
+	hasUnmarkedGap bool
 }
 
 func (e *senderElements) addEpochEnd(end inbox.Range, isReleased bool) error {
@@ -44,6 +46,11 @@ func (e *senderElements) listRanges() []inbox.Range {
 		isGapEnd[gap.End()] = true
 	}
 	ranges, lastEnd := slices.Clone(e.gaps), inbox.NewRanges(e.epochEnds...).GetPosition()
+	if e.hasUnmarkedGap && len(e.epochEnds)+len(e.stated) == 0 {
+		// The second release kept old gaps, and nothing of the messages after them. A node would take those of an earlier epoch for bypassed.
+		lastEpoch := inbox.NewRanges(slices.Concat(e.gaps, e.bareIDs)...).GetPosition().Epoch
+		ranges = slices.DeleteFunc(ranges, func(gap inbox.Range) bool { return gap.Epoch < lastEpoch })
+	}
 	for _, stated := range e.stated {
 		ranges = e.appendUnlessEmpty(ranges, stated) // A program keeps ID:released next to a frame's position.
 	}
@@ -104,7 +111,7 @@ func (e *senderElements) appendUnlessEmpty(ranges []inbox.Range, part inbox.Rang
 	if !part.End().After(e.released) {
 		part.Disposition = inbox.Skipped
 	} else if part.Epoch == e.released.Epoch && part.First <= e.released.Sequence {
-		ranges = append(ranges, inbox.Range{Epoch: part.Epoch, First: part.First, Last: e.released.Sequence, Disposition: inbox.Skipped})
+		ranges = append(ranges, inbox.Range{Epoch: part.Epoch, First: part.First, Last: e.released.Sequence, Disposition: inbox.Skipped, Membership: part.Membership})
 		part.First = e.released.Sequence + 1
 	}
 	return append(ranges, part)

@@ -28,6 +28,7 @@ func FuzzCursorText(f *testing.F) {
 	f.Add("")
 	f.Add("s00~a~1~7, s00~b~10~1\r\n")
 	f.Add("s00~a~1")
+	f.Add("s00~a~1~7:handled=1-7@5f0c,s00~a~1~09:8:skipped@5f0c,s00~a~1~10")
 	f.Add("s00~a~1~5:2,s00~a~1~9")
 	f.Add("s00~a~1~2,s00~a~1~4:released,s00~a~2~6:5:expired,s00~a~2~9:handled,s00~a~3~12:handled=10+12")
 	f.Fuzz(func(t *testing.T, text string) {
@@ -122,6 +123,8 @@ func TestStoredCursorsOfEarlierReleasesConvert(t *testing.T) {
 		// The second added gaps.
 		"s~a~1~5:2:expired,s~a~1~9": "s~a~1~05:2,s~a~1~9",
 		"s~a~1~5:2,s~a~1~5":         "s~a~1~05:2",
+		// It kept nothing of the messages after a gap, so one of an earlier epoch would make them look bypassed.
+		"s~a~1~5:2:expired,s~a~2~9": "s~a~2~9",
 		// The third added the beginning, the last release, and the end of each epoch.
 		"s~a~1~9:handled":                                    "s~a~1~9:handled=1-9",
 		"s~a~1~2,s~a~1~9:handled":                            "s~a~1~9:handled=3-9",
@@ -141,7 +144,7 @@ func TestStoredCursorsOfEarlierReleasesConvert(t *testing.T) {
 }
 
 func TestInvalidCursorElementIsNamed(t *testing.T) {
-	for _, suffix := range []string{":", ":0", ":6", ":handled=", ":handled=3", ":handled=5+5", ":skipped=6-5", ":handled=0-5", ":done"} {
+	for _, suffix := range []string{":", ":0", ":6", ":handled=", ":handled=3", ":handled=5+5", ":skipped=6-5", ":handled=0-5", ":done", "@", "@123456789"} {
 		var cursor kernwick.Cursor
 		if text := "s~a~1~5" + suffix; !strings.Contains(fmt.Sprint(cursor.UnmarshalText([]byte(text))), text) {
 			t.Errorf("%q gave the error %v", text, cursor.UnmarshalText([]byte(text)))

@@ -18,13 +18,21 @@ const (
 	readPrefix = "read."
 )
 
+// membershipMark precedes the membership at the end of an element.
+const membershipMark = "@"
+
+func formatMembership(membership inbox.Membership) string {
+	return strconv.FormatUint(uint64(membership), 16)
+}
+
 // String returns elements that are separated by commas, grouped by sender, and in ascending order:
 //
 //	ID                   that message is handled
 //	ID:handled=3-9+12    those sequences of the ID's epoch are handled; the last one is the ID's
 //	ID:skipped           that message is skipped
 //	ID:skipped=3-9+12    those sequences are skipped
-//	ID:7                 a gap notice from sequence 7 through the ID's
+//	ID:7                 a gap notice from sequence 7 through the ID's; ID:7:skipped if it is skipped
+//	ELEMENT@5f0c9a1e     the element is of that [Node.Membership]
 func (c Cursor) String() string {
 	var text []byte
 	c.tree.visitPositions(func(p *position) {
@@ -34,13 +42,17 @@ func (c Cursor) String() string {
 				end++
 			}
 			text = appendElement(append(text, ','), p.sender, ranges[start:end])
+			if membership := ranges[start].Membership; membership != 0 {
+				text = append(append(text, membershipMark...), formatMembership(membership)...)
+			}
 		}
 	})
 	return strings.TrimPrefix(string(text), ",")
 }
 
 func canShareElement(previous, next inbox.Range) bool {
-	return previous.Epoch == next.Epoch && previous.Disposition == next.Disposition && next.Disposition != inbox.Missed && previous.Last < next.First
+	return previous.Epoch == next.Epoch && previous.Disposition == next.Disposition && next.Disposition != inbox.Missed && previous.Last < next.First &&
+		previous.Membership == next.Membership
 }
 
 // appendElement appends ranges for which canShareElement is true.
@@ -49,7 +61,11 @@ func appendElement(text []byte, sender string, ranges inbox.Ranges) []byte {
 	id, keyword := exportRange(sender, last), handledKeyword
 	switch {
 	case id.isGap():
-		return strconv.AppendUint(append(append(text, id.String()...), ':'), last.First, 10)
+		text = strconv.AppendUint(append(append(text, id.String()...), ':'), last.First, 10)
+		if id.Skipped {
+			text = append(text, ":"+skippedKeyword...)
+		}
+		return text
 	case ranges[0].First == last.Last:
 		return append(text, id.String()...)
 	case id.Skipped:
@@ -76,7 +92,12 @@ func (c *Cursor) UnmarshalText(text []byte) error {
 		if element = strings.TrimSpace(element); element == "" {
 			continue
 		}
-		idText, _, _ := strings.Cut(element, ":")
+		statement, membershipText, isNamed := strings.Cut(element, membershipMark)
+		membership, err := strconv.ParseUint(membershipText, 16, 32)
+		if isNamed && err != nil {
+			return fmt.Errorf("cursor: element %q must have up to 8 hexadecimal digits after %s", element, membershipMark)
+		}
+		idText, _, _ := strings.Cut(statement, ":")
 		id, err := ParseID(idText)
 		if err != nil {
 			return fmt.Errorf("cursor: %w", err)
@@ -84,7 +105,7 @@ func (c *Cursor) UnmarshalText(text []byte) error {
 		if bySender[id.Sender] == nil {
 			bySender[id.Sender] = &senderElements{}
 		}
-		if err := bySender[id.Sender].addElement(id, element[len(idText):]); err != nil {
+		if err := bySender[id.Sender].addElement(id, statement[len(idText):], inbox.Membership(membership)); err != nil {
 			return fmt.Errorf("cursor: element %q %w", element, err)
 		}
 	}
@@ -99,8 +120,9 @@ func (c *Cursor) UnmarshalText(text []byte) error {
 }
 
 // addElement parses the part of an element after its ID.
-func (e *senderElements) addElement(id ID, suffix string) error {
+func (e *senderElements) addElement(id ID, suffix string, membership inbox.Membership) error {
 	stated := id.getRange()
+	stated.Membership = membership
 	keyword, list, hasList := strings.Cut(strings.TrimPrefix(suffix, ":"), "=")
 	if strings.HasPrefix(keyword, readPrefix) {
 		keyword = skippedKeyword
@@ -110,6 +132,8 @@ func (e *senderElements) addElement(id ID, suffix string) error {
 	case id.isGap() && (suffix == "" || keyword == handledKeyword || keyword == skippedKeyword):
 		stated.IsSkippedGap = keyword == skippedKeyword
 		e.gaps = append(e.gaps, stated)
+	case suffix == "" && membership != 0:
+		e.stated = append(e.stated, stated)
 	case suffix == "":
 		e.bareIDs = append(e.bareIDs, stated)
 	case keyword == skippedKeyword && !hasList:
@@ -129,6 +153,7 @@ func (e *senderElements) addElement(id ID, suffix string) error {
 			return fmt.Errorf("must end with :handled=SEQUENCES, :skipped, or a gap's first sequence from 1 to %d", id.Sequence)
 		}
 		stated.First, stated.Disposition = first, inbox.Missed
+		e.hasUnmarkedGap = e.hasUnmarkedGap || !id.isGap()
 		e.gaps = append(e.gaps, stated)
 	}
 	return nil
@@ -136,7 +161,7 @@ func (e *senderElements) addElement(id ID, suffix string) error {
 
 // addList adds the ranges of list, which must end with the sequence of end.
 func (e *senderElements) addList(end inbox.Range, list string) error {
-	next := inbox.Range{Epoch: end.Epoch, Disposition: end.Disposition}
+	next := inbox.Range{Epoch: end.Epoch, Disposition: end.Disposition, Membership: end.Membership}
 	for part := range strings.SplitSeq(list, "+") {
 		firstText, lastText, isRange := strings.Cut(part, "-")
 		if !isRange {

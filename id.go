@@ -19,7 +19,7 @@ type ID struct {
 	// GapStart is the first sequence of a gap notice, and 0 for a message. The text form shows only that
 	// it is a gap, by a zero before the sequence, so that it cannot state the message with that sequence.
 	GapStart uint64
-	// Skipped is set only by [Cursor.IDs], for a message that was passed to [Cursor.Skip]. The text form ends with ":skipped".
+	// Skipped is set only by [Cursor.IDs], for an entry that was passed to [Cursor.Skip]. The text form of such a message ends with ":skipped".
 	Skipped bool
 }
 
@@ -76,7 +76,7 @@ func (id ID) getRange() inbox.Range {
 
 // exportRange returns the ID of the last entry of stated.
 func exportRange(sender string, stated inbox.Range) ID {
-	id := ID{Sender: sender, Epoch: uint64(stated.Epoch), Sequence: stated.Last, Skipped: stated.Disposition == inbox.Skipped}
+	id := ID{Sender: sender, Epoch: uint64(stated.Epoch), Sequence: stated.Last, Skipped: stated.Disposition == inbox.Skipped || stated.IsSkippedGap}
 	if stated.Disposition == inbox.Missed {
 		id.GapStart = stated.First
 	}

@@ -69,7 +69,8 @@ const (
 	// GapDeleted means that the cursor is older than a commit, after which the node deleted them.
 	GapDeleted GapReason = "deleted"
 	// GapPassed means that the cursor is from a history that the sender's site has lost, and is past messages
-	// that the site has recovered. The notice lies before the cursor's position, which it leaves unchanged.
+	// that the site has recovered. The notice then lies before the cursor's position, which it leaves unchanged.
+	// With a detail, it means that the cursor is of a former [Node.Membership].
 	GapPassed GapReason = "passed"
 )
 

@@ -52,21 +52,22 @@ def _add_statement(cursor: str, entry: dict, keyword: str) -> str:
     sender_prefix = entry["sender"].replace("/", "~") + "~"
     elements = [element for element in cursor.split(",") if element]
     own = [element for element in elements if element.startswith(sender_prefix)]
+    membership = f"@{entry['membership']}" if "membership" in entry else ""
     if entry.get("gap"):
-        suffix = ":skipped" if keyword == "skipped" else ""
+        suffix = (":skipped" if keyword == "skipped" else "") + membership
         # The notice of passed messages lies before the position, which must outlast it.
         own.insert(-1 if entry["reason"] == "passed" else len(own), f"{entry['id']}:{entry['first_sequence']}{suffix}")
     else:
         epoch_prefix, sequence = entry["id"].rsplit("~", 1)
         first = sequence
-        if last := own and re.fullmatch(rf"{re.escape(epoch_prefix)}~(\d+):{keyword}=(\d+)-\d+", own[-1]):
+        if last := own and re.fullmatch(rf"{re.escape(epoch_prefix)}~(\d+):{keyword}=(\d+)-\d+{membership}", own[-1]):
             if int(sequence) <= int(last[1]):
                 return cursor
             # A range never spans an entry that the program has not passed in.
             if int(last[1]) == entry.get("previous_sequence", int(sequence) - 1):
                 own.pop()
                 first = last[2]
-        own.append(f"{entry['id']}:{keyword}={first}-{sequence}")
+        own.append(f"{entry['id']}:{keyword}={first}-{sequence}{membership}")
     return ",".join([element for element in elements if not element.startswith(sender_prefix)] + own[-MAX_RANGE_COUNT:])
 
 

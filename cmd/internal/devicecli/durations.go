@@ -41,3 +41,11 @@ const (
 const (
 	listenRetryDelay = 250 * time.Millisecond
 )
+
+// For receive.go and receive_retry.go.
+const (
+	receiveRetryDelay      = 250 * time.Millisecond
+	receiveWarningInterval = 10 * time.Second
+	// lastCommitTimeout bounds how long a signal waits for the commit of the last files.
+	lastCommitTimeout = 3 * time.Second
+)

@@ -34,6 +34,8 @@ type receiver struct {
 	output          io.Writer
 	// printedCount counts the files of this run, over all its sources.
 	printedCount uint
+	// hasReachedNode means that a socket has answered, so that its later absence is a restart.
+	hasReachedNode bool
 }
 
 // errCountReached ends the services of an embedded node when --count entries are written.
@@ -52,7 +54,7 @@ the files. The cursor is kept in DIR/.kernwick.
 
 If 'kernwick node' runs with --config, receive uses its socket, and waits while it restarts.
 Otherwise it runs the node itself until 'kernwick node' starts. It never does that as
-another user than the owner of the node's data.`,
+another user than the owner of the node's data. It resumes by itself after a full disk.`,
 		Example: "  kernwick receive --config /etc/kernwick/node.yaml --output-directory /var/spool/kernwick",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -84,7 +86,13 @@ another user than the owner of the node's data.`,
 
 func (r *receiver) receiveEntries(ctx context.Context, logger *slog.Logger) error {
 	if r.socketPath != "" {
-		return r.receiveFromSocket(ctx, r.socketPath)
+		return r.repeatAttempts(ctx, logger, func() error {
+			err := r.receiveFromSocket(ctx, r.socketPath)
+			if !r.hasReachedNode {
+				return finalError{err}
+			}
+			return err
+		})
 	}
 	configuration, err := config.LoadSettings(r.configPath)
 	if err != nil {
@@ -101,16 +109,12 @@ func (r *receiver) receiveEntries(ctx context.Context, logger *slog.Logger) erro
 			return err
 		}
 	}
-	for {
+	return r.repeatAttempts(ctx, logger, func() error {
 		if err := waitForSocket(ctx, socketPath); err != nil {
 			return err
 		}
-		err := r.receiveFromSocket(ctx, socketPath)
-		if errors.Is(err, errCountReached) || ctx.Err() != nil || r.hasPrintedCount() || local.IsListening(socketPath) {
-			return err
-		}
-		logger.Warn("waiting for `kernwick node` to start again", "socket", socketPath, "error", err)
-	}
+		return r.receiveFromSocket(ctx, socketPath)
+	})
 }
 
 func (r *receiver) hasPrintedCount() bool {
@@ -133,9 +137,9 @@ func (r *receiver) runOwnNode(ctx context.Context, socketPath string, logger *sl
 	}
 	logger.Info("running the node in this process, without its socket, until `kernwick node` starts", "config", r.configPath)
 	err = r.support.runServices(ctx, core, logger,
-		func(ctx context.Context) error {
-			err := r.receiveFromNode(ctx, node)
-			if errors.Is(err, errCountReached) {
+		func(serviceContext context.Context) error {
+			err := r.repeatAttempts(serviceContext, logger, func() error { return r.receiveFromNode(serviceContext, node) })
+			if errors.Is(err, errCountReached) || ctx.Err() != nil && r.printedCount > 0 {
 				return cmp.Or(reportLastCommit(ctx, node, core), err)
 			}
 			return err
@@ -147,6 +151,8 @@ func (r *receiver) runOwnNode(ctx context.Context, socketPath string, logger *sl
 // reportLastCommit sends the receipts of the last commit, and waits for the answer to a later poll, or for reportTimeout. The next start repeats them.
 func reportLastCommit(ctx context.Context, node *kernwick.Node, core *daemon.Daemon) error {
 	const reportTimeout, pollInterval = 3 * time.Second, 20 * time.Millisecond
+	ctx, cancel := extendContext(ctx, lastCommitTimeout)
+	defer cancel()
 	if err := node.Sync(ctx); err != nil {
 		return err
 	}
@@ -164,7 +170,8 @@ func (r *receiver) receiveFromNode(ctx context.Context, node *kernwick.Node) err
 			subscription, err := node.Subscribe(cursor)
 			return func() (kernwick.Entry, error) { return subscription.Next(ctx) }, err
 		},
-		Commit: func(cursor kernwick.Cursor) (kernwick.Cursor, error) { return cursor, node.Commit(cursor) },
+		Membership: node.Membership(),
+		Commit:     func(cursor kernwick.Cursor) (kernwick.Cursor, error) { return cursor, node.Commit(cursor) },
 	})
 }
 
@@ -179,19 +186,26 @@ func (r *receiver) receiveFromSocket(ctx context.Context, path string) error {
 	if err != nil {
 		return err
 	}
+	r.hasReachedNode = true
+	commitContext, cancel := extendContext(ctx, lastCommitTimeout)
+	defer cancel()
 	return r.writeEntries(ctx, spool.FormatOwner(health.Name, health.Fleet), committed, spool.Source{
 		Subscribe: func(ctx context.Context, cursor kernwick.Cursor) (func() (kernwick.Entry, error), error) {
 			stream, err := client.Subscribe(ctx, cursor)
 			return stream.Next, err
 		},
-		Commit: func(cursor kernwick.Cursor) (kernwick.Cursor, error) { return client.Commit(ctx, cursor) },
+		Membership: health.Membership,
+		Commit:     func(cursor kernwick.Cursor) (kernwick.Cursor, error) { return client.Commit(commitContext, cursor) },
 	})
 }
 
 func (r *receiver) writeEntries(ctx context.Context, owner string, committedCursor kernwick.Cursor, source spool.Source) error {
 	directory, err := spool.Open(r.outputDirectory, owner, committedCursor)
 	if err != nil {
-		return fmt.Errorf("--output-directory: %w", err)
+		if err = fmt.Errorf("--output-directory: %w", err); isDiskFault(err) {
+			return err
+		}
+		return finalError{err}
 	}
 	options := r.options
 	options.ReportFile = r.printEntry
@@ -202,7 +216,6 @@ func (r *receiver) writeEntries(ctx context.Context, owner string, committedCurs
 }
 
 func (r *receiver) printEntry(entry local.Description, path string) (err error) {
-	r.printedCount++
 	switch {
 	case r.isJSON:
 		err = json.NewEncoder(r.output).Encode(struct {
@@ -213,6 +226,11 @@ func (r *receiver) printEntry(entry local.Description, path string) (err error) 
 		_, err = fmt.Fprintf(r.output, "%s: gap: messages %d to %d of %s will not arrive (%s)\n", path, entry.FirstSequence, entry.LastSequence, entry.Sender, entry.Reason)
 	default:
 		_, err = fmt.Fprintln(r.output, path)
+	}
+	if err == nil {
+		r.printedCount++
+	} else if !isRegularFile(r.output) {
+		return finalError{err}
 	}
 	return err
 }

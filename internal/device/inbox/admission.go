@@ -105,7 +105,7 @@ func (in *Inbox) resumeIfRecovered(now monotonic.Time) {
 		return
 	}
 	if isDue && in.uplink.send != nil {
-		in.Attach(now, in.uplink.send)
+		in.restartDelivery(now, in.uplink.send)
 	}
 }
 

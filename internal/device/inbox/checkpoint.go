@@ -23,15 +23,16 @@ type checkpointStore struct {
 	// base is the last kindCheckpoint record, and update the last update record after it. Each may be nil.
 	base, update *store.Record
 	baseChecksum uint32
-	// baseCopy repeats base after padding. Both are nil unless the updates of base omit senders, and so are useless without it.
-	padding, baseCopy *store.Record
+	// Each has a copy, since one flipped bit would otherwise undo a durable commit. padding precedes
+	// baseCopy. It is nil unless the updates of base omit senders, and so are useless without it.
+	padding, baseCopy, updateCopy *store.Record
 	// hasBaseRuns means that the updates of base refer to its runs, and listsAllSenders that they omit no sender.
 	hasBaseRuns, listsAllSenders bool
 	// baseElements has each stream in base as an update would encode it, by index. It is nil if the next record must be a checkpoint.
 	baseElements []string
 	// updateBudget is the bytes of senders that updates may take before a checkpoint is cheaper.
 	updateBudget int
-	// lastBytes is the size of the last commit's senders and state, including a copy.
+	// lastBytes is the size of the last commit's senders and state, including the copy.
 	lastBytes int
 	scratch   []byte
 }
@@ -41,7 +42,7 @@ func (c *checkpointStore) appendCommit(log *store.Log, streams *streamTable, sta
 	if c.updateBudget <= 0 {
 		c.baseElements = nil
 	}
-	superseded := [...]*store.Record{c.update, nil, nil, nil}
+	superseded := [...]*store.Record{c.update, c.updateCopy, nil, nil, nil}
 	if c.baseElements != nil {
 		kind, candidates := kindUpdate, streams.active
 		if c.listsAllSenders {
@@ -50,20 +51,21 @@ func (c *checkpointStore) appendCommit(log *store.Log, streams *streamTable, sta
 			kind = kindRunUpdate
 		}
 		elements, ends := c.encodeChangedStreams(candidates)
-		c.update = log.Append(kind, codec.AppendUint(codec.AppendUint(nil, c.baseChecksum), len(ends)), elements, state)
-		c.lastBytes, c.updateBudget = len(elements)+len(state), c.updateBudget-len(elements)
+		prefix := codec.AppendUint(codec.AppendUint(nil, c.baseChecksum), len(ends))
+		c.update, c.updateCopy = log.Append(kind, prefix, elements, state), log.Append(kind, prefix, elements, state)
+		c.lastBytes, c.updateBudget = 2*(len(elements)+len(state)), c.updateBudget-len(elements)
 	} else {
-		superseded[1], superseded[2], superseded[3] = c.base, c.padding, c.baseCopy
+		superseded[2], superseded[3], superseded[4] = c.base, c.padding, c.baseCopy
 		c.appendBase(log, streams.list, state)
 	}
 	releaseRecords(log, superseded[:]...)
 }
 
 func (c *checkpointStore) appendBase(log *store.Log, streams []*stream, state []byte) {
-	c.hasBaseRuns, c.padding, c.baseCopy = false, nil, nil
+	c.hasBaseRuns, c.padding, c.updateCopy = false, nil, nil
 	elements, ends := c.encodeChangedStreams(streams)
 	count := codec.AppendUint(nil, len(ends))
-	c.base, c.update, c.lastBytes = log.Append(kindCheckpoint, count, elements, state), nil, len(elements)+len(state)
+	c.base, c.update, c.lastBytes = log.Append(kindCheckpoint, count, elements, state), nil, 2*(len(elements)+len(state))
 	for _, s := range streams {
 		s.baseRunsEnd = message.Serial{}
 		if runCount := countRunsThrough(s.runs, s.getSerialBefore(s.countCommitted())); runCount >= minBaseRunCount {
@@ -75,10 +77,10 @@ func (c *checkpointStore) appendBase(log *store.Log, streams []*stream, state []
 		updateElements, updateEnds := c.encodeChangedStreams(streams)
 		c.baseElements, c.listsAllSenders = splitAt(string(updateElements), updateEnds), c.hasBaseRuns && len(updateElements) < minBaseBytes
 		if !c.listsAllSenders {
-			c.padding = log.Append(kindPadding, make([]byte, paddingBytes))
-			c.baseCopy, c.lastBytes = log.Append(kindCheckpoint, count, elements, state), 2*c.lastBytes+paddingBytes
+			c.padding, c.lastBytes = log.Append(kindPadding, make([]byte, paddingBytes)), c.lastBytes+paddingBytes
 		}
 	}
+	c.baseCopy = log.Append(kindCheckpoint, count, elements, state)
 }
 
 // encodeChangedStreams returns the elements that differ from baseElements, or all if listsAllSenders, and the end offset of each.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/model/receipt"
+	"github.com/kernwick/kernwick/internal/storage/store"
 	"github.com/kernwick/kernwick/internal/storage/store/storetest"
 )
 
@@ -15,8 +16,8 @@ const (
 	laterState       = "state of a later commit"
 )
 
-// commitAfterDamagedCheckpoint corrupts a new checkpoint, commits laterState, and returns the restarted inbox.
-func (f *fixture) commitAfterDamagedCheckpoint() *fixture {
+// commitAfterDamagedCheckpoint corrupts copyCount copies of a new checkpoint, commits laterState, and returns the restarted inbox.
+func (f *fixture) commitAfterDamagedCheckpoint(copyCount int) *fixture {
 	damagedState := []byte("state of the damaged checkpoint")
 	f.inbox.commits.checkpoints.updateBudget = 0
 	f.inbox.Commit(f.Now, nil, damagedState, nil)
@@ -25,7 +26,9 @@ func (f *fixture) commitAfterDamagedCheckpoint() *fixture {
 	f.inbox.Commit(f.Now, Cursor{closures: handleThrough(2*damagedPairCount + 1)}, []byte(laterState), nil)
 	f.RunFor(commitDelay)
 	fs := f.fs.Crash(nil)
-	storetest.FlipBit(f.t, fs, damagedState)
+	for range copyCount {
+		storetest.FlipBit(f.t, fs, damagedState)
+	}
 	return openInbox(f.t, fs)
 }
 
@@ -36,7 +39,7 @@ func TestCommitSurvivesADamagedEarlierCheckpoint(t *testing.T) {
 	f.inbox.streams.bySender[closures].replaceOutcome(receipt.Claim{Sender: closures, Epoch: 1, First: 1, Last: 1, Outcome: receipt.Refused})
 	f.inbox.log.Release(f.inbox.log.Append(kindRefetch, newFetchedChain(1)[0].AppendPrefix(nil)[1:]))
 	expected[closures] = handleThrough(2*damagedPairCount + 1)
-	f = f.commitAfterDamagedCheckpoint()
+	f = f.commitAfterDamagedCheckpoint(2)
 	for restart := range 2 {
 		if cursor, state := f.inbox.GetCommitted(); !hasEqualPositions(cursor, expected) || string(state) != laterState {
 			t.Fatalf("restart %d: cursor %v and state %q, expected %v and %q", restart, cursor, state, expected, laterState)
@@ -57,7 +60,7 @@ func TestCommitOfManySendersSurvivesADamagedEarlierCheckpoint(t *testing.T) {
 	f, expected := openInboxWithSenders(t, 1000)
 	f.commitAlternatingRuns(damagedPairCount)
 	expected[closures] = handleThrough(2*damagedPairCount + 1)
-	if cursor, state := f.commitAfterDamagedCheckpoint().inbox.GetCommitted(); !hasEqualPositions(cursor, expected) || string(state) != laterState {
+	if cursor, state := f.commitAfterDamagedCheckpoint(1).inbox.GetCommitted(); !hasEqualPositions(cursor, expected) || string(state) != laterState {
 		t.Errorf("cursor of %d senders and state %q, expected %d and %q", len(cursor), state, len(expected), laterState)
 	}
 }
@@ -87,5 +90,28 @@ func TestCommitOfManySendersSurvivesTheLossOfAnyEarlierPage(t *testing.T) {
 		if cursor, state := openInbox(t, fs).inbox.GetCommitted(); !hasEqualPositions(cursor, expected) || string(state) != laterState {
 			t.Errorf("without the page at offset %d, the cursor has %d senders and the state is %q", offset, len(cursor), state)
 		}
+	}
+}
+
+func TestLastCommitSurvivesAFlippedBitAnywhere(t *testing.T) {
+	f := openInbox(t, store.NewMemFS())
+	f.sendOffers(newChain(closures, 1, 3)...)
+	f.inbox.Commit(f.Now, Cursor{closures: handleThrough(3)}, []byte(laterState), nil)
+	f.RunFor(commitDelay)
+	names, err := f.fs.List()
+	storetest.Require(t, err)
+	name := names[slices.IndexFunc(names, func(name string) bool { return bytes.Contains(storetest.ReadFile(t, f.fs, name), []byte(laterState)) })]
+	content := storetest.ReadFile(t, f.fs, name)
+	const frameHeaderBytes = 25
+	start := bytes.Index(content, []byte(laterState)) + len(laterState) - f.inbox.commits.checkpoints.base.Size() - frameHeaderBytes
+	for offset := start; offset < bytes.LastIndex(content, []byte(laterState))+len(laterState); offset++ {
+		fs, damaged := f.fs.Crash(nil), slices.Clone(content)
+		damaged[offset] ^= 1
+		storetest.WriteFile(t, fs, name, damaged)
+		restarted := openInbox(t, fs)
+		if _, state := restarted.inbox.GetCommitted(); string(state) != laterState {
+			t.Fatalf("with a flipped bit at offset %d, the state is %q", offset, state)
+		}
+		restarted.expectEntries("")
 	}
 }

@@ -29,7 +29,7 @@ func TestCommitDoesNotRewriteEveryRun(t *testing.T) {
 		notice.Detail = wire.PurgedDetail
 		f.sendGap(notice)
 		f.commitRunPair(2 * (pairCount + index))
-		writtenBytes += f.inbox.commits.checkpoints.lastBytes
+		writtenBytes += f.inbox.commits.checkpoints.lastBytes / 2 // The bound is that of one copy.
 		if index%10 != 0 {
 			continue
 		}

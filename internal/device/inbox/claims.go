@@ -45,12 +45,15 @@ func (in *Inbox) confirmStream(now monotonic.Time, s *stream) {
 			in.subscriber.markCritical(s)
 		}
 		if !confirmed.serial.After(s.committed) {
+			confirmed.isDeclined = confirmed.isDeclined || s.stated[Skipped].containsSerial(confirmed.serial)
 			in.commits.requestCheckpoint(now) // The cursor is ahead of the disk, so the entry can be deleted.
 		}
 	}
 	if s.role != roleApplication && s.getConfirmed() != before {
 		in.consumeEntries(now, s, before)
 	}
+	s.queueLostEpochNotice()
+	in.results.repeatAfterRecovery(s)
 	in.subscriber.markReady(s)
 	if in.uplink.send != nil {
 		in.uplink.claims = append(in.uplink.claims, s.runs[countRunsThrough(s.runs, before):]...)

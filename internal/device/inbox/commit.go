@@ -58,7 +58,9 @@ func (in *Inbox) Commit(now monotonic.Time, cursor Cursor, state []byte, done fu
 	dueAt, appliedAt := in.commits.dueAt, in.uplink.appliedAt
 	in.commits.isBehind = false
 	in.streams.applyCursor(cursor, func(s *stream, ranges Ranges) {
-		in.commits.isBehind = in.commitRanges(s, ranges, state != nil) || in.commits.isBehind
+		if ranges = in.admitRanges(s, ranges); len(ranges) > 0 && in.commitRanges(s, ranges, state != nil) {
+			in.commits.isBehind = true
+		}
 	})
 	if state != nil {
 		in.commits.state = append(in.commits.state[:0], state...)

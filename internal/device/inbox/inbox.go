@@ -47,6 +47,9 @@ type Config struct {
 	Random       *rand.ChaCha8
 	// Site is the node's site. If it is empty, zone states are handed to the subscriber like other messages.
 	Site string
+	// Membership is that of the node. IsTransferred means that a cursor which names none may be of a former one.
+	Membership    Membership
+	IsTransferred bool
 	// Logger may be nil.
 	Logger *slog.Logger
 	// FindDecoder returns the function that must accept a payload before it is

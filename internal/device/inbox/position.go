@@ -24,7 +24,7 @@ func (in *Inbox) commitRanges(s *stream, ranges Ranges, hasState bool) (isBehind
 	}
 	for _, skipped := range ranges[skipIndex:] {
 		if skipped.End().After(s.committed) {
-			s.deferredSkips.addRange(skipped.getSerialRange())
+			s.deferredSkips.addRange(getSerialRange(skipped))
 			in.commits.exclusionCount++
 		}
 	}
@@ -48,12 +48,8 @@ func (in *Inbox) finishMove(s *stream, previous message.Serial) {
 	in.withdrawPassedClaims(s, previous, s.committed)
 	end := s.countCommitted()
 	for _, passed := range s.backlog[min(countThrough(s.backlog, previous), end):end] {
-		passed.outcome = outcomeApplied
-		if !s.stated.isHandled(passed.serial) {
-			passed.outcome = outcomeDeclined
-			if passed.gap == nil {
-				in.commits.exclusionCount++
-			}
+		if passed.isDeclined = !s.stated.isHandled(passed.serial); passed.isDeclined && passed.gap == nil {
+			in.commits.exclusionCount++
 		}
 	}
 	if in.subscriber.isOnePerSender && s.committed.After(s.position) {
@@ -90,11 +86,6 @@ func (s *stream) passDeferredSkips() {
 func (s *stream) isBypassed(serial message.Serial) bool {
 	run := s.findRun(serial)
 	return run != nil && run.Detail == bypassedDetail
-}
-
-// isApplied reports whether the application has handled a committed entry.
-func (s *stream) isApplied(committed *entry) bool {
-	return committed.outcome == outcomeApplied || committed.outcome == outcomeOpen && s.stated.isHandled(committed.serial)
 }
 
 // CountExclusions returns a number that increases with each commit that skips a message, releases it, or passes it without a statement.

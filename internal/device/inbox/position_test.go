@@ -3,9 +3,12 @@ package inbox
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/storage/store"
+	"github.com/kernwick/kernwick/internal/storage/store/storetest"
 )
 
 func skipOnly(sequence uint64) Ranges {
@@ -136,5 +139,31 @@ func TestResultsOfABlockedSenderLeaveRoomForOtherSenders(t *testing.T) {
 	}
 	if count := len(f.results); count != senderResultCount+1 || f.results[count-1].Sender != otherSender {
 		t.Errorf("the relay has the results of %v, expected %d of %s and one of %s", f.results, senderResultCount, closures, otherSender)
+	}
+}
+
+func TestAcknowledgedResultIsRepeatedOnceItsSiteHasANewHistory(t *testing.T) {
+	f := openWithReadMessages(t, 1)
+	f.inbox.SetResultReports(true)
+	storetest.Require(t, f.reportFailure(closures, 1))
+	f.sendMessage(wire.AppendResultAck(nil, f.results[0]))
+	f.sendOffers(newOffer(closures, 1, 2, 1))
+	if len(f.results) != 1 {
+		t.Fatalf("the relay has %d results without a new history, expected 1", len(f.results))
+	}
+	if f.sendOffers(newOfferInEpoch(1<<20, 2, 3)); len(f.results) != 2 {
+		t.Errorf("the relay has %d results, expected the repetition", len(f.results))
+	}
+}
+
+func TestNewRelayLearnsOfALostSafetyMessageFromASecondAttach(t *testing.T) {
+	f := openInbox(t, store.NewMemFS())
+	f.sendSafetyOffer(1)
+	f.inbox.Detach()
+	f.inbox.resolver.rewindStream(f.inbox.streams.bySender[closures], 0)
+	f.inbox.Attach(f.Now, f.receiveMessage)
+	f.RunFor(time.Second)
+	if len(f.attaches) != 3 {
+		t.Errorf("the new relay has %d attaches, expected 2", len(f.attaches)-1)
 	}
 }

@@ -23,26 +23,23 @@ const (
 	dispositionCount
 )
 
-// Range covers the messages of one sender in Epoch, with a sequence in [First, Last], that targeted this node.
+// Range covers the messages of one sender in Epoch, with a sequence in [First, Last], that targeted the node in its Membership.
 type Range struct {
 	Epoch       message.Epoch
 	First, Last uint64
 	Disposition Disposition
 	// IsSkippedGap marks a Missed range whose notice the application has skipped. Like Skipped, it passes no earlier entry.
 	IsSkippedGap bool
+	// Membership is zero until a commit has summarized the range.
+	Membership Membership
 }
 
 // End returns the serial of the last message in the range.
 func (r Range) End() message.Serial { return message.Serial{Epoch: r.Epoch, Sequence: r.Last} }
 
-func (r Range) getSerialRange() serialRange {
-	return serialRange{message.Serial{Epoch: r.Epoch, Sequence: max(r.First, 1) - 1}, r.End()}
-}
-
-// hasSameKind reports whether r and other differ only in their sequences.
-func (r Range) hasSameKind(other Range) bool {
-	r.First, r.Last = other.First, other.Last
-	return r == other
+// hasSameKind reports whether r and next differ only in their sequences.
+func (r Range) hasSameKind(next Range) bool {
+	return r.Epoch == next.Epoch && r.Disposition == next.Disposition && r.IsSkippedGap == next.IsSkippedGap && r.Membership == next.Membership
 }
 
 // IsFollowedBy reports whether one range states exactly r and next, which must not end before r.
@@ -82,7 +79,7 @@ func subtractSkipped(ranges []Range) []Range {
 	var skipped serialSet
 	for _, stated := range ranges {
 		if stated.Disposition == Skipped {
-			skipped.addRange(stated.getSerialRange())
+			skipped.addRange(getSerialRange(stated))
 		}
 	}
 	if len(skipped) == 0 {

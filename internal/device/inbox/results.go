@@ -13,7 +13,7 @@ import (
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
-// kindResult is a receipt.Result that no ledger has acknowledged.
+// kindResult is a receipt.Result that no ledger has acknowledged, or that is among the last keptResultCount acknowledged ones.
 const kindResult = 32
 
 // A ledger refuses the results of one sender while it takes those of others, so each bound has a share for every sender.
@@ -24,6 +24,8 @@ const (
 	sharedResultCount, maxStoredResultCount = 256, 4096
 	// sharedSentCount is the number of unacknowledged results from which a relay gets only one of each further sender.
 	sharedSentCount = receipt.MaxUnacknowledgedResultCount / 2
+	// keptResultCount acknowledged results are kept for a ledger that loses its last entries.
+	keptResultCount = 32
 )
 
 var (
@@ -38,6 +40,8 @@ type resultTable struct {
 	log *store.Log
 	// list has at most one element for each message, oldest first.
 	list []*storedResult
+	// acknowledged has the kept results, oldest first.
+	acknowledged []*storedResult
 	// isAccepted means that the relay takes results, and needsSend that it may lack one that it could get.
 	isAccepted, needsSend bool
 }
@@ -45,6 +49,8 @@ type resultTable struct {
 type storedResult struct {
 	receipt.Result
 	record *store.Record
+	// epoch is the latest of the sender's site at which the result was queued.
+	epoch message.Epoch
 	// isSent is true once the present relay has it. That relay repeats it to the ledger.
 	isSent bool
 	// waiters are called once record is durable.
@@ -71,6 +77,10 @@ func (in *Inbox) ReportResult(now monotonic.Time, result receipt.Result, onDurab
 		return fmt.Errorf("id %s is not that of a delivered message: %w", result.ID, ErrNotStored)
 	}
 	t := &in.results
+	if slices.ContainsFunc(t.acknowledged, func(kept *storedResult) bool { return kept.ID == result.ID }) {
+		onDurable()
+		return nil
+	}
 	index := t.searchResult(result.ID)
 	if index < 0 {
 		if t.isFull(result.ID.Sender) {
@@ -150,13 +160,31 @@ func (t *resultTable) sendResults(u *uplink) {
 func (t *resultTable) handleAck(id message.ID) error {
 	if index := t.searchResult(id); index >= 0 {
 		t.list[index].notifyWaiters()
-		t.log.Release(t.list[index].record)
+		t.acknowledged = append(t.acknowledged, t.list[index])
 		t.list, t.needsSend = slices.Delete(t.list, index, index+1), true
+	}
+	if len(t.acknowledged) > keptResultCount {
+		t.log.Release(t.acknowledged[0].record)
+		t.acknowledged = slices.Delete(t.acknowledged, 0, 1)
 	}
 	return nil
 }
 
-// recoverResult may find an acknowledged result again, since a release is not durable. The ledger ignores the repetition.
+// repeatAfterRecovery queues the kept results for the site of s again, if more than elections have led to the epoch of its last entry.
+func (t *resultTable) repeatAfterRecovery(s *stream) {
+	epoch := s.getConfirmed().Epoch
+	t.acknowledged = slices.DeleteFunc(t.acknowledged, func(kept *storedResult) bool {
+		previous := max(kept.epoch, kept.ID.Serial.Epoch)
+		mayBeLost := epoch > previous && !epoch.Continues(previous) && kept.ID.Sender.Site() == s.sender.Site()
+		if mayBeLost {
+			kept.epoch, kept.isSent = epoch, false
+			t.list, t.needsSend = append(t.list, kept), true
+		}
+		return mayBeLost
+	})
+}
+
+// recoverResult queues the acknowledged results too. A ledger that has one ignores the repetition.
 func (t *resultTable) recoverResult(record *store.Record, body []byte) (isUsed bool, err error) {
 	reader := codec.NewReader(body)
 	result := receipt.ReadResult(&reader)

@@ -41,7 +41,7 @@ func (s *statement) addRanges(ranges Ranges, floor message.Serial, backlog []*en
 		if !stated.End().After(floor) {
 			continue
 		}
-		s[stated.Disposition].addRange(stated.getSerialRange())
+		s[stated.Disposition].addRange(getSerialRange(stated))
 		if index > 0 && ranges[index-1].Epoch < stated.Epoch && !hasLedTo(backlog, stated) {
 			// A ledger that has lost history can commit messages there. A gap notice names only the epoch of its end, so it covers them.
 			between := bypassed
@@ -53,6 +53,10 @@ func (s *statement) addRanges(ranges Ranges, floor message.Serial, backlog []*en
 	}
 }
 
+func getSerialRange(stated Range) serialRange {
+	return serialRange{message.Serial{Epoch: stated.Epoch, Sequence: max(stated.First, 1) - 1}, stated.End()}
+}
+
 // hasLedTo reports whether the application has reached stated, its first range of an epoch, through the entries of backlog.
 // It has then been handed every earlier one, so one that it does not state is omitted, and not bypassed or missed.
 func hasLedTo(backlog []*entry, stated Range) bool {
@@ -60,8 +64,7 @@ func hasLedTo(backlog []*entry, stated Range) bool {
 	if stated.Disposition == Missed {
 		return isFound && backlog[index].gap != nil && backlog[index].isRead // Another disk may have had a wider gap.
 	}
-	index = countThrough(backlog, message.Serial{Epoch: stated.Epoch})
-	return index < len(backlog) && backlog[index].serial.Epoch == stated.Epoch // The epoch is not lost.
+	return hasEpoch(backlog, stated.Epoch) // The epoch is not lost.
 }
 
 // findDisposition prefers Handled and Skipped, because a gap notice may be wider than what was missed.
@@ -104,6 +107,7 @@ func (s *stream) findPassedClaim(candidate *entry) (claim receipt.Claim, isPasse
 		return claim, false
 	}
 	claim = receipt.Claim{Sender: s.sender, Epoch: serial.Epoch, First: serial.Sequence, Last: serial.Sequence, Outcome: receipt.Refused}
+	s.dropDisprovedBypass(serial)
 	switch disposition, isStated := s.stated.findDisposition(serial); {
 	case !isStated && candidate.isRead:
 		return claim, false
@@ -154,7 +158,7 @@ func (s *stream) recordHandled(count int) {
 	}
 	for index, committed := range s.backlog[:count] {
 		covered := serialRange{s.getSerialBefore(index), committed.serial}
-		isHandled := s.isApplied(committed)
+		isHandled := !committed.isDeclined && s.stated[Handled].containsSerial(committed.serial)
 		if gap := committed.gap; gap != nil && gap.Detail != committedDetail {
 			// No Delivered run includes a gap, so the range may span it.
 			isHandled = len(s.handled) > 0 && s.handled[len(s.handled)-1].last == covered.previous
@@ -172,7 +176,7 @@ func (s *stream) getCommittedRange() Range {
 	if disposition, isStated := s.stated.findDisposition(serial); isStated && serial.After(s.getSettled()) {
 		result.Disposition = min(disposition, Missed)
 		if index, isStored := searchEntries(s.backlog, serial); disposition == Handled &&
-			(isStored && !s.isApplied(s.backlog[index]) || !isStored && !s.stated.isHandled(serial)) {
+			(isStored && s.backlog[index].isDeclined || !isStored && !s.stated.isHandled(serial)) {
 			result.Disposition = Skipped
 		}
 	} else if run := s.findRun(serial); run != nil && run.Outcome == receipt.Delivered {

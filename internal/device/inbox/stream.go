@@ -25,6 +25,8 @@ type stream struct {
 	commitState
 	claimState
 	readState
+	formerState
+	lostEpochState
 }
 
 // streamRole says who consumes the entries of a stream.
@@ -142,22 +144,13 @@ type entry struct {
 	isRead bool
 	// isEmptyGap means that Next has omitted the entry, so no commit states it.
 	isEmptyGap bool
-	outcome    commitOutcome
+	// isDeclined means that the first commit that passed the entry did not state it as only Handled.
+	isDeclined bool
 	// isInherited means that the entry was stored before an adoption, perhaps by another node.
 	isInherited bool
 	// lacksVerdict means that a decoder was unavailable or overdue for the message.
 	lacksVerdict bool
 }
-
-// commitOutcome is what the first commit that passed a confirmed entry has stated about it.
-type commitOutcome uint8
-
-const (
-	// outcomeOpen means that the entry is uncommitted, or was committed before the disk had it.
-	outcomeOpen commitOutcome = iota
-	outcomeApplied
-	outcomeDeclined
-)
 
 // arrival is the state of a message that is being fetched or decoded.
 type arrival struct {

@@ -20,6 +20,9 @@ type subscriber struct {
 }
 
 func (s *stream) hasEntry() bool {
+	if s.formerEnd != (message.Serial{}) {
+		return true // The commit that awaited needs can follow only this notice.
+	}
 	if s.awaited.After(s.committed) {
 		return false
 	}

@@ -22,7 +22,7 @@ const (
 	GapVersion GapReason = "version"
 	// GapDeleted means that the messages were committed before, and the subscriber's cursor is older.
 	GapDeleted GapReason = "deleted"
-	// GapPassed means that a ledger that lost history has put the messages before the subscriber's position.
+	// GapPassed means that a ledger that lost history has put the messages before the subscriber's position, or that its cursor is of a former membership.
 	GapPassed GapReason = "passed"
 )
 
@@ -32,7 +32,7 @@ type GapNotice struct {
 	Epoch       message.Epoch
 	First, Last uint64
 	Reason      GapReason
-	// Detail explains GapVersion.
+	// Detail explains GapVersion, and a notice for a former membership.
 	Detail string
 }
 
@@ -61,8 +61,15 @@ func (in *Inbox) Subscribe(cursor Cursor) {
 	in.subscriber.isSubscribed, in.subscriber.isOnePerSender = true, false
 	for _, s := range in.streams.list {
 		s.subscribed, s.position, s.awaited = message.Serial{}, message.Serial{}, message.Serial{}
+		s.lostEpochState = lostEpochState{}
 	}
 	in.streams.applyCursor(cursor, func(s *stream, ranges Ranges) {
+		s.formerEnd = message.Serial{}
+		if ranges = in.admitRanges(s, ranges); len(ranges) == 0 {
+			ranges = Ranges{{Epoch: s.formerEnd.Epoch, First: 1, Last: s.formerEnd.Sequence, Disposition: Missed}}
+		} else {
+			s.lostEpochState = newLostEpochState(ranges)
+		}
 		s.subscribed, s.position = ranges.GetPosition(), ranges.GetPosition()
 		s.stated.addRanges(ranges, s.getSettled(), s.backlog)
 		in.withdrawPassedClaims(s, message.Serial{}, s.subscribed)
@@ -70,6 +77,7 @@ func (in *Inbox) Subscribe(cursor Cursor) {
 	for _, s := range in.streams.list {
 		in.resumeDeferredSkips(s)
 		in.subscriber.queueStoredNotices(s, cursor[s.sender])
+		s.queueLostEpochNotice()
 		in.subscriber.markReady(s)
 	}
 }
@@ -91,6 +99,10 @@ func (in *Inbox) Next() (Entry, bool) {
 		s.isReady, in.subscriber.ready = false, slices.Delete(in.subscriber.ready, index, index+1)
 		if !s.hasEntry() {
 			continue
+		}
+		if notice, isFound := in.takeFormerNotice(s); isFound {
+			in.subscriber.markReady(s)
+			return notice, true
 		}
 		if len(s.notices) > 0 {
 			notice := s.notices[0]

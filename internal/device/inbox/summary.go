@@ -8,14 +8,19 @@ import (
 // keptRangeCount is the number of a sender's last ranges that a summary keeps for a replaced disk.
 const keptRangeCount = 32
 
-// SummarizeCursor follows the Commit of cursor, and replaces the ranges of each sender by shorter ones with the same position.
+// SummarizeCursor follows the Commit of cursor, and replaces the ranges of each sender by shorter ones with the same position, which name the membership.
 //
 // A sender's sequences are sparse, so an application cannot tell an entry that it has omitted from another node's sequence. The inbox can,
 // and joins two ranges only if no entry lies between them. It drops only ranges whose outcome a durable checkpoint has.
 func (in *Inbox) SummarizeCursor(cursor Cursor) {
 	for sender, ranges := range cursor {
-		if s := in.streams.bySender[sender]; s != nil && len(ranges) > 1 {
-			cursor[sender] = s.summarizeRanges(ranges)
+		if s := in.streams.bySender[sender]; s != nil {
+			// The ranges of a former membership stay until the application has stated their notice.
+			if present := in.config.selectPresentRanges(s, ranges).nameMembership(in.config.Membership); len(present) > 1 {
+				cursor[sender] = s.summarizeRanges(present)
+			} else if len(present) == 1 {
+				cursor[sender] = present
+			}
 		}
 	}
 }
@@ -64,7 +69,7 @@ func (s *stream) releaseRanges(ranges Ranges) Ranges {
 	for _, stated := range ranges {
 		if stated.Disposition == Handled && stated.End().After(s.committed) {
 			if first := getFirstSequenceAfter(s.committed, stated.Epoch, stated.First); first > stated.First {
-				released = append(released, Range{Epoch: stated.Epoch, First: stated.First, Last: first - 1})
+				released = append(released, Range{Epoch: stated.Epoch, First: stated.First, Last: first - 1, Membership: stated.Membership})
 				stated.First = first
 			}
 			stated.Disposition = Skipped
@@ -77,7 +82,9 @@ func (s *stream) releaseRanges(ranges Ranges) Ranges {
 // ReleaseCursor precedes the Commit of a valid cursor by an application that has handled no entry since its last commit. It changes cursor to state that, and lets it pass the entries that it omits.
 func (in *Inbox) ReleaseCursor(cursor Cursor) {
 	in.streams.applyCursor(cursor, func(s *stream, ranges Ranges) {
-		cursor[s.sender] = s.releaseRanges(ranges)
-		s.deferredSkips.addRange(serialRange{s.committed, ranges.GetPosition()})
+		if ranges = in.config.selectPresentRanges(s, ranges); len(ranges) > 0 {
+			cursor[s.sender] = s.releaseRanges(ranges)
+			s.deferredSkips.addRange(serialRange{s.committed, ranges.GetPosition()})
+		}
 	})
 }

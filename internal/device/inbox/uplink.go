@@ -46,6 +46,12 @@ type uplink struct {
 // Attach starts delivery from a new primary relay. send must copy data and be
 // reliable; urgent selects the safety channel instead of the control channel.
 func (in *Inbox) Attach(now monotonic.Time, send func(data []byte, urgent bool)) {
+	in.restartDelivery(now, send)
+	// Only a second Attach on its link tells a relay of a rewind, after which ExpireLostSafety relies on its ages.
+	in.uplink.mustReattach = in.HasLostSafety() && len(in.resolver.rewound) > 0
+}
+
+func (in *Inbox) restartDelivery(now monotonic.Time, send func(data []byte, urgent bool)) {
 	in.transfers.forgetOffers(now)
 	in.admission.isStalled, in.admission.resumeCost = false, 0
 	in.admission.hasDroppedSafety, in.admission.hasReclaimed = false, false

@@ -90,6 +90,13 @@ func (c *Client) GetCommitted(ctx context.Context) (kernwick.Cursor, []byte, err
 	return cursor.Cursor, commit.State, err
 }
 
+// GetCommittedRanges is kernwick.Node.CommittedRanges.
+func (c *Client) GetCommittedRanges(ctx context.Context, sender string) (kernwick.Cursor, error) {
+	var cursor cursorText
+	err := getJSON(ctx, c, "/v1/commit/"+sender, &commitBody{Cursor: &cursor})
+	return cursor.Cursor, err
+}
+
 // Commit is kernwick.Node.Commit. It returns the shortened cursor.
 func (c *Client) Commit(ctx context.Context, cursor kernwick.Cursor) (kernwick.Cursor, error) {
 	body, err := sendJSON(ctx, c, http.MethodPut, "/v1/commit", commitBody{Cursor: &cursorText{Cursor: cursor}, Summarize: true})

@@ -118,7 +118,9 @@ type Health struct {
 	Name  string `json:"name"`
 	Site  string `json:"site"`
 	Fleet string `json:"fleet"`
-	Ready bool   `json:"ready"`
+	// Membership is kernwick.Node.Membership.
+	Membership string `json:"membership"`
+	Ready      bool   `json:"ready"`
 	// StalenessMilliseconds is rounded up. It is a large number, never null, if the node has not been current.
 	StalenessMilliseconds int64 `json:"staleness_ms"`
 	// UncommittedCount is read after Ready and StalenessMilliseconds.

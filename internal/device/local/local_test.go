@@ -156,8 +156,11 @@ func TestFramesCarryTheGapsOfTheirSender(t *testing.T) {
 	}
 	send(http.MethodPost, "/v1/decode", "")
 	send(http.MethodPut, "/v1/verdicts/"+rejected, `{"accept": false}`)
+	health, err := client.GetHealth(fleet.Context)
+	fleettest.RequireSuccess(t, err)
+	mark := membershipMark + health.Membership
 	frames, gap := json.NewDecoder(send(http.MethodPost, "/v1/subscribe", "")), strings.TrimSuffix(rejected, "1")+"01"
-	for _, expected := range []struct{ id, position string }{{gap, gap + ":1"}, {later, gap + ":1," + later}} {
+	for _, expected := range []struct{ id, position string }{{gap, gap + ":1" + mark}, {later, gap + ":1" + mark + "," + later + mark}} {
 		var frame Description
 		if err := frames.Decode(&frame); err != nil || frame.ID.String() != expected.id || frame.Position != expected.position {
 			t.Errorf("frame = %+v with error %v, expected %+v", frame, err, expected)

@@ -1,10 +1,10 @@
 package local
 
 import (
-	"crypto/rand"
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/kernwick/kernwick"
 )
@@ -13,24 +13,43 @@ const (
 	// keptRangeCount bounds the part of a position that repeats the subscription's cursor, which
 	// may be an earlier position, and the part for frames that a commit has passed.
 	keptRangeCount = 32
-	// maxFrameRunCount bounds the part for all earlier frames.
-	maxFrameRunCount = 1024
+	// maxFrameRunBytes bounds the part for all earlier frames. One element then stands for the rest.
+	maxFrameRunBytes = maxDescriptionBytes / 2
+	// membershipMark precedes the membership at the end of an element.
+	membershipMark = "@"
 )
 
-// readKeyword marks the earlier frames in a position. A program that presents a position states that it has handled them,
-// except those that it has skipped or released by another commit. Only this start of the node knows those exceptions,
-// so the keyword is unique to it. Every other start reads it as "skipped": that can lose a receipt, but cannot invent one.
-type readKeyword string
+// AdvanceCursor is kernwick.Cursor.Advance with a statement that names membership at once, unless that is empty.
+func AdvanceCursor(cursor *kernwick.Cursor, id kernwick.ID, membership string) {
+	var stated kernwick.Cursor
+	if membership == "" || stated.UnmarshalText([]byte(kernwick.NewCursor(id).String()+membershipMark+membership)) != nil {
+		cursor.Advance(id)
+	} else {
+		cursor.Merge(stated)
+	}
+}
 
-func newReadKeyword() readKeyword { return readKeyword(":read." + strings.ToLower(rand.Text()[:10])) }
-
-// resolveCursor returns cursor with the ranges that have k as handled.
-func (k readKeyword) resolveCursor(cursor *cursorText) (resolved kernwick.Cursor, err error) {
-	if !strings.Contains(cursor.text, string(k)) {
+// resolveCursor returns cursor with the earlier frames of its positions as handled, as far as keywords allows. builders have the omitted ones.
+func resolveCursor(cursor *cursorText, keywords *readKeywords, builders []*positionBuilder) (resolved kernwick.Cursor, err error) {
+	if !strings.Contains(cursor.text, readPrefix) {
 		return cursor.Cursor, nil
 	}
-	text := strings.NewReplacer(string(k)+"=", ":handled=", string(k), "").Replace(cursor.text)
-	err = resolved.UnmarshalText([]byte(text))
+	elements := splitElements(cursor.text)
+	for index, element := range elements {
+		idText, keyword, rest, isResolved := keywords.cutKeyword(element)
+		if !isResolved {
+			continue
+		}
+		if elements[index] = idText + rest; strings.HasPrefix(rest, "=") {
+			elements[index] = idText + ":handled" + rest
+		}
+		for _, builder := range builders {
+			if end, err := kernwick.ParseID(idText); err == nil && builder != nil && keyword == builder.omissionKeyword {
+				elements[index] = strings.Join(append(builder.listHandledElements(end), elements[index]), ",")
+			}
+		}
+	}
+	err = resolved.UnmarshalText([]byte(strings.Join(elements, ",")))
 	return resolved, err
 }
 
@@ -48,51 +67,61 @@ func (c *cursorText) UnmarshalText(text []byte) error {
 
 // framePosition has the fields that only the frames of a subscription have.
 type framePosition struct {
-	// Position is the sender's part of a cursor that states the entry as handled, and the earlier frames with readKeyword.
+	// Position is the sender's part of a cursor that states the entry as handled, and the earlier frames with a read keyword.
 	Position string `json:"position,omitempty"`
 	// PreviousSequence is 0, or a sequence of the entry's epoch after which no earlier message targeted this node.
 	PreviousSequence uint64 `json:"previous_sequence,omitempty"`
+	// Membership is kernwick.Node.Membership, for a program that builds its own cursor.
+	Membership string `json:"membership,omitempty"`
 }
 
 // frameRun is a gap notice, or the consecutive frames of messages from firstSequence through end.
 type frameRun struct {
 	firstSequence uint64
 	end           kernwick.ID
+	keyword       string
 }
 
-func (r frameRun) formatElement(keyword string) string {
-	switch {
-	case r.end.GapStart > 0:
-		return kernwick.NewCursor(r.end).String()
-	case r.firstSequence == r.end.Sequence:
-		return r.end.String() + keyword
+func (r frameRun) formatElement(membership string) string {
+	text := r.end.String() + r.keyword
+	if r.end.GapStart > 0 {
+		text = kernwick.NewCursor(r.end).String()
+	} else if r.firstSequence < r.end.Sequence || r.keyword == handledKeyword {
+		text += fmt.Sprintf("=%d-%d", r.firstSequence, r.end.Sequence)
 	}
-	return fmt.Sprintf("%s%s=%d-%d", r.end, keyword, r.firstSequence, r.end.Sequence)
+	return text + membershipMark + membership
 }
+
+const handledKeyword, skippedKeyword = ":handled", ":skipped"
 
 // positionBuilder computes the positions of one subscription.
 type positionBuilder struct {
-	// start is the subscription's cursor without the elements that have keyword. startReads has those, by sender.
+	// start is the subscription's cursor without the elements that keywords resolves. startReads has those, by sender.
 	start      kernwick.Cursor
 	startReads map[string][]string
-	// frames has the entries since start, by sender. The last run is the highest.
-	frames       map[string][]frameRun
-	keyword      readKeyword
-	getCommitted func() (kernwick.Cursor, []byte)
+	keywords   *readKeywords
+	// omissionKeyword is unique to the subscription. Its element also stands for the frames before it.
+	omissionKeyword string
+	membership      string
+	getCommitted    func() (kernwick.Cursor, []byte)
 	// isOnePerSender means that a commit can pass messages that get no frame, so frames may span such messages.
 	isOnePerSender bool
+
+	mutex sync.Mutex
+	// frames has the uncommitted entries since start and the last committed ones, by sender. The last run is the highest.
+	frames map[string][]frameRun
 }
 
-// newPositionBuilder keeps the elements with keyword unresolved, because a program may store the positions.
-func newPositionBuilder(body *subscribeBody, keyword readKeyword, getCommitted func() (kernwick.Cursor, []byte)) (*positionBuilder, error) {
+// newPositionBuilder keeps the elements with a read keyword unresolved, because a program may store the positions.
+func newPositionBuilder(body *subscribeBody, keywords *readKeywords, membership string, getCommitted func() (kernwick.Cursor, []byte)) (*positionBuilder, error) {
 	b := &positionBuilder{
-		start: body.Cursor.Cursor, startReads: map[string][]string{}, frames: map[string][]frameRun{},
-		keyword: keyword, getCommitted: getCommitted, isOnePerSender: body.OnePerSender,
+		start: body.Cursor.Cursor, startReads: map[string][]string{}, frames: map[string][]frameRun{}, keywords: keywords,
+		omissionKeyword: keywords.issueSubscriptionKeyword(), membership: membership, getCommitted: getCommitted, isOnePerSender: body.OnePerSender,
 	}
 	var others []string
 	for _, element := range splitElements(body.Cursor.text) {
-		idText, _, isRead := strings.Cut(element, string(keyword))
-		if id, err := kernwick.ParseID(idText); isRead && err == nil {
+		idText, _, _, isResolved := keywords.cutKeyword(element)
+		if id, err := kernwick.ParseID(idText); isResolved && err == nil {
 			b.startReads[id.Sender] = append(b.startReads[id.Sender], element)
 		} else {
 			others = append(others, element)
@@ -105,11 +134,13 @@ func newPositionBuilder(body *subscribeBody, keyword readKeyword, getCommitted f
 }
 
 // addEntry returns the position of the next frame.
-func (b *positionBuilder) addEntry(entry kernwick.Entry) (result framePosition) {
-	id := entry.ID
-	start, runs, keyword := b.start.Select(id.Sender), b.frames[id.Sender], ":skipped"
+func (b *positionBuilder) addEntry(entry kernwick.Entry) framePosition {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	id, result := entry.ID, framePosition{Membership: b.membership}
+	start, runs, keyword := b.start.Select(id.Sender), b.frames[id.Sender], skippedKeyword
 	if !b.isOnePerSender {
-		keyword = string(b.keyword)
+		keyword = b.keywords.getKeyword()
 		candidates := start.IDs()
 		if len(runs) > 0 {
 			candidates = append(candidates, runs[len(runs)-1].end)
@@ -120,26 +151,52 @@ func (b *positionBuilder) addEntry(entry kernwick.Entry) (result framePosition) 
 			}
 		}
 	}
-	elements := slices.Concat(keepLastRanges(splitElements(start.String())), keepLastRanges(b.startReads[id.Sender]))
-	for _, run := range runs {
-		elements = append(elements, run.formatElement(keyword))
-	}
-	result.Position = strings.Join(append(elements, kernwick.NewCursor(id).String()), ",")
-	b.frames[id.Sender] = b.dropCommittedRuns(addFrame(runs, id))
+	elements := slices.Concat(keepLastRanges(splitElements(start.String())), keepLastRanges(b.startReads[id.Sender]), b.formatRuns(runs))
+	result.Position = strings.Join(append(elements, frameRun{id.Sequence, id, ""}.formatElement(b.membership)), ",")
+	b.frames[id.Sender] = b.dropCommittedRuns(addFrame(runs, frameRun{id.Sequence, id, keyword}))
 	return result
 }
 
-func addFrame(runs []frameRun, id kernwick.ID) []frameRun {
-	added := frameRun{id.Sequence, id}
+// formatRuns returns the elements of the last runs. If those exceed maxFrameRunBytes, the first is a message with omissionKeyword.
+func (b *positionBuilder) formatRuns(runs []frameRun) (elements []string) {
+	spareBytes := maxFrameRunBytes
+	for _, run := range slices.Backward(runs) {
+		if spareBytes > 0 {
+			elements = append(elements, run.formatElement(b.membership))
+			spareBytes -= len(elements[len(elements)-1]) + len(",")
+		} else if run.end.GapStart == 0 && !b.isOnePerSender {
+			run.keyword = b.omissionKeyword
+			elements = append(elements, run.formatElement(b.membership))
+			break
+		}
+	}
+	slices.Reverse(elements)
+	return elements
+}
+
+// listHandledElements states the frames through end as handled.
+func (b *positionBuilder) listHandledElements(end kernwick.ID) (elements []string) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	covered := kernwick.NewCursor(end)
+	for _, run := range b.frames[end.Sender] {
+		if run.keyword = handledKeyword; covered.Covers(run.end) {
+			elements = append(elements, run.formatElement(b.membership))
+		}
+	}
+	return elements
+}
+
+func addFrame(runs []frameRun, added frameRun) []frameRun {
 	if len(runs) == 0 {
 		return append(runs, added)
 	}
-	last := runs[len(runs)-1]
+	id, last := added.end, runs[len(runs)-1]
 	switch isRepeated := kernwick.NewCursor(last.end).Covers(id); {
 	case isRepeated && id.GapStart > 0:
 		return append(runs[:len(runs)-1], added, last)
 	case isRepeated:
-	case id.GapStart == 0 && last.end.GapStart == 0 && last.end.Epoch == id.Epoch:
+	case id.GapStart == 0 && last.end.GapStart == 0 && last.end.Epoch == id.Epoch && last.keyword == added.keyword:
 		runs[len(runs)-1].end = id
 	default:
 		return append(runs, added)
@@ -150,7 +207,7 @@ func addFrame(runs []frameRun, id kernwick.ID) []frameRun {
 func (b *positionBuilder) dropCommittedRuns(runs []frameRun) []frameRun {
 	if len(runs) > keptRangeCount {
 		committed, _ := b.getCommitted()
-		for len(runs) > maxFrameRunCount || len(runs) > keptRangeCount && committed.Covers(runs[0].end) {
+		for len(runs) > keptRangeCount && committed.Covers(runs[0].end) {
 			runs = runs[1:]
 		}
 	}

@@ -127,11 +127,11 @@ func TestStoredPositionDoesNotApplyAReleasedFrameAfterAWipe(t *testing.T) {
 
 func TestPositionStaysBoundedAcrossSubscriptions(t *testing.T) {
 	const subscriptionCount = 4 * keptRangeCount
-	keyword, position := newReadKeyword(), ""
+	keyword, position := newReadKeywords(), ""
 	for index := range uint64(subscriptionCount) {
 		body := subscribeBody{Cursor: &cursorText{}}
 		fleettest.RequireSuccess(t, body.Cursor.UnmarshalText([]byte(position)))
-		builder, err := newPositionBuilder(&body, keyword, nil)
+		builder, err := newPositionBuilder(&body, keyword, "1", nil)
 		fleettest.RequireSuccess(t, err)
 		for offset := range uint64(2) {
 			position = builder.addEntry(kernwick.Entry{ID: kernwick.ID{Sender: "s/a", Epoch: 1, Sequence: 2*index + offset + 1}}).Position
@@ -144,7 +144,7 @@ func TestPositionStaysBoundedAcrossSubscriptions(t *testing.T) {
 
 func TestPositionKeepsEveryUncommittedFrame(t *testing.T) {
 	var committed kernwick.Cursor
-	positions, err := newPositionBuilder(&subscribeBody{Cursor: &cursorText{}}, ":read.x", func() (kernwick.Cursor, []byte) { return committed, nil })
+	positions, err := newPositionBuilder(&subscribeBody{Cursor: &cursorText{}}, newReadKeywords(), "1", func() (kernwick.Cursor, []byte) { return committed, nil })
 	fleettest.RequireSuccess(t, err)
 	addFrame := func(sequence uint64) []string {
 		id := kernwick.ID{Sender: "s/a", Epoch: 1, Sequence: sequence, GapStart: sequence * (1 - sequence%2)}
@@ -159,5 +159,45 @@ func TestPositionKeepsEveryUncommittedFrame(t *testing.T) {
 	addFrame(101)
 	if elements := addFrame(102); len(elements) != keptRangeCount+1 {
 		t.Errorf("position after the commit = %s, expected %d elements", elements, keptRangeCount+1)
+	}
+}
+
+func TestStoredPositionAppliesItsEarlierFramesAfterARestart(t *testing.T) {
+	p := startSocketProgram(t)
+	ids, frames := p.receiveFrames("", 3)
+	p.stopNode()
+	p.startNode()
+	p.putCursor("/v1/commit", frames[2].Position)
+	p.requireApplied(ids, true, true, true)
+}
+
+func TestRestoredTokenFileDoesNotApplyASkippedFrame(t *testing.T) {
+	p := startSocketProgram(t)
+	ids, frames := p.receiveFrames("", 2)
+	backup, err := os.ReadFile(p.path + tokenFileSuffix)
+	fleettest.RequireSuccess(t, err)
+	p.putCursor("/v1/commit", frames[0].ID.String()+":skipped")
+	p.stopNode()
+	fleettest.RequireSuccess(t, os.RemoveAll(filepath.Join(filepath.Dir(p.DeviceConfig), "data")))
+	fleettest.RequireSuccess(t, os.WriteFile(p.path+tokenFileSuffix, backup, 0o600))
+	p.startNode()
+	p.putCursor("/v1/commit", frames[1].Position)
+	p.requireApplied(ids, false, true)
+}
+
+func TestPositionStatesTheFramesThatItsTextOmits(t *testing.T) {
+	const frameCount = 4001
+	keywords, position := newReadKeywords(), ""
+	builder, err := newPositionBuilder(&subscribeBody{Cursor: &cursorText{}}, keywords, "1", func() (cursor kernwick.Cursor, _ []byte) { return cursor, nil })
+	fleettest.RequireSuccess(t, err)
+	var expected kernwick.Cursor
+	for sequence := uint64(1); sequence <= frameCount; sequence++ {
+		id := kernwick.ID{Sender: "s/" + strings.Repeat("a", 60), Epoch: 1, Sequence: sequence, GapStart: sequence * (1 - sequence%2)}
+		position = builder.addEntry(kernwick.Entry{ID: id}).Position
+		expected.Advance(id)
+	}
+	resolved, err := resolveCursor(&cursorText{text: position}, keywords, []*positionBuilder{builder})
+	if err != nil || strings.ReplaceAll(resolved.String(), "@1", "") != expected.String() || len(position) > maxDescriptionBytes*3/4 {
+		t.Errorf("a position of %d bytes states %d of %d frames, with error %v", len(position), len(splitElements(resolved.String())), frameCount, err)
 	}
 }

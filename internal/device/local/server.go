@@ -2,6 +2,7 @@ package local
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,15 +28,17 @@ type Server struct {
 	node         *kernwick.Node
 	decoders     *Decoders
 	handoffCount atomic.Uint64
-	readKeyword  readKeyword
+	keywords     *readKeywords
 	// commitMutex makes a commit or a subscription one step with the check of its client. One that a client has given up
 	// thus takes effect before that client's next request, or never.
 	commitMutex sync.Mutex
+	// builders are those of the last two subscriptions. commitMutex guards them.
+	builders [2]*positionBuilder
 }
 
 // NewServer returns a server of node. The options of decoders must have been passed to kernwick.Open.
 func NewServer(node *kernwick.Node, decoders *Decoders) *Server {
-	return &Server{node: node, decoders: decoders, readKeyword: newReadKeyword()}
+	return &Server{node: node, decoders: decoders, keywords: newReadKeywords()}
 }
 
 // HandoffCount returns the number of entries that subscribers have been sent.
@@ -42,6 +46,9 @@ func (s *Server) HandoffCount() uint64 { return s.handoffCount.Load() }
 
 // Serve serves listener until ctx ends, and closes it.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	if socket, hasPath := listener.(*socketListener); hasPath {
+		s.keywords.loadFileToken(socket.path)
+	}
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /v1/health", s.handleHealth)
 	mux.HandleFunc("GET "+zonesPath, s.handleZones)
@@ -53,6 +60,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	mux.HandleFunc("PUT /v1/stalls/{id}", s.handleStall)
 	mux.HandleFunc("PUT /v1/results/{id}", s.handleResult)
 	mux.HandleFunc("GET /v1/commit", s.handleGetCommit)
+	mux.HandleFunc("GET /v1/commit/{site}/{name}", s.handleGetCommittedRanges)
 	mux.HandleFunc("PUT /v1/commit", s.handlePutCommit)
 	mux.HandleFunc("PUT /v1/release", s.handleRelease)
 	mux.HandleFunc("POST /v1/decode", s.decoders.handleDecode)
@@ -88,7 +96,7 @@ func (s *Server) handleHealth(writer http.ResponseWriter, _ *http.Request) {
 	}
 	writeJSON(writer, http.StatusOK, Health{
 		Name: s.node.Name(), Site: s.node.Site(), Fleet: s.node.Fleet(), Ready: health.Ready, StalenessMilliseconds: milliseconds, Relay: health.Relay, Problem: health.Problem,
-		UncommittedCount: s.node.CountUncommitted(),
+		UncommittedCount: s.node.CountUncommitted(), Membership: s.node.Membership(),
 	})
 }
 
@@ -97,14 +105,9 @@ func (s *Server) handleSubscribe(writer http.ResponseWriter, request *http.Reque
 	if !readJSON(writer, request, &body) {
 		return
 	}
-	subscription, err := s.startSubscription(request, &body)
+	subscription, positions, err := s.startSubscription(request, &body)
 	if err != nil {
 		writeProblem(writer, http.StatusServiceUnavailable, err)
-		return
-	}
-	positions, err := newPositionBuilder(&body, s.readKeyword, s.node.Committed)
-	if err != nil {
-		writeProblem(writer, http.StatusBadRequest, err)
 		return
 	}
 	writer.Header().Set("Content-Type", frameContentType)
@@ -122,29 +125,39 @@ func (s *Server) handleSubscribe(writer http.ResponseWriter, request *http.Reque
 }
 
 // startSubscription sets the default of body.Cursor.
-func (s *Server) startSubscription(request *http.Request, body *subscribeBody) (*kernwick.Subscription, error) {
+func (s *Server) startSubscription(request *http.Request, body *subscribeBody) (*kernwick.Subscription, *positionBuilder, error) {
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
 	if isAbandoned(request) {
-		return nil, errAbandoned
+		return nil, nil, errAbandoned
 	}
 	if body.Cursor == nil {
 		committed, _ := s.node.Committed()
 		body.Cursor = &cursorText{Cursor: committed}
 	}
-	cursor, err := s.readKeyword.resolveCursor(body.Cursor)
-	if err != nil {
-		return nil, err
+	cursor, resolveErr := resolveCursor(body.Cursor, s.keywords, s.builders[:])
+	positions, err := newPositionBuilder(body, s.keywords, s.node.Membership(), s.node.Committed)
+	if err := cmp.Or(resolveErr, err); err != nil {
+		return nil, nil, err
 	}
-	if body.OnePerSender {
-		return s.node.SubscribeOnePerSender(cursor)
+	s.builders = [...]*positionBuilder{positions, s.builders[0]}
+	subscribe := s.node.SubscribeOnePerSender
+	if !body.OnePerSender {
+		subscribe = s.node.Subscribe
+		s.keywords.createFileToken()
 	}
-	return s.node.Subscribe(cursor)
+	subscription, err := subscribe(cursor)
+	return subscription, positions, err
 }
 
 func (s *Server) handleGetCommit(writer http.ResponseWriter, _ *http.Request) {
 	cursor, state := s.getCommitted()
 	writeJSON(writer, http.StatusOK, commitBody{Cursor: &cursorText{Cursor: cursor}, State: state})
+}
+
+func (s *Server) handleGetCommittedRanges(writer http.ResponseWriter, request *http.Request) {
+	cursor := s.node.CommittedRanges(request.PathValue("site") + "/" + request.PathValue("name"))
+	writeJSON(writer, http.StatusOK, commitBody{Cursor: &cursorText{Cursor: cursor}})
 }
 
 func (s *Server) handlePutCommit(writer http.ResponseWriter, request *http.Request) {
@@ -181,20 +194,26 @@ func (s *Server) getCommitted() (kernwick.Cursor, []byte) {
 }
 
 func (s *Server) executeCommit(request *http.Request, body *commitBody) error {
-	cursor, err := s.readKeyword.resolveCursor(body.Cursor)
-	if err != nil {
-		return err
-	}
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
+	exclusionCount := s.node.CountExclusions()
+	cursor, err := resolveCursor(body.Cursor, s.keywords, s.builders[:])
 	switch {
+	case err != nil:
 	case isAbandoned(request):
-		return errAbandoned
+		err = errAbandoned
 	case body.State == nil:
-		return s.node.Commit(cursor)
+		err = s.node.Commit(cursor)
 	default:
-		return s.node.CommitState(cursor, body.State)
+		err = s.node.CommitState(cursor, body.State)
 	}
+	if err != nil || s.node.CountExclusions() != exclusionCount {
+		return errors.Join(err, s.keywords.revokeFileToken()) // A commit that has failed may have had a skip.
+	}
+	if strings.Contains(body.Cursor.text, readPrefix) {
+		s.keywords.createFileToken() // Only a program that uses positions pays for a new file after each skip.
+	}
+	return nil
 }
 
 func (s *Server) handlePayload(writer http.ResponseWriter, request *http.Request) {
@@ -256,7 +275,7 @@ func (s *Server) executeRelease(request *http.Request, cursor kernwick.Cursor) e
 	if isAbandoned(request) {
 		return errAbandoned
 	}
-	return s.node.Release(cursor)
+	return cmp.Or(s.node.Release(cursor), s.keywords.revokeFileToken())
 }
 
 // readJSON decodes the body, which may be empty. If it reports false, it has answered the request.

@@ -2,7 +2,6 @@ package mqttbridge
 
 import (
 	"context"
-	"fmt"
 	"strings"
 	"time"
 
@@ -18,15 +17,14 @@ type acknowledgement struct {
 	bareID string
 }
 
-func isBareID(text string) bool { return !strings.ContainsAny(text, ":,") }
+func isBareID(text string) bool { return !strings.ContainsAny(text, ":,@") }
 
-// formatStoredCursor returns the text of one sender's cursor. It is no bare ID, so it also answers the repetitions of earlier entries.
-func formatStoredCursor(cursor kernwick.Cursor) string {
-	text := cursor.String()
-	if isBareID(text) {
-		return fmt.Sprintf("%s:handled=%d", text, cursor.IDs()[0].Sequence)
+// findLaterSkip returns the skip at the end of the cursor, unless that is id. Whether it passes id is up to the node.
+func (a *acknowledgement) findLaterSkip(id kernwick.ID) (skip kernwick.ID, isFound bool) {
+	for _, last := range a.cursor.IDs() {
+		skip, isFound = last, a.bareID == "" && !kernwick.NewCursor(id).Covers(last) && last.Skipped
 	}
-	return text
+	return skip, isFound
 }
 
 func (a *acknowledgement) answersEntry(id kernwick.ID) bool {

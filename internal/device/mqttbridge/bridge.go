@@ -33,8 +33,10 @@ type session struct {
 	config *Config
 	bootID string
 	topics topics
-	node   *local.Client
-	broker *paho.Client
+	// membership is that of the node.
+	membership string
+	node       *local.Client
+	broker     *paho.Client
 	// maxPacketBytes is the limit that the broker has announced, or that of MQTT.
 	maxPacketBytes int64
 	// lanes maps a sender to its *lane.
@@ -109,6 +111,7 @@ func (s *session) runUntilFailure(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	s.membership = health.Membership
 	if s.topics, err = newTopics(s.config.TopicTemplate, s.config.PrefixTemplate, health.Name, health.Site); err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/eclipse/paho.golang/paho"
 
 	"github.com/kernwick/kernwick"
+	"github.com/kernwick/kernwick/internal/device/local"
 )
 
 const (
@@ -34,9 +35,14 @@ var (
 // lane forwards the entries of one sender, with one outstanding. A consumer that misses it therefore cannot
 // see, or acknowledge, a later one first. No lane waits for another, so an entry blocks only its own sender.
 type lane struct {
-	// cursor has the consumer's statements about the sender, as far as this session knows them.
-	cursor kernwick.Cursor
-	acks   chan acknowledgement
+	// cursor has the consumer's statements about the sender, once isLoaded.
+	cursor   kernwick.Cursor
+	isLoaded bool
+	// laterSkip is the last skip that the node may have deferred. Until cursor covers it, the node has the position.
+	laterSkip kernwick.ID
+	// unreadGapStart is the first sequence of the retained gap notice if no consumer may have got that, or else 0.
+	unreadGapStart uint64
+	acks           chan acknowledgement
 	// idle is closed once the entry that was dispatched last is committed.
 	idle chan struct{}
 }
@@ -88,9 +94,7 @@ func (s *session) forwardEntries(ctx context.Context, fail func(error)) {
 			fail(err)
 			return
 		}
-		found, _ := s.lanes.LoadOrStore(entry.ID.Sender, &lane{
-			cursor: committed.Select(entry.ID.Sender), acks: make(chan acknowledgement, ackQueueLength),
-		})
+		found, _ := s.lanes.LoadOrStore(entry.ID.Sender, &lane{acks: make(chan acknowledgement, ackQueueLength)})
 		// The node can write a sender's next entry before the lane has the answer to its commit.
 		target, done := found.(*lane), make(chan struct{})
 		previous := target.idle
@@ -120,11 +124,21 @@ func readEntry(entry kernwick.Entry, err error) (_ kernwick.Entry, payload []byt
 
 // forwardEntry repeats entry until it is taken, and commits what the consumer has stated.
 func (s *session) forwardEntry(ctx context.Context, target *lane, entry kernwick.Entry, payload []byte) error {
+	if !target.isLoaded {
+		cursor, err := s.node.GetCommittedRanges(ctx, entry.ID.Sender)
+		if err != nil {
+			return err
+		}
+		target.cursor, target.unreadGapStart, target.isLoaded = cursor, findTrailingGapStart(cursor), true
+	}
 	if target.cursor.Covers(entry.ID) && (entry.Gap == nil || entry.Gap.Reason != kernwick.GapPassed) {
 		return nil // The node wrote it before a commit that passed it.
 	}
 	handled := target.cursor
-	handled.Advance(entry.ID)
+	local.AdvanceCursor(&handled, entry.ID, s.membership)
+	if s.config.CommitMode == CommitOnBroker {
+		entry = target.widenNotice(entry)
+	}
 	publication, err := buildPublication(entry, handled, &s.topics, s.config.CommitMode)
 	if err != nil {
 		return err
@@ -134,14 +148,28 @@ func (s *session) forwardEntry(ctx context.Context, target *lane, entry kernwick
 	}
 	state := s.backoffs.findBackoff(entry.ID)
 	ack, err := target.waitForAck(ctx, entry.ID, time.Until(state.resumeAt))
-	for ack == nil && err == nil {
-		ack, err = s.attemptDelivery(ctx, target, entry, *publication, state)
+	for isPassed := false; err == nil && !isPassed; {
+		if ack == nil {
+			ack, err = s.attemptDelivery(ctx, target, entry, *publication, state)
+		} else if isPassed, err = s.commitAck(ctx, target, ack, entry.ID); err == nil && !isPassed {
+			s.reportStall(state, publication.Topic, "the consumer has only skipped a later entry")
+			ack, err = target.waitForAck(ctx, entry.ID, s.config.RetryInterval)
+		}
 	}
-	if err != nil {
-		return err
-	}
-	target.cursor, err = s.node.Commit(ctx, ack.addToCursor(target.cursor, entry.ID))
 	return err
+}
+
+// commitAck reports whether the commit of ack has passed the entry with id.
+func (s *session) commitAck(ctx context.Context, target *lane, ack *acknowledgement, id kernwick.ID) (isPassed bool, err error) {
+	if skip, isFound := ack.findLaterSkip(id); isFound && !kernwick.NewCursor(target.laterSkip).Covers(skip) {
+		target.laterSkip = skip
+	}
+	isDeferred := !target.cursor.Covers(target.laterSkip)
+	target.cursor, err = s.node.Commit(ctx, ack.addToCursor(target.cursor, id))
+	if err == nil && isDeferred {
+		target.cursor, err = s.node.GetCommittedRanges(ctx, id.Sender)
+	}
+	return target.cursor.Covers(id), err
 }
 
 func (c *Config) computeRetryDelay(entry kernwick.Entry, attemptCount int) time.Duration {
@@ -174,6 +202,9 @@ func (s *session) attemptDelivery(ctx context.Context, target *lane, entry kernw
 	case err != nil:
 		return nil, err
 	case s.config.CommitMode == CommitOnBroker && (hasSubscriber || publication.Retain):
+		if !publication.Retain || hasSubscriber && s.requireSubscriberReports(ctx) == nil {
+			target.unreadGapStart = 0
+		}
 		return &acknowledgement{}, nil
 	}
 	ack, err := target.waitForAck(ctx, entry.ID, delay)

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/kernwick/kernwick"
@@ -181,5 +182,54 @@ func TestResetConsumerGetsAGapNoticeOnlyFromTheBridge(t *testing.T) {
 	}
 	if handled := robot.consumeThrough(storedCursors{}, later); len(handled) != 2 {
 		t.Errorf("the consumer handled %s, expected the notice and the message", handled)
+	}
+}
+
+func TestSkipOfALaterEntryDoesNotAnswerTheOutstandingOne(t *testing.T) {
+	f := startFixture(t, CommitOnAck)
+	robot, ids := f.connectConsumer("#"), []message.ID{f.Publish(protocol.Publish{}, nil), f.Publish(protocol.Publish{}, nil), f.Publish(protocol.Publish{}, nil)}
+	f.startBridge()
+	robot.receiveEntry(ids[0])
+	robot.sendAck(ids[1].String() + ":skipped")
+	robot.sendAck(ids[0].String())
+	cursor := robot.receiveEntry(ids[2]).Properties.User.Get("cursor")
+	robot.sendAck(cursor)
+	f.WaitUntilApplied(ids[2])
+	if !f.GetPeer(ids[0]).Applied || f.GetPeer(ids[1]).Applied || !strings.Contains(cursor, ids[1].String()+":skipped") {
+		t.Errorf("the peers are %+v and %+v, and the cursor is %s; expected the first applied and the second skipped", f.GetPeer(ids[0]), f.GetPeer(ids[1]), cursor)
+	}
+}
+
+func TestCursorKeepsTheEntriesOfAnEarlierSession(t *testing.T) {
+	f, stored := startFixture(t, CommitOnAck), storedCursors{}
+	robot := f.connectConsumer("#")
+	var last message.ID
+	for range 2 {
+		f.Publish(protocol.Publish{}, nil)
+		last = f.Publish(protocol.Publish{}, nil)
+		f.startBridge()
+		robot.consumeThrough(stored, last)
+		f.WaitUntilApplied(last)
+		f.stopBridge()
+	}
+	if expected := last.String() + ":handled=1-4@" + f.node.Membership(); stored[fleettest.Sender].String() != expected {
+		t.Errorf("the stored cursor is %s, expected %s", stored[fleettest.Sender], expected)
+	}
+}
+
+func TestRetainedNoticeCoversTheUnreadOnesThatItReplaces(t *testing.T) {
+	f := startFixture(t, CommitOnBroker)
+	f.stopNode()
+	f.startRejectingNode()
+	var last message.ID
+	for range 2 {
+		f.publishRejected()
+		last = f.publishRejected()
+		f.startBridge()
+		f.WaitUntil("the broker has the notice", func() bool { return f.node.CommittedRanges(fleettest.Sender).Covers(parseID(t, last.String())) })
+		f.stopBridge()
+	}
+	if notice := f.connectConsumer("#").receiveEntry(last); !strings.Contains(string(notice.Payload), `"first_sequence":1,"last_sequence":4`) {
+		t.Errorf("the retained notice is %s, expected the sequences 1 to 4", notice.Payload)
 	}
 }

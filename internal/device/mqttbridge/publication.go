@@ -26,7 +26,7 @@ func buildProperties(id kernwick.ID, topics *topics) *paho.PublishProperties {
 // buildPublication returns the MQTT message of entry, without the payload of a message. cursor includes entry.
 func buildPublication(entry kernwick.Entry, cursor kernwick.Cursor, topics *topics, mode CommitMode) (publication *paho.Publish, err error) {
 	properties := buildProperties(entry.ID, topics)
-	properties.User.Add("cursor", formatStoredCursor(cursor))
+	properties.User.Add("cursor", cursor.String())
 	publication = &paho.Publish{QoS: 1, Properties: properties}
 	message := entry.Message
 	if message == nil {

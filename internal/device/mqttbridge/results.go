@@ -39,7 +39,9 @@ func (s *session) forwardResults(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case result := <-s.results:
-			if err := s.node.ReportResult(ctx, result.ID, result.Result); err != nil {
+			if result.ID.GapStart > 0 {
+				s.config.Logger.Warn("a gap notice takes no result, and is only skipped", "id", result.ID, "code", result.Code)
+			} else if err := s.node.ReportResult(ctx, result.ID, result.Result); err != nil {
 				s.config.Logger.Warn("the node has not stored a result", "id", result.ID, "error", err)
 				continue
 			}

@@ -19,7 +19,9 @@ const maxBatchLength = 128
 type Source struct {
 	// Subscribe starts delivery after cursor. next must return once ctx has ended.
 	Subscribe func(ctx context.Context, cursor kernwick.Cursor) (next func() (kernwick.Entry, error), err error)
-	// Commit returns the shortened cursor.
+	// Membership is kernwick.Node.Membership.
+	Membership string
+	// Commit returns the shortened cursor. It must work after ctx has ended.
 	Commit func(kernwick.Cursor) (kernwick.Cursor, error)
 }
 
@@ -44,6 +46,7 @@ func (o *CopyOptions) getInterval(entry kernwick.Entry) time.Duration {
 // CopyEntries writes the entries of source, and commits them there. It returns nil after
 // options.MaxCount entries. After an error, the Spool must be opened again.
 func (s *Spool) CopyEntries(ctx context.Context, source Source, options CopyOptions) error {
+	s.membership = source.Membership
 	if err := s.resumeReports(&options); err != nil {
 		return err
 	}

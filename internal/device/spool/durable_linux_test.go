@@ -54,12 +54,10 @@ func TestEachStepOfAWriteIsSyncedBeforeTheNext(t *testing.T) {
 
 		"fsync ./spool/.kernwick/staged-000000000001-s00~a~1~1.bin",
 		"fsync ./spool/.kernwick/staged-000000000002-s00~a~1~2.bin",
-		"fsync ./spool",
 		"fsync ./spool/.kernwick",
 		"fdatasync ./spool/.kernwick/state-0",
 		"rename ./spool/000000000001-s00~a~1~1.bin",
 		"rename ./spool/000000000002-s00~a~1~2.bin",
-
 		"fsync ./spool",
 		"fsync ./spool/.kernwick",
 	}

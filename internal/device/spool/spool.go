@@ -22,6 +22,7 @@ import (
 	"strings"
 
 	"github.com/kernwick/kernwick"
+	"github.com/kernwick/kernwick/internal/base/durable"
 	"github.com/kernwick/kernwick/internal/device/local"
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
@@ -37,6 +38,8 @@ type Spool struct {
 	directory string
 	hidden    store.FS
 	stored    stateStore
+	// membership is that of the Source.
+	membership string
 }
 
 // Open creates or recovers the directory of owner, which is a result of FormatOwner. A new one starts at initial.
@@ -44,6 +47,7 @@ func Open(directory, owner string, initial kernwick.Cursor) (*Spool, error) {
 	if err := store.CreateDirectory(directory, 0o755); err != nil {
 		return nil, err
 	}
+	// This syncs directory first, which an earlier run may have been killed before.
 	hidden, err := store.NewOSFS(filepath.Join(directory, stateDirectoryName))
 	if err != nil {
 		return nil, err
@@ -95,7 +99,10 @@ func (s *Spool) recoverState() error {
 			err = s.hidden.Remove(name)
 		}
 	}
-	return err
+	if err != nil || coveredCount == 0 {
+		return err
+	}
+	return s.syncDirectories()
 }
 
 // Cursor returns the position after the last file.
@@ -105,7 +112,7 @@ func (s *Spool) Cursor() kernwick.Cursor {
 
 // Close releases the directory.
 func (s *Spool) Close() error {
-	return errors.Join(s.syncDirectories(), s.stored.closeFiles(), s.hidden.Close())
+	return errors.Join(s.stored.closeFiles(), s.hidden.Close())
 }
 
 // stagedEntry is an entry whose file is in the hidden directory, open and not yet synced.
@@ -140,12 +147,12 @@ func (s *Spool) commitBatch(batch []stagedEntry) (err error) {
 		ids = append(ids, staged.ID)
 		err = cmp.Or(err, staged.file.Sync(), staged.file.Close())
 	}
-	if err := cmp.Or(err, s.syncDirectories()); err != nil {
+	if err := cmp.Or(err, s.hidden.SyncDirectory()); err != nil {
 		return fmt.Errorf("sync the files in %s: %w", s.directory, err)
 	}
 	// The base covers only batches whose renames are durable, so it never precedes the state that a recovery falls back to.
 	if err = s.stored.renewBase(s.hidden); err == nil {
-		err = s.stored.storeBatch(ids)
+		err = s.stored.storeBatch(ids, s.membership)
 	}
 	if err != nil {
 		return fmt.Errorf("store the cursor in %s: %w", s.directory, err)
@@ -155,7 +162,7 @@ func (s *Spool) commitBatch(batch []stagedEntry) (err error) {
 			return err
 		}
 	}
-	return nil
+	return s.syncDirectories()
 }
 
 // selectContent returns the payload of a message, or a gap notice as JSON.
@@ -179,16 +186,15 @@ func selectExtension(contentType string) string {
 	return ".bin"
 }
 
-// revealFile shares the sync of the next batch. If a power loss undoes the rename, it also undoes what other programs did to the file.
+// revealFile must be followed by syncDirectories before any other sync: without a journal, the sync of a new staged file also writes the source of the rename.
 func (s *Spool) revealFile(name string) error {
 	return os.Rename(s.getHiddenPath(stagedFilePrefix+name), s.getVisiblePath(name))
 }
 
 // syncDirectories syncs the destination of the renames before their source.
 func (s *Spool) syncDirectories() error {
-	directory, err := os.Open(s.directory)
-	if err != nil {
+	if err := durable.SyncPath(s.directory); err != nil {
 		return err
 	}
-	return cmp.Or(directory.Sync(), directory.Close(), s.hidden.SyncDirectory())
+	return s.hidden.SyncDirectory()
 }

@@ -16,6 +16,7 @@ import (
 	"strings"
 
 	"github.com/kernwick/kernwick"
+	"github.com/kernwick/kernwick/internal/device/local"
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
@@ -132,10 +133,10 @@ func (s *stateStore) renewBase(directory store.FS) error {
 }
 
 // storeBatch stores the state after the entries with ids. After an error, the cursors are ahead of the disk.
-func (s *stateStore) storeBatch(ids []kernwick.ID) error {
+func (s *stateStore) storeBatch(ids []kernwick.ID, membership string) error {
 	for _, id := range ids {
 		cursor := s.cursors[id.Sender]
-		cursor.Advance(id)
+		local.AdvanceCursor(&cursor, id, membership)
 		s.cursors[id.Sender], s.changedTexts[id.Sender] = cursor, cursor.String()
 	}
 	return s.storeState(s.Count + uint64(len(ids)))

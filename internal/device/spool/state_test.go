@@ -21,7 +21,7 @@ func BenchmarkStoreBatch(b *testing.B) {
 			storeMessage := func(sender, sequence int) {
 				id := kernwick.ID{Sender: fmt.Sprint("s00/application-", sender), Epoch: 1, Sequence: uint64(sequence)}
 				testcheck.RequireNoError(b, stored.renewBase(files))
-				testcheck.RequireNoError(b, stored.storeBatch([]kernwick.ID{id}))
+				testcheck.RequireNoError(b, stored.storeBatch([]kernwick.ID{id}, ""))
 			}
 			for sender := range senderCount {
 				storeMessage(sender, 1)

@@ -178,6 +178,10 @@ func (s *Staging) ReplaceLeaf(issuer *Issuer, member *Member) error {
 	if err := cmp.Or(s.stageNodes(issuer, []Member{*member}), store.CreateDirectory(target, 0o700)); err != nil {
 		return err
 	}
+	stagedPath := filepath.Join(GetNodeDirectory(s.directory, member.Name), config.CredentialsFileName)
+	if err := durable.WriteFile(stagedPath, config.EncodeTransfer(member.Site), os.O_APPEND, 0o600); err != nil {
+		return err
+	}
 	credentialsName := config.CredentialsFileName
 	if member.PrivateKey == (identity.PrivateKey{}) {
 		// A copy of a credentials file without the key would overwrite the only key, on the device.

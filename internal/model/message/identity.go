@@ -75,7 +75,9 @@ func (s Serial) Compare(other Serial) int {
 }
 
 // After reports whether s follows other.
-func (s Serial) After(other Serial) bool { return s.Compare(other) > 0 }
+func (s Serial) After(other Serial) bool {
+	return s.Epoch > other.Epoch || s.Epoch == other.Epoch && s.Sequence > other.Sequence
+}
 
 // Append appends the epoch and the sequence.
 func (s Serial) Append(buffer []byte) []byte {

@@ -18,6 +18,8 @@ const (
 	authorityBlockType   = "KERNWICK AUTHORITY PUBLIC KEY"
 	// chainBlockType has an identity.Chain, unless the fleet's only root has signed the certificate. Released nodes ignore it.
 	chainBlockType = "KERNWICK CHAIN"
+	// transferBlockType has the name of the site to which the node was transferred. Released nodes ignore it.
+	transferBlockType = "KERNWICK TRANSFER"
 )
 
 // EncodeCredentials returns the content of a credentials file. If the private key is zero, it
@@ -39,12 +41,17 @@ func EncodePrivateKey(key identity.PrivateKey) []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: privateKeyBlockType, Bytes: key[:]})
 }
 
+// EncodeTransfer returns the PEM block that marks the credentials of a node as transferred to site.
+func EncodeTransfer(site string) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: transferBlockType, Bytes: []byte(site)})
+}
+
 // DecodeCredentials parses a credentials file, and checks that the private key
 // matches the certificate. It verifies the certificate only if the file has a chain.
 func DecodeCredentials(data []byte) (identity.Credentials, error) {
 	blocks := decodeBlocks(data)
 	certificate, err := decodeCertificate(blocks)
-	credentials := identity.Credentials{Certificate: certificate, Authority: blocks[authorityBlockType]}
+	credentials := identity.Credentials{Certificate: certificate, Authority: blocks[authorityBlockType], IsTransferred: blocks[transferBlockType] != nil}
 	switch {
 	case err != nil:
 		return identity.Credentials{}, err

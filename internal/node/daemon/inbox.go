@@ -213,3 +213,17 @@ func (d *Daemon) ReportStall(id message.ID, detail string) error {
 	err := d.runTurn(func(monotonic.Time) { argumentErr = d.engine.Inbox().ReportStall(id, detail) })
 	return cmp.Or(err, argumentErr)
 }
+
+// ListCommittedRanges calls inbox.Inbox.ListCommittedRanges.
+func (d *Daemon) ListCommittedRanges(sender message.Sender) inbox.Ranges {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.engine.Inbox().ListCommittedRanges(sender)
+}
+
+// CountExclusions calls inbox.Inbox.CountExclusions.
+func (d *Daemon) CountExclusions() uint64 {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.engine.Inbox().CountExclusions()
+}

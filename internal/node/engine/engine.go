@@ -144,6 +144,7 @@ func New(now monotonic.Time, config Config) (*Engine, error) {
 	engine.inbox, err = inbox.Open(now, inbox.Config{
 		FS: engine.config.FS, Submit: engine.submitJob, Capabilities: config.Capabilities, Random: config.Random, Logger: config.Logger,
 		FindDecoder: config.FindDecoder, Site: config.Credentials.Certificate.Site,
+		Membership: ComputeMembership(config.Credentials), IsTransferred: config.Credentials.IsTransferred,
 		KeepsDeltaBases: config.Credentials.Certificate.Role == identity.Leaf && !config.RefusesPayloadDeltas,
 	})
 	if err != nil {

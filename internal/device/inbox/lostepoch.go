@@ -1,0 +1,66 @@
+package inbox
+
+import (
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/receipt"
+)
+
+// lostEpochState belongs to a subscription whose cursor has a single epoch. If the ledger has lost that epoch, the
+// cursor passes recovered messages of earlier ones, and no range of it shows which of them the application has got.
+type lostEpochState struct {
+	// cursorStart is the end of that cursor's first range. It is zero once the disk has shown that the epoch exists.
+	cursorStart message.Serial
+	// noticedThrough is the end of the last notice.
+	noticedThrough message.Serial
+}
+
+func newLostEpochState(ranges Ranges) (state lostEpochState) {
+	if len(ranges) > 0 && ranges[0].Epoch == ranges.GetPosition().Epoch {
+		state.cursorStart = ranges[0].End()
+	}
+	return state
+}
+
+// queueLostEpochNotice queues a notice for the epoch before cursorStart, once the messages prove that the epoch of
+// cursorStart is lost: they continue after it without a message in it, or an earlier epoch has reused its sequence.
+func (s *stream) queueLostEpochNotice() {
+	start := s.cursorStart
+	if start == (message.Serial{}) {
+		return
+	}
+	count := countRunsThrough(s.runs, message.Serial{Epoch: start.Epoch})
+	if count < len(s.runs) {
+		s.cursorStart = message.Serial{}
+		if next := s.runs[count]; next.Epoch == start.Epoch || next.Outcome == receipt.Skipped { // A gap can span the epoch.
+			return
+		}
+	} else if count == 0 || s.runs[count-1].Last < start.Sequence || len(s.pending) > 0 {
+		return
+	}
+	if count == 0 || s.runs[count-1].Detail == bypassedDetail || !s.runs[count-1].End().After(s.noticedThrough) {
+		return
+	}
+	last := s.runs[count-1].End()
+	first := getFirstSequenceAfter(s.noticedThrough, last.Epoch, 1)
+	s.notices = append(s.notices, GapNotice{Sender: s.sender, Epoch: last.Epoch, First: first, Last: last.Sequence, Reason: GapPassed})
+	s.noticedThrough = last
+}
+
+// dropDisprovedBypass forgets that the application has bypassed serial, if an offer shows that its next epoch is not lost.
+func (s *stream) dropDisprovedBypass(serial message.Serial) {
+	set := s.stated[bypassed]
+	if !set.containsSerial(serial) {
+		return
+	}
+	index := set.countBefore(serial)
+	if start := set[index].last; hasEpoch(s.backlog, start.Epoch) || hasEpoch(s.pending, start.Epoch) {
+		s.stated[bypassed] = slices.Delete(set, index, index+1)
+	}
+}
+
+func hasEpoch(entries []*entry, epoch message.Epoch) bool {
+	index := countThrough(entries, message.Serial{Epoch: epoch})
+	return index < len(entries) && entries[index].serial.Epoch == epoch
+}

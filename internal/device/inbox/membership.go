@@ -1,0 +1,130 @@
+package inbox
+
+import (
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/model/message"
+)
+
+// A range covers the messages that targeted one membership, and spans the sequences of all others. After a transfer
+// those can target the device, and the former membership's unread messages never arrive. So the ranges of another
+// membership confirm nothing, and their sender gets a notice. See journal/decisions/cursor-membership.md.
+
+// formerMembershipDetail is the detail of that notice.
+const formerMembershipDetail = "the device has a new membership, as after a transfer; any message that the former one had not handled is lost, also a later one"
+
+// Membership identifies one enrollment of a device in one site. Zero names none.
+type Membership uint32
+
+// formerState is what a subscriber has to learn about a sender's messages to a former membership.
+type formerState struct {
+	// formerEnd is the position of a cursor that still needs its notice, or zero.
+	formerEnd message.Serial
+	// hasFormerCursor means that a cursor of this start has named another membership.
+	hasFormerCursor bool
+}
+
+// isNoticeFromStart reports whether r can be the notice that replaces the ranges of a former membership.
+func (r Range) isNoticeFromStart() bool { return r.Disposition == Missed && r.First == 1 }
+
+// holdsEntry reports whether serial is committed on this disk, or is one of its entries.
+func (s *stream) holdsEntry(serial message.Serial) bool {
+	_, isStored := searchEntries(s.backlog, serial)
+	return isStored || !serial.After(s.committed) || !serial.After(s.deleted)
+}
+
+// selectPresentRanges drops the ranges of former memberships. It returns none if the application has yet to state their notice.
+//
+// A range without a membership has that of the one before it, unless this disk has its last entry.
+// Before the first named one, that is a former membership only if the node is transferred.
+func (c *Config) selectPresentRanges(s *stream, ranges Ranges) Ranges {
+	var formerEnd, noticeEnd message.Serial
+	isFormer := c.IsTransferred
+	for _, stated := range ranges {
+		switch {
+		case stated.Membership != 0 && stated.Membership != c.Membership:
+			isFormer, formerEnd = true, stated.End()
+		case stated.isNoticeFromStart():
+			noticeEnd = stated.End()
+		case stated.Membership != 0 || isFormer && s.holdsEntry(stated.End()):
+			isFormer = false
+		case isFormer:
+			formerEnd = stated.End()
+		}
+	}
+	if c.IsTransferred && noticeEnd.After(formerEnd) {
+		// The commit of a notice makes holdsEntry true for the unnamed ranges that it has replaced.
+		index := slices.IndexFunc(ranges, func(r Range) bool { return r.isNoticeFromStart() && r.End() == noticeEnd })
+		if ranges[0].Membership == 0 && (index > 0 || len(ranges) > 1 && ranges[1].End() == noticeEnd) {
+			formerEnd = noticeEnd
+		}
+	}
+	if formerEnd == (message.Serial{}) {
+		return ranges
+	}
+	return slices.DeleteFunc(slices.Clone(ranges), func(r Range) bool {
+		isNotice := r.isNoticeFromStart() && (r.Membership == 0 || r.Membership == c.Membership)
+		return formerEnd.After(r.End()) || formerEnd == r.End() && !isNotice
+	})
+}
+
+// admitRanges is selectPresentRanges, and schedules the notice if that returns none.
+func (in *Inbox) admitRanges(s *stream, ranges Ranges) Ranges {
+	present := in.config.selectPresentRanges(s, ranges)
+	s.hasFormerCursor = s.hasFormerCursor || len(present) < len(ranges)
+	if len(present) == 0 {
+		s.formerEnd = ranges.GetPosition()
+		in.subscriber.markReady(s)
+	}
+	return present
+}
+
+// takeFormerNotice returns the notice that precedes the subscriber's next entry, if there is one. It reaches from the former
+// position to the first entry of this membership. If that arrives later, a second notice has the sequences between the two.
+func (in *Inbox) takeFormerNotice(s *stream) (_ Entry, isFound bool) {
+	first, end := s.position.Sequence+1, s.formerEnd
+	if end.After(s.position) {
+		s.position = end
+	}
+	// The consumers behind a subscriber of one entry per sender can have a cursor that it does not know.
+	mayHaveCursor := s.position != message.Serial{} || in.subscriber.isOnePerSender
+	if (in.config.IsTransferred || s.hasFormerCursor) && mayHaveCursor {
+		if before := s.findSerialBeforeNextEntry(); before.Sequence > s.position.Sequence {
+			end, s.position = before, before
+		}
+	}
+	if end == (message.Serial{}) {
+		return Entry{}, false
+	}
+	reason := GapExpired
+	if s.formerEnd != (message.Serial{}) {
+		first, reason, s.formerEnd = 1, GapPassed, message.Serial{}
+	}
+	return Entry{Gap: &GapNotice{Sender: s.sender, Epoch: end.Epoch, First: first, Last: end.Sequence, Reason: reason, Detail: formerMembershipDetail}}, true
+}
+
+// findSerialBeforeNextEntry returns the serial just before the subscriber's next entry, or zero if it has none or comes from an entry of this disk.
+func (s *stream) findSerialBeforeNextEntry() message.Serial {
+	index := countThrough(s.backlog, s.position)
+	if previous := s.getSerialBefore(index); index >= s.confirmedCount || previous != (message.Serial{}) && !s.position.After(previous) {
+		return message.Serial{}
+	}
+	next := s.backlog[index]
+	if next.gap != nil {
+		return message.Serial{Epoch: next.serial.Epoch, Sequence: next.gap.First - 1}
+	}
+	return message.Serial{Epoch: next.serial.Epoch, Sequence: next.serial.Sequence - 1}
+}
+
+// nameMembership returns ranges with membership in each of them.
+func (r Ranges) nameMembership(membership Membership) Ranges {
+	if !slices.ContainsFunc(r, func(stated Range) bool { return stated.Membership != membership }) {
+		return r
+	}
+	named := make(Ranges, 0, len(r))
+	for _, stated := range r {
+		stated.Membership = membership
+		named = named.appendRange(stated)
+	}
+	return named
+}

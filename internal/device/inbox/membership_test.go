@@ -1,0 +1,83 @@
+package inbox
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/kernwick/kernwick/internal/storage/store"
+)
+
+const formerMembership, presentMembership Membership = 1, 2
+
+func withMembership(isTransferred bool) func(*Config) {
+	return func(config *Config) { config.Membership, config.IsTransferred = presentMembership, isTransferred }
+}
+
+func noticeThrough(sequence uint64) Range {
+	return Range{Epoch: 1, First: 1, Last: sequence, Disposition: Missed}
+}
+
+func TestCursorOfAFormerMembershipConfirmsNothingAndGetsANotice(t *testing.T) {
+	for name, membership := range map[string]Membership{"named": formerMembership, "unnamed": 0} {
+		t.Run(name, func(t *testing.T) {
+			f, former := openWithoutSubscriber(t, store.NewMemFS(), withMembership(membership == 0)), handleThrough(4).nameMembership(membership)
+			if summary := f.commitAndSummarize(former); !slices.Equal(summary, former) {
+				t.Errorf("summary = %v before the notice, expected %v", summary, former)
+			}
+			f.inbox.Subscribe(Cursor{closures: former})
+			f.expectEntries("passed:1-4")
+			noticed := former.Add(noticeThrough(4))
+			if summary := f.commitAndSummarize(noticed); !slices.Equal(summary, Ranges{noticeThrough(4)}.nameMembership(presentMembership)) {
+				t.Errorf("summary = %v, expected only the notice", summary)
+			}
+			f.inbox.Subscribe(Cursor{closures: noticed})
+			f.sendOffers(newOffer(closures, 0, 2, 1), newOffer(closures, 2, 7, 1))
+			f.expectEntries("expired:5-6 7")
+			f.commitRanges(noticed.Add(Range{Epoch: 1, First: 5, Last: 6, Disposition: Missed}).Add(stateOnly(7)[0]))
+			f.expectClaims("refused 2-2 " + missedDetail + ", delivered 3-7, applied 3-7")
+		})
+	}
+}
+
+func TestOneNoticeReachesTheFirstStoredEntryOfThePresentMembership(t *testing.T) {
+	f := openWithoutSubscriber(t, store.NewMemFS(), withMembership(false))
+	f.sendOffers(newOffer(closures, 0, 7, 1), newOffer(closures, 7, 10, 1))
+	f.inbox.Subscribe(Cursor{closures: handleThrough(4).nameMembership(formerMembership)})
+	f.expectEntries("passed:1-6 7 10")
+}
+
+func TestTransferredNodeTakesAnUnnamedCursorOfItsOwnEntries(t *testing.T) {
+	f := openInbox(t, store.NewMemFS(), withMembership(true))
+	f.sendOffers(newOffer(closures, 0, 7, 1), newOffer(closures, 7, 10, 1))
+	f.expectEntries("7 10")
+	f = openWithoutSubscriber(t, f.fs.Crash(nil), withMembership(true))
+	f.inbox.Subscribe(Cursor{closures: stateOnly(7)})
+	f.expectEntries("10")
+	f.commitRanges(stateOnly(7))
+	f.expectClaims("delivered 1-10, applied 1-7")
+}
+
+func TestWipedNodeTakesTheCursorOfItsOwnMembership(t *testing.T) {
+	f := openWithoutSubscriber(t, store.NewMemFS(), withMembership(true))
+	cursor := handleThrough(2).nameMembership(presentMembership).Add(stateOnly(3)[0])
+	f.inbox.Subscribe(Cursor{closures: cursor})
+	f.sendOffers(newChain(closures, 1, 4)...)
+	f.expectEntries("4")
+	f.commitRanges(cursor)
+	f.expectClaims("delivered 1-4, applied 1-3")
+}
+
+func TestCommittedRangesOutlastARestartAndStateNoSkipAsHandled(t *testing.T) {
+	f := openWithReadMessages(t, 3)
+	f.sendGap(newGap(3, 4, 4))
+	f.sendOffers(newChain(closures, 5, 6)...)
+	expected := slices.Concat(stateOnly(1), skipOnly(2), stateOnly(3), Ranges{{Epoch: 1, First: 4, Last: 4, Disposition: Missed}}, stateOnly(5))
+	f.inbox.Commit(f.Now, Cursor{closures: expected}, nil, nil)
+	for restartCount := range 2 {
+		if actual := f.inbox.ListCommittedRanges(closures); !slices.Equal(actual, expected) {
+			t.Errorf("ranges after %d restarts = %v, expected %v", restartCount, actual, expected)
+		}
+		f.RunFor(commitDelay)
+		f = openInbox(t, f.fs.Crash(nil))
+	}
+}
