@@ -2,6 +2,7 @@ package kernwick
 
 import (
 	"encoding/hex"
+	"fmt"
 	"slices"
 	"time"
 
@@ -77,5 +78,10 @@ func (n *Node) Zones() Zones {
 }
 
 // AcknowledgeZones tells the site that the robot obeys the state with id, which is a [Zones.ID].
-// A clearance with level=applied waits for that. A repeated or older id has no effect.
-func (n *Node) AcknowledgeZones(id ID) error { return n.daemon.AcknowledgeZones(importID(id)) }
+// A clearance with level=applied waits for that. A repeated or older id has no effect, and that of a skip or a gap is an error.
+func (n *Node) AcknowledgeZones(id ID) error {
+	if id.Skipped || id.isGap() {
+		return fmt.Errorf("id %s states a skip or a gap, and so not that the robot obeys the zone state", id)
+	}
+	return n.daemon.AcknowledgeZones(importID(id))
+}

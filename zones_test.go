@@ -55,6 +55,11 @@ func TestZonesFollowAClosureWhileEntriesWait(t *testing.T) {
 		t.Fatalf("the robot may move in a clear zone, or the unacknowledged state %+v is applied", zones)
 	}
 	waitForZones(fleet, node, "the robot may move elsewhere", func(zones kernwick.Zones) bool { return zones.AllowsMotion("z02") })
+	skipped, gap := zones.ID, zones.ID
+	skipped.Skipped, gap.GapStart = true, gap.Sequence
+	if node.AcknowledgeZones(skipped) == nil || node.AcknowledgeZones(gap) == nil {
+		t.Errorf("%s or %s is accepted as an acknowledgement", skipped, gap)
+	}
 	fleettest.RequireSuccess(t, node.AcknowledgeZones(zones.ID))
 	fleet.WaitUntil("the state is applied", func() bool { return fleet.GetZoneClearance(protocol.LevelApplied).Clear })
 	fleet.ReleaseZone("door", closureID, protocol.ZonePayload{})

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
@@ -97,4 +98,21 @@ func TestInitNeedsAnExplicitChoiceForASingleVoter(t *testing.T) {
 	o := operator{T: t}
 	o.runCommand("init "+path+" --dir "+directory, cli.ExitCodeError, "2 of the 3 gateways", "--allow-single-voter")
 	o.runCommand("init "+path+" --dir "+directory+" --allow-single-voter", 0, "Warning")
+}
+
+func TestWithdrawalForAnUnknownClassFails(t *testing.T) {
+	o := connectOperator(t, apitest.StartFleetFrom(t, fleetWithClassSettings))
+	for _, flag := range []string{"--no-stop-guarantee", "--zone-state=false", "--robot=false"} {
+		o.runCommand("sites settings s00 --class robots "+flag, cli.ExitCodeError, `--class "robots" is unknown in s00`)
+	}
+	for _, arguments := range []string{"robot --no-stop-guarantee", "gateway --no-stop-guarantee", "agv --robot", "agv --robot=false"} {
+		o.runCommand("sites settings s00 --class "+arguments, 0)
+	}
+}
+
+func TestNewSiteRefusesZonesThatDifferOnlyInLetterCase(t *testing.T) {
+	path := apitest.WriteFleetFile(t, "sites: [{name: s00, zones: [dock, Dock], gateways: [{address: ADDRESS}]}]")
+	if _, err := fleet.LoadSpec(path); err == nil || !strings.Contains(err.Error(), "letter case") {
+		t.Errorf("the error is %v, expected one about the letter case", err)
+	}
 }

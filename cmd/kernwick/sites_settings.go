@@ -1,12 +1,14 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -60,18 +62,43 @@ func newSitesSettingsCommand() *cobra.Command {
 	}
 	return addAPIAction(command, func(api *connection, sites []string) error {
 		results := map[string]*client.Settings{}
+		isClassDeclared := false
 		for _, site := range sites {
 			settings, err := api.GetSettings(command.Context(), site)
+			isClassDeclared = isClassDeclared || err == nil && declaresClass(settings, change.class)
 			if err == nil && (change.class != "" || change.timeZone != "" || change.flags.Changed("history") || change.flags.Changed("positions-never-lapse")) {
 				settings, err = api.SetSettings(command.Context(), site, change.applyTo(*settings))
 			}
 			if err != nil {
 				return fmt.Errorf("settings of site %s: %w", site, err)
 			}
-			results[site] = settings
+			results[site], isClassDeclared = settings, isClassDeclared || declaresClass(settings, change.class)
+		}
+		if change.class != "" && !isClassDeclared {
+			if err := checkClassHasMembers(command.Context(), api, sites, change.class); err != nil {
+				return err
+			}
 		}
 		return printResult(&api.printer, results, func(output io.Writer) { printSettings(output, results) })
 	})
+}
+
+func declaresClass(settings *client.Settings, class string) bool {
+	_, isDeclared := settings.Classes[class]
+	return isDeclared || slices.Contains(settings.RobotClasses, class)
+}
+
+// checkClassHasMembers follows a withdrawal that has changed nothing. If class is misspelled, the declaration still applies.
+func checkClassHasMembers(ctx context.Context, api *connection, sites []string, class string) error {
+	for _, site := range sites {
+		list, err := api.ListMembers(ctx, "site="+site+",class="+class)
+		if err != nil {
+			return fmt.Errorf("members of class %q in site %s: %w", class, site, err)
+		} else if len(list.Members) > 0 {
+			return nil
+		}
+	}
+	return fmt.Errorf("--class %q is unknown in %s: no settings declare it and no member has it, so no declaration was withdrawn", class, strings.Join(sites, ", "))
 }
 
 func (c *settingsChange) applyTo(settings client.Settings) client.Settings {

@@ -74,7 +74,7 @@ func startTestCluster(t *testing.T, limits protocol.Limits, settings roster.Sett
 	}
 	c.startSite()
 	for _, robot := range ledgertest.AllRobots {
-		c.mustCall(&protocol.Request{Operation: &protocol.Register{Member: robot, Nonce: 1}})
+		c.mustCall(&protocol.Request{Operation: &protocol.Register{Member: robot, Nonce: 1, Capabilities: presentCapabilities}})
 	}
 	c.runFor(core.WitnessTimeout)
 	return c

@@ -27,7 +27,7 @@ type lockMonitor struct {
 type monitoredKey struct {
 	// reportedAt is when a relay last reported a start that was not waiting for the key, or 0.
 	reportedAt monotonic.Time
-	// heardAt is when a relay last reported any start, or 0.
+	// heardAt is when a relay last reported any start on an accepted machine, or 0.
 	heardAt         monotonic.Time
 	isGrantInFlight bool
 	// machineRefusedAt is when a machine that the binding refuses last used the key, or 0.
@@ -93,11 +93,14 @@ func (r *Replica) observeStarts(now monotonic.Time, periods []protocol.SightingP
 func (r *Replica) observeStart(now monotonic.Time, heard fsm.Sighting) (isChanging bool) {
 	index, incarnation := heard.Start.Member, heard.Start.Incarnation
 	enrolled, member, key := &r.Roster().Members[index], &r.state.Members.States[index], r.leadership.locks.editKey(index)
-	key.heardAt = now
+	isAccepted := enrolled.AcceptsMachine(heard.Start.MachineID)
+	if isAccepted {
+		key.heardAt = now
+	}
 	if incarnation == 0 {
 		return r.state.NeedsMarker(index)
 	}
-	if !enrolled.AcceptsMachine(heard.Start.MachineID) {
+	if !isAccepted {
 		key.machineRefusedAt = now
 		return member.IsNewRefusedMachine(heard.Start.MachineID)
 	}

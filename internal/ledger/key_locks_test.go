@@ -55,7 +55,7 @@ func (c *testCluster) getLock(member memberset.Index) keylock.Lock {
 
 func (c *testCluster) requestRegistration(member memberset.Index, machineID uint64) *protocol.Response {
 	return c.callLeader(&protocol.Request{Operation: &protocol.Register{
-		Member: member, Nonce: c.random.Uint64(), Expected: c.getLock(member).Latest, Capabilities: identity.Capabilities{MachineID: machineID},
+		Member: member, Nonce: c.random.Uint64(), Expected: c.getLock(member).Latest, Capabilities: identity.Capabilities{MachineID: machineID, HasStatusLimit: true},
 	}}).getLast()
 }
 

@@ -150,3 +150,10 @@ func TestConfirmedStartCanBeBoundToItsReportedMachine(t *testing.T) {
 	ledgertest.ExpectEqual(t, "bound machine", ledgertest.OwnMachine, c.mustCall(&protocol.Request{Operation: &protocol.BindMachine{Name: ledgertest.Robot0Name}}).Member.MachineID)
 	c.expectLeaseHolder(ledgertest.SecondStart)
 }
+
+func TestRefusedMachineDoesNotKeepTheSilentHolderFromBeingSuspended(t *testing.T) {
+	c, query := newBoundCluster(t)
+	c.silent = memberset.Of(ledgertest.Robot0)
+	c.runMachines(query, 2*protocol.SilenceTimeout, receipt.Start{Member: ledgertest.Robot0, Incarnation: ledgertest.FirstStart, MachineID: ledgertest.OtherMachine})
+	ledgertest.ExpectEqual(t, "suspended count", 1, c.getHealth().SuspendedCount)
+}

@@ -148,14 +148,14 @@ func TestRestartOfASuspendedRobotAddsNoWait(t *testing.T) {
 	c.expectClearance(zoneQuery, "clear")
 }
 
-func TestLongerLimitAppliesToAnEarlierSuspension(t *testing.T) {
+func TestLongerLimitIsNotSentToASuspendedRobotAndTakesBackNoClearance(t *testing.T) {
 	c := newStoppingCluster(t)
 	c.suspendRobots(ledgertest.Robot1)
-	suspendedAt := c.now
 	c.runFor(stopWait)
 	c.changeRobotClass(newGuaranteedClass(5 * time.Second))
 	c.closeAndConfirm(ledgertest.Robot1)
-	c.expectClearAfter(*zoneQuery, "robot-1:pending", 2*stopWait-c.now.Sub(suspendedAt))
+	c.expectLatestMessage(stateSender, ledgertest.Robot1, closedState)
+	c.expectClearance(zoneQuery, "clear")
 }
 
 func TestRestartedVoterDoesNotCountAWaitAgain(t *testing.T) {

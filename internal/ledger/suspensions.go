@@ -5,6 +5,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/fsm"
+	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 )
@@ -56,4 +57,16 @@ func (r *Replica) proposeSuspensions(now monotonic.Time) monotonic.Time {
 	}
 	monitor.nextSuspensionAt = max(nextAt, now.Add(suspensionScanInterval))
 	return monitor.nextSuspensionAt
+}
+
+// computeNextTermsTime returns when time alone next changes the terms or the limits of a lease, which takes a command, or NeverDue.
+func (r *Replica) computeNextTermsTime(now monotonic.Time) ledgertime.Lower {
+	if !r.state.HasEpoch() {
+		return ledgertime.NeverDue
+	}
+	dueAt := r.state.Zones.GetNextTermsTime()
+	if deadline, isFound := r.state.FindImmobilizationEnd(); isFound {
+		return min(dueAt, r.clock.GetLower(now)+ledgertime.Lower(deadline-r.clock.GetUpper(now)))
+	}
+	return dueAt
 }

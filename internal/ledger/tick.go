@@ -8,13 +8,15 @@ import (
 )
 
 // proposeTick commits ledger time when retention has to start or end, history to be purged, inherited deadlines to change,
-// a late freeze to be proven, or a commit to be dated.
+// a late freeze to be proven, a commit to be dated, or the terms of a lease to change.
 func (r *Replica) proposeTick(now monotonic.Time) monotonic.Time {
 	lead := r.leadership
 	isUrgent := r.awaitsFirstCommand() || r.clock.IsGapPending(&r.state.Stamp) || len(r.state.History.Freezes.Unproven) > 0
 	needsDate := r.state.Commits.HasUndated()
 	isUrgent = isUrgent || needsDate && lead.locks.hasWaitingStart
-	if lead.isTickInFlight || r.state.CountMessages() == 0 && !needsDate && r.state.Zones.Unpublished == nil && !r.state.Phase.Hold.IsWaiting && !isUrgent {
+	termsAt := r.computeNextTermsTime(now)
+	isIdle := r.state.CountMessages() == 0 && r.state.Zones.Unpublished == nil && !r.state.Phase.Hold.IsWaiting && termsAt == ledgertime.NeverDue
+	if lead.isTickInFlight || isIdle && !needsDate && !isUrgent {
 		return monotonic.Never
 	}
 	history := ledgertime.Lower(r.state.GetSettings().GetHistory())
@@ -22,6 +24,7 @@ func (r *Replica) proposeTick(now monotonic.Time) monotonic.Time {
 	if r.state.StartedThrough < r.state.LastNumber || needsDate {
 		due = r.state.Stamp.Lower + ledgertime.Lower(core.TickDelay)
 	}
+	due = min(due, termsAt)
 	if r.state.Zones.Unpublished != nil {
 		due = min(due, r.state.Zones.GetNextPublicationTime())
 	}

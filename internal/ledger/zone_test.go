@@ -29,7 +29,9 @@ import (
 var (
 	stateSender, payloadSender = zonestate.GetStateSender("s00"), zonestate.GetPayloadSender("s00")
 	zoneQuery                  = &protocol.ClearanceQuery{Zone: "z0"}
-	stateReader                = roster.ClassSettings{ZoneState: true}
+	// presentCapabilities are those of a node for which no door waits longer than the default max_staleness.
+	presentCapabilities = identity.Capabilities{HasStatusLimit: true}
+	stateReader         = roster.ClassSettings{ZoneState: true}
 )
 
 func newGuaranteedClass(maxStaleness time.Duration) roster.ClassSettings {
@@ -86,7 +88,7 @@ func (c *testCluster) confirmLatestMessage(sender message.Sender, incarnation re
 }
 
 func (c *testCluster) restartRobot(member memberset.Index) {
-	c.mustCall(&protocol.Request{Operation: &protocol.Register{Member: member, Nonce: 2, Expected: ledgertest.FirstStart}})
+	c.mustCall(&protocol.Request{Operation: &protocol.Register{Member: member, Nonce: 2, Expected: ledgertest.FirstStart, Capabilities: presentCapabilities}})
 }
 
 const closedState, openState = `{"max_staleness_ms":2000,"closed":["z0"]}`, `{"max_staleness_ms":2000,"closed":[]}`

@@ -8,6 +8,7 @@ import (
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/receipt"
+	"github.com/kernwick/kernwick/internal/model/zonestate"
 )
 
 // A device only names its start, so the relay enforces what that start may do. Its claims count once it is registered,
@@ -55,10 +56,35 @@ func (s *Session) GetLeaseTime() monotonic.Time {
 	terms := own.feed.Base.Leases.GetTerms(s.member)
 	// A device that has lost stored messages takes its age for proof that the rest of them is no longer retained.
 	currentAt := s.computeCurrentAt(terms.IsZonesOnly && !s.hasLostMessages)
-	if canBlockZone := !terms.AdmitsUnnamedStart; canBlockZone && currentAt <= own.leaseFloors.getFloor(s.member) {
+	if canBlockZone := !terms.AdmitsUnnamedStart; canBlockZone && (currentAt <= own.leaseFloors.getFloor(s.member) || s.hasRecentRefusal()) {
 		return 0
 	}
 	return currentAt
+}
+
+// noteRefusal follows a claim that refuses messages of progress. A refusal resolves a closure's payload, and the ledger's
+// revocation takes time, so the relay withholds the lease until that is due. See zonestate.RefusalTimeout.
+func (s *Session) noteRefusal(progress *cursor, claim *receipt.Claim) {
+	own := s.server.origins[s.server.config.Site]
+	if progress.sender != zonestate.GetPayloadSender(s.server.config.Site) {
+		return
+	}
+	// A record that the relay has not loaded yet, or has loaded as an old one, was published by then.
+	publishedBy := s.server.now
+	if own != nil && progress.stream != nil {
+		if refused := progress.stream.findEntry(claim.End()); refused != nil {
+			if refused.header != nil && !s.connection.Capabilities().AcceptsContentType(refused.header.ContentType) {
+				return // The ledger knows that from the registration, and does not count on that payload.
+			}
+			publishedBy = max(refused.arrivedAt, own.leaseFloors.loadedAt)
+		}
+	}
+	s.refusalEndsAt = max(s.refusalEndsAt, publishedBy.Add(zonestate.RefusalTimeout))
+}
+
+// hasRecentRefusal is false for a robot that gets the zone state, which lists the closure.
+func (s *Session) hasRecentRefusal() bool {
+	return s.server.currentAt < s.refusalEndsAt && s.cursors[s.server.stateSender] == nil
 }
 
 // isSuspended reports whether the session's start holds its key, and gets no lease until the ledger hears of it.

@@ -209,3 +209,27 @@ func TestClaimsOfAFormerDuplicateCountOnlyIfItsStartGetsTheKey(t *testing.T) {
 		}
 	}
 }
+
+func TestRefusedPayloadWithholdsTheLeaseUntilTheLedgerHasRevokedIt(t *testing.T) {
+	for _, hasZoneState := range []bool{false, true} {
+		f := newFixture(t)
+		f.attach(0)
+		f.setBlocks(0)
+		resolveMessage := func(sender message.Sender, outcome receipt.Outcome) {
+			header := message.Header{ID: message.ID{Sender: sender, Serial: newID(1).Serial}, Priority: message.Safety}
+			f.appendRecord(&feed.Record{Header: feed.NewHeader(&header), Audience: &feed.Audience{Targets: memberset.Of(testMember)}}, nil)
+			f.receive(wire.Receipt{Claims: []receipt.Claim{{Sender: sender, Epoch: 1, First: 1, Last: 1, Outcome: outcome}}}.Append(nil))
+		}
+		if hasZoneState {
+			resolveMessage(zonestate.GetStateSender(testSite), receipt.Delivered)
+		}
+		resolveMessage(zonestate.GetPayloadSender(testSite), receipt.Refused)
+		f.now = f.now.Add(zonestate.RefusalTimeout - 2)
+		f.confirmLeadership()
+		if hasLease := f.session.GetLeaseTime() != 0; hasLease != hasZoneState {
+			t.Errorf("with a zone state: %t; has a lease: %t", hasZoneState, hasLease)
+		}
+		f.confirmLeadership()
+		f.expectLeaseTime(f.server.CurrentAt())
+	}
+}

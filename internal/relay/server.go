@@ -111,7 +111,7 @@ func (s *Server) SetCurrentAt(currentAt monotonic.Time) { s.currentAt = max(s.cu
 func (s *Server) GetPresence() wire.Presence {
 	presence := wire.Presence{Site: s.config.Site}
 	for _, session := range s.sessions {
-		if !session.isAttached() || !session.connection.IsResponsive() {
+		if !session.isAttached() || !session.connection.IsResponsive() || session.isMachineRefused() {
 			continue
 		}
 		presence.Connected.Add(session.member)

@@ -95,6 +95,8 @@ type Session struct {
 	// withheld has, for each origin site, the last message that reportWithheldReceipt has reported.
 	withheld []message.ID
 	fallback string
+	// refusalEndsAt is set by noteRefusal.
+	refusalEndsAt monotonic.Time
 	// wasDuplicate is set by MarkDuplicates.
 	wasDuplicate bool
 	// isRegistering limits a device to one request in the ledger at a time.
@@ -432,6 +434,9 @@ func (s *Session) handleReceipt(now monotonic.Time, class link.Class, report wir
 		s.senders.addSender(progress, claim.End())
 		isUrgent := claim.End().After(progress.resolved) && progress.latestUrgent.After(progress.resolved)
 		progress.markResolved(claim.End())
+		if claim.Outcome == receipt.Refused {
+			s.noteRefusal(progress, claim)
+		}
 		if s.skipsClaimed && (class == link.Control || !s.hasRepeatedAttach) && claim.End().After(progress.sent) {
 			progress.restartAfter(claim.End(), s.member) // The Attach omitted the sender.
 		}

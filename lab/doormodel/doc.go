@@ -4,8 +4,11 @@
 //
 // The property is physical: from a clear answer until the release, no robot without the closure moves in or into the zone.
 // Time advances in ticks, and any number of other steps fits between two ticks. Every step is optional, so every delay
-// and partition is covered. Reads are linearizable and clocks are exact. Package keylock models two machines with one
-// key, and package historymodel two histories. Liveness is not modelled.
+// and partition is covered. Reads are linearizable and clocks are exact. Package keylock models the detection of two
+// machines with one key, and package historymodel two histories. Liveness is not modelled.
+//
+// A second model, in the permit files, leaves out the feed, the positions and the changes of leader. It adds changes of
+// the settings, immobilizations, removals, a second machine, refusals and the status of a bridge.
 //
 // The larger configurations take minutes:
 //

@@ -7,7 +7,6 @@ const (
 	noMutant mutant = iota
 	waitOmitsBrakingTime
 	waitOmitsEarlierLimit
-	waitKeepsLimitOfSuspension
 	blockCountsFromProposal
 	newLeaderTakesBlockForOld
 	blockDateNamesNoRecord
@@ -82,11 +81,7 @@ func (c *configuration) hasStopped(l *ledger, age, maxStaleness ticks) bool {
 }
 
 func (c *configuration) hasStoppedSinceBlock(l *ledger) bool {
-	maxStaleness := l.registeredStaleness
-	if c.mutant == waitKeepsLimitOfSuspension {
-		maxStaleness = l.stalenessAtBlock
-	}
-	return l.getHead().blocks != 0 && c.hasStopped(l, max(l.blockAge, l.datedBlockAge), maxStaleness)
+	return l.getHead().blocks != 0 && c.hasStopped(l, max(l.blockAge, l.datedBlockAge), l.registeredStaleness)
 }
 
 // isBeyondReach reports whether the position shows that the robot stands still before it can reach the zone.
@@ -152,12 +147,8 @@ func (c *configuration) setBlocks(l *ledger, blocks leaseBlocks, age ticks) {
 	next := l.getHead()
 	if next.blocks == 0 {
 		l.blockIndex, l.blockAge = l.head+1, 0
-		switch c.mutant {
-		case blockCountsFromProposal:
+		if c.mutant == blockCountsFromProposal {
 			l.blockAge = age
-		case waitKeepsLimitOfSuspension:
-			l.stalenessAtBlock = l.registeredStaleness
-		default:
 		}
 	}
 	if blocks == 0 && c.keepsEndedBlocks && !l.hasEndedBlock {

@@ -11,41 +11,54 @@ import (
 
 var isExhaustive = flag.Bool("exhaustive", false, "also search the configurations that take minutes")
 
-// searchStates visits every reachable state, or returns the shortest trace to a collision.
-// clearCount counts the states in which the zone is clear although the robot lacks the closure.
-func (c *configuration) searchStates() (stateCount, clearCount int, trace []string) {
-	initial := c.newInitialState()
-	initial.normalize()
-	queue, parents, visited := []state{initial}, []int32{-1}, map[state]struct{}{initial: {}}
+// searchViolation visits every reachable state, or returns the shortest trace to one for which isViolation holds.
+func searchViolation[State comparable](initial State, expand func(*State, func(State, string)), isViolation func(*State) bool) (stateCount int, trace []string) {
+	queue, parents, visited := []State{initial}, []int32{-1}, map[State]struct{}{initial: {}}
 	for index := 0; index < len(queue); index++ {
 		current := queue[index]
-		if current.hasCollision {
+		if isViolation(&current) {
 			for ; index > 0; index = int(parents[index]) {
-				trace = append(trace, c.describeStep(&queue[parents[index]], &queue[index]))
+				trace = append(trace, describeStep(expand, queue[parents[index]], queue[index]))
 			}
 			slices.Reverse(trace)
 			break
 		}
-		if current.isOccupied && !current.robot.hasClosure {
-			clearCount++
-		}
-		c.expandState(&current, func(next state, _ string) {
-			next.normalize()
+		expand(&current, func(next State, _ string) {
 			if _, isVisited := visited[next]; !isVisited {
 				visited[next], queue, parents = struct{}{}, append(queue, next), append(parents, int32(index))
 			}
 		})
 	}
-	return len(queue), clearCount, trace
+	return len(queue), trace
 }
 
-func (c *configuration) describeStep(from, to *state) (description string) {
-	c.expandState(from, func(next state, step string) {
-		if next.normalize(); next == *to {
+func describeStep[State comparable](expand func(*State, func(State, string)), from, to State) (description string) {
+	expand(&from, func(next State, step string) {
+		if next == to {
 			description = step
 		}
 	})
 	return description
+}
+
+// searchStates returns the shortest trace to a collision, if there is one.
+// clearCount counts the states in which the zone is clear although the robot lacks the closure.
+func (c *configuration) searchStates() (stateCount, clearCount int, trace []string) {
+	initial := c.newInitialState()
+	initial.normalize()
+	expand := func(s *state, emit func(state, string)) {
+		c.expandState(s, func(next state, step string) {
+			next.normalize()
+			emit(next, step)
+		})
+	}
+	stateCount, trace = searchViolation(initial, expand, func(s *state) bool {
+		if s.isOccupied && !s.robot.hasClosure {
+			clearCount++
+		}
+		return s.hasCollision
+	})
+	return stateCount, clearCount, trace
 }
 
 func (c configuration) withMutant(removed mutant) configuration {
@@ -127,7 +140,6 @@ func TestEachRuleAndAssumptionIsNeeded(t *testing.T) {
 	for name, config := range map[string]configuration{
 		"the wait omits braking_time":                        suspensions.withMutant(waitOmitsBrakingTime),
 		"the wait omits the limit of an earlier start":       shorterLimit.withMutant(waitOmitsEarlierLimit),
-		"the wait is fixed at the suspension":                longerLimit.withMutant(waitKeepsLimitOfSuspension),
 		"a suspension counts from its proposal":              suspensions.withMutant(blockCountsFromProposal),
 		"a new leader takes a suspension for old":            suspensions.withMutant(newLeaderTakesBlockForOld),
 		"a date applies to a later suspension":               suspensions.withMutant(blockDateNamesNoRecord),

@@ -90,9 +90,7 @@ type ledger struct {
 
 	// declaredStaleness is that of the class, and registeredStaleness the longest since the robot's start.
 	declaredStaleness, registeredStaleness, earlierStaleness ticks
-	// stalenessAtBlock is registeredStaleness at blockIndex. Only a mutant sets it.
-	stalenessAtBlock ticks
-	position         position
+	position                                                 position
 
 	// The leader counts these ages from its own application of the command.
 	closureAge, blockAge, limitChangeAge ticks
@@ -176,7 +174,7 @@ func (s *state) normalize() {
 		l.closureAge, l.closureIndex = 0, 0
 	}
 	if l.getHead().blocks == 0 {
-		l.blockAge, l.blockIndex, l.hasBlockDate, l.stalenessAtBlock = 0, 0, false, 0
+		l.blockAge, l.blockIndex, l.hasBlockDate = 0, 0, false
 	}
 	if !l.hasEndedBlock {
 		l.endedBlockAge = 0

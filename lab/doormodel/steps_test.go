@@ -173,7 +173,8 @@ func (c *configuration) expandOperator(s *state, emit emitter) {
 		c.endPark(&next.ledger, parkedAsSpare, spareNeedsNoState)
 		emit(next, "the spare gets a position")
 	}
-	if next := *s; s.used.limitChanges < c.limits.limitChanges {
+	// The second model has the longer limit that a robot without a lease is not sent.
+	if next := *s; s.used.limitChanges < c.limits.limitChanges && (blocks == 0 || l.declaredStaleness == longStaleness) {
 		next.used.limitChanges++
 		next.ledger.declaredStaleness = shortStaleness + longStaleness - l.declaredStaleness
 		if next.ledger.declaredStaleness > l.registeredStaleness {

@@ -58,7 +58,7 @@ var defects = []defect{
 	},
 	{
 		name: "new holder does not wait for the former lease", scenario: "clones.yaml", expectedRule: checker.RuleMovingRobot,
-		replacements: []replacement{{"internal/ledger/fsm/zones/key_locks.go", "if revokedAt == nil {", "if revokedAt == nil || true {"}},
+		replacements: []replacement{{"internal/ledger/permit/permit.go", "if period.IsOfFormerStart {", "if false {"}},
 	},
 	{
 		name: "claims count before their start holds the key", scenario: "clones.yaml", expectedRule: checker.RuleMovingRobot,
@@ -104,11 +104,11 @@ var defects = []defect{
 	},
 	{
 		name: "stop guarantee omits the braking time", scenario: "braking.yaml", expectedRule: checker.RuleMovingRobot,
-		replacements: []replacement{{"internal/ledger/fsm/zones/zone_validity.go", "brakingTime := s.getLongestBrakingTime(index)", "brakingTime := time.Duration(0)"}},
+		replacements: []replacement{{"internal/ledger/fsm/zones/zone_validity.go", "BrakingTime: s.getLongestBrakingTime(index)", "BrakingTime: 0"}},
 	},
 	{
 		name: "suspension counts at once", scenario: "suspension.yaml", expectedRule: checker.RuleMovingRobot,
-		replacements: []replacement{{"internal/ledger/fsm/zones/zone_validity.go", "case revokedAt == 0:", "case revokedAt == 0 || s.Members.States[index].IsSuspended:"}},
+		replacements: []replacement{{"internal/ledger/fsm/zones/clearance_robots.go", "robot.KeptOutFrom = motionEnd", "if robot.KeptOutFrom = motionEnd; member.IsSuspended { robot.KeptOutFrom = 0 }"}},
 	},
 	{
 		name: "suspended robot gets a lease without a return", scenario: "return.yaml", expectedRule: checker.RuleMovingRobot,
@@ -123,7 +123,7 @@ var defects = []defect{
 	},
 	{
 		name: "lookahead need not cover the braking time", scenario: "short-lookahead.yaml", expectedRule: checker.RuleMovingRobot,
-		replacements: []replacement{{"internal/ledger/fsm/zones/zone_validity.go", "now.Add(lookahead)", "now.Add(lookahead+s.getLongestBrakingTime(index))"}},
+		replacements: []replacement{{"internal/ledger/fsm/zones/zone_validity.go", "member.Position.GetLookahead() >=", "member.Position.GetLookahead()+s.getLongestBrakingTime(index) >="}},
 	},
 	{
 		name: "position with a lookahead outlasts its ttl", scenario: "lookahead.yaml", expectedRule: checker.RuleMovingRobot,

@@ -16,9 +16,14 @@ import (
 
 // loseEnrollmentOfRobot3 reinstalls the gateways from a rosters file that lacks robot3, which keeps running, and
 // recovers the site. Every other condition of a resume is then met.
-func loseEnrollmentOfRobot3(t *testing.T, site string) *testFleet {
+func loseEnrollmentOfRobot3(t *testing.T, site string, isIssuerLost bool) *testFleet {
 	isReinstalled := false
 	f := startFleet(t, fleetOptions{sites: []string{site}, configure: func(config *engine.Config, _ *fleet.Authority) {
+		if isReinstalled && isIssuerLost && config.Credentials.Certificate.Name == robot3 {
+			credentials := *config.Credentials
+			credentials.Certificate.Signature[0]++
+			config.Credentials = &credentials
+		}
 		if isReinstalled && len(config.Rosters) > 0 {
 			genesis := *config.Rosters[0]
 			index, _ := genesis.Find(robot3)
@@ -28,6 +33,9 @@ func loseEnrollmentOfRobot3(t *testing.T, site string) *testFleet {
 	}})
 	isReinstalled = true
 	f.injectFault(scenario.ActionWipe, f.listNodes("s00-gateway")...)()
+	if isIssuerLost {
+		f.injectFault(scenario.ActionKill, robot3)()
+	}
 	f.Run(5 * time.Minute) // The robots have dialed in vain for long.
 	f.recoverSite("s00")
 	f.mustCall("s00", protocol.Request{Operation: &protocol.SetPositions{Positions: map[string][]string{robot1: {"z00"}, robot2: {"z00"}}, TTL: time.Minute}})
@@ -42,7 +50,7 @@ func TestRunningRobotWhoseEnrollmentIsLostPreventsTheResume(t *testing.T) {
 		for _, isEnrolledAgain := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s enrolled=%t", site, isEnrolledAgain), func(t *testing.T) {
 				t.Parallel()
-				f := loseEnrollmentOfRobot3(t, site)
+				f := loseEnrollmentOfRobot3(t, site, false)
 				requireRefusal := func(expectedText string) {
 					t.Helper()
 					if err := f.callLedger("s00", protocol.Request{Operation: &protocol.Resume{}}).Err; err == nil || !strings.Contains(err.Detail, expectedText) {
@@ -63,5 +71,13 @@ func TestRunningRobotWhoseEnrollmentIsLostPreventsTheResume(t *testing.T) {
 				f.requireState("s00-gateway-0000", protocol.PhaseServing)
 			})
 		}
+	}
+}
+
+func TestRunningRobotWhoseIssuerIsLostTooPreventsTheResume(t *testing.T) {
+	t.Parallel()
+	f := loseEnrollmentOfRobot3(t, "{gateway: 3, robot: 3}", true)
+	if err := f.callLedger("s00", protocol.Request{Operation: &protocol.Resume{}}).Err; err == nil || !strings.Contains(err.Detail, robot3+" has an enrollment") {
+		t.Fatalf("the resume was answered with %v, expected a refusal that names %s", err, robot3)
 	}
 }

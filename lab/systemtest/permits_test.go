@@ -222,3 +222,22 @@ func TestRobotThatReturnsBeforeAClosureIsPublishedWaitsForIt(t *testing.T) {
 		}
 	}
 }
+
+func TestRobotThatIsDeniedALeaseIsNotReadyAndReportsAProblem(t *testing.T) {
+	t.Parallel()
+	for _, hasZoneState := range []bool{false, true} {
+		f := startPermitFleet(t, hasZoneState)
+		expectHealth := func(isReady bool, problem string) {
+			t.Helper()
+			if health := f.GetHealth(robot1); health.Ready != isReady || !strings.Contains(health.Problem, problem) || (health.Problem == "") != (problem == "") {
+				t.Fatalf("t=%v: the health is %+v, expected ready: %t and the problem %q", f.Now(), health, isReady, problem)
+			}
+		}
+		f.parkRobot1()
+		f.Run(time.Second)
+		expectHealth(false, "is a duplicate")
+		f.mustCall("s00", protocol.Request{Operation: &protocol.Unpark{Name: robot1}})
+		f.Run(2 * time.Second)
+		expectHealth(true, "")
+	}
+}

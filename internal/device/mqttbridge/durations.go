@@ -1,6 +1,10 @@
 package mqttbridge
 
-import "time"
+import (
+	"time"
+
+	"github.com/kernwick/kernwick/internal/model/zonestate"
+)
 
 // For config.go.
 const (
@@ -10,8 +14,8 @@ const (
 // For status.go.
 const (
 	statusInterval = 250 * time.Millisecond
-	// statusValidity is how long a consumer may rely on one status.
-	statusValidity = time.Second
+	// statusValidity is the longest that a consumer may rely on one status.
+	statusValidity = zonestate.StatusValidity
 )
 
 // For zones.go.

@@ -1,6 +1,7 @@
 package mqttbridge
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/device/local"
+	"github.com/kernwick/kernwick/internal/model/zonestate"
 )
 
 const (
@@ -22,7 +24,7 @@ const (
 type status struct {
 	Ready                 bool   `json:"ready"`
 	StalenessMilliseconds int64  `json:"staleness_ms"`
-	ValidForMilliseconds  int64  `json:"valid_for_ms,omitempty"`
+	ValidForMilliseconds  int64  `json:"valid_for_ms"`
 	UncommittedCount      int    `json:"uncommitted_count,omitempty"`
 	Problem               string `json:"problem,omitempty"`
 	deadline
@@ -33,23 +35,26 @@ type status struct {
 type statusTracker struct {
 	// currentAt is when the node last was current with nothing left to forward, or zero.
 	currentAt monotonic.Time
+	bootID    string
 }
 
-// computeStatus takes a health that was requested at requestedAt.
+// computeStatus takes a health that was requested at requestedAt. The status permits no motion beyond the limit that the
+// ledger waits for, whatever limit the consumer has.
 func (t *statusTracker) computeStatus(health local.Health, requestedAt, now monotonic.Time) status {
 	if health.Ready && health.UncommittedCount == 0 {
 		t.currentAt = requestedAt.Add(-time.Duration(min(health.StalenessMilliseconds, unknownStalenessMilliseconds)) * time.Millisecond)
 	}
-	result := status{
-		StalenessMilliseconds: unknownStalenessMilliseconds, ValidForMilliseconds: statusValidity.Milliseconds(),
-		UncommittedCount: health.UncommittedCount, Problem: health.Problem,
-	}
+	result := status{StalenessMilliseconds: unknownStalenessMilliseconds, UncommittedCount: health.UncommittedCount, Problem: health.Problem}
+	validUntil := now
 	if t.currentAt != 0 {
 		staleness := max(now.Sub(t.currentAt).Milliseconds()+1, health.StalenessMilliseconds)
 		result.Ready, result.StalenessMilliseconds = health.Ready, min(staleness, unknownStalenessMilliseconds)
-	} else if health.Ready {
-		result.Problem = "the bridge has not yet forwarded the waiting entries"
+		validUntil = max(now, min(now.Add(statusValidity), t.currentAt.Add(zonestate.DefaultMaxStaleness)))
 	}
+	if validUntil == now && health.Ready {
+		result.Problem = cmp.Or(result.Problem, "the bridge has not yet forwarded the waiting entries")
+	}
+	result.ValidForMilliseconds, result.deadline = validUntil.Sub(now).Milliseconds(), newDeadline(t.bootID, validUntil)
 	return result
 }
 
@@ -70,17 +75,14 @@ func (s *session) publishStatuses(ctx context.Context) error {
 	if _, err := s.broker.Publish(ctx, &paho.Publish{Topic: s.topics.status, Retain: true, Payload: disconnectedStatus}); err != nil {
 		return fmt.Errorf("publish to %s: %w", s.topics.status, err)
 	}
-	var tracker statusTracker
+	tracker := statusTracker{bootID: s.bootID}
 	for {
 		requestedAt := s.config.readClock()
 		health, err := s.node.GetHealth(ctx)
 		if err != nil {
 			return err
 		}
-		now := s.config.readClock()
-		current := tracker.computeStatus(health, requestedAt, now)
-		current.deadline = newDeadline(s.bootID, now.Add(statusValidity))
-		payload, err := json.Marshal(current)
+		payload, err := json.Marshal(tracker.computeStatus(health, requestedAt, s.config.readClock()))
 		if err != nil {
 			return err
 		}

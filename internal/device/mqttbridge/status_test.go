@@ -78,3 +78,24 @@ func TestStalenessIncludesASuspendUntilTheEntriesAreForwarded(t *testing.T) {
 		t.Errorf("status = %+v, expected a staleness of at least 1 h", actual)
 	}
 }
+
+func TestStatusEndsAtTheDefaultMaxStaleness(t *testing.T) {
+	var tracker statusTracker
+	now := monotonic.Time(time.Hour)
+	for _, step := range []struct {
+		health           local.Health
+		expectedValidity int64
+	}{
+		{local.Health{Ready: true, StalenessMilliseconds: 1999}, 1},
+		{local.Health{Ready: true, StalenessMilliseconds: 100}, 1000},
+		{local.Health{Ready: true, StalenessMilliseconds: 100, UncommittedCount: 1}, 900},
+		{local.Health{Ready: true, StalenessMilliseconds: 100, UncommittedCount: 1}, 0},
+	} {
+		now = now.Add(time.Second)
+		actual := tracker.computeStatus(step.health, now, now)
+		if actual.ValidForMilliseconds != step.expectedValidity || actual.ValidUntilMilliseconds != time.Duration(now).Milliseconds()+step.expectedValidity ||
+			(actual.Problem != "") != (step.expectedValidity == 0) {
+			t.Errorf("status = %+v after step %+v", actual, step)
+		}
+	}
+}

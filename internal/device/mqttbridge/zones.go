@@ -78,10 +78,12 @@ func (s *session) publishZones(ctx context.Context) (err error) {
 	}
 }
 
-// parseZoneAck parses the payload of an acknowledgement, if it is the id of a zone state.
+// parseZoneAck parses the payload of an acknowledgement, if it starts with the id of a zone state.
+// Any suffix but that of formatID makes the result Skipped, since it does not state that the robot obeys the state.
 func parseZoneAck(payload []byte) (id kernwick.ID, isZoneState bool) {
-	text, _, _ := strings.Cut(strings.TrimSpace(string(payload)), ":")
+	text, suffix, _ := strings.Cut(strings.TrimSpace(string(payload)), ":")
 	id, err := kernwick.ParseID(text)
+	id.Skipped = strings.Trim(suffix, "0123456789") != ""
 	sender := message.Sender(id.Sender)
 	return id, err == nil && sender == zonestate.GetStateSender(sender.Site())
 }
@@ -99,6 +101,9 @@ func (s *session) forwardZoneAcks(ctx context.Context) error {
 }
 
 func (s *session) forwardZoneAck(ctx context.Context, id kernwick.ID) {
+	if id.Skipped {
+		return
+	}
 	if err := s.node.AcknowledgeZones(ctx, id); err == nil {
 		s.acknowledgedZones.Store(&id)
 	} else if ctx.Err() == nil {

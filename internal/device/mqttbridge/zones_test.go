@@ -135,3 +135,12 @@ func TestHeldSitePermitsNoMotionThroughTheSocketOrTheBridge(t *testing.T) {
 		t.Errorf("zones = %+v with error %v, expected the closure and no validity", zones, err)
 	}
 }
+
+func TestOnlyAnIDOfTheZonesTopicAcknowledgesAZoneState(t *testing.T) {
+	const id = "s00~kernwick.zones~1k2j~42"
+	for suffix, isHandled := range map[string]bool{"": true, ":86401000": true, ":skipped": false, ":86401000:skipped": false} {
+		if parsed, isZoneState := parseZoneAck([]byte(id + suffix)); !isZoneState || parsed.Skipped == isHandled {
+			t.Errorf("%s%s is parsed as %+v (zone state: %t), expected handled: %t", id, suffix, parsed, isZoneState, isHandled)
+		}
+	}
+}

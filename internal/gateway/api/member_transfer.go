@@ -89,7 +89,7 @@ func (x *exchange) checkDestination(member *protocol.Member, enrollment *protoco
 	case slices.Contains(origin.Settings.RobotClasses, member.Class) && !slices.Contains(destination.Settings.RobotClasses, member.Class):
 		return newProblem(http.StatusUnprocessableEntity, "site", destination.Site, "lacks class %s in robot_classes, so its clearances would not wait for %s", member.Class, member.Name)
 	case !origin.Settings.Classes[member.Class].Implies(destination.Settings.Classes[member.Class]):
-		return newProblem(http.StatusUnprocessableEntity, "site", destination.Site, "declares more for class %s than site %s does, in zone_state or the stop guarantee; "+
+		return newProblem(http.StatusUnprocessableEntity, "site", destination.Site, "declares more for class %s than site %s does, in zone_state, zones_only, reports_position or the stop guarantee; "+
 			"if %s meets that, remove it and enroll it there", member.Class, origin.Site, member.Name)
 	case siteRoster != nil && siteRoster != destination && (siteRoster != origin || index != member.Index):
 		return newProblem(http.StatusConflict, "name", member.Name, "already belongs to a member of site %s", siteRoster.Site)

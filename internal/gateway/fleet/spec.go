@@ -113,7 +113,7 @@ func (s *Site) validate() error {
 	if err := message.ValidateName("site name", s.Name); err != nil {
 		return s.position.Key("name").Wrap(err)
 	}
-	if err := roster.ValidateZones(s.Zones); err != nil {
+	if err := cmp.Or(roster.ValidateZones(s.Zones), roster.CheckZoneSpellings(nil, s.Zones)); err != nil {
 		return s.position.Key("zones").Wrap(err)
 	}
 	if len(s.Nodes) > maxSiteNodeCount {

@@ -10,7 +10,7 @@ func (s *State) beginEpoch(proposed message.Epoch) {
 	// A voter that kept running has measured the outage, but may lack the entry that ended a statement.
 	s.LapseDeadlines()
 	// If the volumes were rolled back, robots may have leases that this log does not show.
-	s.Commits.RestartWaits()
+	s.RestartWaits(s.HasHadLease)
 	s.setEpoch(max(s.GetMessageEpoch()+1, proposed))
 	s.NeedsEpoch = false
 	s.finishFounding()

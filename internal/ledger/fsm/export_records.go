@@ -111,9 +111,10 @@ func (x *Exporter) writeSite(target *core.Site) {
 
 func (x *Exporter) writeMember(index memberset.Index) {
 	member, robot := &x.Members.States[index], x.Zones.GetRobot(index)
+	former := member.Permit.ComputeFormerLimits(&x.Commits)
 	x.WriteRecord(&export.Member{
 		Index: uint32(index), Capabilities: exportCapabilities(member.Capabilities), IsDuplicate: member.Lock.State == keylock.Duplicate,
-		StopGuarantee: (*export.StopGuarantee)(robot.Guarantee), EarlierMaxStaleness: robot.EarlierMaxStaleness, EarlierBrakingTime: robot.EarlierBrakingTime,
+		StopGuarantee: (*export.StopGuarantee)(robot.Guarantee), EarlierMaxStaleness: former.MaxStaleness, EarlierBrakingTime: former.BrakingTime,
 		RefusedSequence: robot.RefusedSequence, IsOffSite: member.IsOffSite, WithdrawnName: member.WithdrawnName,
 		IsUnreachable: member.IsUnreachable, LastZones: member.Zones, Parking: member.ExportParking(), IsSpare: member.IsSpare(),
 		Certificate: exportCertificateUse(member.Certificate),

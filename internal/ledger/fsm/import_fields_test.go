@@ -34,7 +34,7 @@ var fieldClassesByType = map[reflect.Type]ledgertest.FieldClasses{
 	// Of Lock only a duplicate lasts. Each start registers and confirms again, and so repeats its withdrawals.
 	reflect.TypeFor[members.MemberState](): {
 		Exported: "Lock Capabilities Zones IsOffSite WithdrawnName IsUnreachable Parking Certificate", Derived: "Permit WasLocated",
-		Ended: "RevokedAt Nonce Applicant Position Immobilization RegisteredAt EmptyStartEpoch ReportedMachineID RefusedMachineIDs " +
+		Ended: "HasWaitedForKey Nonce Applicant Position Immobilization RegisteredAt EmptyStartEpoch ReportedMachineID RefusedMachineIDs " +
 			"CapabilitiesIncarnation Withdrawals Order IsSuspended",
 	},
 }
@@ -71,6 +71,8 @@ func TestImportKeepsTheExportedFieldsOfScalarsAndMembers(t *testing.T) {
 	member.Capabilities.HasPositions, member.Capabilities.HasRenewals = false, false
 	// Without this, the ledger only paces zone states more cautiously.
 	member.Capabilities.HasStateDeltas = false
+	// Without this, a door only waits longer until a relay reports the start.
+	member.Capabilities.HasStatusLimit = false
 	f.AnsweredMembers = map[string]core.AnsweredMembers{f.SiteName: {Fingerprints: []uint32{77}, ExtensionCount: 1}}
 	f.Replacements[0].Site = f.SiteName
 	f.UncheckedNames = nil

@@ -188,8 +188,10 @@ func TestExportHasEveryLastingFieldOfTheZones(t *testing.T) {
 	expected.Unpublished, expected.NextBroadcastAt, expected.RosterVersion, expected.IsMarkerDue = nil, 0, 0, false
 	expected.Unnamed, expected.RecipientsMark, expected.ZonesOnlyMark, expected.Zones[0].ClosedMark = nil, 0, 0, 1
 	expected.Awaited, expected.PacedUntil = nil, 0
+	expected.Lacking, expected.OverdueAt, expected.LongerLimitAt = nil, 0, 0
 	robot := &expected.Robots[0]
-	robot.FirstSequence, robot.Confirmed, robot.IsGuaranteeSuspended, robot.GuaranteeIncarnation, robot.GuaranteeMark = 0, [2]uint64{}, false, 0, 0
+	robot.ShorterLimit = 0
+	robot.FirstSequence, robot.Confirmed, robot.IsGuaranteeSuspended, robot.GuaranteeIncarnation = 0, [2]uint64{}, false, 0
 	for _, payload := range []*zones.PublishedPayload{&expected.Zones[0].Reopening, &expected.Zones[0].Closures[0].Payload} {
 		payload.Confirmed, payload.AddedMark, payload.Digest = receipts.LevelSets{}, 0, zones.NewPublishedPayload(payload.ZonePayload).Digest
 	}

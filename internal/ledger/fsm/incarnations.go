@@ -27,10 +27,10 @@ func (s *State) registerIncarnation(request *protocol.Register) Result {
 		if s.History.LossEpoch == 0 { // Otherwise a start of the replaced history may run.
 			event.Kind = keylock.RegisterFirst
 		}
-		s.applyLockEvent(index, event, machineID)
 		s.RecordStart(request, event.Start)
+		s.applyLockEvent(index, event, machineID)
 		s.RegisterGuarantee(index)
-		isAccepted, member.Applicant = true, keylock.Applicant{}
+		isAccepted, member.Nonce, member.Applicant = true, request.Nonce, keylock.Applicant{}
 	} else if !isAccepted {
 		member.Applicant = member.Applicant.RecordRequest(request.Nonce, keylock.Time(s.Stamp.Upper))
 	}

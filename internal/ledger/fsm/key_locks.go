@@ -60,9 +60,7 @@ func (s *State) applyLockChanges(changes *LockChanges) {
 		}
 	}
 	for _, granted := range changes.Grants {
-		if s.applyLockEvent(granted.Member, keylock.Event{Kind: keylock.Grant, Start: granted.Incarnation}, 0) {
-			s.RecordGrant(granted.Member)
-		}
+		s.applyLockEvent(granted.Member, keylock.Event{Kind: keylock.Grant, Start: granted.Incarnation}, 0)
 	}
 	for index := range s.SetSuspended(returned, false).Union(s.SetSuspended(changes.Silent, true)).All() {
 		s.PublishLeaseTerms(index)

@@ -24,12 +24,13 @@ func TestFormerLeaseLastsForTheLongestMaxStalenessAlsoInASnapshot(t *testing.T) 
 	f := newFixture(t)
 	class := roster.ClassSettings{ZoneState: true, StopGuarantee: &roster.StopGuarantee{MaxStaleness: maxStaleness, BrakingTime: time.Second}}
 	f.mustSubmit(&protocol.Request{Operation: &protocol.SetSettings{Settings: ledgertest.NewZoneSettings(class)}})
-	ledgertest.ExpectEqual(t, "end of the lease before a first start", 0, f.ComputeFormerMotionEnd(ledgertest.Robot0))
+	ledgertest.ExpectEqual(t, "end of the lease before a first start", 0, f.Members.States[ledgertest.Robot0].Permit.ComputeFormerMotionEnd(&f.Commits))
 	f.registerNextStartOfRobot0()
 	f.advanceTime(5 * time.Second)
 	f.grantKey(ledgertest.Robot0)
 	f.reloadSnapshot()
-	ledgertest.ExpectEqual(t, "remaining motion", ledgertime.AddClockMargin(maxStaleness+time.Second)-5*time.Second, f.ComputeFormerMotionEnd(ledgertest.Robot0).Sub(f.AppliedAt))
+	f.stampAndApply(&Command{})
+	ledgertest.ExpectEqual(t, "remaining motion", ledgertime.AddClockMargin(maxStaleness+time.Second)-5*time.Second, f.Members.States[ledgertest.Robot0].Permit.ComputeFormerMotionEnd(&f.Commits).Sub(f.AppliedAt))
 }
 
 func TestLeaseRecordsStayBoundedWithoutMessages(t *testing.T) {

@@ -22,7 +22,10 @@ func (s *State) applySetPositions(p *protocol.SetPositions, c *Command) Result {
 }
 
 func (s *State) applyImmobilize(i *protocol.Immobilize, c *Command) Result {
-	err := s.ImmobilizeMember(c.Request, i)
+	index, err := s.ImmobilizeMember(c.Request, i)
+	if err == nil {
+		s.PublishLeaseTerms(index)
+	}
 	return s.recordMemberChange(c, err, i.Name, audit.Event{Kind: audit.KindImmobilize, Duration: i.Duration, Detail: i.Reason})
 }
 

@@ -31,9 +31,9 @@ func (s *State) applyOwnPosition(own *protocol.OwnPosition) *protocol.Error {
 		return protocol.Errorf(protocol.Conflict, "class", "class %[1]s may not report its own position; "+
 			"`kernwick sites settings %[2]s --class %[1]s --reports-position` allows that", class, s.SiteName)
 	}
-	// A copy of the key could otherwise report another place while the original still moves. AppliedAt is in both times, so every voter agrees.
+	// A copy of the key could otherwise report another place while the original still moves.
 	holder := s.Members.States[index].Lock.GetHolder()
-	if holder == 0 || holder != own.Incarnation || s.ComputeFormerMotionEnd(index) > s.AppliedAt || s.Own.Index.Removed().Contains(index) {
+	if holder == 0 || holder != own.Incarnation || s.Members.States[index].Permit.MayFormerStartMove(&s.Commits) || s.Own.Index.Removed().Contains(index) {
 		return protocol.Errorf(protocol.Conflict, "incarnation", "incarnation %d of %s is not the only start that can move: it has just started, or is a duplicate",
 			own.Incarnation, own.Name)
 	}

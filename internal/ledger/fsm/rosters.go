@@ -2,6 +2,7 @@ package fsm
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
@@ -118,7 +119,7 @@ func (s *State) declareZones(zones []string) *protocol.Error {
 			next.Zones = append(next.Zones, zone)
 		}
 	}
-	if err := roster.ValidateZones(next.Zones); err != nil {
+	if err := cmp.Or(roster.ValidateZones(next.Zones), roster.CheckZoneSpellings(s.Own.GetRoster().Zones, zones)); err != nil {
 		return protocol.NewError(protocol.Invalid, "zones", err)
 	}
 	if err := s.growRoster(next); err != nil {

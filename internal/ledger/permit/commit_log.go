@@ -100,12 +100,13 @@ func (l *CommitLog) GetCommitTime(mark Mark) monotonic.Time {
 	}
 }
 
-// FindDate returns the replicated time at which mark was already committed, unless a further command is needed for that.
-func (l *CommitLog) FindDate(mark Mark) (date Time, isFound bool) {
+// GetMinAge returns a time for which mark had been committed at the stamp of the command in progress. It is replicated,
+// and 0 until a further command has dated mark.
+func (l *CommitLog) GetMinAge(mark Mark) time.Duration {
 	if index := l.searchMark(mark); index < l.DatedCount {
-		return l.Commits[index].Date, true
+		return time.Duration(l.stampedAt - l.Commits[index].Date)
 	}
-	return 0, false
+	return 0
 }
 
 func (l *CommitLog) searchMark(mark Mark) int {

@@ -109,39 +109,69 @@ func TestDateSurvivesARestoreAndTheLogStaysBounded(t *testing.T) {
 	}
 }
 
+var (
+	shortLimits = Limits{MaxStaleness: 2 * time.Second, BrakingTime: time.Second}
+	longLimits  = Limits{MaxStaleness: 20 * time.Second, BrakingTime: 10 * time.Second}
+)
+
+func (m *ledgerModel) updatePermit(current Permit, isAllowed bool, limits Limits) Permit {
+	m.now++
+	m.commitCommand(func() { current, _ = current.Update(isAllowed, limits, &m.log) })
+	return current
+}
+
+func (m *ledgerModel) announceClosure() (closure Announcement) {
+	m.now++
+	m.commitCommand(func() { closure = Announcement{Mark: m.log.RecordCommit(), CommittedAt: m.now} })
+	return closure
+}
+
+func (m *ledgerModel) advanceTime(duration time.Duration) {
+	m.commitCommand(func() {})
+	m.now = m.now.Add(duration)
+	m.commitCommand(func() {})
+}
+
 // A relay gives any age that is consistent with the records that it has, and the lease has each closure from before that age.
-func TestNoLeaseWithoutAClosureFollowsTheRevocationThatCoversIt(t *testing.T) {
+func TestNoLeaseWithoutAClosureOutlastsTheMotionEnd(t *testing.T) {
+	type span struct {
+		first, last monotonic.Time
+		limits      Limits
+	}
 	rapid.Check(t, func(t *rapid.T) {
 		m := newLedgerModel()
 		var current Permit
-		var closures []Mark
-		// periods has the range of ages that each issue allows. The last one may have no end yet.
-		var periods [][2]monotonic.Time
+		closures := []Announcement{Unannounced}
+		// spans has the range of ages that each update allows. The last one may have no end yet.
+		var spans []span
 		actions := m.listActions()
-		actions["close"] = func(*rapid.T) {
-			m.now++
-			m.commitCommand(func() { closures = append(closures, m.log.RecordCommit()) })
-		}
+		actions["close"] = func(*rapid.T) { closures = append(closures, m.announceClosure()) }
 		actions["update"] = func(t *rapid.T) {
-			m.now++
 			wasIssued, isAllowed := current.State == Issued, rapid.Bool().Draw(t, "isAllowed")
-			m.commitCommand(func() { current = current.Update(isAllowed, &m.log) })
-			if isAllowed && !wasIssued {
-				periods = append(periods, [2]monotonic.Time{m.now, monotonic.Never})
-			} else if wasIssued && !isAllowed {
-				periods[len(periods)-1][1] = m.now
+			limits := Limits{
+				MaxStaleness: rapid.SampledFrom([]time.Duration{time.Second, time.Minute}).Draw(t, "maxStaleness"),
+				BrakingTime:  rapid.SampledFrom([]time.Duration{0, time.Minute}).Draw(t, "brakingTime"),
+			}
+			current = m.updatePermit(current, isAllowed, limits)
+			first := m.now
+			if wasIssued {
+				// A longer limit also applies to the ages since the issue.
+				first, spans[len(spans)-1].last = spans[len(spans)-1].first, m.now
+			}
+			if isAllowed {
+				spans = append(spans, span{first: first, last: monotonic.Never, limits: limits})
 			}
 		}
 		actions[""] = func(t *rapid.T) {
-			for _, closedAt := range closures {
-				revokedAt, isFound := current.FindRevocation(closedAt)
-				if current.State != Issued && !isFound {
-					t.Fatalf("%+v shows no revocation for closure %d", current, closedAt)
-				}
-				for _, period := range periods {
-					lastAge := min(period[1], m.committedAt[closedAt])
-					if isFound && period[0] <= lastAge && (revokedAt == 0 || lastAge > m.log.GetCommitTime(revokedAt)) {
-						t.Fatalf("%+v: a lease from %d lacks closure %d, and follows revocation %d", current, lastAge, closedAt, revokedAt)
+			if len(current.Periods) > maxPeriodCount {
+				t.Fatalf("the permit has %d periods", len(current.Periods))
+			}
+			for _, closure := range closures {
+				end := max(current.ComputeMotionEnd(closure, &m.log), m.now)
+				for _, leases := range spans {
+					lastAge := min(leases.last, closure.CommittedAt)
+					if end != monotonic.Never && leases.first <= lastAge && lastAge > end.Add(-leases.limits.ComputeStopTime()) {
+						t.Fatalf("%+v: a lease from %d with %+v lacks closure %+v, and outlasts %d", current, lastAge, leases.limits, closure, end)
 					}
 				}
 			}
@@ -150,39 +180,44 @@ func TestNoLeaseWithoutAClosureFollowsTheRevocationThatCoversIt(t *testing.T) {
 	})
 }
 
-func TestReturnKeepsTheRevocationOnlyForEarlierClosures(t *testing.T) {
-	var log CommitLog
-	revoked := Permit{}.Update(true, &log).Update(false, &log)
-	earlier := log.RecordCommit()
-	returned := revoked.Update(false, &log).Update(true, &log)
-	if revokedAt, isFound := returned.FindRevocation(earlier); !isFound || revokedAt != revoked.RevokedAt {
-		t.Errorf("a closure before the return has revocation %d (%t), expected %d", revokedAt, isFound, revoked.RevokedAt)
+func TestEveryLaterRevocationKeepsTheFirstForItsClosures(t *testing.T) {
+	m := newLedgerModel()
+	current := m.updatePermit(m.updatePermit(Permit{}, true, shortLimits), false, shortLimits)
+	expected := m.now.Add(shortLimits.ComputeStopTime())
+	m.advanceTime(time.Second)
+	closure := m.announceClosure()
+	for count := range 2 * (maxPeriodCount - 1) {
+		m.advanceTime(100 * time.Millisecond)
+		if current = m.updatePermit(current, count%2 == 0, shortLimits); current.ComputeMotionEnd(closure, &m.log) != expected {
+			t.Fatalf("after %d changes the motion ends at %d, expected %d", count+1, current.ComputeMotionEnd(closure, &m.log), expected)
+		}
 	}
-	if _, isFound := returned.FindRevocation(log.Last); isFound {
-		t.Error("a closure after the return has a revocation")
+	current = m.updatePermit(current, true, shortLimits)
+	if later := m.announceClosure(); current.ComputeMotionEnd(later, &m.log) != m.now.Add(shortLimits.ComputeStopTime()) {
+		t.Error("a closure after the return does not count from its own commit")
 	}
 }
 
-func TestSecondRevocationKeepsTheFirstForItsClosures(t *testing.T) {
-	var log CommitLog
-	first := Permit{}.Update(true, &log).Update(false, &log)
-	closedAt := log.RecordCommit()
-	second := first.Update(true, &log).Update(false, &log)
-	for _, later := range []Permit{second, second.Update(true, &log)} {
-		if revokedAt, isFound := later.FindRevocation(closedAt); !isFound || revokedAt != first.RevokedAt {
-			t.Errorf("%+v has revocation %d (%t), expected %d", later, revokedAt, isFound, first.RevokedAt)
-		}
+func TestFormerLimitCountsFromItsLastCommitAndNotForEver(t *testing.T) {
+	m := newLedgerModel()
+	current := m.updatePermit(m.updatePermit(Permit{}, true, longLimits), true, shortLimits)
+	expected := m.now.Add(longLimits.ComputeStopTime())
+	m.advanceTime(time.Second)
+	if end := current.ComputeMotionEnd(m.announceClosure(), &m.log); end != expected || current.ComputeFormerLimits(&m.log) != longLimits {
+		t.Errorf("the motion ends at %d with the former limits %+v, expected %d", end, current.ComputeFormerLimits(&m.log), expected)
 	}
-	lostAt := log.RestartWaits()
-	if revokedAt, _ := second.AssumeLostLeases(lostAt).FindRevocation(closedAt); revokedAt != lostAt {
-		t.Errorf("after a loss of history the revocation is %d, expected %d", revokedAt, lostAt)
+	m.advanceTime(longLimits.ComputeStopTime())
+	current = m.updatePermit(current, false, shortLimits).RecordNewHolder()
+	if end, expected := current.ComputeFormerMotionEnd(&m.log), m.now.Add(shortLimits.ComputeStopTime()); end != expected {
+		t.Errorf("after a later restart the former start moves until %d, expected %d", end, expected)
 	}
 }
 
 func TestLostHistoryMayHaveIssuedAPermit(t *testing.T) {
-	var log CommitLog
-	closedAt, lostAt := log.RecordCommit(), log.RestartWaits()
-	if revokedAt, _ := (Permit{}).AssumeLostLeases(lostAt).FindRevocation(closedAt); revokedAt != lostAt {
-		t.Errorf("the revocation is %d, expected %d", revokedAt, lostAt)
+	m := newLedgerModel()
+	closure, lost := m.announceClosure(), Permit{Limits: shortLimits, LostLimits: longLimits}
+	m.commitCommand(func() { lost = lost.AssumeLostLeases(m.log.RestartWaits(), &m.log) })
+	if end, expected := lost.ComputeMotionEnd(closure, &m.log), m.now.Add(longLimits.ComputeStopTime()); end != expected {
+		t.Errorf("the motion ends at %d, expected %d", end, expected)
 	}
 }

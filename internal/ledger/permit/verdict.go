@@ -27,8 +27,9 @@ type Robot struct {
 	// StoppedFrom is when it has the closure or stands still, wherever it is.
 	StoppedFrom monotonic.Time
 	// ParkedFrom is when it is parked, and its last permit and its braking time have passed.
-	ParkedFrom    monotonic.Time
-	IsImmobilized bool
+	ParkedFrom monotonic.Time
+	// ImmobilizedFrom is when it is immobilized, and no permit without the closure can allow motion.
+	ImmobilizedFrom monotonic.Time
 }
 
 // Site is the evidence that the site's robots and position feeds follow this ledger, and not another history.
@@ -65,7 +66,7 @@ func Judge(now monotonic.Time, robot *Robot, site Site) Verdict {
 		return Parked
 	case now >= robot.StoppedFrom && (isLocated || site.HasValidPosition && site.HasLeaseMajority):
 		return Stopped
-	case robot.IsImmobilized:
+	case now >= robot.ImmobilizedFrom:
 		return Immobilized
 	default:
 		return Blocking
@@ -75,7 +76,7 @@ func Judge(now monotonic.Time, robot *Robot, site Site) Verdict {
 // GetNextChange returns the first time after now at which the verdict on r can change by itself, or monotonic.Never.
 func (r *Robot) GetNextChange(now monotonic.Time) monotonic.Time {
 	next := monotonic.Never
-	times := []monotonic.Time{r.ConfirmedFrom, r.StoppedFrom, r.ParkedFrom, r.KeptOutFrom}
+	times := []monotonic.Time{r.ConfirmedFrom, r.StoppedFrom, r.ParkedFrom, r.ImmobilizedFrom, r.KeptOutFrom}
 	if r.Location != Outside {
 		times = times[:len(times)-1]
 	}

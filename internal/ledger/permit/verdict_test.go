@@ -25,10 +25,10 @@ func TestVerdictOfEachKindOfEvidenceInEachLocation(t *testing.T) {
 		"out of reach": {func(r *Robot) { r.IsOutOfReach = true }, [...]Verdict{KeptOut, Blocking, Blocking, Blocking, Blocking}},
 		"stopped":      {func(r *Robot) { r.StoppedFrom = now }, [...]Verdict{Stopped, Stopped, Stopped, Blocking, Blocking}},
 		"parked":       {func(r *Robot) { r.ParkedFrom = now }, [...]Verdict{Parked, Parked, Parked, Parked, Parked}},
-		"immobilized":  {func(r *Robot) { r.IsImmobilized = true }, [...]Verdict{Immobilized, Immobilized, Immobilized, Immobilized, Immobilized}},
+		"immobilized":  {func(r *Robot) { r.ImmobilizedFrom = now }, [...]Verdict{Immobilized, Immobilized, Immobilized, Immobilized, Immobilized}},
 	} {
 		for i, column := range columns {
-			robot := Robot{Location: column.location, ConfirmedFrom: now + 1, KeptOutFrom: now + 1, StoppedFrom: now + 1, ParkedFrom: now + 1}
+			robot := Robot{Location: column.location, ConfirmedFrom: now + 1, KeptOutFrom: now + 1, StoppedFrom: now + 1, ParkedFrom: now + 1, ImmobilizedFrom: now + 1}
 			if test.change(&robot); Judge(now, &robot, column.site) != test.expected[i] {
 				t.Errorf("%s, %+v: the verdict is %d, expected %d", name, column, Judge(now, &robot, column.site), test.expected[i])
 			}
@@ -43,7 +43,7 @@ func TestVerdictChangesOnlyAtTheNextChangeAndALapseNeverUnblocks(t *testing.T) {
 			Location:      rapid.SampledFrom([]Location{Anywhere, Inside, Outside}).Draw(t, "location"),
 			ConfirmedFrom: times.Draw(t, "confirmed"), KeptOutFrom: times.Draw(t, "keptOut"),
 			StoppedFrom: times.Draw(t, "stopped"), ParkedFrom: times.Draw(t, "parked"),
-			IsOutOfReach: rapid.Bool().Draw(t, "isOutOfReach"), IsImmobilized: rapid.Bool().Draw(t, "isImmobilized"),
+			IsOutOfReach: rapid.Bool().Draw(t, "isOutOfReach"), ImmobilizedFrom: times.Draw(t, "immobilized"),
 		}
 		site, lapsed := rapid.Make[Site]().Draw(t, "site"), robot
 		lapsed.Location = Anywhere

@@ -40,7 +40,7 @@ func (a *AddSite) validate(string, *Limits) *Error {
 	if a.Roster == nil {
 		return Errorf(Invalid, "roster", "roster is required to add a site")
 	}
-	return cmp.Or(NewError(Invalid, "roster", a.Roster.Validate()), CheckRosterSize(a.Roster))
+	return cmp.Or(NewError(Invalid, "roster", a.Roster.Validate()), NewError(Invalid, "zones", roster.CheckZoneSpellings(nil, a.Roster.Zones)), CheckRosterSize(a.Roster))
 }
 
 func (t *RevokeToken) validate(string, *Limits) *Error {

@@ -23,7 +23,7 @@ const (
 	Held LeaseBlocks = 1 << iota
 	// Suspended means that the ledger has not heard the robot for longer than its last lease was valid.
 	Suspended
-	// Parked means that an operator has parked the robot, or that it has never had a lease or a position.
+	// Parked means that the robot must stand still although it is heard: it is parked or immobilized, or lacks a closure.
 	Parked
 	// Unapproved means that the robot has joined with a token, and that no administrator has approved it.
 	Unapproved

@@ -45,6 +45,8 @@ type Capabilities struct {
 	HasParity bool `cbor:"-"`
 	// HasStateDeltas means that a device reads, or that a relay sends, offers with the encoding wire.Delta. It is not part of Append.
 	HasStateDeltas bool `cbor:",omitempty"`
+	// HasStatusLimit means that no connector of a device permits motion beyond zonestate.DefaultMaxStaleness without a zone state. It is not part of Append.
+	HasStatusLimit bool `cbor:",omitempty"`
 	// HasPayloadDeltas means that a device sends, or that a relay takes, wire.DeltaWant. It concerns only the link, and is not part of Append.
 	HasPayloadDeltas bool `cbor:"-"`
 	// HasFlightLimits means that a device can send grants with a flight limit, or that a relay obeys them. It concerns only the link, and is not part of Append.

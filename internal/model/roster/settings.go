@@ -62,7 +62,7 @@ type StopGuarantee struct {
 // Implies reports whether an application that meets c also meets other.
 func (c ClassSettings) Implies(other ClassSettings) bool {
 	own, required := c.StopGuarantee, other.StopGuarantee
-	return (c.ZoneState || !other.ZoneState) && (c.ZonesOnly || !other.ZonesOnly) &&
+	return (c.ZoneState || !other.ZoneState) && (c.ZonesOnly || !other.ZonesOnly) && (c.ReportsPosition || !other.ReportsPosition) &&
 		(required == nil || own != nil && own.MaxStaleness <= required.MaxStaleness && own.BrakingTime <= required.BrakingTime)
 }
 

@@ -49,3 +49,9 @@ func TestInvalidSettingsNameTheParameter(t *testing.T) {
 		}
 	}
 }
+
+func TestClassImpliesReportsPositionOnlyIfItDeclaresIt(t *testing.T) {
+	if reporting := (ClassSettings{ReportsPosition: true}); (ClassSettings{}).Implies(reporting) || !reporting.Implies(ClassSettings{}) {
+		t.Error("a class without reports_position must not imply one with it, and the reverse must hold")
+	}
+}

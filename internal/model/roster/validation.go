@@ -82,6 +82,22 @@ func ValidateZones(zones []string) error {
 	return nil
 }
 
+// CheckZoneSpellings refuses a zone of added that declared and the earlier ones have only in another letter case.
+// A door would close it, and find it clear while robots move in the other.
+func CheckZoneSpellings(declared, added []string) error {
+	spellings := map[string]string{}
+	for _, zone := range declared {
+		spellings[strings.ToLower(zone)] = zone
+	}
+	for _, zone := range added {
+		if known, isKnown := spellings[strings.ToLower(zone)]; isKnown && known != zone && !slices.Contains(declared, zone) {
+			return fmt.Errorf("zone %q differs only in letter case from the zone %q: spell both alike", zone, known)
+		}
+		spellings[strings.ToLower(zone)] = zone
+	}
+	return nil
+}
+
 // CheckZonesDeclared returns an error unless the site has declared each of zones.
 func (r *Roster) CheckZonesDeclared(zones []string) error {
 	for _, zone := range zones {

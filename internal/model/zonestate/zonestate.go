@@ -18,6 +18,12 @@ const (
 	MarkerContentType = "application/vnd.kernwick.history"
 	// DefaultMaxStaleness applies to a robot without a stop guarantee.
 	DefaultMaxStaleness = 2 * time.Second
+	// StatusValidity is the longest time for which a consumer may rely on one status of the MQTT bridge. Without
+	// identity.Capabilities.HasStatusLimit, a permit can outlast DefaultMaxStaleness by that much.
+	StatusValidity = time.Second
+	// RefusalTimeout is how long after a payload was published a relay gives no later age to a robot that has refused it.
+	// The ledger revokes that robot's lease after DefaultMaxStaleness at the latest, and the rest is for that commit.
+	RefusalTimeout = DefaultMaxStaleness + time.Second
 	// MaxPayloadBytes bounds the payload of one closure or reopening.
 	MaxPayloadBytes = 16 << 10
 	// MaxSitePayloadBytes bounds their sum in one site.

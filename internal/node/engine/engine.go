@@ -6,6 +6,7 @@
 package engine
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -22,6 +23,7 @@ import (
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/model/wire"
+	"github.com/kernwick/kernwick/internal/model/zonestate"
 	"github.com/kernwick/kernwick/internal/storage/store"
 	"github.com/kernwick/kernwick/internal/transport/credit"
 	"github.com/kernwick/kernwick/internal/transport/datagram"
@@ -31,6 +33,10 @@ import (
 
 // maxPassCount bounds the rounds of internal work in one Advance, so that sending is never starved.
 const maxPassCount = 4
+
+// missingLeaseCauses lists them all, because wire format v1 does not tell a device why it gets no lease.
+const missingLeaseCauses = "the node is fetching the retained safety messages, or the site is held, or this member is parked " +
+	"(as a new robot without a position is), is immobilized, is a duplicate, awaits its key or has refused a closure; see `kernwick members list`"
 
 // Config describes a node.
 type Config struct {
@@ -57,6 +63,8 @@ type Config struct {
 	RefusesPayloadDeltas bool
 	// RefusesOfferBatches makes it fetch a backlog as they do.
 	RefusesOfferBatches bool
+	// LacksStatusLimit makes the ledger wait for it as for them.
+	LacksStatusLimit bool
 	// RelayProvider is required unless the node is a leaf.
 	RelayProvider RelayProvider
 	// FindDecoder returns the decoder of a content type, or nil. It may itself be nil.
@@ -80,7 +88,8 @@ type Output struct {
 // Health describes a device's view of its site.
 type Health struct {
 	// Ready means that this start is registered in the site's ledger, and that the
-	// node has since held every retained safety message that targets it.
+	// node has since held every retained safety message that targets it. It is
+	// false again while the last permit has ended and the relay gives no lease.
 	Ready bool
 	// Staleness is the time since the node last knew that it was current, or wire.UnknownAge.
 	Staleness time.Duration
@@ -90,7 +99,7 @@ type Health struct {
 	Removed bool
 	// IsLoadingRosters means that a gateway has just started, and may lack recent roster changes such as revoked tokens.
 	IsLoadingRosters bool
-	// Problem says why the node is not ready or cannot store messages.
+	// Problem says why the node is not ready, has no permit, or cannot store messages.
 	Problem string
 }
 
@@ -135,6 +144,7 @@ func New(now monotonic.Time, config Config) (*Engine, error) {
 	if err := CheckRole(&config.Credentials.Certificate, config.RelayProvider); err != nil {
 		return nil, err
 	}
+	config.Capabilities.HasStatusLimit = !config.LacksStatusLimit
 	engine := &Engine{config: config}
 	engine.coalescer = readCoalescer{enabledAt: now.Add(credit.ReclaimDelay), bytesPerSecond: config.Capabilities.BytesPerSecond}
 	err := engine.claimDirectory(now)
@@ -235,6 +245,9 @@ func (e *Engine) GetHealth(now monotonic.Time) Health {
 		Staleness: wire.ComputeAge(now, currentAt),
 		Primary:   e.role.GetPrimary(),
 	}
+	hasPermitEnded := health.Staleness >= cmp.Or(e.inbox.GetMaxStaleness(), zonestate.DefaultMaxStaleness)
+	wasReady := health.Ready
+	health.Ready = wasReady && (!hasPermitEnded || !e.role.IsLeaseDenied())
 	health.IsLoadingRosters = e.relay != nil && e.relay.IsLoadingRosters()
 	health.Removed = e.isRemoved(health.Staleness)
 	incompatible := e.endpoint.ListIncompatiblePeers(now)
@@ -254,10 +267,10 @@ func (e *Engine) GetHealth(now monotonic.Time) Health {
 		if e.adoptAt != monotonic.Never {
 			health.Problem += "; the data directory names no owner, and relays refuse it if it is a copy of another node's"
 		}
-	case !health.Ready:
-		// Wire format v1 does not tell a device why it gets no lease.
-		health.Problem = "no lease yet: fetching the retained safety messages, or the site is held, or this member is parked " +
-			"(as a new robot without a position is) or awaits its key; see `kernwick members list`"
+	case !wasReady:
+		health.Problem = "no lease yet: " + missingLeaseCauses
+	case hasPermitEnded:
+		health.Problem = "the last lease has ended: the site's ledger is unreachable, or " + missingLeaseCauses
 	}
 	return health
 }

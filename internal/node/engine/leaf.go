@@ -21,6 +21,8 @@ type leafRole struct {
 	files     *namedlog.Log
 	relays    wire.RelayList
 	positions positionReporter
+	// isLeaseDenied is the result of IsLeaseDenied.
+	isLeaseDenied bool
 	// now is the time of the Advance in progress.
 	now     monotonic.Time
 	scratch []byte
@@ -104,6 +106,8 @@ func (l *leafRole) Advance(now monotonic.Time) monotonic.Time {
 
 func (l *leafRole) GetCurrentAt() monotonic.Time { return l.selector.CurrentAt() }
 
+func (l *leafRole) IsLeaseDenied() bool { return l.isLeaseDenied }
+
 func (l *leafRole) GetPrimary() string {
 	if primary := l.selector.Primary(); primary != nil && primary.IsResponsive() {
 		return primary.Peer().Name
@@ -174,6 +178,9 @@ func (l *leafRole) HandleNote(now monotonic.Time, from *link.Link, data []byte) 
 		return wire.RejectType(data)
 	}
 	return wire.Handle(data, wire.ReadStatus, func(status wire.Status) error {
+		if from == l.selector.Primary() {
+			l.isLeaseDenied = status.PeerAge >= wire.UnknownAge
+		}
 		l.selector.HandleStatus(now, from, status)
 		return nil
 	})

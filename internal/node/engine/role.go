@@ -20,6 +20,8 @@ type Role interface {
 	Advance(now monotonic.Time) (deadline monotonic.Time)
 	// GetCurrentAt returns when the inbox last held every safety message of the site's ledger, or 0.
 	GetCurrentAt() monotonic.Time
+	// IsLeaseDenied reports whether the last answer of the node's relay had no lease at all, and not only an old one.
+	IsLeaseDenied() bool
 	GetPrimary() string
 	GetCounters(linkCounters link.Counters) Counters
 	Close() error

@@ -54,6 +54,12 @@ func (l *loopback) getCurrentAt() monotonic.Time {
 	return l.currentAt
 }
 
+// IsLeaseDenied is false on a gateway, which does not move, and must stay ready for the operator's calls during an outage.
+func (r *relayRole) IsLeaseDenied() bool {
+	session := r.loopback.session
+	return r.host.Config().Credentials.Certificate.Role != identity.Gateway && session != nil && session.GetLeaseTime() == 0
+}
+
 // isInboxCheckPending reports whether the relay still lacks the feed against which its own inbox must be checked before the adoption.
 func (l *loopback) isInboxCheckPending(now monotonic.Time) bool {
 	return l.host.IsAdoptionPending() && l.session == nil &&

@@ -107,9 +107,18 @@ func (e *Endpoint) handleRequest(now monotonic.Time, source path, data []byte) {
 	}
 }
 
+// UnverifiedPeerObserver is an optional part of a Handler.
+type UnverifiedPeerObserver interface {
+	// HandleUnverifiedPeer reports a rejected request. Anyone can have made up certificate.
+	HandleUnverifiedPeer(certificate *identity.Certificate)
+}
+
 // acceptRequest creates a half-open link, which replaces the peer's earlier one, and returns the reply.
 func (e *Endpoint) acceptRequest(now monotonic.Time, source path, request *handshake.Request, key handshake.RequestKey) ([]byte, error) {
 	if err := request.Verify(); err != nil {
+		if observer, isObserver := e.handler.(UnverifiedPeerObserver); isObserver {
+			observer.HandleUnverifiedPeer(&request.Peer.Certificate)
+		}
 		return nil, err
 	}
 	certificate := &request.Peer.Certificate

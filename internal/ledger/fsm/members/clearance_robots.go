@@ -21,11 +21,17 @@ func (s *MemberRegistry) SelectRobots() memberset.Set {
 		robots.AddAll(s.Own.Index.GetClassMembers(class))
 	}
 	for index := range robots.Intersection(s.Own.Index.Removed()).All() {
-		if latest, _ := s.Own.Index.FindLatest(s.Own.GetRoster().Members[index].Name); latest != index || s.Members.States[index].IsOffSite {
+		if !s.IsLatestOfName(index) || s.Members.States[index].IsOffSite {
 			robots.Remove(index)
 		}
 	}
 	return robots
+}
+
+// IsLatestOfName is false for a removed member whose name is enrolled again.
+func (s *MemberRegistry) IsLatestOfName(index memberset.Index) bool {
+	latest, _ := s.Own.Index.FindLatest(s.Own.GetRoster().Members[index].Name)
+	return latest == index
 }
 
 // FindPositionCause returns why a robot may be in any zone, or "".

@@ -9,5 +9,5 @@
 //   - The indexes by zone follow from the positions, and only setPosition changes either.
 //   - A robot without a valid position counts as being in every zone.
 //   - Each deadline counts from a ticket or a stamp, and ends with a gap in ledger time. An immobilization also ends with the
-//     robot's next start or change of zone.
+//     robot's next change of zone, and with each change of its lock.
 package members

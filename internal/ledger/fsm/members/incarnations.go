@@ -7,7 +7,6 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger/audit"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
 	"github.com/kernwick/kernwick/internal/ledger/keylock"
-	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/receipt"
@@ -20,7 +19,7 @@ func (s *MemberRegistry) SelectRestartedMembers() core.MembersBySite {
 	var local memberset.Set
 	for index := range s.Members.States {
 		member := &s.Members.States[index]
-		isRestart := member.Lock.GetHolder() == 0 || member.RevokedAt != nil
+		isRestart := member.Lock.GetHolder() == 0 || member.HasWaitedForKey
 		if isRestart && member.RegisteredAt != 0 && s.MayStillWithhold(member.RegisteredAt) {
 			local.Add(memberset.Index(index))
 		}
@@ -60,11 +59,11 @@ func (s *MemberRegistry) SelectClaimants(fact *receipt.Fact, includesWaiting boo
 	return claimants
 }
 
-// RecordStart keeps what the accepted request says about the incarnation start.
+// RecordStart keeps what the accepted request says about the incarnation start. It precedes the event of the lock,
+// whose permit depends on the capabilities.
 func (s *MemberRegistry) RecordStart(request *protocol.Register, start receipt.Incarnation) {
 	member := &s.Members.States[request.Member]
-	member.Nonce, member.RefusedMachineIDs = request.Nonce, nil
-	member.Capabilities, member.CapabilitiesIncarnation = &request.Capabilities, start
+	member.Capabilities, member.CapabilitiesIncarnation, member.RefusedMachineIDs = &request.Capabilities, start, nil
 	if request.LacksZoneState {
 		member.EmptyStartEpoch = s.Epoch
 	}
@@ -82,6 +81,12 @@ func (s *MemberRegistry) ChangeLock(index memberset.Index, event keylock.Event, 
 		member.Nonce, member.RegisteredAt = 0, s.Stamp.Upper
 		s.RecordRegistration(index)
 		s.endImmobilization(index, "the robot started again")
+	} else {
+		// The statement may concern another machine than the one that has the key next.
+		s.endImmobilization(index, "the holder of the robot's key changed")
+	}
+	if previous.State == keylock.Waiting && next.State == keylock.Held {
+		member.HasWaitedForKey, member.Permit = true, member.Permit.RecordNewHolder()
 	}
 	if next.Start != previous.Start {
 		member.ReportedMachineID, member.Withdrawals, member.IsSuspended = 0, nil, false
@@ -101,17 +106,6 @@ func (s *MemberRegistry) ChangeLock(index memberset.Index, event keylock.Event, 
 	s.Members.LockVersion++
 	s.InvalidateClearances()
 	return previous, next
-}
-
-// RecordGrant follows the grant of a key. The former holder's leases ended with the last revocation of the permit,
-// which is long ago if that holder was suspended.
-func (s *MemberRegistry) RecordGrant(index memberset.Index) {
-	member := &s.Members.States[index]
-	// The proposer of a grant has applied the revocation.
-	member.RevokedAt = new(s.Stamp.Lower)
-	if date, isDated := s.Commits.FindDate(member.Permit.RevokedAt); isDated {
-		member.RevokedAt = new(ledgertime.Lower(date))
-	}
 }
 
 // IsRobot reports whether the member's class is a robot class.
@@ -148,16 +142,12 @@ func (s *MemberRegistry) ListIncompleteStarts(report *protocol.StartReport) (inc
 	return incomplete
 }
 
-// ApplyCapabilities records the capabilities of those starts that still lack them.
-func (s *MemberRegistry) ApplyCapabilities(starts []protocol.StartCapabilities) {
-	for _, start := range starts {
-		if s.IsStartIncomplete(start.Member, start.Incarnation) {
-			member := &s.Members.States[start.Member]
-			member.Capabilities, member.CapabilitiesIncarnation = &start.Capabilities, start.Incarnation
-			member.ReportedMachineID = start.Capabilities.MachineID
-			s.InvalidateClearances()
-		}
-	}
+// CompleteStart records the capabilities of a start for which IsStartIncomplete holds.
+func (s *MemberRegistry) CompleteStart(start *protocol.StartCapabilities) {
+	member := &s.Members.States[start.Member]
+	member.Capabilities, member.CapabilitiesIncarnation = new(start.Capabilities), start.Incarnation
+	member.ReportedMachineID = start.Capabilities.MachineID
+	s.InvalidateClearances()
 }
 
 // AddWithdrawals records that members have refused the closure with number, and forgets the closures that isUntracked selects.

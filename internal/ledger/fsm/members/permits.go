@@ -10,7 +10,8 @@ import (
 	"github.com/kernwick/kernwick/internal/model/memberset"
 )
 
-// What keeps the holder of a robot's key from getting a lease: a suspension, a parking, or the lack of an approval.
+// What keeps the holder of a robot's key from getting a lease: a suspension, a parking, an immobilization, a removal,
+// or the lack of an approval or of a closure.
 // The caller of each change must publish the member's lease terms. journal/decisions/permits.md has the reasons.
 
 // spareReason is the protocol.Parking.Reason of a robot that no operator has parked.
@@ -158,23 +159,31 @@ func (s *MemberRegistry) SetSuspended(robots memberset.Set, isSuspended bool) (c
 	return changed
 }
 
+// LeaseConditions has what the zones decide about a member's leases.
+type LeaseConditions struct {
+	Limits permit.Limits
+	// LacksClosure means that a lease would not prove that the robot has every closure.
+	LacksClosure bool
+}
+
 // UpdateLeaseTerms returns the terms that the feed must have for the member, and makes its permit follow them.
-func (s *MemberRegistry) UpdateLeaseTerms(index memberset.Index) (terms feed.LeaseTerms) {
+func (s *MemberRegistry) UpdateLeaseTerms(index memberset.Index, conditions LeaseConditions) (terms feed.LeaseTerms) {
 	member := &s.Members.States[index]
-	if terms.Holder = member.Lock.GetHolder(); terms.Holder != 0 {
-		terms.AdmitsUnnamedStart = !s.IsRobot(index)
+	if holder := member.Lock.GetHolder(); holder != 0 && s.Own.Index.Live().Contains(index) {
+		isRobot := s.IsRobot(index)
+		terms.Holder, terms.AdmitsUnnamedStart = holder, !isRobot
 		terms.IsZonesOnly = s.GetSettings().Classes[s.Own.GetRoster().Members[index].Class].ZonesOnly
-		if member.IsSuspended && !terms.AdmitsUnnamedStart {
+		if member.IsSuspended && isRobot {
 			terms.Blocks |= feed.Suspended
 		}
-		if s.IsParked(index) {
+		if s.IsParked(index) || isRobot && member.Immobilization != nil || conditions.LacksClosure {
 			terms.Blocks |= feed.Parked
 		}
 		if s.awaitsApproval(index) {
 			terms.Blocks |= feed.Unapproved
 		}
 	}
-	if next := member.Permit.Update(terms.Holder != 0 && terms.Blocks == 0, &s.Commits); next != member.Permit {
+	if next, isChanged := member.Permit.Update(terms.Holder != 0 && terms.Blocks == 0, conditions.Limits, &s.Commits); isChanged {
 		member.Permit = next
 		s.InvalidateClearances()
 	}
@@ -183,5 +192,5 @@ func (s *MemberRegistry) UpdateLeaseTerms(index memberset.Index) (terms feed.Lea
 
 // AssumeLostLeases follows a loss of history, in which the member may have had a lease until lostAt.
 func (s *MemberRegistry) AssumeLostLeases(index memberset.Index, lostAt permit.Mark) {
-	s.Members.States[index].Permit = s.Members.States[index].Permit.AssumeLostLeases(lostAt)
+	s.Members.States[index].Permit = s.Members.States[index].Permit.AssumeLostLeases(lostAt, &s.Commits)
 }

@@ -239,10 +239,11 @@ func (s *MemberRegistry) AddReports(request *protocol.Request, batch *protocol.S
 		if hasChanged || differsFromLatest {
 			s.endImmobilization(report.index, "the robot changed zone")
 		}
-		if member.IsOffSite && len(entry.Zones) > 0 {
-			member.IsOffSite, member.Order.ChangedIndex = false, s.Tickets.Index
+		if member.IsOffSite && hasChanged && len(member.Zones) > 0 {
+			member.Order.ChangedIndex = s.Tickets.Index // A delayed copy of the removal must not erase this position.
 		}
-		if !member.WasLocated && len(entry.Zones) > 0 {
+		// A report whose ticket precedes the enrollment may concern a removed robot with that name.
+		if !member.WasLocated && len(entry.Zones) > 0 && request.Ticket.Index >= member.Order.EnrolledIndex {
 			member.WasLocated = true
 			located.Add(report.index)
 		}

@@ -26,13 +26,15 @@ type memberTable struct {
 	Expiring memberset.Set
 	// disputed has the members whose concurrent reports list different zones.
 	disputed memberset.Set
+	// immobilized has the members with an Immobilization, and those whose one the command in progress has ended.
+	immobilized memberset.Set
 }
 
 // MemberState is the replicated state of one member. Its slices and pointers are replaced, never modified.
 type MemberState struct {
 	Lock keylock.Lock `cbor:"1,keyasint,omitzero"`
-	// RevokedAt is a time that no lease of a former holder of Lock follows, or nil if no start had to wait for the key.
-	RevokedAt *ledgertime.Lower `cbor:"3,keyasint,omitempty"`
+	// HasWaitedForKey means that a start has got Lock by a grant, and not as the first one.
+	HasWaitedForKey bool `cbor:"3,keyasint,omitempty"`
 	// Nonce is that of the registration of Lock.Latest, or 0.
 	Nonce        uint64                 `cbor:"2,keyasint,omitempty"`
 	Applicant    keylock.Applicant      `cbor:"90,keyasint,omitzero"`
@@ -60,7 +62,7 @@ type MemberState struct {
 	Order       memberOrder `cbor:"44,keyasint,omitzero"`
 	// IsUnreachable is the state in the last connection event of the audit log.
 	IsUnreachable bool `cbor:"30,keyasint,omitempty"`
-	// Permit follows the member's lease terms in the feed, which depend on Lock, IsSuspended and the parking.
+	// Permit follows the member's lease terms in the feed, and their limits.
 	Permit permit.Permit `cbor:"12,keyasint,omitzero"`
 	// IsSuspended means that the holder of Lock has been silent, and has not been heard since.
 	IsSuspended bool              `cbor:"13,keyasint,omitempty"`
@@ -76,6 +78,9 @@ func (t *memberTable) RestoreStates(states []MemberState) {
 	t.States = states
 	for i, member := range states {
 		t.setPosition(memberset.Index(i), member.Position)
+		if member.Immobilization != nil {
+			t.immobilized.Add(memberset.Index(i))
+		}
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/receipts"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
+	"github.com/kernwick/kernwick/internal/ledger/permit"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 )
@@ -45,7 +46,7 @@ type messageEvidence struct {
 	level     protocol.Level
 	// canClear is false if the message has a cause of its own. published is then unset.
 	canClear  bool
-	published announcement
+	published permit.Announcement
 }
 
 func (s *ZoneRegistry) collectEvidence(e *messages.Entry, level protocol.Level) *messageEvidence {
@@ -58,10 +59,10 @@ func (s *ZoneRegistry) collectEvidence(e *messages.Entry, level protocol.Level) 
 	origin := s.Senders[e.Header.Sender]
 	if index := origin.SearchClosure(e); index >= 0 {
 		closure := &origin.Closures[index]
-		evidence.confirmed, evidence.published = closure.Confirmed, announcement{mark: closure.LastMark, committedAt: closure.AppliedAt}
+		evidence.confirmed, evidence.published = closure.Confirmed, permit.Announcement{Mark: closure.LastMark, CommittedAt: closure.AppliedAt}
 		// Until these settings, a lease may have proved nothing about the message.
 		if mark := max(s.Zones.RecipientsMark, s.Zones.ZonesOnlyMark); mark != 0 {
-			evidence.published = announcement{mark: max(mark, closure.LastMark), committedAt: max(s.Commits.GetCommitTime(mark), closure.AppliedAt)}
+			evidence.published = permit.Announcement{Mark: max(mark, closure.LastMark), CommittedAt: max(s.Commits.GetCommitTime(mark), closure.AppliedAt)}
 		}
 	} else {
 		// The message has a cause of its own, so the receipts only keep the list of robots informative.
@@ -70,10 +71,14 @@ func (s *ZoneRegistry) collectEvidence(e *messages.Entry, level protocol.Level) 
 	return evidence
 }
 
-// computeEntryDeadline is that of a zone for a target. The clearance of a message says nothing of other robots outside the zone.
-func (c *messageEvidence) computeEntryDeadline(robot memberset.Index) monotonic.Time {
-	if !c.canClear || !c.targets.Contains(robot) {
-		return 0
+// coversEntry is true for a target. The clearance of a message says nothing of other robots outside the zone.
+func (c *messageEvidence) coversEntry(robot memberset.Index) bool {
+	return c.canClear && c.targets.Contains(robot)
+}
+
+func (c *messageEvidence) findAnnouncement(robot memberset.Index) permit.Announcement {
+	if !c.coversEntry(robot) {
+		return permit.Unannounced
 	}
 	s, member := c.registry, &c.registry.Members.States[robot]
 	hasRefused := member.HasWithdrawn(c.entry.Number) || c.receipts.FindRefusal(robot) != nil
@@ -81,9 +86,9 @@ func (c *messageEvidence) computeEntryDeadline(robot memberset.Index) monotonic.
 	// The lease of such a class proves nothing about a message.
 	isZonesOnly := s.GetSettings().Classes[s.Own.GetRoster().Members[robot].Class].ZonesOnly
 	if hasRefused || willRefuse || isZonesOnly {
-		return monotonic.Never
+		return permit.Unannounced
 	}
-	return s.computeMotionDeadline(c.published, robot)
+	return c.published
 }
 
 func (*messageEvidence) admitsStop(memberset.Index) bool { return false }

@@ -16,9 +16,10 @@ import (
 type closureEvidence interface {
 	// findCause returns why the confirmation of a robot is lacking, or "".
 	findCause(memberset.Index) protocol.Cause
-	// computeEntryDeadline returns the time, on this replica's clock, until which a robot may drive into the zone
-	// without the closure. It is Never if a lease does not prove that the robot has the closure.
-	computeEntryDeadline(memberset.Index) monotonic.Time
+	// findAnnouncement returns the commit after which a lease proves that a robot has the closure, or permit.Unannounced.
+	findAnnouncement(memberset.Index) permit.Announcement
+	// coversEntry reports whether the clearance promises that a robot does not drive into the zone from outside.
+	coversEntry(memberset.Index) bool
 	// admitsStop reports whether the robot's stop guarantee can replace its confirmation.
 	admitsStop(memberset.Index) bool
 }
@@ -71,19 +72,45 @@ func (e *evaluation) evaluateRobots(zone string, robots memberset.Set) (clearanc
 			} else if e.judgeRobot(e.now.Add(provisionalTimeout), &robot) != permit.Blocking {
 				provisionalCount++
 			}
-			if positionCause == protocol.CausePositionsStale {
-				clearance.Cause = positionCause
+			// A report of its position would not end these two causes.
+			if cause != protocol.CauseRemoved && cause != protocol.CauseDuplicate {
+				cause = cmp.Or(positionCause, cause)
 			}
-			clearance.Blocking = append(clearance.Blocking, protocol.BlockingRobot{Name: name, Index: index, Cause: cmp.Or(positionCause, cause)})
+			if cause == protocol.CausePositionsStale {
+				clearance.Cause = cause
+			}
+			clearance.Blocking = append(clearance.Blocking, protocol.BlockingRobot{Name: name, Index: index, Cause: cause})
 			changeAt = min(changeAt, robot.GetNextChange(e.now))
 		}
 	}
+	changeAt = min(changeAt, e.evaluateDepartedRobots(clearance))
 	clearance.Clear = len(clearance.Blocking) == 0
 	if clearance.Clear {
 		clearance.ValidFor = time.Duration(validUntil - e.upper)
 	}
 	clearance.IsProvisional = !clearance.Clear && provisionalCount == len(clearance.Blocking)
 	return clearance, changeAt
+}
+
+// evaluateDepartedRobots adds the robots that are declared off site, and block nevertheless: until their last permit
+// has ended, and while a later report has them in the site. It returns when the next one stops blocking.
+func (e *evaluation) evaluateDepartedRobots(clearance *protocol.Clearance) monotonic.Time {
+	s, changeAt := e.registry, monotonic.Never
+	for index := range s.Own.Index.Removed().Difference(e.robots).All() {
+		member := &s.Members.States[index]
+		if !s.IsRobot(index) {
+			continue
+		}
+		excusedAt := member.Permit.ComputeMotionEnd(e.closure.findAnnouncement(index), &s.Commits)
+		if member.IsOffSite && s.IsLatestOfName(index) && s.FindPositionCause(index, e.upper) == "" {
+			excusedAt = max(excusedAt, e.now.Add(min(time.Duration(s.GetPositionDeadline(index)-e.upper), protocol.MaxPositionTTL)))
+		}
+		if e.now < excusedAt {
+			clearance.Blocking = append(clearance.Blocking, protocol.BlockingRobot{Name: s.Own.GetRoster().Members[index].Name, Index: index, Cause: protocol.CauseRemoved})
+			changeAt = min(changeAt, excusedAt)
+		}
+	}
+	return changeAt
 }
 
 func (e *evaluation) getLocation(index memberset.Index, positionCause protocol.Cause) permit.Location {
@@ -111,34 +138,47 @@ func (e *evaluation) limitByPosition(validUntil ledgertime.Upper, index memberse
 func (e *evaluation) describeRobot(index memberset.Index, location permit.Location) (robot permit.Robot, cause protocol.Cause) {
 	s, never := e.registry, monotonic.Never
 	member := &s.Members.States[index]
-	robot = permit.Robot{
-		Location: location, ConfirmedFrom: never, KeptOutFrom: never, StoppedFrom: never, ParkedFrom: never,
-		IsImmobilized: member.Immobilization.IsActive(e.upper),
-	}
+	robot = permit.Robot{Location: location, ConfirmedFrom: never, KeptOutFrom: never, StoppedFrom: never, ParkedFrom: never, ImmobilizedFrom: never}
 	if s.IsParked(index) {
-		// No later commit bounds the last lease of a parked robot, only the revocation of its permit.
-		robot.ParkedFrom = s.computeMotionDeadline(announcement{mark: s.Commits.Last, committedAt: never}, index)
+		// A parking does not depend on the closure, so it waits for every lease.
+		robot.ParkedFrom = member.Permit.ComputeMotionEnd(permit.Unannounced, &s.Commits)
 	}
-	switch {
-	case s.Own.Index.Removed().Contains(index):
-		return robot, protocol.CauseRemoved // It confirms nothing, wherever it is.
-	case member.Lock.State == keylock.Duplicate:
-		return robot, protocol.CauseDuplicate // Its position is that of one machine at most.
+	if member.Lock.State == keylock.Duplicate && s.Own.Index.Live().Contains(index) {
+		return robot, protocol.CauseDuplicate // Its position and an immobilization are those of one machine at most.
 	}
-	if cause = e.closure.findCause(index); cause == "" {
-		if robot.ConfirmedFrom = s.ComputeFormerMotionEnd(index); robot.ConfirmedFrom <= e.now {
+	isRemoved := s.Own.Index.Removed().Contains(index)
+	if cause = protocol.CauseRemoved; !isRemoved {
+		cause = e.closure.findCause(index)
+	}
+	if cause == "" {
+		if robot.ConfirmedFrom = member.Permit.ComputeFormerMotionEnd(&s.Commits); robot.ConfirmedFrom <= e.now {
+			if member.Immobilization.IsActive(e.upper) {
+				robot.ImmobilizedFrom = robot.ConfirmedFrom
+			}
 			return robot, ""
 		}
 		cause = protocol.CauseRestarted
 	}
-	robot.KeptOutFrom = e.closure.computeEntryDeadline(index)
+	announced := e.closure.findAnnouncement(index)
+	motionEnd := member.Permit.ComputeMotionEnd(announced, &s.Commits)
+	if member.Immobilization.IsActive(e.upper) && member.Lock.State != keylock.Duplicate {
+		robot.ImmobilizedFrom = motionEnd
+	}
+	switch {
+	case isRemoved:
+		return robot, cause // It confirms nothing, wherever it is.
+	case !e.closure.coversEntry(index):
+		robot.KeptOutFrom = 0
+	case announced != permit.Unannounced:
+		robot.KeptOutFrom = motionEnd
+	}
 	if robot.ConfirmedFrom != never {
 		robot.ConfirmedFrom = min(robot.ConfirmedFrom, robot.KeptOutFrom)
 	}
 	if robot.KeptOutFrom == never || cause == protocol.CauseRefused {
 		return robot, cause
 	}
-	robot.IsOutOfReach = location == permit.Outside && e.now < robot.KeptOutFrom && s.hasSufficientLookahead(e.now, index)
+	robot.IsOutOfReach = location == permit.Outside && e.now < robot.KeptOutFrom && s.hasSufficientLookahead(e.now, robot.KeptOutFrom, index)
 	if location != permit.Outside && e.closure.admitsStop(index) {
 		robot.StoppedFrom = robot.KeptOutFrom
 	}

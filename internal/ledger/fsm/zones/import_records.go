@@ -3,18 +3,24 @@ package zones
 import (
 	"github.com/kernwick/kernwick/internal/ledger/export"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
+	"github.com/kernwick/kernwick/internal/ledger/permit"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/roster"
+	"github.com/kernwick/kernwick/internal/model/zonestate"
 )
 
-// ImportRobot adopts the guarantee and the refusal of one member.
+// ImportRobot adopts the limits and the refusal of one member.
 func (s *ZoneRegistry) ImportRobot(record *export.Member) {
-	if record.StopGuarantee != nil || record.EarlierMaxStaleness != 0 || record.RefusedSequence != 0 {
-		robot := s.Zones.editRobot(memberset.Index(record.Index))
-		robot.Guarantee = (*roster.StopGuarantee)(record.StopGuarantee)
-		robot.EarlierMaxStaleness, robot.EarlierBrakingTime = record.EarlierMaxStaleness, record.EarlierBrakingTime
-		robot.RefusedSequence = record.RefusedSequence
+	index := memberset.Index(record.Index)
+	s.Members.States[index].Permit.LostLimits = permit.Limits{MaxStaleness: record.EarlierMaxStaleness, BrakingTime: record.EarlierBrakingTime}
+	if record.StopGuarantee != nil || record.RefusedSequence != 0 {
+		robot := s.Zones.editRobot(index)
+		robot.Guarantee, robot.RefusedSequence = (*roster.StopGuarantee)(record.StopGuarantee), record.RefusedSequence
+		if robot.getMaxStaleness() > zonestate.DefaultMaxStaleness {
+			// The export does not say whether the member has been sent the longer limit.
+			robot.ShorterLimit = zonestate.DefaultMaxStaleness
+		}
 	}
 }
 

@@ -57,12 +57,10 @@ func (s *ZoneRegistry) enterHold(known charter.Continuity, reason string) {
 	next.Hold.RestartWait(s.Stamp.Lower)
 	s.EnterPhase(next, audit.Event{})
 	s.InvalidatePositions()
-	lostAt := s.Commits.RestartWaits()
-	for i := range s.Members.States {
-		if known != charter.ContinuityComplete || !s.Members.States[i].IsSpare() {
-			s.AssumeLostLeases(memberset.Index(i), lostAt)
-		}
-	}
+	s.AssumeLostLimit(s.Own.GetRoster().FormerStopTime)
+	s.RestartWaits(func(index memberset.Index) bool {
+		return known != charter.ContinuityComplete || !s.Members.States[index].IsSpare()
+	})
 	s.PublishAllLeaseTerms()
 	// The other history may have registered a start without a guarantee, and reopened any zone.
 	for i := range s.Zones.Robots {

@@ -3,6 +3,7 @@ package zones
 import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
+	"github.com/kernwick/kernwick/internal/ledger/permit"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/receipt"
@@ -45,7 +46,6 @@ func (s *ZoneRegistry) evaluateZone(
 		registry: s, zone: z, level: level, confirmers: confirmers,
 		readers: s.selectStateReaders(), closed: s.describeAnnouncement(max(z.ClosedMark, s.Zones.RecipientsMark)),
 	}
-	evidence.uninformed = s.selectRobotsWithoutPayload(z, robots.Intersection(s.Own.Index.Live()).Difference(evidence.readers))
 	evidence.stateRefusers = s.selectRefusers(&s.Zones.State)
 	clearance, changeAt = (&evaluation{registry: s, closure: evidence, now: now, upper: upper, isHeard: isHeard}).evaluateRobots(name, robots)
 	clearance.Zone, clearance.IsProvisional = name, false
@@ -64,9 +64,9 @@ type zoneEvidence struct {
 	registry *ZoneRegistry
 	zone     *Zone
 	level    protocol.Level
-	// readers get the state, which has had the closure since closed. uninformed get neither that nor a payload.
-	readers, uninformed memberset.Set
-	closed              announcement
+	// readers get the state, which has had the closure since closed.
+	readers memberset.Set
+	closed  permit.Announcement
 	// stateRefusers have refused their latest state.
 	stateRefusers memberset.Set
 	// confirmers is empty unless the result is a prediction.
@@ -80,33 +80,28 @@ func (e *zoneEvidence) findCause(robot memberset.Index) protocol.Cause {
 	return e.registry.findPayloadCause(e.zone, robot, e.level)
 }
 
-// computeEntryDeadline counts, for a robot that does not read the state, from the oldest payload that it accepts.
-func (e *zoneEvidence) computeEntryDeadline(robot memberset.Index) monotonic.Time {
+// findAnnouncement returns, for a robot that does not read the state, that of the oldest payload that it accepts.
+func (e *zoneEvidence) findAnnouncement(robot memberset.Index) permit.Announcement {
 	s := e.registry
-	if e.uninformed.Contains(robot) {
-		return monotonic.Never
-	} else if e.readers.Contains(robot) {
-		return s.computeMotionDeadline(e.closed, robot)
+	if e.readers.Contains(robot) {
+		return e.closed
 	}
-	earliest := s.Commits.Last
+	earliest := permit.Unannounced.Mark
 	for payload := range e.zone.allPayloads {
 		if payload.AddedMark < earliest && s.selectPayloadRefusers(payload, memberset.Of(robot)).IsEmpty() {
 			earliest = payload.AddedMark
 		}
 	}
-	return s.computeMotionDeadline(s.describeAnnouncement(max(earliest, e.closed.mark)), robot)
+	if earliest == permit.Unannounced.Mark {
+		return permit.Unannounced
+	}
+	return s.describeAnnouncement(max(earliest, e.closed.Mark))
 }
+
+func (*zoneEvidence) coversEntry(memberset.Index) bool { return true }
 
 func (e *zoneEvidence) admitsStop(robot memberset.Index) bool {
 	return e.readers.Contains(robot) && e.registry.hasStopGuarantee(robot)
-}
-
-// selectRobotsWithoutPayload returns those of robots that will get no payload of z. Nothing keeps them out of the zone, wherever they are.
-func (s *ZoneRegistry) selectRobotsWithoutPayload(z *Zone, robots memberset.Set) memberset.Set {
-	for payload := range z.allPayloads {
-		robots = s.selectPayloadRefusers(payload, robots)
-	}
-	return robots
 }
 
 // findStateCause returns "" if the robot has confirmed, since its latest start, a state since which the zone has stayed closed.

@@ -1,8 +1,11 @@
 package zones
 
 import (
+	"cmp"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
+	"github.com/kernwick/kernwick/internal/ledger/permit"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/model/zonestate"
@@ -14,6 +17,9 @@ func (r zoneRobot) getMaxStaleness() time.Duration {
 	}
 	return r.Guarantee.MaxStaleness
 }
+
+// getStateLimit returns the max_staleness of the member's state.
+func (r zoneRobot) getStateLimit() time.Duration { return cmp.Or(r.ShorterLimit, r.getMaxStaleness()) }
 
 func (r zoneRobot) getBrakingTime() time.Duration {
 	if r.Guarantee == nil {
@@ -62,37 +68,57 @@ func (s *ZoneRegistry) WeakenGuarantees() {
 			}
 		}
 		s.setGuarantee(index, weakest)
-		if s.Zones.GetRobot(index).getMaxStaleness() != robot.getMaxStaleness() {
-			s.Zones.State.Sent = s.Zones.State.Sent.Difference(memberset.Of(index))
-			s.requestZoneBroadcast()
-		}
 	}
 }
 
-// AssumeLostLimit follows a loss of history, which may have given any robot a state with a limit of up to stopTime.
-// The wait counts from the hold that follows.
+// AssumeLostLimit precedes the hold after a loss of history, which may have given any robot a state with a limit of up to stopTime.
 func (s *ZoneRegistry) AssumeLostLimit(stopTime time.Duration) {
-	if stopTime == 0 {
-		return
-	}
 	for index := range s.SelectRobots().All() {
-		robot := s.Zones.editRobot(index)
-		robot.EarlierMaxStaleness, robot.GuaranteeMark = max(robot.EarlierMaxStaleness, stopTime), s.Commits.TakeMark()
+		lost := &s.Members.States[index].Permit.LostLimits
+		*lost = lost.MergeWith(permit.Limits{MaxStaleness: stopTime})
 	}
 }
 
+// setGuarantee puts a shorter max_staleness into the member's state at once, and leaves a longer one to admitLongerLimit.
 func (s *ZoneRegistry) setGuarantee(index memberset.Index, declared *roster.StopGuarantee) {
-	if declared == nil && s.Zones.GetRobot(index).Guarantee == nil {
+	if previous := s.Zones.GetRobot(index); declared != nil || previous.Guarantee != nil {
+		robot, sentLimit := s.Zones.editRobot(index), previous.getStateLimit()
+		switch robot.Guarantee, robot.ShorterLimit = declared, 0; {
+		case robot.getMaxStaleness() > sentLimit:
+			robot.ShorterLimit = sentLimit
+		case robot.getMaxStaleness() < sentLimit:
+			s.repeatStateFor(index)
+		}
+		s.InvalidateClearances()
+	}
+	s.PublishLeaseTerms(index)
+}
+
+// admitLongerLimit puts a withheld max_staleness into the member's state once that revives no revoked lease. It follows
+// the update of the permit, which thus counts the limit before it is sent.
+func (s *ZoneRegistry) admitLongerLimit(index memberset.Index) {
+	robot := s.Zones.GetRobot(index)
+	if robot.ShorterLimit == 0 {
 		return
 	}
-	robot := s.Zones.editRobot(index)
-	previous := *robot
-	robot.Guarantee = declared
-	if previous.getMaxStaleness() > robot.getMaxStaleness() || previous.getBrakingTime() > robot.getBrakingTime() {
-		robot.EarlierMaxStaleness = max(robot.EarlierMaxStaleness, previous.getMaxStaleness())
-		robot.EarlierBrakingTime = max(robot.EarlierBrakingTime, previous.getBrakingTime())
-		robot.GuaranteeMark = s.Commits.RecordCommit()
+	switch delay, isFound := s.Members.States[index].Permit.FindLongerLimitDelay(robot.getMaxStaleness(), &s.Commits); {
+	case !isFound:
+	case delay > 0:
+		s.Zones.LongerLimitAt = selectEarlierTime(s.Zones.LongerLimitAt, s.Stamp.Lower+ledgertime.Lower(delay))
+	default:
+		s.Zones.editRobot(index).ShorterLimit = 0
+		s.repeatStateFor(index)
 	}
+}
+
+// selectEarlierTime takes a scheduled time of 0 for none.
+func selectEarlierTime(scheduled, added ledgertime.Lower) ledgertime.Lower {
+	return min(cmp.Or(scheduled, added), added)
+}
+
+func (s *ZoneRegistry) repeatStateFor(index memberset.Index) {
+	s.Zones.State.Sent = s.Zones.State.Sent.Difference(memberset.Of(index))
+	s.requestZoneBroadcast()
 }
 
 // hasStopGuarantee reports whether a robot that reads the state stands still once its permit and its braking time have

@@ -46,7 +46,7 @@ func (s *ZoneRegistry) computeStatePacing() statePacing {
 	}
 	maxStaleness, lowestRate := zonestate.DefaultMaxStaleness, uint64(radioBytesPerSecond)
 	for index := range s.Zones.Subscribers.Intersection(s.Own.Index.Live()).All() {
-		maxStaleness = min(maxStaleness, s.Zones.GetRobot(index).getMaxStaleness())
+		maxStaleness = min(maxStaleness, s.Zones.GetRobot(index).getStateLimit())
 		capabilities := s.Members.States[index].Capabilities
 		if capabilities == nil || capabilities.BytesPerSecond == 0 {
 			continue

@@ -2,6 +2,7 @@ package zones
 
 import (
 	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
+	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -57,9 +58,61 @@ func (s *ZoneRegistry) selectPayloadRefusers(payload *PublishedPayload, robots m
 	refusers := s.selectRefusers(&payload.Publication)
 	refusers.AddAll(payload.Refusers)
 	for index := range robots.Difference(payload.Confirmed[protocol.LevelDelivered]).All() {
-		if capabilities := s.Members.States[index].Capabilities; capabilities != nil && !capabilities.AcceptsContentType(payload.ContentType) {
+		if !s.acceptsPayload(index, payload) {
 			refusers.Add(index)
 		}
 	}
 	return refusers.Intersection(robots)
+}
+
+func (s *ZoneRegistry) acceptsPayload(index memberset.Index, payload *PublishedPayload) bool {
+	capabilities := s.Members.States[index].Capabilities
+	return capabilities == nil || capabilities.AcceptsContentType(payload.ContentType)
+}
+
+// A relay gives a lease for a refused message too. So a robot that takes its closures from payloads gets none from its
+// refusal until it confirms a payload of that zone, or the zone opens. The refusal may come after the door's wait, and
+// the lease before its commit, so the same holds once a payload is overdue. That stops no robot: without the payload it
+// is stale by then. Relays cover the time before, see zonestate.RefusalTimeout.
+
+// updateLackingRobots computes Lacking and OverdueAt, and returns the robots that have entered or left the set.
+func (s *ZoneRegistry) updateLackingRobots() (changed memberset.Set) {
+	t := &s.Zones
+	var lacking, robots memberset.Set
+	if t.OverdueAt = 0; len(t.Zones) > 0 {
+		robots = s.SelectRobots().Intersection(s.Own.Index.Live()).Difference(s.selectStateReaders())
+	}
+	for i := 0; i < len(t.Zones) && !robots.IsEmpty(); i++ {
+		if z := &t.Zones[i]; z.IsClosed() {
+			lacking.AddAll(s.selectLackingRobots(z, robots))
+		}
+	}
+	if lacking.Equal(t.Lacking) {
+		return nil
+	}
+	changed, t.Lacking = lacking.Difference(t.Lacking).Union(t.Lacking.Difference(lacking)), lacking
+	return changed
+}
+
+// selectLackingRobots omits a robot that accepts the content type of no payload of z. The zone is never clear beside it.
+func (s *ZoneRegistry) selectLackingRobots(z *Zone, robots memberset.Set) (lacking memberset.Set) {
+	for payload := range z.allPayloads {
+		robots = robots.Difference(payload.Confirmed[protocol.LevelDelivered])
+	}
+	if robots.IsEmpty() {
+		return nil
+	}
+	for payload := range z.allPayloads {
+		candidates := robots
+		if remaining := zonestate.DefaultMaxStaleness - s.Commits.GetMinAge(payload.AddedMark); remaining > 0 {
+			candidates = robots.Intersection(payload.Refusers)
+			s.Zones.OverdueAt = selectEarlierTime(s.Zones.OverdueAt, s.Stamp.Lower+ledgertime.Lower(remaining))
+		}
+		for index := range candidates.All() {
+			if s.acceptsPayload(index, payload) {
+				lacking.Add(index)
+			}
+		}
+	}
+	return lacking
 }

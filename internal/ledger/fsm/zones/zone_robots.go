@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
-	"github.com/kernwick/kernwick/internal/ledger/permit"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -22,17 +21,14 @@ type zoneRobot struct {
 	Confirmed [2]uint64 `cbor:"2,keyasint,omitzero"`
 	// Guarantee has the longest limits that the member's class has had since its latest registration. It is nil if the class was without one at any time since.
 	Guarantee *roster.StopGuarantee `cbor:"3,keyasint,omitempty"`
-	// EarlierMaxStaleness and EarlierBrakingTime are the highest limits that it had before Guarantee last shortened one.
-	EarlierMaxStaleness time.Duration `cbor:"4,keyasint,omitempty"`
-	EarlierBrakingTime  time.Duration `cbor:"12,keyasint,omitempty"`
+	// ShorterLimit, unless 0, is the max_staleness that its state keeps until the longer one of Guarantee may be sent.
+	ShorterLimit time.Duration `cbor:"4,keyasint,omitempty"`
 	// IsGuaranteeSuspended is set from a loss of history until the member confirms a state.
 	IsGuaranteeSuspended bool `cbor:"5,keyasint,omitempty"`
 	// RefusedSequence is the last state that it has refused, until it confirms that one or a later one. A start does not reset it.
 	RefusedSequence uint64 `cbor:"10,keyasint,omitempty"`
 	// GuaranteeIncarnation is the last start whose registration changed Guarantee.
 	GuaranteeIncarnation receipt.Incarnation `cbor:"11,keyasint,omitempty"`
-	// GuaranteeMark belongs to the last change of the earlier limits.
-	GuaranteeMark permit.Mark `cbor:"6,keyasint,omitempty"`
 }
 
 // GetRobot returns the zero value for a member without a record.

@@ -47,6 +47,12 @@ type ZoneTable struct {
 	// PacedUntil is the earliest time of the next publication to Awaited.
 	PacedUntil ledgertime.Lower `cbor:"41,keyasint,omitempty"`
 
+	// Lacking has the robots that get no lease until they confirm the payload of a closed zone.
+	Lacking memberset.Set `cbor:"42,keyasint,omitzero"`
+	// OverdueAt is when Lacking may next grow by itself, and LongerLimitAt when a ShorterLimit may next end. 0 means never.
+	OverdueAt     ledgertime.Lower `cbor:"43,keyasint,omitempty"`
+	LongerLimitAt ledgertime.Lower `cbor:"44,keyasint,omitempty"`
+
 	// Urgent has the members in the zones that the command in progress has changed.
 	Urgent memberset.Set `cbor:"-"`
 }

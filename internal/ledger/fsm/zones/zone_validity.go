@@ -5,11 +5,11 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
-	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
 	"github.com/kernwick/kernwick/internal/ledger/permit"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/roster"
+	"github.com/kernwick/kernwick/internal/model/zonestate"
 )
 
 // A robot that is cut off at a close may drive on its earlier state, in which the zone is open, until that is max_staleness old.
@@ -28,48 +28,27 @@ func (s *ZoneRegistry) ComputeSuspensionTimeout(index memberset.Index) time.Dura
 	return max(s.getLongestMaxStaleness(index)+protocol.StartReportInterval, protocol.SilenceTimeout)
 }
 
-// announcement is the commit since which a closure has existed in a form that a robot can read.
-type announcement struct {
-	mark permit.Mark
-	// committedAt is on this replica's clock.
-	committedAt monotonic.Time
-}
-
-func (s *ZoneRegistry) describeAnnouncement(mark permit.Mark) announcement {
-	return announcement{mark: mark, committedAt: s.Commits.GetCommitTime(mark)}
-}
-
-// computeMotionEnd returns the time, on this replica's clock, until which a robot may move on a lease from leasedAt.
-// That includes the braking time of any guarantee, even one that does not apply.
-func (s *ZoneRegistry) computeMotionEnd(leasedAt monotonic.Time, index memberset.Index) monotonic.Time {
-	brakingTime := s.getLongestBrakingTime(index)
-	end := leasedAt.Add(ledgertime.AddClockMargin(s.getLongestMaxStaleness(index) + brakingTime))
-	if robot := s.Zones.GetRobot(index); robot.EarlierMaxStaleness > 0 {
-		// The application may hold an answer that its node gave before the registration.
-		stopTime := robot.EarlierMaxStaleness + max(robot.EarlierBrakingTime, brakingTime)
-		end = max(end, s.Commits.GetCommitTime(robot.GuaranteeMark).Add(ledgertime.AddClockMargin(stopTime)))
+// computeLimits returns the longest limits that a lease which a member gets now can have. They include those that its
+// class declares, even if its start has not registered them or has not been sent them.
+func (s *ZoneRegistry) computeLimits(index memberset.Index) permit.Limits {
+	limits := permit.Limits{MaxStaleness: s.getLongestMaxStaleness(index), BrakingTime: s.getLongestBrakingTime(index)}
+	member := &s.Members.States[index]
+	hasStatusLimit := member.Capabilities != nil && member.Capabilities.HasStatusLimit && member.CapabilitiesIncarnation == member.Lock.Start
+	if !hasStatusLimit && !s.GetSettings().Classes[s.Own.GetRoster().Members[index].Class].ZoneState {
+		limits.MaxStaleness += zonestate.StatusValidity
 	}
-	return end
+	return limits
 }
 
-// computeMotionDeadline returns the time, on this replica's clock, until which a robot may move without a closure.
-// It counts from the earlier of the closure's announcement and a revocation of the robot's permit that covers that.
-func (s *ZoneRegistry) computeMotionDeadline(announced announcement, index memberset.Index) monotonic.Time {
-	switch revokedAt, isFound := s.Members.States[index].Permit.FindRevocation(announced.mark); {
-	case !isFound:
-		return s.computeMotionEnd(announced.committedAt, index)
-	case revokedAt == 0:
-		return 0
-	default:
-		return s.computeMotionEnd(min(announced.committedAt, s.Commits.GetCommitTime(revokedAt)), index)
-	}
+func (s *ZoneRegistry) describeAnnouncement(mark permit.Mark) permit.Announcement {
+	return permit.Announcement{Mark: mark, CommittedAt: s.Commits.GetCommitTime(mark)}
 }
 
 // hasSufficientLookahead reports whether a robot cannot leave the zones of its position, which must be valid at now,
-// before it has each closure from before now or stands still.
-func (s *ZoneRegistry) hasSufficientLookahead(now monotonic.Time, index memberset.Index) bool {
-	lookahead := s.Members.States[index].Position.GetLookahead()
-	return lookahead > 0 && s.computeMotionEnd(now, index) <= now.Add(lookahead)
+// before motionEnd. A lookahead below its present limits never suffices, so that one number tells a feed whether doors wait.
+func (s *ZoneRegistry) hasSufficientLookahead(now, motionEnd monotonic.Time, index memberset.Index) bool {
+	member := &s.Members.States[index]
+	return member.Position.GetLookahead() >= max(member.Permit.Limits.ComputeStopTime(), motionEnd.Sub(now))
 }
 
 // getLongestBrakingTime considers the registered and the declared guarantee. It returns 0 if there is neither.

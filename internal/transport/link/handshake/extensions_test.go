@@ -13,7 +13,7 @@ import (
 // extensionFields has the fields of identity.Capabilities by bit, as in the table of docs/reference/link-protocol.md.
 var extensionFields = []string{
 	"HasStallReports", "HasStateDeltas", "HasFlightLimits", "HasOfferBatches", "HasPayloadDeltas", "HasResults", "HasParity", "HasPositions",
-	"HasRenewals",
+	"HasRenewals", "HasStatusLimit",
 }
 
 func setExtensions(capabilities *identity.Capabilities, extensions uint64) {

@@ -24,6 +24,7 @@ func listExtensions(c *identity.Capabilities) []*bool {
 		6: &c.HasParity,
 		7: &c.HasPositions,
 		8: &c.HasRenewals,
+		9: &c.HasStatusLimit,
 	}
 }
 
