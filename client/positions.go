@@ -22,6 +22,9 @@ type Positions struct {
 	// lapse. If it is at least 1.02 × (max_staleness + braking_time), a closure of any other zone does not wait for the
 	// robot. It is at most 2 min, and makes the positions lapse as a TTL does.
 	Lookahead *Duration `json:"lookahead,omitempty" doc:"States that each list has every zone that the member can reach until that long after the ttl ends, at most 2m. From 1.02 x (max_staleness + braking_time), other zones do not wait for the robot."`
+	// StatementAge is for a person's statement, which precedes its ticket by that long, at most MaxStatementAge.
+	// The report then replaces no change of zone from that time.
+	StatementAge time.Duration `json:"-"`
 }
 
 // TTL is a Duration for Positions.
@@ -68,7 +71,9 @@ func (c *Client) MeasurePositions(ctx context.Context, site string, measure func
 // supplies Positions.AsOf, and a report without one fails with status 428. MeasurePositions takes the ticket itself.
 // After any error, measure again with a new ticket. A delayed copy of the failed call can only widen a position.
 func (c *Client) ReportPositions(ctx context.Context, site string, positions Positions) (*PositionsResult, error) {
-	return sendChange[PositionsResult](ctx, c, newJSONRequest(http.MethodPut, positions, "sites", site, "positions"))
+	request := newJSONRequest(http.MethodPut, positions, "sites", site, "positions")
+	request.statementAge = positions.StatementAge
+	return sendChange[PositionsResult](ctx, c, request)
 }
 
 // SetPositions is ReportPositions without the result.

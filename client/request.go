@@ -45,6 +45,8 @@ type request struct {
 	precedesChange bool
 	// isStatement means that a person has checked what the change states, so that only they can repeat it after a 412.
 	isStatement bool
+	// statementAge is the time from the statement until the client had its ticket.
+	statementAge time.Duration
 	// endsMembership means that a repetition after a 412 could remove another member that has taken the name.
 	endsMembership bool
 	// publisherID is set for a message of a Publisher.
@@ -192,6 +194,9 @@ func (c *Client) buildHTTPRequest(ctx context.Context, route *route, request *re
 	}
 	if request.ticket != "" {
 		httpRequest.Header.Set(TicketHeader, request.ticket)
+	}
+	if age := request.statementAge - ticketReturnTime; age > 0 {
+		httpRequest.Header.Set(StatementAgeHeader, age.String())
 	}
 	if request.publisherID != "" {
 		httpRequest.Header.Set(PublisherIDHeader, request.publisherID)

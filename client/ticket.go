@@ -21,10 +21,15 @@ const (
 	// FetchTicket is the value of TicketHeader that makes a gateway answer with status 428 and the tickets that the
 	// call needs, and execute nothing.
 	FetchTicket = "fetch"
-	// MaxStatementAge bounds the time from a person's statement about a robot until its ticket. No ticket covers that
-	// time, so a call that waits longer for one fails with ErrStatementTooOld. It exceeds the time of a failover.
+	// StatementAgeHeader carries the time from a person's statement about a robot until its ticket, as a duration.
+	// The ledger treats a move or a start of the robot in that time as later than the ticket.
+	StatementAgeHeader = "Kernwick-Statement-Age"
+	// MaxStatementAge bounds that time, so a call that waits longer for a ticket fails with ErrStatementTooOld. It exceeds the time of a failover.
 	MaxStatementAge = 3 * time.Second
 
+	// ticketReturnTime is deducted from the age of a statement, which includes the return of its ticket. A move that was
+	// acknowledged just before the statement could otherwise count as later.
+	ticketReturnTime = 100 * time.Millisecond
 	// maxPublishTicketAge is far below the default history, after which the purge of a later message outdates a ticket.
 	maxPublishTicketAge = time.Minute
 	// maxUnpurgedCallAge is an age of a call at which no copy of it can have been accepted and forgotten yet, unless its
@@ -161,7 +166,9 @@ func (c *Client) fetchChange(ctx context.Context, change *request) (body []byte,
 			change.callID = rand.Text()
 			change.forgetOwnCopies()
 		}
-		change.ticket = problem.Ticket
+		if change.ticket = problem.Ticket; change.isStatement {
+			change.statementAge = age
+		}
 	}
 }
 

@@ -198,6 +198,27 @@ func TestStatementWhoseTicketIsLateIsNotSent(t *testing.T) {
 	})
 }
 
+func TestStatementCarriesTheDelayOfItsTicket(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var ages []string
+		client, _ := startTicketGateways(t, func(ticket string) http.HandlerFunc {
+			if ticket == FetchTicket {
+				return delayHandler(400*time.Millisecond, refuseTicket(http.StatusPreconditionRequired, "late"))
+			}
+			return func(writer http.ResponseWriter, request *http.Request) {
+				ages = append(ages, request.Header.Get(StatementAgeHeader))
+				respondWith(http.StatusOK, "{}")(writer, request)
+			}
+		})
+		_, err := client.ImmobilizeMember(t.Context(), "r0", Immobilization{Duration: Duration(time.Hour)})
+		err = errors.Join(err, client.SetPositions(t.Context(), "s00", Positions{StatementAge: time.Second}))
+		if expected := []string{"300ms", "900ms"}; err != nil || !slices.Equal(ages, expected) {
+			t.Errorf("the ages are %q with the error %v, expected %q", ages, err, expected)
+		}
+		time.Sleep(time.Second)
+	})
+}
+
 func TestPositionsAreMeasuredAfterTheirTicketAndNeverGetAnother(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var sentAsOf []string

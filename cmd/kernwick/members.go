@@ -112,7 +112,7 @@ func newMembersMoveCommand() *cobra.Command {
 			report.Lookahead = (*client.Duration)(&lookahead)
 		}
 		result, err := api.MeasurePositions(command.Context(), member.Site, func(context.Context) (client.Positions, error) {
-			if boottime.Since(statedAt) > client.MaxStatementAge {
+			if report.StatementAge = boottime.Since(statedAt); report.StatementAge > client.MaxStatementAge {
 				return report, fmt.Errorf("%s was not moved: %w", member.Name, client.ErrStatementTooOld)
 			}
 			return report, nil
@@ -199,7 +199,7 @@ func newMembersImmobilizeCommand() *cobra.Command {
 	var isWithdrawal bool
 	command := &cobra.Command{
 		Use: "immobilize NAME --for DURATION --reason TEXT", Short: "State that a robot cannot move, so that it does not block clearance",
-		Long: "State that a robot cannot move, so that it does not block clearance. This does not stop\nthe robot. The statement is recorded with the token's name, and ends after --for.",
+		Long: "State that a robot cannot move, and end its lease. Once its last permit has ended, it blocks no\nclearance. The statement is recorded with the token's name, and ends after --for.",
 		Args: cobra.ExactArgs(1),
 	}
 	command.Flags().DurationVar((*time.Duration)(&statement.Duration), "for", 0, "how long the statement holds, at most 24h")

@@ -11,6 +11,7 @@ import (
 	"reflect"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -232,6 +233,10 @@ func describeRoute(t *testing.T, schemas huma.Registry, route *route) *huma.Oper
 	if route.method != http.MethodGet {
 		result.Parameters = append(result.Parameters, &huma.Param{Name: client.TicketHeader, In: "header",
 			Schema: describeText("This header of an answer that preceded the decision. A call that needs one and lacks it, or that has the value fetch, gets a 428 with one.")})
+	}
+	if strings.HasSuffix(route.path, "/immobilization") || strings.HasSuffix(route.path, "/positions") {
+		result.Parameters = append(result.Parameters, &huma.Param{Name: client.StatementAgeHeader, In: "header",
+			Schema: describeText("How long before the ticket a person has checked the robot, at most 3s. A move or a start in that time counts as later than the ticket.")})
 	}
 	if slices.Contains(route.parameters, "wait") {
 		conflict := maps.Clone(problem)

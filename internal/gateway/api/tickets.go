@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
@@ -18,6 +19,8 @@ type requestTickets struct {
 	// isStated means that the request has the header, so each of its changes needs a ticket of that change's site.
 	isStated bool
 	bySite   map[string]ticket.Ticket
+	// statementAge is protocol.Request.StatementAge.
+	statementAge time.Duration
 }
 
 // answerTicket selects the ticket of a response among those of its ledger calls, which may be concurrent.
@@ -44,6 +47,13 @@ func (a *answerTicket) formatTicket() string {
 
 // parseTickets sets x.tickets. A transfer changes two sites, so the header is a list.
 func (x *exchange) parseTickets() error {
+	if text := x.request.Header.Get(client.StatementAgeHeader); text != "" {
+		age, err := time.ParseDuration(text)
+		if err != nil || age < 0 || age > client.MaxStatementAge {
+			return newProblem(http.StatusBadRequest, client.StatementAgeHeader, text, "must be a duration of at most %s, such as 250ms", client.MaxStatementAge)
+		}
+		x.tickets.statementAge = age
+	}
 	values := x.request.Header.Values(client.TicketHeader)
 	if x.tickets.isStated = len(values) > 0; !x.tickets.isStated || slices.Equal(values, []string{client.FetchTicket}) {
 		return nil
@@ -70,6 +80,7 @@ func parseSiteTicket(site, parameter, text string) (ticket.Ticket, error) {
 
 // attachTicket gives a change the request's ticket of site.
 func (x *exchange) attachTicket(site string, change *protocol.Request) error {
+	change.StatementAge = x.tickets.statementAge
 	if !change.Ticket.IsZero() || !x.tickets.isStated && !change.RequiresTicket() {
 		return nil
 	}

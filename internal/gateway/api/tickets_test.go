@@ -200,3 +200,22 @@ func TestCopyOfAPurgedPublishOfTheGoClientIsRefused(t *testing.T) {
 	}
 	gateway.sendRequest("POST "+copied.RequestURI, "", headers...).checkProblem(http.StatusGone, client.TicketHeader)
 }
+
+func TestImmobilizationFromBeforeAMoveIsRefusedDespiteALaterTicket(t *testing.T) {
+	fleet, gateway := startFleet(t)
+	immobilizeRobot := func(age string) response {
+		issued, err := fleet.Client.GetTicket(t.Context(), "s00")
+		requireNoError(t, err)
+		return gateway.sendRequest("PUT /v1/members/"+robot0+"/immobilization", `{"duration": "1h", "reason": "repair"}`,
+			client.TicketHeader, issued, client.StatementAgeHeader, age)
+	}
+	immobilizeRobot("1h").checkProblem(http.StatusBadRequest, client.StatementAgeHeader)
+	movedAt := time.Now()
+	_, err := fleet.Client.MeasurePositions(t.Context(), "s00", func(context.Context) (client.Positions, error) {
+		return client.Positions{Positions: map[string][]string{robot0: nil}}, nil
+	})
+	requireNoError(t, err)
+	if answer := immobilizeRobot(client.MaxStatementAge.String()); time.Since(movedAt) < client.MaxStatementAge/2 {
+		answer.checkProblem(http.StatusPreconditionFailed, client.TicketHeader)
+	}
+}

@@ -172,3 +172,16 @@ func TestRemovalOfAnUnknownNameRemovesNoMemberThatIsEnrolledMeanwhile(t *testing
 	ledgertest.ExpectError(t, f.submitRequest(&protocol.Request{Operation: &protocol.Remove{Name: "s00-robot-0", IsNameUnknown: true}}).Err, protocol.Conflict, "name")
 	f.expectClearance(query, "clear")
 }
+
+func TestStatementDoesNotOverrideAMoveBeforeItsLateTicket(t *testing.T) {
+	for age, isConcurrent := range map[time.Duration]bool{400 * time.Millisecond: false, 1500 * time.Millisecond: true} {
+		f, _ := newLapsingFixture(t)
+		f.advanceTime(2 * time.Second)
+		f.setPosition(orderedRobot, "z1")
+		f.advanceTime(500 * time.Millisecond)
+		err := f.submitRequest(&protocol.Request{StatementAge: age, Operation: newStatement()}).Err
+		ledgertest.ExpectEqual(t, "the immobilization is refused", isConcurrent, err != nil && err.Code == protocol.PreconditionFailed)
+		f.mustSubmit(&protocol.Request{StatementAge: age, Operation: &protocol.SetPositions{Positions: map[string][]string{orderedRobot: {"z0"}}}})
+		ledgertest.ExpectEqual(t, "the move stands beside the report", isConcurrent, len(f.Members.States[ledgertest.Robot0].Zones) == 2)
+	}
+}

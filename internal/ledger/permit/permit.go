@@ -79,11 +79,11 @@ type Permit struct {
 	RevokedAt Mark `cbor:"2,keyasint,omitempty"`
 	// IssuedAt is the last change to Issued.
 	IssuedAt Mark   `cbor:"3,keyasint,omitempty"`
-	Limits   Limits `cbor:"4,keyasint,omitzero"`
+	Limits   Limits `cbor:"7,keyasint,omitzero"`
 	// Periods have ended with a revocation or a shorter limit, oldest first.
-	Periods []leasePeriod `cbor:"5,keyasint,omitempty"`
+	Periods []leasePeriod `cbor:"8,keyasint,omitempty"`
 	// LostLimits may have applied in a replaced history. The next AssumeLostLeases counts them.
-	LostLimits Limits `cbor:"6,keyasint,omitzero"`
+	LostLimits Limits `cbor:"9,keyasint,omitzero"`
 }
 
 // Update returns the permit after a command that leaves the feed allowing a lease under limits, or none.

@@ -23,6 +23,8 @@ type Request struct {
 	Caller string `cbor:"2,keyasint,omitempty"`
 	// Ticket, unless zero, is one that this ledger issued before the caller decided or measured.
 	Ticket ticket.Ticket `cbor:"46,keyasint,omitzero"`
+	// StatementAge is how long before Ticket a person has checked what an Immobilize or a SetPositions states.
+	StatementAge time.Duration `cbor:"146,keyasint,omitempty"`
 	// TokenID, if set, is that of the API token. The ledger refuses the request if it knows of a revocation. No log stores it.
 	TokenID string `cbor:"91,keyasint,omitempty"`
 	// IsCallerBacklogged, if set, reports whether earlier responses still wait for transmission. The watch of a sender then pauses.

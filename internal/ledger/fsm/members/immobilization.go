@@ -31,6 +31,9 @@ func (s *MemberRegistry) ImmobilizeMember(envelope *protocol.Request, request *p
 		return 0, err
 	}
 	member := &s.Members.States[index]
+	if request.Duration > 0 && member.Order.findStatementIndex(envelope) < member.Order.ActiveIndex {
+		return 0, newActiveRobotError(request.Name)
+	}
 	member.Immobilization = nil
 	if request.Duration > 0 {
 		deadline := ComputeTicketDeadline(envelope, request.Duration)
@@ -73,5 +76,5 @@ func (s *MemberRegistry) endImmobilization(index memberset.Index, reason string)
 		s.RecordEvent(audit.Event{Kind: audit.KindImmobilize, Members: memberset.Of(index), Detail: reason})
 	}
 	member.Immobilization = nil
-	member.Order.ActiveIndex = s.Tickets.Index
+	member.Order.ActiveIndex, member.Order.ActiveAt = s.Tickets.Index, s.Stamp.Upper
 }

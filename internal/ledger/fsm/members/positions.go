@@ -228,7 +228,7 @@ func (s *MemberRegistry) AddReports(request *protocol.Request, batch *protocol.S
 		// A move within the union of concurrent reports changes no zone of the position.
 		differsFromLatest := !slices.Equal(entry.Zones, member.Position.Latest.Zones)
 		previous, previousZones := member.Position, member.Zones
-		hasChanged := s.Members.setPosition(report.index, previous.AddReport(entry, request.Ticket.Index))
+		hasChanged := s.Members.setPosition(report.index, previous.AddReport(entry, member.Order.findStatementIndex(request)))
 		s.invalidateForReport(member, previous, previousZones)
 		if hasChanged {
 			s.RecordEvent(audit.Event{

@@ -34,7 +34,7 @@ type memberTable struct {
 type MemberState struct {
 	Lock keylock.Lock `cbor:"1,keyasint,omitzero"`
 	// HasWaitedForKey means that a start has got Lock by a grant, and not as the first one.
-	HasWaitedForKey bool `cbor:"3,keyasint,omitempty"`
+	HasWaitedForKey bool `cbor:"16,keyasint,omitempty"`
 	// Nonce is that of the registration of Lock.Latest, or 0.
 	Nonce        uint64                 `cbor:"2,keyasint,omitempty"`
 	Applicant    keylock.Applicant      `cbor:"90,keyasint,omitzero"`

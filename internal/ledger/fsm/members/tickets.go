@@ -22,6 +22,8 @@ type memberOrder struct {
 	EnrolledIndex uint64 `cbor:"2,keyasint,omitempty"`
 	// ActiveIndex belongs to the last start or change of zone.
 	ActiveIndex uint64 `cbor:"3,keyasint,omitempty"`
+	// ActiveAt is the time of that command.
+	ActiveAt ledgertime.Upper `cbor:"6,keyasint,omitempty"`
 	// LabelIndexes has the folded keys of the labels that a call has set, and is replaced, never modified. All others share
 	// DeletedLabelIndex, so the map is no larger than the member's labels.
 	LabelIndexes      map[string]uint64 `cbor:"4,keyasint,omitempty"`
@@ -38,6 +40,15 @@ func (m *memberOrder) findLastConflict(order protocol.CallOrder) uint64 {
 		return last
 	}
 	return max(last, m.ChangedIndex)
+}
+
+// findStatementIndex returns the last command that the caller of request can have considered. That is its ticket's,
+// unless the member has started or changed zone between a person's statement and that ticket.
+func (m *memberOrder) findStatementIndex(request *protocol.Request) uint64 {
+	if request.StatementAge > 0 && m.ActiveIndex != 0 && m.ActiveAt > ComputeTicketDeadline(request, -request.StatementAge) {
+		return min(request.Ticket.Index, m.ActiveIndex-1)
+	}
+	return request.Ticket.Index
 }
 
 // recordCommand follows a call with order, after which the member has currentLabels.
@@ -90,11 +101,15 @@ func (s *MemberRegistry) CheckOrder(order protocol.CallOrder, ticketIndex uint64
 		case ticketIndex < last.findLastConflict(order):
 			return newOutdatedError("member " + name)
 		case ticketIndex < last.ActiveIndex && order.MemberRule == protocol.ImmobilizesMember:
-			return protocol.Errorf(protocol.PreconditionFailed, protocol.TicketParameter,
-				"%q has started or changed zone since the ticket; check the robot, then repeat the call", name)
+			return newActiveRobotError(name)
 		}
 	}
 	return nil
+}
+
+func newActiveRobotError(name string) *protocol.Error {
+	return protocol.Errorf(protocol.PreconditionFailed, protocol.TicketParameter,
+		"%q has started or changed zone since the statement or its ticket; check the robot, then repeat the call", name)
 }
 
 // RecordOrder follows the execution of operation. A refused one counts only as the removal of an unknown name, whose

@@ -22,7 +22,7 @@ type zoneRobot struct {
 	// Guarantee has the longest limits that the member's class has had since its latest registration. It is nil if the class was without one at any time since.
 	Guarantee *roster.StopGuarantee `cbor:"3,keyasint,omitempty"`
 	// ShorterLimit, unless 0, is the max_staleness that its state keeps until the longer one of Guarantee may be sent.
-	ShorterLimit time.Duration `cbor:"4,keyasint,omitempty"`
+	ShorterLimit time.Duration `cbor:"13,keyasint,omitempty"`
 	// IsGuaranteeSuspended is set from a loss of history until the member confirms a state.
 	IsGuaranteeSuspended bool `cbor:"5,keyasint,omitempty"`
 	// RefusedSequence is the last state that it has refused, until it confirms that one or a later one. A start does not reset it.
