@@ -9,7 +9,7 @@ import (
 type Revocation struct {
 	// UnconfirmedSites may still accept the token.
 	UnconfirmedSites []string `json:"unconfirmed_sites,omitempty"`
-	// UnconfirmedGateways are those of UnconfirmedSites that have not stored the revocation.
+	// UnconfirmedGateways have not stored the revocation. Those of sites outside the caller's token are omitted.
 	UnconfirmedGateways []string `json:"unconfirmed_gateways,omitempty"`
 }
 

@@ -210,9 +210,12 @@ func TestTokenForOneSiteReadsNoSelectorWithOtherNames(t *testing.T) {
 	o.runCommand("publish - --sender s00/a --to name=s00-robot-0000", 0)
 	o.runCommand("publish - --sender s00/a --to class=robot --require name=s01-robot-0000", 0)
 	o.runCommand("publish - --sender s00/a --to name=s01-robot-0000", 0)
+	path, _ := writeMapFile(t, "aisle 7;")
+	o.runCommand("artifacts put s00/map v1 "+path, 0)
+	o.runCommand("artifacts assign s00/map v1 --to name=s01-robot-0000", 0)
 	t.Setenv(tokenVariable, o.runCommand("tokens create reader --action read --site s00 --dir "+o.Directory, 0))
 	for _, commandLine := range []string{"events --kind all --json", "audit export"} {
-		if output := o.runCommand(commandLine, 0, `"to":"name=s00-robot-0000"`, `"to":"(redacted)"`); strings.Contains(output, "s01-robot") {
+		if output := o.runCommand(commandLine, 0, `"to":"name=s00-robot-0000"`, `"to":"(redacted)"`, `to \"(redacted)\"`); strings.Contains(output, "s01-robot") {
 			t.Errorf("kernwick %s names a member of s01", commandLine)
 		}
 	}

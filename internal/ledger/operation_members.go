@@ -138,7 +138,7 @@ func (s submission) submitIdentityOperation() *protocol.Error {
 	switch operation := s.request.Operation.(type) {
 	case *protocol.CertificatesQuery:
 		return s.answerQuery(func(_ monotonic.Time, response *protocol.Response) {
-			response.Certificates = &protocol.CertificateList{RosterVersion: s.Roster().Version, Uses: s.state.ListCertificateUses()}
+			response.Certificates = &protocol.CertificateList{RosterVersion: s.Roster().Version, Uses: s.state.ListCertificateUses(), FirstSite: s.state.Sites[0].Name}
 		})
 	case *protocol.Join:
 		return s.submitEnroll(operation.ToEnroll())

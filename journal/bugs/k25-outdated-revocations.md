@@ -49,4 +49,5 @@ The reviewing model did not write the argument, and ran nothing for it.
 ## Status
 
 The answer is fixed. That a cut-off site accepts the token for publishes and closures is proved: it gets the same packets with and without the revocation, and refusing in both breaks P5.
-Fixes left to try: refusing only administration there. It was not built, because [the same refusal for enrollments](k35-one-name-in-two-sites.md) was worse than its bug.
+Refusing only administration there is no fix either. A cut-off site cannot tell this partition from any other, so it would always refuse a removal and `sites recover`, which must work without the WAN.
+The answer now [covers every gateway](trust-gateway-misses-retirement.md), and not only the ledgers. Fixes left to try: none known.

@@ -8,6 +8,6 @@ A model tester of the operator's procedures revoked a token by its name, and by 
 
 **Cost.** None.
 
-**Open.** A mistyped ID of the right form revokes nothing, and nothing can detect that. Passing the token itself avoids it.
+A mistyped ID of the right form [now gets a note](trust-mistyped-token-id.md).
 
 **Tests.** `TestRevokeRejectsTextThatIsNoTokenID`, `TestRevocationRejectsTextThatIsNoTokenID`.

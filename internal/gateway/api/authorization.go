@@ -221,7 +221,10 @@ func (x *exchange) confirmRevocation(home, id string) error {
 		index := slices.IndexFunc(rosters, func(asked *roster.Roster) bool { return asked.Site == site.Site })
 		unconfirmed := identityapi.ListUnconfirmedGateways(site, confirmingGateways)
 		if index < 0 || !confirmations[index].value || len(unconfirmed) > 0 {
-			result.UnconfirmedSites, result.UnconfirmedGateways = append(result.UnconfirmedSites, site.Site), append(result.UnconfirmedGateways, unconfirmed...)
+			result.UnconfirmedSites = append(result.UnconfirmedSites, site.Site)
+		}
+		if x.claims.AllowsSite(site.Site) {
+			result.UnconfirmedGateways = append(result.UnconfirmedGateways, unconfirmed...)
 		}
 	}
 	if len(result.UnconfirmedSites) > 0 {

@@ -3,7 +3,9 @@ package eventapi
 import (
 	"cmp"
 	"encoding/hex"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"k8s.io/apimachinery/pkg/labels"
@@ -76,7 +78,16 @@ func RedactEvent(site string, event *audit.Event, claims *token.Claims, rosters 
 		redacted.To, redacted.Require = redactSelector(redacted.To, claims, rosters), redactSelector(redacted.Require, claims, rosters)
 		event.Publication = &redacted
 	}
+	if event.Kind == audit.KindArtifact || event.Kind == audit.KindRollout {
+		// Their details quote each selector.
+		event.Detail = quotedText.ReplaceAllStringFunc(event.Detail, func(quoted string) string {
+			text, _ := strconv.Unquote(quoted)
+			return strconv.Quote(redactSelector(text, claims, rosters))
+		})
+	}
 }
+
+var quotedText = regexp.MustCompile(`"(?:[^"\\]|\\.)*"`)
 
 // redactedSelector replaces a selector that a token may not read.
 const redactedSelector = "(redacted)"

@@ -37,7 +37,8 @@ func (s *Service) setIssuer(x Exchange) error {
 		if err := s.checkNewRoot(x, site.Site, &issuer.Trust); err != nil {
 			return err
 		}
-		err = verifyIssuer(s.getTrust(), issuer, site)
+		trust := s.getTrust()
+		change.HasNewRoot, err = issuer.Trust.GetLatest() > trust.GetLatest(), verifyIssuer(trust, issuer, site)
 	}
 	if err != nil {
 		return convert.Problem(http.StatusUnprocessableEntity, "issuer", "", fmt.Errorf("issuer of site %s: %w", site.Site, err))
@@ -52,13 +53,19 @@ func (s *Service) setIssuer(x Exchange) error {
 }
 
 // checkNewRoot lets the ledger of the first site by name choose among concurrent rotations: only it may commit the latest root of offered
-// before another has. A site that was first until `sites add` may have chosen already, so every site must answer with its current roster.
+// before another has. A site that was first until `sites add` may have chosen already, so every site must confirm that it
+// knows the first one, and answer with its current roster.
 func (s *Service) checkNewRoot(x Exchange, site string, offered *identity.Trust) error {
 	rosters := s.gateway.GetRosters()
 	errs := make([]error, len(rosters))
 	var group sync.WaitGroup
 	for index, other := range rosters {
-		group.Go(func() { _, _, errs[index] = s.fetchCertificates(x, other.Site) })
+		group.Go(func() {
+			var certificates *protocol.CertificateList
+			if _, certificates, errs[index] = s.fetchCertificates(x, other.Site); errs[index] == nil && cmp.Or(certificates.FirstSite, site) != site {
+				errs[index] = fmt.Errorf("site %s takes %s for the first site of the fleet", other.Site, certificates.FirstSite)
+			}
+		})
 	}
 	group.Wait()
 	if s.getTrust().GetLatest() >= offered.GetLatest() {

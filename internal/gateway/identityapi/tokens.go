@@ -106,7 +106,11 @@ func (s *Service) selectHomeSite(claims *token.Claims) string {
 }
 
 func buildRecordOperation(claims *token.Claims) *protocol.RecordToken {
-	return &protocol.RecordToken{Token: buildRecord(claims)}
+	operation := &protocol.RecordToken{Token: buildRecord(claims)}
+	if !claims.IsJoinToken() {
+		operation.Generation = new(claims.Generation)
+	}
+	return operation
 }
 
 func buildRecord(claims *token.Claims) roster.Token {
@@ -180,9 +184,7 @@ func describeToken(record *roster.Token, site *roster.Roster, isRevoked bool) cl
 		described.ExpiresAt = time.Unix(record.NotAfter, 0).UTC()
 	}
 	for _, index := range record.Members {
-		if member := site.GetMember(index); member != nil {
-			described.Members = append(described.Members, member.Name)
-		}
+		described.Members = append(described.Members, roster.GetMemberName(site.Site, site, index))
 	}
 	switch {
 	case isRevoked:

@@ -78,7 +78,7 @@ func DescribeCharter(founded *charter.Charter) string {
 	return text
 }
 
-// restoreRemovals repeats the removals and revocations of a lost history. The ledger keeps its last voter.
+// restoreRemovals repeats the roster.Removals of a lost history. The ledger keeps its last voter.
 func (s *State) restoreRemovals(removals roster.Removals) *protocol.Error {
 	own := s.Own.GetRoster()
 	next := own.CloneNextVersion()
@@ -95,11 +95,14 @@ func (s *State) restoreRemovals(removals roster.Removals) *protocol.Error {
 			s.ForgetRemovedVoter(own.Members[removed.Index].Name)
 		}
 	}
-	if err := s.growRoster(next); err != nil {
+	if err := s.installWithdrawal(next, false); err != nil {
 		return err
 	}
 	for _, removed := range restored.Members {
 		s.RecordEvent(audit.Event{Kind: audit.KindRemove, Members: memberset.Of(removed.Index), Detail: "removed in a lost history"})
+	}
+	if restored.Issuer != nil {
+		s.RecordEvent(audit.Event{Kind: audit.KindAuthority, Detail: describeIssuer(next.Issuer) + ", from a lost history"})
 	}
 	for _, token := range restored.Tokens {
 		s.RecordEvent(audit.Event{Kind: audit.KindRevokeToken, Detail: token.ID})

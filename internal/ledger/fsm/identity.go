@@ -20,7 +20,7 @@ func (s *State) applyIdentityChange(change protocol.IdentityChange, c *Command) 
 	case *protocol.SetIssuer:
 		return s.applySetIssuer(change, c)
 	case *protocol.RecordToken:
-		return s.applyRecordToken(change.Token, c)
+		return s.applyRecordToken(change, c)
 	case *protocol.Join:
 		return s.applyJoin(change, c)
 	case *protocol.InstallCertificates:
@@ -36,6 +36,9 @@ func (s *State) applyIdentityChange(change protocol.IdentityChange, c *Command) 
 func (s *State) applySetIssuer(change *protocol.SetIssuer, c *Command) Result {
 	issuer, _ := change.DecodeIssuer() // It was validated.
 	next := s.Own.GetRoster().CloneNextVersion()
+	if first := s.Sites[0].Name; change.HasNewRoot && first != s.SiteName {
+		return Result{Err: protocol.Errorf(protocol.Conflict, "issuer", "site %s must commit a new root first; repeat `kernwick authority rotate`", first)}
+	}
 	if previous := next.Issuer; previous != nil {
 		if _, err := previous.Trust.SelectLater(&issuer.Trust); err != nil {
 			return Result{Err: protocol.NewError(protocol.Conflict, "issuer", err)}
@@ -50,8 +53,11 @@ func (s *State) applySetIssuer(change *protocol.SetIssuer, c *Command) Result {
 	}
 	slices.SortStableFunc(issuer.Certificates, compareCertificateIndexes)
 	next.Issuer = issuer
-	detail := fmt.Sprintf("issuer %x, accepted roots %d to %d", issuer.Delegations[0].PublicKey[:8], issuer.Trust.FirstAccepted, issuer.Trust.GetLatest())
-	return s.recordChange(c, s.growRoster(next), audit.Event{Kind: audit.KindAuthority, Detail: detail})
+	return s.recordChange(c, s.installWithdrawal(next, true), audit.Event{Kind: audit.KindAuthority, Detail: describeIssuer(issuer)})
+}
+
+func describeIssuer(issuer *roster.Issuer) string {
+	return fmt.Sprintf("issuer %x, accepted roots %d to %d", issuer.Delegations[0].PublicKey[:8], issuer.Trust.FirstAccepted, issuer.Trust.GetLatest())
 }
 
 func compareCertificateIndexes(a, b roster.IssuedCertificate) int {
@@ -108,10 +114,14 @@ func (s *State) isRecordExpired(token *roster.Token) bool {
 	return s.IsTokenExpired(roster.RevokedToken{NotAfter: token.NotAfter})
 }
 
-func (s *State) applyRecordToken(token roster.Token, c *Command) Result {
-	own := s.Own.GetRoster()
+func (s *State) applyRecordToken(change *protocol.RecordToken, c *Command) Result {
+	own, token := s.Own.GetRoster(), change.Token
 	if own.FindToken(token.Digest) >= 0 {
 		return Result{}
+	}
+	// A gateway that has missed the retirement may still send this.
+	if change.Generation != nil && *change.Generation < roster.FindFirstAccepted(s.ListRosters()) {
+		return Result{Err: protocol.Errorf(protocol.Conflict, "name", "token %q is signed by the retired root %d, and was not recorded before", token.Name, *change.Generation)}
 	}
 	next := own.CloneNextVersion()
 	// An API token of a retired root ends with its record, so a leader's wrong wall clock must not drop that from a table with room.
@@ -125,11 +135,57 @@ func (s *State) applyRecordToken(token roster.Token, c *Command) Result {
 	}
 	token.RecordedAt, token.Members = max(s.Stamp.Wall.ToTime().Unix(), 0), nil
 	next.Tokens = append(next.Tokens, token)
+	if err := s.makeRoomForRevocations(next, token.ID, true); err != nil {
+		return Result{Err: err}
+	}
 	detail := fmt.Sprintf("%s %s: %s", token.ID, token.Name, strings.Join(token.Actions, ","))
 	if token.Class != "" {
 		detail += fmt.Sprintf(", class %s, %d uses", token.Class, token.MaxUseCount)
 	}
 	return s.recordChange(c, s.growRoster(next), audit.Event{Kind: audit.KindToken, Detail: detail})
+}
+
+// revokeToken can use the reserve for a token that the site has recorded.
+func (s *State) revokeToken(token roster.RevokedToken) *protocol.Error {
+	if s.Own.GetRoster().IsTokenRevoked(token.ID) {
+		return nil
+	}
+	next := s.Own.GetRoster().CloneNextVersion()
+	keepsReserve := !slices.ContainsFunc(next.Tokens, func(record roster.Token) bool { return record.ID == token.ID })
+	next.RevokedTokens = append(next.RevokedTokens, token)
+	if err := s.makeRoomForRevocations(next, token.ID, keepsReserve); err != nil {
+		return err
+	}
+	return s.installWithdrawal(next, keepsReserve)
+}
+
+// makeRoomForRevocations keeps every revocation while it can, since a gateway with a slow wall clock would accept an expired token.
+// Only a full table drops those that have expired, other than that of id.
+func (s *State) makeRoomForRevocations(next *roster.Roster, id string, keepsReserve bool) *protocol.Error {
+	isFull := func() bool {
+		reservedCount, _ := next.ComputeRevocationReserve()
+		if !keepsReserve {
+			reservedCount = 0
+		}
+		return len(next.RevokedTokens)+reservedCount > roster.MaxRevokedTokenCount
+	}
+	if isFull() {
+		next.RevokedTokens = slices.DeleteFunc(next.RevokedTokens, func(token roster.RevokedToken) bool { return token.ID != id && s.IsTokenExpired(token) })
+	}
+	if isFull() {
+		return protocol.Errorf(protocol.NoCapacity, "id", "token %q exceeds the limit of %d revoked and recorded tokens of site %s; use a gateway of another site",
+			id, roster.MaxRevokedTokenCount, s.SiteName)
+	}
+	return nil
+}
+
+// installWithdrawal is growRoster for a change that withdraws trust, which has room beyond a full roster.
+func (s *State) installWithdrawal(next *roster.Roster, keepsReserve bool) *protocol.Error {
+	if err := protocol.CheckWithdrawalSize(next, keepsReserve); err != nil {
+		return err
+	}
+	s.installRoster(next)
+	return nil
 }
 
 // findJoinToken returns the index of the valid token of join in the own roster.
@@ -175,7 +231,7 @@ func (s *State) applyJoin(join *protocol.Join, c *Command) Result {
 	token.Members, next.Tokens = append(slices.Clone(token.Members), index), slices.Clone(own.Tokens)
 	next.Tokens[tokenIndex] = token
 	next.Members = append(next.Members, enrollment.ToMember())
-	next.Members[index].AwaitsApproval = slices.Contains(own.Settings.RobotClasses, join.Class)
+	next.Members[index].AwaitsApproval = true
 	if err := s.addMembers(next, []*protocol.Enroll{enrollment}, c.Request); err != nil {
 		return Result{Err: err}
 	}

@@ -46,13 +46,20 @@ func (s *State) installRoster(next *roster.Roster) {
 	s.Observer.HandleRosterChange()
 }
 
-// growRoster installs next, a version of the own roster that may be larger, unless it is too large.
+// growRoster installs next, a version of the own roster that may be larger, unless it grows beyond the limit.
 func (s *State) growRoster(next *roster.Roster) *protocol.Error {
-	if err := protocol.CheckRosterSize(next); err != nil {
+	// Withdrawals can have taken the roster beyond that limit.
+	if err := protocol.CheckRosterSize(next); err != nil && !isNoLarger(next, s.Own.GetRoster()) {
 		return err
 	}
 	s.installRoster(next)
 	return nil
+}
+
+func isNoLarger(next, current *roster.Roster) bool {
+	resized := *next
+	resized.Version = current.Version
+	return len(next.Members) == len(current.Members) && len(next.Tokens) <= len(current.Tokens) && len(resized.Append(nil)) <= len(current.Append(nil))
 }
 
 func (s *State) addSite(genesis *roster.Roster) *protocol.Error {
@@ -133,21 +140,4 @@ func (s *State) declareZones(zones []string) *protocol.Error {
 		}
 	}
 	return nil
-}
-
-// revokeToken keeps every revocation, since a gateway with a slow wall clock would accept an expired token.
-// Only a full table drops those that have expired.
-func (s *State) revokeToken(token roster.RevokedToken) *protocol.Error {
-	if s.Own.GetRoster().IsTokenRevoked(token.ID) {
-		return nil
-	}
-	next := s.Own.GetRoster().CloneNextVersion()
-	if len(next.RevokedTokens) >= roster.MaxRevokedTokenCount {
-		next.RevokedTokens = slices.DeleteFunc(next.RevokedTokens, s.IsTokenExpired)
-	}
-	if len(next.RevokedTokens) >= roster.MaxRevokedTokenCount {
-		return protocol.Errorf(protocol.NoCapacity, "id", "token %q exceeds the limit of %d revoked tokens of site %s", token.ID, roster.MaxRevokedTokenCount, s.SiteName)
-	}
-	next.RevokedTokens = append(next.RevokedTokens, token)
-	return s.growRoster(next)
 }

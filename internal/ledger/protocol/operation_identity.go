@@ -20,6 +20,8 @@ type IdentityChange interface {
 type SetIssuer struct {
 	// Encoded is the result of roster.Issuer.Append.
 	Encoded []byte `cbor:"1,keyasint"`
+	// HasNewRoot means that the gateway knows no site with the issuer's latest root. Only the first site by name may commit that.
+	HasNewRoot bool `cbor:"2,keyasint,omitempty"`
 }
 
 // DecodeIssuer fails if o is invalid.
@@ -39,6 +41,8 @@ func (o *SetIssuer) validate(string, *Limits) *Error {
 // RecordToken adds a token to the site's roster, unless that has its digest.
 type RecordToken struct {
 	Token roster.Token `cbor:"1,keyasint"`
+	// Generation is that of the root which has signed the token, or nil for a join token. The ledger refuses a retired one.
+	Generation *identity.Generation `cbor:"2,keyasint,omitempty"`
 }
 
 func (o *RecordToken) validate(string, *Limits) *Error {
@@ -118,6 +122,8 @@ type CertificatesQuery struct{}
 type CertificateList struct {
 	RosterVersion uint64           `cbor:"1,keyasint"`
 	Uses          []CertificateUse `cbor:"2,keyasint,omitempty"`
+	// FirstSite is the first by name of the sites that the ledger knows.
+	FirstSite string `cbor:"3,keyasint,omitempty"`
 }
 
 func (*SetIssuer) isOperation()           {}

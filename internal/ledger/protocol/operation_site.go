@@ -4,7 +4,6 @@ import (
 	"cmp"
 
 	"github.com/kernwick/kernwick/internal/ledger/audit"
-	"github.com/kernwick/kernwick/internal/ledger/consensus"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
@@ -50,21 +49,8 @@ func (t *RevokeToken) validate(string, *Limits) *Error {
 	return CheckText("id", t.ID, roster.MaxTokenIDLength)
 }
 
-const (
-	// maxRosterBytes keeps a roster small enough for one log entry of another site's ledger.
-	maxRosterBytes = consensus.MaxProposalBytes - 64<<10
-	// FaultTolerantVoterCount is the smallest voter set that survives the loss of a machine.
-	FaultTolerantVoterCount = 3
-)
-
-// CheckRosterSize returns NoCapacity if candidate has too many members or bytes.
-func CheckRosterSize(candidate *roster.Roster) *Error {
-	if size := len(candidate.Append(nil)); size > maxRosterBytes || uint64(len(candidate.Members)) > roster.MaxMemberCount {
-		return Errorf(NoCapacity, "", "the roster of site %s would have %d members in %d bytes; the limits are %d and %d",
-			candidate.Site, len(candidate.Members), size, roster.MaxMemberCount, maxRosterBytes)
-	}
-	return nil
-}
+// FaultTolerantVoterCount is the smallest voter set that survives the loss of a machine.
+const FaultTolerantVoterCount = 3
 
 // AddMissingSettings returns site, or if it has no settings, a copy with those that limits configure.
 func AddMissingSettings(site *roster.Roster, limits Limits) *roster.Roster {

@@ -28,8 +28,8 @@ type Member struct {
 	Removed bool
 	// MachineID is that of the only machine that may use the key, or 0 if the key is unbound.
 	MachineID uint64
-	// AwaitsApproval means that the member is a robot that has joined with a token, and gets no lease. The version that
-	// adds the member sets it, so no recovery can keep the membership and lose the need for an approval.
+	// AwaitsApproval means that the member has joined with a token, and as a robot gets no lease. The version that
+	// adds the member sets it, whatever its class, so no recovery can keep the membership and lose the need for an approval.
 	AwaitsApproval bool
 }
 

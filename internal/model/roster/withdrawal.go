@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/model/identity"
@@ -19,6 +20,20 @@ func (w Withdrawal) IsEncodedIn(rosters []*Roster) bool {
 		return slices.ContainsFunc(site.RevokedTokens, func(token RevokedToken) bool { return token.ID == w.TokenID })
 	}
 	return (w.TokenID == "" || slices.ContainsFunc(rosters, revokesToken)) && FindFirstAccepted(rosters) >= w.FirstAccepted
+}
+
+// ComputeRevocationReserve returns the entries and the bytes by which r would grow with a revocation of each token that it has recorded.
+func (r *Roster) ComputeRevocationReserve() (count, size int) {
+	isRevoked := make(map[string]bool, len(r.RevokedTokens))
+	for _, token := range r.RevokedTokens {
+		isRevoked[token.ID] = true
+	}
+	for i := range r.Tokens {
+		if id := r.Tokens[i].ID; !isRevoked[id] {
+			count, size = count+1, size+1+len(id)+binary.MaxVarintLen64
+		}
+	}
+	return count, size
 }
 
 // FindFirstAccepted returns the oldest root that no issuer in rosters has retired. It verifies no signature.

@@ -101,7 +101,7 @@ func (s *MemberRegistry) DescribeMember(index memberset.Index, now ledgertime.Up
 		Duplicate:      current.Lock.State == keylock.Duplicate, OffSite: current.IsOffSite,
 		IsAwaitingKey: current.Lock.State == keylock.Waiting, IsUnboundRobot: enrolled.MachineID == 0 && !enrolled.Removed && s.IsRobot(index),
 		MachineID: enrolled.MachineID, ReportedMachineID: current.ReportedMachineID, RefusedMachineIDs: current.RefusedMachineIDs,
-		AwaitsApproval: enrolled.AwaitsApproval && !enrolled.Removed,
+		AwaitsApproval: s.awaitsApproval(index) && !enrolled.Removed,
 	}
 	if enrolled.Removed && slices.Contains(s.GetSettings().RobotClasses, enrolled.Class) {
 		// The first release enrolled a name again without off_site. The earlier robot blocks no zone, and a Remove would hit its successor.

@@ -133,8 +133,9 @@ func (m *MemberState) isParkedUntilApproval() bool {
 	return m.Parking != nil && m.Parking.AwaitsApproval
 }
 
+// awaitsApproval applies to a member that has joined as a robot, and to one whose class has become a robot's since.
 func (s *MemberRegistry) awaitsApproval(index memberset.Index) bool {
-	return s.Own.GetRoster().Members[index].AwaitsApproval
+	return s.Own.GetRoster().Members[index].AwaitsApproval && (s.IsRobot(index) || s.Members.States[index].isParkedUntilApproval())
 }
 
 func newUnapprovedError(name string) *protocol.Error {
