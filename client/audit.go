@@ -19,6 +19,9 @@ const (
 	AuditReceipt     = "receipt"
 	AuditClearance   = "clearance"
 	AuditHistoryLost = "history_lost"
+	AuditPosition    = "position"
+	// AuditEpoch is a start of the ledger. Its Duration, unless 0, has passed since the last command before it.
+	AuditEpoch       = "epoch"
 	AuditZoneClose   = "zone_close"
 	AuditZoneRelease = "zone_release"
 	// AuditZoneClear starts a clear period of a zone, or changes its exceptions, and AuditZoneClearEnd ends it.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"os"
 	"strconv"
 	"strings"
 
@@ -13,6 +12,7 @@ import (
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/cmd/internal/cli"
 	"github.com/kernwick/kernwick/cmd/internal/textformat"
+	"github.com/kernwick/kernwick/internal/base/durable"
 	"github.com/kernwick/kernwick/internal/model/artifact"
 )
 
@@ -68,7 +68,7 @@ func newArtifactsGetCommand() *cobra.Command {
 			_, err = api.getOutput().Write(content)
 			return err
 		}
-		return os.WriteFile(arguments[1], content, 0o644)
+		return durable.WriteOutput(arguments[1], content)
 	})
 }
 

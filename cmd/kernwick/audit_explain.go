@@ -18,7 +18,7 @@ func newAuditExplainCommand() *cobra.Command {
 	var at, since timeFlag
 	command := &cobra.Command{
 		Use: "explain SITE/ZONE|ID", Short: "Show who had a closure when its zone was declared clear", Args: cobra.ExactArgs(1),
-		Long: "For a zone, list its closures, releases and clear periods and, for the last such period, each robot in it.\n\n" +
+		Long: "For a zone, list its closures, releases and clear periods and, for the last such period, each robot that was in it.\nWith --at, list the robots that were in it at that time.\n\n" +
 			"For a message, list its clearance decisions and, for the first that was clear, each robot in the zone\n" +
 			"with the time of its receipt, or why it did not block. The exit code is 3 if events may be missing.",
 	}
@@ -71,14 +71,76 @@ func (c *connection) explainZone(path string, since, at time.Time) error {
 	}
 	events, err := c.fetchAuditEvents(client.AuditFilter{
 		Site: site, Since: cmp.Or(since, cmp.Or(at, time.Now()).Add(-defaultZoneHistory)), Until: at,
-		Kinds: []string{client.AuditZoneClose, client.AuditZoneRelease, client.AuditZoneClear, client.AuditZoneClearEnd, client.AuditHistoryLost},
+		Kinds: []string{client.AuditZoneClose, client.AuditZoneRelease, client.AuditZoneClear, client.AuditZoneClearEnd, client.AuditHistoryLost, client.AuditEpoch},
 	})
 	if err != nil {
 		return err
 	}
-	result := auditreport.ExplainZone(events, zone, !at.IsZero())
+	result := auditreport.ExplainZone(events, zone, at)
+	if err := c.followOccupancy(site, result); err != nil {
+		return err
+	}
+	if !at.IsZero() {
+		result.OmitDepartedRobots()
+		if result.Outage, err = c.findOutage(site, at); err != nil {
+			return err
+		}
+	}
 	if err := printResult(&c.printer, result, result.PrintText); err != nil || len(result.Gaps) == 0 {
 		return err
 	}
 	return errAuditIncomplete
+}
+
+// followOccupancy adds the moves during the selected clear period. result already has their gaps.
+func (c *connection) followOccupancy(site string, result *auditreport.ZoneExplanation) error {
+	robotNames, err := c.listRobotNames(site)
+	occupancy := result.FollowOccupancy(robotNames)
+	if err != nil || occupancy == nil {
+		return err
+	}
+	filter := client.AuditFilter{
+		Site: site, Since: result.Selected.Time, Until: result.At, Kinds: []string{client.AuditZoneClear, client.AuditZoneClearEnd, client.AuditPosition},
+	}
+	for event, err := range c.ExportAudit(c.command.Context(), filter) {
+		if err != nil || !occupancy.AddEvent(event) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *connection) listRobotNames(site string) (names []string, err error) {
+	settings, err := c.GetSettings(c.command.Context(), site)
+	if err != nil {
+		return nil, err
+	}
+	list, err := c.ListMembersWithRemoved(c.command.Context(), "site="+site)
+	if err != nil {
+		return nil, err
+	}
+	for _, member := range list.Members {
+		if slices.Contains(settings.RobotClasses, member.Class) {
+			names = append(names, member.Name)
+		}
+	}
+	return names, nil
+}
+
+// findOutage reads only the events of the first command after at.
+func (c *connection) findOutage(site string, at time.Time) (*auditreport.Outage, error) {
+	var firstTime time.Time
+	for event, err := range c.ExportAudit(c.command.Context(), client.AuditFilter{Site: site, Since: at.Add(time.Millisecond)}) {
+		if err != nil {
+			return nil, err
+		} else if event.Position == "" {
+			continue // A gap.
+		}
+		if firstTime = cmp.Or(firstTime, event.Time); !event.Time.Equal(firstTime) {
+			break
+		} else if outage := auditreport.FindOutage(event, at); outage != nil {
+			return outage, nil
+		}
+	}
+	return nil, nil
 }

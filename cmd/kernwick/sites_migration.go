@@ -166,12 +166,16 @@ func newSitesBackupCommand() *cobra.Command {
 		Short: "Export a running site's ledger to a file",
 		Long: "Write the site's messages, payloads, receipts, closures, members and audit log to one file, while the site runs.\n" +
 			"`kernwick sites recover SITE --accept-data-loss --from FILE` begins a later history with it, also in a later release.\n\n" +
-			"The file is not encrypted. It replaces an existing one only once it is complete.",
+			"The file is not encrypted. It replaces an existing one only once it is complete, and never a backup of another site.",
 		Example: "  kernwick sites backup rotterdam --output rotterdam.kwx",
 		Args:    cobra.ExactArgs(1),
 	}
 	command.Flags().StringVarP(&path, "output", "o", "", "`file` to write")
 	addFleetAction(command, "fleet `directory`, for the defaults of --api and --token", func(api *connection, fleetOperator *siteoperator.Operator, arguments []string) error {
+		if site := readBackupSite(path); site != "" && site != arguments[0] {
+			return cli.ExitError{Code: cli.ExitCodeUsage, Err: fmt.Errorf("--output %s is a backup of site %s; name another file, or delete it first", path, site)}
+		}
+		reportProgress(api, fleetOperator, arguments[0])
 		var summary *export.Summary
 		err := replaceFileWith(path, func(output io.Writer) (err error) {
 			summary, err = fleetOperator.WriteBackup(command.Context(), arguments[0], output)
@@ -188,7 +192,26 @@ func newSitesBackupCommand() *cobra.Command {
 	return command
 }
 
-// replaceFileWith leaves path unchanged unless write succeeds and its output is durable.
+// readBackupSite returns "" unless path is a regular file that starts like an export.
+func readBackupSite(path string) string {
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
+		return ""
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return ""
+	}
+	defer func() { _ = file.Close() }() // Nothing was written.
+	for record, err := range export.ReadRecords(file) {
+		if header, isHeader := record.(*export.Header); isHeader && err == nil {
+			return header.Site
+		}
+		break
+	}
+	return ""
+}
+
+// replaceFileWith leaves path unchanged unless write succeeds and its output is durable. It replaces the target of a symbolic link.
 func replaceFileWith(path string, write func(io.Writer) error) error {
 	if path == "-" {
 		// A pipeline would otherwise store the command's report as its backup.
@@ -196,6 +219,13 @@ func replaceFileWith(path string, write func(io.Writer) error) error {
 	}
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
 		return cli.ExitError{Code: cli.ExitCodeUsage, Err: fmt.Errorf("--output %s exists and is not a regular file", path)}
+	}
+	if _, err := os.Lstat(path); err == nil {
+		target, err := filepath.EvalSymlinks(path)
+		if err != nil {
+			return fmt.Errorf("--output %s: %w", path, err)
+		}
+		path = target
 	}
 	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*.partial")
 	if err != nil {

@@ -24,6 +24,7 @@ func (r *Replica) openAuditLog() {
 	r.auditLog = audit.NewLog(audit.Config{
 		FS: config.FS, Submit: config.Submit, WallTime: config.WallTime, Logger: config.Logger,
 		Retention: config.Limits.AuditRetention, MaxBytes: int64(config.Limits.MaxAuditBytes),
+		ListLosses: func() []audit.Loss { return r.state.Losses },
 	})
 	r.auditLog.StartCopying(audit.CopyConfig{
 		GetHead: func() audit.Position { return r.state.AuditHead },

@@ -65,6 +65,30 @@ func TestBackupRestoresASiteWhoseDisksAreLost(t *testing.T) {
 	f.waitUntilReady(robot1, robot2, robot3)
 }
 
+func TestBackupTakesTheAuditEventsThatTheLeaderHasLostFromAnotherVoter(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{})
+	for range 3 {
+		f.publishMany(30, protocol.Publish{Priority: message.Normal, Size: 10})
+		f.Run(6 * time.Second)
+	}
+	countEvents := func() int {
+		summary, err := export.Summarize(bytes.NewReader(f.writeBackup("s00")))
+		requireNoError(t, err)
+		return summary.AuditEventCount
+	}
+	expected, leader := countEvents(), f.findLeader("s00")
+	file, err := f.GetDisk(leader).Open(f.listFilesContaining(leader, "~audit-0")[0])
+	requireNoError(t, err)
+	size, err := file.Size()
+	requireNoError(t, err)
+	_, err = file.WriteAt([]byte("damage"), size/2)
+	requireNoError(t, err)
+	if actual := countEvents(); actual != expected {
+		t.Fatalf("the backup has %d audit events, expected %d", actual, expected)
+	}
+}
+
 func TestBackupHasThePayloadOfAMessageThatExpiresMeanwhile(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, fleetOptions{})

@@ -8,6 +8,8 @@ import (
 	"github.com/kernwick/kernwick/cmd/internal/zonetext"
 )
 
+const statusConfirmed = "confirmed"
+
 // listConcernedRobots returns the robots in the zone, and those that may have been because their position was unknown.
 func listConcernedRobots(event *client.AuditEvent) []string {
 	names := slices.Clone(event.Members)
@@ -57,5 +59,5 @@ func describeRobot(decision *client.AuditDecision, name string) string {
 	} else if decision.Cause == client.CauseOpen {
 		return "in the open zone"
 	}
-	return "confirmed"
+	return statusConfirmed
 }

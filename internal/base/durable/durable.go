@@ -33,3 +33,18 @@ func SyncPath(path string) error {
 	}
 	return cmp.Or(file.Sync(), file.Close())
 }
+
+// WriteOutput writes a file that a user has named, through any symbolic link. Only a regular file, and no pipe or device, is synced.
+func WriteOutput(path string, data []byte) error {
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return os.WriteFile(path, data, 0o644)
+	}
+	if err := WriteFile(path, data, os.O_TRUNC, 0o644); err != nil {
+		return err
+	}
+	target, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return err
+	}
+	return SyncPath(filepath.Dir(target))
+}

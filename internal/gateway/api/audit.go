@@ -4,8 +4,10 @@ import (
 	"bufio"
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strings"
@@ -23,6 +25,9 @@ import (
 
 const (
 	jsonLinesContentType = "application/jsonl"
+	// A query of a busy voter is repeated at random intervals below busyAuditRetryInterval, for maxBusyAuditWait.
+	busyAuditRetryInterval = 200 * time.Millisecond
+	maxBusyAuditWait       = 30 * time.Second
 )
 
 // auditExport writes the response of one export.
@@ -137,10 +142,14 @@ func (e *auditExport) writeSite(site *roster.Roster, filter audit.Filter) error 
 		HandleGap:  func(gap audit.Gap) error { return e.writeLine(eventapi.ConvertGap(site.Site, &gap)) },
 		HandleLoss: func(loss audit.Loss) error { return e.writeLine(eventapi.ConvertLoss(site.Site, loss)) },
 	}
+	merge.Unreachable = slices.Clone(merge.Voters)
 	hasReplacements := false
 	merge.Fetch = func(voter string, query audit.Query) (*audit.Page, error) {
 		request := &protocol.AuditQuery{Voter: voter, Query: query, IncludeReplacements: merge.Head == nil && !hasReplacements}
-		response, err := e.callLedger(site.Site, &protocol.Request{Operation: request}, auditTimeout)
+		response, err := e.readPage(site.Site, request)
+		if errors.Is(err, audit.ErrBusy) {
+			merge.Unreachable = slices.DeleteFunc(merge.Unreachable, func(name string) bool { return name == voter })
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -160,9 +169,22 @@ func (e *auditExport) writeSite(site *roster.Roster, filter audit.Filter) error 
 	if response, err := e.callLedger(site.Site, &protocol.Request{Operation: &protocol.HealthQuery{IncludeReplacements: true}}, auditTimeout); err == nil {
 		merge.Head, merge.Voters, e.replacements = &response.Health.AuditHead, eventapi.RankVoters(response.Health), response.Health.Replacements
 		eventapi.AddFormerMembers(&filter, e.replacements)
-		merge.Filter, merge.Losses = filter, response.Health.Losses
+		merge.Filter, merge.Losses, merge.Unreachable = filter, response.Health.Losses, eventapi.ListUnreachableVoters(response.Health)
 	}
 	return merge.Run()
+}
+
+// readPage waits for a turn at a voter that has too many queries, and writes a space for each attempt.
+func (e *auditExport) readPage(site string, query *protocol.AuditQuery) (*protocol.Response, error) {
+	for deadline := time.Now().Add(maxBusyAuditWait); ; time.Sleep(rand.N(busyAuditRetryInterval)) {
+		response, err := e.callLedger(site, &protocol.Request{Operation: query}, auditTimeout)
+		if client.GetStatusCode(err) != http.StatusTooManyRequests {
+			return response, err
+		}
+		if time.Now().After(deadline) || e.writeEvents(site, nil) != nil {
+			return nil, audit.ErrBusy
+		}
+	}
 }
 
 // writeEvents writes a space, which JSON ignores, for an empty page, so that a long search is not silent.

@@ -117,14 +117,18 @@ func (s *siteStream) fetchView() (*audit.View, error) {
 		return nil, err
 	}
 	health := response.Health
-	view := &audit.View{Head: health.AuditHead, Voters: RankVoters(health)}
+	s.replacements, s.refreshedSites = health.Replacements, nil
+	return &audit.View{Head: health.AuditHead, Voters: RankVoters(health), Unreachable: ListUnreachableVoters(health)}, nil
+}
+
+// ListUnreachableVoters returns the voters that the leader does not hear.
+func ListUnreachableVoters(health *protocol.Health) (names []string) {
 	for _, voter := range health.Voters {
 		if !voter.Reachable && voter.Name != health.Leader {
-			view.Unreachable = append(view.Unreachable, voter.Name)
+			names = append(names, voter.Name)
 		}
 	}
-	s.replacements, s.refreshedSites = health.Replacements, nil
-	return view, nil
+	return names
 }
 
 // RankVoters puts healthy followers before the leader, which has other work, and unreachable voters last.

@@ -52,7 +52,7 @@ func (s *Session) sendStep(gateway string, step protocol.Transfer) (*protocol.Tr
 	result, err := s.SendStep(&step)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if err == nil && step.Action != protocol.TransferDescribe && !slices.Contains(s.gateways, gateway) {
+	if err == nil && step.Action != protocol.TransferDescribe && step.Action != protocol.TransferReadAudit && !slices.Contains(s.gateways, gateway) {
 		s.gateways = append(s.gateways, gateway)
 	}
 	return result, err

@@ -41,6 +41,8 @@ type archive struct {
 	isTruncated, isBoundRaised bool
 	// prunedThrough is the last event that is known to have been deleted on purpose.
 	prunedThrough Position
+	// losses is Config.ListLosses as of the start of the job.
+	losses []Loss
 	// hasUnknownFile means that a file has a later format version.
 	hasUnknownFile bool
 	meter          ageMeter

@@ -114,6 +114,17 @@ func TestCopierTakesTheEventsOfALostHistory(t *testing.T) {
 	expectMerge(t, "1-5 1-1 gap", 0, Filter{}, v)
 }
 
+// A restore gives this voter the events of the backup, while another has kept its disk.
+func TestCopierTakesTheEventsThatFollowABackup(t *testing.T) {
+	v, first := startVoter(t).appendRange(1, 3), Position{Epoch: testEpoch + 1, Number: 1}
+	v.archive.config.ListLosses = func() []Loss { return []Loss{{Epoch: first.Epoch}} }
+	c := v.startCopier(3, startVoter(t).appendRange(1, 5))
+	v.Append(&Event{Position: first, Previous: c.head, Kind: KindHistoryLost, Time: startTime})
+	c.head = first
+	c.expectMissingAfter(time.Minute, 0)
+	expectMerge(t, "1-5 1-1 gap", 0, Filter{}, v)
+}
+
 func TestPrunedEventsAreNotCopiedAgain(t *testing.T) {
 	v := startVoter(t).skipAgeMeasurement().appendRange(1, 300)
 	c := v.startCopier(300, startVoter(t).appendRange(1, 300))

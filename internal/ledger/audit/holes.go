@@ -35,8 +35,10 @@ func (a *archive) listHoles(head Position) (holes []hole) {
 	last := a.prunedThrough
 	for i := range a.files {
 		next := &a.files[i]
-		// An epoch without a predecessor may follow a lost history, whose events other voters still have.
-		if first := next.getFirst(); first.After(last) && (next.Previous != last || last == Position{}) {
+		// Other voters may still have the events of a lost history. An epoch without a predecessor may follow one too.
+		first := next.getFirst()
+		followsLoss := first.Number == 1 && slices.ContainsFunc(a.losses, func(loss Loss) bool { return loss.Epoch == first.Epoch })
+		if first.After(last) && (next.Previous != last || last == Position{} || followsLoss) {
 			holes = append(holes, hole{last, first})
 		}
 		if next.Last.After(last) {

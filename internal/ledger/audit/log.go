@@ -37,6 +37,8 @@ type Config struct {
 	Logger    *slog.Logger
 	Retention time.Duration
 	MaxBytes  int64
+	// ListLosses may be nil. The caller must not modify its result later.
+	ListLosses func() []Loss
 }
 
 // Log is one voter's audit log. It is part of the protocol core, which only
@@ -90,7 +92,7 @@ func NewLog(config Config) *Log {
 // Append queues an event. It ignores one that is not after the last one on disk.
 func (l *Log) Append(event *Event) {
 	l.setHead(event.getPrevious())
-	if l.head == (Position{}) {
+	if l.head == (Position{}) || event.Kind == KindHistoryLost {
 		l.skipCount++ // Other voters may have the events of a history that the ledger has lost.
 	}
 	l.head = event.Position
@@ -193,6 +195,9 @@ func (l *Log) startJob(startedAt monotonic.Time) {
 	l.flushAt, l.isWorking = monotonic.Never, true
 	copied, head, skipCount := l.copy, l.head, l.skipCount
 	l.copy = nil
+	if config.ListLosses != nil {
+		l.archive.losses = config.ListLosses()
+	}
 	wallTime := ConvertTime(config.WallTime())
 	var (
 		err   error

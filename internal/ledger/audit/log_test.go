@@ -111,7 +111,7 @@ func mergeVoters(t testing.TB, head uint64, filter Filter, voters ...*testVoter)
 	}
 	var runs [][2]uint64
 	merge := Merge{
-		Voters: slices.Sorted(maps.Keys(byName)), Filter: filter,
+		Voters: slices.Sorted(maps.Keys(byName)), Unreachable: slices.Collect(maps.Keys(byName)), Filter: filter,
 		Fetch: func(name string, query Query) (page *Page, err error) {
 			if byName[name] == nil {
 				return nil, errors.New("timeout")
@@ -396,5 +396,16 @@ func TestOnlyAFollowerThatStaysBehindDropsEventsWhileItsDiskWorks(t *testing.T) 
 		if expected := map[bool]int{true: burstCount + 1, false: burstCount}[isLeader]; len(v.pending) != expected || !v.IsBacklogged() {
 			t.Errorf("a voter with isLeader=%t has %d pending events, expected a backlog of %d", isLeader, len(v.pending), expected)
 		}
+	}
+}
+
+func TestSilenceOfAReachableVoterIsNoGap(t *testing.T) {
+	merge := Merge{
+		Voters: []string{"a"}, Head: &Position{Epoch: testEpoch, Number: 1},
+		Fetch:     func(string, Query) (*Page, error) { return nil, ErrBusy },
+		HandleGap: func(Gap) error { return nil },
+	}
+	if err := merge.Run(); !errors.Is(err, ErrVoterSilent) {
+		t.Errorf("the error is %v, expected ErrVoterSilent", err)
 	}
 }

@@ -1,8 +1,10 @@
 package audit
 
 import (
+	"fmt"
 	"math"
 	"slices"
+	"strings"
 )
 
 // Gap is a range of events that no voter could supply.
@@ -24,6 +26,8 @@ type Gap struct {
 type Merge struct {
 	// Voters is in order of preference.
 	Voters []string
+	// Unreachable has the voters whose silence may end in a gap. That of any other is an error, since it may have the events.
+	Unreachable []string
 	// Head is the ledger's last event, or nil if the ledger has no quorum.
 	Head   *Position
 	Filter Filter
@@ -123,5 +127,16 @@ func (m *Merge) reportGap(until Time) error {
 	if !gap.IsEndUnknown && !m.Filter.overlapsInterval(min(gap.Since, until), max(gap.Since, until)) {
 		return nil
 	}
+	if err := m.checkSilentVoters(); err != nil {
+		return err
+	}
 	return m.HandleGap(gap)
+}
+
+// checkSilentVoters fails if a voter that is reachable has not answered.
+func (m *Merge) checkSilentVoters() error {
+	if slices.ContainsFunc(m.silentVoters, func(name string) bool { return !slices.Contains(m.Unreachable, name) }) {
+		return fmt.Errorf("%w: %s", ErrVoterSilent, strings.Join(m.silentVoters, ", "))
+	}
+	return nil
 }

@@ -2,9 +2,7 @@ package audit
 
 import (
 	"errors"
-	"fmt"
 	"slices"
-	"strings"
 )
 
 // ErrVoterSilent means that a reachable voter, which may have the next events, has not answered. A later attempt can succeed.
@@ -55,14 +53,17 @@ func (s *Stream) CheckCursor(view *View) []Item {
 // ReadMissing returns the next items from any voter. It requires a cursor before view.Head, and advances it unless it fails.
 func (s *Stream) ReadMissing(view *View) ([]Item, error) {
 	index := max(slices.Index(view.Voters, s.voter), 0)
-	merge := Merge{Voters: slices.Concat(view.Voters[index:], view.Voters[:index]), Filter: s.Filter, Fetch: s.Fetch, last: s.Cursor, isStream: true}
+	merge := Merge{
+		Voters: slices.Concat(view.Voters[index:], view.Voters[:index]), Unreachable: view.Unreachable,
+		Filter: s.Filter, Fetch: s.Fetch, last: s.Cursor, isStream: true,
+	}
 	page := merge.fetchNextPage()
 	if page != nil && !page.Range.Previous.After(s.Cursor) {
 		s.voter = merge.Voters[0]
 		return s.appendPage(nil, page)
 	}
-	if slices.ContainsFunc(merge.silentVoters, func(name string) bool { return !slices.Contains(view.Unreachable, name) }) {
-		return nil, fmt.Errorf("%w: %s", ErrVoterSilent, strings.Join(merge.silentVoters, ", "))
+	if err := merge.checkSilentVoters(); err != nil {
+		return nil, err
 	}
 	gap := &Gap{Since: s.lastTime, SilentVoters: merge.silentVoters, IsTruncated: merge.isTruncated && s.lastTime == 0}
 	if page == nil {

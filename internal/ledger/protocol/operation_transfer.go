@@ -3,6 +3,7 @@ package protocol
 import (
 	"time"
 
+	"github.com/kernwick/kernwick/internal/ledger/audit"
 	"github.com/kernwick/kernwick/internal/ledger/charter"
 	"github.com/kernwick/kernwick/internal/ledger/export"
 )
@@ -22,9 +23,10 @@ type Transfer struct {
 	Offset uint64 `cbor:"4,keyasint,omitempty"`
 	Data   []byte `cbor:"5,keyasint,omitempty"`
 	// Payloads are the ones to read, of the first only the bytes from Offset on.
-	Payloads []export.PayloadReference `cbor:"6,keyasint,omitempty"`
-	Parts    []export.PayloadPart      `cbor:"7,keyasint,omitempty"`
-	Settings TransferSettings          `cbor:"8,keyasint,omitzero"`
+	Payloads   []export.PayloadReference `cbor:"6,keyasint,omitempty"`
+	Parts      []export.PayloadPart      `cbor:"7,keyasint,omitempty"`
+	Settings   TransferSettings          `cbor:"8,keyasint,omitzero"`
+	AuditAfter audit.Position            `cbor:"9,keyasint,omitzero"`
 }
 
 // TransferAction is the kind of a step.
@@ -54,6 +56,8 @@ const (
 	// TransferKeepAlive has no other effect than any step.
 	TransferKeepAlive
 	TransferClose
+	// TransferReadAudit needs no session. It answers with the AuditPage that the voter has after AuditAfter.
+	TransferReadAudit
 )
 
 // MaxTransferBytes bounds the data of one step, and so the time for which it occupies a gateway's core and links.
@@ -79,6 +83,7 @@ type TransferResult struct {
 	Parts      []export.PayloadPart      `cbor:"6,keyasint,omitempty"`
 	Lacked     []export.PayloadReference `cbor:"7,keyasint,omitempty"`
 	NextOffset uint64                    `cbor:"8,keyasint,omitempty"`
+	AuditPage  *audit.Page               `cbor:"9,keyasint,omitempty"`
 }
 
 // TransferVoter describes a gateway's part in one site's ledger.

@@ -135,6 +135,10 @@ func (r *Router) serveTransfer(now monotonic.Time, site string, step *protocol.T
 		r.describeVoter(now, site, respond)
 		return
 	}
+	if step.Action == protocol.TransferReadAudit {
+		r.readAuditPage(now, site, step.AuditAfter, respond)
+		return
+	}
 	session, err := r.findOrOpenTransfer(now, site, step)
 	if err != nil {
 		respond(&protocol.Response{Err: err})

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/audit"
 	"github.com/kernwick/kernwick/internal/ledger/export"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -102,6 +103,18 @@ func (r *Router) readExport(session *transferSession, offset uint64, respond fun
 		return cmp.Or(err, file.Close())
 	}, func(err *protocol.Error) {
 		respond(&protocol.Response{Err: err, Transfer: &protocol.TransferResult{Data: data}})
+	})
+}
+
+func (r *Router) readAuditPage(now monotonic.Time, site string, after audit.Position, respond func(*protocol.Response)) {
+	replica := r.FindReplica(site)
+	if replica == nil {
+		respond(&protocol.Response{Err: r.newTransferError(protocol.Conflict, errors.New("it is no voter of the site"))})
+		return
+	}
+	query := &protocol.AuditQuery{Voter: r.config.Self.Name, Query: audit.Query{After: after}}
+	replica.Submit(now, &protocol.Request{Operation: query}, func(response *protocol.Response) {
+		respond(&protocol.Response{Err: response.Err, Transfer: &protocol.TransferResult{AuditPage: response.Audit}})
 	})
 }
 

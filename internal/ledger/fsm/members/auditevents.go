@@ -2,6 +2,7 @@ package members
 
 import (
 	"slices"
+	"time"
 
 	"github.com/kernwick/kernwick/internal/ledger/audit"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
@@ -10,7 +11,12 @@ import (
 
 // RecordEpoch also records the positions with which the epoch begins.
 func (s *MemberRegistry) RecordEpoch() {
-	s.RecordEvent(audit.Event{Kind: audit.KindEpoch})
+	event := audit.Event{Kind: audit.KindEpoch}
+	if s.InterruptedAt != 0 {
+		// The ledger has stopped at some time since its last command.
+		event.Duration = max(time.Duration(s.Stamp.Wall-s.InterruptedAt).Round(time.Millisecond), time.Millisecond)
+	}
+	s.RecordEvent(event)
 	for index := range s.Members.Positioned.All() {
 		s.recordPosition(index, "")
 	}
