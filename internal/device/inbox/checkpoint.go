@@ -23,26 +23,38 @@ type checkpointStore struct {
 	// base is the last kindCheckpoint record, and update the last update record after it. Each may be nil.
 	base, update *store.Record
 	baseChecksum uint32
-	// Each has a copy, since one flipped bit would otherwise undo a durable commit. padding precedes
-	// baseCopy. It is nil unless the updates of base omit senders, and so are useless without it.
-	padding, baseCopy, updateCopy *store.Record
+	// Each has a copy, since damage would otherwise undo a durable commit.
+	baseCopy, updateCopy recordCopy
 	// hasBaseRuns means that the updates of base refer to its runs, and listsAllSenders that they omit no sender.
 	hasBaseRuns, listsAllSenders bool
 	// baseElements has each stream in base as an update would encode it, by index. It is nil if the next record must be a checkpoint.
 	baseElements []string
 	// updateBudget is the bytes of senders that updates may take before a checkpoint is cheaper.
 	updateBudget int
-	// lastBytes is the size of the last commit's senders and state, including the copy.
+	// lastBytes is the size of the last commit's senders and state, including the copy and without the padding.
 	lastBytes int
 	scratch   []byte
 }
 
+// recordCopy repeats a record. padding is nil if the copy follows at once, which withstands only a flipped bit.
+type recordCopy struct{ padding, record *store.Record }
+
+var paddingBody [paddingBytes]byte
+
+func appendCopy(log *store.Log, isPadded bool, kind byte, parts ...[]byte) (result recordCopy) {
+	if isPadded {
+		result.padding = log.Append(kindPadding, paddingBody[:])
+	}
+	result.record = log.Append(kind, parts...)
+	return result
+}
+
 // appendCommit stores the position of each stream and state. It releases the records that the new one supersedes.
-func (c *checkpointStore) appendCommit(log *store.Log, streams *streamTable, state []byte) {
+func (c *checkpointStore) appendCommit(log *store.Log, streams *streamTable, state []byte, isPadded bool) {
 	if c.updateBudget <= 0 {
 		c.baseElements = nil
 	}
-	superseded := [...]*store.Record{c.update, c.updateCopy, nil, nil, nil}
+	superseded := [...]*store.Record{c.update, c.updateCopy.padding, c.updateCopy.record, nil, nil, nil}
 	if c.baseElements != nil {
 		kind, candidates := kindUpdate, streams.active
 		if c.listsAllSenders {
@@ -52,17 +64,17 @@ func (c *checkpointStore) appendCommit(log *store.Log, streams *streamTable, sta
 		}
 		elements, ends := c.encodeChangedStreams(candidates)
 		prefix := codec.AppendUint(codec.AppendUint(nil, c.baseChecksum), len(ends))
-		c.update, c.updateCopy = log.Append(kind, prefix, elements, state), log.Append(kind, prefix, elements, state)
+		c.update, c.updateCopy = log.Append(kind, prefix, elements, state), appendCopy(log, isPadded, kind, prefix, elements, state)
 		c.lastBytes, c.updateBudget = 2*(len(elements)+len(state)), c.updateBudget-len(elements)
 	} else {
-		superseded[2], superseded[3], superseded[4] = c.base, c.padding, c.baseCopy
-		c.appendBase(log, streams.list, state)
+		superseded[3], superseded[4], superseded[5] = c.base, c.baseCopy.padding, c.baseCopy.record
+		c.appendBase(log, streams.list, state, isPadded)
 	}
 	releaseRecords(log, superseded[:]...)
 }
 
-func (c *checkpointStore) appendBase(log *store.Log, streams []*stream, state []byte) {
-	c.hasBaseRuns, c.padding, c.updateCopy = false, nil, nil
+func (c *checkpointStore) appendBase(log *store.Log, streams []*stream, state []byte, isPadded bool) {
+	c.hasBaseRuns, c.updateCopy = false, recordCopy{}
 	elements, ends := c.encodeChangedStreams(streams)
 	count := codec.AppendUint(nil, len(ends))
 	c.base, c.update, c.lastBytes = log.Append(kindCheckpoint, count, elements, state), nil, 2*(len(elements)+len(state))
@@ -76,11 +88,9 @@ func (c *checkpointStore) appendBase(log *store.Log, streams []*stream, state []
 		c.baseChecksum, c.updateBudget, c.scratch = computeChecksum(count, elements, state), len(elements), nil
 		updateElements, updateEnds := c.encodeChangedStreams(streams)
 		c.baseElements, c.listsAllSenders = splitAt(string(updateElements), updateEnds), c.hasBaseRuns && len(updateElements) < minBaseBytes
-		if !c.listsAllSenders {
-			c.padding, c.lastBytes = log.Append(kindPadding, make([]byte, paddingBytes)), c.lastBytes+paddingBytes
-		}
+		isPadded = isPadded || !c.listsAllSenders // Updates that omit senders are useless without this record.
 	}
-	c.baseCopy = log.Append(kindCheckpoint, count, elements, state)
+	c.baseCopy = appendCopy(log, isPadded, kindCheckpoint, count, elements, state)
 }
 
 // encodeChangedStreams returns the elements that differ from baseElements, or all if listsAllSenders, and the end offset of each.

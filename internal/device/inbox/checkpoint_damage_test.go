@@ -2,6 +2,7 @@ package inbox
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -93,10 +94,14 @@ func TestCommitOfManySendersSurvivesTheLossOfAnyEarlierPage(t *testing.T) {
 	}
 }
 
-func TestLastCommitSurvivesAFlippedBitAnywhere(t *testing.T) {
+// findLostCommit commits laterState, and damages blockBytes at each offset of that commit. It returns the first loss.
+func findLostCommit(t *testing.T, sharesSync bool, blockBytes int) error {
 	f := openInbox(t, store.NewMemFS())
 	f.sendOffers(newChain(closures, 1, 3)...)
 	f.inbox.Commit(f.Now, Cursor{closures: handleThrough(3)}, []byte(laterState), nil)
+	if sharesSync {
+		f.sendOffers(newChain(patches, 1, 1)...)
+	}
 	f.RunFor(commitDelay)
 	names, err := f.fs.List()
 	storetest.Require(t, err)
@@ -104,14 +109,20 @@ func TestLastCommitSurvivesAFlippedBitAnywhere(t *testing.T) {
 	content := storetest.ReadFile(t, f.fs, name)
 	const frameHeaderBytes = 25
 	start := bytes.Index(content, []byte(laterState)) + len(laterState) - f.inbox.commits.checkpoints.base.Size() - frameHeaderBytes
-	for offset := start; offset < bytes.LastIndex(content, []byte(laterState))+len(laterState); offset++ {
+	for offset := start; offset < bytes.LastIndex(content, []byte(laterState))+len(laterState); offset += 1 + blockBytes/64 {
 		fs, damaged := f.fs.Crash(nil), slices.Clone(content)
-		damaged[offset] ^= 1
-		storetest.WriteFile(t, fs, name, damaged)
-		restarted := openInbox(t, fs)
-		if _, state := restarted.inbox.GetCommitted(); string(state) != laterState {
-			t.Fatalf("with a flipped bit at offset %d, the state is %q", offset, state)
+		for index := offset; index < min(offset+blockBytes, len(damaged)); index++ {
+			damaged[index] ^= 1
 		}
-		restarted.expectEntries("")
+		storetest.WriteFile(t, fs, name, damaged)
+		if cursor, state := openInbox(t, fs).inbox.GetCommitted(); string(state) != laterState || cursor[closures].GetPosition() != newSerial(3) {
+			return fmt.Errorf("with %d damaged bytes at offset %d, the cursor is %v and the state %q", blockBytes, offset, cursor, state)
+		}
 	}
+	return nil
+}
+
+func TestLastCommitSurvivesAFlippedBitOrADamagedPage(t *testing.T) {
+	storetest.Require(t, findLostCommit(t, true, 1))
+	storetest.Require(t, findLostCommit(t, false, paddingBytes))
 }

@@ -171,7 +171,9 @@ func (in *Inbox) appendCheckpoint() []checkpointPosition {
 			s.stated.dropThrough(positions[index].deleted)
 		}
 	}
-	in.commits.checkpoints.appendCommit(in.log, &in.streams, in.commits.state)
+	// A checkpoint that shares the sync of a new entry is soon replaced by the commit of that entry, so it saves the flash its padding.
+	isPadded := !slices.ContainsFunc(in.resolver.unsynced, func(s *stream) bool { return s.role == roleApplication })
+	in.commits.checkpoints.appendCommit(in.log, &in.streams, in.commits.state, isPadded)
 	in.adoption.appendRecord(in.log)
 	in.commits.isDirty = false
 	if c := &in.commits; c.hasUnwrittenCommit {

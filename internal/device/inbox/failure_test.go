@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -196,7 +197,7 @@ func TestRecordsMatchGoldenBytes(t *testing.T) {
 		"03" + "0101" + sender + "010203" + "0000",
 		"04" + "01" + sender + "0103" + "0103" + "0000" + "02" + "0001010100" + "0001020303" + "7374617465",
 	}
-	expected = append(expected, expected[2])
+	expected = append(expected, "10"+strings.Repeat("00", paddingBytes), expected[2])
 	f := openInbox(t, store.NewMemFS())
 	f.sendOffers(newOffer(closures, 0, 1, 3))
 	f.sendGap(newGap(1, 2, 3))

@@ -10,33 +10,33 @@ import (
 // lostEpochState belongs to a subscription whose cursor has a single epoch. If the ledger has lost that epoch, the
 // cursor passes recovered messages of earlier ones, and no range of it shows which of them the application has got.
 type lostEpochState struct {
-	// cursorStart is the end of that cursor's first range. It is zero once the disk has shown that the epoch exists.
-	cursorStart message.Serial
+	// cursorEnd is that cursor's position. It is zero once the disk has shown that the epoch exists.
+	cursorEnd message.Serial
 	// noticedThrough is the end of the last notice.
 	noticedThrough message.Serial
 }
 
 func newLostEpochState(ranges Ranges) (state lostEpochState) {
 	if len(ranges) > 0 && ranges[0].Epoch == ranges.GetPosition().Epoch {
-		state.cursorStart = ranges[0].End()
+		state.cursorEnd = ranges.GetPosition()
 	}
 	return state
 }
 
-// queueLostEpochNotice queues a notice for the epoch before cursorStart, once the messages prove that the epoch of
-// cursorStart is lost: they continue after it without a message in it, or an earlier epoch has reused its sequence.
+// queueLostEpochNotice queues a notice for the epoch before cursorEnd, once the messages prove that the epoch of
+// cursorEnd is lost: they continue after it without a message in it, or an earlier epoch has reused its sequence.
 func (s *stream) queueLostEpochNotice() {
-	start := s.cursorStart
-	if start == (message.Serial{}) {
+	end := s.cursorEnd
+	if end == (message.Serial{}) {
 		return
 	}
-	count := countRunsThrough(s.runs, message.Serial{Epoch: start.Epoch})
+	count := countRunsThrough(s.runs, message.Serial{Epoch: end.Epoch})
 	if count < len(s.runs) {
-		s.cursorStart = message.Serial{}
-		if next := s.runs[count]; next.Epoch == start.Epoch || next.Outcome == receipt.Skipped { // A gap can span the epoch.
+		s.cursorEnd = message.Serial{}
+		if next := s.runs[count]; next.Epoch == end.Epoch || next.Outcome == receipt.Skipped { // A gap can span the epoch.
 			return
 		}
-	} else if count == 0 || s.runs[count-1].Last < start.Sequence || len(s.pending) > 0 {
+	} else if count == 0 || s.runs[count-1].Last < end.Sequence || len(s.pending) > 0 {
 		return
 	}
 	if count == 0 || s.runs[count-1].Detail == bypassedDetail || !s.runs[count-1].End().After(s.noticedThrough) {

@@ -20,6 +20,8 @@ type Membership uint32
 type formerState struct {
 	// formerEnd is the position of a cursor that still needs its notice, or zero.
 	formerEnd message.Serial
+	// formerNoticedThrough is the end of that notice, once this subscription has got it.
+	formerNoticedThrough message.Serial
 	// hasFormerCursor means that a cursor of this start has named another membership.
 	hasFormerCursor bool
 }
@@ -27,10 +29,10 @@ type formerState struct {
 // isNoticeFromStart reports whether r can be the notice that replaces the ranges of a former membership.
 func (r Range) isNoticeFromStart() bool { return r.Disposition == Missed && r.First == 1 }
 
-// holdsEntry reports whether serial is committed on this disk, or is one of its entries.
+// holdsEntry reports whether serial is committed on this disk, is one of its entries, or was handed to this subscription.
 func (s *stream) holdsEntry(serial message.Serial) bool {
 	_, isStored := searchEntries(s.backlog, serial)
-	return isStored || !serial.After(s.committed) || !serial.After(s.deleted)
+	return isStored || !serial.After(s.committed) || !serial.After(s.deleted) || serial.After(s.subscribed) && !serial.After(s.position)
 }
 
 // selectPresentRanges drops the ranges of former memberships. It returns none if the application has yet to state their notice.
@@ -45,7 +47,7 @@ func (c *Config) selectPresentRanges(s *stream, ranges Ranges) Ranges {
 		case stated.Membership != 0 && stated.Membership != c.Membership:
 			isFormer, formerEnd = true, stated.End()
 		case stated.isNoticeFromStart():
-			noticeEnd = stated.End()
+			isFormer, noticeEnd = isFormer && stated.Membership == 0, stated.End()
 		case stated.Membership != 0 || isFormer && s.holdsEntry(stated.End()):
 			isFormer = false
 		case isFormer:
@@ -72,7 +74,8 @@ func (c *Config) selectPresentRanges(s *stream, ranges Ranges) Ranges {
 func (in *Inbox) admitRanges(s *stream, ranges Ranges) Ranges {
 	present := in.config.selectPresentRanges(s, ranges)
 	s.hasFormerCursor = s.hasFormerCursor || len(present) < len(ranges)
-	if len(present) == 0 {
+	// A subscriber of one entry per sender takes any commit for the answer to the notice, so it needs a repetition.
+	if len(present) == 0 && (ranges.GetPosition().After(s.formerNoticedThrough) || in.subscriber.isOnePerSender) {
 		s.formerEnd = ranges.GetPosition()
 		in.subscriber.markReady(s)
 	}
@@ -98,7 +101,7 @@ func (in *Inbox) takeFormerNotice(s *stream) (_ Entry, isFound bool) {
 	}
 	reason := GapExpired
 	if s.formerEnd != (message.Serial{}) {
-		first, reason, s.formerEnd = 1, GapPassed, message.Serial{}
+		first, reason, s.formerEnd, s.formerNoticedThrough = 1, GapPassed, message.Serial{}, end
 	}
 	return Entry{Gap: &GapNotice{Sender: s.sender, Epoch: end.Epoch, First: first, Last: end.Sequence, Reason: reason, Detail: formerMembershipDetail}}, true
 }

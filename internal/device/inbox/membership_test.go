@@ -26,6 +26,8 @@ func TestCursorOfAFormerMembershipConfirmsNothingAndGetsANotice(t *testing.T) {
 			}
 			f.inbox.Subscribe(Cursor{closures: former})
 			f.expectEntries("passed:1-4")
+			f.commitRanges(former)
+			f.expectEntries("")
 			noticed := former.Add(noticeThrough(4))
 			if summary := f.commitAndSummarize(noticed); !slices.Equal(summary, Ranges{noticeThrough(4)}.nameMembership(presentMembership)) {
 				t.Errorf("summary = %v, expected only the notice", summary)
@@ -33,7 +35,10 @@ func TestCursorOfAFormerMembershipConfirmsNothingAndGetsANotice(t *testing.T) {
 			f.inbox.Subscribe(Cursor{closures: noticed})
 			f.sendOffers(newOffer(closures, 0, 2, 1), newOffer(closures, 2, 7, 1))
 			f.expectEntries("expired:5-6 7")
-			f.commitRanges(noticed.Add(Range{Epoch: 1, First: 5, Last: 6, Disposition: Missed}).Add(stateOnly(7)[0]))
+			noticed = noticed.Add(Range{Epoch: 1, First: 5, Last: 6, Disposition: Missed})
+			f.commitRanges(noticed)
+			f.expectEntries("")
+			f.commitRanges(noticed.Add(stateOnly(7)[0]))
 			f.expectClaims("refused 2-2 " + missedDetail + ", delivered 3-7, applied 3-7")
 		})
 	}
@@ -59,12 +64,12 @@ func TestTransferredNodeTakesAnUnnamedCursorOfItsOwnEntries(t *testing.T) {
 
 func TestWipedNodeTakesTheCursorOfItsOwnMembership(t *testing.T) {
 	f := openWithoutSubscriber(t, store.NewMemFS(), withMembership(true))
-	cursor := handleThrough(2).nameMembership(presentMembership).Add(stateOnly(3)[0])
+	cursor := Ranges{noticeThrough(1)}.nameMembership(presentMembership).Add(Range{Epoch: 1, First: 2, Last: 3})
 	f.inbox.Subscribe(Cursor{closures: cursor})
 	f.sendOffers(newChain(closures, 1, 4)...)
 	f.expectEntries("4")
 	f.commitRanges(cursor)
-	f.expectClaims("delivered 1-4, applied 1-3")
+	f.expectClaims("refused 1-1 " + missedDetail + ", delivered 2-4, applied 2-3")
 }
 
 func TestCommittedRangesOutlastARestartAndStateNoSkipAsHandled(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 // These rules move the committed position of a sender, for every connector:
 //
 //   - A handled entry and a release pass all earlier entries.
-//   - A skip passes no other stored entry after the subscription's cursor. It is deferred until commits have covered those.
+//   - A skip passes no other entry after the subscription's cursor. It is deferred until commits have covered those.
 //   - Only a commit with a state lowers the position, and never one that has only skips.
 //   - The first commit that passes an entry decides whether it becomes applied.
 //
@@ -70,6 +70,12 @@ func (s *stream) passDeferredSkips() {
 	}
 	if s.deleted.After(start) && end.After(s.deleted) && !s.deferredSkips.containsSerial(s.deleted) {
 		return // The subscriber has yet to state the notice of the deleted entries.
+	}
+	if confirmed := s.getConfirmed(); end.After(confirmed) && end.After(s.position) && !s.deferredSkips.containsRange(serialRange{start, end}) {
+		// A replaced disk has yet to get the entries before the skip.
+		if end = confirmed; s.position.After(end) {
+			end = s.position
+		}
 	}
 	for index := countThrough(s.backlog, start); index < s.confirmedCount && end.After(s.backlog[index].serial); index++ {
 		if next := s.backlog[index]; !next.isEmptyGap && !s.deferredSkips.containsSerial(next.serial) {

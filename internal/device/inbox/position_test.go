@@ -56,6 +56,14 @@ func TestSkipDeletesNoEarlierEntry(t *testing.T) {
 	}
 }
 
+func TestSkipOnAReplacedDiskPassesNoEntryThatIsStillToArrive(t *testing.T) {
+	f := openWithoutSubscriber(t, store.NewMemFS())
+	f.commitRanges(skipOnly(2))
+	f = openInbox(t, f.fs.Crash(nil))
+	f.sendOffers(newChain(closures, 1, 2)...)
+	f.expectEntries("1 2")
+}
+
 func TestSkippedGapNoticeDeletesNoEarlierEntry(t *testing.T) {
 	f := openWithReadMessages(t, 1)
 	f.sendGap(newGap(1, 2, 3))

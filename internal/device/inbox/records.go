@@ -39,7 +39,7 @@ const (
 	kindCompleteUpdate
 
 	kindStart
-	// kindPadding separates the two copies of a kindCheckpoint. Its body has no meaning.
+	// kindPadding separates the two copies of a checkpoint or an update. Its body has no meaning.
 	kindPadding
 )
 

@@ -61,7 +61,7 @@ func (in *Inbox) Subscribe(cursor Cursor) {
 	in.subscriber.isSubscribed, in.subscriber.isOnePerSender = true, false
 	for _, s := range in.streams.list {
 		s.subscribed, s.position, s.awaited = message.Serial{}, message.Serial{}, message.Serial{}
-		s.lostEpochState = lostEpochState{}
+		s.lostEpochState, s.formerNoticedThrough = lostEpochState{}, message.Serial{}
 	}
 	in.streams.applyCursor(cursor, func(s *stream, ranges Ranges) {
 		s.formerEnd = message.Serial{}

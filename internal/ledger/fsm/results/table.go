@@ -23,6 +23,8 @@ const (
 	MaxBytes = 16 << 20
 	// MaxSenderBytes does the same for the part of one sender.
 	MaxSenderBytes = MaxBytes / 2
+	// A sender with less than smallSenderBytes may use reserveBytes beyond MaxBytes, so that full senders block no other.
+	smallSenderBytes, reserveBytes = 64 << 10, MaxBytes / 4
 	// overheadBytes approximates the memory of a Record or a Group without its texts and members.
 	overheadBytes = 96
 )
@@ -105,7 +107,7 @@ func (t *Table) CountFailed(id message.ID) (count int) {
 
 // CheckCapacity fails while no batch for sender may be added. One batch can exceed the bound.
 func (t *Table) CheckCapacity(sender message.Sender) *protocol.Error {
-	if t.totalBytes < MaxBytes && t.senderBytes[sender] < MaxSenderBytes {
+	if used := t.senderBytes[sender]; t.totalBytes < MaxBytes && used < MaxSenderBytes || t.totalBytes < MaxBytes+reserveBytes && used < smallSenderBytes {
 		return nil
 	}
 	return protocol.Errorf(protocol.NoCapacity, "sender", "results take %d bytes of %d for sender %s, and %d of %d for its site, until their messages are purged",

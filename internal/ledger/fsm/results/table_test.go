@@ -58,3 +58,15 @@ func TestFullSenderOmitsDetailsThenRefusesUntilAPurge(t *testing.T) {
 		t.Errorf("after the purge, %d bytes and %d senders remain", table.CountBytes(), len(table.senderBytes))
 	}
 }
+
+func TestFullTableTakesTheResultsOfAFurtherSender(t *testing.T) {
+	var table Table
+	for _, sender := range []message.Sender{"s/a", "s/b"} {
+		for sequence := uint64(1); table.CheckCapacity(sender) == nil; sequence++ {
+			table.AddResult("s", buildResult(sender, sequence, ""), memberset.Of(1))
+		}
+	}
+	if err := table.CheckCapacity("s/c"); err != nil || table.CountBytes() < MaxBytes {
+		t.Errorf("with %d bytes in the table, a further sender has the error %v", table.CountBytes(), err)
+	}
+}
