@@ -122,6 +122,8 @@ type Transfer struct {
 	Zones []string `json:"zones,omitempty"`
 	// OffSite confirms that the member has left its site, although it is still connected.
 	OffSite bool `json:"off_site,omitempty"`
+	// UnlessRemoved refuses a member that another call has removed. A name without its site implies it.
+	UnlessRemoved bool `json:"unless_removed,omitempty" doc:"Refuses a member that another call has removed. A name without its site implies it."`
 }
 
 // AddressMismatch is a relay or gateway that sends from ObservedAddress, although other nodes dial Address.

@@ -99,7 +99,7 @@ func TestSuccessorOfAFailedPublishKeepsAnUnknownOutcome(t *testing.T) {
 		if _, err := publisher.Submit(t.Context(), Publication{}); err != nil || publisher.Flush(t.Context()) == nil {
 			t.Fatalf("error of Submit is %v, expected only Flush to fail", err)
 		}
-		for key, isUnknown := range map[string]bool{" lost ": true, "new": false} {
+		for isUnknown, key := range map[bool]string{true: " lost ", false: "new"} {
 			_, err := publisher.Submit(t.Context(), Publication{IdempotencyKey: key})
 			if !errors.Is(err, ErrPredecessorFailed) || errors.Is(err, ErrOutcomeUnknown) != isUnknown {
 				t.Errorf("error for key %q is %v, expected ErrPredecessorFailed with an unknown outcome=%t", key, err, isUnknown)

@@ -35,16 +35,22 @@ type Resend struct {
 	To ResendScope
 	// Retention is by default that of the earlier message.
 	Retention time.Duration
-	// Threshold is as in a Publication. By default the copy needs the same share of its required targets as the earlier message.
+	// Threshold is as in a Publication. By default it is the share that the earlier message needed.
+	// A percentage counts among the required targets that lack the message. Those that have it must all confirm the copy.
 	Threshold string
-	// IdempotencyKey by default depends only on ID, so a repeated call returns the same message.
+	// IdempotencyKey by default depends only on ID and To, so a repeated call returns the same message.
 	IdempotencyKey string
 }
 
-func (r *Resend) getKey(id string) string { return cmp.Or(r.IdempotencyKey, "resend-"+id) }
+func (r *Resend) getKey(id string) string {
+	if r.To == "" || r.To == ResendUnapplied {
+		return cmp.Or(r.IdempotencyKey, "resend-"+id)
+	}
+	return cmp.Or(r.IdempotencyKey, "resend-"+string(r.To)+"-"+id)
+}
 
 // ResendMessage publishes a copy of a message, under a new ID, to the targets that lack it.
-// It requires those of them that the message required, or all if it required none of them.
+// It requires those of them that the message required, and all that lack it if it required none of those.
 // It omits the targets of the sender's later messages with that subject and other content, and fails with status 412 if none remains.
 // It refuses a message that may lack required targets, since the copy would be complete without them.
 // For other content or fewer targets, use Publication.ResendOf.
@@ -59,17 +65,13 @@ func (c *Client) ResendMessage(ctx context.Context, resend Resend) (*Status, err
 		return nil, fmt.Errorf("the payload has %d bytes with sha256 %s, but message %s had %d bytes with sha256 %s",
 			len(resend.Payload), digest, original.ID, original.Size, original.SHA256)
 	}
-	switch {
-	case original.Priority == "safety" && original.Subject != "": // The gateway explains why it rejects a closure.
-	case len(original.UnresolvedSites) > 0:
-		return nil, fmt.Errorf("message %s has the unresolved sites %v, in which its targets are unknown: publish it again", original.ID, original.UnresolvedSites)
-	case original.Cause == "roster_outdated":
-		return nil, fmt.Errorf("message %s has failed with roster_outdated, and a copy would omit the same members: publish it again", original.ID)
-	case len(original.UnverifiedSites) > 0 && original.Outcome != OutcomeComplete:
-		return nil, fmt.Errorf("message %s may lack required members of the unverified sites %v, which a copy would omit too: publish it again", original.ID, original.UnverifiedSites)
-	}
 	// A token that is limited to some sites needs a selector that names them.
-	targetSites := fmt.Sprintf("site in (%s)", strings.Join(slices.Sorted(maps.Keys(original.Sites)), ","))
+	sites := slices.Sorted(maps.Keys(original.Sites))
+	if len(sites) == 0 { // The gateway explains why a message without targets has no copy.
+		site, _, _ := strings.Cut(original.Sender, "/")
+		sites = []string{site}
+	}
+	targetSites := fmt.Sprintf("site in (%s)", strings.Join(sites, ","))
 	return c.Publish(ctx, Publication{
 		ResendOf: original.ID, ResendTo: cmp.Or(resend.To, ResendUnapplied), To: targetSites,
 		KeepRequired: true, Threshold: cmp.Or(resend.Threshold, formatThresholdShare(original)),
@@ -98,7 +100,7 @@ func (c *Client) replayResend(ctx context.Context, resend *Resend, goneErr error
 	switch {
 	case err != nil && isTransient(err):
 		return nil, err
-	case err != nil || status.SHA256 != fmt.Sprintf("%x", sha256.Sum256(resend.Payload)):
+	case err != nil || resend.Retention != 0 && time.Duration(status.Retention) != resend.Retention || status.SHA256 != fmt.Sprintf("%x", sha256.Sum256(resend.Payload)):
 		return nil, goneErr
 	}
 	status.Replayed = true

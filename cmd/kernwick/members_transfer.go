@@ -58,6 +58,7 @@ func (o *issuerOptions) transferMember(api *connection, name string, transfer cl
 	if err != nil {
 		return err
 	}
+	transfer.UnlessRemoved = !origin.Removed
 	result, err := api.TransferMember(api.command.Context(), origin.Site+"/"+origin.Name, transfer)
 	if err != nil {
 		return err

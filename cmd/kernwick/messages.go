@@ -89,7 +89,7 @@ func newMessagesResendCommand() *cobra.Command {
 	command.Flags().DurationVar(&resend.Retention, "retention", 0, "how long delivery is attempted (default: as for the original)")
 	command.Flags().StringVar(&resend.Threshold, "threshold", "", "required receipts: all, a percentage or a count (default: the same share as for the original)")
 	command.Flags().StringVar((*string)(&resend.To), "resend-to", string(client.ResendUnapplied), resendScopeHelp)
-	command.Flags().StringVar(&resend.IdempotencyKey, "idempotency-key", "", "`key` of a further copy (default: one for each ID)")
+	command.Flags().StringVar(&resend.IdempotencyKey, "idempotency-key", "", "`key` of a further copy (default: one for each ID and scope)")
 	options.addFlags(command, defaultPublishWait)
 	return addAPIAction(command, func(api *connection, arguments []string) (err error) {
 		resend.ID = arguments[0]

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
-	"github.com/kernwick/kernwick/internal/base/knownbug"
 )
 
 // mapFlags publishes versions of one subject. Standard input is the old version, and os.DevNull the new one.
@@ -64,11 +63,12 @@ func TestResendKeepsTheRequiredTargetsAndTheThreshold(t *testing.T) {
 		publishFlags, resendFlags                            string
 		targetCount, requiredCount, thresholdCount, exitCode int
 	}{
-		{"--threshold 1", "", 3, 3, 1, 0},
+		{"--threshold 1", "--wait 0", 3, 3, 2, exitCodePending},
+		{"--threshold 1", "--threshold 1", 3, 3, 1, 0},
 		{"--threshold 1", "--threshold all --wait 0", 3, 3, 3, exitCodePending},
 		{"--threshold 1", "--resend-to undelivered --wait 0", 2, 2, 1, exitCodePending},
-		{"--require name=s00-robot-0000", "", 3, 1, 1, 0},
-		{"--require name!=s00-robot-0002 --threshold 50%", "", 3, 2, 1, 0},
+		{"--require name=s00-robot-0000", "--wait 0", 3, 3, 3, exitCodePending},
+		{"--require name!=s00-robot-0002 --threshold 50%", "--wait 0", 3, 2, 2, exitCodePending},
 		{"--require name=s00-robot-0000", "--resend-to undelivered --wait 0", 2, 2, 2, exitCodePending},
 	} {
 		id := o.publishMessage(fmt.Sprintf("publish - --sender s00/maps%d --to site=s00,class=robot %s", index, test.publishFlags), 0).ID
@@ -86,6 +86,8 @@ func TestResendRefusesAMessageWithAnUnverifiedSite(t *testing.T) {
 	o.StopNode("s01-gateway-0001")
 	id := o.publishMessage("publish - --sender s00/maps --to class=robot --wait 0", exitCodePending).ID
 	o.runCommand("messages resend "+id+" - --wait 0", 1, "may lack required members", "[s01]", "publish it again")
+	o.runCommand("publish - --sender s00/maps --to class=robot --resend-to unapplied --resend-of "+id, 1, "may lack required members")
+	o.runCommand("publish - --sender s00/maps --to site=s00 --resend-to unapplied --resend-of "+id, 0)
 	complete := o.publishMessage("publish - --sender s00/maps --to class=robot --threshold 1", 0).ID
 	o.runCommand("messages resend "+complete+" - --threshold 1", 0)
 }
@@ -99,11 +101,28 @@ func TestCompleteResendHasReachedADeviceThatLackedTheMessage(t *testing.T) {
 	resent, err := o.Client.ResendMessage(o.Context(), client.Resend{ID: id, Payload: []byte("payload")})
 	o.requireNoError(err)
 	o.waitUntilPrinted("messages list --peer s00-robot-0000 --limit 1", 0, resent.ID, "delivered")
-	resent, err = o.Client.GetStatus(o.Context(), resent.ID, client.LevelDelivered)
-	o.requireNoError(err)
-	var symptom error
-	if resent.Outcome == client.OutcomeComplete {
-		symptom = fmt.Errorf("copy %s is complete with only the receipt of the robot that has %s", resent.ID, id)
+	o.runCommand("status "+resent.ID, exitCodePending)
+	o.StartNode("s00-robot-0001")
+	o.runCommand("status "+resent.ID+" --wait 1m", 0)
+}
+
+func TestResendOmitsTheTargetsOfEveryLaterVersion(t *testing.T) {
+	o := startOperator(t)
+	for index, test := range []struct{ earlierFlags, laterFlags string }{
+		{"--subject map@v1", "--subject map@v2"},
+		{"--subject speed", "--subject speed --content-type text/plain"},
+	} {
+		publish := fmt.Sprintf("publish - --sender s00/maps%d --to ", index)
+		id := o.publishMessage(publish+"site=s00,class=robot "+test.earlierFlags, 0).ID
+		o.runCommand(publish+"name=s00-robot-0001 "+test.laterFlags, 0)
+		o.checkTargets(o.publishMessage("messages resend "+id+" -", 0).ID, "s00-robot-0000", "s00-robot-0002")
 	}
-	knownbug.ExpectFailure(t, "resend-share", symptom)
+}
+
+func TestWiderResendReachesTheFurtherTargets(t *testing.T) {
+	o := startOperator(t)
+	o.StopNode("s00-robot-0001")
+	id := o.publishMessage("publish - --sender s00/maps --to site=s00,class=robot --threshold 2", 0).ID
+	o.checkTargets(o.publishMessage("messages resend "+id+" - --resend-to undelivered --wait 0", exitCodePending).ID, "s00-robot-0001")
+	o.checkTargets(o.publishMessage("messages resend "+id+" - --wait 0", exitCodePending).ID, "s00-robot-0000", "s00-robot-0001", "s00-robot-0002")
 }

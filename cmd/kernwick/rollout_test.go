@@ -41,7 +41,7 @@ func TestResendReachesOnlyTheDevicesThatMissedAPatch(t *testing.T) {
 	}
 	o.runCommand("audit export --kind receipt --member s01-robot-0000 --message "+id, 0, `"state":"refused"`)
 	o.runCommand("audit export --kind publish --message "+resent.ID, 0, `"detail":"`+id)
-	o.runCommand("messages resend "+id+" - --threshold all", 0, "already accepted: "+resent.ID)
+	o.runCommand("messages resend "+id+" - --resend-to undelivered --threshold all", 0, "already accepted: "+resent.ID)
 	o.runCommand("messages list --peer s01-robot-0000 --limit 1", 0, resent.ID, "delivered")
 	o.runCommand("messages list --peer s00-robot-0000 --limit 1", 0, id, "delivered")
 }

@@ -79,3 +79,11 @@ The sender's site gets no packet that shows this, so only asking every site for 
 | The expected failure `k35_two_sites_enroll_one_name.py` | Deleted. It required a refusal, and both enrollments still return 200. |
 | `TestNameEnrolledDuringAPartitionIsReportedAndConfinedToItsSite` | Now `TestNameEnrolledDuringAPartitionNamesAWorkingMemberOfEachSite`: both devices use one gateway, and confirm |
 | `TestAuthorizeAcceptsOnlyCurrentMembers` | Its case of a duplicate name moved to `TestOnlyAGatewayOfAnotherSiteNeedsAUniqueName` |
+
+## Fix in 0.5.0: a recovery without a log
+
+The rosters with which such a ledger is founded are now unchecked. `TestSiteThatIsRecoveredWithoutALogAwaitsANamesake` is a regular test.
+Until every other site has answered once, a message of that site to a name without `site=` is delivered, and is not `complete`.
+
+**Attempt for a start, reverted.** With the founding roster of every start unchecked, the test of a start passed too. But a site that is not yet deployed
+then keeps each message to a name pending in a fleet without any fault. A starting site gets the same packets from a site that never ran as from one that is cut off and has a namesake.

@@ -95,3 +95,13 @@ Fixed if a device, a relay or the added site is reached before the message compl
 Open for a message that is accepted after the resume and before the first witness, which then confirms it. `TestMessageBetweenTheResumeAndTheFirstWitnessDoesNotComplete` is the expected failure.
 A resolution for each such message would fix it, as in the hold. But a message with a resolution is not archived, so a fleet with one site would keep all later messages in memory after any restore.
 A sound fix needs one bit in each archived message, and a pass over the archive at the first witness.
+
+## Fix in 0.5.0
+
+Every such message now gets the resolution, also after the resume, and is archived with it. No pass over the archive is needed: an archived message
+is failed when a receipt would next decide it, if a witness or a second site is known by then.
+
+**Cost.** In a fleet with one site that was once restored, each message that lists no site or name takes 128 B and its selectors more while it is in memory.
+
+**Tests.** `TestMessageBetweenTheResumeAndTheFirstWitnessDoesNotComplete` is a regular test. `TestArchivedMessageOfASoleSiteFailsAfterTheFirstWitness` is new.
+The case without a reachable witness remains, as proved above.

@@ -16,3 +16,8 @@
 
 If the loss falls within one commit of the freeze, the survivors have the same log as a deposed leader with a rival. The message is then delivered, and fails with `history_lost`.
 The lab's checker would still report that as `lost_payload`. An export does not list the proven freezes, so after a restore all late ones are contested, as before.
+
+## Fix in 0.5.0 for a restore (J8)
+
+An export now marks each message whose late freezes are proven, and an import contests only the others. An export of 0.4.0 has no marks, so all of its late freezes stay contested.
+The test is `TestExportKeepsTheProofOfALateFreeze`. The loss within one commit remains: the survivors' logs are equal with and without a rival, so no rule can count those receipts in only one of the two cases.

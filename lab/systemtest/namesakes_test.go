@@ -115,7 +115,8 @@ func TestSiteThatIsStartedDuringAPartitionAwaitsANamesake(t *testing.T) {
 
 // The fourth gateway is no voter, and keeps the roster.
 func TestSiteThatIsRecoveredWithoutALogAwaitsANamesake(t *testing.T) {
-	expectFailureOnlyWithTrigger(t, "K35", func(losesEveryLog bool) error {
+	t.Parallel()
+	for _, losesEveryLog := range []bool{false, true} {
 		f := startFleet(t, fleetOptions{sites: []string{"{gateway: 4, robot: 1}", defaultSite}})
 		f.cutPaths(f.listNodes("s00"), f.listNodes("s01"))
 		f.enrollScanner("s00", namesake)
@@ -128,8 +129,10 @@ func TestSiteThatIsRecoveredWithoutALogAwaitsANamesake(t *testing.T) {
 		f.injectFault(scenario.ActionWipe, wiped...)()
 		f.Run(settleTimeout)
 		f.recoverSite("s00")
-		return f.checkNamesakeIsAwaited()
-	})
+		if err := f.checkNamesakeIsAwaited(); err != nil {
+			t.Errorf("with losesEveryLog=%t: %v", losesEveryLog, err)
+		}
+	}
 }
 
 func TestRestoredSiteEnrollsNoNamesakeOfACheckedName(t *testing.T) {
@@ -179,4 +182,25 @@ func TestGatewayWithANamesakeServesAnotherSite(t *testing.T) {
 		}
 		return fmt.Errorf("s00 rejects %s, and message %s to the robots of s01 is %s", gateway, id, status.Outcome)
 	})
+}
+
+func TestRemovalDuringAPartitionRefusesADelayedEnrollmentInAnotherSite(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{sites: []string{defaultSite, defaultSite}})
+	f.enrollScanner("s00", namesake)
+	delayed := protocol.Request{
+		Ticket:    f.callLedger("s01", protocol.Request{Operation: &protocol.TicketQuery{}}).Ticket,
+		Operation: &protocol.Enroll{Name: namesake, Class: "scanner", PublicKey: [32]byte{1}},
+	}
+	f.cutPaths(f.listNodes("s00"), f.listNodes("s01"))
+	if err := f.callLedger("s00", protocol.Request{Operation: &protocol.Remove{Name: namesake}}).Err; err != nil {
+		t.Fatal(err)
+	}
+	f.Run(settleTimeout)
+	f.SetFilter(nil)
+	f.Run(settleTimeout)
+	if err := f.callLedger("s01", delayed).Err; err == nil || err.Code != protocol.PreconditionFailed {
+		t.Errorf("the enrollment with a ticket from before the removal returned %v, expected a failed precondition", err)
+	}
+	f.enrollScanner("s01", namesake)
 }

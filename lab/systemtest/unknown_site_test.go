@@ -1,13 +1,11 @@
 package systemtest
 
 import (
-	"fmt"
 	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/ledger/charter"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
@@ -227,9 +225,5 @@ func TestMessageBetweenTheResumeAndTheFirstWitnessDoesNotComplete(t *testing.T) 
 	later := f.publishMessage(protocol.Publish{To: "class=robot"})
 	f.Run(settleTimeout)
 	f.requireFailureWithoutAddedSite(later)
-	var symptom error
-	if status := f.getStatus(id); status.Outcome == protocol.OutcomeComplete {
-		symptom = fmt.Errorf("message %s is complete with %d of the 6 robots", id, status.Targets.Total)
-	}
-	knownbug.ExpectFailure(t, "operations2-1", symptom)
+	f.requireFailureWithoutAddedSite(id)
 }

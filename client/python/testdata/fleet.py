@@ -3,6 +3,7 @@
 import re
 import sys
 import time
+from unittest import mock
 
 from kernwick_client import Client, Closure, RejectedError
 
@@ -18,6 +19,19 @@ def expect_rejection(status, call):
         assert error.status == status, error
     else:
         raise AssertionError(f"expected status {status}")
+
+
+def check_example_with_a_silent_site():
+    """The message is pending, although no listed peer is."""
+    silent = mock.Mock()
+    silent.get_status.return_value = mock.Mock(outcome="pending", unresolved_sites=(), unverified_sites=("s01",))
+    silent.list_peers.return_value = []
+    try:
+        examples["send_order"](silent, 2, b"{}")
+    except RuntimeError as error:
+        assert "s01" in str(error), error
+    else:
+        raise AssertionError("send_order has returned for a pending message")
 
 
 class Lock:
@@ -57,6 +71,7 @@ with Client.from_environment() as client:
         expect_rejection(422, lambda: watch.wait_until_clear(60))
 
     assert examples["send_order"](client, 1, b"{}") is None
+    check_example_with_a_silent_site()
     first = client.publish(bytes(500_000), sender="s00/maps", to="zone in (z01, z02),site=s00", threshold="95%", retention=60, idempotency_key="ü")
     again = client.publish(bytearray(500_000), sender="s00/maps", to="zone in (z01, z02),site=s00", threshold="95%", retention=60, idempotency_key="ü")
     assert first.id == again.id and client.get_status(first.id, wait=60).required.delivered == 3

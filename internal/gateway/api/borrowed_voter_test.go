@@ -93,7 +93,8 @@ func (g *excludingGateway) Call(_ context.Context, site string, request *protoco
 }
 
 func TestEveryLedgerExcludesAVoterBeforeItsRemoval(t *testing.T) {
-	calls := []string{"s01 *protocol.HealthQuery", "s00 *protocol.ExcludeVoter", "s01 *protocol.ExcludeVoter", "s00 *protocol.Remove"}
+	// The last call removes nobody, and refuses earlier enrollments of the name.
+	calls := []string{"s01 *protocol.HealthQuery", "s00 *protocol.ExcludeVoter", "s01 *protocol.ExcludeVoter", "s00 *protocol.Remove", "s01 *protocol.Remove"}
 	for name, test := range map[string]struct {
 		err           *protocol.Error
 		expectedCalls []string

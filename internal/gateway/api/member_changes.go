@@ -41,7 +41,7 @@ func (x *exchange) removeMember() error {
 	}
 	home, _, err := x.resolveMember()
 	if client.GetStatusCode(err) == http.StatusNotFound {
-		return cmp.Or(x.refuseEarlierEnrollments(removal.Name), err)
+		return cmp.Or(x.refuseEarlierEnrollments(removal.Name, ""), err)
 	} else if err != nil {
 		return err
 	}
@@ -58,14 +58,22 @@ func (x *exchange) removeMember() error {
 		return err
 	}
 	if removal.Name == x.name {
+		_ = x.refuseEarlierEnrollments(removal.Name, home) // The removal ends this gateway's links.
 		return x.removeOwnGateway(request)
 	}
-	return x.changeMember(request)
+	response, err := x.callLedger(home, request, ledgerTimeout)
+	if err != nil {
+		return err
+	}
+	_ = x.refuseEarlierEnrollments(removal.Name, home) // A removal needs only its own ledger.
+	x.answerTicket.recordTicket(home, response.Ticket, true)
+	return writeJSON(x, http.StatusOK, convert.Member(response.Member))
 }
 
-// refuseEarlierEnrollments keeps a delayed enrollment of name, which no site has, from taking effect after its removal.
-func (x *exchange) refuseEarlierEnrollments(name string) error {
-	results := fanOut(x.listSitesOfMemberName(), func(site *roster.Roster) (struct{}, error) {
+// refuseEarlierEnrollments keeps a delayed enrollment of name from taking effect after its removal, in each site but home that the path covers.
+func (x *exchange) refuseEarlierEnrollments(name, home string) error {
+	sites := slices.DeleteFunc(slices.Clone(x.listSitesOfMemberName()), func(site *roster.Roster) bool { return site.Site == home })
+	results := fanOut(sites, func(site *roster.Roster) (struct{}, error) {
 		// The call removes nobody, so it needs no ticket, which callLedger would require of a request that states one.
 		request := &protocol.Request{Operation: &protocol.Remove{Name: name, IsNameUnknown: true}}
 		return struct{}{}, x.watchLedger(x.request.Context(), site.Site, request, fanOutTimeout, func(*protocol.Response) bool { return false })

@@ -32,7 +32,9 @@ func (x *exchange) transferMember() error {
 	enrollment := protocol.Enroll{
 		Name: member.Name, Class: member.Class, PublicKey: member.PublicKey, Labels: member.Labels, Zones: transfer.Zones, MachineID: member.MachineID,
 	}
-	removal := &protocol.Request{Operation: &protocol.Remove{Name: member.Name, IsOffSite: true}}
+	// Only the ledger can tell the removal by a copy of this call from that of another, whose key must stay out.
+	requiresMember := transfer.UnlessRemoved || !strings.Contains(x.request.PathValue("name"), "/")
+	removal := &protocol.Request{Operation: &protocol.Remove{Name: member.Name, IsOffSite: true, RequiresMember: requiresMember}}
 	batch := &protocol.EnrollBatch{Members: []protocol.Enroll{enrollment}, RemovedFrom: member.Site}
 	if destination, err = x.findRosterForZones(destination.Site, transfer.Zones); err != nil {
 		return err

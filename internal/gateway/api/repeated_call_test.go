@@ -1,10 +1,13 @@
 package api_test
 
 import (
+	"encoding/base64"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/gateway/api/apitest"
 )
 
 func TestCopyOfARejectedResendIsRejectedAfterTargetsHaveExpired(t *testing.T) {
@@ -39,4 +42,37 @@ func TestDelayedCopyOfATransferLeavesAReturnedRobotInItsSite(t *testing.T) {
 	if len(list.Members) != 1 || list.Members[0].Site != "s00" {
 		t.Errorf("the members with the robot's name are %+v, expected one in s00", list.Members)
 	}
+}
+
+func TestKeyOfAResendCoversItsScopeAndItsStatedPrecondition(t *testing.T) {
+	_, gateway := startFleet(t)
+	const publish = "sender=s00/maps&to=site=s00,class=robot&subject=map"
+	id := gateway.publishMessage(publish, http.StatusAccepted).ID
+	resend := "POST /v1/messages?" + publish + "&resend_of=" + id + "&resend_to="
+	gateway.sendRequest(resend+"unapplied", "payload", "Idempotency-Key", "key").requireStatus(http.StatusAccepted)
+	for _, other := range []string{"undelivered", "unapplied&keep_required=true", "unapplied&if_latest=" + id} {
+		gateway.sendRequest(resend+other, "payload", "Idempotency-Key", "key").checkProblem(http.StatusUnprocessableEntity, "Idempotency-Key")
+	}
+	gateway.sendRequest(resend+"unapplied&if_latest="+id, "payload").checkProblem(http.StatusPreconditionFailed, "if_latest")
+}
+
+func TestTransferDoesNotEnrollAMemberThatAnotherCallHasRemoved(t *testing.T) {
+	running, _ := startFleet(t)
+	requireNoError(t, discardResult(running.Client.RemoveMember(t.Context(), robot1)))
+	for name, transfer := range map[string]client.Transfer{robot1: {Site: "s01"}, "s00/" + robot1: {Site: "s01", UnlessRemoved: true}} {
+		_, err := running.Client.TransferMember(t.Context(), name, transfer)
+		checkEqual(t, "status of the transfer of "+name, client.GetStatusCode(err), http.StatusConflict)
+	}
+	requireNoError(t, discardResult(running.Client.TransferMember(t.Context(), "s00/"+robot1, client.Transfer{Site: "s01"})))
+}
+
+func TestRemovalByNameRefusesADelayedEnrollmentInAnotherSite(t *testing.T) {
+	running, gateway := startFleet(t)
+	issued := gateway.getTicket("s01")
+	requireNoError(t, discardResult(running.Client.RemoveMember(t.Context(), robot1)))
+	enrollment := `{"name": "` + robot1 + `", "class": "scanner", "public_key": "` + base64.StdEncoding.EncodeToString([]byte(strings.Repeat("k", 32))) + `"}`
+	gateway.sendRequest("POST /v1/sites/s01/members", enrollment, client.TicketHeader, issued).checkProblem(http.StatusPreconditionFailed, client.TicketHeader)
+	apitest.WaitUntil(t, "s01 has imported the removal, and enrolls the name with a new ticket", func() bool {
+		return gateway.sendWithTicket("POST /v1/sites/s01/members", enrollment).statusCode == http.StatusOK
+	})
 }

@@ -1,36 +1,40 @@
 package api
 
 import (
-	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
-	"github.com/kernwick/kernwick/internal/model/message"
 )
 
-// A sender's messages on one subject are versions of one thing, and a device gets them in order. A copy of an old
+// A sender's messages on one subject, or on subjects NAME@VERSION with one NAME, are versions of one thing, and a device gets them in order. A copy of an old
 // version must therefore omit each device that a later version targets, whether or not that one has arrived.
 
 // maxLaterMessageCount bounds the messages of a sender that one resend examines.
 const maxLaterMessageCount = 20_000
 
-func newVersionProblem(original message.ID, format string, arguments ...any) error {
-	return newProblem(http.StatusPreconditionFailed, resendParameter, original.String(), format, arguments...)
+// hasSameContent reports whether a device can tell version from publish only by its ID.
+func hasSameContent(version *protocol.Status, publish *protocol.Publish) bool {
+	return version.Digest == publish.Digest && version.Subject == publish.Subject && version.ContentType == publish.ContentType &&
+		slices.Equal(version.Attributes, publish.Attributes)
 }
 
-// excludeNewerVersions removes those devices from missed. Unless the caller has set another precondition, it makes publish
-// depend on the latest version that it has examined, so that the ledger rejects the copy if a further one arrives first.
-func (x *exchange) excludeNewerVersions(publish *protocol.Publish, original message.ID, missed []protocol.SiteTargets) error {
-	versions, err := x.listLaterVersions(original, publish.Subject)
+// excludeNewerVersions removes those devices from missed. It makes publish depend on the latest version
+// that it has examined, so that the ledger rejects the copy if a further one arrives first.
+func (x *exchange) excludeNewerVersions(publish *protocol.Publish, status *protocol.Status, missed []protocol.SiteTargets) error {
+	original := status.ID
+	publish.Resend.ExaminedSequence = original.Serial.Sequence
+	versions, err := x.listLaterVersions(status, publish.Subject)
 	if err != nil || len(versions) == 0 {
 		return err
 	}
-	if publish.IfLatest == publish.ResendOf {
-		publish.IfLatest = versions[0].ID.String()
+	publish.Resend.ExaminedSequence = versions[0].ID.Serial.Sequence
+	if index := slices.IndexFunc(versions, func(version protocol.Status) bool { return version.Subject == publish.Subject }); index >= 0 && !publish.Resend.IsIfLatestStated {
+		publish.IfLatest = versions[index].ID.String()
 	}
 	hasTarget := func(inSite protocol.SiteTargets) bool { return !inSite.Targets.IsEmpty() }
 	for _, version := range versions {
-		if version.Digest == publish.Digest || !slices.ContainsFunc(missed, hasTarget) {
+		if hasSameContent(&version, publish) || !slices.ContainsFunc(missed, hasTarget) {
 			continue
 		}
 		// The status precedes the events, so a site that it does not list as open has its final targets in them.
@@ -41,7 +45,7 @@ func (x *exchange) excludeNewerVersions(publish *protocol.Publish, original mess
 		}
 		for i := range missed {
 			if hasTarget(missed[i]) && slices.Contains(openSites, missed[i].Site) {
-				return newVersionProblem(original, "is followed by %s on subject %q, whose targets in site %s are not known yet; "+
+				return newResendProblem(original, "is followed by %s on subject %q, whose targets in site %s are not known yet; "+
 					"repeat the resend once that site answers", version.ID, publish.Subject, missed[i].Site)
 			}
 			for _, inSite := range events.Sites {
@@ -51,31 +55,31 @@ func (x *exchange) excludeNewerVersions(publish *protocol.Publish, original mess
 			}
 		}
 		if !slices.ContainsFunc(missed, hasTarget) {
-			return newVersionProblem(original, "is outdated on every device that has missed it: they are targets of later messages "+
+			return newResendProblem(original, "is outdated on every device that has missed it: they are targets of later messages "+
 				"on subject %q, such as %s; resend that one instead", publish.Subject, version.ID)
 		}
 	}
 	return nil
 }
 
-// listLaterVersions returns the sender's messages on subject that follow original, the newest first.
+// listLaterVersions returns the sender's messages in the series of subject that follow the one with status, the newest first.
 // It fails if one of them may have been purged, because its targets are then unknown.
-func (x *exchange) listLaterVersions(original message.ID, subject string) (versions []protocol.Status, err error) {
-	site := original.Sender.Site()
-	response, err := x.callLedger(site, &protocol.Request{Operation: &protocol.StatusQuery{ID: original}}, ledgerTimeout)
-	if err != nil || !response.Status.Superseded {
-		return nil, err
+func (x *exchange) listLaterVersions(status *protocol.Status, subject string) (versions []protocol.Status, err error) {
+	if !status.Superseded && !strings.Contains(subject, "@") {
+		return nil, nil
 	}
-	purgedProblem := newVersionProblem(original, "is followed by a purged message that may be a newer version of subject %q; "+
+	original, site := status.ID, status.ID.Sender.Site()
+	purgedProblem := newResendProblem(original, "is followed by a purged message that may be a newer version of subject %q; "+
 		"publish the current version to the devices that need it", subject)
 	var previousSequence uint64
 	for before, count := uint64(0), 0; count < maxLaterMessageCount; {
 		query := &protocol.ListQuery{Sender: original.Sender, Before: before, Limit: protocol.MaxListLimit}
-		if response, err = x.callLedger(site, &protocol.Request{Operation: query}, ledgerTimeout); err != nil {
+		response, err := x.callLedger(site, &protocol.Request{Operation: query}, ledgerTimeout)
+		if err != nil {
 			return nil, err
 		}
 		for _, status := range response.List.Messages {
-			isVersion := status.Subject == subject
+			isVersion := protocol.IsSameSeries(status.Subject, subject)
 			// Before the newest version, a gap shows in its flag. After it, a gap shows in the sequences.
 			if len(versions) == 0 && isVersion && status.Superseded || len(versions) > 0 && status.ID.Serial.Sequence+1 != previousSequence {
 				return nil, purgedProblem
@@ -91,6 +95,9 @@ func (x *exchange) listLaterVersions(original message.ID, subject string) (versi
 			return nil, purgedProblem
 		}
 	}
-	return nil, newVersionProblem(original, "is followed by a later version of subject %q, and by more than %d messages of its sender; "+
+	if len(versions) == 0 && !status.Superseded {
+		return nil, nil // The ledger refuses the copy if an earlier page has a version.
+	}
+	return nil, newResendProblem(original, "is followed by a later version of subject %q, and by more than %d messages of its sender; "+
 		"publish the current version to the devices that need it", subject, maxLaterMessageCount)
 }

@@ -31,9 +31,18 @@ func TestResendIsRefusedWhileTheTargetsOfANewerVersionAreUnknown(t *testing.T) {
 			return &protocol.Response{Status: &original, List: &protocol.MessageList{Messages: test.listed}, Events: &protocol.Events{}}
 		})
 		missed := []protocol.SiteTargets{{Site: "s01", Targets: memberset.Of(1)}}
-		err := x.excludeNewerVersions(&protocol.Publish{Subject: "map"}, original.ID, missed)
+		err := x.excludeNewerVersions(&protocol.Publish{Subject: "map"}, &original, missed)
 		if client.GetStatusCode(err) != test.expectedStatus {
 			t.Errorf("with %s, error is %v, expected status %d", name, err, test.expectedStatus)
+		}
+	}
+}
+
+func TestVersionWithOtherAttributesHasOtherContent(t *testing.T) {
+	version := &protocol.Status{Attributes: []message.Attribute{{Key: "max", Value: "slow"}}}
+	for value, expected := range map[string]bool{"slow": true, "fast": false} {
+		if actual := hasSameContent(version, &protocol.Publish{Attributes: []message.Attribute{{Key: "max", Value: value}}}); actual != expected {
+			t.Errorf("hasSameContent is %t for max=%s, expected %t", actual, value, expected)
 		}
 	}
 }

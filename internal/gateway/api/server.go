@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"sync/atomic"
 
+	"github.com/kernwick/kernwick/internal/base/boottime"
 	"github.com/kernwick/kernwick/internal/gateway/clearancewatch"
 	"github.com/kernwick/kernwick/internal/gateway/httpserver"
 	"github.com/kernwick/kernwick/internal/gateway/identityapi"
@@ -41,6 +42,7 @@ type server struct {
 	healthCache    healthCache
 	sharedWatches  clearancewatch.Table
 	publishChains  publishChains
+	pauses         pauseDetector
 	metrics        *serverMetrics
 	duplicateNames duplicateNameCache
 	transport      *httpserver.Server
@@ -70,6 +72,7 @@ func ServeListener(
 	ctx, cancelChecks := context.WithCancel(ctx)
 	defer cancelChecks()
 	go apiServer.checkOwnMember(node)
+	go apiServer.pauses.runChecks(ctx)
 	go apiServer.identities.RunRenewals(ctx)
 	handler := apiServer.buildHandler()
 	for _, wrap := range middleware {
@@ -92,6 +95,7 @@ func newServer(gateway Gateway, node *config.Node, logger *slog.Logger) *server 
 		uploads:       uploads,
 		metrics:       newServerMetrics(uploads),
 	}
+	s.pauses.minPause, s.pauses.readClock = min(s.limits.History, maxIgnoredPause), boottime.Now
 	s.nodeMetrics = monitoring.Collector{
 		Gateway: gateway, Site: s.site, DataDirectory: s.dataDirectory, Limits: s.limits, LedgerTimeout: fanOutTimeout,
 		ListDuplicateNames: s.duplicateNames.listNames, GetTLSExpiry: s.transport.GetCertificateExpiry,

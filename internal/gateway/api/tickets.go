@@ -81,8 +81,10 @@ func parseSiteTicket(site, parameter, text string) (ticket.Ticket, error) {
 // attachTicket gives a change the request's ticket of site.
 func (x *exchange) attachTicket(site string, change *protocol.Request) error {
 	change.StatementAge = x.tickets.statementAge
-	if !change.Ticket.IsZero() || !x.tickets.isStated && !change.RequiresTicket() {
+	if !change.Ticket.IsZero() {
 		return nil
+	} else if !x.tickets.isStated && !change.RequiresTicket() {
+		return x.pauses.checkUnticketedChange()
 	}
 	change.Ticket = x.tickets.bySite[site]
 	return x.requireTickets(site)

@@ -410,6 +410,11 @@ type Resolution struct {
 	SiteCount int `cbor:"9,keyasint,omitempty"`
 	// MayHaveExcess means that an unverified target may no longer have matched on acceptance.
 	MayHaveExcess bool `cbor:"10,keyasint,omitempty"`
+	// The excess counts are of the frozen targets, and the required ones, that the answers of verified sites have lacked.
+	ExcessTargetCount   int `cbor:"11,keyasint,omitempty"`
+	ExcessRequiredCount int `cbor:"12,keyasint,omitempty"`
+	// HasProvenFreezes means that each late freeze of targets was committed, so that no lost history has another.
+	HasProvenFreezes bool `cbor:"13,keyasint,omitempty"`
 }
 
 // UnresolvedSite is a site that has yet to answer for a message.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
@@ -69,4 +70,44 @@ func TestDelayedCopyOfAPurgedPublishIsRefused(t *testing.T) {
 		accepted.Ticket = ticket.Ticket{}
 		ledgertest.ExpectEqual(t, "isReplay of a plain key after the purge", false, f.mustSubmit(accepted).IsReplay)
 	}
+}
+
+func TestCopyOfAPurgedPublishWithoutATicketIsRefusedByItsNonce(t *testing.T) {
+	f, _ := newLapsingFixture(t)
+	accepted := f.newTicketedPublish(1, "key")
+	accepted.Ticket = ticket.Ticket{}
+	id := f.mustSubmit(accepted).Entry.GetID()
+	ledgertest.ExpectEqual(t, "ID of a copy", id, f.mustSubmit(accepted).Entry.GetID())
+	f.mustSubmit(&protocol.Request{Operation: &protocol.Expire{ID: id}})
+	f.stampAndApply(&Command{PurgeBefore: f.Stamp.Lower + 1})
+	f.restoreFromSnapshot()
+	ledgertest.ExpectError(t, f.submitRequest(accepted).Err, protocol.Gone, protocol.TicketParameter)
+	accepted.Nonce++
+	ledgertest.ExpectEqual(t, "isReplay of a new call with that key", false, f.mustSubmit(accepted).IsReplay)
+}
+
+func TestResendIsRefusedAfterAVersionThatTheGatewayHasNotExamined(t *testing.T) {
+	f, _ := newLapsingFixture(t)
+	publishOn := func(subject string) uint64 {
+		return f.mustPublish(ledgertest.NewPublish("class=robot", func(p *protocol.Publish) { p.Subject = subject })).Serial.Sequence
+	}
+	resend := ledgertest.NewPublish("class=robot", func(p *protocol.Publish) { p.Subject, p.Resend.ExaminedSequence = "map@v1", publishOn("map@v1") })
+	publishOn("route@v2")
+	ledgertest.ExpectEqual(t, "error after another series", nil, f.CheckSeries(resend))
+	publishOn("map@v2")
+	ledgertest.ExpectError(t, f.submitRequest(&protocol.Request{Operation: resend}).Err, protocol.PreconditionFailed, "subject")
+}
+
+func TestCopyWithoutATicketIsRefusedAfterAnyNumberOfCalls(t *testing.T) {
+	f, _ := newLapsingFixture(t)
+	delayed := &protocol.Request{Nonce: 1, Operation: newLabelChange("team", "red")}
+	f.mustSubmit(delayed)
+	for number := range uint64(MaxNonceCount) {
+		f.submitRequest(&protocol.Request{Nonce: 10 + number, Operation: &protocol.SetLabels{Name: "unknown"}})
+	}
+	var symptom error
+	if f.submitRequest(delayed).Event != nil {
+		symptom = fmt.Errorf("the copy was executed again after %d other calls", MaxNonceCount)
+	}
+	knownbug.ExpectFailure(t, "late-copy", symptom)
 }

@@ -129,6 +129,7 @@ func (s *State) ApplyCommand(c *Command) (outcome Result) { //nolint:gocyclo // 
 	voidNumber := s.History.VoidNumber
 	switch {
 	case c.Roster != nil:
+		s.recordDepartures(c.Roster)
 		s.importRoster(c.Roster)
 	case s.Own == nil:
 		outcome.Err = protocol.Errorf(protocol.Unavailable, "site", "the ledger of site %s has no roster yet", s.SiteName)
@@ -195,7 +196,8 @@ func (s *State) applyRequestOnce(c *Command) Result {
 	if registration, isRegistration := request.Operation.(*protocol.Register); isRegistration {
 		return s.registerIncarnation(registration)
 	}
-	err, isKnown := s.Nonces.FindResult(request.Nonce)
+	order := protocol.DescribeOrder(request.Operation)
+	err, isKnown := s.recallResult(request, order)
 	if !isKnown {
 		err = s.CheckTicket(request)
 	}
@@ -209,6 +211,7 @@ func (s *State) applyRequestOnce(c *Command) Result {
 	s.RecordOrder(request.Operation, outcome.Err)
 	if outcome.Entry == nil && (outcome.Err == nil || outcome.Err.Code != protocol.Unavailable) {
 		s.recordCallResult(request, outcome.Err)
+		s.Nonces.resources.recordCall(request, order, s.Tickets.Index, outcome.Err)
 	}
 	return outcome
 }

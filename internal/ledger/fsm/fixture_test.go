@@ -152,6 +152,8 @@ func (f *fixture) submitRequest(request *protocol.Request) Result {
 	c := &Command{Request: prepared}
 	if request.AsPublish() != nil {
 		c.Capacity = f.ComputeCapacity(&f.limits, request.AsPublish().Priority)
+	} else if getNonceClass(request.Operation) == ZoneChanges {
+		c.Capacity = f.ComputeCapacity(&f.limits, message.Safety)
 	}
 	return f.stampAndApply(c)
 }

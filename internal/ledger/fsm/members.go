@@ -46,6 +46,8 @@ func (s *State) removeMember(request *protocol.Remove) *protocol.Error {
 	}
 	if err == nil && !s.Own.GetRoster().Members[index].Removed {
 		err = s.removeFromRoster(index, request)
+	} else if err == nil && request.RequiresMember {
+		return protocol.Errorf(protocol.Conflict, "name", "%s is removed from site %s; to enroll it again with the same key, write it as %[2]s/%[1]s", request.Name, s.SiteName)
 	}
 	if err == nil && request.IsOffSite {
 		s.DeclareOffSite(index)

@@ -28,6 +28,8 @@ const (
 	cancelledCalls
 	// publisherSteps are no results, but the keys that each Publish.PublisherID has replayed.
 	publisherSteps
+	// unticketedPublishes are accepted ones that no floor covers. Their result is a 410, which is stored as no error.
+	unticketedPublishes
 	nonceClassCount
 )
 
@@ -52,7 +54,8 @@ type nonceTable struct {
 	queues  [nonceClassCount][]uint64
 	Results map[uint64]NonceResult
 	// floors has the Index of the last evicted result of each class.
-	floors [nonceClassCount]uint64
+	floors    [nonceClassCount]uint64
+	resources resourceTable
 }
 
 // NonceResult is the remembered result of one call.
@@ -79,7 +82,7 @@ func (t *nonceTable) AddResult(added NonceResult) {
 	}
 	queue := t.queues[added.Class]
 	if len(queue) == MaxNonceCount {
-		t.floors[added.Class] = t.Results[queue[0]].Index
+		t.floors[added.Class] = max(t.floors[added.Class], t.Results[queue[0]].Index)
 		delete(t.Results, queue[0])
 		queue = queue[1:]
 	}
@@ -102,21 +105,49 @@ func (s *State) recordCallResult(request *protocol.Request, err *protocol.Error)
 	s.Nonces.AddResult(NonceResult{Nonce: request.Nonce, Class: getNonceClass(request.Operation), Index: s.Tickets.Index, Err: err})
 }
 
+// recordAcceptedCall keeps a copy of an accepted publish without a ticket from being executed after the purge of its message.
+func (s *State) recordAcceptedCall(request *protocol.Request) {
+	if request.Ticket.IsZero() {
+		s.Nonces.AddResult(NonceResult{Nonce: request.Nonce, Class: unticketedPublishes, Index: s.Tickets.Index})
+	}
+}
+
+// recallResult returns the result of an earlier copy of request. It restores that of the last creation of a resource, which outlasts its eviction.
+func (s *State) recallResult(request *protocol.Request, order protocol.CallOrder) (result *protocol.Error, found bool) {
+	if last := s.Nonces.resources.Records[order.Resource]; last.CreationNonce == request.Nonce {
+		s.Nonces.AddResult(NonceResult{Nonce: request.Nonce, Class: getNonceClass(request.Operation), Index: last.CreationIndex})
+	}
+	known, found := s.Nonces.Results[request.Nonce]
+	if found && known.Class == unticketedPublishes {
+		return s.NewForgottenCallError(), true
+	}
+	return known.Err, found
+}
+
 // recordReplayedCall covers a replay of e whose ticket the purge of e will not put below the sender's floor.
 // IsAcceptedPublish overrides that result until the purge.
 func (s *State) recordReplayedCall(e *messages.Entry, request *protocol.Request) {
+	s.recordAcceptedCall(request)
 	if !request.Ticket.IsZero() && request.Ticket.MessageNumber >= e.Number {
 		s.recordCallResult(request, s.NewForgottenCallError())
 	}
 }
 
 // isBelowFloor reports whether an earlier copy of request, which has a ticket, may be forgotten or cancelled.
-func (s *State) isBelowFloor(request *protocol.Request) bool {
+func (s *State) isBelowFloor(request *protocol.Request, order protocol.CallOrder) bool {
 	if publish := request.AsPublish(); publish != nil && s.Senders[publish.Sender] != nil &&
 		request.Ticket.MessageNumber < s.Senders[publish.Sender].PurgedNumber {
 		return true
 	}
-	return request.Ticket.Index < max(s.Nonces.floors[getNonceClass(request.Operation)], s.Nonces.floors[cancelledCalls])
+	floor := s.Nonces.floors[getNonceClass(request.Operation)]
+	if order.Resource != 0 {
+		// The calls of other resources do not outdate the ticket, so a door that is long idle needs no second attempt.
+		floor = min(floor, s.Nonces.resources.Records[order.Resource].LastIndex)
+	}
+	if order.Resource != 0 || order.MemberRule == protocol.EnrollsMember {
+		floor = max(floor, s.Nonces.resources.Floor)
+	}
+	return request.Ticket.Index < max(floor, s.Nonces.floors[cancelledCalls])
 }
 
 // CheckTicket decides whether request, of which no earlier copy is known, may take effect.
@@ -130,8 +161,11 @@ func (s *State) CheckTicket(request *protocol.Request) *protocol.Error {
 	case !s.Tickets.CanOrder(issued):
 		return protocol.Errorf(protocol.Gone, protocol.TicketParameter, "the ticket is not from the current history of site %s; "+
 			"an earlier copy of the call may have taken effect, so check the state before a new call", s.SiteName)
-	case s.isBelowFloor(request):
+	case s.isBelowFloor(request, order):
 		return s.NewForgottenCallError()
+	case s.Nonces.resources.isDeletedAfter(request, order):
+		return protocol.Errorf(protocol.PreconditionFailed, protocol.TicketParameter, "site %s has a release, deletion or removal that is later than the ticket, "+
+			"and that the call would undo; check the state, then repeat the call with a new ticket", s.SiteName)
 	case order.NeedsTicketTime && (issued.Timeline != s.Timeline || ledgertime.Upper(issued.Time) > s.Stamp.Upper):
 		return protocol.Errorf(protocol.PreconditionFailed, protocol.TicketParameter, "the ledger of site %s cannot tell the age of the ticket, "+
 			"as after a cold start; take a new ticket, then measure or check again", s.SiteName)

@@ -6,19 +6,16 @@ import (
 	"encoding/binary"
 	"math"
 
+	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
 
-// computeFingerprint hashes the parameters of a publish.
+// computeFingerprint hashes the parameters that determine the message of a publish.
 func computeFingerprint(request *protocol.Publish) uint64 {
-	parameters := *request
-	parameters.ResendAnswers = nil
-	if request.ResendOf != "" && request.IfLatest != "" {
-		parameters.IfLatest = request.ResendOf // The gateway sets the latest message that it has seen, which the copy itself changes.
-	}
-	parameters.Payload, parameters.Resolved, parameters.After, parameters.PublisherID = nil, nil, "", 0
-	digest := sha256.Sum256(protocol.EncodeCBOR(&parameters))
+	parameters := request.GetStatedParameters()
+	parameters.After = ""
+	digest := sha256.Sum256(protocol.EncodeCBOR(parameters))
 	return binary.LittleEndian.Uint64(digest[:])
 }
 
@@ -44,12 +41,13 @@ func (s *State) publishMessage(envelope *protocol.Request, limit messages.Capaci
 	if err != nil {
 		return Result{Err: err}
 	}
-	if err := cmp.Or(checkTargets(request, targets), s.CheckIfLatest(request),
+	if err := cmp.Or(checkTargets(request, targets), s.CheckIfLatest(request), s.CheckSeries(request),
 		s.CheckCapacity(request, limit), s.CheckFullSites(request, targets, fullSites)); err != nil {
 		return Result{Err: err}
 	}
-	e := s.AcceptMessage(request, targets, key, fingerprint&^publisherMask|request.PublisherID&publisherMask)
+	e := s.AcceptMessage(core.WithResendThreshold(request, targets), targets, key, fingerprint&^publisherMask|request.PublisherID&publisherMask)
 	s.RecordPublish(e, envelope)
+	s.recordAcceptedCall(envelope)
 	return Result{Entry: e}
 }
 

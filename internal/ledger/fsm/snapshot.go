@@ -31,6 +31,7 @@ type SnapshotHeader struct {
 	SenderCount int                     `cbor:"SenderCount"`
 	Zones       zones.ZoneTable         `cbor:"Zones,omitzero"`
 	NonceFloors [nonceClassCount]uint64 `cbor:"NonceFloors"`
+	Resources   resourceTable           `cbor:"Resources,omitzero"`
 	Commits     permit.CommitLog        `cbor:"Commits"`
 	Results     []*results.Record       `cbor:"Results,omitempty"`
 	Artifacts   artifacts.Table         `cbor:"Artifacts,omitzero"`
@@ -48,7 +49,7 @@ func (s *State) CaptureSnapshot() *SnapshotView {
 	view.header = SnapshotHeader{
 		Version: snapshotVersion, Scalars: s.Scalars, Members: slices.Clone(s.Members.States), Nonces: s.Nonces.listResults(),
 		SiteCount: len(s.Sites), EntryCount: len(s.Entries), SenderCount: len(s.Senders), Zones: s.Zones.CloneTable(),
-		NonceFloors: s.Nonces.floors, Commits: s.Commits.Clone(), Results: s.Results.ListRecords(),
+		NonceFloors: s.Nonces.floors, Resources: s.Nonces.resources.cloneTable(), Commits: s.Commits.Clone(), Results: s.Results.ListRecords(),
 		Artifacts: s.Artifacts.CloneTable(),
 	}
 	return view

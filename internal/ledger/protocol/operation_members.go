@@ -189,6 +189,8 @@ func (r *Remove) describeOrder() CallOrder {
 	switch {
 	case r.IsWithdrawal: // It is part of its enrollment's call.
 		return CallOrder{}
+	case r.IsNameUnknown:
+		return CallOrder{Resource: ComputeNameResource(r.Name), DeletesResource: true}
 	case r.IsOffSite:
 		return CallOrder{RequiresTicket: true, Members: []string{r.Name}, MemberRule: RemovesMemberOffSite}
 	}

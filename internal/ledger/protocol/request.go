@@ -74,6 +74,8 @@ type Publish struct {
 	Resolved []SiteTargets `cbor:"17,keyasint,omitempty"`
 	// ResendAnswers has those answers instead if ResendOf is set.
 	ResendAnswers []SiteTargets `cbor:"32,keyasint,omitempty"`
+	// Resend accompanies ResendOf.
+	Resend ResendTerms `cbor:"33,keyasint,omitzero"`
 }
 
 // Resolve evaluates the selectors of a publish on this site's current positions.
@@ -184,6 +186,8 @@ type Remove struct {
 	// IsNameUnknown means that the caller has found no member of that name. The call removes none, and only refuses
 	// the enrollments whose tickets precede it.
 	IsNameUnknown bool `cbor:"IsNameUnknown,omitempty"`
+	// RequiresMember refuses the call if the member is removed already.
+	RequiresMember bool `cbor:"RequiresMember,omitempty"`
 }
 
 // DeclareZones adds zones to the site.

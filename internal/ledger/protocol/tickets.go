@@ -13,14 +13,24 @@ import (
 // whichever gateway they pass. The same callID with another caller or operation is another call.
 func ComputeNonce(callID string, request *Request) uint64 {
 	operation := OmitContentData(request.Operation)
-	if request.AsPublish() != nil {
-		publish := *request.AsPublish()
-		publish.ResendAnswers = nil
-		publish.Payload, publish.Resolved, publish.PublisherID, operation = nil, nil, 0, &publish
+	if publish := request.AsPublish(); publish != nil {
+		operation = publish.GetStatedParameters()
 	}
 	call := codec.AppendBytes(codec.AppendBytes(nil, callID), request.Caller)
 	digest := sha256.Sum256(slices.Concat(call, encodedKeys[reflect.TypeOf(operation)], EncodeCBOR(&operation)))
 	return max(binary.LittleEndian.Uint64(digest[:]), 1)
+}
+
+// GetStatedParameters returns a copy of p with only what its client has stated about the message. Each gateway
+// derives the rest from the state that it sees, so the identity of a call must not depend on it.
+func (p *Publish) GetStatedParameters() *Publish {
+	stated := *p
+	stated.Payload, stated.Resolved, stated.ResendAnswers, stated.PublisherID = nil, nil, nil, 0
+	stated.Resend = ResendTerms{Scope: p.Resend.Scope, KeepsRequired: p.Resend.KeepsRequired}
+	if p.ResendOf != "" && !p.Resend.IsIfLatestStated {
+		stated.IfLatest = ""
+	}
+	return &stated
 }
 
 // TicketQuery is a linearizable read of nothing but Response.Ticket, which then follows every acknowledged command.
@@ -48,6 +58,43 @@ type CallOrder struct {
 	Labels []string
 	// Subject is the part of the site that the call changes.
 	Subject siteSubject
+	// Resource, if set, is what the call creates or, with DeletesResource, deletes. A creation must follow the last deletion.
+	Resource        Resource
+	DeletesResource bool
+}
+
+// Resource is a hash of the name of something that may not exist: a holder's closure, a version or a member. Zero means none.
+type Resource uint64
+
+func computeResource(names ...string) Resource {
+	var input []byte
+	for _, name := range names {
+		input = codec.AppendBytes(input, name)
+	}
+	digest := sha256.Sum256(input)
+	return Resource(max(binary.LittleEndian.Uint64(digest[:]), 1))
+}
+
+// ComputeNameResource returns the Resource that the removal of an unknown name deletes, and that its enrollment creates.
+func ComputeNameResource(name string) Resource { return computeResource("member", name) }
+
+// ComputeDepartureResource is ComputeNameResource for the removal of a member of another site, which a transfer need not follow.
+func ComputeDepartureResource(name string) Resource { return computeResource("departure", name) }
+
+func (c *CloseZone) describeOrder() CallOrder {
+	return CallOrder{Resource: computeResource("closure", c.Zone, c.Holder)}
+}
+
+func (z *ReleaseZone) describeOrder() CallOrder {
+	return CallOrder{Resource: computeResource("closure", z.Zone, z.Holder), DeletesResource: true}
+}
+
+func (s *StoreVersion) describeOrder() CallOrder {
+	return CallOrder{Resource: computeResource("version", string(s.Artifact), s.Version.Name)}
+}
+
+func (d *DeleteVersion) describeOrder() CallOrder {
+	return CallOrder{Resource: computeResource("version", string(d.Artifact), d.Version), DeletesResource: true}
 }
 
 type memberRule uint8

@@ -54,15 +54,45 @@ func (s *SiteTable) SelectMissedTargets(request *protocol.Publish, selectors Sel
 }
 
 // keepRequired limits the required targets of selected to those that the gateway has listed as required in request.Resolved.
-// If that leaves none, it returns selected, because the copy would be complete without any receipt.
+// If none of those lacks the original, each target that does stays required, or the copy could be complete without reaching one.
 func (s *SiteTable) keepRequired(request *protocol.Publish, selected []protocol.SiteTargets) []protocol.SiteTargets {
-	limited, hasRequired := slices.Clone(selected), false
+	limited := slices.Clone(selected)
 	for i := range limited {
 		limited[i].Required = limited[i].Required.Intersection(findAnswer(request.Resolved, s.FindSite(limited[i].Site)).Required)
-		hasRequired = hasRequired || !limited[i].Required.IsEmpty()
 	}
-	if !hasRequired {
+	confirmedCount, lackingCount := countRequired(request, limited)
+	switch {
+	case lackingCount > 0:
+	case confirmedCount == 0:
 		return selected
+	default:
+		for i := range limited {
+			limited[i].Required = limited[i].Required.Union(selected[i].Required.Difference(request.Resend.GetConfirmed(limited[i].Site)))
+		}
 	}
 	return limited
+}
+
+// countRequired divides the required targets of a resend by whether they have confirmed the original.
+func countRequired(request *protocol.Publish, targets []protocol.SiteTargets) (confirmedCount, lackingCount int) {
+	for _, inSite := range targets {
+		lacking := inSite.Required.Difference(request.Resend.GetConfirmed(inSite.Site)).Len()
+		confirmedCount, lackingCount = confirmedCount+inSite.Required.Len()-lacking, lackingCount+lacking
+	}
+	return confirmedCount, lackingCount
+}
+
+// WithResendThreshold applies a percentage to the required targets that lack the original, and adds the others
+// to the count, so that their receipts replace none. It returns request unless that has both kinds of target.
+func WithResendThreshold(request *protocol.Publish, targets []protocol.SiteTargets) *protocol.Publish {
+	if len(request.Resend.Confirmed) == 0 || request.Threshold.PartsPerMillion == 0 {
+		return request
+	}
+	confirmedCount, lackingCount := countRequired(request, targets)
+	if confirmedCount == 0 || lackingCount == 0 {
+		return request
+	}
+	raised := *request
+	raised.Threshold = protocol.Threshold{Count: uint32(int64(confirmedCount) + request.Threshold.ComputeCount(lackingCount))}
+	return &raised
 }

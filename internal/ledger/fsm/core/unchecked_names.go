@@ -21,12 +21,13 @@ type UncheckedNames struct {
 	RosterVersion uint64 `cbor:"RosterVersion"`
 }
 
-// recordNewNames precedes the installation of next. The rosters with which a ledger is founded count as checked.
+// recordNewNames precedes the installation of next. The rosters with which a ledger is started count as checked.
+// After the loss of its log, they may have names that were enrolled during the present partition.
 func (s *SiteTable) recordNewNames(next *roster.Roster) {
 	var previous []roster.Member
 	if known := s.FindSite(next.Site); known != nil {
 		previous = known.GetRoster().Members
-	} else if s.Epoch == 0 {
+	} else if s.Epoch == 0 && !s.Charters.HasLostLog {
 		return
 	}
 	for index := range next.Members {

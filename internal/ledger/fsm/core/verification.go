@@ -111,8 +111,8 @@ func (l *RemoteSelection) SelectRemoteTargets(target *Site, threshold protocol.T
 		}
 	}
 	gossiped := l.SelectSiteTargets(target, nil)
-	// The receipt of a member that was removed or has lost its label must not replace that of another.
-	mayHaveExcess := !threshold.RequiresAll() && !gossiped.Required.IsEmpty()
+	// The receipt of a member that was removed or has lost its label must not replace that of another, or be the only one.
+	mayHaveExcess := (!threshold.RequiresAll() || l.usesLabels()) && !gossiped.Required.IsEmpty()
 	gossiped.CanRequire = mayHaveExcess || l.mayLackRequired(target, gossiped.Required)
 	gossiped.MayLackTargets = l.To.AllowsSite(target.Name) && l.namedTargets.mayExceed(target, gossiped.Targets)
 	return gossiped

@@ -1,5 +1,7 @@
 package core
 
+import "slices"
+
 // lateFreezes tracks the freezes that no later entry of the log proves to be committed. No element of its slices is ever modified.
 type lateFreezes struct {
 	// Unproven has the message number of each such freeze since the last resumption, in order. EarlierCount freezes precede them.
@@ -15,6 +17,12 @@ func (f *lateFreezes) GetCountToProve() uint64 {
 		return 0
 	}
 	return f.EarlierCount + uint64(len(f.Unproven))
+}
+
+// IsProven reports whether each late freeze of the message with number is known to be committed in its own history.
+func (f *lateFreezes) IsProven(number uint64) bool {
+	_, isContested := slices.BinarySearch(f.Contested, number)
+	return !isContested && !slices.Contains(f.Unproven, number)
 }
 
 // MarkProven drops the freezes among the first appliedCount.

@@ -118,6 +118,9 @@ func (s *Store) applySpanEffects(origin *Sender, span *archivedSpan, change *run
 }
 
 func (s *Store) updateArchivedOutcome(origin *Sender, m *archivedMessage, isRefusal bool) {
+	if s.refuteSoleSite(origin, m) {
+		return
+	}
 	s.setArchivedOutcome(m, origin.computeArchivedOutcome(m, isRefusal))
 	if m.outcome == protocol.OutcomeComplete {
 		m.completedAt = s.getCompletionTime(&m.acceptance)

@@ -64,6 +64,9 @@ func (s *Store) exportMessage(e *Entry) *export.Message {
 		ClearableUntil: int64(e.ClearableUntil-s.Stamp.Upper) + int64(s.Stamp.Lower),
 		Resolution:     exportResolution(current.GetResolution()),
 	}
+	if current.GetResolution().FreezesLate() {
+		record.Resolution.HasProvenFreezes = s.History.Freezes.IsProven(e.Number)
+	}
 	for _, attribute := range header.Attributes {
 		record.Attributes = append(record.Attributes, [2]string{attribute.Key, attribute.Value})
 	}
@@ -106,6 +109,7 @@ func exportResolution(r *resolution.State) *export.Resolution {
 		To: r.Selectors.To, Require: r.Selectors.Require, AllowEmptyRequire: r.AllowEmptyRequire,
 		ThresholdCount: r.Threshold.Count, ThresholdPartsPerMillion: r.Threshold.PartsPerMillion,
 		EndCause: string(r.EndCause), IsVerification: r.IsVerification, SiteCount: r.SiteCount, MayHaveExcess: r.MayHaveExcess,
+		ExcessTargetCount: r.Excess.TargetCount, ExcessRequiredCount: r.Excess.RequiredCount,
 	}
 	for _, u := range r.Unresolved {
 		exported.Sites = append(exported.Sites, export.UnresolvedSite{

@@ -31,7 +31,7 @@ func TestEveryStoredFieldOfAMessageIsClassifiedForTheExport(t *testing.T) {
 		reflect.TypeFor[receipts.State]():   {Exported: "awaited refusals"},
 		reflect.TypeFor[protocol.Refusal](): {Exported: "Reason Detail Members"},
 		reflect.TypeFor[resolution.State](): {
-			Exported: "selectors threshold allowEmptyRequire unresolved endCause isVerification siteCount mayHaveExcess",
+			Exported: "selectors threshold allowEmptyRequire unresolved endCause isVerification siteCount mayHaveExcess excess",
 		},
 		reflect.TypeFor[resolution.Site]():        {Exported: "slot canRequire isOutdated confirmed hasEveryTarget transfer", Derived: "site"},
 		reflect.TypeFor[protocol.TransferCheck](): {Exported: "named mayBeRequired isAwaitedForTransfer isRequiredForTransfer"},

@@ -64,8 +64,7 @@ func (m *Importer) AddMessage(record *export.Message) error {
 	origin := m.Senders[e.Header.Sender]
 	e.Progress.isSuperseded = e.Header.Subject != "" && origin.subjects[e.Header.Subject] != e.GetSerial()
 	m.indexEntry(origin, e.getView())
-	if e.Progress.GetResolution().FreezesLate() {
-		// An export does not say which freezes were in the tail of a log.
+	if e.Progress.GetResolution().FreezesLate() && !record.Resolution.HasProvenFreezes {
 		m.History.Freezes.Contested = append(m.History.Freezes.Contested, e.Number)
 	}
 	switch {
@@ -151,6 +150,7 @@ func importResolution(record *export.Resolution, view entryView) *resolution.Sta
 		Threshold: protocol.Threshold{Count: record.ThresholdCount, PartsPerMillion: record.ThresholdPartsPerMillion},
 		EndCause:  protocol.FailureCause(record.EndCause), IsVerification: record.IsVerification,
 		SiteCount: record.SiteCount, MayHaveExcess: record.MayHaveExcess,
+		Excess: resolution.Excess{TargetCount: record.ExcessTargetCount, RequiredCount: record.ExcessRequiredCount},
 	}
 	for _, u := range record.Sites {
 		imported.Unresolved = append(imported.Unresolved, resolution.Site{

@@ -8,7 +8,7 @@ import (
 
 // A ledger that knows another site asks it for the number of sites. One that was recovered from files older than the second site has nobody
 // to ask, and only its devices remember. A message that could require a member of such a site is delivered, and fails with roster_outdated.
-// In a hold, every such message gets a resolution, so that it can still fail when the first witness arrives.
+// Every such message gets a resolution, so that it can still fail when the first witness arrives.
 // See journal/bugs/operations2-1-unknown-site.md.
 
 // mayLackSite reports whether the site has lost its log, and knows no other site. Elsewhere a witness has a mistyped fallback.
@@ -18,7 +18,7 @@ func (s *Store) hasSiteWitness() bool { return s.History.SiteWitnesses.Intersect
 
 // newSoleSiteResolution returns nil unless request needs one.
 func (s *Store) newSoleSiteResolution(request *protocol.Publish) *resolution.State {
-	if !s.mayLackSite() || request.ResendOf != "" || request.Retention == 0 || s.Phase.Current != protocol.PhaseHeld && !s.hasSiteWitness() {
+	if !s.mayLackSite() || request.ResendOf != "" || request.Retention == 0 {
 		return nil
 	}
 	created := s.newResolution(request, nil, false)
@@ -57,4 +57,13 @@ func (s *Store) FailSoleSiteMessages() {
 			s.messageObserver.HandleMessageChange(e)
 		}
 	}
+}
+
+// refuteSoleSite is FailSoleSiteMessages for an archived message, and precedes each change of its outcome. That reads no further page.
+func (s *Store) refuteSoleSite(origin *Sender, m *archivedMessage) (hasFailed bool) {
+	if !m.resolution.AssumesSoleSite() || m.resolution.HasCountThreshold() || len(s.Sites) == 1 && !s.hasSiteWitness() {
+		return false
+	}
+	s.endArchivedResolution(origin, m, protocol.FailureRosterOutdated)
+	return true
 }

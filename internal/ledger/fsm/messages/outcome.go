@@ -79,13 +79,22 @@ func (e *Entry) findSelectionFailure(requiredCount int) protocol.FailureCause {
 		return ""
 	case e.isSelectionIncomplete():
 		return cmp.Or(r.EndCause, protocol.FailureNoTargets)
-	case requiredCount == 0 && !r.AllowEmptyRequire:
+	case r.Excess.TargetCount > 0 && r.Excess.TargetCount == e.countTargets():
+		return cmp.Or(r.EndCause, protocol.FailureNoTargets)
+	case requiredCount == r.Excess.RequiredCount && !r.AllowEmptyRequire:
 		return protocol.FailureNoRequiredTargets
 	case r.Threshold.ComputeCount(requiredCount) > int64(requiredCount):
 		return protocol.FailureThresholdTooHigh
 	default:
 		return ""
 	}
+}
+
+func (e *Entry) countTargets() (count int) {
+	for _, d := range e.AllDeliveries {
+		count += d.Record.Targets.Len()
+	}
+	return count
 }
 
 // isSelectionIncomplete reports whether e has no target, or may lack required ones.

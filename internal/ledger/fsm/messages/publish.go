@@ -2,6 +2,7 @@ package messages
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/resolution"
@@ -74,6 +75,21 @@ func (s *RecentMessages) CheckIfLatest(request *protocol.Publish) *protocol.Erro
 	}
 	if latest != request.IfLatest {
 		return protocol.Errorf(protocol.PreconditionFailed, "if_latest", "if_latest is %s, but the latest message on subject %q is %s", request.IfLatest, request.Subject, latest)
+	}
+	return nil
+}
+
+// CheckSeries refuses a resend if its subject has a later version than the gateway has examined, also a purged one.
+func (s *RecentMessages) CheckSeries(request *protocol.Publish) *protocol.Error {
+	origin, examined := s.Senders[request.Sender], request.Resend.ExaminedSequence
+	if origin == nil || examined == 0 || !strings.Contains(request.Subject, "@") { // IfLatest covers the subject itself.
+		return nil
+	}
+	for subject, serial := range origin.subjects {
+		if serial.Sequence > examined && (subject == forgottenSubject || protocol.IsSameSeries(subject, request.Subject)) {
+			return protocol.Errorf(protocol.PreconditionFailed, "subject", "subject %q may have a later version that has just been accepted, or is purged; "+
+				"repeat the resend, or publish the current version to the devices that need it", request.Subject)
+		}
 	}
 	return nil
 }

@@ -19,9 +19,9 @@ func (s *Store) compareAnswer(current *resolution.State, d destination, answer p
 	frozen, hasEveryTarget := s.OmitReplaced(d.site, d.rosterVersion, d.Required), !s.revealsTarget(d.site, answer, d.rosterVersion, d.Targets)
 	switch isMatch := current.MatchesAnswer(d.site, answer, frozen, states); {
 	case isMatch && hasEveryTarget:
-		return current.WithoutSite(d.site)
+		return current.WithExcess(d.site, answer, d.Audience).WithoutSite(d.site)
 	case isMatch:
-		return current.WithVerifiedRequired(d.site)
+		return current.WithExcess(d.site, answer, d.Audience).WithVerifiedRequired(d.site)
 	case !current.MayHaveExcess || !current.HasCountThreshold() && !answer.WithoutRemoved(d.site.Index.Removed()).Required.IsSubsetOf(frozen):
 		return nil
 	}

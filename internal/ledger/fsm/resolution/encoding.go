@@ -1,6 +1,8 @@
 package resolution
 
 import (
+	"math"
+
 	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/codec"
@@ -14,7 +16,12 @@ func (r *State) AppendTo(buffer []byte) []byte {
 	buffer = codec.AppendBytes(codec.AppendBytes(buffer, r.Selectors.To), r.Selectors.Require)
 	buffer = codec.AppendUint(codec.AppendUint(buffer, r.Threshold.Count), r.Threshold.PartsPerMillion)
 	buffer = codec.AppendBytes(codec.AppendBool(buffer, r.AllowEmptyRequire), r.EndCause)
-	buffer = codec.AppendBool(codec.AppendUint(codec.AppendBool(buffer, r.IsVerification), r.SiteCount), r.MayHaveExcess)
+	buffer = codec.AppendUint(codec.AppendBool(buffer, r.IsVerification), r.SiteCount)
+	if r.Excess == (Excess{}) {
+		buffer = codec.AppendBool(buffer, r.MayHaveExcess)
+	} else {
+		buffer = codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, countedExcessState), r.Excess.TargetCount), r.Excess.RequiredCount)
+	}
 	for _, u := range r.Unresolved {
 		siteState := 0
 		if u.IsOutdated {
@@ -41,7 +48,11 @@ func Read(reader *codec.Reader, slotCount int, getSite func(slot int) *core.Site
 		Selectors:         protocol.Resolve{To: reader.Text(roster.MaxSelectorLength), Require: reader.Text(roster.MaxSelectorLength)},
 		Threshold:         protocol.Threshold{Count: uint32(reader.Uint()), PartsPerMillion: uint32(reader.Uint())},
 		AllowEmptyRequire: reader.Bool(), EndCause: protocol.FailureCause(reader.Text(protocol.MaxErrorLength)),
-		IsVerification: reader.Bool(), SiteCount: int(reader.Bounded(protocol.MaxSiteCount)), MayHaveExcess: reader.Bool(),
+		IsVerification: reader.Bool(), SiteCount: int(reader.Bounded(protocol.MaxSiteCount)),
+	}
+	excessState := reader.Bounded(countedExcessState)
+	if parsed.MayHaveExcess = excessState != 0; excessState == countedExcessState {
+		parsed.Excess = Excess{TargetCount: int(reader.Bounded(math.MaxInt32)), RequiredCount: int(reader.Bounded(math.MaxInt32))}
 	}
 	for reader.Len() > 0 && reader.Err() == nil {
 		slot := int(reader.Bounded(uint64(slotCount - 1)))
@@ -61,6 +72,9 @@ func Read(reader *codec.Reader, slotCount int, getSite func(slot int) *core.Site
 func readTransferCheck(reader *codec.Reader) protocol.TransferCheck {
 	return protocol.TransferCheck{Named: memberset.Read(reader), MayBeRequired: memberset.Read(reader), IsAwaitedForTransfer: reader.Bool(), IsRequiredForTransfer: reader.Bool()}
 }
+
+// countedExcessState replaces the value true of MayHaveExcess if an Excess follows.
+const countedExcessState = 2
 
 // outdatedSiteState encodes IsOutdated in a snapshot, in the byte whose lowest bit is CanRequire.
 const outdatedSiteState = 2

@@ -25,7 +25,12 @@ type State struct {
 	SiteCount int
 	// MayHaveExcess means that a target in an unverified site may have been removed, or lost a label, before the acceptance.
 	MayHaveExcess bool
+	// Excess counts the frozen targets that the answers of verified sites have lacked.
+	Excess Excess
 }
+
+// Excess has a number of targets, and of required targets.
+type Excess struct{ TargetCount, RequiredCount int }
 
 // Site is one site that a message waits for.
 type Site struct {
@@ -46,7 +51,7 @@ type Site struct {
 func (r *State) IsOpen() bool { return r != nil && len(r.Unresolved) > 0 && r.EndCause == "" }
 
 // FreezesLate reports whether some targets are frozen after the acceptance.
-func (r *State) FreezesLate() bool { return r != nil && !r.IsVerification }
+func (r *State) FreezesLate() bool { return r != nil && !r.IsVerification && !r.AssumesSoleSite() }
 
 // CanRequire reports whether the set of required targets is incomplete.
 func (r *State) CanRequire() bool {

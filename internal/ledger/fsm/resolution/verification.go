@@ -6,6 +6,7 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/receipts"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
+	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 )
 
@@ -29,6 +30,18 @@ func (r *State) MatchesAnswer(target *core.Site, answer protocol.SiteTargets, fr
 	}
 	required := answer.WithoutRemoved(target.Index.Removed()).Required
 	return (r.HasCountThreshold() || required.IsSubsetOf(frozen)) && (r.Threshold.RequiresAll() || frozen.Difference(target.Index.Removed()).IsSubsetOf(required))
+}
+
+// WithExcess counts the members of frozen that the answer of target lacks. Under the threshold all, their receipts replace
+// no other, but must not complete a message that has no further match. It may be complete already if it does not need target.
+func (r *State) WithExcess(target *core.Site, answer protocol.SiteTargets, frozen *feed.Audience) *State {
+	lacking := Excess{TargetCount: frozen.Targets.Difference(answer.Targets).Len(), RequiredCount: frozen.Required.Difference(answer.Required).Len()}
+	if lacking == (Excess{}) || !r.MayHaveExcess || !r.Threshold.RequiresAll() || !r.Unresolved[r.SearchSite(target)].CanRequire {
+		return r
+	}
+	updated := *r
+	updated.Excess = Excess{TargetCount: r.Excess.TargetCount + lacking.TargetCount, RequiredCount: r.Excess.RequiredCount + lacking.RequiredCount}
+	return &updated
 }
 
 // WithVerifiedRequired keeps target among the unverified sites, but lets the message complete without it.
