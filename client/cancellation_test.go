@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -71,5 +72,36 @@ func TestUnresolvedCallIsNotRepeatedIfItsCancellationIsRefused(t *testing.T) {
 	})
 	if err == nil || errors.Is(err, ErrOutcomeUnknown) {
 		t.Errorf("error of the next publish is %v, expected a definite one", err)
+	}
+}
+
+func TestCallOfAnotherProcessIsCancelledBeforeTheNext(t *testing.T) {
+	for _, hasTicket := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			var isOverloaded, isCancelled atomic.Bool
+			client := startVirtualGateways(t, func(writer http.ResponseWriter, request *http.Request) {
+				if isOverloaded.Load() {
+					respondWith(http.StatusTooManyRequests, `{"detail": "overloaded"}`)(writer, request)
+					return
+				}
+				if request.URL.Query().Has(cancelParameter) && request.Header.Get(CallIDHeader) == "earlier" {
+					isCancelled.Store(true)
+				}
+				respondWith(http.StatusOK, `{}`)(writer, request)
+			})
+			if !hasTicket {
+				clear(client.tickets.bySite)
+			}
+			isOverloaded.Store(true)
+			for range 2 {
+				if _, err := client.Publish(t.Context(), Publication{Sender: "s00/a", IdempotencyKey: "go", CallID: "earlier"}); !errors.Is(err, ErrOutcomeUnknown) {
+					t.Fatalf("error is %v, expected ErrOutcomeUnknown", err)
+				}
+			}
+			isOverloaded.Store(false)
+			if _, err := client.Publish(t.Context(), Publication{Sender: "s00/a"}); err != nil || !isCancelled.Load() {
+				t.Errorf("with hasTicket=%t, error is %v and isCancelled is %t, expected nil and true", hasTicket, err, isCancelled.Load())
+			}
+		})
 	}
 }

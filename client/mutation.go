@@ -37,18 +37,25 @@ func sendMutation[T any](ctx context.Context, client *Client, scopeName string, 
 }
 
 func (c *Client) fetchInScope(ctx context.Context, scope *mutationScope, mutation *request) (body []byte, err error) {
-	if err := c.attachCachedTicket(ctx, mutation); err != nil {
-		return nil, c.explainUnsent(scope, mutation, err)
+	if err = c.attachCachedTicket(ctx, mutation); err != nil {
+		err = c.explainUnsent(scope, mutation, err)
+	} else {
+		err = c.admitMutation(ctx, scope, mutation)
 	}
-	if err := c.admitMutation(ctx, scope, mutation); err != nil {
+	if err != nil {
+		if mutation.mayHaveForeignCopies {
+			mutation.isUnsent = true
+			c.addUnresolved(scope, mutation)
+			c.unknownCalls.recordResult(mutation, err)
+		}
 		return nil, err
 	}
 	mutation.callID = cmp.Or(mutation.callID, rand.Text())
 	defer c.watchForStall(scope, mutation)()
 	defer func() { c.unknownCalls.recordResult(mutation, err) }()
 	body, isOutcomeUnknown, err := c.fetchChange(ctx, mutation)
-	// No answer may ever resolve the copies of another process, so they must not block the scope.
-	if isOutcomeUnknown && slices.Equal(mutation.unknownCopies, []int{earlierCallIndex}) {
+	// The admission has resolved every earlier call of this Client.
+	if isOutcomeUnknown && mutation.hasOnlyEarlierCopies() && !mutation.mayHaveForeignCopies {
 		isOutcomeUnknown, err = false, mutation.wrapUnknownOutcome(err)
 	}
 	if isOutcomeUnknown {
@@ -75,6 +82,10 @@ func (c *Client) adoptEarlierCall(scope *mutationScope, next *request) (isResume
 		next.unknownCopies = []int{earlierCallIndex}
 	}
 	return isResumed
+}
+
+func (r *request) hasOnlyEarlierCopies() bool {
+	return slices.Equal(r.unknownCopies, []int{earlierCallIndex})
 }
 
 func (r *request) isRepetitionOf(earlier *request) bool {
@@ -150,14 +161,19 @@ func (c *Client) resolveMutation(ctx context.Context, scope *mutationScope, earl
 	if next.callID != earlier.callID || !next.hasSameContent(earlier) {
 		resolution = earlier.buildCancellation()
 	}
-	_, isOutcomeUnknown, err := c.fetchBody(ctx, resolution)
-	if isOutcomeUnknown {
-		return err
+	if resolution != earlier || !earlier.isUnsent { // Otherwise next takes over the copies of earlier.
+		_, isOutcomeUnknown, err := c.fetchBody(ctx, resolution)
+		// Gateways may refuse the call of another process for good, which must not block the scope.
+		if isOutcomeUnknown && (isTransient(err) || !resolution.hasOnlyEarlierCopies()) {
+			return err
+		}
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	scope.unresolved = slices.DeleteFunc(scope.unresolved, func(other *request) bool { return other == earlier })
-	scope.slots.release()
+	if !earlier.isUnsent {
+		scope.slots.release()
+	}
 	return nil
 }
 
@@ -171,9 +187,14 @@ func (c *Client) addUnresolved(scope *mutationScope, unresolved *request) {
 	// The caller may reuse its payload once the call has returned.
 	retained := *unresolved
 	retained.body = clonePayload(unresolved.body)
-	retained.unknownCopies = slices.DeleteFunc(slices.Clone(unresolved.unknownCopies), func(index int) bool { return index == earlierCallIndex })
+	retained.unknownCopies = slices.DeleteFunc(slices.Clone(unresolved.unknownCopies), func(index int) bool {
+		return index == earlierCallIndex && !unresolved.mayHaveForeignCopies
+	})
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if retained.isUnsent && slices.ContainsFunc(scope.unresolved, func(other *request) bool { return other.callID == retained.callID && other.hasSameContent(&retained) }) {
+		return
+	}
 	scope.unresolved = append(scope.unresolved, &retained)
 	select {
 	case scope.hasUnresolved <- struct{}{}:

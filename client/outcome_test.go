@@ -107,3 +107,18 @@ func TestSuccessorOfAFailedPublishKeepsAnUnknownOutcome(t *testing.T) {
 		}
 	})
 }
+
+func TestFailedSubmitStopsThePublisher(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		publisher := startVirtualGateways(t, delayHandler(100*time.Millisecond, respondWith(http.StatusAccepted, `{}`))).NewPublisher("s00/a", 1)
+		first, _ := publisher.Submit(t.Context(), Publication{})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		defer cancel()
+		_, secondErr := publisher.Submit(ctx, Publication{})
+		_, thirdErr := publisher.Submit(t.Context(), Publication{})
+		_, firstErr := first.Wait(t.Context())
+		if flushErr := publisher.Flush(t.Context()); firstErr != nil || secondErr == nil || !errors.Is(thirdErr, ErrPredecessorFailed) || !errors.Is(flushErr, secondErr) {
+			t.Errorf("the errors are %v, %v and %v, and that of Flush is %v; expected only the first message to be accepted", firstErr, secondErr, thirdErr, flushErr)
+		}
+	})
+}

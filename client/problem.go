@@ -36,6 +36,8 @@ type Problem struct {
 	Final bool `json:"final,omitempty" doc:"Every copy of the request with the same call ID gets this rejection. Otherwise another copy may take effect."`
 	// Ticket is set if the call is refused for its ticket, with status 410, 412 or 428. See TicketHeader.
 	Ticket string `json:"ticket,omitempty" doc:"Set if the call is refused for its ticket: the value of the header Kernwick-Ticket for a new call."`
+	// RememberedForMillis is set in the 410 of a publish. A call that is younger has no copy that was accepted and forgotten.
+	RememberedForMillis int64 `json:"remembered_for_ms,omitempty" doc:"Set in the 410 of a publish. A younger call has no forgotten message, and may be repeated with the new ticket."`
 	// LedgerTime is set in the refusal of a position report. It is the Positions.AsOf for the next measurement.
 	LedgerTime string `json:"ledger_time,omitempty" doc:"Set in the refusal of a position report: the as_of for the next measurement."`
 }

@@ -105,6 +105,7 @@ func (p *Publication) buildRequest() *request {
 	request := newRequest(http.MethodPost, parameters, "messages")
 	request.body, request.contentType = p.Payload, p.ContentType
 	request.idempotencyKey, request.callID, request.identity = cmp.Or(p.IdempotencyKey, rand.Text()), p.CallID, p.getIdentity()
+	request.mayHaveForeignCopies = p.CallID != ""
 	request.ticketSite, _, _ = strings.Cut(p.Sender, "/")
 	// A message is never purged before its retention has ended, however short the site's history is.
 	request.maxRenewalAge = min(cmp.Or(p.Retention, maxUnpurgedCallAge), maxUnpurgedCallAge)

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"sync"
 	"time"
@@ -75,20 +76,22 @@ func (c *Client) NewPublisher(sender string, maxInFlight int) *Publisher {
 // Submit starts to publish a message after all those submitted before, and blocks only while maxInFlight are unanswered.
 // ctx covers the whole publish. publication.Sender may be empty, and After and CallID must be.
 // An IdempotencyKey that was used before must keep its position, since the next message is ordered after that key.
+// An error of Submit stops the Publisher like any other failure.
 func (p *Publisher) Submit(ctx context.Context, publication Publication) (*PendingPublish, error) {
 	publication.Sender = cmp.Or(publication.Sender, p.sender)
 	if publication.Sender != p.sender || publication.After != "" || publication.CallID != "" {
-		return nil, fmt.Errorf("sender %q must be %q, and after %q and call ID %q must be empty", publication.Sender, p.sender, publication.After, publication.CallID)
+		return nil, p.recordUnsubmitted(&publication,
+			fmt.Errorf("sender %q must be %q, and after %q and call ID %q must be empty", publication.Sender, p.sender, publication.After, publication.CallID))
 	}
 	if err := publication.normalizeHeaders(); err != nil {
-		return nil, err
+		return nil, p.recordUnsubmitted(&publication, err)
 	}
 	identity := publication.getIdentity()
 	publication.IdempotencyKey, publication.Payload = cmp.Or(publication.IdempotencyKey, rand.Text()), clonePayload(publication.Payload)
 	select {
 	case p.slots <- struct{}{}:
 	case <-ctx.Done():
-		return nil, p.client.unknownCalls.explainUnsent(identity, ctx.Err())
+		return nil, p.recordUnsubmitted(&publication, p.client.unknownCalls.explainUnsent(identity, ctx.Err()))
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -109,6 +112,12 @@ func (p *Publisher) Submit(ctx context.Context, publication Publication) (*Pendi
 	return pending, nil
 }
 
+// recordUnsubmitted makes err, which it returns, the failure of a message that follows all submitted ones.
+func (p *Publisher) recordUnsubmitted(publication *Publication, err error) error {
+	p.recordFailure(&PendingPublish{index: math.MaxUint64, idempotencyKey: publication.IdempotencyKey, err: err})
+	return err
+}
+
 // addRecent returns the message that must be answered before pending is sent, or nil.
 func (p *Publisher) addRecent(pending *PendingPublish) (barrier *PendingPublish) {
 	p.recent, p.recentBytes = append(p.recent, pending), p.recentBytes+pending.payloadBytes
@@ -123,11 +132,12 @@ func (p *Publisher) Flush(ctx context.Context) error {
 	p.mutex.Lock()
 	last := p.last
 	p.mutex.Unlock()
-	if last == nil {
-		return nil
+	var err error
+	if last != nil {
+		_, err = last.Wait(ctx)
 	}
-	_, err := last.Wait(ctx)
-	if failed := p.getFailed(); failed != nil {
+	// The failure of a Submit says nothing about the messages that are still unanswered.
+	if failed := p.getFailed(); failed != nil && (err == nil || failed.done != nil) {
 		return failed.err
 	}
 	return err

@@ -40,7 +40,11 @@ type request struct {
 	maxRenewalAge time.Duration
 	// isIdempotent means that a second execution is harmless while the caller waits, so that no 410 ends the call.
 	isIdempotent bool
-	identity     callIdentity
+	// mayHaveForeignCopies means that the caller has chosen callID, so that another process may have sent the call.
+	mayHaveForeignCopies bool
+	// isUnsent marks an unresolved call of which only such a process has sent copies. It holds no slot of its scope.
+	isUnsent bool
+	identity callIdentity
 	// precedesChange is set for a read that a change waits for, and which is therefore as urgent.
 	precedesChange bool
 	// isStatement means that a person has checked what the change states, so that only they can repeat it after a 412.

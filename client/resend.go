@@ -65,13 +65,18 @@ func (c *Client) ResendMessage(ctx context.Context, resend Resend) (*Status, err
 		return nil, fmt.Errorf("the payload has %d bytes with sha256 %s, but message %s had %d bytes with sha256 %s",
 			len(resend.Payload), digest, original.ID, original.Size, original.SHA256)
 	}
-	// A token that is limited to some sites needs a selector that names them.
-	sites := slices.Sorted(maps.Keys(original.Sites))
-	if len(sites) == 0 { // The gateway explains why a message without targets has no copy.
-		site, _, _ := strings.Cut(original.Sender, "/")
-		sites = []string{site}
+	// A gateway refuses these too, but only after the upload.
+	switch {
+	case original.Priority == "safety" && original.Subject != "": // The gateway explains why it rejects a closure.
+	case len(original.UnresolvedSites) > 0:
+		return nil, fmt.Errorf("message %s has the unresolved sites %v, in which its targets are unknown: publish it again", original.ID, original.UnresolvedSites)
+	case original.Cause == "roster_outdated":
+		return nil, fmt.Errorf("message %s has failed with roster_outdated, and a copy would omit the same members: publish it again", original.ID)
+	case len(original.UnverifiedSites) > 0 && original.Outcome != OutcomeComplete:
+		return nil, fmt.Errorf("message %s may lack required members of the unverified sites %v, which a copy would omit too: publish it again", original.ID, original.UnverifiedSites)
 	}
-	targetSites := fmt.Sprintf("site in (%s)", strings.Join(sites, ","))
+	// A token that is limited to some sites needs a selector that names them.
+	targetSites := fmt.Sprintf("site in (%s)", strings.Join(slices.Sorted(maps.Keys(original.Sites)), ","))
 	return c.Publish(ctx, Publication{
 		ResendOf: original.ID, ResendTo: cmp.Or(resend.To, ResendUnapplied), To: targetSites,
 		KeepRequired: true, Threshold: cmp.Or(resend.Threshold, formatThresholdShare(original)),

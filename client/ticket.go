@@ -149,7 +149,7 @@ func (c *Client) fetchChange(ctx context.Context, change *request) (body []byte,
 			return nil, false, change.wrapUnknownOutcome(err)
 		case problem == nil || change.ticket == "" || change.isTicketFixed:
 			return body, isUnresolved, err
-		case problem.Status == http.StatusGone && age < change.maxRenewalAge:
+		case problem.Status == http.StatusGone && age < max(change.maxRenewalAge, min(time.Duration(problem.RememberedForMillis)*time.Millisecond, c.retryTimeout)):
 			// The ticket was outdated before the call. The copies that have it can only get a remembered result.
 		case problem.Status == http.StatusGone && change.isIdempotent && age < c.retryTimeout:
 			isForgotten = true

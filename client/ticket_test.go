@@ -279,3 +279,20 @@ func TestReleaseContinuesAfterALate410ButNoRejectionDecidesIt(t *testing.T) {
 		})
 	}
 }
+
+func TestDelayedPublishGetsANewTicketIfTheLedgerRemembersItsWholeAge(t *testing.T) {
+	for rememberedMillis, isRepeated := range map[int]bool{1000: false, 60_000: true} {
+		synctest.Test(t, func(t *testing.T) {
+			client, _ := startTicketGateways(t, func(ticket string) http.HandlerFunc {
+				if ticket == "s00~newer" {
+					return acceptChange(ticket)
+				}
+				body := fmt.Sprintf(`{"detail": "gone", "final": true, "ticket": "s00~newer", "remembered_for_ms": %d}`, rememberedMillis)
+				return delayHandler(2*time.Second, respondWith(http.StatusGone, body))
+			})
+			if _, err := client.Publish(t.Context(), Publication{Sender: "s00/a"}); isRepeated && err != nil || !isRepeated && !errors.Is(err, ErrOutcomeUnknown) {
+				t.Errorf("with remembered_for_ms=%d, error is %v", rememberedMillis, err)
+			}
+		})
+	}
+}

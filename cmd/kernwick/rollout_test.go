@@ -31,7 +31,7 @@ func TestResendReachesOnlyTheDevicesThatMissedAPatch(t *testing.T) {
 	o.runCommand("members remove s00-robot-0002 --off-site", 0)
 	o.runCommand("messages list --peer s01-robot-0000", 0, "refused (expired)")
 	o.runCommand("messages resend "+id+" "+os.DevNull, cli.ExitCodeError, "the payload has 0 bytes")
-	o.runCommand(publishPatch+" --to zone=z01 --resend-of "+id, cli.ExitCodeError, "uses zone")
+	o.runCommand(strings.Replace(publishPatch, "class=robot", "zone=z01", 1)+" --resend-of "+id, cli.ExitCodeError, "uses zone")
 
 	o.StartNode("s00-robot-0001")
 	o.StartNode("s01-robot-0000")

@@ -32,6 +32,11 @@ class InterleavingTest(unittest.TestCase):
                 self.assertRaisesRegex(ValueError, f'"{name}" after /v1/sites/ is invalid', client.get_clearance, name, "z01")
         open_connection.assert_not_called()
 
+    def test_oversized_key_opens_no_connection(self):
+        with mock.patch.object(Gateway, "open_connection") as open_connection:
+            self.assertRaises(RejectedError, Client("127.0.0.1:1", "token", retry_timeout=0.1).publish, b"", sender="s00/a", to="site", idempotency_key="k" * 600_000)
+        open_connection.assert_not_called()
+
     def test_refused_connection_does_not_hide_an_overload(self):
         runner = CallRunner(GatewayList(["127.0.0.1:1", "127.0.0.1:2"], "token", None), Call(Request("PUT", "/"), 0.25), deadline=0.0)
         overload = RejectedError(429, "overloaded", "priority", is_final=False)

@@ -51,6 +51,7 @@ func Run(root *cobra.Command) {
 // error that precedes the RunE of a command is a usage error.
 func ExecuteCommand(ctx context.Context, root *cobra.Command) int {
 	markRunErrors(root)
+	rejectRepeatedFlags(root)
 	output := &checkedOutput{destination: root.OutOrStdout()}
 	root.SetOut(output)
 	command, err := root.ExecuteContextC(ctx)

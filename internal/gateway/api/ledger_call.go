@@ -83,6 +83,7 @@ func (x *exchange) watchLedger(
 func (x *exchange) convertLedgerError(err *protocol.Error) *client.Problem {
 	problem := newGeneralProblem(convertErrorCode(err.Code), "%.1000s", err.Detail)
 	problem.Parameter = err.Parameter
+	problem.RememberedForMillis = err.RememberedFor.Milliseconds() / 2 // The margin covers the clocks' rates.
 	if err.Parameter != "" && err.Parameter != protocol.TokenParameter {
 		problem.Value = truncateValue(cmp.Or(x.query.values.Get(err.Parameter), x.request.PathValue(err.Parameter), x.request.Header.Get(err.Parameter)))
 	}

@@ -62,6 +62,8 @@ func TestDelayedCopyOfAPurgedPublishIsRefused(t *testing.T) {
 		f.restoreFromSnapshot()
 
 		ledgertest.ExpectError(t, f.submitRequest(accepted).Err, protocol.Gone, protocol.TicketParameter)
+		f.advanceTime(time.Minute)
+		ledgertest.ExpectEqual(t, "time without a purged message", time.Minute-1, f.submitRequest(accepted).Err.RememberedFor)
 		ledgertest.ExpectError(t, f.submitRequest(replay).Err, protocol.Gone, protocol.TicketParameter)
 		ledgertest.ExpectError(t, f.applyRejection(accepted, protocol.Errorf(protocol.NoCapacity, "retention", "full")).Err, protocol.Gone, protocol.TicketParameter)
 		ledgertest.ExpectEqual(t, "isReplay of a retained message", true, f.mustSubmit(retained).IsReplay)

@@ -183,6 +183,7 @@ func (s *State) ApplyCommand(c *Command) (outcome Result) { //nolint:gocyclo // 
 		s.ExpireDueMessages(restarted)
 	}
 	s.PurgeMessages(c.PurgeBefore)
+	s.Nonces.purgedBefore = max(s.Nonces.purgedBefore, c.PurgeBefore)
 	if s.HasEpoch() && s.Tickets.Epoch != s.GetMessageEpoch() {
 		s.Tickets.CountCommand(s.GetMessageEpoch()) // The next ticket names the epoch that this command has begun.
 	}

@@ -17,7 +17,7 @@ import (
 var fieldClassesByType = map[reflect.Type]ledgertest.FieldClasses{
 	// Results and floors order calls with tickets, and no ticket outlives its history.
 	reflect.TypeFor[SnapshotHeader](): {
-		Exported: "Artifacts Scalars Members Results Zones", Derived: "Version SiteCount EntryCount SenderCount", Ended: "Nonces NonceFloors Resources Commits",
+		Exported: "Artifacts Scalars Members Results Zones", Derived: "Version SiteCount EntryCount SenderCount", Ended: "Nonces NonceFloors Resources PurgedBefore Commits",
 	},
 	reflect.TypeFor[SnapshotView](): {Exported: "header View"},
 	// Withholdings postpone an expiry by a few seconds. A backup waits for UnfinishedRemovals.

@@ -1,6 +1,8 @@
 package fsm
 
 import (
+	"time"
+
 	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
@@ -56,6 +58,8 @@ type nonceTable struct {
 	// floors has the Index of the last evicted result of each class.
 	floors    [nonceClassCount]uint64
 	resources resourceTable
+	// purgedBefore is the highest Command.PurgeBefore.
+	purgedBefore ledgertime.Lower
 }
 
 // NonceResult is the remembered result of one call.
@@ -150,6 +154,16 @@ func (s *State) isBelowFloor(request *protocol.Request, order protocol.CallOrder
 	return request.Ticket.Index < max(floor, s.Nonces.floors[cancelledCalls])
 }
 
+// explainFloor returns the refusal of a request that isBelowFloor. A message expires after its acceptance,
+// so none that was accepted since purgedBefore is purged, and a publish that is younger than that has no forgotten message.
+func (s *State) explainFloor(request *protocol.Request) *protocol.Error {
+	err := s.NewForgottenCallError()
+	if request.AsPublish() != nil {
+		err.RememberedFor = time.Duration(s.Stamp.Lower - s.Nonces.purgedBefore)
+	}
+	return err
+}
+
 // CheckTicket decides whether request, of which no earlier copy is known, may take effect.
 func (s *State) CheckTicket(request *protocol.Request) *protocol.Error {
 	order, issued := protocol.DescribeOrder(request.Operation), request.Ticket
@@ -162,7 +176,7 @@ func (s *State) CheckTicket(request *protocol.Request) *protocol.Error {
 		return protocol.Errorf(protocol.Gone, protocol.TicketParameter, "the ticket is not from the current history of site %s; "+
 			"an earlier copy of the call may have taken effect, so check the state before a new call", s.SiteName)
 	case s.isBelowFloor(request, order):
-		return s.NewForgottenCallError()
+		return s.explainFloor(request)
 	case s.Nonces.resources.isDeletedAfter(request, order):
 		return protocol.Errorf(protocol.PreconditionFailed, protocol.TicketParameter, "site %s has a release, deletion or removal that is later than the ticket, "+
 			"and that the call would undo; check the state, then repeat the call with a new ticket", s.SiteName)

@@ -39,7 +39,7 @@ func RestoreState(source io.Reader, config Config, pages messages.PageReader, re
 	for _, known := range header.Nonces {
 		s.Nonces.AddResult(known)
 	}
-	s.Nonces.floors, s.Nonces.resources = header.NonceFloors, header.Resources
+	s.Nonces.floors, s.Nonces.resources, s.Nonces.purgedBefore = header.NonceFloors, header.Resources, header.PurgedBefore
 	for _, record := range header.Results {
 		s.Results.PutRecord(record)
 	}

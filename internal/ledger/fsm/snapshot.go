@@ -10,6 +10,7 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/results"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/zones"
+	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
 	"github.com/kernwick/kernwick/internal/ledger/permit"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 )
@@ -22,19 +23,20 @@ const snapshotVersion = 5
 
 // SnapshotHeader is the first frame of a snapshot.
 type SnapshotHeader struct {
-	Version     int                     `cbor:"Version"`
-	Scalars     core.Scalars            `cbor:"Scalars"`
-	Members     []members.MemberState   `cbor:"Members"`
-	Nonces      []NonceResult           `cbor:"Nonces"`
-	SiteCount   int                     `cbor:"SiteCount"`
-	EntryCount  int                     `cbor:"EntryCount"`
-	SenderCount int                     `cbor:"SenderCount"`
-	Zones       zones.ZoneTable         `cbor:"Zones,omitzero"`
-	NonceFloors [nonceClassCount]uint64 `cbor:"NonceFloors"`
-	Resources   resourceTable           `cbor:"Resources,omitzero"`
-	Commits     permit.CommitLog        `cbor:"Commits"`
-	Results     []*results.Record       `cbor:"Results,omitempty"`
-	Artifacts   artifacts.Table         `cbor:"Artifacts,omitzero"`
+	Version      int                     `cbor:"Version"`
+	Scalars      core.Scalars            `cbor:"Scalars"`
+	Members      []members.MemberState   `cbor:"Members"`
+	Nonces       []NonceResult           `cbor:"Nonces"`
+	SiteCount    int                     `cbor:"SiteCount"`
+	EntryCount   int                     `cbor:"EntryCount"`
+	SenderCount  int                     `cbor:"SenderCount"`
+	Zones        zones.ZoneTable         `cbor:"Zones,omitzero"`
+	NonceFloors  [nonceClassCount]uint64 `cbor:"NonceFloors"`
+	Resources    resourceTable           `cbor:"Resources,omitzero"`
+	PurgedBefore ledgertime.Lower        `cbor:"PurgedBefore,omitempty"`
+	Commits      permit.CommitLog        `cbor:"Commits"`
+	Results      []*results.Record       `cbor:"Results,omitempty"`
+	Artifacts    artifacts.Table         `cbor:"Artifacts,omitzero"`
 }
 
 // SnapshotView refers only to values that later commands do not modify.
@@ -49,7 +51,7 @@ func (s *State) CaptureSnapshot() *SnapshotView {
 	view.header = SnapshotHeader{
 		Version: snapshotVersion, Scalars: s.Scalars, Members: slices.Clone(s.Members.States), Nonces: s.Nonces.listResults(),
 		SiteCount: len(s.Sites), EntryCount: len(s.Entries), SenderCount: len(s.Senders), Zones: s.Zones.CloneTable(),
-		NonceFloors: s.Nonces.floors, Resources: s.Nonces.resources.cloneTable(), Commits: s.Commits.Clone(), Results: s.Results.ListRecords(),
+		NonceFloors: s.Nonces.floors, PurgedBefore: s.Nonces.purgedBefore, Resources: s.Nonces.resources.cloneTable(), Commits: s.Commits.Clone(), Results: s.Results.ListRecords(),
 		Artifacts: s.Artifacts.CloneTable(),
 	}
 	return view

@@ -3,6 +3,7 @@ package protocol
 import (
 	"fmt"
 	"strings"
+	"time"
 )
 
 // IsPriorityRefusal reports whether e, which may be nil, refuses a publish because its site is overloaded.
@@ -66,6 +67,8 @@ type Error struct {
 	Parameter string `cbor:"Parameter"`
 	// Detail is a complete message that names the parameter and its value.
 	Detail string `cbor:"Detail"`
+	// RememberedFor, in the Gone of a publish, is a time within which no accepted message has been purged.
+	RememberedFor time.Duration `cbor:"RememberedFor,omitempty"`
 }
 
 func (e *Error) Error() string { return e.Detail }

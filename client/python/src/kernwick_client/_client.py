@@ -119,7 +119,6 @@ class Client:
         )
         if not sender.partition("/")[0].strip("."):
             raise RejectedError(400, f"sender {sender!r} must have the form SITE/NAME", "sender", is_final=True)
-        check_size("the query", len(query), MAX_QUERY_BYTES)
         key = secrets.token_urlsafe(16) if idempotency_key is None else idempotency_key.strip(" ")  # HTTP removes those spaces.
         request = Request("POST", build_path("messages"), query, copy_payload(payload), build_headers({KEY_HEADER: key, "Content-Type": content_type}))
         change = Change(
@@ -178,6 +177,8 @@ class Client:
         return CallRunner(self._gateways, Call(request, failover_delay), time.monotonic() + self._retry_timeout).run_call()
 
     def _send_ordered(self, scope_name: str, change: Change) -> Document:
+        request = change.request
+        check_size("the URL with the headers", len("".join([request.path, request.query, *request.headers.values()]).encode()), MAX_QUERY_BYTES)
         with self._lock:
             scope = self._scopes.setdefault(scope_name, Scope(self._gateways, self._unknown_calls))
             scope.user_count += 1

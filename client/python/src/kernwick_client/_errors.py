@@ -17,6 +17,8 @@ class RejectedError(KernwickError):
         self.is_final = is_final
         #: A new ticket, if the call is refused for its own.
         self.ticket = ticket
+        #: In a 410, the ledger still has every message that it has accepted within that many seconds.
+        self.remembered_for = 0.0
         #: The request has passed a proxy, which may have sent an earlier copy of it.
         self.is_proxied = False
 

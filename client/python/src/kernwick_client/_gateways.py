@@ -197,7 +197,9 @@ class Gateway:
 
 
 def parse_problem(status: int, document: Document) -> RejectedError:
-    return RejectedError(status, document.get("detail", ""), document.get("parameter", ""), document.get("final") is True, document.get("ticket", ""))
+    rejection = RejectedError(status, document.get("detail", ""), document.get("parameter", ""), document.get("final") is True, document.get("ticket", ""))
+    rejection.remembered_for = document.get("remembered_for_ms", 0) / 1000
+    return rejection
 
 
 def classify_rejection(rejection: RejectedError, retry_after: float) -> Exception:

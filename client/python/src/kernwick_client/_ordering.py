@@ -137,7 +137,7 @@ class Scope:
             except (RejectedError, UnavailableError) as error:
                 self._unresolved = None
                 # A resumed call is older than started_at.
-                is_forgotten |= is_ticket_gone(error) and (call.is_resumed or time.monotonic() - started_at >= change.max_renewal_age)
+                is_forgotten |= is_ticket_gone(error) and (call.is_resumed or time.monotonic() - started_at >= get_renewal_age(change, error))
                 renewed = None if is_forgotten and change.request.method == "POST" else self._renew_call(change, call, error)
                 if renewed and time.monotonic() < deadline:
                     call = renewed
@@ -189,6 +189,11 @@ class Scope:
                 raise UnavailableError(f"{change.describe_request()} was not sent, because an earlier change could not be cancelled: {error}") from error
         self._unresolved = None
         return None
+
+
+def get_renewal_age(change: Change, error: KernwickError) -> float:
+    """Returns the age of the call from which error, a 410, may be about a copy of it."""
+    return max(change.max_renewal_age, error.remembered_for if isinstance(error, RejectedError) else 0.0)
 
 
 def is_ticket_gone(error: KernwickError) -> bool:
