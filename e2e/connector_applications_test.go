@@ -177,10 +177,10 @@ func (c *socketConnector) readFrames(ctx context.Context) error {
 		return err
 	}
 	defer response.Body.Close()
-	frames := make(chan local.Description)
+	decoder, frames := json.NewDecoder(response.Body), make(chan local.Description)
 	go func() {
 		defer cancel()
-		for decoder := json.NewDecoder(response.Body); ; { // The payloads are empty.
+		for { // The payloads are empty.
 			var frame local.Description
 			if decoder.Decode(&frame) != nil {
 				return

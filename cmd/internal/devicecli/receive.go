@@ -32,8 +32,10 @@ type receiver struct {
 	options         spool.CopyOptions
 	isJSON          bool
 	output          io.Writer
-	// printedCount counts the files of this run, over all its sources.
-	printedCount uint
+	// hasPrinted means that this run has reported a file.
+	hasPrinted bool
+	// initialEntryCount is that of the directory when this run first opened it, or nil.
+	initialEntryCount *uint64
 	// hasReachedNode means that a socket has answered, so that its later absence is a restart.
 	hasReachedNode bool
 }
@@ -86,7 +88,7 @@ another user than the owner of the node's data. It resumes by itself after a ful
 
 func (r *receiver) receiveEntries(ctx context.Context, logger *slog.Logger) error {
 	if r.socketPath != "" {
-		return r.repeatAttempts(ctx, logger, func() error {
+		return repeatAttempts(ctx, logger, func() error {
 			err := r.receiveFromSocket(ctx, r.socketPath)
 			if !r.hasReachedNode {
 				return finalError{err}
@@ -105,20 +107,16 @@ func (r *receiver) receiveEntries(ctx context.Context, logger *slog.Logger) erro
 		}
 		if err := checkOwner(configuration.DataDirectory, os.Geteuid()); err != nil {
 			logger.Warn("waiting for `kernwick node`, because receive cannot run the node", "socket", socketPath, "error", err)
-		} else if err := r.runOwnNode(ctx, socketPath, logger); !errors.Is(err, errNodeRequested) || r.hasPrintedCount() {
+		} else if err := r.runOwnNode(ctx, socketPath, logger); !errors.Is(err, errNodeRequested) {
 			return err
 		}
 	}
-	return r.repeatAttempts(ctx, logger, func() error {
+	return repeatAttempts(ctx, logger, func() error {
 		if err := waitForSocket(ctx, socketPath); err != nil {
 			return err
 		}
 		return r.receiveFromSocket(ctx, socketPath)
 	})
-}
-
-func (r *receiver) hasPrintedCount() bool {
-	return r.options.MaxCount > 0 && r.printedCount >= r.options.MaxCount
 }
 
 // runOwnNode returns errNodeRequested, after it has released the data directory, once `kernwick node` listens on socketPath.
@@ -138,8 +136,8 @@ func (r *receiver) runOwnNode(ctx context.Context, socketPath string, logger *sl
 	logger.Info("running the node in this process, without its socket, until `kernwick node` starts", "config", r.configPath)
 	err = r.support.runServices(ctx, core, logger,
 		func(serviceContext context.Context) error {
-			err := r.repeatAttempts(serviceContext, logger, func() error { return r.receiveFromNode(serviceContext, node) })
-			if errors.Is(err, errCountReached) || ctx.Err() != nil && r.printedCount > 0 {
+			err := repeatAttempts(serviceContext, logger, func() error { return r.receiveFromNode(serviceContext, node) })
+			if errors.Is(err, errCountReached) || ctx.Err() != nil && r.hasPrinted {
 				return cmp.Or(reportLastCommit(ctx, node, core), err)
 			}
 			return err
@@ -209,9 +207,10 @@ func (r *receiver) writeEntries(ctx context.Context, owner string, committedCurs
 	}
 	options := r.options
 	options.ReportFile = r.printEntry
-	if options.MaxCount > 0 {
-		options.MaxCount -= r.printedCount
+	if r.initialEntryCount == nil {
+		r.initialEntryCount = new(directory.CountEntries())
 	}
+	options.WrittenCount = uint(directory.CountEntries() - min(*r.initialEntryCount, directory.CountEntries()))
 	return cmp.Or(directory.CopyEntries(ctx, source, options), directory.Close(), errCountReached)
 }
 
@@ -228,7 +227,7 @@ func (r *receiver) printEntry(entry local.Description, path string) (err error) 
 		_, err = fmt.Fprintln(r.output, path)
 	}
 	if err == nil {
-		r.printedCount++
+		r.hasPrinted = true
 	} else if !isRegularFile(r.output) {
 		return finalError{err}
 	}

@@ -32,11 +32,11 @@ func isTransient(err error) bool {
 }
 
 // repeatAttempts returns the first error of attempt that is not transient. Each attempt recovers the output directory as after a crash.
-func (r *receiver) repeatAttempts(ctx context.Context, logger *slog.Logger, attempt func() error) error {
+func repeatAttempts(ctx context.Context, logger *slog.Logger, attempt func() error) error {
 	var loggedAt time.Time
 	for {
 		err := attempt()
-		if ctx.Err() != nil || r.hasPrintedCount() || !isTransient(err) {
+		if ctx.Err() != nil || !isTransient(err) {
 			return err
 		}
 		if time.Since(loggedAt) >= receiveWarningInterval {

@@ -27,7 +27,7 @@ func TestReceiveRepeatsOnlyAnAttemptThatCanSucceedLater(t *testing.T) {
 		for _, cause := range causes {
 			synctest.Test(t, func(t *testing.T) {
 				results, attemptCount := []error{cause, errCountReached}, 0
-				err := (&receiver{}).repeatAttempts(t.Context(), slog.New(slog.DiscardHandler), func() error {
+				err := repeatAttempts(t.Context(), slog.New(slog.DiscardHandler), func() error {
 					attemptCount++
 					return results[attemptCount-1]
 				})

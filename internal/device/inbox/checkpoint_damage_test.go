@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/storage/store"
 	"github.com/kernwick/kernwick/internal/storage/store/storetest"
@@ -125,4 +126,8 @@ func findLostCommit(t *testing.T, sharesSync bool, blockBytes int) error {
 func TestLastCommitSurvivesAFlippedBitOrADamagedPage(t *testing.T) {
 	storetest.Require(t, findLostCommit(t, true, 1))
 	storetest.Require(t, findLostCommit(t, false, paddingBytes))
+}
+
+func TestLastCommitThatSharesTheSyncOfAMessageSurvivesADamagedPage(t *testing.T) {
+	knownbug.ExpectFailure(t, "commit-page", findLostCommit(t, true, paddingBytes))
 }

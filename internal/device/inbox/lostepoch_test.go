@@ -1,8 +1,11 @@
 package inbox
 
 import (
+	"errors"
 	"testing"
+	"time"
 
+	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/storage/store"
@@ -40,4 +43,17 @@ func TestCursorThatOmitsTheEndOfAnEpochGetsNoNoticeIfItsNextEpochIsOffered(t *te
 	f.inbox.Subscribe(Cursor{closures: stateOnly(1).Add(Range{Epoch: 2, First: 3, Last: 3})})
 	f.sendOffers(append(newChain(closures, 1, 2), newOfferInEpoch(2, 2, 3))...)
 	f.expectEntries("")
+}
+
+// The same offers precede the messages of an epoch that is not lost.
+func TestCursorWithOnlyALostEpochGetsANoticeWithoutALaterMessage(t *testing.T) {
+	f := openWithoutSubscriber(t, store.NewMemFS())
+	f.inbox.Subscribe(Cursor{closures: {{Epoch: 2, First: 5, Last: 5}}})
+	f.sendOffers(newChain(closures, 1, 2)...)
+	f.RunFor(time.Hour)
+	var symptom error
+	if len(f.readEntries()) == 0 {
+		symptom = errors.New("the application gets neither the recovered messages nor a notice")
+	}
+	knownbug.ExpectFailure(t, "lost-epoch", symptom)
 }

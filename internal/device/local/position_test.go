@@ -3,6 +3,7 @@ package local
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/kernwick/kernwick"
+	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -200,4 +202,22 @@ func TestPositionStatesTheFramesThatItsTextOmits(t *testing.T) {
 	if err != nil || strings.ReplaceAll(resolved.String(), "@1", "") != expected.String() || len(position) > maxDescriptionBytes*3/4 {
 		t.Errorf("a position of %d bytes states %d of %d frames, with error %v", len(position), len(splitElements(resolved.String())), frameCount, err)
 	}
+}
+
+func TestStoredPositionAppliesItsEarlierFramesAfterASkipAndARestart(t *testing.T) {
+	p := startSocketProgram(t)
+	ids, frames := p.receiveFrames("", 3)
+	p.putCursor("/v1/commit", frames[0].ID.String()+":skipped")
+	p.stopNode()
+	p.startNode()
+	p.putCursor("/v1/commit", frames[2].Position)
+	p.WaitUntilApplied(ids[2])
+	if p.GetPeer(ids[0]).Applied {
+		t.Fatal("the skipped message is applied")
+	}
+	var symptom error
+	if !p.GetPeer(ids[1]).Applied {
+		symptom = errors.New("the handled message is not applied")
+	}
+	knownbug.ExpectFailure(t, "stored-position", symptom)
 }

@@ -55,8 +55,7 @@ func (o *outageReporter) reportEntries(ctx context.Context, detail string) error
 		if err != nil {
 			return err
 		}
-		if err := o.node.ReportStall(ctx, entry.ID, detail); err != nil {
-			return err
-		}
+		// A notice that is no stored entry takes no stall. The stream shows a failure of the node.
+		_ = o.node.ReportStall(ctx, entry.ID, detail)
 	}
 }

@@ -29,6 +29,8 @@ type Source struct {
 type CopyOptions struct {
 	// MaxCount is the number of entries to write, or 0 for no limit.
 	MaxCount uint
+	// WrittenCount entries, which earlier calls have written, count toward MaxCount.
+	WrittenCount uint
 	// An entry waits until Interval has passed since the last batch. A safety message or a gap notice waits only for SafetyInterval.
 	// That is 0 by default, because it delays closures. One second halves the flash writes of a robot that can afford it (journal/decisions/file-batches.md).
 	Interval, SafetyInterval time.Duration
@@ -60,7 +62,7 @@ func (s *Spool) CopyEntries(ctx context.Context, source Source, options CopyOpti
 	var stagingErr error
 	go func(initialCount uint64) {
 		defer close(staged)
-		stagingErr = s.stageEntries(next, initialCount, uint64(options.MaxCount), staged)
+		stagingErr = s.stageEntries(next, initialCount, &options, staged)
 	}(s.stored.Count)
 	if err := s.commitBatches(staged, source, &options); err != nil {
 		cancel()
@@ -72,8 +74,8 @@ func (s *Spool) CopyEntries(ctx context.Context, source Source, options CopyOpti
 	return stagingErr
 }
 
-func (s *Spool) stageEntries(next func() (kernwick.Entry, error), initialCount, maxCount uint64, output chan<- stagedEntry) error {
-	for count := uint64(1); maxCount == 0 || count <= maxCount; count++ {
+func (s *Spool) stageEntries(next func() (kernwick.Entry, error), initialCount uint64, options *CopyOptions, output chan<- stagedEntry) error {
+	for count := uint64(1); options.MaxCount == 0 || count+uint64(options.WrittenCount) <= uint64(options.MaxCount); count++ {
 		entry, err := next()
 		if err != nil {
 			return err

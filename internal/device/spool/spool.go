@@ -110,6 +110,9 @@ func (s *Spool) Cursor() kernwick.Cursor {
 	return s.stored.cursors.selectSenders(maps.Keys(s.stored.cursors))
 }
 
+// CountEntries returns the number of entries that were ever written to the directory.
+func (s *Spool) CountEntries() uint64 { return s.stored.Count }
+
 // Close releases the directory.
 func (s *Spool) Close() error {
 	return errors.Join(s.stored.closeFiles(), s.hidden.Close())
