@@ -220,3 +220,29 @@ func TestTokenForOneSiteReadsNoSelectorWithOtherNames(t *testing.T) {
 		}
 	}
 }
+
+func TestGatewayThatReturnsAfterARestoreRepeatsTheUseOfAJoinToken(t *testing.T) {
+	o := connectOperator(t, apitest.StartFleetFrom(t, singleSiteFleetFile))
+	backupPath, returning := filepath.Join(t.TempDir(), "s00.kwx"), singleSiteGateways[2]
+	o.runCommand("authority delegate s00 --dir "+o.Directory, 0)
+	joinCommand := "join " + o.URLs[0] + " --token " + o.runCommand("tokens create dock --action enroll --site s00 --class robot", 0)
+	o.runCommand("sites backup s00 --output "+backupPath, 0)
+	o.runCommand(joinCommand+" --name r17 --dir "+t.TempDir(), 0)
+	apitest.WaitUntil(t, returning+" has saved the use", func() bool {
+		saved, err := config.ReadRosters(o.getNodePath(returning, config.KnownRostersFileName))
+		return err == nil && len(saved[0].ListRemovals().Uses) == 1
+	})
+	for _, name := range singleSiteGateways {
+		o.StopNode(name)
+		o.requireNoError(os.RemoveAll(o.getNodePath(name, config.DataDirectoryName)))
+	}
+	for _, name := range singleSiteGateways[:2] {
+		o.requireNoError(os.Remove(o.getNodePath(name, config.KnownRostersFileName)))
+		o.StartNode(name)
+	}
+	o.runCommand("sites recover s00 --accept-data-loss --from "+backupPath+" --dir "+o.Directory, 0)
+	o.waitUntilPrinted("tokens list", 0, "0/1")
+	o.StartNode(returning)
+	o.waitUntilPrinted("tokens list --api "+o.URLs[0], 0, "1/1")
+	o.runCommand(joinCommand+" --name r18 --dir "+t.TempDir(), cli.ExitCodeError, "used up")
+}

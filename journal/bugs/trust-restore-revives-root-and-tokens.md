@@ -10,4 +10,4 @@ A token for one device admitted a second. `join` succeeded with a certificate of
 
 **Limit.** What neither a gateway nor the directory knows is lost with the history: the restored site has the same bytes with and without that change.
 
-**Tests.** `TestGatewaySavesDelegationsAndTokenUsesOutsideItsData`, `TestRestoreOnReinstalledGatewaysKeepsTheRetirement`, `TestRestoreRefusesGatewaysThatAcceptARetiredRoot`, `TestRetirementAndJoinOfALostHistoryHold`
+**Tests.** `TestGatewaySavesDelegationsAndTokenUsesOutsideItsData`, `TestRestoreOnReinstalledGatewaysKeepsTheRetirement`, `TestRestoreRefusesGatewaysThatAcceptARetiredRoot`, `TestRetirementAndJoinOfALostHistoryHold`, `TestGatewayThatReturnsAfterARestoreRepeatsTheUseOfAJoinToken`
