@@ -292,9 +292,9 @@ type Clearance struct {
 	Holders []Holder `json:"holders,omitzero"`
 	// History is set in event streams, to the value that HistoryHeader has in other answers.
 	History string `json:"history,omitempty" doc:"In streams, SITE=NUMBER as in the header Kernwick-History. Ignore an event whose number is below one that you have seen."`
-	// ValidForMillis is set in event streams: the event holds until the time at which the request
-	// was sent, plus ElapsedMillis, plus this. Without a further event, the zone is then not clear.
-	ValidForMillis int64 `json:"valid_for_ms,omitempty" doc:"In streams, the event holds until the time at which the request was sent + elapsed_ms + valid_for_ms. Never count from its arrival."`
+	// ValidForMillis is set in event streams, and in a clear answer without a wait. It holds until the time at which
+	// the request was sent, plus ElapsedMillis, plus this. Without a further one, the zone is then not clear.
+	ValidForMillis int64 `json:"valid_for_ms,omitempty" doc:"In streams and in a clear answer without wait. It holds until the time at which the request was sent + elapsed_ms + valid_for_ms. Never count from its arrival."`
 	// ElapsedMillis is set in event streams, to the time from the gateway's receipt of the request
 	// to this event. It lets a reader bound the age of an event that has waited in a buffer.
 	ElapsedMillis int64 `json:"elapsed_ms,omitempty" doc:"In streams, the time from the gateway's receipt of the request to the event."`

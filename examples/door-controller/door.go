@@ -16,8 +16,8 @@ import (
 
 const (
 	pollInterval = 100 * time.Millisecond
-	// maxClearanceAge is how long after its request a clearance keeps the door unlocked.
-	maxClearanceAge = time.Second
+	// requestTimeout is the longest validity of a clearance, so a later answer is useless.
+	requestTimeout = time.Second
 )
 
 type door struct {
@@ -54,7 +54,7 @@ func (d *door) chooseCommand(ctx context.Context, closureID string) string {
 	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &askedAt); err != nil {
 		return "locked: read CLOCK_BOOTTIME: " + err.Error()
 	}
-	ctx, cancel := context.WithTimeout(ctx, maxClearanceAge)
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	clearance, err := d.gateways.GetZoneClearance(ctx, d.site, d.zone, client.LevelApplied)
 	switch {
@@ -65,7 +65,8 @@ func (d *door) chooseCommand(ctx context.Context, closureID string) string {
 	case !slices.ContainsFunc(clearance.Holders, func(holder client.Holder) bool { return holder.ClosureID == closureID }):
 		return "locked: the closure was released or replaced" // The remaining holders may release the zone at any time.
 	}
-	return fmt.Sprint("unlocked until ", (time.Duration(askedAt.Nano()) + maxClearanceAge).Milliseconds())
+	// The validity ends early if a position or an immobilization does.
+	return fmt.Sprint("unlocked until ", time.Duration(askedAt.Nano()).Milliseconds()+clearance.ValidForMillis)
 }
 
 func describeBlockers(clearance *client.Clearance) string {

@@ -144,3 +144,28 @@ func TestNewerClosureLocksTheDoorAndIsNotReleased(t *testing.T) {
 	}
 	f.expectOnlyHolder("door-1")
 }
+
+func TestDeadlineDoesNotOutlastAnImmobilization(t *testing.T) {
+	t.Parallel()
+	const duration = 3 * time.Second
+	f := &fixture{Fleet: fleettest.StartRobotWith(t, "{zone_state: true}"), t: t}
+	f.gateways, _ = f.ServeAPI()
+	f.startController()
+	f.WaitUntilLastLine(&f.output, "locked: device is pending")
+	var endsBy time.Duration
+	f.WaitUntil("the door has been unlocked", func() bool {
+		if time.Duration(boottime.Now()) >= endsBy {
+			_, err := f.gateways.ImmobilizeMember(f.Context, "device", client.Immobilization{Duration: client.Duration(duration), Reason: "repair"})
+			fleettest.RequireSuccess(t, err)
+			endsBy = time.Duration(boottime.Now()) + duration
+		}
+		return len(f.output.GetLines("unlocked")) > 0
+	})
+	f.WaitUntil("the immobilization has ended", func() bool { return time.Duration(boottime.Now()) >= endsBy })
+	for _, line := range f.output.GetLines("unlocked") {
+		var deadline int64
+		if _, err := fmt.Sscanf(line, "unlocked until %d", &deadline); err != nil || deadline > endsBy.Milliseconds() {
+			t.Fatalf("the command %q outlasts the immobilization, which ends by %d (%v)", line, endsBy.Milliseconds(), err)
+		}
+	}
+}

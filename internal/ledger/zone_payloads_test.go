@@ -8,6 +8,7 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger/fsm/zones"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
+	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/model/zonestate"
 )
@@ -55,4 +56,16 @@ func TestDeferredPublicationLeavesNoStateOutsideSnapshots(t *testing.T) {
 	if zones.Unpublished == nil || !zones.Urgent.IsEmpty() {
 		t.Fatalf("Unpublished is %v and urgent is %v, expected a deferred change and no urgent members", zones.Unpublished, zones.Urgent)
 	}
+}
+
+func TestStateNamesTheContentTypeOfAPayloadWhoseBytesAnotherHolderHasUsed(t *testing.T) {
+	c, data := newZoneCluster(t, stateReader), []byte("closed")
+	closeWith := func(holder, contentType string) string {
+		closure := &protocol.CloseZone{Zone: "z0", Holder: holder, Payload: protocol.ZonePayload{ContentType: contentType, Data: data}}
+		return c.mustCall(&protocol.Request{Caller: "door", Operation: closure}).ClosureID
+	}
+	closeWith("a", "text/plain")
+	c.mustCall(newRelease("b", closeWith("b", "text/csv"), ""))
+	c.expectLatestMessage(stateSender, ledgertest.Robot0,
+		`{"max_staleness_ms":2000,"closed":["z0"],"payloads":[{"zone":"z0","holder":"a","sha256":"`+message.ComputeDigest(data).String()+`","content_type":"text/plain"}]}`)
 }

@@ -31,8 +31,10 @@ type zonePayloads struct {
 }
 
 type storedPayload struct {
-	sha256, contentType string
-	data                []byte
+	sha256, contentType, zone string
+	// isReplaced means that the last state lists its digest only for other stored payloads.
+	isReplaced bool
+	data       []byte
 	// arrivedBy is a time after the arrival, or 0 if none is known yet.
 	arrivedBy monotonic.Time
 }
@@ -42,10 +44,11 @@ func (p *zonePayloads) addPayload(header *message.Header, data []byte) bool {
 	if len(data) != int(header.Size) {
 		return false // The disk has damaged it.
 	}
-	added := storedPayload{sha256: header.Digest.String(), contentType: header.ContentType, data: append([]byte{}, data...)}
+	added := storedPayload{sha256: header.Digest.String(), contentType: header.ContentType, zone: header.Subject, data: append([]byte{}, data...)}
 	p.totalBytes += len(data) + cachedHeaderBytes
 	p.deletePayloads(func(old *storedPayload) bool {
-		return old.sha256 == added.sha256 || p.totalBytes > maxZonePayloadBytes && !p.listed[old.sha256]
+		isRepeated := old.sha256 == added.sha256 && old.zone == added.zone && old.contentType == added.contentType
+		return isRepeated || p.totalBytes > maxZonePayloadBytes && !p.isNeeded(old)
 	})
 	p.stored = append(p.stored, added)
 	return p.listed[added.sha256]
@@ -62,7 +65,11 @@ func (p *zonePayloads) pruneUnlisted(now, currentAt monotonic.Time) {
 			p.stored[index].arrivedBy = now
 		}
 	}
-	p.deletePayloads(func(old *storedPayload) bool { return old.arrivedBy < currentAt && !p.listed[old.sha256] })
+	p.deletePayloads(func(old *storedPayload) bool { return old.arrivedBy < currentAt && !p.isNeeded(old) })
+}
+
+func (p *zonePayloads) isNeeded(stored *storedPayload) bool {
+	return p.listed[stored.sha256] && !stored.isReplaced
 }
 
 func (p *zonePayloads) deletePayloads(shouldDelete func(*storedPayload) bool) {
@@ -80,18 +87,29 @@ func (p *zonePayloads) listPayloads(state *zonestate.State) (listed []ZonePayloa
 	if state == nil {
 		return nil
 	}
-	byDigest := make(map[string]*storedPayload, len(p.stored))
+	byDigest := make(map[string][]*storedPayload, len(p.stored))
 	for index := range p.stored {
-		byDigest[p.stored[index].sha256] = &p.stored[index]
+		stored := &p.stored[index]
+		stored.isReplaced, byDigest[stored.sha256] = true, append(byDigest[stored.sha256], stored)
 	}
 	p.listed = make(map[string]bool, len(state.Payloads))
 	for _, reference := range state.Payloads {
 		p.listed[reference.SHA256] = true
 		element := ZonePayload{Payload: reference}
-		if stored := byDigest[reference.SHA256]; stored != nil {
-			element.ContentType, element.Data = stored.contentType, stored.data
+		if stored := selectPayload(byDigest[reference.SHA256], reference); stored != nil {
+			element.ContentType, element.Data, stored.isReplaced = stored.contentType, stored.data, false
 		}
 		listed = append(listed, element)
 	}
 	return listed
+}
+
+// selectPayload returns the last of candidates that belongs to reference, or nil. All have its digest.
+func selectPayload(candidates []*storedPayload, reference zonestate.Payload) *storedPayload {
+	for _, stored := range slices.Backward(candidates) {
+		if stored.zone == reference.Zone && (reference.NamedType == "" || reference.NamedType == stored.contentType) {
+			return stored
+		}
+	}
+	return nil
 }

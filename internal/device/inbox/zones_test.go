@@ -19,9 +19,14 @@ var stateSender, payloadSender = zonestate.GetStateSender("s0"), zonestate.GetPa
 
 func withSite(config *Config) { config.Site = "s0" }
 
+func truncateZoneName(name string) string { return name[:min(len(name), message.MaxNameLength)] }
+
 func newSafetyOffer(sender message.Sender, sequence uint64, data []byte) *wire.Offer {
 	offer := newOffer(sender, sequence-1, sequence, 0)
 	offer.Payload, offer.Header.Size, offer.Header.Digest, offer.Header.Priority = data, uint32(len(data)), message.ComputeDigest(data), message.Safety
+	if sender == payloadSender {
+		offer.Header.Subject = truncateZoneName(string(data))
+	}
 	return offer
 }
 
@@ -29,7 +34,7 @@ func newSafetyOffer(sender message.Sender, sequence uint64, data []byte) *wire.O
 func newStateOffer(sequence uint64, closedZones ...string) *wire.Offer {
 	state := zonestate.State{MaxStalenessMS: 2000, Closed: closedZones}
 	for _, zone := range closedZones {
-		state.Payloads = append(state.Payloads, zonestate.Payload{Zone: zone, Holder: "door", SHA256: message.ComputeDigest([]byte(zone)).String()})
+		state.Payloads = append(state.Payloads, zonestate.Payload{Zone: truncateZoneName(zone), Holder: "door", SHA256: message.ComputeDigest([]byte(zone)).String()})
 	}
 	offer := newSafetyOffer(stateSender, sequence, state.Encode())
 	offer.Header.ContentType = zonestate.ContentType
@@ -166,7 +171,7 @@ func TestLargeStateAndPayloadAreFetched(t *testing.T) {
 		f.sendOffers(&wire.Offer{Header: offer.Header})
 		f.serveWant(offer.Payload, offer.Header.Size)
 	}
-	f.expectZones(zone + "=" + zone)
+	f.expectZones(truncateZoneName(zone) + "=" + zone)
 }
 
 func TestStatesPassAFullBacklogAndDoNotAccumulate(t *testing.T) {
@@ -252,5 +257,25 @@ func TestStateArrivesAsADeltaOrIsFetched(t *testing.T) {
 			f.sendOffers(encodeAsDelta(newStateOffer(4, "b", "c", "d"), third))
 			f.expectZones("b= c= d=")
 		})
+	}
+}
+
+func TestClosuresWithEqualPayloadsKeepTheirContentTypes(t *testing.T) {
+	f, data := openInbox(t, store.NewMemFS(), withSite), []byte("closed")
+	state := zonestate.State{MaxStalenessMS: 2000, Closed: []string{"a", "b"}}
+	closures := []struct{ zone, contentType, namedType string }{{"a", "text/plain", ""}, {"b", "text/csv", "text/csv"}, {"b", "text/html", "text/html"}}
+	for index, closure := range closures {
+		offer := newSafetyOffer(payloadSender, uint64(index+1), data)
+		offer.Header.Subject, offer.Header.ContentType = closure.zone, closure.contentType
+		f.sendOffers(offer)
+		state.Payloads = append(state.Payloads, zonestate.Payload{Zone: closure.zone, SHA256: offer.Header.Digest.String(), NamedType: closure.namedType})
+	}
+	offer := newSafetyOffer(stateSender, 1, state.Encode())
+	offer.Header.ContentType = zonestate.ContentType
+	f.sendOffers(offer)
+	for index, closure := range closures {
+		if actual := f.inbox.GetZones().Payloads[index]; actual.ContentType != closure.contentType || string(actual.Data) != "closed" {
+			t.Errorf("payload %d is %+v, expected the content type %s", index, actual, closure.contentType)
+		}
 	}
 }

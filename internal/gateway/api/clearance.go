@@ -41,6 +41,10 @@ func (x *exchange) readClearance(query protocol.ClearanceQuery, wait *time.Durat
 		return nil, err
 	}
 	clearance := x.convertOwnClearance(response.Clearance)
+	if clearance.Clear && wait == nil {
+		// The ledger has evaluated it after the request was sent, so the period may count from then.
+		clearance.ValidForMillis = response.Clearance.ValidFor.Milliseconds()
+	}
 	if wait != nil && !isSettled(clearance) {
 		ctx, cancel := context.WithDeadline(x.request.Context(), startedAt.Add(*wait))
 		defer cancel()
@@ -75,7 +79,7 @@ func (x *exchange) waitForClearance(ctx context.Context, query protocol.Clearanc
 	answeredAt := time.Now()
 	for {
 		err := x.watchClearance(ctx, query, func(clearance *protocol.Clearance) bool {
-			// A single read claims no period of validity, so it works at any distance. It also proves that no clock has stopped
+			// A single read needs no period of validity, so it works at any distance. It also proves that no clock has stopped
 			// since the watch began, which the client of a stream would deduct itself.
 			if isClear := x.convertOwnClearance(clearance).Clear; isClear || clearance.Cause == clearancewatch.CauseLedgerDistant {
 				if response, err := x.callLedger(x.getClearanceSite(query), &protocol.Request{Operation: &query}, ledgerTimeout); err == nil {

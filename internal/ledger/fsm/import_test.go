@@ -193,6 +193,7 @@ func TestExportHasEveryLastingFieldOfTheZones(t *testing.T) {
 	robot.ShorterLimit = 0
 	robot.FirstSequence, robot.Confirmed, robot.IsGuaranteeSuspended, robot.GuaranteeIncarnation = 0, [2]uint64{}, false, 0
 	for _, payload := range []*zones.PublishedPayload{&expected.Zones[0].Reopening, &expected.Zones[0].Closures[0].Payload} {
+		payload.IsAmbiguous = false
 		payload.Confirmed, payload.AddedMark, payload.Digest = receipts.LevelSets{}, 0, zones.NewPublishedPayload(payload.ZonePayload).Digest
 	}
 	ledgertest.ExpectEqual(t, "zones", fmt.Sprintf("%x", protocol.EncodeCBOR(&expected)), fmt.Sprintf("%x", protocol.EncodeCBOR(&actual)))

@@ -62,6 +62,8 @@ type Payload struct {
 	Holder string `json:"holder"`
 	// SHA256 is the payload's digest in hexadecimal.
 	SHA256 string `json:"sha256"`
+	// NamedType is the payload's content type, if another closure of the zone has had the same bytes with another one.
+	NamedType string `json:"content_type,omitempty"`
 }
 
 // GetMaxStaleness returns MaxStalenessMS as a duration.

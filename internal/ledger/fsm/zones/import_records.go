@@ -41,6 +41,7 @@ func (s *ZoneRegistry) ImportZone(record *export.Zone) {
 		})
 	}
 	if z.IsClosed() {
+		z.markAmbiguousPayloads()
 		// Only a state of the new history can confirm the closure.
 		s.startClosedPeriod(z)
 	}

@@ -94,6 +94,7 @@ func (s *ZoneRegistry) addClosure(name string, closure zoneClosure) {
 		}
 		z.Closures[index] = closure
 	}
+	z.markAmbiguousPayloads()
 	s.noteZoneChange(name, changesContent)
 }
 

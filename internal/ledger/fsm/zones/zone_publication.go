@@ -191,7 +191,11 @@ func (s *ZoneRegistry) publishState(targets memberset.Set) {
 		}
 		for j := range z.Closures {
 			if closure := &z.Closures[j]; len(closure.Payload.Data) > 0 {
-				content.Payloads = append(content.Payloads, zonestate.Payload{Zone: z.Name, Holder: closure.Holder, SHA256: closure.Payload.Digest.String()})
+				reference := zonestate.Payload{Zone: z.Name, Holder: closure.Holder, SHA256: closure.Payload.Digest.String()}
+				if closure.Payload.IsAmbiguous {
+					reference.NamedType = closure.Payload.ContentType
+				}
+				content.Payloads = append(content.Payloads, reference)
 			}
 		}
 	}

@@ -94,6 +94,8 @@ type PublishedPayload struct {
 	Confirmed receipts.LevelSets `cbor:"3,keyasint,omitzero"`
 	// Refusers have refused a message with the payload, and have not confirmed one since.
 	Refusers memberset.Set `cbor:"10,keyasint,omitzero"`
+	// IsAmbiguous means that another closure of the zone has had the same Data with another ContentType.
+	IsAmbiguous bool `cbor:"11,keyasint,omitempty"`
 	// AddedMark belongs to the closure that brought the payload.
 	AddedMark permit.Mark `cbor:"5,keyasint,omitempty"`
 }
@@ -135,6 +137,15 @@ func (t *ZoneTable) allPayloads(yield func(string, *PublishedPayload) bool) {
 			if !yield(t.Zones[i].Name, payload) {
 				return
 			}
+		}
+	}
+}
+
+// markAmbiguousPayloads follows the addition of a closure. The mark stays, since a robot may still have the other payload.
+func (z *Zone) markAmbiguousPayloads() {
+	for payload := range z.allPayloads {
+		for other := range z.allPayloads {
+			payload.IsAmbiguous = payload.IsAmbiguous || other.Digest == payload.Digest && other.ContentType != payload.ContentType
 		}
 	}
 }
