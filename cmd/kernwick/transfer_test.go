@@ -25,6 +25,6 @@ func TestBareNameOfATransferredRobotIsAmbiguous(t *testing.T) {
 	o.runCommand("clearance "+id+" --zone z01", exitCodePending, name, "--off-site")
 	o.runCommand("members list --removed -l site=s00", 0, name, "removed")
 	o.runCommand("members remove s00/"+name+" --off-site", 0)
-	o.runCommand("clearance "+id+" --zone z01", 0)
+	o.runCommand("clearance "+id+" --zone z01 --wait 30s", 0)
 	o.runCommand("members list --removed -l site=s00", 0, "removed,off_site")
 }
