@@ -73,20 +73,25 @@ func (s *Session) dropResults() {
 func (s *Server) ForwardResults(now monotonic.Time) {
 	s.resultQueues = slices.DeleteFunc(s.resultQueues, func(q *resultQueue) bool { return len(q.waiting) == 0 && !q.isReporting })
 	for _, q := range s.resultQueues {
-		if !q.isReporting && now >= q.retryAt {
+		if q.isReporting || now < q.retryAt {
+			continue
+		}
+		if batch := q.buildBatch(s.config.Site); len(batch.Results) > 0 {
 			q.isReporting = true
-			q.cancel = s.config.ReportResults(now, q.buildBatch(s.config.Site), func(isCommitted bool) { q.finishBatch(s.now, isCommitted) })
+			q.cancel = s.config.ReportResults(now, batch, func(isCommitted bool) { q.finishBatch(s.now, isCommitted) })
 		}
 	}
 }
 
+// buildBatch withholds a result for as long as the claims of its start, since only the first result of a member counts.
 func (q *resultQueue) buildBatch(site string) *receipt.ResultBatch {
 	batch := &receipt.ResultBatch{Site: site, Fingerprints: map[memberset.Index]uint32{}}
 	indexes := map[receipt.Result]int{}
 	for i := range q.waiting {
 		queued := &q.waiting[i]
 		index, isKnown := indexes[queued.Result]
-		if queued.isInFlight = isKnown || len(batch.Results) < maxBatchResultCount; !queued.isInFlight {
+		queued.isInFlight = queued.session.mayReportClaims() && (isKnown || len(batch.Results) < maxBatchResultCount)
+		if !queued.isInFlight {
 			continue
 		}
 		if !isKnown {

@@ -12,6 +12,7 @@ import (
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/ledger/charter"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
+	"github.com/kernwick/kernwick/internal/ledger/voterrecord"
 	"github.com/kernwick/kernwick/internal/node/engine"
 	"github.com/kernwick/kernwick/internal/node/relayrole"
 	"github.com/kernwick/kernwick/internal/storage/store"
@@ -215,7 +216,7 @@ func TestHigherNumberStopsALaterRecoveryThatLackedTheCounter(t *testing.T) {
 	gateways := f.listNodes("s00-gateway")
 	startFirst()
 	f.requireHeldHistoryOf(gateways[0])
-	if count := len(f.listFilesContaining(gateways[1], "log1~raft")); count == 0 {
+	if count := len(f.listFilesContaining(gateways[1], voterrecord.FormatLogName(1)+"~raft")); count == 0 {
 		t.Errorf("%s has not kept the log of its superseded history", gateways[1])
 	}
 }

@@ -135,3 +135,22 @@ func TestResultNeedsADeliveredMessage(t *testing.T) {
 		t.Errorf("a message has %d results of members that are no targets", count)
 	}
 }
+
+func TestResultOfARefusedMachineIsNotThatOfTheBoundOne(t *testing.T) {
+	t.Parallel()
+	f := startFleetWithMachineIDs(t)
+	id := f.publishMessage(protocol.Publish{Size: 100})
+	f.waitUntilComplete(settleTimeout, id)
+	resume := f.injectFault(scenario.ActionPause, robot1)
+	cloneName := f.StartClone(robot1)
+	f.Run(settleTimeout)
+	requireNoError(t, f.reportResult(cloneName, receipt.Result{ID: id, Code: "COPY"}))
+	f.Run(settleTimeout)
+	if result := f.getPeer(id, robot1).Result; result != nil {
+		t.Fatalf("%s has the result %+v of the refused machine", robot1, result)
+	}
+	f.injectFault(scenario.ActionKill, cloneName)
+	resume()
+	requireNoError(t, f.reportResult(robot1, receipt.Result{ID: id, Code: "ORIGINAL"}))
+	f.waitForResult(robot1, receipt.Result{ID: id, Code: "ORIGINAL"})
+}

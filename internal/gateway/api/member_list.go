@@ -103,6 +103,11 @@ func (x *exchange) fetchNamedMember() (*protocol.Member, error) {
 	if err != nil {
 		return nil, err
 	}
+	return x.fetchMember(site, index)
+}
+
+// fetchMember returns the member that the path names, also if it is removed.
+func (x *exchange) fetchMember(site string, index memberset.Index) (*protocol.Member, error) {
 	members, err := x.fetchMembers(site, protocol.MembersQuery{Indexes: memberset.Of(index), IncludeRemoved: true}, ledgerTimeout)
 	if err != nil {
 		return nil, err

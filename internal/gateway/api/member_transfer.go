@@ -29,13 +29,10 @@ func (x *exchange) transferMember() error {
 	if err != nil {
 		return err
 	}
-	enrollment := protocol.Enroll{
-		Name: member.Name, Class: member.Class, PublicKey: member.PublicKey, Labels: member.Labels, Zones: transfer.Zones, MachineID: member.MachineID,
-	}
+	enrollment := newTransferredEnrollment(member, transfer.Zones)
 	// Only the ledger can tell the removal by a copy of this call from that of another, whose key must stay out.
 	requiresMember := transfer.UnlessRemoved || !strings.Contains(x.request.PathValue("name"), "/")
 	removal := &protocol.Request{Operation: &protocol.Remove{Name: member.Name, IsOffSite: true, RequiresMember: requiresMember}}
-	batch := &protocol.EnrollBatch{Members: []protocol.Enroll{enrollment}, RemovedFrom: member.Site}
 	if destination, err = x.findRosterForZones(destination.Site, transfer.Zones); err != nil {
 		return err
 	}
@@ -49,16 +46,33 @@ func (x *exchange) transferMember() error {
 	if _, err := x.callLedger(member.Site, removal, ledgerTimeout); err != nil {
 		return err
 	}
-	enrolled, err := x.commitBatch(destination, batch)
+	enrolled, err := x.enrollRemovedMember(member, destination, transfer.Zones)
 	if err != nil {
 		problem := x.convertError(err)
 		problem.Detail = fmt.Sprintf("%s/%s is removed, so repeat its transfer: %s", member.Site, member.Name, problem.Detail)
+		if !member.OffSite && problem.Status != http.StatusServiceUnavailable {
+			// Any other status says that the call has changed nothing.
+			return newGeneralProblem(http.StatusConflict, "%s", problem.Detail)
+		}
 		return problem
 	}
 	x.waitForRosters(func(rosters []*roster.Roster) bool {
 		return roster.FindSite(member.Site, rosters).GetMember(member.Index).Removed
 	})
 	return writeJSON(x, http.StatusOK, convert.Member(&enrolled[0]))
+}
+
+func newTransferredEnrollment(member *protocol.Member, zones []string) protocol.Enroll {
+	return protocol.Enroll{Name: member.Name, Class: member.Class, PublicKey: member.PublicKey, Labels: member.Labels, Zones: zones, MachineID: member.MachineID}
+}
+
+// enrollRemovedMember reads member again, because its labels and its binding can change until its removal.
+func (x *exchange) enrollRemovedMember(member *protocol.Member, destination *roster.Roster, zones []string) ([]protocol.Member, error) {
+	removed, err := x.fetchMember(member.Site, member.Index)
+	if err != nil {
+		return nil, err
+	}
+	return x.commitBatch(destination, &protocol.EnrollBatch{Members: []protocol.Enroll{newTransferredEnrollment(removed, zones)}, RemovedFrom: member.Site})
 }
 
 // checkDeparture protects against a mistyped name: a transfer ends the member's part in its site's clearances.
