@@ -162,7 +162,12 @@ func newArtifactsAssignCommand() *cobra.Command {
 		if err != nil || options.wait == 0 {
 			return err
 		}
-		return api.reportArtifact(name, client.ArtifactQuery{Selector: request.To, State: client.ArtifactMissing, Limit: summaryPeerLimit}, options)
+		status, err := api.reportArtifact(name, client.ArtifactQuery{Selector: request.To, State: client.ArtifactMissing, Limit: summaryPeerLimit}, options)
+		if err == nil && status.Devices.Total == 0 {
+			return fmt.Errorf("--to %q matches no device, so --wait has confirmed nothing; the assignment stays for later devices, and `kernwick artifacts unassign %s %s` removes it",
+				request.To, name, id)
+		}
+		return err
 	})
 }
 

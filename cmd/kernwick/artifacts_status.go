@@ -40,12 +40,13 @@ func newArtifactsStatusCommand() *cobra.Command {
 		} else if !listsMissing {
 			selection.Limit = summaryPeerLimit
 		}
-		return api.reportArtifact(name, selection, options)
+		_, err := api.reportArtifact(name, selection, options)
+		return err
 	})
 }
 
-// reportArtifact waits, prints the status, and returns its exit code.
-func (c *connection) reportArtifact(name string, selection client.ArtifactQuery, options waitOptions) error {
+// reportArtifact waits, prints the status, and returns it with its exit code. The status is nil if the call has failed.
+func (c *connection) reportArtifact(name string, selection client.ArtifactQuery, options waitOptions) (*client.ArtifactStatus, error) {
 	selection.Level = options.level
 	progress := c.newProgressLog()
 	status, err := c.WaitForArtifact(c.command.Context(), name, selection, options.wait, func(status *client.ArtifactStatus) {
@@ -59,10 +60,10 @@ func (c *connection) reportArtifact(name string, selection client.ArtifactQuery,
 		}
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
-	printErr := printResult(&c.printer, status, func(output io.Writer) { printArtifactStatus(output, status) })
-	return cmp.Or(printErr, selectExitError(status.Complete, false))
+	printErr := printResult(&c.printer, status, func(output io.Writer) { printArtifactStatus(output, status, selection.Selector) })
+	return status, cmp.Or(printErr, selectExitError(status.Complete, false))
 }
 
 // progressLog prints a line to standard error whenever the state that it describes has changed.
@@ -93,7 +94,7 @@ func describeArtifactCounts(counts *client.ArtifactCounts) string {
 	return text
 }
 
-func printArtifactStatus(output io.Writer, status *client.ArtifactStatus) {
+func printArtifactStatus(output io.Writer, status *client.ArtifactStatus, selector string) {
 	var rows [][]string
 	unsettledCount := 0
 	for _, site := range status.Sites {
@@ -118,6 +119,8 @@ func printArtifactStatus(output io.Writer, status *client.ArtifactStatus) {
 	}
 	printArtifactPeers(output, status)
 	switch {
+	case status.Complete && status.Devices.Total == 0 && selector != "":
+		fmt.Fprintln(output, textformat.SanitizeText(fmt.Sprintf("no device with an assignment matches %q", selector)))
 	case status.Complete && status.Devices.Total == 0:
 		fmt.Fprintln(output, "complete, but no device has an assignment; `kernwick members list --selector SELECTOR` shows what a selector matches")
 	case status.Complete:

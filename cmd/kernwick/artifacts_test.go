@@ -59,6 +59,8 @@ func TestArtifactCommands(t *testing.T) {
 	o.runCommand("artifacts assign s00/map v1 --to zone=z01", cli.ExitCodeError, "uses zone")
 	o.runCommand("artifacts assign s00/map v1 --to site=s09", cli.ExitCodeError, "s09")
 	o.runCommand("artifacts assign s00/map v1 --to class=robot --wait 30s", 0, "complete: 4 of 4 devices")
+	o.runCommand("artifacts assign s00/map v1 --to class=robots --id typo --wait 30s", cli.ExitCodeError, `"class=robots" matches no device`)
+	o.runCommand("artifacts unassign s00/map typo", 0)
 	o.waitUntilPrinted("artifacts status s00/map --level applied -l site=s01", exitCodePending, "s01-robot-0000", "not_applied", "0 of 1")
 	o.runCommand("artifacts list s01", 0, "s00/map", "1/1")
 
@@ -151,4 +153,21 @@ func TestArtifactReachesAnAddedSiteAndATransferredRobot(t *testing.T) {
 	o.StartNode("s02-robot-0000")
 	o.runCommand("sites start s02 --dir "+o.Directory, 0)
 	o.runCommand("artifacts status s00/map -l site=s02 --wait 30s", 0, "v1:1")
+}
+
+func TestAssignmentAndRolloutKeepTheScopeOfTheirToken(t *testing.T) {
+	o := startOperator(t)
+	scoped := " --token " + strings.TrimSpace(o.runCommand("tokens create test --action artifact --site s00 --site s01 --dir "+o.Directory, 0))
+	for _, name := range []string{"s00/map", "s00/firmware"} {
+		o.runCommand("artifacts put "+name+" v1 -"+scoped, 0)
+	}
+	o.runCommand("artifacts assign s00/map v1 --to class=robot --wait 30s"+scoped, 0, "4 of 4")
+	o.runCommand("rollouts start s00/firmware v1 --to class=robot,site!=s01 --wait 30s"+scoped, 0, "3 of 3")
+
+	o.addSite("s02", "")
+	o.StartNode("s02-gateway-0000")
+	o.runCommand("sites start s02 --dir "+o.Directory, 0)
+	o.runCommand("artifacts status s00/map --wait 30s", 0, "4 of 4")
+	o.runCommand("artifacts status s00/firmware --wait 30s", 0, "3 of 3")
+	o.runCommand("artifacts unassign s00/map "+client.ComputeAssignmentID("class=robot")+scoped, 0)
 }

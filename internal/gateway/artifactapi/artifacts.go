@@ -3,14 +3,18 @@ package artifactapi
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/gateway/convert"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/artifact"
+	"github.com/kernwick/kernwick/internal/model/labelselector"
 	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
 // fetchPermittedArtifacts returns those artifacts of the site in the path that the token covers.
@@ -138,7 +142,7 @@ func putAssignment(x Exchange) error {
 			return nil, err
 		}
 		id := x.GetRequest().PathValue("id")
-		return &protocol.Assign{Artifact: name, ID: id, To: request.To, Version: request.Version, Priority: request.Priority}, authorizeAssignment(x, name, id)
+		return &protocol.Assign{Artifact: name, ID: id, To: confineSelector(x, request.To), Version: request.Version, Priority: request.Priority}, authorizeAssignment(x, name, id)
 	})
 }
 
@@ -147,6 +151,23 @@ func deleteAssignment(x Exchange) error {
 		id := x.GetRequest().PathValue("id")
 		return &protocol.Unassign{Artifact: name, ID: id}, authorizeAssignment(x, name, id)
 	})
+}
+
+// confineSelector returns selector with the token's sites as a further requirement, unless it names only those. A selector
+// stays live, and would otherwise match the members of a site that is added later.
+func confineSelector(x Exchange, selector string) string {
+	claims := x.GetClaims()
+	parsed, err := labelselector.Parse(selector)
+	if err != nil || len(claims.Sites) == 0 {
+		return selector
+	}
+	isOutside := func(site string) bool { return parsed.AllowsSite(site) && !claims.AllowsSite(site) }
+	if named := parsed.ListValues(roster.SiteKey); named != nil && !slices.ContainsFunc(named, isOutside) {
+		return selector
+	}
+	// The ledger refuses a selector with an unknown site.
+	sites := slices.DeleteFunc(slices.Sorted(slices.Values(claims.Sites)), func(site string) bool { return roster.FindSite(site, x.ListRosters()) == nil })
+	return fmt.Sprintf("%s,%s in (%s)", selector, roster.SiteKey, strings.Join(sites, ","))
 }
 
 // authorizeAssignment keeps a token that is limited to some sites from ending an assignment that reaches others.
@@ -172,7 +193,7 @@ func resendArtifact(x Exchange) error {
 		if err := x.ReadJSON(&request); err != nil {
 			return nil, err
 		}
-		return &protocol.ResendArtifact{Artifact: name, To: request.To, FailedOnly: request.FailedOnly},
+		return &protocol.ResendArtifact{Artifact: name, To: confineSelector(x, request.To), FailedOnly: request.FailedOnly},
 			cmp.Or(requireField("to", request.To), x.AuthorizeTargets(request.To))
 	})
 }
