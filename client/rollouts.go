@@ -45,7 +45,7 @@ const (
 type WaveCounts struct {
 	Total   int `json:"total"`
 	Current int `json:"current"`
-	// Failed includes refusals. Offline has the unreachable devices that are neither current nor failed.
+	// Failed includes refusals. Offline has the unreachable devices that have not failed, also those that have confirmed the version.
 	Failed  int `json:"failed"`
 	Offline int `json:"offline"`
 	// Pending devices have been sent the version, and Waiting ones have not.
@@ -130,7 +130,7 @@ func (c *Client) PauseRollout(ctx context.Context, id string) (*Rollout, error) 
 	return c.changeRollout(ctx, id, "pause")
 }
 
-// ResumeRollout continues a paused or failed rollout. It fails again if it still exceeds its budget.
+// ResumeRollout continues a paused or failed rollout. It fails again, and reaches no further device, if it still exceeds its budget.
 func (c *Client) ResumeRollout(ctx context.Context, id string, resumption RolloutResumption) (*Rollout, error) {
 	return mutateInOrder[Rollout](ctx, c, newJSONRequest(http.MethodPost, resumption, "rollouts", id, "resume"))
 }
@@ -146,6 +146,7 @@ func (c *Client) RetryRollout(ctx context.Context, id string) (*Rollout, error) 
 }
 
 // RollBackRollout returns every device to its earlier assignment at once, also after the rollout's completion.
+// It fails with a 409 that names the devices which have none.
 func (c *Client) RollBackRollout(ctx context.Context, id string) (*Rollout, error) {
 	return c.changeRollout(ctx, id, "rollback")
 }

@@ -12,7 +12,7 @@ import (
 func (r *Replica) newDistributor() *distribution.Distributor {
 	return distribution.New(distribution.Config{
 		State: r.state, CallLedger: r.config.Host.CallLedger, Propose: r.proposeCommand, DescribePresence: r.addPresence,
-		GetConnection: r.getConnection, GetLedgerTime: r.clock.GetLower, WallTime: r.config.WallTime,
+		GetConnection: r.getConnection, WallTime: r.config.WallTime,
 	})
 }
 

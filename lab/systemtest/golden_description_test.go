@@ -179,7 +179,7 @@ func describeArtifact(description protocol.ArtifactDescription) string {
 	for _, described := range description.Rollouts {
 		rollout := described.Rollout
 		text += fmt.Sprintln("    rollout", rollout.Start, rollout.Version.Name, rollout.Terms.To, rollout.Terms.Waves, rollout.Terms.Soak, rollout.StartedCount, rollout.StartedAt)
-		text += fmt.Sprintln("      state", rollout.State, rollout.SoakEndsAt != nil)
+		text += fmt.Sprintln("      state", rollout.State, rollout.RemainingSoak != nil)
 	}
 	return text
 }

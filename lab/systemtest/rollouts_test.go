@@ -56,7 +56,7 @@ func (f *rolloutFleet) waitUntilRollout(timeout time.Duration, expected string) 
 	for deadline := f.Now() + timeout; ; f.Run(50 * time.Millisecond) {
 		description := f.getRollout()
 		actual := fmt.Sprint(description.Rollout.State, " ", description.Rollout.StartedCount)
-		if description.Rollout.SoakEndsAt != nil {
+		if description.Rollout.RemainingSoak != nil {
 			actual += " soaking"
 		}
 		if actual == expected {

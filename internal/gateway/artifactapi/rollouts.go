@@ -34,6 +34,7 @@ func startRollout(x Exchange) error {
 	if err := cmp.Or(nameErr, termsErr, x.AuthorizeTargets(request.To)); err != nil {
 		return err
 	}
+	terms.To = confineSelector(x, terms.To)
 	// Its completion replaces that assignment.
 	if err := authorizeAssignment(x, name, terms.AssignmentID); err != nil {
 		return err
@@ -194,7 +195,7 @@ func convertWaveCounts(c *protocol.WaveCounts) client.WaveCounts {
 func describeWait(description *protocol.RolloutDescription, refusals map[string]string) string {
 	wave := &description.Waves[description.Rollout.StartedCount-1]
 	switch unknown := description.UnknownSites; {
-	case description.RemainingSoak > 0:
+	case description.RemainingSoak > 0 && wave.Current > 0 && len(unknown) == 0:
 		return "soaking for another " + (description.RemainingSoak + time.Second - 1).Truncate(time.Second).String()
 	case len(unknown) > 0:
 		return strings.TrimSuffix("waiting for a report of "+formatSites(unknown)+": "+refusals[unknown[0]], ": ")
@@ -203,10 +204,14 @@ func describeWait(description *protocol.RolloutDescription, refusals map[string]
 		return fmt.Sprintf("waiting for %s; in %s, %s", formatSites(sites), sites[0], description.Obstacles[sites[0]])
 	case description.BlockingRetryCount > 0:
 		return fmt.Sprintf("waiting for %d retried devices, which could exceed max_failed; resume with a higher one to continue without them", description.BlockingRetryCount)
-	case description.Rollout.SoakEndsAt != nil:
-		return "checking the failure budget"
-	case wave.Offline > 0 && wave.Offline == wave.Sum():
+	case wave.Sum() == 0:
+		return "the wave has no device, so nothing tests the version; give it one, or cancel the rollout"
+	case wave.Offline == wave.Sum():
 		return "every device of the wave is offline"
+	case wave.Failed > 0 && wave.Failed+wave.Offline == wave.Sum():
+		return "no connected device of the wave has confirmed the version; retry, or cancel the rollout"
+	case description.Rollout.RemainingSoak != nil && wave.Current > 0:
+		return "checking the failure budget"
 	default:
 		return fmt.Sprintf("waiting for %d devices", wave.Pending+wave.Waiting)
 	}

@@ -98,13 +98,18 @@ func (s *survey) describeSite(site *siteAnswer) (state, detail string) {
 		return client.SiteUnknown, getDetail(site.err)
 	case s.origin == nil:
 		return client.SiteUnknown, "the counts are for the site's own copy of the assignments: " + getDetail(s.originErr)
+	case s.isLost(site.peers.Revision) || s.isLost(site.peers.StoppedAt):
+		return client.SiteAhead, "the site follows a change that the origin has lost; assign a version again"
 	case s.origin.Plan.Revision.After(site.peers.Revision):
 		return client.SiteBehind, s.origin.Refusals[site.name]
-	case site.peers.Revision.After(s.origin.Plan.Revision) && site.peers.Revision.Epoch < s.origin.LossEpoch:
-		return client.SiteAhead, "the site follows a change that the origin has lost; assign a version again"
 	default:
 		return client.SiteSynchronized, ""
 	}
+}
+
+// isLost reports whether revision is of a change that the origin has lost.
+func (s *survey) isLost(revision protocol.Revision) bool {
+	return revision.After(s.origin.Plan.Revision) && revision.Epoch < s.origin.LossEpoch
 }
 
 func getDetail(err error) string {

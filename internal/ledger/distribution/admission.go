@@ -13,6 +13,9 @@ import (
 // Each site admits its own members to a rollout. It admits only connected ones, so that a pause and the end of the window
 // also hold for a member that returns later.
 
+// maxRecordCount bounds the records of one command. The others follow in the next.
+const maxRecordCount = 32
+
 // admitMembers proposes the admission of the connected members of the started waves.
 func (d *Distributor) admitMembers(now monotonic.Time, a *artifacts.Artifact, stage *protocol.Stage) {
 	admissible := d.registry.SelectAdmissible(a)
@@ -61,8 +64,7 @@ func (d *Distributor) reportStage(now monotonic.Time, a *artifacts.Artifact) *pr
 	if staged == nil {
 		return nil
 	}
-	isOffline := func(index memberset.Index) bool { return d.config.GetConnection(now, index) == protocol.Unreachable }
-	report := d.registry.ReportStage(a, isOffline)
+	report := d.registry.ReportStage(a, func(index memberset.Index) protocol.Connection { return d.config.GetConnection(now, index) })
 	if !d.registry.SelectAdmissible(a).IsEmpty() || !d.config.State.Phase.IsServing() {
 		report.Obstacle = d.findObstacle(staged.Stage)
 	}
@@ -72,10 +74,31 @@ func (d *Distributor) reportStage(now monotonic.Time, a *artifacts.Artifact) *pr
 func (d *Distributor) reportPlans(now monotonic.Time, origin string) (reports []protocol.PlanReport) {
 	for _, a := range d.registry.Artifacts {
 		if a.Plan.Artifact.Site() == origin {
-			reports = append(reports, protocol.PlanReport{
-				Artifact: a.Plan.Artifact, Revision: a.Plan.Revision, IsIncomplete: len(d.registry.ListMissingVersions(a, &a.Plan)) > 0, Stage: d.reportStage(now, a),
-			})
+			report := protocol.PlanReport{Artifact: a.Plan.Artifact, Revision: a.Plan.Revision, IsIncomplete: a.IsUnconfirmed || len(d.registry.ListMissingVersions(a, &a.Plan)) > 0}
+			if !a.IsUnconfirmed {
+				report.Stage, report.Admissions = d.reportStage(now, a), d.registry.ReportAdmissions(a)
+			}
+			reports = append(reports, report)
 		}
 	}
 	return reports
+}
+
+// recordAdmissions proposes the admissions that other sites have reported for the present plan of a, if they are new.
+func (d *Distributor) recordAdmissions(now monotonic.Time, a *artifacts.Artifact) {
+	decision := artifacts.Decision{Step: artifacts.Record}
+	for _, site := range d.config.State.Sites {
+		known := d.sites[site.Name]
+		if known == nil || known.reports[a.Plan.Artifact].Revision != a.Plan.Revision {
+			continue
+		}
+		for _, record := range known.reports[a.Plan.Artifact].Admissions {
+			if stored := a.FindRecord(site.Name, record.Rollout); !stored.Equal(&record) && len(decision.Records) < maxRecordCount {
+				decision.Records = append(decision.Records, record)
+			}
+		}
+	}
+	if decision.Records != nil {
+		d.proposeDecision(now, a, decision)
+	}
 }

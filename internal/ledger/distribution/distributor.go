@@ -12,10 +12,10 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger/fsm"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/artifacts"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
-	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/artifact"
 	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/message"
 )
 
 // Config is what a Distributor needs from its replica.
@@ -27,9 +27,8 @@ type Config struct {
 	DescribePresence func(now monotonic.Time, member *protocol.Member)
 	GetConnection    func(now monotonic.Time, index memberset.Index) protocol.Connection
 	// Propose calls finish later, unless it returns an error.
-	Propose       func(now monotonic.Time, c *fsm.Command, finish func(monotonic.Time, fsm.Result)) *protocol.Error
-	GetLedgerTime func(now monotonic.Time) ledgertime.Lower
-	WallTime      func() time.Time
+	Propose  func(now monotonic.Time, c *fsm.Command, finish func(monotonic.Time, fsm.Result)) *protocol.Error
+	WallTime func() time.Time
 }
 
 // Distributor belongs to one period of leadership.
@@ -43,7 +42,7 @@ type Distributor struct {
 	siteCount          int
 
 	inFlight map[decisionKey]bool
-	soakEnds map[artifact.Name]soakEnd
+	soaks    map[artifact.Name]*soak
 	// location is the site's time zone, once a window has needed it.
 	location *time.Location
 }
@@ -65,6 +64,9 @@ type siteCopy struct {
 	// installed has the revisions that the site has confirmed since that poll was answered.
 	installed map[artifact.Name]protocol.Revision
 	transfers map[artifact.Name]*planTransfer
+	// cancelClose is nil unless a call of closeLostStages is in progress. closeAt is the earliest time of the next one.
+	cancelClose func()
+	closeAt     monotonic.Time
 }
 
 // planTransfer brings one plan to one site: it offers the plan, sends a version that the site lacks, and repeats that.
@@ -82,7 +84,7 @@ type planTransfer struct {
 // New returns a distributor that knows nothing of other sites.
 func New(config Config) *Distributor {
 	return &Distributor{
-		config: config, registry: config.State.Artifacts, sites: map[string]*siteCopy{}, inFlight: map[decisionKey]bool{}, soakEnds: map[artifact.Name]soakEnd{},
+		config: config, registry: config.State.Artifacts, sites: map[string]*siteCopy{}, inFlight: map[decisionKey]bool{}, soaks: map[artifact.Name]*soak{},
 	}
 }
 
@@ -109,6 +111,39 @@ func (d *Distributor) advanceCopies(now monotonic.Time) {
 				d.advanceCopy(now, a, d.getSiteCopy(site))
 			}
 		}
+		if d.registry.IsOwn(a) {
+			d.recordAdmissions(now, a)
+		}
+	}
+	if lossEpoch := d.registry.GetLossEpoch(); lossEpoch != 0 {
+		for _, site := range state.Sites {
+			if site != state.Own {
+				d.closeLostStages(now, d.getSiteCopy(site), lossEpoch)
+			}
+		}
+	}
+}
+
+// closeLostStages stops the admissions of site to the rollouts that precede lossEpoch, also to those that this ledger has lost.
+func (d *Distributor) closeLostStages(now monotonic.Time, site *siteCopy, lossEpoch message.Epoch) {
+	var openName artifact.Name
+	for name, report := range site.reports {
+		if report.Stage != nil && report.Stage.IsOpen && report.Revision.Epoch < lossEpoch {
+			openName = max(openName, name)
+		}
+	}
+	if site.reports != nil && openName == "" {
+		return
+	}
+	if d.pollIfDue(now, site, rolloutPollInterval); openName != "" && site.cancelClose == nil && d.isDue(now, site.closeAt) {
+		operation := &protocol.InstallPlan{Plan: protocol.Plan{Artifact: openName}, LossEpoch: lossEpoch}
+		d.startCall(now, site.name, operation, &site.cancelClose, func(now monotonic.Time, response *protocol.Response) {
+			if stage := site.reports[openName].Stage; response.Err != nil {
+				site.closeAt = now.Add(retryDelay)
+			} else if stage != nil {
+				stage.IsOpen = false
+			}
+		})
 	}
 }
 
@@ -117,6 +152,7 @@ func (d *Distributor) Close() {
 	for _, name := range slices.Sorted(maps.Keys(d.sites)) {
 		site := d.sites[name]
 		cancelCall(&site.cancelPoll)
+		cancelCall(&site.cancelClose)
 		for _, name := range slices.Sorted(maps.Keys(site.transfers)) {
 			cancelCall(&site.transfers[name].cancel)
 		}
@@ -157,10 +193,14 @@ func cancelCall(cancel *func()) {
 	}
 }
 
-func (d *Distributor) advanceCopy(now monotonic.Time, a *artifacts.Artifact, site *siteCopy) {
-	if site.cancelPoll == nil && (site.polledAt == 0 || d.isDue(now, site.polledAt.Add(getPollInterval(a.FindActiveRollout())))) {
+func (d *Distributor) pollIfDue(now monotonic.Time, site *siteCopy, interval time.Duration) {
+	if site.cancelPoll == nil && (site.polledAt == 0 || d.isDue(now, site.polledAt.Add(interval))) {
 		d.pollSite(now, site)
 	}
+}
+
+func (d *Distributor) advanceCopy(now monotonic.Time, a *artifacts.Artifact, site *siteCopy) {
+	d.pollIfDue(now, site, getPollInterval(a.FindActiveRollout()))
 	name := a.Plan.Artifact
 	transfer := site.transfers[name]
 	report := site.reports[name]
@@ -199,7 +239,7 @@ func (d *Distributor) pollSite(now monotonic.Time, site *siteCopy) {
 }
 
 func (d *Distributor) continueTransfer(now monotonic.Time, a *artifacts.Artifact, site *siteCopy, transfer *planTransfer) {
-	var operation protocol.Operation = &protocol.InstallPlan{Plan: a.Plan}
+	var operation protocol.Operation = &protocol.InstallPlan{Plan: a.Plan, Admissions: a.ListRecords(site.name)}
 	if transfer.next != nil {
 		operation, transfer.next = transfer.next, nil
 	}
@@ -215,7 +255,7 @@ func (d *Distributor) continueTransfer(now monotonic.Time, a *artifacts.Artifact
 		default:
 			// The last counts stay until the next poll, but say nothing about the new plan.
 			site.installed[name] = installation.Revision
-			if a.FindActiveRollout() != nil {
+			if slices.ContainsFunc(a.Plan.Assignments, func(assignment protocol.Assignment) bool { return assignment.Stage != nil }) {
 				site.polledAt = 0
 			}
 		}

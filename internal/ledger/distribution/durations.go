@@ -15,6 +15,8 @@ const (
 	reportTimeout = 3 * time.Second
 	// stageInterval is the period of admissions, and of the decisions about a running rollout.
 	stageInterval = rolloutPollInterval / 2
+	// soakCommitInterval is how much of a soak a leader counts before it commits that. A change of leader loses the rest.
+	soakCommitInterval = time.Second
 	// retryDelay follows a refusal.
 	retryDelay = time.Second
 )

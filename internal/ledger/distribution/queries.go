@@ -1,13 +1,14 @@
 package distribution
 
 import (
+	"slices"
+
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/artifact"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/wire"
-	"slices"
 )
 
 // WriteAnswer fills in the response to an operation on artifacts, after its commit or its linearizable read.
@@ -82,7 +83,8 @@ func addPresence(peer *protocol.ArtifactPeer, member *protocol.Member, sender me
 	if !member.LastSeenAt.IsZero() {
 		peer.LastSeenAt = ledgertime.Wall(member.LastSeenAt.UnixNano())
 	}
-	if peer.State != protocol.ArtifactPending || peer.Cause == protocol.ArtifactSiteBehind || peer.Cause == protocol.ArtifactSiteHeld || peer.Cause == protocol.ArtifactDuplicateKey {
+	ledgerCauses := []protocol.ArtifactCause{protocol.ArtifactSiteBehind, protocol.ArtifactSiteHeld, protocol.ArtifactAdmissionLost, protocol.ArtifactDuplicateKey}
+	if peer.State != protocol.ArtifactPending || slices.Contains(ledgerCauses, peer.Cause) {
 		return
 	}
 	isDelivered := peer.Cause == protocol.ArtifactNotApplied

@@ -3,7 +3,6 @@ package distribution
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/fsm"
@@ -13,13 +12,8 @@ import (
 )
 
 // The origin starts a wave only on the reports of every site that has a member in an earlier one. A site that is silent
-// could have exceeded the budget, so it stops the rollout, and no timeout starts it again.
-
-// soakEnd is when this leader has seen that the soak of a rollout was over, under one revision of its plan.
-type soakEnd struct {
-	revision protocol.Revision
-	seenAt   monotonic.Time
-}
+// could have exceeded the budget, so it stops the rollout, and no timeout starts it again. The last wave also needs the
+// report of every other site that the selector allows, since that may have members which the origin does not know.
 
 // progress sums the reports about an active rollout.
 type progress struct {
@@ -30,6 +24,8 @@ type progress struct {
 	failureLimit int
 	// requestedAt is when the oldest report of a site with a member in a started wave was requested.
 	requestedAt monotonic.Time
+	// currentAt is when the latest report with a current member in the last started wave was requested, or 0.
+	currentAt monotonic.Time
 }
 
 func sumWaves(waves []protocol.WaveCounts) (total protocol.WaveCounts) {
@@ -53,29 +49,36 @@ func (d *Distributor) findReport(now monotonic.Time, a *artifacts.Artifact, site
 func (d *Distributor) sumProgress(now monotonic.Time, a *artifacts.Artifact, rollout *protocol.Rollout) *progress {
 	sum := &progress{requestedAt: now}
 	sum.Rollout, sum.Waves, sum.Obstacles = *rollout, make([]protocol.WaveCounts, len(rollout.Terms.Waves)+1), map[string]string{}
-	if rollout.SoakEndsAt != nil {
-		sum.RemainingSoak = max(time.Duration(*rollout.SoakEndsAt-d.config.GetLedgerTime(now)), 0)
+	if rollout.RemainingSoak != nil {
+		sum.RemainingSoak = *rollout.RemainingSoak
 	}
+	isOpen := artifacts.FindStage(&a.Plan).Stage.IsOpen
 	for _, site := range d.config.State.Sites {
 		report, requestedAt := d.findReport(now, a, site)
 		hasCounts := report.Stage != nil && report.Stage.Rollout == rollout.Start && len(report.Stage.Waves) == len(sum.Waves)
-		isCurrent := hasCounts && report.Revision == a.Plan.Revision && now.Sub(requestedAt) < getPollInterval(rollout)+reportTimeout
+		isCurrent := hasCounts && report.Revision == a.Plan.Revision && now.Sub(requestedAt) < getPollInterval(rollout)+reportTimeout && (isOpen || !report.Stage.IsOpen)
 		waves := make([]protocol.WaveCounts, len(sum.Waves))
-		if hasCounts {
-			waves = report.Stage.Waves
-		} else {
+		if !isCurrent {
 			for i, size := range d.registry.CountWaveMembers(&a.Plan, site) {
 				waves[i].Waiting = size
 			}
+		}
+		isAwaited := sumWaves(waves[:rollout.StartedCount]).Waiting > 0 || !a.FindRecord(site.Name, rollout.Start).Members.IsEmpty() ||
+			rollout.StartedCount == len(waves) && d.registry.AllowsSite(rollout.Terms.To, site)
+		if hasCounts {
+			waves = report.Stage.Waves
 		}
 		for i := range waves {
 			sum.Waves[i].AddCounts(waves[i])
 		}
 		switch started := sumWaves(waves[:rollout.StartedCount]); {
-		case started.Sum() == 0:
+		case started.Sum() == 0 && !isAwaited:
 		case isCurrent:
 			sum.failedCount, sum.requestedAt = sum.failedCount+started.Failed, min(sum.requestedAt, requestedAt)
 			sum.BlockingRetryCount += report.Stage.UnansweredRetryCount
+			if waves[rollout.StartedCount-1].Current > 0 {
+				sum.currentAt = max(sum.currentAt, requestedAt)
+			}
 			if report.Stage.Obstacle != "" {
 				sum.Obstacles[site.Name] = report.Stage.Obstacle
 			}
@@ -90,41 +93,44 @@ func (d *Distributor) sumProgress(now monotonic.Time, a *artifacts.Artifact, rol
 	return sum
 }
 
-// advanceRollout proposes the next step of a running rollout of an own artifact, if one is due.
-func (d *Distributor) advanceRollout(now monotonic.Time, a *artifacts.Artifact, rollout *protocol.Rollout) {
+// advanceRollout proposes the next step of a running rollout of an own artifact, if one is due. It reports whether that is a Fail.
+func (d *Distributor) advanceRollout(now monotonic.Time, a *artifacts.Artifact, rollout *protocol.Rollout, isOpen bool) (isFailing bool) {
 	sum := d.sumProgress(now, a, rollout)
 	decision, started := artifacts.Decision{Counts: sum.Waves}, sumWaves(sum.Waves[:rollout.StartedCount])
+	wave, isLast := &sum.Waves[rollout.StartedCount-1], rollout.StartedCount == len(sum.Waves)
 	// The completion ends the window, so it would send the version at once to the connected members that wait for theirs.
-	awaitsWindow := rollout.StartedCount == len(sum.Waves) && !rollout.Terms.Window.IsWholeDay() && started.Waiting > 0
+	awaitsWindow := isLast && !rollout.Terms.Window.IsWholeDay() && started.Waiting > 0
+	// A last wave without a member that could confirm the version passes on the evidence of the earlier ones.
+	isExempt := isLast && rollout.StartedCount > 1 && wave.Sum() == wave.Failed && started.Sum() > started.Failed
+	counted := d.countSoak(now, a, rollout, sum.currentAt, isExempt)
 	switch {
 	case sum.failedCount > sum.failureLimit:
 		decision.Step = artifacts.Fail
 		decision.Reason = fmt.Sprintf("%d of the %d devices in the started waves have failed, and max_failed %s allows %d",
 			sum.failedCount, started.Sum(), rollout.Terms.MaxFailed, sum.failureLimit)
-	case len(sum.UnknownSites) > 0 || sum.BlockingRetryCount > 0:
-		return
-	case rollout.SoakEndsAt == nil && isSettled(&sum.Waves[rollout.StartedCount-1], rollout.Terms.Threshold):
+	case isOpen && counted.isCommitDue(sum.RemainingSoak) && !d.inFlight[decisionKey{artifact: a.Plan.Artifact, step: artifacts.Soak}]:
+		decision.Step, decision.Elapsed, counted.elapsed = artifacts.Soak, counted.elapsed, 0
+	case len(sum.UnknownSites) > 0:
+		return false
+	case !isOpen:
+		decision.Step = artifacts.Open
+	case sum.BlockingRetryCount > 0 || sum.currentAt == 0 && !isExempt:
+		return false
+	case rollout.RemainingSoak == nil && !isExempt && isSettled(wave, rollout.Terms.Threshold):
 		decision.Step = artifacts.Soak
-	case rollout.SoakEndsAt != nil && sum.RemainingSoak == 0 && !awaitsWindow && sum.requestedAt >= d.noteSoakEnd(now, a):
+	case counted.endedAt != 0 && sum.requestedAt >= counted.endedAt && !awaitsWindow:
 		decision.Step = artifacts.Advance
 	default:
-		return
+		return false
 	}
 	d.proposeDecision(now, a, decision)
+	return decision.Step == artifacts.Fail
 }
 
-// isSettled reports whether enough connected members of a wave have answered. A wave whose members are all offline has tested nothing.
+// isSettled reports whether enough connected members of a wave have answered.
 func isSettled(wave *protocol.WaveCounts, threshold protocol.Threshold) bool {
-	answeredCount, connectedCount := wave.Current+wave.Failed, wave.Sum()-wave.Offline
-	return wave.Sum() == 0 || answeredCount > 0 && int64(answeredCount) >= min(threshold.ComputeCount(connectedCount), int64(connectedCount))
-}
-
-// noteSoakEnd returns a time that follows the end of the soak. A report that was requested later has every failure until then.
-func (d *Distributor) noteSoakEnd(now monotonic.Time, a *artifacts.Artifact) monotonic.Time {
-	if d.soakEnds[a.Plan.Artifact].revision != a.Plan.Revision {
-		d.soakEnds[a.Plan.Artifact] = soakEnd{revision: a.Plan.Revision, seenAt: now}
-	}
-	return d.soakEnds[a.Plan.Artifact].seenAt
+	connectedCount := wave.Sum() - wave.Offline
+	return int64(wave.Current+wave.Failed) >= min(threshold.ComputeCount(connectedCount), int64(connectedCount))
 }
 
 // proposeDecision keeps at most one decision of each step and artifact in flight.
@@ -141,13 +147,14 @@ func (d *Distributor) advanceStages(now monotonic.Time) monotonic.Time {
 	deadline := monotonic.Never
 	for _, a := range d.registry.Artifacts {
 		staged := artifacts.FindStage(&a.Plan)
-		if staged == nil || !staged.Stage.IsOpen {
+		rollout := a.FindActiveRollout()
+		isRunning := rollout != nil && rollout.State == protocol.RolloutRunning
+		if staged == nil || !staged.Stage.IsOpen && !isRunning {
 			continue
 		}
 		deadline = now.Add(stageInterval)
-		d.admitMembers(now, a, staged.Stage)
-		if rollout := a.FindActiveRollout(); rollout != nil && rollout.State == protocol.RolloutRunning && d.config.State.Phase.IsServing() {
-			d.advanceRollout(now, a, rollout)
+		if isFailing := isRunning && d.config.State.Phase.IsServing() && d.advanceRollout(now, a, rollout, staged.Stage.IsOpen); !isFailing {
+			d.admitMembers(now, a, staged.Stage)
 		}
 	}
 	return deadline

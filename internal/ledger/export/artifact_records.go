@@ -19,6 +19,15 @@ type Artifact struct {
 	// Rollouts ascends by start, and is set only by the origin too.
 	Rollouts   []Rollout   `cbor:"11,keyasint,omitempty"`
 	Admissions []Admission `cbor:"12,keyasint,omitempty"`
+	// Replaced has the assignments that a rollback restores, and RolledBack the starts of the rollouts that were rolled back.
+	Replaced   []Assignment `cbor:"13,keyasint,omitempty"`
+	RolledBack []Revision   `cbor:"14,keyasint,omitempty"`
+	// StoppedAt is a later revision, of which the site has applied only the pauses and rollbacks.
+	StoppedAt Revision `cbor:"15,keyasint,omitzero"`
+	// IsUnconfirmed means that the site has lost history, and has not got the origin's assignments since.
+	IsUnconfirmed bool `cbor:"16,keyasint,omitempty"`
+	// Records has the admissions that other sites have reported to the origin.
+	Records []AdmissionRecord `cbor:"17,keyasint,omitempty"`
 }
 
 // Revision orders the changes of an artifact's assignments.
@@ -52,6 +61,10 @@ type Assignment struct {
 	// Rollout is the start of the rollout that made it, or zero. Stage is set unless that is complete.
 	Rollout Revision `cbor:"6,keyasint,omitzero"`
 	Stage   *Stage   `cbor:"7,keyasint,omitempty"`
+	// Sequence ascends with the order of the calls. 0.4.0 writes none.
+	Sequence uint64 `cbor:"8,keyasint,omitempty"`
+	// ReplacedBy is the start of the rollout that has replaced it, or zero.
+	ReplacedBy Revision `cbor:"9,keyasint,omitzero"`
 }
 
 // Resend is a request to send members their version again, which each site carries out when it reaches Revision.

@@ -26,6 +26,21 @@ type Admission struct {
 	Deferred Members `cbor:"4,keyasint,omitempty"`
 	// OpenedCount is the number of waves that had started at the last admission.
 	OpenedCount int `cbor:"5,keyasint,omitempty"`
+	// Failed has those that have failed and were not chosen for a repetition. Unknown members may have been admitted in a lost history.
+	Failed  Members `cbor:"6,keyasint,omitempty"`
+	Unknown Members `cbor:"7,keyasint,omitempty"`
+}
+
+// AdmissionRecord is the Admission of another site, as that has reported it.
+type AdmissionRecord struct {
+	Site    string   `cbor:"1,keyasint"`
+	Rollout Revision `cbor:"2,keyasint"`
+	Members Members  `cbor:"3,keyasint,omitempty"`
+	// Failed includes the retried members.
+	Failed  Members `cbor:"4,keyasint,omitempty"`
+	Unknown Members `cbor:"5,keyasint,omitempty"`
+	// IsFinal means that the site has admitted no member since.
+	IsFinal bool `cbor:"6,keyasint,omitempty"`
 }
 
 // Rollout is a rollout at its origin.
@@ -49,10 +64,12 @@ type Rollout struct {
 	SoakEndsAt   *LedgerTime `cbor:"15,keyasint,omitempty"`
 	StartedAt    WallTime    `cbor:"16,keyasint"`
 	ChangedAt    WallTime    `cbor:"17,keyasint"`
-	// Replaced has the assignments that a rollback restores.
+	// 0.4.0 writes Replaced and SoakEndsAt instead of Artifact.Replaced and RemainingSoak.
 	Replaced []Assignment `cbor:"18,keyasint,omitempty"`
 	// Counts has the current, failed, offline, pending and waiting members of each wave at the completion.
 	Counts [][5]int `cbor:"19,keyasint,omitempty"`
 	// LossCount is the number of the header's AuditLosses that an operator has seen the rollout continue after.
 	LossCount int `cbor:"20,keyasint,omitempty"`
+	// RemainingSoak is set once the last started wave has begun its soak.
+	RemainingSoak *time.Duration `cbor:"21,keyasint,omitempty"`
 }

@@ -225,9 +225,9 @@ func TestExportHasEveryFieldOfAnArtifact(t *testing.T) {
 	// These need valid values.
 	rollout := &a.Rollouts[0]
 	rollout.State, rollout.Terms.Level = protocol.RolloutFailed, protocol.LevelApplied
-	a.Plan.Assignments[0].Stage.Level, rollout.Replaced[0].Stage.Level = protocol.LevelApplied, protocol.LevelApplied
+	a.Plan.Assignments[0].Stage.Level, a.Plan.Replaced[0].Stage.Level = protocol.LevelApplied, protocol.LevelApplied
 	clear(a.Publications[0].Confirmed[:])
-	actual.ImportArtifacts(expected.ExportArtifacts())
+	actual.ImportTable(expected.ExportArtifacts())
 	if !reflect.DeepEqual(expected, actual) {
 		t.Fatalf("the artifact\n%+v\nis imported as\n%+v", a, actual.Artifacts[0])
 	}

@@ -279,7 +279,7 @@ func (s *State) applyMutation(c *Command) Result { //nolint:gocyclo // One case 
 	case *protocol.StoreVersion:
 		return Result{Err: s.Artifacts.StoreVersion(operation, c.Request.Caller, c.MaxArtifactBytes)}
 	case *protocol.InstallPlan:
-		return Result{Err: s.Artifacts.InstallPlan(&operation.Plan)}
+		return Result{Err: s.Artifacts.InstallPlan(operation)}
 	case protocol.ArtifactChange:
 		return Result{Err: s.Artifacts.ApplyChange(c.Request, operation)}
 	case protocol.IdentityChange:

@@ -41,6 +41,10 @@ type Plan struct {
 	Assignments []Assignment `cbor:"3,keyasint,omitempty"`
 	// Resends has the last calls of ResendArtifact.
 	Resends []PlannedResend `cbor:"4,keyasint,omitempty"`
+	// Replaced has the assignments that the completion of a rollout has replaced, and that its rollback restores.
+	Replaced []Assignment `cbor:"5,keyasint,omitempty"`
+	// RolledBack has the start of each remembered rollout that was rolled back. A site that lacks a version of the plan still removes those.
+	RolledBack []Revision `cbor:"6,keyasint,omitempty"`
 }
 
 // Assignment gives Version to the members that match To, now and later.
@@ -53,6 +57,10 @@ type Assignment struct {
 	// Rollout, unless zero, is the start of the rollout that made the assignment. Stage is set unless that is complete.
 	Rollout Revision `cbor:"6,keyasint,omitzero"`
 	Stage   *Stage   `cbor:"7,keyasint,omitempty"`
+	// Sequence ascends with the order of the calls.
+	Sequence uint64 `cbor:"8,keyasint,omitempty"`
+	// ReplacedBy is the start of the rollout that has moved the assignment to Plan.Replaced, and is otherwise zero.
+	ReplacedBy Revision `cbor:"9,keyasint,omitzero"`
 }
 
 // PlannedResend takes effect in a site once, when its plan reaches or passes Revision.
@@ -77,10 +85,12 @@ type Installation struct {
 type PlanReport struct {
 	Artifact artifact.Name
 	Revision Revision
-	// IsIncomplete means that the site may have lost the bytes of a version that the plan needs.
+	// IsIncomplete means that the site may have lost a later plan, admissions, or the bytes of a version.
 	IsIncomplete bool
 	// Stage is nil unless the plan has an active rollout.
 	Stage *StageReport
+	// Admissions has one element for each assignment with a stage, unless the site may have lost some.
+	Admissions []AdmissionRecord `cbor:",omitempty"`
 }
 
 // CatalogEntry is a version at its origin.
@@ -137,7 +147,9 @@ type ArtifactCounts [artifactStateCount]int
 type ArtifactPeers struct {
 	// Revision is that of the site's own plan, or zero.
 	Revision Revision
-	Counts   ArtifactCounts
+	// StoppedAt, unless zero, is a later revision of which the site has applied only the stops.
+	StoppedAt Revision `cbor:",omitzero"`
+	Counts    ArtifactCounts
 	// Versions has each version that a counted member has or is assigned.
 	Versions []VersionCount
 	// Peers ascends by index.
@@ -158,6 +170,8 @@ const (
 	// ArtifactSiteBehind means that the site lacks the plan, and ArtifactSiteHeld that it publishes nothing until it is resumed.
 	ArtifactSiteBehind ArtifactCause = "site_behind"
 	ArtifactSiteHeld   ArtifactCause = "site_held"
+	// ArtifactAdmissionLost means that the site has lost history, and that the member may have the version of an unfinished rollout.
+	ArtifactAdmissionLost ArtifactCause = "admission_lost"
 	// ArtifactRestarted means that only an earlier start has confirmed the version.
 	ArtifactRestarted ArtifactCause = "restarted"
 	// ArtifactNotApplied means that the member has the version, and that its application has not committed it.

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/kernwick/kernwick/internal/model/artifact"
 	"github.com/kernwick/kernwick/internal/model/labelselector"
@@ -56,6 +57,10 @@ type ResendArtifact struct {
 // InstallPlan replaces a site's copy of a plan of another site, unless that copy is as new. It is answered with Installation.
 type InstallPlan struct {
 	Plan Plan
+	// Admissions has the origin's records of the site, which uses them if it has lost history.
+	Admissions []AdmissionRecord `cbor:",omitempty"`
+	// LossEpoch, unless zero, follows the origin's last loss of history. The site closes the stage of a copy of an earlier epoch.
+	LossEpoch message.Epoch `cbor:",omitempty"`
 }
 
 // PlansQuery reads which plans of Origin a site has. It is answered with Plans.
@@ -142,6 +147,11 @@ func (o *ResendArtifact) validate(siteName string, _ *Limits) *Error {
 func (o *InstallPlan) validate(siteName string, _ *Limits) *Error {
 	if o.Plan.Artifact.Site() == siteName {
 		return Errorf(Invalid, "name", "artifact %q belongs to site %s, which installs no copy of it", o.Plan.Artifact, siteName)
+	}
+	for _, assignment := range slices.Concat(o.Plan.Assignments, o.Plan.Replaced) {
+		if stage := assignment.Stage; stage != nil && (stage.StartedCount < 0 || stage.StartedCount > len(stage.Waves)+1 || stage.Level > LevelApplied) {
+			return Errorf(Invalid, "plan", "assignment %q has %d started waves of %d, and the level %d", assignment.ID, stage.StartedCount, len(stage.Waves)+1, uint8(stage.Level))
+		}
 	}
 	_, err := artifact.ParseName(string(o.Plan.Artifact))
 	return NewError(Invalid, "name", err)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
 	"github.com/kernwick/kernwick/internal/model/artifact"
+	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
@@ -231,14 +232,13 @@ type Rollout struct {
 	State   RolloutState `cbor:"4,keyasint,omitempty"`
 	// Reason explains a state that no operator has chosen.
 	Reason string `cbor:"5,keyasint,omitempty"`
-	// StartedCount is the number of started waves. SoakEndsAt is set if the last of them is soaking.
-	StartedCount int               `cbor:"6,keyasint"`
-	SoakEndsAt   *ledgertime.Lower `cbor:"7,keyasint,omitempty"`
-	StartedAt    ledgertime.Wall   `cbor:"8,keyasint"`
-	ChangedAt    ledgertime.Wall   `cbor:"9,keyasint"`
-	// Replaced and Counts are set at the completion: the assignments that a rollback restores, and the members of each wave.
-	Replaced []Assignment `cbor:"10,keyasint,omitempty"`
-	Counts   []WaveCounts `cbor:"11,keyasint,omitempty"`
+	// StartedCount is the number of started waves. RemainingSoak is set once the last of them has begun its soak.
+	StartedCount  int             `cbor:"6,keyasint"`
+	RemainingSoak *time.Duration  `cbor:"14,keyasint,omitempty"`
+	StartedAt     ledgertime.Wall `cbor:"8,keyasint"`
+	ChangedAt     ledgertime.Wall `cbor:"9,keyasint"`
+	// Counts has the members of each wave at the completion.
+	Counts []WaveCounts `cbor:"11,keyasint,omitempty"`
 	// LossCount is the number of losses of history that the origin had when an operator last let the rollout run.
 	LossCount int `cbor:"12,keyasint,omitempty"`
 	// Nonce is that of the call that started it.
@@ -248,9 +248,10 @@ type Rollout struct {
 // WaveCounts divides the members of a wave. Each is in one field.
 type WaveCounts struct {
 	_ struct{} `cbor:",toarray"`
-	// Failed includes refusals. Offline has the unreachable members that are neither current nor failed, unless their wave awaits its first window.
+	// Current members are admitted, have confirmed the version, and are connected to a site that is serving. Failed includes refusals.
+	// Offline has the unreachable members that have not failed, unless their wave awaits its first window.
 	Current, Failed, Offline int
-	// Pending members are admitted and have not answered. Waiting ones are not admitted, or their site has not reported.
+	// Pending has the other admitted members. Waiting ones are not admitted, or their site has not reported.
 	Pending, Waiting int
 }
 
@@ -271,6 +272,26 @@ type StageReport struct {
 	Obstacle string
 	// UnansweredRetryCount is the number of members that have failed, and have not answered the repetition of the version.
 	UnansweredRetryCount int
+	// IsOpen is that of the site's copy of the stage.
+	IsOpen bool `cbor:",omitempty"`
+}
+
+// AdmissionRecord is what one site has reported about its members in a rollout. The origin stores it.
+type AdmissionRecord struct {
+	Site    string   `cbor:"1,keyasint"`
+	Rollout Revision `cbor:"2,keyasint"`
+	// Members are admitted, and Failed has those that have failed, also if they await a repetition. Unknown members may have been admitted in a lost history.
+	Members memberset.Set `cbor:"3,keyasint,omitzero"`
+	Failed  memberset.Set `cbor:"4,keyasint,omitzero"`
+	Unknown memberset.Set `cbor:"5,keyasint,omitzero"`
+	// IsFinal means that the site had closed the stage, and that the origin has not opened it since.
+	IsFinal bool `cbor:"6,keyasint,omitempty"`
+}
+
+// Equal reports whether all fields are equal.
+func (r *AdmissionRecord) Equal(other *AdmissionRecord) bool {
+	return r.Site == other.Site && r.Rollout == other.Rollout && r.IsFinal == other.IsFinal &&
+		r.Members.Equal(other.Members) && r.Failed.Equal(other.Failed) && r.Unknown.Equal(other.Unknown)
 }
 
 // RolloutDescription is a rollout with what its origin's leader knows of the sites.

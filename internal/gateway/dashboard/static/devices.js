@@ -18,6 +18,7 @@ const causes = {
   removed: "Removed from the fleet",
   site_behind: "Its site does not have the assignment yet",
   site_held: "Its site is held",
+  admission_lost: "It may have a rollout's version from before a recovery",
   restarted: "It has restarted, and not confirmed again",
   duplicate_identity: "Several devices use its credentials",
 };

@@ -56,8 +56,11 @@ func (r *Registry) StoreVersion(request *protocol.StoreVersion, caller string, m
 		return err
 	}
 	a, version := r.findOrAddArtifact(request.Artifact), request.Version
-	r.addContent(a, request)
-	if _, err := a.findVersion(version.Name, protocol.NotFound); err == nil || !r.IsOwn(a) {
+	if r.addContent(a, request); !r.IsOwn(a) {
+		r.updatePublications(a, nil) // A rollback may have assigned the version before it was stored.
+		return nil
+	}
+	if _, err := a.findVersion(version.Name, protocol.NotFound); err == nil {
 		return nil
 	}
 	catalog := withoutElements(a.Catalog, func(entry protocol.CatalogEntry) bool { return entry.Version.Name == version.Name })
@@ -77,6 +80,9 @@ func (r *Registry) deleteVersion(a *Artifact, request *protocol.DeleteVersion, c
 		return err
 	case slices.Contains(r.listNeededVersions(&a.Plan), version):
 		return protocol.Errorf(protocol.Conflict, "version", "version %q of %q is assigned, and cannot be deleted", version.Name, request.Artifact)
+	case slices.Contains(r.listRollbackVersions(a), version):
+		return protocol.Errorf(protocol.Conflict, "version", "version %q of %q is the previous one of a complete rollout, and stays for its rollback "+
+			"until its assignment is replaced or removed", version.Name, request.Artifact)
 	case slices.Contains(a.Previous, version):
 		return protocol.Errorf(protocol.Conflict, "version", "version %q of %q is the previous one, and stays for a rollback until another is replaced", version.Name, request.Artifact)
 	}

@@ -131,9 +131,11 @@ func (r *Registry) RecordClaims(fact *receipt.Fact) {
 		p, state := &a.Publications[position], audit.StateRefused
 		if fact.Outcome == receipt.Refused {
 			p.addRefusal(members, fact.Detail)
+			r.latchFailures(a, nil)
 		} else {
 			state = getLevel(fact).String()
 			a.addConfirmation(position, members, getLevel(fact))
+			a.endRetries(p, members, getLevel(fact))
 		}
 		r.store.RecordEvent(audit.Event{
 			Kind: audit.KindArtifact, State: state, Members: members, Detail: formatDetail(a.Plan.Artifact, "version %s", p.Version.Name),
@@ -165,11 +167,12 @@ func (r *Registry) findResults(a *Artifact, p *publication) *results.Record {
 	return r.store.Results.Find(message.ID{Sender: a.Plan.Artifact.GetSender(site), Serial: p.Serial}, site)
 }
 
-// selectUnsuccessful returns the members that have refused their assigned version, or reported a failure for it.
-func (r *Registry) selectUnsuccessful(a *Artifact) (members memberset.Set) {
+// selectUnsuccessful returns the members that have refused their assigned version, or reported a failure for it. Unless nil, version selects that.
+func (r *Registry) selectUnsuccessful(a *Artifact, version *protocol.Version) (members memberset.Set) {
 	for i := range a.Publications {
-		p := &a.Publications[i]
-		members.AddAll(p.Members.Intersection(p.selectRefusers().Union(r.selectFailed(a, p))))
+		if p := &a.Publications[i]; version == nil || p.Version == *version {
+			members.AddAll(p.Members.Intersection(p.selectRefusers().Union(r.selectFailed(a, p))))
+		}
 	}
 	return members
 }

@@ -67,16 +67,17 @@ func (t *Table) SumStoredBytes() (total, inline uint64) {
 
 // checkSpace refuses a version that is not stored and does not fit.
 func (r *Registry) checkSpace(a *Artifact, version *protocol.Version, maxBytes uint64) *protocol.Error {
+	const remedy = "delete versions of its own artifacts, or remove assignments of those of other sites"
 	total, inline := r.SumStoredBytes()
 	switch size := uint64(version.Size); {
 	case a.findContent(version.Digest) != nil:
 		return nil
 	case total+size > maxBytes:
-		return protocol.Errorf(protocol.NoCapacity, "body", "site %s stores %d bytes of artifacts, and %d more exceed max_artifact_size %d; delete versions, or raise that limit",
-			r.store.SiteName, total, size, maxBytes)
+		return protocol.Errorf(protocol.NoCapacity, "body", "site %s stores %d bytes of artifacts, and %d more exceed max_artifact_size %d; %s, or raise that limit",
+			r.store.SiteName, total, size, maxBytes, remedy)
 	case size <= protocol.MaxInlinePayload && inline+size > MaxInlineBytes:
-		return protocol.Errorf(protocol.NoCapacity, "body", "site %s stores %d bytes of versions of up to %d bytes, and %d more exceed the limit of %d; delete versions",
-			r.store.SiteName, inline, protocol.MaxInlinePayload, size, MaxInlineBytes)
+		return protocol.Errorf(protocol.NoCapacity, "body", "site %s stores %d bytes of versions of up to %d bytes, and %d more exceed the limit of %d; %s",
+			r.store.SiteName, inline, protocol.MaxInlinePayload, size, MaxInlineBytes, remedy)
 	default:
 		return nil
 	}
@@ -94,9 +95,51 @@ func (r *Registry) addContent(a *Artifact, request *protocol.StoreVersion) {
 	}
 }
 
+// listNeededVersions returns the versions that plan can assign in this site or, at its origin, in any.
+func (r *Registry) listNeededVersions(plan *protocol.Plan) []protocol.Version {
+	return r.listVersions(plan, plan.Assignments)
+}
+
+func (r *Registry) listVersions(plan *protocol.Plan, assignments []protocol.Assignment) (versions []protocol.Version) {
+	for i := range assignments {
+		assignment, site := &assignments[i], r.store.SiteName
+		if (plan.Artifact.Site() == site || r.getSelector(assignment.To).AllowsSite(site)) && !slices.Contains(versions, assignment.Version) {
+			versions = append(versions, assignment.Version)
+		}
+	}
+	return versions
+}
+
+// listRollbackVersions returns the stored versions that a rollback can assign now. A rollout whose own assignment is replaced permits none.
+func (r *Registry) listRollbackVersions(a *Artifact) []protocol.Version {
+	restorable := withoutElements(a.Plan.Replaced, func(replaced protocol.Assignment) bool {
+		return searchAssignment(a.Plan.Assignments, replaced.ReplacedBy) < 0
+	})
+	return withoutElements(r.listVersions(&a.Plan, restorable), func(version protocol.Version) bool { return a.findContent(version.Digest) == nil })
+}
+
+// listPreviousVersions returns the versions that stay stored although they are not assigned.
+func (r *Registry) listPreviousVersions(a *Artifact) []protocol.Version {
+	listed := slices.Concat(r.listNeededVersions(&a.Plan), a.Previous)
+	return slices.Concat(a.Previous, withoutElements(r.listRollbackVersions(a), func(version protocol.Version) bool { return slices.Contains(listed, version) }))
+}
+
+// updatePrevious precedes the change of the plan of a to next. An artifact without an assignment in this site keeps no version for one.
+func (r *Registry) updatePrevious(a *Artifact, next *protocol.Plan) {
+	needed := r.listNeededVersions(next)
+	isExcluded := func(version protocol.Version) bool {
+		return needed == nil || slices.Contains(needed, version) || a.findContent(version.Digest) == nil
+	}
+	if replaced := withoutElements(r.listNeededVersions(&a.Plan), isExcluded); replaced != nil {
+		a.Previous = replaced
+	} else {
+		a.Previous = withoutElements(a.Previous, isExcluded)
+	}
+}
+
 // releaseUnusedContents keeps the versions that are in the catalog, assigned in this site, or previous.
 func (r *Registry) releaseUnusedContents(a *Artifact) {
-	used := slices.Concat(r.listNeededVersions(&a.Plan), a.Previous)
+	used := slices.Concat(r.listNeededVersions(&a.Plan), r.listPreviousVersions(a))
 	for _, entry := range a.Catalog {
 		if !entry.IsDeleted {
 			used = append(used, entry.Version)

@@ -37,14 +37,14 @@ func importRevision(r export.Revision) protocol.Revision {
 func exportAssignment(a protocol.Assignment) export.Assignment {
 	return export.Assignment{
 		ID: a.ID, To: a.To, Version: exportVersion(a.Version), Priority: a.Priority, AssignedAt: int64(a.AssignedAt),
-		Rollout: exportRevision(a.Rollout), Stage: exportStage(a.Stage),
+		Rollout: exportRevision(a.Rollout), Stage: exportStage(a.Stage), Sequence: a.Sequence, ReplacedBy: exportRevision(a.ReplacedBy),
 	}
 }
 
 func importAssignment(a export.Assignment) protocol.Assignment {
 	return protocol.Assignment{
 		ID: a.ID, To: a.To, Version: importVersion(a.Version), Priority: a.Priority, AssignedAt: ledgertime.Wall(a.AssignedAt),
-		Rollout: importRevision(a.Rollout), Stage: importStage(a.Stage),
+		Rollout: importRevision(a.Rollout), Stage: importStage(a.Stage), Sequence: a.Sequence, ReplacedBy: importRevision(a.ReplacedBy),
 	}
 }
 
@@ -54,7 +54,9 @@ func (t *Table) ExportArtifacts() []export.Artifact {
 		return export.Artifact{
 			Name: string(a.Plan.Artifact), Revision: exportRevision(a.Plan.Revision), Assignments: convertAll(a.Plan.Assignments, exportAssignment),
 			Previous: convertAll(a.Previous, exportVersion), Sites: a.Sites, IsFleetWide: a.IsFleetWide,
-			Rollouts: convertAll(a.Rollouts, exportRollout), Admissions: convertAll(a.Admissions, exportAdmission),
+			Rollouts: convertAll(a.Rollouts, exportRollout), Admissions: convertAll(a.Admissions, exportAdmission), Records: convertAll(a.Records, exportRecord),
+			Replaced: convertAll(a.Plan.Replaced, exportAssignment), RolledBack: convertAll(a.Plan.RolledBack, exportRevision),
+			StoppedAt: exportRevision(a.StoppedAt), IsUnconfirmed: a.IsUnconfirmed,
 			Resends: convertAll(a.Plan.Resends, func(r protocol.PlannedResend) export.Resend {
 				return export.Resend{Revision: exportRevision(r.Revision), To: r.To, FailedOnly: r.FailedOnly, IsRetry: r.IsRetry}
 			}),
@@ -74,16 +76,27 @@ func (t *Table) ExportArtifacts() []export.Artifact {
 	})
 }
 
-// ImportArtifacts is the inverse of ExportArtifacts.
-func (t *Table) ImportArtifacts(records []export.Artifact) {
+// ImportArtifacts is the inverse of ExportArtifacts. It requires the header of the export.
+func (r *Registry) ImportArtifacts(records []export.Artifact) {
+	r.ImportTable(records)
+	r.Basis.LossCount = len(r.store.Losses)
+	for i, a := range r.Artifacts {
+		r.migrateArtifact(a, &records[i])
+	}
+}
+
+// ImportTable converts records without the migration of those of 0.4.0.
+func (t *Table) ImportTable(records []export.Artifact) {
 	t.Artifacts = convertAll(records, func(a export.Artifact) *Artifact {
 		return &Artifact{
 			Plan: protocol.Plan{
 				Artifact: artifact.Name(a.Name), Revision: importRevision(a.Revision), Assignments: convertAll(a.Assignments, importAssignment),
+				Replaced: convertAll(a.Replaced, importAssignment), RolledBack: convertAll(a.RolledBack, importRevision),
 				Resends: convertAll(a.Resends, func(r export.Resend) protocol.PlannedResend {
 					return protocol.PlannedResend{Revision: importRevision(r.Revision), To: r.To, FailedOnly: r.FailedOnly, IsRetry: r.IsRetry}
 				}),
 			},
+			StoppedAt: importRevision(a.StoppedAt), IsUnconfirmed: a.IsUnconfirmed, Records: convertAll(a.Records, importRecord),
 			Previous: convertAll(a.Previous, importVersion), Sites: a.Sites, IsFleetWide: a.IsFleetWide,
 			Rollouts: convertAll(a.Rollouts, importRollout), Admissions: convertAll(a.Admissions, importAdmission),
 			Contents: convertAll(a.Contents, func(c export.Content) content {

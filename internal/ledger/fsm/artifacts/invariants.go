@@ -19,14 +19,14 @@ func (r *Registry) CheckInvariants() error {
 
 func (r *Registry) checkArtifact(a *Artifact) error {
 	for _, version := range append(r.listNeededVersions(&a.Plan), a.Previous...) {
-		if a.findContent(version.Digest) == nil {
+		if a.findContent(version.Digest) == nil && a.StoppedAt == (protocol.Revision{}) {
 			return fmt.Errorf("version %s is assigned or previous, and not stored", version.Name)
 		}
 	}
 	if active, staged := a.FindActiveRollout(), FindStage(&a.Plan); r.IsOwn(a) && ((active == nil) != (staged == nil) || active != nil && staged.Rollout != active.Start) {
 		return fmt.Errorf("the active rollout %+v does not match the stage of %+v", active, staged)
 	}
-	unsent := groupByVersion(r.evaluatePlan(a, &a.Plan))
+	unsent := r.groupOffers(a)
 	var holders memberset.Set
 	for i := range a.Publications {
 		p := &a.Publications[i]

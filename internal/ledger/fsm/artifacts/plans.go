@@ -60,46 +60,71 @@ func (r *Registry) assignVersion(a *Artifact, request *protocol.Assign, caller s
 		return err
 	}
 	added := protocol.Assignment{ID: request.ID, To: request.To, Version: version, Priority: request.Priority, AssignedAt: r.store.Stamp.Wall}
-	assignments := insertAssignment(a.Plan.Assignments, added)
-	if err := cmp.Or(checkAssignmentCount(&a.Plan, assignments), a.checkActiveRollout(assignments)); err != nil {
-		return err
+	if active := a.FindActiveRollout(); active != nil && isSameAudience(&added, &active.Terms) {
+		return a.newActiveError("to", active)
 	}
 	// What a cancelled rollout has left for the same selector can never win again.
-	assignments = withoutElements(assignments, func(other protocol.Assignment) bool {
-		return other.Stage != nil && other.To == added.To && other.Priority <= added.Priority
+	next := withoutAssignments(a.Plan, func(other protocol.Assignment) bool {
+		return other.ID == added.ID || other.Stage != nil && other.To == added.To && other.Priority <= added.Priority
 	})
-	r.revisePlan(a, assignments)
+	addAssignment(&next, added)
+	if err := cmp.Or(checkAssignmentCount(&next), a.checkActiveRollout(&next)); err != nil {
+		return err
+	}
+	r.revisePlan(a, next)
 	r.recordEvent(a, caller, "assigned", "version %s to %q with priority %d as assignment %s", version.Name, request.To, request.Priority, request.ID)
 	return nil
 }
 
-// insertAssignment returns a new list, in which added replaces the assignment with its ID, and is the latest of its priority.
-func insertAssignment(assignments []protocol.Assignment, added protocol.Assignment) []protocol.Assignment {
-	assignments = append(withoutElements(assignments, func(other protocol.Assignment) bool { return other.ID == added.ID }), added)
-	sortByPriority(assignments)
-	return assignments
+// withoutAssignments also removes replaced ones, so that a rollback restores nothing that the call would have removed without the rollout.
+func withoutAssignments(plan protocol.Plan, isRemoved func(protocol.Assignment) bool) protocol.Plan {
+	plan.Assignments, plan.Replaced = withoutElements(plan.Assignments, isRemoved), withoutElements(plan.Replaced, isRemoved)
+	return plan
 }
 
-func sortByPriority(assignments []protocol.Assignment) {
-	slices.SortStableFunc(assignments, func(a, b protocol.Assignment) int { return cmp.Compare(a.Priority, b.Priority) })
+// listAllAssignments returns a new slice with the assignments of plan, and then the replaced ones.
+func listAllAssignments(plan *protocol.Plan) []protocol.Assignment {
+	return slices.Concat(plan.Assignments, plan.Replaced)
 }
 
-func checkAssignmentCount(plan *protocol.Plan, assignments []protocol.Assignment) *protocol.Error {
-	if len(assignments) > MaxAssignmentCount {
-		return protocol.Errorf(protocol.NoCapacity, "id", "%d assignments of %q exceed the limit of %d; remove one", len(assignments), plan.Artifact, MaxAssignmentCount)
+// addAssignment makes added the latest of its priority.
+func addAssignment(plan *protocol.Plan, added protocol.Assignment) {
+	for _, other := range listAllAssignments(plan) {
+		added.Sequence = max(added.Sequence, other.Sequence)
+	}
+	added.Sequence++
+	setAssignments(plan, append(listAllAssignments(plan), added))
+}
+
+// setAssignments sorts all, and divides it by ReplacedBy.
+func setAssignments(plan *protocol.Plan, all []protocol.Assignment) {
+	slices.SortStableFunc(all, func(a, b protocol.Assignment) int {
+		return cmp.Or(cmp.Compare(a.Priority, b.Priority), cmp.Compare(a.Sequence, b.Sequence))
+	})
+	plan.Assignments = withoutElements(all, isReplaced)
+	plan.Replaced = withoutElements(all, func(assignment protocol.Assignment) bool { return !isReplaced(assignment) })
+}
+
+func isReplaced(assignment protocol.Assignment) bool {
+	return assignment.ReplacedBy != protocol.Revision{}
+}
+
+func checkAssignmentCount(plan *protocol.Plan) *protocol.Error {
+	if count := len(plan.Assignments); count > MaxAssignmentCount {
+		return protocol.Errorf(protocol.NoCapacity, "id", "%d assignments of %q exceed the limit of %d; remove one", count, plan.Artifact, MaxAssignmentCount)
 	}
 	return nil
 }
 
 func (r *Registry) removeAssignment(a *Artifact, request *protocol.Unassign, caller string) *protocol.Error {
-	assignments := withoutElements(a.Plan.Assignments, func(other protocol.Assignment) bool { return other.ID == request.ID })
-	if len(assignments) == len(a.Plan.Assignments) {
+	next := withoutAssignments(a.Plan, func(other protocol.Assignment) bool { return other.ID == request.ID })
+	if len(next.Assignments) == len(a.Plan.Assignments) {
 		return protocol.Errorf(protocol.NotFound, "id", "artifact %q has no assignment %q", request.Artifact, request.ID)
 	}
-	if err := a.checkActiveRollout(assignments); err != nil {
+	if err := a.checkActiveRollout(&next); err != nil {
 		return err
 	}
-	r.revisePlan(a, assignments)
+	r.revisePlan(a, next)
 	r.recordEvent(a, caller, "unassigned", "assignment %s", request.ID)
 	return nil
 }
@@ -108,7 +133,7 @@ func (r *Registry) addResend(a *Artifact, request *protocol.ResendArtifact, call
 	if err := r.checkSelector("to", request.To); err != nil {
 		return err
 	}
-	r.revisePlan(a, a.Plan.Assignments, protocol.PlannedResend{To: request.To, FailedOnly: request.FailedOnly})
+	r.revisePlan(a, a.Plan, protocol.PlannedResend{To: request.To, FailedOnly: request.FailedOnly})
 	r.recordEvent(a, caller, "resent", "to %q, only after a failure: %t", request.To, request.FailedOnly)
 	return nil
 }
@@ -118,15 +143,17 @@ func (r *Registry) getNextRevision(a *Artifact) protocol.Revision {
 }
 
 // revisePlan gives an own artifact its next plan.
-func (r *Registry) revisePlan(a *Artifact, assignments []protocol.Assignment, resends ...protocol.PlannedResend) {
-	next := a.Plan
-	next.Revision, next.Assignments = r.getNextRevision(a), assignments
+func (r *Registry) revisePlan(a *Artifact, next protocol.Plan, resends ...protocol.PlannedResend) {
+	next.Revision = r.getNextRevision(a)
+	for a.followRollouts(&next); len(next.Assignments)+len(next.Replaced) > maxPlanLength; a.followRollouts(&next) {
+		a.Rollouts = a.Rollouts[1:]
+	}
 	for _, resend := range resends {
 		resend.Revision = next.Revision
 		next.Resends = withElement(next.Resends[max(len(next.Resends)+1-maxResendCount, 0):], resend)
 	}
-	for i := range assignments {
-		sites := r.getSelector(assignments[i].To).ListValues(roster.SiteKey)
+	for i := range next.Assignments {
+		sites := r.getSelector(next.Assignments[i].To).ListValues(roster.SiteKey)
 		a.IsFleetWide = a.IsFleetWide || sites == nil
 		a.Sites = slices.Compact(slices.Sorted(slices.Values(slices.Concat(a.Sites, sites))))
 	}
@@ -139,72 +166,27 @@ func (r *Registry) NeedsPlan(a *Artifact, site *core.Site) bool {
 	return a.Plan.Revision.Number > 0 && (a.IsFleetWide || len(r.store.Losses) > 0 || slices.Contains(a.Sites, site.Name))
 }
 
-// DescribeInstallation returns what the site has and lacks for plan, which is of another site.
-func (r *Registry) DescribeInstallation(plan *protocol.Plan) *protocol.Installation {
-	installation, a := &protocol.Installation{}, r.FindArtifact(plan.Artifact)
-	if a != nil {
-		installation.Revision = a.Plan.Revision
-		if len(a.Contents) > 0 {
-			installation.Base = a.Contents[len(a.Contents)-1].Digest
-		}
-	}
-	if !installation.Revision.After(plan.Revision) {
-		installation.Missing = r.ListMissingVersions(a, plan)
-	}
-	return installation
-}
-
-// InstallPlan adopts plan if it is newer than the site's copy, and the site stores its versions.
-func (r *Registry) InstallPlan(plan *protocol.Plan) *protocol.Error {
-	if installation := r.DescribeInstallation(plan); !plan.Revision.After(installation.Revision) || len(installation.Missing) > 0 {
-		return nil
-	}
-	if err := r.checkArtifactCount(plan.Artifact); err != nil {
-		return err
-	}
-	a := r.findOrAddArtifact(plan.Artifact)
-	r.replacePlan(a, *plan)
-	r.recordEvent(a, "", "installed", "revision %s", plan.Revision)
-	return nil
-}
-
-// replacePlan is the only function that changes a plan.
+// replacePlan is the only function that changes the revision of a plan.
 func (r *Registry) replacePlan(a *Artifact, next protocol.Plan) {
-	needed := r.listNeededVersions(&next)
-	isNeeded := func(version protocol.Version) bool { return slices.Contains(needed, version) }
-	if replaced := withoutElements(r.listNeededVersions(&a.Plan), isNeeded); replaced != nil {
-		a.Previous = replaced
-	} else {
-		a.Previous = withoutElements(a.Previous, isNeeded)
-	}
+	r.updatePrevious(a, &next)
+	r.latchFailures(a, nil)
 	var repeated memberset.Set
 	for _, resend := range next.Resends {
-		if resend.Revision.After(a.Plan.Revision) {
-			selected := r.selectMembers(resend.To, r.store.Own.Index.Live())
-			if resend.FailedOnly {
-				selected = selected.Intersection(r.selectUnsuccessful(a))
-			}
-			if r.recordRetries(a, &next, selected, resend.IsRetry); !resend.IsRetry {
-				repeated.AddAll(selected)
-			}
+		// An unconfirmed site may have carried it out in a lost history, and sends every version again anyway.
+		if resend.Revision.After(a.Plan.Revision) && !a.IsUnconfirmed {
+			repeated.AddAll(r.applyResend(a, &next, &resend))
 		}
 	}
-	a.Plan = next
+	a.Plan, a.StoppedAt = next, protocol.Revision{}
 	a.dropEndedAdmissions()
 	r.changeCount++
 	r.updatePublications(a, repeated)
 	r.releaseUnusedContents(a)
 }
 
-// listNeededVersions returns the versions that plan can assign in this site or, at its origin, in any.
-func (r *Registry) listNeededVersions(plan *protocol.Plan) (versions []protocol.Version) {
-	for i := range plan.Assignments {
-		assignment, site := &plan.Assignments[i], r.store.SiteName
-		if (plan.Artifact.Site() == site || r.getSelector(assignment.To).AllowsSite(site)) && !slices.Contains(versions, assignment.Version) {
-			versions = append(versions, assignment.Version)
-		}
-	}
-	return versions
+// AllowsSite reports whether selector, which is that of an assignment, can match a member of site.
+func (r *Registry) AllowsSite(selector string, site *core.Site) bool {
+	return r.getSelector(selector).AllowsSite(site.Name)
 }
 
 // getSelector parses a selector of a plan. The origin has validated it, and one that is invalid here matches nothing.
@@ -226,18 +208,23 @@ type assignedGroup struct {
 	members memberset.Set
 }
 
-// evaluatePlan returns disjoint groups of live members, none of which is empty.
-func (r *Registry) evaluatePlan(a *Artifact, plan *protocol.Plan) (groups []assignedGroup) {
+// evaluatePlan returns disjoint groups of live members, none of which is empty. unknown has the members for which the
+// assignment of a rollout may have won in a lost history.
+func (r *Registry) evaluatePlan(a *Artifact, plan *protocol.Plan) (groups []assignedGroup, unknown memberset.Set) {
 	remaining := r.store.Own.Index.Live()
 	for i := len(plan.Assignments) - 1; i >= 0 && !remaining.IsEmpty(); i-- {
 		assignment := &plan.Assignments[i]
 		candidates := remaining
 		if assignment.Stage != nil {
-			candidates = remaining.Intersection(a.getAdmission(assignment.Rollout).Members)
+			admitted := a.getAdmission(assignment.Rollout)
+			candidates = remaining.Intersection(admitted.Members)
+			if !admitted.Unknown.IsEmpty() {
+				unknown.AddAll(r.selectMembers(assignment.To, remaining.Intersection(admitted.Unknown)))
+			}
 		}
 		if matching := r.selectMembers(assignment.To, candidates); !matching.IsEmpty() {
 			groups, remaining = append(groups, assignedGroup{Assignment: assignment, members: matching}), remaining.Difference(matching)
 		}
 	}
-	return groups
+	return groups, unknown
 }

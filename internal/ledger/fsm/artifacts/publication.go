@@ -39,8 +39,8 @@ func (r *Registry) PublishArtifacts() {
 		return
 	}
 	for _, a := range r.Artifacts {
-		if current.LossCount != r.Basis.LossCount && !r.IsOwn(a) {
-			a.markContentsUnverified()
+		if current.LossCount != r.Basis.LossCount {
+			r.applyLoss(a)
 		}
 		r.pauseAfterLoss(a)
 		r.updatePublications(a, nil)
@@ -58,13 +58,22 @@ func searchGroup(groups []versionGroup, version *protocol.Version) int {
 	return slices.IndexFunc(groups, func(group versionGroup) bool { return group.version == *version })
 }
 
-// groupByVersion merges assignments, so that a member gets no message if another assignment with the same version wins.
-func groupByVersion(assigned []assignedGroup) (groups []versionGroup) {
+// groupOffers returns the members to which the site offers each version. It merges assignments, so that a member gets no
+// message if another assignment with the same version wins.
+func (r *Registry) groupOffers(a *Artifact) (groups []versionGroup) {
+	if a.IsUnconfirmed {
+		return nil
+	}
+	assigned, unknown := r.evaluatePlan(a, &a.Plan)
 	for _, group := range assigned {
+		if a.findContent(group.Version.Digest) == nil {
+			continue
+		}
+		group.members = group.members.Difference(unknown)
 		if position := searchGroup(groups, &group.Version); position >= 0 {
-			groups[position].members = groups[position].members.Union(group.members)
+			groups[position].members.AddAll(group.members)
 		} else {
-			groups = append(groups, versionGroup{version: group.Version, members: group.members})
+			groups = append(groups, versionGroup{version: group.Version, members: group.members.Clone()})
 		}
 	}
 	return groups
@@ -72,8 +81,10 @@ func groupByVersion(assigned []assignedGroup) (groups []versionGroup) {
 
 // updatePublications gives each member its assigned version as its last message. Those in repeated get a new one.
 func (r *Registry) updatePublications(a *Artifact, repeated memberset.Set) {
-	unsent := groupByVersion(r.evaluatePlan(a, &a.Plan))
-	withdrawn, superseded := r.supersedePublications(a, unsent, repeated)
+	r.latchFailures(a, repeated)
+	a.clearUnknown(repeated)
+	unsent := r.groupOffers(a)
+	withdrawn, superseded, isChanged := r.supersedePublications(a, unsent, repeated)
 	// A history that replaces another may have an old plan. Its origin can replace that during the hold.
 	for _, group := range unsent {
 		if !group.members.IsEmpty() && r.store.Phase.IsServing() {
@@ -81,6 +92,7 @@ func (r *Registry) updatePublications(a *Artifact, repeated memberset.Set) {
 			a.Publications = append(a.Publications,
 				publication{Number: e.Number, Serial: e.GetSerial(), Version: group.version, PublishedAt: r.store.Stamp.Wall, Members: group.members})
 			withdrawn.RemoveAll(group.members)
+			a.clearUnknown(group.members)
 		}
 	}
 	if !withdrawn.IsEmpty() {
@@ -90,21 +102,29 @@ func (r *Registry) updatePublications(a *Artifact, repeated memberset.Set) {
 	for _, number := range superseded {
 		r.store.ExpireMessage(r.store.FindNumberedEntry(number))
 	}
-	a.dropOldPublications()
+	if isChanged {
+		a.dropOldPublications()
+	}
 }
 
 // supersedePublications leaves in unsent only the members that lack a valid message. It returns the members whose message is
-// no longer valid for them but stays retained, and the messages that are valid for no member.
-func (r *Registry) supersedePublications(a *Artifact, unsent []versionGroup, repeated memberset.Set) (withdrawn memberset.Set, superseded []uint64) {
+// no longer valid for them but stays retained, and the messages that are valid for no member. It modifies the sets of unsent.
+func (r *Registry) supersedePublications(a *Artifact, unsent []versionGroup, repeated memberset.Set) (withdrawn memberset.Set, superseded []uint64, isChanged bool) {
 	live := r.store.Own.Index.Live()
 	for i := range a.Publications {
 		p := &a.Publications[i]
 		// A device may have a later message of a lost history, and its claim of that covers this one too.
 		isVoid := p.Number <= r.store.History.VoidNumber
+		position := searchGroup(unsent, &p.Version)
+		// Each enrollment adds a publication, and each change of the roster visits all. So an unchanged one allocates nothing.
+		if position >= 0 && !isVoid && p.Members.IsSubsetOf(unsent[position].members) && !p.Members.Intersects(repeated) && p.Former.IsSubsetOf(live) {
+			unsent[position].members.RemoveAll(p.Members)
+			continue
+		}
 		var kept memberset.Set
-		if position := searchGroup(unsent, &p.Version); position >= 0 && !isVoid {
+		if isChanged = isChanged || isVoid || !p.Members.IsEmpty() || !p.Former.IsSubsetOf(live); position >= 0 && !isVoid {
 			kept = p.Members.Intersection(unsent[position].members).Difference(repeated)
-			unsent[position].members = unsent[position].members.Difference(kept)
+			unsent[position].members.RemoveAll(kept)
 		}
 		leaving := p.Members.Difference(kept).Intersection(live)
 		if !kept.IsEmpty() {
@@ -116,7 +136,7 @@ func (r *Registry) supersedePublications(a *Artifact, unsent []versionGroup, rep
 			p.Former = nil
 		}
 	}
-	return withdrawn, superseded
+	return withdrawn, superseded, isChanged
 }
 
 // dropOldPublications keeps the last maxFormerCount superseded messages of each member, and the claims of tracked members.

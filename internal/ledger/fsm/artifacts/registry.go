@@ -20,6 +20,8 @@ const (
 	maxCatalogLength = 1024
 	// MaxAssignmentCount bounds the assignments of one artifact.
 	MaxAssignmentCount = 64
+	// maxPlanLength adds the replaced ones, so that every plan fits one command.
+	maxPlanLength = MaxAssignmentCount + maxRolloutCount
 	// MaxInlineBytes bounds the sum of the versions that are in the state itself.
 	MaxInlineBytes = 8 << 20
 	maxResendCount = 8
@@ -50,8 +52,14 @@ type Artifact struct {
 	Publications []publication `cbor:"4,keyasint,omitempty"`
 	Admissions   []admission   `cbor:"9,keyasint,omitempty"`
 
+	// StoppedAt, unless zero, is the revision of a later plan, of which the site has applied only the stops.
+	StoppedAt protocol.Revision `cbor:"11,keyasint,omitzero"`
+	// IsUnconfirmed means that the site, which is not the origin, has lost history and has not got the origin's plan since.
+	IsUnconfirmed bool `cbor:"12,keyasint,omitempty"`
+
 	// The other fields are set only at the origin.
-	Catalog []protocol.CatalogEntry `cbor:"5,keyasint,omitempty"`
+	Records []protocol.AdmissionRecord `cbor:"13,keyasint,omitempty"`
+	Catalog []protocol.CatalogEntry    `cbor:"5,keyasint,omitempty"`
 	// Rollouts ascends by start.
 	Rollouts []protocol.Rollout `cbor:"10,keyasint,omitempty"`
 	// Sites has the sites that any selector of the plan has ever named. IsFleetWide means that one has named none.
@@ -134,12 +142,14 @@ func (r *Registry) checkArtifactCount(name artifact.Name) *protocol.Error {
 	}
 }
 
-func (t *Table) findOrAddArtifact(name artifact.Name) *Artifact {
-	position, found := t.searchArtifact(name)
+func (r *Registry) findOrAddArtifact(name artifact.Name) *Artifact {
+	position, found := r.searchArtifact(name)
 	if !found {
-		t.Artifacts = slices.Insert(t.Artifacts, position, &Artifact{Plan: protocol.Plan{Artifact: name}})
+		// A lost history may have had the artifact.
+		added := &Artifact{Plan: protocol.Plan{Artifact: name}, IsUnconfirmed: len(r.store.Losses) > 0 && name.Site() != r.store.SiteName}
+		r.Artifacts = slices.Insert(r.Artifacts, position, added)
 	}
-	return t.Artifacts[position]
+	return r.Artifacts[position]
 }
 
 // withElement returns a new slice with the elements of list, and then added.

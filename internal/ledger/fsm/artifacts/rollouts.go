@@ -27,21 +27,20 @@ func (a *Artifact) formatRolloutID(rollout *protocol.Rollout) string {
 	return protocol.RolloutID{Artifact: a.Plan.Artifact, Start: rollout.Start}.String()
 }
 
-// searchAssignment returns -1 once the assignment of rollout has been replaced or removed.
-func searchAssignment(assignments []protocol.Assignment, rollout *protocol.Rollout) int {
-	return slices.IndexFunc(assignments, func(assignment protocol.Assignment) bool { return assignment.Rollout == rollout.Start })
+// searchAssignment returns the position of the assignment of the rollout with start, or -1.
+func searchAssignment(assignments []protocol.Assignment, start protocol.Revision) int {
+	return slices.IndexFunc(assignments, func(assignment protocol.Assignment) bool { return assignment.Rollout == start })
 }
 
-// checkActiveRollout refuses assignments that would remove the assignment of the active rollout, or override it for all its members.
-func (a *Artifact) checkActiveRollout(assignments []protocol.Assignment) *protocol.Error {
-	active := a.FindActiveRollout()
-	if active == nil {
-		return nil
-	}
-	position := searchAssignment(assignments, active)
-	if position < 0 || slices.ContainsFunc(assignments[position+1:], func(later protocol.Assignment) bool { return isSameAudience(&later, &active.Terms) }) {
-		return protocol.Errorf(protocol.Conflict, "to", "rollout %s of %q to %q is %s; cancel it or roll it back first",
-			a.formatRolloutID(active), a.Plan.Artifact, active.Terms.To, active.State)
+func (a *Artifact) newActiveError(parameter string, active *protocol.Rollout) *protocol.Error {
+	return protocol.Errorf(protocol.Conflict, parameter, "rollout %s of %q to %q is %s; cancel it or roll it back first",
+		a.formatRolloutID(active), a.Plan.Artifact, active.Terms.To, active.State)
+}
+
+// checkActiveRollout refuses a plan without the assignment of the active rollout.
+func (a *Artifact) checkActiveRollout(next *protocol.Plan) *protocol.Error {
+	if active := a.FindActiveRollout(); active != nil && searchAssignment(next.Assignments, active.Start) < 0 {
+		return a.newActiveError("id", active)
 	}
 	return nil
 }
@@ -52,7 +51,7 @@ func isSameAudience(assignment *protocol.Assignment, terms *protocol.RolloutTerm
 
 func (r *Registry) startRollout(a *Artifact, request *protocol.Request, start *protocol.StartRollout) *protocol.Error {
 	if active := a.FindActiveRollout(); active != nil {
-		return protocol.Errorf(protocol.Conflict, "artifact", "rollout %s of %q is %s; cancel it or roll it back first", a.formatRolloutID(active), start.Artifact, active.State)
+		return a.newActiveError("artifact", active)
 	}
 	version, err := a.findVersion(start.Version, protocol.Invalid)
 	if err = cmp.Or(err, r.checkSelector("to", start.Terms.To)); err != nil {
@@ -63,17 +62,37 @@ func (r *Registry) startRollout(a *Artifact, request *protocol.Request, start *p
 		LossCount: len(r.store.Losses), Nonce: request.Nonce,
 	}
 	plan := a.Plan
-	plan.Assignments = insertAssignment(plan.Assignments, protocol.Assignment{
-		ID: fmt.Sprintf("rollout-%d", rollout.Start.Number), To: start.Terms.To, Version: version, Priority: start.Terms.Priority,
-		AssignedAt: rollout.StartedAt, Rollout: rollout.Start, Stage: buildStage(&rollout),
+	addAssignment(&plan, protocol.Assignment{
+		ID: chooseStagedID(&plan, rollout.Start), To: start.Terms.To, Version: version, Priority: start.Terms.Priority,
+		AssignedAt: rollout.StartedAt, Rollout: rollout.Start, Stage: buildStage(&rollout, true),
 	})
-	if err := cmp.Or(checkAssignmentCount(&plan, plan.Assignments), r.checkWaves(&plan, &start.Terms)); err != nil {
+	if err := cmp.Or(checkAssignmentCount(&plan), r.checkWaves(&plan, &start.Terms), checkFinalID(&plan, &start.Terms)); err != nil {
 		return err
 	}
 	a.Rollouts = withElement(a.Rollouts[max(len(a.Rollouts)+1-maxRolloutCount, 0):], rollout)
-	r.revisePlan(a, plan.Assignments)
+	r.revisePlan(a, plan)
 	r.saveRollout(a, &rollout, request.Caller, "started", fmt.Sprintf("version %s to %q in the waves %q, with soak %s, max_failed %s and window %q",
 		version.Name, start.Terms.To, start.Terms.Waves, start.Terms.Soak, start.Terms.MaxFailed, start.Terms.Window))
+	return nil
+}
+
+// chooseStagedID returns an ID that no assignment of plan has.
+func chooseStagedID(plan *protocol.Plan, start protocol.Revision) string {
+	id, all := fmt.Sprintf("rollout-%d", start.Number), listAllAssignments(plan)
+	for suffix := 2; slices.ContainsFunc(all, func(other protocol.Assignment) bool { return other.ID == id }); suffix++ {
+		id = fmt.Sprintf("rollout-%d-%d", start.Number, suffix)
+	}
+	return id
+}
+
+// checkFinalID refuses a rollout whose completion would replace an assignment that keeps members out of its waves.
+func checkFinalID(plan *protocol.Plan, terms *protocol.RolloutTerms) *protocol.Error {
+	for i := range plan.Assignments {
+		if other := &plan.Assignments[i]; other.ID == terms.AssignmentID && other.Priority > terms.Priority {
+			return protocol.Errorf(protocol.Conflict, "priority", "the completion would replace assignment %s, whose priority %d exceeds priority %d",
+				other.ID, other.Priority, terms.Priority)
+		}
+	}
 	return nil
 }
 
@@ -103,13 +122,13 @@ func (r *Registry) checkWaves(plan *protocol.Plan, terms *protocol.RolloutTerms)
 	}
 }
 
-func buildStage(rollout *protocol.Rollout) *protocol.Stage {
+func buildStage(rollout *protocol.Rollout, isOpen bool) *protocol.Stage {
 	if !rollout.State.IsActive() {
 		return &protocol.Stage{}
 	}
 	terms := &rollout.Terms
 	return &protocol.Stage{
-		Waves: terms.Waves, StartedCount: rollout.StartedCount, IsOpen: rollout.State == protocol.RolloutRunning, Window: terms.Window, Level: terms.Level,
+		Waves: terms.Waves, StartedCount: rollout.StartedCount, IsOpen: isOpen, Window: terms.Window, Level: terms.Level,
 	}
 }
 
@@ -130,10 +149,30 @@ func (a *Artifact) searchRollout(start protocol.Revision) int {
 }
 
 // publishStage gives the sites the present state of rollout, whose assignment exists.
-func (r *Registry) publishStage(a *Artifact, rollout *protocol.Rollout, resends ...protocol.PlannedResend) {
-	assignments := slices.Clone(a.Plan.Assignments)
-	assignments[searchAssignment(assignments, rollout)].Stage = buildStage(rollout)
-	r.revisePlan(a, assignments, resends...)
+func (r *Registry) publishStage(a *Artifact, rollout *protocol.Rollout, isOpen bool, resends ...protocol.PlannedResend) {
+	if isOpen {
+		a.reopenRecords(rollout.Start)
+	}
+	r.revisePlan(a, withStage(a.Plan, rollout.Start, buildStage(rollout, isOpen)), resends...)
+}
+
+func withStage(plan protocol.Plan, start protocol.Revision, stage *protocol.Stage) protocol.Plan {
+	plan.Assignments = slices.Clone(plan.Assignments)
+	plan.Assignments[searchAssignment(plan.Assignments, start)].Stage = stage
+	return plan
+}
+
+// closeStage ends the admissions of this site without a new revision. It reports whether a stage was open.
+func (r *Registry) closeStage(a *Artifact) bool {
+	staged := FindStage(&a.Plan)
+	if staged == nil || !staged.Stage.IsOpen {
+		return false
+	}
+	closed := *staged.Stage
+	closed.IsOpen = false
+	a.Plan = withStage(a.Plan, staged.Rollout, &closed)
+	r.changeCount++
+	return true
 }
 
 // finalStates has the state in which repeating an action is harmless although the rollout is no longer active.
@@ -151,6 +190,7 @@ func (r *Registry) changeRollout(a *Artifact, change *protocol.ChangeRollout, ca
 		return nil
 	}
 	var resends []protocol.PlannedResend
+	isOpen := false
 	switch action := change.Action; {
 	case action == protocol.RollBackRollout:
 		return r.rollBack(a, &rollout, caller)
@@ -159,75 +199,44 @@ func (r *Registry) changeRollout(a *Artifact, change *protocol.ChangeRollout, ca
 	case action == protocol.PauseRollout:
 		rollout.State = protocol.RolloutPaused
 	case action == protocol.CancelRollout:
-		rollout.State, rollout.SoakEndsAt = protocol.RolloutCancelled, nil
+		rollout.State, rollout.RemainingSoak = protocol.RolloutCancelled, nil
 	case action == protocol.ResumeRollout:
+		// The stage stays closed until the leader has checked the failure budget.
 		rollout.State, rollout.Terms.MaxFailed = protocol.RolloutRunning, *cmp.Or(change.MaxFailed, &rollout.Terms.MaxFailed)
 	case action == protocol.RetryRollout:
 		// The repeated members must answer and soak again.
-		rollout.State, rollout.SoakEndsAt = protocol.RolloutRunning, nil
+		rollout.State, rollout.RemainingSoak, isOpen = protocol.RolloutRunning, nil, true
 		resends = []protocol.PlannedResend{{To: rollout.Terms.To, FailedOnly: true, IsRetry: true}}
 	}
 	rollout.Reason, rollout.LossCount = "", len(r.store.Losses)
-	r.publishStage(a, &rollout, resends...)
+	r.publishStage(a, &rollout, isOpen, resends...)
 	r.saveRollout(a, &rollout, caller, change.Action.String(), "max_failed "+rollout.Terms.MaxFailed.String())
-	return nil
-}
-
-// rollBack removes the assignment of rollout, and restores those that its completion has replaced.
-func (r *Registry) rollBack(a *Artifact, rollout *protocol.Rollout, caller string) *protocol.Error {
-	id, position := a.formatRolloutID(rollout), searchAssignment(a.Plan.Assignments, rollout)
-	if position < 0 {
-		return protocol.Errorf(protocol.Conflict, "id", "the assignment of rollout %s has been replaced or removed; assign the version that you need", id)
-	}
-	if active := a.FindActiveRollout(); active != nil && active.Start != rollout.Start {
-		return protocol.Errorf(protocol.Conflict, "id", "the later rollout %s is %s; cancel it or roll it back first", a.formatRolloutID(active), active.State)
-	}
-	assignments := slices.Delete(slices.Clone(a.Plan.Assignments), position, position+1)
-	for _, replaced := range slices.Backward(rollout.Replaced) {
-		if stored, _ := a.findVersion(replaced.Version.Name, protocol.Conflict); stored != replaced.Version {
-			return protocol.Errorf(protocol.Conflict, "id", "version %q, which rollout %s has replaced, is deleted; put it again", replaced.Version.Name, id)
-		}
-		if !slices.ContainsFunc(assignments, func(other protocol.Assignment) bool { return other.ID == replaced.ID }) {
-			assignments = slices.Insert(assignments, position, replaced)
-		}
-	}
-	if len(assignments) == 0 {
-		return protocol.Errorf(protocol.Conflict, "id", "artifact %q has no earlier assignment, so devices would keep version %s; cancel rollout %s, and assign another version",
-			a.Plan.Artifact, rollout.Version.Name, id)
-	}
-	if err := checkAssignmentCount(&a.Plan, assignments); err != nil {
-		return err
-	}
-	sortByPriority(assignments)
-	rollout.State, rollout.Reason, rollout.SoakEndsAt, rollout.Replaced = protocol.RolloutRolledBack, "", nil, nil
-	r.revisePlan(a, assignments)
-	r.saveRollout(a, rollout, caller, protocol.RollBackRollout.String(), "")
 	return nil
 }
 
 // completeRollout makes the assignment of rollout an ordinary one, which also reaches the members that were offline.
 func (r *Registry) completeRollout(a *Artifact, rollout *protocol.Rollout) {
-	position := searchAssignment(a.Plan.Assignments, rollout)
-	var assignments []protocol.Assignment
-	for i, assignment := range a.Plan.Assignments {
-		switch {
-		case i == position:
-			assignment.ID, assignment.Stage = rollout.Terms.AssignmentID, nil
-			fallthrough
-		case i > position || !isSameAudience(&assignment, &rollout.Terms):
-			assignments = append(assignments, assignment)
-		case assignment.Stage == nil:
-			rollout.Replaced = withElement(rollout.Replaced, assignment)
+	next, all := a.Plan, listAllAssignments(&a.Plan)
+	position := searchAssignment(all, rollout.Start)
+	for i := range next.Assignments {
+		if i != position && (all[i].ID == rollout.Terms.AssignmentID || i < position && all[i].To == rollout.Terms.To) {
+			all[i].ReplacedBy = rollout.Start
 		}
 	}
+	all[position].ID, all[position].Stage = rollout.Terms.AssignmentID, nil
+	setAssignments(&next, all)
 	rollout.State = protocol.RolloutComplete
-	r.revisePlan(a, assignments)
+	r.revisePlan(a, next)
 }
 
-// pauseAfterLoss stops a rollout whose pause or rollback a lost history may have had. It leaves the plan unchanged, since a
-// new revision would replace that change in the sites that have it.
+// pauseAfterLoss stops a rollout whose pause or rollback a lost history may have had. It gives the plan no new revision,
+// which would replace that change in the sites that have it. InstallPlan.LossEpoch closes their stages.
 func (r *Registry) pauseAfterLoss(a *Artifact) {
-	if active := a.FindActiveRollout(); active != nil && active.State == protocol.RolloutRunning && active.LossCount != len(r.store.Losses) {
+	active := a.FindActiveRollout()
+	if active == nil || active.LossCount == len(r.store.Losses) {
+		return
+	}
+	if r.closeStage(a); active.State == protocol.RolloutRunning {
 		rollout := *active
 		rollout.State, rollout.Reason = protocol.RolloutPaused, "its origin has lost history, which may have had a later change of the rollout"
 		r.saveRollout(a, &rollout, "", protocol.PauseRollout.String(), rollout.Reason)

@@ -3,10 +3,10 @@ package artifacts
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/kernwick/kernwick/internal/ledger/audit"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
-	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/artifact"
 	"github.com/kernwick/kernwick/internal/model/memberset"
@@ -14,26 +14,11 @@ import (
 
 // Connections, time zones and other sites' reports differ between voters, so the leader decides from them, and commits a Decision.
 
-// admission has the members to which the site has given the version of a rollout that has a stage.
-type admission struct {
-	Rollout protocol.Revision `cbor:"1,keyasint"`
-	Members memberset.Set     `cbor:"2,keyasint"`
-	// Retried has those that have failed and were chosen for a repetition. Until one answers, it may still exceed the failure budget.
-	Retried memberset.Set `cbor:"3,keyasint,omitzero"`
-	// Deferred has those of Retried that get the repetition with their next admission, and so only within the window.
-	Deferred memberset.Set `cbor:"4,keyasint,omitzero"`
-	// OpenedCount is the number of waves that had started at the last admission. A member of a later one has not missed a window.
-	OpenedCount int `cbor:"5,keyasint,omitempty"`
-}
-
 // HasUnopenedWave reports whether the active rollout of a has started a wave since the site's last admission.
 func (a *Artifact) HasUnopenedWave() bool {
 	staged := FindStage(&a.Plan)
 	return a.getAdmission(staged.Rollout).OpenedCount < staged.Stage.StartedCount
 }
-
-// selectSent returns the members that need no further admission.
-func (a admission) selectSent() memberset.Set { return a.Members.Difference(a.Deferred) }
 
 // Step is the kind of a Decision.
 type Step uint8
@@ -41,12 +26,16 @@ type Step uint8
 const (
 	// Admit gives Decision.Members, which may be empty, the version of the open stage. Any site takes it, and only the origin the others.
 	Admit Step = iota
-	// Soak begins the soak of the last started wave.
+	// Soak begins the soak of the last started wave, or counts Decision.Elapsed toward it.
 	Soak
 	// Advance follows the soak, and starts the next wave or completes the rollout.
 	Advance
 	// Fail stops a rollout that has exceeded its failure budget.
 	Fail
+	// Open follows a resume, once the sites have reported failures within the budget.
+	Open
+	// Record stores Decision.Records.
+	Record
 )
 
 // Decision is a leader's command about a rollout. It has no effect unless the plan still has Revision.
@@ -58,6 +47,9 @@ type Decision struct {
 	// Counts has the members of each wave in all sites, and Reason explains a Fail.
 	Counts []protocol.WaveCounts `cbor:"5,keyasint,omitempty"`
 	Reason string                `cbor:"6,keyasint,omitempty"`
+	// Elapsed is a time in which the wave had a current member.
+	Elapsed time.Duration              `cbor:"7,keyasint,omitempty"`
+	Records []protocol.AdmissionRecord `cbor:"8,keyasint,omitempty"`
 }
 
 // FindStage returns the assignment of the active rollout in plan, or nil.
@@ -68,36 +60,6 @@ func FindStage(plan *protocol.Plan) *protocol.Assignment {
 		}
 	}
 	return nil
-}
-
-// getAdmission returns the members that the site has admitted to a rollout.
-func (a *Artifact) getAdmission(rollout protocol.Revision) admission {
-	for _, admitted := range a.Admissions {
-		if admitted.Rollout == rollout {
-			return admitted
-		}
-	}
-	return admission{Rollout: rollout}
-}
-
-func (a *Artifact) setAdmission(changed admission) {
-	a.Admissions = append(withoutElements(a.Admissions, func(other admission) bool { return other.Rollout == changed.Rollout }), changed)
-}
-
-// recordRetries notes which of the members that a resend of plan has selected are failed members of its active rollout.
-func (r *Registry) recordRetries(a *Artifact, plan *protocol.Plan, selected memberset.Set, isDeferred bool) {
-	staged := FindStage(plan)
-	if staged == nil {
-		return
-	}
-	admitted := a.getAdmission(staged.Rollout)
-	failed := selected.Intersection(admitted.Members).Intersection(r.selectUnsuccessful(a))
-	if admitted.Retried = admitted.Retried.Union(failed); isDeferred {
-		admitted.Deferred = admitted.Deferred.Union(failed)
-	} else {
-		admitted.Deferred = admitted.Deferred.Difference(selected)
-	}
-	a.setAdmission(admitted)
 }
 
 // selectWaves returns the members of site in each wave of the active rollout of plan, or nil. It omits those for which another assignment wins.
@@ -132,10 +94,15 @@ func (r *Registry) CountWaveMembers(plan *protocol.Plan, site *core.Site) (sizes
 	return sizes
 }
 
+// isAdmitting reports whether staged, which may be nil, is open and the site can offer its version.
+func (r *Registry) isAdmitting(a *Artifact, staged *protocol.Assignment) bool {
+	return staged != nil && staged.Stage.IsOpen && r.store.Phase.IsServing() && !a.IsUnconfirmed
+}
+
 // SelectAdmissible returns the members of the started waves that need an admission, if the stage is open and the site is serving.
 func (r *Registry) SelectAdmissible(a *Artifact) (members memberset.Set) {
-	staged, active := FindStage(&a.Plan), a.FindActiveRollout()
-	if staged == nil || !staged.Stage.IsOpen || !r.store.Phase.IsServing() || active != nil && active.State != protocol.RolloutRunning {
+	staged := FindStage(&a.Plan)
+	if !r.isAdmitting(a, staged) {
 		return nil
 	}
 	for _, wave := range r.selectOwnWaves(a, staged)[:staged.Stage.StartedCount] {
@@ -154,19 +121,22 @@ func (r *Registry) selectOwnWaves(a *Artifact, staged *protocol.Assignment) []me
 }
 
 // ReportStage divides the site's members of each wave of the active rollout of a. The report has no obstacle.
-func (r *Registry) ReportStage(a *Artifact, isOffline func(memberset.Index) bool) *protocol.StageReport {
+func (r *Registry) ReportStage(a *Artifact, getConnection func(memberset.Index) protocol.Connection) *protocol.StageReport {
 	staged := FindStage(&a.Plan)
 	admitted, waves := a.getAdmission(staged.Rollout), r.selectOwnWaves(a, staged)
-	sent, report := admitted.selectSent(), &protocol.StageReport{Rollout: staged.Rollout, Waves: make([]protocol.WaveCounts, len(waves))}
+	sent, failed := admitted.selectSent(), r.selectFailures(a, staged, &admitted)
+	confirmed := r.classifyMembers(a, assignedGroup{Assignment: staged, members: sent}, staged.Stage.Level)[protocol.ArtifactCurrent]
+	report := &protocol.StageReport{Rollout: staged.Rollout, Waves: make([]protocol.WaveCounts, len(waves)), IsOpen: staged.Stage.IsOpen}
 	for i, wave := range waves {
-		counts, states := &report.Waves[i], r.classifyMembers(a, assignedGroup{Assignment: staged, members: wave.Intersection(sent)}, staged.Stage.Level)
-		counts.Current, counts.Failed = states[protocol.ArtifactCurrent].Len(), states[protocol.ArtifactRefused].Len()+states[protocol.ArtifactFailed].Len()
-		unanswered := wave.Difference(sent).Union(states[protocol.ArtifactPending])
-		report.UnansweredRetryCount += unanswered.Intersection(admitted.Retried).Len()
+		counts, others := &report.Waves[i], wave.Difference(failed)
+		counts.Failed = wave.Len() - others.Len()
+		report.UnansweredRetryCount += others.Intersection(admitted.Retried).Difference(confirmed).Len()
 		isUnopened := admitted.OpenedCount <= i && i < staged.Stage.StartedCount
-		for index := range unanswered.All() {
-			switch {
-			case isOffline(index) && (sent.Contains(index) || !isUnopened):
+		for index := range others.All() {
+			switch connection := getConnection(index); {
+			case connection == protocol.Connected && confirmed.Contains(index) && r.store.Phase.IsServing():
+				counts.Current++
+			case connection == protocol.Unreachable && (sent.Contains(index) || !isUnopened):
 				counts.Offline++
 			case sent.Contains(index):
 				counts.Pending++
@@ -181,19 +151,21 @@ func (r *Registry) ReportStage(a *Artifact, isOffline func(memberset.Index) bool
 // ApplyDecision applies a leader's command.
 func (r *Registry) ApplyDecision(decision *Decision) {
 	a := r.FindArtifact(decision.Artifact)
-	if a == nil || a.Plan.Revision != decision.Revision || !r.store.Phase.IsServing() {
+	if a == nil || a.Plan.Revision != decision.Revision {
 		return
 	}
-	if decision.Step == Admit {
+	if decision.Step == Record {
+		a.storeRecords(decision.Records)
+	} else if decision.Step == Admit {
 		r.admitMembers(a, decision.Members.Intersection(r.SelectAdmissible(a)))
-	} else if active := a.FindActiveRollout(); active != nil && active.State == protocol.RolloutRunning {
+	} else if active := a.FindActiveRollout(); active != nil && active.State == protocol.RolloutRunning && r.store.Phase.IsServing() {
 		r.applyStep(a, *active, decision)
 	}
 }
 
 func (r *Registry) admitMembers(a *Artifact, members memberset.Set) {
 	staged := FindStage(&a.Plan)
-	if staged == nil {
+	if !r.isAdmitting(a, staged) {
 		return
 	}
 	admitted := a.getAdmission(staged.Rollout)
@@ -203,39 +175,35 @@ func (r *Registry) admitMembers(a *Artifact, members memberset.Set) {
 	if a.setAdmission(admitted); members.IsEmpty() {
 		return
 	}
+	a.clearUnknown(members)
 	r.updatePublications(a, repeated)
 	r.store.RecordEvent(audit.Event{
 		Kind: audit.KindRollout, State: "admitted", Members: members, Detail: protocol.RolloutID{Artifact: a.Plan.Artifact, Start: staged.Rollout}.String(),
 	})
 }
 
-// dropEndedAdmissions follows a change of the plan.
-func (a *Artifact) dropEndedAdmissions() {
-	a.Admissions = withoutElements(a.Admissions, func(admitted admission) bool {
-		return !slices.ContainsFunc(a.Plan.Assignments, func(other protocol.Assignment) bool { return other.Stage != nil && other.Rollout == admitted.Rollout })
-	})
-}
-
 func (r *Registry) applyStep(a *Artifact, rollout protocol.Rollout, decision *Decision) {
-	now, counts := r.store.Stamp.Lower, &decision.Counts[rollout.StartedCount-1]
+	counts := &decision.Counts[rollout.StartedCount-1]
 	wave := fmt.Sprintf("wave %d has %d current, %d failed and %d offline members of %d", rollout.StartedCount, counts.Current, counts.Failed, counts.Offline, counts.Sum())
 	switch {
 	case decision.Step == Fail:
 		rollout.State, rollout.Reason = protocol.RolloutFailed, decision.Reason
-		r.publishStage(a, &rollout)
+		r.publishStage(a, &rollout, false)
 		r.saveRollout(a, &rollout, "", "failed", decision.Reason)
-	case decision.Step == Soak && rollout.SoakEndsAt == nil:
-		if rollout.SoakEndsAt = new(now); counts.Sum() > 0 {
-			rollout.SoakEndsAt = new(now + ledgertime.Lower(rollout.Terms.Soak))
-		}
+	case decision.Step == Open:
+		r.publishStage(a, &rollout, true)
+	case decision.Step == Soak && rollout.RemainingSoak == nil:
+		rollout.RemainingSoak = new(rollout.Terms.Soak)
 		r.saveRollout(a, &rollout, "", "soaking", wave)
-	case decision.Step != Advance || rollout.SoakEndsAt == nil || now < *rollout.SoakEndsAt:
+	case decision.Step == Soak:
+		a.Rollouts = slices.Clone(a.Rollouts)
+		a.FindActiveRollout().RemainingSoak = new(max(*rollout.RemainingSoak-decision.Elapsed, 0))
 	case rollout.StartedCount <= len(rollout.Terms.Waves):
-		rollout.StartedCount, rollout.SoakEndsAt = rollout.StartedCount+1, nil
-		r.publishStage(a, &rollout)
+		rollout.StartedCount, rollout.RemainingSoak = rollout.StartedCount+1, nil
+		r.publishStage(a, &rollout, true)
 		r.saveRollout(a, &rollout, "", "advanced", wave)
 	default:
-		rollout.Counts, rollout.SoakEndsAt = decision.Counts, nil
+		rollout.Counts, rollout.RemainingSoak = decision.Counts, nil
 		r.completeRollout(a, &rollout)
 		r.saveRollout(a, &rollout, "", "complete", wave)
 	}

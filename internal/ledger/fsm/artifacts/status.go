@@ -48,9 +48,10 @@ func (r *Registry) ListPeers(query *protocol.ArtifactPeersQuery) (*protocol.Arti
 	if query.Plan != nil && query.Plan.Revision.After(plan.Revision) {
 		plan = query.Plan
 	}
-	answer, tally := &protocol.ArtifactPeers{Revision: a.Plan.Revision}, versionTally{}
+	answer, tally := &protocol.ArtifactPeers{Revision: a.Plan.Revision, StoppedAt: a.StoppedAt}, versionTally{}
 	var counted memberset.Set
-	for _, group := range r.evaluatePlan(a, plan) {
+	groups, unknown := r.evaluatePlan(a, plan)
+	for _, group := range groups {
 		if group.members = group.members.Intersection(selected); group.members.IsEmpty() {
 			continue
 		}
@@ -58,7 +59,7 @@ func (r *Registry) ListPeers(query *protocol.ArtifactPeersQuery) (*protocol.Arti
 		tally.editCount(group.Version.Name).AssignedCount += group.members.Len()
 		for state, members := range r.classifyMembers(a, group, query.Level) {
 			if answer.Counts[state] += members.Len(); slices.Contains(query.States, protocol.ArtifactState(state)) {
-				answer.Peers = r.appendPeers(answer.Peers, a, group.Assignment, protocol.ArtifactState(state), members)
+				answer.Peers = r.appendPeers(answer.Peers, a, group.Assignment, protocol.ArtifactState(state), members, unknown)
 			}
 		}
 	}
@@ -98,7 +99,7 @@ func (t *versionTally) editCount(name string) *protocol.VersionCount {
 }
 
 func (r *Registry) appendPeers(
-	peers []protocol.ArtifactPeer, a *Artifact, assignment *protocol.Assignment, state protocol.ArtifactState, members memberset.Set,
+	peers []protocol.ArtifactPeer, a *Artifact, assignment *protocol.Assignment, state protocol.ArtifactState, members, unknown memberset.Set,
 ) []protocol.ArtifactPeer {
 	newPeer := func(index memberset.Index) protocol.ArtifactPeer {
 		return protocol.ArtifactPeer{
@@ -121,6 +122,8 @@ func (r *Registry) appendPeers(
 		peer := newPeer(index)
 		if peer.Cause, peer.Since = protocol.ArtifactSiteBehind, assignment.AssignedAt; !r.store.Phase.IsServing() {
 			peer.Cause, peer.Since = protocol.ArtifactSiteHeld, r.store.Phase.Since
+		} else if unknown.Contains(index) {
+			peer.Cause, peer.Detail = protocol.ArtifactAdmissionLost, "it may have the version of an unfinished rollout; resume or roll back that, or resend"
 		}
 		peers = append(peers, peer)
 	}
@@ -167,7 +170,7 @@ func (r *Registry) DescribeArtifacts(name artifact.Name) (descriptions []protoco
 }
 
 func (r *Registry) describeArtifact(a *Artifact) protocol.ArtifactDescription {
-	description := protocol.ArtifactDescription{Plan: a.Plan, Previous: a.Previous, Counts: r.countMembers(a)}
+	description := protocol.ArtifactDescription{Plan: a.Plan, Previous: r.listPreviousVersions(a), Counts: r.countMembers(a)}
 	if r.IsOwn(a) {
 		description.Catalog, description.LossEpoch = a.listStoredCatalog(), r.store.History.LossEpoch
 		for _, site := range r.store.Sites {
@@ -189,7 +192,8 @@ func (r *Registry) CountMembers() map[artifact.Name]protocol.ArtifactCounts {
 }
 
 func (r *Registry) countMembers(a *Artifact) (counts protocol.ArtifactCounts) {
-	for _, group := range r.evaluatePlan(a, &a.Plan) {
+	groups, _ := r.evaluatePlan(a, &a.Plan)
+	for _, group := range groups {
 		for state, members := range r.classifyMembers(a, group, protocol.LevelDelivered) {
 			counts[state] += members.Len()
 		}
