@@ -126,8 +126,8 @@ func (p *modelPlan) findWave(rollout *modelRollout, device *testDevice, startedC
 	if wave < 0 {
 		wave = len(rollout.terms.Waves)
 	}
-	if rollout.admitted[device] {
-		return min(wave, startedCount-1)
+	if rollout.admitted[device] && wave >= startedCount {
+		return 0
 	}
 	return wave
 }

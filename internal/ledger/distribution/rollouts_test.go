@@ -64,6 +64,14 @@ func TestEmptiedWaveWaitsForADevice(t *testing.T) {
 	}
 }
 
+func TestRelabeledCanaryTestsNoLaterWave(t *testing.T) {
+	f, canary := newAssignedFleet(t)
+	f.setOnline(f.devices[0], false)
+	f.startRollout("v2", protocol.RolloutTerms{Waves: []string{"ring=a", "name=" + f.devices[0].name}})
+	f.setRing(canary, "b")
+	f.requireRollout(protocol.RolloutRunning, 2)
+}
+
 func TestSoakCountsOnlyWhileACanaryIsConnected(t *testing.T) {
 	f, canary := newAssignedFleet(t)
 	f.startRollout("v2", buildCanaryTerms(time.Minute))

@@ -111,11 +111,12 @@ func (r *Registry) SelectAdmissible(a *Artifact) (members memberset.Set) {
 	return members.Difference(a.getAdmission(staged.Rollout).selectSent())
 }
 
-// selectOwnWaves is selectWaves for the own site. An admitted member counts toward the budget, although a new label has moved it to a later wave.
+// selectOwnWaves is selectWaves for the own site. An admitted member that a new label has moved beyond the started waves is in the
+// first one, where it counts toward the budget and tests no later wave.
 func (r *Registry) selectOwnWaves(a *Artifact, staged *protocol.Assignment) []memberset.Set {
-	waves, admitted, last := r.selectWaves(&a.Plan, r.store.Own), a.getAdmission(staged.Rollout).Members, staged.Stage.StartedCount-1
-	for later := last + 1; later < len(waves); later++ {
-		waves[last], waves[later] = waves[last].Union(waves[later].Intersection(admitted)), waves[later].Difference(admitted)
+	waves, admitted := r.selectWaves(&a.Plan, r.store.Own), a.getAdmission(staged.Rollout).Members
+	for later := staged.Stage.StartedCount; later < len(waves); later++ {
+		waves[0], waves[later] = waves[0].Union(waves[later].Intersection(admitted)), waves[later].Difference(admitted)
 	}
 	return waves
 }
