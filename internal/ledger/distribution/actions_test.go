@@ -24,6 +24,7 @@ func computeAssignmentID(to string) string {
 func (f *checkedFleet) callOrigin(operation protocol.Operation, mustSucceed, mustFail bool) *protocol.Error {
 	err := f.callLedger(f.origin, operation).Err
 	f.addTrace("%T%+v: %v", operation, operation, err)
+	f.readyTime = 0 // Each revision loses the part of a soak that is not committed.
 	if err != nil && mustSucceed || err == nil && mustFail {
 		f.t.Fatalf("%T has the error %v, which the model does not permit", operation, err)
 	}
@@ -75,7 +76,7 @@ func (f *checkedFleet) startRollout(version string, terms protocol.RolloutTerms)
 			start: description.Rollouts[0].Rollout.Start, version: version, terms: terms, startedCount: 1, isOpen: true, admitted: deviceSet{}, failed: deviceSet{}, retried: deviceSet{},
 		}
 		staged := description.Plan.Assignments[slices.IndexFunc(description.Plan.Assignments, func(other protocol.Assignment) bool { return other.Rollout == rollout.start })]
-		f.rollouts, f.readyTime = append(f.rollouts, rollout), 0
+		f.rollouts = append(f.rollouts, rollout)
 		f.addCall(startCall, modelAssignment{id: staged.ID, to: terms.To, version: version, priority: terms.Priority, rollout: rollout, isStaged: true})
 	}
 	f.runUntilSettled()
@@ -90,7 +91,7 @@ func buildChange(rollout *modelRollout, action protocol.RolloutAction) *protocol
 func (f *checkedFleet) changeRollout(action protocol.RolloutAction) {
 	rollout := f.findActiveRollout()
 	_ = f.callOrigin(buildChange(rollout, action), true, false)
-	rollout.state, rollout.isOpen, f.readyTime = protocol.RolloutRunning, false, 0
+	rollout.state, rollout.isOpen = protocol.RolloutRunning, false
 	switch action { //nolint:exhaustive // A resume needs nothing more.
 	case protocol.PauseRollout:
 		rollout.state = protocol.RolloutPaused
@@ -114,7 +115,7 @@ func (f *checkedFleet) judgeRollback(rollout *modelRollout) (mustSucceed, mustFa
 	if !f.plan.hasRollout(rollout) || active != nil && active != rollout || slices.ContainsFunc(testVersions, func(version string) bool { return f.deleted[version] && next.hasVersion(version) }) {
 		return false, true
 	}
-	mustSucceed = !slices.ContainsFunc(f.sites, func(site *testSite) bool { return site.isCut })
+	mustSucceed = !f.hasCutSite()
 	for _, device := range f.devices {
 		isMatched, winner := matchSelector(rollout.terms.To, device), next.findWinner(device, nil)
 		isReached := rollout.admitted[device] || rollout.state == protocol.RolloutComplete && isMatched
@@ -151,7 +152,7 @@ func (f *checkedFleet) removeDevice(device *testDevice) {
 	f.runUntilSettled()
 }
 
-// transferDevice needs the WAN in both sites.
+// transferDevice needs the WAN in every site, since one may know an earlier member with the name.
 func (f *checkedFleet) transferDevice(device *testDevice, site *testSite) {
 	f.removeDevice(device)
 	f.addTrace("%s is enrolled in %s", device.name, site.name)

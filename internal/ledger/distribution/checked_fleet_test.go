@@ -41,8 +41,10 @@ type checkedFleet struct {
 	lost     map[*testDevice][]*modelRollout
 	// readyTime is how long the model has had every condition of the next wave but the soak.
 	readyTime time.Duration
-	isChanged bool
-	trace     []string
+	// remainingSoak is the product's last answer.
+	remainingSoak time.Duration
+	isChanged     bool
+	trace         []string
 }
 
 var testVersions = []string{"v1", "v2", "v3", "v4", largeVersion}
@@ -79,6 +81,10 @@ func (f *checkedFleet) findActiveRollout() *modelRollout {
 }
 
 func (f *checkedFleet) isReachable(site *testSite) bool { return site == f.origin || !site.isCut }
+
+func (f *checkedFleet) hasCutSite() bool {
+	return slices.ContainsFunc(f.sites, func(site *testSite) bool { return site.isCut })
+}
 
 func (f *checkedFleet) getRevision(site *testSite) protocol.Revision {
 	if a := site.state.Artifacts.FindArtifact(testArtifact); a != nil {
@@ -292,6 +298,10 @@ func (f *checkedFleet) runTick() {
 		state := f.evaluateWaves(rollout)
 		if state.currentCount > 0 {
 			rollout.evidenceTime += stageInterval
+			// The model treats a report as instantaneous, so no action may come between the last reports of a wave and its end.
+			if remaining := f.describeArtifact().Rollouts[0].RemainingSoak; remaining != f.remainingSoak {
+				f.remainingSoak, f.isChanged = remaining, f.isChanged || remaining == 0
+			}
 		}
 		isReady := state.currentCount > 0 && state.pendingCount == 0 && state.failedCount+state.retriedCount == 0 && f.origin.state.Phase.IsServing()
 		if f.readyTime += stageInterval; !isReady || slices.ContainsFunc(f.sites, func(site *testSite) bool { return !f.isSynchronized(site) }) {

@@ -106,7 +106,7 @@ func (o *randomOperator) changeDevice() {
 			o.failDevice(device)
 		}
 	case 10:
-		if !site.isCut && !device.site.isCut && site != device.site {
+		if site != device.site && !o.hasCutSite() {
 			o.transferDevice(device, site)
 		}
 	case 11:
