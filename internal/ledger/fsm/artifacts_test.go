@@ -243,3 +243,40 @@ func BenchmarkListMissingPeers(b *testing.B) {
 		protocol.EncodeResponse(&protocol.Response{ArtifactPeers: answer})
 	}
 }
+
+// newJoinedFixture returns a site in which each of artifactCount artifacts has one publication for each of joinCount members.
+func newJoinedFixture(t ledgertest.TestingT, artifactCount, joinCount int) *fixture {
+	f := newFixture(t)
+	for i := range artifactCount {
+		name, data := artifact.Name(fmt.Sprint("s00/map", i)), []byte("map")
+		version := protocol.Version{Name: "v1", Size: uint32(len(data)), Digest: message.ComputeDigest(data)}
+		f.stampAndApply(&Command{Request: &protocol.Request{Nonce: uint64(1000 + i), Operation: &protocol.StoreVersion{Artifact: name, Version: version, Payload: data}}, MaxArtifactBytes: f.limits.MaxArtifactBytes})
+		f.mustSubmit(&protocol.Request{Operation: &protocol.Assign{Artifact: name, ID: "all", To: "class=tugger", Version: "v1"}})
+	}
+	for i := range joinCount {
+		enrollment := &protocol.Enroll{Name: fmt.Sprint("tugger-", i), Class: "tugger"}
+		copy(enrollment.PublicKey[:], enrollment.Name)
+		f.mustSubmit(&protocol.Request{Operation: enrollment})
+	}
+	return f
+}
+
+func TestRosterChangeVisitsNoUnchangedPublication(t *testing.T) {
+	countAllocations := func(joinCount int) float64 {
+		f := newJoinedFixture(t, 2, joinCount)
+		return testing.AllocsPerRun(5, func() {
+			f.Artifacts.Basis.RosterVersion = 0
+			f.Artifacts.PublishArtifacts()
+		})
+	}
+	if few, many := countAllocations(5), countAllocations(50); many > few {
+		t.Errorf("a change of the roster makes %v allocations after 50 enrollments, expected at most the %v after 5", many, few)
+	}
+}
+
+func BenchmarkRelabelBesideArtifacts(b *testing.B) {
+	f := newJoinedFixture(b, 64, 500)
+	for i := 0; b.Loop(); i++ {
+		f.mustSubmit(&protocol.Request{Operation: &protocol.SetLabels{Name: "tugger-0", Set: map[string]string{"shift": fmt.Sprint(i)}}})
+	}
+}

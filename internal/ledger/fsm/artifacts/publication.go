@@ -69,22 +69,54 @@ func (r *Registry) groupOffers(a *Artifact) (groups []versionGroup) {
 		if a.findContent(group.Version.Digest) == nil {
 			continue
 		}
-		group.members = group.members.Difference(unknown)
+		if group.members = group.members.Difference(unknown); group.members.IsEmpty() {
+			continue
+		}
 		if position := searchGroup(groups, &group.Version); position >= 0 {
-			groups[position].members.AddAll(group.members)
+			groups[position].members = groups[position].members.Union(group.members)
 		} else {
-			groups = append(groups, versionGroup{version: group.Version, members: group.members.Clone()})
+			groups = append(groups, versionGroup{version: group.Version, members: group.members})
 		}
 	}
 	return groups
+}
+
+// derivation is what the publications of an artifact were last made to match. Each enrollment adds a publication, so a change
+// of the roster must not visit all of them unless it supersedes one.
+type derivation struct {
+	offers     []versionGroup
+	live       memberset.Set
+	voidNumber uint64
+}
+
+// listAdditions returns the offers of next that d, which may be nil, lacks. isExtension is false unless next keeps every offer and member of d.
+func (d *derivation) listAdditions(next *derivation) (added []versionGroup, isExtension bool) {
+	if d == nil || d.voidNumber != next.voidNumber || !d.live.IsSubsetOf(next.live) {
+		return nil, false
+	}
+	added = slices.Clone(next.offers)
+	for _, offer := range d.offers {
+		position := searchGroup(added, &offer.version)
+		if position < 0 || !offer.members.IsSubsetOf(added[position].members) {
+			return nil, false
+		}
+		added[position].members = added[position].members.Difference(offer.members)
+	}
+	return added, true
 }
 
 // updatePublications gives each member its assigned version as its last message. Those in repeated get a new one.
 func (r *Registry) updatePublications(a *Artifact, repeated memberset.Set) {
 	r.latchFailures(a, repeated)
 	a.clearUnknown(repeated)
-	unsent := r.groupOffers(a)
-	withdrawn, superseded, isChanged := r.supersedePublications(a, unsent, repeated)
+	next := derivation{offers: r.groupOffers(a), live: r.store.Own.Index.Live(), voidNumber: r.store.History.VoidNumber}
+	var withdrawn memberset.Set
+	var superseded []uint64
+	unsent, isExtension := r.derivations[a.Plan.Artifact].listAdditions(&next)
+	if isExtension = isExtension && repeated.IsEmpty(); !isExtension {
+		unsent = slices.Clone(next.offers)
+		withdrawn, superseded = r.supersedePublications(a, unsent, repeated)
+	}
 	// A history that replaces another may have an old plan. Its origin can replace that during the hold.
 	for _, group := range unsent {
 		if !group.members.IsEmpty() && r.store.Phase.IsServing() {
@@ -102,29 +134,26 @@ func (r *Registry) updatePublications(a *Artifact, repeated memberset.Set) {
 	for _, number := range superseded {
 		r.store.ExpireMessage(r.store.FindNumberedEntry(number))
 	}
-	if isChanged {
+	if !isExtension {
 		a.dropOldPublications()
+	}
+	if delete(r.derivations, a.Plan.Artifact); r.store.Phase.IsServing() {
+		r.derivations[a.Plan.Artifact] = &next
 	}
 }
 
 // supersedePublications leaves in unsent only the members that lack a valid message. It returns the members whose message is
-// no longer valid for them but stays retained, and the messages that are valid for no member. It modifies the sets of unsent.
-func (r *Registry) supersedePublications(a *Artifact, unsent []versionGroup, repeated memberset.Set) (withdrawn memberset.Set, superseded []uint64, isChanged bool) {
+// no longer valid for them but stays retained, and the messages that are valid for no member.
+func (r *Registry) supersedePublications(a *Artifact, unsent []versionGroup, repeated memberset.Set) (withdrawn memberset.Set, superseded []uint64) {
 	live := r.store.Own.Index.Live()
 	for i := range a.Publications {
 		p := &a.Publications[i]
 		// A device may have a later message of a lost history, and its claim of that covers this one too.
 		isVoid := p.Number <= r.store.History.VoidNumber
-		position := searchGroup(unsent, &p.Version)
-		// Each enrollment adds a publication, and each change of the roster visits all. So an unchanged one allocates nothing.
-		if position >= 0 && !isVoid && p.Members.IsSubsetOf(unsent[position].members) && !p.Members.Intersects(repeated) && p.Former.IsSubsetOf(live) {
-			unsent[position].members.RemoveAll(p.Members)
-			continue
-		}
 		var kept memberset.Set
-		if isChanged = isChanged || isVoid || !p.Members.IsEmpty() || !p.Former.IsSubsetOf(live); position >= 0 && !isVoid {
+		if position := searchGroup(unsent, &p.Version); position >= 0 && !isVoid {
 			kept = p.Members.Intersection(unsent[position].members).Difference(repeated)
-			unsent[position].members.RemoveAll(kept)
+			unsent[position].members = unsent[position].members.Difference(kept)
 		}
 		leaving := p.Members.Difference(kept).Intersection(live)
 		if !kept.IsEmpty() {
@@ -136,7 +165,7 @@ func (r *Registry) supersedePublications(a *Artifact, unsent []versionGroup, rep
 			p.Former = nil
 		}
 	}
-	return withdrawn, superseded, isChanged
+	return withdrawn, superseded
 }
 
 // dropOldPublications keeps the last maxFormerCount superseded messages of each member, and the claims of tracked members.

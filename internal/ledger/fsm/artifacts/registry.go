@@ -100,11 +100,13 @@ type Registry struct {
 	observer messages.Observer
 	// changeCount counts the changes of plans and rollouts since this replica has built the state. Nothing replicated depends on it.
 	changeCount uint64
+	// derivations only saves work: a replica without it reaches the same state.
+	derivations map[artifact.Name]*derivation
 }
 
 // NewRegistry returns a registry without artifacts.
 func NewRegistry(store *messages.Store, memberRegistry *members.MemberRegistry, observer messages.Observer) *Registry {
-	return &Registry{store: store, members: memberRegistry, observer: observer}
+	return &Registry{store: store, members: memberRegistry, observer: observer, derivations: map[artifact.Name]*derivation{}}
 }
 
 // GetChangeCount returns a number that increases with each change of a plan or a rollout.
