@@ -3,6 +3,8 @@
 **Problem.** The only brake on a bad map was to expire its message, which cannot be undone. An operator asked for waves, a soak, a failure budget,
 a night window, and for all of it to outlive the terminal. The options below were compared by reasoning, and only the chosen ones were built.
 
+[A later decision](rollout-evidence.md) has replaced the soak, the completion and the behaviour after a loss of history.
+
 A rollout is an assignment of an [artifact](artifacts.md) with a *stage*: its waves, how many have started, and whether it is open. The origin changes the stage
 as it changes any plan, so the copying, the revisions and the behaviour after a loss of history are those of artifacts.
 
