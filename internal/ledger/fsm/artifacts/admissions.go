@@ -106,11 +106,11 @@ func (r *Registry) applyResend(a *Artifact, plan *protocol.Plan, resend *protoco
 	return repeated
 }
 
-// clearUnknown precedes a message with a version to members, after which they have none of a lost history.
-func (a *Artifact) clearUnknown(members memberset.Set) {
+// noteMessage accompanies a message with a version to members. They then have none of a lost history, and await no repetition.
+func (a *Artifact) noteMessage(members memberset.Set) {
 	for _, admitted := range a.Admissions {
-		if admitted.Unknown.Intersects(members) {
-			admitted.Unknown = admitted.Unknown.Difference(members)
+		if admitted.Unknown.Intersects(members) || admitted.Deferred.Intersects(members) {
+			admitted.Unknown, admitted.Deferred = admitted.Unknown.Difference(members), admitted.Deferred.Difference(members)
 			a.setAdmission(admitted)
 		}
 	}

@@ -108,7 +108,7 @@ func (d *derivation) listAdditions(next *derivation) (added []versionGroup, isEx
 // updatePublications gives each member its assigned version as its last message. Those in repeated get a new one.
 func (r *Registry) updatePublications(a *Artifact, repeated memberset.Set) {
 	r.latchFailures(a, repeated)
-	a.clearUnknown(repeated)
+	a.noteMessage(repeated)
 	next := derivation{offers: r.groupOffers(a), live: r.store.Own.Index.Live(), voidNumber: r.store.History.VoidNumber}
 	var withdrawn memberset.Set
 	var superseded []uint64
@@ -124,7 +124,7 @@ func (r *Registry) updatePublications(a *Artifact, repeated memberset.Set) {
 			a.Publications = append(a.Publications,
 				publication{Number: e.Number, Serial: e.GetSerial(), Version: group.version, PublishedAt: r.store.Stamp.Wall, Members: group.members})
 			withdrawn.RemoveAll(group.members)
-			a.clearUnknown(group.members)
+			a.noteMessage(group.members)
 		}
 	}
 	if !withdrawn.IsEmpty() {

@@ -176,7 +176,7 @@ func (r *Registry) admitMembers(a *Artifact, members memberset.Set) {
 	if a.setAdmission(admitted); members.IsEmpty() {
 		return
 	}
-	a.clearUnknown(members)
+	a.noteMessage(members)
 	r.updatePublications(a, repeated)
 	r.store.RecordEvent(audit.Event{
 		Kind: audit.KindRollout, State: "admitted", Members: members, Detail: protocol.RolloutID{Artifact: a.Plan.Artifact, Start: staged.Rollout}.String(),
