@@ -8,4 +8,4 @@
 - **Fix:** The admission stores its failed members until a repetition, and its retried ones until they confirm that. The origin's record carries both through a recovery.
   A resume leaves the stage closed until every site concerned has reported on it, within the budget.
 - **Cost:** A resume waits for a silent site. A refusal that a later start no longer makes still needs a `retry`.
-- **Tests:** `TestFailureStaysInTheBudget`, `TestResumeBeyondTheBudgetAdmitsNoDevice`, `TestAnsweredRetryHoldsNoWaveAfterARestart`
+- **Tests:** `TestFailureStaysInTheBudget`, `TestResumeBeyondTheBudgetAdmitsNoDevice`, `TestAnsweredRetryHoldsNoWaveAfterARestart`, `TestDeviceThatWasPinnedDuringARetryFailsAgain`

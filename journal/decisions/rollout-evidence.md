@@ -15,7 +15,7 @@ The test runs the real state machine and distributor of three sites, without con
 | 0.4.0 | 300 | 257 |
 | The first version of this design | 3,000 | 5: a retried device that held its rollout after a restart (4), and a case that the model lacked (1) |
 | The second | 10,000 | 6, all from the test: its bound on a soak's delay (3), a fault within one poll (2), and a transfer that the ledger rightly refused (1) |
-| The final one | 10,000 new ones | RESULT |
+| The third | 10,000 new ones | 1: a device that was pinned during a retry failed again, and held the rollout instead of failing it |
 
 It has no latency, windows, percentages or level `applied`, and its origin loses no entry. `lab/systemtest` has single cases of most of those.
 

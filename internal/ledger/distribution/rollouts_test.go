@@ -129,6 +129,19 @@ func TestAnsweredRetryHoldsNoWaveAfterARestart(t *testing.T) {
 	f.requireRollout(protocol.RolloutRunning, 2)
 }
 
+func TestDeviceThatWasPinnedDuringARetryFailsAgain(t *testing.T) {
+	f, canary := newAssignedFleet(t)
+	canary.refusedVersion = "v2"
+	f.startRollout("v2", buildCanaryTerms(0))
+	f.assignVersion("x", "v1", "ring=a", 1)
+	f.changeRollout(protocol.RetryRollout)
+	f.changeRollout(protocol.PauseRollout)
+	f.removeAssignment("x")
+	if actual := f.describeArtifact().Rollouts[0].Waves[0]; actual != (protocol.WaveCounts{Failed: 1}) {
+		t.Errorf("the first wave has %+v, expected 1 failed device", actual)
+	}
+}
+
 func TestResumeBeyondTheBudgetAdmitsNoDevice(t *testing.T) {
 	f, canary := newAssignedFleet(t)
 	returning := []*testDevice{f.devices[0], f.devices[2*devicesPerSite]}
