@@ -194,7 +194,7 @@ func (o *operator) checkTokens() {
 	o.exportVariable("VIEWER", o.runCommandLine("kernwick tokens create viewer --dir fleet --action read"))
 	id := o.publishMessage("KERNWICK_TOKEN=$DOOR "+publishClosure, 0)
 	o.runExpecting(exitCodeError, "KERNWICK_TOKEN=$DOOR "+publishNotice+"site=rotterdam", "outside the senders")
-	o.runExpecting(exitCodeError, "KERNWICK_TOKEN=$DOOR "+publishClosure+" --to class=robot", "outside the sites")
+	o.runExpecting(exitCodeError, "KERNWICK_TOKEN=$DOOR "+strings.Replace(publishClosure, "site=rotterdam,", "", 1), "outside the sites")
 	o.runExpecting(exitCodeError, "KERNWICK_TOKEN=$VIEWER "+publishClosure, "needs one of [publish]")
 	o.runExpecting(exitCodeError, "KERNWICK_TOKEN=$VIEWER kernwick members move "+robot0+" --zone packing", "needs one of [position]")
 

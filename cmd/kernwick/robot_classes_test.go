@@ -1,6 +1,7 @@
 package main
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/kernwick/kernwick/cmd/internal/cli"
@@ -18,7 +19,7 @@ func TestNewClassNeedsADecisionAboutClearance(t *testing.T) {
 	o.runCommand("clearance "+id+" --zone z01", 0)
 	o.runCommand("sites settings s00 --class agv --robot --json", 0, `"robot_classes":["robot","agv"]`)
 	o.runCommand("clearance "+id+" --zone z01", exitCodePending, "agv-0")
-	o.runCommand("members enroll agv-2"+enroll+" --site s01", 1, "kernwick sites settings s01 --class agv --robot")
+	o.runCommand("members enroll agv-2"+strings.Replace(enroll, "s00", "s01", 1), 1, "kernwick sites settings s01 --class agv --robot")
 
 	path := apitest.WriteFleetFile(t, `
 classes: {tugger: {formats: [1], rate: 1Mbit, buffer: 64KiB, zone_state: true}}

@@ -59,7 +59,7 @@ func TestPackageTestReportsPlantedDefect(t *testing.T) {
 		{"immobilization ignores a later move", "TestCallFromBeforeALaterChangeIsRefused",
 			replacement{"internal/ledger/fsm/members/tickets.go", "ticketIndex < last.ActiveIndex", "false"}},
 		{"eviction raises no floor", "TestDelayedCopyOfAnEvictedCallIsRefused",
-			replacement{"internal/ledger/fsm/nonces.go", "t.floors[added.Class] = t.Results[queue[0]].Index", ""}},
+			replacement{"internal/ledger/fsm/nonces.go", "t.floors[added.Class] = max(t.floors[added.Class], t.Results[queue[0]].Index)", ""}},
 		{"purge raises no floor", "TestDelayedCopyOfAPurgedPublishIsRefused",
 			replacement{"internal/ledger/fsm/messages/expiry.go", "origin.PurgedNumber = max(origin.PurgedNumber, e.Number)", ""}},
 		{"replay is executed after the purge", "TestDelayedCopyOfAPurgedPublishIsRefused",
