@@ -41,6 +41,9 @@ func (s *State) applyOwnPosition(own *protocol.OwnPosition) *protocol.Error {
 		return err
 	}
 	reports, err := s.ListMemberReports(batch)
+	for i := range reports {
+		reports[i].IsOwn = true
+	}
 	if err == nil && !s.AddReports(request, batch, reports).IsEmpty() {
 		s.PublishLeaseTerms(index)
 	}

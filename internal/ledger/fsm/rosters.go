@@ -129,9 +129,11 @@ func (s *State) declareZones(zones []string) *protocol.Error {
 	if err := cmp.Or(roster.ValidateZones(next.Zones), roster.CheckZoneSpellings(s.Own.GetRoster().Zones, zones)); err != nil {
 		return protocol.NewError(protocol.Invalid, "zones", err)
 	}
+	added := next.Zones[len(s.Own.GetRoster().Zones):]
 	if err := s.growRoster(next); err != nil {
 		return err
 	}
+	s.RecordZoneDeclarations(added)
 	for _, origin := range s.Senders {
 		for _, zone := range zones {
 			if latest := origin.FindLatest(zone); latest != nil {

@@ -39,11 +39,16 @@ type Entry struct {
 	DisputedZones []string `cbor:"5,keyasint,omitempty"`
 	// Lookahead, unless 0, states that the member cannot leave Zones until that long after Deadline, which is not Never.
 	Lookahead time.Duration `cbor:"6,keyasint,omitempty"`
+	// TicketIndex is the last command that precedes the measurement. The entry says nothing of a zone that was declared later.
+	TicketIndex uint64 `cbor:"7,keyasint,omitempty"`
+	// IsOwn means that the member has reported it itself.
+	IsOwn bool `cbor:"8,keyasint,omitempty"`
 }
 
 // mergeWith returns an entry that promises no more than either e or later, and lasts as long as later.
 func (e Entry) mergeWith(later Entry) Entry {
 	merged := Entry{Deadline: min(e.Deadline, later.Deadline), Index: later.Index, Lookahead: min(e.Lookahead, later.Lookahead)}
+	merged.TicketIndex, merged.IsOwn = min(e.TicketIndex, later.TicketIndex), e.IsOwn || later.IsOwn
 	if len(e.Zones) > 0 && len(later.Zones) > 0 {
 		merged.Zones = uniteZones(e.Zones, later.Zones)
 	}
@@ -154,6 +159,20 @@ func (r Register) GetLookahead() time.Duration {
 		lookahead = min(lookahead, entry.Lookahead)
 	}
 	return lookahead
+}
+
+// GetTicketIndex returns the last command that precedes the measurement of every entry.
+func (r Register) GetTicketIndex() uint64 {
+	index := r.Latest.TicketIndex
+	for _, entry := range r.Earlier {
+		index = min(index, entry.TicketIndex)
+	}
+	return index
+}
+
+// LapseOwnReports returns the register without a valid entry that the member has reported itself.
+func (r Register) LapseOwnReports() Register {
+	return r.changeDeadlines(Lapsed, func(entry Entry) bool { return entry.IsOwn })
 }
 
 // LapseDeadlines returns the register after an unknown time has passed. Only entries without a deadline stay valid.

@@ -19,6 +19,9 @@ type siteOrder struct {
 	// UnknownNameIndex is shared by all names that the roster lacks. Only their removals raise it, so enrollments of
 	// different names never refuse each other.
 	UnknownNameIndex uint64 `cbor:"3,keyasint,omitempty"`
+	// ZoneIndexes has the zones that a command has declared, and is replaced, never modified. LastZoneIndex is its highest value.
+	ZoneIndexes   map[string]uint64 `cbor:"20,keyasint,omitempty"`
+	LastZoneIndex uint64            `cbor:"21,keyasint,omitempty"`
 }
 
 // IssueTicket names the applied state. now is a reading of the upper clock that is not in the future.

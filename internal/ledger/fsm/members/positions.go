@@ -137,7 +137,7 @@ func (s *MemberRegistry) DeclarePosition(index memberset.Index, zones []string, 
 	if s.GetSettings().PositionsNeverLapse {
 		deadline = position.Never
 	}
-	declared := position.Entry{Zones: position.NormalizeZones(zones), Deadline: deadline, Index: s.Tickets.Index, IsDeclared: true}
+	declared := position.Entry{Zones: position.NormalizeZones(zones), Deadline: deadline, Index: s.Tickets.Index, TicketIndex: s.Tickets.Index, IsDeclared: true}
 	s.Members.setPosition(index, position.Register{Latest: declared})
 }
 
@@ -166,10 +166,25 @@ func (s *MemberRegistry) MayReportPosition(index memberset.Index) bool {
 // LapseOwnPosition follows the grant of a member's key. The new holder may be another machine than the one that has
 // reported, and is not bound by its zones or its lookahead.
 func (s *MemberRegistry) LapseOwnPosition(index memberset.Index) {
+	register := s.Members.States[index].Position.LapseOwnReports()
 	if s.MayReportPosition(index) {
-		s.Members.setPosition(index, s.Members.States[index].Position.LapseDeadlines())
-		s.InvalidateClearances()
+		register = register.LapseDeadlines()
 	}
+	s.Members.setPosition(index, register)
+	s.InvalidateClearances()
+}
+
+// RecordZoneDeclarations follows the declaration of new zones, which no earlier measurement can list.
+func (s *MemberRegistry) RecordZoneDeclarations(added []string) {
+	if len(added) == 0 {
+		return
+	}
+	indexes := make(map[string]uint64, len(s.Order.ZoneIndexes)+len(added))
+	maps.Copy(indexes, s.Order.ZoneIndexes)
+	for _, zone := range added {
+		indexes[zone] = s.Tickets.Index
+	}
+	s.Order.ZoneIndexes, s.Order.LastZoneIndex = indexes, s.Tickets.Index
 }
 
 // SwitchLapsing follows a change of Settings.PositionsNeverLapse.
@@ -186,6 +201,8 @@ func (s *MemberRegistry) SwitchLapsing() {
 type memberReport struct {
 	index memberset.Index
 	zones []string
+	// IsOwn is that of position.Entry.
+	IsOwn bool
 }
 
 // ListMemberReports returns the reports by ascending index, or the error of the first invalid name in sorted order.
@@ -218,13 +235,13 @@ func (s *MemberRegistry) checkZones(parameter, name string, zones []string) *pro
 // It returns the members that have their first reported position, which may end their parking.
 func (s *MemberRegistry) AddReports(request *protocol.Request, batch *protocol.SetPositions, reports []memberReport) (located memberset.Set) {
 	// A stated ttl holds even if a later setting has switched lapsing off.
-	entry := position.Entry{Deadline: position.Never, Index: s.Tickets.Index, Lookahead: batch.Lookahead}
+	entry := position.Entry{Deadline: position.Never, Index: s.Tickets.Index, TicketIndex: request.Ticket.Index, Lookahead: batch.Lookahead}
 	if batch.RequiresLapsing() || !s.GetSettings().PositionsNeverLapse {
 		entry.Deadline = position.Time(ComputeTicketDeadline(request, cmp.Or(batch.TTL, protocol.DefaultPositionTTL)))
 	}
 	for _, report := range reports {
 		member := &s.Members.States[report.index]
-		entry.Zones = report.zones
+		entry.Zones, entry.IsOwn = report.zones, report.IsOwn
 		// A move within the union of concurrent reports changes no zone of the position.
 		differsFromLatest := !slices.Equal(entry.Zones, member.Position.Latest.Zones)
 		previous, previousZones := member.Position, member.Zones
@@ -259,7 +276,8 @@ func (s *MemberRegistry) invalidateForReport(member *MemberState, previous posit
 	deadline := previous.GetDeadline()
 	isRenewal := len(previousZones) > 0 && len(member.Zones) > 0 && member.Position.GetLookahead() == previous.GetLookahead() &&
 		ledgertime.Upper(deadline) > s.Stamp.Upper+ledgertime.Upper(horizon) && member.Position.GetDeadline() >= deadline
-	if !isRenewal || member.Immobilization != nil || member.IsOffSite || !member.WasLocated {
+	precedesZone := min(previous.GetTicketIndex(), member.Position.GetTicketIndex()) < s.Order.LastZoneIndex
+	if !isRenewal || precedesZone || member.Immobilization != nil || member.IsOffSite || !member.WasLocated {
 		s.InvalidateClearances()
 		return
 	}

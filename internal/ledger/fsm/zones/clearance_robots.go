@@ -50,10 +50,14 @@ func (e *evaluation) evaluateRobots(zone string, robots memberset.Set) (clearanc
 		e.lastLapse = max(e.lastLapse, s.GetPositionDeadline(index))
 	}
 	clearance = &protocol.Clearance{Total: e.inZone.Len(), Robots: e.inZone, ValidFor: protocol.MaxClearanceValidity}
+	declaredIndex := s.Order.ZoneIndexes[zone]
 	validUntil, changeAt, provisionalCount := e.upper+ledgertime.Upper(protocol.MaxClearanceValidity), monotonic.Never, 0
 	for index := range robots.All() {
 		member, name := &s.Members.States[index], s.Own.GetRoster().Members[index].Name
 		positionCause := s.FindPositionCause(index, e.upper)
+		if positionCause == "" && member.Position.GetTicketIndex() < declaredIndex && !e.inZone.Contains(index) {
+			positionCause = protocol.CausePositionsStale // It was measured when no report could list the zone.
+		}
 		robot, cause := e.describeRobot(index, e.getLocation(index, positionCause))
 		switch verdict := e.judgeRobot(e.now, &robot); verdict {
 		case permit.Confirmed, permit.KeptOut, permit.Stopped:
