@@ -72,12 +72,12 @@ func findUnseenClosure(t *testing.T, isNodeReleased bool, stallExcess time.Durat
 }
 
 func TestRobotOfAnEarlierReleaseCanReadTheClosureThatItConfirms(t *testing.T) {
-	expectFailureOnlyWithTrigger(t, "state-gap", func(isNodeReleased bool) error {
+	t.Parallel()
+	for _, isNodeReleased := range []bool{false, true} {
 		for stallExcess := time.Duration(0); stallExcess < 400*time.Millisecond; stallExcess += 25 * time.Millisecond {
 			if symptom := findUnseenClosure(t, isNodeReleased, stallExcess); symptom != nil {
-				return symptom
+				t.Fatalf("released node: %t, stall of %v more: %v", isNodeReleased, stallExcess, symptom)
 			}
 		}
-		return nil
-	})
+	}
 }

@@ -142,6 +142,10 @@ func TestZoneDeclaredAfterItsClosureCanBecomeClear(t *testing.T) {
 	f.mustSubmit(&protocol.Request{Operation: &protocol.DeclareZones{Zones: []string{"dock"}}})
 	f.setPosition("s00-robot-0", "dock")
 	f.mergeFacts("s00", ledgertest.NewFact(query.ID, receipt.Delivered, 0, ledgertest.Robot0))
+	f.expectClearance(query, "positions_stale robot-0:restarted robot-1:positions_stale robot-2:positions_stale robot-3:positions_stale")
+	for _, name := range []string{"s00-robot-1", "s00-robot-2", "s00-robot-3"} {
+		f.setPosition(name, "z1")
+	}
 	f.expectClearance(query, "robot-0:restarted")
 	f.mergeFacts("s00", ledgertest.NewFact(query.ID, receipt.Delivered, 1, ledgertest.Robot0))
 	f.expectClearance(query, "clear")

@@ -2,11 +2,13 @@ package zones
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
+	"github.com/kernwick/kernwick/internal/ledger/permit"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -259,13 +261,39 @@ func (s *ZoneRegistry) expireSuperseded(maxBytes int) {
 			keptBytes += int(e.Header.Size)
 		}
 	}
-	expiredCount := len(numbers) - keptCount
-	for _, number := range numbers[:expiredCount] {
-		if e := s.FindNumberedEntry(number); e != nil {
-			s.ExpireMessage(e)
+	if keptCount == len(numbers) {
+		return
+	}
+	expiredCount, firstKept := 0, s.findFirstGaplessSequence()
+	for ; expiredCount < len(numbers)-keptCount; expiredCount++ {
+		e := s.FindNumberedEntry(numbers[expiredCount])
+		if e == nil {
+			continue
+		} else if e.Header.Sequence >= firstKept && e.Header.Sender == zonestate.GetStateSender(s.SiteName) {
+			break
 		}
+		s.ExpireMessage(e)
 	}
 	s.Zones.Superseded = slices.Delete(numbers, 0, expiredCount)
+}
+
+// findFirstGaplessSequence returns the state from which on none may expire yet. A node without state deltas, as in 0.2.0
+// and 0.3.0, hides a confirmed state behind the gap of a later one. So it gets no such gap while its application may
+// hold a permit from before a closure.
+func (s *ZoneRegistry) findFirstGaplessSequence() uint64 {
+	var limits permit.Limits
+	for index := range s.Zones.Subscribers.Intersection(s.Own.Index.Live()).All() {
+		if member := &s.Members.States[index]; member.Capabilities != nil && !member.Capabilities.HasStateDeltas {
+			limits = limits.MergeWith(member.Permit.Limits).MergeWith(member.Permit.ComputeFormerLimits(&s.Commits))
+		}
+	}
+	first, permitTime := uint64(math.MaxUint64), ledgertime.AddClockMargin(limits.MaxStaleness)
+	for i := range s.Zones.Zones {
+		if z := &s.Zones.Zones[i]; z.IsClosed() && s.Commits.GetMinAge(z.ClosedMark) < permitTime {
+			first = min(first, z.FirstSequence)
+		}
+	}
+	return first
 }
 
 // RepeatState has the state sent to every subscriber again.
