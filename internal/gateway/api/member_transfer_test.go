@@ -64,7 +64,7 @@ func TestTransferKeepsALabelThatChangesBeforeItsRemoval(t *testing.T) {
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	requireNoError(t, err)
 	go func() {
-		_ = api.ServeListener(t.Context(), listener, relabeling, node, slog.New(slog.DiscardHandler), nil)
+		_ = api.ServeListener(t.Context(), listener, relabeling, node, slog.New(slog.DiscardHandler))
 	}()
 	transferring, err := client.New(client.Config{Addresses: []string{"http://" + listener.Addr().String()}, Token: fleet.AdminToken})
 	requireNoError(t, err)
