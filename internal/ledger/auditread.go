@@ -6,6 +6,7 @@ import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/audit"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
+	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
 // maxForwardedReadCount bounds the audit queries that wait for other voters.
@@ -22,7 +23,7 @@ func (r *Replica) openAuditLog() {
 	config := &r.config
 	r.forwardedReads = map[uint64]*protocol.Call{}
 	r.auditLog = audit.NewLog(audit.Config{
-		FS: config.FS, Submit: config.Submit, WallTime: config.WallTime, Logger: config.Logger,
+		FS: store.WithoutReserve(config.FS), Submit: config.Submit, WallTime: config.WallTime, Logger: config.Logger,
 		Retention: config.Limits.AuditRetention, MaxBytes: int64(config.Limits.MaxAuditBytes),
 		ListLosses: func() []audit.Loss { return r.state.Losses },
 	})

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/fsm"
@@ -32,6 +33,24 @@ func (r *Replica) ObservePayloadStoreFailure(now monotonic.Time, voter string) {
 
 func (r *Replica) hasPayloadStoreFailed(now monotonic.Time, voter string) bool {
 	return r.leadership != nil && isRecent(now, r.leadership.payloadStoreFailedAt[voter])
+}
+
+// CheckDiskSpace refuses a payload below the priority safety while no majority can store payloads.
+// The rest of the voters' reserves then stays for closures, expiries and elections.
+func (r *Replica) CheckDiskSpace(now monotonic.Time, request *protocol.Request) *protocol.Error {
+	if r.leadership == nil || len(r.leadership.payloadStoreFailedAt) == 0 {
+		return nil
+	}
+	if content := request.GetContent(); content.Size == 0 || content.Priority == message.Safety {
+		return nil
+	}
+	voters := r.QuorumVoters()
+	failed := slices.DeleteFunc(slices.Clone(voters), func(voter string) bool { return !r.hasPayloadStoreFailed(now, voter) })
+	if 2*len(failed) < len(voters) {
+		return nil
+	}
+	return protocol.Errorf(protocol.Unavailable, "", "the disks of voters %s are full or failing, so site %s accepts only safety messages",
+		strings.Join(failed, ", "), r.config.Site)
 }
 
 // ListRetainedPayloads returns one digest for each reference that the replica holds, except in the newer part of a very long history. It reads pages.

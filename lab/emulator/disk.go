@@ -45,6 +45,9 @@ func NewDisk(inner store.FS, node *NodeState, paths DiskPaths, hasPowerLoss bool
 	return disk
 }
 
+// GetReserve implements store.FS. The disk_full fault ignores a reserve, and a large fleet would preallocate gigabytes.
+func (d *Disk) GetReserve() *store.Reserve { return nil }
+
 // Freeze makes every later change fail, as if the node's process had been killed.
 func (d *Disk) Freeze() {
 	d.freezeMutex.Lock()

@@ -63,7 +63,7 @@ func (a *admission) admitBytes(isSafety bool) bool {
 	if isSafety {
 		limit *= 2
 	}
-	isAdmitted := a.log.Err() == nil && a.getBufferedBytes() < limit
+	isAdmitted := a.log.Err() == nil && (isSafety || a.log.GetSpaceError() == nil) && a.getBufferedBytes() < limit
 	a.isStalled = a.isStalled || !isAdmitted
 	a.hasDroppedSafety = a.hasDroppedSafety || isSafety && !isAdmitted
 	return isAdmitted
@@ -101,6 +101,8 @@ func (in *Inbox) resumeIfRecovered(now monotonic.Time) {
 	isDue := in.uplink.mustReattach || state.isStalled || state.backlogCost < state.resumeCost || in.uplink.isPartial != in.streams.hasManySenders()
 	if in.log.Err() != nil {
 		isDue = in.uplink.mustReattach // The relay must not count the lost data as held.
+	} else if in.log.GetSpaceError() != nil {
+		isDue = in.uplink.mustReattach || state.hasDroppedSafety && state.getBufferedBytes() < state.getBufferLimit()*3/2
 	} else if in.IsCongested() {
 		return
 	}
@@ -110,13 +112,17 @@ func (in *Inbox) resumeIfRecovered(now monotonic.Time) {
 }
 
 // IsCongested reports whether half of the write buffer is used. A source that
-// pauses meanwhile never has data dropped for lack of buffer.
+// pauses meanwhile never has data dropped for lack of buffer. On a full disk it must not pause, since safety messages still fit.
 func (in *Inbox) IsCongested() bool {
-	return in.admission.getBufferedBytes() >= in.admission.getBufferLimit()/2
+	bufferedBytes := in.admission.getBufferedBytes()
+	if in.log.GetSpaceError() != nil {
+		bufferedBytes -= in.log.PostponedBytes()
+	}
+	return bufferedBytes >= in.admission.getBufferLimit()/2
 }
 
 // IsStorageFailed reports whether the disk is full or failing, or the application's backlog is at its bound.
 func (in *Inbox) IsStorageFailed() bool {
-	return in.log.Err() != nil || in.reader.failures.isDiskFailing || in.admission.hasTooManySenders ||
+	return in.log.Err() != nil || in.log.GetSpaceError() != nil || in.transfers.space.lacksSpace || in.reader.failures.isDiskFailing || in.admission.hasTooManySenders ||
 		in.admission.backlogCost >= in.config.MaxBacklog || in.admission.resumeCost > 0
 }

@@ -139,7 +139,7 @@ func (v *resolver) resolveGap(s *stream) bool {
 // storeGap resolves a gap that follows the resolved serial.
 func (v *resolver) storeGap(s *stream, gap *wire.Gap) {
 	v.scratch = gap.Append(v.scratch[:0])
-	v.appendToBacklog(s, &entry{serial: getGapEnd(gap), gap: gap, record: v.log.Append(kindGap, v.scratch[1:])})
+	v.appendToBacklog(s, &entry{serial: getGapEnd(gap), gap: gap, record: v.log.AppendClass(store.ClassUrgent, kindGap, v.scratch[1:])})
 }
 
 // trimGap returns the part of gap between the resolved serial and the first

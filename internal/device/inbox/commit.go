@@ -140,7 +140,7 @@ func (in *Inbox) writeCheckpoint(now monotonic.Time) {
 	}
 	positions := in.appendCheckpoint()
 	in.commits.isSyncing = true
-	in.log.Sync(func(now monotonic.Time, err error) {
+	in.log.SyncClass(store.ClassEssential, func(now monotonic.Time, err error) {
 		in.commits.isSyncing = false
 		if err != nil {
 			in.commits.requestCheckpoint(now)

@@ -90,7 +90,7 @@ func (in *Inbox) startRebuild(now monotonic.Time, fetched *entry) {
 
 // advanceRebuilds runs one rebuild at a time, and only while the write buffer has room. That bounds the memory.
 func (in *Inbox) advanceRebuilds(now monotonic.Time) {
-	for len(in.transfers.rebuilds) > 0 && in.log.Err() == nil && !in.IsCongested() {
+	for len(in.transfers.rebuilds) > 0 && in.log.Err() == nil && in.log.GetSpaceError() == nil && !in.IsCongested() {
 		rebuilt := in.transfers.rebuilds[0]
 		filler := rebuilt.arrival.delta.filler
 		if rebuilt.blob.IsComplete() {

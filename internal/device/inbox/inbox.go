@@ -174,7 +174,7 @@ func (in *Inbox) Advance(now monotonic.Time) monotonic.Time {
 	if now >= in.writer.decoderRetryAt {
 		in.retryDecoders(now)
 	}
-	in.reclaimForSafety(now)
+	spaceAt := in.advanceSpace(now)
 	rereadAt := in.advanceRereads(now)
 	in.resumeIfRecovered(now)
 	in.advanceRebuilds(now)
@@ -184,6 +184,9 @@ func (in *Inbox) Advance(now monotonic.Time) monotonic.Time {
 		in.writeCheckpoint(now)
 		in.syncs.runningCount++
 		in.log.Sync(in.onSync)
+		if in.log.PostponedBytes() > 0 {
+			in.log.SyncClass(store.ClassUrgent, func(now monotonic.Time, _ error) { in.confirmDurableRecords(now) })
+		}
 	}
 	deadline := min(in.payloads.Advance(now), in.log.Advance(now))
 	in.uplink.advanceReplay(now)
@@ -192,7 +195,7 @@ func (in *Inbox) Advance(now monotonic.Time) monotonic.Time {
 	if now >= in.uplink.appliedAt {
 		in.uplink.sendClaims(false)
 	}
-	return min(deadline, rereadAt, in.syncs.dueAt, in.commits.dueAt, in.uplink.appliedAt, in.writer.decoderRetryAt, refetchRetryAt, in.uplink.replay.getDeadline())
+	return min(deadline, spaceAt, rereadAt, in.syncs.dueAt, in.commits.dueAt, in.uplink.appliedAt, in.writer.decoderRetryAt, refetchRetryAt, in.uplink.replay.getDeadline())
 }
 
 // IsWaitingForSync reports whether a sync is running and no transfer is open.
@@ -203,13 +206,19 @@ func (in *Inbox) IsWaitingForSync() bool {
 // IsSyncDue reports whether the next Advance starts a sync, because no further offer is announced.
 func (in *Inbox) IsSyncDue(now monotonic.Time) bool { return in.syncs.dueAt <= now }
 
-// finishSync is the only path to a Delivered claim, besides recovery.
 func (in *Inbox) finishSync(now monotonic.Time, err error) {
 	in.syncs.runningCount--
 	if err != nil {
 		in.syncs.requestSync(now) // The log paces the retries.
-		return
 	}
+	// A full disk fails the sync of the postponed records, and still stores the others.
+	if in.transfers.space.hasSyncFailed = err != nil; err == nil || in.log.Err() == nil {
+		in.confirmDurableRecords(now)
+	}
+}
+
+// confirmDurableRecords is the only path to a Delivered claim, besides recovery.
+func (in *Inbox) confirmDurableRecords(now monotonic.Time) {
 	isUrgent := in.confirmDurableEntries(now)
 	in.refetches.confirmRefetches(now)
 	in.results.finishSync()

@@ -1,34 +1,74 @@
 package inbox
 
 import (
-	"errors"
 	"slices"
-	"syscall"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/wire"
+	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
-// A partial payload can itself fill the disk. It is kept for resumption until it has expired or delays a safety message or a gap.
+// Unconfirmed payloads can themselves fill the disk. They are kept until they have expired, delay a safety message or a gap,
+// or have waited for fullDiskTimeout.
 
 func (in *Inbox) isDiskFull() bool {
-	err := in.log.Err()
-	return err != nil && (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT))
+	return store.IsNoSpace(in.log.Err()) || in.log.GetSpaceError() != nil
 }
 
-// reclaimForSafety discards the other partial payloads, once for each Attach, if a full disk delays a safety message or a gap.
-// The bases of deltas go first, for any message.
-func (in *Inbox) reclaimForSafety(now monotonic.Time) {
-	if len(in.bases.list) > 0 && in.isDiskFull() {
+// reclaimSpace returns when to call it again. The bases of deltas go first, for any message.
+func (in *Inbox) reclaimSpace(now monotonic.Time) monotonic.Time {
+	limit := &in.transfers.space
+	isSyncBlocked := limit.hasSyncFailed || in.log.Err() != nil
+	limit.hasSyncFailed = false
+	if len(in.bases.list) > 0 && (in.isDiskFull() || limit.lacksSpace) {
 		in.bases.discardBases(now)
 		for len(in.transfers.rebuilds) > 0 { // Each keeps the files of its base.
 			in.abandonDelta(now, in.transfers.rebuilds[0])
 		}
 	}
-	if state := &in.admission; in.isDiskFull() && !state.hasReclaimed && (state.hasDroppedSafety || in.resolver.hasUnsyncedSafety()) {
+	if !in.isDiskFull() {
+		limit.discardAt = 0
+		return monotonic.Never
+	}
+	if state := &in.admission; !state.hasReclaimed && (state.hasDroppedSafety || isSyncBlocked && in.resolver.hasUnsyncedSafety()) {
 		state.hasReclaimed = true
 		in.discardTransfers(now, in.streams.list, func(fetched *entry) bool { return !fetched.isSafety })
 	}
+	if in.log.GetSpaceError() == nil {
+		return monotonic.Never
+	}
+	if limit.discardAt == 0 {
+		limit.discardAt = now.Add(fullDiskTimeout)
+	} else if now >= limit.discardAt {
+		limit.discardAt, limit.isActive, limit.admitted = now.Add(fullDiskTimeout), true, nil
+		for _, s := range in.streams.active {
+			in.resolver.dropPostponedMessages(s)
+		}
+		in.discardTransfers(now, in.streams.active, (*entry).isLarge)
+	}
+	return limit.discardAt
+}
+
+// dropPostponedMessages forgets the large messages that wait for space, and so were never confirmed. A relay repeats them.
+func (v *resolver) dropPostponedMessages(s *stream) {
+	isDropped := func(e *entry) bool { return e.isLarge() && e.record != nil && v.log.IsPostponed(e.record) }
+	if offset := slices.IndexFunc(s.backlog[s.confirmedCount:], isDropped); offset >= 0 {
+		index := s.confirmedCount + offset
+		for _, later := range s.backlog[index:] {
+			v.admission.backlogCost -= later.getCost()
+		}
+		s.pending = append(slices.Clone(s.backlog[index:]), s.pending...)
+		s.backlog = slices.Delete(s.backlog, index, len(s.backlog))
+	}
+	s.pending = slices.DeleteFunc(s.pending, func(e *entry) bool {
+		if e.gap != nil {
+			s.gaps = append(s.gaps, *e.gap)
+		} else if !isDropped(e) {
+			return false
+		}
+		v.releaseEntry(e)
+		return true
+	})
 }
 
 // reclaimForGap discards the partial payloads in a gap that a full disk cannot store.

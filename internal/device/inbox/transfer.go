@@ -26,6 +26,7 @@ type transferTable struct {
 	uplink   *uplink
 	payloads *payload.Table
 	bases    *baseTable
+	space    spaceLimit
 
 	// acceptsDeltas means that the relay takes wire.DeltaWant. rebuilds has the entries whose delta is complete, oldest first.
 	acceptsDeltas bool
@@ -47,6 +48,9 @@ func (t *transferTable) startTransfers(s *stream) {
 			if s.openTransferCount >= t.getTransferLimit(candidate.blob.Size()) {
 				return
 			}
+			if !t.space.admitTransfer(s, candidate) {
+				return
+			}
 			t.openTransfer(candidate)
 		}
 	}
@@ -56,6 +60,7 @@ func (t *transferTable) openTransfer(e *entry) {
 	t.lastID += 2 // The link uses the odd ones for unordered messages.
 	t.byID[t.lastID], e.arrival.transferID = e, t.lastID
 	e.arrival.stream.openTransferCount++
+	e.applyClass()
 	e.arrival.delta = t.chooseDelta(e)
 	t.sendWant(e)
 }

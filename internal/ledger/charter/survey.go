@@ -238,5 +238,8 @@ func (s *Survey) chooseCondition(voters, absent []string) (_ Condition, advice s
 		return NeedsRecovery, fmt.Sprintf("voters %s have an empty, copied or damaged disk, and a cold start needs every original one; run %s",
 			unusable, recoverCommand)
 	}
-	return Waiting, "its voters have no leader yet; if that lasts, check their disks and that they reach each other, or run " + recoverCommand
+	if failed := s.selectNames(func(report *Report) bool { return report.IsStorageFailed && slices.Contains(voters, report.Name) }); len(failed) > 0 {
+		return Waiting, fmt.Sprintf("the disks of voters %s are full or failing; free space on them or repair them, and it resumes by itself", strings.Join(failed, ", "))
+	}
+	return Waiting, "its voters have no leader yet; if that lasts, check their disks and that they reach each other"
 }

@@ -15,6 +15,8 @@ const (
 	defaultSnapshotThresholdBytes = 4 << 20
 	// maxGrownThresholdBytes bounds the threshold that follows the size of the snapshot, because the log is in memory.
 	maxGrownThresholdBytes = 16 << 20
+	// fullDiskThresholdBytes keeps the log small while it takes its space from the reserve.
+	fullDiskThresholdBytes = 256 << 10
 	// maxPostponementFactor limits the log growth, in thresholds, while a follower catches up.
 	maxPostponementFactor = 3
 )
@@ -104,7 +106,11 @@ func (s *snapshotter) isSnapshotDue(now monotonic.Time) bool {
 }
 
 func (s *snapshotter) getSnapshotThreshold() int {
-	return max(s.thresholdBytes, min(int(s.storage.snapshot.size), maxGrownThresholdBytes))
+	thresholdBytes := s.thresholdBytes
+	if s.files.GetReserve().IsInUse() {
+		thresholdBytes = min(thresholdBytes, fullDiskThresholdBytes)
+	}
+	return max(thresholdBytes, min(int(s.storage.snapshot.size), maxGrownThresholdBytes))
 }
 
 // startSnapshot saves the applied state and then compacts the log.

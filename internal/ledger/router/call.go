@@ -78,7 +78,7 @@ func (r *Router) startCall(now monotonic.Time, site string, request *protocol.Re
 		newCall.request.Nonce = r.config.Random.Uint64()
 	}
 	if err := r.storeLargePayload(newCall); err != nil {
-		return rejectRequest(respond, protocol.Unavailable, "", fmt.Sprintf("gateway %s cannot store the payload: %v", r.config.Self.Name, err))
+		return r.rejectUnstoredPayload(respond, err)
 	}
 	newCall.route.calls[newCall.id] = newCall
 	if newCall.isStream() {

@@ -209,6 +209,7 @@ func (h *hostedLedger) RetainPayload(digest message.Digest, size uint32, inline 
 	blob := payloads.Store().Retain(digest, size)
 	h.holdings.addReference(digest)
 	if len(inline) == int(size) {
+		blob.MarkUrgent() // A snapshot waits for it.
 		blob.WriteVerified(inline)
 		payloads.NotifyWrite(blob)
 		return
@@ -241,7 +242,7 @@ func (h *hostedLedger) ReleasePayload(digest message.Digest) {
 }
 
 func (h *hostedLedger) SyncPayloads(done func(now monotonic.Time, err error)) {
-	h.router.config.Payloads.Store().Sync(done)
+	h.router.config.Payloads.Store().SyncUrgent(done)
 }
 
 func (h *hostedLedger) HandleFeedChange(site string) {

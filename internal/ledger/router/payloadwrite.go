@@ -1,6 +1,7 @@
 package router
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
@@ -34,6 +35,9 @@ type payloadWrite struct {
 	// cancelCall is set once the call has started.
 	cancelCall  func()
 	isCancelled bool
+	// isMeasuring is set until a very large payload is known to fit, or spaceErr is set.
+	isMeasuring bool
+	spaceErr    error
 }
 
 // getSender returns the empty sender unless the request is a publish.
@@ -48,6 +52,10 @@ func (r *Router) startPayloadWrite(site string, request *protocol.Request, respo
 	blob := r.config.Payloads.Store().Retain(request.GetContent().Digest, request.GetContent().Size)
 	started := &payloadWrite{site: site, request: *request, respond: respond, blob: blob}
 	r.payloadWrites, r.needsAdvance = append(r.payloadWrites, started), true
+	// Each attempt of a client would otherwise fill the disk for a moment, in which the site refuses other publishes.
+	if started.isMeasuring = blob.Size() > maxUnsyncedBytes && !blob.IsComplete(); started.isMeasuring {
+		r.config.Payloads.Store().CheckSpace(blob, func(err error) { started.isMeasuring, started.spaceErr, r.needsAdvance = false, err, true })
+	}
 	return func() {
 		started.isCancelled = true
 		if started.cancelCall != nil {
@@ -68,7 +76,11 @@ func (r *Router) advancePayloadWrites(now monotonic.Time) monotonic.Time {
 			continue
 		}
 		r.payloadWrites = slices.DeleteFunc(r.payloadWrites, func(other *payloadWrite) bool { return other == running })
-		if !running.isCancelled {
+		switch {
+		case running.isCancelled:
+		case running.spaceErr != nil:
+			r.rejectUnstoredPayload(running.respond, running.spaceErr)
+		default:
 			running.cancelCall = r.startCall(now, running.site, &running.request, running.respond)
 		}
 		running.request = protocol.Request{}
@@ -77,10 +89,17 @@ func (r *Router) advancePayloadWrites(now monotonic.Time) monotonic.Time {
 	return deadline
 }
 
+func (r *Router) rejectUnstoredPayload(respond func(*protocol.Response), cause error) (cancel func()) {
+	return rejectRequest(respond, protocol.Unavailable, "", fmt.Sprintf("gateway %s cannot store the payload: %v", r.config.Self.Name, cause))
+}
+
 // writeNextSlice reports whether the write has ended. It waits for the disk, so that the payload is not in memory twice.
 func (r *Router) writeNextSlice(now monotonic.Time, write *payloadWrite) (isFinished bool) {
 	payloads, content := r.config.Payloads, write.request.GetContent()
-	if write.blob.IsComplete() || write.offset == len(content.Data) || payloads.Store().Err() != nil {
+	if write.isMeasuring {
+		return false
+	}
+	if write.spaceErr != nil || write.blob.IsComplete() || write.offset == len(content.Data) || payloads.Store().Err() != nil {
 		return true
 	}
 	if now >= write.resumeAt && (content.Priority == message.Safety || payloads.Store().UnsyncedBytes() < maxUnsyncedBytes) {

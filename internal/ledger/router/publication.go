@@ -114,6 +114,11 @@ func (r *Router) advancePublication(now monotonic.Time, pendingPublish *publicat
 		rejectRequest(pendingPublish.respond, protocol.NotLeader, "", "leadership changed before the publish was ordered")
 		return
 	}
+	if err := replica.CheckDiskSpace(now, &pendingPublish.request); err != nil {
+		pendingPublish.cancel()
+		rejectRequest(pendingPublish.respond, err.Code, err.Parameter, err.Detail)
+		return
+	}
 	r.checkResolveTimeouts(now, pendingPublish)
 	if r.stageOnMajority(now, pendingPublish) && len(pendingPublish.unresolvedSites) == 0 {
 		pendingPublish.cancel()

@@ -138,6 +138,9 @@ func (r *Router) serveRequest(now monotonic.Time, site string, request *protocol
 	if hosted == nil || !hosted.replica.IsLeader() {
 		return rejectRequest(respond, protocol.NotLeader, "", r.config.Self.Name+" does not lead the ledger of site "+site)
 	}
+	if err := hosted.replica.CheckDiskSpace(now, request); err != nil {
+		return rejectRequest(respond, err.Code, err.Parameter, err.Detail)
+	}
 	if publish := request.AsPublish(); publish != nil {
 		if publish.Size > protocol.MaxInlinePayload {
 			if cancel := hosted.replica.RejectBeforeStaging(now, request, hosted.unaccepted.sumOtherBytes(now, publish.Digest), respond); cancel != nil {

@@ -232,7 +232,7 @@ func (r *Router) findOrOpenTransfer(now monotonic.Time, site string, step *proto
 }
 
 func (r *Router) addTransfer(now monotonic.Time, site string, id uint64) *transferSession {
-	session := &transferSession{id: id, site: site, usedAt: now, files: voterrecord.SelectFiles(r.config.FS, site)}
+	session := &transferSession{id: id, site: site, usedAt: now, files: store.WithoutReserve(voterrecord.SelectFiles(r.config.FS, site))}
 	r.transfers = append(r.transfers, session)
 	return session
 }

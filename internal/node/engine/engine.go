@@ -151,6 +151,7 @@ func New(now monotonic.Time, config Config) (*Engine, error) {
 	if err != nil {
 		return nil, err
 	}
+	config.FS.GetReserve().Allocate(config.getReserveBytes())
 	engine.inbox, err = inbox.Open(now, inbox.Config{
 		FS: engine.config.FS, Submit: engine.submitJob, Capabilities: config.Capabilities, Random: config.Random, Logger: config.Logger,
 		FindDecoder: config.FindDecoder, Site: config.Credentials.Certificate.Site,
@@ -174,6 +175,15 @@ func New(now monotonic.Time, config Config) (*Engine, error) {
 		return nil, errors.Join(err, engine.inbox.Close())
 	}
 	return engine, nil
+}
+
+// getReserveBytes leaves room for the compaction of a segment, and on a voter for a snapshot.
+func (c *Config) getReserveBytes() int64 {
+	const relayReserveBytes = 32 << 20
+	if c.Credentials.Certificate.Role == identity.Leaf {
+		return inbox.ComputeReserveBytes(c.Capabilities)
+	}
+	return relayReserveBytes
 }
 
 func (e *Engine) submitJob(work job.Job) { e.jobs = append(e.jobs, work) }

@@ -68,6 +68,8 @@ type assembly struct {
 	isComplete, isDeleted bool
 	// isRereadScheduled means that the blob is in Table.rereads.
 	isRereadScheduled bool
+	// isUrgent is the effect of MarkUrgent.
+	isUrgent bool
 }
 
 func (b *Blob) isCompact() bool { return b.assembly == nil }
@@ -138,6 +140,14 @@ func (b *Blob) GetMissingRanges() []wire.ByteRange {
 		missing = append(missing, wire.ByteRange{Start: start, End: b.size})
 	}
 	return missing
+}
+
+// CountMissingBytes returns the size of GetMissingRanges.
+func (b *Blob) CountMissingBytes() (total int64) {
+	for _, missing := range b.GetMissingRanges() {
+		total += int64(missing.End - missing.Start)
+	}
+	return total
 }
 
 // Write copies the bytes of data that are missing and within Size, and returns

@@ -56,12 +56,33 @@ func (e *extent) trimPrefix(body []byte) []byte { return body[len(body)-int(e.en
 func (b *Blob) closeExtent(closed *extent) {
 	prefix := extentPrefix{b.digest, b.size, closed.start}
 	b.table.prefix = prefix.appendTo(b.table.prefix[:0])
-	closed.record = b.table.log.Append(ExtentKind, b.table.prefix, closed.data)
+	class := store.ClassBulk
+	if len(b.unreadable) > 0 {
+		class = store.ClassEssential // The release of the unreadable records waits only for that class.
+	} else if b.isUrgent {
+		class = store.ClassUrgent
+	}
+	closed.record = b.table.log.AppendClass(class, ExtentKind, b.table.prefix, closed.data)
 	b.open = slices.DeleteFunc(b.open, func(other *extent) bool { return other == closed })
 	if len(b.open) == 0 {
 		b.open = nil
 	}
 	b.table.retainBuffer(b, closed)
+}
+
+// MarkUrgent gives the stored and the missing bytes store.ClassUrgent instead of store.ClassBulk.
+func (b *Blob) MarkUrgent() {
+	if b = b.resolveBlob(); b.record != nil {
+		b.table.log.PromoteRecord(b.record)
+		return
+	}
+	b.expandIfCompact()
+	b.isUrgent = true
+	for _, stored := range b.extents {
+		if stored.record != nil {
+			b.table.log.PromoteRecord(stored.record)
+		}
+	}
 }
 
 func (b *Blob) closeOpenExtents() {

@@ -146,6 +146,6 @@ func (b *Blob) encodeProof() []byte {
 func (b *Blob) appendProof() {
 	if len(b.extents) > 1 {
 		b.closeOpenExtents()
-		b.proof = b.table.log.Append(proofKind, b.encodeProof())
+		b.proof = b.table.log.AppendClass(store.ClassBulk, proofKind, b.encodeProof())
 	}
 }

@@ -3,6 +3,7 @@ package payload
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"log/slog"
 	"syscall"
 	"time"
@@ -120,9 +121,29 @@ func (s *Store) SetLossHandler(handleLoss func(*Blob)) { s.handleLoss = handleLo
 // Sync calls done, never before it returns, when every blob that is complete now is durable, or with an error.
 func (s *Store) Sync(done func(now monotonic.Time, err error)) { s.log.Sync(done) }
 
+// SyncUrgent is Sync for the blobs of MarkUrgent, which a full disk still takes.
+func (s *Store) SyncUrgent(done func(now monotonic.Time, err error)) {
+	s.log.SyncClass(store.ClassUrgent, done)
+}
+
+// CheckSpace calls done, never before it returns, with an error if the disk cannot take the missing bytes of blob. It then frees what it can.
+func (s *Store) CheckSpace(blob *Blob, done func(error)) {
+	s.log.MeasureSpace(func(now monotonic.Time, availableBytes int64) {
+		if neededBytes := blob.CountMissingBytes(); neededBytes > availableBytes {
+			s.log.RequestSpace(now)
+			done(fmt.Errorf("it needs %d bytes, and %d are free: %w", neededBytes, availableBytes, syscall.ENOSPC))
+		} else {
+			done(nil)
+		}
+	})
+}
+
+// Delete is Table.Discard, since no record of a Store makes another one obsolete.
+func (s *Store) Delete(digest message.Digest) { s.Discard(digest) }
+
 // Advance starts the jobs that are due and returns when to call it again.
 func (s *Store) Advance(now monotonic.Time) monotonic.Time {
-	if errors.Is(s.Err(), syscall.ENOSPC) {
+	if s.log.NeedsSpace() {
 		s.DeleteUnreferenced()
 	}
 	s.watchSync(now)
@@ -144,16 +165,18 @@ func (s *Store) watchSync(now monotonic.Time) {
 	s.isHung = s.syncDeadline != 0 && now > s.syncDeadline
 }
 
-// Err is not nil while the disk is failing. Written bytes then stay in memory.
-func (s *Store) Err() error { return s.log.Err() }
+// Err is not nil while the disk is failing or full. Written bytes then stay in memory.
+func (s *Store) Err() error { return cmp.Or(s.log.Err(), s.log.GetSpaceError()) }
 
 // CanWrite reports whether the store takes more bytes of a payload of that size. It does not while the disk is far behind.
 // A relay whose disk fails thus still forwards payloads, from memory, until its devices and subscribers have moved away.
 func (s *Store) CanWrite(size uint32) bool {
-	if s.Err() != nil {
-		return !s.IsCongested()
-	}
 	limitBytes := maxUnsyncedBytes
+	if s.log.Err() != nil {
+		return !s.IsCongested()
+	} else if s.log.GetSpaceError() != nil {
+		limitBytes = congestionBytes + reserveBytes
+	}
 	if size > storeBlockBytes {
 		limitBytes -= reserveBytes
 	}

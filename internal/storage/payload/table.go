@@ -222,14 +222,19 @@ func (t *Table) Release(now monotonic.Time, digest message.Digest) {
 
 // Delete drops a reference. After the last one, the blob is deleted without a
 // grace period, and leaves the disk when all records appended so far are durable.
-func (t *Table) Delete(digest message.Digest) {
+func (t *Table) Delete(digest message.Digest) { t.deleteReference(digest, t.log.Release) }
+
+// Discard is Delete without the wait, so it frees space even if no write succeeds.
+func (t *Table) Discard(digest message.Digest) { t.deleteReference(digest, t.log.Discard) }
+
+func (t *Table) deleteReference(digest message.Digest, release func(*store.Record)) {
 	switch blob := t.dropReference(digest); {
 	case blob == nil:
 	case t.isDeletionHeld():
 		blob.closeOpenExtents()
 		t.expiries = append(t.expiries, expiry{blob, t.graceEnds[blob]})
 	default:
-		t.deleteBlob(blob, t.log.Release)
+		t.deleteBlob(blob, release)
 	}
 }
 

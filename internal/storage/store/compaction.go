@@ -9,11 +9,18 @@ import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 )
 
+// On a full disk, a segment is compacted for minReclaimedBytes of garbage that are one in reclaimedDivisor of its bytes.
+const (
+	minReclaimedBytes = 64 << 10
+	reclaimedDivisor  = 8
+)
+
 // collectGarbage starts a job that deletes the dead segments, or else one that
 // copies records out of a mostly dead segment. Inactive segments therefore take
 // at most twice their live bytes plus two segments.
 func (l *Log) collectGarbage(now monotonic.Time) {
 	l.mayHaveGarbage, l.awaitedSegment = false, nil
+	l.finishWastefulSegment()
 	var dead []*segment
 	l.segments = slices.DeleteFunc(l.segments, func(candidate *segment) bool {
 		isDead := candidate != l.active && candidate.liveBytes == 0 && candidate.pinCount == 0
@@ -31,6 +38,32 @@ func (l *Log) collectGarbage(now monotonic.Time) {
 			l.copyRecords(source)
 		}
 	}
+}
+
+// isWorthReclaiming reports whether the reserve can take the live records of a segment of sizeBytes, and gets enough for it.
+func (l *Log) isWorthReclaiming(candidate *segment, sizeBytes int64) bool {
+	return l.reserve != nil && sizeBytes-candidate.liveBytes >= max(minReclaimedBytes, sizeBytes/reclaimedDivisor) &&
+		candidate.liveBytes <= max(l.reserve.sizeBytes.Load()*7/8, 0)
+}
+
+// finishWastefulSegment lets a full disk delete or compact the active segment too.
+func (l *Log) finishWastefulSegment() {
+	if l.active != nil && !l.isWriteRunning && l.NeedsSpace() && l.isWorthReclaiming(l.active, l.active.syncedBytes) {
+		l.active = nil
+	}
+}
+
+// RequestSpace makes NeedsSpace true for reclaimDuration. A full disk has that effect too, so that it is not full again at once.
+func (l *Log) RequestSpace(now monotonic.Time) {
+	l.mayHaveGarbage = l.mayHaveGarbage || !l.isSpaceNeeded
+	l.isSpaceNeeded, l.reclaimUntil = true, now.Add(reclaimDuration)
+}
+
+// NeedsSpace reports whether the log compacts all that is worth it. The owner should then discard what it can.
+func (l *Log) NeedsSpace() bool { return l.isSpaceNeeded || l.IsFull() }
+
+func (l *Log) hasUnwrittenCopies() bool {
+	return len(l.pending.pinned) > 0 || l.writing != nil && len(l.writing.pinned) > 0
 }
 
 func (l *Log) submitCompaction(run func(), finish func(monotonic.Time)) {
@@ -55,7 +88,11 @@ func (l *Log) deleteSegments(dead []*segment) {
 			}
 			failure = errors.Join(failure, segment.closeFile(), removeIfExists(l.config.FS, segment.name))
 		}
-	}, func(monotonic.Time) {
+		if l.reserve.IsInUse() {
+			l.reserve.Replenish() // Another program would take the space.
+		}
+	}, func(now monotonic.Time) {
+		l.postponed.checkAt = now
 		if failure != nil {
 			l.config.Logger.Warn("cannot delete a segment before the next start", "log", l.config.Name, "error", failure)
 		}
@@ -69,25 +106,34 @@ func removeIfExists(files FS, name string) error {
 	return nil
 }
 
-// findCompactionSource returns the segment with the lowest share of live bytes, if there is too much garbage.
+// findCompactionSource returns the segment with the lowest share of live bytes, if there is too much garbage or the disk is full.
 func (l *Log) findCompactionSource(now monotonic.Time) (source *segment) {
 	if l.err != nil {
 		return nil
 	}
 	var totalBytes, liveBytes int64
-	lowestShare := 0.5
+	lowestShare, isFull := 0.5, l.NeedsSpace()
+	if isFull {
+		lowestShare = 1
+	}
 	for _, candidate := range l.segments {
 		if candidate == l.active || now < candidate.compactableAt {
 			continue
 		}
 		// The lower bound accounts for the zero fill of a segment that ended early.
 		size := max(candidate.syncedBytes, min(zeroFillBytes, l.config.SegmentBytes))
+		if isFull {
+			if size = max(candidate.syncedBytes, candidate.fileBytes); !l.isWorthReclaiming(candidate, size) {
+				continue
+			}
+		}
 		totalBytes, liveBytes = totalBytes+size, liveBytes+candidate.liveBytes
 		if share := float64(candidate.liveBytes) / float64(size); share < lowestShare && candidate.pinCount == 0 {
 			source, lowestShare = candidate, share
 		}
 	}
-	if totalBytes <= 2*(liveBytes+l.config.SegmentBytes) || len(l.pending.pinned) > 0 {
+	// On a full disk, the copies of two segments may not fit together.
+	if !isFull && totalBytes <= 2*(liveBytes+l.config.SegmentBytes) || len(l.pending.pinned) > 0 || isFull && l.hasUnwrittenCopies() {
 		return nil
 	}
 	return source
@@ -119,6 +165,7 @@ func (l *Log) copyRecords(source *segment) {
 				record.detachFromSegment()
 			case !record.isReclaimed:
 				l.pending.addCopy(record, bodies[index])
+				l.pending.isDue = l.pending.isDue || l.NeedsSpace()
 			}
 		}
 	})

@@ -2,6 +2,11 @@ package store
 
 import "time"
 
+// For compaction.go.
+const (
+	reclaimDuration = 10 * time.Second
+)
+
 // For index.go.
 const (
 	// Verification of the indexed segments starts after verificationDelay, and takes one in each verificationInterval.
@@ -21,6 +26,11 @@ const (
 	backgroundDelay = time.Second
 	minRetryDelay   = 50 * time.Millisecond
 	maxRetryDelay   = time.Second
+)
+
+// For postponed.go.
+const (
+	spaceCheckInterval = 250 * time.Millisecond
 )
 
 // For reread.go.

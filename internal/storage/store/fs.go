@@ -24,6 +24,8 @@ type FS interface {
 	ReadUncached(name string, size int) ([]byte, error)
 	// SyncDirectory makes earlier Create, Rename and Remove calls durable.
 	SyncDirectory() error
+	// GetReserve returns the space that writes use once the disk is full, or nil. It does not block.
+	GetReserve() *Reserve
 	// Close releases the directory for another process. It does not close files.
 	Close() error
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/job"
@@ -39,6 +40,9 @@ type Config struct {
 // concurrent use. Only Open, Read and Close block; other I/O runs in jobs.
 type Log struct {
 	config Config
+	// reserve is that of config.FS. Without one, no record is postponed.
+	reserve   *Reserve
+	postponed postponement
 	// indexes is nil unless the log was opened with OpenIndexed.
 	indexes segmentIndexes
 
@@ -61,6 +65,8 @@ type Log struct {
 	// awaitedSegment is the next source of a compaction, if that has detached records.
 	awaitedSegment      *segment
 	mayHaveGarbage      bool
+	reclaimUntil        monotonic.Time
+	isSpaceNeeded       bool
 	isCompactionRunning bool
 	snapshotCount       int
 	corruptionCount     int
@@ -70,10 +76,21 @@ type Log struct {
 // Append adds a record whose body is the concatenation of parts, which it
 // copies. The record is readable at once, and durable after a successful Sync.
 func (l *Log) Append(kind byte, parts ...[]byte) *Record {
-	record := &Record{batch: l.pending, sequence: l.nextSequence, kind: kind}
+	return l.AppendClass(ClassEssential, kind, parts...)
+}
+
+// AppendClass is Append for a record that a full disk may postpone.
+func (l *Log) AppendClass(class Class, kind byte, parts ...[]byte) *Record {
+	record := &Record{sequence: l.nextSequence, kind: kind, class: class}
 	l.nextSequence++
-	body := l.pending.appendFrame(record, parts...)
-	record.offset = int64(len(l.pending.data) - len(body))
+	if l.postponed.sumBytes(class) > 0 {
+		body := slices.Concat(parts...)
+		record.size, record.checksum = uint32(len(body)), computeChecksum(body)
+		l.postponed.holdRecord(record, body)
+		l.postponed.records = append(l.postponed.records, record)
+		return record
+	}
+	body := l.pending.addRecord(record, parts...)
 	record.size, record.checksum = uint32(len(body)), computeChecksum(body)
 	return record
 }
@@ -88,7 +105,7 @@ func (l *Log) Read(record *Record, buffer []byte) ([]byte, error) {
 	return body, err
 }
 
-// Release makes record reclaimable once all records appended before this call
+// Release makes record reclaimable once all records of ClassEssential appended before this call
 // are durable. A later Open may return any subset of the released records.
 func (l *Log) Release(record *Record) {
 	if newest := l.findNewestBatch(); newest != nil {
@@ -100,18 +117,26 @@ func (l *Log) Release(record *Record) {
 
 // Discard is Release without the wait, so it frees space even on a full disk.
 func (l *Log) Discard(record *Record) {
+	l.postponed.forgetRecord(record)
 	record.detachFromSegment()
 	record.isReclaimed, l.mayHaveGarbage = true, true
 }
 
 // Sync calls done, never before it returns, when everything appended so far is
 // durable or an attempt to write it has failed. The next Advance starts the write.
-func (l *Log) Sync(done func(now monotonic.Time, err error)) {
+func (l *Log) Sync(done func(now monotonic.Time, err error)) { l.SyncClass(ClassBulk, done) }
+
+// SyncClass is Sync, but does not wait for the postponed records of a higher class.
+func (l *Log) SyncClass(class Class, done func(now monotonic.Time, err error)) {
+	if l.postponed.sumBytes(class) > 0 {
+		l.postponed.waiters, l.pending.isDue = append(l.postponed.waiters, waiter{class, done}), true
+		return
+	}
 	target := l.findNewestBatch()
 	if target == nil {
 		target = l.pending
 	}
-	target.waiters = append(target.waiters, done)
+	target.waiters = append(target.waiters, waiter{class, done})
 }
 
 // findNewestBatch returns the last batch with data that is not durable, or nil.
@@ -128,9 +153,9 @@ func (l *Log) IsDurable(record *Record) bool { return record.isDurable }
 // BufferedBytes returns the size of the data that is held in memory until it is durable.
 func (l *Log) BufferedBytes() int {
 	if l.writing == nil {
-		return len(l.pending.data)
+		return l.PostponedBytes() + len(l.pending.data)
 	}
-	return len(l.pending.data) + len(l.writing.data)
+	return l.PostponedBytes() + len(l.pending.data) + len(l.writing.data)
 }
 
 // Err returns the error of the last write or sync, or nil if it succeeded. The
@@ -151,13 +176,14 @@ func (l *Log) Advance(now monotonic.Time) monotonic.Time {
 	if l.isClosed {
 		return monotonic.Never
 	}
+	checkAt := l.advancePostponement(now)
 	if l.mayHaveGarbage && !l.isCompactionRunning {
 		l.collectGarbage(now)
 	}
 	if l.indexes != nil {
-		return min(l.advanceWrites(now), l.indexes.advanceIndexes(now))
+		return min(checkAt, l.advanceWrites(now), l.indexes.advanceIndexes(now))
 	}
-	return l.advanceWrites(now)
+	return min(checkAt, l.advanceWrites(now))
 }
 
 // Close writes buffered records, unless a write is running or failing, and

@@ -34,6 +34,7 @@ type MemFS struct {
 	readErr           error
 	isReadOnly        bool
 	hook              func(Operation, string)
+	space             memSpace
 }
 
 // directoryChange atomically removes one name, adds one, or both.
@@ -112,6 +113,7 @@ func (m *MemFS) Clone() *MemFS {
 		return copies[inode]
 	}
 	clone := NewMemFS()
+	clone.space = m.space.copyFor(clone)
 	for name, inode := range m.entries {
 		clone.entries[name] = copyInode(inode)
 	}
@@ -142,6 +144,7 @@ func (m *MemFS) Crash(random *rand.ChaCha8) *MemFS {
 		}
 	}
 	crashed := NewMemFS()
+	crashed.space = m.space.copyFor(crashed)
 	for _, name := range slices.Sorted(maps.Keys(entries)) {
 		crashed.entries[name] = entries[name].simulateCrash(survives)
 	}
@@ -150,9 +153,13 @@ func (m *MemFS) Crash(random *rand.ChaCha8) *MemFS {
 }
 
 // Size returns the total length of the files, in bytes.
-func (m *MemFS) Size() (total int64) {
+func (m *MemFS) Size() int64 {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	return m.sumFileBytes()
+}
+
+func (m *MemFS) sumFileBytes() (total int64) {
 	for _, inode := range m.entries {
 		total += int64(inode.data.size)
 	}
@@ -293,7 +300,15 @@ func (f *memFile) readContent(content *memContent, buffer []byte, offset int64) 
 	return count, nil
 }
 
-func (f *memFile) WriteAt(data []byte, offset int64) (count int, err error) {
+func (f *memFile) WriteAt(data []byte, offset int64) (int, error) {
+	for {
+		if count, err := f.writeContent(data, offset); !f.fs.GetReserve().shouldRetry(err, len(data)) {
+			return count, err
+		}
+	}
+}
+
+func (f *memFile) writeContent(data []byte, offset int64) (count int, err error) {
 	f.fs.lockFor(OperationWrite, f.name)
 	defer f.fs.mutex.Unlock()
 	if f.fs.isReadOnly {
@@ -304,6 +319,10 @@ func (f *memFile) WriteAt(data []byte, offset int64) (count int, err error) {
 	}
 	if f.fs.writeErr != nil {
 		data, err = data[:len(data)/2], newPathError(OperationWrite, f.name, f.fs.writeErr)
+	} else if fittingBytes := int64(f.inode.data.size) + f.fs.computeFreeBytes() - offset; fittingBytes <= 0 && len(data) > 0 {
+		return 0, newPathError(OperationWrite, f.name, syscall.ENOSPC)
+	} else if fittingBytes < int64(len(data)) && len(data) > 0 {
+		data, err = data[:fittingBytes], newPathError(OperationWrite, f.name, syscall.ENOSPC)
 	}
 	f.inode.data.write(data, int(offset))
 	f.inode.dirty = append(f.inode.dirty, span{int(offset), int(offset) + len(data)})

@@ -12,7 +12,7 @@ import (
 
 // Open reads a log and returns its records in append order. They are a prefix
 // of the appended records that includes all synced ones, without those that are
-// corrupt and without some of the released ones. The caller releases what it does not need.
+// corrupt or were postponed, and without some of the released ones. The caller releases what it does not need.
 //
 // The records are durable, unless Err is not nil: then Open could not copy those without proof
 // of a sync. If it could not find them on the device either, they are durable after the first successful Sync.
@@ -34,7 +34,7 @@ func recoverLog(config Config, indexes segmentIndexes, visitScanned func(*Record
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	log := &Log{config: config, indexes: indexes, pending: &batch{}, nextSegmentID: 1, nextSequence: 1, mayHaveGarbage: true}
+	log := &Log{config: config, reserve: config.FS.GetReserve(), indexes: indexes, pending: &batch{}, nextSegmentID: 1, nextSequence: 1, mayHaveGarbage: true}
 	state := recovery{log: log, visitScanned: visitScanned, records: map[uint64]*Record{}, unprovenBodies: map[*Record][]byte{}}
 	if err := state.loadSegments(); err != nil {
 		log.pending = &batch{}
@@ -143,6 +143,16 @@ func (r *recovery) addRecord(logSegment *segment, found scannedFrame, isDurable 
 // copyUnprovenRecords copies those records to a new segment. A failed sync of an earlier
 // process leaves them readable in the page cache, in a range that ext4 does not make durable even if it is written again.
 func (r *recovery) copyUnprovenRecords() {
+	var tailBytes int64
+	for _, tail := range r.unprovenTails {
+		tailBytes += int64(len(tail.content))
+	}
+	if tailBytes > 0 && r.log.reserve.Replenish() < tailBytes && r.verifyUnprovenTails() {
+		for record := range r.unprovenBodies {
+			record.isDurable = true // The copy could exhaust the reserve.
+		}
+		return
+	}
 	for _, record := range slices.SortedFunc(maps.Keys(r.unprovenBodies), compareSequences) {
 		r.log.pending.addCopy(record, r.unprovenBodies[record])
 	}

@@ -20,6 +20,7 @@ type OSFS struct {
 	path      string
 	directory *os.File
 	inventory *inventory
+	reserve   Reserve
 }
 
 // ErrDirectoryInUse means that another OSFS, of any process, holds the directory's lock.
@@ -44,10 +45,12 @@ func NewOSFS(directory string) (*OSFS, error) {
 	}
 	// An earlier process may have ended between a rename and its sync. A disk that fails here also fails the next write.
 	_ = file.Sync()
-	return &OSFS{
+	files := &OSFS{
 		path: path, directory: file,
 		inventory: &inventory{directory: inventoryEntry{path: path, id: id}, entries: map[string]*inventoryEntry{}},
-	}, nil
+	}
+	files.reserve.disk = files
+	return files, nil
 }
 
 // CreateDirectory creates path and its missing parents, and makes each new entry durable.
@@ -131,6 +134,9 @@ func (f *OSFS) openFile(name string, flags int) (File, error) {
 		return nil, err
 	}
 	file, err := os.OpenFile(path, flags, 0o600)
+	for f.reserve.shouldRetry(err, 0) {
+		file, err = os.OpenFile(path, flags, 0o600)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -139,7 +145,7 @@ func (f *OSFS) openFile(name string, flags int) (File, error) {
 		return nil, errors.Join(err, file.Close())
 	}
 	f.inventory.addEntry(entry)
-	return osFile{File: file, inventory: f.inventory, entry: entry}, nil
+	return osFile{File: file, inventory: f.inventory, entry: entry, reserve: &f.reserve}, nil
 }
 
 // Rename implements FS.
@@ -151,7 +157,11 @@ func (f *OSFS) Rename(oldName, newName string) error {
 	newPath := filepath.Join(f.path, newName)
 	isKnown := f.inventory.removeEntry(oldPath)
 	f.inventory.removeEntry(newPath)
-	if err = os.Rename(oldPath, newPath); err == nil && isKnown {
+	err = os.Rename(oldPath, newPath)
+	for f.reserve.shouldRetry(err, 0) {
+		err = os.Rename(oldPath, newPath)
+	}
+	if err == nil && isKnown {
 		f.inventory.addEntry(&inventoryEntry{path: newPath})
 	}
 	return err
@@ -177,7 +187,7 @@ func (f *OSFS) List() ([]string, error) {
 	entries, err := directory.ReadDir(-1) // The sort in os.ReadDir would add 10 KB to a robot's program.
 	var names []string
 	for _, entry := range entries {
-		if entry.Type().IsRegular() {
+		if entry.Type().IsRegular() && entry.Name() != ReserveFileName {
 			names = append(names, entry.Name())
 		}
 	}
@@ -200,6 +210,7 @@ type osFile struct {
 	*os.File
 	inventory *inventory
 	entry     *inventoryEntry
+	reserve   *Reserve
 }
 
 func (f osFile) ReadAt(buffer []byte, offset int64) (int, error) {
@@ -207,7 +218,11 @@ func (f osFile) ReadAt(buffer []byte, offset int64) (int, error) {
 }
 
 func (f osFile) WriteAt(data []byte, offset int64) (int, error) {
-	return aio.WriteAt(f.File, data, offset)
+	for {
+		if count, err := aio.WriteAt(f.File, data, offset); !f.reserve.shouldRetry(err, len(data)) {
+			return count, err
+		}
+	}
 }
 
 func (f osFile) Sync() error { return cmp.Or(aio.SyncData(f.File), f.inventory.verifyFiles()) }

@@ -38,4 +38,6 @@ func (p prefixFS) ReadUncached(name string, size int) ([]byte, error) {
 
 func (p prefixFS) SyncDirectory() error { return p.files.SyncDirectory() }
 
+func (p prefixFS) GetReserve() *Reserve { return p.files.GetReserve() }
+
 func (p prefixFS) Close() error { return nil }

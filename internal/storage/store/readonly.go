@@ -7,6 +7,8 @@ func WithoutWrites(files FS) FS { return readOnlyFS{files} }
 
 type readOnlyFS struct{ FS }
 
+func (readOnlyFS) GetReserve() *Reserve { return nil }
+
 func (readOnlyFS) Create(name string) (File, error) {
 	return nil, newPathError(OperationCreate, name, syscall.EROFS)
 }

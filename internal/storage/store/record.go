@@ -24,6 +24,9 @@ type Record struct {
 	kind        byte
 	isDurable   bool
 	isReclaimed bool
+	class       Class
+	// isPostponed means that the record waits for free space.
+	isPostponed bool
 }
 
 // Kind returns the kind that was passed to Append.

@@ -58,7 +58,7 @@ func IsDiskFailing(files FS) bool {
 }
 
 func isProbeFailure(err error) bool {
-	isRefusal := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EROFS) || errors.Is(err, fs.ErrPermission)
+	isRefusal := IsNoSpace(err) || errors.Is(err, syscall.EROFS) || errors.Is(err, fs.ErrPermission)
 	return IsMediaError(err) || err != nil && !isRefusal
 }
 

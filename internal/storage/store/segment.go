@@ -92,14 +92,10 @@ func (s *segment) startFile(open func(name string) (File, error)) error {
 	return err
 }
 
-// writeFrames stores frames at offset and syncs them. Zero fill stops at limit.
+// writeFrames stores up to maxSyncBytes of frames at offset and syncs them. Zero fill stops at limit.
 func (s *segment) writeFrames(frames []byte, offset, limit int64) error {
-	for ; len(frames) > maxSyncBytes; frames, offset = frames[maxSyncBytes:], offset+maxSyncBytes {
-		if err := s.writeFrames(frames[:maxSyncBytes], offset, limit); err != nil {
-			return err
-		}
-	}
-	if _, err := s.file.WriteAt(frames, offset); err != nil {
+	if count, err := s.file.WriteAt(frames, offset); err != nil {
+		s.fileBytes = max(s.fileBytes, offset+int64(count))
 		return err
 	}
 	s.meanWriteBytes += (len(frames) - s.meanWriteBytes) / meanWriteWeight
