@@ -66,8 +66,17 @@ func (c *Capture) WriteExport(output io.Writer) error {
 	if err != nil {
 		return err
 	}
+	truncationBytes, err := audit.ReadTruncationBytes(c.audit)
+	if err != nil {
+		return err
+	}
 	writer := export.NewWriter(output)
-	exported := fsm.Exporter{State: restored.FinishRestore(), WriteRecord: writer.WriteRecord}
+	exported := fsm.Exporter{State: restored.FinishRestore(), WriteRecord: func(record export.Record) {
+		if header, isHeader := record.(*export.Header); isHeader {
+			header.AuditTruncationBytes = truncationBytes
+		}
+		writer.WriteRecord(record)
+	}}
 	if err := exported.WriteState(); err != nil {
 		return err
 	}

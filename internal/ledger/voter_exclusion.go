@@ -113,13 +113,18 @@ func (s submission) submitExcludeVoter(e *protocol.ExcludeVoter) *protocol.Error
 // updateDesiredVoters passes desiredVoters to the group. During an exclusion, the other voters of the group stay as they are.
 func (r *Replica) updateDesiredVoters() {
 	voters := r.desiredVoters
-	if r.leadership != nil && len(r.leadership.exclusions) > 0 {
+	isExcluding := r.leadership != nil && len(r.leadership.exclusions) > 0
+	if isExcluding {
 		voters = slices.DeleteFunc(r.group.Voters(), func(voter consensus.Voter) bool {
 			return r.leadership.findExclusion(voter.Name) != nil || !r.isRosterVoter(voter.Name)
 		})
 	}
 	if err := r.group.SetDesiredVoters(voters); err != nil {
 		r.config.Logger.Error("cannot change the voters", "error", err)
+	} else if !isExcluding && len(r.state.LeavingVoters) > 0 {
+		r.group.SetLeavingVoters(slices.DeleteFunc(core.ListDesiredVoters(r.state.Own.GetRoster(), r.state.ListRosters()), func(voter consensus.Voter) bool {
+			return !slices.Contains(r.state.LeavingVoters, voter.Name)
+		}))
 	}
 }
 

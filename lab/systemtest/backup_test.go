@@ -215,3 +215,21 @@ func TestNewerBackupAfterAnOlderOneConfirmsNoMessageThatARobotLacks(t *testing.T
 		}
 	}
 }
+
+func TestRestoreKeepsTheTruncationOfTheAuditLog(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{limits: protocol.Limits{MaxAuditBytes: 64 << 10}})
+	isTruncated := func() bool {
+		f.Run(2 * settleTimeout)
+		return f.mustCall("s00", protocol.Request{Operation: &protocol.HealthQuery{}}).Health.AuditUsage.IsTruncated
+	}
+	f.waitUntil(time.Hour, "max_audit_size deletes events", func() bool {
+		f.publishMany(200, protocol.Publish{Size: 10})
+		return isTruncated()
+	})
+	backup := f.writeBackup("s00")
+	f.wipeVoters("s00")
+	if f.restoreBackup("s00", backup); !isTruncated() {
+		t.Error("the restored site does not report the truncation")
+	}
+}

@@ -81,3 +81,16 @@ func TestRunningRobotWhoseIssuerIsLostTooPreventsTheResume(t *testing.T) {
 		t.Fatalf("the resume was answered with %v, expected a refusal that names %s", err, robot3)
 	}
 }
+
+func TestManyAbsentDevicesHideNoLostRobot(t *testing.T) {
+	t.Parallel()
+	f := loseEnrollmentOfRobot3(t, "{gateway: 3, robot: 3}", false)
+	var handhelds []string
+	for i := range protocol.MaxLostMemberCount {
+		handhelds = append(handhelds, fmt.Sprint("handheld-", i))
+	}
+	f.mustCall("s00", protocol.Request{Operation: &protocol.ReportLostMembers{Names: handhelds}})
+	if err := f.callLedger("s00", protocol.Request{Operation: &protocol.Resume{Absent: handhelds}}).Err; err == nil || !strings.Contains(err.Detail, robot3) {
+		t.Fatalf("the resume was answered with %v, expected a refusal that names %s", err, robot3)
+	}
+}

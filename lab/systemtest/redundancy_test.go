@@ -146,3 +146,52 @@ func TestForcedRecoveryContinuesFromTheBestSurvivor(t *testing.T) {
 	}
 	requireDelivery()
 }
+
+// startBlockedVoterChange replaces the third of three voters with the fourth gateway, which is down until startNewVoter.
+func startBlockedVoterChange(t *testing.T) (f *testFleet, gateways []string, startNewVoter func()) {
+	f = startFleet(t, fleetOptions{sites: []string{"{gateway: 4}"}})
+	gateways = f.listNodes("s00-gateway")
+	f.changeVoters(settleTimeout, "s00", gateways[:3]...)
+	startNewVoter = f.injectFault(scenario.ActionKill, gateways[3])
+	f.mustCall("s00", protocol.Request{Operation: &protocol.SetVoters{Names: []string{gateways[0], gateways[1], gateways[3]}}})
+	f.Run(settleTimeout)
+	return f, gateways, startNewVoter
+}
+
+func TestDemotedLeavingVoterVotesAgainUntilItsReplacementDoes(t *testing.T) {
+	t.Parallel()
+	f, gateways, startNewVoter := startBlockedVoterChange(t)
+	startLeavingVoter := f.injectFault(scenario.ActionKill, gateways[2])
+	f.Run(longOutage)
+	startLeavingVoter()
+	f.Run(30 * time.Second)
+	startStayingVoter := f.injectFault(scenario.ActionKill, gateways[1])
+	f.Run(settleTimeout)
+	f.closeZoneAs(gateways[0], "door")
+	startStayingVoter()
+	startNewVoter()
+	f.changeVoters(transferTimeout, "s00", gateways[0], gateways[1], gateways[3])
+}
+
+func TestChangeOfVotersContinuesInALaterHistory(t *testing.T) {
+	t.Parallel()
+	for name, isRestore := range map[string]bool{"recovery": false, "restore": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f, gateways, startNewVoter := startBlockedVoterChange(t)
+			backup, restart := f.writeBackup("s00"), f.cutPower(gateways[1:3]...)
+			f.injectFault(scenario.ActionWipe, gateways[0])()
+			restart()
+			startNewVoter()
+			if f.Run(settleTimeout); isRestore {
+				f.restoreBackup("s00", backup)
+			} else {
+				f.recoverSite("s00")
+			}
+			f.Run(30 * time.Second)
+			if voters := f.listVoterHealth(); len(voters) != 3 || slices.ContainsFunc(voters, func(voter protocol.VoterHealth) bool { return voter.Name == gateways[2] }) {
+				t.Errorf("the voters are %+v, expected three without %s", voters, gateways[2])
+			}
+		})
+	}
+}

@@ -51,7 +51,7 @@ func formatRows(event *client.AuditEvent) (rows [][]string) {
 		}
 		rows = append(rows, []string{
 			FormatTime(event.Time), escapeCell(event.Site), event.Position, event.Kind, escapeCell(event.Caller), event.Message,
-			escapeCell(member), escapeCell(strings.Join(event.Zones, " ")), state, duration, escapeCell(subject), escapeCell(detail),
+			escapeCell(member), escapeCell(strings.Join(event.Zones, " ")), escapeCell(state), duration, escapeCell(subject), escapeCell(detail),
 		})
 	}
 	return rows

@@ -1,7 +1,10 @@
 package auditreport
 
 import (
+	"slices"
 	"testing"
+
+	"github.com/kernwick/kernwick/client"
 )
 
 func TestEscapeCell(t *testing.T) {
@@ -12,5 +15,11 @@ func TestEscapeCell(t *testing.T) {
 		if actual := escapeCell(text); actual != expected {
 			t.Errorf("escapeCell(%q) is %q, expected %q", text, actual, expected)
 		}
+	}
+}
+
+func TestHolderIsEscaped(t *testing.T) {
+	if row := formatRows(&client.AuditEvent{State: "1-2"})[0]; !slices.Contains(row, "'1-2") {
+		t.Errorf("the row is %q, expected the holder with an apostrophe", row)
 	}
 }

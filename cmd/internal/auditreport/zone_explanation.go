@@ -20,9 +20,11 @@ type ZoneExplanation struct {
 	Selected *client.AuditEvent `json:"selected,omitempty"`
 	Robots   []zoneRobot        `json:"robots"`
 	// At is the time in question, or zero. Outage is nil unless the ledger may have been down then.
-	At     time.Time            `json:"at,omitzero"`
-	Outage *Outage              `json:"outage,omitempty"`
-	Gaps   []*client.AuditEvent `json:"gaps"`
+	At     time.Time `json:"at,omitzero"`
+	Outage *Outage   `json:"outage,omitempty"`
+	// ReplacedAt, unless zero, is when a recovery replaced the history of the last clear period before At, whose end is not recorded.
+	ReplacedAt time.Time            `json:"replaced_at,omitzero"`
+	Gaps       []*client.AuditEvent `json:"gaps"`
 }
 
 // zoneRobot is a robot that was in the zone, or may have been.
@@ -45,7 +47,9 @@ func ExplainZone(events []*client.AuditEvent, zone string, at time.Time) *ZoneEx
 		case event.Kind == client.AuditHistoryLost || event.Kind == client.AuditEpoch || slices.Contains(event.Zones, zone):
 			result.Events = append(result.Events, event)
 			if event.Decision != nil && (event.Decision.Clear || !at.IsZero()) {
-				result.Selected = event
+				result.Selected, result.ReplacedAt = event, time.Time{}
+			} else if event.Kind == client.AuditHistoryLost && !at.IsZero() && result.Selected != nil && result.Selected.Decision.Clear {
+				result.Selected, result.ReplacedAt = nil, event.Time
 			}
 		}
 	}
@@ -73,9 +77,13 @@ func (e *ZoneExplanation) PrintText(output io.Writer) {
 		fmt.Fprintf(output, "\nAt %s, the ledger may have been down, and then told no door that the zone is clear. It stopped after %s, and had a cold start at %s.\n",
 			FormatTime(e.At), cmp.Or(FormatTime(e.Outage.Since), "its last event"), FormatTime(e.Outage.Until))
 	}
-	if e.Selected == nil {
+	switch {
+	case !e.ReplacedAt.IsZero():
+		fmt.Fprintf(output, "\nAt %s, the zone was not clear. Its last clear period ended with its history, before the recovery at %s. Select another time with --at.\n",
+			FormatTime(e.At), FormatTime(e.ReplacedAt))
+	case e.Selected == nil:
 		fmt.Fprintln(output, "\nNo clear period starts or ends in this period. Extend it with --since.")
-	} else {
+	default:
 		fmt.Fprintf(output, "\n%s, the zone was %s at the level %s. Select another time with --at.\n",
 			e.describeSelectedTime(), formatVerdict(e.Selected.Decision), e.Selected.Decision.Level)
 		textformat.PrintTable(output, "ROBOT ENTERED LEFT STATUS", robotRows)

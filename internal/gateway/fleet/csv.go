@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -26,6 +27,9 @@ const (
 var (
 	csvSeparators = []rune{',', ';', '\t', '|'}
 	csvColumns    = []string{"name", "class", "site", "zone", "address"}
+	// namePattern and classPattern match the cells of a device, and no sentence, caption with a colon, or date as a class.
+	namePattern  = regexp.MustCompile(`^\s*[\w.-]+\s*$`)
+	classPattern = regexp.MustCompile(`^\s*\pL[\w.-]*\s*$`)
 )
 
 // addDeviceFile adds a device for each row of a spreadsheet's CSV file.
@@ -50,7 +54,7 @@ func (b *specBuilder) addDeviceFile(path string, data []byte) error {
 			header[index] = labelColumnPrefix + key
 		}
 	}
-	if err := cmp.Or(b.checkTitleRows(header, titleRows), b.checkQuotes(header, headerRow, reader.Comma), b.checkHeader(path, header)); err != nil {
+	if err := cmp.Or(b.checkTitleRows(header, titleRows, reader.Comma), b.checkQuotes(header, headerRow, reader.Comma), b.checkHeader(path, header)); err != nil {
 		return yamlfile.AtLine(path, line).Wrap(err)
 	}
 	var errs ErrorList
@@ -78,11 +82,18 @@ func (b *specBuilder) isClassName(cell string) bool {
 }
 
 // checkTitleRows rejects a device above the header, as in a sheet that was sorted together with its header.
-func (b *specBuilder) checkTitleRows(header []string, titleRows [][]string) error {
+// The class of such a row may be misspelled, or known only to the running fleet, so any word in that column counts.
+func (b *specBuilder) checkTitleRows(header []string, titleRows [][]string, separator rune) error {
 	nameIndex, classIndex := slices.Index(header, "name"), slices.Index(header, "class")
 	for _, row := range titleRows {
-		if len(row) > max(nameIndex, classIndex) && row[nameIndex] != "" && b.isClassName(row[classIndex]) {
-			return fmt.Errorf("the header is below the row of device %q: move it to the top", row[nameIndex])
+		if err := b.checkQuotes(header, row, separator); err != nil {
+			return err
+		}
+		if len(row) <= max(nameIndex, classIndex) || row[nameIndex] == "" {
+			continue
+		}
+		if name, class := row[nameIndex], row[classIndex]; b.isClassName(class) || namePattern.MatchString(name) && classPattern.MatchString(class) {
+			return fmt.Errorf("the header is below the row of device %q: move it to the top, or delete that row if it is a title", name)
 		}
 	}
 	return nil
@@ -113,9 +124,17 @@ func findHeader(data []byte) (reader *csv.Reader, topRows [][]string) {
 		// TrimLeadingSpace would merge the separators around an empty cell if they are tabs.
 		reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = separator, -1, separator != '\t'
 		for range maxTitleRowCount + 1 {
+			start := reader.InputOffset()
 			row, err := reader.Read()
+			if err != nil {
+				// The row ends before the cell with a stray quote, and may have consumed further lines.
+				for line := range strings.Lines(strings.ReplaceAll(string(data[start:reader.InputOffset()]), `"`, "")) {
+					topRows = append(topRows, strings.Split(strings.TrimSuffix(line, "\n"), string(separator)))
+				}
+				continue
+			}
 			topRows = append(topRows, row)
-			if header := normalizeHeader(row); err == nil && slices.Contains(header, "name") && slices.Contains(header, "class") {
+			if header := normalizeHeader(row); slices.Contains(header, "name") && slices.Contains(header, "class") {
 				return reader, topRows
 			}
 		}

@@ -2,9 +2,11 @@ package migration
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"fmt"
 	"io"
+	"iter"
 	"maps"
 	"slices"
 	"sync"
@@ -33,27 +35,67 @@ func GetMinHistory(summary *export.Summary) history.Number {
 	return highest + 1
 }
 
-// PrepareRestore imports a backup on each of voters, which are those that the charter will have.
+// PrepareRestore imports a backup on each of voters, which are those that the charter will have. If the backup is the
+// converted log of one voter, and one of voters has a better log of that release, it imports that instead.
 func (s *Session) PrepareRestore(voters []string, input io.Reader) (*Prepared, error) {
-	described := map[string]*protocol.TransferVoter{}
+	u := &upgrade{Session: s, voters: map[string]*protocol.TransferVoter{}}
 	for _, name := range voters {
 		voter, err := s.describeVoter(name)
 		if err != nil {
 			return nil, err
 		}
-		described[name] = voter
+		u.voters[name] = voter
 	}
-	return s.importExport(described, input)
+	var start bytes.Buffer
+	offered, err := readConvertedLog("", io.TeeReader(input, &start))
+	if err != nil {
+		return nil, err
+	}
+	records := export.ReadRecords(io.MultiReader(&start, input))
+	if offered.header.Site != s.Site || len(offered.header.Voters) == 0 {
+		return s.importExport(u.voters, records)
+	}
+	if err := u.convertLogs(voters); err != nil {
+		return nil, fmt.Errorf("compare the file with the logs of the earlier release: %w; to restore without that gateway's log, empty its data directory", err)
+	}
+	if len(u.logs) > 0 {
+		if best := u.listBestLogs()[0]; compareLogs(best, offered) > 0 {
+			s.Report("continuing the log of %s through index %d, since the file ends earlier, at index %d", best.voter, best.header.Log.Index, offered.header.Log.Index)
+			records = appendPayloadParts(export.ReadRecords(&exportReader{session: s, gateway: best.voter}), records)
+		}
+	}
+	return s.importExport(u.voters, records)
+}
+
+// appendPayloadParts yields records, and then the payloads of other, which may be the last copies.
+func appendPayloadParts(records, other iter.Seq2[export.Record, error]) iter.Seq2[export.Record, error] {
+	return func(yield func(export.Record, error) bool) {
+		for record, err := range records {
+			if !yield(record, err) {
+				return
+			}
+		}
+		for record, err := range other {
+			if _, isPart := record.(*export.PayloadPart); (isPart || err != nil) && !yield(record, err) {
+				return
+			}
+		}
+	}
 }
 
 // importExport sends the state as a file, and the payloads straight to the voters' stores.
-func (s *Session) importExport(described map[string]*protocol.TransferVoter, input io.Reader) (*Prepared, error) {
+func (s *Session) importExport(described map[string]*protocol.TransferVoter, records iter.Seq2[export.Record, error]) (*Prepared, error) {
+	settings := combineSettings(described)
 	voters := slices.Sorted(maps.Keys(described))
 	s.Report("importing on %d voters", len(voters))
 	upload := bufio.NewWriterSize(&exportUploader{session: s, voters: voters}, protocol.MaxTransferBytes)
 	writer, summary, batch := export.NewWriter(upload), &export.Summary{}, partBatch{session: s, voters: voters}
 	finishUpload := sync.OnceValue(func() error { return cmp.Or(writer.Finish(), upload.Flush()) })
-	for record, err := range export.ReadRecords(input) {
+	for record, err := range records {
+		if site, isSite := record.(*export.Site); isSite && site.Roster.Site == s.Site && len(site.Roster.Settings.RobotClasses) == 0 {
+			s.Report("the file has no settings, so the site takes robot_classes %v and history %s from its voters", settings.RobotClasses, settings.History)
+			site.Roster.Settings.RobotClasses, site.Roster.Settings.History = settings.RobotClasses, settings.History
+		}
 		if part, isPart := record.(*export.PayloadPart); isPart {
 			if err = finishUpload(); err == nil {
 				err = batch.addPart(part)
@@ -72,7 +114,7 @@ func (s *Session) importExport(described map[string]*protocol.TransferVoter, inp
 	if err := cmp.Or(finishUpload(), batch.sendParts()); err != nil {
 		return nil, err
 	}
-	if _, err := s.runJobs(voters, protocol.Transfer{Action: protocol.TransferImport, Settings: combineSettings(described)}); err != nil {
+	if _, err := s.runJobs(voters, protocol.Transfer{Action: protocol.TransferImport, Settings: settings}); err != nil {
 		return nil, err
 	}
 	lost, err := s.completePayloads(voters)

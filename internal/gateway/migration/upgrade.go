@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 	"strings"
@@ -51,7 +52,7 @@ func (l convertedLog) describeState() string {
 		l.history, l.header.LastNumber, l.rosterVersion, l.header.AuditHead.Epoch, l.header.AuditHead.Number)
 }
 
-// upgrade is a PrepareUpgrade in progress.
+// upgrade is a comparison of the logs of an earlier release.
 type upgrade struct {
 	*Session
 	options UpgradeOptions
@@ -88,7 +89,7 @@ func (s *Session) PrepareUpgrade(voters []string, options UpgradeOptions) (*Prep
 		return nil, fmt.Errorf("%s; %w", loss, ErrDataLoss)
 	}
 	s.Report("continuing the log of %s through index %d", best.voter, best.header.Log.Index)
-	prepared, err := s.importExport(u.voters, &exportReader{session: s, gateway: best.voter})
+	prepared, err := s.importExport(u.voters, export.ReadRecords(&exportReader{session: s, gateway: best.voter}))
 	if err != nil {
 		return nil, err
 	}
@@ -144,7 +145,7 @@ func (u *upgrade) convertLogs(names []string) error {
 	u.Report("converting the logs of %s", strings.Join(names, ", "))
 	results, err := u.runJobs(names, protocol.Transfer{Action: protocol.TransferConvert, Settings: combineSettings(u.voters)})
 	if err != nil {
-		return fmt.Errorf("%w\nthe upgrade has changed no log; repeat the command once that is repaired", err)
+		return fmt.Errorf("%w\nno log has changed; repeat the command once that is repaired", err)
 	}
 	for _, name := range names {
 		if results[name].Warnings != "" {
@@ -153,7 +154,7 @@ func (u *upgrade) convertLogs(names []string) error {
 		if results[name].Size == 0 {
 			continue
 		}
-		converted, err := u.readConvertedLog(name)
+		converted, err := readConvertedLog(name, &exportReader{session: u.Session, gateway: name})
 		if err != nil {
 			return fmt.Errorf("the conversion on %s: %w", name, err)
 		}
@@ -163,9 +164,9 @@ func (u *upgrade) convertLogs(names []string) error {
 }
 
 // readConvertedLog reads only the start of the export.
-func (u *upgrade) readConvertedLog(voter string) (convertedLog, error) {
+func readConvertedLog(voter string, input io.Reader) (convertedLog, error) {
 	var summary export.Summary
-	for record, err := range export.ReadRecords(&exportReader{session: u.Session, gateway: voter}) {
+	for record, err := range export.ReadRecords(input) {
 		if err != nil {
 			return convertedLog{}, err
 		}

@@ -18,7 +18,8 @@ type fakeVoters struct {
 	t       *testing.T
 	headers map[string]export.Header
 	// uploads has what each voter was given to import.
-	uploads map[string][]byte
+	uploads  map[string][]byte
+	settings protocol.TransferSettings
 }
 
 func (v *fakeVoters) encodeExport(voter string) []byte {
@@ -37,6 +38,7 @@ func (v *fakeVoters) encodeExport(voter string) []byte {
 func (v *fakeVoters) sendStep(step *protocol.Transfer) (*protocol.TransferResult, error) {
 	file := v.encodeExport(step.Gateway)
 	result := &protocol.TransferResult{Voter: &protocol.TransferVoter{Report: charter.Report{HasReleasedLog: true, RuleVersion: charter.CurrentRuleVersion, ReleasedStanding: charter.Original}}, Size: uint64(len(file))}
+	result.Voter.Settings = v.settings
 	switch step.Action {
 	case protocol.TransferRead:
 		result.Data = file[step.Offset:]
@@ -131,5 +133,37 @@ func TestSettingsCombineThoseOfAllVoters(t *testing.T) {
 	})
 	if strings.Join(combined.RobotClasses, ",") != "agv,robot" || combined.History != time.Hour || combined.MessageCacheBytes != 4 {
 		t.Fatalf("the settings are %+v", combined)
+	}
+}
+
+// restoreConvertedLog restores the export of source on the voters a and b, and returns what a has been given.
+func restoreConvertedLog(t *testing.T, voters *fakeVoters, source string) *export.Summary {
+	voters.t, voters.uploads = t, map[string][]byte{}
+	session := &Session{Site: "s00", ID: 1, SendStep: voters.sendStep, Sleep: func(time.Duration) {}, Report: t.Logf}
+	if _, err := session.PrepareRestore([]string{"a", "b"}, bytes.NewReader(voters.encodeExport(source))); err != nil {
+		t.Fatal(err)
+	}
+	summary, err := export.Summarize(bytes.NewReader(voters.uploads["a"]))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return summary
+}
+
+func TestRestoreOfAConvertedLogContinuesTheBestOfItAndTheSurvivors(t *testing.T) {
+	voters := &fakeVoters{headers: map[string]export.Header{
+		"a": {Log: export.LogPosition{Term: 5, Index: 70}}, "b": {Log: export.LogPosition{Term: 5, Index: 80}}, "c": {Log: export.LogPosition{Term: 5, Index: 90}},
+	}}
+	for source, expected := range map[string]uint64{"a": 80, "b": 80, "c": 90} {
+		if actual := restoreConvertedLog(t, voters, source).Header.Log.Index; actual != expected {
+			t.Errorf("the restore of the log of %s ends at index %d, expected %d", source, actual, expected)
+		}
+	}
+}
+
+func TestRestoreOfALedgerWithoutSettingsTakesThoseOfTheVoters(t *testing.T) {
+	voters := &fakeVoters{settings: protocol.TransferSettings{RobotClasses: []string{"agv", "robot"}, History: time.Hour}}
+	if settings := restoreConvertedLog(t, voters, "a").Roster.Settings; strings.Join(settings.RobotClasses, ",") != "agv,robot" || settings.History != time.Hour {
+		t.Errorf("the settings are %+v, expected %+v", settings, voters.settings)
 	}
 }

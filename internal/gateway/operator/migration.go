@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/kernwick/kernwick/client"
@@ -132,7 +134,30 @@ func (o *Operator) PlanRestore(ctx context.Context, site string, summary *export
 		return nil, fmt.Errorf("the backup is of site %s, not of %s", summary.Header.Site, site)
 	}
 	// A dry run does not look for the import.
-	return o.RecoverSite(ctx, site, client.RecoveryOptions{DryRun: true, Import: 1, MinHistory: int(migration.GetMinHistory(summary))})
+	planned, err := o.RecoverSite(ctx, site, client.RecoveryOptions{DryRun: true, Import: 1, MinHistory: int(migration.GetMinHistory(summary))})
+	if err != nil {
+		return nil, err
+	}
+	return planned, checkRestoredVoters(planned, &summary.Roster)
+}
+
+// checkRestoredVoters refuses planned if backup has removed each of its voters, which their older roster does not show.
+func checkRestoredVoters(planned *client.Charter, backup *export.Roster) error {
+	isRemoved := map[string]bool{}
+	for _, member := range backup.Members {
+		isRemoved[member.Name] = member.IsRemoved
+	}
+	if planned.RosterVersion >= backup.Version || slices.ContainsFunc(planned.Voters, func(name string) bool { return !isRemoved[name] }) {
+		return nil
+	}
+	var gateways []string
+	for _, member := range backup.Members {
+		if !member.IsRemoved && identity.Role(member.Role) == identity.Gateway {
+			gateways = append(gateways, member.Name)
+		}
+	}
+	return fmt.Errorf("the backup has removed %s, so the restored site %s would have no voter; start one of its gateways instead: %s",
+		strings.Join(planned.Voters, ", "), planned.Site, strings.Join(gateways, ", "))
 }
 
 // RestoreSite begins a history of site with a backup, on the voters of planned.

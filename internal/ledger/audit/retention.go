@@ -48,12 +48,16 @@ func (a *archive) setTruncated(isTruncated bool) error {
 	if !isTruncated {
 		return a.config.FS.Remove(truncationMarker)
 	}
-	marker, err := a.config.FS.Create(truncationMarker)
+	return writeTruncationMarker(a.config.FS, a.config.MaxBytes)
+}
+
+func writeTruncationMarker(files store.FS, bound int64) error {
+	marker, err := files.Create(truncationMarker)
 	if err != nil {
 		return err
 	}
-	_, err = marker.WriteAt(strconv.AppendInt(nil, a.config.MaxBytes, 10), 0)
-	return errors.Join(err, marker.Sync(), marker.Close(), a.config.FS.SyncDirectory())
+	_, err = marker.WriteAt(strconv.AppendInt(nil, bound, 10), 0)
+	return errors.Join(err, marker.Sync(), marker.Close(), files.SyncDirectory())
 }
 
 // hasHigherBoundThanMarker reports whether Config.MaxBytes exceeds the bound that last deleted a file.

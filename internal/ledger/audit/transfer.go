@@ -1,9 +1,13 @@
 package audit
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"sort"
+	"strconv"
 	"strings"
 
 	"github.com/kernwick/kernwick/internal/storage/store"
@@ -44,6 +48,17 @@ func VisitEncodedEvents(config Config, head Position, visit func([]byte)) error 
 	return err
 }
 
+// ReadTruncationBytes returns the Config.MaxBytes that has deleted the last file of a voter, or 0 if retention has.
+func ReadTruncationBytes(config Config) (int64, error) {
+	content, err := store.ReadFile(config.FS, truncationMarker)
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, nil
+	}
+	// The marker of an earlier release is empty.
+	bound, _ := strconv.ParseInt(string(content), 10, 64)
+	return cmp.Or(bound, config.MaxBytes), err
+}
+
 // Importer writes, to files of its own, the events of an export that a voter's files lack. InstallImported joins both.
 type Importer struct {
 	stored  *archive
@@ -75,6 +90,14 @@ func (m *Importer) AddEvent(encoded []byte) error {
 		return nil
 	}
 	return m.Flush()
+}
+
+// MarkTruncated takes a result of ReadTruncationBytes. A voter with files of its own keeps what those say.
+func (m *Importer) MarkTruncated(bound int64) error {
+	if bound == 0 || len(m.stored.files) > 0 {
+		return nil
+	}
+	return writeTruncationMarker(m.added.config.FS, bound)
 }
 
 // Flush makes the added events durable.

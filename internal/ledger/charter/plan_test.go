@@ -116,3 +116,42 @@ func TestAdviceDoesNotAskForADemotedVoter(t *testing.T) {
 		}
 	}
 }
+
+// buildSuccessor returns the first roster of history number, which continues logged while the gateways have known.
+func buildSuccessor(number history.Number, known, logged *roster.Roster) *roster.Roster {
+	return (&Charter{History: history.Identity{Number: number, ID: 1}, Kind: Restore, Roster: known}).BuildRoster(logged)
+}
+
+func changeRoster(site *roster.Roster, changeCount int, change func(*roster.Roster)) *roster.Roster {
+	for range changeCount {
+		site = site.CloneNextVersion()
+	}
+	change(site)
+	return site
+}
+
+func TestRestorePrefersItsBackupToAHistoryThatBeganWithoutIt(t *testing.T) {
+	genesis := newSurvey().getRoster()
+	started := (&Charter{History: firstHistory, Kind: Start, Roster: genesis}).BuildRoster(nil)
+	backup := changeRoster(started, 3, func(site *roster.Roster) {
+		site.Settings.RobotClasses, site.Members[3].Labels = []string{"agv"}, map[string]string{"ring": "canary"}
+	})
+	attempt := changeRoster(buildSuccessor(2, genesis, nil), 1, func(site *roster.Roster) {
+		site.Zones, site.Members = []string{"dock"}, append(site.Members, roster.Member{Name: "later"}, roster.Member{Name: "robot"})
+	})
+	restored := buildSuccessor(3, attempt, backup)
+	index, _ := restored.Find("robot")
+	if _, hasLater := restored.Find("later"); !hasLater || index != 3 || restored.Members[3].Labels["ring"] != "canary" ||
+		!slices.Equal(restored.Settings.RobotClasses, []string{"agv"}) || !slices.Equal(restored.Zones, []string{"dock"}) {
+		t.Errorf("the roster has the member later: %t, robot %+v at index %d, the settings %s and the zones %v",
+			hasLater, restored.Members[index], index, &restored.Settings, restored.Zones)
+	}
+	busyAttempt := changeRoster(attempt, 9, func(*roster.Roster) {})
+	if classes := buildSuccessor(3, busyAttempt, backup).Settings.RobotClasses; !slices.Equal(classes, []string{"agv"}) {
+		t.Errorf("after a history with more changes than the backup, the robot classes are %v", classes)
+	}
+	successor := changeRoster(buildSuccessor(2, backup, backup), 1, func(site *roster.Roster) { site.Members[3].Labels = map[string]string{"ring": "last"} })
+	if labels := buildSuccessor(3, successor, backup).Members[3].Labels; labels["ring"] != "last" {
+		t.Errorf("after a history that continued the backup, the labels are %v, expected its change", labels)
+	}
+}

@@ -194,9 +194,12 @@ func (g *Group) SetDesiredVoters(voters []Voter) error {
 		return err
 	}
 	g.reconfigurer.desiredVoters = slices.SortedFunc(slices.Values(voters), compareVoters)
-	g.reconfigurer.isRemovalUrgent = false
+	g.reconfigurer.leavingVoters, g.reconfigurer.isRemovalUrgent = nil, false
 	return nil
 }
+
+// SetLeavingVoters names the voters that the desired ones replace. It lasts until the next SetDesiredVoters.
+func (g *Group) SetLeavingVoters(voters []Voter) { g.reconfigurer.leavingVoters = voters }
 
 // HastenRemoval drops the voters that are not desired without waiting for the others to copy their data. It lasts until the next SetDesiredVoters.
 func (g *Group) HastenRemoval() { g.reconfigurer.isRemovalUrgent = true }

@@ -22,6 +22,8 @@ type reconfigurer struct {
 	holdings   *holdingsTracker
 
 	desiredVoters []Voter
+	// leavingVoters are not desired, but vote until enough of the desired ones do.
+	leavingVoters []Voter
 	// isRemovalUrgent is set by HastenRemoval, until the next desired set.
 	isRemovalUrgent bool
 	// needsReview asks for a review of the membership before the next tick.
@@ -56,11 +58,19 @@ func (r *reconfigurer) isDesired(name string) bool {
 	return containsVoter(r.desiredVoters, name)
 }
 
-// listMembersAndDesired returns the members, followed by the other desired voters as members without IDs.
+// listSubstitutes returns the leaving voters while the group has fewer voters than desired, so that a demoted one returns.
+func (r *reconfigurer) listSubstitutes() []Voter {
+	if len(r.leavingVoters) == 0 || len(r.replica.getMembers().listVoters()) >= len(r.desiredVoters) {
+		return nil
+	}
+	return r.leavingVoters
+}
+
+// listMembersAndDesired returns the members, followed by the other desired voters and substitutes as members without IDs.
 func (r *reconfigurer) listMembersAndDesired() []member {
 	members := r.replica.getMembers()
 	result := append([]member(nil), members...)
-	for _, voter := range r.desiredVoters {
+	for _, voter := range slices.Concat(r.desiredVoters, r.listSubstitutes()) {
 		if members.findByName(voter.Name).Name == "" {
 			result = append(result, member{Voter: voter})
 		}
@@ -106,7 +116,8 @@ func (r *reconfigurer) planMember(now monotonic.Time, current member) member {
 	}
 	other := r.peers.getPeer(current.Name)
 	switch {
-	case !r.isDesired(current.Name) && (current.voterID == 0 || r.canRemoveVoter(now, current)):
+	case !r.isDesired(current.Name) && (current.voterID == 0 && !containsVoter(r.listSubstitutes(), current.Name) ||
+		current.voterID != 0 && r.canRemoveVoter(now, current)):
 		updated.voterID, updated.learnerID = 0, 0
 	case current.learnerID != 0 && other.hasResponded(now, current.voterID, health.LeaderLease) && other.id == current.voterID:
 		// A delayed status made a learner of a run that has ended.

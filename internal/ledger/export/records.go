@@ -121,6 +121,10 @@ type Header struct {
 	Halt *Halt `cbor:"14,keyasint,omitempty"`
 	// LostLog is set if the history, or one that it continues, began from the gateways' files or from a backup.
 	LostLog *LostLog `cbor:"15,keyasint,omitempty"`
+	// LeavingVoters names the voters of the roster that an unfinished change replaces.
+	LeavingVoters []string `cbor:"30,keyasint,omitempty"`
+	// AuditTruncationBytes, unless 0, is the max_audit_size that has deleted events before the end of their retention.
+	AuditTruncationBytes int64 `cbor:"31,keyasint,omitempty"`
 }
 
 // Hold is what the hold of the next history inherits from an unfinished one.
@@ -238,6 +242,7 @@ type Revocation struct {
 
 // Settings are those of a site.
 type Settings struct {
+	// RobotClasses is empty only in a converted ledger that had no settings. Each voter's node.yaml then has them, and History.
 	RobotClasses        []string         `cbor:"1,keyasint,omitempty"`
 	Classes             map[string]Class `cbor:"2,keyasint,omitempty"`
 	History             time.Duration    `cbor:"3,keyasint,omitempty"`

@@ -31,7 +31,7 @@ func (s *State) ApplyCharter(founded charter.Charter, base history.Position) {
 	}
 	next := founded.BuildRoster(logged)
 	founded.Roster, founded.Removals = nil, roster.Removals{}
-	s.Charters.History, s.Charters.Pending, s.LeavingVoters = founded.History, &founded, nil
+	s.Charters.History, s.Charters.Pending, s.LeavingVoters = founded.History, &founded, s.selectStillLeaving(&founded, logged, next)
 	s.installRoster(next)
 	switch {
 	case founded.Kind == charter.Start:
@@ -42,6 +42,22 @@ func (s *State) ApplyCharter(founded charter.Charter, base history.Position) {
 	default:
 		s.AssumeLostLimit(next.FormerStopTime)
 	}
+}
+
+// selectStillLeaving returns the voters of founded that continue an unfinished change as leaving ones. That change is
+// cancelled if next has a voter that logged lacks, which shows a later change, or if too few of the others are left.
+func (s *State) selectStillLeaving(founded *charter.Charter, logged, next *roster.Roster) []string {
+	if len(s.LeavingVoters) == 0 || slices.ContainsFunc(next.Voters, func(voter roster.Voter) bool { return !slices.Contains(logged.Voters, voter) }) {
+		return nil
+	}
+	leaving := slices.DeleteFunc(slices.Clone(s.LeavingVoters), func(name string) bool {
+		voter := founded.FindVoter(name)
+		return voter == nil || !slices.Contains(next.Voters, voter.Member)
+	})
+	if len(leaving) == 0 || len(next.Voters)-len(leaving) < min(protocol.FaultTolerantVoterCount, len(logged.Voters)-len(s.LeavingVoters)) {
+		return nil
+	}
+	return leaving
 }
 
 // finishFounding follows the start of each epoch.

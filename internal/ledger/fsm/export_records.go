@@ -41,7 +41,7 @@ func (x *Exporter) writeHeader() {
 	header := &export.Header{
 		Site: x.SiteName, Epoch: uint64(x.GetMessageEpoch()), Time: int64(x.Stamp.Lower), WallTime: int64(x.Stamp.Wall),
 		LastNumber: x.LastNumber, VoidNumber: x.History.VoidNumber,
-		AuditHead: exportAuditPosition(x.AuditHead),
+		AuditHead: exportAuditPosition(x.AuditHead), LeavingVoters: x.LeavingVoters,
 	}
 	for _, loss := range x.Losses {
 		header.AuditLosses = append(header.AuditLosses,

@@ -22,9 +22,9 @@ var fieldClassesByType = map[reflect.Type]ledgertest.FieldClasses{
 	reflect.TypeFor[SnapshotView](): {Exported: "header View"},
 	// Withholdings postpone an expiry by a few seconds. A backup waits for UnfinishedRemovals.
 	reflect.TypeFor[core.Scalars](): {
-		Exported: "Epoch Stamp History LastNumber AuditHead Losses AnsweredMembers UncheckedNames Replacements",
+		Exported: "Epoch Stamp History LastNumber AuditHead Losses AnsweredMembers UncheckedNames Replacements LeavingVoters",
 		Derived:  "NeedsEpoch StartedThrough PageLength InterruptedAt Charters Phase",
-		Ended:    "LeavingVoters Timeline Tickets Order Withholdings LastFailedAt UnfinishedRemovals",
+		Ended:    "Timeline Tickets Order Withholdings LastFailedAt UnfinishedRemovals",
 	},
 	reflect.TypeFor[core.Inheritance](): {
 		Exported: "VoidNumber ElectionCount SiteWitnesses", Derived: "InheritedHeads InheritedNumber ResumedAt LossEpoch Freezes", Ended: "EndedRuns ForgottenEpoch",

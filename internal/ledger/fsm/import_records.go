@@ -107,7 +107,7 @@ func (m *importer) addHeader(header *export.Header) error {
 	m.Stamp = ledgertime.Stamp{Lower: ledgertime.Lower(header.Time), Upper: ledgertime.Upper(header.Time), Wall: ledgertime.Wall(header.WallTime)}
 	m.LastNumber, m.StartedThrough = header.LastNumber, header.LastNumber
 	m.History.VoidNumber, m.messages.MissingSiteNumber = header.VoidNumber, header.MissingSiteNumber
-	m.AuditHead = importAuditPosition(header.AuditHead)
+	m.AuditHead, m.LeavingVoters = importAuditPosition(header.AuditHead), header.LeavingVoters
 	for _, loss := range header.AuditLosses {
 		m.Losses = append(m.Losses, audit.Loss{Since: audit.Time(loss.Since), Until: audit.Time(loss.Until), Epoch: message.Epoch(loss.Epoch)})
 	}

@@ -68,7 +68,7 @@ func WriteImportedLog(config ImportConfig, input io.Reader) (summary *export.Sum
 		return nil, err
 	}
 	view := imported.CaptureSnapshot()
-	if err := cmp.Or(pages.syncPages(), events.Flush()); err != nil {
+	if err := cmp.Or(pages.syncPages(), events.Flush(), events.MarkTruncated(summary.Header.AuditTruncationBytes)); err != nil {
 		return nil, err
 	}
 	return summary, consensus.WriteImportedSnapshot(config.Log, imported.ListStayingVoters(), view.WriteSnapshot)

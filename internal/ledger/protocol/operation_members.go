@@ -99,7 +99,7 @@ func (o *ConfirmOriginal) describeOrder() CallOrder {
 	return CallOrder{RequiresTicket: true, Members: []string{o.Name}}
 }
 
-// MaxLostMemberCount bounds hold.LostMembers and a ReportLostMembers. Relays report further ones again.
+// MaxLostMemberCount bounds a ReportLostMembers. Relays report further ones again.
 const MaxLostMemberCount = 256
 
 // ReportLostMembers names devices that have dialed a relay with a certificate of the site that the roster lacks.

@@ -23,6 +23,8 @@ const (
 	logNamePrefix    = "log"
 	importNamePrefix = "import"
 	LogSeparator     = "~"
+	// numberFilePrefix and a value of Record.LogCount name an empty file of each import that a charter has adopted.
+	numberFilePrefix = "number"
 	// maxSupersededLogCount bounds the logs that a voter keeps for an investigation.
 	maxSupersededLogCount = 3
 )
@@ -52,7 +54,7 @@ type Record struct {
 	LogName string `cbor:"4,keyasint,omitempty"`
 	// SupersededLogs names the logs that were moved aside, oldest first.
 	SupersededLogs []string `cbor:"5,keyasint,omitempty"`
-	// LogCount is the number in the name of the last log that was created.
+	// LogCount is the number of the last log that was created or adopted.
 	LogCount int `cbor:"6,keyasint,omitempty"`
 	// ListedVersion is that of a roster that lists this voter. An earlier one without it is no demotion.
 	ListedVersion uint64 `cbor:"7,keyasint,omitempty"`
@@ -116,7 +118,7 @@ func (v Record) WithAccepted(accepted *charter.Charter, keepsLog bool) Record {
 	switch {
 	case accepted.ImportID != 0 && v.LogName != FormatImportName(accepted.ImportID):
 		v = v.WithoutLog(true)
-		v.LogName = FormatImportName(accepted.ImportID)
+		v.LogName, v.LogCount = FormatImportName(accepted.ImportID), v.LogCount+1
 	case accepted.ImportID == 0 && (!keepsLog || v.LogName == ""):
 		v = v.WithoutLog(true).withNewLog()
 	}
@@ -183,11 +185,14 @@ func decodeRecord(encoded []byte, names []string) (record Record, err error) {
 	return record, err
 }
 
-// findLastLog returns the record of the numbered log whose name has suffix and the highest number.
+// findLastLog returns the record of the log whose name has suffix, and whose name or number file has the highest number.
 func findLastLog(names []string, suffix string) (record Record) {
 	for _, name := range names {
-		logName, _, _ := strings.Cut(name, LogSeparator)
+		logName, fileName, _ := strings.Cut(name, LogSeparator)
 		text, hasSuffix := strings.CutSuffix(strings.TrimPrefix(logName, logNamePrefix), suffix)
+		if number, isNumberFile := strings.CutPrefix(fileName, numberFilePrefix); isNumberFile && suffix != "" {
+			text = number
+		}
 		if count, err := strconv.Atoi(text); err == nil && hasSuffix && count > record.LogCount {
 			record = Record{Standing: charter.Stopped, LogName: logName, LogCount: count}
 		}
@@ -201,6 +206,12 @@ func Write(files store.FS, record, previous Record) error {
 	digest := message.ComputeDigest(encoded)
 	if err := store.ReplaceFile(files, charterFileName, append(digest[:], encoded...)); err != nil {
 		return err
+	}
+	// A crash before this leaves the standing Founding, whose end repeats it.
+	if strings.HasPrefix(record.LogName, importNamePrefix) && (record.Standing == charter.Founding || previous.Standing == charter.Founding) {
+		if err := store.ReplaceFile(SelectLog(files, record.LogName), numberFilePrefix+strconv.Itoa(record.LogCount), nil); err != nil {
+			return err
+		}
 	}
 	for _, logName := range previous.ListLogs() {
 		if logName == "" || slices.Contains(record.ListLogs(), logName) {

@@ -58,3 +58,18 @@ func TestCharterOfALaterRuleVersionIsRefused(t *testing.T) {
 		t.Fatalf("the error is %v, expected a refusal", err)
 	}
 }
+
+func TestDamagedCharterKeepsTheLastAdoptedImport(t *testing.T) {
+	files, record := store.NewMemFS(), Record{}
+	storetest.WriteFile(t, files, FormatImportName(8)+"~raft.snapshot", nil) // No charter adopts this import.
+	for i, importID := range []uint64{0, 9, 7, 0} {
+		next := record.WithAccepted(&charter.Charter{ImportID: importID}, false)
+		storetest.WriteFile(t, files, next.LogName+"~raft.snapshot", nil)
+		storetest.Require(t, Write(files, next, record))
+		storetest.Require(t, store.ReplaceFile(files, charterFileName, []byte("damaged")))
+		names, err := files.List()
+		storetest.Require(t, err)
+		record = next
+		requireRecord(t, files, names, Record{Standing: charter.Stopped, LogName: record.LogName, LogCount: i + 1})
+	}
+}

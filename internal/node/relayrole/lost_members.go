@@ -10,8 +10,9 @@ import (
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
-// maxUnverifiedNameCount bounds the names with which forged certificates can delay a resume.
-const maxUnverifiedNameCount = 16
+// maxUnverifiedNameCount bounds the names with which forged certificates can delay a resume. It exceeds the devices of
+// a site, all of which may have lost their issuer, since a resume would overlook any further one.
+const maxUnverifiedNameCount = 4096
 
 // lostMembers has the refused devices whose enrollment a recovery may have lost. A running one dials again, so a report
 // that fails is not repeated.

@@ -82,7 +82,7 @@ func (d *Directory) keepRemovals(other *roster.Roster) {
 func (d *Directory) IsLostDevice(certificate *identity.Certificate) bool {
 	own := d.Get(d.self.Site)
 	// The first history, which has number 1, replaces none.
-	if certificate.Site != own.Site || certificate.Role != identity.Leaf || own.History().Number <= 1 {
+	if certificate.Site != own.Site || certificate.Role == identity.Gateway || own.History().Number <= 1 {
 		return false
 	}
 	member, removal := own.GetMember(certificate.Index), roster.RemovedMember{Index: certificate.Index, PublicKey: certificate.PublicKey}

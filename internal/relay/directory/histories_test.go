@@ -72,3 +72,13 @@ func TestConflictOfTwoHistoriesSpreadsUntilALaterOneBegins(t *testing.T) {
 		}
 	}
 }
+
+func TestLostDeviceMayRelay(t *testing.T) {
+	directory, _ := openDirectory(t, identity.Gateway, store.NewMemFS())
+	directory.Update(newHistoryRoster(2, 8))
+	for role, expected := range map[identity.Role]bool{identity.Leaf: true, identity.Relay: true, identity.Gateway: false} {
+		if directory.IsLostDevice(&identity.Certificate{Name: "tugger", Site: "s00", Index: 9, Role: role}) != expected {
+			t.Errorf("IsLostDevice is %t for the role %s", !expected, role)
+		}
+	}
+}

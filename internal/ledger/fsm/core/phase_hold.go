@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
-	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
@@ -21,7 +20,8 @@ func (s *SiteTable) MergeLostMembers(names []string) []string {
 	})
 	slices.Sort(merged)
 	merged = slices.Compact(merged)
-	return merged[:min(len(merged), protocol.MaxLostMemberCount)]
+	// No roster can have lost more members.
+	return merged[:min(len(merged), int(roster.MaxMemberCount))]
 }
 
 // ListLostMembers returns the devices that a Resume needs to be enrolled again, unless it lists them as absent.

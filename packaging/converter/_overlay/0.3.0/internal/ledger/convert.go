@@ -31,13 +31,15 @@ var ErrNoLog = errors.New("the directory has no log of that ledger")
 type Conversion struct {
 	Files store.FS
 	Site  string
-	// Limits has the settings for a ledger that has none.
+	// Limits has the settings for a ledger that has none. Without RobotClasses, the export of such a ledger has none either.
 	Limits Limits
 	// IsInPlace omits the payloads and audit events that Files holds outside the Raft log.
 	IsInPlace bool
 	Logger    *slog.Logger
 
 	state *state
+	// hasDefaultSettings means that the log had no settings.
+	hasDefaultSettings bool
 	// inlinePayloads and events come from the log's tail. A crash may have kept them from their own files.
 	inlinePayloads map[message.Digest][]byte
 	events         []audit.Event
@@ -48,13 +50,19 @@ func ignoreJob(job.Job) {}
 
 // WriteExport changes no file.
 func (c *Conversion) WriteExport(output io.Writer) error {
+	lacksLimits := len(c.Limits.RobotClasses) == 0
 	c.Limits, c.inlinePayloads = c.Limits.WithDefaults(), map[message.Digest][]byte{}
 	files := SelectFiles(c.Files, c.Site)
 	replay, err := c.replayLog(files)
 	if err != nil {
 		return err
 	}
-	exported := &exporter{state: c.state, writer: export.NewWriter(output)}
+	exported := &exporter{state: c.state, writer: export.NewWriter(output), omitsSettings: lacksLimits && c.hasDefaultSettings}
+	for i := range c.events {
+		if exported.omitsSettings && c.events[i].Kind == audit.KindSettings {
+			c.events[i].Detail = "robot_classes and history of the voters' node.yaml"
+		}
+	}
 	if exported.writeState(replay); c.state.getReadError() != nil {
 		return c.state.getReadError()
 	}
@@ -108,6 +116,7 @@ func (c *Conversion) applyEntry(data []byte) {
 // finishMigrations does what the next leader of the last release would do first, so that one set of rules describes the result.
 func (c *Conversion) finishMigrations() error {
 	s := c.state
+	c.hasDefaultSettings = !s.isUpgraded()
 	s.applyRevision(rulesRevised)
 	s.beginEpoch(s.Epoch+1, "")
 	classes := slices.Compact(slices.Sorted(slices.Values(c.Limits.RobotClasses)))

@@ -19,6 +19,8 @@ type exporter struct {
 	*state
 	writer  *export.Writer
 	summary export.Summary
+	// omitsSettings leaves the robot classes and the history to the restore.
+	omitsSettings bool
 }
 
 func (x *exporter) writeRecord(record export.Record) {
@@ -73,7 +75,7 @@ func (x *exporter) writeHeader(log *consensus.Replay) {
 		Epoch:  uint64(x.getMessageEpoch()),
 		Time:   int64(x.Stamp.Lower), WallTime: int64(x.Stamp.Wall),
 		LastNumber: x.LastNumber, VoidNumber: x.History.VoidNumber, MissingSiteNumber: x.MissingSiteNumber,
-		AuditHead: exportAuditPosition(x.AuditHead),
+		AuditHead: exportAuditPosition(x.AuditHead), LeavingVoters: x.LeavingVoters,
 	}
 	for _, loss := range x.listLosses() {
 		header.AuditLosses = append(header.AuditLosses,
@@ -105,6 +107,9 @@ func (x *exporter) writeSite(target *site) {
 		AnsweredFingerprints: x.AnsweredMembers[target.name].Fingerprints,
 	}
 	if target == x.own {
+		if x.omitsSettings {
+			record.Roster.Settings.RobotClasses, record.Roster.Settings.History = nil, 0
+		}
 		for index, member := range x.members.states {
 			if index >= len(record.Roster.Members) {
 				// A lost roster has dropped this member. No enrollment may inherit its index, and with it its receipts.

@@ -23,6 +23,9 @@ Writes the export of the site's ledger, as an earlier release of Kernwick stored
 directory. "kernwick sites upgrade" runs it on each voter. Run it yourself only if voters are gone for good, and pass
 the file to "kernwick sites recover SITE --accept-data-loss --from FILE".
 
+A ledger of 0.1.0 has no settings. The restore takes them from the node.yaml of its voters, unless you pass both
+--robot-classes and --history.
+
 `
 
 // exitCodeNoLog tells the gateway that the directory has no entry of the ledger.
@@ -43,7 +46,8 @@ func main() {
 		fmt.Fprint(os.Stderr, usage)
 		flag.PrintDefaults()
 	}
-	if flag.Parse(); conversion.Directory == "" || conversion.Site == "" || flag.NArg() > 0 {
+	if flag.Parse(); conversion.Directory == "" || conversion.Site == "" || flag.NArg() > 0 ||
+		(len(conversion.RobotClasses) == 0) != (conversion.History == 0) {
 		flag.Usage()
 		os.Exit(2)
 	}

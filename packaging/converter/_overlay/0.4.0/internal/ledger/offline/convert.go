@@ -59,13 +59,8 @@ func ignoreJob(job.Job) {}
 
 // WriteExport changes no file.
 func (c *Conversion) WriteExport(output io.Writer) error {
-	c.tail.inlinePayloads = map[message.Digest][]byte{}
 	files := voterrecord.SelectFiles(c.Files, c.Site)
-	logName, err := voterrecord.FindOwnLog(files)
-	if err != nil || logName == "" {
-		return cmp.Or(err, ErrNoLog)
-	}
-	replay, err := c.replayLog(voterrecord.SelectLog(files, logName))
+	replay, err := c.replayLastLog(files)
 	if err != nil {
 		return err
 	}
@@ -87,7 +82,29 @@ func (c *Conversion) WriteExport(output io.Writer) error {
 	return writer.Finish()
 }
 
+// replayLastLog replays the log of the latest history among those that may be the live one.
+func (c *Conversion) replayLastLog(files store.FS) (last *consensus.Replay, err error) {
+	logNames, err := voterrecord.ListOwnLogs(files)
+	if err != nil {
+		return nil, err
+	}
+	for _, logName := range logNames {
+		candidate := *c
+		replay, err := candidate.replayLog(voterrecord.SelectLog(files, logName))
+		if err != nil && !errors.Is(err, ErrNoLog) {
+			return nil, err
+		} else if err == nil && (last == nil || replay.Last.Compare(last.Last) > 0) {
+			*c, last = candidate, replay
+		}
+	}
+	if last == nil {
+		return nil, ErrNoLog
+	}
+	return last, nil
+}
+
 func (c *Conversion) replayLog(files store.FS) (*consensus.Replay, error) {
+	c.tail = tailObserver{inlinePayloads: map[message.Digest][]byte{}}
 	pages, err := pagestore.Open(store.Config{FS: files, Name: voterrecord.PageLogName, Submit: ignoreJob, Logger: c.Logger})
 	if err != nil {
 		return nil, err
@@ -147,7 +164,7 @@ func (c *Conversion) addLaterKeys(record export.Record, replay *consensus.Replay
 	switch record := record.(type) {
 	case *export.Header:
 		record.Log, record.Voters = export.LogPosition{Term: replay.Last.Term, Index: replay.Last.Index}, replay.Voters
-		record.HasLostEntries = replay.HasLostEntries
+		record.HasLostEntries, record.LeavingVoters = replay.HasLostEntries, c.state.LeavingVoters
 		c.addPhase(record)
 	case *export.Site:
 		for i := range record.Artifacts {

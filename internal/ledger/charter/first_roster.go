@@ -1,0 +1,104 @@
+package charter
+
+import (
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/model/roster"
+)
+
+// skippedIndexCount leaves unused the member indexes that lost entries may have assigned.
+const skippedIndexCount = 256
+
+// BuildRoster returns the first roster of the history. logged is the roster at the end of the base, or nil.
+// c.Roster replaces logged only if it may descend from it. Removals and revocations of both always hold.
+func (c *Charter) BuildRoster(logged *roster.Roster) *roster.Roster {
+	previous := c.Roster
+	if logged != nil && !mayDescendFrom(c.Roster, logged) {
+		previous = logged
+	}
+	next := previous.CloneNextVersion()
+	switch {
+	case previous == logged && c.Roster.Version > logged.Version:
+		addLaterMembers(next, c.Roster)
+		addZonesAndRobotClasses(next, c.Roster)
+	case logged != nil && previous.History() != logged.History():
+		addZonesAndRobotClasses(next, logged)
+	}
+	next.Version, next.HistoryID = c.History.Number.BaseRosterVersion(), c.History.ID
+	if c.Kind != Start {
+		next.Version += countChanges(previous)
+	}
+	next.Voters = nil
+	for _, voter := range c.Voters {
+		next.Voters = append(next.Voters, voter.Member)
+	}
+	if c.Kind != Start && c.Continuity != ContinuityComplete {
+		memberCount := max(len(next.Members), len(c.Roster.Members)) + skippedIndexCount
+		for len(next.Members) < min(memberCount, int(roster.MaxMemberCount)) {
+			next.Members = append(next.Members, roster.Member{Removed: true})
+		}
+		// The lost entries may have switched lapsing on.
+		next.Settings.PositionsNeverLapse = false
+	}
+	// A voter that only c.Roster has enrolled needs its own entry, or nobody could reach it.
+	for _, voter := range c.Voters {
+		if index := voter.Member.Index; voter.Member.Site == next.Site && int(index) < len(next.Members) && next.Members[index].Name == "" {
+			next.Members[index] = c.Roster.Members[index]
+		}
+	}
+	next.ApplyBindings(c.Bindings)
+	next.ApplyRemovals(c.Removals)
+	if logged != nil {
+		next.ApplyRemovals(logged.ListRemovals())
+	}
+	return next
+}
+
+// maxInheritedChangeCount leaves most roster versions of a history for its own changes.
+const maxInheritedChangeCount = 1 << 30
+
+// countChanges returns the number of changes that have led to site, in its history and in those that it continues.
+func countChanges(site *roster.Roster) uint64 {
+	return min(site.Version-site.History().Number.BaseRosterVersion(), maxInheritedChangeCount)
+}
+
+// mayDescendFrom reports whether known has everything that only grows from logged to its successors. A higher version alone
+// shows nothing, since a later history may have begun from an older backup, or from the files of `kernwick init`.
+func mayDescendFrom(known, logged *roster.Roster) bool {
+	return known.Version > logged.Version && (known.History() == logged.History() || countChanges(known) > countChanges(logged)) &&
+		logged.SelectReplaced(known).IsEmpty() && known.FormerStopTime >= logged.FormerStopTime && len(listMissing(logged.Zones, known.Zones)) == 0
+}
+
+// listMissing returns the elements of names that present lacks.
+func listMissing(names, present []string) []string {
+	sorted := slices.Sorted(slices.Values(present))
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		_, isPresent := slices.BinarySearch(sorted, name)
+		return isPresent
+	})
+}
+
+// addLaterMembers appends the members of known whose indexes and names are unused in next. The state refers to
+// members by their indexes in next, so none of those changes.
+func addLaterMembers(next, known *roster.Roster) {
+	isEnrolled := map[string]bool{}
+	for i := range next.Members {
+		isEnrolled[next.Members[i].Name] = !next.Members[i].Removed
+	}
+	for _, member := range known.Members[min(len(next.Members), len(known.Members)):] {
+		if isEnrolled[member.Name] {
+			member = roster.Member{Removed: true}
+		}
+		next.Members = append(next.Members, member)
+	}
+}
+
+// addZonesAndRobotClasses adds those of other to next. Either can only make a clearance wait.
+func addZonesAndRobotClasses(next, other *roster.Roster) {
+	next.Zones = append(next.Zones, listMissing(other.Zones, next.Zones)...)
+	next.Zones = next.Zones[:min(len(next.Zones), roster.MaxZoneCount)]
+	next.FormerStopTime = max(next.FormerStopTime, other.FormerStopTime)
+	if added := listMissing(other.Settings.RobotClasses, next.Settings.RobotClasses); len(added) > 0 {
+		next.Settings.RobotClasses = slices.Sorted(slices.Values(append(added, next.Settings.RobotClasses...)))
+	}
+}
