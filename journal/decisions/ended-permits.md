@@ -44,3 +44,14 @@ A relay of 0.4.0 lacks the second addition. The clearance of a *message* has nei
 `lab/doormodel` has a second model with two machines, changes of both limits, parkings, immobilizations, removals, refusals and both kinds of bridge. Each of its 18 planted defects gives a collision.
 Its first version let a longer `max_staleness` meet a `braking_time` that had been shortened, and found a collision. The ledger sends a longer limit only to a start with a registered guarantee,
 whose `braking_time` stays the longest since that start, so the model now has that rule too. Two clauses only prevent waits or explain them, so tests of the code cover them: that a former limit ends, and the `problem` of a node.
+
+## Cost
+
+Simulated, one seed each, with 3 gateways, 20 scanners and 10 closes a second for 30 s. The figures of the commit before the rule and of one with it are equal to the microsecond, and no run had a violation.
+
+| Scenario, reduced to that size | Clearance p50 / p99 |
+|---|---|
+| `zones-lookahead.yaml` with 60 robots; a tenth of the scanners paused | 43.5 / 64.5 ms |
+| `site-zones.yaml` with 80 robots, and its faults | 89.1 / 3,065 ms |
+
+Neither has a robot without `zone_state`, an earlier release or an immobilization. The [bug entries](../bugs/zones-ended-permits.md) have the longer waits in those cases.

@@ -1,9 +1,11 @@
 package clock
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
@@ -29,4 +31,19 @@ func TestPollsThatWaitOnTheirDeviceShowNoLeadAndHideNoPause(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestThreePollsThatWaitOnTheirDeviceShowNoLead(t *testing.T) {
+	const pollInterval, wait = 500 * time.Millisecond, 400 * time.Millisecond
+	var device preciseClock
+	for index, delay := range append(make([]time.Duration, anchorCount), wait, wait, wait, 0) {
+		deviceTime := time.Duration(index+1) * pollInterval
+		sentAt := deviceTime + delay
+		device.recordSample(monotonic.Time(sentAt), 0, protocol.ClockSample{Token: uint64(deviceTime.Microseconds()), ReadAfter: ledgertime.Upper(sentAt)})
+	}
+	var symptom error
+	if device.leadAt != 0 {
+		symptom = errors.New("the device shows a lead although no clock has stopped")
+	}
+	knownbug.ExpectFailure(t, "J69", symptom)
 }

@@ -112,7 +112,7 @@ func (p Permit) Update(isAllowed bool, limits Limits, log *CommitLog) (next Perm
 }
 
 func (p Permit) addPeriod(added leasePeriod, log *CommitLog) Permit {
-	periods := append(p.DeleteStoppedPeriods(log).Periods, added)
+	periods := slices.Concat(p.DeleteStoppedPeriods(log).Periods, []leasePeriod{added})
 	if len(periods) > maxPeriodCount {
 		oldest, merged := periods[0], &periods[1]
 		merged.IssuedAt, merged.Limits = min(oldest.IssuedAt, merged.IssuedAt), oldest.Limits.MergeWith(merged.Limits)
