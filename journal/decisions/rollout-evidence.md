@@ -16,6 +16,8 @@ The test runs the real state machine and distributor of three sites, without con
 | The first version of this design | 3,000 | 5: a retried device that held its rollout after a restart (4), and a case that the model lacked (1) |
 | The second | 10,000 | 6, all from the test: its bound on a soak's delay (3), a fault within one poll (2), and a transfer that the ledger rightly refused (1) |
 | The third | 10,000 new ones | 1: a device that was pinned during a retry failed again, and held the rollout instead of failing it |
+| The fourth | 10,000 new ones | 1: a recovered site reported its failures as retried, so a resume opened the stage beyond the budget |
+| The fifth | 10,000 new ones | 1: a new rollout reached a device whose admission to a cancelled one of higher priority was lost. The model now permits that, since an operator has asked for it. |
 
 It has no latency, windows, percentages or level `applied`, and its origin loses no entry. `lab/systemtest` has single cases of most of those.
 

@@ -227,7 +227,7 @@ func (f *checkedFleet) recoverSite(site *testSite, backup testBackup) {
 			if site != f.origin {
 				delete(rollout.failed, device)
 				if delete(rollout.retried, device); kept.failed[device] || reported.failed[device] {
-					rollout.retried[device] = true
+					rollout.failed[device] = true
 				}
 			}
 		}

@@ -109,17 +109,18 @@ func (f *checkedFleet) observeProduct() {
 		model.isSynchronized = f.isReachable(site) && f.getRevision(site) == f.getRevision(f.origin) && (!model.isUnconfirmed || !f.isIncomplete(site))
 		if model.isSynchronized {
 			f.plan.listAssignments() // The copy shares the cached result.
-			model.plan, model.isUnconfirmed = f.plan, false
 			f.applyRetry(site)
+			model.plan, model.isUnconfirmed = f.plan, false
 		}
 		f.observeAdmissions(site)
 	}
 }
 
+// applyRetry does nothing in a site that has lost history, which cannot tell whether it has carried out the retry.
 func (f *checkedFleet) applyRetry(site *testSite) {
 	model := f.models[site]
 	for _, device := range f.devices {
-		if rollout := model.retried; rollout != nil && device.site == site && rollout.failed[device] && matchSelector(rollout.terms.To, device) {
+		if rollout := model.retried; rollout != nil && !model.isUnconfirmed && device.site == site && rollout.failed[device] && matchSelector(rollout.terms.To, device) {
 			delete(rollout.failed, device)
 			rollout.retried[device] = true
 		}
@@ -161,6 +162,7 @@ func (f *checkedFleet) observeAdmissions(site *testSite) {
 				f.t.Fatalf("%s is admitted outside an open wave", device.name)
 			}
 			f.models[site].plan.open.admitted[device] = true
+			delete(f.lost, device) // No ledger knows that it has another rollout's version.
 		}
 	}
 	site.admitted = nil

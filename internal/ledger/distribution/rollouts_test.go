@@ -114,6 +114,7 @@ func TestFailureStaysInTheBudget(t *testing.T) {
 			f.requireRollout(protocol.RolloutFailed, 1)
 			hideFailure(f, canary)
 			f.changeRollout(protocol.ResumeRollout)
+			f.requireRollout(protocol.RolloutFailed, 1)
 			f.requireVersion("v1", f.devices[0])
 		})
 	}

@@ -136,7 +136,7 @@ func (r *Registry) markUnknown(staged *protocol.Assignment, admitted *admission)
 	admitted.Unknown = admitted.Unknown.Union(possible).Difference(admitted.Members)
 }
 
-// restoreAdmissions adds the origin's records to what an unconfirmed site has kept. Every member then gets a new message, so the failed ones are retried.
+// restoreAdmissions adds the origin's records to what an unconfirmed site has kept. A retried member that has not answered counts as failed again.
 func (r *Registry) restoreAdmissions(a *Artifact, records []protocol.AdmissionRecord) {
 	for _, assignment := range listAllAssignments(&a.Plan) {
 		if assignment.Stage == nil {
@@ -144,7 +144,7 @@ func (r *Registry) restoreAdmissions(a *Artifact, records []protocol.AdmissionRe
 		}
 		admitted, record := a.getAdmission(assignment.Rollout), findRecord(records, r.store.SiteName, assignment.Rollout)
 		admitted.Members = admitted.Members.Union(record.Members)
-		admitted.Retried, admitted.Failed, admitted.Deferred = admitted.Retried.Union(admitted.Failed).Union(record.Failed), nil, nil
+		admitted.Failed, admitted.Retried, admitted.Deferred = admitted.Failed.Union(admitted.Retried).Union(record.Failed), nil, nil
 		if admitted.Unknown = admitted.Unknown.Union(record.Unknown).Difference(admitted.Members); !record.IsFinal {
 			r.markUnknown(&assignment, &admitted)
 		}
