@@ -12,9 +12,9 @@ import (
 // resumptionLimit is the time from an expiry to the next accepted publish.
 const resumptionLimit = 10 * time.Second
 
-// startFleetWithSmallDisks restarts the gateways on disks of 32 MiB.
-func startFleetWithSmallDisks(t *testing.T) (f *testFleet, gateways []string) {
-	f = startFleet(t, fleetOptions{})
+// startFleetWithSmallDisks restarts the gateways of the first site on disks of 32 MiB.
+func startFleetWithSmallDisks(t *testing.T, sites ...string) (f *testFleet, gateways []string) {
+	f = startFleet(t, fleetOptions{sites: sites})
 	gateways = f.listNodes("s00-gateway")
 	for _, gateway := range gateways {
 		f.GetDisk(gateway).SetCapacity(32 << 20)
@@ -84,5 +84,39 @@ func TestPublishBeyondTheFreeSpaceLeavesNoTrace(t *testing.T) {
 	f.Run(resumptionLimit)
 	if err := f.tryPatch(10<<20, time.Hour); err != nil {
 		t.Fatalf("a patch that fits is refused: %v", err)
+	}
+}
+
+// fillDisksFromAnotherSite sends the site s00 more than the disks and the memory of its gateways take.
+func (f *testFleet) fillDisksFromAnotherSite() {
+	for range 4 {
+		f.publishMessage(protocol.Publish{Sender: "s01/maps", To: "site=s00,class=gateway", Priority: message.Bulk, Size: 15 << 20, Retention: time.Hour})
+	}
+	f.Run(20 * time.Second)
+}
+
+func TestRobotsStayCurrentWhenAnotherSiteFillsAllTheirGateways(t *testing.T) {
+	t.Parallel()
+	f, _ := startFleetWithSmallDisks(t, defaultSite, "{gateway: 3}")
+	f.fillDisksFromAnotherSite()
+	for _, robot := range f.listNodes("s00-robot") {
+		if health := f.GetHealth(robot); !health.Ready || health.Staleness > isolationLimit {
+			t.Errorf("%s has the health %+v", robot, health)
+		}
+	}
+	f.requireConfirmedWithin(isolationLimit, protocol.Publish{})
+}
+
+func TestVotersWithFullDisksRestartOneAtATime(t *testing.T) {
+	t.Parallel()
+	f, gateways := startFleetWithSmallDisks(t, defaultSite, "{gateway: 3}")
+	f.fillDisksFromAnotherSite()
+	for _, gateway := range gateways {
+		f.publishMessage(protocol.Publish{})
+		restart := f.cutPower(gateway)
+		f.Run(2 * time.Second)
+		f.requireConfirmedWithin(settleTimeout, protocol.Publish{})
+		restart()
+		f.Run(10 * time.Second)
 	}
 }

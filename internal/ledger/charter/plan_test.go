@@ -117,6 +117,16 @@ func TestAdviceDoesNotAskForADemotedVoter(t *testing.T) {
 	}
 }
 
+func TestAdviceForIntactLogsAcceptsNoDataLoss(t *testing.T) {
+	reports := []Report{newOriginalReport("a", firstHistory, 5), newOriginalReport("b", firstHistory, 5), newOriginalReport("c", firstHistory, 5)}
+	for _, expected := range []string{"no leader yet", "disks of voters c are full"} {
+		if advice := newSurvey(reports...).Diagnose().Advice; !strings.Contains(advice, expected) || strings.Contains(advice, "--accept-data-loss") {
+			t.Errorf("the advice is %q, expected %q and no recovery", advice, expected)
+		}
+		reports[2].IsStorageFailed = true
+	}
+}
+
 // buildSuccessor returns the first roster of history number, which continues logged while the gateways have known.
 func buildSuccessor(number history.Number, known, logged *roster.Roster) *roster.Roster {
 	return (&Charter{History: history.Identity{Number: number, ID: 1}, Kind: Restore, Roster: known}).BuildRoster(logged)

@@ -75,6 +75,8 @@ const (
 const (
 	// reclaimInterval is the period of the queries, and how long a replica must be behind before the first.
 	reclaimInterval = time.Second
+	// storeFailureLifetime is how long a voter counts as unable to store payloads after its last report.
+	storeFailureLifetime = 2 * time.Second
 )
 
 // For rosterload.go.

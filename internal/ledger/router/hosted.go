@@ -42,6 +42,8 @@ type hostedLedger struct {
 	reclaimer  payloadReclaimer
 
 	failureReportTimer monotonic.PeriodicTimer
+	// storeFailedAt has the time of each other voter's latest storeFailureMessage.
+	storeFailedAt map[string]monotonic.Time
 }
 
 // openLedgers opens a replica for each site whose roster names this node as a voter, and for each of storedSites.
@@ -64,6 +66,7 @@ func (r *Router) openLedgers(now monotonic.Time, storedSites []string) error {
 func (r *Router) openLedger(now monotonic.Time, site string, listStoredPayloads func() []*payload.Blob) (err error) {
 	config := r.config
 	hosted := &hostedLedger{router: r, site: site, announced: wire.Leadership{Site: site}}
+	hosted.storeFailedAt = map[string]monotonic.Time{}
 	hosted.holdings, hosted.currentAt = holdingsTracker{store: config.Payloads.Store()}, now
 	hosted.replica, err = r.openReplica(now, ledger.ReplicaConfig{
 		Site: site, Self: config.Self.Name, Rosters: config.Directory.Rosters(), FS: voterrecord.SelectFiles(config.FS, site), Submit: config.Submit,

@@ -16,7 +16,7 @@ const (
 	reclaimQueryMessage = protocol.FirstHostMessage + iota
 	// reclaimAnswerMessage has those digests of the query that no committed message retains.
 	reclaimAnswerMessage
-	// storeFailureMessage tells the leader that the sender cannot store payloads. It has the ID 0 and no digest.
+	// storeFailureMessage tells the voters that the sender cannot store payloads. It has the ID 0 and no digest.
 	storeFailureMessage
 	// saturationMessage has that form too. It comes from any gateway of the site that lacks the CPU time for its deliveries.
 	saturationMessage
@@ -88,12 +88,22 @@ func (h *hostedLedger) reclaimPayloads(now monotonic.Time) {
 }
 
 // reportStoreFailure lets the leader show this voter with a failing disk while its Raft log still has space.
+// It also decides whether this gateway keeps its devices, which would lose their permits if all their relays reported themselves as stale.
 func (h *hostedLedger) reportStoreFailure(now monotonic.Time) {
 	if !h.failureReportTimer.IsDue(now, health.HeartbeatInterval) {
 		return
 	}
-	if leader := h.router.FindLeader(now, h.site).Link; leader != nil {
-		h.SendToVoter(leader.Peer().Name, false, codec.AppendUint([]byte{storeFailureMessage}, uint64(0)))
+	self, hasAlternative := h.router.config.Self, false
+	for _, name := range h.router.listVoters(h.site) {
+		if voter := h.router.config.Pool.Find(name); voter != nil {
+			h.SendToVoter(name, false, codec.AppendUint([]byte{storeFailureMessage}, uint64(0)))
+			failedAt, hasFailed := h.storeFailedAt[name]
+			isHealthy := voter.IsResponsive() && (!hasFailed || now.Sub(failedAt) > storeFailureLifetime)
+			hasAlternative = hasAlternative || isHealthy && voter.Peer().Site == self.Site
+		}
+	}
+	if h.site == self.Site {
+		h.router.config.Payloads.Store().IsLastResort = !hasAlternative
 	}
 }
 
@@ -113,6 +123,7 @@ func (h *hostedLedger) handleReclaimMessage(now monotonic.Time, from string, dat
 	case kind == saturationMessage:
 		h.replica.ObserveSaturation(now)
 	case kind == storeFailureMessage:
+		h.storeFailedAt[from] = now
 		h.replica.ObservePayloadStoreFailure(now, from)
 	case kind == reclaimQueryMessage:
 		h.replica.ConfirmCurrency(now, func(monotonic.Time) { h.answerReclaimQuery(from, queryID, digests) })

@@ -60,6 +60,8 @@ type Store struct {
 	isHung       bool
 	// mayStartEagerSync is StoreConfig.SyncsEagerly, except while such a sync runs.
 	mayStartEagerSync bool
+	// IsLastResort means that no other relay is known to have space, so that a full disk does not count for IsFailing.
+	IsLastResort bool
 }
 
 // IsStoreFile reports whether name is that of a Store's file in a data directory.
@@ -186,6 +188,9 @@ func (s *Store) CanWrite(size uint32) bool {
 // IsFailing reports whether the store takes no payload, refuses large ones because its disk hangs,
 // or has used half of the memory that stands in for a failed disk.
 func (s *Store) IsFailing() bool {
+	if s.IsLastResort && s.log.Err() == nil && s.log.GetSpaceError() != nil {
+		return false
+	}
 	return !s.CanWrite(0) || s.isHung && !s.CanWrite(message.MaxPayloadSize) || s.Err() != nil && s.log.BufferedBytes() >= congestionBytes/2
 }
 
