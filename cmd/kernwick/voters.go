@@ -63,7 +63,7 @@ func describeVoter(voter client.Voter, site *client.Site) string {
 	case !voter.Reachable:
 		return "is unreachable, or runs a release that is too old for this ledger"
 	case voter.StorageFailed:
-		return "has a failing disk"
+		return "has a full or failing disk"
 	case site.Condition == client.ConditionNeedsUpgrade && voter.LastIndex == 0:
 		return "is reachable; only the upgrade reads the log of an earlier release"
 	case !hasQuorum && voter.LastIndex == 0:

@@ -10,6 +10,6 @@ A leader of an earlier release ignores the query.
 
 **Rejected without a trial.** A reserve for the Raft log only postpones the state: the log cannot be compacted while the payload store fails, and so uses any reserve up.
 
-**Limit.** The query needs a leader. If retained payloads fill the disks of a majority, the operator must add space.
+**Limit.** The query needs a leader. If retained payloads filled the disks of a majority, the operator had to add space. [A reserve](../decisions/disk-reserve.md) has since removed that limit.
 
 **Test.** `TestVoterWithAFullDiskDeletesOnlyExpiredPayloads`.

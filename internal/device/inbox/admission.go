@@ -99,11 +99,12 @@ func (a *admission) admitEntry(s *stream, serial message.Serial, isSafety bool) 
 func (in *Inbox) resumeIfRecovered(now monotonic.Time) {
 	state := &in.admission
 	isDue := in.uplink.mustReattach || state.isStalled || state.backlogCost < state.resumeCost || in.uplink.isPartial != in.streams.hasManySenders()
-	if in.log.Err() != nil {
+	switch {
+	case in.log.Err() != nil:
 		isDue = in.uplink.mustReattach // The relay must not count the lost data as held.
-	} else if in.log.GetSpaceError() != nil {
+	case in.log.GetSpaceError() != nil:
 		isDue = in.uplink.mustReattach || state.hasDroppedSafety && state.getBufferedBytes() < state.getBufferLimit()*3/2
-	} else if in.IsCongested() {
+	case in.IsCongested():
 		return
 	}
 	if isDue && in.uplink.send != nil {

@@ -56,7 +56,7 @@ func (s *Session) PrepareRestore(voters []string, input io.Reader) (*Prepared, e
 		return s.importExport(u.voters, records)
 	}
 	if err := u.convertLogs(voters); err != nil {
-		return nil, fmt.Errorf("compare the file with the logs of the earlier release: %w; to restore without that gateway's log, empty its data directory", err)
+		return nil, fmt.Errorf("compare the file with the logs of the earlier release: %w; if that log is damaged beyond repair, move its data directory aside to restore without it", err)
 	}
 	if len(u.logs) > 0 {
 		if best := u.listBestLogs()[0]; compareLogs(best, offered) > 0 {

@@ -47,8 +47,12 @@ func (l *Log) isWorthReclaiming(candidate *segment, sizeBytes int64) bool {
 }
 
 // finishWastefulSegment lets a full disk delete or compact the active segment too.
+// It waits for more garbage if the reserve can hold that, since each new segment is filled with zeros again.
 func (l *Log) finishWastefulSegment() {
-	if l.active != nil && !l.isWriteRunning && l.NeedsSpace() && l.isWorthReclaiming(l.active, l.active.syncedBytes) {
+	if l.active == nil || l.isWriteRunning || !l.NeedsSpace() || !l.isWorthReclaiming(l.active, l.active.syncedBytes) {
+		return
+	}
+	if l.active.syncedBytes-l.active.liveBytes >= min(l.reserve.sizeBytes.Load()/reclaimedDivisor, maxBackgroundBytes) {
 		l.active = nil
 	}
 }

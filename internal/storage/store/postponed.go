@@ -35,10 +35,11 @@ type postponement struct {
 	// waiters are those of Sync calls that cover one of them.
 	waiters []waiter
 	// isFull is the last result of IsFull that Advance has seen.
-	isFull     bool
-	checkAt    monotonic.Time
-	isChecking bool
-	err        error
+	isFull      bool
+	checkAt     monotonic.Time
+	isChecking  bool
+	err         error
+	hasReported bool
 }
 
 // sumBytes returns the size of the postponed records up to class.
@@ -158,14 +159,17 @@ func (l *Log) finishSpaceCheck(now monotonic.Time, availableBytes int64) {
 	mayResume := hasResumed || p.err == nil && l.err == nil && (l.isCompactionRunning || l.hasUnwrittenCopies())
 	switch {
 	case !l.IsFull():
-		if p.err != nil {
-			l.config.Logger.Info("the disk has space again", "log", l.config.Name)
+		if p.hasReported {
+			l.config.Logger.Info("the disk has space again")
+			l.reserve.isReported.Store(false)
 		}
-		p.err = nil
+		p.err, p.hasReported = nil, false
 	case hasResumed:
 		p.checkAt = now
 	case p.err == nil && !mayResume:
-		l.config.Logger.Error("the disk is full; only closures and what frees space are stored", "log", l.config.Name)
+		if p.hasReported = l.reserve.isReported.CompareAndSwap(false, true); p.hasReported {
+			l.config.Logger.Error("the disk is full; only safety messages and what frees space are stored")
+		}
 		p.err = fmt.Errorf("write log %q: %w", l.config.Name, syscall.ENOSPC)
 	}
 	l.mayHaveGarbage = true // A compaction may fit now.

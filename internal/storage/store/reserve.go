@@ -46,6 +46,8 @@ type Reserve struct {
 	mutex sync.Mutex
 	// sizeBytes <= targetBytes, which is the largest size in this run. It does not grow beyond maxBytes.
 	sizeBytes, targetBytes, maxBytes atomic.Int64
+	// isReported lets only one of the logs on a disk say that it is full.
+	isReported atomic.Bool
 }
 
 // Allocate adopts the reserve of an earlier run, and extends it towards maxBytes as far as the disk allows. It blocks.
