@@ -36,7 +36,14 @@ and recovery already stops a sender's chain at a missing record.
 
 ## Measurements
 
-MEASURED
+Three gateways with ext4 disks of 256 MiB and a robot with 64 MiB, on loop devices of a busy machine. Another program filled all four. For 100 s, one client closed and reopened a zone, and sent a `safety` message after every tenth closure.
+
+| The other program | Closures, failed | Median | Smallest reserve of a gateway after 90 s | Publishes resumed, after its file was deleted |
+|---|---|---|---|---|
+| Wrote once | 1,524, 0 | 25 ms | 31.3 MiB | 2.7 s |
+| Took all free space every 50 ms | 1,510, 0 | 25 ms | 26.4 MiB | 2.7 s |
+
+The second gets what a write has released and not used, so it drains a reserve at that load in about six minutes, by extrapolation. Closures on a healthy disk were not timed.
 
 ## Costs
 
