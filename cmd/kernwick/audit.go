@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"time"
 
@@ -53,7 +54,7 @@ func newAuditExportCommand() *cobra.Command {
 	flags.StringVar(&filter.Site, "site", "", "only this site")
 	flags.Var((*timeFlag)(&filter.Since), "since", "earliest time, as RFC 3339 or an age such as 24h")
 	flags.Var((*timeFlag)(&filter.Until), "until", "latest time, as RFC 3339 or an age")
-	flags.StringSliceVar(&filter.Kinds, "kind", nil, "only these kinds, such as publish,clearance")
+	flags.StringSliceVar(&filter.Kinds, "kind", nil, "only these kinds, such as publish,clearance, or the groups zone and member")
 	flags.StringVar(&filter.Message, "message", "", "only the events of the message with this `ID`")
 	flags.StringVar(&filter.Member, "member", "", "only the events that name this member, as `NAME` or SITE/NAME")
 	flags.StringVar(&format, "format", "jsonl", "jsonl or csv")
@@ -67,6 +68,9 @@ func newAuditExportCommand() *cobra.Command {
 			return cli.ExitError{Code: cli.ExitCodeUsage, Err: fmt.Errorf("--format %q must be jsonl or, without --json, csv", format)}
 		}
 		err := exportAudit(api, filter, write)
+		if client.GetStatusCode(err) == http.StatusBadRequest {
+			return err // output has only the header.
+		}
 		return cmp.Or(output.Flush(), err)
 	})
 }
@@ -84,7 +88,7 @@ func exportAudit(api *connection, filter client.AuditFilter, write func(*client.
 			auditreport.PrintHistoryChange(api.command.ErrOrStderr(), event)
 		}
 		isLoss := event.Kind == client.AuditHistoryChange || event.Kind == client.AuditGap && event.State == client.AuditHistoryLost
-		if isLoss && len(filter.Kinds) > 0 && !slices.Contains(filter.Kinds, client.AuditHistoryLost) {
+		if isLoss && len(filter.Kinds) > 0 && !slices.Contains(filter.Kinds, client.AuditHistoryLost) && !slices.Contains(filter.Kinds, "all") {
 			continue
 		}
 		if err := write(event); err != nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/cmd/internal/auditreport"
 	"github.com/kernwick/kernwick/cmd/internal/cli"
+	"github.com/kernwick/kernwick/internal/model/message"
 )
 
 func newAuditExplainCommand() *cobra.Command {
@@ -28,8 +29,8 @@ func newAuditExplainCommand() *cobra.Command {
 		if strings.Contains(arguments[0], "/") {
 			return api.explainZone(arguments[0], time.Time(since), time.Time(at))
 		}
-		if arguments[0] == "" {
-			return cli.ExitError{Code: cli.ExitCodeUsage, Err: fmt.Errorf("ID %q must be the ID of a message", arguments[0])}
+		if _, err := message.ParseID(arguments[0]); err != nil {
+			return cli.ExitError{Code: cli.ExitCodeUsage, Err: fmt.Errorf("ID %q must be the ID of a message; for a closure of `zones close`, pass SITE/ZONE", arguments[0])}
 		}
 		events, err := api.fetchAuditEvents(client.AuditFilter{Message: arguments[0]})
 		if err != nil {

@@ -2,26 +2,27 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"net/http"
 	"os"
-	"slices"
 	"strings"
+	"syscall"
 	"time"
 	"unicode"
 
 	"github.com/spf13/cobra"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/cmd/internal/apiadvice"
 	"github.com/kernwick/kernwick/cmd/internal/cli"
 )
 
 const (
-	apiVariable   = "KERNWICK_API"
-	tokenVariable = "KERNWICK_TOKEN"
-	caVariable    = "KERNWICK_CA"
+	apiVariable   = apiadvice.APIVariable
+	tokenVariable = apiadvice.TokenVariable
+	caVariable    = apiadvice.CAVariable
 )
 
 // connection is a command's access to the API.
@@ -44,16 +45,33 @@ func addAPIAction(command *cobra.Command, run func(api *connection, arguments []
 	flags.StringVar(&api.addresses, "api", "", "gateway `URLs`, separated by commas (default $"+apiVariable+")")
 	flags.StringVar(&api.token, "token", "", "API token (default $"+tokenVariable+")")
 	flags.StringVar(&api.caPath, "ca", "", "PEM `file` that verifies gateways, such as the fleet's tls-ca.pem (default $"+caVariable+")")
-	flags.DurationVar(&api.timeout, "timeout", client.DefaultRetryTimeout, "how long to retry each request")
+	flags.DurationVar(&api.timeout, "timeout", client.DefaultRetryTimeout, "how long to retry each request; if given, also while every gateway refuses connections")
 	api.addFlag(command)
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		if err := api.openClient(); err != nil {
 			return cli.ExitError{Code: cli.ExitCodeUsage, Err: err}
 		}
 		defer func() { api.Close() }() // run may replace the client.
-		return explainAPIError(run(api, arguments))
+		if flags.Changed("timeout") {
+			api.waitForListener()
+		}
+		return apiadvice.ExplainError(command, run(api, arguments))
 	}
 	return command
+}
+
+// listenerProbeInterval is the timeout of a request of waitForListener, and the pause after it.
+const listenerProbeInterval = 100 * time.Millisecond
+
+// waitForListener returns after c.timeout, or once not every gateway refuses connections. The client gives up on those at once.
+func (c *connection) waitForListener() {
+	for deadline := time.Now().Add(c.timeout); time.Now().Before(deadline); time.Sleep(listenerProbeInterval) {
+		ctx, cancel := context.WithTimeout(c.command.Context(), listenerProbeInterval)
+		_, err := c.GetSettings(ctx, "-") // No site has that name, so a gateway answers without a ledger.
+		if cancel(); !errors.Is(err, client.ErrUnreachable) || !errors.Is(err, syscall.ECONNREFUSED) {
+			return
+		}
+	}
 }
 
 func (c *connection) openClient() (err error) {
@@ -88,43 +106,6 @@ func loadCertificatePool(path string) (*x509.CertPool, error) {
 		return nil, fmt.Errorf("%s has no PEM certificate", path)
 	}
 	return pool, nil
-}
-
-// explainAPIError adds the probable cause and the next command.
-func explainAPIError(err error) error {
-	if _, isExit := errors.AsType[cli.ExitError](err); err == nil || isExit {
-		return err
-	}
-	if client.GetStatusCode(err) == http.StatusBadRequest {
-		return cli.ExitError{Code: cli.ExitCodeUsage, Err: err}
-	}
-	if advice := selectAdvice(err); advice != "" {
-		return fmt.Errorf("%w\n%s", err, advice)
-	}
-	return err
-}
-
-func selectAdvice(err error) string {
-	_, isUntrusted := errors.AsType[x509.UnknownAuthorityError](err)
-	problem, _ := errors.AsType[*client.Problem](err)
-	switch status := client.GetStatusCode(err); {
-	case isUntrusted:
-		return "The gateway's certificate is signed by the fleet authority: set " + caVariable + " or --ca to the fleet's tls-ca.pem."
-	case errors.Is(err, client.ErrOutcomeUnknown):
-		return "The change may still take effect. Repeat a publish with that --idempotency-key before its sender publishes again; " +
-			"after a closure or a release, see `kernwick zones list`."
-	case errors.Is(err, client.ErrUnreachable):
-		return "Check " + apiVariable + " or --api, and that `kernwick node` runs on the gateway. List several gateways to fail over."
-	case status == http.StatusUnauthorized || status == http.StatusForbidden:
-		return "Check " + tokenVariable + " or --token with `kernwick tokens inspect`, or make another with `kernwick tokens create`."
-	case status == http.StatusServiceUnavailable:
-		return "Run `kernwick sites` to see which ledger has no quorum."
-	case status == http.StatusInsufficientStorage && !slices.Contains([]string{"body", "name", "version", "id"}, problem.Parameter):
-		return "Free storage with `kernwick messages expire ID`, the oldest messages first, or publish with a shorter --retention."
-	case status == http.StatusUnprocessableEntity && (problem.Parameter == "to" || problem.Parameter == "require"):
-		return "Run `kernwick members list --selector SELECTOR` to see what a selector matches."
-	}
-	return ""
 }
 
 // markRequired panics if a flag is not defined.

@@ -97,45 +97,51 @@ func newGatewaysReplaceCommand() *cobra.Command {
 		Args: cobra.ExactArgs(2),
 	}
 	return addAPIAction(command, func(api *connection, arguments []string) error {
-		oldName, newName, err := api.resolveReplacement(arguments[0], arguments[1])
+		former, replacement, err := api.resolveReplacement(arguments[0], arguments[1])
 		if err != nil {
 			return err
 		}
-		if err := api.moveVotes(oldName, newName); err != nil {
+		if err := api.moveVotes(former, replacement); err != nil {
 			return err
 		}
 		member, err := api.RemoveMember(command.Context(), arguments[0])
 		if err != nil {
 			return err
 		}
-		return printSentence(&api.printer, member, fmt.Sprintf("replaced %s with %s", oldName, newName))
+		return printSentence(&api.printer, member, fmt.Sprintf("replaced %s with %s", former.Name, replacement.Name))
 	})
 }
 
-// resolveReplacement checks two arguments of the form NAME or SITE/NAME, and returns the names.
-func (c *connection) resolveReplacement(oldArgument, newArgument string) (oldName, newName string, err error) {
-	var names [2]string
+// resolveReplacement checks two arguments of the form NAME or SITE/NAME, and returns the gateways.
+func (c *connection) resolveReplacement(oldArgument, newArgument string) (former, replacement *client.Member, err error) {
+	var members [2]*client.Member
 	for i, argument := range []string{oldArgument, newArgument} {
 		member, err := c.GetMember(c.command.Context(), argument)
 		switch {
-		case oldArgument == newArgument || err == nil && member.Name == names[0]:
-			return "", "", cli.ExitError{Code: cli.ExitCodeUsage, Err: fmt.Errorf("OLD and NEW are both %q", oldArgument)}
+		case oldArgument == newArgument || err == nil && i == 1 && member.Name == members[0].Name:
+			return nil, nil, cli.ExitError{Code: cli.ExitCodeUsage, Err: fmt.Errorf("OLD and NEW are both %q", oldArgument)}
 		case err != nil:
-			return "", "", err
+			return nil, nil, err
 		case member.Role != identity.Gateway.String():
-			return "", "", fmt.Errorf("%s is a %s and not a gateway; `kernwick gateways` lists them", argument, member.Role)
+			return nil, nil, fmt.Errorf("%s is a %s and not a gateway; `kernwick gateways` lists them", argument, member.Role)
 		case argument == newArgument && (member.Removed || member.Connection != client.Connected):
-			return "", "", fmt.Errorf("%s is not connected, and a voter that is down weakens the quorum: start it with `kernwick node` first", argument)
+			return nil, nil, fmt.Errorf("%s is not connected, and a voter that is down weakens the quorum: start it with `kernwick node` first", argument)
 		}
-		names[i] = member.Name
+		members[i] = member
 	}
-	return names[0], names[1], nil
+	return members[0], members[1], nil
 }
 
-func (c *connection) moveVotes(oldName, newName string) error {
+func (c *connection) moveVotes(former, replacement *client.Member) error {
+	oldName, newName := former.Name, replacement.Name
 	list, err := c.ListSites(c.command.Context())
 	if err != nil {
 		return err
+	}
+	// After an interrupted run the votes are the same, but OLD was enrolled first.
+	isOlder := former.Removed || former.Site == replacement.Site && former.Index < replacement.Index
+	if !isOlder && len(describeGateway(*former, list.Sites).VotesIn) == 0 && len(describeGateway(*replacement, list.Sites).VotesIn) > 0 {
+		return fmt.Errorf("OLD %s has no vote and NEW %s already votes: swap the arguments, or run `kernwick members remove %[1]s`", oldName, newName)
 	}
 	for _, site := range list.Sites {
 		if !slices.Contains(listVoterNames(&site), oldName) {

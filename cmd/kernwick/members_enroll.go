@@ -155,6 +155,20 @@ func (o *enrollOptions) applyClass(command *cobra.Command, rosters []*roster.Ros
 	return nil
 }
 
+// checkAddressUnused accepts the address of a member that is down, whose machine the new one may replace.
+func (o *enrollOptions) checkAddressUnused(api *connection) error {
+	list, err := api.ListMembers(api.command.Context(), "site="+o.member.Site)
+	if err != nil {
+		return nil //nolint:nilerr // The token may only enroll, and the enrollment reports any other cause.
+	}
+	for _, member := range list.Members {
+		if member.Address == o.member.Address.String() && member.Name != o.member.Name && member.Connection == client.Connected {
+			return fmt.Errorf("--address %s is that of %s, which is running: choose another, or stop that node first", member.Address, member.Name)
+		}
+	}
+	return nil
+}
+
 func (o *enrollOptions) enrollMember(api *connection, publicKey identity.PublicKey) error {
 	nodeDirectory := cmp.Or(o.outputDirectory, fleet.GetNodeDirectory(o.fleetDirectory, o.member.Name))
 	// Everything that can fail locally is checked first, because the roster change cannot be undone.
@@ -169,6 +183,9 @@ func (o *enrollOptions) enrollMember(api *connection, publicKey identity.PublicK
 	}
 	if err == nil {
 		err = fleet.CollectLabelSpellings(issuer.Rosters).AddNew(o.member.Labels)
+	}
+	if err == nil && o.member.Address.IsValid() {
+		err = o.checkAddressUnused(api)
 	}
 	if err != nil {
 		return err

@@ -194,3 +194,18 @@ func TestRecoverALedger(t *testing.T) {
 	o.runCommand("clearance "+id+" --zone z01", exitCodePending)
 	o.runCommand("sites set-voters s00 s00-gateway-0000 s01-gateway-0000 s01-gateway-0001", 0)
 }
+
+func TestGatewayCommandsRefuseSwappedArgumentsAndAUsedAddress(t *testing.T) {
+	o := startOperator(t)
+	o.addGateway("spare")
+	o.runCommand("gateways replace spare s00-gateway-0002", cli.ExitCodeError, "swap the arguments")
+	spare, err := o.Client.GetMember(o.Context(), "spare")
+	o.requireNoError(err)
+	o.runCommand("gateways add second --site s00 --address "+spare.Address+" --dir "+o.Directory, cli.ExitCodeError, "is that of spare")
+}
+
+func TestAuditCommandsTakeAGroupOfKindsAndNameTheZoneOfAClosure(t *testing.T) {
+	o := startOperator(t)
+	o.runCommand("audit export --kind member", 0, `"kind":"register"`)
+	o.runCommand("audit explain 00000000000000ab", cli.ExitCodeUsage, "SITE/ZONE")
+}

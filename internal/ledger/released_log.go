@@ -7,6 +7,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/job"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/ledger/voterrecord"
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
@@ -20,6 +21,21 @@ func (r *Replica) AwaitsUpgrade() bool {
 	// A gateway that a later history does not list will never get a state.
 	isExcluded := v.gossiped.History().Number > v.getReleasedRecord().Charter.History.Number && v.gossipedVoters != nil && !r.isListed()
 	return v.hasReleasedLog && !r.state.HasEpoch() && !isExcluded
+}
+
+// mustReportReleasedLog reports whether a later history has begun without this gateway and the log that it still has.
+func (r *Replica) mustReportReleasedLog() bool {
+	v := &r.standing
+	hasGivenUpLog := v.record.Released != nil && v.record.Released.LogName == ""
+	return v.hasReleasedLog && !hasGivenUpLog && !v.isReleasedLogReported && v.record.LogCount == 0 &&
+		v.gossiped.History().Number > v.getReleasedRecord().Charter.History.Number
+}
+
+// reportReleasedLog lets the leader return to held, since only the converter could tell where that log ends.
+func (r *Replica) reportReleasedLog(now monotonic.Time) {
+	if r.mustReportReleasedLog() {
+		r.sendSupersededLog(now, &protocol.SupersededLog{IsReleased: true}, func(monotonic.Time) { r.standing.isReleasedLogReported = true })
+	}
 }
 
 // getReleasedRecord is zero for a release without histories.

@@ -75,16 +75,27 @@ func (r *Replica) observeVoterHistory(now monotonic.Time, other history.Identity
 // Until such a leader exists, the log stays available to a recovery.
 func (r *Replica) reportSupersededLog(now monotonic.Time) {
 	v := &r.standing
-	if v.cancelReport != nil || now < v.reportAt || v.record.Latest.RelateTo(v.record.Charter.History) != history.Later {
+	if v.record.Latest.RelateTo(v.record.Charter.History) != history.Later {
+		return
+	}
+	r.sendSupersededLog(now, &protocol.SupersededLog{End: r.getLogEnd(now)}, func(now monotonic.Time) {
+		r.config.Logger.Warn("moving the log of a superseded history aside", "history", v.record.Charter.History, "log", v.record.LogName)
+		r.setRecord(now, v.record.WithoutLog(true))
+	})
+}
+
+// sendSupersededLog completes report and sends it, unless another is on its way or has just failed.
+func (r *Replica) sendSupersededLog(now monotonic.Time, report *protocol.SupersededLog, handleSuccess func(monotonic.Time)) {
+	v := &r.standing
+	if v.cancelReport != nil || now < v.reportAt {
 		return
 	}
 	isAnswered := false
-	report := &protocol.SupersededLog{Voter: r.config.Self, End: r.getLogEnd(now), Latest: v.record.Latest}
+	report.Voter, report.Latest = r.config.Self, v.record.Latest
 	cancel := r.config.Host.CallLedger(now, r.config.Site, &protocol.Request{Operation: report}, func(now monotonic.Time, response *protocol.Response) {
 		isAnswered, v.cancelReport, v.reportAt = true, nil, now.Add(reopenInterval)
 		if response.Err == nil {
-			r.config.Logger.Warn("moving the log of a superseded history aside", "history", report.End.History, "log", v.record.LogName)
-			r.setRecord(now, v.record.WithoutLog(true))
+			handleSuccess(now)
 		}
 	})
 	if !isAnswered {

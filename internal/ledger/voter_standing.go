@@ -43,7 +43,9 @@ type voterStanding struct {
 	gossiped       *roster.Roster
 	gossipedVoters []consensus.Voter
 	hasReleasedLog bool
-	adviseAt       monotonic.Time
+	// isReleasedLogReported means that a leader has answered the SupersededLog for that log.
+	isReleasedLogReported bool
+	adviseAt              monotonic.Time
 	// hasSeenLeader selects only the advice for an operator.
 	hasSeenLeader bool
 	// cancelReport is nil unless a SupersededLog is on its way. The next one waits for reportAt.
@@ -154,7 +156,7 @@ func (r *Replica) isDemoted() bool {
 
 // IsRetired reports whether the replica has no log and is not a voter, so that its host may close it.
 func (r *Replica) IsRetired() bool {
-	return r.standing.record.Standing == charter.NoLog && r.standing.isStored() && !r.hasFailed() && !r.AwaitsUpgrade() &&
+	return r.standing.record.Standing == charter.NoLog && r.standing.isStored() && !r.hasFailed() && !r.AwaitsUpgrade() && !r.mustReportReleasedLog() &&
 		r.reopening.jobCount == 0 && len(r.reopening.heldPayloads) == 0 && r.standing.gossipedVoters != nil && !r.isListed()
 }
 
@@ -196,6 +198,7 @@ func (r *Replica) advanceStanding(now monotonic.Time) {
 	case standing == charter.Stopped:
 		r.reportSupersededLog(now)
 	case standing == charter.NoLog && r.standing.gossipedVoters != nil && !r.isListed():
+		r.reportReleasedLog(now)
 		r.releaseHeldPayloads()
 	case r.isDemoted():
 		r.config.Logger.Info("giving up the log, because this gateway is no longer a voter", "roster_version", r.standing.gossiped.Version)

@@ -382,3 +382,25 @@ func TestConvertedSurvivorAndGoldenBackupAreRestored(t *testing.T) {
 		})
 	}
 }
+
+func TestVoterThatARestoreHasExcludedReportsItsReleasedLog(t *testing.T) {
+	t.Parallel()
+	f := loadGoldenFleet(t, "testdata/data-v3-paged.zip")
+	backup, err := os.Open("testdata/backup-v1.kwx")
+	requireNoError(t, err)
+	defer func() { _ = backup.Close() }() // Nothing was written.
+	survivors := []string{goldenVoter0, goldenVoter1}
+	f.startNodes(survivors)
+	session := f.openMigration(goldenVoter0, "s00")
+	prepared, err := session.PrepareRestore(survivors, backup)
+	requireNoError(t, err)
+	if response := f.tryBeginImported(goldenVoter0, session, prepared); response == nil || response.Err != nil {
+		t.Fatalf("the charter is answered with %+v", response)
+	}
+	f.Run(2 * time.Minute)
+	f.startNodes([]string{goldenVoter2})
+	f.Run(30 * time.Second)
+	if phase := f.getPhase("s00"); !strings.Contains(phase.Reason, goldenVoter2+" has a log of an earlier release") || phase.RemainingWait == 0 {
+		t.Errorf("the phase is %+v, expected a new hold that names %s", phase, goldenVoter2)
+	}
+}

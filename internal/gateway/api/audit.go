@@ -61,7 +61,8 @@ func (x *exchange) exportAudit() error {
 }
 
 func (x *exchange) parseAuditQuery() (filter audit.Filter, sites []*roster.Roster, err error) {
-	filter = audit.Filter{Since: x.query.getAuditTime("since"), Until: x.query.getAuditTime("until"), Kinds: parseParameter(&x.query, "kind", nil, audit.ParseKinds)}
+	filter = parseParameter(&x.query, "kind", audit.Filter{}, eventapi.ParseFilter)
+	filter.Since, filter.Until = x.query.getAuditTime("since"), x.query.getAuditTime("until")
 	site, id := x.query.getText("site"), parseOptional(&x.query, "message", message.ParseID)
 	switch {
 	case x.query.err != nil:

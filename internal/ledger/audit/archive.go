@@ -43,9 +43,9 @@ type archive struct {
 	prunedThrough Position
 	// losses is Config.ListLosses as of the start of the job.
 	losses []Loss
-	// hasUnknownFile means that a file has a later format version.
-	hasUnknownFile bool
-	meter          ageMeter
+	// unknownNames has the files of another format version, until recoverFiles has renamed them.
+	unknownNames []string
+	meter        ageMeter
 	// isRecovered means that the files are loaded and durable.
 	isRecovered bool
 	attempts    store.RecoveryAttempts
@@ -67,6 +67,12 @@ func (a *archive) recoverFiles(now monotonic.Time) (err error) {
 		for i := 0; i < len(a.files) && err == nil; i++ {
 			err = a.files[i].ensureDurable(files)
 		}
+		// The version may only be damaged, so the events are copied again, which must not overwrite the file.
+		for err == nil && len(a.unknownNames) > 0 {
+			if err = files.Rename(a.unknownNames[0], a.unknownNames[0]+unknownSuffix); err == nil {
+				a.unknownNames = a.unknownNames[1:]
+			}
+		}
 	})
 	if diskErr != nil {
 		a.files, a.isLoaded, a.isTruncated, a.isBoundRaised, a.prunedThrough, err = nil, false, false, false, Position{}, diskErr
@@ -83,7 +89,7 @@ func (a *archive) loadFiles(files store.FS) error {
 	if err != nil {
 		return err
 	}
-	a.files, a.isTruncated = nil, slices.Contains(names, truncationMarker)
+	a.files, a.unknownNames, a.isTruncated = nil, nil, slices.Contains(names, truncationMarker)
 	for _, name := range names {
 		if strings.HasPrefix(name, filePrefix) && strings.HasSuffix(name, store.TemporarySuffix) {
 			_ = a.config.FS.Remove(name) // The next start tries again.
@@ -94,7 +100,9 @@ func (a *archive) loadFiles(files store.FS) error {
 		switch loaded, err := loadFile(files, name); {
 		case errors.Is(err, errVersion) || store.IsMediaError(err):
 			a.config.Logger.Error("ignoring an audit file", "file", name, "error", err)
-			a.hasUnknownFile = a.hasUnknownFile || errors.Is(err, errVersion)
+			if errors.Is(err, errVersion) {
+				a.unknownNames = append(a.unknownNames, name)
+			}
 		case err != nil:
 			return fmt.Errorf("audit file %s: %w", name, err)
 		case !loaded.isEmpty():

@@ -11,7 +11,7 @@ import (
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
-const filePrefix, fileSuffix = "audit-", ".log"
+const filePrefix, fileSuffix, unknownSuffix = "audit-", ".log", ".unknown"
 
 var errVersion = errors.New("unsupported format version")
 

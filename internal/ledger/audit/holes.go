@@ -29,7 +29,7 @@ func (r *Range) getFirst() Position {
 
 // listHoles returns, in order, where events through head may be missing that were not pruned.
 func (a *archive) listHoles(head Position) (holes []hole) {
-	if a.hasUnknownFile {
+	if len(a.unknownNames) > 0 {
 		return nil // A copy could overwrite it.
 	}
 	last := a.prunedThrough

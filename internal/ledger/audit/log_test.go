@@ -334,6 +334,9 @@ func TestGoldenFile(t *testing.T) {
 	if v.disk.Size() != int64(len(content)) {
 		t.Error("a file of a later version was changed")
 	}
+	if holes := v.archive.listHoles(goldenEvents[1].Position); len(holes) != 1 {
+		t.Errorf("the holes are %+v, expected one for the events of that file", holes)
+	}
 }
 
 func FuzzFile(f *testing.F) {

@@ -139,7 +139,9 @@ func chooseSource(survey *Survey, name string) (*Report, error) {
 	}
 	var source *Report
 	for _, candidate := range candidates {
-		isBest := !slices.ContainsFunc(candidates, func(other *Report) bool { return !candidate.covers(other.Log) })
+		isBest := !slices.ContainsFunc(candidates, func(other *Report) bool {
+			return !candidate.covers(other.Log) || candidate.Log == other.Log && !candidate.sharesLog(other)
+		})
 		if candidate.Name == name || name == "" && isBest && (source == nil || source.IsStorageFailed) {
 			source = candidate
 		}
@@ -153,6 +155,11 @@ func chooseSource(survey *Survey, name string) (*Report, error) {
 			"name the one to continue with --source GATEWAY", survey.Site, strings.Join(descriptions, "; "))
 	}
 	return source, nil
+}
+
+// sharesLog is false if other has only the import of another charter than r. Every import ends at one position of no history.
+func (r *Report) sharesLog(other *Report) bool {
+	return other.Log.History.Number != 0 || other.History == r.History
 }
 
 // selectVoters adds each gateway of names to planned.Voters if it can vote, and otherwise to planned.Excluded.
@@ -170,7 +177,7 @@ func selectVoters(survey *Survey, planned *Charter, names []string, source *Repo
 		}
 		planned.Voters = append(planned.Voters, Voter{
 			Name: name, Member: roster.Voter{Site: home.Site, Index: index}, RunNonce: report.RunNonce,
-			KeepsLog: source != nil && !report.Log.IsEmpty() && source.covers(report.Log),
+			KeepsLog: source != nil && !report.Log.IsEmpty() && source.covers(report.Log) && source.sharesLog(report),
 		})
 	}
 }

@@ -165,3 +165,16 @@ func TestRestorePrefersItsBackupToAHistoryThatBeganWithoutIt(t *testing.T) {
 		t.Errorf("after a history that continued the backup, the labels are %v, expected its change", labels)
 	}
 }
+
+func TestInterruptedImportsOfTwoChartersAreDifferentLogs(t *testing.T) {
+	end := LogEnd{Position: history.Position{Term: 1, Index: 1}}
+	second, third := history.Identity{Number: 2, ID: 2}, history.Identity{Number: 3, ID: 3}
+	survey := newSurvey(Report{Name: "a", History: second, Log: end}, Report{Name: "b", History: third, Log: end}, Report{Name: "c", History: third, Log: end})
+	if _, err := Plan(survey, Request{Kind: Recover}, 1); err == nil || !strings.Contains(err.Error(), "--source") {
+		t.Errorf("the error is %v, expected one that asks for --source", err)
+	}
+	planned, err := Plan(survey, Request{Kind: Recover, Source: "b"}, 1)
+	if err != nil || planned.FindVoter("a").KeepsLog || !planned.FindVoter("b").KeepsLog || !planned.FindVoter("c").KeepsLog {
+		t.Errorf("Plan returned %+v and %v, expected that only b and c keep their logs", planned, err)
+	}
+}

@@ -25,6 +25,9 @@ func (s *State) ApplyCharter(founded charter.Charter, base history.Position) {
 	if founded.Kind == charter.Restore || founded.Kind == charter.Recover && logged == nil {
 		s.Charters.HasLostLog = true
 	}
+	if founded.Kind == charter.Restore {
+		s.Charters.ExcludedFromRestore = founded.Excluded
+	}
 	if previous := s.Charters.Pending; previous != nil {
 		// The history before this one never had an epoch, so nothing has accounted for its losses.
 		founded.Continuity = min(founded.Continuity, previous.Continuity)

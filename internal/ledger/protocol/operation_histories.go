@@ -33,6 +33,8 @@ type SupersededLog struct {
 	End   charter.LogEnd `cbor:"2,keyasint"`
 	// Latest is the history that has stopped the voter.
 	Latest history.Identity `cbor:"3,keyasint"`
+	// IsReleased means that the log is of an earlier release, so that End is unknown.
+	IsReleased bool `cbor:"4,keyasint,omitempty"`
 }
 
 // RestoreRemovals repeats removals and revocations that a gateway has seen, and that the site's history has lost.

@@ -16,6 +16,8 @@ type charterState struct {
 	LostLogs []LostLog `cbor:"4,keyasint,omitempty"`
 	// HasLostLog means that this history, or one that it continues, began from the gateways' files or from a backup.
 	HasLostLog bool `cbor:"5,keyasint,omitempty"`
+	// ExcludedFromRestore names the voters that the last restore has excluded, whose logs nobody has compared with its file.
+	ExcludedFromRestore []string `cbor:"6,keyasint,omitempty"`
 	// Pending is the charter, without its roster and removals, until the history's first epoch.
 	Pending *charter.Charter `cbor:"3,keyasint,omitempty"`
 }

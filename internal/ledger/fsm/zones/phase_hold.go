@@ -24,7 +24,11 @@ func (s *ZoneRegistry) ApplyLostLog(lost core.LostLog) {
 		return
 	}
 	s.Charters.LostLogs = append(slices.Clip(known[max(len(known)+1-MaxBaseCount, 0):]), lost)
-	s.enterHold(charter.ContinuityUnknown, fmt.Sprintf("excluded voter %s has entries of history %d that this history lacks", lost.Voter, lost.End.History.Number))
+	reason := fmt.Sprintf("excluded voter %s has entries of history %d that this history lacks", lost.Voter, lost.End.History.Number)
+	if lost.End.IsEmpty() {
+		reason = fmt.Sprintf("excluded voter %s has a log of an earlier release, which may have entries that this history lacks", lost.Voter)
+	}
+	s.enterHold(charter.ContinuityUnknown, reason)
 }
 
 // A hold replaces every attempt to infer what a replaced history had. If that history still runs, two fences remain

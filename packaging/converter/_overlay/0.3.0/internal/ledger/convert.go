@@ -58,6 +58,7 @@ func (c *Conversion) WriteExport(output io.Writer) error {
 		return err
 	}
 	exported := &exporter{state: c.state, writer: export.NewWriter(output), omitsSettings: lacksLimits && c.hasDefaultSettings}
+	exported.auditTruncationBytes = audit.ReadTruncationBytes(files)
 	for i := range c.events {
 		if exported.omitsSettings && c.events[i].Kind == audit.KindSettings {
 			c.events[i].Detail = "robot_classes and history of the voters' node.yaml"

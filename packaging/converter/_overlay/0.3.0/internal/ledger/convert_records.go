@@ -20,7 +20,8 @@ type exporter struct {
 	writer  *export.Writer
 	summary export.Summary
 	// omitsSettings leaves the robot classes and the history to the restore.
-	omitsSettings bool
+	omitsSettings        bool
+	auditTruncationBytes int64
 }
 
 func (x *exporter) writeRecord(record export.Record) {
@@ -75,7 +76,7 @@ func (x *exporter) writeHeader(log *consensus.Replay) {
 		Epoch:  uint64(x.getMessageEpoch()),
 		Time:   int64(x.Stamp.Lower), WallTime: int64(x.Stamp.Wall),
 		LastNumber: x.LastNumber, VoidNumber: x.History.VoidNumber, MissingSiteNumber: x.MissingSiteNumber,
-		AuditHead: exportAuditPosition(x.AuditHead), LeavingVoters: x.LeavingVoters,
+		AuditHead: exportAuditPosition(x.AuditHead), LeavingVoters: x.LeavingVoters, AuditTruncationBytes: x.auditTruncationBytes,
 	}
 	for _, loss := range x.listLosses() {
 		header.AuditLosses = append(header.AuditLosses,

@@ -165,6 +165,7 @@ func (c *Conversion) addLaterKeys(record export.Record, replay *consensus.Replay
 	case *export.Header:
 		record.Log, record.Voters = export.LogPosition{Term: replay.Last.Term, Index: replay.Last.Index}, replay.Voters
 		record.HasLostEntries, record.LeavingVoters = replay.HasLostEntries, c.state.LeavingVoters
+		record.AuditTruncationBytes = audit.ReadTruncationBytes(voterrecord.SelectFiles(c.Files, c.Site))
 		c.addPhase(record)
 	case *export.Site:
 		for i := range record.Artifacts {
