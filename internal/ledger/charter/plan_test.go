@@ -178,3 +178,11 @@ func TestInterruptedImportsOfTwoChartersAreDifferentLogs(t *testing.T) {
 		t.Errorf("Plan returned %+v and %v, expected that only b and c keep their logs", planned, err)
 	}
 }
+
+func TestReleasedLogWithADamagedCharterNeedsTheUpgrade(t *testing.T) {
+	survey := newSurvey(Report{Name: "a", HasReleasedLog: true, ReleasedStanding: Stopped}, Report{Name: "b"}, Report{Name: "c"})
+	survey.getRoster().Version = firstHistory.Number.BaseRosterVersion()
+	if diagnosis := survey.Diagnose(); diagnosis.Condition != NeedsUpgrade {
+		t.Errorf("the diagnosis is %+v, expected the upgrade", diagnosis)
+	}
+}

@@ -135,6 +135,9 @@ func IsReleasedLogSuperseded(reports []Report, rosterHistory history.Number) boo
 			return true
 		}
 		released = max(released, reports[i].ReleasedHistory)
+		if reports[i].ReleasedStanding == Stopped && reports[i].ReleasedHistory == 0 && reports[i].Log.IsEmpty() {
+			released = history.MaxNumber // The charter file is damaged, so only a conversion shows the history of that log.
+		}
 	}
 	return rosterHistory > released
 }

@@ -24,3 +24,7 @@ func IsReleasedFile(name string) bool {
 	}
 	return (strings.HasPrefix(logName, logNamePrefix) || strings.HasPrefix(logName, importNamePrefix)) && !strings.HasSuffix(logName, logNameSuffix)
 }
+
+func isReleasedImport(name string) bool {
+	return strings.HasPrefix(name, importNamePrefix) && IsReleasedFile(name)
+}

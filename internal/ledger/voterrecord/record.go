@@ -162,6 +162,10 @@ func Read(files store.FS, names []string) (record Record, err error) {
 	record = findLastLog(names, logNameSuffix)
 	if released := findLastLog(names, ""); released.LogName != "" {
 		record.Released = &released
+	} else if index := slices.IndexFunc(names, isReleasedImport); index >= 0 {
+		// Version 1 numbered no import, so the converter chooses among them.
+		logName, _, _ := strings.Cut(names[index], LogSeparator)
+		record.Released = &Record{Standing: charter.Stopped, LogName: logName}
 	}
 	return record, nil
 }

@@ -47,6 +47,7 @@ func TestDamagedCharterNeverMakesAReleasedLogLive(t *testing.T) {
 	storetest.WriteFile(t, files, charterFileName, []byte("damaged"))
 	released := &Record{Standing: charter.Stopped, LogName: "log3", LogCount: 3}
 	requireRecord(t, files, []string{"log3~raft.snapshot"}, Record{Released: released})
+	requireRecord(t, files, []string{"import07~raft.snapshot"}, Record{Released: &Record{Standing: charter.Stopped, LogName: "import07"}})
 	requireRecord(t, files, []string{"log3~raft.snapshot", FormatLogName(1) + "~raft.snapshot"},
 		Record{Standing: charter.Stopped, LogName: FormatLogName(1), LogCount: 1, Released: released})
 }
