@@ -18,6 +18,7 @@ The test runs the real state machine and distributor of three sites, without con
 | The third | 10,000 new ones | 1: a device that was pinned during a retry failed again, and held the rollout instead of failing it |
 | The fourth | 10,000 new ones | 1: a recovered site reported its failures as retried, so a resume opened the stage beyond the budget |
 | The fifth | 10,000 new ones | 1: a new rollout reached a device whose admission to a cancelled one of higher priority was lost. The model now permits that, since an operator has asked for it. |
+| The final one | 10,000 new ones, from seed 500,000 | 0 |
 
 It has no latency, windows, percentages or level `applied`, and its origin loses no entry. `lab/systemtest` has single cases of most of those.
 
