@@ -19,6 +19,7 @@ const (
 	AuditReceipt     = "receipt"
 	AuditClearance   = "clearance"
 	AuditHistoryLost = "history_lost"
+	AuditRemove      = "remove"
 	AuditPosition    = "position"
 	// AuditEpoch is a start of the ledger. Its Duration, unless 0, has passed since the last command before it.
 	AuditEpoch       = "epoch"

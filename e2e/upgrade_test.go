@@ -404,10 +404,8 @@ func (u *upgradeTest) requireRefusal(site string, expectedTexts ...string) {
 func (u *upgradeTest) checkReleasedVoterCountsAsDown() {
 	u.startReleasedNode(gateway2)
 	u.requireRefusal("rotterdam", "needs every voter", gateway2)
-	if !hasHistories() {
-		u.runCommandLine("kernwick sites --json --api "+u.listURLs(firstGateways[:2])+
-			` | jq -c '.sites[].voters[] | select(.name == "`+gateway2+`") | [.reachable]' || true`, "[false]")
-	}
+	u.waitUntilPrinted("kernwick sites --json --api "+u.listURLs(firstGateways[:2])+
+		` | jq -c '.sites[].voters[] | select(.name == "`+gateway2+`") | [.reachable]' || true`, fmt.Sprintf("[%t]", hasHistories()))
 	u.stopCommand(gateway2, syscall.SIGTERM)
 	u.startGateways(gateway2)
 }

@@ -65,7 +65,8 @@ func (c *connection) explainZone(path string, since, at time.Time) error {
 	if err != nil {
 		return err
 	}
-	if declared, err := c.GetSite(c.command.Context(), site); err != nil {
+	declared, err := c.GetSite(c.command.Context(), site)
+	if err != nil {
 		return err
 	} else if !slices.Contains(declared.Zones, zone) {
 		return fmt.Errorf("zone %q is not among the zones of site %s", zone, site)
@@ -78,7 +79,7 @@ func (c *connection) explainZone(path string, since, at time.Time) error {
 		return err
 	}
 	result := auditreport.ExplainZone(events, zone, at)
-	if err := c.followOccupancy(site, result); err != nil {
+	if err := c.followOccupancy(declared, result); err != nil {
 		return err
 	}
 	if !at.IsZero() {
@@ -94,14 +95,18 @@ func (c *connection) explainZone(path string, since, at time.Time) error {
 }
 
 // followOccupancy adds the moves during the selected clear period. result already has their gaps.
-func (c *connection) followOccupancy(site string, result *auditreport.ZoneExplanation) error {
-	robotNames, err := c.listRobotNames(site)
-	occupancy := result.FollowOccupancy(robotNames)
+func (c *connection) followOccupancy(site *client.Site, result *auditreport.ZoneExplanation) (err error) {
+	var isRobot map[string]bool
+	if site.Quorum {
+		isRobot, err = c.fetchRobotNames(site.Name)
+	}
+	occupancy := result.FollowOccupancy(isRobot)
 	if err != nil || occupancy == nil {
 		return err
 	}
 	filter := client.AuditFilter{
-		Site: site, Since: result.Selected.Time, Until: result.At, Kinds: []string{client.AuditZoneClear, client.AuditZoneClearEnd, client.AuditPosition},
+		Site: site.Name, Since: result.Selected.Time, Until: result.At,
+		Kinds: []string{client.AuditZoneClear, client.AuditZoneClearEnd, client.AuditPosition, client.AuditRemove},
 	}
 	for event, err := range c.ExportAudit(c.command.Context(), filter) {
 		if err != nil || !occupancy.AddEvent(event) {
@@ -111,7 +116,7 @@ func (c *connection) followOccupancy(site string, result *auditreport.ZoneExplan
 	return nil
 }
 
-func (c *connection) listRobotNames(site string) (names []string, err error) {
+func (c *connection) fetchRobotNames(site string) (map[string]bool, error) {
 	settings, err := c.GetSettings(c.command.Context(), site)
 	if err != nil {
 		return nil, err
@@ -120,12 +125,11 @@ func (c *connection) listRobotNames(site string) (names []string, err error) {
 	if err != nil {
 		return nil, err
 	}
+	isRobot := map[string]bool{}
 	for _, member := range list.Members {
-		if slices.Contains(settings.RobotClasses, member.Class) {
-			names = append(names, member.Name)
-		}
+		isRobot[member.Name] = isRobot[member.Name] || slices.Contains(settings.RobotClasses, member.Class)
 	}
-	return names, nil
+	return isRobot, nil
 }
 
 // findOutage reads only the events of the first command after at.

@@ -56,3 +56,27 @@ func TestAuditExplainShowsAPowerCutDuringAClearPeriod(t *testing.T) {
 		t.Errorf("the time before the power cut has the outage %+v", outage)
 	}
 }
+
+func TestAuditExplainCreditsNoReceiptToARobotThatEntersAndDropsOneThatIsOffSite(t *testing.T) {
+	const removed, entering = "s00-robot-0000", "s00-robot-0002"
+	o := connectOperator(t, apitest.StartZoneFleet(t))
+	o.StopNode(entering)
+	o.closeZone("s00/z01 --holder door --wait 30s", 0)
+	o.StopNode(removed)
+	o.runCommand("members remove "+removed+" --off-site", 0)
+	o.runCommand("zones clearance s00/z01 --wait 30s", 0)
+	if robots := o.explainZone("--at " + formatNow()).Robots; len(robots) != 1 {
+		t.Errorf("the robots are %+v, expected only the one that is not removed", robots)
+	}
+	o.runCommand("members move "+entering+" --zone z01", 0)
+	o.waitUntilPrinted("audit explain s00/z01", 0, "reported in the zone after the decision; then blocked")
+}
+
+func TestAuditExplainsAZoneWithoutAQuorum(t *testing.T) {
+	o := connectOperator(t, apitest.StartZoneFleet(t))
+	o.closeZone("s00/z01 --holder door --wait 30s", 0)
+	o.runCommand("audit explain s00/z01 --api "+o.URLs[0], 0)
+	o.StopNode("s00-gateway-0001")
+	o.StopNode("s00-gateway-0002")
+	o.waitUntilPrinted("audit explain s00/z01 --api "+o.URLs[0], exitCodePending, "the zone was clear", "s00-robot-0001")
+}

@@ -37,7 +37,7 @@ func (r *Replica) getHealth(now monotonic.Time, query *protocol.HealthQuery) *pr
 		RemovedRobotCount: current.SelectRobots().Difference(live).Len(),
 		SenderCount:       len(current.Senders), MessageCount: current.CountMessages(),
 		RetainedCount: current.CountRetainedMessages(), RetainedBytes: current.GetRetainedBytes(), MessageMemoryBytes: current.EstimateMemory(),
-		Settings: r.Roster().Settings, AuditHead: current.AuditHead, AuditUsage: r.auditLog.GetUsage(),
+		Settings: r.Roster().Settings, AuditHead: current.AuditHead, AuditUsage: r.auditLog.GetUsage(), HasUnfinishedRemoval: r.HasUnfinishedRemoval(),
 	}
 	health.ArtifactBytes, _ = current.Artifacts.SumStoredBytes()
 	current.CountRobots(health, r.clock.GetUpper(now))

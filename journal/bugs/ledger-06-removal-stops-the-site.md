@@ -25,4 +25,4 @@ Each message gets its events once: the archive takes no message in an unfinished
 
 ## Changed check
 
-`TestArchivingChangesNoAnswer` compares audit events and statistics only while no removal is unfinished, and ignores the times of events once time has passed during one. It compares every status, list and feed after each action, as before.
+`TestArchivingChangesNoAnswer` compares audit events and statistics only while no removal is unfinished, and at the end, after the last step. It ignores the times of events once time has passed during one; those before the removal were compared with their times. It compares every status, list and feed after each action, as before. A model review found the comparison at the end missing.

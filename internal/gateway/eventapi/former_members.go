@@ -13,7 +13,9 @@ import (
 // FindFormerName returns the name that index had at the time of event, or "" if that is its current one.
 func FindFormerName(replacements []protocol.Replacement, event *audit.Event, index memberset.Index) string {
 	for _, replacement := range replacements {
-		if name := replacement.Names[index]; name != "" && replacement.Site == event.Site && !event.Position.After(replacement.AuditHead) {
+		// The steps of a removal record its refusals after AuditHead.
+		isOfFormerTarget := event.Kind == audit.KindReceipt && !replacement.PrecedesMessage(event.Message.Sender, event.Message.Sequence)
+		if name := replacement.Names[index]; name != "" && replacement.Site == event.Site && (isOfFormerTarget || !event.Position.After(replacement.AuditHead)) {
 			return name
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/kernwick/kernwick/internal/ledger/audit"
 	"github.com/kernwick/kernwick/internal/ledger/export"
@@ -69,10 +70,13 @@ func (s *Session) newAuditCompleter(followers []string, write func(encoded []byt
 			return result.AuditPage, nil
 		},
 		HandleGap: func(gap audit.Gap) {
-			if len(gap.SilentVoters) == 0 {
+			switch {
+			case len(gap.SilentVoters) > 0:
+				s.Report("the backup has a gap in its audit log, which %s may be able to fill; repeat it once they answer, with this release", strings.Join(gap.SilentVoters, ", "))
+			case gap.Since == 0 && gap.Until != 0:
+				s.Report("the audit log of the backup begins at %s, as no voter has earlier events", gap.Until.ToUTC().Format(time.RFC3339))
+			default:
 				s.Report("the backup has a gap in its audit log, as every voter has; `kernwick audit export` shows its times")
-			} else {
-				s.Report("the backup has a gap in its audit log; repeat it once %s answer", strings.Join(gap.SilentVoters, ", "))
 			}
 		},
 	}

@@ -8,10 +8,11 @@ type Completer struct {
 	Voters []string
 	Fetch  func(voter string, query Query) (*Page, error)
 	Write  func(encoded []byte) error
-	// HandleGap gets each range after the first event that no voter has supplied. Earlier events may have been pruned.
+	// HandleGap gets each range that no voter has supplied. One whose Since is 0 begins the log, and may have been pruned.
 	HandleGap func(Gap)
 
 	last         Position
+	lastTime     Time
 	silentVoters []string
 }
 
@@ -24,7 +25,7 @@ func (c *Completer) AddEvent(encoded []byte) error {
 	if err := c.FillThrough(event.getPrevious()); err != nil {
 		return err
 	}
-	c.last = event.Position
+	c.last, c.lastTime = event.Position, event.Time
 	return c.Write(encoded)
 }
 
@@ -34,17 +35,15 @@ func (c *Completer) FillThrough(end Position) error {
 		return nil
 	}
 	merge := Merge{
-		Voters: c.Voters, Unreachable: c.Voters, Head: &end, Fetch: c.Fetch, last: c.last, silentVoters: c.silentVoters,
+		Voters: c.Voters, Unreachable: c.Voters, Head: &end, Fetch: c.Fetch, last: c.last, lastTime: c.lastTime, silentVoters: c.silentVoters,
 		HandleEvents: func(events []Event) (err error) {
 			for i := 0; i < len(events) && err == nil && !events[i].Position.After(end); i++ {
-				c.last, err = events[i].Position, c.Write(appendCBOR(nil, &events[i]))
+				c.last, c.lastTime, err = events[i].Position, events[i].Time, c.Write(appendCBOR(nil, &events[i]))
 			}
 			return err
 		},
 		HandleGap: func(gap Gap) error {
-			if c.last != (Position{}) {
-				c.HandleGap(gap)
-			}
+			c.HandleGap(gap)
 			return nil
 		},
 	}

@@ -412,3 +412,14 @@ func TestSilenceOfAReachableVoterIsNoGap(t *testing.T) {
 		t.Errorf("the error is %v, expected ErrVoterSilent", err)
 	}
 }
+
+func TestCompleterReportsEventsThatAreMissingAtTheStart(t *testing.T) {
+	var gaps []Gap
+	completer := Completer{
+		Voters: []string{"a"}, Fetch: func(string, Query) (*Page, error) { return nil, errors.New("timeout") },
+		HandleGap: func(gap Gap) { gaps = append(gaps, gap) },
+	}
+	if err := completer.FillThrough(Position{Epoch: testEpoch, Number: 248}); err != nil || len(gaps) != 1 || len(gaps[0].SilentVoters) != 1 {
+		t.Errorf("the gaps are %+v and the error is %v, expected one with a silent voter", gaps, err)
+	}
+}

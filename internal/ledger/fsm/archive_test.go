@@ -326,6 +326,10 @@ func TestArchivingChangesNoAnswer(t *testing.T) {
 		model.archiving.reloadSnapshot()
 		model.applyToBoth(func(f *fixture) { f.payloads.receiptEvents = map[string]int{} })
 		t.Repeat(rapid.StateMachineActions(model))
+		for len(model.archiving.UnfinishedRemovals) > 0 {
+			model.ContinueRemovals(t)
+		}
+		model.Check(t)
 	})
 }
 

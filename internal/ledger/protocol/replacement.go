@@ -1,11 +1,19 @@
 package protocol
 
 import (
+	"slices"
+
 	"github.com/kernwick/kernwick/internal/ledger/audit"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
+
+// PrecedesMessage is false if the targets of the sender's message with sequence were frozen on the members in Names.
+func (r *Replacement) PrecedesMessage(sender message.Sender, sequence uint64) bool {
+	_, isLate := slices.BinarySearch(r.LateSequences[sender], sequence)
+	return sequence > r.LastSequences[sender] || isLate
+}
 
 // MayHaveName is true for any name if only an answer had the former member with index.
 func (r *Replacement) MayHaveName(index memberset.Index, name string) bool {

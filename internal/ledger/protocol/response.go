@@ -463,6 +463,8 @@ type Health struct {
 	// AuditHead is the last committed audit event, and AuditUsage describes the leader's audit files.
 	AuditHead  audit.Position
 	AuditUsage audit.Usage
+	// HasUnfinishedRemoval means that events of a committed removal have yet to follow AuditHead.
+	HasUnfinishedRemoval bool `cbor:",omitempty"`
 }
 
 // VoterHealth is the leader's view of one voter.

@@ -60,8 +60,7 @@ func (s *Store) ReplaceMembers(target *core.Site, next *roster.Roster) {
 // The roster version of d cannot tell, because a lost answer may have had a higher one than any imported roster.
 func (s *RecentMessages) listFormerNames(id message.ID, d *delivery) map[memberset.Index]string {
 	return s.FindFormerNames(d.Site, d.Record.Targets, func(r *protocol.Replacement) bool {
-		_, isLate := slices.BinarySearch(r.LateSequences[id.Sender], id.Serial.Sequence)
-		return id.Serial.Sequence <= r.LastSequences[id.Sender] && !isLate
+		return !r.PrecedesMessage(id.Sender, id.Serial.Sequence)
 	})
 }
 
