@@ -167,12 +167,27 @@ func (e *auditExport) writeSite(site *roster.Roster, filter audit.Filter) error 
 		return merge.Fetch(voter, query)
 	}
 	e.replacements = nil
-	if response, err := e.callLedger(site.Site, &protocol.Request{Operation: &protocol.HealthQuery{IncludeReplacements: true}}, auditTimeout); err == nil {
+	if response, err := e.fetchHealth(site.Site, &filter); err == nil {
 		merge.Head, merge.Voters, e.replacements = &response.Health.AuditHead, eventapi.RankVoters(response.Health), response.Health.Replacements
 		eventapi.AddFormerMembers(&filter, e.replacements)
 		merge.Filter, merge.Losses, merge.Unreachable = filter, response.Health.Losses, eventapi.ListUnreachableVoters(response.Health)
 	}
 	return merge.Run()
+}
+
+// fetchHealth waits for the steps of a removal, unless filter excludes their events. It writes a space for each attempt.
+func (e *auditExport) fetchHealth(site string, filter *audit.Filter) (*protocol.Response, error) {
+	needsSteps := (filter.Until == 0 || filter.Until >= audit.ConvertTime(time.Now())) &&
+		(len(filter.Kinds) == 0 || slices.Contains(filter.Kinds, audit.KindOutcome) || slices.Contains(filter.Kinds, audit.KindReceipt))
+	for ; ; time.Sleep(busyAuditRetryInterval) {
+		response, err := e.callLedger(site, &protocol.Request{Operation: &protocol.HealthQuery{IncludeReplacements: true}}, auditTimeout)
+		if err != nil || !needsSteps || !response.Health.HasUnfinishedRemoval {
+			return response, err
+		}
+		if err := e.writeEvents(site, nil); err != nil {
+			return nil, err
+		}
+	}
 }
 
 // readPage waits for a turn at a voter that has too many queries, and writes a space for each attempt.
