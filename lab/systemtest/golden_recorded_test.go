@@ -18,6 +18,7 @@ import (
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/ledger/charter"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
+	"github.com/kernwick/kernwick/internal/ledger/voterrecord"
 	"github.com/kernwick/kernwick/internal/model/artifact"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/node/config"
@@ -37,7 +38,7 @@ var createdVersion = flag.String("golden.create", "", "write VERSION.zip, .txt a
 // storedFileKinds has the name of each file in a data directory, without its site and numbers. A MemFS has no birth times, and so no provenance.
 var storedFileKinds = []string{
 	"claims-N.log", "directory-N.log", "fallbacks-N.log", "feed-N.log", "feed-checkpoint", "inbox-N.log", "ledger~sN~audit-N-N.log", "ledger~sN~charter",
-	"ledger~sN~importNvN~history-N.log", "ledger~sN~importNvN~history-N.log.index", "ledger~sN~importNvN~raft-N.log", "ledger~sN~importNvN~raft.snapshot",
+	"ledger~sN~importNvN~history-N.log", "ledger~sN~importNvN~history-N.log.index", "ledger~sN~importNvN~numberN", "ledger~sN~importNvN~raft-N.log", "ledger~sN~importNvN~raft.snapshot",
 	"ledger~sN~logNvN~history-N.log", "ledger~sN~logNvN~raft-N.log", "ledger~sN~logNvN~raft.snapshot",
 	"locations-N.log", "owner", "payload-N.log", "payload-N.log.index", "removals-N.log", "safety-N.log",
 }
@@ -111,6 +112,15 @@ func (f *goldenFleet) upgradeIfNeeded(sites ...string) (isUpgraded bool) {
 	return isUpgraded
 }
 
+func (f *goldenFleet) requireLiveLogIsFoundWithoutCharter(voter string) {
+	files := voterrecord.SelectFiles(f.GetDisk(voter), "s00")
+	expected, err := voterrecord.Read(files, f.listFiles(files))
+	requireNoError(f.t, err)
+	if actual, err := voterrecord.Read(store.NewMemFS(), f.listFiles(files)); err != nil || actual.LogName != expected.LogName {
+		f.t.Errorf("without its charter, %s has the log %q and the error %v, expected %q", voter, actual.LogName, err, expected.LogName)
+	}
+}
+
 func TestRecordedDataDirectoriesOpenInPlace(t *testing.T) {
 	runWithEachRelease(t, func(f *goldenFleet, pathPrefix string) {
 		actual := f.describeInboxes()
@@ -146,6 +156,7 @@ func TestRecordedDataDirectoriesOpenInPlace(t *testing.T) {
 		withheld := f.findFirstWithheldMessage()
 		f.waitUntilDelivered(settleTimeout, withheld, robot2)
 
+		f.requireLiveLogIsFoundWithoutCharter(goldenVoter0)
 		f.requireGoldenFleetContinues()
 		f.waitForResult(robot2, buildWithheldResult(withheld))
 		f.requireAssignedVersions()

@@ -57,16 +57,18 @@ func TestRunningRobotWhoseEnrollmentIsLostPreventsTheResume(t *testing.T) {
 						t.Fatalf("the resume was answered with %v, expected a refusal with %q", err, expectedText)
 					}
 				}
-				requireRefusal(robot3 + " has an enrollment that this history lacks")
-				if unmarked := f.getPhase("s00").Unmarked; !slices.Equal(unmarked, []string{robot3}) {
-					t.Errorf("the hold awaits %v, expected %s", unmarked, robot3)
+				// The relay follows robot3 in the roster, so it is lost too, and its certificate could be that of a robot.
+				lost := append(f.listNodes("s00-relay"), robot3)
+				requireRefusal(strings.Join(lost, ", ") + []string{" has", " have"}[len(lost)-1] + " an enrollment that this history lacks")
+				if unmarked := f.getPhase("s00").Unmarked; !slices.Equal(unmarked, lost) {
+					t.Errorf("the hold awaits %v, expected %v", unmarked, lost)
 				}
 				if isEnrolledAgain {
 					f.mustCall("s00", protocol.Request{Operation: &protocol.Enroll{Name: robot3, Class: "robot", PublicKey: [32]byte{1}}})
 					requireRefusal(robot3 + " has not reached this history")
 					f.Run(f.getPhase("s00").RemainingWait + time.Second)
 				}
-				f.mustCall("s00", protocol.Request{Operation: &protocol.Resume{Absent: []string{robot3}}})
+				f.mustCall("s00", protocol.Request{Operation: &protocol.Resume{Absent: lost}})
 				f.Run(settleTimeout)
 				f.requireState("s00-gateway-0000", protocol.PhaseServing)
 			})
