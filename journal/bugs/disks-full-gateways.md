@@ -8,7 +8,7 @@
   - ledger-03, ledger-04: a full voter kept 99 MiB of expired payloads, if a small message shared each segment or if a pin was the last reference.
 - **Cause:** voting, expiring and compacting need a write, and no space was kept for it. `Store.Delete` waited for a write for no reason.
 - **Fix:** [a reserve](../decisions/disk-reserve.md), which has the costs. `Store.Delete` needs no write. The diagnosis names the full voters, and advises no recovery while every voter answers with its log.
-- **Tests:** systemtest: `TestClosuresContinueOnFullDisksAndPublishesResumeAfterTheExpiry`, `TestClosuresOutlastTheReserveAndAPowerLossOnFullDisks`, `TestPublishBeyondTheFreeSpaceLeavesNoTrace`, `TestVotersWithFullDisksRestartOneAtATime`; store: `TestFullDiskLosesNothingInAPowerLossAtEveryOperation`; payload: `TestDeleteFreesSpaceWithoutAWrite`; charter: `TestAdviceForIntactLogsAcceptsNoDataLoss`.
+- **Tests:** systemtest: `TestClosuresContinueOnFullDisksAndPublishesResumeAfterTheExpiry`, `TestClosuresOutlastTheReserveAndAPowerLossOnFullDisks`, `TestPublishBeyondTheFreeSpaceLeavesNoTrace`, `TestVotersWithFullDisksRestartOneAtATime`, `TestVoterThatHasExhaustedItsReserveTakesPartInAColdStart`; store: `TestFullDiskLosesNothingInAPowerLossAtEveryOperation`; payload: `TestDeleteFreesSpaceWithoutAWrite`; charter: `TestAdviceForIntactLogsAcceptsNoDataLoss`.
 
 ## Another site's payloads ended every permit
 

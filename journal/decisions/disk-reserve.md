@@ -54,6 +54,6 @@ The second gets what a write has released and not used, so it drains a reserve a
 
 ## What remains
 
-- A payload's pin lasts 23 s from its publish, so one with a retention under 13 s frees its space more than 10 s after its expiry. A shorter pin would need a shorter confirmation, which protects accepted payloads.
+- A payload's pin lasts 23 s from its publish, so one with a retention under 13 s frees its space more than 10 s after its expiry. A shorter pin would need a shorter confirmation, which protects accepted payloads. Ending it when its message expires is wrong, since a second publish of an equal payload may rely on the same confirmation. No fix was tried. It is the known issue brief-retention.
 - The reserve is finite. A voter that is full beside a healthy majority keeps storing small messages. If it runs out it fails as before, and a restart gives it the last quarter for a cold start.
 - The random simulations and the emulator fail every write for `disk_full`, and have no reserve. Only the tests named in the bug entries use one.

@@ -1,6 +1,7 @@
 package systemtest
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -119,4 +120,40 @@ func TestVotersWithFullDisksRestartOneAtATime(t *testing.T) {
 		restart()
 		f.Run(10 * time.Second)
 	}
+}
+
+func TestVoterThatHasExhaustedItsReserveTakesPartInAColdStart(t *testing.T) {
+	t.Parallel()
+	f, gateways := startFleetWithSmallDisks(t)
+	full := excludeNames(gateways, f.findLeader("s00"))[0]
+	f.GetDisk(full).Fill()
+	for f.countLogLines(full, "storage is failing") == 0 {
+		f.publishMany(50, protocol.Publish{Sender: "s00/maps", Priority: message.Normal, Size: 10_000, Retention: time.Hour})
+		f.Run(time.Second)
+	}
+	for range 2 {
+		restart := f.cutPower(gateways...)
+		f.GetDisk(full).Fill()
+		restart()
+		f.requireConfirmedWithin(longOutage, protocol.Publish{})
+		f.Run(5 * time.Second)
+	}
+}
+
+func TestBrieflyRetainedPayloadsFreeAFullDiskAfterTheirExpiry(t *testing.T) {
+	expectFailureOnlyWithTrigger(t, "brief-retention", func(isBrief bool) error {
+		retention := 15 * time.Second
+		if isBrief {
+			retention = 3 * time.Second
+		}
+		f, _ := startFleetWithSmallDisks(t)
+		for f.tryPatch(1<<20, retention) == nil {
+			f.Run(time.Millisecond)
+		}
+		f.Run(retention + resumptionLimit)
+		if err := f.tryPatch(4<<20, retention); err != nil {
+			return fmt.Errorf("a patch is refused %v after the expiry: %w", resumptionLimit, err)
+		}
+		return nil
+	})
 }
