@@ -37,7 +37,7 @@ func (x *exchange) getResendScope() protocol.ResendScope {
 // parseResend applies the parameter resend_of, if it is set.
 func (x *exchange) parseResend(publish *protocol.Publish) error {
 	id := parseOptional(&x.query, resendParameter, message.ParseID)
-	terms := protocol.ResendTerms{Scope: x.getResendScope(), KeepsRequired: x.query.getFlag(keepRequiredParameter), IsIfLatestStated: publish.IfLatest != ""}
+	terms := protocol.ResendTerms{Scope: x.getResendScope(), KeepsRequired: x.query.getFlag(keepRequiredParameter), IsIfLatestStated: publish.IfLatest != "", IsStated: true}
 	if id == nil && (terms.KeepsRequired || x.query.values.Has(resendScopeParameter)) {
 		x.query.requireParameters(resendParameter)
 	}

@@ -113,3 +113,15 @@ func TestCopyWithoutATicketIsRefusedAfterAnyNumberOfCalls(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "late-copy", symptom)
 }
+
+func TestResendWithUnknownTermsHasTheIdentityOfOneWithAny(t *testing.T) {
+	newResend := func(terms protocol.ResendTerms) *protocol.Publish {
+		return &protocol.Publish{Sender: "s00/maps", Subject: "map", ResendOf: "s00~maps~1~1", IfLatest: "s00~maps~1~1", Resend: terms}
+	}
+	unknown, narrow := newResend(protocol.ResendTerms{}), newResend(protocol.ResendTerms{IsStated: true})
+	wide := newResend(protocol.ResendTerms{Scope: protocol.ResendUnapplied, KeepsRequired: true, IsStated: true})
+	ledgertest.ExpectEqual(t, "matches", []bool{true, true, false}, []bool{
+		matchesFingerprint(wide, computeFingerprint(unknown)), matchesFingerprint(unknown, computeFingerprint(wide)), matchesFingerprint(wide, computeFingerprint(narrow)),
+	})
+	ledgertest.ExpectEqual(t, "nonce", protocol.ComputeNonce("id", &protocol.Request{Operation: unknown}), protocol.ComputeNonce("id", &protocol.Request{Operation: wide}))
+}

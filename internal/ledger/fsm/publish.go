@@ -22,11 +22,32 @@ func computeFingerprint(request *protocol.Publish) uint64 {
 // publisherMask has the bits of entry.fingerprint that come from Publish.PublisherID instead of computeFingerprint.
 const publisherMask = math.MaxUint32
 
+// matchesFingerprint reports whether request repeats the publish with the fingerprint known.
+// A resend whose terms are unknown, as one that 0.4.0 has accepted or forwarded, equals one with any terms.
+func matchesFingerprint(request *protocol.Publish, known uint64) bool {
+	matchesWith := func(terms protocol.ResendTerms) bool {
+		variant := *request
+		variant.Resend = terms
+		return (known^computeFingerprint(&variant))&^publisherMask == 0
+	}
+	if request.ResendOf == "" || request.Resend.IsStated {
+		return matchesWith(request.Resend) || matchesWith(protocol.ResendTerms{})
+	}
+	for scope := protocol.ResendRefused; scope <= protocol.ResendUnapplied; scope++ {
+		for flags := range 4 {
+			if matchesWith(protocol.ResendTerms{Scope: scope, KeepsRequired: flags&1 != 0, IsIfLatestStated: flags&2 != 0, IsStated: true}) {
+				return true
+			}
+		}
+	}
+	return matchesWith(protocol.ResendTerms{})
+}
+
 func (s *State) publishMessage(envelope *protocol.Request, limit messages.Capacity, fullSites []string) Result {
 	request := envelope.AsPublish()
 	key, fingerprint := messages.ComputeKey(envelope), computeFingerprint(request)
 	if known := s.FindKey(key); known != nil {
-		if (known.Fingerprint^fingerprint)&^publisherMask != 0 || known.Header.Digest != request.Digest {
+		if !matchesFingerprint(request, known.Fingerprint) || known.Header.Digest != request.Digest {
 			return Result{Err: protocol.Errorf(protocol.Invalid, "Idempotency-Key", "Idempotency-Key %q belongs to message %s, which has other content or parameters",
 				request.IdempotencyKey, known.GetID())}
 		}

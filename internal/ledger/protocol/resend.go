@@ -29,6 +29,8 @@ type ResendTerms struct {
 	ExaminedSequence uint64 `cbor:"4,keyasint,omitempty"`
 	// Confirmed has, as Targets, the members that have confirmed the original. It is set with KeepsRequired.
 	Confirmed []SiteTargets `cbor:"5,keyasint,omitempty"`
+	// IsStated is false if a gateway of 0.4.0 has sent the resend. Its terms are then unknown.
+	IsStated bool `cbor:"6,keyasint,omitempty"`
 }
 
 // GetConfirmed returns the members of site that have confirmed the original.

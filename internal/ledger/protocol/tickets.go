@@ -14,7 +14,8 @@ import (
 func ComputeNonce(callID string, request *Request) uint64 {
 	operation := OmitContentData(request.Operation)
 	if publish := request.AsPublish(); publish != nil {
-		operation = publish.GetStatedParameters()
+		stated := publish.GetStatedParameters()
+		stated.Resend, operation = ResendTerms{}, stated // A copy may pass a gateway that sends no terms.
 	}
 	call := codec.AppendBytes(codec.AppendBytes(nil, callID), request.Caller)
 	digest := sha256.Sum256(slices.Concat(call, encodedKeys[reflect.TypeOf(operation)], EncodeCBOR(&operation)))
@@ -26,9 +27,9 @@ func ComputeNonce(callID string, request *Request) uint64 {
 func (p *Publish) GetStatedParameters() *Publish {
 	stated := *p
 	stated.Payload, stated.Resolved, stated.ResendAnswers, stated.PublisherID = nil, nil, nil, 0
-	stated.Resend = ResendTerms{Scope: p.Resend.Scope, KeepsRequired: p.Resend.KeepsRequired}
-	if p.ResendOf != "" && !p.Resend.IsIfLatestStated {
-		stated.IfLatest = ""
+	stated.Resend = ResendTerms{Scope: p.Resend.Scope, KeepsRequired: p.Resend.KeepsRequired, IsIfLatestStated: p.Resend.IsIfLatestStated, IsStated: p.Resend.IsStated}
+	if p.ResendOf != "" && p.IfLatest != "" && !p.Resend.IsIfLatestStated {
+		stated.IfLatest = p.ResendOf
 	}
 	return &stated
 }
