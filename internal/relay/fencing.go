@@ -62,29 +62,56 @@ func (s *Session) GetLeaseTime() monotonic.Time {
 	return currentAt
 }
 
-// noteRefusal follows a claim that refuses messages of progress. A refusal resolves a closure's payload, and the ledger's
-// revocation takes time, so the relay withholds the lease until that is due. See zonestate.RefusalTimeout.
-func (s *Session) noteRefusal(progress *cursor, claim *receipt.Claim) {
+// payloadRefusals withholds a robot's lease after it has refused a closure's payload. A refusal resolves the message, and
+// the ledger's revocation takes time, so the relay waits until that is due. See zonestate.RefusalTimeout.
+type payloadRefusals struct {
+	endsAt monotonic.Time
+	// The Attach has resolved the payloads through unclaimed, and they count as refused until unclaimedEndsAt or their claims.
+	unclaimed       message.Serial
+	unclaimedEndsAt monotonic.Time
+}
+
+// computeRefusalEnd returns until when a refusal of the payload with serial withholds the lease.
+func (s *Session) computeRefusalEnd(progress *cursor, serial message.Serial) monotonic.Time {
 	own := s.server.origins[s.server.config.Site]
-	if progress.sender != zonestate.GetPayloadSender(s.server.config.Site) {
+	if own == nil || progress.stream == nil || s.isBeyondFeed(message.ID{Sender: progress.sender, Serial: serial}) {
+		return s.server.now.Add(zonestate.RefusalTimeout)
+	}
+	refused := progress.stream.findEntry(serial)
+	if refused == nil {
+		return 0
+	}
+	// An old record has no arrivedAt.
+	return max(refused.arrivedAt, own.leaseFloors.loadedAt).Add(zonestate.RefusalTimeout)
+}
+
+// noteAttachedPayloads follows an Attach, which does not say how the device has resolved its messages.
+func (s *Session) noteAttachedPayloads() {
+	if progress := s.cursors[s.server.payloadSender]; progress != nil && progress.resolved.Sequence > 0 {
+		s.refusals.unclaimed, s.refusals.unclaimedEndsAt = progress.resolved, s.computeRefusalEnd(progress, progress.resolved)
+	}
+}
+
+// notePayloadClaim follows a claim about payloads. Those that isOrdered with the Attach repeat the earlier ones, oldest first.
+func (s *Session) notePayloadClaim(progress *cursor, claim *receipt.Claim, isOrdered bool) {
+	if isOrdered && !s.refusals.unclaimed.After(claim.End()) {
+		s.refusals.unclaimedEndsAt = 0
+	}
+	if claim.Outcome != receipt.Refused {
 		return
 	}
-	// A record that the relay has not loaded yet, or has loaded as an old one, was published by then.
-	publishedBy := s.server.now
-	if own != nil && progress.stream != nil {
-		if refused := progress.stream.findEntry(claim.End()); refused != nil {
-			if refused.header != nil && !s.connection.Capabilities().AcceptsContentType(refused.header.ContentType) {
-				return // The ledger knows that from the registration, and does not count on that payload.
-			}
-			publishedBy = max(refused.arrivedAt, own.leaseFloors.loadedAt)
+	if progress.stream != nil {
+		refused := progress.stream.findEntry(claim.End())
+		if refused != nil && refused.header != nil && !s.connection.Capabilities().AcceptsContentType(refused.header.ContentType) {
+			return // The ledger knows that from the registration, and does not count on that payload.
 		}
 	}
-	s.refusalEndsAt = max(s.refusalEndsAt, publishedBy.Add(zonestate.RefusalTimeout))
+	s.refusals.endsAt = max(s.refusals.endsAt, s.computeRefusalEnd(progress, claim.End()))
 }
 
 // hasRecentRefusal is false for a robot that gets the zone state, which lists the closure.
 func (s *Session) hasRecentRefusal() bool {
-	return s.server.currentAt < s.refusalEndsAt && s.cursors[s.server.stateSender] == nil
+	return s.server.currentAt < max(s.refusals.endsAt, s.refusals.unclaimedEndsAt) && s.cursors[s.server.stateSender] == nil
 }
 
 // isSuspended reports whether the session's start holds its key, and gets no lease until the ledger hears of it.

@@ -233,3 +233,19 @@ func TestRefusedPayloadWithholdsTheLeaseUntilTheLedgerHasRevokedIt(t *testing.T)
 		f.expectLeaseTime(f.server.CurrentAt())
 	}
 }
+
+func TestPayloadThatAnAttachResolvesCountsAsRefusedUntilItsClaim(t *testing.T) {
+	for outcome, hasLease := range map[receipt.Outcome]bool{receipt.Delivered: true, receipt.Refused: false} {
+		f := newFixture(t)
+		f.setBlocks(0)
+		header := message.Header{ID: message.ID{Sender: zonestate.GetPayloadSender(testSite), Serial: newID(1).Serial}, Priority: message.Safety}
+		f.appendRecord(&feed.Record{Header: feed.NewHeader(&header), Audience: &feed.Audience{Targets: memberset.Of(testMember)}}, nil)
+		f.receive(wire.Attach{Resolved: []message.ID{header.ID}}.Append(nil))
+		f.confirmLeadership()
+		f.expectLeaseTime(0)
+		f.receive(wire.Receipt{Claims: []receipt.Claim{{Sender: header.ID.Sender, Epoch: 1, First: 1, Last: 1, Outcome: outcome}}}.Append(nil))
+		if actual := f.session.GetLeaseTime() != 0; actual != hasLease {
+			t.Errorf("after a claim with the outcome %v, has a lease: %t", outcome, actual)
+		}
+	}
+}

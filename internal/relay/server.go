@@ -61,14 +61,14 @@ type Server struct {
 	scheduler          scheduler
 	currentAt          monotonic.Time
 	compressor         compressor
-	// stateSender is that of the site's zone states.
-	stateSender   message.Sender
-	deltas        stateDeltas
-	deltaPacer    deltaPacer
-	starts        heardStarts
-	formerClaims  formerClaims
-	claimStore    claimStore
-	archiveReplay archiveReplay
+	// stateSender is that of the site's zone states, and payloadSender that of its closures' payloads.
+	stateSender, payloadSender message.Sender
+	deltas                     stateDeltas
+	deltaPacer                 deltaPacer
+	starts                     heardStarts
+	formerClaims               formerClaims
+	claimStore                 claimStore
+	archiveReplay              archiveReplay
 	// unreplayed has the sessions that the periodic replay has not reached.
 	unreplayed   []*Session
 	resultQueues []*resultQueue
@@ -91,7 +91,7 @@ func NewServer(config Config) *Server {
 	return &Server{
 		starts:      heardStarts{set: map[receipt.Start]bool{}},
 		config:      config,
-		stateSender: zonestate.GetStateSender(config.Site),
+		stateSender: zonestate.GetStateSender(config.Site), payloadSender: zonestate.GetPayloadSender(config.Site),
 		origins:     map[string]*origin{},
 		suspended:   map[string]*suspendedIndex{},
 		feedMembers: map[string]feedMembers{},

@@ -95,8 +95,7 @@ type Session struct {
 	// withheld has, for each origin site, the last message that reportWithheldReceipt has reported.
 	withheld []message.ID
 	fallback string
-	// refusalEndsAt is set by noteRefusal.
-	refusalEndsAt monotonic.Time
+	refusals payloadRefusals
 	// wasDuplicate is set by MarkDuplicates.
 	wasDuplicate bool
 	// isRegistering limits a device to one request in the ledger at a time.
@@ -240,6 +239,7 @@ func (s *Session) handleAttach(now monotonic.Time, attach wire.Attach) {
 		progress.restartAfter(resolved[progress], s.member)
 		s.scheduleCursor(now, progress)
 	}
+	s.noteAttachedPayloads()
 }
 
 func (s *Session) getCursor(sender message.Sender) *cursor {
@@ -434,8 +434,8 @@ func (s *Session) handleReceipt(now monotonic.Time, class link.Class, report wir
 		s.senders.addSender(progress, claim.End())
 		isUrgent := claim.End().After(progress.resolved) && progress.latestUrgent.After(progress.resolved)
 		progress.markResolved(claim.End())
-		if claim.Outcome == receipt.Refused {
-			s.noteRefusal(progress, claim)
+		if claim.Sender == s.server.payloadSender {
+			s.notePayloadClaim(progress, claim, class == link.Control)
 		}
 		if s.skipsClaimed && (class == link.Control || !s.hasRepeatedAttach) && claim.End().After(progress.sent) {
 			progress.restartAfter(claim.End(), s.member) // The Attach omitted the sender.

@@ -5,4 +5,5 @@
 - **Cause:** a refusal resolves a message, so the relay gave a lease.
 - **Fix:** the ledger revokes the lease at the refusal or after 2 s without a receipt, and [the relay covers the time before](../decisions/ended-permits.md#two-holes-in-the-first-rule).
 - **Cost:** such a robot stands still until it confirms a payload or the zone opens. One that refuses a reopening gets no lease for 3 s. One that returns after over 2 s needs a further commit before its lease.
-- **Tests:** `TestRobotThatRefusesAPayloadGetsNoLeaseUntilItConfirmsOneOrTheZoneOpens`, `TestOverduePayloadRevokesTheLeaseBeforeALateRefusal`, `TestRefusedPayloadWithholdsTheLeaseUntilTheLedgerHasRevokedIt`.
+- **Tests:** `TestRobotThatRefusesAPayloadGetsNoLeaseUntilItConfirmsOneOrTheZoneOpens`, `TestOverduePayloadRevokesTheLeaseBeforeALateRefusal`, `TestRefusedPayloadWithholdsTheLeaseUntilTheLedgerHasRevokedIt`,
+  `TestPayloadThatAnAttachResolvesCountsAsRefusedUntilItsClaim`.

@@ -31,10 +31,10 @@ and its last revocation is older than that limit. A longer `braking_time` descri
 **A refusal races with the lease.** "A robot that has refused a payload gets no lease" takes a commit, and a relay gives a lease as soon as the refusal resolves the message. Two additions close that:
 
 - The ledger also revokes the lease of a robot that has not confirmed a payload after 2 s. That robot is stale by then, so this stops nobody.
-- A relay that sees the refusal gives no lease until its ages are 3 s past the payload's arrival.
+- A relay that sees the refusal gives no lease until its ages are 3 s past the payload's arrival. A new relay does the same between the `Attach` and the repeated claims.
 
 Waiting at the door from a revocation that follows each close was rejected without a measurement: it lengthens every wait, and never reinstates a slow robot while closes follow one another.
-What remains needs a refusal within 2 s of the close, a change of relay before the refusal is committed, and a poll that is answered between the `Attach` and the repeated refusal; or a leader that confirms ages and commits nothing for 1 s.
+The two assume that a leader which still confirms ages commits a due revocation within 1 s. They do not depend on what has excused the robot, so they cover a lookahead and a suspension too.
 A relay of 0.4.0 lacks the second addition. The clearance of a *message* has neither: its payload may be a reopening, so a refusal ends that clearance but no lease.
 
 **`off_site` was an excuse without a wait.** A removal left the feed's terms, and a robot that was declared off site stopped blocking at once. Both now follow the rule.
