@@ -105,7 +105,9 @@ func (l *load) immobilizeRobots(ctx context.Context, site string) {
 		if l.publishOnce(ctx, api, p); p.ID == "" {
 			continue
 		}
-		for _, duration := range drawElement([][]time.Duration{{500 * time.Millisecond}, {time.Second}, {time.Minute, 0}}) {
+		// A statement counts only once the robot's permit has ended. These last that long, and the drawn ones replace them.
+		leading := []time.Duration{time.Minute, time.Minute, time.Minute}
+		for _, duration := range slices.Concat(leading, drawElement([][]time.Duration{{500 * time.Millisecond}, {time.Second}, {time.Minute, 0}})) {
 			start := record.GetTime()
 			_, err := api.ImmobilizeMember(ctx, name, client.Immobilization{Duration: client.Duration(duration), Reason: "fault check"})
 			l.writeEvent(record.Event{Immobilization: &record.Immobilization{Interval: record.EndInterval(start), Device: name, Duration: duration, IsConfirmed: err == nil}})
