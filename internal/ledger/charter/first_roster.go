@@ -25,8 +25,8 @@ func (c *Charter) BuildRoster(logged *roster.Roster) *roster.Roster {
 		addZonesAndRobotClasses(next, logged)
 	}
 	next.Version, next.HistoryID = c.History.Number.BaseRosterVersion(), c.History.ID
-	if c.Kind != Start {
-		next.Version += countChanges(previous)
+	if _, changeCount := countChanges(previous); c.Kind != Start {
+		next.Version += changeCount << inheritedCountShift
 	}
 	next.Voters = nil
 	for _, voter := range c.Voters {
@@ -54,18 +54,26 @@ func (c *Charter) BuildRoster(logged *roster.Roster) *roster.Roster {
 	return next
 }
 
-// maxInheritedChangeCount leaves most roster versions of a history for its own changes.
-const maxInheritedChangeCount = 1 << 30
+// The first roster version of a history follows its base by the number of changes that it inherits, shifted by
+// inheritedCountShift. maxChangeCount leaves half of the versions for its own changes.
+const inheritedCountShift, maxChangeCount = 16, 1 << 15
 
-// countChanges returns the number of changes that have led to site, in its history and in those that it continues.
-func countChanges(site *roster.Roster) uint64 {
-	return min(site.Version-site.History().Number.BaseRosterVersion(), maxInheritedChangeCount)
+// countChanges returns the number of changes that have led to the first roster of the history of site, and to site.
+func countChanges(site *roster.Roster) (inheritedCount, totalCount uint64) {
+	if site.IsGenesis() {
+		return 0, 0
+	}
+	offset := site.Version - site.History().Number.BaseRosterVersion()
+	inheritedCount = offset >> inheritedCountShift
+	return inheritedCount, min(inheritedCount+offset%(1<<inheritedCountShift), maxChangeCount)
 }
 
 // mayDescendFrom reports whether known has everything that only grows from logged to its successors. A higher version alone
 // shows nothing, since a later history may have begun from an older backup, or from the files of `kernwick init`.
 func mayDescendFrom(known, logged *roster.Roster) bool {
-	return known.Version > logged.Version && (known.History() == logged.History() || countChanges(known) > countChanges(logged)) &&
+	inheritedCount, _ := countChanges(known)
+	_, loggedCount := countChanges(logged)
+	return known.Version > logged.Version && (known.History() == logged.History() || inheritedCount >= loggedCount) &&
 		logged.SelectReplaced(known).IsEmpty() && known.FormerStopTime >= logged.FormerStopTime && len(listMissing(logged.Zones, known.Zones)) == 0
 }
 

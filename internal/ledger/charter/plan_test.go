@@ -157,8 +157,11 @@ func TestRestorePrefersItsBackupToAHistoryThatBeganWithoutIt(t *testing.T) {
 			hasLater, restored.Members[index], index, &restored.Settings, restored.Zones)
 	}
 	busyAttempt := changeRoster(attempt, 9, func(*roster.Roster) {})
-	if classes := buildSuccessor(3, busyAttempt, backup).Settings.RobotClasses; !slices.Equal(classes, []string{"agv"}) {
-		t.Errorf("after a history with more changes than the backup, the robot classes are %v", classes)
+	if labels := buildSuccessor(3, busyAttempt, backup).Members[3].Labels; labels["ring"] != "canary" {
+		t.Errorf("after a history with more changes than the backup, the labels are %v", labels)
+	}
+	if classes := buildSuccessor(4, buildSuccessor(3, busyAttempt, nil), backup).Settings.RobotClasses; !slices.Equal(classes, []string{"agv"}) {
+		t.Errorf("after the successor of that history, the robot classes are %v", classes)
 	}
 	successor := changeRoster(buildSuccessor(2, backup, backup), 1, func(site *roster.Roster) { site.Members[3].Labels = map[string]string{"ring": "last"} })
 	if labels := buildSuccessor(3, successor, backup).Members[3].Labels; labels["ring"] != "last" {
