@@ -61,8 +61,9 @@ func TestMessageListKeepsFocusFilterAndGatewayTime(t *testing.T) {
 		const readTime = Date.now;
 		Date.now = () => readTime() + 36e6;
 		window.focusedRow = document.querySelector("#messages a");
+		window.rowText = focusedRow.innerText;
 		focusedRow.focus({ focusVisible: true });`))
-	b.waitUntil("!focusedRow.isConnected && document.activeElement.href === focusedRow.href")
+	b.waitUntil("document.activeElement === focusedRow && focusedRow.innerText !== rowText")
 	b.waitForText("#messages a", "s ago")
 	b.waitForText("#messages-held", "Paused")
 	b.waitUntil("[...missing.querySelectorAll('td')].every((cell) => cell.getBoundingClientRect().right <= innerWidth)")

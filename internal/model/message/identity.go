@@ -23,7 +23,7 @@ var namePattern = regexp.MustCompile(`^[A-Za-z0-9]([-A-Za-z0-9_.]*[A-Za-z0-9])?$
 // and a file name. The error names parameter.
 func ValidateName(parameter, name string) error {
 	if len(name) > MaxNameLength || !namePattern.MatchString(name) {
-		return fmt.Errorf("%s %q must be 1 to %d letters, digits, '-', '_' or '.', and start and end with a letter or digit",
+		return fmt.Errorf("%s %q must be 1 to %d ASCII letters, digits, '-', '_' or '.', and start and end with a letter or digit",
 			parameter, name, MaxNameLength)
 	}
 	return nil

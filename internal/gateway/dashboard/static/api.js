@@ -21,6 +21,13 @@ export class Problem extends Error {}
 
 const describeError = (error) => (error instanceof Problem ? error.message : "The gateway does not answer.");
 
+// describeProblem replaces the details that address a programmer, or that advise an administrator to recover a site.
+function describeProblem({ status, parameter, detail }) {
+  if (status === 503) return "The site's ledger or this gateway is unavailable. An administrator sees the cause with kernwick sites.";
+  if (status === 404 && parameter === "name") return "No member has this name. Enter its whole name.";
+  return detail;
+}
+
 async function sendRequest(path, signal) {
   const requestID = crypto.getRandomValues(new Uint32Array(4)).join("-");
   const headers = { Authorization: `Bearer ${getToken()}`, "Kernwick-Request-Id": requestID };
@@ -32,9 +39,9 @@ async function sendRequest(path, signal) {
   }
   recordGatewayTime(response.headers.get("Date"));
   if (response.ok) return response;
-  const { detail } = await response.json();
-  if (response.status === 401 || (response.status === 403 && path === "sites")) setToken(null, detail);
-  throw new Problem(detail);
+  const problem = await response.json();
+  if (response.status === 401 || (response.status === 403 && path === "sites")) setToken(null, problem.detail);
+  throw new Problem(describeProblem(problem));
 }
 
 // fetchOptional returns the answer to one GET, or null after any failure.
@@ -86,7 +93,7 @@ export async function followStream(path, signal, onConnect, onBreak) {
     try {
       const handleEvent = onConnect();
       for await (const { name, data } of readEvents(path, signal, connection)) {
-        if (name === "error") throw new Problem(data.detail);
+        if (name === "error") throw new Problem(describeProblem(data));
         if (handleEvent(name, data) === true) continue connections;
         if (name === "end") return;
       }

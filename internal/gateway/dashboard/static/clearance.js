@@ -52,10 +52,10 @@ export function followClearance({ messageID, site, zone }, signal) {
 // describeClearance lists the blocking robots first. describeRobot returns a suffix for the line of each.
 export function describeClearance({ clear, total, blocking, cause, immobilized = [], parked = [], stopped = [] }, subject, describeRobot = () => "") {
   const exceptions = [
-    ...immobilized.map(({ name, caller, reason }) => `${name} has not confirmed, but ${caller} declared it immobilized: ${reason}`),
-    ...parked.map(({ name, caller, reason }) => `${name} has not confirmed, but ${caller ? `${caller} parked it` : "is parked"}: ${reason}`),
+    ...immobilized.map(({ name, caller, reason }) => `${name} counts because ${caller} declared it immobilized: ${reason}`),
+    ...parked.map(({ name, caller, reason }) => `${name} counts because ${caller ? `${caller} parked it` : "it is parked"}: ${reason}`),
     ...stopped.map(({ name, cause }) =>
-      `${name} has not confirmed, and counts only ${positionCauses.includes(cause) ? "because it cannot move; its position is not valid" : "by its stop guarantee"}`),
+      `${name} ${positionCauses.includes(cause) ? "counts only because it cannot move; its position is not valid" : "has not confirmed, and counts only by its stop guarantee"}`),
   ];
   if (clear === true) {
     const reason = exceptions.length > 0

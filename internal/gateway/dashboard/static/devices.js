@@ -1,5 +1,5 @@
 // The grid of one site's devices by zone and state, and the table of those that are missing.
-import { createElement, createMemberLink, createRow, formatAge, getElement, setChildren, setText } from "./dom.js";
+import { createElement, createMemberLink, createRow, formatAge, getElement, patchChildren, setChildren, setText } from "./dom.js";
 
 const wideZoneDeviceCount = 100;
 const sparseSiteDeviceCount = 80;
@@ -56,7 +56,7 @@ function renderMissing(missing) {
   missing.sort((a, b) => b.required - a.required);
   getElement("missing-section").hidden = missing.length === 0;
   setText("missing-count", String(missing.length));
-  setChildren("missing", missing.map((device) => createRow(device.required ? "warning" : "", [
+  patchChildren(getElement("missing"), missing.map((device) => createRow(device.required ? "warning" : "", [
     ["", device.site ? createMemberLink(device.site, device.name) : device.name],
     ["", device.zones.join(", ") || "unknown"], ["required", device.required ? "yes" : "no"], ["", device.cause],
     ["", device.last_seen_at ? formatAge(device.last_seen_at) : "unknown"],

@@ -14,25 +14,48 @@ export function setText(id, text) {
   if (element.textContent !== text) element.textContent = text;
 }
 
-// setChildren keeps each child that has not changed, and with it a text selection and a tooltip. The focus follows its link.
-export function setChildren(id, children) {
-  const parent = getElement(id);
-  const focusedLink = document.activeElement?.parentElement === parent && document.activeElement.href;
-  children.forEach((child, index) => {
-    const existing = parent.children[index];
-    if (!existing) parent.append(child);
-    else if (!existing.isEqualNode(child)) existing.replaceWith(child);
-  });
-  while (parent.children.length > children.length) parent.lastElementChild.remove();
-  if (focusedLink) [...parent.children].find(({ href }) => href === focusedLink)?.focus({ preventScroll: true });
+// lastLink is the link that had the focus last, until the user points at anything or moves to another control.
+let lastLink = null;
+
+function recordFocus() {
+  const { href, tabIndex, parentElement } = document.activeElement;
+  if (href) lastLink = { href, container: parentElement.closest("[id]") };
+  else if (tabIndex >= 0) lastLink = null;
+}
+addEventListener("focusin", recordFocus);
+addEventListener("pointerdown", () => (lastLink = null));
+
+// keepFocus runs update. If nothing then has the focus, it returns to the link of container that had it, even after an absence of that link.
+function keepFocus(container, update) {
+  recordFocus();
+  update();
+  if (document.activeElement !== document.body || lastLink?.container !== container) return;
+  [...container.querySelectorAll("a")].find(({ href }) => href === lastLink.href)?.focus({ preventScroll: true });
 }
 
-// patchChildren is setChildren for elements with scrolling lists: it also keeps each changed element whose attributes are equal.
+// setChildren keeps each child that has not changed, and with it a text selection and a tooltip.
+export function setChildren(id, children) {
+  const parent = getElement(id);
+  keepFocus(parent, () => {
+    children.forEach((child, index) => {
+      const existing = parent.children[index];
+      if (!existing) parent.append(child);
+      else if (!existing.isEqualNode(child)) existing.replaceWith(child);
+    });
+    while (parent.children.length > children.length) parent.lastElementChild.remove();
+  });
+}
+
+// patchChildren also keeps each changed element whose attributes are equal, and with it a scroll position and a click in progress.
 export function patchChildren(parent, children) {
+  keepFocus(parent, () => patchNodes(parent, children));
+}
+
+function patchNodes(parent, children) {
   children.forEach((child, index) => {
     const existing = parent.childNodes[index];
     if (!existing) parent.append(child);
-    else if (existing.cloneNode().isEqualNode(child.cloneNode())) patchChildren(existing, [...child.childNodes]);
+    else if (existing.cloneNode().isEqualNode(child.cloneNode())) patchNodes(existing, [...child.childNodes]);
     else existing.replaceWith(child);
   });
   while (parent.childNodes.length > children.length) parent.lastChild.remove();

@@ -50,8 +50,13 @@ function listStateFacts({ member, lease }) {
     member.position_lapsed ? ["Position", `${position} (lapsed)`, "bad"] : ["Position", position],
     ["Lease", describeLease(lease, member), lease.state === "granted" ? "" : "warning"],
     member.storage_failed && ["Disk", "full or failing", "bad"],
-    member.immobilized && ["Immobilized", `by ${member.immobilized.caller}: ${member.immobilized.reason}`, "warning"],
+    member.immobilized && ["Immobilized", describeImmobilization(member.immobilized), "warning"],
+    member.removed && (member.off_site ? ["Off site", "declared, so it blocks no zone"] : ["Off site", "not declared, so a robot blocks every zone", "bad"]),
   ];
+}
+
+function describeImmobilization({ caller, reason, until }) {
+  return `by ${caller} until ${new Date(until).toISOString().slice(0, 19).replace("T", " ")} UTC: ${reason}`;
 }
 
 function describeLease({ state, age_ms: ageMillis = 0 }, member) {

@@ -1,6 +1,6 @@
 // The list of a site's recent messages.
 import { Poll } from "./api.js";
-import { createElement, createLink, formatAge, getElement, outcomeClasses, setChildren, setText } from "./dom.js";
+import { createElement, createLink, formatAge, getElement, outcomeClasses, patchChildren, setChildren, setText } from "./dom.js";
 
 const pollIntervalMillis = 1500;
 const pageSize = 50;
@@ -23,8 +23,9 @@ export function followMessages(filter, selectedID, signal) {
     shown = isHeld ? shown.map((status) => latest.find(({ id }) => id === status.id) ?? status) : latest;
     setText("messages-held", isHeld ? "Paused while the pointer or the focus is in the list." : "");
     list.classList.toggle("stale", !poll.isFresh());
-    setText("messages-note", poll.error || (shown.length > 0 ? "" : sender ? `No messages from the sender ${sender}.` : "No messages."));
-    setChildren("messages", shown.map((status) => createRow(filter, status, status.id === selectedID)));
+    const emptyNote = sender ? `No messages from the sender ${sender}.` : `No messages from senders of ${site}. A message from another site is listed under that site.`;
+    setText("messages-note", poll.error || (shown.length > 0 ? "" : emptyNote));
+    patchChildren(list, shown.map((status) => createRow(filter, status, status.id === selectedID)));
   });
 }
 

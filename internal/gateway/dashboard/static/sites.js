@@ -5,7 +5,10 @@ const usualOfflineShare = 0.02;
 
 function listProblems(site) {
   if (!site.quorum) return [{ severity: "bad", text: "no quorum, or cut off from this gateway" }];
-  const inactiveVoters = site.voters.filter((voter) => !voter.reachable || voter.recovering || voter.storage_failed);
+  const describeVoters = (text, isAffected) => {
+    const names = site.voters.filter(isAffected).map((voter) => voter.name);
+    return names.length > 0 && { severity: "warning", text: `${text}: ${names.join(", ")}` };
+  };
   const offlineCount = site.members - site.connected - (site.connection_unknown ?? 0);
   return [
     site.phase_reason && { severity: "bad", text: `${site.phase}, so no robot moves and no zone is clear: ${site.phase_reason}` },
@@ -17,7 +20,9 @@ function listProblems(site) {
       { severity: "bad", text: `refused for another relay protocol version: ${site.incompatible_relays.map((relay) => relay.name).join(", ")}` },
     offlineCount > site.members * usualOfflineShare &&
       { severity: offlineCount >= site.connected ? "bad" : "warning", text: `${offlineCount} of ${site.members} members are offline` },
-    inactiveVoters.length > 0 && { severity: "warning", text: `not voting: ${inactiveVoters.map((voter) => voter.name).join(", ")}` },
+    describeVoters("voters that the leader does not hear", (voter) => !voter.reachable),
+    describeVoters("voters with a full or failing disk", (voter) => voter.reachable && voter.storage_failed),
+    describeVoters("voters that may still lack data", (voter) => voter.reachable && voter.recovering),
     site.audit?.failing && { severity: "warning", text: "the audit log cannot be written" },
     site.audit?.truncated && { severity: "warning", text: "max_audit_size is deleting audit events early" },
   ].filter(Boolean);

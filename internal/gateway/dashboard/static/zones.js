@@ -15,6 +15,7 @@ const getVerdict = ({ closed, clear }) => (closed !== true ? "open" : clear === 
 
 export function followZones(site, signal) {
   let zones = [];
+  let isKnown = false;
   // The members are polled from the first blocking robot on.
   let members;
   const describeRobot = (name) => {
@@ -31,13 +32,19 @@ export function followZones(site, signal) {
     eventName: "zones",
     showState(state) {
       const getRank = (zone) => Object.keys(titles).indexOf(getVerdict(zone));
-      announceChanges(zones, state.zones);
+      if (!isKnown) setText("zone-changes", "");
+      announceChanges(isKnown ? zones : [], state.zones);
+      isKnown = true;
+      showBlockedZones(state.zones);
       zones = state.zones.toSorted((a, b) => getRank(a) - getRank(b));
       setText("zones-note", zones.length === 0 ? "This site has no zones." : "");
       const tiles = zones.map((zone) => createTile(zone.zone, getVerdict(zone), zone.closed ? listDetails(site, zone, describeRobot) : []));
       patchChildren(getElement("zone-states"), tiles);
     },
     showUnknown(reason) {
+      isKnown = false;
+      setText("zone-changes", zones.length > 0 ? "Every zone: UNKNOWN." : "");
+      showBlockedZones([]);
       setText("zones-note", `${reason} Treat every zone as not clear.`);
       setChildren("zone-states", zones.map(({ zone }) => createTile(zone, "unknown", [])));
     },
@@ -49,6 +56,13 @@ function announceChanges(previousZones, zones) {
   const previousVerdicts = new Map(previousZones.map((zone) => [zone.zone, getVerdict(zone)]));
   const changed = zones.filter((zone) => getVerdict(zone) !== (previousVerdicts.get(zone.zone) ?? "open"));
   if (changed.length > 0) setText("zone-changes", changed.map((zone) => `${zone.zone}: ${titles[getVerdict(zone)]}.`).join(" "));
+}
+
+// showBlockedZones repeats a verdict on the page of a blocking robot, since a narrow screen has no room for both that page and the tiles.
+function showBlockedZones(zones) {
+  const name = getElement("member-name").textContent.split("/").at(-1);
+  const blocked = zones.filter((zone) => getVerdict(zone) === "not-clear" && zone.blocking?.some((robot) => robot.name === name));
+  setText("member-blocks", blocked.length > 0 ? `It blocks ${blocked.map(({ zone }) => zone).join(", ")}: ${titles["not-clear"]}.` : "");
 }
 
 // linkRobot turns the name with which a line about a robot begins into a link.
