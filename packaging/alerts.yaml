@@ -1,6 +1,8 @@
 # Example Prometheus alert rules. They assume that the job "kernwick" scrapes /metrics of every gateway.
 groups:
   - name: kernwick
+    # With the default of 1 minute, an alert with `for: 30s` would take up to 2 minutes.
+    interval: 15s
     rules:
       # The site of each gateway, kept for as long as it is a scrape target, so that a stopped gateway has one too.
       - record: instance:kernwick_site:info

@@ -111,7 +111,7 @@ func checkProgram(t *testing.T, directory string, expected program, target archi
 	archiveName, packageName := expected.name+"_1.2.3-rc.1_linux_"+target.name, expected.name+"_1.2.3-rc.1_"+target.debianName+".deb"
 	run("sha256sum --check SHA256SUMS", archiveName, packageName)
 	run("dpkg-deb --field "+packageName, "Version: 1.2.3~rc.1\n", "Architecture: "+target.debianName+"\n")
-	run("dpkg-deb --contents "+packageName, "-rwxr-xr-x root/root", "sysctl.d/60-kernwick.conf", "etc/default/kernwick",
+	run("dpkg-deb --contents "+packageName, "-rwxr-xr-x root/root", "sysctl.d/00-kernwick.conf", "etc/default/kernwick",
 		"bash-completion/completions/"+expected.name, "_"+expected.name, expected.name+".fish", "docs/operate/operations.md", expected.ownFile)
 	run("dpkg-deb --raw-extract " + packageName + " " + root)
 	run("tar -xf " + archiveName + ".tar.gz")

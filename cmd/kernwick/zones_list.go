@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"strconv"
 	"sync"
 
@@ -32,7 +33,9 @@ func newZonesListCommand() *cobra.Command {
 	return addAPIAction(command, func(api *connection, sites []string) error {
 		if len(sites) == 0 {
 			list, err := api.ListSites(command.Context())
-			if err != nil {
+			if problem, isProblem := errors.AsType[*client.Problem](err); isProblem && problem.Status == http.StatusForbidden {
+				return fmt.Errorf("%w; a token that cannot list the sites must name them: kernwick zones list SITE", err)
+			} else if err != nil {
 				return err
 			}
 			return api.printZones(list.Sites, level)

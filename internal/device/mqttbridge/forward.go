@@ -265,7 +265,10 @@ func (s *session) publishReliably(ctx context.Context, publication *paho.Publish
 	switch {
 	case err == nil:
 		return response.ReasonCode != packets.PubackNoMatchingSubscribers, nil
-	case response != nil, errors.Is(err, paho.ErrInvalidArguments):
+	case response != nil:
+		// paho has no text for some reason codes.
+		return false, fmt.Errorf("%w with reason code %#x: %w", errRefused, response.ReasonCode, err)
+	case errors.Is(err, paho.ErrInvalidArguments):
 		return false, fmt.Errorf("%w: %w", errRefused, err)
 	}
 	return false, fmt.Errorf("%w: publish to %s: %w", errInterrupted, publication.Topic, err)

@@ -57,7 +57,7 @@ func TestEntryThatCannotBeTakenBlocksOnlyItsSenderAndShowsTheCause(t *testing.T)
 	const otherSender = "s00/closures"
 	for name, test := range map[string]struct{ setting, filter, expectedDetail string }{
 		"announced limit":   {"max_packet_size 100000", "kernwick/device/messages/#", "its limit is 100000"},
-		"refusal":           {"message_size_limit 100000", "kernwick/device/messages/#", "the broker refuses it"},
+		"refusal":           {"message_size_limit 100000", "kernwick/device/messages/#", "the broker refuses it with reason code 0x"},
 		"unannounced limit": {"", "kernwick/device/messages/#", "the connection failed"},
 		"no subscriber":     {"", "kernwick/device/messages/" + otherSender + "/#", "no consumer subscribes"},
 		"silent consumer":   {"", "kernwick/device/messages/#", "no consumer has acknowledged"},

@@ -79,6 +79,10 @@ func Generate(spec *Spec, random io.Reader) (*Fleet, error) {
 	}
 	for _, site := range fleet.Rosters {
 		site.Voters, site.Settings = SelectVoters(site, fleet.Rosters), spec.BuildSettings()
+		// Every ledger imports each roster before its first epoch, so one that is too large would stop all sites.
+		if err := protocol.CheckRosterSize(site); err != nil {
+			return nil, err
+		}
 	}
 	return fleet, nil
 }

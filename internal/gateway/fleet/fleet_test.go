@@ -196,3 +196,13 @@ func TestBorrowedVotersAreSpreadEvenly(t *testing.T) {
 		}
 	}
 }
+
+func TestSiteWhoseRosterExceedsALogEntryIsRefused(t *testing.T) {
+	spec, err := loadTexts(t, "sites: [{name: s00, gateways: [{address: 127.0.0.1:7401}], devices: [{class: scanner, count: 20000}]}]", "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Generate(spec, rand.NewChaCha8([32]byte{})); err == nil || !strings.Contains(err.Error(), "the roster of site s00") {
+		t.Errorf("Generate returned %v, expected an error that names the roster of site s00", err)
+	}
+}
