@@ -1,5 +1,5 @@
 // Replaces main in a test's build. Usage: PROGRAM OUTPUT_DIRECTORY MESSAGE_FILE...
-// It passes each encoded Offer or Gap to the inbox of a ready device, and then prints the status.
+// It passes each encoded Offer or Gap to the inbox of a ready device, and prints the status if that resolves an entry.
 #include "../src/application.h"
 
 #include <stdio.h>
@@ -13,8 +13,10 @@ int __wrap_main(int argc, char **argv) {
     for (int index = 2; index < argc; index++) {
         uint8_t buffer[4096];
         Slice message = {buffer, load_file(argv[index], buffer, sizeof buffer)};
-        if (!handler.handle_message(handler.context, message, 0) || !resolve_next_entry(&device.inbox, &list))
-            exit_with_error("a message is malformed or out of order");
+        if (!handler.handle_message(handler.context, message, 0))
+            exit_with_error("a message is malformed");
+        if (!resolve_next_entry(&device.inbox, &list))
+            continue;
         device.current_at += SECOND;
         report_status(&device);
     }

@@ -1,0 +1,69 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"github.com/kernwick/kernwick/internal/base/knownbug"
+	"github.com/kernwick/kernwick/internal/ledger/protocol"
+	"github.com/kernwick/kernwick/internal/model/roster"
+)
+
+// largeSiteGateway answers each call with the members of one site.
+type largeSiteGateway struct {
+	Gateway
+	members []protocol.Member
+}
+
+func (g *largeSiteGateway) GetRosters() []*roster.Roster { return []*roster.Roster{{Site: "s00"}} }
+
+func (g *largeSiteGateway) Call(_ context.Context, _ string, _ *protocol.Request, handle func(*protocol.Response) bool) error {
+	handle(&protocol.Response{Members: &protocol.MemberList{Members: g.members}})
+	return nil
+}
+
+// blockedWriter adds the length of each write to heldBytes, and blocks until released is closed.
+type blockedWriter struct {
+	http.ResponseWriter
+	heldBytes *atomic.Int64
+	released  chan struct{}
+}
+
+func (w blockedWriter) Write(data []byte) (int, error) {
+	w.heldBytes.Add(int64(len(data)))
+	<-w.released
+	return len(data), nil
+}
+
+func TestConcurrentMemberListsShareABoundOnMemory(t *testing.T) {
+	const requestCount, memberCount, maxHeldBytes = 40, 5000, 16 << 20
+	var symptom error
+	synctest.Test(t, func(t *testing.T) {
+		gateway := &largeSiteGateway{members: make([]protocol.Member, memberCount)}
+		for index := range gateway.members {
+			gateway.members[index] = protocol.Member{Site: "s00", Name: fmt.Sprint("s00-scanner-", index), Class: "scanner"}
+		}
+		apiServer, released := &server{gateway: gateway, site: "s00"}, make(chan struct{})
+		var heldBytes atomic.Int64
+		for range requestCount {
+			x := newTestExchange(apiServer, nil, 0)
+			x.rosters, x.writer = gateway.GetRosters(), blockedWriter{httptest.NewRecorder(), &heldBytes, released}
+			go func() {
+				if err := x.listMembers(); err != nil {
+					t.Error(err)
+				}
+			}()
+		}
+		synctest.Wait()
+		if heldBytes.Load() > maxHeldBytes {
+			symptom = fmt.Errorf("%d unread lists of %d members hold %d encoded bytes", requestCount, memberCount, heldBytes.Load())
+		}
+		close(released)
+	})
+	knownbug.ExpectFailure(t, "limits-10", symptom)
+}
