@@ -140,7 +140,7 @@ func (c *Client) RevokeToken(ctx context.Context, id string, expiresAt time.Time
 		parameters.setText("expires_at", expiresAt.UTC().Format(time.RFC3339))
 	}
 	result, err := callAPI[Revocation](ctx, c, newRequest(http.MethodDelete, parameters, "tokens", id))
-	if err == nil && len(result.UnconfirmedSites) > 0 {
+	if err == nil && (len(result.UnconfirmedSites) > 0 || result.ConfirmedGatewayCount == 0) {
 		return &UnconfirmedRevocationError{TokenID: id, Sites: result.UnconfirmedSites, Gateways: result.UnconfirmedGateways}
 	}
 	return err

@@ -12,6 +12,8 @@ type Authority struct {
 	Fleet string          `json:"fleet"`
 	Roots []Root          `json:"roots"`
 	Sites []SiteAuthority `json:"sites"`
+	// ConfirmedGatewayCount is the number of gateways that have stored the last retirement. A gateway of 0.4.0 asks none, and omits this.
+	ConfirmedGatewayCount int `json:"confirmed_gateway_count,omitempty"`
 }
 
 // Root is one generation of the fleet authority.

@@ -232,6 +232,8 @@ func TestRootIsRotatedUnderClosures(t *testing.T) {
 	fleetID := i.runCommandLine(formatHealthCommand(robot0) + " | jq .fleet")
 	i.runExpecting(exitCodeError, "kernwick authority retire --dir fleet", "no former root")
 	i.runExpecting(exitCodeError, "flock fleet kernwick authority rotate --dir fleet", "another `kernwick authority`")
+	i.runCommandLine("kernwick authority delegate rotterdam --dir fleet")
+	i.exportVariable("EARLY", i.runCommandLine(createJoinToken+"early"))
 	stopClosing := i.keepClosing()
 
 	i.runCommandLine("kernwick authority rotate --dir fleet", "root 1")
@@ -292,6 +294,8 @@ func (i *identityTest) checkRetiredRoot() {
 	i.waitUntilPrinted("kernwick sites --ca leaked/tls-ca.pem --timeout 1s --api "+i.secureURL+" 2>&1", "unknown authority")
 	i.runCommandLine("kernwick sites --ca fleet/tls-ca.pem --api " + i.secureURL)
 	i.runCommandLine(formatJoinCommand(i.secureURL, "DOCK", "r18"), "has joined")
+	// This token pins only the retired TLS authority.
+	i.runCommandLine(formatJoinCommand(i.secureURL, "EARLY", "r19"), "has joined")
 }
 
 func (i *identityTest) checkRestartsAfterTheRetirement() {

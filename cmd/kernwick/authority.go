@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -15,10 +14,10 @@ import (
 
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/cmd/internal/cli"
+	"github.com/kernwick/kernwick/cmd/internal/withdrawal"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/roster"
-	"github.com/kernwick/kernwick/internal/node/config"
 )
 
 // maxConcurrentDelegations bounds the rosters that every gateway and ledger of the fleet must take in at once.
@@ -231,39 +230,12 @@ func (o *authorityOptions) retireFormerRoot(api *connection, issuer *fleet.Issue
 	remaining := slices.DeleteFunc(slices.Clone(issuer.Rosters), func(site *roster.Roster) bool {
 		return site.Issuer != nil && site.Issuer.Trust.FirstAccepted == latest
 	})
-	if err := errors.Join(o.installIssuers(api, issuer, remaining), confirmRetirement(api, latest)); err != nil {
+	if err := errors.Join(o.installIssuers(api, issuer, remaining), withdrawal.ConfirmRetirement(ctx, api.Client, latest)); err != nil {
 		return cli.ExitError{Code: exitCodePending, Err: fmt.Errorf("the retirement of root %d stands, but is incomplete, so repeat the command: %w", latest-1, err)}
 	}
 	report := buildAuthorityReport(issuer, issuer.Rosters)
 	return printSentence(&api.printer, report, fmt.Sprintf("retired root %d. The tokens in `kernwick tokens list` stay valid. "+
 		"Once the gateways' TLS certificates are renewed,\ndelete all but the last certificate from each copy of %s.", report.Generation-1, fleet.TLSAuthorityFileName))
-}
-
-// confirmRetirement fails unless every gateway has stored that only the root latest is accepted.
-func confirmRetirement(api *connection, latest identity.Generation) error {
-	status, err := api.GetAuthority(api.command.Context())
-	if err != nil {
-		return err
-	} else if !isRootRetired(status, latest-1) {
-		return errors.New("the gateway that answers does not know it")
-	} else if unconfirmed := listUnconfirmedGateways(status); len(unconfirmed) > 0 {
-		return fmt.Errorf("these gateways have not stored it, so connect them, free their disks or remove them: %s", strings.Join(unconfirmed, ", "))
-	}
-	return nil
-}
-
-// checkGatewayRoots refuses a recovery through a gateway that accepts a root which the authority in directory has retired.
-func checkGatewayRoots(api *connection, directory string) error {
-	authority, _ := fleet.LoadAuthority(filepath.Join(directory, fleet.AuthorityFileName)) // The key may be offline.
-	if directory == "" || authority.Trust.FirstAccepted == 0 {
-		return nil
-	}
-	status, err := api.GetAuthority(api.command.Context())
-	if retired := authority.Trust.FirstAccepted - 1; err == nil && !isRootRetired(status, retired) {
-		return fmt.Errorf("the gateway accepts root %d, which --dir %s has retired: run `kernwick members renew GATEWAY... --dir %[2]s` for the site's gateways, "+
-			"copy each %s and send SIGHUP; then repeat the command with a token from `kernwick tokens create`", retired, directory, config.RenewalFileName)
-	}
-	return err
 }
 
 func (o *authorityOptions) checkRetirement(status *client.Authority, latest identity.Generation) error {

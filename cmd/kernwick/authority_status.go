@@ -12,7 +12,7 @@ import (
 
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/cmd/internal/textformat"
-	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/cmd/internal/withdrawal"
 )
 
 // maxPrintedDependentCount bounds the table. The JSON has all.
@@ -62,24 +62,13 @@ func printAuthority(output io.Writer, status *client.Authority) {
 	if len(dependents) > maxPrintedDependentCount {
 		fmt.Fprintf(output, "and %d more, which --json lists\n", len(dependents)-maxPrintedDependentCount)
 	}
-	if unconfirmed := listUnconfirmedGateways(status); len(unconfirmed) > 0 {
+	if unconfirmed := withdrawal.ListUnconfirmedGateways(status); len(unconfirmed) > 0 {
 		fmt.Fprintf(output, "\nThese gateways have not confirmed the retirement: %s\n", strings.Join(unconfirmed, ", "))
 	}
 	isRotating := slices.ContainsFunc(status.Roots, func(root client.Root) bool { return root.State == "former" })
 	if isRotating && len(dependents) == 0 && !slices.ContainsFunc(status.Sites, func(site client.SiteAuthority) bool { return site.Problem != "" }) {
 		fmt.Fprintln(output, "\nNo member of these sites depends on the former root. Run `kernwick authority retire`.")
 	}
-}
-
-func listUnconfirmedGateways(status *client.Authority) (names []string) {
-	for _, site := range status.Sites {
-		names = append(names, site.UnconfirmedGateways...)
-	}
-	return names
-}
-
-func isRootRetired(status *client.Authority, generation identity.Generation) bool {
-	return int(generation) < len(status.Roots) && status.Roots[generation].State == "retired"
 }
 
 // formatDate returns nothing for the zero time.

@@ -148,6 +148,11 @@ func (o operator) restoreAfterRetirement(isOutdated bool) (restoreCommand string
 	o.runCommand("sites backup s00 --output "+backupPath, 0)
 	o.rotateRoot()
 	o.waitUntilPrinted("authority retire --dir "+o.Directory, 0)
+	o.reinstallGateways(isOutdated)
+	return "sites recover s00 --accept-data-loss --from " + backupPath + " --dir " + o.Directory
+}
+
+func (o operator) reinstallGateways(isOutdated bool) {
 	for _, name := range singleSiteGateways {
 		o.StopNode(name)
 	}
@@ -160,7 +165,6 @@ func (o operator) restoreAfterRetirement(isOutdated bool) (restoreCommand string
 		}
 		o.StartNode(name)
 	}
-	return "sites recover s00 --accept-data-loss --from " + backupPath + " --dir " + o.Directory
 }
 
 func TestRestoreOnReinstalledGatewaysKeepsTheRetirement(t *testing.T) {
@@ -191,6 +195,20 @@ func TestRestoreRefusesGatewaysThatAcceptARetiredRoot(t *testing.T) {
 	o.waitUntilPrinted(joinCommand, cli.ExitCodeError, "authority delegate s00")
 	o.runCommand("authority delegate s00 --dir "+o.Directory, 0)
 	o.runCommand(joinCommand, 0, "has joined")
+}
+
+func TestRestoreWithAnOfflineKeyRefusesGatewaysThatAcceptARetiredRoot(t *testing.T) {
+	o := connectOperator(t, apitest.StartFleetFrom(t, singleSiteFleetFile))
+	restoreCommand := o.restoreAfterRetirement(false)
+	// This copy of the directory has the current rosters, and no key.
+	directory := t.TempDir()
+	rosters, err := fleet.ReadRosters(o.Directory)
+	o.requireNoError(err)
+	nodeDirectory := fleet.GetNodeDirectory(directory, singleSiteGateways[0])
+	o.requireNoError(os.MkdirAll(nodeDirectory, 0o700))
+	o.requireNoError(config.WriteRosters(filepath.Join(nodeDirectory, config.RostersFileName), rosters))
+	o.reinstallGateways(true)
+	o.runCommand(strings.Replace(restoreCommand, "--dir "+o.Directory, "--dir "+directory, 1), cli.ExitCodeError, "accepts root 0", "members renew")
 }
 
 func TestAdminTokenForOneSenderReachesNoOtherMessages(t *testing.T) {

@@ -162,13 +162,15 @@ func (c *connection) fetchRostersWith(members ...fleet.Member) ([]*roster.Roster
 	return nil, fmt.Errorf("the new roster of site %s did not reach the gateway within %s", members[missingIndex].Site, c.timeout)
 }
 
-// discardInterruptedNode deletes the credentials of an enrollment that has left its pending key, unless they hold another key.
+// discardInterruptedNode deletes the credentials of an enrollment that has left its pending key or incomplete files,
+// unless they hold another key.
 func discardInterruptedNode(directory string) error {
 	path := filepath.Join(directory, config.CredentialsFileName)
 	pendingData, _ := os.ReadFile(filepath.Join(directory, devicecli.PendingKeyFileName))
 	pendingKey, isPending := config.DecodePrivateKey(pendingData)
+	_, markerErr := os.Stat(filepath.Join(directory, fleet.IncompleteMarkerFileName))
 	data, err := os.ReadFile(path)
-	if key, hasKey := config.DecodePrivateKey(data); isPending && err == nil && (!hasKey || key == pendingKey) {
+	if key, hasKey := config.DecodePrivateKey(data); (isPending || markerErr == nil) && err == nil && (!hasKey || key == pendingKey) {
 		return os.Remove(path)
 	}
 	return nil

@@ -16,6 +16,7 @@ import (
 
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/cmd/internal/cli"
+	"github.com/kernwick/kernwick/cmd/internal/withdrawal"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	siteoperator "github.com/kernwick/kernwick/internal/gateway/operator"
 )
@@ -140,7 +141,7 @@ func newSitesRecoverCommand() *cobra.Command {
 	command.MarkFlagsMutuallyExclusive("from", "source")
 	usage := "fleet `directory`, if it is at hand: its counter keeps the history's number unique"
 	return addFleetAction(command, usage, func(api *connection, fleetOperator *siteoperator.Operator, arguments []string) error {
-		if err := checkGatewayRoots(api, command.Flags().Lookup("dir").Value.String()); err != nil {
+		if err := withdrawal.CheckGatewayRoots(command.Context(), api.Client, command.Flags().Lookup("dir").Value.String()); err != nil {
 			return err
 		}
 		if command.Flags().Changed("from") {

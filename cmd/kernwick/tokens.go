@@ -16,6 +16,7 @@ import (
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/cmd/internal/cli"
 	"github.com/kernwick/kernwick/cmd/internal/textformat"
+	"github.com/kernwick/kernwick/cmd/internal/withdrawal"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/gateway/token"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -182,7 +183,7 @@ func newTokensRevokeCommand() *cobra.Command {
 			fmt.Fprintf(command.ErrOrStderr(), "Note: no recorded token has the ID %s. If it is mistyped, the token stays valid; "+
 				"compare it with `kernwick tokens list` or `kernwick tokens inspect`.\n", claims.ID)
 		}
-		err := api.RevokeToken(command.Context(), claims.ID, expiresAt)
+		err := withdrawal.RevokeToken(command.Context(), api.Client, claims.ID, expiresAt)
 		if _, isUnconfirmed := errors.AsType[*client.UnconfirmedRevocationError](err); isUnconfirmed {
 			return cli.ExitError{Code: exitCodePending, Err: err}
 		} else if err != nil {

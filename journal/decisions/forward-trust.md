@@ -27,7 +27,7 @@ The table of 4,096 revocations likewise keeps an entry for each. Reserving the w
 
 ## Costs
 
-- `tokens revoke`, `authority retire` and, after a retirement, `authority status` wait 2 s while a gateway is silent. One of 0.4.0 cannot confirm, so the commands exit with 3 until all are upgraded.
+- `tokens revoke`, `authority retire` and, after a retirement, `authority status` wait 2 s while a gateway is silent, and the first two then ask once more. One of 0.4.0 cannot confirm, so the commands exit with 3 until all are upgraded.
 - Each token record, join and binding rewrites `known-rosters.bin` on every gateway. Concurrent changes share a write. Neither this nor the survey was measured with 60 sites.
 
 ## Known bugs that change no code

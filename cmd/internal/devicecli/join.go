@@ -50,7 +50,9 @@ func newJoinCommand() *cobra.Command {
 }
 
 func (o *joinOptions) joinFleet(command *cobra.Command, arguments []string) error {
-	caller, err := newJoinCaller(arguments[0], strings.TrimSpace(cmp.Or(o.token, os.Getenv("KERNWICK_TOKEN"))), o.caPath)
+	// A token is longer than a line of an e-mail, and has no white space of its own.
+	token := strings.Join(strings.Fields(cmp.Or(o.token, os.Getenv("KERNWICK_TOKEN"))), "")
+	caller, err := newJoinCaller(arguments[0], token, o.caPath)
 	if err = cmp.Or(err, message.ValidateName("--name", o.name)); err == nil && o.directory == "" {
 		err = errors.New("--dir is required")
 	}

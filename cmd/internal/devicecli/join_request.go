@@ -73,8 +73,12 @@ func newJoinCaller(addresses, token, caPath string) (*joinCaller, error) {
 		caller.urls = append(caller.urls, parsed.JoinPath("v1", "sites", caller.claims.Sites[0], "join"))
 	}
 	pool, err := loadTLSAuthorities(caPath, caller.claims.TLSAuthorities)
+	settings := &tls.Config{RootCAs: pool}
+	if caPath == "" {
+		settings.NextProtos = []string{"http/1.1", identity.CrossCertificateProtocol}
+	}
 	caller.client = &http.Client{
-		Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: pool}}, Timeout: joinAttemptTimeout,
+		Transport: &http.Transport{TLSClientConfig: settings}, Timeout: joinAttemptTimeout,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
 	return caller, err
@@ -106,6 +110,10 @@ func loadTLSAuthorities(path string, pinned []byte) (*x509.CertPool, error) {
 		return nil, fmt.Errorf("--token has an invalid TLS certificate: %w", err)
 	}
 	for _, certificate := range certificates {
+		// A token cannot be updated after a rotation, so it follows the cross-certificates that gateways then present.
+		if strings.HasPrefix(certificate.Subject.CommonName, identity.TLSAuthorityNamePrefix) {
+			certificate.MaxPathLen, certificate.MaxPathLenZero = -1, false
+		}
 		pool.AddCert(certificate)
 	}
 	return pool, nil

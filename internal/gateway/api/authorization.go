@@ -215,7 +215,8 @@ func (x *exchange) confirmRevocation(home, id string) error {
 	confirmations := fanOut(rosters, func(site *roster.Roster) (bool, error) {
 		return site.Site == home || x.waitForRevocation(site.Site, id), nil
 	})
-	result, confirmingGateways := client.Revocation{}, <-confirming
+	confirmingGateways := <-confirming
+	result := client.Revocation{ConfirmedGatewayCount: len(confirmingGateways)}
 	// Gossip may have added a gateway or a site meanwhile.
 	for _, site := range x.gateway.GetRosters() {
 		index := slices.IndexFunc(rosters, func(asked *roster.Roster) bool { return asked.Site == site.Site })

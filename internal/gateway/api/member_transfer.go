@@ -56,9 +56,6 @@ func (x *exchange) transferMember() error {
 		}
 		return problem
 	}
-	x.waitForRosters(func(rosters []*roster.Roster) bool {
-		return roster.FindSite(member.Site, rosters).GetMember(member.Index).Removed
-	})
 	return writeJSON(x, http.StatusOK, convert.Member(&enrolled[0]))
 }
 
@@ -66,20 +63,27 @@ func newTransferredEnrollment(member *protocol.Member, zones []string) protocol.
 	return protocol.Enroll{Name: member.Name, Class: member.Class, PublicKey: member.PublicKey, Labels: member.Labels, Zones: zones, MachineID: member.MachineID}
 }
 
-// enrollRemovedMember reads member again, because its labels and its binding can change until its removal.
+// enrollRemovedMember reads member again, because its labels, its binding and its approval can change until its removal.
 func (x *exchange) enrollRemovedMember(member *protocol.Member, destination *roster.Roster, zones []string) ([]protocol.Member, error) {
 	removed, err := x.fetchMember(member.Site, member.Index)
 	if err != nil {
 		return nil, err
 	}
-	return x.commitBatch(destination, &protocol.EnrollBatch{Members: []protocol.Enroll{newTransferredEnrollment(removed, zones)}, RemovedFrom: member.Site})
+	getRecord := func(rosters []*roster.Roster) *roster.Member {
+		return roster.FindSite(member.Site, rosters).GetMember(member.Index)
+	}
+	rosters := x.waitForRosters(func(rosters []*roster.Roster) bool { return getRecord(rosters).Removed })
+	// An outdated roster can only lack the approval, so the destination never grants a lease without one.
+	enrollment := newTransferredEnrollment(removed, zones)
+	enrollment.AwaitsApproval = getRecord(rosters).AwaitsApproval
+	return x.commitBatch(destination, &protocol.EnrollBatch{Members: []protocol.Enroll{enrollment}, RemovedFrom: member.Site})
 }
 
 // checkDeparture protects against a mistyped name: a transfer ends the member's part in its site's clearances.
-// It also keeps an operator's parking and the need for an approval, which the destination would lack.
+// It also keeps an operator's parking, and that of an unapproved robot, which the destination would lack.
 func checkDeparture(member *protocol.Member, transfer *client.Transfer) error {
 	if member.AwaitsApproval {
-		return newProblem(http.StatusConflict, "name", member.Name, "is not approved, and would get a lease in site %s; remove it, and let it join that site", transfer.Site)
+		return newProblem(http.StatusConflict, "name", member.Name, "is not approved, and would lose its parking in site %s; remove it, and let it join that site", transfer.Site)
 	}
 	if parked := member.Parked; parked != nil && parked.Caller != "" && !member.Removed {
 		return newProblem(http.StatusConflict, "name", member.Name, "is parked by %s, and would get a lease in site %s; unpark it first", parked.Caller, transfer.Site)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/gateway/convert"
+	"github.com/kernwick/kernwick/internal/gateway/eventapi"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/artifact"
 	"github.com/kernwick/kernwick/internal/model/labelselector"
@@ -37,7 +38,7 @@ func listArtifacts(x Exchange) error {
 	}
 	list := client.ArtifactList{Artifacts: []client.Artifact{}}
 	for i := range descriptions {
-		list.Artifacts = append(list.Artifacts, convertArtifact(&descriptions[i]))
+		list.Artifacts = append(list.Artifacts, convertArtifact(x, &descriptions[i]))
 	}
 	return x.WriteJSON(http.StatusOK, list)
 }
@@ -56,7 +57,7 @@ func callOrigin(x Exchange, build func(artifact.Name) (protocol.Operation, error
 	if err != nil {
 		return err
 	}
-	return x.WriteJSON(http.StatusOK, convertArtifact(&response.Artifacts[0]))
+	return x.WriteJSON(http.StatusOK, convertArtifact(x, &response.Artifacts[0]))
 }
 
 func getArtifact(x Exchange) error {
@@ -170,6 +171,23 @@ func confineSelector(x Exchange, selector string) string {
 	return fmt.Sprintf("%s,%s in (%s)", selector, roster.SiteKey, strings.Join(sites, ","))
 }
 
+// redactSelector hides the names of other sites' members in selector, which applies to the devices that scope matches.
+// The token reads a selector unchanged if it could have assigned scope itself.
+func redactSelector(x Exchange, scope, selector string) string {
+	if x.AuthorizeTargets(scope) == nil {
+		return selector
+	}
+	return eventapi.RedactSelector(selector, x.GetClaims(), x.ListRosters())
+}
+
+// authorizeStoredSelector is AuthorizeTargets with an error that does not repeat what redactSelector hides.
+func authorizeStoredSelector(x Exchange, selector string) error {
+	if claims, redacted := x.GetClaims(), redactSelector(x, selector, selector); redacted != selector {
+		return convert.Problem(http.StatusForbidden, "to", redacted, fmt.Errorf("to %q can match a site outside the sites %v of token %q", redacted, claims.Sites, claims.Name))
+	}
+	return x.AuthorizeTargets(selector)
+}
+
 // authorizeAssignment keeps a token that is limited to some sites from ending an assignment that reaches others.
 func authorizeAssignment(x Exchange, name artifact.Name, id string) error {
 	if len(x.GetClaims().Sites) == 0 {
@@ -181,7 +199,7 @@ func authorizeAssignment(x Exchange, name artifact.Name, id string) error {
 	}
 	for _, assignment := range response.Artifacts[0].Plan.Assignments {
 		if assignment.ID == id {
-			return x.AuthorizeTargets(assignment.To)
+			return authorizeStoredSelector(x, assignment.To)
 		}
 	}
 	return nil
@@ -205,14 +223,14 @@ func requireField(name, value string) error {
 	return nil
 }
 
-func convertArtifact(description *protocol.ArtifactDescription) client.Artifact {
+func convertArtifact(x Exchange, description *protocol.ArtifactDescription) client.Artifact {
 	plan := &description.Plan
 	result := client.Artifact{Name: string(plan.Artifact), Revision: plan.Revision.String(), Assignments: []client.Assignment{}}
 	addCounts(&result.Devices, description.Counts)
 	for _, assignment := range slices.Backward(plan.Assignments) {
 		converted := client.Assignment{
 			ID: assignment.ID, AssignedAt: assignment.AssignedAt.ToTime(), Staged: assignment.Stage != nil,
-			AssignmentRequest: client.AssignmentRequest{Version: assignment.Version.Name, To: assignment.To, Priority: assignment.Priority},
+			AssignmentRequest: client.AssignmentRequest{Version: assignment.Version.Name, To: redactSelector(x, assignment.To, assignment.To), Priority: assignment.Priority},
 		}
 		if assignment.Rollout != (protocol.Revision{}) {
 			converted.Rollout = protocol.RolloutID{Artifact: plan.Artifact, Start: assignment.Rollout}.String()

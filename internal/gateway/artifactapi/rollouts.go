@@ -43,7 +43,7 @@ func startRollout(x Exchange) error {
 	if err != nil {
 		return err
 	}
-	return x.WriteJSON(http.StatusOK, convertRollout(&response.Artifacts[0], &response.Artifacts[0].Rollouts[0]))
+	return x.WriteJSON(http.StatusOK, convertRollout(x, &response.Artifacts[0], &response.Artifacts[0].Rollouts[0]))
 }
 
 // parseField sets *value from text unless that is empty, and keeps the first error in *firstErr.
@@ -76,7 +76,7 @@ func listRollouts(x Exchange) error {
 	list := client.RolloutList{Rollouts: []client.Rollout{}}
 	for i := range descriptions {
 		for j := range descriptions[i].Rollouts {
-			list.Rollouts = append(list.Rollouts, convertRollout(&descriptions[i], &descriptions[i].Rollouts[j]))
+			list.Rollouts = append(list.Rollouts, convertRollout(x, &descriptions[i], &descriptions[i].Rollouts[j]))
 		}
 	}
 	slices.SortStableFunc(list.Rollouts, func(a, b client.Rollout) int { return b.StartedAt.Compare(a.StartedAt) })
@@ -94,19 +94,28 @@ func authorizeRollout(x Exchange) (protocol.RolloutID, error) {
 	return id, cmp.Or(err, x.AuthorizeSite(id.Artifact.Site()))
 }
 
-// callForRollout returns the rollout with id as it is after operation.
+// callForRollout is fetchRollout for an answer.
 func callForRollout(x Exchange, id protocol.RolloutID, operation protocol.Operation) (*client.Rollout, error) {
-	response, err := x.CallLedger(id.Artifact.Site(), operation)
+	owner, description, err := fetchRollout(x, id, operation)
 	if err != nil {
 		return nil, err
+	}
+	return new(convertRollout(x, owner, description)), nil
+}
+
+// fetchRollout returns the rollout with id, and its artifact, as they are after operation.
+func fetchRollout(x Exchange, id protocol.RolloutID, operation protocol.Operation) (*protocol.ArtifactDescription, *protocol.RolloutDescription, error) {
+	response, err := x.CallLedger(id.Artifact.Site(), operation)
+	if err != nil {
+		return nil, nil, err
 	}
 	description := &response.Artifacts[0]
 	for i := range description.Rollouts {
 		if description.Rollouts[i].Rollout.Start == id.Start {
-			return new(convertRollout(description, &description.Rollouts[i])), nil
+			return description, &description.Rollouts[i], nil
 		}
 	}
-	return nil, convert.Problem(http.StatusNotFound, "id", id.String(), fmt.Errorf("rollout %s does not exist, or later ones of its artifact have displaced it", id))
+	return nil, nil, convert.Problem(http.StatusNotFound, "id", id.String(), fmt.Errorf("rollout %s does not exist, or later ones of its artifact have displaced it", id))
 }
 
 func getRollout(x Exchange) error {
@@ -143,27 +152,28 @@ func changeRollout(x Exchange, action protocol.RolloutAction) error {
 			parseField(&err, "max_failed", request.MaxFailed, change.MaxFailed, protocol.ParseFailureBudget)
 		}
 	}
-	var rollout *client.Rollout
 	if err == nil && len(x.GetClaims().Sites) > 0 {
-		if rollout, err = callForRollout(x, id, &protocol.ArtifactsQuery{Artifact: id.Artifact}); err == nil {
-			err = x.AuthorizeTargets(rollout.To)
+		var current *protocol.RolloutDescription
+		if _, current, err = fetchRollout(x, id, &protocol.ArtifactsQuery{Artifact: id.Artifact}); err == nil {
+			err = authorizeStoredSelector(x, current.Rollout.Terms.To)
 		}
 	}
-	if err == nil {
-		rollout, err = callForRollout(x, id, change)
+	if err != nil {
+		return err
 	}
+	rollout, err := callForRollout(x, id, change)
 	if err != nil {
 		return err
 	}
 	return x.WriteJSON(http.StatusOK, rollout)
 }
 
-func convertRollout(owner *protocol.ArtifactDescription, description *protocol.RolloutDescription) client.Rollout {
+func convertRollout(x Exchange, owner *protocol.ArtifactDescription, description *protocol.RolloutDescription) client.Rollout {
 	rollout, terms := &description.Rollout, &description.Rollout.Terms
 	result := client.Rollout{
 		ID: protocol.RolloutID{Artifact: owner.Plan.Artifact, Start: rollout.Start}.String(),
 		RolloutRequest: client.RolloutRequest{
-			Artifact: string(owner.Plan.Artifact), Version: rollout.Version.Name, To: terms.To, Waves: terms.Waves, MaxFailed: terms.MaxFailed.String(),
+			Artifact: string(owner.Plan.Artifact), Version: rollout.Version.Name, To: redactSelector(x, terms.To, terms.To), MaxFailed: terms.MaxFailed.String(),
 			Soak: client.Duration(terms.Soak), Threshold: "all", Level: client.Level(terms.Level.String()), Window: terms.Window.String(), Priority: terms.Priority,
 		},
 		State: client.RolloutState(rollout.State.String()), Detail: rollout.Reason, Wave: rollout.StartedCount, Progress: []client.Wave{},
@@ -172,11 +182,14 @@ func convertRollout(owner *protocol.ArtifactDescription, description *protocol.R
 	if !terms.Threshold.RequiresAll() {
 		result.Threshold = protocol.FailureBudget(terms.Threshold).String()
 	}
+	for _, selector := range terms.Waves {
+		result.Waves = append(result.Waves, redactSelector(x, terms.To, selector))
+	}
 	var total protocol.WaveCounts
 	for i, counts := range description.Waves {
 		wave := client.Wave{Devices: convertWaveCounts(&counts)}
 		if i < len(terms.Waves) {
-			wave.Selector = terms.Waves[i]
+			wave.Selector = result.Waves[i]
 		}
 		result.Progress = append(result.Progress, wave)
 		total.AddCounts(counts)

@@ -75,14 +75,14 @@ func RedactEvent(site string, event *audit.Event, claims *token.Claims, rosters 
 	}
 	if event.Publication != nil {
 		redacted := *event.Publication
-		redacted.To, redacted.Require = redactSelector(redacted.To, claims, rosters), redactSelector(redacted.Require, claims, rosters)
+		redacted.To, redacted.Require = RedactSelector(redacted.To, claims, rosters), RedactSelector(redacted.Require, claims, rosters)
 		event.Publication = &redacted
 	}
 	if event.Kind == audit.KindArtifact || event.Kind == audit.KindRollout {
 		// Their details quote each selector.
 		event.Detail = quotedText.ReplaceAllStringFunc(event.Detail, func(quoted string) string {
 			text, _ := strconv.Unquote(quoted)
-			return strconv.Quote(redactSelector(text, claims, rosters))
+			return strconv.Quote(RedactSelector(text, claims, rosters))
 		})
 	}
 }
@@ -92,9 +92,9 @@ var quotedText = regexp.MustCompile(`"(?:[^"\\]|\\.)*"`)
 // redactedSelector replaces a selector that a token may not read.
 const redactedSelector = "(redacted)"
 
-// redactSelector returns text if each name in it is that of a member of a site that claims cover.
-func redactSelector(text string, claims *token.Claims, rosters []*roster.Roster) string {
-	if !strings.Contains(text, roster.NameKey) {
+// RedactSelector returns text if each name in it is that of a member of a site that claims cover.
+func RedactSelector(text string, claims *token.Claims, rosters []*roster.Roster) string {
+	if len(claims.Sites) == 0 || !strings.Contains(text, roster.NameKey) {
 		return text
 	}
 	requirements, err := labels.ParseToRequirements(text)

@@ -31,6 +31,8 @@ type Authority struct {
 	// Trust is empty until the first rotation. FormerKey is set from a rotation until the retirement.
 	Trust     identity.Trust
 	FormerKey ed25519.PrivateKey
+	// TLSCrossCertificates has a result of crossSignTLSAuthority for each rotation since 0.5.0, the latest last.
+	TLSCrossCertificates [][]byte
 }
 
 // LoadAuthority reads the authority's key from path, which is the key file or the fleet directory.
@@ -56,6 +58,8 @@ func decodeAuthority(data []byte) (authority Authority, isValid bool) {
 			authority.Key = key
 		} else if isKey {
 			authority.FormerKey = key
+		} else if block.Type == identity.CrossCertificateBlockType {
+			authority.TLSCrossCertificates = append(authority.TLSCrossCertificates, block.Bytes)
 		} else if reader := codec.NewReader(block.Bytes); block.Type == rootsBlockType {
 			if authority.Trust = identity.ReadTrust(&reader); reader.Finish() != nil {
 				return authority, false
@@ -94,6 +98,7 @@ func (a Authority) Save(directory string) error {
 		data = append(data, encoded...)
 	}
 	data = append(data, pem.EncodeToMemory(&pem.Block{Type: rootsBlockType, Bytes: a.GetTrust().Append(nil)})...)
+	data = a.appendCrossCertificates(data)
 	if err := store.ReplaceOSFile(filepath.Join(directory, AuthorityFileName), data, 0o600); err != nil {
 		return fmt.Errorf("write the fleet authority: %w", err)
 	}
@@ -109,12 +114,18 @@ func (a Authority) Rotate() (Authority, error) {
 	if err != nil {
 		return a, err
 	}
-	return Authority{Key: key, FormerKey: a.Key, Trust: a.GetTrust().AddRoot(a.Key, identity.GetSigningKey(key))}, nil
+	rotated := Authority{Key: key, FormerKey: a.Key, Trust: a.GetTrust().AddRoot(a.Key, identity.GetSigningKey(key))}
+	crossCertificate, err := a.crossSignTLSAuthority(rotated)
+	if err != nil {
+		return a, err
+	}
+	rotated.TLSCrossCertificates = append(slices.Clip(a.TLSCrossCertificates), crossCertificate)
+	return rotated, nil
 }
 
 // RetireFormerRoot returns a with only its latest root accepted.
 func (a Authority) RetireFormerRoot() Authority {
-	return Authority{Key: a.Key, Trust: a.Trust.RetireFormerRoots(a.Key)}
+	return Authority{Key: a.Key, Trust: a.Trust.RetireFormerRoots(a.Key), TLSCrossCertificates: a.TLSCrossCertificates}
 }
 
 // PublicKey returns the latest root.

@@ -6,6 +6,10 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/kernwick/kernwick/internal/base/testcheck"
+	"github.com/kernwick/kernwick/internal/model/roster"
+	"github.com/kernwick/kernwick/internal/node/config"
 )
 
 func newSeededAuthority(seed byte) Authority {
@@ -55,5 +59,18 @@ func TestWriteTLSAuthoritiesKeepsOtherCertificates(t *testing.T) {
 		if written, _ := os.ReadFile(path); bytes.Count(written, own) != 1 || bytes.Count(written, foreign) != 1 {
 			t.Errorf("%s is\n%s\nexpected each of the two CAs once", path, written)
 		}
+	}
+}
+
+func TestDiscardUnsentSiteDeletesCredentialsOfZeros(t *testing.T) {
+	directory := t.TempDir()
+	genesis := &roster.Roster{Site: "b", Version: 1, Members: []roster.Member{{Name: "b0", Class: "robot"}}}
+	nodeDirectory := GetNodeDirectory(directory, "b0")
+	testcheck.RequireNoError(t, config.WriteRosters(getUnsentSitePath(directory, "b"), []*roster.Roster{genesis}))
+	testcheck.RequireNoError(t, os.MkdirAll(nodeDirectory, 0o700))
+	testcheck.RequireNoError(t, os.WriteFile(filepath.Join(nodeDirectory, config.CredentialsFileName), make([]byte, 600), 0o600))
+	testcheck.RequireNoError(t, DiscardUnsentSite(directory, "b"))
+	if HoldsNode(nodeDirectory) {
+		t.Errorf("%s still has its credentials", nodeDirectory)
 	}
 }

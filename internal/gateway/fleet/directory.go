@@ -144,21 +144,31 @@ func (i *Issuer) writeNodeFiles(directory string, members []Member) error {
 	return nil
 }
 
+// IncompleteMarkerFileName is in a node's directory until WriteNode has synced its files.
+const IncompleteMarkerFileName = "pending.files"
+
 // WriteNode durably writes the files of member to nodeDirectory, which must not hold a node yet.
 func (i *Issuer) WriteNode(nodeDirectory string, member *Member) (err error) {
 	defer prepareRollback(nodeDirectory, &err)()
 	node := i.Configure(member)
+	markerPath := filepath.Join(nodeDirectory, IncompleteMarkerFileName)
 	err = store.CreateDirectory(nodeDirectory, 0o700)
+	if err == nil && !HoldsNode(nodeDirectory) {
+		err = store.ReplaceOSFile(markerPath, nil, 0o644)
+	}
 	if err == nil {
 		err = i.writeOwnFiles(nodeDirectory, member, node)
 	}
 	if err == nil && member.Role != identity.Leaf {
 		err = config.WriteRosters(filepath.Join(nodeDirectory, config.RostersFileName), node.Rosters)
 	}
+	if err == nil {
+		err = syncFiles(nodeDirectory)
+	}
 	if err != nil {
 		return err
 	}
-	return syncFiles(nodeDirectory)
+	return cmp.Or(os.Remove(markerPath), durable.SyncPath(nodeDirectory))
 }
 
 // prepareRollback returns a function that deletes the credentials in nodeDirectory if *writeErr is set, unless they exist already.

@@ -57,7 +57,9 @@ func DiscardUnsentSite(directory, site string) error {
 		for _, member := range genesis.Members {
 			credentialsPath := filepath.Join(GetNodeDirectory(directory, member.Name), config.CredentialsFileName)
 			credentials, err := os.ReadFile(credentialsPath)
-			if key, hasKey := config.DecodePrivateKey(credentials); err == nil && (len(credentials) == 0 || hasKey && config.ComputePublicKey(key) == member.PublicKey) {
+			// After a power cut, an unsynced file is empty or has only zeros.
+			isBlank := len(bytes.Trim(credentials, "\x00")) == 0
+			if key, hasKey := config.DecodePrivateKey(credentials); err == nil && (isBlank || hasKey && config.ComputePublicKey(key) == member.PublicKey) {
 				if err := os.Remove(credentialsPath); err != nil {
 					return err
 				}

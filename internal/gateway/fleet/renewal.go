@@ -64,7 +64,7 @@ func (i *Issuer) renewTLSCertificate(path string, notAfter time.Time) (isRenewed
 	if err != nil {
 		return false, fmt.Errorf("renew %s: %w", path, err)
 	}
-	return true, store.ReplaceOSFile(path, encodeTLSCertificate(encoded), 0o644)
+	return true, store.ReplaceOSFile(path, i.Authority.encodeTLSChain(encoded), 0o644)
 }
 
 // WriteTLSAuthorities makes the CA certificates in a fleet directory have that of the latest root. It keeps every other CA.

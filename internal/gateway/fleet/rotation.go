@@ -44,7 +44,7 @@ func (a Authority) DiscardLatestRoot(directory string) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	former := Authority{Key: a.FormerKey, Trust: a.Trust}
+	former := Authority{Key: a.FormerKey, Trust: a.Trust, TLSCrossCertificates: a.TLSCrossCertificates[:max(len(a.TLSCrossCertificates), 1)-1]}
 	former.Trust.Roots = a.Trust.Roots[:a.Trust.GetLatest()]
 	return former.Save(directory)
 }

@@ -13,6 +13,8 @@ import (
 	"math/big"
 	"net"
 	"time"
+
+	"github.com/kernwick/kernwick/internal/model/identity"
 )
 
 // TLS certificates are valid from 1970, so that a client without a real-time clock accepts them.
@@ -24,7 +26,9 @@ var (
 
 const tlsCertificateBlockType = "CERTIFICATE"
 
-func formatTLSAuthorityName(root []byte) string { return fmt.Sprintf("Kernwick fleet %x", root[:8]) }
+func formatTLSAuthorityName(root []byte) string {
+	return fmt.Sprintf("%s%x", identity.TLSAuthorityNamePrefix, root[:8])
+}
 
 // deriveTLSAuthority returns the CA of the gateways' HTTPS servers. Its key is
 // derived from the fleet authority, so that operators guard one secret. It is a
@@ -91,7 +95,34 @@ func (a Authority) issueTLSCertificate(node *Node, notAfter time.Time) (certific
 		return nil, nil, fmt.Errorf("issue the TLS certificate of %s: %w", node.Name, err)
 	}
 	keyPEM, err = encodePrivateKey(key)
-	return encodeTLSCertificate(encoded), keyPEM, err
+	return a.encodeTLSChain(encoded), keyPEM, err
+}
+
+// crossSignTLSAuthority returns the DER certificate of the TLS authority of successor, as issued by that of a.
+// Only a join follows it: the path length of 0 in each authority makes other clients refuse it.
+func (a Authority) crossSignTLSAuthority(successor Authority) ([]byte, error) {
+	parent, parentKey, err := a.deriveTLSAuthority()
+	if err != nil {
+		return nil, err
+	}
+	template, key, err := successor.deriveTLSAuthority()
+	if err != nil {
+		return nil, err
+	}
+	template.SerialNumber, template.MaxPathLen, template.MaxPathLenZero = nil, -1, false
+	return x509.CreateCertificate(rand.Reader, template, parent, key.Public(), parentKey)
+}
+
+// encodeTLSChain returns, as PEM, the DER certificate of a gateway and then the cross-certificates.
+func (a Authority) encodeTLSChain(certificate []byte) []byte {
+	return a.appendCrossCertificates(encodeTLSCertificate(certificate))
+}
+
+func (a Authority) appendCrossCertificates(text []byte) []byte {
+	for _, crossCertificate := range a.TLSCrossCertificates {
+		text = append(text, pem.EncodeToMemory(&pem.Block{Type: identity.CrossCertificateBlockType, Bytes: crossCertificate})...)
+	}
+	return text
 }
 
 func encodeTLSCertificate(data []byte) []byte {

@@ -1,12 +1,17 @@
 package httpserver
 
 import (
+	"cmp"
 	"crypto/tls"
+	"encoding/pem"
 	"fmt"
 	"log/slog"
+	"os"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/node/config"
 )
 
@@ -17,26 +22,45 @@ type tlsSource struct {
 
 	mutex       sync.Mutex
 	certificate *tls.Certificate
-	loadedAt    time.Time
-	hasFailed   bool
+	// crossCertificates follow the certificate in its file.
+	crossCertificates [][]byte
+	loadedAt          time.Time
+	hasFailed         bool
 }
 
-// getCertificate keeps the previous certificate while the files are unusable, as in the middle of a copy.
-func (s *tlsSource) getCertificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+// getCertificate adds the cross-certificates for a client that asks for them in hello, which may be nil.
+func (s *tlsSource) getCertificate(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.certificate != nil && time.Since(s.loadedAt) < tlsReloadInterval {
-		return s.certificate, nil
+	if err := s.reloadFiles(); err != nil || hello == nil || !slices.Contains(hello.SupportedProtos, identity.CrossCertificateProtocol) {
+		return s.certificate, err
 	}
-	loaded, err := tls.LoadX509KeyPair(s.settings.TLSCertificate, s.settings.TLSKey)
-	switch {
+	extended := *s.certificate
+	extended.Certificate = slices.Concat(extended.Certificate, s.crossCertificates)
+	return &extended, nil
+}
+
+// reloadFiles keeps the previous certificate while the files are unusable, as in the middle of a copy.
+func (s *tlsSource) reloadFiles() error {
+	if s.certificate != nil && time.Since(s.loadedAt) < tlsReloadInterval {
+		return nil
+	}
+	text, textErr := os.ReadFile(s.settings.TLSCertificate)
+	key, keyErr := os.ReadFile(s.settings.TLSKey)
+	loaded, err := tls.X509KeyPair(text, key)
+	switch err = cmp.Or(textErr, keyErr, err); {
 	case err == nil:
-		s.certificate = &loaded
+		s.certificate, s.crossCertificates = &loaded, nil
+		for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+			if block.Type == identity.CrossCertificateBlockType {
+				s.crossCertificates = append(s.crossCertificates, block.Bytes)
+			}
+		}
 	case s.certificate == nil:
-		return nil, fmt.Errorf("TLS certificate %s with key %s: %w", s.settings.TLSCertificate, s.settings.TLSKey, err)
+		return fmt.Errorf("TLS certificate %s with key %s: %w", s.settings.TLSCertificate, s.settings.TLSKey, err)
 	case !s.hasFailed:
 		s.logger.Warn("cannot reload the TLS certificate, so the previous one stays in use", "path", s.settings.TLSCertificate, "error", err)
 	}
 	s.loadedAt, s.hasFailed = time.Now(), err != nil
-	return s.certificate, nil
+	return nil
 }

@@ -143,6 +143,7 @@ func (s *Service) getAuthority(x Exchange) error {
 	}
 	if retirement := (roster.Withdrawal{FirstAccepted: roster.FindFirstAccepted(s.gateway.GetRosters())}); retirement.FirstAccepted > 0 {
 		confirming := s.ListConfirmingGateways(x.GetRequest().Context(), retirement)
+		result.ConfirmedGatewayCount = len(confirming)
 		group.Wait()
 		for index, site := range rosters {
 			result.Sites[index].UnconfirmedGateways = ListUnconfirmedGateways(s.findRoster(site.Site), confirming)

@@ -57,7 +57,7 @@ func (b *EnrollBatch) describeOrder() CallOrder {
 func (e *Enroll) ToMember() roster.Member {
 	return roster.Member{
 		Name: e.Name, Class: e.Class, Role: e.Role, PublicKey: e.PublicKey, Labels: e.Labels,
-		Address: e.Address, BytesPerSecond: e.BytesPerSecond, MachineID: e.MachineID,
+		Address: e.Address, BytesPerSecond: e.BytesPerSecond, MachineID: e.MachineID, AwaitsApproval: e.AwaitsApproval,
 	}
 }
 

@@ -172,6 +172,8 @@ type Enroll struct {
 	BytesPerSecond uint64
 	// MachineID binds the key, unless it is 0.
 	MachineID uint64 `cbor:",omitempty"`
+	// AwaitsApproval is that of roster.Member. A transfer keeps it.
+	AwaitsApproval bool `cbor:"AwaitsApproval,omitempty"`
 }
 
 // Remove removes a member for good and refuses its pending messages.

@@ -17,6 +17,15 @@ type Generation uint8
 // MaxGeneration keeps a Trust within a few KiB.
 const MaxGeneration Generation = 63
 
+const (
+	// TLSAuthorityNamePrefix begins the common name of each TLS authority that is derived from a root.
+	TLSAuthorityNamePrefix = "Kernwick fleet "
+	// CrossCertificateBlockType is the PEM block of a TLS authority that its predecessor has signed. Other programs skip it.
+	CrossCertificateBlockType = "KERNWICK CROSS CERTIFICATE"
+	// CrossCertificateProtocol is the ALPN name with which a client asks a gateway for those certificates.
+	CrossCertificateProtocol = "kernwick-cross-certificates"
+)
+
 // SigningKey is the public key of a root or of a site's issuer.
 type SigningKey [ed25519.PublicKeySize]byte
 

@@ -3,6 +3,7 @@
 import http.client
 import ipaddress
 import json
+import os
 import secrets
 import selectors
 import socket
@@ -96,6 +97,29 @@ def is_readable(connection: socket.socket) -> bool:
         return bool(selector.select(0))
 
 
+class TLSContextSource:
+    """Follows the changes of ca_file, which gains a certificate with each rotation of the root."""
+
+    def __init__(self, ca_file: str | None) -> None:
+        self._ca_file = ca_file
+        self._lock = threading.Lock()
+        self._context: ssl.SSLContext | None = None
+        self._file_version: tuple[int, int, int] | None = None
+
+    def get_context(self) -> ssl.SSLContext:
+        """Keeps the previous context while ca_file is unusable, as in the middle of a copy."""
+        with self._lock:
+            try:
+                status = os.stat(self._ca_file) if self._ca_file else None
+                file_version = (status.st_ino, status.st_size, status.st_mtime_ns) if status else None
+                if self._context is None or file_version != self._file_version:
+                    self._context, self._file_version = ssl.create_default_context(cafile=self._ca_file), file_version
+            except OSError:
+                if self._context is None:
+                    raise
+            return self._context
+
+
 class Gateway:
     """One address, and its idle connections."""
 
@@ -107,7 +131,9 @@ class Gateway:
             raise ValueError(f"address {address!r} must use https, because it is not on loopback")
         self.address = address
         self._host, self._port, self._path_prefix = parts.hostname, parts.port, parts.path.rstrip("/")
-        self._tls_context = get_tls_context() if parts.scheme == "https" or not is_loopback(parts.hostname) else None
+        self._get_tls_context = get_tls_context if parts.scheme == "https" or not is_loopback(parts.hostname) else None
+        if self._get_tls_context:
+            self._get_tls_context()  # An unusable ca_file fails here, and not in a request.
         self._authorization = "Bearer " + token
         self._fence, self._tickets = fence, tickets
         self._lock = threading.Lock()
@@ -122,8 +148,8 @@ class Gateway:
                     connection.sock.settimeout(timeout)
                     return connection
                 connection.close()
-        if self._tls_context:
-            connection = http.client.HTTPSConnection(self._host, self._port, timeout=timeout, context=self._tls_context)
+        if self._get_tls_context:
+            connection = http.client.HTTPSConnection(self._host, self._port, timeout=timeout, context=self._get_tls_context())
         else:
             connection = http.client.HTTPConnection(self._host, self._port, timeout=timeout)
         try:
@@ -215,5 +241,6 @@ class GatewayList:
         if not addresses:
             raise ValueError("addresses must name at least one gateway")
         self.fence, self.tickets = HistoryFence(), TicketCache()
-        self.gateways = [Gateway(address, token, lambda: ssl.create_default_context(cafile=ca_file), self.fence, self.tickets) for address in addresses]
+        tls_source = TLSContextSource(ca_file)
+        self.gateways = [Gateway(address, token, tls_source.get_context, self.fence, self.tickets) for address in addresses]
         self.preferred_index = 0
