@@ -47,7 +47,8 @@ func TestBackupRestoresASiteWithTheCommands(t *testing.T) {
 	testtier.SkipUnlessFull(t)
 	s, gateways := installBinary(t), []string{gateway0, gateway1, gateway2}
 	id := s.backUpSite()
-	s.runExpecting(exitCodeError, "cp rotterdam.kwx kept.kwx; kernwick sites backup nowhere --output rotterdam.kwx", "names no site")
+	s.runExpecting(exitCodeUsage, "cp rotterdam.kwx kept.kwx; kernwick sites backup nowhere --output rotterdam.kwx", "is a backup of site rotterdam")
+	s.runExpecting(exitCodeError, "kernwick sites backup nowhere --output nowhere.kwx", "names no site")
 	s.runExpecting(exitCodeUsage, "kernwick sites backup rotterdam --output -", "name a file")
 	s.runCommandLine("cmp rotterdam.kwx kept.kwx; test -z \"$(ls | grep partial)\"; head -c 300000 rotterdam.kwx >short.kwx")
 	const restore = "kernwick sites recover rotterdam --accept-data-loss --dir fleet --from "
