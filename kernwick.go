@@ -99,7 +99,11 @@ func Open(configPath string, options ...Option) (*Node, error) {
 			return nil, err
 		}
 	}
-	configuration, err := config.Load(configPath)
+	loadConfig := config.LoadLeaf
+	if daemonOptions.LoadRelayConfig != nil {
+		loadConfig = daemonOptions.LoadRelayConfig
+	}
+	configuration, err := loadConfig(configPath)
 	if err != nil {
 		return nil, err
 	}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/ledger/fsm"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
+	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
 // cborSchema has one line for each field, array layout and enumeration value that the CBOR encoding depends on.
@@ -35,7 +36,7 @@ func (s cborSchema) addLine(encoded reflect.Type, text string) {
 
 // addType adds the lines of encoded and of the types in it, and returns how a field of that type is described.
 func (s cborSchema) addType(encoded reflect.Type) string {
-	if reflect.PointerTo(encoded).Implements(reflect.TypeFor[encoding.BinaryUnmarshaler]()) {
+	if reflect.PointerTo(encoded).Implements(reflect.TypeFor[encoding.BinaryUnmarshaler]()) || encoded == reflect.TypeFor[roster.Roster]() {
 		return "binary " + encoded.String()
 	}
 	switch encoded.Kind() {

@@ -19,7 +19,7 @@ func TestLostHistoryKeepsTheWaitOfAShortenedGuarantee(t *testing.T) {
 				c.mustCall(&protocol.Request{Operation: &protocol.SetSettings{Settings: ledgertest.NewZoneSettings(newGuaranteedClass(limit))}})
 			}
 			gossiped := &roster.Roster{}
-			ledgertest.ExpectEqual(t, "error", nil, gossiped.UnmarshalBinary(c.waitForLeader().replica.Roster().Append(nil)))
+			ledgertest.ExpectEqual(t, "error", nil, gossiped.Decode(c.waitForLeader().replica.Roster().Append(nil)))
 			c.rosters[0] = gossiped
 			c.restartFromDisks(func(*testNode) *store.MemFS { return store.NewMemFS() })
 			c.runFor(time.Second)

@@ -102,7 +102,7 @@ func parseSettings(body *client.Settings, site *roster.Roster) (roster.Settings,
 		}
 	}
 	if err := settings.Validate(); err != nil {
-		return settings, wrapProblem(http.StatusUnprocessableEntity, "settings", settings.String(), err)
+		return settings, wrapProblem(http.StatusUnprocessableEntity, "settings", settings.Describe(), err)
 	}
 	index := slices.IndexFunc(site.Members, func(member roster.Member) bool { return member.Class == builtinRobotClass })
 	if index >= 0 && !slices.Contains(settings.RobotClasses, builtinRobotClass) {

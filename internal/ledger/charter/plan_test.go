@@ -154,7 +154,7 @@ func TestRestorePrefersItsBackupToAHistoryThatBeganWithoutIt(t *testing.T) {
 	if _, hasLater := restored.Find("later"); !hasLater || index != 3 || restored.Members[3].Labels["ring"] != "canary" ||
 		!slices.Equal(restored.Settings.RobotClasses, []string{"agv"}) || !slices.Equal(restored.Zones, []string{"dock"}) {
 		t.Errorf("the roster has the member later: %t, robot %+v at index %d, the settings %s and the zones %v",
-			hasLater, restored.Members[index], index, &restored.Settings, restored.Zones)
+			hasLater, restored.Members[index], index, restored.Settings.Describe(), restored.Zones)
 	}
 	busyAttempt := changeRoster(attempt, 9, func(*roster.Roster) {})
 	if labels := buildSuccessor(3, busyAttempt, backup).Members[3].Labels; labels["ring"] != "canary" {

@@ -109,7 +109,7 @@ func TestRecoveryKeepsTheNeedForAnApproval(t *testing.T) {
 				return f
 			}
 			var remembered roster.Roster
-			if err := remembered.UnmarshalBinary(replaySteps(test.rosterStep).Own.GetRoster().Append(nil)); err != nil {
+			if err := remembered.Decode(replaySteps(test.rosterStep).Own.GetRoster().Append(nil)); err != nil {
 				t.Fatal(err)
 			}
 			f := replaySteps(max(test.logStep, 0))

@@ -18,7 +18,7 @@ func (s *State) applyRestoreRemovals(o *protocol.RestoreRemovals) Result {
 
 func (s *State) applySetSettings(o *protocol.SetSettings, c *Command) Result {
 	err := s.setSettings(o)
-	return s.recordChange(c, err, audit.Event{Kind: audit.KindSettings, Detail: s.GetSettings().String()})
+	return s.recordChange(c, err, audit.Event{Kind: audit.KindSettings, Detail: s.GetSettings().Describe()})
 }
 
 func (s *State) applySetVoters(v *protocol.SetVoters, c *Command) Result {

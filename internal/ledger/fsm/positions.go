@@ -17,7 +17,7 @@ func (s *State) enableLapsing(request *protocol.Request) *protocol.Error {
 		return err
 	}
 	s.Order.SettingsIndex = s.Tickets.Index
-	s.RecordEvent(audit.Event{Kind: audit.KindSettings, Caller: request.Caller, Detail: settings.String()})
+	s.RecordEvent(audit.Event{Kind: audit.KindSettings, Caller: request.Caller, Detail: settings.Describe()})
 	return nil
 }
 

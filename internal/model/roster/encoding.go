@@ -182,16 +182,30 @@ func readRequiredFields(reader *codec.Reader) *Roster {
 	return r
 }
 
-// MarshalCBOR returns the format of Append as a CBOR byte string, which a decoder passes to UnmarshalBinary.
-// MarshalBinary would do the same, but the linker keeps a method of that name in a robot's program, which never encodes a roster.
+// MarshalCBOR returns the format of Append as a CBOR byte string. MarshalBinary and UnmarshalBinary would do the
+// same as this pair, but the linker keeps methods of those names in a robot's program, which never encodes or decodes a roster.
 func (r *Roster) MarshalCBOR() ([]byte, error) {
 	const byteStringWith32BitLength = 0x5a
 	data := r.Append(nil)
 	return append(binary.BigEndian.AppendUint32([]byte{byteStringWith32BitLength}, uint32(len(data))), data...), nil
 }
 
-// UnmarshalBinary implements encoding.BinaryUnmarshaler.
-func (r *Roster) UnmarshalBinary(data []byte) error {
+// UnmarshalCBOR parses item, a well-formed CBOR item, as a byte string of definite length in the format of Read.
+func (r *Roster) UnmarshalCBOR(item []byte) error {
+	const emptyByteString, byteStringWith8BitLength, byteStringWith64BitLength = 0x40, 0x58, 0x5b
+	reader := codec.NewReader(item)
+	if head := reader.Byte(); head < emptyByteString || head > byteStringWith64BitLength {
+		return fmt.Errorf("a roster must be a CBOR byte string of definite length, but its first byte is %#x", head)
+	} else if head >= byteStringWith8BitLength {
+		for range 1 << (head - byteStringWith8BitLength) {
+			reader.Byte()
+		}
+	}
+	return r.Decode(reader.Rest())
+}
+
+// Decode sets r to the roster that data holds in a format of Read.
+func (r *Roster) Decode(data []byte) error {
 	reader := codec.NewReader(data)
 	*r = *Read(&reader)
 	return reader.Finish()

@@ -28,7 +28,7 @@ func TestRosterKeepsItsBytes(t *testing.T) {
 func TestUnknownFieldIsAnError(t *testing.T) {
 	data := (&Roster{Site: "s"}).Append(nil)
 	data = append(data[:len(data)-1], 99, 0, endKey)
-	if err := new(Roster).UnmarshalBinary(data); err == nil || !strings.Contains(err.Error(), "field 99") {
+	if err := new(Roster).Decode(data); err == nil || !strings.Contains(err.Error(), "field 99") {
 		t.Errorf("error is %v, expected one that names field 99", err)
 	}
 }
@@ -60,6 +60,22 @@ func TestReleasedRostersOpenWholeAndSurviveTheCurrentFormat(t *testing.T) {
 		}
 		if difference := cmp.Diff([]*Roster{expected, expected}, actual, cmpopts.EquateComparable(netip.AddrPort{})); difference != "" {
 			t.Errorf("%s differs (-expected +actual):\n%s", name, difference)
+		}
+	}
+}
+
+func TestUnmarshalCBORAcceptsOnlyByteStringsOfDefiniteLength(t *testing.T) {
+	data := (&Roster{Site: "s"}).Append(nil)
+	length := byte(len(data))
+	for _, head := range [][]byte{{0x40 + length}, {0x58, length}, {0x59, 0, length}, {0x5a, 0, 0, 0, length}, {0x5b, 0, 0, 0, 0, 0, 0, 0, length}} {
+		var actual Roster
+		if err := actual.UnmarshalCBOR(append(head, data...)); err != nil || actual.Site != "s" {
+			t.Errorf("head %x gives site %q and error %v, expected site s", head, actual.Site, err)
+		}
+	}
+	for _, head := range []byte{0x60 + length, 0x5f, 0x01} {
+		if err := new(Roster).UnmarshalCBOR(append([]byte{head}, data...)); err == nil {
+			t.Errorf("head %x gives no error", head)
 		}
 	}
 }

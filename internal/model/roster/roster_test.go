@@ -98,7 +98,7 @@ func TestValidateNamesTheProblem(t *testing.T) {
 
 func TestEncodingRoundTrip(t *testing.T) {
 	expected, actual := newTestRoster("s0"), &Roster{}
-	if err := actual.UnmarshalBinary(expected.Append(nil)); err != nil {
+	if err := actual.Decode(expected.Append(nil)); err != nil {
 		t.Fatal(err)
 	}
 	if difference := cmp.Diff(expected, actual, cmpopts.EquateComparable(netip.AddrPort{})); difference != "" {
@@ -110,10 +110,10 @@ func FuzzRead(f *testing.F) {
 	f.Add(newTestRoster("s0").Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var first, second Roster
-		if first.UnmarshalBinary(data) != nil {
+		if first.Decode(data) != nil {
 			return
 		}
-		if err := second.UnmarshalBinary(first.Append(nil)); err != nil || !bytes.Equal(first.Append(nil), second.Append(nil)) {
+		if err := second.Decode(first.Append(nil)); err != nil || !bytes.Equal(first.Append(nil), second.Append(nil)) {
 			t.Fatalf("encoding is not stable: %v", err)
 		}
 	})

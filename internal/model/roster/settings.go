@@ -133,8 +133,8 @@ func (c ClassSettings) Validate() error {
 
 func (s *Settings) listClassNames() []string { return slices.Sorted(maps.Keys(s.Classes)) }
 
-// String returns every setting as KEY=VALUE, for logs.
-func (s *Settings) String() string {
+// Describe returns every setting as KEY=VALUE, for the audit trail. The linker would keep a method named String in a robot's program.
+func (s *Settings) Describe() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "robot_classes=%s history=%s positions_lapse=%t", strings.Join(s.RobotClasses, ","), s.GetHistory(), !s.PositionsNeverLapse)
 	if s.TimeZone != "" {

@@ -25,7 +25,7 @@ func TestLargestSettingsSurviveARoundTrip(t *testing.T) {
 		expected.Settings.RobotClasses = append(expected.Settings.RobotClasses, fmt.Sprint("class-", number))
 	}
 	var actual Roster
-	if err := actual.UnmarshalBinary(expected.Append(nil)); err != nil {
+	if err := actual.Decode(expected.Append(nil)); err != nil {
 		t.Fatal(err)
 	}
 	if difference := cmp.Diff(expected, &actual); difference != "" {

@@ -86,7 +86,12 @@ type loader struct {
 // Load reads the configuration at path, which is the file or the directory that
 // holds node.yaml. Relative paths in it start at the file's directory.
 func Load(path string) (*Node, error) {
-	return runLoader(path, (*loader).loadSettings, (*loader).loadCredentials, (*loader).loadAPI, (*loader).loadPeers)
+	return runLoader(path, (*loader).loadSettings, (*loader).loadCredentials, (*loader).loadLeafSettings, (*loader).loadRelaySettings)
+}
+
+// LoadLeaf equals Load for a leaf, and omits the API and the peers of other roles. A program that calls no other does not link the roster's codec.
+func LoadLeaf(path string) (*Node, error) {
+	return runLoader(path, (*loader).loadSettings, (*loader).loadCredentials, (*loader).loadLeafSettings)
 }
 
 // LoadSettings is Load without the credentials, the API and the peers. It reads no secret file.
@@ -161,13 +166,42 @@ func (l *loader) checkSecretMode(path string) {
 	}
 }
 
+// loadLeafSettings loads the peers of a leaf. It rejects an API on any node that is no gateway.
+func (l *loader) loadLeafSettings() error {
+	switch certificate := &l.node.Credentials.Certificate; {
+	case certificate.Role != identity.Gateway && l.file.API != apiFile{}:
+		return l.root.Key("api").Errorf("api is set, but %s is a %s and only a gateway serves the API", certificate.Name, certificate.Role)
+	case certificate.Role != identity.Leaf:
+		return nil
+	case l.file.Rosters != "":
+		return l.root.Key("rosters").Errorf("rosters is set, but %s is a leaf, which uses relays", certificate.Name)
+	}
+	return l.loadRelays()
+}
+
+// loadRelaySettings loads the API and the peers of a relay or a gateway.
+func (l *loader) loadRelaySettings() error {
+	if err := l.loadAPI(); err != nil {
+		return err
+	}
+	switch certificate := &l.node.Credentials.Certificate; {
+	case certificate.Role == identity.Leaf:
+		return nil
+	case certificate.Role == identity.Gateway && len(l.file.Relays) > 0:
+		return l.root.Key("relays").Errorf("relays is set, but %s is a %s, which uses rosters", certificate.Name, certificate.Role)
+	case l.node.Listen.Port() == 0:
+		return l.root.Key("listen").Errorf("%s %s needs listen with a fixed port, such as 0.0.0.0:7400", certificate.Role, certificate.Name)
+	case len(l.file.Relays) > 0:
+		return cmp.Or(l.loadRelays(), l.loadRosters())
+	}
+	return l.loadRosters()
+}
+
 func (l *loader) loadAPI() error {
 	file, position := &l.file.API, l.root.Key("api")
 	api := API{Listen: netip.AddrPort(file.Listen), TLSCertificate: l.resolvePath(file.TLSCertificate), TLSKey: l.resolvePath(file.TLSKey)}
-	switch certificate := &l.node.Credentials.Certificate; {
+	switch {
 	case api == API{}:
-	case certificate.Role != identity.Gateway:
-		return position.Errorf("api is set, but %s is a %s and only a gateway serves the API", certificate.Name, certificate.Role)
 	case !api.Listen.IsValid():
 		return position.Errorf("api needs listen, such as 192.0.2.10:7400")
 	case (api.TLSCertificate == "") != (api.TLSKey == ""):
@@ -178,22 +212,6 @@ func (l *loader) loadAPI() error {
 	l.node.API = api
 	l.checkSecretMode(api.TLSKey)
 	return nil
-}
-
-func (l *loader) loadPeers() error {
-	switch certificate := &l.node.Credentials.Certificate; {
-	case certificate.Role == identity.Leaf && l.file.Rosters != "":
-		return l.root.Key("rosters").Errorf("rosters is set, but %s is a leaf, which uses relays", certificate.Name)
-	case certificate.Role == identity.Leaf:
-		return l.loadRelays()
-	case certificate.Role == identity.Gateway && len(l.file.Relays) > 0:
-		return l.root.Key("relays").Errorf("relays is set, but %s is a %s, which uses rosters", certificate.Name, certificate.Role)
-	case l.node.Listen.Port() == 0:
-		return l.root.Key("listen").Errorf("%s %s needs listen with a fixed port, such as 0.0.0.0:7400", certificate.Role, certificate.Name)
-	case len(l.file.Relays) > 0:
-		return cmp.Or(l.loadRelays(), l.loadRosters())
-	}
-	return l.loadRosters()
 }
 
 func (l *loader) loadRelays() error {

@@ -53,6 +53,8 @@ type Options struct {
 	Decoders []Decoder
 	// RelayProvider is required unless the node is a leaf.
 	RelayProvider engine.RelayProvider
+	// LoadRelayConfig is config.Load, and accompanies RelayProvider. A leaf thus does not link it.
+	LoadRelayConfig func(path string) (*config.Node, error)
 	// LoadRelayFiles is the function of that name, and accompanies RelayProvider. A leaf thus does not link it.
 	LoadRelayFiles func(*Daemon, *engine.Config)
 	// TunesRuntime makes Start call TuneRuntime.

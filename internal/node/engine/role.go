@@ -43,8 +43,9 @@ type RelayRole interface {
 // RelayProvider is the code that only relays and gateways link. relayrole.Provider implements it.
 type RelayProvider interface {
 	Open(now monotonic.Time, host Host) (RelayRole, error)
-	// ReadLedgerRosters returns the rosters in the ledgers of a data directory, which it does not change.
-	ReadLedgerRosters(files store.FS) ([]*roster.Roster, error)
+	// FindForeignRoster describes a roster in config.FS that proves the directory to be another node's, or returns "".
+	// logContents are the contents of the directory's named logs. It changes no file.
+	FindForeignRoster(config *Config, logContents [][]byte) (evidence string, err error)
 }
 
 // ErrNoRelayRole is wrapped by the error of CheckRole.

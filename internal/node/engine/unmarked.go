@@ -7,7 +7,6 @@ import (
 
 	"github.com/kernwick/kernwick/internal/model/codec"
 	"github.com/kernwick/kernwick/internal/model/identity"
-	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/storage/ledgerfiles"
 	"github.com/kernwick/kernwick/internal/storage/namedlog"
@@ -43,44 +42,17 @@ func findForeignEvidence(config *Config, names []string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	var rosters []*roster.Roster
-	if self.Role == identity.Gateway {
-		rosters, err = config.RelayProvider.ReadLedgerRosters(config.FS)
-		if err != nil {
-			return "", err
-		}
+	if self.Role != identity.Leaf {
+		return config.RelayProvider.FindForeignRoster(config, contents)
 	}
 	for _, content := range contents {
-		reader := codec.NewReader(content)
-		if self.Role != identity.Leaf {
-			if stored := roster.Read(&reader); reader.Finish() == nil {
-				rosters = append(rosters, stored)
-			}
-		} else if wire.Type(reader.Byte()) == wire.TypeRelayList {
+		if reader := codec.NewReader(content); wire.Type(reader.Byte()) == wire.TypeRelayList {
 			if name := findForeignRelay(wire.ReadRelayList(&reader).Relays, config.Relays); name != "" {
 				return "it holds the relay list of the site of " + name, nil
 			}
 		}
 	}
-	for _, stored := range rosters {
-		if self.Role == identity.Relay && stored.Site != self.Site {
-			return "it holds the roster of site " + stored.Site, nil
-		}
-		if own := roster.FindSite(stored.Site, config.Rosters); own != nil && !shareMember(own, stored) {
-			return "it holds another fleet's roster of site " + stored.Site, nil
-		}
-	}
 	return "", nil
-}
-
-// shareMember reports whether the rosters have one key at the same index. All versions of a site's roster do, because removed members stay in it.
-func shareMember(first, second *roster.Roster) bool {
-	for index := range min(len(first.Members), len(second.Members)) {
-		if key := first.Members[index].PublicKey; key != (identity.PublicKey{}) && key == second.Members[index].PublicKey {
-			return true
-		}
-	}
-	return false
 }
 
 // findForeignRelay returns a relay of the stored list's own site that configuredRelays has as a

@@ -27,6 +27,7 @@ func Start(node *config.Node, options daemon.Options) (*Daemon, error) {
 // AddRoles lets a daemon with options run a relay or a gateway.
 func AddRoles(options *daemon.Options) {
 	options.RelayProvider = relayrole.Provider{}
+	options.LoadRelayConfig = config.Load
 	options.LoadRelayFiles = func(core *daemon.Daemon, engineConfig *engine.Config) {
 		engineConfig.RelayProvider = relayrole.Provider{Converter: Converter{DataDirectory: core.Config().DataDirectory}}
 		daemon.LoadRelayFiles(core, engineConfig)

@@ -3,13 +3,10 @@ package relayrole
 
 import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
-	"github.com/kernwick/kernwick/internal/ledger/offline"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/ledger/router"
 	"github.com/kernwick/kernwick/internal/model/identity"
-	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/node/engine"
-	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
 // Provider implements engine.RelayProvider.
@@ -26,11 +23,6 @@ func (p Provider) Open(now monotonic.Time, host engine.Host) (engine.RelayRole, 
 	}
 	role.router.SetConverter(p.Converter)
 	return role, nil
-}
-
-// ReadLedgerRosters implements engine.RelayProvider.
-func (Provider) ReadLedgerRosters(files store.FS) ([]*roster.Roster, error) {
-	return offline.ReadStoredRosters(files)
 }
 
 // Engine adds a gateway's calls to an engine that has Provider.
