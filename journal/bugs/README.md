@@ -365,3 +365,82 @@ Each entry by its file, whose name starts with the ID or the area. [Known issues
 ## Found in 0.4.0
 
 - [disks-10: an upgrade on a full disk advised emptying an intact voter](disks-10-upgrade-on-a-full-disk.md)
+- [assignment-outgrows-its-token](assignment-outgrows-its-token.md): An assignment reached a site outside its token
+- [assumptions-03-output-files](assumptions-03-output-files.md): assumptions-03, user-22, disks-07: commands lost the files that they wrote or replaced
+- [assumptions-06-tls-after-rotation](assumptions-06-tls-after-rotation.md): A rotation cut off join tokens and running clients (assumptions-05, assumptions-06, reports-75)
+- [assumptions-packages-and-connectors](assumptions-packages-and-connectors.md): Packages and connectors assumed too much of their dependencies (assumptions-07, 08, 10 to 12, 14)
+- [bridge-forgets-ranges-and-notices](bridge-forgets-ranges-and-notices.md): The MQTT bridge lost handled ranges and gap notices (clients-03 and 04, assumptions-13)
+- [calls-client-limits](calls-client-limits.md): Clients lost the order or gave up in rarer cases (tclients-01 to 04, 07, 08, 10)
+- [calls-late-copies](calls-late-copies.md): Late copies undid later changes (ledger-08; record-01, 09, 20, 27, 28; operator-09; J1, J20)
+- [calls-outcomes](calls-outcomes.md): Clients and ledgers reported wrong outcomes (ledger-07; clients-10, 13, 15; assumptions-01, 02; J2)
+- [calls-resend-identity](calls-resend-identity.md): A resend had another identity in each copy (ledger-01, 02, 05; record-31, 32, 33)
+- [calls-resend-targets](calls-resend-targets.md): A resend replaced a newer version, or was complete too early (record-21, 25; resend-share, J5)
+- [clients-06-skipped-zone-state](clients-06-skipped-zone-state.md): A skipped zone state became applied (clients-06)
+- [cursor-of-a-former-membership](cursor-of-a-former-membership.md): A transferred robot applied a message that it never got, and lost others silently (clients-07 and 08)
+- [damaged-last-commit](damaged-last-commit.md): One flipped bit undid a synced commit (record-10)
+- [dashboard-01-to-09](dashboard-01-to-09.md): The dashboard kept a verdict, misnamed states, and lost clicks and the focus (dashboard-01 to 09)
+- [disks-06-power-cut-during-node-files](disks-06-power-cut-during-node-files.md): After a power cut, `members enroll` and `sites add` could not be repeated (disks-06, disks-08)
+- [disks-full-devices](disks-full-devices.md): A device stayed `storage_full` for good (delivery-07, disks-09, J43)
+- [disks-full-gateways](disks-full-gateways.md): Full disks stopped a site for good (disks-01, disks-03, disks-05, ledger-03, ledger-04, J41)
+- [j29-slow-clock-accepts-expired](j29-slow-clock-accepts-expired.md): A wall clock that is behind accepts an expired certificate or token (J29, open)
+- [k13-j69-clock-remainders](k13-j69-clock-remainders.md): The remainders of the rules for stopped clocks (K13, J69; J3, J18, J19)
+- [ledger-06-removal-stops-the-site](ledger-06-removal-stops-the-site.md): ledger-06, limits-01: the removal of an absent robot stopped the site, and lost audit events
+- [limits-03-oversized-roster](limits-03-oversized-roster.md): One site of 20,000 devices kept every site from starting (limits-03)
+- [limits-06-roster-change-visits-every-publication](limits-06-roster-change-visits-every-publication.md): Each roster change visited every message of every artifact
+- [limits-11-busy-voter-as-gap](limits-11-busy-voter-as-gap.md): limits-11: a busy voter made an export report missing events
+- [limits-open](limits-open.md): Work and memory without a bound (limits-02, 04 to 10, 12; large-report; open)
+- [needless-stops-open](needless-stops-open.md): Needless stops and a late expiry (zones-04, user-06, ledger-09; open)
+- [notices-of-lost-epochs](notices-of-lost-epochs.md): Gap notices were false or missing after a wipe or a corruption (delivery-06, J12, J6)
+- [operator-04-lost-issuer](operator-04-lost-issuer.md): A resume overlooked a running robot whose issuer was lost (operator-04, J9)
+- [operator-06-backup-lacks-audit-events](operator-06-backup-lacks-audit-events.md): operator-06, J72: a backup lacked audit events, and voters differed after a restore
+- [positions-lose-receipts](positions-lose-receipts.md): A position lost the receipts of handled frames (record-03 and 04)
+- [receive-stops-or-loses-files](receive-stops-or-loses-files.md): `receive` exited, left files unapplied, or lost one (disks-02 and 04, clients-05 and 16)
+- [record-07-late-refusal](record-07-late-refusal.md): A robot that refused a closure late was fresh without it (record-07, J16)
+- [record-08-statement-before-its-ticket](record-08-statement-before-its-ticket.md): An immobilization counted although the robot had moved since (record-08, J17)
+- [reports-76-wrapped-join-token](reports-76-wrapped-join-token.md): A join token with line breaks was reported as an outage (reports-76)
+- [results-blocked-or-misplaced](results-blocked-or-misplaced.md): Results were blocked, lost or accepted for a gap (record-24, clients-11, J7)
+- [robot-size-limit](robot-size-limit.md): The robot example exceeded its size limit
+- [rollout-failure-leaves-budget](rollout-failure-leaves-budget.md): A failure left the budget, and a resume ignored it
+- [rollout-rollback-is-inexact](rollout-rollback-is-inexact.md): A rollback installed the wrong version, or none
+- [rollout-stop-misses-a-site](rollout-stop-misses-a-site.md): A stop did not reach a site, and a recovery downgraded devices
+- [rollout-success-omits-devices](rollout-success-omits-devices.md): A rollout and an assignment reported success without their devices
+- [rollout-wave-passes-without-evidence](rollout-wave-passes-without-evidence.md): A wave passed without a device that had tested the version
+- [skip-passes-other-entries](skip-passes-other-entries.md): A skip deleted, repeated or applied other messages (clients-01, 02, 09 and 17)
+- [state-gap](state-gap.md): A released robot confirmed a closure that its application could not read (state-gap)
+- [tclients-05-publishers-behind-nginx](tclients-05-publishers-behind-nginx.md): Publishers behind nginx delay closures (tclients-05, open)
+- [tclients-06-door-deadline](tclients-06-door-deadline.md): The example door stayed unlocked beyond an immobilization (tclients-06)
+- [tclients-11-payload-content-type](tclients-11-payload-content-type.md): Closures with equal bytes reported one content type (tclients-11)
+- [tcore-01-transfer-reads-too-early](tcore-01-transfer-reads-too-early.md): tcore-01, tcore-02: a transfer lost a label, and denied its own removal
+- [tcore-03-result-of-a-refused-machine](tcore-03-result-of-a-refused-machine.md): tcore-03: the result of a refused machine counted for the bound robot
+- [tcore-06-positions-that-outlive-their-premise](tcore-06-positions-that-outlive-their-premise.md): A position counted beyond what it could state (tcore-06, 07)
+- [tops-01-manual-conversion](tops-01-manual-conversion.md): The manual upgrade lost settings and entries
+- [tops-02-restore-discards-its-roster](tops-02-restore-discards-its-roster.md): A second restore discarded the roster of its backup
+- [tops-04-overlooked-lost-devices](tops-04-overlooked-lost-devices.md): A resume overlooked lost robots
+- [tops-06-audit-after-a-restore](tops-06-audit-after-a-restore.md): Audit answers were wrong or incomplete
+- [tops-07-imports-without-identity](tops-07-imports-without-identity.md): Imported logs were not recognized, or were taken for each other
+- [tops-08-unfinished-change-of-voters](tops-08-unfinished-change-of-voters.md): An unfinished change of voters lost its leaving voters
+- [tops-12-device-above-the-header](tops-12-device-above-the-header.md): A device above the header was dropped silently
+- [transfer-queues-open](transfer-queues-open.md): Queues without fairness or priority (delivery-05, 08 to 11; disks-11; clients-14; tcore-08; open)
+- [trust-approval-after-class-change](trust-approval-after-class-change.md): A joined device became a robot without an approval
+- [trust-fleet-directory-files](trust-fleet-directory-files.md): Commands replaced a linked root key and an operator's CA (assumptions-04, 09)
+- [trust-full-roster-refuses-revocation](trust-full-roster-refuses-revocation.md): A full roster refused a revocation (limits-04)
+- [trust-gateway-misses-retirement](trust-gateway-misses-retirement.md): A gateway that missed a retirement revived the root's tokens (operator-02, 03; J33)
+- [trust-mistyped-token-id](trust-mistyped-token-id.md): A mistyped token ID was reported as revoked (user-12, J32)
+- [trust-obsolete-binding](trust-obsolete-binding.md): A recovery restored an obsolete machine binding (operator-07)
+- [trust-restore-revives-root-and-tokens](trust-restore-revives-root-and-tokens.md): A restore revived a retired root and a used join token (user-01, 14, 16; operator-11; reports-73; J30)
+- [trust-token-scopes](trust-token-scopes.md): Tokens reached beyond their senders and sites (operator-12, clients-12)
+- [trust-two-rotations](trust-two-rotations.md): Two rotations split the fleet for good (operator-08)
+- [trust-unrecorded-former-tokens](trust-unrecorded-former-tokens.md): Tokens that were used at once ended with their root (operator-01)
+- [ttrust-01-transfer-skips-approval](ttrust-01-transfer-skips-approval.md): A transfer dropped the need for an approval (ttrust-01)
+- [ttrust-02-restore-with-offline-key](ttrust-02-restore-with-offline-key.md): With the key offline, a restore left gateways on a retired root (ttrust-02)
+- [ttrust-03-selectors-of-artifacts](ttrust-03-selectors-of-artifacts.md): Assignments and rollouts showed other sites' names (ttrust-03)
+- [ttrust-04-unconfirmed-withdrawals](ttrust-04-unconfirmed-withdrawals.md): The exit codes of `tokens revoke` and `authority retire` misled (ttrust-04, tupgrade-06)
+- [tupgrade-01-audit-after-the-first-fixes](tupgrade-01-audit-after-the-first-fixes.md): tupgrade-01, 02, 03, 05, 07, 09: what the first fixes of the audit log and the removal got wrong
+- [user-03-zone-explanation](user-03-zone-explanation.md): user-03, user-04: `audit explain --at` described the start of the clear period
+- [user-07-gateway-commands](user-07-gateway-commands.md): Commands accepted mistakes, or gave the wrong advice
+- [user-09-misspelled-zone-and-class](user-09-misspelled-zone-and-class.md): A misspelled zone was clear, and a misspelled class kept its guarantee (user-09, user-11)
+- [user-18-and-20-missing-steps](user-18-and-20-missing-steps.md): A page and an error omitted the next step (user-18, user-20)
+- [zones-01-status-outlasts-the-wait](zones-01-status-outlasts-the-wait.md): The bridge's status permitted motion in a clear zone (zones-01)
+- [zones-03-removed-robots](zones-03-removed-robots.md): A report undid `off_site`, and a removed robot had the wrong cause (zones-03; user-05, 10)
+- [zones-05-ready-without-a-lease](zones-05-ready-without-a-lease.md): A parked, duplicated or held robot stayed ready, without a problem (zones-05, J93)
+- [zones-ended-permits](zones-ended-permits.md): An excuse did not wait for the robot's permit (zones-02, 06, 07, 08; record-13; J68)
