@@ -22,6 +22,13 @@ These replace the mechanisms that the entries marked *superseded* describe.
 - [A position is the union of concurrent reports](decisions/position-register.md)
 - [A key is a lock](decisions/key-lock.md)
 - [`applied` is stated, never inferred](decisions/stated-cursors.md)
+- [Only an ended permit excuses a robot](decisions/ended-permits.md)
+- [One identity and one outcome for each call](decisions/call-identity.md)
+- [Rollouts advance on evidence, and are undone exactly](decisions/rollout-evidence.md)
+- [Trust only moves forward](decisions/forward-trust.md)
+- [The first roster of a history](decisions/first-roster.md)
+- [A cursor names its membership](decisions/cursor-membership.md)
+- [A skip speaks only of its own entry](decisions/skips-and-positions.md)
 - Model reviews of [histories](reviews/histories.md), [the key lock](reviews/key-lock.md), [tickets](reviews/tickets.md), [cursors](reviews/cursors.md), and [exports and upgrades](reviews/export-and-upgrade.md)
 - [Random simulations of these mechanisms](measurements/history-simulations.md), and [their independent promise check](reviews/history-promise-check.md)
 - [A model review of their changed checks](reviews/changed-checks-of-histories.md)
@@ -104,6 +111,7 @@ These replace the mechanisms that the entries marked *superseded* describe.
 - [Only the node shortens a cursor](decisions/cursor-summaries.md)
 - [Storage: the log, payloads and the inbox](decisions/storage.md)
 - [Trusting a data directory](decisions/data-directory.md)
+- [A reserve on each disk](decisions/disk-reserve.md)
 - [Gaps in the cursor](decisions/cursor-gaps.md) (*superseded*)
 - [Flash writes of `kernwick receive`](decisions/file-batches.md)
 
@@ -188,3 +196,4 @@ These replace the mechanisms that the entries marked *superseded* describe.
 - [Do the tests of the first release's wrong answers fail there?](reviews/released-cases.md)
 - [Model review of names, resends, approvals and relay lists](reviews/names-and-resends.md)
 - [Do the earlier finds stay fixed in 0.4.0?](reviews/release-earlier-finds.md)
+- [Model review of revocations, retirements, restores and token scopes](reviews/trust-0.5.0.md)
