@@ -37,6 +37,12 @@ class InterleavingTest(unittest.TestCase):
             self.assertRaises(RejectedError, Client("127.0.0.1:1", "token", retry_timeout=0.1).publish, b"", sender="s00/a", to="site", idempotency_key="k" * 600_000)
         open_connection.assert_not_called()
 
+    def test_ipv6_url_without_a_port_has_the_default_port(self):
+        for address, expected in (("https://[2001:db8::10]", ("2001:db8::10", 443)), ("http://[::1]", ("::1", 80))):
+            with mock.patch("socket.create_connection", side_effect=OSError) as create_connection:
+                self.assertRaises(NotSentError, GatewayList([address], "token", None).gateways[0].open_connection, 1)
+            self.assertEqual(create_connection.call_args.args[0], expected)
+
     def test_refused_connection_does_not_hide_an_overload(self):
         runner = CallRunner(GatewayList(["127.0.0.1:1", "127.0.0.1:2"], "token", None), Call(Request("PUT", "/"), 0.25), deadline=0.0)
         overload = RejectedError(429, "overloaded", "priority", is_final=False)

@@ -148,10 +148,11 @@ class Gateway:
                     connection.sock.settimeout(timeout)
                     return connection
                 connection.close()
+        # Without a port, http.client would take the last group of an IPv6 address for one.
         if self._get_tls_context:
-            connection = http.client.HTTPSConnection(self._host, self._port, timeout=timeout, context=self._get_tls_context())
+            connection = http.client.HTTPSConnection(self._host, self._port or http.client.HTTPS_PORT, timeout=timeout, context=self._get_tls_context())
         else:
-            connection = http.client.HTTPConnection(self._host, self._port, timeout=timeout)
+            connection = http.client.HTTPConnection(self._host, self._port or http.client.HTTP_PORT, timeout=timeout)
         try:
             connection.connect()
         except OSError as error:
