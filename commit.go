@@ -26,7 +26,8 @@ func (n *Node) Commit(cursor Cursor) error { return n.storeCommit(cursor, daemon
 // CommitState is [Node.Commit], and stores the program's state in the same
 // record. After a crash, [Node.Committed] returns a state and a cursor that
 // belong together, so each entry affects the state exactly once. An empty or nil state erases the stored one.
-// An older cursor therefore moves the position back, unless it has only skips for that sender.
+// An older cursor therefore moves the position back, unless it has only skips for that sender, or only skips have followed it.
+// A skipped entry that still waits for an earlier one arrives again after a crash, whatever state has recorded of it.
 func (n *Node) CommitState(cursor Cursor, state []byte) error {
 	if state == nil {
 		state = []byte{}
@@ -57,15 +58,15 @@ func (n *Node) storeCommit(cursor Cursor, commit daemon.Commit) error {
 	for _, p := range changes {
 		commit.Cursor[message.Sender(p.sender)] = p.ranges.listRanges()
 	}
-	isBehind, err := n.daemon.Commit(commit)
+	isDivergent, err := n.daemon.Commit(commit)
 	if err != nil {
 		return err
 	}
 	for _, p := range changes {
 		p.ranges.storeSummary(commit.Cursor[message.Sender(p.sender)])
 	}
-	if n.committedTree = cursor.tree; isBehind {
-		n.committedTree = nil // The same cursor lowers the position if it is committed with a state.
+	if n.committedTree = cursor.tree; isDivergent {
+		n.committedTree = nil // The same cursor moves the position if it is committed with a state, or released.
 	}
 	return nil
 }

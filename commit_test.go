@@ -97,3 +97,20 @@ func TestCommitStateLowersThePositionAfterACommitOfTheSameCursor(t *testing.T) {
 		t.Errorf("committed = %s, expected the position of the state", committed)
 	}
 }
+
+func TestReleasePassesTheDeferredSkipsOfEverySender(t *testing.T) {
+	t.Parallel()
+	fleet := fleettest.Start(t, "{}")
+	node := openNode(t, fleet)
+	var cursor kernwick.Cursor
+	for _, sender := range []string{"s0/maps", "s0/orders"} {
+		cursor.Skip(kernwick.ID{Sender: sender, Epoch: 1, Sequence: 2})
+	}
+	fleettest.RequireSuccess(t, errors.Join(node.Commit(cursor), node.Release(cursor)))
+	committed, _ := node.Committed()
+	for _, id := range cursor.IDs() {
+		if !committed.Covers(id) {
+			t.Errorf("committed = %q, expected it to cover %s", committed, id)
+		}
+	}
+}

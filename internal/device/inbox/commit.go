@@ -34,8 +34,8 @@ type commits struct {
 	// lastCommit is the first record with the application's last commit, unless hasUnwrittenCommit. It may be nil.
 	lastCommit         *store.Record
 	hasUnwrittenCommit bool
-	// isBehind and exclusionCount are the results of Inbox.IsLastCommitBehind and Inbox.CountExclusions.
-	isBehind       bool
+	// isDivergent and exclusionCount are the results of Inbox.IsLastCommitDivergent and Inbox.CountExclusions.
+	isDivergent    bool
 	exclusionCount uint64
 }
 
@@ -56,10 +56,10 @@ func (in *Inbox) Commit(now monotonic.Time, cursor Cursor, state []byte, done fu
 		return false
 	}
 	dueAt, appliedAt := in.commits.dueAt, in.uplink.appliedAt
-	in.commits.isBehind = false
+	in.commits.isDivergent = false
 	in.streams.applyCursor(cursor, func(s *stream, ranges Ranges) {
 		if ranges = in.admitRanges(s, ranges); len(ranges) > 0 && in.commitRanges(s, ranges, state != nil) {
-			in.commits.isBehind = true
+			in.commits.isDivergent = true
 		}
 	})
 	if state != nil {
@@ -88,8 +88,8 @@ func (in *Inbox) CountUncommitted() (count int) {
 	return count
 }
 
-// IsLastCommitBehind reports whether the last Commit has left a sender's position after that of its cursor.
-func (in *Inbox) IsLastCommitBehind() bool { return in.commits.isBehind }
+// IsLastCommitDivergent reports whether the last Commit has left a sender's position before or after that of its cursor.
+func (in *Inbox) IsLastCommitDivergent() bool { return in.commits.isDivergent }
 
 // HasCommitWaiter reports whether a Commit would share its checkpoint, and so its result, with an earlier one that has a done.
 func (in *Inbox) HasCommitWaiter() bool { return len(in.commits.waiters) > 0 }

@@ -72,6 +72,10 @@ func (c *Config) selectPresentRanges(s *stream, ranges Ranges) Ranges {
 
 // admitRanges is selectPresentRanges, and schedules the notice if that returns none.
 func (in *Inbox) admitRanges(s *stream, ranges Ranges) Ranges {
+	if index := slices.IndexFunc(ranges, s.isIDOfFormerNotice); index >= 0 && in.subscriber.isOnePerSender {
+		ranges = slices.Clone(ranges)
+		ranges[index].First = 1
+	}
 	present := in.config.selectPresentRanges(s, ranges)
 	s.hasFormerCursor = s.hasFormerCursor || len(present) < len(ranges)
 	// A subscriber of one entry per sender takes any commit for the answer to the notice, so it needs a repetition.
@@ -80,6 +84,11 @@ func (in *Inbox) admitRanges(s *stream, ranges Ranges) Ranges {
 		in.subscriber.markReady(s)
 	}
 	return present
+}
+
+// isIDOfFormerNotice reports whether r states the notice that this subscription has got by its ID, which lacks the first sequence.
+func (s *stream) isIDOfFormerNotice(r Range) bool {
+	return r.Disposition == Missed && r.Membership == 0 && r.First == r.Last && r.End() == s.formerNoticedThrough
 }
 
 // takeFormerNotice returns the notice that precedes the subscriber's next entry, if there is one. It reaches from the former
@@ -91,7 +100,9 @@ func (in *Inbox) takeFormerNotice(s *stream) (_ Entry, isFound bool) {
 	}
 	// The consumers behind a subscriber of one entry per sender can have a cursor that it does not know.
 	mayHaveCursor := s.position != message.Serial{} || in.subscriber.isOnePerSender
-	if (in.config.IsTransferred || s.hasFormerCursor) && mayHaveCursor {
+	// After a restart, only the statement of the first notice shows that there was a former membership.
+	isAtNotice := s.stated[Missed].containsRange(serialRange{message.Serial{Epoch: s.position.Epoch}, s.position}) && s.position.Sequence > 0
+	if (in.config.IsTransferred || s.hasFormerCursor) && mayHaveCursor || isAtNotice {
 		if before := s.findSerialBeforeNextEntry(); before.Sequence > s.position.Sequence {
 			end, s.position = before, before
 		}

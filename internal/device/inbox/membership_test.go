@@ -86,3 +86,36 @@ func TestCommittedRangesOutlastARestartAndStateNoSkipAsHandled(t *testing.T) {
 		f = openInbox(t, f.fs.Crash(nil))
 	}
 }
+
+func TestSecondNoticeOfANewEnrollmentOutlastsARestart(t *testing.T) {
+	f := openWithoutSubscriber(t, store.NewMemFS(), withMembership(false))
+	former := handleThrough(4).nameMembership(formerMembership)
+	f.inbox.Subscribe(Cursor{closures: former})
+	f.expectEntries("passed:1-4")
+	summary := f.commitAndSummarize(former.Add(noticeThrough(4)))
+	f.RunFor(commitDelay)
+	f = openWithoutSubscriber(t, f.fs.Crash(nil), withMembership(false))
+	f.sendOffers(newOffer(closures, 0, 7, 1))
+	committed, _ := f.inbox.GetCommitted()
+	for _, cursor := range []Cursor{committed, {closures: summary}} {
+		f.inbox.Subscribe(cursor)
+		f.expectEntries("expired:5-6 7")
+	}
+}
+
+func TestIDOfTheNoticeAnswersItForASubscriberOfOneEntryPerSender(t *testing.T) {
+	former := handleThrough(4).nameMembership(formerMembership)
+	bareID := Range{Epoch: 1, First: 4, Last: 4, Disposition: Missed}
+	skippedID := Range{Epoch: 1, First: 4, Last: 4, Disposition: Missed, IsSkippedGap: true}
+	for name, answer := range map[string]Ranges{"bare": {bareID}, "skipped": {skippedID}, "beside the former ranges": former.Add(skippedID)} {
+		t.Run(name, func(t *testing.T) {
+			f := openWithoutSubscriber(t, store.NewMemFS(), withMembership(true))
+			f.inbox.Subscribe(Cursor{closures: former})
+			f.inbox.LimitToOnePerSender()
+			f.expectEntries("passed:1-4")
+			f.commitRanges(answer)
+			f.expectEntries("")
+			f.expectCommitted(4)
+		})
+	}
+}

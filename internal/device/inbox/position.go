@@ -8,19 +8,19 @@ import (
 //
 //   - A handled entry and a release pass all earlier entries.
 //   - A skip passes no other entry after the subscription's cursor. It is deferred until commits have covered those.
-//   - Only a commit with a state lowers the position, and never one that has only skips.
+//   - Only a commit with a state lowers the position, and never one that has only skips. It does not undo skips alone.
 //   - The first commit that passes an entry decides whether it becomes applied.
 //
 // See journal/decisions/skips-and-positions.md.
 
-// commitRanges takes one sender's part of a commit. It reports whether the committed position stays after that of ranges.
-func (in *Inbox) commitRanges(s *stream, ranges Ranges, hasState bool) (isBehind bool) {
+// commitRanges takes one sender's part of a commit. It reports whether the committed position then differs from that of ranges.
+func (in *Inbox) commitRanges(s *stream, ranges Ranges, hasState bool) (isDivergent bool) {
 	previous, position, skipIndex := s.committed, ranges.GetPosition(), ranges.findTrailingSkips()
 	s.stated.addRanges(ranges, s.getSettled(), s.backlog)
 	if passed := ranges[:skipIndex].GetPosition(); passed.After(previous) {
-		s.committed = passed
-	} else if hasState && skipIndex > 0 && previous.After(position) && !s.isBypassed(position) {
-		s.committed = position
+		s.committed, s.lastHandled = passed, passed
+	} else if hasState && skipIndex > 0 && previous.After(position) && s.hasHandledAfter(position) && !s.isBypassed(position) {
+		s.committed, s.lastHandled = position, position
 	}
 	for _, skipped := range ranges[skipIndex:] {
 		if skipped.End().After(s.committed) {
@@ -29,7 +29,16 @@ func (in *Inbox) commitRanges(s *stream, ranges Ranges, hasState bool) (isBehind
 		}
 	}
 	in.finishMove(s, previous)
-	return s.committed.After(position)
+	return s.committed != position
+}
+
+// hasHandledAfter is false if the commits have only skipped the entries after serial. A program that commits
+// its skips separately does not add them to its cursor, so that cursor is as recent as the committed one.
+func (s *stream) hasHandledAfter(serial message.Serial) bool {
+	if s.lastHandled != (message.Serial{}) {
+		return s.lastHandled.After(serial)
+	}
+	return len(s.handled.selectAfter(serial))+len(s.stated[Handled].selectAfter(serial)) > 0
 }
 
 // resumeDeferredSkips follows a Subscribe. The entries after its cursor are handed over again, and need a new commit.
@@ -48,7 +57,9 @@ func (in *Inbox) finishMove(s *stream, previous message.Serial) {
 	in.withdrawPassedClaims(s, previous, s.committed)
 	end := s.countCommitted()
 	for _, passed := range s.backlog[min(countThrough(s.backlog, previous), end):end] {
-		if passed.isDeclined = !s.stated.isHandled(passed.serial); passed.isDeclined && passed.gap == nil {
+		if passed.isDeclined = !s.stated.isHandled(passed.serial); !passed.isDeclined && passed.serial.After(s.lastHandled) {
+			s.lastHandled = passed.serial
+		} else if passed.isDeclined && passed.gap == nil {
 			in.commits.exclusionCount++
 		}
 	}

@@ -175,3 +175,31 @@ func TestNewRelayLearnsOfALostSafetyMessageFromASecondAttach(t *testing.T) {
 		t.Errorf("the new relay has %d attaches, expected 2", len(f.attaches)-1)
 	}
 }
+
+func TestCommitWithAStateUndoesNoSkip(t *testing.T) {
+	f := openWithReadMessages(t, 2)
+	f.commitRanges(stateOnly(1))
+	f.commitRanges(skipOnly(2))
+	for range 2 {
+		f.inbox.Commit(f.Now, Cursor{closures: stateOnly(1)}, []byte("1"), nil)
+		f.expectCommitted(2)
+		f.RunFor(commitDelay)
+		f = openWithoutSubscriber(t, f.fs.Crash(nil))
+	}
+}
+
+func TestCommitWithAStateLowersThePositionPastAHandledEntryBeforeASkip(t *testing.T) {
+	for name, isRestarted := range map[string]bool{"in one start": false, "after a restart": true} {
+		t.Run(name, func(t *testing.T) {
+			f := openWithReadMessages(t, 3)
+			f.commitRanges(stateOnly(1))
+			f.inbox.Subscribe(Cursor{closures: handleThrough(2)})
+			f.commitRanges(skipOnly(3))
+			if isRestarted {
+				f = openWithoutSubscriber(t, f.fs.Crash(nil))
+			}
+			f.inbox.Commit(f.Now, Cursor{closures: stateOnly(1)}, []byte("1"), nil)
+			f.expectCommitted(1)
+		})
+	}
+}

@@ -84,6 +84,8 @@ type commitState struct {
 	committed message.Serial
 	// durableCommitted is committed in the last durable checkpoint.
 	durableCommitted message.Serial
+	// lastHandled is the last entry that a commit since Open has passed as handled, or zero.
+	lastHandled message.Serial
 	// deferredSkips has the skips after committed that wait for the commit of an earlier entry. It is not stored.
 	deferredSkips serialSet
 	// stated has the application's ranges after getSettled().

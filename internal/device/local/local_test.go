@@ -177,3 +177,20 @@ func FuzzStream(f *testing.F) {
 		}
 	})
 }
+
+func TestSummaryNamesTheMembershipOnlyIfTheCommitDoes(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "socket")
+	fleet, client := startServer(t, path), NewClient(path)
+	defer client.Close()
+	health, err := client.GetHealth(fleet.Context)
+	fleettest.RequireSuccess(t, err)
+	var cursor kernwick.Cursor
+	for index, membership := range []string{"", health.Membership} {
+		AdvanceCursor(&cursor, kernwick.ID{Sender: "s00/orders", Epoch: 1, Sequence: uint64(index + 1)}, membership)
+		summary, err := client.Commit(fleet.Context, cursor)
+		if expected := []string{"s00~orders~1~1", "s00~orders~1~2:handled=1-2@" + membership}[index]; err != nil || summary.String() != expected {
+			t.Errorf("summary = %s, %v, expected %s", summary, err, expected)
+		}
+	}
+}

@@ -65,6 +65,19 @@ func (c *cursorText) UnmarshalText(text []byte) error {
 	return c.Cursor.UnmarshalText(text)
 }
 
+// formatSummary follows the commit of c. It names no membership unless the client has: a bridge
+// or a receiver of an earlier release outlasts the upgrade of its node, and cannot parse one.
+func (c *cursorText) formatSummary() string {
+	if strings.Contains(c.text, membershipMark) {
+		return c.String()
+	}
+	elements := splitElements(c.String())
+	for index, element := range elements {
+		elements[index], _, _ = strings.Cut(element, membershipMark)
+	}
+	return strings.Join(elements, ",")
+}
+
 // framePosition has the fields that only the frames of a subscription have.
 type framePosition struct {
 	// Position is the sender's part of a cursor that states the entry as handled, and the earlier frames with a read keyword.

@@ -181,7 +181,7 @@ func (s *Server) handlePutCommit(writer http.ResponseWriter, request *http.Reque
 	case err != nil:
 		writeProblem(writer, http.StatusServiceUnavailable, err)
 	case body.Summarize: // The frames of a position stay skipped here, because a program may store the result.
-		writeJSON(writer, http.StatusOK, commitBody{Cursor: body.Cursor})
+		writeJSON(writer, http.StatusOK, map[string]string{"cursor": body.Cursor.formatSummary()})
 	default:
 		writer.WriteHeader(http.StatusNoContent)
 	}

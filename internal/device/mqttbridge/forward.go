@@ -125,7 +125,7 @@ func readEntry(entry kernwick.Entry, err error) (_ kernwick.Entry, payload []byt
 // forwardEntry repeats entry until it is taken, and commits what the consumer has stated.
 func (s *session) forwardEntry(ctx context.Context, target *lane, entry kernwick.Entry, payload []byte) error {
 	if !target.isLoaded {
-		cursor, err := s.node.GetCommittedRanges(ctx, entry.ID.Sender)
+		cursor, err := s.getCommittedRanges(ctx, entry.ID.Sender)
 		if err != nil {
 			return err
 		}
@@ -159,6 +159,15 @@ func (s *session) forwardEntry(ctx context.Context, target *lane, entry kernwick
 	return err
 }
 
+// getCommittedRanges gets only the last entry from a node of an earlier release, which runs on when the package is upgraded.
+func (s *session) getCommittedRanges(ctx context.Context, sender string) (kernwick.Cursor, error) {
+	if s.membership != "" {
+		return s.node.GetCommittedRanges(ctx, sender)
+	}
+	committed, _, err := s.node.GetCommitted(ctx)
+	return committed.Select(sender), err
+}
+
 // commitAck reports whether the commit of ack has passed the entry with id.
 func (s *session) commitAck(ctx context.Context, target *lane, ack *acknowledgement, id kernwick.ID) (isPassed bool, err error) {
 	if skip, isFound := ack.findLaterSkip(id); isFound && !kernwick.NewCursor(target.laterSkip).Covers(skip) {
@@ -167,7 +176,7 @@ func (s *session) commitAck(ctx context.Context, target *lane, ack *acknowledgem
 	isDeferred := !target.cursor.Covers(target.laterSkip)
 	target.cursor, err = s.node.Commit(ctx, ack.addToCursor(target.cursor, id))
 	if err == nil && isDeferred {
-		target.cursor, err = s.node.GetCommittedRanges(ctx, id.Sender)
+		target.cursor, err = s.getCommittedRanges(ctx, id.Sender)
 	}
 	return target.cursor.Covers(id), err
 }

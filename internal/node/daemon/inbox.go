@@ -151,8 +151,8 @@ func (r *commitResult) finish(_ monotonic.Time, err error) {
 	close(r.done)
 }
 
-// Commit stores a cursor and a state in one record. It does not wait for the disk. isBehind is inbox.Inbox.IsLastCommitBehind.
-func (d *Daemon) Commit(commit Commit) (isBehind bool, err error) {
+// Commit stores a cursor and a state in one record. It does not wait for the disk. isDivergent is inbox.Inbox.IsLastCommitDivergent.
+func (d *Daemon) Commit(commit Commit) (isDivergent bool, err error) {
 	var argumentErr error
 	err = d.runOptionalTurn(func(now monotonic.Time) (needsAdvance bool) {
 		in := d.engine.Inbox()
@@ -168,11 +168,11 @@ func (d *Daemon) Commit(commit Commit) (isBehind bool, err error) {
 			done = d.lastCommit.finish
 		}
 		needsAdvance = in.Commit(now, commit.Cursor, commit.State, done)
-		isBehind = in.IsLastCommitBehind()
+		isDivergent = in.IsLastCommitDivergent()
 		in.SummarizeCursor(commit.Cursor)
 		return needsAdvance
 	})
-	return isBehind, cmp.Or(err, argumentErr)
+	return isDivergent, cmp.Or(err, argumentErr)
 }
 
 // WaitForCommit waits until the latest commit is durable, and returns the disk's error if it failed.
