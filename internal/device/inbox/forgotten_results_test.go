@@ -22,9 +22,10 @@ func TestEveryAcknowledgedResultIsRepeatedInANewHistory(t *testing.T) {
 		f.results = nil
 		f.sendOffers(newOfferInEpoch(1<<20, resultCount, resultCount+1))
 		repeated := map[message.ID]bool{}
-		for index := 0; index < len(f.results); index++ {
-			f.sendMessage(wire.AppendResultAck(nil, f.results[index]))
-			repeated[f.results[index]] = true
+		for len(f.results) > 0 {
+			id := f.results[0]
+			f.results, repeated[id] = f.results[1:], true
+			f.sendMessage(wire.AppendResultAck(nil, id))
 			f.RunFor(time.Second)
 		}
 		if len(repeated) < int(resultCount) {
