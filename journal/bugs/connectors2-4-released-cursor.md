@@ -63,3 +63,13 @@ No node, relay or ledger has seen a difference, and both programs then commit th
 Only the program can record the difference, with `Cursor.Release` or `ID:released`. One that only ever releases is not affected.
 
 Fixes left to try: none for that case. Narrowing the bug needs two further signals, a release and an `Applied` that rests on a new handover, as new claims or as the review proposes.
+
+## Under the rule that the first commit is final
+
+[That rule](../decisions/skips-and-positions.md) decides between two commits that one disk has seen. In the two histories above, the new disk sees one commit, with the same text, so the proof stands.
+Its two new means do not help either:
+
+- **Memberships.** A wipe keeps the membership, so both cursors name the same one. If each disk had its own, neither would confirm anything, which is the first failed attempt.
+- **The token of a position.** It outlasts a wipe only in the same boot, and withholds `applied` otherwise. A replaced disk needs a reboot, so a token in every cursor is that attempt again.
+
+A release that waits until the ledger has stored it leaves the proof's case, in which the disk fails before that call. Nothing was built for this section.

@@ -17,7 +17,7 @@ Only the choices were built. The others were rejected by reasoning.
 |---|---|---|
 | Where does a Go cursor get the name? | A field of `ID` breaks `==` with a parsed ID | The commit adds it, with its summary |
 | One name for the cursor, or for each element? | Programs store and replace each sender's part separately, and state the notices one at a time | Each element, for 9 bytes |
-| A cursor without a name | The design relied on the certificate, which shows no transfer | `members transfer` appends a block to the credentials. On such a node, an unnamed range counts only if the disk has its last entry. |
+| A cursor without a name | The design relied on the certificate, which shows no transfer | `members transfer` appends a block to the credentials. On such a node, an unnamed range counts only if its last entry [came from this disk](../bugs/unnamed-cursor-after-a-transfer.md). |
 | Where does the notice end? | The node learns the end only from the sender's first message, which may never come. An open end would pass all later messages. | At that message if it is stored. Otherwise at the position, and a second notice follows with that message. |
 | An MQTT consumer | It presents its cursor only for an entry that it has already passed | On a transferred node, the bridge's subscription gets the second notice for every sender |
 | Hand over a message of the new membership before the old position | It would arrive out of order, and an MQTT consumer would ignore it | It is refused, and the notice covers it |
@@ -27,3 +27,7 @@ Only the choices were built. The others were rejected by reasoning.
 - A sender that the cursor does not name gets no notice, except through the bridge. Nor does an application whose cursor was only on the emptied disk.
 - An unnamed cursor counts as the present one after a new enrollment, or a transfer by an earlier release. A Go cursor is unnamed for a sender until its first commit.
 - On a transferred node that is then wiped, an unnamed cursor gets a notice and loses its receipts.
+
+The first two are the known issues omitted-sender and unnamed-cursor. The new site's ledger does not know what targeted the former membership, and the emptied disk does not know what was read.
+A device with no unread message therefore has the same input as one with some. Only a notice before the first entry of every sender covers both, as the bridge gives it.
+For other connectors that would report a loss to each program that starts without a cursor, also for senders that never targeted the former membership. It was not built.

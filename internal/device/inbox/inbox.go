@@ -160,6 +160,9 @@ func Open(now monotonic.Time, config Config) (*Inbox, error) {
 	}
 	in.onSync = in.finishSync
 	(&recovery{Inbox: in}).recoverRecords(now, records)
+	for _, s := range in.streams.list {
+		s.recoveredThrough = s.getResolved()
+	}
 	if s := in.streams.bySender[in.zones.stateSender]; s != nil {
 		in.zones.zones, in.zones.earlierSerial = Zones{}, s.getConfirmed()
 	}

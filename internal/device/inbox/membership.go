@@ -22,6 +22,8 @@ type formerState struct {
 	formerEnd message.Serial
 	// formerNoticedThrough is the end of that notice, once this subscription has got it.
 	formerNoticedThrough message.Serial
+	// recoveredThrough is the last entry that the disk had at Open.
+	recoveredThrough message.Serial
 	// hasFormerCursor means that a cursor of this start has named another membership.
 	hasFormerCursor bool
 }
@@ -29,15 +31,19 @@ type formerState struct {
 // isNoticeFromStart reports whether r can be the notice that replaces the ranges of a former membership.
 func (r Range) isNoticeFromStart() bool { return r.Disposition == Missed && r.First == 1 }
 
-// holdsEntry reports whether serial is committed on this disk, is one of its entries, or was handed to this subscription.
+// holdsEntry reports whether the application has got serial from this disk. A message can target both memberships, so it does not
+// suffice that the disk stores it. An earlier start may have handed over its entries if it has a commit, and the first one confirms no other.
 func (s *stream) holdsEntry(serial message.Serial) bool {
-	_, isStored := searchEntries(s.backlog, serial)
-	return isStored || !serial.After(s.committed) || !serial.After(s.deleted) || serial.After(s.subscribed) && !serial.After(s.position)
+	if index, isStored := searchEntries(s.backlog, serial); isStored &&
+		(s.backlog[index].isRead || !serial.After(s.recoveredThrough) && (index == 0 || s.committed != message.Serial{})) {
+		return true
+	}
+	return !serial.After(s.committed) || !serial.After(s.deleted) || serial.After(s.subscribed) && !serial.After(s.position)
 }
 
 // selectPresentRanges drops the ranges of former memberships. It returns none if the application has yet to state their notice.
 //
-// A range without a membership has that of the one before it, unless this disk has its last entry.
+// A range without a membership has that of the one before it, unless its last entry came from this disk.
 // Before the first named one, that is a former membership only if the node is transferred.
 func (c *Config) selectPresentRanges(s *stream, ranges Ranges) Ranges {
 	var formerEnd, noticeEnd message.Serial

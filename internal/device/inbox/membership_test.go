@@ -1,9 +1,12 @@
 package inbox
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
+	"github.com/kernwick/kernwick/internal/base/knownbug"
+	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
@@ -118,4 +121,43 @@ func TestIDOfTheNoticeAnswersItForASubscriberOfOneEntryPerSender(t *testing.T) {
 			f.expectCommitted(4)
 		})
 	}
+}
+
+// A message that waited for a silent site can target both memberships.
+func TestUnnamedCursorIsFormerAlthoughTheDiskHasItsLastEntry(t *testing.T) {
+	for name, isRestarted := range map[string]bool{"in one start": false, "after a restart": true} {
+		t.Run(name, func(t *testing.T) {
+			f := openWithoutSubscriber(t, store.NewMemFS(), withMembership(true))
+			f.sendOffers(newOffer(closures, 0, 2, 1), newOffer(closures, 2, 4, 1))
+			if isRestarted {
+				f = openWithoutSubscriber(t, f.fs.Crash(nil), withMembership(true))
+			}
+			f.inbox.Subscribe(Cursor{closures: handleThrough(4)})
+			f.expectEntries("passed:1-4")
+			f.commitRanges(handleThrough(4))
+			f.commitRanges(handleThrough(4).Add(noticeThrough(4)))
+			if slices.ContainsFunc(f.claims, func(claim receipt.Claim) bool { return claim.Outcome == receipt.Applied }) {
+				t.Errorf("claims = %v, expected none that is applied", f.claims)
+			}
+		})
+	}
+}
+
+// findMissingNotice returns an error unless the first entry after cursor is a gap notice. The sequences 5 and 6 targeted the former membership.
+func findMissingNotice(t *testing.T, isTransferred bool, cursor Cursor) error {
+	f := openWithoutSubscriber(t, store.NewMemFS(), withMembership(isTransferred))
+	f.sendOffers(newOffer(closures, 0, 7, 1))
+	f.inbox.Subscribe(cursor)
+	if first, _ := f.inbox.Next(); first.Gap == nil {
+		return errors.New("the application gets no notice of the unread messages")
+	}
+	return nil
+}
+
+func TestSenderThatTheCursorOmitsGetsANoticeAfterATransfer(t *testing.T) {
+	knownbug.ExpectFailure(t, "omitted-sender", findMissingNotice(t, true, nil))
+}
+
+func TestUnnamedCursorGetsANoticeAfterANewEnrollment(t *testing.T) {
+	knownbug.ExpectFailure(t, "unnamed-cursor", findMissingNotice(t, false, Cursor{closures: handleThrough(4)}))
 }
