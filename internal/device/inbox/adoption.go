@@ -80,8 +80,13 @@ func (in *Inbox) BeginAdoption(now monotonic.Time) {
 func (in *Inbox) EndAdoption() { in.streams.adoptionIDs = nil }
 
 // listAdoptionIDs omits an ID that does not precede its sender's position, as after a loss of stored data, because a relay could resume there.
-func (t *streamTable) listAdoptionIDs() []message.ID {
-	return slices.DeleteFunc(slices.Clone(t.adoptionIDs), func(id message.ID) bool { return !t.bySender[id.Sender].getConfirmed().After(id.Serial) })
+func (t *streamTable) listAdoptionIDs() (ids []message.ID) {
+	for _, id := range t.adoptionIDs {
+		if t.bySender[id.Sender].getConfirmed().After(id.Serial) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 // visitEntries calls visit for the resolved and the pending entries of all streams.

@@ -70,17 +70,23 @@ func (c *Config) selectPresentRanges(s *stream, ranges Ranges) Ranges {
 	if formerEnd == (message.Serial{}) {
 		return ranges
 	}
-	return slices.DeleteFunc(slices.Clone(ranges), func(r Range) bool {
+	var present Ranges
+	for _, r := range ranges {
 		isNotice := r.isNoticeFromStart() && (r.Membership == 0 || r.Membership == c.Membership)
-		return formerEnd.After(r.End()) || formerEnd == r.End() && !isNotice
-	})
+		if r.End().After(formerEnd) || r.End() == formerEnd && isNotice {
+			present = append(present, r)
+		}
+	}
+	return present
 }
 
 // admitRanges is selectPresentRanges, and schedules the notice if that returns none.
 func (in *Inbox) admitRanges(s *stream, ranges Ranges) Ranges {
-	if index := slices.IndexFunc(ranges, s.isIDOfFormerNotice); index >= 0 && in.subscriber.isOnePerSender {
-		ranges = slices.Clone(ranges)
-		ranges[index].First = 1
+	for index := 0; in.subscriber.isOnePerSender && index < len(ranges); index++ {
+		if s.isIDOfFormerNotice(ranges[index]) {
+			ranges = slices.Clone(ranges)
+			ranges[index].First = 1
+		}
 	}
 	present := in.config.selectPresentRanges(s, ranges)
 	s.hasFormerCursor = s.hasFormerCursor || len(present) < len(ranges)
