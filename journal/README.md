@@ -170,7 +170,7 @@ These replace the mechanisms that the entries marked *superseded* describe.
 - [Model review of suspensions, lookahead and parking](reviews/permits.md)
 - [Model review of demotions, held registrations, the clock challenge and site witnesses](reviews/demotion-and-clocks.md)
 - [Model review of state deltas, cursor summaries and the merged checker](reviews/deltas-and-cursors.md)
-- [Model review of artifacts, results, rollouts and deltas](reviews/artifacts-and-rollouts.md)
+- [Model review of artifacts, results, rollouts and deltas](reviews/artifacts-and-rollouts.md), and [of the rollouts of 0.5.0](reviews/rollouts-0.5.0.md)
 - [Model review of joining, renewal and root rotation](reviews/identity.md)
 - [Model review of five changes for speed](reviews/speed-mechanisms.md)
 - [From the README to the code](reviews/readme-to-code.md)

@@ -444,3 +444,6 @@ Each entry by its file, whose name starts with the ID or the area. [Known issues
 - [zones-03-removed-robots](zones-03-removed-robots.md): A report undid `off_site`, and a removed robot had the wrong cause (zones-03; user-05, 10)
 - [zones-05-ready-without-a-lease](zones-05-ready-without-a-lease.md): A parked, duplicated or held robot stayed ready, without a problem (zones-05, J93)
 - [zones-ended-permits](zones-ended-permits.md): An excuse did not wait for the robot's permit (zones-02, 06, 07, 08; record-13; J68)
+- [rollout-after-a-restore-of-its-origin](rollout-after-a-restore-of-its-origin.md): A restored origin trusted the waves of its backup (trollout-01 to 03)
+- [rollout-pause-misses-a-released-site](rollout-pause-misses-a-released-site.md): A site of 0.4.0 ignored the pause after the origin's recovery (trollout-04)
+- [rollout-earlier-recovery-withholds-versions](rollout-earlier-recovery-withholds-versions.md): A recovery of long ago kept a new artifact from a site's devices (trollout-05)

@@ -58,6 +58,7 @@ A recovered site also waits for the origin's plan, since its own may precede a c
 So in each case below two histories with different right answers leave the same state:
 
 - The origin itself loses an assignment or the start of a wave. Its recovered plan is then the only one that it can offer, and `sites resume` sends it to its own devices.
+  A lost wave is [handled](../bugs/rollout-after-a-restore-of-its-origin.md) if another site reports a later plan during the hold.
 - A site admits a device without the WAN, a new label moves that device out of the started waves, and the site loses its history. Withholding from every device of the selector would
   cover this, and would leave a whole recovered warehouse without its map for the length of the rollout.
 - A site gives a device the version, and the origin's roster does not show it as a target. A rollback waits for no site, so it cannot name that device.

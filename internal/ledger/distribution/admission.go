@@ -2,6 +2,7 @@ package distribution
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
@@ -76,7 +77,7 @@ func (d *Distributor) reportPlans(now monotonic.Time, origin string) (reports []
 		if a.Plan.Artifact.Site() == origin {
 			report := protocol.PlanReport{Artifact: a.Plan.Artifact, Revision: a.Plan.Revision, IsIncomplete: a.IsUnconfirmed || len(d.registry.ListMissingVersions(a, &a.Plan)) > 0}
 			if !a.IsUnconfirmed {
-				report.Stage, report.Admissions = d.reportStage(now, a), d.registry.ReportAdmissions(a)
+				report.Stage, report.Admissions, report.RolledBack = d.reportStage(now, a), d.registry.ReportAdmissions(a), a.Plan.RolledBack
 			}
 			reports = append(reports, report)
 		}
@@ -100,5 +101,18 @@ func (d *Distributor) recordAdmissions(now monotonic.Time, a *artifacts.Artifact
 	}
 	if decision.Records != nil {
 		d.proposeDecision(now, a, decision)
+	}
+}
+
+// withholdLostWaves proposes a Withhold if a site has a later plan of a, unless that has rolled the active rollout back.
+func (d *Distributor) withholdLostWaves(now monotonic.Time, a *artifacts.Artifact) {
+	if d.registry.SelectWithholdable(a).IsEmpty() {
+		return
+	}
+	for _, site := range d.sites {
+		if report := site.reports[a.Plan.Artifact]; report.Revision.After(a.Plan.Revision) && !slices.Contains(report.RolledBack, a.FindActiveRollout().Start) {
+			d.proposeDecision(now, a, artifacts.Decision{Step: artifacts.Withhold})
+			return
+		}
 	}
 }

@@ -67,6 +67,8 @@ type siteCopy struct {
 	// cancelClose is nil unless a call of closeLostStages is in progress. closeAt is the earliest time of the next one.
 	cancelClose func()
 	closeAt     monotonic.Time
+	// closedRevisions has the revision of each plan that closeReleasedStage has found closed.
+	closedRevisions map[artifact.Name]protocol.Revision
 }
 
 // planTransfer brings one plan to one site: it offers the plan, sends a version that the site lacks, and repeats that.
@@ -113,6 +115,7 @@ func (d *Distributor) advanceCopies(now monotonic.Time) {
 		}
 		if d.registry.IsOwn(a) {
 			d.recordAdmissions(now, a)
+			d.withholdLostWaves(now, a)
 		}
 	}
 	if lossEpoch := d.registry.GetLossEpoch(); lossEpoch != 0 {
@@ -128,23 +131,28 @@ func (d *Distributor) advanceCopies(now monotonic.Time) {
 func (d *Distributor) closeLostStages(now monotonic.Time, site *siteCopy, lossEpoch message.Epoch) {
 	var openName artifact.Name
 	for name, report := range site.reports {
-		if report.Stage != nil && report.Stage.IsOpen && report.Revision.Epoch < lossEpoch {
+		if report.Stage != nil && report.Revision.Epoch < lossEpoch && (report.Stage.IsOpen || d.mayHaveReleasedStage(site, &report)) {
 			openName = max(openName, name)
 		}
 	}
 	if site.reports != nil && openName == "" {
 		return
 	}
-	if d.pollIfDue(now, site, rolloutPollInterval); openName != "" && site.cancelClose == nil && d.isDue(now, site.closeAt) {
-		operation := &protocol.InstallPlan{Plan: protocol.Plan{Artifact: openName}, LossEpoch: lossEpoch}
-		d.startCall(now, site.name, operation, &site.cancelClose, func(now monotonic.Time, response *protocol.Response) {
-			if stage := site.reports[openName].Stage; response.Err != nil {
-				site.closeAt = now.Add(retryDelay)
-			} else if stage != nil {
-				stage.IsOpen = false
-			}
-		})
+	if d.pollIfDue(now, site, rolloutPollInterval); openName == "" || site.cancelClose != nil || !d.isDue(now, site.closeAt) {
+		return
 	}
+	if report := site.reports[openName]; d.mayHaveReleasedStage(site, &report) {
+		d.closeReleasedStage(now, site, &report)
+		return
+	}
+	operation := &protocol.InstallPlan{Plan: protocol.Plan{Artifact: openName}, LossEpoch: lossEpoch}
+	d.startCall(now, site.name, operation, &site.cancelClose, func(now monotonic.Time, response *protocol.Response) {
+		if stage := site.reports[openName].Stage; response.Err != nil {
+			site.closeAt = now.Add(retryDelay)
+		} else if stage != nil {
+			stage.IsOpen = false
+		}
+	})
 }
 
 // Close cancels every call.
@@ -161,7 +169,10 @@ func (d *Distributor) Close() {
 
 func (d *Distributor) getSiteCopy(site *core.Site) *siteCopy {
 	if d.sites[site.Name] == nil {
-		d.sites[site.Name] = &siteCopy{name: site.Name, installed: map[artifact.Name]protocol.Revision{}, transfers: map[artifact.Name]*planTransfer{}}
+		d.sites[site.Name] = &siteCopy{
+			name: site.Name, installed: map[artifact.Name]protocol.Revision{}, transfers: map[artifact.Name]*planTransfer{},
+			closedRevisions: map[artifact.Name]protocol.Revision{},
+		}
 	}
 	return d.sites[site.Name]
 }

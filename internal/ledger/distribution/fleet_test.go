@@ -66,6 +66,8 @@ type testSite struct {
 	distributor         *Distributor
 	historyNumber       history.Number
 	isCut, refusesLarge bool
+	// isReleased makes the site ignore and omit the keys for losses of history that 0.4.0 lacks.
+	isReleased bool
 	// admitted has the members of the audit events of admissions, until the model has read them.
 	admitted memberset.Set
 	// proposals has the commands of the distributor that are not yet applied.
@@ -179,11 +181,19 @@ func (f *testFleet) callLedger(site *testSite, operation protocol.Operation) *pr
 	if stored, isStore := operation.(*protocol.StoreVersion); isStore && site.refusesLarge && stored.Version.Name == largeVersion {
 		return &protocol.Response{Err: protocol.Errorf(protocol.NoCapacity, "body", "version exceeds max_payload")}
 	}
+	if installation, isInstall := operation.(*protocol.InstallPlan); isInstall && site.isReleased {
+		request.Operation = &protocol.InstallPlan{Plan: installation.Plan}
+	}
 	if request, response.Err = protocol.PrepareRequest(request, site.name, &f.limits); response.Err == nil && request.IsMutation() {
 		response.Err = f.applyCommand(site, &fsm.Command{Request: request, MaxArtifactBytes: f.limits.MaxArtifactBytes}).Err
 	}
 	if response.Err == nil {
 		site.distributor.WriteAnswer(f.now, request, response)
+	}
+	for i := range response.Plans {
+		if report := &response.Plans[i]; site.isReleased && report.Stage != nil {
+			report.Admissions, report.Stage.IsOpen = nil, false
+		}
 	}
 	return response
 }

@@ -221,7 +221,7 @@ func TestExportHasEveryFieldOfAnArtifact(t *testing.T) {
 	// These end with the history.
 	a := expected.Artifacts[0]
 	a.ChangedIndex, a.Publications[0].Refusals = 0, nil
-	a.Rollouts[0].Nonce, a.Contents[0].IsUnverified = 0, false
+	a.Rollouts[0].Nonce, a.Contents[0].IsUnverified, a.Records[0].FirstHistory = 0, false, 0
 	// These need valid values.
 	rollout := &a.Rollouts[0]
 	rollout.State, rollout.Terms.Level = protocol.RolloutFailed, protocol.LevelApplied

@@ -91,6 +91,8 @@ type PlanReport struct {
 	Stage *StageReport
 	// Admissions has one element for each assignment with a stage, unless the site may have lost some.
 	Admissions []AdmissionRecord `cbor:",omitempty"`
+	// RolledBack is that of the plan.
+	RolledBack []Revision `cbor:",omitempty"`
 }
 
 // CatalogEntry is a version at its origin.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
 	"github.com/kernwick/kernwick/internal/model/artifact"
+	"github.com/kernwick/kernwick/internal/model/history"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
@@ -286,9 +287,11 @@ type AdmissionRecord struct {
 	Unknown memberset.Set `cbor:"5,keyasint,omitzero"`
 	// IsFinal means that the site had closed the stage, and that the origin has not opened it since.
 	IsFinal bool `cbor:"6,keyasint,omitempty"`
+	// FirstHistory, unless zero, is the site's history at the start of the rollout. The origin sets it, and a report or an export omits it.
+	FirstHistory history.Number `cbor:"7,keyasint,omitempty"`
 }
 
-// Equal reports whether all fields are equal.
+// Equal reports whether all fields that a site reports are equal.
 func (r *AdmissionRecord) Equal(other *AdmissionRecord) bool {
 	return r.Site == other.Site && r.Rollout == other.Rollout && r.IsFinal == other.IsFinal &&
 		r.Members.Equal(other.Members) && r.Failed.Equal(other.Failed) && r.Unknown.Equal(other.Unknown)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
+	"github.com/kernwick/kernwick/internal/model/history"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 )
 
@@ -145,7 +146,8 @@ func (r *Registry) restoreAdmissions(a *Artifact, records []protocol.AdmissionRe
 		admitted, record := a.getAdmission(assignment.Rollout), findRecord(records, r.store.SiteName, assignment.Rollout)
 		admitted.Members = admitted.Members.Union(record.Members)
 		admitted.Failed, admitted.Retried, admitted.Deferred = admitted.Failed.Union(admitted.Retried).Union(record.Failed), nil, nil
-		if admitted.Unknown = admitted.Unknown.Union(record.Unknown).Difference(admitted.Members); !record.IsFinal {
+		admitted.Unknown = admitted.Unknown.Union(record.Unknown).Difference(admitted.Members)
+		if !record.IsFinal && history.OfEpoch(r.GetLossEpoch()) > record.FirstHistory {
 			r.markUnknown(&assignment, &admitted)
 		}
 		a.setAdmission(admitted)
@@ -158,11 +160,72 @@ func (r *Registry) applyLoss(a *Artifact) {
 		a.IsUnconfirmed = true
 		a.markContentsUnverified()
 	} else if staged := FindStage(&a.Plan); staged != nil {
-		admitted := a.getAdmission(staged.Rollout)
-		r.markUnknown(staged, &admitted)
-		a.setAdmission(admitted)
-		a.reopenRecords(staged.Rollout)
+		r.markLostWaves(a, staged)
 	}
+}
+
+// markLostWaves follows a loss of the origin's history, which may have started every wave of staged. The next report of a site
+// replaces its record. An own member of a later wave still gets its earlier version, unless a Withhold follows.
+func (r *Registry) markLostWaves(a *Artifact, staged *protocol.Assignment) {
+	admitted := a.getAdmission(staged.Rollout)
+	r.markUnknown(staged, &admitted)
+	a.setAdmission(admitted)
+	for _, site := range r.store.Sites {
+		matching := r.getSelector(staged.To).Select(site.Index, nil, site.Index.Live())
+		if site == r.store.Own {
+			a.addUnknown(staged.Rollout, r.selectUnassigned(a, &a.Plan, site, matching))
+		} else {
+			record := a.FindRecord(site.Name, staged.Rollout)
+			record.Unknown, record.IsFinal = record.Unknown.Union(matching).Difference(record.Members), false
+			a.storeRecords([]protocol.AdmissionRecord{record})
+		}
+	}
+}
+
+func (a *Artifact) addUnknown(rollout protocol.Revision, members memberset.Set) {
+	admitted := a.getAdmission(rollout)
+	admitted.Unknown = admitted.Unknown.Union(members).Difference(admitted.Members)
+	a.setAdmission(admitted)
+}
+
+// SelectWithholdable returns the own members for which a Withhold has an effect. It has none once the hold has ended, since they then have their message.
+func (r *Registry) SelectWithholdable(a *Artifact) memberset.Set {
+	active := a.FindActiveRollout()
+	if active == nil || active.LossCount == len(r.store.Losses) || r.store.Phase.IsServing() {
+		return nil
+	}
+	admitted := a.getAdmission(active.Start)
+	return r.selectMembers(active.Terms.To, r.store.Own.Index.Live()).Difference(admitted.Members).Difference(admitted.Unknown)
+}
+
+// admitCompleted precedes the change of the plan of a to next. If the origin has lost the completion of a rollout, the members to
+// which that has given the version become admitted, so that they keep it.
+func (r *Registry) admitCompleted(a *Artifact, next *protocol.Plan) {
+	for _, completed := range a.Plan.Assignments {
+		position := searchAssignment(next.Assignments, completed.Rollout)
+		if completed.Stage != nil || position < 0 || next.Assignments[position].Stage == nil {
+			continue
+		}
+		groups, _ := r.evaluatePlan(a, &a.Plan)
+		for _, group := range groups {
+			if group.Rollout == completed.Rollout {
+				admitted := a.getAdmission(completed.Rollout)
+				admitted.Members, admitted.Unknown = admitted.Members.Union(group.members), admitted.Unknown.Difference(group.members)
+				a.setAdmission(admitted)
+			}
+		}
+	}
+}
+
+// addRecords accompanies the start of rollout. It notes the history of each other site, since no earlier one can have admitted a member.
+func (r *Registry) addRecords(a *Artifact, rollout protocol.Revision) {
+	var records []protocol.AdmissionRecord
+	for _, site := range r.store.Sites {
+		if site != r.store.Own {
+			records = append(records, protocol.AdmissionRecord{Site: site.Name, Rollout: rollout, FirstHistory: site.GetRoster().History().Number})
+		}
+	}
+	a.storeRecords(records)
 }
 
 func searchRecord(records []protocol.AdmissionRecord, site string, rollout protocol.Revision) int {

@@ -170,6 +170,7 @@ func (r *Registry) NeedsPlan(a *Artifact, site *core.Site) bool {
 func (r *Registry) replacePlan(a *Artifact, next protocol.Plan) {
 	r.updatePrevious(a, &next)
 	r.latchFailures(a, nil)
+	r.admitCompleted(a, &next)
 	var repeated memberset.Set
 	for _, resend := range next.Resends {
 		// An unconfirmed site may have carried it out in a lost history, and sends every version again anyway.

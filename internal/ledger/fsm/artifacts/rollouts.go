@@ -71,6 +71,7 @@ func (r *Registry) startRollout(a *Artifact, request *protocol.Request, start *p
 	}
 	a.Rollouts = withElement(a.Rollouts[max(len(a.Rollouts)+1-maxRolloutCount, 0):], rollout)
 	r.revisePlan(a, plan)
+	r.addRecords(a, rollout.Start)
 	r.saveRollout(a, &rollout, request.Caller, "started", fmt.Sprintf("version %s to %q in the waves %q, with soak %s, max_failed %s and window %q",
 		version.Name, start.Terms.To, start.Terms.Waves, start.Terms.Soak, start.Terms.MaxFailed, start.Terms.Window))
 	return nil
@@ -162,17 +163,23 @@ func withStage(plan protocol.Plan, start protocol.Revision, stage *protocol.Stag
 	return plan
 }
 
-// closeStage ends the admissions of this site without a new revision. It reports whether a stage was open.
-func (r *Registry) closeStage(a *Artifact) bool {
-	staged := FindStage(&a.Plan)
+// WithClosedStage returns plan with the same revision and no open stage.
+func WithClosedStage(plan protocol.Plan) (closedPlan protocol.Plan, wasOpen bool) {
+	staged := FindStage(&plan)
 	if staged == nil || !staged.Stage.IsOpen {
-		return false
+		return plan, false
 	}
 	closed := *staged.Stage
 	closed.IsOpen = false
-	a.Plan = withStage(a.Plan, staged.Rollout, &closed)
-	r.changeCount++
-	return true
+	return withStage(plan, staged.Rollout, &closed), true
+}
+
+// closeStage ends the admissions of this site without a new revision. It reports whether a stage was open.
+func (r *Registry) closeStage(a *Artifact) (wasOpen bool) {
+	if a.Plan, wasOpen = WithClosedStage(a.Plan); wasOpen {
+		r.changeCount++
+	}
+	return wasOpen
 }
 
 // finalStates has the state in which repeating an action is harmless although the rollout is no longer active.

@@ -36,6 +36,8 @@ const (
 	Open
 	// Record stores Decision.Records.
 	Record
+	// Withhold follows the report of a plan that the origin has lost. That may have given the version to the origin's members of any wave.
+	Withhold
 )
 
 // Decision is a leader's command about a rollout. It has no effect unless the plan still has Revision.
@@ -157,6 +159,10 @@ func (r *Registry) ApplyDecision(decision *Decision) {
 	}
 	if decision.Step == Record {
 		a.storeRecords(decision.Records)
+	} else if decision.Step == Withhold {
+		if members := r.SelectWithholdable(a); !members.IsEmpty() {
+			a.addUnknown(a.FindActiveRollout().Start, members)
+		}
 	} else if decision.Step == Admit {
 		r.admitMembers(a, decision.Members.Intersection(r.SelectAdmissible(a)))
 	} else if active := a.FindActiveRollout(); active != nil && active.State == protocol.RolloutRunning && r.store.Phase.IsServing() {
