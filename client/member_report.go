@@ -45,7 +45,7 @@ type LeaseState string
 const (
 	// LeaseGranted means that the member's relay answers its polls with Lease.AgeMillis. The member decides whether that is recent enough.
 	LeaseGranted LeaseState = "granted"
-	// LeaseWithheld means that the relay gives none, as while the site is held or the member has not caught up.
+	// LeaseWithheld means that the relay gives none, as while the site is held, or the member is immobilized, lacks a closure or has not caught up.
 	LeaseWithheld    LeaseState = "withheld"
 	LeaseSuspended   LeaseState = "suspended"
 	LeaseParked      LeaseState = "parked"

@@ -196,4 +196,5 @@ These replace the mechanisms that the entries marked *superseded* describe.
 - [Do the tests of the first release's wrong answers fail there?](reviews/released-cases.md)
 - [Model review of names, resends, approvals and relay lists](reviews/names-and-resends.md)
 - [Do the earlier finds stay fixed in 0.4.0?](reviews/release-earlier-finds.md)
+- [Model review of permits, leases and clearance](reviews/door-0.5.0.md)
 - [Model review of revocations, retirements, restores and token scopes](reviews/trust-0.5.0.md)

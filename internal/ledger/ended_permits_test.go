@@ -201,6 +201,43 @@ func TestRobotThatRefusesAPayloadGetsNoLeaseUntilItConfirmsOneOrTheZoneOpens(t *
 	}
 }
 
+func TestLeaderConfirmsNoAgeBeyondTheRefusalTimeoutBeforeItHasRevokedTheLease(t *testing.T) {
+	c := newZoneCluster(t, roster.ClassSettings{})
+	leader := c.waitForLeader()
+	refusalEnd := leader.getTime().Add(zonestate.RefusalTimeout)
+	c.closeZone("door", "closed")
+	c.runFor(zonestate.DefaultMaxStaleness - 100*time.Millisecond)
+	for _, node := range c.nodes {
+		node.isDiskStalled = true
+	}
+	c.runFor(1700 * time.Millisecond)
+	c.expectLeaseBlocks(ledgertest.Robot1, 0)
+	if remaining := refusalEnd.Sub(leader.replica.CurrentAt()); remaining <= 0 || remaining > 200*time.Millisecond {
+		t.Errorf("the confirmed age precedes the end of the refusal timeout by %v, expected up to 200ms", remaining)
+	}
+	for _, node := range c.nodes {
+		node.isDiskStalled = false
+	}
+	c.waitUntil("the confirmed age advances", func() bool { return leader.replica.CurrentAt() >= refusalEnd })
+	c.expectLeaseBlocks(ledgertest.Robot1, feed.Parked)
+}
+
+func TestColdStartMakesEveryUnconfirmedPayloadOverdue(t *testing.T) {
+	c := newZoneCluster(t, roster.ClassSettings{})
+	c.closeZone("door", "closed")
+	c.confirmLatestMessage(payloadSender, 1, ledgertest.Robot3)
+	c.runFor(200 * time.Millisecond)
+	for _, node := range c.nodes {
+		node.cutPower()
+	}
+	c.runFor(zonestate.RefusalTimeout)
+	for _, node := range c.nodes {
+		node.startReplica()
+	}
+	c.expectLeaseBlocks(ledgertest.Robot1, feed.Parked)
+	c.expectLeaseBlocks(ledgertest.Robot3, 0)
+}
+
 func TestOverduePayloadRevokesTheLeaseBeforeALateRefusal(t *testing.T) {
 	for class, expected := range map[roster.ClassSettings]feed.LeaseBlocks{{}: feed.Parked, stateReader: 0} {
 		c := newZoneCluster(t, class)

@@ -240,7 +240,7 @@ func (r *Replica) CurrentAt() monotonic.Time {
 	if !r.IsLeader() {
 		return 0
 	}
-	return r.getZonesPublishedAt(r.group.CurrentAt())
+	return min(r.getZonesPublishedAt(r.group.CurrentAt()), r.state.GetOverdueLimit())
 }
 
 // Feed returns the feed for a target site, which the caller must not modify. After

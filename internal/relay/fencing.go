@@ -109,9 +109,14 @@ func (s *Session) notePayloadClaim(progress *cursor, claim *receipt.Claim, isOrd
 	s.refusals.endsAt = max(s.refusals.endsAt, s.computeRefusalEnd(progress, claim.End()))
 }
 
-// hasRecentRefusal is false for a robot that gets the zone state, which lists the closure.
+// hasRecentRefusal is false for a robot that reads the zone state, which lists the closure.
 func (s *Session) hasRecentRefusal() bool {
-	return s.server.currentAt < max(s.refusals.endsAt, s.refusals.unclaimedEndsAt) && s.cursors[s.server.stateSender] == nil
+	return s.server.currentAt < max(s.refusals.endsAt, s.refusals.unclaimedEndsAt) && !s.readsZoneState()
+}
+
+// readsZoneState needs the declaration too, because a member still gets the state after its class has withdrawn zone_state.
+func (s *Session) readsZoneState() bool {
+	return s.cursors[s.server.stateSender] != nil && s.server.config.DeclaresZoneState(s.member)
 }
 
 // isSuspended reports whether the session's start holds its key, and gets no lease until the ledger hears of it.

@@ -211,8 +211,9 @@ func TestClaimsOfAFormerDuplicateCountOnlyIfItsStartGetsTheKey(t *testing.T) {
 }
 
 func TestRefusedPayloadWithholdsTheLeaseUntilTheLedgerHasRevokedIt(t *testing.T) {
-	for _, hasZoneState := range []bool{false, true} {
+	for _, test := range []struct{ declaresZoneState, hasZoneState bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
 		f := newFixture(t)
+		f.server.config.DeclaresZoneState = func(memberset.Index) bool { return test.declaresZoneState }
 		f.attach(0)
 		f.setBlocks(0)
 		resolveMessage := func(sender message.Sender, outcome receipt.Outcome) {
@@ -220,14 +221,14 @@ func TestRefusedPayloadWithholdsTheLeaseUntilTheLedgerHasRevokedIt(t *testing.T)
 			f.appendRecord(&feed.Record{Header: feed.NewHeader(&header), Audience: &feed.Audience{Targets: memberset.Of(testMember)}}, nil)
 			f.receive(wire.Receipt{Claims: []receipt.Claim{{Sender: sender, Epoch: 1, First: 1, Last: 1, Outcome: outcome}}}.Append(nil))
 		}
-		if hasZoneState {
+		if test.hasZoneState {
 			resolveMessage(zonestate.GetStateSender(testSite), receipt.Delivered)
 		}
 		resolveMessage(zonestate.GetPayloadSender(testSite), receipt.Refused)
 		f.now = f.now.Add(zonestate.RefusalTimeout - 2)
 		f.confirmLeadership()
-		if hasLease := f.session.GetLeaseTime() != 0; hasLease != hasZoneState {
-			t.Errorf("with a zone state: %t; has a lease: %t", hasZoneState, hasLease)
+		if hasLease := f.session.GetLeaseTime() != 0; hasLease != (test.declaresZoneState && test.hasZoneState) {
+			t.Errorf("%+v: has a lease: %t", test, hasLease)
 		}
 		f.confirmLeadership()
 		f.expectLeaseTime(f.server.CurrentAt())

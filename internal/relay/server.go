@@ -39,6 +39,8 @@ type Config struct {
 	IsDuplicate func(memberset.Index) bool
 	// AcceptsMachine is roster.Member.AcceptsMachine. It may be nil.
 	AcceptsMachine func(member memberset.Index, machineID uint64) bool
+	// DeclaresZoneState reports whether the class of a member has zone_state. It may be nil.
+	DeclaresZoneState func(memberset.Index) bool
 	// GetFingerprint identifies the present member with an index. It may be nil.
 	GetFingerprint func(memberset.Index) uint32
 	// GetRoster returns the roster of Site. It is nil unless the caller calls SyncClaimFiles.
@@ -84,6 +86,9 @@ type Server struct {
 func NewServer(config Config) *Server {
 	if config.GetFingerprint == nil {
 		config.GetFingerprint = func(memberset.Index) uint32 { return 0 }
+	}
+	if config.DeclaresZoneState == nil {
+		config.DeclaresZoneState = func(memberset.Index) bool { return false }
 	}
 	if config.AcceptsMachine == nil {
 		config.AcceptsMachine = func(memberset.Index, uint64) bool { return true }

@@ -413,6 +413,7 @@ Each entry by its file, whose name starts with the ID or the area. [Known issues
 - [tcore-01-transfer-reads-too-early](tcore-01-transfer-reads-too-early.md): tcore-01, tcore-02: a transfer lost a label, and denied its own removal
 - [tcore-03-result-of-a-refused-machine](tcore-03-result-of-a-refused-machine.md): tcore-03: the result of a refused machine counted for the bound robot
 - [tcore-06-positions-that-outlive-their-premise](tcore-06-positions-that-outlive-their-premise.md): A position counted beyond what it could state (tcore-06, 07)
+- [tdoor-01-lease-after-a-refusal](tdoor-01-lease-after-a-refusal.md): A robot that refused a closure still got a lease while a commit was slow (tdoor-01, 02)
 - [tops-01-manual-conversion](tops-01-manual-conversion.md): The manual upgrade lost settings and entries
 - [tops-02-restore-discards-its-roster](tops-02-restore-discards-its-roster.md): A second restore discarded the roster of its backup
 - [tops-04-overlooked-lost-devices](tops-04-overlooked-lost-devices.md): A resume overlooked lost robots

@@ -188,7 +188,7 @@ func TestExportHasEveryLastingFieldOfTheZones(t *testing.T) {
 	expected.Unpublished, expected.NextBroadcastAt, expected.RosterVersion, expected.IsMarkerDue = nil, 0, 0, false
 	expected.Unnamed, expected.RecipientsMark, expected.ZonesOnlyMark, expected.Zones[0].ClosedMark = nil, 0, 0, 1
 	expected.Awaited, expected.PacedUntil = nil, 0
-	expected.Lacking, expected.OverdueAt, expected.LongerLimitAt = nil, 0, 0
+	expected.Lacking, expected.OverdueAt, expected.OverdueMark, expected.OutageMark, expected.LongerLimitAt = nil, 0, 0, 0, 0
 	robot := &expected.Robots[0]
 	robot.ShorterLimit = 0
 	robot.FirstSequence, robot.Confirmed, robot.IsGuaranteeSuspended, robot.GuaranteeIncarnation = 0, [2]uint64{}, false, 0

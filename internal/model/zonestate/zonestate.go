@@ -22,7 +22,7 @@ const (
 	// identity.Capabilities.HasStatusLimit, a permit can outlast DefaultMaxStaleness by that much.
 	StatusValidity = time.Second
 	// RefusalTimeout is how long after a payload was published a relay gives no later age to a robot that has refused it.
-	// The ledger revokes that robot's lease after DefaultMaxStaleness at the latest, and the rest is for that commit.
+	// The ledger revokes that robot's lease after DefaultMaxStaleness at the latest, and confirms no age this late before that commit.
 	RefusalTimeout = DefaultMaxStaleness + time.Second
 	// MaxPayloadBytes bounds the payload of one closure or reopening.
 	MaxPayloadBytes = 16 << 10

@@ -43,6 +43,12 @@ func (v *siteView) acceptsMachine(index memberset.Index, machineID uint64) bool 
 	return member == nil || member.AcceptsMachine(machineID)
 }
 
+func (v *siteView) declaresZoneState(index memberset.Index) bool {
+	site := v.replicator.config.Directory.Get(v.site)
+	member := site.GetMember(index)
+	return member != nil && site.Settings.Classes[member.Class].ZoneState
+}
+
 // AcquireServer returns the server for the devices of site, which is kept until ReleaseServer.
 func (r *Replicator) AcquireServer(now monotonic.Time, site string) *relay.Server {
 	view := r.findView(site)
@@ -62,7 +68,7 @@ func (r *Replicator) AcquireServer(now monotonic.Time, site string) *relay.Serve
 			Site: site, Payloads: r.config.Payloads, Upstream: view, MaxPrefetchBytes: maxPrefetchBytes, StoresSummaries: true,
 			ReportPositions: r.config.Ledgers.OpenPositionReporter(site), ReportResults: r.config.Ledgers.ReportResults,
 			IsDuplicate: func(member memberset.Index) bool { return r.config.Directory.Get(site).Duplicates.Contains(member) },
-			GetRoster:   getRoster, GetFingerprint: view.getFingerprint, AcceptsMachine: view.acceptsMachine,
+			GetRoster:   getRoster, GetFingerprint: view.getFingerprint, AcceptsMachine: view.acceptsMachine, DeclaresZoneState: view.declaresZoneState,
 		})
 		for _, summary := range r.listSummaryCopies(site) {
 			view.server.AdoptSummary(now, summary)

@@ -11,7 +11,7 @@ const maxNamedSiteCount = 8;
 const unknown = "unknown";
 
 const leaseTexts = {
-  withheld: "withheld: the site is held, or it has not caught up",
+  withheld: "withheld: the site is held, or it is immobilized, lacks a closure or has not caught up",
   suspended: "suspended: it has been silent",
   unapproved: "none until it is approved",
   awaiting_key: "none until its earlier start is silent",

@@ -65,6 +65,7 @@ func (s *ZoneRegistry) RestartWaits(mayHaveLease func(memberset.Index) bool) {
 		member.Permit = member.Permit.DeleteStoppedPeriods(&s.Commits)
 	}
 	lostAt := s.Commits.RestartWaits()
+	s.Zones.OutageMark = lostAt
 	for i := range s.Members.States {
 		if index := memberset.Index(i); mayHaveLease(index) {
 			s.AssumeLostLeases(index, lostAt)

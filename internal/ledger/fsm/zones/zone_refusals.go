@@ -1,6 +1,9 @@
 package zones
 
 import (
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
@@ -75,11 +78,24 @@ func (s *ZoneRegistry) acceptsPayload(index memberset.Index, payload *PublishedP
 // the lease before its commit, so the same holds once a payload is overdue. That stops no robot: without the payload it
 // is stale by then. Relays cover the time before, see zonestate.RefusalTimeout.
 
-// updateLackingRobots computes Lacking and OverdueAt, and returns the robots that have entered or left the set.
+// refusalMargin keeps GetOverdueLimit before the end of a relay's wait, whose clock has another rate.
+const refusalMargin = 100 * time.Millisecond
+
+// GetOverdueLimit returns the latest age, on this replica's clock, that a leader may confirm, or monotonic.Never. A relay
+// gives a lease to a robot that has refused a payload once its age is zonestate.RefusalTimeout later, so the revocation
+// must be in the feed by then, however slow its commit is.
+func (s *ZoneRegistry) GetOverdueLimit() monotonic.Time {
+	if s.Zones.OverdueAt == 0 {
+		return monotonic.Never
+	}
+	return s.Commits.GetCommitTime(s.Zones.OverdueMark).Add(zonestate.RefusalTimeout - refusalMargin)
+}
+
+// updateLackingRobots computes Lacking, OverdueAt and OverdueMark, and returns the robots that have entered or left the set.
 func (s *ZoneRegistry) updateLackingRobots() (changed memberset.Set) {
 	t := &s.Zones
 	var lacking, robots memberset.Set
-	if t.OverdueAt = 0; len(t.Zones) > 0 {
+	if t.OverdueAt, t.OverdueMark = 0, 0; len(t.Zones) > 0 {
 		robots = s.SelectRobots().Intersection(s.Own.Index.Live()).Difference(s.selectStateReaders())
 	}
 	for i := 0; i < len(t.Zones) && !robots.IsEmpty(); i++ {
@@ -104,9 +120,12 @@ func (s *ZoneRegistry) selectLackingRobots(z *Zone, robots memberset.Set) (lacki
 	}
 	for payload := range z.allPayloads {
 		candidates := robots
-		if remaining := zonestate.DefaultMaxStaleness - s.Commits.GetMinAge(payload.AddedMark); remaining > 0 {
+		remaining := zonestate.DefaultMaxStaleness - s.Commits.GetMinAge(payload.AddedMark)
+		if remaining > 0 && payload.AddedMark > s.Zones.OutageMark {
 			candidates = robots.Intersection(payload.Refusers)
-			s.Zones.OverdueAt = selectEarlierTime(s.Zones.OverdueAt, s.Stamp.Lower+ledgertime.Lower(remaining))
+			if t := &s.Zones; t.OverdueAt == 0 || payload.AddedMark < t.OverdueMark {
+				t.OverdueAt, t.OverdueMark = s.Stamp.Lower+ledgertime.Lower(remaining), payload.AddedMark
+			}
 		}
 		for index := range candidates.All() {
 			if s.acceptsPayload(index, payload) {

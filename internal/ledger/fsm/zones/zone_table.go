@@ -52,6 +52,10 @@ type ZoneTable struct {
 	// OverdueAt is when Lacking may next grow by itself, and LongerLimitAt when a ShorterLimit may next end. 0 means never.
 	OverdueAt     ledgertime.Lower `cbor:"43,keyasint,omitempty"`
 	LongerLimitAt ledgertime.Lower `cbor:"44,keyasint,omitempty"`
+	// OverdueMark is the AddedMark of the payload that becomes overdue at OverdueAt.
+	OverdueMark permit.Mark `cbor:"45,keyasint,omitempty"`
+	// OutageMark is that of the last RestartWaits. An earlier payload is overdue, since a relay may have counted the outage.
+	OutageMark permit.Mark `cbor:"46,keyasint,omitempty"`
 
 	// Urgent has the members in the zones that the command in progress has changed.
 	Urgent memberset.Set `cbor:"-"`

@@ -1,0 +1,39 @@
+# Model review of permits, leases and clearance
+
+A model that wrote none of [the change](../decisions/ended-permits.md) tested it on real processes, fixed [two false clearances](../bugs/tdoor-01-lease-after-a-refusal.md), and read the changed checks.
+
+## What held
+
+| Test | Result |
+|---|---|
+| Random kills, pauses, partitions, cold starts, immobilizations and late refusals. The robots were of this release and all four earlier ones, and C leaves, with and without `zone_state`. | 5 runs of 150 s, the last two with the first fix: 190 steps of faults and 4,941 clear answers. No robot had a permit that contradicts one, and none stayed without a lease. |
+| A robot with a permit of 40 s is cut off. It keeps its limit, loses it, is removed, is parked, or is replaced by a start with a shorter one. A cold start or an upgrade from 0.4.0 follows. | In all 10 cases the zone was clear only after the permit. So it was in three cases with a recovery, whose own wait is longer. |
+| `ready` of a leaf and of a robot that is a relay | False during an immobilization, and true after its deadline or a cold start. An idle node reported no `problem` in 10 s. |
+| `Kernwick-Statement-Age` | Four invalid values got 400. A move within the age stood beside the report. 40 consecutive moves and 20 immobilizations had no false conflict. A ledger of 0.4.0 accepts a forwarded report that has it. |
+| A zone state with the key `content_type` | Robots of 0.2.0 to 0.4.0 and the C leaf stay current. Released nodes still show one type for equal bytes. |
+| `kernwick demo` and the quick start | Both exit with 0 |
+| The six new tests for record-08, tclients-11 and `reports_position` in a transfer | Each fails when its fix is reverted |
+
+## Changed checks
+
+None had to be restored.
+
+| Check | Verdict |
+|---|---|
+| `TestLongerLimitIsNotSentToASuspendedRobotAndTakesBackNoClearance` | Same fault. It asserts the new rule, and also the state that was sent. |
+| The first door model lengthens no limit of a blocked robot, and lacks one planted defect | Narrower, but the rule that it checked is replaced, and the second model has those steps |
+| The tests of package `permit` | The property is stricter: it also changes the limits |
+| The test cluster registers `HasStatusLimit` | As strict. Another test has the longer wait. |
+| `TestFormerLeaseLastsForTheLongestMaxStalenessAlsoInASnapshot` applies one more command | Same fault and exact value |
+| `TestBareNameOfATransferredRobotIsAmbiguous` waits for its clearance | Needed by the rule. Its subject is the name. |
+| `TestZoneDeclaredAfterItsClosureCanBecomeClear`; the state-gap test, which is no longer an expected failure | Stricter |
+| New anchors in `lab/mutation` | Each plants the same defect |
+| The import tests ignore `Lacking`, `OverdueAt`, `LongerLimitAt`, `ShorterLimit`, `IsAmbiguous` and `HasStatusLimit` (not listed by the author) | Each is computed again, or its loss lengthens a wait. The reviewer's own fix adds `OverdueMark` and `OutageMark`. |
+| The inbox's payloads have their zone as the subject | As the ledger sends them |
+| The fault check precedes its immobilizations with longer ones | A changed workload, without which the rule would have no case. The drawn statements remain. |
+
+## What remains
+
+- A relay of 0.4.0 does not withhold the lease after a refusal. Until the ledger has committed the refusal or the payload is overdue, a robot can get one there. The upgrade's runbook replaces the relays, but not a fallback gateway of another site. This was read, not run.
+- A voter that restarts and becomes the leader without a cold start can date a recent payload late, and so confirm ages that end a relay's wait before the revocation. A refusal in that time gives a lease until it is committed. This was read, not run.
+- An immobilization that is stated in the 3 to 4 s in which a restarted robot awaits its key ends with the grant, as documented. The door then blocks again, and the operator must repeat it.
