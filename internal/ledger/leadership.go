@@ -71,6 +71,7 @@ type leadership struct {
 	payloadStoreFailedAt map[string]monotonic.Time
 	locks                lockMonitor
 	registrations        heldRegistrations
+	memberChanges        memberChangeQueue
 	distributor          *distribution.Distributor
 }
 
@@ -122,6 +123,7 @@ func (r *Replica) stepDown() {
 	failWatches(ended.deferredWatches.takeAll(), err)
 	r.endExclusions(ended, err)
 	ended.registrations.endAll(err)
+	ended.memberChanges.endAll(err)
 	for _, watch := range ended.challengeWatches {
 		watch.SendError(err)
 	}
@@ -219,6 +221,7 @@ func (r *Replica) advanceLeadership(now monotonic.Time) monotonic.Time {
 			r.proposeEpoch(now)
 		}
 	}
+	r.proposeMemberChanges(now)
 	lead.uptime.recordTurn(now)
 	if r.auditLog.IsBacklogged() {
 		lead.admission.ObserveSaturation(now)

@@ -85,7 +85,7 @@ func (s submission) submitRegister(r *protocol.Register) *protocol.Error {
 }
 
 func (s submission) submitEnroll(e *protocol.Enroll) *protocol.Error {
-	return s.proposeRequest(func(now monotonic.Time, response *protocol.Response) {
+	return s.enqueueMemberChange(func(now monotonic.Time, response *protocol.Response) {
 		if members := s.describeEnrolledMembers(now, []protocol.Enroll{*e}); len(members) > 0 {
 			response.Member = &members[0]
 		} else {

@@ -174,7 +174,7 @@ func (s submission) submitOperation() *protocol.Error { //nolint:gocyclo // One 
 	case *protocol.Immobilize:
 		return s.proposeMemberChange(operation.Name)
 	case *protocol.SetLabels:
-		return s.proposeMemberChange(operation.Name)
+		return s.enqueueMemberChange(s.makeMemberWriter(operation.Name))
 	case *protocol.Enroll:
 		return s.submitEnroll(operation)
 	case *protocol.Remove:

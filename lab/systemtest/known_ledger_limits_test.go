@@ -82,9 +82,20 @@ func TestCloseDoesNotWaitForLabelChanges(t *testing.T) {
 	f := startFleet(t, fleetOptions{discardsLog: true})
 	batch := &protocol.EnrollBatch{Members: buildScanners(0, callsPerBurst)}
 	f.mustCall("s00", protocol.Request{Operation: batch})
-	knownbug.ExpectFailure(t, "limits-06", f.findUnpacedBurst(f.findLeader("s00"), func(index int) protocol.Operation {
+	requireNoError(t, f.findUnpacedBurst(f.findLeader("s00"), func(index int) protocol.Operation {
 		return &protocol.SetLabels{Name: batch.Members[index].Name, Set: map[string]string{"shift": "night"}}
 	}))
+}
+
+func TestCloseDoesNotWaitForEnrollments(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{discardsLog: true})
+	members := buildScanners(0, callsPerBurst)
+	requireNoError(t, f.findUnpacedBurst(f.findLeader("s00"), func(index int) protocol.Operation { return &members[index] }))
+	f.Run(settleTimeout)
+	for _, name := range []string{members[0].Name, members[callsPerBurst-1].Name} {
+		f.mustCall("s00", protocol.Request{Operation: &protocol.SetLabels{Name: name, Set: map[string]string{"shift": "night"}}})
+	}
 }
 
 func buildScanners(firstNumber, count int) (members []protocol.Enroll) {
