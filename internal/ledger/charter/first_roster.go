@@ -1,8 +1,10 @@
 package charter
 
 import (
+	"maps"
 	"slices"
 
+	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
@@ -19,18 +21,18 @@ func (c *Charter) BuildRoster(logged *roster.Roster) *roster.Roster {
 	next := previous.CloneNextVersion()
 	switch {
 	case previous == logged && c.Roster.Version > logged.Version:
+		// A removal frees the name for a later enrollment.
+		next.ApplyRemovals(roster.Removals{Members: c.Removals.Members})
 		addLaterMembers(next, c.Roster)
 		addZonesAndRobotClasses(next, c.Roster)
+		weakenStopGuarantees(next, c.Roster)
 	case logged != nil && previous.History() != logged.History():
 		addZonesAndRobotClasses(next, logged)
+		weakenStopGuarantees(next, logged)
 	}
 	next.Version, next.HistoryID = c.History.Number.BaseRosterVersion(), c.History.ID
 	if _, changeCount := countChanges(previous); c.Kind != Start {
 		next.Version += changeCount << inheritedCountShift
-	}
-	next.Voters = nil
-	for _, voter := range c.Voters {
-		next.Voters = append(next.Voters, voter.Member)
 	}
 	if c.Kind != Start && c.Continuity != ContinuityComplete {
 		memberCount := max(len(next.Members), len(c.Roster.Members)) + skippedIndexCount
@@ -40,11 +42,12 @@ func (c *Charter) BuildRoster(logged *roster.Roster) *roster.Roster {
 		// The lost entries may have switched lapsing on.
 		next.Settings.PositionsNeverLapse = false
 	}
-	// A voter that only c.Roster has enrolled needs its own entry, or nobody could reach it.
+	next.Voters = nil
 	for _, voter := range c.Voters {
-		if index := voter.Member.Index; voter.Member.Site == next.Site && int(index) < len(next.Members) && next.Members[index].Name == "" {
-			next.Members[index] = c.Roster.Members[index]
+		if voter.Member.Site == next.Site {
+			enrollVoter(next, voter.Member.Index, &c.Roster.Members[voter.Member.Index])
 		}
+		next.Voters = append(next.Voters, voter.Member)
 	}
 	next.ApplyBindings(c.Bindings)
 	next.ApplyRemovals(c.Removals)
@@ -109,4 +112,37 @@ func addZonesAndRobotClasses(next, other *roster.Roster) {
 	if added := listMissing(other.Settings.RobotClasses, next.Settings.RobotClasses); len(added) > 0 {
 		next.Settings.RobotClasses = slices.Sorted(slices.Values(append(added, next.Settings.RobotClasses...)))
 	}
+}
+
+// weakenStopGuarantees leaves next no guarantee that other may have lengthened or withdrawn. Each withdrawal sets FormerStopTime.
+func weakenStopGuarantees(next, other *roster.Roster) {
+	previous := next.Settings
+	next.Settings.Classes = maps.Clone(previous.Classes)
+	for name, class := range previous.Classes {
+		switch own, rival := class.StopGuarantee, other.Settings.Classes[name].StopGuarantee; {
+		case own != nil && rival != nil:
+			class.StopGuarantee = &roster.StopGuarantee{
+				MaxStaleness: max(own.MaxStaleness, rival.MaxStaleness), BrakingTime: max(own.BrakingTime, rival.BrakingTime),
+			}
+			if class.Validate() != nil {
+				class.StopGuarantee = nil
+			}
+		case other.FormerStopTime > 0:
+			class.StopGuarantee = nil
+		}
+		next.Settings.Classes[name] = class
+	}
+	next.FormerStopTime = max(next.FormerStopTime, previous.FindShortenedStopTime(&next.Settings))
+}
+
+// enrollVoter adds a voter that only the charter's roster has, or nobody could reach it. Its certificate fixes its index,
+// so a gateway refuses an import that has assigned that. The voter replaces another enrollment of its name.
+func enrollVoter(next *roster.Roster, index memberset.Index, voter *roster.Member) {
+	if occupant := next.GetMember(index); occupant == nil || occupant.Name != "" {
+		return
+	}
+	if namesake, found := next.Find(voter.Name); found {
+		next.Members[namesake].Removed = true
+	}
+	next.Members[index] = *voter
 }

@@ -4,13 +4,16 @@ import (
 	"bufio"
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
+	"slices"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/ledger/export"
 	"github.com/kernwick/kernwick/internal/ledger/offline"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
+	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/storage/payload"
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
@@ -79,10 +82,24 @@ func (r *Router) startImport(session *transferSession, settings protocol.Transfe
 			return errors.New("the export belongs to another fleet that has a site with this name")
 		}
 		needed = summary.ListLackedPayloads()
-		return nil
+		return checkOwnEnrollment(r.config.Self, &summary.Roster)
 	}, func(err *protocol.Error) {
 		session.imported.isDone, session.imported.err, session.needed = true, err, needed
 	})
+}
+
+// checkOwnEnrollment refuses an imported roster in which this gateway could not keep the index of its certificate.
+func checkOwnEnrollment(self *identity.Certificate, imported *export.Roster) error {
+	if self.Site != imported.Site || int(self.Index) >= len(imported.Members) {
+		return nil
+	}
+	occupant := &imported.Members[self.Index]
+	hasLaterNamesake := slices.ContainsFunc(imported.Members[self.Index:], func(member export.Enrollment) bool { return member.Name == self.Name })
+	if occupant.PublicKey == self.PublicKey || occupant.Name == "" && !hasLaterNamesake {
+		return nil
+	}
+	return fmt.Errorf("the export assigns its index %d or its name to another member, so it could not vote; "+
+		"stop it, and repeat the command with the gateways that the export has", self.Index)
 }
 
 func (r *Router) pinForTransfer(session *transferSession, reference export.PayloadReference) *payload.Blob {
