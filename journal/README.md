@@ -197,4 +197,5 @@ These replace the mechanisms that the entries marked *superseded* describe.
 - [Model review of names, resends, approvals and relay lists](reviews/names-and-resends.md)
 - [Do the earlier finds stay fixed in 0.4.0?](reviews/release-earlier-finds.md)
 - [Model review of permits, leases and clearance](reviews/door-0.5.0.md)
+- [Model review of recoveries, restores and the upgrade from 0.4.0](reviews/recovery-0.5.0.md)
 - [Model review of revocations, retirements, restores and token scopes](reviews/trust-0.5.0.md)

@@ -432,6 +432,7 @@ Each entry by its file, whose name starts with the ID or the area. [Known issues
 - [trust-token-scopes](trust-token-scopes.md): Tokens reached beyond their senders and sites (operator-12, clients-12)
 - [trust-two-rotations](trust-two-rotations.md): Two rotations split the fleet for good (operator-08)
 - [trust-unrecorded-former-tokens](trust-unrecorded-former-tokens.md): Tokens that were used at once ended with their root (operator-01)
+- [trecovery-01-second-restore](trecovery-01-second-restore.md): A second restore revived a stop guarantee, dropped a member, or gave a vote to a device
 - [ttrust-01-transfer-skips-approval](ttrust-01-transfer-skips-approval.md): A transfer dropped the need for an approval (ttrust-01)
 - [ttrust-02-restore-with-offline-key](ttrust-02-restore-with-offline-key.md): With the key offline, a restore left gateways on a retired root (ttrust-02)
 - [ttrust-03-selectors-of-artifacts](ttrust-03-selectors-of-artifacts.md): Assignments and rollouts showed other sites' names (ttrust-03)
