@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -220,6 +221,67 @@ func TestLeaderConfirmsNoAgeBeyondTheRefusalTimeoutBeforeItHasRevokedTheLease(t 
 	}
 	c.waitUntil("the confirmed age advances", func() bool { return leader.replica.CurrentAt() >= refusalEnd })
 	c.expectLeaseBlocks(ledgertest.Robot1, feed.Parked)
+}
+
+func TestNewLeaderConfirmsNoAgeBeyondTheRefusalTimeoutBeforeItHasRevokedTheLease(t *testing.T) {
+	for name, delayFollowers := range map[string]func(c *testCluster, followers []*testNode){
+		"followers replay the closure": func(c *testCluster, followers []*testNode) {
+			c.runFor(600 * time.Millisecond)
+			for _, node := range followers {
+				node.cutPower()
+				node.startReplica()
+				c.runFor(300 * time.Millisecond)
+			}
+		},
+		"election precedes the closure's date": func(c *testCluster, followers []*testNode) {
+			for _, node := range followers {
+				node.isIsolated, node.events = true, nil
+			}
+			c.runFor(1500 * time.Millisecond)
+			for _, node := range followers {
+				node.isIsolated = false
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newZoneCluster(t, roster.ClassSettings{})
+			formerLeader := c.waitForLeader()
+			epoch := formerLeader.replica.state.Epoch
+			c.closeZone("door", "closed")
+			refusalEnd := c.now.Add(zonestate.RefusalTimeout)
+			delayFollowers(c, slices.DeleteFunc(slices.Clone(c.nodes), func(n *testNode) bool { return n == formerLeader }))
+			formerLeader.cutPower()
+			leader := c.waitForLeader()
+			ledgertest.ExpectEqual(t, "epoch, which a cold start changes", epoch, leader.replica.state.Epoch)
+			c.waitUntil("the confirmed age ends a relay's wait", func() bool {
+				// The stall delays the command that is due DefaultMaxStaleness after the closure.
+				remaining := refusalEnd.Sub(c.now)
+				for _, node := range c.nodes {
+					node.isDiskStalled = -500*time.Millisecond < remaining && remaining < 1100*time.Millisecond
+				}
+				return leader.replica.CurrentAt() >= refusalEnd.Add(leader.origin)
+			})
+			c.expectLeaseBlocks(ledgertest.Robot1, feed.Parked)
+		})
+	}
+}
+
+func TestLeaderChangeRevokesOnlyTheLeasesOfRobotsWithoutAReceiptAndUntilItArrives(t *testing.T) {
+	c := newZoneCluster(t, roster.ClassSettings{})
+	c.closeZone("door", "closed")
+	c.confirmLatestMessage(payloadSender, 1, ledgertest.Robot3)
+	c.runFor(500 * time.Millisecond)
+	c.waitForLeader().cutPower()
+	leader := c.waitForLeader()
+	c.waitUntil("the group confirms the new leader", func() bool { return leader.replica.group.CurrentAt() != 0 })
+	c.runFor(10 * time.Millisecond)
+	if leader.replica.CurrentAt() == 0 {
+		t.Error("CurrentAt is 0 one commit after the group has confirmed the leader")
+	}
+	c.expectLeaseBlocks(ledgertest.Robot3, 0)
+	c.expectLeaseBlocks(ledgertest.Robot1, feed.Parked)
+	c.confirmLatestMessage(payloadSender, 1, ledgertest.Robot1)
+	c.expectLeaseBlocks(ledgertest.Robot1, 0)
 }
 
 func TestColdStartMakesEveryUnconfirmedPayloadOverdue(t *testing.T) {

@@ -237,7 +237,7 @@ func (r *Replica) IsLeader() bool {
 
 // CurrentAt returns an instant such that the feeds hold everything that was committed before it, or 0 unless IsLeader.
 func (r *Replica) CurrentAt() monotonic.Time {
-	if !r.IsLeader() {
+	if !r.IsLeader() || r.state.HasInheritedPayload(r.clock.GetClockID()) {
 		return 0
 	}
 	return min(r.getZonesPublishedAt(r.group.CurrentAt()), r.state.GetOverdueLimit())

@@ -13,7 +13,7 @@ func (r *Replica) proposeTick(now monotonic.Time) monotonic.Time {
 	lead := r.leadership
 	isUrgent := r.awaitsFirstCommand() || r.clock.IsGapPending(&r.state.Stamp) || len(r.state.History.Freezes.Unproven) > 0
 	needsDate := r.state.Commits.HasUndated()
-	isUrgent = isUrgent || needsDate && lead.locks.hasWaitingStart
+	isUrgent = isUrgent || r.state.HasInheritedPayload(r.clock.GetClockID()) || needsDate && lead.locks.hasWaitingStart
 	termsAt := r.computeNextTermsTime(now)
 	isIdle := r.state.CountMessages() == 0 && r.state.Zones.Unpublished == nil && !r.state.Phase.Hold.IsWaiting && termsAt == ledgertime.NeverDue
 	if lead.isTickInFlight || isIdle && !needsDate && !isUrgent {

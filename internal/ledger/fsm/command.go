@@ -121,8 +121,11 @@ func (s *State) ApplyCommand(c *Command) (outcome Result) { //nolint:gocyclo // 
 	if s.HasEpoch() {
 		s.Tickets.CountCommand(s.GetMessageEpoch())
 	}
-	if c.Stamp.ClockID != previous.ClockID && c.Stamp.FollowsGap {
-		s.LapseDeadlines()
+	if c.Stamp.ClockID != previous.ClockID {
+		s.MarkPayloadsOverdue()
+		if c.Stamp.FollowsGap {
+			s.LapseDeadlines()
+		}
 	}
 	s.StartRetention(c.Stamp.LastNumber)
 	s.History.Freezes.MarkProven(c.AppliedFreezeCount)

@@ -91,6 +91,15 @@ func (s *ZoneRegistry) GetOverdueLimit() monotonic.Time {
 	return s.Commits.GetCommitTime(s.Zones.OverdueMark).Add(zonestate.RefusalTimeout - refusalMargin)
 }
 
+// MarkPayloadsOverdue precedes the first command of each leader. That leader may have applied or dated a payload long
+// after the relays got it, as after a restart, a pause or a slow election, so GetOverdueLimit holds only for its own payloads.
+func (s *ZoneRegistry) MarkPayloadsOverdue() { s.Zones.OutageMark = s.Commits.Last }
+
+// HasInheritedPayload reports whether a payload becomes overdue with the first command that has clockID in its stamp.
+func (s *ZoneRegistry) HasInheritedPayload(clockID uint64) bool {
+	return s.Zones.OverdueAt != 0 && s.Stamp.ClockID != clockID
+}
+
 // updateLackingRobots computes Lacking, OverdueAt and OverdueMark, and returns the robots that have entered or left the set.
 func (s *ZoneRegistry) updateLackingRobots() (changed memberset.Set) {
 	t := &s.Zones

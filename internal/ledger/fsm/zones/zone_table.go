@@ -54,7 +54,7 @@ type ZoneTable struct {
 	LongerLimitAt ledgertime.Lower `cbor:"44,keyasint,omitempty"`
 	// OverdueMark is the AddedMark of the payload that becomes overdue at OverdueAt.
 	OverdueMark permit.Mark `cbor:"45,keyasint,omitempty"`
-	// OutageMark is that of the last RestartWaits. An earlier payload is overdue, since a relay may have counted the outage.
+	// OutageMark is the last one at a RestartWaits or a change of leader. A payload up to it is overdue, since a relay may have counted the outage.
 	OutageMark permit.Mark `cbor:"46,keyasint,omitempty"`
 
 	// Urgent has the members in the zones that the command in progress has changed.
