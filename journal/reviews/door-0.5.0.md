@@ -32,8 +32,10 @@ None had to be restored.
 | The inbox's payloads have their zone as the subject | As the ledger sends them |
 | The fault check precedes its immobilizations with longer ones | A changed workload, without which the rule would have no case. The drawn statements remain. |
 
+A second model read the reviewer's fix and its two changed checks. The relay's test keeps both former cases and adds two. The import test ignores `OverdueMark`, which each command computes, and `OutageMark`, which the first epoch sets.
+It found no needless stop by reading, and reproduced and fixed [a hole at a change of leader](../bugs/tdoor-01-lease-after-a-refusal.md#a-new-leader-dated-the-payload-late).
+
 ## What remains
 
-- A relay of 0.4.0 does not withhold the lease after a refusal. Until the ledger has committed the refusal or the payload is overdue, a robot can get one there. The upgrade's runbook replaces the relays, but not a fallback gateway of another site. This was read, not run.
-- A voter that restarts and becomes the leader without a cold start can date a recent payload late, and so confirm ages that end a relay's wait before the revocation. A refusal in that time gives a lease until it is committed. This was read, not run.
+- A relay of 0.4.0 does not withhold the lease after a refusal. Until the ledger has committed the refusal or the payload is overdue, a robot can get one there. The upgrade's runbook now has the operator upgrade or block a fallback gateway of another site too (released-relay in the known issues). This was read, not run, and has no test or attempted fix.
 - An immobilization that is stated in the 3 to 4 s in which a restarted robot awaits its key ends with the grant, as documented. The door then blocks again, and the operator must repeat it.
