@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"reflect"
 	"sync/atomic"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -147,6 +148,20 @@ func TestCloseThatAProxyWouldRefuseForItsSizeDoesNotBlockItsHolder(t *testing.T)
 		}
 		if _, err := client.CloseZone(t.Context(), Closure{Site: "s00", Zone: "z01", Holder: "door"}); err != nil {
 			t.Errorf("the next close failed: %v", err)
+		}
+	})
+}
+
+func TestZoneChangeThatAProxyMightRefuseForItsSizeIsNotSent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := withLastingTicket(startVirtualGateways(t, respondAsProxy(http.StatusRequestURITooLong, "")))
+		text := strings.Repeat("x", 9000)
+		for parameter, release := range map[string]Release{"closure_id": {ClosureID: text}, "Content-Type": {ClosureID: "c1", ContentType: text}} {
+			release.Site, release.Zone, release.Holder = "s00", "z01", "door"
+			err := client.ReleaseZone(t.Context(), release)
+			if problem, found := errors.AsType[*Problem](err); !found || problem.Parameter != parameter || errors.Is(err, ErrOutcomeUnknown) {
+				t.Errorf("error is %.200v, expected a rejection of %s", err, parameter)
+			}
 		}
 	})
 }

@@ -13,7 +13,7 @@ import (
 // CloseZone returns once the closure is committed. It stands until ReleaseZone. After ErrOutcomeUnknown, the
 // next change of that holder and zone first cancels this one, so that a delayed copy cannot take effect after it.
 func (c *Client) CloseZone(ctx context.Context, closure Closure) (*ClosureResult, error) {
-	if err := checkZoneChange(closure.Reason, closure.Payload); err != nil {
+	if err := checkZoneChange("reason", closure.Reason, closure.ContentType, closure.Payload); err != nil {
 		return nil, err
 	}
 	path := buildClosurePath(closure.Site, closure.Zone, closure.Holder)
@@ -25,7 +25,7 @@ func (c *Client) CloseZone(ctx context.Context, closure Closure) (*ClosureResult
 // ReleaseZone returns once the release is committed. It fails with status 412 unless release.ClosureID is the holder's latest.
 // After ErrOutcomeUnknown, an equal call on the same Client returns the outcome of the earlier one.
 func (c *Client) ReleaseZone(ctx context.Context, release Release) error {
-	if err := checkZoneChange("", release.Payload); err != nil {
+	if err := checkZoneChange("closure_id", release.ClosureID, release.ContentType, release.Payload); err != nil {
 		return err
 	}
 	path := buildClosurePath(release.Site, release.Zone, release.Holder)
@@ -92,19 +92,21 @@ func lapseZones(latest *ZoneStates) *ZoneStates {
 	return lapsed
 }
 
-// maxSentReasonBytes exceeds the limit of a ledger, and in a URL stays below the usual limit of a proxy.
-const maxSentReasonBytes = 2 << 10
+// maxSentTextBytes exceeds the limits of a ledger, and in a URL or a header stays below the usual limit of a proxy.
+const maxSentTextBytes = 2 << 10
 
 // checkZoneChange rejects, unsent, what a proxy might refuse for its size. The outcome would be unknown, and
 // the proxy would refuse the cancellation too, which every later change of that holder and zone waits for.
-func checkZoneChange(reason string, payload []byte) error {
+func checkZoneChange(queryName, queryValue, contentType string, payload []byte) error {
 	newProblem := func(status int, parameter string, size, limit int) error {
 		detail := fmt.Sprintf("%s of %d bytes exceeds %d bytes", parameter, size, limit)
 		return &Problem{Status: status, Title: http.StatusText(status), Detail: detail, Parameter: parameter, Final: true}
 	}
 	switch {
-	case len(reason) > maxSentReasonBytes:
-		return newProblem(http.StatusUnprocessableEntity, "reason", len(reason), maxSentReasonBytes)
+	case len(queryValue) > maxSentTextBytes:
+		return newProblem(http.StatusUnprocessableEntity, queryName, len(queryValue), maxSentTextBytes)
+	case len(contentType) > maxSentTextBytes:
+		return newProblem(http.StatusUnprocessableEntity, "Content-Type", len(contentType), maxSentTextBytes)
 	case len(payload) > MaxZonePayloadBytes:
 		return newProblem(http.StatusRequestEntityTooLarge, "payload", len(payload), MaxZonePayloadBytes)
 	}

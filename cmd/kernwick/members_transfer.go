@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"net/http"
 	"net/netip"
 	"slices"
 	"strings"
@@ -58,8 +59,7 @@ func (o *issuerOptions) transferMember(api *connection, name string, transfer cl
 	if err != nil {
 		return err
 	}
-	transfer.UnlessRemoved = !origin.Removed
-	result, err := api.TransferMember(api.command.Context(), origin.Site+"/"+origin.Name, transfer)
+	result, err := requestTransfer(api, origin, transfer)
 	if err != nil {
 		return err
 	}
@@ -84,6 +84,18 @@ func (o *issuerOptions) transferMember(api *connection, name string, transfer cl
 		text += ", append " + fleet.TransferFileName + " to the " + config.CredentialsFileName + " that has its key"
 	}
 	return printSentence(&api.printer, result, text+", empty its data directory and start it.")
+}
+
+// requestTransfer omits unless_removed for a gateway that rejects it, as one of 0.4.0 does until its site is upgraded.
+func requestTransfer(api *connection, origin roster.LocatedMember, transfer client.Transfer) (*client.Member, error) {
+	ctx, name := api.command.Context(), origin.Site+"/"+origin.Name
+	transfer.UnlessRemoved = !origin.Removed
+	result, err := api.TransferMember(ctx, name, transfer)
+	if client.GetStatusCode(err) == http.StatusBadRequest && strings.Contains(err.Error(), `unknown field "unless_removed"`) {
+		transfer.UnlessRemoved = false
+		return api.TransferMember(ctx, name, transfer)
+	}
+	return result, err
 }
 
 // findTransferOrigin returns the member that text names outside destination. A removed member needs the

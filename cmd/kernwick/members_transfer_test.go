@@ -1,7 +1,13 @@
 package main
 
 import (
+	"bytes"
 	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -146,4 +152,24 @@ func TestTransferChangesNothingIfTheDestinationIsUnsuitable(t *testing.T) {
 	o.StopNode("s01-gateway-0001")
 	o.runCommand(transfer+" --timeout 2s", cli.ExitCodeError)
 	o.checkMemberCount("site=s00,name="+name, 1)
+}
+
+func TestTransferWorksThroughAGatewayOfTheLastRelease(t *testing.T) {
+	o := startOperator(t)
+	gatewayURL, err := url.Parse(o.URLs[0])
+	o.requireNoError(err)
+	proxy := httputil.NewSingleHostReverseProxy(gatewayURL)
+	released := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		if request.Body = io.NopCloser(bytes.NewReader(body)); !bytes.Contains(body, []byte("unless_removed")) {
+			proxy.ServeHTTP(writer, request)
+			return
+		}
+		writer.Header().Set(client.AnswerToHeader, request.Header.Get(client.RequestIDHeader))
+		writer.Header().Set("Content-Type", "application/problem+json")
+		writer.WriteHeader(http.StatusBadRequest)
+		_, _ = io.WriteString(writer, `{"status": 400, "detail": "body is not valid: unknown field \"unless_removed\""}`)
+	}))
+	defer released.Close()
+	o.runCommand("members transfer s00-robot-0001 --site s01 --zone z01 --off-site --dir "+o.Directory+" --api "+released.URL, 0, "transferred")
 }

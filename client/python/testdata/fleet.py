@@ -80,6 +80,8 @@ with Client.from_environment() as client:
     expect_rejection(422, lambda: client.publish(b"other", sender="s00/maps", to="site", idempotency_key="ü"))
     expect_rejection(413, lambda: client.publish(bytes(8 << 20), sender="s00/maps", to="site"))
     expect_rejection(422, lambda: client.publish(b"", sender="s00/maps", to="site=nowhere"))
+    expect_rejection(413, lambda: client.release_zone(type(closure)("s00", "z01", "door", "x" * 9000)))
+    expect_rejection(413, lambda: client.close_zone("s00", "z01", "door", payload=b"x", content_type="x" * 9000))
 
     assert examples["report_positions"](client, Tracker()) == []
     expect_rejection(422, lambda: client.measure_positions("s00", lambda: {"s00-robot-0000": ["nowhere"]}))

@@ -2,10 +2,15 @@ package cli
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 )
+
+// selectionFlags name what a command applies to. A user may expect their values to accumulate, and an answer about the
+// last one alone would pass for one about all. The last value of any other flag wins, so that scripts can override it.
+var selectionFlags = []string{"to", "require", "selector", "site", "zone", "class", "member", "peer"}
 
 // singleValue refuses a second value, which would silently replace the first.
 type singleValue struct {
@@ -21,10 +26,10 @@ func (v *singleValue) Set(text string) error {
 	return v.Value.Set(text)
 }
 
-// rejectRepeatedFlags applies singleValue to each flag of root and its descendants that is no list.
+// rejectRepeatedFlags applies singleValue to each of the selectionFlags of root and its descendants that is no list.
 func rejectRepeatedFlags(root *cobra.Command) {
 	visitFlags(root, func(flag *pflag.Flag) {
-		if _, isList := flag.Value.(pflag.SliceValue); !isList {
+		if _, isList := flag.Value.(pflag.SliceValue); !isList && slices.Contains(selectionFlags, flag.Name) {
 			flag.Value = &singleValue{Value: unwrapValue(flag.Value)}
 		}
 	})

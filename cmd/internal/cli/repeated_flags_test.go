@@ -7,8 +7,10 @@ import (
 	"github.com/spf13/cobra"
 )
 
-func TestOnlyAListTakesSeveralValues(t *testing.T) {
-	for arguments, expectedCode := range map[string]int{"--to a --to b": ExitCodeUsage, "--to a --to a": 0, "--zone a --zone b": 0, "--help": 0} {
+func TestOnlyASelectionRefusesASecondValue(t *testing.T) {
+	for arguments, expectedCode := range map[string]int{
+		"--to a --to b": ExitCodeUsage, "--to a --to a": 0, "--zone a --zone b": 0, "--wait 1s --wait 2s": 0, "--help": 0,
+	} {
 		root, command := NewRootCommand("test", ""), &cobra.Command{Use: "send", Run: func(*cobra.Command, []string) {}}
 		command.Flags().String("to", "", "")
 		command.Flags().Duration("wait", 0, "")

@@ -50,8 +50,8 @@ func (x *exchange) transferMember() error {
 	if err != nil {
 		problem := x.convertError(err)
 		problem.Detail = fmt.Sprintf("%s/%s is removed, so repeat its transfer: %s", member.Site, member.Name, problem.Detail)
-		if !member.OffSite && problem.Status != http.StatusServiceUnavailable {
-			// Any other status says that the call has changed nothing.
+		if (requiresMember || !member.OffSite) && problem.Status != http.StatusServiceUnavailable {
+			// This copy of the call, or an earlier one, has removed the member. Any other status says that nothing has changed.
 			return newGeneralProblem(http.StatusConflict, "%s", problem.Detail)
 		}
 		return problem

@@ -39,6 +39,16 @@ func TestTransferThatHasRemovedItsMemberDoesNotClaimToHaveChangedNothing(t *test
 	requireNoError(t, err)
 }
 
+func TestSecondCopyOfATransferDoesNotClaimToHaveChangedNothing(t *testing.T) {
+	fleet, gateway := startFleet(t)
+	tickets := gateway.getTicketsOfBothSites()
+	_, _ = fleet.Client.RemoveMember(t.Context(), "s01/"+robot1) // This outdates the destination's ticket.
+	for range 2 {
+		gateway.sendRequest("POST /v1/members/s00:"+robot1+"/transfer", `{"site": "s01", "off_site": true, "unless_removed": true}`,
+			client.TicketHeader, tickets, client.CallIDHeader, "transfer").requireStatus(http.StatusConflict)
+	}
+}
+
 // relabelingGateway changes a label just before it passes on a removal.
 type relabelingGateway struct {
 	api.Gateway

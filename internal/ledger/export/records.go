@@ -147,6 +147,8 @@ type Halt struct {
 type LostLog struct {
 	// SiteWitnesses has the members that know of a site which the ledger lacks.
 	SiteWitnesses Members `cbor:"1,keyasint,omitempty"`
+	// AddedSiteCount is the number of sites that the ledger has added since the loss.
+	AddedSiteCount int `cbor:"2,keyasint,omitempty"`
 }
 
 // AuditLoss is a period, in Unix milliseconds, whose events were lost before Epoch.

@@ -56,7 +56,7 @@ func (x *Exporter) writeHeader() {
 		header.Halt = &export.Halt{Witness: phase.Evidence.Witness, Detail: phase.Evidence.Detail, History: uint16(witnessed)}
 	}
 	if x.Charters.HasLostLog {
-		header.LostLog = &export.LostLog{SiteWitnesses: x.History.SiteWitnesses}
+		header.LostLog = &export.LostLog{SiteWitnesses: x.History.SiteWitnesses, AddedSiteCount: x.History.AddedSiteCount}
 	}
 	x.WriteRecord(header)
 }

@@ -27,7 +27,7 @@ var fieldClassesByType = map[reflect.Type]ledgertest.FieldClasses{
 		Ended:    "Timeline Tickets Order Withholdings LastFailedAt UnfinishedRemovals",
 	},
 	reflect.TypeFor[core.Inheritance](): {
-		Exported: "VoidNumber ElectionCount SiteWitnesses", Derived: "InheritedHeads InheritedNumber ResumedAt LossEpoch Freezes", Ended: "EndedRuns ForgottenEpoch",
+		Exported: "VoidNumber ElectionCount SiteWitnesses AddedSiteCount", Derived: "InheritedHeads InheritedNumber ResumedAt LossEpoch Freezes", Ended: "EndedRuns ForgottenEpoch",
 	},
 	reflect.TypeFor[core.AnsweredMembers](): {Exported: "Fingerprints", Derived: "ExtensionCount"},
 	reflect.TypeFor[protocol.Replacement](): {Exported: "Site RosterVersion AuditHead Names LastSequences LateSequences Fingerprints"},
@@ -85,7 +85,7 @@ func TestImportKeepsTheExportedFieldsOfScalarsAndMembers(t *testing.T) {
 		}
 	}
 	expected := f.Scalars
-	expected.Epoch, expected.History = f.GetMessageEpoch(), core.Inheritance{VoidNumber: f.History.VoidNumber, SiteWitnesses: f.History.SiteWitnesses}
+	expected.Epoch, expected.History = f.GetMessageEpoch(), core.Inheritance{VoidNumber: f.History.VoidNumber, SiteWitnesses: f.History.SiteWitnesses, AddedSiteCount: f.History.AddedSiteCount}
 	expected.Stamp = ledgertime.Stamp{Lower: f.Stamp.Lower, Upper: ledgertime.Upper(f.Stamp.Lower), Wall: f.Stamp.Wall}
 	expectExportedFields(t, expected, imported.Scalars)
 	expectExportedFields(t, *member, imported.Members.States[1])

@@ -119,7 +119,7 @@ func (m *importer) addHeader(header *export.Header) error {
 		m.Phase = core.PhaseState{Current: protocol.PhaseHalted, Reason: evidence.String(), Evidence: evidence}
 	}
 	if header.LostLog != nil {
-		m.Charters.HasLostLog, m.History.SiteWitnesses = true, header.LostLog.SiteWitnesses
+		m.Charters.HasLostLog, m.History.SiteWitnesses, m.History.AddedSiteCount = true, header.LostLog.SiteWitnesses, header.LostLog.AddedSiteCount
 	}
 	return nil
 }

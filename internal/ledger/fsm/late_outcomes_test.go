@@ -80,3 +80,26 @@ func TestExportKeepsTheProofOfALateFreeze(t *testing.T) {
 		ledgertest.ExpectEqual(t, "receipts", expectedCount, f.mustGetStatus(id).Targets.Delivered)
 	}
 }
+
+func TestOnlyAForgottenSiteFailsTheMessagesOfASoleSite(t *testing.T) {
+	for isForgotten, expected := range map[bool]string{false: "complete [] ", true: "failed [] roster_outdated"} {
+		f := newMultiSiteFixture(t, 1)
+		f.Charters.HasLostLog = true
+		newPublish := func() *protocol.Publish {
+			return ledgertest.NewPublish("class=robot", func(p *protocol.Publish) { p.Retention = time.Hour })
+		}
+		archived := f.mustPublish(newPublish())
+		f.advanceTime(time.Second)
+		f.archiveAll(1)
+		recent := f.mustPublish(newPublish())
+		ledgertest.ExpectEqual(t, "messages in memory", 1, len(f.Senders[recent.Sender].Entries))
+		f.mustSubmit(&protocol.Request{Operation: &protocol.AddSite{Roster: ledgertest.NewTestRoster("s01", 1)}})
+		if isForgotten {
+			f.stampAndApply(&Command{Roster: ledgertest.NewTestRoster("s02", 1)})
+		}
+		f.reloadSnapshot()
+		f.confirmInEverySite(archived)
+		f.confirmInEverySite(recent)
+		ledgertest.ExpectEqual(t, "outcomes", []string{expected, expected}, []string{f.describeVerification(archived), f.describeVerification(recent)})
+	}
+}

@@ -28,9 +28,9 @@ func (s *State) installRoster(next *roster.Roster) {
 	if s.Own != nil && next.Site == s.SiteName {
 		s.NoteRecipientChange(&next.Settings)
 	}
-	wasSoleSite := len(s.Sites) == 1
+	hadForeignSite := s.HasForeignSite()
 	target, removed := s.SetRoster(next)
-	if wasSoleSite && len(s.Sites) > 1 {
+	if !hadForeignSite && s.HasForeignSite() {
 		s.FailSoleSiteMessages()
 	}
 	if target == s.Own {
@@ -80,6 +80,9 @@ func (s *State) addSite(genesis *roster.Roster) *protocol.Error {
 		if member := core.FindVoterMember(voter, append(rosters, genesis)); member == nil || member.Removed || member.Role != identity.Gateway {
 			return protocol.Errorf(protocol.Invalid, "voters", "voter with index %d of site %q is not a gateway", voter.Index, voter.Site)
 		}
+	}
+	if s.Charters.HasLostLog {
+		s.History.AddedSiteCount++
 	}
 	s.installRoster(genesis)
 	return nil

@@ -23,7 +23,7 @@ WAIT_STEP = 0.5
 MAX_PUBLISH_TICKET_AGE = 60.0
 MAX_PEER_PAGE_LENGTH = 10_000
 #: A proxy could refuse more, and then also the cancellation for which every later change of that scope would wait.
-MAX_REASON_BYTES, MAX_ZONE_PAYLOAD_BYTES, MAX_QUERY_BYTES = 2 << 10, 16 << 10, 400 << 10
+MAX_TEXT_BYTES, MAX_ZONE_PAYLOAD_BYTES, MAX_QUERY_BYTES = 2 << 10, 16 << 10, 400 << 10
 
 
 def build_query(**parameters: str | None) -> str:
@@ -86,12 +86,13 @@ class Client:
         self, site: str, zone: str, holder: str, *, reason: str | None = None, payload: bytes = b"", content_type: str | None = None,
     ) -> Closure:
         """Returns once the closure is committed, in place of that holder's earlier one. The zone need not be clear yet."""
-        check_size("reason", len((reason or "").encode()), MAX_REASON_BYTES)
+        check_size("reason", len((reason or "").encode()), MAX_TEXT_BYTES)
         document = self._change_zone("PUT", (site, zone, holder), build_query(reason=reason or None), payload, content_type)
         return Closure(site, zone, holder, document["closure_id"])
 
     def release_zone(self, closure: Closure, *, payload: bytes = b"", content_type: str | None = None) -> None:
         """Raises RejectedError with status 412 unless closure is its holder's latest."""
+        check_size("closure_id", len(closure.id.encode()), MAX_TEXT_BYTES)
         self._change_zone("DELETE", (closure.site, closure.zone, closure.holder), build_query(closure_id=closure.id), payload, content_type)
 
     def watch_clearance(self, closure: Closure, *, level: Level = "delivered") -> ClearanceWatch:
@@ -168,6 +169,7 @@ class Client:
 
     def _change_zone(self, method: str, names: tuple[str, str, str], query: str, payload: bytes, content_type: str | None) -> Document:
         check_size("payload", len(payload), MAX_ZONE_PAYLOAD_BYTES)
+        check_size("Content-Type", len((content_type or "").encode()), MAX_TEXT_BYTES)
         site, zone, holder = names
         path = build_path("sites", site, "zones", zone, "closures", holder)
         request = Request(method, path, query, copy_payload(payload), build_headers({"Content-Type": content_type}))

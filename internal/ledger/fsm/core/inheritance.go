@@ -33,6 +33,8 @@ type Inheritance struct {
 	Freezes       lateFreezes   `cbor:"Freezes,omitzero"`
 	// SiteWitnesses has the members that know of a site which this history lacks. It is replaced, never modified.
 	SiteWitnesses memberset.Set `cbor:"SiteWitnesses,omitzero"`
+	// AddedSiteCount is the number of sites that this ledger has added since it lost its log. Those are new, not forgotten.
+	AddedSiteCount int `cbor:"AddedSiteCount,omitempty"`
 }
 
 type epochRange struct {

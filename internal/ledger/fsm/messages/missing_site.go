@@ -14,6 +14,9 @@ import (
 // mayLackSite reports whether the site has lost its log, and knows no other site. Elsewhere a witness has a mistyped fallback.
 func (s *Store) mayLackSite() bool { return len(s.Sites) == 1 && s.Charters.HasLostLog }
 
+// HasForeignSite reports whether the ledger knows another site that it has not added itself, and so may have forgotten.
+func (s *Store) HasForeignSite() bool { return len(s.Sites) > 1+s.History.AddedSiteCount }
+
 func (s *Store) hasSiteWitness() bool { return s.History.SiteWitnesses.Intersects(s.Own.Index.Live()) }
 
 // newSoleSiteResolution returns nil unless request needs one.
@@ -47,7 +50,7 @@ func (s *Store) AddSiteWitnesses(members memberset.Set) {
 	}
 }
 
-// FailSoleSiteMessages follows the first sign of another site.
+// FailSoleSiteMessages follows the first sign of a forgotten site.
 func (s *Store) FailSoleSiteMessages() {
 	for _, e := range s.Entries {
 		if r := e.Progress.GetResolution(); r.AssumesSoleSite() && !r.LacksSite() && e.GetOutcome(protocol.LevelDelivered) == protocol.OutcomePending {
@@ -61,7 +64,7 @@ func (s *Store) FailSoleSiteMessages() {
 
 // refuteSoleSite is FailSoleSiteMessages for an archived message, and precedes each change of its outcome. That reads no further page.
 func (s *Store) refuteSoleSite(origin *Sender, m *archivedMessage) (hasFailed bool) {
-	if !m.resolution.AssumesSoleSite() || m.resolution.HasCountThreshold() || len(s.Sites) == 1 && !s.hasSiteWitness() {
+	if !m.resolution.AssumesSoleSite() || m.resolution.HasCountThreshold() || !s.HasForeignSite() && !s.hasSiteWitness() {
 		return false
 	}
 	s.endArchivedResolution(origin, m, protocol.FailureRosterOutdated)
