@@ -42,3 +42,4 @@ The withholding of a refused machine's results was only read.
 | `TestHigherNumberStopsALaterRecoveryThatLackedTheCounter` (not listed) | As strict: it follows the log's new name |
 | `TestArchivingChangesNoAnswer` | It was weaker. It now finishes the removals and compares at its end. |
 | `TestOnlyASelectionRefusesASecondValue` (changed by this review) | Every former case, and one for an overridden flag |
+| [Three property tests of imports and events](../bugs/tcalls-06-models-ignore-the-steps-of-a-removal.md) (changed by this review, and checked by nobody else) | They finish a removal before they export or compare, as the product does |

@@ -77,7 +77,11 @@ func drawImportCacheBytes(t *rapid.T) uint64 {
 // exportModel adds the action Import to archiveModel.
 type exportModel struct{ *archiveModel }
 
+// Import first finishes the removals, since a leader captures no state for an export before that.
 func (m exportModel) Import(t *rapid.T) {
+	for len(m.archiving.UnfinishedRemovals) > 0 {
+		m.ContinueRemovals(t)
+	}
 	m.applyToBoth(func(f *fixture) { f.stampAndApply(&Command{}) })
 	m.archiving.reloadExport(drawImportCacheBytes(t))
 }
@@ -103,6 +107,7 @@ func TestImportKeepsUnresolvedSitesAndBacklogs(t *testing.T) {
 			step := drawStep(t, plain.LastNumber)
 			for _, f := range []*fixture{plain, imported} {
 				step(f)
+				f.finishRemovals()
 				f.stampAndApply(&Command{})
 			}
 			if i%10 == 0 {

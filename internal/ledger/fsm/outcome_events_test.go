@@ -14,6 +14,13 @@ import (
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
+// finishRemovals applies the steps for which an audit export and a backup wait.
+func (f *fixture) finishRemovals() {
+	for len(f.UnfinishedRemovals) > 0 {
+		f.stampAndApply(&Command{ContinuesRemovals: true})
+	}
+}
+
 func TestEachOutcomeAndRefusalHasOneEvent(t *testing.T) {
 	testtier.SkipUnlessLong(t)
 	t.Parallel()
@@ -30,6 +37,7 @@ func TestEachOutcomeAndRefusalHasOneEvent(t *testing.T) {
 		ids := map[message.ID]bool{}
 		for range 60 {
 			drawStep(t, f.LastNumber)(f)
+			f.finishRemovals()
 			order := &messages.Archival{PageLength: 3}
 			for _, e := range f.Entries {
 				ids[e.GetID()], order.Numbers = !e.IsZoneMessage(), append(order.Numbers, e.Number)
