@@ -432,6 +432,12 @@ Each entry by its file, whose name starts with the ID or the area. [Known issues
 - [trust-token-scopes](trust-token-scopes.md): Tokens reached beyond their senders and sites (operator-12, clients-12)
 - [trust-two-rotations](trust-two-rotations.md): Two rotations split the fleet for good (operator-08)
 - [trust-unrecorded-former-tokens](trust-unrecorded-former-tokens.md): Tokens that were used at once ended with their root (operator-01)
+- [tcalls-01-new-site-fails-pending-messages](tcalls-01-new-site-fails-pending-messages.md): A new site failed the pending messages of a restored site
+- [tcalls-02-transfer-at-a-released-gateway](tcalls-02-transfer-at-a-released-gateway.md): `members transfer` failed at a gateway of 0.4.0
+- [tcalls-03-second-copy-of-a-transfer](tcalls-03-second-copy-of-a-transfer.md): The second copy of a transfer claimed to have changed nothing
+- [tcalls-04-oversized-release-blocks-its-holder](tcalls-04-oversized-release-blocks-its-holder.md): An oversized release blocked its holder behind a proxy
+- [tcalls-05-flag-cannot-be-overridden](tcalls-05-flag-cannot-be-overridden.md): A script could not override a flag
+- [tcalls-06-models-ignore-the-steps-of-a-removal](tcalls-06-models-ignore-the-steps-of-a-removal.md): Two property tests failed now and then after a removal
 - [trecovery-01-second-restore](trecovery-01-second-restore.md): A second restore revived a stop guarantee, dropped a member, or gave a vote to a device
 - [ttrust-01-transfer-skips-approval](ttrust-01-transfer-skips-approval.md): A transfer dropped the need for an approval (ttrust-01)
 - [ttrust-02-restore-with-offline-key](ttrust-02-restore-with-offline-key.md): With the key offline, a restore left gateways on a retired root (ttrust-02)
