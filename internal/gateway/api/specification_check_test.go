@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -38,6 +39,26 @@ func TestSpecificationCheckFindsEachKindOfDisagreement(t *testing.T) {
 		}), func(err error) { reported = err }).ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, test.target, nil))
 		if (reported == nil) != (test.expectedError == "") || reported != nil && !strings.Contains(reported.Error(), test.expectedError) {
 			t.Errorf("%s with %d %q: error is %v, expected %q", test.target, test.statusCode, test.body, reported, test.expectedError)
+		}
+	}
+}
+
+// closedConnection is the ResponseWriter of a client that has taken another gateway's answer.
+type closedConnection struct{ *httptest.ResponseRecorder }
+
+func (closedConnection) Write([]byte) (int, error) { return 0, net.ErrClosed }
+
+func TestSpecificationCheckAllowsAPartialLineOnlyAfterAFailedWrite(t *testing.T) {
+	specification, err := apitest.LoadSpecification(http.FileServer(http.Dir(".")))
+	requireNoError(t, err)
+	for writer, expectsError := range map[http.ResponseWriter]bool{httptest.NewRecorder(): true, closedConnection{httptest.NewRecorder()}: false} {
+		var reported error
+		specification.CheckExchanges(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			writer.Header().Set("Content-Type", "application/jsonl")
+			fmt.Fprint(writer, "{\"kind\": \"end\"}\n{\"ki")
+		}), func(err error) { reported = err }).ServeHTTP(writer, httptest.NewRequest(http.MethodGet, "/v1/audit", nil))
+		if (reported != nil) != expectsError {
+			t.Errorf("error with a %T is %v, expected an error: %t", writer, reported, expectsError)
 		}
 	}
 }

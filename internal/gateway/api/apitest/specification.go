@@ -112,6 +112,7 @@ type recordedExchange struct {
 	request           *http.Request
 	statusCode        int
 	requestBody, body bytes.Buffer
+	hasFailedWrite    bool
 }
 
 func (r *recordedExchange) Unwrap() http.ResponseWriter { return r.ResponseWriter }
@@ -123,7 +124,9 @@ func (r *recordedExchange) WriteHeader(statusCode int) {
 
 func (r *recordedExchange) Write(data []byte) (int, error) {
 	r.body.Write(data)
-	return r.ResponseWriter.Write(data)
+	count, err := r.ResponseWriter.Write(data)
+	r.hasFailedWrite = r.hasFailedWrite || err != nil
+	return count, err
 }
 
 func (s *Specification) checkResponse(described *operation, recorded *recordedExchange) error {
@@ -144,7 +147,10 @@ func (s *Specification) checkResponse(described *operation, recorded *recordedEx
 	case eventStreamType:
 		document = convertEvents(recorded.body.String())
 	case jsonLinesType:
-		document = []byte("[" + strings.ReplaceAll(strings.TrimSpace(recorded.body.String()), "\n", ",") + "]")
+		if recorded.hasFailedWrite { // The client has gone, so the gateway did not finish the last line.
+			document = document[:bytes.LastIndexByte(document, '\n')+1]
+		}
+		document = []byte("[" + strings.ReplaceAll(strings.TrimSpace(string(document)), "\n", ",") + "]")
 	case jsonType, client.ProblemContentType:
 	default:
 		return nil
