@@ -13,6 +13,7 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger/fsm/zones"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
+	"github.com/kernwick/kernwick/internal/ledger/voterrecord"
 	"github.com/kernwick/kernwick/internal/storage/store"
 	"github.com/kernwick/kernwick/internal/storage/store/storetest"
 )
@@ -114,7 +115,7 @@ func TestCopiedSoleVoterResumesOnlyInARecovery(t *testing.T) {
 
 func TestProvenanceFileIsModifiedAlongWithTheLog(t *testing.T) {
 	c, directory := newTestCluster(t, protocol.Limits{}), t.TempDir()
-	path, backedUpAt := filepath.Join(directory, provenanceFileName), time.Unix(1_000_000_000, 0)
+	path, backedUpAt := filepath.Join(directory, voterrecord.ProvenanceFileName), time.Unix(1_000_000_000, 0)
 	files, err := store.NewOSFS(directory)
 	if err = errors.Join(err, os.WriteFile(path, []byte{1}, 0o600), os.Chtimes(path, backedUpAt, backedUpAt)); err != nil {
 		t.Fatal(err)
@@ -154,14 +155,14 @@ func (f *inodeFS) GetBirthTime(name string) (int64, error) { return f.birthTimes
 
 func TestProvenanceRevealsABackupThatIsRestoredInPlace(t *testing.T) {
 	c, files := newTestCluster(t, protocol.Limits{}), &inodeFS{FS: store.NewMemFS(), birthTimes: map[string]int64{}}
-	writeErr := writeProvenance(files)
-	backup, readErr := store.ReadFile(files, provenanceFileName)
+	writeErr := voterrecord.WriteProvenance(files)
+	backup, readErr := store.ReadFile(files, voterrecord.ProvenanceFileName)
 	replica := c.waitForLeader().replica
 	replica.config.FS, replica.provenance.hasBirthTime = files, true
 	c.mustCall(&protocol.Request{Operation: ledgertest.NewPublish("site=s00")})
 	c.runFor(2 * provenanceTouchInterval)
 	ledgertest.ExpectEqual(t, "isCopy before the restore", false, readProvenance(files).isCopy)
-	file, err := files.Create(provenanceFileName)
+	file, err := files.Create(voterrecord.ProvenanceFileName)
 	if err == nil {
 		_, err = file.WriteAt(backup, 0)
 	}

@@ -233,7 +233,7 @@ func (r *Replica) storeRecord(now monotonic.Time) {
 	r.config.Submit(job.Job{Run: func() {
 		// The record comes first: it is what remembers that the files were a copy.
 		if err = voterrecord.Write(files, record, previous); err == nil {
-			provenanceErr = writeProvenance(files)
+			provenanceErr = voterrecord.WriteProvenance(files)
 		}
 	}, Finish: func(now monotonic.Time) {
 		r.provenance.isWriting = false

@@ -455,3 +455,8 @@ Each entry by its file, whose name starts with the ID or the area. [Known issues
 - [rollout-after-a-restore-of-its-origin](rollout-after-a-restore-of-its-origin.md): A restored origin trusted the waves of its backup (trollout-01 to 03)
 - [rollout-pause-misses-a-released-site](rollout-pause-misses-a-released-site.md): A site of 0.4.0 ignored the pause after the origin's recovery (trollout-04)
 - [rollout-earlier-recovery-withholds-versions](rollout-earlier-recovery-withholds-versions.md): A recovery of long ago kept a new artifact from a site's devices (trollout-05)
+- [bare-id-after-a-wipe](bare-id-after-a-wipe.md): A bare ID applies a message that an earlier commit had passed (open)
+- [connectors-beside-a-node-of-another-release](connectors-beside-a-node-of-another-release.md): The bridge and `receive` failed beside a node of another release
+- [membership-notice-repeated-or-lost](membership-notice-repeated-or-lost.md): The notice of a former membership repeated without end, or was lost
+- [state-commit-undoes-a-skip](state-commit-undoes-a-skip.md): A commit with a state undid a skip, and a release missed senders
+- [unnamed-cursor-after-a-transfer](unnamed-cursor-after-a-transfer.md): A cursor of 0.4.0 applied a message that its program never got
