@@ -71,7 +71,7 @@ type leadership struct {
 	payloadStoreFailedAt map[string]monotonic.Time
 	locks                lockMonitor
 	registrations        heldRegistrations
-	memberChanges        memberChangeQueue
+	memberChanges        admission.MemberChangeQueue
 	distributor          *distribution.Distributor
 }
 
@@ -123,7 +123,7 @@ func (r *Replica) stepDown() {
 	failWatches(ended.deferredWatches.takeAll(), err)
 	r.endExclusions(ended, err)
 	ended.registrations.endAll(err)
-	ended.memberChanges.endAll(err)
+	ended.memberChanges.EndAll(err)
 	for _, watch := range ended.challengeWatches {
 		watch.SendError(err)
 	}
@@ -221,7 +221,7 @@ func (r *Replica) advanceLeadership(now monotonic.Time) monotonic.Time {
 			r.proposeEpoch(now)
 		}
 	}
-	r.proposeMemberChanges(now)
+	lead.memberChanges.Advance(now)
 	lead.uptime.recordTurn(now)
 	if r.auditLog.IsBacklogged() {
 		lead.admission.ObserveSaturation(now)

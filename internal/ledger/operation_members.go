@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger/admission"
 	"github.com/kernwick/kernwick/internal/ledger/fsm"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
@@ -107,6 +108,21 @@ func (s submission) proposeRemoval(r *protocol.Remove) *protocol.Error {
 		lead.removalsInFlight = append(lead.removalsInFlight, r.Name)
 	}
 	return err
+}
+
+// enqueueMemberChange is proposeRequest after the waiting member changes.
+func (s submission) enqueueMemberChange(complete responseWriter) *protocol.Error {
+	propose := func(now monotonic.Time, finish func()) *protocol.Error {
+		// The token may have been revoked during the wait.
+		if err := s.state.CheckToken(s.request.TokenID); err != nil {
+			return err
+		}
+		return s.proposeCommand(now, &fsm.Command{Request: s.request}, func(now monotonic.Time, outcome fsm.Result) {
+			finish()
+			s.makeResultHandler(complete)(now, outcome)
+		})
+	}
+	return s.leadership.memberChanges.Enqueue(s.now, admission.MemberChange{Call: s.call, Propose: propose})
 }
 
 // proposeMemberChange answers with the latest member of that name.

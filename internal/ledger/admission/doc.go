@@ -1,4 +1,4 @@
-// Package admission decides when a leader proposes a publish: now, after a wait, or never.
+// Package admission decides when a leader proposes a publish or a member change: now, after a wait, or never.
 //
 // A [Controller] belongs to one period of leadership. Normal and bulk publishes wait in front of the log, where they delay
 // nothing else, while too much of their priority is uncommitted or unconfirmed. See journal/decisions/admission-window.md.
