@@ -106,7 +106,7 @@ func (in *Inbox) advanceStream(now monotonic.Time, s *stream) {
 	if s.decoderCount < decoderCount {
 		in.writer.completeMessages(now, s)
 	}
-	in.transfers.startTransfers(s)
+	in.transfers.startTransfers(in.log, s)
 }
 
 // resolveMessage moves the next stored message to the backlog, if it is not blocked.

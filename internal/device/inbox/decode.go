@@ -141,7 +141,7 @@ func (w *entryWriter) storeMessage(complete *entry, header *message.Header, inli
 		offer.Encoding = wire.Absent
 	}
 	w.scratch = offer.AppendPrefix(w.scratch[:0])
-	complete.record, complete.arrival = w.log.AppendClass(complete.applyClass(), kindMessage, w.scratch[1:], inline), nil
+	complete.record, complete.arrival = w.log.AppendClass(complete.applyClass(w.log), kindMessage, w.scratch[1:], inline), nil
 	w.bases.keepPayload(header, complete.blob)
 	w.subscriber.cacheMessage(complete, header, inline)
 	w.syncs.requestSync(syncAt)

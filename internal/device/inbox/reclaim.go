@@ -41,17 +41,26 @@ func (in *Inbox) reclaimSpace(now monotonic.Time) monotonic.Time {
 		limit.discardAt = now.Add(fullDiskTimeout)
 	} else if now >= limit.discardAt {
 		limit.discardAt, limit.isActive, limit.admitted = now.Add(fullDiskTimeout), true, nil
-		for _, s := range in.streams.active {
-			in.resolver.dropPostponedMessages(s)
+		// Safety payloads that have exhausted their part of the reserve would delay every closure.
+		isUrgentBlocked := in.log.HasPostponedRecords(store.ClassUrgent)
+		isSelected := func(e *entry) bool {
+			isUnstarted := e.isSafety && e.isFetching() && e.arrival.transferID == 0 && e.blob.MissingBytes() == e.blob.Size()
+			isDiscarded := e.isLarge() && !isUnstarted && (!e.isUrgent || isUrgentBlocked)
+			in.admission.hasDroppedSafety = in.admission.hasDroppedSafety || isDiscarded && e.isSafety
+			return isDiscarded
 		}
-		in.discardTransfers(now, in.streams.active, (*entry).isLarge)
+		for _, s := range in.streams.active {
+			in.resolver.dropPostponedMessages(s, isSelected)
+		}
+		in.discardTransfers(now, in.streams.active, isSelected)
 	}
 	return limit.discardAt
 }
 
-// dropPostponedMessages forgets the large messages that wait for space, and so were never confirmed. A relay repeats them.
-func (v *resolver) dropPostponedMessages(s *stream) {
-	isDropped := func(e *entry) bool { return e.isLarge() && e.record != nil && v.log.IsPostponed(e.record) }
+// dropPostponedMessages forgets the selected messages that wait for space, and the stored ones that wait for an earlier message,
+// which may need their space. Neither were ever confirmed, unless a record was corrupt. A relay repeats them.
+func (v *resolver) dropPostponedMessages(s *stream, isSelected func(*entry) bool) {
+	isDropped := func(e *entry) bool { return e.record != nil && v.log.IsPostponed(e.record) && isSelected(e) }
 	if offset := slices.IndexFunc(s.backlog[s.confirmedCount:], isDropped); offset >= 0 {
 		index := s.confirmedCount + offset
 		for _, later := range s.backlog[index:] {
@@ -61,9 +70,10 @@ func (v *resolver) dropPostponedMessages(s *stream) {
 		s.backlog = slices.Delete(s.backlog, index, len(s.backlog))
 	}
 	s.pending = slices.DeleteFunc(s.pending, func(e *entry) bool {
+		isUnconfirmed := e.record != nil && v.log.CorruptionCount() == 0 && e.serial.After(s.lostThrough)
 		if e.gap != nil {
 			s.gaps = append(s.gaps, *e.gap)
-		} else if !isDropped(e) {
+		} else if !isDropped(e) && (!isUnconfirmed || e.isSafety && !isSelected(e)) {
 			return false
 		}
 		v.releaseEntry(e)
@@ -80,10 +90,18 @@ func (in *Inbox) reclaimForGap(now monotonic.Time, s *stream, gap *wire.Gap) {
 
 // discardTransfers frees the selected partial payloads, and all that no offer refers to, without a write.
 func (in *Inbox) discardTransfers(now monotonic.Time, streams []*stream, isSelected func(*entry) bool) {
+	var refetched []*entry
 	for _, s := range streams {
 		in.transfers.forgetTransfers(now, s, isSelected)
+		if s.refetch != nil {
+			refetched = in.refetches.releasePayloads(now, refetched, s.refetch, isSelected)
+		}
 	}
 	in.payloads.DeleteUnreferenced()
+	// Entries may share a payload, so none is retained before all are released.
+	for _, e := range refetched {
+		e.blob = in.payloads.Retain(e.arrival.header.Digest, e.arrival.header.Size)
+	}
 	in.admission.isStalled = true
 }
 

@@ -131,12 +131,35 @@ func (t *refetchTable) advanceRefetch(now monotonic.Time, r *refetch) {
 	for _, candidate := range queue.pending {
 		if candidate.isFetching() && candidate.arrival.transferID == 0 {
 			limit := min(t.transfers.getTransferLimit(candidate.blob.Size()), maxRefetchTransfers)
-			if candidate.serial.After(queue.parent.getConfirmed()) || queue.openTransferCount >= limit {
+			if candidate.serial.After(queue.parent.getConfirmed()) || queue.openTransferCount >= limit || !t.transfers.space.admitTransfer(t.log, queue, candidate) {
 				return
 			}
 			t.transfers.openTransfer(candidate)
 		}
 	}
+}
+
+// releasePayloads releases the selected payloads of r that are not confirmed yet, and appends their entries to released.
+// No relay offers those again, so they stay in r, and the caller gives each a new blob.
+func (t *refetchTable) releasePayloads(now monotonic.Time, released []*entry, r *refetch, isSelected func(*entry) bool) []*entry {
+	for _, e := range r.queue.pending {
+		if !isSelected(e) {
+			continue
+		}
+		if e.record != nil {
+			body, _ := t.log.Read(e.record, nil) // After an error, parseMessage fails.
+			if offer, err := parseMessage(body); err == nil {
+				t.log.Discard(e.record)
+				e.record, e.arrival = nil, &arrival{stream: &r.queue, header: offer.Header}
+			}
+		}
+		if e.isFetching() {
+			t.transfers.cancelTransfer(e)
+			t.transfers.payloads.Release(now, e.blob.Digest())
+			released = append(released, e)
+		}
+	}
+	return released
 }
 
 // confirmRefetches claims the refetched messages that are durable or refused, and deletes them.

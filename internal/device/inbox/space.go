@@ -14,6 +14,8 @@ const (
 	minReserveBytes = 4 * MaxStateBytes
 	// maxUrgentPayloadBytes bounds a safety payload that may use the reserve. Zone states are smaller.
 	maxUrgentPayloadBytes = 512 << 10
+	// closureReserveBytes of the reserve's part for store.ClassUrgent are not for large payloads.
+	closureReserveBytes = 64 << 10
 	// fullDiskTimeout is how long unconfirmed payloads keep their space on a full disk, so that a short fault loses no progress.
 	fullDiskTimeout = 5 * time.Second
 	// measureInterval is the period at which a payload that does not fit is compared with the free space again.
@@ -29,8 +31,11 @@ func ComputeReserveBytes(capabilities identity.Capabilities) int64 {
 }
 
 // applyClass returns the class of the entry's record, and gives it to the payload, which that record must not overtake.
-func (e *entry) applyClass() store.Class {
-	if !e.isSafety || e.blob != nil && e.blob.Size() > maxUrgentPayloadBytes {
+func (e *entry) applyClass(log *store.Log) store.Class {
+	if e.isSafety && !e.isUrgent {
+		e.isUrgent = !e.isLarge() || int64(e.blob.Size()) <= min(log.GetUrgentBytes()-closureReserveBytes, maxUrgentPayloadBytes)
+	}
+	if !e.isUrgent {
 		return store.ClassBulk
 	}
 	if e.blob != nil {
@@ -40,7 +45,9 @@ func (e *entry) applyClass() store.Class {
 }
 
 // isLarge reports whether spaceLimit applies to the entry.
-func (e *entry) isLarge() bool { return !e.isSafety && e.blob != nil && e.blob.Size() > blockBytes }
+func (e *entry) isLarge() bool { return e.blob != nil && e.blob.Size() > blockBytes }
+
+func (e *entry) hasOpenTransfer() bool { return e.arrival != nil && e.arrival.transferID != 0 }
 
 // computeNeededBytes returns the disk space of the missing bytes and their frames.
 func (e *entry) computeNeededBytes() int64 {
@@ -53,8 +60,11 @@ func (e *entry) computeNeededBytes() int64 {
 type spaceLimit struct {
 	isActive bool
 	// waiting has the streams whose next large payload has not been admitted. admitted is the last that was, or nil.
-	waiting  []*stream
-	admitted *entry
+	waiting       []*stream
+	admitted      *entry
+	admittedBytes int64
+	// urgent is the large safety payload that is being fetched into the reserve, or nil.
+	urgent *entry
 	// lacksSpace means that none of those payloads fitted at the last measurement.
 	lacksSpace  bool
 	isMeasuring bool
@@ -65,9 +75,23 @@ type spaceLimit struct {
 	hasSyncFailed bool
 }
 
-// admitTransfer reports whether the transfer of e may start, and otherwise makes its stream wait.
-func (l *spaceLimit) admitTransfer(s *stream, e *entry) bool {
-	if !l.isActive || !e.isLarge() || e == l.admitted {
+// admitChunk leaves the buffer's part for safety messages to those that a full disk can store.
+func (in *Inbox) admitChunk(fetched *entry) bool {
+	return in.admission.admitBytes(fetched.isUrgent || fetched.isSafety && in.log.PostponedBytes() == 0)
+}
+
+// admitTransfer reports whether the transfer of e may start, and otherwise makes its stream wait for space or for the admitted transfer.
+func (l *spaceLimit) admitTransfer(log *store.Log, s *stream, e *entry) bool {
+	if admitted := l.admitted; admitted != nil && admitted.hasOpenTransfer() && admitted.arrival.stream == s {
+		return false // A later payload could take its space. Its end starts the next transfers.
+	}
+	isLimited := l.isActive && e.isLarge()
+	if !isLimited {
+		e.applyClass(log)
+	} else if l.urgent == nil && e.applyClass(log) == store.ClassUrgent {
+		l.urgent = e
+	}
+	if !isLimited || e.isUrgent || e == l.admitted {
 		return true
 	}
 	if !slices.Contains(l.waiting, s) {
@@ -94,41 +118,48 @@ func (in *Inbox) advanceSpace(now monotonic.Time) monotonic.Time {
 	if limit.lacksSpace = limit.lacksSpace && len(limit.waiting) > 0; limit.lacksSpace {
 		in.log.RequestSpace(now)
 	}
-	if admitted := limit.admitted; admitted != nil && (admitted.arrival == nil || admitted.arrival.transferID == 0) {
+	if limit.admitted != nil && !limit.admitted.hasOpenTransfer() {
 		limit.admitted, limit.measureAt = nil, now
 	}
-	if len(limit.waiting) == 0 || limit.isMeasuring || limit.admitted != nil {
+	if limit.urgent != nil && !limit.urgent.hasOpenTransfer() {
+		limit.urgent, limit.measureAt = nil, now
+	}
+	if len(limit.waiting) == 0 || limit.isMeasuring {
 		return deadline
 	}
 	if now < limit.measureAt {
 		return min(deadline, limit.measureAt)
 	}
 	limit.isMeasuring, limit.measureAt = true, now.Add(measureInterval)
-	in.log.MeasureSpace(func(_ monotonic.Time, availableBytes int64) {
+	in.log.MeasureSpace(func(now monotonic.Time, availableBytes int64) {
 		limit.isMeasuring = false
-		in.transfers.admitWaiting(availableBytes - int64(in.log.PostponedBytes()))
+		in.admitWaiting(now, availableBytes-int64(in.log.PostponedBytes()))
 	})
 	return deadline
 }
 
-// admitWaiting starts the transfer of the first waiting payload that fits, or of all if the space is ample.
-func (t *transferTable) admitWaiting(availableBytes int64) {
-	limit := &t.space
+// admitWaiting starts the transfer of the first waiting payload that fits, unless one is admitted, or of all if the space is ample.
+func (in *Inbox) admitWaiting(now monotonic.Time, availableBytes int64) {
+	limit := &in.transfers.space
 	var totalBytes int64
+	if limit.admitted != nil {
+		totalBytes = limit.admittedBytes
+	}
 	for _, s := range limit.waiting {
 		if candidate := s.findWaitingEntry(); candidate != nil {
 			neededBytes := candidate.computeNeededBytes()
 			if totalBytes += neededBytes; limit.admitted == nil && neededBytes <= availableBytes {
-				limit.admitted = candidate
+				limit.admitted, limit.admittedBytes = candidate, neededBytes
 			}
 		}
 	}
-	if limit.lacksSpace = limit.admitted == nil; limit.lacksSpace {
-		return
-	}
 	waiting := limit.waiting
-	limit.isActive, limit.waiting = availableBytes < ampleSpaceFactor*totalBytes, nil
+	limit.lacksSpace = limit.admitted == nil
+	limit.isActive, limit.waiting = limit.lacksSpace || availableBytes < ampleSpaceFactor*totalBytes, nil
+	// A safety payload may fit the reserve by now. The other streams return to limit.waiting.
 	for _, s := range waiting {
-		t.startTransfers(s)
+		if len(s.pending) > 0 {
+			in.advanceStream(now, s)
+		}
 	}
 }

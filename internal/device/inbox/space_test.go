@@ -1,6 +1,8 @@
 package inbox
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,6 +14,9 @@ import (
 )
 
 const remoteMaps, localMaps message.Sender = "hq/maps", "s0/maps"
+
+// beyondDiskSizes has payload sizes that exceed a smallDisk by more, and by less, than its write buffer.
+var beyondDiskSizes = map[string]uint32{"partial": 6 << 20, "complete in memory": 3 << 20}
 
 // smallDisk is an inbox with 3 MiB besides its reserve, and a relay that repeats its offers after each Attach.
 type smallDisk struct {
@@ -134,7 +139,7 @@ func TestPayloadsThatFitOnlyOneAtATimeAllArrive(t *testing.T) {
 
 func TestPayloadBeyondTheDiskDelaysNoOtherSender(t *testing.T) {
 	t.Parallel()
-	for name, size := range map[string]uint32{"partial": 6 << 20, "complete in memory": 3 << 20} {
+	for name, size := range beyondDiskSizes {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			d := openSmallDisk(t)
@@ -170,4 +175,108 @@ func TestSafetyMessagesAreStoredBesideABacklogThatFillsTheDisk(t *testing.T) {
 		}
 	}
 	d.expectCommits(patchCount+3, 5*time.Second)
+}
+
+func TestSafetyPayloadBeyondTheDiskDelaysNoClosure(t *testing.T) {
+	t.Parallel()
+	d := openSmallDisk(t)
+	d.addOffer(remoteMaps, 1, 8<<20, message.Safety)
+	for sequence := range uint64(15) {
+		d.serveFor(time.Second)
+		d.addOffer(closures, sequence+1, 100, message.Safety)
+		if d.serveFor(50 * time.Millisecond); !d.isDelivered(closures, sequence+1) {
+			t.Fatalf("closure %d is not delivered at once", sequence+1)
+		}
+	}
+	d.addOffer(localMaps, 1, 1<<20, message.Normal)
+	d.expectCommits(16, 3*time.Second)
+	d.fs.SetCapacity(20 << 20)
+	d.expectCommits(1, 9*time.Second)
+}
+
+func TestSafetyPayloadsThatExhaustTheReserveAreDiscarded(t *testing.T) {
+	t.Parallel()
+	const senderCount = 10
+	d := openSmallDisk(t)
+	d.fs.SetCapacity(1 << 20) // Only the reserve, whose first half takes four of the payloads.
+	for index := range senderCount {
+		d.addOffer(message.Sender(fmt.Sprint("s0/sensor", index)), 1, uint32(120_000+index), message.Safety)
+	}
+	d.serveFor(time.Second)
+	d.addOffer(closures, 1, 100, message.Safety)
+	if d.serveFor(fullDiskTimeout); !d.isDelivered(closures, 1) {
+		t.Fatalf("the closure is not delivered within %v while the application commits nothing", fullDiskTimeout)
+	}
+	d.expectCommits(senderCount+1, 20*time.Second)
+}
+
+func TestRefetchBeyondTheDiskDelaysNoOtherMessage(t *testing.T) {
+	t.Parallel()
+	for name, size := range beyondDiskSizes {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d := openSmallDisk(t)
+			d.inbox.Commit(d.Now, Cursor{remoteMaps: handleThrough(1)}, nil, nil)
+			d.RunFor(commitDelay)
+			d.addOffer(remoteMaps, 1, size, message.Bulk)
+			d.serveFor(4 * time.Second)
+			d.addOffer(localMaps, 1, 1<<20, message.Normal)
+			if d.serveFor(fullDiskTimeout + 5*time.Second); !d.isDelivered(localMaps, 1) || d.isDelivered(remoteMaps, 1) {
+				t.Fatalf("claims %+v, expected only %s as delivered", d.claims, localMaps)
+			}
+			d.fs.SetCapacity(16 << 20)
+			if d.serveFor(7 * time.Second); !d.isDelivered(remoteMaps, 1) {
+				t.Error("the refetch has not ended on the enlarged disk")
+			}
+		})
+	}
+}
+
+func TestStalledTransferDelaysNoOtherSenderOnceTheDiskIsFree(t *testing.T) {
+	t.Parallel()
+	d := openSmallDisk(t)
+	d.addOffer(remoteMaps, 1, 5<<19, message.Bulk)
+	d.addOffer(localMaps, 1, 5<<19, message.Bulk)
+	for d.inbox.transfers.space.admitted == nil {
+		d.serveFor(50 * time.Millisecond)
+	}
+	stalledID := d.inbox.transfers.space.admitted.arrival.header.ID
+	d.offers = slices.DeleteFunc(d.offers, func(offer *wire.Offer) bool { return offer.Header.ID == stalledID })
+	d.fs.SetCapacity(64 << 20)
+	d.expectCommits(1, 4*time.Second)
+}
+
+func TestMessagesThatWaitForAPayloadGiveUpTheirSpaceForIt(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		size      uint32
+		count     uint64
+		isRefetch bool
+	}{"large": {300_000, 12, false}, "small": {30_000, 110, false}, "refetch": {300_000, 12, true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d := openSmallDisk(t)
+			if test.isRefetch {
+				d.inbox.Commit(d.Now, Cursor{remoteMaps: handleThrough(test.count)}, nil, nil)
+				d.RunFor(commitDelay)
+			}
+			d.addOffer(remoteMaps, 1, 400_000, message.Bulk)
+			stalled := d.offers[0]
+			d.offers = nil
+			for sequence := uint64(2); sequence <= test.count; sequence++ {
+				d.addOffer(remoteMaps, sequence, test.size, message.Bulk)
+			}
+			if d.serveFor(3 * time.Second); !d.inbox.IsStorageFailed() {
+				t.Fatal("the later messages have not filled the disk")
+			}
+			d.offers = slices.Insert(d.offers, 0, stalled)
+			for range 30 {
+				d.serveFor(time.Second)
+				d.commitEntries()
+			}
+			if !d.isDelivered(remoteMaps, test.count) {
+				t.Errorf("the last message is not delivered; the files take %d bytes", d.fs.Size())
+			}
+		})
+	}
 }

@@ -142,6 +142,8 @@ type entry struct {
 	// cached is the message for the subscriber, or nil if it has to be read from record.
 	cached   *cachedMessage
 	isSafety bool
+	// isUrgent means that applyClass has chosen store.ClassUrgent.
+	isUrgent bool
 	// isRead means that a subscriber has got the entry since Open.
 	isRead bool
 	// isEmptyGap means that Next has omitted the entry, so no commit states it.

@@ -8,6 +8,7 @@ import (
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/storage/payload"
+	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
 const (
@@ -39,7 +40,7 @@ type transferTable struct {
 }
 
 // startTransfers sends a Want for the oldest messages that lack their payload.
-func (t *transferTable) startTransfers(s *stream) {
+func (t *transferTable) startTransfers(log *store.Log, s *stream) {
 	if t.uplink.send == nil || t.uplink.mustReattach {
 		return
 	}
@@ -48,7 +49,7 @@ func (t *transferTable) startTransfers(s *stream) {
 			if s.openTransferCount >= t.getTransferLimit(candidate.blob.Size()) {
 				return
 			}
-			if !t.space.admitTransfer(s, candidate) {
+			if !t.space.admitTransfer(log, s, candidate) {
 				return
 			}
 			t.openTransfer(candidate)
@@ -60,7 +61,6 @@ func (t *transferTable) openTransfer(e *entry) {
 	t.lastID += 2 // The link uses the odd ones for unordered messages.
 	t.byID[t.lastID], e.arrival.transferID = e, t.lastID
 	e.arrival.stream.openTransferCount++
-	e.applyClass()
 	e.arrival.delta = t.chooseDelta(e)
 	t.sendWant(e)
 }
@@ -129,7 +129,7 @@ func (in *Inbox) HandleChunk(now monotonic.Time, transfer, offset uint64, data [
 		in.handleDeltaChunk(now, fetched, offset, data)
 		return
 	}
-	if fetched == nil || offset >= uint64(fetched.blob.Size()) || !in.admission.admitBytes(fetched.isSafety) {
+	if fetched == nil || offset >= uint64(fetched.blob.Size()) || !in.admitChunk(fetched) {
 		return
 	}
 	newBytes := fetched.blob.Write(uint32(offset), data)

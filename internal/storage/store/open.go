@@ -72,7 +72,7 @@ func (r *recovery) loadSegments() error {
 	for _, name := range slices.Backward(names) {
 		if id, isSegment := parseSegmentName(r.log.config.Name, name); isSegment {
 			loaded := &segment{id: id, name: name}
-			r.log.segments = slices.Insert(r.log.segments, 0, loaded)
+			r.log.segments = append([]*segment{loaded}, r.log.segments...) // Less machine code than slices.Insert.
 			r.log.nextSegmentID = max(r.log.nextSegmentID, id+1)
 			if err := r.loadSegment(loaded); IsMediaError(err) {
 				r.log.reportCorruption(fmt.Errorf("%w: %w", ErrCorrupt, err))

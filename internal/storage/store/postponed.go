@@ -83,6 +83,17 @@ func (l *Log) IsFull() bool {
 // IsPostponed reports whether record waits for free space.
 func (l *Log) IsPostponed(record *Record) bool { return record.isPostponed }
 
+// HasPostponedRecords reports whether a record of class or a lower one waits for free space.
+func (l *Log) HasPostponedRecords(class Class) bool { return l.postponed.sumBytes(class) > 0 }
+
+// GetUrgentBytes returns what the reserve has left for ClassUrgent.
+func (l *Log) GetUrgentBytes() int64 {
+	if l.reserve == nil {
+		return 0
+	}
+	return l.reserve.getUrgentBytes()
+}
+
 // PostponedBytes returns the part of BufferedBytes that waits for free space.
 func (l *Log) PostponedBytes() int { return l.postponed.sumBytes(ClassBulk) }
 
