@@ -12,6 +12,7 @@ import (
 
 	"github.com/kernwick/kernwick"
 	"github.com/kernwick/kernwick/internal/node/daemon"
+	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
 // RelaySupport is what a program links to run relays and gateways. It is nil in a program that runs only leaves.
@@ -32,6 +33,7 @@ func (s *RelaySupport) openNode(configPath string, logger *slog.Logger, options 
 	var core *daemon.Daemon
 	options = append(options, kernwick.WithLogger(logger), kernwick.WithRuntimeTuning(), func(settings *daemon.Options) error {
 		settings.AddStartHook(func(d *daemon.Daemon) { core = d })
+		settings.WrapFS = store.ShareDisk
 		return nil
 	})
 	if s != nil {

@@ -10,4 +10,7 @@ import (
 
 func getBlockBytes(status *syscall.Statfs_t) float64 { return float64(status.Bsize) }
 
+// ShareDisk has an effect only on Linux.
+func ShareDisk(files FS) FS { return files }
+
 func allocateFile(*os.File, int64) error { return errors.ErrUnsupported }

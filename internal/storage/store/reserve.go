@@ -42,6 +42,8 @@ const unlimitedBytes = math.MaxInt64 / 2
 // whose data can wait first calls Replenish. It holds no data, and is safe for concurrent use. A nil Reserve has no space.
 type Reserve struct {
 	disk reserveDisk
+	// sharerCount is the result of ShareDisk, and constant from Allocate on.
+	sharerCount int64
 	// mutex orders the changes, and is held during I/O. The core reads only the atomic fields.
 	mutex sync.Mutex
 	// sizeBytes <= targetBytes, which is the largest size in this run. It does not grow beyond maxBytes.
@@ -83,7 +85,7 @@ func (r *Reserve) Replenish() (availableBytes int64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	freeBytes, sizeBytes := r.disk.measureFreeBytes(), r.sizeBytes.Load()
-	goalBytes := max(r.targetBytes.Load(), min(r.maxBytes.Load(), (freeBytes+sizeBytes)/reserveDivisor))
+	goalBytes := max(r.targetBytes.Load(), min(r.maxBytes.Load(), (freeBytes+sizeBytes)/(reserveDivisor*(r.sharerCount+1))))
 	marginBytes, missingBytes := min(goalBytes/marginDivisor, maxMarginBytes), goalBytes-sizeBytes
 	if freeBytes < missingBytes+marginBytes {
 		missingBytes -= pageBytes
