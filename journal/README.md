@@ -111,7 +111,7 @@ These replace the mechanisms that the entries marked *superseded* describe.
 - [Only the node shortens a cursor](decisions/cursor-summaries.md)
 - [Storage: the log, payloads and the inbox](decisions/storage.md)
 - [Trusting a data directory](decisions/data-directory.md)
-- [A reserve on each disk](decisions/disk-reserve.md)
+- [A reserve on each disk](decisions/disk-reserve.md), and [its model review](reviews/disks-0.5.0.md)
 - [Gaps in the cursor](decisions/cursor-gaps.md) (*superseded*)
 - [Flash writes of `kernwick receive`](decisions/file-batches.md)
 

@@ -460,3 +460,6 @@ Each entry by its file, whose name starts with the ID or the area. [Known issues
 - [membership-notice-repeated-or-lost](membership-notice-repeated-or-lost.md): The notice of a former membership repeated without end, or was lost
 - [state-commit-undoes-a-skip](state-commit-undoes-a-skip.md): A commit with a state undid a skip, and a release missed senders
 - [unnamed-cursor-after-a-transfer](unnamed-cursor-after-a-transfer.md): A cursor of 0.4.0 applied a message that its program never got
+- [full-device-blocked-by-a-payload](full-device-blocked-by-a-payload.md): One payload kept a full device from storing closures or other messages (tdisks-01, 02, 05, 09)
+- [reserves-fill-a-shared-disk](reserves-fill-a-shared-disk.md): The reserves of many nodes filled the disk that they shared (tdisks-08)
+- [quota-repeats-a-transfer](quota-repeats-a-transfer.md): Under a quota, a device keeps fetching a payload that cannot fit (tdisks-06; open)

@@ -1,4 +1,4 @@
-# One payload kept a full device from storing closures or other messages (tdisks-01, 02, 05)
+# One payload kept a full device from storing closures or other messages (tdisks-01, 02, 05, 09)
 
 - **Found by:** a model tester of the [disk reserve](../decisions/disk-reserve.md), on real processes with ext4 disks.
 - **Symptoms:** in tdisks-01, a `safety` payload of 8 MiB exceeded a robot's disk, and no closure arrived afterwards. In tdisks-05, twelve of 400 KB did the same while the robot's program was down. In tdisks-02, a robot with a wiped disk and a cursor ahead of it fetched a map that no longer fitted, and a message of 5 bytes stayed `pending`. Each lasted until space was freed. The robots grew stale or stayed `pending`, so no receipt was wrong.

@@ -6,9 +6,7 @@ The reviewer wrote none of [the change](../decisions/disk-reserve.md), and ran i
 
 - [One payload kept a full device from storing closures or other messages](../bugs/full-device-blocked-by-a-payload.md)
 - [The reserves of many nodes filled the disk that they shared](../bugs/reserves-fill-a-shared-disk.md)
-
-Not fixed: if `statfs` overstates the free space, as under a quota, a device fetches a payload that cannot fit again and again. Each attempt delays its messages below `safety` for up to 5 s.
-The trial used blocks that were reserved for another user. No fix was tried.
+- [Under a quota, a device keeps fetching a payload that cannot fit](../bugs/quota-repeats-a-transfer.md) (open)
 
 ## What held
 

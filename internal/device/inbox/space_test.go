@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/model/wire"
@@ -279,4 +280,25 @@ func TestMessagesThatWaitForAPayloadGiveUpTheirSpaceForIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestPayloadBeyondAQuotaIsNotFetchedRepeatedly(t *testing.T) {
+	t.Parallel()
+	checkTransferCount := func(overstatedBytes int64) error {
+		files := store.NewMemFS()
+		files.SetCapacity(16 << 20)
+		files.GetReserve().Allocate(minReserveBytes)
+		files.SetCapacity(minReserveBytes + 2<<20)
+		files.OverstateFreeSpace(overstatedBytes)
+		d := &smallDisk{fixture: openInbox(t, files), attachCount: 1, sentBytes: map[uint64]uint32{}}
+		d.addOffer(remoteMaps, 1, 6<<20, message.Bulk)
+		if d.serveFor(30 * time.Second); len(d.sentBytes) > 2 {
+			return fmt.Errorf("%d transfers in 30 s, expected at most 2", len(d.sentBytes))
+		}
+		return nil
+	}
+	if err := checkTransferCount(0); err != nil {
+		t.Fatalf("without a quota: %v", err)
+	}
+	knownbug.ExpectFailure(t, "tdisks-06", checkTransferCount(1<<30))
 }

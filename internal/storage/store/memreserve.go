@@ -6,6 +6,8 @@ import "syscall"
 type memSpace struct {
 	reserve                      *Reserve
 	capacityBytes, reservedBytes int64
+	// overstatedBytes is the argument of OverstateFreeSpace.
+	overstatedBytes int64
 }
 
 // SetCapacity makes a write fail with syscall.ENOSPC if the files and the reserve would exceed capacityBytes,
@@ -23,6 +25,13 @@ func (m *MemFS) Fill() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.space.capacityBytes -= m.computeFreeBytes()
+}
+
+// OverstateFreeSpace adds byteCount to the measured free space, as if the capacity were a quota.
+func (m *MemFS) OverstateFreeSpace(byteCount int64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.space.overstatedBytes = byteCount
 }
 
 // GetReserve implements FS.
@@ -47,7 +56,7 @@ func (m *MemFS) computeFreeBytes() int64 {
 func (m *MemFS) measureFreeBytes() int64 {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.computeFreeBytes()
+	return m.computeFreeBytes() + m.space.overstatedBytes
 }
 
 func (m *MemFS) resizeReserve(deltaBytes int64) (int64, error) {
