@@ -160,6 +160,7 @@ These replace the mechanisms that the entries marked *superseded* describe.
 - [Fewer events between gateways](decisions/gateway-events.md)
 - [Brokers on lossy links](measurements/peers-lossy.md)
 - [One site on several machines](measurements/several-machines.md)
+- [What the fixes of 0.5.0 cost](measurements/fixes-0.5.0.md)
 
 ## Checks and reviews
 

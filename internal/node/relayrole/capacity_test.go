@@ -15,6 +15,7 @@ import (
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/ledger/charter"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
+	"github.com/kernwick/kernwick/internal/ledger/ticket"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/node/engine"
@@ -24,6 +25,7 @@ import (
 
 // soleGateway is the only voter and relay of a site, on real files and in virtual time. Its robot never connects, and nothing reads its own inbox.
 type soleGateway struct {
+	ticket   ticket.Ticket
 	t        testing.TB
 	config   engine.Config
 	engine   relayrole.Engine
@@ -120,6 +122,7 @@ func (g *soleGateway) sendRequests(requests ...*protocol.Request) (refusedCount 
 			} else if response.Err != nil {
 				g.t.Fatal(response.Err)
 			}
+			g.ticket = response.Ticket
 		})
 	}
 	for g.deadline = g.now; openCount > 0; {
@@ -129,6 +132,7 @@ func (g *soleGateway) sendRequests(requests ...*protocol.Request) (refusedCount 
 }
 
 // publishUntilRefused publishes 150 distinct messages per second, and returns how many were accepted.
+// Like the clients, it sends the ticket of its last answer, so the ledger needs no nonce for an accepted publish.
 func (g *soleGateway) publishUntilRefused(payloadSize int, timeout time.Duration) (acceptedCount int) {
 	const batchLength = 150
 	for end := g.now.Add(timeout); g.now < end; g.runFor(time.Second) {
@@ -136,7 +140,7 @@ func (g *soleGateway) publishUntilRefused(payloadSize int, timeout time.Duration
 		for i := range requests {
 			g.publishCount++
 			payload := binary.LittleEndian.AppendUint64(make([]byte, payloadSize-8, payloadSize), g.publishCount)
-			requests[i] = &protocol.Request{Operation: &protocol.Publish{
+			requests[i] = &protocol.Request{Ticket: g.ticket, Operation: &protocol.Publish{
 				Sender: "s00/closures", To: g.to, ContentType: "application/json", Subject: "z00",
 				Payload: payload, Size: uint32(len(payload)), Digest: message.ComputeDigest(payload),
 			}}
