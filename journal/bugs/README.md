@@ -388,7 +388,7 @@ Each entry by its file, whose name starts with the ID or the area. [Known issues
 - [limits-03-oversized-roster](limits-03-oversized-roster.md): One site of 20,000 devices kept every site from starting (limits-03)
 - [limits-06-roster-change-visits-every-publication](limits-06-roster-change-visits-every-publication.md): Each roster change visited every message of every artifact
 - [limits-11-busy-voter-as-gap](limits-11-busy-voter-as-gap.md): limits-11: a busy voter made an export report missing events
-- [limits-open](limits-open.md): Work and memory without a bound (limits-02, 04 to 10, 12; large-report; open)
+- [limits-open](limits-open.md): Work and memory without a bound (limits-02, 04, 05, 07 to 10, 12; large-report; open)
 - [needless-stops-open](needless-stops-open.md): Needless stops and a late expiry (zones-04, user-06, ledger-09; open)
 - [notices-of-lost-epochs](notices-of-lost-epochs.md): Gap notices were false or missing after a wipe or a corruption (delivery-06, J12, J6)
 - [operator-04-lost-issuer](operator-04-lost-issuer.md): A resume overlooked a running robot whose issuer was lost (operator-04, J9)
