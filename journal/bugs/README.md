@@ -379,6 +379,7 @@ Each entry by its file, whose name starts with the ID or the area. [Known issues
 - [cursor-of-a-former-membership](cursor-of-a-former-membership.md): A transferred robot applied a message that it never got, and lost others silently (clients-07 and 08)
 - [damaged-last-commit](damaged-last-commit.md): One flipped bit undid a synced commit (record-10)
 - [dashboard-01-to-09](dashboard-01-to-09.md): The dashboard kept a verdict, misnamed states, and lost clicks and the focus (dashboard-01 to 09)
+- [dashboard-texts-for-the-wrong-subject](dashboard-texts-for-the-wrong-subject.md): The dashboard showed three texts for the wrong subject
 - [disks-06-power-cut-during-node-files](disks-06-power-cut-during-node-files.md): After a power cut, `members enroll` and `sites add` could not be repeated (disks-06, disks-08)
 - [disks-full-devices](disks-full-devices.md): A device stayed `storage_full` for good (delivery-07, disks-09, J43)
 - [disks-full-gateways](disks-full-gateways.md): Full disks stopped a site for good (disks-01, disks-03, disks-05, ledger-03, ledger-04, J41)

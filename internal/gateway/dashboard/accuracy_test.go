@@ -85,3 +85,32 @@ func TestRowOfAMissingDeviceOutlastsAChangeOfItsAge(t *testing.T) {
 	b.waitUntil(`window.row?.isConnected ? row.innerText !== rowText :
 		void ((window.row = [...missing.rows].find((row) => /0300.*disk is full/s.test(row.innerText))), (window.rowText = row?.innerText))`)
 }
+
+func TestBlockedZonesAreShownOnlyForTheBlockingRobot(t *testing.T) {
+	b := openMockWith(t, "#site=s00&member=r1", map[string]http.HandlerFunc{zoneEventsPath: newZoneStream(func() client.Clearance {
+		return client.Clearance{Zone: "z01", Blocking: []client.Blocker{{Name: "r1", Cause: "pending"}}}
+	})})
+	b.waitForText("#member-blocks", "It blocks z01")
+	b.runActions(chromedp.Evaluate[chromedp.Void](`
+		addEventListener("hashchange", () => (window.firstText = document.getElementById("member-blocks").textContent), { once: true });
+		void (location.hash = "site=s00&member=r2")`))
+	b.waitUntil(`window.firstText === ""`)
+	b.runActions(chromedp.Evaluate[chromedp.Void](`void (location.hash = "site=s00&member=s00/r1")`))
+	b.waitForText("#member-blocks", "It blocks z01")
+	// Each state rewrites the note, so an empty note shows that a state has followed the selection.
+	b.runActions(chromedp.Evaluate[chromedp.Void](`
+		addEventListener("hashchange", () => (window.note = document.getElementById("zones-note")).append("no state yet"), { once: true });
+		void (location.hash = "site=s00&member=s01/r1")`))
+	b.waitUntil(`window.note?.textContent === "" && document.getElementById("member-blocks").textContent === ""`)
+}
+
+func TestUnknownArtifactIsNotReportedAsAnUnknownMember(t *testing.T) {
+	writeNotFound := func(writer http.ResponseWriter, _ *http.Request) {
+		http.Error(writer, `{"status": 404, "parameter": "name", "detail": "absent does not exist"}`, http.StatusNotFound)
+	}
+	b := openMockWith(t, "#site=s00&artifact=s00/absent&member=absent", map[string]http.HandlerFunc{
+		"/v1/sites/s00/artifacts/absent/peers": writeNotFound, "/v1/members/absent/report": writeNotFound,
+	})
+	b.waitForText("#artifact-error", "absent does not exist")
+	b.waitForText("#member-error", "No member has this name")
+}

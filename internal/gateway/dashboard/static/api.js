@@ -22,9 +22,9 @@ export class Problem extends Error {}
 const describeError = (error) => (error instanceof Problem ? error.message : "The gateway does not answer.");
 
 // describeProblem replaces the details that address a programmer, or that advise an administrator to recover a site.
-function describeProblem({ status, parameter, detail }) {
+function describeProblem(path, { status, parameter, detail }) {
   if (status === 503) return "The site's ledger or this gateway is unavailable. An administrator sees the cause with kernwick sites.";
-  if (status === 404 && parameter === "name") return "No member has this name. Enter its whole name.";
+  if (status === 404 && parameter === "name" && path.startsWith("members/")) return "No member has this name. Enter its whole name.";
   return detail;
 }
 
@@ -41,7 +41,7 @@ async function sendRequest(path, signal) {
   if (response.ok) return response;
   const problem = await response.json();
   if (response.status === 401 || (response.status === 403 && path === "sites")) setToken(null, problem.detail);
-  throw new Problem(describeProblem(problem));
+  throw new Problem(describeProblem(path, problem));
 }
 
 // fetchOptional returns the answer to one GET, or null after any failure.
@@ -93,7 +93,7 @@ export async function followStream(path, signal, onConnect, onBreak) {
     try {
       const handleEvent = onConnect();
       for await (const { name, data } of readEvents(path, signal, connection)) {
-        if (name === "error") throw new Problem(describeProblem(data));
+        if (name === "error") throw new Problem(describeProblem(path, data));
         if (handleEvent(name, data) === true) continue connections;
         if (name === "end") return;
       }

@@ -22,7 +22,10 @@ const leaseTexts = {
 // followMember updates the page until signal is aborted. onSite receives the member's site.
 export function followMember(name, signal, onSite) {
   const data = getElement("member-data");
-  if (getElement("member-name").textContent !== name) data.hidden = true;
+  if (getElement("member-name").textContent !== name) {
+    data.hidden = true;
+    setText("member-blocks", "");
+  }
   signal.addEventListener("abort", () => data.classList.add("stale"));
   setText("member-name", name);
   setText("member-error", "");
@@ -51,7 +54,7 @@ function listStateFacts({ member, lease }) {
     ["Lease", describeLease(lease, member), lease.state === "granted" ? "" : "warning"],
     member.storage_failed && ["Disk", "full or failing", "bad"],
     member.immobilized && ["Immobilized", describeImmobilization(member.immobilized), "warning"],
-    member.removed && (member.off_site ? ["Off site", "declared, so it blocks no zone"] : ["Off site", "not declared, so a robot blocks every zone", "bad"]),
+    member.removed && (member.off_site ? ["Off site", "declared, so it blocks no zone"] : ["Off site", "not declared, so a robot blocks every zone; other devices block none", "bad"]),
   ];
 }
 

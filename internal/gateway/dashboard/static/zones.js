@@ -35,7 +35,7 @@ export function followZones(site, signal) {
       if (!isKnown) setText("zone-changes", "");
       announceChanges(isKnown ? zones : [], state.zones);
       isKnown = true;
-      showBlockedZones(state.zones);
+      showBlockedZones(site, state.zones);
       zones = state.zones.toSorted((a, b) => getRank(a) - getRank(b));
       setText("zones-note", zones.length === 0 ? "This site has no zones." : "");
       const tiles = zones.map((zone) => createTile(zone.zone, getVerdict(zone), zone.closed ? listDetails(site, zone, describeRobot) : []));
@@ -44,7 +44,7 @@ export function followZones(site, signal) {
     showUnknown(reason) {
       isKnown = false;
       setText("zone-changes", zones.length > 0 ? "Every zone: UNKNOWN." : "");
-      showBlockedZones([]);
+      showBlockedZones(site, []);
       setText("zones-note", `${reason} Treat every zone as not clear.`);
       setChildren("zone-states", zones.map(({ zone }) => createTile(zone, "unknown", [])));
     },
@@ -59,9 +59,9 @@ function announceChanges(previousZones, zones) {
 }
 
 // showBlockedZones repeats a verdict on the page of a blocking robot, since a narrow screen has no room for both that page and the tiles.
-function showBlockedZones(zones) {
-  const name = getElement("member-name").textContent.split("/").at(-1);
-  const blocked = zones.filter((zone) => getVerdict(zone) === "not-clear" && zone.blocking?.some((robot) => robot.name === name));
+function showBlockedZones(site, zones) {
+  const name = getElement("member-name").textContent;
+  const blocked = zones.filter((zone) => getVerdict(zone) === "not-clear" && zone.blocking?.some((robot) => [robot.name, `${site}/${robot.name}`].includes(name)));
   setText("member-blocks", blocked.length > 0 ? `It blocks ${blocked.map(({ zone }) => zone).join(", ")}: ${titles["not-clear"]}.` : "");
 }
 
