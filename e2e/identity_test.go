@@ -232,8 +232,9 @@ func TestRootIsRotatedUnderClosures(t *testing.T) {
 	fleetID := i.runCommandLine(formatHealthCommand(robot0) + " | jq .fleet")
 	i.runExpecting(exitCodeError, "kernwick authority retire --dir fleet", "no former root")
 	i.runExpecting(exitCodeError, "flock fleet kernwick authority rotate --dir fleet", "another `kernwick authority`")
-	i.runCommandLine("kernwick authority delegate rotterdam --dir fleet")
-	i.exportVariable("EARLY", i.runCommandLine(createJoinToken+"early"))
+	// The site with the closures has no issuer before the rotation.
+	i.runCommandLine("kernwick authority delegate antwerp --dir fleet")
+	i.exportVariable("EARLY", i.runCommandLine(strings.Replace(createJoinToken, "rotterdam", "antwerp", 1)+"early"))
 	stopClosing := i.keepClosing()
 
 	i.runCommandLine("kernwick authority rotate --dir fleet", "root 1")

@@ -29,4 +29,4 @@ Times are in ms. CPU time and the wait for the host are in seconds, and the wait
 `TestPublishesAreRefusedBeforeTheirMemoryExceedsTheLimit` failed with 45.9 MB, where it allows 43.1 MB and 0.4.0 took 42.7 MB. Its publishes had no ticket, so the ledger now [remembers the last 16,384](../bugs/calls-late-copies.md).
 That cost is fixed: 1.85 MB for the table in a heap profile, and probably as much for its snapshot.
 
-**Changed check:** the publishes now carry a ticket, as those of both clients do. The limit and the allowance are unchanged, so the test no longer covers callers without tickets. Raising the allowance would have hidden 19 bytes for each message.
+**Changed check:** the publishes now carry a ticket, as those of both clients do. The limit and the allowance of that case are unchanged, since a larger allowance would hide 19 bytes for each message. A second case sends no tickets, and allows 3.5 MiB for the nonces.

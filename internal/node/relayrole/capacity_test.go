@@ -25,12 +25,13 @@ import (
 
 // soleGateway is the only voter and relay of a site, on real files and in virtual time. Its robot never connects, and nothing reads its own inbox.
 type soleGateway struct {
-	ticket   ticket.Ticket
-	t        testing.TB
-	config   engine.Config
-	engine   relayrole.Engine
-	now      monotonic.Time
-	deadline monotonic.Time
+	ticket       ticket.Ticket
+	omitsTickets bool
+	t            testing.TB
+	config       engine.Config
+	engine       relayrole.Engine
+	now          monotonic.Time
+	deadline     monotonic.Time
 	// longestStall is the longest real time of one Advance or one job's Finish.
 	longestStall time.Duration
 	// isInRealTime makes the clock advance by the time that each call takes, so that timers fire during long work.
@@ -122,7 +123,9 @@ func (g *soleGateway) sendRequests(requests ...*protocol.Request) (refusedCount 
 			} else if response.Err != nil {
 				g.t.Fatal(response.Err)
 			}
-			g.ticket = response.Ticket
+			if !g.omitsTickets {
+				g.ticket = response.Ticket
+			}
 		})
 	}
 	for g.deadline = g.now; openCount > 0; {
@@ -132,7 +135,7 @@ func (g *soleGateway) sendRequests(requests ...*protocol.Request) (refusedCount 
 }
 
 // publishUntilRefused publishes 150 distinct messages per second, and returns how many were accepted.
-// Like the clients, it sends the ticket of its last answer, so the ledger needs no nonce for an accepted publish.
+// Unless omitsTickets is set, it sends the ticket of its last answer, so the ledger needs no nonce for an accepted publish.
 func (g *soleGateway) publishUntilRefused(payloadSize int, timeout time.Duration) (acceptedCount int) {
 	const batchLength = 150
 	for end := g.now.Add(timeout); g.now < end; g.runFor(time.Second) {
@@ -162,11 +165,24 @@ func TestPublishesAreRefusedBeforeTheirMemoryExceedsTheLimit(t *testing.T) {
 	// Beside the messages, the heap holds 8 MiB for the Raft log and write buffers, and the audit log's fixed buffers.
 	const auditBytes = 1152 << 10
 	const limit, allowance = 32 << 20, 8<<20 + auditBytes
-	g := startSoleGateway(t, protocol.Limits{MaxMessageMemoryBytes: limit})
-	before := testcheck.MeasureLiveHeap()
-	count := g.publishUntilRefused(8, time.Hour)
-	if growth := testcheck.MeasureLiveHeap() - before; growth > limit+allowance || growth < limit/2 {
-		t.Errorf("%d messages take %.0f bytes, expected about the limit of %d", count, growth, limit)
+	for _, test := range []struct {
+		name string
+		// nonceBytes is the fixed size of the nonces of publishes without a ticket.
+		nonceBytes float64
+	}{{"with tickets", 0}, {"without tickets", 3.5 * (1 << 20)}} {
+		t.Run(test.name, func(t *testing.T) {
+			g := startSoleGateway(t, protocol.Limits{MaxMessageMemoryBytes: limit})
+			if test.nonceBytes > 0 {
+				g.omitsTickets, g.ticket = true, ticket.Ticket{}
+			}
+			before := testcheck.MeasureLiveHeap()
+			count := g.publishUntilRefused(8, time.Hour)
+			growth := testcheck.MeasureLiveHeap() - before
+			t.Logf("%d messages take %.0f bytes", count, growth)
+			if growth > limit+allowance+test.nonceBytes || growth < limit/2 {
+				t.Errorf("%d messages take %.0f bytes, expected about the limit of %d", count, growth, limit)
+			}
+		})
 	}
 }
 
