@@ -33,3 +33,5 @@ A model tester that wrote none of these changes spent about 15 minutes on them. 
 | `TestPublishesAreRefusedBeforeTheirMemoryExceedsTheLimit` | **Was weaker, and has its old workload again.** With tickets it no longer covered callers such as `curl`. A second case sends none, and allows 3.5 MiB more for the nonces, so it is less strict than in 0.4.0. The cases took 42.4 and 45.5 MB. Nobody else has reviewed this edit. |
 | `TestImportChangesNoAnswer`, `TestEachOutcomeAndRefusalHasOneEvent`, `TestImportKeepsUnresolvedSitesAndBacklogs` | Sound: an export and an audit export do wait for the steps of a removal, and no assertion changed. The last two no longer run a command between those steps. |
 | `TestExportHasEveryFieldOfAnArtifact` | Accepted: the exempted `FirstHistory` is new. Without it a site withholds a version until a resend, which is [a recorded cost](../bugs/rollout-earlier-recovery-withholds-versions.md) and no wrong answer. |
+
+Another model read the two restored workloads. Neither removes an assertion.
