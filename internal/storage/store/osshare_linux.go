@@ -11,24 +11,26 @@ import (
 //
 // Process k holds a lock on byte k of the disk's top directory until it ends, and its reserve takes a share of 1/(k+1) of its quarter.
 func ShareDisk(files FS) FS {
-	osFiles, isOSFS := files.(*OSFS)
-	if !isOSFS {
-		return files
+	if osFiles, isOSFS := files.(*OSFS); isOSFS {
+		osFiles.reserve.sharerCount = lockFreeByte(openTopDirectory(osFiles.path))
 	}
-	descriptor := openTopDirectory(osFiles.path)
-	for index := range int64(maxSharerCount) {
+	return files
+}
+
+// lockFreeByte returns the number of bytes that other nodes have locked. A longer lock is another program's, and ends the count.
+func lockFreeByte(descriptor int) (index int64) {
+	for ; index < maxSharerCount; index++ {
 		// A directory takes no write lock, so a read lock is exclusive only by the test that follows it.
 		lock := unix.Flock_t{Type: unix.F_RDLCK, Start: index, Len: 1}
 		other := unix.Flock_t{Type: unix.F_WRLCK, Start: index, Len: 1}
 		if unix.FcntlFlock(uintptr(descriptor), unix.F_OFD_SETLK, &lock) != nil ||
-			unix.FcntlFlock(uintptr(descriptor), unix.F_OFD_GETLK, &other) != nil || other.Type == unix.F_UNLCK {
+			unix.FcntlFlock(uintptr(descriptor), unix.F_OFD_GETLK, &other) != nil || other.Type == unix.F_UNLCK || other.Len != 1 {
 			break
 		}
 		lock.Type = unix.F_UNLCK
 		_ = unix.FcntlFlock(uintptr(descriptor), unix.F_OFD_SETLK, &lock) // A lock that stays only shrinks later reserves.
-		osFiles.reserve.sharerCount = index + 1
 	}
-	return files
+	return index
 }
 
 // maxSharerCount bounds the search for an unlocked byte.

@@ -1,6 +1,11 @@
 package store
 
-import "testing"
+import (
+	"os"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
 
 // sharedDisk is the space of several reserves.
 type sharedDisk struct {
@@ -34,5 +39,23 @@ func TestReservesOfNodesThatShareADiskLeaveSpaceForPayloads(t *testing.T) {
 	}
 	if freeBytes < diskBytes/3 {
 		t.Errorf("%d reserves leave %d of %d bytes, expected at least a third", nodeCount, freeBytes, diskBytes)
+	}
+}
+
+func TestLockOfAWholeDirectoryCountsAsNoNode(t *testing.T) {
+	path := t.TempDir()
+	openDirectory := func() int {
+		directory, err := os.Open(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = directory.Close() })
+		return int(directory.Fd())
+	}
+	if err := unix.FcntlFlock(uintptr(openDirectory()), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK}); err != nil {
+		t.Fatal(err)
+	}
+	if count := lockFreeByte(openDirectory()); count != 0 {
+		t.Errorf("lockFreeByte = %d, expected 0", count)
 	}
 }
