@@ -464,3 +464,5 @@ Each entry by its file, whose name starts with the ID or the area. [Known issues
 - [full-device-blocked-by-a-payload](full-device-blocked-by-a-payload.md): One payload kept a full device from storing closures or other messages (tdisks-01, 02, 05, 09)
 - [reserves-fill-a-shared-disk](reserves-fill-a-shared-disk.md): The reserves of many nodes filled the disk that they shared (tdisks-08)
 - [quota-repeats-a-transfer](quota-repeats-a-transfer.md): Under a quota, a device keeps fetching a payload that cannot fit (tdisks-06; open)
+- [unnamed-cursor-after-another-subscriber](unnamed-cursor-after-another-subscriber.md): Another subscriber's read made a cursor of 0.4.0 apply an unread message (tsecond-01)
+- [foreign-lock-shrinks-reserves](foreign-lock-shrinks-reserves.md): Another program's lock shrank every reserve on the disk (tsecond-02)

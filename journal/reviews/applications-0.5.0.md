@@ -1,6 +1,6 @@
 # Model review of commits, cursors and memberships in 0.5.0
 
-A model that wrote none of the change read it, tested it on real processes, and fixed what it found. No second model has reviewed those fixes.
+A model that wrote none of the change read it, tested it on real processes, and fixed what it found.
 
 ## Finds
 
@@ -38,3 +38,8 @@ Not run: cursors and directories of releases before 0.4.0, a rotation of the aut
 | `TestPositionStaysBoundedAcrossSubscriptions`, `TestPositionKeepsEveryUncommittedFrame`, `BenchmarkStoreBatch` | New arguments | Unchanged in effect |
 
 None had to be restored.
+
+## Model review of these fixes
+
+A second model read them, and tested them briefly on real processes. It found [another false `applied`](../bugs/unnamed-cursor-after-another-subscriber.md); nobody has reviewed that fix.
+A cursor of 0.4.0 got its notice after a transfer, also after a restart. Eight orders of skips, commits with a state and crashes applied no skipped or unhandled message. The bridge was not run.

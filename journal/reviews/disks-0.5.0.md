@@ -38,3 +38,14 @@ The change altered no existing check. Each of these new ones fails with the defe
 | `TestDeleteFreesSpaceWithoutAWrite` | A deletion waits for a write |
 | `TestPostponedPayloadIsDurableOnceItIsUrgent` | No promotion |
 | `TestPayloadBeyondTheDiskDelaysNoOtherSender`, complete in memory | No call of `dropPostponedMessages`. The discard of partial payloads is the other subtest's. |
+
+## Model review of these fixes
+
+A second model read them, and tested them briefly on real processes. It found that [another program's lock shrank the reserves](../bugs/foreign-lock-shrinks-reserves.md). Refetches were not run.
+
+| Trial | Result |
+|---|---|
+| A full robot lacks a `safety` payload of 8 MiB, across a relay's crash and a power cut, with and without `zone_state` | It was stale or unready, with no wrong receipt. All 7 messages arrived once there was space. |
+| The load above with a new seed: 461 messages, 21 faults | No violation |
+| 19 nodes on a full disk of 128 MiB | All 16 robots stored 10 `safety` messages |
+| A robot that is not root, with a readable and an unreadable top directory | It stored a `safety` message on the full disk. In the second case it locks its own directory, so it and the other nodes do not count each other. |

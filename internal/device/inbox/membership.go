@@ -32,10 +32,10 @@ type formerState struct {
 func (r Range) isNoticeFromStart() bool { return r.Disposition == Missed && r.First == 1 }
 
 // holdsEntry reports whether the application has got serial from this disk. A message can target both memberships, so it does not
-// suffice that the disk stores it. An earlier start may have handed over its entries if it has a commit, and the first one confirms no other.
+// suffice that the disk stores it. An earlier start or subscription counts only if the sender has a commit, or for the first entry, which confirms no other.
 func (s *stream) holdsEntry(serial message.Serial) bool {
 	if index, isStored := searchEntries(s.backlog, serial); isStored &&
-		(s.backlog[index].isRead || !serial.After(s.recoveredThrough) && (index == 0 || s.committed != message.Serial{})) {
+		(s.backlog[index].isRead || !serial.After(s.recoveredThrough)) && (index == 0 || s.committed != message.Serial{}) {
 		return true
 	}
 	return !serial.After(s.committed) || !serial.After(s.deleted) || serial.After(s.subscribed) && !serial.After(s.position)

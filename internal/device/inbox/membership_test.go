@@ -161,3 +161,15 @@ func TestSenderThatTheCursorOmitsGetsANoticeAfterATransfer(t *testing.T) {
 func TestUnnamedCursorGetsANoticeAfterANewEnrollment(t *testing.T) {
 	knownbug.ExpectFailure(t, "unnamed-cursor", findMissingNotice(t, false, Cursor{closures: handleThrough(4)}))
 }
+
+func TestUnnamedCursorIsFormerAlthoughAnotherSubscriberHasReadItsLastEntry(t *testing.T) {
+	f := openWithoutSubscriber(t, store.NewMemFS(), withMembership(true))
+	f.sendOffers(newOffer(closures, 0, 2, 1), newOffer(closures, 2, 4, 1))
+	f.inbox.Subscribe(nil)
+	f.expectEntries("2 4")
+	f.inbox.Subscribe(Cursor{closures: handleThrough(4)})
+	f.commitRanges(handleThrough(4))
+	if slices.ContainsFunc(f.claims, func(claim receipt.Claim) bool { return claim.Outcome == receipt.Applied }) {
+		t.Errorf("claims = %v, expected none that is applied", f.claims)
+	}
+}
