@@ -35,6 +35,28 @@ None had to be restored.
 A second model read the reviewer's fix and its two changed checks. The relay's test keeps both former cases and adds two. The import test ignores `OverdueMark`, which each command computes, and `OutageMark`, which the first epoch sets.
 It found no needless stop by reading, and reproduced and fixed [a hole at a change of leader](../bugs/tdoor-01-lease-after-a-refusal.md#a-new-leader-dated-the-payload-late).
 
+## Changes of leader on real processes
+
+A third model tested both fixes against 0.4.0, with 11 runs of each on a busy machine, and found no bug. Three gateways served robots with and without `zone_state`, whose decoders accepted a closure's payload, answered after 5 s, or refused it within 3.1 s. Some runs had a lookahead. Each fault came up to 1.5 s after a close.
+
+No permit contradicted a clear answer in 169 closures, of which 70 became clear. On 0.4.0, the refusing robot without `zone_state` had such a permit in 11 of 173 closures, of which 67 became clear.
+
+The table has the mean time for which a healthy robot had no permit in one closure. Each difference is about 0.1 s or less, except in the last row.
+
+| Fault | Closures, 0.5.0 and 0.4.0 | 0.5.0 | 0.4.0 |
+|---|---|---|---|
+| None, or the leader is killed, hands over or is paused for 2 s | 60, 62 | 0 s | 0 s |
+| The leader and a follower restart | 7, 7 | 2.1 s | 2.2 s |
+| All voters restart | 6, 6 | 1.9 s | 2.0 s |
+| Both followers restart, and then the leader is killed | 10, 12 | 3.2 s | 3.2 s |
+| A robot restarts at a hand-over (that robot; no other healthy one stopped) | 10, 10 | 2.6 s | 2.5 s |
+| `strace` delays each sync of the gateways by 300 ms | 4, 5 | 1.9 s | 1.9 s |
+| The same, with a hand-over | 12, 12 | 3.7 s | 3.7 s |
+| The same, and the leader is killed | 60, 59 | 4.0 s | 3.7 s |
+
+In the last row each standard error is 0.14 s, so the runs neither show nor exclude the cost of one more commit. Few closures became clear with slow syncs, so those runs say little about false clearances.
+No run used a build with only the first fix, so only the ledger's test shows the hole that the second one closes. Partitions, mixed releases and C leaves were not tested again.
+
 ## What remains
 
 - A relay of 0.4.0 does not withhold the lease after a refusal. Until the ledger has committed the refusal or the payload is overdue, a robot can get one there. The upgrade's runbook now has the operator upgrade or block a fallback gateway of another site too (released-relay in the known issues). This was read, not run, and has no test or attempted fix.
