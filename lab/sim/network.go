@@ -44,6 +44,8 @@ type packet struct {
 	data    []byte
 	// isBuffered means that the receiver's monitor counts the packet. It does not count a duplicate that the network made.
 	isBuffered bool
+	// waitingBytes is what that monitor counts while the delivered packet waits to be read.
+	waitingBytes uint32
 }
 
 func (n *network) findNode(address netip.AddrPort) (index int, isKnown bool) {
@@ -123,7 +125,7 @@ func (p *packet) drop() {
 	p.network.free = append(p.network.free, p)
 }
 
-// deliver hands the packet to its receiver. A paused one accumulates packets, which stay outstanding.
+// deliver hands the packet to its receiver. A paused or busy one accumulates packets, which stay outstanding.
 func (p *packet) deliver() {
 	receiver := p.network.sim.nodes[p.To]
 	target, monitor := receiver.process, &receiver.link.Monitor
@@ -131,19 +133,27 @@ func (p *packet) deliver() {
 		p.drop()
 		return
 	}
-	var waitingBytes uint32
+	p.waitingBytes = 0
 	if p.isBuffered {
 		monitor.RemoveInFlight(p.OfferedAt, p.Size)
-		p.isBuffered, waitingBytes = false, p.Size
+		p.isBuffered, p.waitingBytes = false, p.Size
+	}
+	if receiver.processor != nil {
+		monitor.Enqueue(p.waitingBytes)
+		target.socket.Push(p)
+		if !target.isPaused {
+			target.scheduleAdvance()
+		}
+		return
 	}
 	if !target.isPaused {
 		target.scheduleAdvance()
 		target.arrivals = append(target.arrivals, p)
 		return
 	}
-	monitor.Enqueue(waitingBytes)
+	monitor.Enqueue(p.waitingBytes)
 	target.handleInput(func() {
-		monitor.Consume(int64(waitingBytes))
+		monitor.Consume(int64(p.waitingBytes))
 		target.arrivals = append(target.arrivals, p)
 	})
 }

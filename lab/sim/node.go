@@ -54,6 +54,8 @@ type node struct {
 	process *process
 	// diskStalledUntil delays the disk jobs that are due earlier.
 	diskStalledUntil monotonic.Time
+	// processor is nil if computing takes no time.
+	processor *SharedProcessor
 }
 
 // process is one incarnation of a node.
@@ -69,6 +71,7 @@ type process struct {
 	wallClockLag   time.Duration
 	isWoken        bool
 	batch
+	turn
 	// timerAt is the simulation's time of the earliest scheduled timer, or Never.
 	timerAt      monotonic.Time
 	overdueCount int
@@ -185,30 +188,38 @@ func (p *process) setClockStopped(isStopped bool) {
 
 func (p *process) isAlive() bool { return p.node.process == p }
 
-// scheduleAdvance makes the engine advance at the end of this tick.
+// scheduleAdvance makes the engine advance at the end of this tick, unless the process is busy.
 func (p *process) scheduleAdvance() {
 	s := p.node.sim
 	s.active = p.node
-	if !p.isWoken {
+	if !p.isWoken && !p.isBusy {
 		p.isWoken, s.woken = true, append(s.woken, p)
 	}
 }
 
-// handleInput runs input in the process: now, when it resumes, or never if it has died.
+// handleInput runs input in the process: now, when it resumes or ends its turn, or never if it has died.
 func (p *process) handleInput(input func()) {
 	switch {
 	case !p.isAlive():
-	case p.isPaused:
+	case p.isPaused || p.isBusy:
 		p.deferred = append(p.deferred, input)
 	default:
 		p.scheduleAdvance()
+		p.unbilledCost += inputCost
 		input()
 	}
 }
 
 func (p *process) resume() {
+	p.isPaused, p.isStoppingBeforeSend = false, false
+	if !p.isBusy {
+		p.runDeferredInputs()
+	}
+}
+
+func (p *process) runDeferredInputs() {
 	deferred := p.deferred
-	p.isPaused, p.isStoppingBeforeSend, p.deferred = false, false, nil
+	p.deferred, p.unbilledCost = nil, p.unbilledCost+inputCost*len(deferred)
 	p.scheduleAdvance()
 	for _, input := range deferred {
 		input()

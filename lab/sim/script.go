@@ -90,6 +90,11 @@ func (s *Script) StallDisk(name string, duration time.Duration) {
 	s.findNode(name).diskStalledUntil = s.sim.now.Add(duration)
 }
 
+// AddProcessor moves the nodes that processor matches to it. The caller may change the result between calls of Run, or in Schedule.
+func (s *Script) AddProcessor(processor Processor) *SharedProcessor {
+	return s.sim.addProcessor(processor)
+}
+
 // Schedule calls run after delay, during a later Run.
 func (s *Script) Schedule(delay time.Duration, run func()) { s.sim.scheduleAfter(delay, run) }
 

@@ -32,11 +32,13 @@ import (
 // wallEpoch is the wall clock at bootTime.
 var wallEpoch = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
 
-// Options selects what a run logs and measures. Only Tick changes its course.
+// Options selects what a run logs and measures. Only Tick and Processors change its course.
 type Options struct {
 	// Tick is the resolution of virtual time, a divisor of MaxTick. Each hop and each job takes up to one more. The default is
 	// small, to keep latencies true. 1 ms is for tens of thousands of nodes, whose workers then wait less: see journal/measurements/scale.md.
 	Tick time.Duration
+	// Processors limit the CPU time of nodes, from when every node is ready.
+	Processors []Processor
 	// Log receives the nodes' logs and the faults, with virtual times. Nil disables them.
 	Log      io.Writer
 	LogLevel slog.Level
@@ -61,6 +63,8 @@ type simulation struct {
 	voters  [][]int
 	nodes   []*node
 	network network
+	// processors run after the events of each tick.
+	processors []*SharedProcessor
 	// operators is by site.
 	operators []*siteOperator
 	// hasVoterChanges is set with isChecked if the plan changes voters.
@@ -216,6 +220,9 @@ func (s *simulation) startFleet(ctx context.Context, lateNodes ...int) error {
 		first := waiting[0]
 		return fmt.Errorf("%d nodes are not ready after %v, among them %s: %+v",
 			len(waiting), startTimeout, first.Name, first.process.engine.GetHealth(first.process.getTime()))
+	}
+	for _, processor := range s.options.Processors {
+		s.addProcessor(processor)
 	}
 	return err
 }

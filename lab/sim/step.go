@@ -8,7 +8,6 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/node/engine"
-	"github.com/kernwick/kernwick/internal/transport/datagram"
 	"github.com/kernwick/kernwick/lab/emulator"
 )
 
@@ -35,6 +34,9 @@ type batch struct {
 // outputs take effect in the order in which they were woken. So the number of workers changes nothing.
 func (s *simulation) advanceTick() {
 	s.runTick()
+	for _, processor := range s.processors {
+		processor.runProcesses(s.tick)
+	}
 	for len(s.woken) > 0 {
 		woken := s.woken
 		s.woken = s.spareWoken[:0]
@@ -73,8 +75,11 @@ func (p *process) computeBatch() {
 	if !p.isAlive() {
 		return
 	}
+	if p.node.processor != nil && !p.isPaused {
+		p.readSocket()
+	}
 	for _, arrived := range p.arrivals {
-		arrived.passToEngine(p)
+		p.engine.HandleDatagram(p.getTime(), arrived.getDatagram())
 	}
 	for _, due := range p.dueJobs {
 		due.resumeJob()
@@ -109,22 +114,26 @@ func (p *process) applyOutput() {
 	}
 	if p.hasAdvanced {
 		s.cost.Wakeups++
-		p.sendDatagrams(p.output.Datagrams)
-		for _, submitted := range p.output.Jobs {
-			p.startJob(submitted)
+		if p.node.processor == nil {
+			p.releaseOutput(p.output)
+		} else {
+			p.startTurn()
 		}
-		p.setTimer(p.output.Deadline)
 	}
 	p.batch = batch{arrivals: clearSlice(p.arrivals), dueJobs: clearSlice(p.dueJobs), syncingJobs: clearSlice(p.syncingJobs), scheduled: clearSlice(p.scheduled)}
 	p.isWoken = false
+}
+
+func (p *process) releaseOutput(output engine.Output) {
+	p.sendDatagrams(output.Datagrams)
+	for _, submitted := range output.Jobs {
+		p.startJob(submitted)
+	}
+	p.setTimer(output.Deadline)
 }
 
 // clearSlice returns the storage of list, without its references.
 func clearSlice[T any](list []T) []T {
 	clear(list)
 	return list[:0]
-}
-
-func (p *packet) passToEngine(target *process) {
-	target.engine.HandleDatagram(target.getTime(), datagram.Datagram{Address: p.network.sim.nodes[p.From].address, Data: p.data})
 }

@@ -13,13 +13,13 @@ import (
 const (
 	// minBacklogCount datagrams must have been read in maxBacklogDuration. A receiver that has only waited for
 	// the processor has a short queue, whose loss would cost more than its handling.
-	minBacklogCount = 4 * maxDrainCount
+	minBacklogCount = 4 * MaxDrainCount
 	// maxDiscardBatchCount bounds one call of discardBacklog, in case datagrams arrive faster than they can be read.
 	maxDiscardBatchCount = 1024
 )
 
-// backlogTimer detects a standing queue in the socket. See journal/decisions/receive-overload.md.
-type backlogTimer struct {
+// BacklogTimer detects a standing queue in the socket. See journal/decisions/receive-overload.md.
+type BacklogTimer struct {
 	// startedAt is the time of the first of consecutive large batches, or 0.
 	startedAt monotonic.Time
 	// datagramCount sums those batches.
@@ -27,8 +27,8 @@ type backlogTimer struct {
 	warningTimer  monotonic.PeriodicTimer
 }
 
-// recordBatch reports whether the socket has not been empty for maxBacklogDuration, and then restarts the timer.
-func (b *backlogTimer) recordBatch(readTime func() monotonic.Time, datagramCount int) (isOverdue bool) {
+// RecordBatch reports whether the socket has not been empty for maxBacklogDuration, and then restarts the timer.
+func (b *BacklogTimer) RecordBatch(readTime func() monotonic.Time, datagramCount int) (isOverdue bool) {
 	b.datagramCount += datagramCount
 	switch {
 	case datagramCount < drainThreshold:
@@ -42,12 +42,17 @@ func (b *backlogTimer) recordBatch(readTime func() monotonic.Time, datagramCount
 	return false
 }
 
-// discardBacklog empties the socket. Of batch and the rest, it returns the datagrams of relays, on which
-// the ledger depends, and the handshakes, which have their own limit. Leaves send their data again.
+// IsKeptFromBacklog selects the datagrams of relays, on which the ledger depends, and the handshakes, which have their own limit.
+// Leaves send their data again.
+func IsKeptFromBacklog(received datagram.Datagram, isRelay map[netip.AddrPort]bool) bool {
+	return isRelay[received.Address] || link.IsHandshake(received.Data)
+}
+
+// discardBacklog empties the socket. Of batch and the rest, it returns the datagrams that IsKeptFromBacklog selects.
 func discardBacklog(transport Transport, batch []datagram.Datagram, isRelay map[netip.AddrPort]bool) (kept []datagram.Datagram, err error) {
 	for batchCount := 1; ; batchCount++ {
 		for _, received := range batch {
-			if isRelay[received.Address] || link.IsHandshake(received.Data) {
+			if IsKeptFromBacklog(received, isRelay) {
 				received.Data = bytes.Clone(received.Data)
 				kept = append(kept, received)
 			}
@@ -63,9 +68,9 @@ func discardBacklog(transport Transport, batch []datagram.Datagram, isRelay map[
 }
 
 // receiveDatagrams is Transport.Receive, except that it discards a standing queue.
-func (d *Daemon) receiveDatagrams(deadline time.Time, backlog *backlogTimer) ([]datagram.Datagram, error) {
+func (d *Daemon) receiveDatagrams(deadline time.Time, backlog *BacklogTimer) ([]datagram.Datagram, error) {
 	batch, err := d.transport.Receive(deadline)
-	if err != nil || !backlog.recordBatch(readClock, len(batch)) {
+	if err != nil || !backlog.RecordBatch(readClock, len(batch)) {
 		return batch, err
 	}
 	if backlog.warningTimer.IsDue(readClock(), backlogWarningInterval) {

@@ -12,7 +12,7 @@ import (
 )
 
 func TestOnlyAStandingQueueIsOverdue(t *testing.T) {
-	var backlog backlogTimer
+	var backlog BacklogTimer
 	now := monotonic.Time(time.Hour)
 	for _, step := range []struct {
 		name      string
@@ -30,7 +30,7 @@ func TestOnlyAStandingQueueIsOverdue(t *testing.T) {
 		{"batch after the discard", 0, drainThreshold, false},
 	} {
 		now = now.Add(step.elapsed)
-		if actual := backlog.recordBatch(func() monotonic.Time { return now }, step.count); actual != step.isOverdue {
+		if actual := backlog.RecordBatch(func() monotonic.Time { return now }, step.count); actual != step.isOverdue {
 			t.Errorf("%s: isOverdue is %t, expected %t", step.name, actual, step.isOverdue)
 		}
 	}

@@ -11,11 +11,11 @@ const (
 	minHandshakeCount, maxHandshakeCount = 2, 32
 )
 
-// computeLeafQuota returns the quota that follows a turn with receivedCount datagrams. See journal/bugs/k18-collapse-under-overload.md.
-func computeLeafQuota(receivedCount int) link.LeafQuota {
+// ComputeLeafQuota returns the quota that follows a turn with receivedCount datagrams. See journal/bugs/k18-collapse-under-overload.md.
+func ComputeLeafQuota(receivedCount int) link.LeafQuota {
 	spareCount := turnDatagramCount - receivedCount
 	return link.LeafQuota{
-		UrgentCount:    max(maxDrainCount-receivedCount, minUrgentCount),
+		UrgentCount:    max(MaxDrainCount-receivedCount, minUrgentCount),
 		OrdinaryCount:  spareCount,
 		HandshakeCount: max(maxHandshakeCount*spareCount/turnDatagramCount, minHandshakeCount),
 	}

@@ -16,9 +16,9 @@ const (
 	clockOrigin = monotonic.Time(365 * 24 * time.Hour)
 
 	// A batch of drainThreshold datagrams suggests that the socket has more. The receiver then reads
-	// again before it advances the engine, but at most until it has handled maxDrainCount.
+	// again before it advances the engine, but at most until it has handled MaxDrainCount.
 	drainThreshold = 16
-	maxDrainCount  = 512
+	MaxDrainCount  = 512
 
 	// MaxDeferredCount bounds the events that share one Advance while goroutines contend for the lock.
 	MaxDeferredCount = 16
@@ -31,7 +31,7 @@ func (d *Daemon) runReceiver() {
 	defer close(d.receiverDone)
 	// The conversion is cached, because an unchanged deadline saves the transport a system call.
 	deadline, convertedDeadline := pastDeadline, monotonic.Time(0)
-	var backlog backlogTimer
+	var backlog BacklogTimer
 	for drainedCount := 0; ; {
 		datagrams, err := d.receiveDatagrams(deadline, &backlog)
 		if err != nil {
@@ -40,7 +40,7 @@ func (d *Daemon) runReceiver() {
 			return
 		}
 		drainedCount += len(datagrams)
-		shouldDrain := len(datagrams) >= drainThreshold && drainedCount < maxDrainCount
+		shouldDrain := len(datagrams) >= drainThreshold && drainedCount < MaxDrainCount
 		next, readAt, clock, isRunning := d.runReceiverTurn(datagrams, drainedCount, shouldDrain)
 		if !isRunning {
 			return
@@ -81,7 +81,7 @@ func (d *Daemon) runReceiverTurn(datagrams []datagram.Datagram, drainedCount int
 		d.receiverDeadline = 0
 		return 0, 0, clock, true
 	}
-	d.engine.SetLeafQuota(computeLeafQuota(drainedCount))
+	d.engine.SetLeafQuota(ComputeLeafQuota(drainedCount))
 	next, readAt = d.advanceEngine(now)
 	if readAt != 0 {
 		next = min(next, readAt)

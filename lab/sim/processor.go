@@ -1,0 +1,148 @@
+package sim
+
+import (
+	"regexp"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/queue"
+	"github.com/kernwick/kernwick/internal/node/daemon"
+	"github.com/kernwick/kernwick/internal/node/engine"
+	"github.com/kernwick/kernwick/internal/transport/datagram"
+	"github.com/kernwick/kernwick/internal/transport/link"
+)
+
+// The CPU time of a turn, in multiples of Processor.DatagramCost.
+const (
+	// wakeupCost is for each turn, and inputCost for each call and each step of a disk job.
+	wakeupCost, inputCost = 1, 2
+	// handshakeCost is for each request or reply that a node sends.
+	handshakeCost = 30
+	// discardsPerDatagram discarded datagrams take as long as one that is handled.
+	discardsPerDatagram = 8
+)
+
+// Processor describes cores that some nodes share. Computing takes no time on any other node.
+// Each process uses one core at a time, and reads its socket, limits its output to leaves and discards a standing queue as the daemon does.
+type Processor struct {
+	// Nodes matches the names of the nodes. A node runs on the last processor that matches.
+	Nodes *regexp.Regexp
+	// CoreCount may be fractional, as on a machine that loses CPU time to other work.
+	CoreCount float64
+	// DatagramCost is the CPU time for each datagram that a node sends or receives. A real gateway needs about 25 µs.
+	DatagramCost time.Duration
+}
+
+// SharedProcessor gives its busy processes one tick of CPU time each, in turn.
+type SharedProcessor struct {
+	// Processor may change between ticks, except for Nodes. A CoreCount of 0 stalls the nodes.
+	Processor
+	// BusyTime is the CPU time that the nodes have used.
+	BusyTime time.Duration
+	runQueue queue.Queue[*process]
+}
+
+// turn is the part of a process that only a node on a processor uses.
+type turn struct {
+	// socket has the datagrams that the process has not read.
+	socket  queue.Queue[*packet]
+	backlog daemon.BacklogTimer
+	// unbilledCost is the work since the last turn began, in multiples of Processor.DatagramCost.
+	unbilledCost int
+	// While isBusy, the process takes no input, and heldOutput waits for remainingTime of CPU time.
+	isBusy        bool
+	remainingTime time.Duration
+	heldOutput    engine.Output
+}
+
+func (s *simulation) addProcessor(processor Processor) *SharedProcessor {
+	added := &SharedProcessor{Processor: processor}
+	for _, n := range s.nodes {
+		if processor.Nodes.MatchString(n.Name) {
+			n.processor = added
+		}
+	}
+	s.processors = append(s.processors, added)
+	return added
+}
+
+// runProcesses spends the CPU time of one tick.
+func (c *SharedProcessor) runProcesses(tick time.Duration) {
+	budget := time.Duration(c.CoreCount * float64(tick))
+	for count := c.runQueue.Len(); count > 0 && budget > 0; count-- {
+		p := c.runQueue.Pop()
+		if !p.isAlive() {
+			continue
+		}
+		if !p.isPaused {
+			usedTime := min(p.remainingTime, tick, budget)
+			p.remainingTime, budget, c.BusyTime = p.remainingTime-usedTime, budget-usedTime, c.BusyTime+usedTime
+		}
+		if p.isPaused || p.remainingTime > 0 {
+			c.runQueue.Push(p)
+		} else {
+			p.finishTurn()
+		}
+	}
+}
+
+// readSocket moves the datagrams of one turn to arrivals, and sets the quota that they leave.
+func (p *process) readSocket() {
+	readCount := min(p.socket.Len(), daemon.MaxDrainCount)
+	if readCount == p.socket.Len() {
+		p.backlog.RecordBatch(p.getTime, 0)
+	} else if p.backlog.RecordBatch(p.getTime, readCount) {
+		p.discardBacklog()
+		readCount = p.socket.Len()
+	}
+	for range readCount {
+		p.arrivals = append(p.arrivals, p.popDatagram())
+	}
+	p.unbilledCost += readCount
+	p.engine.SetLeafQuota(daemon.ComputeLeafQuota(readCount))
+}
+
+func (p *process) popDatagram() *packet {
+	read := p.socket.Pop()
+	p.node.link.Monitor.Consume(int64(read.waitingBytes))
+	return read
+}
+
+func (p *process) discardBacklog() {
+	isRelay := p.engine.ListRelayAddresses()
+	p.unbilledCost += p.socket.Len() / discardsPerDatagram
+	for range p.socket.Len() {
+		if daemon.IsKeptFromBacklog(p.socket.Items()[0].getDatagram(), isRelay) {
+			p.socket.Push(p.socket.Pop())
+		} else {
+			p.popDatagram()
+		}
+	}
+}
+
+// startTurn holds the output back until the processor has run the turn.
+func (p *process) startTurn() {
+	cost := p.unbilledCost + wakeupCost + len(p.output.Datagrams)
+	if cost > wakeupCost {
+		p.overdueCount = 0 // A process with work does not spin.
+	}
+	for _, sent := range p.output.Datagrams {
+		if link.IsHandshake(sent.Data) {
+			cost += handshakeCost
+		}
+	}
+	processor := p.node.processor
+	p.isBusy, p.remainingTime, p.unbilledCost, p.heldOutput = true, time.Duration(cost)*processor.DatagramCost, 0, p.output
+	processor.runQueue.Push(p)
+}
+
+func (p *process) finishTurn() {
+	p.node.sim.active, p.isBusy = p.node, false
+	p.releaseOutput(p.heldOutput)
+	if !p.isPaused && (p.socket.Len() > 0 || len(p.deferred) > 0) {
+		p.runDeferredInputs()
+	}
+}
+
+func (p *packet) getDatagram() datagram.Datagram {
+	return datagram.Datagram{Address: p.network.sim.nodes[p.From].address, Data: p.data}
+}
