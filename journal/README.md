@@ -140,6 +140,7 @@ These replace the mechanisms that the entries marked *superseded* describe.
 - [Where the time of a closure goes in the whole fleet](measurements/where-the-time-goes.md)
 - [Where the time goes in two saturated sites](measurements/saturation.md)
 - [The full load on several machines](measurements/full-load.md)
+- [The whole fleet, site by site](measurements/fleet-by-site.md)
 - [A closure's stages, and the stalls on its path](decisions/closure-stages.md)
 - [Parity for closures, and patches out of their way](decisions/closure-parity.md)
 - [Redundancy only for what a door waits for](decisions/awaited-redundancy.md)

@@ -38,6 +38,8 @@ type Checker struct {
 	// leaseReliances is by node.
 	leaseReliances map[int][]leaseReliance
 	samples        []Sample
+	// siteSamples is by target site.
+	siteSamples    [][]Sample
 	closureSamples []ClosureSample
 	totals         Totals
 	// slowDeliveries has, by site, the delays of healthy devices that exceed MaxAddedDelay.
@@ -98,7 +100,8 @@ func New(s *scenario.Scenario, plan *scenario.Plan, timeline *Timeline) *Checker
 		moves: make([][]Move, len(s.Nodes)), audits: make([][]*Audit, len(s.Nodes)), peers: make([]peer, len(s.Nodes)),
 		senderIndexes: map[message.Sender]int{}, slowDeliveries: map[int]map[delivery]time.Duration{},
 		waypoints: make([][]Waypoint, len(s.Nodes)), leaseReliances: map[int][]leaseReliance{},
-		totals: Totals{Refusals: map[string]int{}, Audits: len(timeline.Audits)},
+		siteSamples: make([][]Sample, len(s.Sites)),
+		totals:      Totals{Refusals: map[string]int{}, Audits: len(timeline.Audits)},
 	}
 	for _, move := range timeline.Moves {
 		c.moves[move.Node] = append(c.moves[move.Node], move)
@@ -153,7 +156,9 @@ func (c *Checker) FinishMessages() {
 	}
 	c.checkRestartDependencies()
 	c.checkDelays()
-	slices.SortFunc(c.samples, func(a, b Sample) int { return a.Publish - b.Publish })
+	for _, samples := range append([][]Sample{c.samples}, c.siteSamples...) {
+		slices.SortFunc(samples, func(a, b Sample) int { return a.Publish - b.Publish })
+	}
 }
 
 // checkSequences checks that a sender's accepted messages are numbered in the order of issue, without a hole.
@@ -173,6 +178,9 @@ func (c *Checker) checkSequences(attempts []*summary) {
 
 // ListSamples returns the latencies of each scheduled publish, in plan order. Call it after FinishMessages.
 func (c *Checker) ListSamples() []Sample { return c.samples }
+
+// ListSiteSamples is ListSamples for the publishes to a site or to the whole fleet, with the delays of that site's devices only.
+func (c *Checker) ListSiteSamples(site int) []Sample { return c.siteSamples[site] }
 
 // GetTotals returns the counts over all checked messages.
 func (c *Checker) GetTotals() Totals { return c.totals }

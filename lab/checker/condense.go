@@ -14,7 +14,7 @@ import (
 // machines really applied their faults. It runs the checks that compare the
 // answers about one peer with each other, since they need no timeline. Then it
 // keeps each peer's final state, and gives receipts that the remaining checks cannot
-// tell apart the time of the last of them. That preserves each latency of a Sample.
+// tell apart the time of the last of them. That preserves each latency of a Sample, also by site.
 type Condenser struct {
 	checker *Checker
 	// nodeEvents and siteEvents list the planned faults that may touch a node, and those that may cut a site off.
@@ -125,11 +125,11 @@ func listStatuses(observations []Observation) (statuses []Observation) {
 	return statuses
 }
 
-// peerClass is equal for peers of one message that are either all healthy or all unhealthy.
+// peerClass is equal for peers of one message and site that are either all healthy or all unhealthy.
 type peerClass struct {
 	state      State
 	isRequired bool
-	// events is a hash of the faults that may touch the peers. Unless it is zero, they are all in site.
+	// events is a hash of the faults that may touch the peers.
 	events uint64
 	site   int
 	// node is one more than the only peer of the class, or zero. A fault on a ledger's
@@ -141,7 +141,7 @@ type peerClass struct {
 
 // peerBatch is the peers of one class.
 type peerBatch struct {
-	groups []Group
+	group Group
 	// lastNode settled last, at settledAt.
 	lastNode  int
 	settledAt time.Duration
@@ -163,27 +163,24 @@ func (c *Condenser) groupFinalStates(m *messageCheck, opening Observation) (step
 			if batch == nil || class != batchClass {
 				batch, batchClass = batches[class], class
 				if batch == nil {
-					batch = &peerBatch{settledAt: -Never}
+					batch = &peerBatch{group: Group{Site: site, State: seen.state}, settledAt: -Never}
 					batches[class] = batch
 				}
 			}
-			batch.addPeer(site, member, node, seen)
+			batch.addPeer(member, node, seen)
 		}
 	}
 	for _, batch := range slices.SortedFunc(maps.Values(batches), func(a, b *peerBatch) int { return a.lastNode - b.lastNode }) {
 		steps = append(steps, Observation{
 			Interval: Interval{opening.Start, batch.settledAt}, Request: opening.Request, Gateway: opening.Gateway,
-			Groups: batch.groups, LastNode: batch.lastNode + 1,
+			Groups: []Group{batch.group}, LastNode: batch.lastNode + 1,
 		})
 	}
 	return steps
 }
 
-func (b *peerBatch) addPeer(site int, member memberset.Index, node int, seen *peer) {
-	if len(b.groups) == 0 || b.groups[len(b.groups)-1].Site != site {
-		b.groups = append(b.groups, Group{Site: site, State: seen.state})
-	}
-	b.groups[len(b.groups)-1].Members.Add(member)
+func (b *peerBatch) addPeer(member memberset.Index, node int, seen *peer) {
+	b.group.Members.Add(member)
 	if seen.settledAt > b.settledAt {
 		b.lastNode, b.settledAt = node, seen.settledAt
 	}
@@ -191,7 +188,7 @@ func (b *peerBatch) addPeer(site int, member memberset.Index, node int, seen *pe
 
 func (c *Condenser) classifyPeer(m *messageCheck, site, node int) peerClass {
 	seen := &m.peers[node]
-	class := peerClass{state: seen.state}
+	class := peerClass{state: seen.state, site: site}
 	isExact := seen.state != StateDelivered || c.isAudited[node]
 	for _, events := range [...][]int{c.nodeEvents[node], c.siteEvents[site], c.ledgerEvents[m.senderSite]} {
 		for _, index := range events {
@@ -199,7 +196,7 @@ func (c *Condenser) classifyPeer(m *messageCheck, site, node int) peerClass {
 			end, hasEnd := event.GetEnd()
 			isOver := hasEnd && event.Action != scenario.ActionRemove && end+MaxFaultLag+SteadyMargin < m.publish.At
 			if !isOver && event.At-faultStartMargin <= seen.settledAt {
-				class.events, class.site = class.events*1_000_003+uint64(index)+1, site
+				class.events = class.events*1_000_003 + uint64(index) + 1
 				if len(event.LeaderSites) > 0 && slices.Contains(c.nodeEvents[node], index) {
 					class.node = node + 1
 				}

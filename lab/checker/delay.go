@@ -44,16 +44,24 @@ func (m *messageCheck) recordDelay(node int, delay time.Duration) {
 func (c *Checker) checkDelays() {
 	worst := map[int]slowDelivery{}
 	for site, delays := range c.slowDeliveries {
+		isLate := map[int]bool{}
 		c.runReferenceSchedule(site, func(finished delivery, confirmedAt, bulkTime time.Duration) {
 			slow := slowDelivery{finished, delays[finished], confirmedAt - finished.publish.At}
 			if slow.traffic.Priority == message.Bulk {
 				slow.forcedDelay += (bulkPacingFactor - 1) * min(bulkTime, slow.forcedDelay)
 			}
-			previous := worst[slow.publish.Index]
-			if added := slow.getAddedDelay(); added > MaxAddedDelay && cmp.Or(cmp.Compare(added, previous.getAddedDelay()), previous.node-slow.node) > 0 {
+			added, previous := slow.getAddedDelay(), worst[slow.publish.Index]
+			if added <= MaxAddedDelay {
+				return
+			}
+			isLate[slow.publish.Index] = true
+			if cmp.Or(cmp.Compare(added, previous.getAddedDelay()), previous.node-slow.node) > 0 {
 				worst[slow.publish.Index] = slow
 			}
 		})
+		for range isLate {
+			c.Violations.countAtSite(site, RuleHealthyDelay)
+		}
 	}
 	// Only the first few violations are described, so the largest come first.
 	for _, slow := range slices.SortedFunc(maps.Values(worst), func(a, b slowDelivery) int {

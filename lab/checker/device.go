@@ -46,6 +46,7 @@ func (c *Checker) CheckDevice(node int) *DeviceCheck {
 
 func (d *DeviceCheck) reportViolation(rule Rule, format string, arguments ...any) {
 	d.checker.Violations.Add(rule, "%s: %s", d.node.Name, fmt.Sprintf(format, arguments...))
+	d.checker.Violations.countAtSite(d.node.SiteIndex, rule)
 }
 
 func (d *DeviceCheck) getCursor(sender int) *senderCursor {

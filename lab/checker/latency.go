@@ -25,6 +25,12 @@ func (d *Delay) recordLonger(duration time.Duration, node int) {
 	}
 }
 
+func (d *Delay) mergeLonger(other Delay) {
+	if other.Node != NoNode {
+		d.recordLonger(other.Duration, other.Node)
+	}
+}
+
 // Sample has the latencies of one scheduled publish.
 type Sample struct {
 	// Publish indexes Plan.Publishes.
@@ -43,55 +49,68 @@ type Sample struct {
 	Acceptance, Completion time.Duration
 }
 
-// measureLatency finds the last healthy device of the message. A device that
-// lacks the message's format is refused by design, and has no latency.
+// measureLatency finds the last healthy device of the message, in each target site and over all of them.
 func (m *messageCheck) measureLatency() {
-	sample := Sample{
+	empty := Sample{
 		Publish: m.publish.Index, ID: m.id, Rejection: m.record.Rejection,
 		Required: Delay{Node: NoNode}, Targets: Delay{Node: NoNode}, Steady: Delay{Node: NoNode}, Recovery: Delay{Node: NoNode},
 		Acceptance: Never, Completion: m.measureTo(m.completedAt),
 	}
 	if m.id != "" {
-		sample.Acceptance = m.measureTo(m.End)
+		empty.Acceptance = m.measureTo(m.End)
 	}
-	for offset, site := range m.sites {
-		for member, node := range m.listNodes(m.firstSite+offset, site.targets.possible) {
-			seen := &m.peers[node]
-			window := Interval{m.publish.At - HealthMargin, min(seen.settledAt, m.timeline.End)}
-			if m.record.Rejection != "" {
-				window.End = m.End
-			}
-			if m.scenario.Nodes[node].Class.MaxFormat < m.traffic.MinFormat {
-				continue
-			}
-			if !m.isOwedDelivery(node, window) {
-				if site.targets.certain.Contains(member) {
-					m.recordDelayBeforeFault(node, window)
-				}
-				if delay, isRecovery := m.measureRecovery(node); isRecovery && site.required.possible.Contains(member) {
-					sample.Recovery.recordLonger(delay, node)
-				}
-				continue
-			}
-			delay := m.measureTo(seen.settledAt)
-			if seen.state != StateDelivered {
-				delay = Never
-				m.reportMiss(node, seen.state)
-			}
-			m.recordDelay(node, delay)
-			sample.Targets.recordLonger(delay, node)
-			if site.required.possible.Contains(member) {
-				sample.Required.recordLonger(delay, node)
-				if m.health.isHealthy(node, m.senderSite, Interval{m.publish.At - SteadyMargin, window.Start}) {
-					sample.Steady.recordLonger(delay, node)
-				}
-			}
-		}
+	sample := empty
+	for site := m.firstSite; site < m.firstSite+len(m.sites); site++ {
+		siteSample := m.measureSiteLatency(site, empty)
+		m.siteSamples[site] = append(m.siteSamples[site], siteSample)
+		sample.Required.mergeLonger(siteSample.Required)
+		sample.Targets.mergeLonger(siteSample.Targets)
+		sample.Steady.mergeLonger(siteSample.Steady)
+		sample.Recovery.mergeLonger(siteSample.Recovery)
 	}
 	m.samples = append(m.samples, sample)
 	if m.record.Rejection != "" && m.traffic.Priority == message.Safety && m.hasCertainRequiredTarget() {
 		m.checkRejection(m.publish, m.Interval, m.record.Rejection)
 	}
+}
+
+// measureSiteLatency returns sample with the delays of one site's devices. A device
+// that lacks the message's format is refused by design, and has no latency.
+func (m *messageCheck) measureSiteLatency(siteIndex int, sample Sample) Sample {
+	site := m.findSite(siteIndex)
+	for member, node := range m.listNodes(siteIndex, site.targets.possible) {
+		seen := &m.peers[node]
+		window := Interval{m.publish.At - HealthMargin, min(seen.settledAt, m.timeline.End)}
+		if m.record.Rejection != "" {
+			window.End = m.End
+		}
+		if m.scenario.Nodes[node].Class.MaxFormat < m.traffic.MinFormat {
+			continue
+		}
+		if !m.isOwedDelivery(node, window) {
+			if site.targets.certain.Contains(member) {
+				m.recordDelayBeforeFault(node, window)
+			}
+			if delay, isRecovery := m.measureRecovery(node); isRecovery && site.required.possible.Contains(member) {
+				sample.Recovery.recordLonger(delay, node)
+			}
+			continue
+		}
+		delay := m.measureTo(seen.settledAt)
+		if seen.state != StateDelivered {
+			delay = Never
+			m.reportMiss(node, seen.state)
+		}
+		m.recordDelay(node, delay)
+		sample.Targets.recordLonger(delay, node)
+		if site.required.possible.Contains(member) {
+			sample.Required.recordLonger(delay, node)
+			if m.health.isHealthy(node, m.senderSite, Interval{m.publish.At - SteadyMargin, window.Start}) {
+				sample.Steady.recordLonger(delay, node)
+			}
+		}
+	}
+	return sample
 }
 
 // isOwedDelivery reports whether node is healthy in all of window. The outage of a site that has yet
@@ -137,8 +156,8 @@ func (m *messageCheck) measureTo(at time.Duration) time.Duration {
 // publish promised nothing, so it is left to checkRejection.
 func (m *messageCheck) reportMiss(node int, state State) {
 	if m.id != "" {
-		m.reportViolation(RuleNeverConfirmed, "the healthy target %s ended as %v", m.scenario.Nodes[node].Name, state)
+		m.reportTargetViolation(node, RuleNeverConfirmed, "the healthy target %s ended as %v", m.scenario.Nodes[node].Name, state)
 	} else if m.record.Rejection == "" && m.Start != Never {
-		m.reportViolation(RuleNeverConfirmed, "publish %d to the healthy target %s was never answered", m.publish.Index, m.scenario.Nodes[node].Name)
+		m.reportTargetViolation(node, RuleNeverConfirmed, "publish %d to the healthy target %s was never answered", m.publish.Index, m.scenario.Nodes[node].Name)
 	}
 }

@@ -54,6 +54,12 @@ func (m *messageCheck) reportViolation(rule Rule, format string, arguments ...an
 	m.Violations.Add(rule, "%s (%s, sent at %v): %s", m.id, m.traffic.Name, m.Start, fmt.Sprintf(format, arguments...))
 }
 
+// reportTargetViolation also counts the violation at the site of node.
+func (m *messageCheck) reportTargetViolation(node int, rule Rule, format string, arguments ...any) {
+	m.reportViolation(rule, format, arguments...)
+	m.Violations.countAtSite(m.scenario.Nodes[node].SiteIndex, rule)
+}
+
 func (m *messageCheck) describeObservation(observation *Observation) string {
 	return fmt.Sprintf("the answer via %s at %v to a request at %v",
 		m.scenario.Nodes[observation.Gateway].Name, observation.End, observation.Start)
@@ -257,7 +263,7 @@ func (m *messageCheck) checkCatchUp(node int) {
 	end := min(m.getEarliestExpiry(), m.timeline.End)
 	window := Interval{end - *limit, end}
 	if m.End <= window.Start && m.health.isHealthy(node, m.senderSite, window) && !m.health.outages[target.SiteIndex].overlaps(window) {
-		m.reportViolation(RuleLostPayload, "%s ended as %v, although it had no fault from %v to %v", target.Name, state, window.Start, end)
+		m.reportTargetViolation(node, RuleLostPayload, "%s ended as %v, although it had no fault from %v to %v", target.Name, state, window.Start, end)
 	}
 }
 

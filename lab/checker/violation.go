@@ -60,6 +60,8 @@ type Violations struct {
 	mutex   sync.Mutex
 	counts  map[Rule]int
 	details map[Rule][]string
+	// siteCounts is by the site of the target that a breach names. A message that is late in several sites counts in each.
+	siteCounts map[int]map[Rule]int
 }
 
 // Add records one breach of rule.
@@ -73,9 +75,26 @@ func (v *Violations) Add(rule Rule, format string, arguments ...any) {
 	}
 }
 
+func (v *Violations) countAtSite(site int, rule Rule) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.allocateMaps()
+	if v.siteCounts[site] == nil {
+		v.siteCounts[site] = map[Rule]int{}
+	}
+	v.siteCounts[site][rule]++
+}
+
+// GetSiteCounts returns, by rule, the late and missed deliveries at a site, and the breaches in its application logs.
+func (v *Violations) GetSiteCounts(site int) map[Rule]int {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return maps.Clone(v.siteCounts[site])
+}
+
 func (v *Violations) allocateMaps() {
 	if v.counts == nil {
-		v.counts, v.details = map[Rule]int{}, map[Rule][]string{}
+		v.counts, v.details, v.siteCounts = map[Rule]int{}, map[Rule][]string{}, map[int]map[Rule]int{}
 	}
 }
 

@@ -200,6 +200,7 @@ func (c *Cluster) planProcesses() (err error) {
 		current.nodes, current.command = append(current.nodes, index), append(current.command, node.Name)
 		c.controls[index] = &nodeControl{process: current}
 	}
+	assignCores(c.processes, listAllowedCores(), c.options.GatewayCoreCount)
 	allowThreads(len(c.processes))
 	return nil
 }

@@ -24,7 +24,9 @@ type Options struct {
 	Executable string
 	// NodesPerProcess, if above 1, packs that many leaves of one site and class into each process.
 	NodesPerProcess int
-	Machines        Machines
+	// GatewayCoreCount, if positive, reserves that many of the allowed cores for the gateways, and the others for the devices.
+	GatewayCoreCount int
+	Machines         Machines
 	// IsDetached lets the nodes outlive the calling process.
 	IsDetached bool
 	// Resume starts the stopped cluster in Directory again, with its credentials, addresses and data.
@@ -57,6 +59,7 @@ type Machines struct {
 func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.Directory, "dir", "", "`directory` for the cluster's credentials, data and logs")
 	flags.IntVar(&o.NodesPerProcess, "nodes-per-process", 1, "leaves in each process; above 1, scale tests cost less and prove less")
+	flags.IntVar(&o.GatewayCoreCount, "gateway-cores", 0, "`number` of cores that run only gateways, on a machine that also has devices (default: all nodes share all cores)")
 	flags.DurationVar(&o.StartTimeout, "start-timeout", DefaultStartTimeout, "longest wait for every node to become ready")
 	flags.StringSliceVar(&o.Machines.Addresses, "machines", nil, "host names or IPv4 `addresses` of all machines, in the same order on each")
 	flags.IntVar(&o.Machines.Index, "machine-index", 0, "index of this machine in --machines")
@@ -75,6 +78,9 @@ func (o *Options) validate() error {
 		return errors.New("--dir is required")
 	case o.NodesPerProcess < 0:
 		return fmt.Errorf("--nodes-per-process %d must be positive", o.NodesPerProcess)
+	case o.GatewayCoreCount < 0 || o.GatewayCoreCount > 0 && o.GatewayCoreCount >= len(listAllowedCores()):
+		return fmt.Errorf("--gateway-cores %d must not be negative, and must leave one of the %d cores that the lab can assign for devices",
+			o.GatewayCoreCount, len(listAllowedCores()))
 	case machines.Index < 0 || machines.Index >= machines.GetCount():
 		return fmt.Errorf("--machine-index %d must be from 0 to %d, an index into --machines", machines.Index, machines.GetCount()-1)
 	case min(machines.GatewayMachineCount, machines.ClientMachineCount) < 0 || machines.GatewayMachineCount >= machines.GetCount()-machines.ClientMachineCount:

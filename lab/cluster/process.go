@@ -31,6 +31,8 @@ type process struct {
 	isDetached     bool
 	isGateway      bool
 	inheritedFiles []*os.File
+	// cores is the CPU affinity, or nil for that of the lab.
+	cores []int
 
 	mutex sync.Mutex
 	// running is nil between incarnations.

@@ -37,7 +37,27 @@ func raiseOwnPriority() {
 	}
 }
 
-// startScheduled starts command with the niceness of p, which all threads of the child inherit from the calling thread.
+// listAllowedCores returns the CPU affinity of the calling thread.
+func listAllowedCores() (cores []int) {
+	var set unix.CPUSet
+	_ = unix.SchedGetaffinity(0, &set) // The set stays empty on a machine with more cores than it can hold.
+	for core := 0; len(cores) < set.Count(); core++ {
+		if set.IsSet(core) {
+			cores = append(cores, core)
+		}
+	}
+	return cores
+}
+
+func setThreadCores(cores []int) error {
+	var set unix.CPUSet
+	for _, core := range cores {
+		set.Set(core)
+	}
+	return unix.SchedSetaffinity(0, &set)
+}
+
+// startScheduled starts command with the niceness and the cores of p, which all threads of the child inherit from the calling thread.
 func (p *process) startScheduled(command *exec.Cmd) error {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
@@ -47,6 +67,13 @@ func (p *process) startScheduled(command *exec.Cmd) error {
 	}
 	_ = unix.Setpriority(unix.PRIO_PROCESS, 0, niceness)
 	defer func() { _ = unix.Setpriority(unix.PRIO_PROCESS, 0, ownNiceness) }()
+	if p.cores != nil {
+		ownCores := listAllowedCores()
+		if err := setThreadCores(p.cores); err != nil {
+			return fmt.Errorf("set the CPU affinity to %v: %w", p.cores, err)
+		}
+		defer func() { _ = setThreadCores(ownCores) }()
+	}
 	if err := command.Start(); err != nil {
 		return err
 	}

@@ -16,4 +16,6 @@ func syncFileSystem(string) error { return errors.ErrUnsupported }
 
 func raiseOwnPriority() {}
 
+func listAllowedCores() []int { return nil }
+
 func (p *process) startScheduled(command *exec.Cmd) error { return command.Start() }

@@ -73,7 +73,7 @@ func readHeaders(sources []Source) ([]*Header, error) {
 func checkRecords(s *scenario.Scenario, headers []*Header, sources []Source, clockTolerance time.Duration) (*report.Report, error) {
 	run := &report.Run{
 		Scenario: s, Plan: s.BuildPlan(), Timeline: &checker.Timeline{}, Counters: make([]emulator.Counters, len(s.Nodes)),
-		MaxRSSBytes: map[string]uint64{}, MaxPrivateBytes: map[string]uint64{},
+		MaxRSSBytes: map[string]uint64{}, MaxPrivateBytes: map[string]uint64{}, SiteMachines: map[int][]int{},
 		MachineCount: len(headers), NodesPerProcess: headers[0].NodesPerProcess, Disk: report.DiskReal,
 	}
 	for _, header := range headers {
@@ -109,6 +109,9 @@ func (h *Header) addTo(run *report.Run) {
 	}
 	for node, counters := range h.Counters {
 		run.Counters[node] = counters
+		if site := run.Scenario.Nodes[node].SiteIndex; !slices.Contains(run.SiteMachines[site], h.Machine.Index) {
+			run.SiteMachines[site] = append(run.SiteMachines[site], h.Machine.Index)
+		}
 	}
 	for _, text := range h.Errors {
 		if h.MachineCount > 1 {

@@ -19,7 +19,7 @@ import (
 )
 
 // formatName starts each file. It changes with the meaning of any field.
-const formatName = "kernwick lab record 3"
+const formatName = "kernwick lab record 4"
 
 // Header is the part of a record that is needed before any message can be checked.
 type Header struct {

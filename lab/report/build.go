@@ -38,6 +38,8 @@ type Run struct {
 	// Work is set for a simulation, and Machines otherwise.
 	Work     *Work
 	Machines []Machine
+	// SiteMachines has, by site, the indexes into Machines of those that ran its nodes.
+	SiteMachines map[int][]int
 	// Resources has the samples of each machine.
 	Resources []ResourceSample
 }
@@ -71,34 +73,24 @@ func Build(run *Run) *Report {
 	for _, machine := range r.Machines {
 		r.MaxMachineLoad = max(r.MaxMachineLoad, machine.Load)
 	}
-	byTraffic := make([][]checker.Sample, len(run.Scenario.Traffic))
-	for _, sample := range samples {
-		index := run.Plan.Publishes[sample.Publish].Traffic
-		byTraffic[index] = append(byTraffic[index], sample)
-	}
-	for index, entrySamples := range byTraffic {
+	for index, entrySamples := range run.groupByTraffic(samples) {
 		r.Traffic[run.Scenario.Traffic[index].Name] = run.summarizeLatencies(entrySamples)
 		r.WorstSamples = append(r.WorstSamples, run.listWorstSamples(entrySamples)...)
 	}
-	r.Sites = run.summarizeSites(samples)
+	r.Sites, r.SiteGroups = run.summarizeSites()
 	r.addCounters(run)
 	r.decideVerdict(&run.Scenario.Expect, run.Err)
 	return r
 }
 
-// summarizeSites groups samples by target site. It omits the messages to the whole fleet.
-func (run *Run) summarizeSites(samples []checker.Sample) map[string]Latencies {
-	bySite := map[int][]checker.Sample{}
+// groupByTraffic returns the samples of each traffic entry.
+func (run *Run) groupByTraffic(samples []checker.Sample) [][]checker.Sample {
+	byTraffic := make([][]checker.Sample, len(run.Scenario.Traffic))
 	for _, sample := range samples {
-		if site := run.Plan.Publishes[sample.Publish].Site; site != scenario.AnySite {
-			bySite[site] = append(bySite[site], sample)
-		}
+		index := run.Plan.Publishes[sample.Publish].Traffic
+		byTraffic[index] = append(byTraffic[index], sample)
 	}
-	summaries := map[string]Latencies{}
-	for site, siteSamples := range bySite {
-		summaries[run.Scenario.Sites[site].Name] = run.summarizeLatencies(siteSamples)
-	}
-	return summaries
+	return byTraffic
 }
 
 // computeRatio returns the quotient with four decimals, or 0 if divisor is 0.

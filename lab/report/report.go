@@ -76,7 +76,8 @@ type Report struct {
 
 	Evidence     Evidence             `json:"evidence"`
 	Traffic      map[string]Latencies `json:"traffic"`
-	Sites        map[string]Latencies `json:"sites"`
+	Sites        map[string]Site      `json:"sites"`
+	SiteGroups   []SiteGroup          `json:"site_groups,omitempty"`
 	WorstSamples []WorstSample        `json:"worst_samples"`
 	Faults       []Fault              `json:"faults"`
 	Series       []Second             `json:"series"`
@@ -95,10 +96,11 @@ type Machine struct {
 	StartSeconds float64 `json:"start_s"`
 
 	// Load is the share in which the cores were not idle, and Steal the share that the hypervisor withheld.
-	Load        float64 `json:"cpu_load"`
-	Steal       float64 `json:"cpu_steal"`
-	IOWait      float64 `json:"cpu_iowait"`
-	LoadPercent []int   `json:"cpu_load_percent_by_second"`
+	Load         float64 `json:"cpu_load"`
+	Steal        float64 `json:"cpu_steal"`
+	IOWait       float64 `json:"cpu_iowait"`
+	LoadPercent  []int   `json:"cpu_load_percent_by_second"`
+	StealPercent []int   `json:"cpu_steal_percent_by_second"`
 
 	// BusyCPU includes NodeCPU and DriverCPU. NodeCPU is the sum of GatewayCPU and DeviceCPU, and includes EmulatorCPU.
 	BusyCPU     float64 `json:"busy_cpu_s"`

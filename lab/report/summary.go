@@ -32,6 +32,9 @@ func (r *Report) PrintSummary(output io.Writer) {
 	if len(r.Machines) > 0 {
 		r.printMachines(output)
 	}
+	if len(r.Machines) > 1 {
+		r.printSites(output)
+	}
 	for _, growth := range r.Growth {
 		remark := ""
 		if !growth.HasLimit {

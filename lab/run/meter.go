@@ -63,7 +63,9 @@ func describeLoad(readings []machineReading, nodeCPU time.Duration) report.Machi
 	}
 	for index, reading := range readings[1:] {
 		previous := readings[index]
-		machine.LoadPercent = append(machine.LoadPercent, int(100*reading.computeBusyTime(previous)/max(1, reading.ComputeCapacity(previous.CPUTimes))))
+		capacity := max(1, reading.ComputeCapacity(previous.CPUTimes))
+		machine.LoadPercent = append(machine.LoadPercent, int(100*reading.computeBusyTime(previous)/capacity))
+		machine.StealPercent = append(machine.StealPercent, int(100*(reading.Steal-previous.Steal)/capacity))
 		machine.MinAvailableBytes = min(machine.MinAvailableBytes, reading.availableBytes)
 	}
 	return machine

@@ -13,6 +13,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/lab/checker"
+	"github.com/kernwick/kernwick/lab/emulator"
 	"github.com/kernwick/kernwick/lab/record"
 	"github.com/kernwick/kernwick/lab/report"
 	"github.com/kernwick/kernwick/lab/scenario"
@@ -41,7 +42,7 @@ func splitBySite(t *testing.T, s *simulation, plan *scenario.Plan) (records []*r
 	for site := range s.scenario.Sites {
 		part := &record.Record{Header: record.Header{
 			Scenario: s.scenario.Source, Seed: s.scenario.Seed, MachineCount: len(s.scenario.Sites), Machine: report.Machine{Index: site},
-			Timeline: checker.Timeline{Voters: s.voters, End: s.records.End},
+			Timeline: checker.Timeline{Voters: s.voters, End: s.records.End}, Counters: map[int]emulator.Counters{},
 		}}
 		if site == 0 {
 			part.Timeline = s.records.Timeline
@@ -52,7 +53,7 @@ func splitBySite(t *testing.T, s *simulation, plan *scenario.Plan) (records []*r
 		part.Findings = part.Condense(s.scenario, plan).ListFindings()
 		var nodes []int
 		for _, n := range s.scenario.ListSiteNodes(site) {
-			nodes = append(nodes, n.Index)
+			nodes, part.Counters[n.Index] = append(nodes, n.Index), emulator.Counters{}
 		}
 		var err error
 		part.Logs, err = record.CollectLogs(s.scenario, plan, nodes, func(node int, visit func(checker.Handoff)) error {
@@ -118,6 +119,13 @@ func TestMergeGivesTheReportOfTheWholeRun(t *testing.T) {
 	}
 	if difference := cmp.Diff(expected.Traffic, merged.Traffic); difference != "" {
 		t.Error(difference)
+	}
+	for index, site := range simulation.scenario.Sites {
+		expectedSite := expected.Sites[site.Name]
+		expectedSite.Machines = []int{index}
+		if difference := cmp.Diff(expectedSite, merged.Sites[site.Name]); difference != "" || expectedSite.BroadcastP50 == 0 {
+			t.Errorf("site %s has a broadcast p50 of %v ms, and differs by %s", site.Name, expectedSite.BroadcastP50, difference)
+		}
 	}
 }
 
