@@ -243,6 +243,14 @@ func (r *Replica) CurrentAt() monotonic.Time {
 	return min(r.getZonesPublishedAt(r.group.CurrentAt()), r.state.GetOverdueLimit())
 }
 
+// GetUnfencedCurrentAt is CurrentAt for a relay that gives a lease to a robot that has refused a closure's payload.
+func (r *Replica) GetUnfencedCurrentAt() monotonic.Time {
+	if stamp, isFound := r.state.FindUnconfirmedPayloadStamp(); isFound {
+		return min(r.CurrentAt(), max(r.clock.ToLocal(stamp), 0))
+	}
+	return r.CurrentAt()
+}
+
 // Feed returns the feed for a target site, which the caller must not modify. After
 // Host.HandleFeedChange the result may be another Feed, or have another epoch.
 func (r *Replica) Feed(site string) *feed.Feed {

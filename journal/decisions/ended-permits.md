@@ -35,7 +35,7 @@ and its last revocation is older than that limit. A longer `braking_time` descri
 
 Waiting at the door from a revocation that follows each close was rejected without a measurement: it lengthens every wait, and never reinstates a slow robot while closes follow one another.
 The two first assumed that a due revocation is committed within 1 s, which [a stalled disk refuted](../bugs/tdoor-01-lease-after-a-refusal.md). The leader now confirms no age that would end the relay's wait before that commit. They do not depend on what has excused the robot, so they cover a lookahead and a suspension too.
-A relay of 0.4.0 lacks the second addition. The clearance of a *message* has neither: its payload may be a reopening, so a refusal ends that clearance but no lease.
+A relay of 0.4.0 lacks the second addition, so it [gets older ages](../bugs/released-relay-lease-after-a-refusal.md). The clearance of a *message* has neither: its payload may be a reopening, so a refusal ends that clearance but no lease.
 
 **`off_site` was an excuse without a wait.** A removal left the feed's terms, and a robot that was declared off site stopped blocking at once. Both now follow the rule.
 

@@ -72,7 +72,7 @@ func TestImportKeepsTheExportedFieldsOfScalarsAndMembers(t *testing.T) {
 	// Without this, the ledger only paces zone states more cautiously.
 	member.Capabilities.HasStateDeltas = false
 	// Without this, a door only waits longer until a relay reports the start.
-	member.Capabilities.HasStatusLimit = false
+	member.Capabilities.HasStatusLimit, member.Capabilities.FencesRefusals = false, false
 	f.AnsweredMembers = map[string]core.AnsweredMembers{f.SiteName: {Fingerprints: []uint32{77}, ExtensionCount: 1}}
 	f.Replacements[0].Site = f.SiteName
 	f.UncheckedNames = nil

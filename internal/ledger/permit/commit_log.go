@@ -43,6 +43,8 @@ type commit struct {
 	Mark Mark
 	Date Time
 
+	// stampedAt is 0 after a restore.
+	stampedAt Time
 	appliedAt monotonic.Time
 }
 
@@ -77,7 +79,7 @@ func (l *CommitLog) TakeMark() Mark {
 
 // RecordCommit returns a new Mark of the command in progress, for GetCommitTime.
 func (l *CommitLog) RecordCommit() Mark {
-	l.Commits = append(l.Commits, commit{Mark: l.TakeMark(), appliedAt: l.appliedAt})
+	l.Commits = append(l.Commits, commit{Mark: l.TakeMark(), stampedAt: l.stampedAt, appliedAt: l.appliedAt})
 	return l.Last
 }
 
@@ -98,6 +100,14 @@ func (l *CommitLog) GetCommitTime(mark Mark) monotonic.Time {
 		// When the last command was applied, at least the difference of the two stamps had passed since the date.
 		return min(l.Commits[index].appliedAt, l.appliedAt.Add(time.Duration(l.Commits[index].Date-l.stampedAt)))
 	}
+}
+
+// GetStamp returns the stamp of the command that has recorded mark, which precedes its commit, or 0 if that is unknown.
+func (l *CommitLog) GetStamp(mark Mark) Time {
+	if index := l.searchMark(mark); index < len(l.Commits) && l.Commits[index].Mark == mark {
+		return l.Commits[index].stampedAt
+	}
+	return 0
 }
 
 // GetMinAge returns a time for which mark had been committed at the stamp of the command in progress. It is replicated,

@@ -51,6 +51,9 @@ type Capabilities struct {
 	HasPayloadDeltas bool `cbor:"-"`
 	// HasFlightLimits means that a device can send grants with a flight limit, or that a relay obeys them. It concerns only the link, and is not part of Append.
 	HasFlightLimits bool `cbor:"-"`
+	// FencesRefusals means that a relay withholds the lease of a robot that has refused a closure's payload, which one of 0.4.0
+	// does not, and that it reads wire.FeedStatus.UnfencedLag. It concerns only a link between relays, and is not part of Append.
+	FencesRefusals bool `cbor:"-"`
 }
 
 // AcceptsContentType reports whether the application accepts contentType.

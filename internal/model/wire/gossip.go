@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"time"
+
 	"fmt"
 
 	"github.com/kernwick/kernwick/internal/model/codec"
@@ -316,16 +318,26 @@ func ReadFeedPoll(reader *codec.Reader) FeedPoll {
 type FeedStatus struct {
 	Site   string
 	Status Status
+	// UnfencedLag is what the receiver adds to Status.PeerAge for a relay without identity.Capabilities.FencesRefusals.
+	// It is omitted if 0, as it must be for such a relay.
+	UnfencedLag time.Duration
 }
 
 // Append appends the message.
 func (s FeedStatus) Append(buffer []byte) []byte {
-	return s.Status.appendFields(codec.AppendBytes(append(buffer, byte(TypeFeedStatus)), s.Site))
+	if buffer = s.Status.appendFields(codec.AppendBytes(append(buffer, byte(TypeFeedStatus)), s.Site)); s.UnfencedLag > 0 {
+		return appendAge(buffer, s.UnfencedLag)
+	}
+	return buffer
 }
 
 // ReadFeedStatus parses a FeedStatus.
 func ReadFeedStatus(reader *codec.Reader) FeedStatus {
-	return FeedStatus{Site: ReadName(reader), Status: ReadStatus(reader)}
+	status := FeedStatus{Site: ReadName(reader), Status: ReadStatus(reader)}
+	if reader.Len() > 0 {
+		status.UnfencedLag = readAge(reader)
+	}
+	return status
 }
 
 // Pull is a Want between relays. Key tells the receiver where to pull bytes that it lacks itself.

@@ -65,6 +65,8 @@ type Config struct {
 	RefusesOfferBatches bool
 	// LacksStatusLimit makes the ledger wait for it as for them.
 	LacksStatusLimit bool
+	// LacksRefusalFencing makes other relays take a simulated one for a relay of 0.4.0.
+	LacksRefusalFencing bool
 	// RelayProvider is required unless the node is a leaf.
 	RelayProvider RelayProvider
 	// FindDecoder returns the decoder of a content type, or nil. It may itself be nil.
@@ -144,7 +146,7 @@ func New(now monotonic.Time, config Config) (*Engine, error) {
 	if err := CheckRole(&config.Credentials.Certificate, config.RelayProvider); err != nil {
 		return nil, err
 	}
-	config.Capabilities.HasStatusLimit = !config.LacksStatusLimit
+	config.Capabilities.HasStatusLimit, config.Capabilities.FencesRefusals = !config.LacksStatusLimit, !config.LacksRefusalFencing
 	engine := &Engine{config: config}
 	engine.coalescer = readCoalescer{enabledAt: now.Add(credit.ReclaimDelay), bytesPerSecond: config.Capabilities.BytesPerSecond}
 	err := engine.claimDirectory(now)

@@ -44,10 +44,21 @@ func (p *peer) scheduleStatus(polls *sitePolls) {
 // confirmPolls schedules the second answers that the view's currentAt has made possible.
 func (r *Replicator) confirmPolls(view *siteView) {
 	for _, subscriber := range r.subscribers[wire.FeedKey{Site: view.site, Origin: view.site}] {
-		if polls := subscriber.peer.polls[view.site]; polls != nil && polls.history.ComputeCausalAge(view.currentAt) < polls.reportedAge {
+		currentAt := subscriber.peer.selectCurrentAt(view.currentAt, view.unfencedCurrentAt)
+		if polls := subscriber.peer.polls[view.site]; polls != nil && polls.history.ComputeCausalAge(currentAt) < polls.reportedAge {
 			subscriber.peer.scheduleStatus(polls)
 		}
 	}
+}
+
+func (p *peer) fencesRefusals() bool { return p.link.Capabilities().FencesRefusals }
+
+// selectCurrentAt returns the one of its arguments that the neighbor may pass on to its devices.
+func (p *peer) selectCurrentAt(currentAt, unfencedCurrentAt monotonic.Time) monotonic.Time {
+	if p.fencesRefusals() {
+		return currentAt
+	}
+	return unfencedCurrentAt
 }
 
 // produceStatus answers a poll. The poller is as current as this relay only if
@@ -58,50 +69,60 @@ func (r *Replicator) produceStatus(now monotonic.Time, poller *peer) bool {
 	}
 	polls := poller.unansweredPolls[0]
 	poller.unansweredPolls = slices.Delete(poller.unansweredPolls, 0, 1)
-	currentAt := r.getCurrentAt(polls.site)
+	currentAt, unfencedCurrentAt := r.getCurrentAt(polls.site)
 	status := wire.Status{Token: polls.history.LatestToken(), RelayAge: r.computeRelayAge(now, currentAt), PeerAge: wire.UnknownAge}
 	key := wire.FeedKey{Site: polls.site, Origin: polls.site}
 	cursor, source := poller.subscriptions[key], r.findSource(key)
 	polls.reportedAge = 0
+	var unfencedLag time.Duration
 	if cursor != nil && source != nil && poller.sendable.Len() == 0 && status.RelayAge < wire.UnknownAge &&
 		cursor.sent.Epoch == source.Base.Epoch && cursor.sent.Head >= source.Head() {
-		status.PeerAge = polls.history.ComputeCausalAge(currentAt)
+		status.PeerAge = polls.history.ComputeCausalAge(poller.selectCurrentAt(currentAt, unfencedCurrentAt))
+		unfencedLag = polls.history.ComputeCausalAge(unfencedCurrentAt) - status.PeerAge
 		polls.reportedAge = status.PeerAge
 	}
 	for _, summary := range r.listSummaries(polls.site) {
 		r.updateSummary(poller, summary)
 	}
-	r.scratch = wire.FeedStatus{Site: polls.site, Status: status}.Append(r.scratch[:0])
+	r.scratch = wire.FeedStatus{Site: polls.site, Status: status, UnfencedLag: unfencedLag}.Append(r.scratch[:0])
 	poller.link.SendQuietly(feedClass, r.scratch)
 	return true
 }
 
 func (r *Replicator) handleStatus(now monotonic.Time, from *link.Link, status wire.FeedStatus) {
-	if view := r.findView(status.Site); view != nil {
-		view.reportedAt = max(view.reportedAt, r.config.Overlay.HandleStatus(now, from, status))
+	view := r.findView(status.Site)
+	if view == nil {
+		return
+	}
+	reportedAt := r.config.Overlay.HandleStatus(now, from, status)
+	view.reportedAt = max(view.reportedAt, reportedAt)
+	// reportedAt may stem from an earlier status, whose lag was longer.
+	if age := status.Status.PeerAge + status.UnfencedLag; age < wire.UnknownAge {
+		polledAt := monotonic.Time(status.Status.Token) * monotonic.Time(time.Microsecond)
+		view.unfencedReportedAt = max(view.unfencedReportedAt, min(reportedAt, polledAt.Add(-age)))
 	}
 }
 
 // getCurrentAt returns when the feed that findSource gives for site's own ledger was last known to be complete.
-func (r *Replicator) getCurrentAt(site string) monotonic.Time {
+func (r *Replicator) getCurrentAt(site string) (currentAt, unfencedCurrentAt monotonic.Time) {
 	if view := r.findView(site); view != nil {
-		return view.currentAt
+		return view.currentAt, view.unfencedCurrentAt
 	}
 	if ledger := r.config.Ledgers.FindHosted(site); ledger != nil && ledger.IsLeader() {
-		return ledger.CurrentAt()
+		return ledger.CurrentAt(), ledger.GetUnfencedCurrentAt()
 	}
-	return 0
+	return 0, 0
 }
 
 func (r *Replicator) updateCurrentAt(now monotonic.Time, view *siteView) {
-	if ledger := r.config.Ledgers.FindHosted(view.site); ledger != nil && ledger.IsLeader() {
-		view.reportedAt = max(view.reportedAt, ledger.CurrentAt())
+	if ledger := r.config.Ledgers.FindHosted(view.site); ledger != nil && ledger.IsLeader() && ledger.CurrentAt() > view.reportedAt {
+		view.reportedAt, view.unfencedReportedAt = ledger.CurrentAt(), max(view.unfencedReportedAt, ledger.GetUnfencedCurrentAt())
 	}
 	if own := view.replicas[view.site]; own == nil || !own.isComplete() {
 		return
 	}
 	if view.reportedAt > view.currentAt {
-		view.currentAt = view.reportedAt
+		view.currentAt, view.unfencedCurrentAt = view.reportedAt, view.unfencedReportedAt
 		r.confirmations.count++
 		r.confirmPolls(view)
 	}

@@ -37,6 +37,7 @@ type Ledgers interface {
 type HostedLedger interface {
 	IsLeader() bool
 	CurrentAt() monotonic.Time
+	GetUnfencedCurrentAt() monotonic.Time
 	ConfirmLeadership(now monotonic.Time)
 	Feed(site string) *feed.Feed
 	FindFeedRoster(site string, known *wire.FeedRoster) *wire.FeedRoster

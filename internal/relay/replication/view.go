@@ -31,6 +31,9 @@ type siteView struct {
 	// reportedAt is when the site's own ledger had committed nothing that the neighbors have not sent.
 	// currentAt is the last such time whose records this relay has.
 	reportedAt, currentAt monotonic.Time
+	// unfencedReportedAt and unfencedCurrentAt are those two for a neighbor without identity.Capabilities.FencesRefusals.
+	// They stay before each closure's payload that a robot with a lease has not confirmed.
+	unfencedReportedAt, unfencedCurrentAt monotonic.Time
 	// comparedRoster is the roster at the last compareFeedRosters.
 	comparedRoster *roster.Roster
 	// queuedRoster names the members in the receipt queues of the replicas.

@@ -6,6 +6,7 @@ import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
+	"github.com/kernwick/kernwick/internal/ledger/permit"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -91,6 +92,42 @@ func (s *ZoneRegistry) GetOverdueLimit() monotonic.Time {
 	return s.Commits.GetCommitTime(s.Zones.OverdueMark).Add(zonestate.RefusalTimeout - refusalMargin)
 }
 
+// FindUnconfirmedPayloadStamp returns the earliest stamp of a closure's payload that a robot with a lease can still refuse.
+// A relay that does not fence refusals would give that robot any age that it has, so it must get none after that stamp.
+func (s *ZoneRegistry) FindUnconfirmedPayloadStamp() (stamp ledgertime.Lower, isFound bool) {
+	if s.Zones.OverdueAt == 0 {
+		return 0, false // Each robot that lacks a payload is in Lacking.
+	}
+	earliest, robots := permit.Unannounced.Mark, s.selectPayloadRobots()
+	for i := range s.Zones.Zones {
+		z := &s.Zones.Zones[i]
+		if !z.IsClosed() {
+			continue
+		}
+		for index := range z.selectUnconfirmedRobots(robots).All() {
+			for payload := range z.allPayloads {
+				if s.Members.States[index].Permit.State == permit.Issued && s.acceptsPayload(index, payload) {
+					earliest = min(earliest, payload.AddedMark)
+				}
+			}
+		}
+	}
+	return ledgertime.Lower(s.Commits.GetStamp(earliest)), earliest != permit.Unannounced.Mark
+}
+
+// selectPayloadRobots returns the live robots that take their closures from payloads.
+func (s *ZoneRegistry) selectPayloadRobots() memberset.Set {
+	return s.SelectRobots().Intersection(s.Own.Index.Live()).Difference(s.selectStateReaders())
+}
+
+// selectUnconfirmedRobots returns those of robots that have confirmed no payload of z.
+func (z *Zone) selectUnconfirmedRobots(robots memberset.Set) memberset.Set {
+	for payload := range z.allPayloads {
+		robots = robots.Difference(payload.Confirmed[protocol.LevelDelivered])
+	}
+	return robots
+}
+
 // MarkPayloadsOverdue precedes the first command of each leader. That leader may have applied or dated a payload long
 // after the relays got it, as after a restart, a pause or a slow election, so GetOverdueLimit holds only for its own payloads.
 func (s *ZoneRegistry) MarkPayloadsOverdue() { s.Zones.OutageMark = s.Commits.Last }
@@ -105,7 +142,7 @@ func (s *ZoneRegistry) updateLackingRobots() (changed memberset.Set) {
 	t := &s.Zones
 	var lacking, robots memberset.Set
 	if t.OverdueAt, t.OverdueMark = 0, 0; len(t.Zones) > 0 {
-		robots = s.SelectRobots().Intersection(s.Own.Index.Live()).Difference(s.selectStateReaders())
+		robots = s.selectPayloadRobots()
 	}
 	for i := 0; i < len(t.Zones) && !robots.IsEmpty(); i++ {
 		if z := &t.Zones[i]; z.IsClosed() {
@@ -121,10 +158,7 @@ func (s *ZoneRegistry) updateLackingRobots() (changed memberset.Set) {
 
 // selectLackingRobots omits a robot that accepts the content type of no payload of z. The zone is never clear beside it.
 func (s *ZoneRegistry) selectLackingRobots(z *Zone, robots memberset.Set) (lacking memberset.Set) {
-	for payload := range z.allPayloads {
-		robots = robots.Difference(payload.Confirmed[protocol.LevelDelivered])
-	}
-	if robots.IsEmpty() {
+	if robots = z.selectUnconfirmedRobots(robots); robots.IsEmpty() {
 		return nil
 	}
 	for payload := range z.allPayloads {

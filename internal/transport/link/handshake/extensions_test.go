@@ -57,3 +57,22 @@ func TestBothSidesGetTheCommonExtensions(t *testing.T) {
 		}
 	}
 }
+
+func TestEachRelayLearnsWhetherItsPeerFencesRefusals(t *testing.T) {
+	for flags := range 4 {
+		relay, gateway := newLocal(t, "relay", identity.Relay, 0x11), newLocal(t, "gateway", identity.Gateway, 0x21)
+		relay.Capabilities.FencesRefusals, gateway.Capabilities.FencesRefusals = flags&1 != 0, flags&2 != 0
+		attempt, err := relay.Initiate(1)
+		storetest.Require(t, err)
+		request, err := gateway.ReadRequest(attempt.Datagram)
+		storetest.Require(t, err)
+		reply, _, err := request.Accept(2, testGrant)
+		storetest.Require(t, err)
+		result, err := attempt.Finish(reply, "gateway")
+		storetest.Require(t, err)
+		actual := [2]bool{request.Peer.Capabilities.FencesRefusals, result.Peer.Capabilities.FencesRefusals}
+		if expected := [2]bool{flags&1 != 0, flags&2 != 0}; actual != expected {
+			t.Errorf("FencesRefusals of the initiator and the responder is read as %v, expected %v", actual, expected)
+		}
+	}
+}

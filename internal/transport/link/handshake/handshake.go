@@ -237,7 +237,7 @@ func (r *Request) encodeHello(id ConnectionID) []byte {
 func (r *Request) Accept(id ConnectionID, grant credit.Grant) ([]byte, *Session, error) {
 	payload := frame.AppendGrantFields(codec.AppendBool(r.encodeHello(id), true), grant)
 	if r.local.isRelayLink(&r.Peer) {
-		payload = codec.AppendUint(payload, r.local.Protocol)
+		payload = r.local.appendProtocol(payload)
 	} else if extensions := encodeExtensions(&r.Peer.Capabilities); extensions != 0 {
 		payload = codec.AppendUint(payload, extensions)
 	}

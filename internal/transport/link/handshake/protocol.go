@@ -9,8 +9,8 @@ import (
 )
 
 // Between two nodes that are not leaves, the request and an accepting reply end with the relay protocol version. Each side
-// checks it, because a release without versions ignores the field and accepts. A leaf neither sends nor receives it.
-// Its request may end with a set of extensions instead. Only then does the reply end with the common ones.
+// checks it, because a release without versions ignores the field and accepts. FencesRefusals follows if it is true.
+// A leaf neither sends nor receives those. Its request may end with a set of extensions instead. Only then does the reply end with the common ones.
 
 // listExtensions returns the flags of c by bit. docs/reference/link-protocol.md has the same table.
 func listExtensions(c *identity.Capabilities) []*bool {
@@ -68,13 +68,22 @@ func (l *Local) buildRequestPayload(id ConnectionID) []byte {
 	if l.isLeaf() {
 		return l.Capabilities.AppendMachineID(l.Capabilities.AppendSoftwareVersion(payload))
 	}
-	return codec.AppendUint(l.Capabilities.AppendOptionalFields(payload), l.Protocol)
+	return l.appendProtocol(l.Capabilities.AppendOptionalFields(payload))
 }
 
-// readProtocol reads the optional last field of a payload.
+// appendProtocol appends the last fields of a payload between two relays.
+func (l *Local) appendProtocol(payload []byte) []byte {
+	if payload = codec.AppendUint(payload, l.Protocol); l.Capabilities.FencesRefusals {
+		return codec.AppendBool(payload, true)
+	}
+	return payload
+}
+
+// readProtocol reads the optional last fields of a payload.
 func (l *Local) readProtocol(peer *Peer, reader *codec.Reader) {
 	if l.isRelayLink(peer) && reader.Len() > 0 {
 		peer.protocol = wire.ProtocolVersion(reader.Uint32())
+		peer.Capabilities.FencesRefusals = reader.Len() > 0 && reader.Bool()
 	} else if reader.Len() > 0 {
 		common := reader.Uint() & encodeExtensions(l.Capabilities)
 		for bit, isSet := range listExtensions(&peer.Capabilities) {
