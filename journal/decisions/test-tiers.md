@@ -17,6 +17,7 @@ The ledger's tests of overload, watches and imports then moved to the long tier 
 
 The exclusive lock made three packages wait for all simulations, and the phases ran one after another. Now the simulations, the linter and the cross builds run in the idle
 scheduling class beside the fleets, which mostly wait. The build cache is filled first. Only `tools/bug-check` and the smoke test of `bench/` get the machine alone.
+That [still starved the fleets](../bugs/ci-oversubscription.md), which then got a phase of their own.
 
 ## Finding the tests that depend on load
 
