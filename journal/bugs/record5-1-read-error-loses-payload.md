@@ -31,7 +31,17 @@ They were shown in tests, not on a failing device.
 **Cost.** A voter keeps a reference count for each distinct retained payload, an estimated 10 to 20 B that `max_message_memory` does not count. A voter whose lost payload exists nowhere else
 is `recovering` until its retention ends, as after a restart. The payloads that a failed opening has retained stay on the disk until the node restarts.
 
+## A sector that returns after the timeout
+
+A start continues without a sector that fails for 10 s while the probe succeeds, since waiting would stop the node for good. It also deleted or compacted the segment, wrote an index without the record, and reused its sequence.
+
+**Fix.** Such a segment stays, gets no new index, and is read again by each start. Later records get higher sequences than any that it can have. The owner of a log already copes with a released record that returns, and this is the same case.
+The inbox is exempt: it fetches the message again or stores a gap, which is final, and a commit has a second copy.
+
+**Cost.** A dead sector of a relay keeps one segment of up to 16 MiB, and delays every start by 10 s, until the disk is replaced. A running node does not find the record before its next start.
+
+**Tests.** `TestRecordSurvivesASectorFailureThatOutlastsTheTimeout`, `TestPageOfAnUnreadableSectorReturnsAfterManyLaterSegments`. `TestRecordThatBecomesReadableAgainDoesNotReplaceNewerOne` now expects all three records in order, and its former result for the inbox's setting.
+
 ## Status
 
-Fixed. A recovery still gives up a sector that fails for 10 s while the probe succeeds, even if it becomes readable later: until then it looks like a dead one, and waiting for that would stop the node for good.
-`TestRecordSurvivesASectorFailureThatOutlastsTheTimeout` is the expected failure. Without direct I/O, as outside Linux, the probe still passes on a full disk, and where only uncached reads fail.
+Fixed. Without direct I/O, as outside Linux, the probe still passes on a full disk, and where only uncached reads fail.

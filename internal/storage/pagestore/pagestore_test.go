@@ -63,3 +63,25 @@ func TestDamagedPageIsNeverReturnedAndCanBeStoredAgain(t *testing.T) {
 		t.Errorf("GetPage returned %d bytes and the error %v after PutPage", len(actual), err)
 	}
 }
+
+func TestPageOfAnUnreadableSectorReturnsAfterManyLaterSegments(t *testing.T) {
+	const firstSegment = "pages-0000000000000001.log"
+	disk := store.NewMemFS()
+	pages, _ := openStore(t, disk)
+	pages.PutPage(storetest.GenerateBytes(1, 10_000))
+	id := pages.PutPage(storetest.GenerateBytes(2, 10_000))
+	storetest.Require(t, pages.Close())
+	intact := storetest.ReadFile(t, disk, firstSegment)
+	disk.SetUnreadable(firstSegment, 15_000)
+	// A start takes the older segments from their indexes.
+	for index := range scannedSegmentCount + 1 {
+		pages, driver := openStore(t, disk)
+		pages.PutPage([]byte{byte(index)})
+		driver.RunFor(2 * time.Second)
+		storetest.Require(t, pages.Close())
+	}
+	storetest.WriteFile(t, disk, firstSegment, intact)
+	if pages, _ = openStore(t, disk); !pages.HasPage(id) {
+		t.Error("the page is lost, although its sector is readable again")
+	}
+}

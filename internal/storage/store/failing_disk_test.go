@@ -65,16 +65,24 @@ func TestUnreadableSectorLosesOnlyItsRecord(t *testing.T) {
 }
 
 func TestRecordThatBecomesReadableAgainDoesNotReplaceNewerOne(t *testing.T) {
-	fs := store.NewMemFS()
-	bodies := generateBodies(3, 10_000)
-	f := openLog(t, fs)
-	f.appendAndSync(bodies[:2]...)
-	storetest.Require(t, f.log.Close())
-	intact := storetest.ReadFile(t, fs, firstSegment)
-	fs.SetUnreadable(firstSegment, 15_000)
-	openLog(t, fs).appendAndSync(bodies[2]) // It gets the sequence of the unreadable record.
-	storetest.WriteFile(t, fs, firstSegment, intact)
-	openLog(t, fs).expectRecovered(slices.Delete(bodies, 1, 2), 0)
+	for _, dropsSegments := range []bool{false, true} {
+		fs := store.NewMemFS()
+		bodies := generateBodies(3, 10_000)
+		f := openLog(t, fs)
+		f.appendAndSync(bodies[:2]...)
+		storetest.Require(t, f.log.Close())
+		intact := storetest.ReadFile(t, fs, firstSegment)
+		fs.SetUnreadable(firstSegment, 15_000)
+		log, _, err := store.Open(store.Config{FS: fs, Name: "test", DropsUnreadableSegments: dropsSegments})
+		storetest.Require(t, err)
+		log.Append(7, bodies[2])
+		storetest.Require(t, log.Close())
+		storetest.WriteFile(t, fs, firstSegment, intact)
+		if dropsSegments {
+			bodies = slices.Delete(bodies, 1, 2) // The last record has got its sequence.
+		}
+		openLog(t, fs).expectRecovered(bodies, 0)
+	}
 }
 
 func TestOpenWorksOnReadOnlyDisk(t *testing.T) {

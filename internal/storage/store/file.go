@@ -21,24 +21,30 @@ func IsMediaError(err error) bool {
 // ReadContent copies all of file to the start of buffer, which grows if needed and may be
 // nil. It replaces each page that has a media error with bytes that fail the caller's checksums.
 func ReadContent(file File, buffer []byte) ([]byte, error) {
+	content, _, err := readPages(file, buffer)
+	return content, err
+}
+
+func readPages(file File, buffer []byte) (content []byte, hasUnreadablePage bool, err error) {
 	size, err := file.Size()
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	content := slices.Grow(buffer[:0], int(size))[:size]
+	content = slices.Grow(buffer[:0], int(size))[:size]
 	readCount, _ := file.ReadAt(content, 0) // The loop repeats a failed read.
 	for offset := readCount; offset < len(content); {
 		page := content[offset:min((offset/pageBytes+1)*pageBytes, len(content))]
 		if count, err := file.ReadAt(page, int64(offset)); IsMediaError(err) {
+			hasUnreadablePage = true
 			for index := range page {
 				page[index] = unreadableFill
 			}
 		} else if count < len(page) {
-			return nil, err
+			return nil, false, err
 		}
 		offset += len(page)
 	}
-	return content, nil
+	return content, hasUnreadablePage, nil
 }
 
 // ReadFile is ReadContent of the file name.

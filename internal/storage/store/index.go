@@ -165,7 +165,7 @@ func (x *indexFiles) runOnRecords(source *segment, run func([]*Record, *Snapshot
 	records := slices.DeleteFunc(slices.Clone(source.records), func(record *Record) bool { return record.segment != source })
 	slices.SortFunc(records, func(a, b *Record) int { return cmp.Compare(a.offset, b.offset) })
 	snapshot := x.log.NewSnapshot(records)
-	hasRecords := len(records)+source.detachedCount > 0
+	hasRecords := len(records)+source.detachedCount > 0 && !source.isUnreadable
 	x.isJobRunning = true
 	source.pinCount++
 	x.log.config.Submit(job.Job{

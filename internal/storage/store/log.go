@@ -31,7 +31,9 @@ type Config struct {
 	// SpareSegmentCount empty files are created with a segment, for its successors. They share its directory
 	// sync, which would otherwise precede the first sync of each, and so double the wait of an urgent record.
 	SpareSegmentCount uint64
-	Submit            job.Submit
+	// DropsUnreadableSegments lets the log delete a segment that Open could not read completely. Otherwise each later Open reads it again.
+	DropsUnreadableSegments bool
+	Submit                  job.Submit
 	// Logger may be nil.
 	Logger *slog.Logger
 }

@@ -13,6 +13,7 @@ import (
 // Open reads a log and returns its records in append order. They are a prefix
 // of the appended records that includes all synced ones, without those that are
 // corrupt or were postponed, and without some of the released ones. The caller releases what it does not need.
+// A record that an earlier Open could not read counts as released.
 //
 // The records are durable, unless Err is not nil: then Open could not copy those without proof
 // of a sync. If it could not find them on the device either, they are durable after the first successful Sync.
@@ -75,9 +76,14 @@ func (r *recovery) loadSegments() error {
 			r.log.segments = append([]*segment{loaded}, r.log.segments...) // Less machine code than slices.Insert.
 			r.log.nextSegmentID = max(r.log.nextSegmentID, id+1)
 			if err := r.loadSegment(loaded); IsMediaError(err) {
+				loaded.isUnreadable = true
 				r.log.reportCorruption(fmt.Errorf("%w: %w", ErrCorrupt, err))
 			} else if err != nil {
 				return fmt.Errorf("segment %s: %w", name, err)
+			}
+			if loaded.isUnreadable && !r.log.config.DropsUnreadableSegments {
+				// A later Open may find its records, which then precede all that this run appends.
+				loaded.pinCount, r.log.nextSequence = 1, max(r.log.nextSequence, r.log.nextSegmentID<<runSequenceShift)
 			}
 		}
 	}
@@ -93,7 +99,7 @@ func (r *recovery) loadSegment(logSegment *segment) error {
 	if r.log.indexes != nil && r.log.indexes.loadIndex(r, logSegment) {
 		return nil
 	}
-	if r.content, err = ReadContent(file, r.content); err != nil {
+	if r.content, logSegment.isUnreadable, err = readPages(file, r.content); err != nil {
 		return err
 	}
 	found, err := scanSegment(r.content, logSegment.id)

@@ -45,6 +45,8 @@ type segment struct {
 	pinCount int
 	// isIndexed means that no job will write an index from records, and isCompacted that a compaction has chosen the segment.
 	isIndexed, isCompacted bool
+	// isUnreadable means that Open could not read all of the file, so an index would omit records.
+	isUnreadable bool
 	// detachedCount counts the live records that are detached, and staleCount the detached ones that records still has.
 	detachedCount, staleCount int
 	// compactableAt postpones compaction after a failed read.

@@ -2,13 +2,11 @@ package store_test
 
 import (
 	"bytes"
-	"errors"
 	"slices"
 	"syscall"
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/storage/store"
 	"github.com/kernwick/kernwick/internal/storage/store/storetest"
@@ -52,10 +50,8 @@ func TestRecordSurvivesASectorFailureThatOutlastsTheTimeout(t *testing.T) {
 			break
 		}
 	}
-	var symptom error
 	reopened := openLog(t, fs)
-	if !slices.ContainsFunc(reopened.readBodies(reopened.records), func(body []byte) bool { return bytes.Equal(body, bodies[0]) }) {
-		symptom = errors.New("the synced record is lost, although its sector is readable again")
+	if actual := reopened.readBodies(reopened.records); !slices.EqualFunc(actual, append(bodies, []byte("next")), bytes.Equal) {
+		t.Errorf("the log has %d records, expected the one whose sector is readable again, and then the later one", len(actual))
 	}
-	knownbug.ExpectFailure(t, "record5-1", symptom)
 }
