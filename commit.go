@@ -88,15 +88,3 @@ func (n *Node) Committed() (Cursor, []byte) {
 	}
 	return cursor, state
 }
-
-// CommittedRanges is [Node.Committed] for one sender, with its last 32 ranges. A program
-// that stores no cursor, and passes one on to a program that does, continues this one.
-func (n *Node) CommittedRanges(sender string) (cursor Cursor) {
-	if ranges := n.daemon.ListCommittedRanges(message.Sender(sender)); len(ranges) > 0 {
-		cursor.tree = cursor.tree.withPosition(position{sender, newRangeList(ranges)})
-	}
-	return cursor
-}
-
-// CountExclusions returns a number that increases with each commit that skips a message, releases it, or passes it without a statement.
-func (n *Node) CountExclusions() uint64 { return n.daemon.CountExclusions() }

@@ -9,7 +9,7 @@ import (
 
 // Cursor holds, for each sender, the position of the program, and the ranges of entries that it has handled, skipped or
 // got as gap notices. It refers to no local file, so it stays valid on a replaced disk. After a
-// transfer to another site it confirms nothing, and each of its senders gets a [GapPassed] notice. A node reports only the handled
+// transfer to another site it confirms nothing, and each sender gets a gap notice. A node reports only the handled
 // ranges as applied. The zero value precedes every entry. A copy advances independently of the original.
 //
 // Pass each entry to [Cursor.Advance] or [Cursor.Skip]. A sender's sequences are not consecutive, so each call can add a range.

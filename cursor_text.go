@@ -21,10 +21,6 @@ const (
 // membershipMark precedes the membership at the end of an element.
 const membershipMark = "@"
 
-func formatMembership(membership inbox.Membership) string {
-	return strconv.FormatUint(uint64(membership), 16)
-}
-
 // String returns elements that are separated by commas, grouped by sender, and in ascending order:
 //
 //	ID                   that message is handled
@@ -32,7 +28,7 @@ func formatMembership(membership inbox.Membership) string {
 //	ID:skipped           that message is skipped
 //	ID:skipped=3-9+12    those sequences are skipped
 //	ID:7                 a gap notice from sequence 7 through the ID's; ID:7:skipped if it is skipped
-//	ELEMENT@5f0c9a1e     the element is of that [Node.Membership]
+//	ELEMENT@5f0c9a1e     the element is of that enrollment of the device
 func (c Cursor) String() string {
 	var text []byte
 	c.tree.visitPositions(func(p *position) {
@@ -43,7 +39,7 @@ func (c Cursor) String() string {
 			}
 			text = appendElement(append(text, ','), p.sender, ranges[start:end])
 			if membership := ranges[start].Membership; membership != 0 {
-				text = append(append(text, membershipMark...), formatMembership(membership)...)
+				text = strconv.AppendUint(append(text, membershipMark...), uint64(membership), 16)
 			}
 		}
 	})

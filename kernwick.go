@@ -136,8 +136,3 @@ func (n *Node) Fleet() string { return hex.EncodeToString(n.daemon.Config().Cred
 
 // Site returns the name of the node's site.
 func (n *Node) Site() string { return n.daemon.Certificate().Site }
-
-// Membership identifies the node's enrollment in its site, in the text of a [Cursor]. A transfer changes it.
-func (n *Node) Membership() string {
-	return formatMembership(engine.ComputeMembership(&n.daemon.Config().Credentials))
-}

@@ -70,7 +70,7 @@ const (
 	GapDeleted GapReason = "deleted"
 	// GapPassed means that the cursor is from a history that the sender's site has lost, and is past messages
 	// that the site has recovered. The notice then lies before the cursor's position, which it leaves unchanged.
-	// With a detail, it means that the cursor is of a former [Node.Membership].
+	// With a detail, it means that the cursor predates a transfer or a new enrollment of the device.
 	GapPassed GapReason = "passed"
 )
 

@@ -20,7 +20,7 @@ func TestClientDecodesReportsGapsAndKeepsState(t *testing.T) {
 	fleettest.RequireSuccess(t, os.CopyFS(t.TempDir(), os.DirFS(".")))
 	fleet, socketPath := fleettest.StartRobot(t), filepath.Join(t.TempDir(), "socket")
 	publish, decoders := protocol.Publish{ContentType: "application/json"}, local.NewDecoders(fleet.Context)
-	node, err := kernwick.Open(fleet.DeviceConfig, kernwick.WithLogger(fleettest.NewLogger(t)), kernwick.WithDecoder(publish.ContentType, decoders.Decode))
+	node, err := local.OpenNode(fleet.DeviceConfig, kernwick.WithLogger(fleettest.NewLogger(t)), kernwick.WithDecoder(publish.ContentType, decoders.Decode))
 	fleettest.RequireSuccess(t, err)
 	listener, err := local.Listen(socketPath)
 	fleettest.RequireSuccess(t, err)

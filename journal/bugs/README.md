@@ -468,3 +468,4 @@ Each entry by its file, whose name starts with the ID or the area. [Known issues
 - [foreign-lock-shrinks-reserves](foreign-lock-shrinks-reserves.md): Another program's lock shrank every reserve on the disk (tsecond-02)
 - [released-relay-lease-after-a-refusal](released-relay-lease-after-a-refusal.md): A relay of 0.4.0 gave a lease to a robot that had refused a closure (released-relay)
 - [ci-oversubscription](ci-oversubscription.md): CI started more fleets than its processors could run
+- [former-memberships](former-memberships.md): A former membership left no notice, or its cursor confirmed a message (unnamed-cursor, omitted-sender)

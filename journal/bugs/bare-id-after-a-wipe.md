@@ -25,6 +25,11 @@ A prototype remembered those refusals, and cut them from every later `Applied` f
 In the one case that it changes, a consumer of MQTT 3.1.1 that follows the manual handles the repetition and sends the same bytes. It would lose `applied` for good, after its decoder was repaired.
 The ledger's receipts would also depend on the order of facts, and need a further set for each message. The prototype was dropped.
 
+## A further model review
+
+It ran nothing, and found the proof sound. The only further evidence is a file beside the socket, like [that of positions](../decisions/skips-and-positions.md#a-position-after-a-restart), which can outlast a wipe.
+It would show the earlier skip or gap, but not whether the consumer now handles the repetition, as the manual allows. That is the failed attempt again.
+
 ## Status
 
 Open, and in the failure model: an application states only what it has handled. Fixes left to try: none. `TestBareAcknowledgementOfASkippedRepetitionIsNotApplied` is an expected failure.

@@ -12,5 +12,10 @@
 
 Fixed. The report also said that the robot is not ready. That is equally so after an orderly stop, and intended: each start needs a new zone state, which a full disk cannot confirm.
 
-The batch still waits for its copy where nothing can prove it durable: if the sync fails too, or without direct I/O, as outside Linux or on ext4 with `data=journal` or software encryption.
-`TestDeliveredMessageIsReadableAfterACrashOnAFullDiskThatCannotVerifyIt` has an expected failure for each of the two. Both also require that the message is readable once the disk works.
+## Where nothing proves the batch durable
+
+It still waited for its copy if the sync failed too, or without direct I/O. But only a receipt needs durability: a cursor may be ahead of the disk.
+The application now gets every intact entry that a start has found, and the claims wait for the copy.
+
+**Cost.** It can get a message whose sync had failed, and which is `pending` until the disk works. `TestMessageOfAFailedSyncIsNotConfirmedAfterACrashOnAFullDisk` expected no handover of that message.
+It now expects one, and no claim even after its commit. The test of the fix is `TestDeliveredMessageIsReadableAfterACrashOnAFullDiskThatCannotVerifyIt`.

@@ -73,3 +73,9 @@ Its two new means do not help either:
 - **The token of a position.** It outlasts a wipe only in the same boot, and withholds `applied` otherwise. A replaced disk needs a reboot, so a token in every cursor is that attempt again.
 
 A release that waits until the ledger has stored it leaves the proof's case, in which the disk fails before that call. Nothing was built for this section.
+
+## A decidable remainder on the socket
+
+The proof assumes that the wipe takes every trace of the release. If only the data directory is emptied, [the file of positions](../decisions/skips-and-positions.md#a-position-after-a-restart) stays beside the socket, and it now lists each release.
+A later start of the same boot marks those entries as skipped in a subscription's cursor. A program that gets such an entry again and handles it still makes it `applied`.
+The bug remains for an embedded node, after a reboot, and for a commit that precedes the subscription. Test: `TestReleaseAfterTheLastStoredCursorOutlastsAWipeInTheSameBoot`.

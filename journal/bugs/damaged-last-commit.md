@@ -8,7 +8,13 @@ A model tester damaged the record of the last commit, and the node handed over t
 
 **Cost.** A commit writes its senders and state twice: 1,710 bytes on average in `TestCommitDoesNotRewriteEveryRun`. Padding adds 4 KiB, by computation at most 0.7 GB a day at two commits a second.
 
-**What remains (commit-page).** A damaged page can take both copies of an unpadded commit. Padding every one was built first, and raised that test's figure to 5,806 bytes.
-By computation, that adds 6 GB a day to the node's 15 GB at 17 messages a second, to protect a record that is usually the last one for under a second. It was undone.
+## A page with both copies (commit-page)
 
-**Tests.** `TestLastCommitSurvivesAFlippedBitOrADamagedPage`. `TestLastCommitThatSharesTheSyncOfAMessageSurvivesADamagedPage` is the expected failure.
+A damaged page could take both copies of an unpadded commit. Padding every one was built first, and raised that test's figure to 5,806 bytes, or by computation 6 GB a day at 17 messages a second. It was undone.
+
+**Fix.** An unpadded checkpoint completes no commit, and releases no earlier checkpoint. A padded one follows with the first sync after 250 ms, or by itself after 500 ms, which is the documented time of a commit.
+While the application waits in `Sync`, the next one is padded. Receipts do not wait for it, since they are true either way.
+
+**Cost.** By computation, up to four paddings a second under load, or 1.4 GB a day, and one for each commit of a program that calls `Sync`. After the last message of a burst, one further sync can follow.
+
+**Tests.** `TestLastCommitSurvivesAFlippedBitOrADamagedPage`, `TestLastCommitThatSharesTheSyncOfAMessageSurvivesADamagedPage`, `TestCommitsBetweenMessagesCompleteOnlyWhenPadded`.

@@ -12,6 +12,6 @@ A record in the log keeps that across restarts, and `owner` is written only once
 **Cost.** A node that is upgraded from the first release, or has lost `owner`, does not confirm its committed messages again. The clearance of such a message needs a new closure,
 and a receipt that had not reached the ledger is lost, so that peer ends as `expired`. Zone closures are not affected.
 
-**What remains.** On a copy, the application gets no gap notice for the messages that the foreign cursor covers. They stay `pending`.
+**What remains.** On a copy, the application gets no gap notice for the messages that the foreign cursor covers. They stay `pending`. That is J13, and `TestCopyOfADirectoryWithoutAnOwnerGivesANotice` is its expected failure.
 
 Tests: `TestUnmarkedInboxConfirmsNothingThatAnotherNodeCommitted`, `TestAdoptedInboxClaimsOnlyTheMessagesThatItHolds`.

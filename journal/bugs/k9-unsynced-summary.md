@@ -54,6 +54,12 @@ So it needs a new device message in each direction. Even then a receipt could no
 A device still has no message in which to return a summary. The bounded wait must also release the receipt when no other robot answers, which leaves the lone robot of the first proof. So this would narrow the bug, and not fix it.
 The reviewing model did not write the argument, and ran nothing for it.
 
+## Failed attempt: a wiped robot waits for the other site
+
+The prototype gave no peer age to a device that attached with a fallback and without positions, until its relay had loaded a feed of the other site. The expected failure then passed.
+`TestWipedRobotIsReadyWhenTheRetentionOfAnUnreachableSiteEnds` failed: after a power cut without the WAN, a wiped robot that lacked nothing stayed stopped, which is K20. The relays have the same state in both runs, and know no retention that could bound the wait. It was undone.
+A summary on other robots was not built: it needs two new device messages, and leaves the lone robot.
+
 ## Status
 
 Fixed for failing disks with an upgraded neighbor or voter, and for fallback gateways whose site is reachable. Proved for an isolated site of which no other device used a fallback. Fixes left to try: none known within wire format v1.

@@ -84,9 +84,18 @@ The gain would be missing receipts, never wrong ones, of a relay that crashes wi
 **The proof for a commit while detached holds,** since the released robot sends the same bytes in both histories. The crash before the write and the link that closes after a start are not proved.
 The reviewing model did not write the argument, and ran nothing for it.
 
+## Failed attempts for a link that closes before the registration
+
+| Prototype | Result |
+|---|---|
+| Store the claims of an unregistered start | `TestClaimsOfARefusedMachineAreNeitherReportedNorKept` and `TestClaimsWaitForTheRegistration` failed. The relay's roster may lack a binding, so a copy's claims would become receipts. |
+| Send no offer until the registration, so that no run displaces another | `TestRobotThatRestartsWithoutItsLedgerConfirmsOnceThatReturns` failed: a robot that restarts while its ledger is down gets no message at all. |
+
+The second could be limited to robots without extensions, which would then lose messages instead of receipts. With a timeout it would not cover an outage, and a usual registration is too short for 64 runs. Both were undone.
+
 ## Status
 
 Fixed for robots of this release. For released ones it is proved for a commit while detached and for the loss of both relays' copies, and two attempts failed for a crash before the write.
-No fix was tried for a link that closes just after a start.
+Two more failed for a link that closes just after a start.
 
 Fixes left to try: withholding that resumes at the end of each write instead of on a tick. It would cost less, and cover only the crash.

@@ -11,6 +11,6 @@ The `safety` message 2 became `applied` and `complete`, without a file or a gap 
 
 **Cost.** On a transferred node, a program with an unnamed cursor gets a notice and loses its receipts if the node crashes before the sender's first commit is durable, and one range then spans several entries.
 
-**What remains.** If the node restarts or [another subscriber reads](unnamed-cursor-after-another-subscriber.md) before its application first subscribes, and a former range ends at the sender's first stored entry, the cursor still counts as present. That belongs to the known issue unnamed-cursor.
+The case of a restart or of [another subscriber](unnamed-cursor-after-another-subscriber.md) was [fixed later](former-memberships.md).
 
 **Test.** `TestUnnamedCursorIsFormerAlthoughTheDiskHasItsLastEntry`.

@@ -24,10 +24,7 @@ Only the choices were built. The others were rejected by reasoning.
 
 ## Limits
 
-- A sender that the cursor does not name gets no notice, except through the bridge. Nor does an application whose cursor was only on the emptied disk.
-- An unnamed cursor counts as the present one after a new enrollment, or a transfer by an earlier release. A Go cursor is unnamed for a sender until its first commit.
-- On a transferred node that is then wiped, an unnamed cursor gets a notice and loses its receipts.
+- On a transferred node that is then wiped, an unnamed cursor gets a notice and loses its receipts. A Go cursor is unnamed for a sender until its first commit.
+- [A later fix](../bugs/former-memberships.md) marks new enrollments too, and gives every sender a notice. It lists what remains.
 
-The first two are the known issues omitted-sender and unnamed-cursor. The new site's ledger does not know what targeted the former membership, and the emptied disk does not know what was read.
-A device with no unread message therefore has the same input as one with some. Only a notice before the first entry of every sender covers both, as the bridge gives it.
-For other connectors that would report a loss to each program that starts without a cursor, also for senders that never targeted the former membership. It was not built.
+`Node.Membership`, `Node.CommittedRanges` and `Node.CountExclusions` were public at first. Only connectors call them, so they are in `internal/device/local` and the daemon.

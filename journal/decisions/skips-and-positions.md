@@ -32,7 +32,8 @@ A frame is written before the program skips an earlier one, so a stored position
 | Hand the earlier frames over again | Repeats handled messages |
 | A token that exists only while no commit has excluded a frame | Chosen. It is a digest of the boot ID and of a file's content, inode and change time, so no copy or old volume has it. An exclusion deletes the file before it is acknowledged. |
 
-A program that never commits a position pays one creation and one deletion of the file for each subscription.
+**After a skip.** Deleting the file lost the receipts of all earlier frames at a restart. The file now lists up to 256 exclusions under the same token: a single skip or a release exactly, and any other commit by its position.
+A second file has the digest, so a restored copy of either matches nothing. Each exclusion costs two small writes without a sync. A 257th ends the token, and only a program that commits positions gets a new one before its next subscription.
+Tests: `TestStoredPositionAppliesItsEarlierFramesAfterASkipAndARestart`, `TestStoredPositionKeepsItsExclusionsAcrossAWipe`, `TestFullTokenFileEndsItsToken`.
 
-**What remains (stored-position).** After a reboot, or a skip that followed the frame, the earlier frames count as skipped. For a reboot no fix exists: a volume from just before a skip equals that of a program that never skipped.
-For a skip within one boot, a log of exclusions would be exact, but a restored copy of a log that grows cannot be told from the original. That was not built.
+**What remains (stored-position).** After a reboot, or once the token has ended, the earlier frames count as skipped. For a reboot no fix exists: a volume from just before a skip equals that of a program that never skipped.

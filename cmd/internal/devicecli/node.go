@@ -127,7 +127,7 @@ func runNode(ctx context.Context, support *RelaySupport, flags *nodeFlags, logge
 		return err
 	}
 	logger.Info("node started", "site", certificate.Site, "role", certificate.Role.String(), "udp", core.Address(), "socket", configuration.Socket)
-	server := local.NewServer(node, decoders)
+	server := local.NewServer(local.Node{Node: node, Daemon: core}, decoders)
 	return support.runServices(ctx, core, logger,
 		func(ctx context.Context) error {
 			listener, err := waitForListener(ctx)

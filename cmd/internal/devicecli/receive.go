@@ -136,7 +136,7 @@ func (r *receiver) runOwnNode(ctx context.Context, socketPath string, logger *sl
 	logger.Info("running the node in this process, without its socket, until `kernwick node` starts", "config", r.configPath)
 	err = r.support.runServices(ctx, core, logger,
 		func(serviceContext context.Context) error {
-			err := repeatAttempts(serviceContext, logger, func() error { return r.receiveFromNode(serviceContext, node) })
+			err := repeatAttempts(serviceContext, logger, func() error { return r.receiveFromNode(serviceContext, local.Node{Node: node, Daemon: core}) })
 			if errors.Is(err, errCountReached) || ctx.Err() != nil && r.hasPrinted {
 				return cmp.Or(reportLastCommit(ctx, node, core), err)
 			}
@@ -161,7 +161,7 @@ func reportLastCommit(ctx context.Context, node *kernwick.Node, core *daemon.Dae
 	return err
 }
 
-func (r *receiver) receiveFromNode(ctx context.Context, node *kernwick.Node) error {
+func (r *receiver) receiveFromNode(ctx context.Context, node local.Node) error {
 	committed, _ := node.Committed()
 	return r.writeEntries(ctx, spool.FormatOwner(node.Name(), node.Fleet()), committed, spool.Source{
 		Subscribe: func(ctx context.Context, cursor kernwick.Cursor) (func() (kernwick.Entry, error), error) {

@@ -41,7 +41,7 @@ func TestReceiveRepeatsOnlyAnAttemptThatCanSucceedLater(t *testing.T) {
 
 // serveSocket runs the device's node until stop is called.
 func serveSocket(t *testing.T, fleet *fleettest.Fleet, path string) (stop func()) {
-	node, err := kernwick.Open(fleet.DeviceConfig, kernwick.WithLogger(fleettest.NewLogger(t)))
+	node, err := local.OpenNode(fleet.DeviceConfig, kernwick.WithLogger(fleettest.NewLogger(t)))
 	fleettest.RequireSuccess(t, err)
 	listener, err := local.Listen(path)
 	fleettest.RequireSuccess(t, err)

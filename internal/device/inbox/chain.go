@@ -218,8 +218,9 @@ func (v *resolver) rewindStream(s *stream, index int) {
 		}
 	}
 	s.pending = append(kept, s.pending...)
-	s.backlog, s.confirmedCount = slices.Delete(s.backlog, index, len(s.backlog)), index
-	s.runs, s.baseRunsEnd = trimRuns(s.runs[:0], s.runs, s.getResolved()), message.Serial{}
+	s.backlog, s.confirmedCount = slices.Delete(s.backlog, index, len(s.backlog)), min(s.confirmedCount, index)
+	s.recoveredThrough = s.getSerialBefore(countThrough(s.backlog, s.recoveredThrough))
+	s.runs, s.baseRunsEnd = trimRuns(s.runs[:0], s.runs, s.getConfirmed()), message.Serial{}
 	s.unretainedSafety, v.uplink.mustReattach = message.Serial{}, true
 }
 

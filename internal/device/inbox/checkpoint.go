@@ -25,6 +25,8 @@ type checkpointStore struct {
 	baseChecksum uint32
 	// Each has a copy, since damage would otherwise undo a durable commit.
 	baseCopy, updateCopy recordCopy
+	// superseded waits for the next padded commit, since one page can hold all later ones.
+	superseded []*store.Record
 	// hasBaseRuns means that the updates of base refer to its runs, and listsAllSenders that they omit no sender.
 	hasBaseRuns, listsAllSenders bool
 	// baseElements has each stream in base as an update would encode it, by index. It is nil if the next record must be a checkpoint.
@@ -49,12 +51,12 @@ func appendCopy(log *store.Log, isPadded bool, kind byte, parts ...[]byte) (resu
 	return result
 }
 
-// appendCommit stores the position of each stream and state. It releases the records that the new one supersedes.
+// appendCommit stores the position of each stream and state. If isPadded, it releases the records that the new one supersedes.
 func (c *checkpointStore) appendCommit(log *store.Log, streams *streamTable, state []byte, isPadded bool) {
 	if c.updateBudget <= 0 {
 		c.baseElements = nil
 	}
-	superseded := [...]*store.Record{c.update, c.updateCopy.padding, c.updateCopy.record, nil, nil, nil}
+	c.superseded = append(c.superseded, c.update, c.updateCopy.padding, c.updateCopy.record)
 	if c.baseElements != nil {
 		kind, candidates := kindUpdate, streams.active
 		if c.listsAllSenders {
@@ -67,10 +69,13 @@ func (c *checkpointStore) appendCommit(log *store.Log, streams *streamTable, sta
 		c.update, c.updateCopy = log.Append(kind, prefix, elements, state), appendCopy(log, isPadded, kind, prefix, elements, state)
 		c.lastBytes, c.updateBudget = 2*(len(elements)+len(state)), c.updateBudget-len(elements)
 	} else {
-		superseded[3], superseded[4], superseded[5] = c.base, c.baseCopy.padding, c.baseCopy.record
+		c.superseded = append(c.superseded, c.base, c.baseCopy.padding, c.baseCopy.record)
 		c.appendBase(log, streams.list, state, isPadded)
 	}
-	releaseRecords(log, superseded[:]...)
+	if isPadded {
+		releaseRecords(log, c.superseded...)
+		c.superseded = c.superseded[:0]
+	}
 }
 
 func (c *checkpointStore) appendBase(log *store.Log, streams []*stream, state []byte, isPadded bool) {

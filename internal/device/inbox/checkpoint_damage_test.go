@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/base/knownbug"
+	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/storage/store"
 	"github.com/kernwick/kernwick/internal/storage/store/storetest"
@@ -129,5 +129,34 @@ func TestLastCommitSurvivesAFlippedBitOrADamagedPage(t *testing.T) {
 }
 
 func TestLastCommitThatSharesTheSyncOfAMessageSurvivesADamagedPage(t *testing.T) {
-	knownbug.ExpectFailure(t, "commit-page", findLostCommit(t, true, paddingBytes))
+	storetest.Require(t, findLostCommit(t, true, paddingBytes))
+}
+
+func TestCommitsBetweenMessagesCompleteOnlyWhenPadded(t *testing.T) {
+	const messageCount, interval = 100, 50 * time.Millisecond
+	for _, isAwaited := range []bool{false, true} {
+		f, completedCount, paddings := openInbox(t, store.NewMemFS()), 0, map[*store.Record]bool{}
+		for sequence := uint64(1); sequence <= messageCount; sequence++ {
+			f.sendOffers(newChain(closures, sequence, sequence)...)
+			if isAwaited && completedCount != int(sequence-1) {
+				t.Fatalf("%d awaited commits are complete at message %d", completedCount, sequence)
+			}
+			committedAt := f.Now
+			f.inbox.Commit(f.Now, Cursor{closures: handleThrough(sequence)}, nil, func(now monotonic.Time, err error) {
+				padding := f.inbox.commits.checkpoints.baseCopy.padding
+				if err != nil || padding == nil || now.Sub(committedAt) > commitDelay {
+					t.Errorf("commit %d completes after %s, with padding %v and error %v", sequence, now.Sub(committedAt), padding, err)
+				}
+				completedCount, paddings[padding] = completedCount+1, true
+			})
+			if isAwaited {
+				f.inbox.ExpediteCommit()
+			}
+			f.RunFor(interval)
+		}
+		f.RunFor(commitDelay)
+		if maxCount := int(messageCount*interval/(commitDelay/2)) + 1; completedCount != messageCount || !isAwaited && len(paddings) > maxCount {
+			t.Errorf("%d commits are complete with %d paddings, expected %d with at most %d", completedCount, len(paddings), messageCount, maxCount)
+		}
+	}
 }

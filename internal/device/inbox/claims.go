@@ -52,7 +52,10 @@ func (in *Inbox) confirmStream(now monotonic.Time, s *stream) {
 	if s.role != roleApplication && s.getConfirmed() != before {
 		in.consumeEntries(now, s, before)
 	}
-	s.queueLostEpochNotice()
+	if s.confirmedAt = now; s.cursorEnd != (message.Serial{}) {
+		s.queueLostEpochNotice(false)
+		in.lostEpochCheckAt = min(in.lostEpochCheckAt, now.Add(reofferTimeout))
+	}
 	in.results.repeatAfterRecovery(s)
 	in.subscriber.markReady(s)
 	if in.uplink.send != nil {

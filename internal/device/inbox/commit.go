@@ -29,6 +29,9 @@ type commits struct {
 	waiters []func(monotonic.Time, error)
 	// isUrgent means that the next checkpoint follows a running one at once.
 	isUrgent bool
+	// isUnpadded means that one page may have both copies of the last checkpoint. Its waiters and dueAt then stay for a padded one.
+	// isAwaited means that the next one is padded.
+	isUnpadded, isAwaited bool
 	// isSyncing limits the buffer to one checkpoint, however slow the disk is.
 	isSyncing bool
 	// lastCommit is the first record with the application's last commit, unless hasUnwrittenCommit. It may be nil.
@@ -80,7 +83,7 @@ func (in *Inbox) Commit(now monotonic.Time, cursor Cursor, state []byte, done fu
 // The entries that a rewind has withdrawn from a sender count as one.
 func (in *Inbox) CountUncommitted() (count int) {
 	for _, s := range in.streams.active {
-		count += s.confirmedCount - s.countCommitted()
+		count += max(0, s.countReadable()-countThrough(s.backlog, s.committed))
 		if s.lostThrough.After(s.getConfirmed()) && s.lostThrough.After(s.committed) {
 			count++
 		}
@@ -93,6 +96,9 @@ func (in *Inbox) IsLastCommitDivergent() bool { return in.commits.isDivergent }
 
 // HasCommitWaiter reports whether a Commit would share its checkpoint, and so its result, with an earlier one that has a done.
 func (in *Inbox) HasCommitWaiter() bool { return len(in.commits.waiters) > 0 }
+
+// ExpediteCommit lets the next sync complete the waiting commits, because the application blocks on them.
+func (in *Inbox) ExpediteCommit() { in.commits.isAwaited = in.HasCommitWaiter() }
 
 // ValidateCommit returns the error that Commit would report for its arguments.
 func (in *Inbox) ValidateCommit(cursor Cursor, state []byte) error {
@@ -119,15 +125,25 @@ func (c *commits) requestCheckpoint(now monotonic.Time) {
 
 // writeCheckpoint adds a checkpoint to the sync that is about to start, if one is needed.
 func (in *Inbox) writeCheckpoint(now monotonic.Time) {
-	if !in.commits.isDirty {
+	c := &in.commits
+	if !c.isDirty && !c.isUnpadded {
 		return
 	}
-	if in.commits.isSyncing {
-		in.commits.dueAt = now.Add(commitDelay)
+	// A checkpoint that shares the sync of a new entry is soon replaced by the commit of that entry, so it saves the flash its padding.
+	isPadded := c.isAwaited || now.Add(commitDelay/2) >= c.dueAt || in.log.Err() != nil ||
+		!slices.ContainsFunc(in.resolver.unsynced, func(s *stream) bool { return s.role == roleApplication })
+	if c.isSyncing {
+		if now >= c.dueAt {
+			c.dueAt, c.isAwaited = now.Add(commitDelay), true
+		}
 		return
 	}
-	waiters := in.commits.waiters
-	in.commits.waiters, in.commits.dueAt, in.commits.isUrgent = nil, monotonic.Never, false
+	var waiters []func(monotonic.Time, error)
+	if isPadded {
+		waiters, c.waiters, c.dueAt, c.isUrgent, c.isAwaited = c.waiters, nil, monotonic.Never, false, false
+	} else if !c.isDirty {
+		return
+	}
 	notify := func(now monotonic.Time, err error) {
 		for _, done := range waiters {
 			done(now, err)
@@ -138,7 +154,7 @@ func (in *Inbox) writeCheckpoint(now monotonic.Time) {
 		notify(now, err)
 		return
 	}
-	positions := in.appendCheckpoint()
+	positions := in.appendCheckpoint(isPadded)
 	in.commits.isSyncing = true
 	in.log.SyncClass(store.ClassEssential, func(now monotonic.Time, err error) {
 		in.commits.isSyncing = false
@@ -161,7 +177,7 @@ type checkpointPosition struct {
 }
 
 // appendCheckpoint deletes the committed entries. It returns the position of each active stream.
-func (in *Inbox) appendCheckpoint() []checkpointPosition {
+func (in *Inbox) appendCheckpoint(isPadded bool) []checkpointPosition {
 	positions := make([]checkpointPosition, len(in.streams.active))
 	for index, s := range in.streams.active {
 		count := s.countCommitted()
@@ -171,11 +187,9 @@ func (in *Inbox) appendCheckpoint() []checkpointPosition {
 			s.stated.dropThrough(positions[index].deleted)
 		}
 	}
-	// A checkpoint that shares the sync of a new entry is soon replaced by the commit of that entry, so it saves the flash its padding.
-	isPadded := !slices.ContainsFunc(in.resolver.unsynced, func(s *stream) bool { return s.role == roleApplication })
 	in.commits.checkpoints.appendCommit(in.log, &in.streams, in.commits.state, isPadded)
 	in.adoption.appendRecord(in.log)
-	in.commits.isDirty = false
+	in.commits.isDirty, in.commits.isUnpadded = false, !isPadded
 	if c := &in.commits; c.hasUnwrittenCommit {
 		c.lastCommit, c.hasUnwrittenCommit = cmp.Or(c.checkpoints.update, c.checkpoints.base), false
 	}

@@ -2,13 +2,11 @@ package inbox
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"syscall"
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
@@ -65,15 +63,15 @@ func TestDeliveredMessageIsReadableAfterACrashOnAFullDiskThatCannotVerifyIt(t *t
 				}
 			})
 			f.RunFor(time.Minute)
-			var symptom error
-			if entries := f.readEntries(); !slices.Equal(entries, []string{"1"}) {
-				symptom = fmt.Errorf("entries = %q, expected the delivered message 1", entries)
-				fs.SetWriteError(nil)
-				fs.SetSyncError(nil)
-				f.RunFor(time.Minute)
-				f.expectEntries("1")
-			}
-			knownbug.ExpectFailure(t, "batch18-2", symptom)
+			f.expectEntries("1")
+			f.expectClaims("")
+			f.commitThrough(1)
+			fs.SetWriteError(nil)
+			fs.SetSyncError(nil)
+			f.RunFor(time.Minute)
+			f.expectEntries("")
+			f.claims = slices.Compact(f.claims) // The replay repeats one.
+			f.expectClaims("delivered 1-1, applied 1-1")
 		})
 	}
 }
@@ -86,6 +84,8 @@ func TestMessageOfAFailedSyncIsNotConfirmedAfterACrashOnAFullDisk(t *testing.T) 
 	fs := f.fs.Clone()
 	fs.SetWriteError(syscall.ENOSPC)
 	f = openInbox(t, fs)
-	f.expectEntries("1")
+	f.expectEntries("1 2")
+	f.commitThrough(2)
+	f.RunFor(time.Minute)
 	f.expectClaims("delivered 1-1")
 }

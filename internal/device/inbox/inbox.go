@@ -47,7 +47,7 @@ type Config struct {
 	Random       *rand.ChaCha8
 	// Site is the node's site. If it is empty, zone states are handed to the subscriber like other messages.
 	Site string
-	// Membership is that of the node. IsTransferred means that a cursor which names none may be of a former one.
+	// Membership is that of the node. IsTransferred means that its name had a former one, so a cursor which names none may be of that.
 	Membership    Membership
 	IsTransferred bool
 	// Logger may be nil.
@@ -105,6 +105,9 @@ type Inbox struct {
 	stalls     stallTable
 	results    resultTable
 
+	// lostEpochCheckAt is when advanceLostEpochs is due.
+	lostEpochCheckAt monotonic.Time
+
 	// onSync is finishSync, bound once to save an allocation per sync.
 	onSync func(monotonic.Time, error)
 
@@ -124,6 +127,7 @@ func Open(now monotonic.Time, config Config) (*Inbox, error) {
 	}
 	log, records, err := store.Open(store.Config{
 		FS: config.FS, Name: logName, SegmentBytes: config.SegmentBytes, SpareSegmentCount: spareSegmentCount, Submit: config.Submit, Logger: config.Logger,
+		DropsUnreadableSegments: true, // A lost message is fetched again or gets a gap notice, which is final.
 	})
 	if err != nil {
 		return nil, err
@@ -181,6 +185,9 @@ func (in *Inbox) Advance(now monotonic.Time) monotonic.Time {
 	rereadAt := in.advanceRereads(now)
 	in.resumeIfRecovered(now)
 	in.advanceRebuilds(now)
+	if now >= in.lostEpochCheckAt {
+		in.advanceLostEpochs(now)
+	}
 	refetchRetryAt := in.refetches.retryRefetches(now)
 	if now >= min(in.syncs.dueAt, in.commits.dueAt) {
 		in.syncs.dueAt = monotonic.Never
@@ -198,7 +205,7 @@ func (in *Inbox) Advance(now monotonic.Time) monotonic.Time {
 	if now >= in.uplink.appliedAt {
 		in.uplink.sendClaims(false)
 	}
-	return min(deadline, spaceAt, rereadAt, in.syncs.dueAt, in.commits.dueAt, in.uplink.appliedAt, in.writer.decoderRetryAt, refetchRetryAt, in.uplink.replay.getDeadline())
+	return min(deadline, in.lostEpochCheckAt, spaceAt, rereadAt, in.syncs.dueAt, in.commits.dueAt, in.uplink.appliedAt, in.writer.decoderRetryAt, refetchRetryAt, in.uplink.replay.getDeadline())
 }
 
 // IsWaitingForSync reports whether a sync is running and no transfer is open.
@@ -250,8 +257,8 @@ func (in *Inbox) Close() error {
 	for _, rebuilt := range in.transfers.rebuilds {
 		rebuilt.arrival.delta.filler.Close()
 	}
-	if in.commits.isDirty && in.log.Err() == nil {
-		in.appendCheckpoint()
+	if (in.commits.isDirty || in.commits.isUnpadded) && in.log.Err() == nil {
+		in.appendCheckpoint(true)
 	}
 	err := in.log.Close()
 	if c := &in.commits; c.hasUnwrittenCommit || c.lastCommit != nil && !in.log.IsDurable(c.lastCommit) {

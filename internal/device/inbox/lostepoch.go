@@ -3,6 +3,7 @@ package inbox
 import (
 	"slices"
 
+	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 )
@@ -25,7 +26,8 @@ func newLostEpochState(ranges Ranges) (state lostEpochState) {
 
 // queueLostEpochNotice queues a notice for the epoch before cursorEnd, once the messages prove that the epoch of
 // cursorEnd is lost: they continue after it without a message in it, or an earlier epoch has reused its sequence.
-func (s *stream) queueLostEpochNotice() {
+// isBacklogComplete takes the place of that proof.
+func (s *stream) queueLostEpochNotice(isBacklogComplete bool) {
 	end := s.cursorEnd
 	if end == (message.Serial{}) {
 		return
@@ -36,7 +38,7 @@ func (s *stream) queueLostEpochNotice() {
 		if next := s.runs[count]; next.Epoch == end.Epoch || next.Outcome == receipt.Skipped { // A gap can span the epoch.
 			return
 		}
-	} else if count == 0 || s.runs[count-1].Last < end.Sequence || len(s.pending) > 0 {
+	} else if count == 0 || s.runs[count-1].Last < end.Sequence && !isBacklogComplete || len(s.pending) > 0 {
 		return
 	}
 	if count == 0 || s.runs[count-1].Detail == bypassedDetail || !s.runs[count-1].End().After(s.noticedThrough) {
@@ -46,6 +48,23 @@ func (s *stream) queueLostEpochNotice() {
 	first := getFirstSequenceAfter(s.noticedThrough, last.Epoch, 1)
 	s.notices = append(s.notices, GapNotice{Sender: s.sender, Epoch: last.Epoch, First: first, Last: last.Sequence, Reason: GapPassed})
 	s.noticedThrough = last
+}
+
+// advanceLostEpochs takes a sender's backlog for complete once the relay has added nothing to it for reofferTimeout.
+// No message marks its end, so a relay that stalls for that long causes a notice that is too wide.
+func (in *Inbox) advanceLostEpochs(now monotonic.Time) {
+	in.lostEpochCheckAt = monotonic.Never
+	for _, s := range in.streams.list {
+		if s.cursorEnd == (message.Serial{}) || in.uplink.send == nil {
+			continue
+		}
+		if dueAt := max(s.confirmedAt, in.uplink.attachedAt).Add(reofferTimeout); now < dueAt {
+			in.lostEpochCheckAt = min(in.lostEpochCheckAt, dueAt)
+		} else {
+			s.queueLostEpochNotice(true)
+			in.subscriber.markReady(s)
+		}
+	}
 }
 
 // dropDisprovedBypass forgets that the application has bypassed serial, if an offer shows that its next epoch is not lost.

@@ -1,11 +1,9 @@
 package inbox
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/storage/store"
@@ -45,15 +43,31 @@ func TestCursorThatOmitsTheEndOfAnEpochGetsNoNoticeIfItsNextEpochIsOffered(t *te
 	f.expectEntries("")
 }
 
-// The same offers precede the messages of an epoch that is not lost.
 func TestCursorWithOnlyALostEpochGetsANoticeWithoutALaterMessage(t *testing.T) {
+	f, cursor := openWithoutSubscriber(t, store.NewMemFS()), Cursor{closures: {{Epoch: 2, First: 5, Last: 5}}}
+	f.inbox.Subscribe(cursor)
+	f.sendOffers(newChain(closures, 1, 2)...)
+	f.RunFor(reofferTimeout)
+	f.expectEntries("passed:1-2")
+	f.RunFor(time.Hour)
+	f.expectEntries("")
+	f.inbox.Subscribe(cursor)
+	f.RunFor(0)
+	f.expectEntries("passed:1-2")
+}
+
+func TestSlowOrInterruptedBacklogIsNoLostEpoch(t *testing.T) {
 	f := openWithoutSubscriber(t, store.NewMemFS())
 	f.inbox.Subscribe(Cursor{closures: {{Epoch: 2, First: 5, Last: 5}}})
-	f.sendOffers(newChain(closures, 1, 2)...)
-	f.RunFor(time.Hour)
-	var symptom error
-	if len(f.readEntries()) == 0 {
-		symptom = errors.New("the application gets neither the recovered messages nor a notice")
+	for _, offer := range newChain(closures, 1, 3) {
+		f.sendOffers(offer)
+		f.RunFor(reofferTimeout - time.Second)
 	}
-	knownbug.ExpectFailure(t, "lost-epoch", symptom)
+	f.inbox.Detach()
+	f.RunFor(time.Hour)
+	f.inbox.Attach(f.Now, f.receiveMessage)
+	f.RunFor(reofferTimeout - time.Second)
+	f.sendOffers(newOfferInEpoch(2, 3, 5))
+	f.RunFor(time.Hour)
+	f.expectEntries("")
 }

@@ -31,37 +31,50 @@ type formerState struct {
 // isNoticeFromStart reports whether r can be the notice that replaces the ranges of a former membership.
 func (r Range) isNoticeFromStart() bool { return r.Disposition == Missed && r.First == 1 }
 
-// holdsEntry reports whether the application has got serial from this disk. A message can target both memberships, so it does not
-// suffice that the disk stores it. An earlier start or subscription counts only if the sender has a commit, or for the first entry, which confirms no other.
-func (s *stream) holdsEntry(serial message.Serial) bool {
-	if index, isStored := searchEntries(s.backlog, serial); isStored &&
-		(s.backlog[index].isRead || !serial.After(s.recoveredThrough)) && (index == 0 || s.committed != message.Serial{}) {
+// holdsRange reports whether the application has got r, which names no membership, from this disk. previous is the end of the cursor's
+// last range or notice that it has got from here, or zero. followsFormer means that a former range lies between the two.
+//
+// A message can target both memberships, and another subscriber may have read it. So a range of an earlier subscription
+// must cover no uncommitted entry but its last. Until the sender has a commit, it must also follow previous without an omitted entry.
+func (s *stream) holdsRange(r Range, previous message.Serial, followsFormer bool) bool {
+	end := r.End()
+	if !end.After(s.committed) || !end.After(s.deleted) || end.After(s.subscribed) && !end.After(s.position) {
 		return true
 	}
-	return !serial.After(s.committed) || !serial.After(s.deleted) || serial.After(s.subscribed) && !serial.After(s.position)
+	index, isStored := searchEntries(s.backlog, end)
+	if followsFormer || !isStored || !s.backlog[index].isRead && end.After(s.recoveredThrough) {
+		return false
+	}
+	before := s.getSerialBefore(index)
+	if r.Disposition == Handled && before.After(s.committed) && before.After(getSerialRange(r).previous) {
+		return false
+	}
+	return s.committed != message.Serial{} || index > 0 && before == previous || index == 0 && previous.Sequence+1 == r.Last
 }
 
 // selectPresentRanges drops the ranges of former memberships. It returns none if the application has yet to state their notice.
 //
-// A range without a membership has that of the one before it, unless its last entry came from this disk.
+// A range without a membership has that of the one before it, unless it came from this disk.
 // Before the first named one, that is a former membership only if the node is transferred.
 func (c *Config) selectPresentRanges(s *stream, ranges Ranges) Ranges {
-	var formerEnd, noticeEnd message.Serial
+	var formerEnd, noticeEnd, heldEnd message.Serial
 	isFormer := c.IsTransferred
 	for _, stated := range ranges {
 		switch {
 		case stated.Membership != 0 && stated.Membership != c.Membership:
 			isFormer, formerEnd = true, stated.End()
 		case stated.isNoticeFromStart():
-			isFormer, noticeEnd = isFormer && stated.Membership == 0, stated.End()
-		case stated.Membership != 0 || isFormer && s.holdsEntry(stated.End()):
+			isFormer, noticeEnd, heldEnd = isFormer && stated.Membership == 0, stated.End(), stated.End()
+		case stated.Membership != 0 || !isFormer:
 			isFormer = false
-		case isFormer:
+		case s.holdsRange(stated, heldEnd, formerEnd.After(heldEnd)):
+			heldEnd = stated.End()
+		default:
 			formerEnd = stated.End()
 		}
 	}
 	if c.IsTransferred && noticeEnd.After(formerEnd) {
-		// The commit of a notice makes holdsEntry true for the unnamed ranges that it has replaced.
+		// The commit of a notice makes holdsRange true for the unnamed ranges that it has replaced.
 		index := slices.IndexFunc(ranges, func(r Range) bool { return r.isNoticeFromStart() && r.End() == noticeEnd })
 		if ranges[0].Membership == 0 && (index > 0 || len(ranges) > 1 && ranges[1].End() == noticeEnd) {
 			formerEnd = noticeEnd
@@ -105,16 +118,15 @@ func (s *stream) isIDOfFormerNotice(r Range) bool {
 
 // takeFormerNotice returns the notice that precedes the subscriber's next entry, if there is one. It reaches from the former
 // position to the first entry of this membership. If that arrives later, a second notice has the sequences between the two.
+// A sender that the cursor omits gets only the second, since its messages may all have been unread.
 func (in *Inbox) takeFormerNotice(s *stream) (_ Entry, isFound bool) {
 	first, end := s.position.Sequence+1, s.formerEnd
 	if end.After(s.position) {
 		s.position = end
 	}
-	// The consumers behind a subscriber of one entry per sender can have a cursor that it does not know.
-	mayHaveCursor := s.position != message.Serial{} || in.subscriber.isOnePerSender
 	// After a restart, only the statement of the first notice shows that there was a former membership.
 	isAtNotice := s.stated[Missed].containsRange(serialRange{message.Serial{Epoch: s.position.Epoch}, s.position}) && s.position.Sequence > 0
-	if (in.config.IsTransferred || s.hasFormerCursor) && mayHaveCursor || isAtNotice {
+	if in.config.IsTransferred || s.hasFormerCursor || isAtNotice {
 		if before := s.findSerialBeforeNextEntry(); before.Sequence > s.position.Sequence {
 			end, s.position = before, before
 		}
@@ -132,7 +144,7 @@ func (in *Inbox) takeFormerNotice(s *stream) (_ Entry, isFound bool) {
 // findSerialBeforeNextEntry returns the serial just before the subscriber's next entry, or zero if it has none or comes from an entry of this disk.
 func (s *stream) findSerialBeforeNextEntry() message.Serial {
 	index := countThrough(s.backlog, s.position)
-	if previous := s.getSerialBefore(index); index >= s.confirmedCount || previous != (message.Serial{}) && !s.position.After(previous) {
+	if previous := s.getSerialBefore(index); index >= s.countReadable() || previous != (message.Serial{}) && !s.position.After(previous) {
 		return message.Serial{}
 	}
 	next := s.backlog[index]

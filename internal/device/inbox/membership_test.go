@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/model/receipt"
@@ -57,11 +58,12 @@ func TestOneNoticeReachesTheFirstStoredEntryOfThePresentMembership(t *testing.T)
 func TestTransferredNodeTakesAnUnnamedCursorOfItsOwnEntries(t *testing.T) {
 	f := openInbox(t, store.NewMemFS(), withMembership(true))
 	f.sendOffers(newOffer(closures, 0, 7, 1), newOffer(closures, 7, 10, 1))
-	f.expectEntries("7 10")
+	f.expectEntries("expired:1-6 7 10")
 	f = openWithoutSubscriber(t, f.fs.Crash(nil), withMembership(true))
-	f.inbox.Subscribe(Cursor{closures: stateOnly(7)})
+	cursor := Ranges{noticeThrough(6)}.Add(stateOnly(7)[0])
+	f.inbox.Subscribe(Cursor{closures: cursor})
 	f.expectEntries("10")
-	f.commitRanges(stateOnly(7))
+	f.commitRanges(cursor)
 	f.expectClaims("delivered 1-10, applied 1-7")
 }
 
@@ -143,33 +145,97 @@ func TestUnnamedCursorIsFormerAlthoughTheDiskHasItsLastEntry(t *testing.T) {
 	}
 }
 
-// findMissingNotice returns an error unless the first entry after cursor is a gap notice. The sequences 5 and 6 targeted the former membership.
-func findMissingNotice(t *testing.T, isTransferred bool, cursor Cursor) error {
-	f := openWithoutSubscriber(t, store.NewMemFS(), withMembership(isTransferred))
-	f.sendOffers(newOffer(closures, 0, 7, 1))
-	f.inbox.Subscribe(cursor)
-	if first, _ := f.inbox.Next(); first.Gap == nil {
-		return errors.New("the application gets no notice of the unread messages")
-	}
-	return nil
-}
-
 func TestSenderThatTheCursorOmitsGetsANoticeAfterATransfer(t *testing.T) {
-	knownbug.ExpectFailure(t, "omitted-sender", findMissingNotice(t, true, nil))
+	f := openInbox(t, store.NewMemFS(), withMembership(true))
+	f.sendOffers(newOffer(closures, 0, 7, 1))
+	f.expectEntries("expired:1-6 7")
+	f.commitRanges(Ranges{noticeThrough(6)}.Add(stateOnly(7)[0]))
+	f.expectClaims("delivered 1-7, applied 1-7")
+	f = openInbox(t, f.fs.Crash(nil), withMembership(true))
+	f.sendOffers(newOffer(closures, 7, 10, 1))
+	f.expectEntries("10")
 }
 
-func TestUnnamedCursorGetsANoticeAfterANewEnrollment(t *testing.T) {
-	knownbug.ExpectFailure(t, "unnamed-cursor", findMissingNotice(t, false, Cursor{closures: handleThrough(4)}))
+// The node gets the same input whether or not closures has targeted the former membership.
+func TestSenderThatTargetsOnlyTheFormerMembershipGetsANotice(t *testing.T) {
+	f := openInbox(t, store.NewMemFS(), withMembership(true))
+	f.RunFor(time.Hour)
+	var symptom error
+	if len(f.readEntries()) == 0 {
+		symptom = errors.New("the application gets no notice of the unread messages")
+	}
+	knownbug.ExpectFailure(t, "omitted-sender", symptom)
+}
+
+// The messages 4 and 9 targeted both memberships, and 5 only the present one.
+func TestUnnamedCursorAppliesNoMessageThatItOnlySpans(t *testing.T) {
+	former := handleThrough(9)
+	split := Ranges{{Epoch: 1, First: 1, Last: 4}, {Epoch: 1, First: 5, Last: 9}}
+	for name, test := range map[string]struct {
+		cursor    Ranges
+		hasCommit bool
+		expected  string
+	}{
+		"a range ends at the first entry":  {handleThrough(4), false, "passed:1-4 5 9"},
+		"a later range spans a message":    {split, false, "passed:1-9"},
+		"another subscriber has committed": {former, true, "passed:1-9"},
+		"only the last range is stored":    {handleThrough(6).Add(stateOnly(9)[0]), true, "passed:1-9"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := openInbox(t, store.NewMemFS(), withMembership(true))
+			f.sendOffers(newOffer(closures, 0, 4, 1), newOffer(closures, 4, 5, 1), newOffer(closures, 5, 9, 1))
+			f.readEntries()
+			if test.hasCommit {
+				f.commitRanges(stateOnly(4))
+			}
+			f = openWithoutSubscriber(t, f.fs.Crash(nil), withMembership(true))
+			f.inbox.Subscribe(Cursor{closures: test.cursor})
+			f.expectEntries(test.expected)
+			f.commitRanges(test.cursor)
+			if slices.ContainsFunc(f.claims, func(claim receipt.Claim) bool { return claim.Outcome == receipt.Applied && claim.Last >= 5 }) {
+				t.Errorf("claims = %v, expected none that applies message 5", f.claims)
+			}
+		})
+	}
 }
 
 func TestUnnamedCursorIsFormerAlthoughAnotherSubscriberHasReadItsLastEntry(t *testing.T) {
 	f := openWithoutSubscriber(t, store.NewMemFS(), withMembership(true))
 	f.sendOffers(newOffer(closures, 0, 2, 1), newOffer(closures, 2, 4, 1))
 	f.inbox.Subscribe(nil)
-	f.expectEntries("2 4")
+	f.expectEntries("expired:1-1 2 4")
 	f.inbox.Subscribe(Cursor{closures: handleThrough(4)})
 	f.commitRanges(handleThrough(4))
 	if slices.ContainsFunc(f.claims, func(claim receipt.Claim) bool { return claim.Outcome == receipt.Applied }) {
 		t.Errorf("claims = %v, expected none that is applied", f.claims)
 	}
+}
+
+// The inbox gets the same calls from one program that has handled the messages 2 and 4.
+func TestUnnamedCursorThatIsCommittedDuringAnotherSubscriptionIsFormer(t *testing.T) {
+	f := openInbox(t, store.NewMemFS(), withMembership(true))
+	f.sendOffers(newOffer(closures, 0, 2, 1), newOffer(closures, 2, 4, 1))
+	f.expectEntries("expired:1-1 2 4")
+	f.commitRanges(handleThrough(4))
+	var symptom error
+	if slices.ContainsFunc(f.claims, func(claim receipt.Claim) bool { return claim.Outcome == receipt.Applied }) {
+		symptom = errors.New("a message is applied that only another subscriber has read")
+	}
+	knownbug.ExpectFailure(t, "unnamed-cursor", symptom)
+}
+
+// A copy equals the directory of a node whose own application has committed the messages.
+func TestCopyOfADirectoryWithoutAnOwnerGivesANotice(t *testing.T) {
+	f := openWithReadMessages(t, 3)
+	f.commitThrough(3)
+	f = openWithoutSubscriber(t, f.fs.Crash(nil))
+	f.inbox.BeginAdoption(f.Now)
+	committed, _ := f.inbox.GetCommitted()
+	f.inbox.Subscribe(committed)
+	f.RunFor(time.Hour)
+	var symptom error
+	if len(f.readEntries()) == 0 {
+		symptom = errors.New("the application gets no notice of the messages that another node has committed")
+	}
+	knownbug.ExpectFailure(t, "J13", symptom)
 }

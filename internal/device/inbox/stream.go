@@ -55,6 +55,8 @@ type receiveState struct {
 	// deleted is the last entry that was committed and freed.
 	deleted message.Serial
 
+	// confirmedAt is when an entry last became durable.
+	confirmedAt monotonic.Time
 	// lastSafety is the last confirmed safety message.
 	lastSafety message.Serial
 	// lostThrough is the highest serial that was confirmed before a rewind.
@@ -196,6 +198,15 @@ func (s *stream) getResolved() message.Serial { return s.getSerialBefore(len(s.b
 
 // getConfirmed returns the durable part of getResolved.
 func (s *stream) getConfirmed() message.Serial { return s.getSerialBefore(s.confirmedCount) }
+
+// countReadable returns the number of entries that the application may get. Besides the durable ones, those are the
+// ones that Open has found: an earlier start may have confirmed them, although a full disk cannot prove them durable.
+func (s *stream) countReadable() int {
+	if !s.recoveredThrough.After(s.getConfirmed()) {
+		return s.confirmedCount
+	}
+	return countThrough(s.backlog, s.recoveredThrough)
+}
 
 // searchEntries returns the index of the first entry at or after serial, and whether it is at serial.
 func searchEntries(entries []*entry, serial message.Serial) (int, bool) {

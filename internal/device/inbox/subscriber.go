@@ -26,7 +26,7 @@ func (s *stream) hasEntry() bool {
 	if s.awaited.After(s.committed) {
 		return false
 	}
-	return len(s.notices) > 0 || s.getConfirmed().After(s.position) && !s.isAtUnreadableEntry()
+	return len(s.notices) > 0 || s.getSerialBefore(s.countReadable()).After(s.position) && !s.isAtUnreadableEntry()
 }
 
 func (sub *subscriber) markReady(s *stream) {

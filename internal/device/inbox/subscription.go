@@ -58,7 +58,7 @@ func (e Entry) ID() message.ID {
 
 // Subscribe makes Next start after cursor. It replaces the earlier subscription.
 func (in *Inbox) Subscribe(cursor Cursor) {
-	in.subscriber.isSubscribed, in.subscriber.isOnePerSender = true, false
+	in.subscriber.isSubscribed, in.subscriber.isOnePerSender, in.lostEpochCheckAt = true, false, 0
 	for _, s := range in.streams.list {
 		s.subscribed, s.position, s.awaited = message.Serial{}, message.Serial{}, message.Serial{}
 		s.lostEpochState, s.formerNoticedThrough = lostEpochState{}, message.Serial{}
@@ -77,7 +77,7 @@ func (in *Inbox) Subscribe(cursor Cursor) {
 	for _, s := range in.streams.list {
 		in.resumeDeferredSkips(s)
 		in.subscriber.queueStoredNotices(s, cursor[s.sender])
-		s.queueLostEpochNotice()
+		s.queueLostEpochNotice(false)
 		in.subscriber.markReady(s)
 	}
 }
@@ -90,7 +90,7 @@ func (in *Inbox) HasEntries() bool {
 	return in.subscriber.isSubscribed && slices.ContainsFunc(in.subscriber.ready, (*stream).hasEntry)
 }
 
-// Next returns the subscriber's next durable entry. Each sender's entries are in
+// Next returns the subscriber's next stored entry. Each sender's entries are in
 // order. Senders take turns, but those with a waiting safety message come first.
 func (in *Inbox) Next() (Entry, bool) {
 	for in.subscriber.isSubscribed && len(in.subscriber.ready) > 0 {
@@ -155,7 +155,7 @@ func (in *Inbox) ReadPayload(id message.ID, offset int64, buffer []byte) (int, e
 	if s == nil {
 		return 0, fmt.Errorf("id %s: %w", id, ErrNotStored)
 	}
-	index, isFound := searchEntries(s.backlog[:s.confirmedCount], id.Serial)
+	index, isFound := searchEntries(s.backlog[:s.countReadable()], id.Serial)
 	if !isFound || s.backlog[index].gap != nil {
 		return 0, fmt.Errorf("id %s: %w", id, ErrNotStored)
 	}

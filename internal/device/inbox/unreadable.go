@@ -45,7 +45,7 @@ func (s *stream) findUnreadableIndex() int {
 	if s.readFailure == nil || !s.readFailure.entry.serial.After(s.position) {
 		return -1
 	}
-	index, isFound := searchEntries(s.backlog[:s.confirmedCount], s.readFailure.entry.serial)
+	index, isFound := searchEntries(s.backlog[:s.countReadable()], s.readFailure.entry.serial)
 	if !isFound || s.backlog[index] != s.readFailure.entry {
 		return -1
 	}

@@ -53,6 +53,7 @@ func (in *Inbox) Attach(now monotonic.Time, send func(data []byte, urgent bool))
 
 func (in *Inbox) restartDelivery(now monotonic.Time, send func(data []byte, urgent bool)) {
 	in.transfers.forgetOffers(now)
+	in.lostEpochCheckAt = now
 	in.admission.isStalled, in.admission.resumeCost = false, 0
 	in.admission.hasDroppedSafety, in.admission.hasReclaimed = false, false
 	in.uplink.attachRelay(now, send)

@@ -73,13 +73,16 @@ func (p *zonePayloads) isNeeded(stored *storedPayload) bool {
 }
 
 func (p *zonePayloads) deletePayloads(shouldDelete func(*storedPayload) bool) {
-	p.stored = slices.DeleteFunc(p.stored, func(old storedPayload) bool {
-		isDeleted := shouldDelete(&old)
-		if isDeleted {
+	all := p.stored
+	p.stored = all[:0] // Less machine code than slices.DeleteFunc.
+	for index := range all {
+		if old := &all[index]; shouldDelete(old) {
 			p.totalBytes -= len(old.data) + cachedHeaderBytes
+		} else {
+			p.stored = append(p.stored, *old)
 		}
-		return isDeleted
-	})
+	}
+	clear(all[len(p.stored):])
 }
 
 // listPayloads returns the payloads of state, which may be nil, and keeps them from now on.

@@ -41,7 +41,7 @@ func (c closeReportingConnection) Close() error {
 }
 
 // serveQueuedRequest sends a request that waits in the socket, as it does while the node is paused, and then serves it.
-func serveQueuedRequest(t *testing.T, fleet *fleettest.Fleet, node *kernwick.Node, requestLine, body string, finishRequest func(*net.UnixConn) error) {
+func serveQueuedRequest(t *testing.T, fleet *fleettest.Fleet, node Node, requestLine, body string, finishRequest func(*net.UnixConn) error) {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "socket")
 	listener, err := net.Listen("unix", path)
@@ -57,10 +57,10 @@ func serveQueuedRequest(t *testing.T, fleet *fleettest.Fleet, node *kernwick.Nod
 	stop()
 }
 
-func openDevice(t *testing.T) (*fleettest.Fleet, *kernwick.Node) {
+func openDevice(t *testing.T) (*fleettest.Fleet, Node) {
 	t.Parallel()
 	fleet := fleettest.Start(t, "{}")
-	node, err := kernwick.Open(fleet.DeviceConfig, kernwick.WithLogger(fleettest.NewLogger(t)))
+	node, err := OpenNode(fleet.DeviceConfig, kernwick.WithLogger(fleettest.NewLogger(t)))
 	fleettest.RequireSuccess(t, err)
 	t.Cleanup(func() { _ = node.Close() })
 	return fleet, node

@@ -90,7 +90,7 @@ func (c *Client) GetCommitted(ctx context.Context) (kernwick.Cursor, []byte, err
 	return cursor.Cursor, commit.State, err
 }
 
-// GetCommittedRanges is kernwick.Node.CommittedRanges.
+// GetCommittedRanges is Node.CommittedRanges.
 func (c *Client) GetCommittedRanges(ctx context.Context, sender string) (kernwick.Cursor, error) {
 	var cursor cursorText
 	err := getJSON(ctx, c, "/v1/commit/"+sender, &commitBody{Cursor: &cursor})

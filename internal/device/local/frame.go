@@ -118,7 +118,7 @@ type Health struct {
 	Name  string `json:"name"`
 	Site  string `json:"site"`
 	Fleet string `json:"fleet"`
-	// Membership is kernwick.Node.Membership.
+	// Membership is Node.Membership.
 	Membership string `json:"membership"`
 	Ready      bool   `json:"ready"`
 	// StalenessMilliseconds is rounded up. It is a large number, never null, if the node has not been current.

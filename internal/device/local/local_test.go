@@ -31,7 +31,7 @@ func serveDevice(t *testing.T, fleet *fleettest.Fleet, path string) {
 	t.Helper()
 	ctx, cancel := context.WithCancel(fleet.Context)
 	decoders := NewDecoders(ctx)
-	node, err := kernwick.Open(fleet.DeviceConfig, kernwick.WithLogger(fleettest.NewLogger(t)), kernwick.WithDecoder("application/json", decoders.Decode))
+	node, err := OpenNode(fleet.DeviceConfig, kernwick.WithLogger(fleettest.NewLogger(t)), kernwick.WithDecoder("application/json", decoders.Decode))
 	fleettest.RequireSuccess(t, err)
 	listener, err := Listen(path)
 	fleettest.RequireSuccess(t, err)

@@ -43,8 +43,13 @@ func resolveCursor(cursor *cursorText, keywords *readKeywords, builders []*posit
 		if elements[index] = idText + rest; strings.HasPrefix(rest, "=") {
 			elements[index] = idText + ":handled" + rest
 		}
+		end, err := kernwick.ParseID(idText)
+		if err != nil {
+			return resolved, err
+		}
+		elements = append(elements, formatExcludedElements(end, rest, keywords.listInheritedExclusions(keyword))...)
 		for _, builder := range builders {
-			if end, err := kernwick.ParseID(idText); err == nil && builder != nil && keyword == builder.omissionKeyword {
+			if builder != nil && keyword == builder.omissionKeyword {
 				elements[index] = strings.Join(append(builder.listHandledElements(end), elements[index]), ",")
 			}
 		}
@@ -84,7 +89,7 @@ type framePosition struct {
 	Position string `json:"position,omitempty"`
 	// PreviousSequence is 0, or a sequence of the entry's epoch after which no earlier message targeted this node.
 	PreviousSequence uint64 `json:"previous_sequence,omitempty"`
-	// Membership is kernwick.Node.Membership, for a program that builds its own cursor.
+	// Membership is Node.Membership, for a program that builds its own cursor.
 	Membership string `json:"membership,omitempty"`
 }
 

@@ -35,7 +35,7 @@ func startSocketProgram(t *testing.T) *socketProgram {
 }
 
 func (p *socketProgram) startNode() {
-	node, err := kernwick.Open(p.DeviceConfig, kernwick.WithLogger(fleettest.NewLogger(p.t)))
+	node, err := OpenNode(p.DeviceConfig, kernwick.WithLogger(fleettest.NewLogger(p.t)))
 	fleettest.RequireSuccess(p.t, err)
 	listener, err := Listen(p.path)
 	fleettest.RequireSuccess(p.t, err)
@@ -177,11 +177,13 @@ func TestRestoredTokenFileDoesNotApplyASkippedFrame(t *testing.T) {
 	p := startSocketProgram(t)
 	ids, frames := p.receiveFrames("", 2)
 	backup, err := os.ReadFile(p.path + tokenFileSuffix)
-	fleettest.RequireSuccess(t, err)
+	sealBackup, sealErr := os.ReadFile(p.path + tokenFileSuffix + sealFileSuffix)
+	fleettest.RequireSuccess(t, errors.Join(err, sealErr))
 	p.putCursor("/v1/commit", frames[0].ID.String()+":skipped")
 	p.stopNode()
 	fleettest.RequireSuccess(t, os.RemoveAll(filepath.Join(filepath.Dir(p.DeviceConfig), "data")))
 	fleettest.RequireSuccess(t, os.WriteFile(p.path+tokenFileSuffix, backup, 0o600))
+	fleettest.RequireSuccess(t, os.WriteFile(p.path+tokenFileSuffix+sealFileSuffix, sealBackup, 0o600))
 	p.startNode()
 	p.putCursor("/v1/commit", frames[1].Position)
 	p.requireApplied(ids, false, true)
@@ -211,12 +213,61 @@ func TestStoredPositionAppliesItsEarlierFramesAfterASkipAndARestart(t *testing.T
 	p.stopNode()
 	p.startNode()
 	p.putCursor("/v1/commit", frames[2].Position)
-	p.WaitUntilApplied(ids[2])
-	if p.GetPeer(ids[0]).Applied {
-		t.Fatal("the skipped message is applied")
+	p.requireApplied(ids, false, true, true)
+}
+
+func TestStoredPositionKeepsItsExclusionsAcrossAWipe(t *testing.T) {
+	p := startSocketProgram(t)
+	ids, frames := p.receiveFrames("", 5)
+	p.putCursor("/v1/release", frames[0].ID.String())
+	p.putCursor("/v1/commit", frames[2].ID.String()+":skipped") // It waits for the frame before it.
+	p.stopNode()
+	fleettest.RequireSuccess(t, os.RemoveAll(filepath.Join(filepath.Dir(p.DeviceConfig), "data")))
+	p.startNode()
+	p.putCursor("/v1/commit", frames[4].Position)
+	p.requireApplied(ids, false, true, false, true, true)
+}
+
+func TestReleaseAfterTheLastStoredCursorOutlastsAWipeInTheSameBoot(t *testing.T) {
+	p := startSocketProgram(t)
+	ids, frames := p.receiveFrames("", 3)
+	p.putCursor("/v1/commit", frames[0].ID.String())
+	p.putCursor("/v1/release", frames[1].ID.String())
+	stored := frames[2].ID.String() + ":handled=1-3"
+	p.stopNode()
+	fleettest.RequireSuccess(t, os.RemoveAll(filepath.Join(filepath.Dir(p.DeviceConfig), "data")))
+	p.startNode()
+	p.receiveFrames(stored, 1)
+	p.putCursor("/v1/commit", stored)
+	p.requireApplied(ids, true, false, true)
+}
+
+func TestFullTokenFileEndsItsToken(t *testing.T) {
+	keywords, socketPath := newReadKeywords(), filepath.Join(t.TempDir(), "socket")
+	keywords.loadFileToken(socketPath)
+	keywords.createFileToken()
+	element := "s/a~1~1" + keywords.getKeyword()
+	for count := 1; count <= maxExclusionCount+1; count++ {
+		fleettest.RequireSuccess(t, keywords.storeExclusions([]exclusion{{Last: kernwick.ID{Sender: "s/a", Epoch: 1, Sequence: uint64(count)}}}))
+		restarted := newReadKeywords()
+		restarted.loadFileToken(socketPath)
+		if _, _, _, isResolved := restarted.cutKeyword(element); isResolved != (count <= maxExclusionCount) {
+			t.Fatalf("isResolved = %t after %d exclusions", isResolved, count)
+		}
 	}
+}
+
+// Without its seal, the token file is in the state that a reboot leaves.
+func TestStoredPositionAppliesItsEarlierFramesAfterAReboot(t *testing.T) {
+	p := startSocketProgram(t)
+	ids, frames := p.receiveFrames("", 2)
+	p.stopNode()
+	fleettest.RequireSuccess(t, os.Remove(p.path+tokenFileSuffix+sealFileSuffix))
+	p.startNode()
+	p.putCursor("/v1/commit", frames[1].Position)
+	p.WaitUntilApplied(ids[1])
 	var symptom error
-	if !p.GetPeer(ids[1]).Applied {
+	if !p.GetPeer(ids[0]).Applied {
 		symptom = errors.New("the handled message is not applied")
 	}
 	knownbug.ExpectFailure(t, "stored-position", symptom)

@@ -25,7 +25,7 @@ const (
 
 // Server serves the device API of one node.
 type Server struct {
-	node         *kernwick.Node
+	node         Node
 	decoders     *Decoders
 	handoffCount atomic.Uint64
 	keywords     *readKeywords
@@ -37,7 +37,7 @@ type Server struct {
 }
 
 // NewServer returns a server of node. The options of decoders must have been passed to kernwick.Open.
-func NewServer(node *kernwick.Node, decoders *Decoders) *Server {
+func NewServer(node Node, decoders *Decoders) *Server {
 	return &Server{node: node, decoders: decoders, keywords: newReadKeywords()}
 }
 
@@ -136,8 +136,9 @@ func (s *Server) startSubscription(request *http.Request, body *subscribeBody) (
 		body.Cursor = &cursorText{Cursor: committed}
 	}
 	cursor, resolveErr := resolveCursor(body.Cursor, s.keywords, s.builders[:])
+	cursor, releaseErr := skipReleasedEntries(cursor, s.keywords.inherited.Exclusions)
 	positions, err := newPositionBuilder(body, s.keywords, s.node.Membership(), s.node.Committed)
-	if err := cmp.Or(resolveErr, err); err != nil {
+	if err := cmp.Or(resolveErr, releaseErr, err); err != nil {
 		return nil, nil, err
 	}
 	s.builders = [...]*positionBuilder{positions, s.builders[0]}
@@ -156,7 +157,11 @@ func (s *Server) handleGetCommit(writer http.ResponseWriter, _ *http.Request) {
 }
 
 func (s *Server) handleGetCommittedRanges(writer http.ResponseWriter, request *http.Request) {
-	cursor := s.node.CommittedRanges(request.PathValue("site") + "/" + request.PathValue("name"))
+	cursor, err := s.node.CommittedRanges(request.PathValue("site") + "/" + request.PathValue("name"))
+	if err != nil {
+		writeProblem(writer, http.StatusInternalServerError, err)
+		return
+	}
 	writeJSON(writer, http.StatusOK, commitBody{Cursor: &cursorText{Cursor: cursor}})
 }
 
@@ -196,7 +201,7 @@ func (s *Server) getCommitted() (kernwick.Cursor, []byte) {
 func (s *Server) executeCommit(request *http.Request, body *commitBody) error {
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
-	exclusionCount := s.node.CountExclusions()
+	exclusionCount := s.node.Daemon.CountExclusions()
 	cursor, err := resolveCursor(body.Cursor, s.keywords, s.builders[:])
 	switch {
 	case err != nil:
@@ -207,11 +212,11 @@ func (s *Server) executeCommit(request *http.Request, body *commitBody) error {
 	default:
 		err = s.node.CommitState(cursor, body.State)
 	}
-	if err != nil || s.node.CountExclusions() != exclusionCount {
-		return errors.Join(err, s.keywords.revokeFileToken()) // A commit that has failed may have had a skip.
+	if err != nil || s.node.Daemon.CountExclusions() != exclusionCount {
+		return errors.Join(err, s.keywords.storeExclusions(listExclusions(body.Cursor.Cursor, kernwick.Cursor{}, false))) // A commit that has failed may have had a skip.
 	}
 	if strings.Contains(body.Cursor.text, readPrefix) {
-		s.keywords.createFileToken() // Only a program that uses positions pays for a new file after each skip.
+		s.keywords.createFileToken() // Only a program that uses positions pays for a new file once one is full.
 	}
 	return nil
 }
@@ -275,7 +280,8 @@ func (s *Server) executeRelease(request *http.Request, cursor kernwick.Cursor) e
 	if isAbandoned(request) {
 		return errAbandoned
 	}
-	return cmp.Or(s.node.Release(cursor), s.keywords.revokeFileToken())
+	committed, _ := s.node.Committed()
+	return cmp.Or(s.node.Release(cursor), s.keywords.storeExclusions(listExclusions(cursor, committed, true)))
 }
 
 // readJSON decodes the body, which may be empty. If it reports false, it has answered the request.

@@ -29,7 +29,7 @@ type fixture struct {
 	*fleettest.Fleet
 	t                    *testing.T
 	config               Config
-	node                 *kernwick.Node
+	node                 local.Node
 	stopNode, killBroker func()
 	// stopBridge stops the bridge that was started last.
 	stopBridge func()
@@ -59,7 +59,7 @@ func startDevice(t *testing.T, fleet *fleettest.Fleet, mode CommitMode) *fixture
 }
 
 func (f *fixture) startNode(options ...kernwick.Option) {
-	node, err := kernwick.Open(f.DeviceConfig, append(options, kernwick.WithLogger(f.config.Logger))...)
+	node, err := local.OpenNode(f.DeviceConfig, append(options, kernwick.WithLogger(f.config.Logger))...)
 	fleettest.RequireSuccess(f.t, err)
 	listener, err := local.Listen(f.config.SocketPath)
 	fleettest.RequireSuccess(f.t, err)

@@ -226,7 +226,10 @@ func TestRetainedNoticeCoversTheUnreadOnesThatItReplaces(t *testing.T) {
 		f.publishRejected()
 		last = f.publishRejected()
 		f.startBridge()
-		f.WaitUntil("the broker has the notice", func() bool { return f.node.CommittedRanges(fleettest.Sender).Covers(parseID(t, last.String())) })
+		f.WaitUntil("the broker has the notice", func() bool {
+			committed, _ := f.node.Committed()
+			return committed.Covers(parseID(t, last.String()))
+		})
 		f.stopBridge()
 	}
 	if notice := f.connectConsumer("#").receiveEntry(last); !strings.Contains(string(notice.Payload), `"first_sequence":1,"last_sequence":4`) {

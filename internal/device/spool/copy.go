@@ -19,7 +19,7 @@ const maxBatchLength = 128
 type Source struct {
 	// Subscribe starts delivery after cursor. next must return once ctx has ended.
 	Subscribe func(ctx context.Context, cursor kernwick.Cursor) (next func() (kernwick.Entry, error), err error)
-	// Membership is kernwick.Node.Membership.
+	// Membership is local.Node.Membership.
 	Membership string
 	// Commit returns the shortened cursor. It must work after ctx has ended.
 	Commit func(kernwick.Cursor) (kernwick.Cursor, error)

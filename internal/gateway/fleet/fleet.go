@@ -50,8 +50,9 @@ type Issuer struct {
 	// NotAfterBySite overrides NotAfter.
 	NotAfterBySite map[string]time.Time
 
-	mutex  sync.Mutex
-	relays map[string][]wire.RelayAddress
+	mutex        sync.Mutex
+	relays       map[string][]wire.RelayAddress
+	removedNames map[string]bool
 }
 
 // Generate creates the authority, the keys and the rosters. They depend only on spec and on the bytes of random.
@@ -140,7 +141,7 @@ func (i *Issuer) Configure(member *Member) *config.Node {
 	site := roster.FindSite(member.Site, i.Rosters)
 	node := member.BuildSettings()
 	node.Credentials = *i.signCredentials(site, member.Index)
-	node.Credentials.PrivateKey = member.PrivateKey
+	node.Credentials.PrivateKey, node.Credentials.IsTransferred = member.PrivateKey, i.hasRemovedMember(member.Name)
 	switch member.Role {
 	case identity.Leaf:
 		node.Relays = i.listRelays(member.Site)
@@ -157,6 +158,15 @@ func (i *Issuer) Configure(member *Member) *config.Node {
 }
 
 func needsTLS(address netip.AddrPort) bool { return address.IsValid() && !address.Addr().IsLoopback() }
+
+func (i *Issuer) hasRemovedMember(name string) bool {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if i.removedNames == nil {
+		i.removedNames = roster.CollectRemovedNames(i.Rosters)
+	}
+	return i.removedNames[name]
+}
 
 func (i *Issuer) listRelays(site string) []wire.RelayAddress {
 	i.mutex.Lock()

@@ -128,6 +128,7 @@ func (s *Service) joinSite(x Exchange) error {
 	if err != nil {
 		return err
 	}
+	credentials.IsTransferred = roster.CollectRemovedNames(s.gateway.GetRosters())[request.Name]
 	settings := node.BuildSettings()
 	settings.Credentials, settings.Relays = *credentials, roster.ListRelays(site.Site, s.gateway.GetRosters())
 	text, err := config.EncodeSettings(settings)

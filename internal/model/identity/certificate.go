@@ -60,7 +60,7 @@ type Credentials struct {
 	Delegations []Delegation
 	// Former is a relay's certificate from the former root, while that is accepted.
 	Former *Certificate
-	// IsTransferred means that the node was a member of another site before. It is not signed, and concerns only the node itself.
+	// IsTransferred means that the node's name had a membership before, in any site. It is not signed, and concerns only the node itself.
 	IsTransferred bool
 }
 

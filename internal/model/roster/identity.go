@@ -59,6 +59,19 @@ func (r *Roster) BuildCertificate(index memberset.Index, validity identity.Valid
 	}
 }
 
+// CollectRemovedNames returns the names that have a removed member in any of rosters.
+func CollectRemovedNames(rosters []*Roster) map[string]bool {
+	names := map[string]bool{}
+	for _, site := range rosters {
+		for index := range site.Members {
+			if member := &site.Members[index]; member.Removed {
+				names[member.Name] = true
+			}
+		}
+	}
+	return names
+}
+
 // ListDelegations returns nil if r is nil or has no issuer.
 func (r *Roster) ListDelegations() []identity.Delegation {
 	if r == nil || r.Issuer == nil {

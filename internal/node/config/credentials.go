@@ -18,7 +18,7 @@ const (
 	authorityBlockType   = "KERNWICK AUTHORITY PUBLIC KEY"
 	// chainBlockType has an identity.Chain, unless the fleet's only root has signed the certificate. Released nodes ignore it.
 	chainBlockType = "KERNWICK CHAIN"
-	// transferBlockType has the name of the site to which the node was transferred. Released nodes ignore it.
+	// transferBlockType has the name of the site to which the node was transferred, or in which its name was enrolled again. Released nodes ignore it.
 	transferBlockType = "KERNWICK TRANSFER"
 )
 
@@ -30,6 +30,9 @@ func EncodeCredentials(credentials *identity.Credentials) []byte {
 		// A released node trusts only this key, and relays answer it with a certificate of the same root as its own.
 		pem.EncodeToMemory(&pem.Block{Type: authorityBlockType, Bytes: credentials.GetTrust().Roots[credentials.Certificate.Generation].PublicKey[:]}),
 	)
+	if credentials.IsTransferred {
+		data = append(data, EncodeTransfer(credentials.Certificate.Site)...)
+	}
 	if credentials.PrivateKey == (identity.PrivateKey{}) {
 		return data
 	}

@@ -179,6 +179,7 @@ func (d *Daemon) Commit(commit Commit) (isDivergent bool, err error) {
 func (d *Daemon) WaitForCommit(ctx context.Context) error {
 	d.mutex.Lock()
 	result := d.lastCommit
+	d.engine.Inbox().ExpediteCommit()
 	d.mutex.Unlock()
 	if result == nil {
 		return nil
