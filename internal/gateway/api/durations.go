@@ -17,6 +17,10 @@ const (
 	// tokenCheckInterval sets how soon a revoked or expired token ends an open stream. A token is valid throughout the second
 	// of its expiry, and the stream must end within 2 s of that second's start.
 	tokenCheckInterval = 900 * time.Millisecond
+	// deadlineExtensionInterval is the least time between two changes of a stream's write deadline.
+	deadlineExtensionInterval = time.Second
+	// With an interval of at least minAlignedHeartbeatInterval, heartbeats are sent at multiples of heartbeatResolution.
+	minAlignedHeartbeatInterval, heartbeatResolution = time.Second, 100 * time.Millisecond
 )
 
 // For health_cache.go.

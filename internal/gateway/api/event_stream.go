@@ -29,13 +29,16 @@ type eventStream struct {
 	// batch holds the events since the last flush. Only the handler's goroutine uses it and renewalTimer.
 	batch        bytes.Buffer
 	renewalTimer *time.Timer
+	// stopTokenChecks is set by startWatch.
+	stopTokenChecks func()
 
 	// mutex orders writes of the handler and of the heartbeat timer.
 	mutex             sync.Mutex
 	heartbeat         *time.Timer
 	heartbeatInterval time.Duration
-	tokenTimer        *time.Timer
-	isFinished        bool
+	// deadlineSetAt is when the write deadline was last extended.
+	deadlineSetAt time.Time
+	isFinished    bool
 }
 
 // newEventStream reads the parameter heartbeat.
@@ -59,6 +62,7 @@ func (s *eventStream) getElapsedMillis(validFrom time.Time) int64 {
 func (s *eventStream) startWatch() context.Context {
 	s.ctx, s.cancel = context.WithCancelCause(s.request.Context())
 	s.metrics.openStreams.Inc()
+	s.stopTokenChecks = s.tokenChecks.AddCallback(tokenCheckInterval, s.renewAuthorization)
 	if !s.isDirect() && s.indirectStreamCount.Add(1) <= maxFrequentStreamCount {
 		s.heartbeatInterval = client.HeartbeatInterval
 	}
@@ -85,8 +89,7 @@ func (s *eventStream) flushEvents() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.statusCode == 0 {
-		s.heartbeat = time.AfterFunc(s.heartbeatInterval, s.sendHeartbeat)
-		s.tokenTimer = time.AfterFunc(tokenCheckInterval-time.Since(s.startedAt), s.renewAuthorization)
+		s.heartbeat = time.AfterFunc(s.computeHeartbeatDelay(), s.sendHeartbeat)
 	}
 	s.writeBatch()
 	s.flushWriter()
@@ -127,6 +130,7 @@ func (s *eventStream) finishStream(err error) error {
 	}
 	defer s.cancel(nil)
 	s.stopRenewalTimer()
+	s.stopTokenChecks()
 	if cause := context.Cause(s.ctx); client.GetStatusCode(cause) != 0 {
 		err = cause
 	} else if cause != nil && err == nil {
@@ -137,7 +141,6 @@ func (s *eventStream) finishStream(err error) error {
 	s.isFinished = true
 	if s.heartbeat != nil {
 		s.heartbeat.Stop()
-		s.tokenTimer.Stop()
 	}
 	switch {
 	case err == nil:
@@ -157,8 +160,8 @@ func (s *eventStream) writeBatch() {
 		setContentType(s.writer.Header(), "text/event-stream")
 		s.writer.Header().Set("X-Accel-Buffering", "no") // nginx would otherwise hold the events back.
 		s.writer.Header().Set(client.HeartbeatHeader, s.heartbeatInterval.String())
-		s.extendWriteDeadline()
 	}
+	s.extendWriteDeadline()
 	// An error recurs in the next flush.
 	_, _ = s.batch.WriteTo(s.writer)
 }
@@ -169,9 +172,12 @@ func (s *eventStream) flushWriter() {
 	}
 }
 
-// extendWriteDeadline runs between writes, so only a client that stops reading reaches the deadline.
+// extendWriteDeadline precedes each write. Heartbeats are far more frequent than WriteTimeout, so only a client that stops reading reaches the deadline.
 func (s *eventStream) extendWriteDeadline() {
-	_ = http.NewResponseController(s.writer).SetWriteDeadline(time.Now().Add(httpserver.WriteTimeout))
+	if now := time.Now(); now.Sub(s.deadlineSetAt) >= deadlineExtensionInterval {
+		s.deadlineSetAt = now
+		_ = http.NewResponseController(s.writer).SetWriteDeadline(now.Add(httpserver.WriteTimeout))
+	}
 }
 
 // sendHeartbeat writes a comment, by which a client tells an idle stream from a dead gateway.
@@ -181,20 +187,23 @@ func (s *eventStream) sendHeartbeat() {
 	if s.isFinished {
 		return
 	}
+	s.extendWriteDeadline()
 	_, _ = s.writer.Write([]byte(":\n\n"))
 	s.flushWriter()
-	s.heartbeat.Reset(s.heartbeatInterval)
+	s.heartbeat.Reset(s.computeHeartbeatDelay())
+}
+
+// computeHeartbeatDelay shortens a long heartbeatInterval, so that the heartbeats of many streams share a wake-up and a TCP segment.
+func (s *eventStream) computeHeartbeatDelay() time.Duration {
+	if s.heartbeatInterval < minAlignedHeartbeatInterval {
+		return s.heartbeatInterval
+	}
+	return s.heartbeatInterval - time.Duration(time.Now().Add(s.heartbeatInterval).UnixNano())%heartbeatResolution
 }
 
 // renewAuthorization ends the stream unless its token is current.
 func (s *eventStream) renewAuthorization() {
 	if err := s.checkTokenIsCurrent(s.gateway.GetRosters()); err != nil {
 		s.cancel(err)
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if !s.isFinished {
-		s.extendWriteDeadline()
-		s.tokenTimer.Reset(tokenCheckInterval)
 	}
 }

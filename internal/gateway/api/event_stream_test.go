@@ -2,6 +2,8 @@ package api
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/kernwick/kernwick/client"
 )
@@ -30,4 +32,22 @@ func TestOnlyAStreamWithoutAProxyGetsInfrequentHeartbeats(t *testing.T) {
 			t.Errorf("%s: interval is %q with %d open streams, expected %q and none", name, actual, x.indirectStreamCount.Load(), test.expected)
 		}
 	}
+}
+
+func TestInfrequentHeartbeatsOfStreamsCoincide(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stream := &eventStream{heartbeatInterval: client.MaxHeartbeatInterval}
+		dueTimes := map[time.Time]bool{}
+		for range 10 {
+			delay := stream.computeHeartbeatDelay()
+			if delay > stream.heartbeatInterval || delay <= stream.heartbeatInterval-heartbeatResolution {
+				t.Errorf("delay is %s, expected less than %s below %s", delay, heartbeatResolution, stream.heartbeatInterval)
+			}
+			dueTimes[time.Now().Add(delay)] = true
+			time.Sleep(heartbeatResolution / 10)
+		}
+		if len(dueTimes) != 1 {
+			t.Errorf("heartbeats are due at %d times, expected 1", len(dueTimes))
+		}
+	})
 }

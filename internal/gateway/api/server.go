@@ -43,6 +43,7 @@ type server struct {
 	sharedWatches  clearancewatch.Table
 	publishChains  publishChains
 	pauses         pauseDetector
+	tokenChecks    httpserver.SharedTicker
 	metrics        *serverMetrics
 	duplicateNames duplicateNameCache
 	transport      *httpserver.Server
