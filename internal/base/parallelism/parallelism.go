@@ -16,8 +16,9 @@ import (
 const (
 	// sampleInterval also bounds the sleep of the runtime's monitor thread, which preempts long computations.
 	sampleInterval = 100 * time.Millisecond
-	// The count rises from a load of raiseLoad cores, and falls below lowerLoad. The same work takes more CPU time on several processors.
-	raiseLoad, lowerLoad = 0.7, 0.75
+	// The count rises from a load of raiseLoad cores, and falls below lowerLoad. The same work takes a third more CPU time on several
+	// processors, and its latency is no lower until one is saturated.
+	raiseLoad, lowerLoad = 0.9, 1.05
 	// A collection that scans more than maxSerialScanBytes would delay other goroutines on one processor.
 	maxSerialScanBytes = 48 << 20
 	// The runtime starts a collection after at least 70% of the heap's permitted growth, and cannot change the count during one.

@@ -13,9 +13,10 @@ func TestProcessorCountFollowsLoadCollectionsAndReservations(t *testing.T) {
 		reservationCount, expectedCount int
 		latest                          sample
 	}{
-		{"moderate load", 0, 1, sample{load: 0.6}},
-		{"high load", 0, 4, sample{load: 0.9}},
-		{"load that only several processors cause", 0, 1, sample{load: 0.72}},
+		{"moderate load", 0, 1, sample{load: 0.8}},
+		{"high load", 0, 4, sample{load: 0.95}},
+		{"load above one processor", 0, 4, sample{load: 1.2}},
+		{"load that only several processors cause", 0, 1, sample{load: 1}},
 		{"small collection", 0, 1, sample{scanBytes: 10 << 20, liveBytes: 10 << 20, heapBytes: 29 << 20, goalBytes: 30 << 20}},
 		{"long before a large collection", 0, 1, largeHeap(200 << 20)},
 		{"shortly before a large collection", 0, 4, largeHeap(230 << 20)},

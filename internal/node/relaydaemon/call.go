@@ -47,6 +47,12 @@ func (q *responseQueue) takeAll() (responses []*protocol.Response, hasOverflowed
 	return responses, q.hasOverflowed
 }
 
+// isLongListing excludes the peers of a message to one zone, which clients read often. Each change of the processor count stops the world.
+func isLongListing(request *protocol.Request, response *protocol.Response) bool {
+	const minLongPeerCount = 1000
+	return request.IsListing() && (response.Peers == nil || len(response.Peers.Peers) >= minLongPeerCount)
+}
+
 // Call sends request to the ledger of site, and calls handle with each response,
 // on the caller's goroutine. It returns nil after a response without More, or
 // when handle returns false; a failed request is a response with Err. Otherwise
@@ -54,9 +60,6 @@ func (q *responseQueue) takeAll() (responses []*protocol.Response, hasOverflowed
 func (d *Daemon) Call(ctx context.Context, site string, request *protocol.Request, handle func(*protocol.Response) (keepGoing bool)) error {
 	if err := ctx.Err(); err != nil {
 		return err
-	}
-	if request.IsListing() {
-		defer parallelism.Reserve()()
 	}
 	queue := &responseQueue{signal: make(chan struct{}, 1)}
 	var cancel func()
@@ -83,6 +86,9 @@ func (d *Daemon) Call(ctx context.Context, site string, request *protocol.Reques
 		responses, hasOverflowed := queue.takeAll()
 		for _, response := range responses {
 			isFinished = !response.More
+			if isLongListing(request, response) {
+				parallelism.Reserve()() // The processors remain until the next sample, and thus for the caller's conversion to JSON.
+			}
 			if !handle(response) || isFinished {
 				return nil
 			}
