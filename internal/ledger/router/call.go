@@ -164,7 +164,9 @@ func (r *Router) dispatchCall(now monotonic.Time, pendingCall *call, leader Lead
 	}
 	r.outgoing[attempt] = pendingCall
 	r.sendEnvelope(leader.Link, link.Control, wire.TypeCall, wire.Envelope{Site: site, Call: attempt, Body: protocol.EncodeRequest(&pendingCall.request)})
-	pendingCall.abort = func() { r.sendEnvelope(leader.Link, link.Control, wire.TypeCancel, wire.Envelope{Call: attempt}) }
+	pendingCall.abort = func() {
+		leader.Link.SendQuietly(link.Control, wire.Envelope{Call: attempt}.AppendPrefix(nil, wire.TypeCancel))
+	}
 }
 
 func (r *Router) handleReply(from *link.Link, reply wire.Envelope) error {

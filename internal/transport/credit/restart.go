@@ -13,13 +13,9 @@ func (b *Budget) GetRestartDelay() time.Duration {
 	if b.reorderAllowances.limit == 0 {
 		nextRunBytes = max(spareBytes, int64(len(b.accounts))*MinWindow) // A starting relay accepts every link.
 	}
-	// FullWindowReclaimDelay after its start, the next run leaves only the spare shares to this one.
-	renewalBytes := b.heldBytes
-	for _, account := range b.accounts {
-		renewalBytes -= max(account.heldWindow-b.renewalWindow, 0)
-	}
 	switch {
-	case b.renewalWindow > 0 && renewalBytes > spareBytes:
+	case b.renewalWindow > 0 && b.computeRenewalBytes() > spareBytes:
+		// FullWindowReclaimDelay after its start, the next run leaves only the spare shares to this one.
 		return ReclaimDelay
 	case b.heldBytes+b.reorderAllowances.bytes+nextRunBytes <= poolBytes:
 		return 0
@@ -27,4 +23,13 @@ func (b *Budget) GetRestartDelay() time.Duration {
 		return FullWindowReclaimDelay
 	}
 	return ReclaimDelay
+}
+
+// computeRenewalBytes returns heldBytes with each window limited to renewalWindow.
+func (b *Budget) computeRenewalBytes() int64 {
+	renewalBytes := b.heldBytes
+	for _, account := range b.accounts {
+		renewalBytes -= max(account.heldWindow-b.renewalWindow, 0)
+	}
+	return renewalBytes
 }
