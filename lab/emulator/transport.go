@@ -126,12 +126,26 @@ func (t *Transport) chargeTime(startedAt monotonic.Time) {
 // trailerBytes is the length of Transit.OfferedAt and Transit.At, which end each datagram within a machine.
 const trailerBytes = 16
 
+// plainFlag, in the trailer's OfferedAt, marks a datagram that its sender did not make quiet. See canArriveQuietly.
+const plainFlag = 1 << 63
+
+// canArriveQuietly reports whether held may cross the real socket as a quiet datagram, whatever it is. A gateway reads
+// one within MaxRelayReadDelay, and so before its delivery time. Its arrival then does not cost a wake-up that a real gateway lacks.
+func (t *Transport) canArriveQuietly(held *heldDatagram) bool {
+	sender := &t.state.Nodes[held.From]
+	return t.state.Nodes[held.To].IsGateway && !t.isRemote(held.To) && sender.Latency >= 2*datagram.MaxRelayReadDelay
+}
+
 func (t *Transport) appendTrailer(now monotonic.Time, held *heldDatagram) {
 	if t.isRemote(held.To) {
 		held.data = t.appendRemoteTrailer(held.data, now, &held.Transit, kindData)
 		return
 	}
-	held.data = binary.LittleEndian.AppendUint64(held.data, uint64(held.OfferedAt))
+	offeredAt := uint64(held.OfferedAt)
+	if !held.isQuiet {
+		offeredAt |= plainFlag
+	}
+	held.data = binary.LittleEndian.AppendUint64(held.data, offeredAt)
 	held.data = binary.LittleEndian.AppendUint64(held.data, uint64(held.At))
 }
 
@@ -144,7 +158,8 @@ func (t *Transport) cutTrailer(now monotonic.Time, received *heldDatagram) bool 
 	if size < 0 {
 		return false
 	}
-	received.OfferedAt = monotonic.Time(binary.LittleEndian.Uint64(received.data[size:]))
+	offeredAt := binary.LittleEndian.Uint64(received.data[size:])
+	received.OfferedAt, received.isQuiet = monotonic.Time(offeredAt&^plainFlag), received.isQuiet && offeredAt&plainFlag == 0
 	received.At = monotonic.Time(binary.LittleEndian.Uint64(received.data[size+8:]))
 	received.data, received.Size = received.data[:size], uint32(size)
 	return true

@@ -9,6 +9,9 @@ import (
 	"github.com/kernwick/kernwick/internal/transport/datagram"
 )
 
+// After a read of minDrainLength datagrams the socket may have further quiet ones, which would not end the next wait.
+const minDrainLength = 64
+
 type inboundState struct {
 	line delayLine
 	// quiet holds the quiet datagrams that came before their time. They never end a leaf's wait.
@@ -22,6 +25,8 @@ type inboundState struct {
 	// consumedBytes counts those of them that the Monitor is about to be told of.
 	consumedBytes int64
 	nextReportAt  monotonic.Time
+	// lastBatchLength is that of the last read of the socket.
+	lastBatchLength int
 	// downlinkEnteredAt is the latest time at which a datagram has entered the downlink of a leaf.
 	downlinkEnteredAt monotonic.Time
 }
@@ -41,10 +46,14 @@ func (t *Transport) Receive(deadline time.Time) ([]datagram.Datagram, error) {
 		if quietAt := t.findOverdueQuietArrival(wakeAt); quietAt < wakeAt {
 			wakeAt = t.beginSleep(quietAt)
 		}
+		if in.lastBatchLength >= minDrainLength {
+			wakeAt = t.beginSleep(ReadClock())
+		}
 		batch, err := t.inner.Receive(restoreDeadline(wakeAt))
 		if err != nil {
 			return nil, err
 		}
+		in.lastBatchLength = len(batch)
 		t.waitWhilePaused()
 		t.endSleep()
 		if len(batch) == 0 {
@@ -145,12 +154,12 @@ func (t *Transport) admitDatagram(now monotonic.Time, received datagram.Datagram
 		in.ready = append(in.ready, received)
 		return
 	}
-	original := heldDatagram{address: received.Address, data: received.Data, isExact: t.state.Nodes[from].IsRelay && self.IsRelay}
+	original := heldDatagram{address: received.Address, data: received.Data, isQuiet: received.IsQuiet, isExact: t.state.Nodes[from].IsRelay && self.IsRelay}
 	original.Transit = Transit{From: from, To: t.index, Stage: t.findHandoff(from, t.index)}
 	if !t.cutTrailer(now, &original) {
 		return
 	}
-	original.isQuiet, original.isBuffered = received.IsQuiet, IsBuffered(&self.Profile, original.data)
+	original.isBuffered = IsBuffered(&self.Profile, original.data)
 	t.offers.addOffer(&original.Transit, original.isBuffered)
 	if original.isBuffered {
 		in.bufferedBytes += int64(original.Size)

@@ -166,7 +166,7 @@ func (t *Transport) prepareBatch(now monotonic.Time, next *outboundBatch) {
 		}
 		t.countWANUsage(&held.Transit, kindEgressUsage)
 		t.appendTrailer(now, held)
-		next.batch = append(next.batch, datagram.Datagram{Address: held.address, Data: held.data, IsQuiet: held.isQuiet})
+		next.batch = append(next.batch, datagram.Datagram{Address: held.address, Data: held.data, IsQuiet: held.isQuiet || t.canArriveQuietly(held)})
 	}
 	t.chargeTime(now)
 }

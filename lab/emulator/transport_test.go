@@ -164,6 +164,24 @@ func TestQuietDatagramWakesAnIdleRelay(t *testing.T) {
 	}
 }
 
+func TestDatagramOfADistantLeafCrossesTheSocketQuietlyAndStaysPlain(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux steers quiet datagrams")
+	}
+	fleet := newTestFleet(t, nil)
+	fleet.transports[robot].state.Nodes[robot].Latency = 2 * datagram.MaxRelayReadDelay
+	fleet.startReceiver(robot)
+	fleet.send(robot, gateway)
+	batch, err := fleet.sockets[gateway].Receive(time.Now().Add(testTimeout))
+	if err != nil || len(batch) != 1 || !batch[0].IsQuiet {
+		t.Fatalf("the socket returned %v with error %v, expected one quiet datagram", batch, err)
+	}
+	held := heldDatagram{Transit: Transit{From: robot, To: gateway}, data: batch[0].Data, isQuiet: true}
+	if !fleet.transports[gateway].cutTrailer(ReadClock(), &held) || held.isQuiet || held.OfferedAt <= 0 {
+		t.Errorf("isQuiet is %t and OfferedAt is %d, expected a plain datagram with a positive time", held.isQuiet, held.OfferedAt)
+	}
+}
+
 func TestAddressesOutsideTheScenarioPassUnchanged(t *testing.T) {
 	fleet, outsider := newTestFleet(t, nil), listenOnLoopback(t)
 	outsider.Send([]datagram.Datagram{{Address: fleet.sockets[gateway].Address(), Data: testPayload}})
