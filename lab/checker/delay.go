@@ -3,7 +3,9 @@ package checker
 import (
 	"cmp"
 	"maps"
+	"runtime"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -42,25 +44,22 @@ func (m *messageCheck) recordDelay(node int, delay time.Duration) {
 
 // checkDelays reports each message that a healthy device confirmed more than MaxAddedDelay later than in the reference schedule.
 func (c *Checker) checkDelays() {
-	worst := map[int]slowDelivery{}
-	for site, delays := range c.slowDeliveries {
-		isLate := map[int]bool{}
-		c.runReferenceSchedule(site, func(finished delivery, confirmedAt, bulkTime time.Duration) {
-			slow := slowDelivery{finished, delays[finished], confirmedAt - finished.publish.At}
-			if slow.traffic.Priority == message.Bulk {
-				slow.forcedDelay += (bulkPacingFactor - 1) * min(bulkTime, slow.forcedDelay)
-			}
-			added, previous := slow.getAddedDelay(), worst[slow.publish.Index]
-			if added <= MaxAddedDelay {
-				return
-			}
-			isLate[slow.publish.Index] = true
-			if cmp.Or(cmp.Compare(added, previous.getAddedDelay()), previous.node-slow.node) > 0 {
-				worst[slow.publish.Index] = slow
-			}
+	lateBySite := make([]map[int]slowDelivery, len(c.scenario.Sites))
+	var workers sync.WaitGroup
+	slots := make(chan struct{}, runtime.GOMAXPROCS(0))
+	for site := range c.slowDeliveries {
+		slots <- struct{}{}
+		workers.Go(func() {
+			lateBySite[site] = c.findLateMessages(site)
+			<-slots
 		})
-		for range isLate {
+	}
+	workers.Wait()
+	worst := map[int]slowDelivery{}
+	for site, late := range lateBySite {
+		for _, slow := range late {
 			c.Violations.countAtSite(site, RuleHealthyDelay)
+			slow.keepIfWorst(worst)
 		}
 	}
 	// Only the first few violations are described, so the largest come first.
@@ -71,5 +70,27 @@ func (c *Checker) checkDelays() {
 		c.Violations.Add(RuleHealthyDelay, "%s (%s, scheduled at %v, accepted after %v): the healthy target %s was confirmed after %v, expected at most %v more than the forced %v",
 			slow.id, slow.traffic.Name, round(slow.publish.At), round(slow.End-slow.publish.At), c.scenario.Nodes[slow.node].Name,
 			round(slow.delay), MaxAddedDelay, round(slow.forcedDelay))
+	}
+}
+
+// findLateMessages returns, by publish, the latest delivery in site of each message that breaks the rule there. It does not change c.
+func (c *Checker) findLateMessages(site int) map[int]slowDelivery {
+	late, delays := map[int]slowDelivery{}, c.slowDeliveries[site]
+	c.runReferenceSchedule(site, func(finished delivery, confirmedAt, bulkTime time.Duration) {
+		slow := slowDelivery{finished, delays[finished], confirmedAt - finished.publish.At}
+		if slow.traffic.Priority == message.Bulk {
+			slow.forcedDelay += (bulkPacingFactor - 1) * min(bulkTime, slow.forcedDelay)
+		}
+		if slow.getAddedDelay() > MaxAddedDelay {
+			slow.keepIfWorst(late)
+		}
+	})
+	return late
+}
+
+// keepIfWorst stores s in worst, which is by publish, unless that has a longer added delay.
+func (s *slowDelivery) keepIfWorst(worst map[int]slowDelivery) {
+	if previous := worst[s.publish.Index]; cmp.Or(cmp.Compare(s.getAddedDelay(), previous.getAddedDelay()), previous.node-s.node) > 0 {
+		worst[s.publish.Index] = *s
 	}
 }

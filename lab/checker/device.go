@@ -17,7 +17,7 @@ type DeviceCheck struct {
 	node    *scenario.Node
 	member  memberset.Index
 	// cursors is by index into Plan.Senders.
-	cursors map[int]*senderCursor
+	cursors []*senderCursor
 	// versionSequences has the sequence with which the application first got each version of the artifact.
 	versionSequences map[int]uint64
 	// currentAt is that of the latest claim of freshness. leaseReliances has the answers that are not judged yet.
@@ -39,7 +39,7 @@ func (c *Checker) CheckDevice(node int) *DeviceCheck {
 	device := &c.scenario.Nodes[node]
 	member := memberset.Index(node - c.scenario.Sites[device.SiteIndex].FirstNode)
 	return &DeviceCheck{
-		checker: c, node: device, member: member, cursors: map[int]*senderCursor{}, versionSequences: map[int]uint64{},
+		checker: c, node: device, member: member, cursors: make([]*senderCursor, len(c.senders)), versionSequences: map[int]uint64{},
 		currentAt: -Never, leaseReliances: slices.Clone(c.leaseReliances[node]),
 	}
 }
@@ -73,12 +73,13 @@ func (s *senderCursor) takeThrough(last uint64) []siteSummary {
 func (d *DeviceCheck) CheckHandoff(handoff Handoff) {
 	sender, isKnown := d.checker.senderIndexes[handoff.Sender]
 	switch {
+	case isKnown:
 	case zonestate.IsReserved(handoff.Sender) && d.node.IsRobot():
 		return // CheckZones covers what a robot knows of zones.
 	case handoff.Sender == scenario.ArtifactName.GetSender(d.node.Site):
 		d.checkVersionHandoff(handoff)
 		return
-	case !isKnown:
+	default:
 		d.reportViolation(RuleNotATarget, "the application got %+v, whose sender published nothing", handoff)
 		return
 	}

@@ -6,6 +6,9 @@ import (
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/device/uplink"
+	"github.com/kernwick/kernwick/internal/gateway/fleet"
+	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
@@ -91,17 +94,34 @@ func assignNodes(nodes []scenario.Node, gatewayMachines, deviceMachines []int) (
 }
 
 // moveToPrimaryRelays puts each device on the machine of the gateway that it prefers, which keeps most datagrams off the real network.
+// A dedicated voter serves no device, but its machine keeps its share of them, and takes those for which another has no room.
 func moveToPrimaryRelays(nodes []scenario.Node, nodeMachines []int) {
-	var relays []wire.RelayAddress
-	relayMachines := map[string]int{}
+	site, relayMachines := &roster.Roster{Site: nodes[0].Site}, map[string]int{}
+	var equalRelays []wire.RelayAddress
 	for index, node := range nodes {
 		if node.IsGateway() {
-			relays, relayMachines[node.Name] = append(relays, wire.RelayAddress{Name: node.Name, Weight: 1}), nodeMachines[index]
+			site.Members = append(site.Members, roster.Member{Name: node.Name, Role: identity.Gateway, BytesPerSecond: node.Class.BytesPerSecond})
+			equalRelays, relayMachines[node.Name] = append(equalRelays, wire.RelayAddress{Name: node.Name, Weight: 1}), nodeMachines[index]
 		}
 	}
-	for index, node := range nodes {
+	freeCounts := map[int]int{}
+	for _, node := range nodes {
 		if !node.IsGateway() {
-			nodeMachines[index] = relayMachines[uplink.Rank(node.Name, relays)[0].Name]
+			freeCounts[relayMachines[uplink.Rank(node.Name, equalRelays)[0].Name]]++
+		}
+	}
+	site.Voters = fleet.SelectVoters(site, nil)
+	relays := roster.ListRelays(site.Site, []*roster.Roster{site})
+	isAssigned := make([]bool, len(nodes))
+	for rank := range relays {
+		for index, node := range nodes {
+			if node.IsGateway() || isAssigned[index] {
+				continue
+			}
+			if machine := relayMachines[uplink.Rank(node.Name, relays)[rank].Name]; freeCounts[machine] > 0 {
+				nodeMachines[index], isAssigned[index] = machine, true
+				freeCounts[machine]--
+			}
 		}
 	}
 }

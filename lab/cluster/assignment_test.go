@@ -3,6 +3,7 @@ package cluster
 import (
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/kernwick/kernwick/internal/device/uplink"
@@ -104,5 +105,26 @@ func TestSpreadGatewaysUseEveryGatewayMachine(t *testing.T) {
 		if expected := map[int]int{0: 1, 1: 1, 2: 1}; !maps.Equal(counts, expected) {
 			t.Errorf("site %d has the gateway counts %v, expected %v", site, counts, expected)
 		}
+	}
+}
+
+func TestDevicesFollowTheGatewaysThatServeThem(t *testing.T) {
+	spec := parseScenario(t, strings.Replace(skewedScenario, "count: 4, zones: 4, nodes: {gateway: 3, robot: 100}", "nodes: {gateway: 8, robot: 600}", 1))
+	machines := assignNodes(spec.Nodes, []int{0, 1, 2, 3}, []int{0, 1, 2, 3})
+	// The first three of eight gateways are dedicated voters.
+	var relays []wire.RelayAddress
+	for _, gateway := range spec.Nodes[3:8] {
+		relays = append(relays, wire.RelayAddress{Name: gateway.Name, Weight: 1})
+	}
+	indexes, remoteCount, robotCounts := spec.IndexNodesByName(), 0, make([]int, 4)
+	for _, robot := range spec.Nodes[8:] {
+		robotCounts[machines[robot.Index]]++
+		if machines[robot.Index] != machines[indexes[uplink.Rank(robot.Name, relays)[0].Name]] {
+			remoteCount++
+		}
+	}
+	// One machine has two of the five serving gateways, so 15% of the robots cannot run beside theirs.
+	if remoteCount > 120 || slices.Max(robotCounts) > 175 {
+		t.Errorf("%d robots are not beside their primary relay, and the machines have %v, expected at most 120 and 175 each", remoteCount, robotCounts)
 	}
 }
