@@ -33,6 +33,10 @@ func (h replicaClockHost) GetTimeline() uint64             { return h.state.Time
 func (h replicaClockHost) GetLiveMembers() memberset.Set   { return h.state.Own.Index.Live() }
 func (h replicaClockHost) NoteNewWork()                    { h.hasNewWork = true }
 
+func (h replicaClockHost) IsRobot(index memberset.Index) bool {
+	return h.state.Own != nil && h.GetLiveMembers().Contains(index) && h.state.IsRobot(index)
+}
+
 func (h replicaClockHost) SendToVoter(name string, data []byte) {
 	h.config.Host.SendToVoter(name, false, data)
 }

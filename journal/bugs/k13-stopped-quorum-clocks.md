@@ -117,4 +117,4 @@ Fixed for the four decidable expected failures. Proved for a device's own clock,
 - A pause of under 0.3 s looks like a poll that has waited on its device. Such pauses add up.
 - If half of the devices stop too, a pause of under 5 s is missed, and the first answers after a longer one precede the report of a running device.
   Those answers look like the ones of a healthy site in which the other devices are paused, which P5 requires within 2 s. Waiting for every witness would decide that case, at 1.8 s for each answer while one is silent; it was not built.
-  `TestFirstAnswerAfterAPauseOfAllVotersAndMostLeavesCountsNoEndedImmobilization` is the expected failure.
+  [Two further rules](k13-j69-clock-remainders.md#two-further-rules) have narrowed that case.

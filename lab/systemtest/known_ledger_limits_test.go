@@ -158,36 +158,34 @@ func TestMessagesToACutOffSiteLeaveMemoryForLocalOnes(t *testing.T) {
 }
 
 func TestRollingCrashesOfBorrowedVotersDelayNoExpiry(t *testing.T) {
-	expectFailureOnlyWithTrigger(t, "ledger-09", func(hasCrashes bool) error {
-		const retention, maxLateness = 130 * time.Second, 35 * time.Second
-		f := startFleet(t, fleetOptions{sites: []string{"{gateway: 1, robot: 1}", "{gateway: 3}"}, discardsLog: true})
-		f.injectFault(scenario.ActionKill, robot1)
-		id := f.publishMessage(protocol.Publish{Priority: message.Normal, Retention: retention})
-		expiresAt := f.Now() + retention
-		getHealth := func() *protocol.Health {
-			return f.mustCall("s00", protocol.Request{Operation: &protocol.HealthQuery{}}).Health
+	t.Parallel()
+	const retention, maxLateness = 130 * time.Second, 35 * time.Second
+	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 1, robot: 1}", "{gateway: 3}"}, discardsLog: true})
+	f.injectFault(scenario.ActionKill, robot1)
+	id := f.publishMessage(protocol.Publish{Priority: message.Normal, Retention: retention})
+	expiresAt := f.Now() + retention
+	getHealth := func() *protocol.Health {
+		return f.mustCall("s00", protocol.Request{Operation: &protocol.HealthQuery{}}).Health
+	}
+	for f.Now() < expiresAt-30*time.Second {
+		f.Run(20 * time.Second)
+		health := getHealth()
+		var names []string
+		for _, voter := range health.Voters {
+			names = append(names, voter.Name)
 		}
-		for hasCrashes && f.Now() < expiresAt-30*time.Second {
-			f.Run(20 * time.Second)
-			health := getHealth()
-			var names []string
-			for _, voter := range health.Voters {
-				names = append(names, voter.Name)
-			}
-			for _, name := range append(excludeNames(names, health.Leader), health.Leader) {
-				f.injectFault(scenario.ActionKill, name)()
-				f.Run(time.Second)
-				f.waitUntil(settleTimeout, "all voters are active", func() bool {
-					return !slices.ContainsFunc(getHealth().Voters, func(voter protocol.VoterHealth) bool { return !voter.Reachable || voter.Recovering })
-				})
-			}
+		for _, name := range append(excludeNames(names, health.Leader), health.Leader) {
+			f.injectFault(scenario.ActionKill, name)()
+			f.Run(time.Second)
+			f.waitUntil(settleTimeout, "all voters are active", func() bool {
+				return !slices.ContainsFunc(getHealth().Voters, func(voter protocol.VoterHealth) bool { return !voter.Reachable || voter.Recovering })
+			})
 		}
-		f.Run(expiresAt + maxLateness - f.Now())
-		if f.getStatus(id).Outcome == protocol.OutcomePending {
-			return fmt.Errorf("%s is pending %v after its retention", id, maxLateness)
-		}
-		return nil
-	})
+	}
+	f.Run(expiresAt + maxLateness - f.Now())
+	if f.getStatus(id).Outcome == protocol.OutcomePending {
+		t.Fatalf("%s is pending %v after its retention", id, maxLateness)
+	}
 }
 
 func TestPositionReportOfTwoMebibytesIsAccepted(t *testing.T) {

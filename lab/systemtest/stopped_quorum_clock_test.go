@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -258,7 +259,7 @@ func TestFirstAnswerAfterAPauseOfAllVotersAndOneLeafCountsNoEndedImmobilization(
 // The polls of a throttled robot wait on it, which must not pass for a pause of the voters.
 func TestThrottledRobotsEndNoImmobilization(t *testing.T) {
 	t.Parallel()
-	for _, robotCount := range []int{2, 3} {
+	for _, robotCount := range []int{2, 3, 8} {
 		f := startFleet(t, fleetOptions{sites: []string{fmt.Sprintf("{gateway: 3, robot: %d}", robotCount)}})
 		id, _ := f.clearByImmobilization(10 * time.Minute)
 		random := rand.New(rand.NewPCG(1, 2))
@@ -290,21 +291,64 @@ func TestNewLeaderNoticesAShortPauseOfAllVoters(t *testing.T) {
 	}
 }
 
-func TestFirstAnswerAfterAPauseOfAllVotersAndMostLeavesCountsNoEndedImmobilization(t *testing.T) {
-	t.Parallel()
-	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3, robot: 8}"}})
-	id, _ := f.clearByImmobilization(10 * time.Second)
-	resume := f.injectFault(scenario.ActionStopClock, append(f.listNodes("s00-gateway"), f.listNodes("s00-robot")[1:6]...)...)
-	f.Run(20 * time.Second)
+// sharedPause stops the clocks of all voters together with those of some devices, until just after the end of an immobilization.
+type sharedPause struct {
+	nodeCounts string
+	// The first stoppedCount devices with stoppedPrefix stop too, apart from robot1.
+	stoppedPrefix string
+	stoppedCount  int
+	duration      time.Duration
+	// dropsPackets loses what the robots send meanwhile. Otherwise it waits in the voters' sockets.
+	dropsPackets bool
+}
+
+// findClearAnswer returns an error if a request in the 2 s after the pause gets a clear answer.
+func (p sharedPause) findClearAnswer(t *testing.T) error {
+	f := startFleet(t, fleetOptions{sites: []string{p.nodeCounts}})
+	id, endedAt := f.clearByImmobilization(p.duration + 3*time.Second)
+	f.Run(endedAt + 100*time.Millisecond - p.duration - f.Now())
+	f.SetFilter(func(from, _ *scenario.Node, _ []byte) bool {
+		return !p.dropsPackets || !strings.HasPrefix(from.Name, "s00-robot")
+	})
+	devices := excludeNames(f.listNodes(p.stoppedPrefix), robot1)[:p.stoppedCount]
+	resume := f.injectFault(scenario.ActionStopClock, append(f.listNodes("s00-gateway"), devices...)...)
+	f.Run(p.duration)
+	f.SetFilter(nil)
 	resume()
 	var symptom error
-	if f.getClearance(id).Clear {
-		symptom = errors.New("the first answer is clear 10 s after the end of the immobilization")
+	for endAt := f.Now() + 2*time.Second; f.Now() < endAt; f.Run(100 * time.Millisecond) {
+		if requestedAt := f.Now(); f.getClearance(id).Clear {
+			symptom = fmt.Errorf("%+v: the zone is clear %v after the end of the immobilization", p, requestedAt-endedAt)
+		}
 	}
-	if f.Run(5 * time.Second); f.getClearance(id).Clear {
-		t.Error("the zone is clear after the running robots have reported")
+	if f.Run(3 * time.Second); f.getClearance(id).Clear {
+		t.Errorf("%+v: the zone is clear after the running robots have reported", p)
 	}
-	knownbug.ExpectFailure(t, "K13", symptom)
+	return symptom
+}
+
+func TestFirstAnswerAfterAPauseOfAllVotersAndMostLeavesCountsNoEndedImmobilization(t *testing.T) {
+	t.Parallel()
+	for _, duration := range []time.Duration{1500 * time.Millisecond, 4 * time.Second, 20 * time.Second} {
+		if err := (sharedPause{"{gateway: 3, robot: 8}", "s00-robot", 5, duration, false}).findClearAnswer(t); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+// The scanners have the lowest member indexes, and fill the samples of every relay.
+func TestRobotsRevealAPauseOfAllVotersAndAllOtherDevices(t *testing.T) {
+	t.Parallel()
+	for _, duration := range []time.Duration{500 * time.Millisecond, 1500 * time.Millisecond, 2500 * time.Millisecond, 20 * time.Second} {
+		if err := (sharedPause{"{gateway: 3, scanner: 18, robot: 3}", "s00-scanner", 18, duration, true}).findClearAnswer(t); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestFirstAnswerAfterAPauseOfAllVotersAndMostRobotsThatLosesPackets(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "K13", sharedPause{"{gateway: 3, robot: 8}", "s00-robot", 5, 20 * time.Second, true}.findClearAnswer(t))
 }
 
 // The change of leader may add its election to the wait for the silent scanners, but not a second wait.

@@ -56,6 +56,8 @@ type Host interface {
 	GetLastStamp() *ledgertime.Stamp
 	GetTimeline() uint64
 	GetLiveMembers() memberset.Set
+	// IsRobot is false for a member that the applied state lacks.
+	IsRobot(memberset.Index) bool
 	// NoteNewWork makes the replica advance again.
 	NoteNewWork()
 }
@@ -142,7 +144,12 @@ func (c *Clock) computeUpperAtLeast(now monotonic.Time, last *ledgertime.Stamp) 
 	return last.Upper + ledgertime.Upper(c.GetLower(now)-last.Lower)
 }
 
+// recordVoterBound keeps the stronger of two bounds. A voter that has restarted counts from the last stamp, and so knows less than its former run.
 func (c *Clock) recordVoterBound(name string, bound voterBound) {
+	known := c.voterBounds[name]
+	if elapsed := bound.receivedAt.Sub(known.receivedAt); known.clockID == bound.clockID && known.upper+ledgertime.Upper(elapsed-elapsed/maxDriftDivisor) > bound.upper {
+		return
+	}
 	if c.voterBounds == nil {
 		c.voterBounds = map[string]voterBound{}
 	}

@@ -41,6 +41,7 @@ func (t datedToken) measureTimeSince(earlier datedToken) time.Duration {
 
 type deviceClock struct {
 	incarnation receipt.Incarnation
+	isRobot     bool
 	// anchor is the last sample that was consistent with its predecessor. A poll that has waited through a pause is not.
 	latest, anchor  datedToken
 	consistentCount int
@@ -126,6 +127,7 @@ func (c *Clock) ObserveDeviceClocks(now monotonic.Time, report *protocol.StartRe
 		} else if c.Host.GetLiveMembers().Contains(sample.Member) {
 			devices.recordSample(now, report.SampledSince, sample)
 			device := devices.byMember[sample.Member]
+			device.isRobot = c.Host.IsRobot(sample.Member)
 			if device.precise.recordSample(now, c.upperOffset, sample); device.precise.leadAt == now {
 				devices.leadAt = cmp.Or(devices.leadAt, now)
 			}

@@ -1,7 +1,7 @@
 package clock
 
 import (
-	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
@@ -13,7 +13,7 @@ import (
 // Voters that resume at different times elect another leader, which needs samples from before the pause to notice it.
 // The leader therefore sends its anchors with the answer to each clock probe.
 
-// maxSharedAnchorCount bounds the message. It has the lowest member indexes, which every relay samples.
+// maxSharedAnchorCount and minRobotCount bound the message. It has the lowest member indexes, which every relay samples.
 const maxSharedAnchorCount = 8
 
 // deviceAnchors is the body of DeviceAnchorsMessage.
@@ -43,24 +43,25 @@ func (c *Clock) sendDeviceAnchors(now monotonic.Time, to string) {
 	if !c.Host.IsLeading() {
 		return
 	}
+	witnesses := slices.DeleteFunc(slices.Collect(maps.Keys(c.devices.byMember)), func(member memberset.Index) bool {
+		return !c.devices.byMember[member].isWitness(now)
+	})
 	var anchors []deviceAnchor
-	for member, device := range c.devices.byMember {
-		if device.isWitness(now) {
-			sample := protocol.ClockSample{Member: member, Incarnation: device.incarnation, Token: device.anchor.token}
-			anchor := deviceAnchor{Sample: sample, Since: device.anchor.since, Reached: device.reached}
-			if device.precise.agreeingCount == minConsistentSampleCount {
-				for _, dated := range device.precise.anchors {
-					anchor.Precise = append(anchor.Precise, sharedToken{Token: dated.token, Since: dated.since})
-				}
+	for _, member := range c.selectLowestMembers(witnesses, maxSharedAnchorCount) {
+		device := c.devices.byMember[member]
+		sample := protocol.ClockSample{Member: member, Incarnation: device.incarnation, Token: device.anchor.token}
+		anchor := deviceAnchor{Sample: sample, Since: device.anchor.since, Reached: device.reached}
+		if device.precise.agreeingCount == minConsistentSampleCount {
+			for _, dated := range device.precise.anchors {
+				anchor.Precise = append(anchor.Precise, sharedToken{Token: dated.token, Since: dated.since})
 			}
-			anchors = append(anchors, anchor)
 		}
+		anchors = append(anchors, anchor)
 	}
 	if len(anchors) == 0 {
 		return
 	}
-	slices.SortFunc(anchors, func(a, b deviceAnchor) int { return cmp.Compare(a.Sample.Member, b.Sample.Member) })
-	body := protocol.EncodeCBOR(&deviceAnchors{Timeline: c.devices.timeline, Anchors: anchors[:min(len(anchors), maxSharedAnchorCount)]})
+	body := protocol.EncodeCBOR(&deviceAnchors{Timeline: c.devices.timeline, Anchors: anchors})
 	c.Host.SendToVoter(to, append([]byte{protocol.DeviceAnchorsMessage}, body...))
 }
 
@@ -73,7 +74,7 @@ func (c *Clock) handleDeviceAnchors(now monotonic.Time, from string, body []byte
 	for _, anchor := range shared.Anchors {
 		token := datedToken{token: anchor.Sample.Token, since: anchor.Since}
 		c.devices.byMember[anchor.Sample.Member] = &deviceClock{
-			incarnation: anchor.Sample.Incarnation, latest: token, anchor: token,
+			incarnation: anchor.Sample.Incarnation, latest: token, anchor: token, isRobot: c.Host.IsRobot(anchor.Sample.Member),
 			consistentCount: minConsistentSampleCount, reached: anchor.Reached, sampledAt: now,
 		}
 		precise := &c.devices.byMember[anchor.Sample.Member].precise

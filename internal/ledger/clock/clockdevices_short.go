@@ -11,7 +11,8 @@ import (
 
 // A pause that is shorter than maxPollDelay shows only against ClockSample.ReadAfter, which dates a token by the acknowledgement before it.
 // That date is too late if the poll has waited for credit on the device, and the next poll then seems to lead. So a lead is
-// measured against the median of several polls, and only half of the witnesses together declare a gap.
+// measured against the median of several polls, and only half of the witnesses, or of the robots among them, declare a gap.
+// A lead of minLongLead has no such explanation, so one witness is enough for it.
 
 // anchorCount polls outvote two that have waited. A small count keeps the lead of a clock that is a little too fast from adding up.
 const anchorCount = 5
@@ -34,7 +35,7 @@ func (p *preciseClock) recordSample(now monotonic.Time, upperOffset int64, sampl
 		if current.token <= p.anchors[len(p.anchors)-1].token {
 			return
 		}
-		offset := int64(p.estimateReadTime(current)) + int64(subtractClockMargin(sample.Age)-minShortLead) - int64(now)
+		offset := p.computeOffset(now, sample)
 		if offset <= upperOffset {
 			p.agreeingCount = min(p.agreeingCount+1, minConsistentSampleCount)
 		} else {
@@ -47,6 +48,16 @@ func (p *preciseClock) recordSample(now monotonic.Time, upperOffset int64, sampl
 	if current.since != 0 {
 		p.anchors = append(slices.Delete(p.anchors, 0, max(len(p.anchors)+1-anchorCount, 0)), current)
 	}
+}
+
+// computeOffset returns the least Clock.upperOffset that fits a sample from now. It needs an anchor.
+func (p *preciseClock) computeOffset(now monotonic.Time, sample protocol.ClockSample) int64 {
+	return int64(p.estimateReadTime(datedToken{token: sample.Token})) + int64(subtractClockMargin(sample.Age)-minShortLead) - int64(now)
+}
+
+// showsLongLead reports whether a sample from now leads by minLongLead, and does not record it.
+func (p *preciseClock) showsLongLead(now monotonic.Time, upperOffset int64, sample protocol.ClockSample) bool {
+	return len(p.anchors) > 0 && sample.Token > p.anchors[len(p.anchors)-1].token && time.Duration(p.computeOffset(now, sample)-upperOffset) >= minLongLead
 }
 
 // estimateReadTime returns the ledger time after which the device has read current, by the median of the anchors.
@@ -68,6 +79,22 @@ func (c *Clock) hasShortLead(now monotonic.Time, device *deviceClock) bool {
 	return device.precise.leadAt != 0 && now.Sub(device.precise.leadAt) < clockWitnessTimeout && device.precise.leadOffset > c.upperOffset
 }
 
+// hasLongLead is hasShortLead for a loss that no waiting poll explains.
+func (c *Clock) hasLongLead(now monotonic.Time, device *deviceClock) bool {
+	return c.hasShortLead(now, device) && time.Duration(device.precise.leadOffset-c.upperOffset) >= minLongLead
+}
+
+// leadCounter counts devices, and those of them with a short lead.
+type leadCounter struct{ deviceCount, leadCount int }
+
+func (c *leadCounter) addDevice(hasLead bool) {
+	if c.deviceCount++; hasLead {
+		c.leadCount++
+	}
+}
+
+func (c *leadCounter) hasHalf() bool { return c.leadCount > 0 && 2*c.leadCount >= c.deviceCount }
+
 // checkShortLeads counts a lead only after a further read, in which the other voters reveal a loss of this clock alone.
 func (c *Clock) checkShortLeads(now monotonic.Time) {
 	confirmedAt := c.Host.GetGroup().CurrentAt()
@@ -76,18 +103,33 @@ func (c *Clock) checkShortLeads(now monotonic.Time) {
 	}
 	c.devices.leadAt = 0
 	c.challenges.answerCount++
-	witnessCount, leadCount := 0, 0
+	var witnesses, robots leadCounter
+	hasLongLead := false
 	for _, device := range c.devices.byMember {
-		if device.isWitness(now) {
-			witnessCount++
-			if c.hasShortLead(now, device) {
-				leadCount++
-			}
+		if !device.isWitness(now) {
+			continue
 		}
+		if witnesses.addDevice(c.hasShortLead(now, device)); device.isRobot {
+			robots.addDevice(c.hasShortLead(now, device))
+		}
+		hasLongLead = hasLongLead || c.hasLongLead(now, device)
 	}
-	if leadCount > 0 && 2*leadCount >= witnessCount && !c.IsGapPending(c.Host.GetLastStamp()) {
-		c.Logger.Warn("the clocks of all voters have stood still briefly, so positions and immobilizations end", "device_count", leadCount)
+	if (hasLongLead || witnesses.hasHalf() || robots.hasHalf()) && !c.IsGapPending(c.Host.GetLastStamp()) {
+		c.Logger.Warn("the clocks of all voters have stood still briefly, so positions and immobilizations end", "device_count", witnesses.leadCount)
 		c.declareDeviceGap()
 		c.Host.NoteNewWork()
 	}
+}
+
+// hasUncheckedLongLead reports whether the next checkShortLeads may declare a gap, whatever the other witnesses answer.
+func (c *Clock) hasUncheckedLongLead(now monotonic.Time) bool {
+	if c.devices.leadAt == 0 {
+		return false
+	}
+	for _, device := range c.devices.byMember {
+		if c.hasLongLead(now, device) {
+			return true
+		}
+	}
+	return false
 }

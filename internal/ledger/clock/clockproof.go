@@ -16,10 +16,15 @@ import (
 //   - Its link has lapsed, so its sample is from a new one, and shows the pause.
 //   - Its link has survived, so the pause was shorter than a lease. If a deadline is that close, the challenge asks for a new poll.
 //
+// Those witnesses may share a paused machine with the voters, and a robot does not. So one of the answers must be that of a robot.
 // No step trusts the clock of a relay. See journal/bugs/k13-stopped-quorum-clocks.md.
 
-// maxChallengedCount bounds the witnesses of a proof. They have the lowest member indexes, which every relay samples.
-const maxChallengedCount = 7
+const (
+	// maxChallengedCount devices with the lowest member indexes are the witnesses of a proof. Every relay samples them.
+	maxChallengedCount = 7
+	// minRobotCount robots are witnesses too, whatever their indexes.
+	minRobotCount = 3
+)
 
 // challenges is soft state of one period of leadership.
 type challenges struct {
@@ -61,8 +66,23 @@ func (c *Clock) listChallengedMembers(now monotonic.Time) []memberset.Index {
 		device := c.devices.byMember[member]
 		return device.consistentCount < minConsistentSampleCount || now >= c.getSilenceEnd(device)
 	})
+	return c.selectLowestMembers(members, maxChallengedCount)
+}
+
+// selectLowestMembers returns the count lowest of members, and further robots up to minRobotCount. It reuses the slice.
+func (c *Clock) selectLowestMembers(members []memberset.Index, count int) []memberset.Index {
 	slices.Sort(members)
-	return members[:min(len(members), maxChallengedCount)]
+	selected, robotCount := members[:0], 0
+	for _, member := range members {
+		isRobot := c.devices.byMember[member].isRobot
+		if isRobot {
+			robotCount++
+		}
+		if len(selected) < count || isRobot && robotCount <= minRobotCount {
+			selected = append(selected, member)
+		}
+	}
+	return selected
 }
 
 // ComputeProofDeadline returns 0 if request need not wait, and otherwise when to check it again without a further answer.
@@ -71,19 +91,24 @@ func (c *Clock) ComputeProofDeadline(now monotonic.Time, request ProofRequest) m
 	if now >= deadline {
 		return 0
 	}
+	if c.hasUncheckedLongLead(now) {
+		return deadline
+	}
+	hasRobot, hasRobotAnswer := false, false
 	for _, member := range members {
 		device := c.devices.byMember[member]
+		hasRobot = hasRobot || device.isRobot
 		answeredAt := device.ackedAt
 		if request.needsPoll(now) {
 			answeredAt = device.polledAt
 		}
 		if answeredAt >= request.RequestedAt && !c.hasShortLead(now, device) {
-			answeredCount++
+			answeredCount, hasRobotAnswer = answeredCount+1, hasRobotAnswer || device.isRobot
 		} else {
 			deadline = min(deadline, c.getSilenceEnd(device))
 		}
 	}
-	if 2*answeredCount >= len(members) {
+	if 2*answeredCount >= len(members) && hasRobotAnswer == hasRobot {
 		return 0
 	}
 	if standbysAt := request.RequestedAt.Add(standbyDelay); now < standbysAt {
@@ -162,7 +187,7 @@ func (c *deviceClock) recordActivity(activeAt monotonic.Time) {
 func (c *Clock) recordStandbyAnswer(now monotonic.Time, issuer uint64, sample protocol.ClockSample) {
 	device := c.devices.byMember[sample.Member]
 	if device != nil && device.anchor.measureTimeSince(datedToken{token: sample.Token}) <= sample.Age+maxPollDelay &&
-		device.computeReachedTime(sample.Token) <= c.GetUpper(now) {
+		device.computeReachedTime(sample.Token) <= c.GetUpper(now) && !device.precise.showsLongLead(now, c.upperOffset, sample) {
 		c.recordAnswer(now, issuer, protocol.ClockSample{Member: sample.Member, AckedAt: sample.AckedAt})
 	}
 }

@@ -39,4 +39,6 @@ const (
 	maxSampleInterval = 2*protocol.StartReportInterval + 100*time.Millisecond
 	// minShortLead allows for a poll that has waited briefly on its device.
 	minShortLead = 100 * time.Millisecond
+	// minLongLead exceeds the time for which a poll can wait on its device, where the next poll replaces it.
+	minLongLead = 600 * time.Millisecond
 )

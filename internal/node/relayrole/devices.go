@@ -1,6 +1,7 @@
 package relayrole
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
@@ -95,6 +96,11 @@ func (d *deviceLinks) handleMessage(now monotonic.Time, from *link.Link, class l
 	return err
 }
 
+func (d *deviceLinks) isRobot(peer *identity.Certificate) bool {
+	site := d.directory.Get(peer.Site)
+	return site != nil && int(peer.Index) < len(site.Members) && slices.Contains(site.Settings.RobotClasses, site.Members[peer.Index].Class)
+}
+
 func (d *deviceLinks) handlePoll(now monotonic.Time, from *link.Link, poll wire.Poll) {
 	state, peerAge := d.devices[from], wire.UnknownAge
 	awaitsFirstAge := now < state.firstAgeDeadline
@@ -107,7 +113,7 @@ func (d *deviceLinks) handlePoll(now monotonic.Time, from *link.Link, poll wire.
 		state.lossWindow.advanceWindow(now, from, lossPeriod)
 		peerAge = d.computePeerAge(now, from)
 	}
-	d.clocks[from.Peer().Site].recordPoll(now, from, incarnation, poll.Token)
+	d.clocks[from.Peer().Site].recordPoll(now, from, d.isRobot(from.Peer()), incarnation, poll.Token)
 	// A poll that came with a receipt is answered with the next offer, which saves the device a wake-up.
 	mode := link.NotePlain
 	if from.CanDeferAnswer() && !awaitsFirstAge {
