@@ -162,7 +162,7 @@ func (r *Replica) HandleMessage(now monotonic.Time, from string, data []byte) er
 	case isClockMessage(kind):
 		return r.clock.HandleMessage(now, from, kind, &reader)
 	case kind == protocol.VoterContactMessage:
-		r.handleVoterContact(&reader)
+		r.handleVoterContact(now, &reader)
 	case kind == protocol.HoldingsMessage:
 		return r.group.HandleHoldings(now, from, reader.Rest())
 	case kind == protocol.AuditMessage:

@@ -15,6 +15,9 @@ import (
 func (r *Replica) computeForkTimeout(now monotonic.Time) time.Duration {
 	silence := r.group.GetLongestVoterSilence(now)
 	timeout := silentVoterTimeout - silence
+	if announced, isKnown := r.measureAnnouncedSilence(now); isKnown {
+		timeout = max(timeout, silentVoterTimeout-announced)
+	}
 	if timeout >= protocol.MaxClearanceValidity {
 		return timeout
 	}

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"time"
+
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
@@ -16,6 +18,8 @@ type voterContact struct {
 	upper ledgertime.Upper
 	// heardAt is the last result of GetOldestVoterContact that upper includes.
 	heardAt monotonic.Time
+	// receivedAt is when a leader has last raised upper, or 0.
+	receivedAt monotonic.Time
 	timer   monotonic.PeriodicTimer
 }
 
@@ -48,9 +52,16 @@ func (r *Replica) announceVoterContact(now monotonic.Time) {
 	}
 }
 
-func (r *Replica) handleVoterContact(reader *codec.Reader) {
+func (r *Replica) handleVoterContact(now monotonic.Time, reader *codec.Reader) {
 	epoch, upper := message.Epoch(reader.Uint()), ledgertime.Upper(reader.Uint())
-	if contact := r.getVoterContact(); reader.Err() == nil && epoch == contact.epoch {
-		contact.upper = max(contact.upper, upper)
+	if contact := r.getVoterContact(); reader.Err() == nil && epoch == contact.epoch && upper > contact.upper {
+		contact.upper, contact.receivedAt = upper, now
 	}
+}
+
+// measureAnnouncedSilence returns the time since a former leader heard every voter, which a new one has yet to do.
+func (r *Replica) measureAnnouncedSilence(now monotonic.Time) (silence time.Duration, isKnown bool) {
+	contact := r.getVoterContact()
+	// The upper clock omits an outage, and the local one the delay of the announcement.
+	return max(time.Duration(r.clock.GetUpper(now)-contact.upper), now.Sub(contact.receivedAt)), contact.receivedAt != 0
 }

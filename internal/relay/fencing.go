@@ -9,6 +9,7 @@ import (
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/model/zonestate"
+	"github.com/kernwick/kernwick/internal/transport/datagram"
 )
 
 // A device only names its start, so the relay enforces what that start may do. Its claims count once it is registered,
@@ -16,6 +17,9 @@ import (
 
 // maxReleasedClaimCount bounds the archived claims of one sender that reportAllClaims reports at once.
 const maxReleasedClaimCount = 128
+
+// lostMessagesDelay is how long after an Attach a packet with an earlier receipt may arrive, with a margin. A device waits as long.
+const lostMessagesDelay = 2 * datagram.MaxLifetime
 
 // leaseFloors has, for each member, a time at which the server already had its present terms. The ledger clears zones
 // without a robot that can get no lease. When it gets one again, an older age could lack the closures of those zones.
@@ -55,7 +59,9 @@ func (s *Session) GetLeaseTime() monotonic.Time {
 	}
 	terms := own.feed.Base.Leases.GetTerms(s.member)
 	// A device that has lost stored messages takes its age for proof that the rest of them is no longer retained.
+	// Once that is true, it stays so.
 	currentAt := s.computeCurrentAt(terms.IsZonesOnly && !s.hasLostMessages)
+	s.hasLostMessages = s.hasLostMessages && currentAt < s.attachedAt.Add(lostMessagesDelay)
 	if canBlockZone := !terms.AdmitsUnnamedStart; canBlockZone && (currentAt <= own.leaseFloors.getFloor(s.member) || s.hasRecentRefusal()) {
 		return 0
 	}

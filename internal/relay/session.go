@@ -56,7 +56,7 @@ type Session struct {
 	skipsClaimed bool
 	// hasRepeatedAttach means that a claim which is not ordered with the last Attach may predate a loss.
 	hasRepeatedAttach bool
-	// hasLostMessages means that the last Attach followed a loss of stored messages.
+	// hasLostMessages means that the last Attach followed a loss of stored messages, and that the device may still lack a retained one.
 	hasLostMessages bool
 	// queues has the sendable cursors by class. An element counts only while its queuedClass matches.
 	queues  [link.ClassCount]queue.Queue[*cursor]

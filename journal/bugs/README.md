@@ -390,7 +390,7 @@ Each entry by its file, whose name starts with the ID or the area. [Known issues
 - [limits-06-roster-change-visits-every-publication](limits-06-roster-change-visits-every-publication.md): Each roster change visited every message of every artifact
 - [limits-11-busy-voter-as-gap](limits-11-busy-voter-as-gap.md): limits-11: a busy voter made an export report missing events
 - [limits-open](limits-open.md): Work and memory without a bound (limits-02, 04, 05, 07 to 10, 12; large-report; open)
-- [needless-stops-open](needless-stops-open.md): Needless stops and a late expiry (zones-04, user-06, ledger-09; open)
+- [needless-stops-open](needless-stops-open.md): Needless stops and a late expiry (zones-04, user-06, ledger-09)
 - [notices-of-lost-epochs](notices-of-lost-epochs.md): Gap notices were false or missing after a wipe or a corruption (delivery-06, J12, J6)
 - [operator-04-lost-issuer](operator-04-lost-issuer.md): A resume overlooked a running robot whose issuer was lost (operator-04, J9)
 - [operator-06-backup-lacks-audit-events](operator-06-backup-lacks-audit-events.md): operator-06, J72: a backup lacked audit events, and voters differed after a restore
@@ -469,3 +469,4 @@ Each entry by its file, whose name starts with the ID or the area. [Known issues
 - [released-relay-lease-after-a-refusal](released-relay-lease-after-a-refusal.md): A relay of 0.4.0 gave a lease to a robot that had refused a closure (released-relay)
 - [ci-oversubscription](ci-oversubscription.md): CI started more fleets than its processors could run
 - [former-memberships](former-memberships.md): A former membership left no notice, or its cursor confirmed a message (unnamed-cursor, omitted-sender)
+- [j46-wrong-machine-or-incarnation](j46-wrong-machine-or-incarnation.md): A wrong machine or incarnation was accepted (J46; partly open)

@@ -129,6 +129,9 @@ func (s *State) confirmOriginal(request *protocol.ConfirmOriginal) *protocol.Err
 	switch lock := s.Members.States[index].Lock; {
 	case request.Incarnation > lock.Latest:
 		return protocol.Errorf(protocol.Conflict, "incarnation", "incarnation %d exceeds the latest start of %q, which is %d", request.Incarnation, request.Name, lock.Latest)
+	case request.Incarnation != 0 && request.Incarnation < lock.Earliest:
+		return protocol.Errorf(protocol.Conflict, "incarnation", "incarnation %d precedes the duplicate starts of %q, which are among %d to %d",
+			request.Incarnation, request.Name, lock.Earliest, lock.Latest)
 	case lock.State != keylock.Duplicate && request.Incarnation != 0 && request.Incarnation != lock.Start:
 		return protocol.Errorf(protocol.Conflict, "incarnation", "%q is no duplicate, and incarnation %d does not have its key", request.Name, request.Incarnation)
 	}

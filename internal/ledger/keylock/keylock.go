@@ -42,6 +42,8 @@ type Lock struct {
 	SupersededAt Time `cbor:"4,keyasint,omitempty"`
 	// WaitingSince is when Start began to wait. It is not before SupersededAt.
 	WaitingSince Time `cbor:"5,keyasint,omitempty"`
+	// Earliest is the lowest start that is known to be part of a Duplicate, or 0.
+	Earliest receipt.Incarnation `cbor:"6,keyasint,omitempty"`
 }
 
 // EventKind is the type of an Event.
@@ -155,12 +157,15 @@ func (l Lock) observeStart(event Event, now Time) Lock {
 	case event.Start > l.Latest:
 		// An earlier history has registered it. A running device never registers again.
 		return l.admitNewStart(event, now)
-	case l.State == Duplicate || event.Start == l.Start || event.HeardAfter <= l.SupersededAt+Time(OverlapTimeout):
+	case l.State == Duplicate:
+		l.Earliest = min(l.Earliest, event.Start)
+		return l
+	case event.Start == l.Start || event.HeardAfter <= l.SupersededAt+Time(OverlapTimeout):
 		return l
 	case l.State == Vacant:
 		return l.supersedeOthers(event.Start, now)
 	default:
-		return Lock{State: Duplicate, Latest: l.Latest}
+		return Lock{State: Duplicate, Latest: l.Latest, Earliest: min(l.Start, event.Start)}
 	}
 }
 
