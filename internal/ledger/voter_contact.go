@@ -20,7 +20,7 @@ type voterContact struct {
 	heardAt monotonic.Time
 	// receivedAt is when a leader has last raised upper, or 0.
 	receivedAt monotonic.Time
-	timer   monotonic.PeriodicTimer
+	timer      monotonic.PeriodicTimer
 }
 
 func (r *Replica) getVoterContact() *voterContact {

@@ -67,7 +67,7 @@ var defects = []defect{
 	{
 		name: "duplicate is not detected", scenario: "clones.yaml", expectedRule: checker.RuleUnconfirmedRobot,
 		replacements: []replacement{{
-			"internal/ledger/keylock/keylock.go", "default:\n\t\treturn Lock{State: Duplicate, Latest: l.Latest}", "default:\n\t\treturn l",
+			"internal/ledger/keylock/keylock.go", "default:\n\t\treturn Lock{State: Duplicate, Latest: l.Latest, Earliest: min(l.Start, event.Start)}", "default:\n\t\treturn l",
 		}},
 	},
 	{
