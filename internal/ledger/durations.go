@@ -29,10 +29,8 @@ const (
 	reportSpacing = 10 * time.Millisecond
 	// factDelay is how long ordinary facts wait for others, and the longest that urgent ones wait for the commit of earlier ones.
 	factDelay = 10 * time.Millisecond
-	// After a proposal of ordinary facts, the next ones join a round that starts anyway no
-	// sooner than minFactSpacing, and start one of their own no sooner than maxFactSpacing.
-	minFactSpacing = 20 * time.Millisecond
-	maxFactSpacing = 40 * time.Millisecond
+	// factSpacing separates two proposals of ordinary facts.
+	factSpacing = 20 * time.Millisecond
 )
 
 // For factqueue_applied.go.

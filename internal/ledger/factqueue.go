@@ -134,8 +134,10 @@ func (r *Replica) advanceFactQueue(now monotonic.Time, queue *factQueue, extraSp
 	if queue.isEmpty() {
 		return monotonic.Never
 	}
-	dueAt := max(queue.queuedAt.Add(factDelay), queue.proposedAt.Add(maxFactSpacing+extraSpacing))
-	if now < dueAt && (now < queue.proposedAt.Add(minFactSpacing+extraSpacing) || !r.group.HasDueProposals(now)) {
+	// From earliestAt, the facts join a round that starts anyway.
+	earliestAt := queue.proposedAt.Add(factSpacing + extraSpacing)
+	dueAt := max(queue.queuedAt.Add(factDelay), earliestAt)
+	if now < dueAt && (now < earliestAt || !r.group.HasDueProposals(now)) {
 		return dueAt
 	}
 	r.proposeFacts(now, queue)

@@ -16,7 +16,7 @@ func TestAppliedFactsAreMergedUnlessACallerWaitsForThem(t *testing.T) {
 	reportApplied := func(robot memberset.Index) {
 		leader.replica.MergeFacts(leader.getTime(), "s00", []receipt.Fact{ledgertest.NewFact(id, receipt.Applied, 1, robot)}, false)
 		leader.deadline = 0
-		c.runFor(2 * maxFactSpacing)
+		c.runFor(4 * factSpacing)
 	}
 	countApplied := func() int {
 		return c.mustCall(&protocol.Request{Operation: &protocol.StatusQuery{ID: id}}).Status.Targets.Applied

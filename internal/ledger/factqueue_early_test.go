@@ -23,7 +23,7 @@ func TestReceiptOfAMessageThatOnlyAFollowerHasAppliedIsKept(t *testing.T) {
 
 	id := follower.replica.state.Entries[1].GetID()
 	c.confirmDelivery(id, ledgertest.AllRobots...)
-	c.runFor(2 * maxFactSpacing)
+	c.runFor(4 * factSpacing)
 	leader.isDiskStalled = false
 	c.runFor(100 * time.Millisecond)
 	ledgertest.ExpectEqual(t, "outcome", protocol.OutcomeComplete, c.mustCall(&protocol.Request{Operation: &protocol.StatusQuery{ID: id}}).Status.Outcome)

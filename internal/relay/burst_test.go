@@ -137,7 +137,7 @@ func newCongestedFixture(t *testing.T) *fixture {
 	f := newFixture(t)
 	f.attach(0)
 	f.runTraffic(smallNormal, 20*time.Millisecond, 30*time.Millisecond, time.Second)
-	f.runTraffic(smallNormal, 20*time.Millisecond, 130*time.Millisecond, 12*time.Second)
+	f.runTraffic(smallNormal, 20*time.Millisecond, 130*time.Millisecond, 40*time.Second)
 	f.measureHolds([]*fixture{f})
 	return f
 }
@@ -149,7 +149,7 @@ func TestLateReceiptsLengthenTheHoldUntilTheyEnd(t *testing.T) {
 	if hold := f.measureHold(); backoff < 100*time.Millisecond || hold != batchInterval+backoff {
 		t.Errorf("the backoff is %v and the hold %v, expected at least 100 ms and %v", backoff, hold, batchInterval+backoff)
 	}
-	f.runTraffic(smallNormal, 20*time.Millisecond, 30*time.Millisecond, 10*backoffHalfLife)
+	f.runTraffic(smallNormal, 20*time.Millisecond, 30*time.Millisecond, 10*normalRule.maxHalfLife)
 	f.measureHolds([]*fixture{f})
 	f.publish(smallNormal, testMember)
 	if hold := f.measureHold(); hold != batchInterval {
@@ -157,16 +157,43 @@ func TestLateReceiptsLengthenTheHoldUntilTheyEnd(t *testing.T) {
 	}
 }
 
-func TestBackoffHasAMinimumWhileBroadcastsSaturateTheSite(t *testing.T) {
-	for isBroadcast, expected := range map[bool]time.Duration{true: saturatedBackoff, false: 0} {
-		var estimator congestionEstimator
+// addLateRound adds one round of samples with lateness.
+func addLateRound(estimator *congestionEstimator, now monotonic.Time, lateness time.Duration) {
+	for range roundSampleCount {
+		estimator.addSample(now, lateness)
+	}
+}
+
+func TestBackoffLastsAsLongAsItsCongestion(t *testing.T) {
+	const stall = 200 * time.Millisecond
+	for _, test := range []struct {
+		name        string
+		hasClosures bool
+		// lateness recurs each second, roundCount times.
+		lateness   time.Duration
+		roundCount int
+		// expected has the backoffs 0 and 3 s after the last round, in milliseconds.
+		expected [2]int64
+	}{
+		{"short queue", false, 20 * time.Millisecond, 10, [2]int64{0, 0}},
+		{"single stall", false, stall, 1, [2]int64{360, 0}},
+		{"recurring stalls", false, stall, 20, [2]int64{360, 335}},
+		{"short queue beside closures", true, 20 * time.Millisecond, 1, [2]int64{80, 40}},
+		{"recurring stalls beside closures", true, stall, 20, [2]int64{720, 360}},
+	} {
+		estimator := congestionEstimator{hasClosures: test.hasClosures}
 		now := monotonic.Time(time.Hour)
-		for range 3 * 150 {
-			now = now.Add(time.Second / 150)
-			estimator.addMessage(now, isBroadcast)
-		}
-		if actual := [2]time.Duration{estimator.getBackoff(now), estimator.getBackoff(now.Add(backoffHalfLife))}; actual != [2]time.Duration{expected, expected / 2} {
-			t.Errorf("the backoffs at the last message and a half-life later are %v, expected %v and half of it; broadcasts: %t", actual, expected, isBroadcast)
+		// The second congestion inherits nothing from the first.
+		for range 2 {
+			now = now.Add(time.Hour)
+			addLateRound(&estimator, now, 0)
+			for range test.roundCount {
+				now = now.Add(time.Second)
+				addLateRound(&estimator, now, test.lateness)
+			}
+			if actual := [2]int64{estimator.getBackoff(now).Milliseconds(), estimator.getBackoff(now.Add(3 * time.Second)).Milliseconds()}; actual != test.expected {
+				t.Errorf("%s: the backoffs are %v ms, expected %v", test.name, actual, test.expected)
+			}
 		}
 	}
 }
@@ -281,20 +308,53 @@ func TestOfferJoinsABurstInProgress(t *testing.T) {
 	f.expectSent("promoted offer 1 after 0", "safety offer 2 after 1")
 }
 
-func TestHoldFollowsTheLoadOfTheRelay(t *testing.T) {
-	const messagesPerSecond = 100
-	record := &feed.Record{Header: feed.NewHeader(&smallNormal), Audience: &feed.Audience{}}
-	for offerRate, expected := range map[int]time.Duration{
-		fullLoadOfferRate / 2: batchInterval, 2 * fullLoadOfferRate: 2 * batchInterval, 10 * fullLoadOfferRate: maxBatchInterval,
+func TestHoldFollowsTheLoadOnlyBesideClosuresOrABacklog(t *testing.T) {
+	const messagesPerSecond = 150
+	var targets memberset.Set
+	for member := range memberset.Index(2 * maxGroupSize) {
+		targets.Add(member)
+	}
+	record := &feed.Record{Header: feed.NewHeader(&smallNormal), Audience: &feed.Audience{Targets: targets}}
+	for _, test := range []struct {
+		offerRate               int
+		hasClosures, hasBacklog bool
+		expected                time.Duration
+	}{
+		{10 * fullLoadOfferRate, false, false, batchInterval},
+		{fullLoadOfferRate / 2, true, true, batchInterval},
+		{2 * fullLoadOfferRate, true, false, 2 * batchInterval},
+		{10 * fullLoadOfferRate, true, false, maxBatchInterval},
+		{2 * fullLoadOfferRate, false, true, 2 * batchInterval},
+		{10 * fullLoadOfferRate, false, true, maxCatchUpInterval},
 	} {
-		f := newFixture(t)
+		var planner scheduler
 		var holds holdRange
+		now := monotonic.Time(time.Hour)
 		for range 10 * messagesPerSecond {
-			f.now = f.now.Add(time.Second / messagesPerSecond)
-			holds, _ = f.server.scheduler.planMessage(f.now, record, offerRate/messagesPerSecond, 0)
+			now = now.Add(time.Second / messagesPerSecond)
+			if test.hasClosures {
+				planner.closureAt = now
+			}
+			if test.hasBacklog {
+				planner.backlogAt = now
+			}
+			holds, _ = planner.planMessage(now, record, test.offerRate/messagesPerSecond, 0)
 		}
-		if (holds.hold - expected).Abs() > expected/50 {
-			t.Errorf("the hold at %d offers a second is %v, expected %v", offerRate, holds.hold, expected)
+		if (holds.hold - test.expected).Abs() > test.expected/50 {
+			t.Errorf("the hold is %v for %+v", holds.hold, test)
+		}
+	}
+}
+
+func TestOnlyAnOfferOfABacklogMarksACatchUp(t *testing.T) {
+	for absence, expected := range map[time.Duration]bool{time.Second: false, 2 * catchUpAge: true} {
+		f := newFixture(t)
+		f.publish(smallNormal, testMember)
+		f.now = f.now.Add(absence)
+		f.attach(0)
+		offerCount := len(f.takeSent())
+		if isMarked := f.server.scheduler.backlogAt == f.now; offerCount != 1 || isMarked != expected {
+			t.Errorf("isMarked is %t after an absence of %v, expected %t and one offer", isMarked, absence, expected)
 		}
 	}
 }

@@ -6,23 +6,34 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
-	"github.com/kernwick/kernwick/internal/base/rate"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
 const (
 	// A receipt is late by the time that it takes beyond the device's best plus minTolerance, or plus half of that best if it is more.
 	minTolerance = 15 * time.Millisecond
-	// The backoff is backoffGain times the median lateness of roundSampleCount receipts.
+	// The backoff follows the median lateness of roundSampleCount receipts.
 	roundSampleCount = 64
-	backoffGain      = 4
 	maxBackoff       = 12 * batchInterval
-	// A backoff that fell at once would hold the site at the edge of congestion.
-	backoffHalfLife = 3 * time.Second
-	// From saturatedBroadcastRate broadcasts a second, the devices' syncs are near the limit of a shared disk, and short bursts end in a
-	// stall before any receipt is late. The backoff is then at least saturatedBackoff (journal/measurements/saturation.md).
-	saturatedBroadcastRate = 100
-	saturatedBackoff       = 6 * batchInterval
+	// The backoff's half-life is halfLifeGain times the duration of the congestion so far. A single stall then has a short effect,
+	// and the backoff of a site that stays near its limit does not fall back to the edge of congestion.
+	halfLifeGain = 2
+)
+
+// backoffRule converts a median lateness to a backoff of gain times its excess over tolerance.
+type backoffRule struct {
+	tolerance, gain, maxBackoff time.Duration
+	minHalfLife, maxHalfLife    time.Duration
+}
+
+// journal/decisions/measured-hold.md has the measurements.
+var (
+	// closureRule applies beside closures, which any queue delays.
+	closureRule = backoffRule{gain: 4, maxBackoff: maxBackoff, minHalfLife: 3 * time.Second, maxHalfLife: 3 * time.Second}
+	// normalRule applies otherwise. A short queue then delays messages less than a backoff would.
+	normalRule = backoffRule{
+		tolerance: 20 * time.Millisecond, gain: 16, maxBackoff: maxBackoff / 2, minHalfLife: 250 * time.Millisecond, maxHalfLife: 30 * time.Second,
+	}
 )
 
 // burstTimer measures the time from the end of one device's burst to its receipt.
@@ -69,26 +80,23 @@ func (t *burstTimer) stopIfConfirmed(now monotonic.Time) (lateness time.Duration
 // the processors or the disks are then congested, and fewer bursts leave more of them to closures.
 type congestionEstimator struct {
 	samples []time.Duration
-	// peak is the backoff at peakAt.
-	peak       time.Duration
-	peakAt     monotonic.Time
-	broadcasts rate.Meter
+	// hasClosures selects the backoffRule. The scheduler sets it with each message.
+	hasClosures bool
+	// peak is the backoff at lateAt.
+	peak, halfLife time.Duration
+	// The last congestion had late rounds of samples from lateSince to lateAt. Both are 0 before the first.
+	lateSince, lateAt monotonic.Time
+	// isLate describes the last round. With few devices, a round takes seconds.
+	isLate bool
 }
 
 // getBackoff returns the time that is added to holds.
 func (c *congestionEstimator) getBackoff(now monotonic.Time) time.Duration {
-	decay := math.Exp2(-float64(now.Sub(c.peakAt)) / float64(backoffHalfLife))
+	if c.peak == 0 {
+		return 0
+	}
+	decay := math.Exp2(-float64(now.Sub(c.lateAt)) / float64(c.halfLife))
 	return time.Duration(float64(c.peak) * decay).Truncate(time.Millisecond)
-}
-
-// addMessage precedes the getBackoff of each new message.
-func (c *congestionEstimator) addMessage(now monotonic.Time, isBroadcast bool) {
-	if isBroadcast {
-		c.broadcasts.Add(now, 1)
-	}
-	if c.broadcasts.Get(now) >= saturatedBroadcastRate && c.getBackoff(now) < saturatedBackoff {
-		c.peak, c.peakAt = saturatedBackoff, now
-	}
 }
 
 func (c *congestionEstimator) addSample(now monotonic.Time, lateness time.Duration) {
@@ -97,8 +105,20 @@ func (c *congestionEstimator) addSample(now monotonic.Time, lateness time.Durati
 		return
 	}
 	slices.Sort(c.samples)
-	if backoff := min(backoffGain*c.samples[roundSampleCount/2], maxBackoff); backoff > c.getBackoff(now) {
-		c.peak, c.peakAt = backoff, now
+	rule := &normalRule
+	if c.hasClosures {
+		rule = &closureRule
 	}
+	backoff := min(rule.gain*(c.samples[roundSampleCount/2]-rule.tolerance), rule.maxBackoff)
 	c.samples = c.samples[:0]
+	wasLate := c.isLate
+	if c.isLate = backoff > 0; !c.isLate {
+		return
+	}
+	// Lateness that returns once the backoff has fallen is the same congestion.
+	if !wasLate && !isRecent(now, c.lateAt, activityTimeout+4*c.halfLife) {
+		c.lateSince = now
+	}
+	c.peak, c.lateAt = max(backoff, c.getBackoff(now)), now
+	c.halfLife = min(max(halfLifeGain*now.Sub(c.lateSince), rule.minHalfLife), rule.maxHalfLife)
 }

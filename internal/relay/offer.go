@@ -75,6 +75,9 @@ func (s *Session) Produce(now monotonic.Time, class link.Class) bool {
 			continue
 		}
 		if next, isReadable := s.server.loadEntry(progress.stream, progress.stream.refreshEntry(progress.next)); isReadable {
+			if next.exists() && next.isBacklog(now) {
+				s.server.scheduler.backlogAt = now
+			}
 			if !s.sendBatch(now, progress, next, class) {
 				s.sendNext(now, progress, next, class)
 			}

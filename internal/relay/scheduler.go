@@ -17,15 +17,17 @@ import (
 const (
 	// batchInterval is how long a message to a busy device waits for others to share its sync and receipt.
 	batchInterval = 60 * time.Millisecond
-	// Most of the cost of an offer is that of its burst. Above fullLoadOfferRate normal offers a second, the interval
-	// therefore grows in proportion up to maxBatchInterval, which keeps the relay's rate of bursts level.
+	// Most of the cost of an offer is that of its burst. While closures or backlogs need the same radio, processors and disks, the interval
+	// grows in proportion above fullLoadOfferRate normal offers a second, which keeps the relay's rate of bursts level.
 	fullLoadOfferRate = 3000
-	maxBatchInterval  = 3 * batchInterval
+	// maxBatchInterval bounds that growth beside closures, and maxCatchUpInterval beside a backlog.
+	maxBatchInterval   = 3 * batchInterval
+	maxCatchUpInterval = 7 * batchInterval
 	// A broadcast is spread over time, or all devices would wake and sync at once. wideSpread bounds the
 	// wait of any safety message. A normal message gets twice that beside closures, and otherwise narrowSpread.
 	wideSpread   = 130 * time.Millisecond
 	narrowSpread = wideSpread / 8
-	// activityTimeout is how long a device counts as busy, and a site as having closures.
+	// activityTimeout is how long a device counts as busy, and a site as having closures or backlogs.
 	activityTimeout = 2 * time.Second
 	// maxBurstTransmission bounds the time for which a burst occupies a device's link in front of a closure.
 	maxBurstTransmission = 30 * time.Millisecond
@@ -52,6 +54,8 @@ type scheduler struct {
 	congestion congestionEstimator
 	// closureAt and highFanoutClosureAt are the arrivals of the last safety message that required a device and of the last wide one, or 0.
 	closureAt, highFanoutClosureAt monotonic.Time
+	// backlogAt is when a device was last offered a message of its backlog, or 0.
+	backlogAt monotonic.Time
 	// waiting has the bursts with a deadline. None starts before nextStartAt.
 	waiting     []*burst
 	nextStartAt monotonic.Time
@@ -79,8 +83,8 @@ type holdRange struct {
 // This relay has targetCount of its targets, and requiredCount of the required ones.
 func (s *scheduler) planMessage(now monotonic.Time, record *feed.Record, targetCount, requiredCount int) (required, others holdRange) {
 	isBroadcast := record.Targets.Len() > maxGroupSize
-	s.congestion.addMessage(now, isBroadcast)
 	backoff := s.congestion.getBackoff(now)
+	s.congestion.hasClosures = s.hasClosures(now)
 	switch record.Header.Priority {
 	case message.Safety:
 		if !record.Required.IsEmpty() {
@@ -98,10 +102,13 @@ func (s *scheduler) planMessage(now monotonic.Time, record *feed.Record, targetC
 		return required, holdRange{spread: wideSpread, isSpreadWhenIdle: true, isUnrequiredSafety: true}
 	case message.Normal:
 		load := s.normalOffers.Add(now, float64(targetCount)) / fullLoadOfferRate
-		loadInterval := min(time.Duration(load*float64(batchInterval)), maxBatchInterval)
-		others = holdRange{hold: max(batchInterval+backoff, loadInterval), spread: narrowSpread, isSpreadWhenIdle: isBroadcast}
+		others = holdRange{hold: batchInterval + backoff, spread: narrowSpread, isSpreadWhenIdle: isBroadcast}
+		loadInterval := time.Duration(load * float64(batchInterval))
 		if s.hasClosures(now) {
-			others.spread = 2 * wideSpread
+			others.hold, others.spread = max(others.hold, min(loadInterval, maxBatchInterval)), 2*wideSpread
+		}
+		if isRecent(now, s.backlogAt, activityTimeout) {
+			others.hold = max(others.hold, min(loadInterval, maxCatchUpInterval))
 		}
 	case message.Bulk:
 		others.isImmediate = true

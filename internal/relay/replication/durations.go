@@ -45,11 +45,12 @@ const (
 const (
 	// urgentReportSpacing is the least time between two urgent reports on one feed. The first is not delayed.
 	urgentReportSpacing = time.Millisecond
-	// A gateway reports other receipts of its own site's feed within localReportInterval, but no sooner than localReportSpacing
-	// after the last ones, unless they join an urgent report. All the rest wait for mergeInterval.
-	localReportInterval = 10 * time.Millisecond
-	localReportSpacing  = 30 * time.Millisecond
-	mergeInterval       = 40 * time.Millisecond
+	// A gateway reports other receipts of its own site's feed within localReportInterval. For urgentActivityTimeout after an urgent report,
+	// they wait to join the next one until localReportSpacing after the last ones. All the rest wait for mergeInterval.
+	urgentActivityTimeout = time.Second
+	localReportInterval   = 10 * time.Millisecond
+	localReportSpacing    = 30 * time.Millisecond
+	mergeInterval         = 40 * time.Millisecond
 	// wanReportSpacing times the number of sites is the least interval over the WAN, so a ledger gets at most 1,000 such reports/s.
 	wanReportSpacing = time.Millisecond
 )

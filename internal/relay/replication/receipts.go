@@ -116,7 +116,10 @@ func (r *Replicator) scheduleReport(now monotonic.Time, replica *feedReplica, cl
 	if ordinary.batch.IsEmpty() {
 		// Aligned reports of several feeds share one wake-up, and one datagram for each upstream.
 		interval := monotonic.Time(r.getReportInterval(replica))
-		ordinary.dueAt = max(now-now%interval+interval, ordinary.reportedAt.Add(localReportSpacing))
+		ordinary.dueAt = now - now%interval + interval
+		if now < urgent.reportedAt.Add(urgentActivityTimeout) {
+			ordinary.dueAt = max(ordinary.dueAt, ordinary.reportedAt.Add(localReportSpacing))
+		}
 	}
 	return &ordinary.batch
 }
