@@ -15,3 +15,10 @@ and a receipt that had not reached the ledger is lost, so that peer ends as `exp
 **What remains.** On a copy, the application gets no gap notice for the messages that the foreign cursor covers. They stay `pending`. That is J13, and `TestCopyOfADirectoryWithoutAnOwnerGivesANotice` is its expected failure.
 
 Tests: `TestUnmarkedInboxConfirmsNothingThatAnotherNodeCommitted`, `TestAdoptedInboxClaimsOnlyTheMessagesThatItHolds`.
+
+## Failed attempt for J13: a notice at each adoption
+
+The prototype gave a subscriber a notice for all that an adopted directory had committed, and the expected failure passed. `TestOwnDirectoryWithoutAnIntactOwnerIsAdopted` failed: a node's own application got a notice for a message that it had handled.
+Every robot that is upgraded from 0.1.0 would get one for each sender, which is the bug [delivery-06](notices-of-lost-epochs.md). It was undone.
+
+No narrower rule exists. If the committed messages targeted both nodes, the copy equals the directory that this node would have written. The ledger lacks its receipts in both cases, if they were lost at its last stop.
