@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"net/netip"
 	"regexp"
 	"time"
 
@@ -8,14 +9,14 @@ import (
 	"github.com/kernwick/kernwick/internal/node/daemon"
 	"github.com/kernwick/kernwick/internal/node/engine"
 	"github.com/kernwick/kernwick/internal/transport/datagram"
-	"github.com/kernwick/kernwick/internal/transport/link"
+	"github.com/kernwick/kernwick/internal/transport/link/handshake"
 )
 
 // The CPU time of a turn, in multiples of Processor.DatagramCost.
 const (
 	// wakeupCost is for each turn, and inputCost for each call and each step of a disk job.
 	wakeupCost, inputCost = 1, 2
-	// handshakeCost is for each request or reply that a node sends.
+	// handshakeCost is for each reply that a node sends or reads. A request needs only one new key.
 	handshakeCost = 30
 	// discardsPerDatagram discarded datagrams take as long as one that is handled.
 	discardsPerDatagram = 8
@@ -87,15 +88,19 @@ func (c *SharedProcessor) runProcesses(tick time.Duration) {
 
 // readSocket moves the datagrams of one turn to arrivals, and sets the quota that they leave.
 func (p *process) readSocket() {
+	if p.backlog.RecordRead(time.Duration(p.getTime()), p.socket.Len()) {
+		p.discardBacklog(true)
+	}
 	readCount := min(p.socket.Len(), daemon.MaxDrainCount)
 	if readCount == p.socket.Len() {
 		p.backlog.RecordBatch(p.getTime, 0)
 	} else if p.backlog.RecordBatch(p.getTime, readCount) {
-		p.discardBacklog()
+		p.discardBacklog(false)
 		readCount = p.socket.Len()
 	}
 	for range readCount {
-		p.arrivals = append(p.arrivals, p.popDatagram())
+		read := p.popDatagram()
+		p.arrivals, p.unbilledCost = append(p.arrivals, read), p.unbilledCost+getHandshakeCost(read.data)
 	}
 	p.unbilledCost += readCount
 	p.engine.SetLeafQuota(daemon.ComputeLeafQuota(readCount))
@@ -107,15 +112,19 @@ func (p *process) popDatagram() *packet {
 	return read
 }
 
-func (p *process) discardBacklog() {
-	isRelay := p.engine.ListRelayAddresses()
+// discardBacklog leaves in the socket what a daemon.BacklogFilter keeps, or nothing if isObsolete.
+func (p *process) discardBacklog(isObsolete bool) {
+	filter := daemon.BacklogFilter{IsRelay: p.engine.ListRelayAddresses()}
 	p.unbilledCost += p.socket.Len() / discardsPerDatagram
-	for range p.socket.Len() {
-		if daemon.IsKeptFromBacklog(p.socket.Items()[0].getDatagram(), isRelay) {
-			p.socket.Push(p.socket.Pop())
-		} else {
-			p.popDatagram()
+	bySource := map[netip.AddrPort]*packet{}
+	for p.socket.Len() > 0 {
+		if read := p.popDatagram(); !isObsolete {
+			bySource[read.getDatagram().Address] = read
+			filter.AddDatagram(read.getDatagram())
 		}
+	}
+	for _, kept := range filter.Kept {
+		p.socket.Push(&packet{Transit: bySource[kept.Address].Transit, network: &p.node.sim.network, data: kept.Data})
 	}
 }
 
@@ -126,13 +135,18 @@ func (p *process) startTurn() {
 		p.overdueCount = 0 // A process with work does not spin.
 	}
 	for _, sent := range p.output.Datagrams {
-		if link.IsHandshake(sent.Data) {
-			cost += handshakeCost
-		}
+		cost += getHandshakeCost(sent.Data)
 	}
 	processor := p.node.processor
 	p.isBusy, p.remainingTime, p.unbilledCost, p.heldOutput = true, time.Duration(cost)*processor.DatagramCost, 0, p.output
 	processor.runQueue.Push(p)
+}
+
+func getHandshakeCost(data []byte) int {
+	if len(data) > 0 && data[0] == handshake.TypeReply {
+		return handshakeCost
+	}
+	return 0
 }
 
 func (p *process) finishTurn() {

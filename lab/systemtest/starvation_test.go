@@ -1,12 +1,9 @@
 package systemtest
 
 import (
-	"fmt"
-	"slices"
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -35,37 +32,35 @@ func TestBacklogArrivesWholeWithAndWithoutBatches(t *testing.T) {
 	}
 }
 
-// The ledger lacks its quorum, as on a machine that is full, so every relay is behind.
-func TestStarvedDeviceDoesNotSearchForAnotherRelay(t *testing.T) {
+// The ledger lacks its quorum, as in an overload, so every relay is behind.
+func TestDeviceWithLateRelaysRarelySearchesForAnother(t *testing.T) {
 	t.Parallel()
 	const roundCount, roundDuration = 25, 400 * time.Millisecond
-	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 8, robot: 12}"}})
-	f.Run(5 * time.Second)
-	var resumeVoters []func()
-	for _, voter := range f.scenario.Nodes[:3] {
-		resumeVoters = append(resumeVoters, f.injectFault(scenario.ActionPause, voter.Name))
-	}
-	countLinks := func(robots []string) (count uint64) {
+	countNewLinks := func(areRelaysLate bool) (count uint64) {
+		f := startFleet(t, fleetOptions{sites: []string{"{gateway: 8, robot: 12}"}})
+		f.Run(5 * time.Second)
+		gateways, robots := f.listNodes("s00-gateway"), f.listNodes("s00-robot")
+		resumeVoters := f.injectFault(scenario.ActionPause, gateways[:3]...)
+		for _, robot := range robots {
+			count -= f.GetCounters(robot).Link.OpenedLinks
+		}
+		for range roundCount {
+			if areRelaysLate {
+				f.Schedule(roundDuration*9/10, f.injectFault(scenario.ActionPause, gateways[3:]...))
+			}
+			f.Run(roundDuration)
+		}
 		for _, robot := range robots {
 			count += f.GetCounters(robot).Link.OpenedLinks
 		}
+		resumeVoters()
+		f.Run(2 * time.Second)
+		f.requireConfirmedWithin(2*time.Second, protocol.Publish{})
 		return count
 	}
-	starved, others := f.listNodes("s00-robot")[:6], f.listNodes("s00-robot")[6:]
-	starvedBefore, otherBefore := countLinks(starved), countLinks(others)
-	for range roundCount {
-		f.Schedule(roundDuration*9/10, f.injectFault(scenario.ActionPause, starved...))
-		f.Run(roundDuration)
+	if lateCount, otherCount := countNewLinks(true), countNewLinks(false); 3*lateCount >= 2*otherCount {
+		t.Errorf("the robots opened %d links with late relays and %d with prompt ones, expected less than two thirds of that", lateCount, otherCount)
 	}
-	starvedCount, otherCount := countLinks(starved)-starvedBefore, countLinks(others)-otherBefore
-	if 3*starvedCount >= 2*otherCount {
-		t.Errorf("the starved robots opened %d links and the others %d, expected less than two thirds of that", starvedCount, otherCount)
-	}
-	for _, resume := range resumeVoters {
-		resume()
-	}
-	f.Run(2 * time.Second)
-	f.requireConfirmedWithin(2*time.Second, protocol.Publish{})
 }
 
 // startStarvedFleet returns a fleet in which robot1 is starved, and has its two relays among nonVoters.
@@ -91,12 +86,8 @@ func TestStarvedDeviceLeavesRelaysThatAreCutOffFromTheLedger(t *testing.T) {
 	t.Parallel()
 	f, voters, nonVoters := startStarvedFleet(t)
 	f.cutPaths(voters, nonVoters)
-	id := f.publishMessage(protocol.Publish{})
-	var symptom error
-	if delay := f.waitUntil(2*time.Minute, "the robot has the message", func() bool { return len(f.ListHandoffs(robot1)) > 0 }); delay > 2*isolationLimit {
-		symptom = fmt.Errorf("%s reached the starved robot after %v", id, delay)
-	}
-	knownbug.ExpectFailure(t, "starved-1", symptom)
+	f.publishMessage(protocol.Publish{})
+	f.waitUntil(2*isolationLimit, "the robot has the message", func() bool { return len(f.ListHandoffs(robot1)) > 0 })
 }
 
 func TestStarvedDeviceMovesToItsStandbyWithinTheDelayOfAFault(t *testing.T) {
@@ -106,16 +97,9 @@ func TestStarvedDeviceMovesToItsStandbyWithinTheDelayOfAFault(t *testing.T) {
 	f.requireConfirmedWithin(isolationLimit, protocol.Publish{})
 }
 
-func TestStarvedDeviceWaitsForItsRelaysBeforeItDialsOthers(t *testing.T) {
+func TestStarvedDeviceFindsAThirdRelay(t *testing.T) {
 	t.Parallel()
-	f, voters, nonVoters := startStarvedFleet(t)
-	f.injectFault(scenario.ActionPause, slices.Concat(voters, nonVoters)...)
-	destinations := map[string]bool{}
-	f.SetFilter(func(_, to *scenario.Node, _ []byte) bool {
-		destinations[to.Name] = true
-		return true
-	})
-	if f.Run(2500 * time.Millisecond); len(destinations) != 2 {
-		t.Errorf("the robot has sent datagrams to %v, expected only its primary and its standby", destinations)
-	}
+	f, _, nonVoters := startStarvedFleet(t)
+	f.injectFault(scenario.ActionKill, nonVoters...)
+	f.requireConfirmedWithin(2*isolationLimit, protocol.Publish{To: "name=" + robot1})
 }

@@ -22,8 +22,8 @@ type choice struct {
 
 	returnTimer, idleTimer, rotationTimer monotonic.HoldTimer
 	rotationTimeout                       time.Duration
-	// isRotationSlow applies starvedRotationTimeout.
-	isRotationSlow bool
+	// overloadBackoff is that of health.LocalLag.
+	overloadBackoff time.Duration
 }
 
 // findDialed returns the best-ranked dialed candidate that matches, or nil.
@@ -41,10 +41,7 @@ func (c *choice) choosePrimary(now monotonic.Time, timeoutExtension time.Duratio
 	if fresh != nil {
 		c.rotationTimeout = minRotationTimeout
 	}
-	rotationTimeout := c.rotationTimeout + timeoutExtension
-	if c.isRotationSlow {
-		rotationTimeout = max(rotationTimeout, starvedRotationTimeout)
-	}
+	rotationTimeout := c.rotationTimeout + timeoutExtension + dialBackoffGain*c.overloadBackoff
 	shouldRotate := c.rotationTimer.Update(now, fresh == nil && standby != nil, rotationTimeout)
 	shouldReturn := c.updateReturnTimer(now, fresh)
 	if c.isAwaitingBestRelay(now) {

@@ -94,9 +94,6 @@ func (s *Selector) updateDialed(now monotonic.Time) monotonic.Time {
 }
 
 func (s *Selector) getDialGrace(now monotonic.Time) time.Duration {
-	if s.isStarved(now) {
-		return starvedDialGrace
-	}
 	return dialGrace + s.config.Pool.LocalLag().GetTimeoutExtension(now)
 }
 

@@ -16,8 +16,6 @@ const (
 	minRotationTimeout     = time.Second
 	initialRotationTimeout = 5 * time.Second
 	maxRotationTimeout     = 30 * time.Second
-	// starvedRotationTimeout is the minimum on a starved device. Each rotation costs a handshake and an Attach.
-	starvedRotationTimeout = initialRotationTimeout
 )
 
 // For demotion.go.
@@ -28,8 +26,7 @@ const (
 // For dialing.go.
 const (
 	// dialGrace is how long a dial may take before further relays are dialed in parallel.
-	dialGrace        = 150 * time.Millisecond
-	starvedDialGrace = 2 * time.Second
+	dialGrace = 150 * time.Millisecond
 	// maxParallelDials bounds the unanswered dials. At the bound, dials older than
 	// dialTimeout are suspended for dialCoolDown to make room for other relays.
 	maxParallelDials = 6

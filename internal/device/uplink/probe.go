@@ -10,8 +10,8 @@ import (
 const (
 	// A probe's handshake may take dialGrace and probeRoundTripCount of the primary's round trips.
 	probeRoundTripCount = 3
-	// probeBackoffGain is the least time between two probes, as a multiple of that between two polls of a search.
-	probeBackoffGain = 8
+	// dialBackoffGain is the least time before a probe or a rotation, as a multiple of choice.overloadBackoff.
+	dialBackoffGain = 8
 )
 
 // prober looks for a current relay while the primary and the standby answer but are behind the ledger. It dials
@@ -28,7 +28,7 @@ func (s *Selector) updateProbe(now monotonic.Time, timeoutExtension time.Duratio
 	isBehind := s.primary != nil && s.primary.isResponsive && s.primary.monitor.isBehind()
 	// After a start, the whole site may be starting, and its relays have no handshakes to spare. Such a relay was never current.
 	isSiteStarting := isBehind && s.rotationTimeout == initialRotationTimeout && s.primary.monitor.age >= wire.UnknownAge
-	if !s.probeTimer.Update(now, isBehind && !isSiteStarting && !s.isStarved(now), staleHold+timeoutExtension) {
+	if !s.probeTimer.Update(now, isBehind && !isSiteStarting, staleHold+timeoutExtension) {
 		s.probed, s.probeStartedAt = nil, now
 		if s.primary != nil && s.primary.isFresh(now) {
 			for _, other := range s.candidates {
@@ -57,7 +57,7 @@ func (s *Selector) updateProbe(now monotonic.Time, timeoutExtension time.Duratio
 	}
 	s.probed = nil
 	// Relays that answer slowly may be behind because they are overloaded.
-	if now.Sub(s.probeStartedAt) >= probeBackoffGain*s.computeSearchBackoff(now) {
+	if now.Sub(s.probeStartedAt) >= dialBackoffGain*s.overloadBackoff {
 		s.probed, s.probeStartedAt = s.selectProbe(now), now
 	}
 }

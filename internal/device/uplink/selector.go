@@ -111,7 +111,7 @@ func (s *Selector) Advance(now monotonic.Time) monotonic.Time {
 	}
 	s.refreshLinks()
 	timeoutExtension := s.config.Pool.LocalLag().GetTimeoutExtension(now)
-	s.isRotationSlow = s.isStarved(now)
+	s.overloadBackoff = s.config.Pool.LocalLag().GetOverloadBackoff(now)
 	s.demoteLossyRelays(now)
 	s.setPrimary(now, s.choosePrimary(now, timeoutExtension))
 	s.sortCandidates(now)
@@ -131,12 +131,6 @@ func (s *Selector) refreshLinks() {
 	for _, dialed := range s.dialed {
 		dialed.observeLink(s.config.Pool.Find(dialed.relay.Name))
 	}
-}
-
-// isStarved reports whether this is a device that keeps waiting for its processor. It then neither searches nor probes, and dials slowly.
-// On a machine that it shares with its relays, that work would keep them from answering (journal/bugs/full-machine.md).
-func (s *Selector) isStarved(now monotonic.Time) bool {
-	return s.config.AcceptsAlerts && s.config.Pool.LocalLag().IsStarved(now)
 }
 
 // hasAlert reports whether a standby has reported a suspect gateway since the primary's last poll.
@@ -162,7 +156,7 @@ func (s *Selector) setPrimary(now monotonic.Time, next *candidate) {
 
 // sendPolls polls every relay that is due within a quarter of an interval, so that polls share wake-ups.
 func (s *Selector) sendPolls(now monotonic.Time) {
-	isSearching, hasAlert := s.isSearching(now) && !s.isStarved(now), s.hasAlert()
+	isSearching, hasAlert := s.isSearching(now), s.hasAlert()
 	for _, dialed := range s.dialed {
 		if dialed.link == nil {
 			continue

@@ -59,6 +59,12 @@ const (
 	fetchTimeout = time.Second
 )
 
+// For election.go.
+const (
+	// newLeaderPeriod outlasts the work that a change of leader causes in an overloaded site.
+	newLeaderPeriod = 10 * time.Second
+)
+
 // For holdings.go.
 const (
 	// reportLifetime bounds the time for which a run that has ended still counts as complete.

@@ -10,6 +10,8 @@ import (
 const (
 	// The election timeout doubles after every second term without a leader, maxTimeoutDoublings times.
 	maxTimeoutDoublings = 2
+	// maxExtensionDoublings bounds election.extensionDoublings.
+	maxExtensionDoublings = 2
 	// betterLogStaggerDivisor shortens the stagger of the voters whose log is better than a candidate's, and keeps their order.
 	betterLogStaggerDivisor = 8
 	// clockDriftDivisor lets the clock offset to the leader grow by this fraction of the elapsed time.
@@ -23,7 +25,10 @@ type election struct {
 	stagger time.Duration
 	// timeoutExtension is set by Group.SetTimeoutExtension.
 	timeoutExtension time.Duration
-	penalty          penalty
+	// extensionDoublings counts the leaders that have followed each other within newLeaderPeriod. The last was first heard at leaderChangedAt.
+	extensionDoublings int
+	leaderChangedAt    monotonic.Time
+	penalty            penalty
 	campaignState
 
 	// leaderName led in leaderTerm. leaderHeardAt estimates when it sent its latest message.
@@ -69,6 +74,22 @@ func (e *election) restartTimer(now monotonic.Time, stagger time.Duration) {
 	}
 }
 
+// getTimeoutExtension is larger for a new leader, which gets all pending calls and claims at once.
+// Where CPU time is short, each successor would otherwise be replaced during that same work.
+func (e *election) getTimeoutExtension(now monotonic.Time) time.Duration {
+	if !isRecent(now, e.leaderChangedAt, newLeaderPeriod) {
+		return e.timeoutExtension
+	}
+	return e.timeoutExtension << e.extensionDoublings
+}
+
+func (e *election) recordLeaderChange(now monotonic.Time) {
+	if !isRecent(now, e.leaderChangedAt, newLeaderPeriod) {
+		e.extensionDoublings = 0
+	}
+	e.leaderChangedAt, e.extensionDoublings = now, min(e.extensionDoublings+1, maxExtensionDoublings)
+}
+
 func (e *election) recordOwnLeadership(self string) {
 	e.leaderName, e.campaignState = self, campaignState{}
 }
@@ -77,6 +98,7 @@ func (e *election) forgetLeader() { e.leaderHeardAt, e.campaignState = 0, campai
 
 // followLeader is called with the first message of a term's leader.
 func (e *election) followLeader(now monotonic.Time, name string, term uint64, sentAt monotonic.Time) {
+	e.recordLeaderChange(now)
 	e.leaderName, e.leaderTerm, e.clockOffset, e.campaignState = name, term, now.Sub(sentAt), campaignState{}
 }
 
@@ -92,13 +114,15 @@ func (e *election) observeLeader(now, sentAt monotonic.Time) bool {
 	if queueingDelay >= health.LeaderLease {
 		return false
 	}
-	e.deadline, e.campaignState = e.leaderHeardAt.Add(health.ElectionTimeout+e.getStagger(now)+e.timeoutExtension), campaignState{}
+	e.deadline, e.campaignState = e.leaderHeardAt.Add(health.ElectionTimeout+e.getStagger(now)+e.getTimeoutExtension(now)), campaignState{}
 	return true
 }
 
 func (e *election) handleUnreachable(now monotonic.Time, name string) {
 	if name == e.leaderName && e.campaignState == (campaignState{}) {
-		e.leaderHeardAt, e.deadline = min(e.leaderHeardAt, now.Add(-health.LeaderLease)), min(e.deadline, now.Add(e.getStagger(now)))
+		// The link has already waited for timeoutExtension.
+		delay := e.getStagger(now) + e.getTimeoutExtension(now) - e.timeoutExtension
+		e.leaderHeardAt, e.deadline = min(e.leaderHeardAt, now.Add(-health.LeaderLease)), min(e.deadline, now.Add(delay))
 	}
 }
 

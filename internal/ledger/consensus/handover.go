@@ -86,7 +86,7 @@ func (h *handover) handleDeposition(now monotonic.Time) {
 // reviewLeadership starts or ends a transfer of leadership, and returns false if this node must step down.
 // waitingTime is the age of the oldest unapplied entry.
 func (h *handover) reviewLeadership(now monotonic.Time, waitingTime time.Duration) bool {
-	isSlow := h.finishInterval(waitingTime, h.campaigner.election.timeoutExtension)
+	isSlow := h.finishInterval(waitingTime, h.campaigner.election.getTimeoutExtension(now))
 	if h.areMostDisksStalled(now) {
 		isSlow, h.slowTickCount = false, 0
 	}
@@ -190,6 +190,6 @@ func (h *handover) resignLeadership(now monotonic.Time, reason string) {
 }
 
 func (h *handover) hasQuorum(now monotonic.Time) bool {
-	return h.followers.countSpareVoters(now, health.MaxSilenceTimeout+h.campaigner.election.timeoutExtension) >= 0 ||
+	return h.followers.countSpareVoters(now, health.MaxSilenceTimeout+h.campaigner.election.getTimeoutExtension(now)) >= 0 ||
 		isRecent(now, h.electedAt, health.MaxSilenceTimeout)
 }

@@ -14,6 +14,7 @@ func (g *Group) beginLeadership(now monotonic.Time) {
 	lastIndex := g.storage.getLast().index
 	g.heartbeatAt = now
 	g.handover.beginTerm(now)
+	g.campaigner.election.recordLeaderChange(now)
 	g.followers.beginTerm(lastIndex)
 	g.holdings.beginTerm(lastIndex)
 	g.reconfigurer.beginTerm(lastIndex)

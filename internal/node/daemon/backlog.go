@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/transport/credit"
 	"github.com/kernwick/kernwick/internal/transport/datagram"
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
@@ -24,6 +25,7 @@ type BacklogTimer struct {
 	startedAt monotonic.Time
 	// datagramCount sums those batches.
 	datagramCount int
+	readAt        time.Duration
 	warningTimer  monotonic.PeriodicTimer
 }
 
@@ -42,34 +44,63 @@ func (b *BacklogTimer) RecordBatch(readTime func() monotonic.Time, datagramCount
 	return false
 }
 
-// IsKeptFromBacklog selects the datagrams of relays, on which the ledger depends, and the handshakes, which have their own limit.
-// Leaves send their data again.
-func IsKeptFromBacklog(received datagram.Datagram, isRelay map[netip.AddrPort]bool) bool {
-	return isRelay[received.Address] || link.IsHandshake(received.Data)
+// RecordRead reports whether the whole queue is obsolete, because the receiver has stalled since its last read.
+// The leases of all links have then lapsed, and a reply to most handshake requests would be too late. now has any fixed origin.
+func (b *BacklogTimer) RecordRead(now time.Duration, datagramCount int) (isObsolete bool) {
+	isObsolete = datagramCount >= drainThreshold && b.readAt != 0 && now-b.readAt >= credit.Lease
+	b.readAt = now
+	return isObsolete
 }
 
-// discardBacklog empties the socket. Of batch and the rest, it returns the datagrams that IsKeptFromBacklog selects.
-func discardBacklog(transport Transport, batch []datagram.Datagram, isRelay map[netip.AddrPort]bool) (kept []datagram.Datagram, err error) {
-	for batchCount := 1; ; batchCount++ {
+// BacklogFilter selects what remains of a standing queue: the datagrams of relays, on which the ledger depends, and the newest
+// packet of each leaf, whose acknowledgement keeps its link. Leaves send their data and their handshake requests again.
+type BacklogFilter struct {
+	// IsRelay is the result of link.Endpoint.ListRelayAddresses.
+	IsRelay map[netip.AddrPort]bool
+	Kept    []datagram.Datagram
+	// indexes has the index in Kept of each leaf's packet.
+	indexes map[netip.AddrPort]int
+}
+
+// AddDatagram takes the next datagram of the queue, and does not retain its data.
+func (f *BacklogFilter) AddDatagram(received datagram.Datagram) {
+	if !f.IsRelay[received.Address] {
+		if link.IsHandshake(received.Data) {
+			return
+		}
+		if index, isKnown := f.indexes[received.Address]; isKnown {
+			f.Kept[index].Data = append(f.Kept[index].Data[:0], received.Data...)
+			return
+		}
+		if f.indexes == nil {
+			f.indexes = map[netip.AddrPort]int{}
+		}
+		f.indexes[received.Address] = len(f.Kept)
+	}
+	received.Data = bytes.Clone(received.Data)
+	f.Kept = append(f.Kept, received)
+}
+
+// discardBacklog empties the socket, and passes batch and the rest to handle.
+func discardBacklog(transport Transport, batch []datagram.Datagram, handle func(datagram.Datagram)) (err error) {
+	for batchCount := 1; err == nil; batchCount++ {
 		for _, received := range batch {
-			if IsKeptFromBacklog(received, isRelay) {
-				received.Data = bytes.Clone(received.Data)
-				kept = append(kept, received)
-			}
+			handle(received)
 		}
 		if len(batch) < drainThreshold || batchCount == maxDiscardBatchCount {
-			return kept, nil
+			return nil
 		}
 		batch, err = transport.Receive(pastDeadline)
-		if err != nil {
-			return nil, err
-		}
 	}
+	return err
 }
 
-// receiveDatagrams is Transport.Receive, except that it discards a standing queue.
+// receiveDatagrams is Transport.Receive, except that it discards an obsolete queue, and most of a standing one.
 func (d *Daemon) receiveDatagrams(deadline time.Time, backlog *BacklogTimer) ([]datagram.Datagram, error) {
 	batch, err := d.transport.Receive(deadline)
+	if err == nil && backlog.RecordRead(time.Since(runtimeOrigin), len(batch)) {
+		return nil, discardBacklog(d.transport, batch, func(datagram.Datagram) {})
+	}
 	if err != nil || !backlog.RecordBatch(readClock, len(batch)) {
 		return batch, err
 	}
@@ -77,7 +108,8 @@ func (d *Daemon) receiveDatagrams(deadline time.Time, backlog *BacklogTimer) ([]
 		d.logger.Warn("datagrams arrive faster than this node handles them; dropping those of devices")
 	}
 	d.mutex.Lock()
-	isRelay := d.engine.ListRelayAddresses()
+	filter := BacklogFilter{IsRelay: d.engine.ListRelayAddresses()}
 	d.mutex.Unlock()
-	return discardBacklog(d.transport, batch, isRelay)
+	err = discardBacklog(d.transport, batch, filter.AddDatagram)
+	return filter.Kept, err
 }

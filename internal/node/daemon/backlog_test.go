@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/transport/credit"
 	"github.com/kernwick/kernwick/internal/transport/datagram"
 	"github.com/kernwick/kernwick/internal/transport/link/handshake"
 )
@@ -52,23 +53,34 @@ func (q *queuedTransport) Receive(time.Time) ([]datagram.Datagram, error) {
 	q.batchCount--
 	q.buffer = [2]byte{handshake.TypePacket, byte(q.batchCount)}
 	batch := slices.Repeat([]datagram.Datagram{{Address: netip.MustParseAddrPort("192.0.2.2:7400"), Data: q.buffer[:]}}, drainThreshold)
-	batch[3].Address, batch[5].Data = queuedRelayAddress, []byte{handshake.TypeRequest}
+	batch[3].Address, batch[drainThreshold-1].Data = queuedRelayAddress, []byte{handshake.TypeRequest}
 	return batch, nil
 }
 
-func TestDiscardKeepsRelaysAndHandshakes(t *testing.T) {
+func TestDiscardKeepsRelaysAndTheNewestPacketOfEachLeaf(t *testing.T) {
 	for batchCount, expectedCount := range map[int]int{3: 3, 2 * maxDiscardBatchCount: maxDiscardBatchCount} {
-		transport := &queuedTransport{batchCount: batchCount}
+		transport, filter := &queuedTransport{batchCount: batchCount}, BacklogFilter{IsRelay: map[netip.AddrPort]bool{queuedRelayAddress: true}}
 		first, _ := transport.Receive(time.Time{})
-		kept, err := discardBacklog(transport, first, map[netip.AddrPort]bool{queuedRelayAddress: true})
-		if err != nil || len(kept) != 2*expectedCount {
-			t.Fatalf("kept %d datagrams of %d batches with error %v, expected %d", len(kept), batchCount, err, 2*expectedCount)
+		if err := discardBacklog(transport, first, filter.AddDatagram); err != nil || len(filter.Kept) != 1+expectedCount {
+			t.Fatalf("kept %d datagrams of %d batches with error %v, expected %d", len(filter.Kept), batchCount, err, 1+expectedCount)
 		}
-		for index := range expectedCount {
-			packet, request := kept[2*index], kept[2*index+1]
-			if packet.Address != queuedRelayAddress || packet.Data[1] != byte(batchCount-1-index) || request.Data[0] != handshake.TypeRequest {
-				t.Fatalf("batch %d left %v and %v, expected the relay's packet and the handshake", index, packet, request)
+		if actual, expected := filter.Kept[0].Data, []byte{handshake.TypePacket, byte(batchCount - expectedCount)}; !slices.Equal(actual, expected) {
+			t.Errorf("the leaf's datagram is %v, expected %v", actual, expected)
+		}
+		for index, packet := range filter.Kept[1:] {
+			if packet.Address != queuedRelayAddress || packet.Data[1] != byte(batchCount-1-index) {
+				t.Fatalf("batch %d left %v, expected the relay's packet", index, packet)
 			}
+		}
+	}
+}
+
+func TestReceiverDiscardsItsQueueAfterAStallOfOneLease(t *testing.T) {
+	for stallTime, expectedCount := range map[time.Duration]int{-time.Hour: drainThreshold, credit.Lease: 0} {
+		transport := &queuedTransport{batchCount: 3}
+		batch, err := (&Daemon{transport: transport}).receiveDatagrams(time.Time{}, &BacklogTimer{readAt: time.Since(runtimeOrigin) - stallTime})
+		if err != nil || len(batch) != expectedCount || (transport.batchCount == 0) != (expectedCount == 0) {
+			t.Errorf("a stall of %v left %d datagrams and %d batches with error %v, expected %d datagrams", stallTime, len(batch), transport.batchCount, err, expectedCount)
 		}
 	}
 }

@@ -8,7 +8,7 @@ const (
 	// minUrgentCount keeps closures going while the socket is never empty.
 	minUrgentCount = 64
 	// A handshake takes as long as about 30 datagrams.
-	minHandshakeCount, maxHandshakeCount = 2, 32
+	minHandshakeCount, maxHandshakeCount = 2, 8
 )
 
 // ComputeLeafQuota returns the quota that follows a turn with receivedCount datagrams. See journal/bugs/k18-collapse-under-overload.md.

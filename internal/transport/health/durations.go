@@ -70,8 +70,6 @@ const (
 	StallLateness = 100 * time.Millisecond
 	// lagPeriod is the least time for which a late wake-up counts, and half of the longest.
 	lagPeriod = time.Second
-	// A node is starved for starvationMemory after its score has reached starvedLateness, or after a second pause within that time.
-	// A node that waits for the processor wakes up rarely, so its score alone would fall while the machine is still full.
-	starvedLateness  = 2 * StallLateness
-	starvationMemory = 3 * lagPeriod
+	// peerDelayLifetime spans several polls of an idle device, since an overloaded relay answers some of them promptly.
+	peerDelayLifetime = 5 * IdlePollInterval
 )

@@ -44,9 +44,8 @@ func TestTimeoutExtensionFollowsRecentLateness(t *testing.T) {
 	}{
 		"idle processor":       {time.Millisecond, 1000, 0, 0},
 		"one long pause":       {time.Minute, 1, 0, StallLateness},
-		"repeated pauses":      {2 * lagPeriod, 2, 0, MaxTimeoutExtension},
-		"rare pauses":          {starvationMemory, 5, lagPeriod, StallLateness},
-		"long pauses in a row": {starvationMemory, 2, 0, MaxTimeoutExtension},
+		"repeated pauses":      {lagPeriod / 2, 2, 0, 2 * StallLateness},
+		"rare pauses":          {3 * lagPeriod, 5, lagPeriod, StallLateness},
 		"three late wake-ups":  {20 * time.Millisecond, 3, 0, 60 * time.Millisecond},
 		"overloaded processor": {50 * time.Millisecond, 1000, 0, MaxTimeoutExtension},
 	}
@@ -61,15 +60,8 @@ func TestTimeoutExtensionFollowsRecentLateness(t *testing.T) {
 		if actual := lag.GetTimeoutExtension(now); actual != test.expected {
 			t.Errorf("%s: the extension is %v, expected %v", name, actual, test.expected)
 		}
-		recoveryTime := lagPeriod
-		if test.expected == MaxTimeoutExtension {
-			recoveryTime = starvationMemory
-		}
-		if lag.IsStarved(now.Add(recoveryTime-1)) != (test.expected == MaxTimeoutExtension) {
-			t.Errorf("%s: IsStarved is wrong just before %v without lateness", name, recoveryTime)
-		}
-		if actual := lag.GetTimeoutExtension(now.Add(recoveryTime)); actual != 0 {
-			t.Errorf("%s: the extension is %v after %v without lateness, expected 0", name, actual, recoveryTime)
+		if actual := lag.GetTimeoutExtension(now.Add(lagPeriod)); actual != 0 {
+			t.Errorf("%s: the extension is %v after %v without lateness, expected 0", name, actual, lagPeriod)
 		}
 	}
 }

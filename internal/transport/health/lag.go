@@ -6,14 +6,33 @@ import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 )
 
-// LocalLag scores how late this node runs. A node that lacks CPU time sees every peer as slow, and each election,
-// handshake or failover would add to its load, so its failure detectors wait longer. The zero value is ready to use.
+// peerDelayGain makes a timeout outlast the peaks of the delay that a few samples have shown.
+const peerDelayGain = 4
+
+// LocalLag scores how late this node runs, and how late the relays of its site answer. Where CPU time is short every peer
+// seems slow, and each election, handshake or failover would add to the load, so the failure detectors wait longer.
+// The zero value is ready to use.
 type LocalLag struct {
 	// currentSum and previousSum are the lateness in two consecutive periods.
 	currentSum, previousSum time.Duration
 	periodEndsAt            monotonic.Time
 	laggingUntil, resumedAt monotonic.Time
-	starvedUntil            monotonic.Time
+	// latest is the last late answer, which came from latestPeer. shared is a delay that the answers of two peers had.
+	latest, shared delaySample
+	latestPeer     string
+}
+
+type delaySample struct {
+	delay      time.Duration
+	recordedAt monotonic.Time
+}
+
+// getDelay returns 0 for a sample that is older than lifetime.
+func (s delaySample) getDelay(now monotonic.Time, lifetime time.Duration) time.Duration {
+	if now.Sub(s.recordedAt) >= lifetime {
+		return 0
+	}
+	return s.delay
 }
 
 // RecordLateness notes that the node runs lateness after its deadline.
@@ -22,10 +41,6 @@ func (l *LocalLag) RecordLateness(now monotonic.Time, lateness time.Duration) {
 	if lateness < minLateness || l.laggingUntil == now.Add(lagPeriod) {
 		return
 	}
-	// A wait for the processor may itself outlast starvationMemory, so a pause of any length counts if the node ran only briefly before it.
-	runningTime := now.Add(-lateness).Sub(l.resumedAt)
-	isRepeatedPause := lateness > StallLateness && l.resumedAt != 0 && runningTime >= 0 &&
-		(now.Sub(l.resumedAt) < starvationMemory || runningTime < lagPeriod)
 	if lateness > StallLateness {
 		l.resumedAt = now
 	}
@@ -34,13 +49,24 @@ func (l *LocalLag) RecordLateness(now monotonic.Time, lateness time.Duration) {
 	}
 	l.currentSum += min(lateness, StallLateness)
 	l.laggingUntil = now.Add(lagPeriod)
-	if isRepeatedPause || l.sumLateness(now) > starvedLateness {
-		l.starvedUntil = now.Add(starvationMemory)
-	}
 }
 
-// IsStarved reports whether the node keeps waiting for its processor. Its peers often share that, and then only seem to have failed.
-func (l *LocalLag) IsStarved(now monotonic.Time) bool { return now < l.starvedUntil }
+// RecordPeerDelay notes by how much a round trip to the relay peer has exceeded the base.
+func (l *LocalLag) RecordPeerDelay(now monotonic.Time, peer string, delay time.Duration) {
+	if delay < SuspicionDelay {
+		return
+	}
+	if shared := min(delay, l.latest.getDelay(now, peerDelayLifetime)); peer != l.latestPeer && shared > l.shared.getDelay(now, peerDelayLifetime/2) {
+		l.shared = delaySample{shared, now}
+	}
+	l.latest, l.latestPeer = delaySample{delay, now}, peer
+}
+
+// GetOverloadBackoff is positive after late answers of two relays, which suggest that no other would be faster.
+// Silence does not count, so relays that have failed are replaced as quickly as ever.
+func (l *LocalLag) GetOverloadBackoff(now monotonic.Time) time.Duration {
+	return min(peerDelayGain*l.shared.getDelay(now, peerDelayLifetime), MaxTimeoutExtension)
+}
 
 func (l *LocalLag) sumLateness(now monotonic.Time) time.Duration {
 	switch {
@@ -55,12 +81,9 @@ func (l *LocalLag) sumLateness(now monotonic.Time) time.Duration {
 // IsLagging reports a late wake-up within lagPeriod. The node's round-trip times then include its own delay.
 func (l *LocalLag) IsLagging(now monotonic.Time) bool { return now < l.laggingUntil }
 
-// GetTimeoutExtension returns the time to add to each timeout that replaces a peer: the recent lateness, summed.
+// GetTimeoutExtension returns the time to add to each timeout that replaces a peer: the sum of the recent lateness, or the overload backoff.
 func (l *LocalLag) GetTimeoutExtension(now monotonic.Time) time.Duration {
-	if l.IsStarved(now) {
-		return MaxTimeoutExtension
-	}
-	return min(l.sumLateness(now), MaxTimeoutExtension)
+	return max(min(l.sumLateness(now), MaxTimeoutExtension), l.GetOverloadBackoff(now))
 }
 
 // ResumedAt returns when the node last ran more than StallLateness late, or 0.

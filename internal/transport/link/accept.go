@@ -84,13 +84,14 @@ func (e *Endpoint) handleRequest(now monotonic.Time, source path, data []byte) {
 		e.countDrop(DropRejected)
 		return
 	}
-	if isLeaf && e.quota.HandshakeCount <= 0 || e.handshakeTokens.Level(now) < requiredLevel ||
+	if isLeaf && !e.mayAnswerLeaf(now) || e.handshakeTokens.Level(now) < requiredLevel ||
 		!e.answered.add(now, initiator{peerName, source.address}) {
 		e.countDrop(DropOverloaded)
 		return
 	}
 	if isLeaf {
 		e.quota.HandshakeCount--
+		e.quota.hasAnsweredLeaf = true
 	}
 	e.handshakeTokens.Take(now, 1)
 	previous := e.peers[peerName]
@@ -105,6 +106,12 @@ func (e *Endpoint) handleRequest(now monotonic.Time, source path, data []byte) {
 	if err == nil && hasUnusedReply {
 		e.repeatLostReply(now, source, &request.Peer.Certificate, reply)
 	}
+}
+
+// mayAnswerLeaf gives a relay that runs late one handshake in each turn. Longer turns would make its
+// other leaves dial too, and a leaf that needs the link repeats its request.
+func (e *Endpoint) mayAnswerLeaf(now monotonic.Time) bool {
+	return e.quota.HandshakeCount > 0 && (!e.quota.hasAnsweredLeaf || !e.lag.IsLagging(now))
 }
 
 // UnverifiedPeerObserver is an optional part of a Handler.

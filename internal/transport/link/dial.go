@@ -102,16 +102,13 @@ func (p *peer) sendRequest(now monotonic.Time) {
 		e.timers.setDeadline(&d.timer, now.Add(CreditPollInterval))
 		return
 	}
-	if !p.waitForStarvedTurn(now) || !p.waitForOutageTurn(now) || !p.takeRequestToken(now) {
+	if !p.waitForOutageTurn(now) || !p.takeRequestToken(now) {
 		return
 	}
 	if d.isFirstRequest() {
 		d.firstRequestAt = now
 	}
 	p.scheduleRequest(now)
-	if p.needsStarvedAttempt(now) {
-		e.recordStarvedAttempt(now)
-	}
 	if !d.canRepeatRequest(now) {
 		p.discardAttempt()
 		id := e.allocateID()

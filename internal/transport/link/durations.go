@@ -97,6 +97,8 @@ const (
 	// leaseMargin is the remaining lease at which an idle link probes. It outlasts an outage of 400 ms.
 	leaseMargin      = 750 * time.Millisecond
 	maxProbeInterval = 200 * time.Millisecond
+	// maxOverloadProbeInterval leaves room for four probes in a lease.
+	maxOverloadProbeInterval = 2 * maxProbeInterval
 )
 
 // For path.go.
@@ -147,17 +149,6 @@ const (
 	minSlowSampleCount = 4
 	// The limit shrinks by a quarter with each sample above slowPathTargetDelay, and grows by half with each other one.
 	slowPathTargetDelay = 25 * time.Millisecond
-)
-
-// For starvation.go.
-const (
-	// starvedAttemptInterval is the mean time between two handshake attempts of a starved leaf. It exceeds
-	// replyTimeout, because a new attempt invalidates the reply that the relay may already have computed.
-	starvedAttemptInterval = replyTimeout * 3 / 2
-	// starvationCheckInterval is the period at which a postponed attempt checks whether the leaf is still starved.
-	starvationCheckInterval = starvedAttemptInterval / 4
-	// starvedProbeInterval separates the probes after the first on a link with a leaf. A lease still has room for four.
-	starvedProbeInterval = 2 * maxProbeInterval
 )
 
 // For suspicion.go.

@@ -60,8 +60,6 @@ type Endpoint struct {
 	replaced    replacedLinks
 	egress      credit.Bucket
 	bulk        bulkLimits
-	// starvedAttemptAt is the earliest time of the next handshake attempt while this leaf is starved.
-	starvedAttemptAt monotonic.Time
 	// dialError is the last failure of a handshake that this node started, until one succeeds.
 	dialError error
 	// certificateCheckAt and expiryLogAt are the earliest times of the next check and of the next warning.

@@ -110,8 +110,9 @@ func (l *liveness) getProbeDeadline() monotonic.Time {
 	if l.probeCount >= steadyProbeCount && (l.isSilent || !l.connection.JoinsLocalGateways()) {
 		interval = max(interval, min(interval<<min(l.probeCount-steadyProbeCount+1, 8), maxProbeInterval))
 	}
-	if l.probeCount > 0 && l.connection.hasLeaf() && l.lag.IsStarved(l.lastElicitingAt) {
-		interval = max(interval, starvedProbeInterval)
+	// In an overload the answer is late and not lost, and each repetition takes CPU time from the relay.
+	if l.probeCount > 0 && l.connection.hasLeaf() {
+		interval = max(interval, min(l.lag.GetOverloadBackoff(l.lastElicitingAt), maxOverloadProbeInterval))
 	}
 	// The probes that still fit the window must last for most of the lease.
 	remainingLease := l.leaseExpiresAt.Sub(l.lastElicitingAt)

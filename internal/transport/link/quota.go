@@ -37,6 +37,8 @@ type quotaState struct {
 	// saturatedAt is the time of the first of the consecutive flushes that have postponed normal messages, plus the pauses since, or 0.
 	// postponedAt is the time of the last.
 	saturatedAt, postponedAt monotonic.Time
+	// hasAnsweredLeaf means that a leaf's handshake was computed since the last flush.
+	hasAnsweredLeaf bool
 }
 
 // SetLeafQuota replaces the remaining quota, which one link's burst may exceed. While data waits for the
@@ -66,6 +68,7 @@ func (e *Endpoint) getReadyQueue(class Class) *queue.Queue[*Link] {
 
 // finishFlush reports whether a link waits for the next quota. isComplete is false if the flush has ended at one of its own limits.
 func (q *quotaState) finishFlush(now monotonic.Time, isComplete bool) (needsQuota bool) {
+	q.hasAnsweredLeaf = false
 	isWaiting := func(class Class) bool { return q.postponed[class].Len() > 0 && *q.getDatagramCount(class) <= 0 }
 	hasBacklog := q.saturatedAt != 0 && q.postponedAt.Sub(q.saturatedAt) >= minBacklogSaturation
 	switch {

@@ -26,6 +26,7 @@ func (e *Endpoint) LocalCongestion() *health.LocalCongestion { return &e.congest
 
 func (l *Link) recordRoundTrip(now, sentAt monotonic.Time, rtt time.Duration) {
 	e := l.endpoint
+	l.recordPeerDelay(now, rtt)
 	// A lack of CPU time looks like a queue, and each election or handshake would then add to the load.
 	// After a pause, the socket is read before Flush records the lateness.
 	if l.isFromLeaf() || e.lag.IsLagging(now) || now.Sub(e.deadline) >= health.MinQueueingDelay {

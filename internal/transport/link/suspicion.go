@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/transport/health"
 	"github.com/kernwick/kernwick/internal/transport/link/frame"
 )
@@ -13,6 +14,17 @@ import (
 
 // LocalLag returns the score of this node's own lateness. Flush records the endpoint's deadlines in it.
 func (e *Endpoint) LocalLag() *health.LocalLag { return &e.lag }
+
+// recordPeerDelay deducts the lateness of a leaf, which says nothing about its relays. That of a relay is part of the site's overload.
+func (l *Link) recordPeerDelay(now monotonic.Time, rtt time.Duration) {
+	e := l.endpoint
+	if l.isFromLeaf() && now > e.deadline {
+		rtt -= now.Sub(e.deadline)
+	}
+	if l.Peer().Role != identity.Leaf && l.Peer().Site == e.self.Site {
+		e.lag.RecordPeerDelay(now, l.peer.name, rtt-l.rtt.Base())
+	}
+}
 
 // AlertedAt returns when a bare PING last arrived, or 0.
 func (l *liveness) AlertedAt() monotonic.Time { return l.alertedAt }
@@ -49,9 +61,9 @@ func (l *Link) updateSuspicion(now monotonic.Time) {
 	}
 }
 
-// alertLeaves does nothing on a starved gateway: it suspects every other, and each alert costs four datagrams for each leaf.
+// alertLeaves does nothing in an overload: a gateway then suspects every other, and each alert costs four datagrams for each leaf.
 func (e *Endpoint) alertLeaves(now monotonic.Time) {
-	if now < e.nextAlertAt || e.lag.IsStarved(now) {
+	if now < e.nextAlertAt || e.lag.GetOverloadBackoff(now) > 0 {
 		return
 	}
 	e.nextAlertAt = now.Add(minAlertInterval)

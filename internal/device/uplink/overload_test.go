@@ -11,14 +11,14 @@ import (
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
 
-func TestStarvedDeviceRotatesLaterBetweenStaleRelays(t *testing.T) {
+func TestDeviceRotatesLaterBetweenOverloadedRelays(t *testing.T) {
 	s := startChoiceScript()
-	s.isRotationSlow, s.first.age, s.second.age = true, wire.UnknownAge, wire.UnknownAge
+	s.overloadBackoff, s.first.age, s.second.age = health.MaxTimeoutExtension, wire.UnknownAge, wire.UnknownAge
 	if s.advanceTime(4 * time.Second); s.changeCount != 0 {
 		t.Errorf("the primary changed %d times within 4 s, expected 0", s.changeCount)
 	}
-	if s.advanceTime(2 * time.Second); s.changeCount != 1 {
-		t.Errorf("the primary changed %d times within 6 s, expected 1", s.changeCount)
+	if s.advanceTime(3 * time.Second); s.changeCount != 1 {
+		t.Errorf("the primary changed %d times within 7 s, expected 1", s.changeCount)
 	}
 }
 
@@ -31,7 +31,7 @@ func TestDialGraceIncludesTheTimeoutExtension(t *testing.T) {
 }
 
 // startBehindSelector returns a selector whose primary and standby answer but are behind the ledger, and which has a third relay.
-func startBehindSelector(now monotonic.Time, isStarved bool) *Selector {
+func startBehindSelector(now monotonic.Time, isOverloaded bool) *Selector {
 	selector := NewSelector(Config{Pool: dial.NewPool(&link.Endpoint{}), AcceptsAlerts: true, PollInterval: health.IdlePollInterval})
 	selector.SetRelays([]wire.RelayAddress{{Name: "a"}, {Name: "b"}, {Name: "c"}})
 	selector.primary, selector.rotationTimeout = selector.candidates[0], minRotationTimeout
@@ -40,29 +40,25 @@ func startBehindSelector(now monotonic.Time, isStarved bool) *Selector {
 		relay.monitor.HandleStatus(now, wire.Status{Token: relay.monitor.StartPoll(now), RelayAge: wire.UnknownAge})
 		selector.dialed = append(selector.dialed, relay)
 	}
-	if isStarved {
-		selector.config.Pool.LocalLag().RecordLateness(now.Add(-time.Second), time.Second/2)
-		selector.config.Pool.LocalLag().RecordLateness(now, time.Second/2)
+	if isOverloaded {
+		selector.overloadBackoff = health.MaxTimeoutExtension
 	}
 	return selector
 }
 
-// The limit on a starved leaf's handshakes hides these decisions from a count of links in a fleet.
-func TestStarvedDeviceNeitherSearchesNorProbes(t *testing.T) {
+func TestOverloadPostponesProbes(t *testing.T) {
 	start := monotonic.Time(time.Hour)
-	for _, isStarved := range []bool{false, true} {
-		selector, pollCount := startBehindSelector(start, isStarved), 0
-		selector.config.SendPoll = func(*link.Link, uint64) { pollCount++ }
-		if selector.sendPolls(start.Add(2 * health.SearchPollInterval)); (pollCount == 0) != isStarved {
-			t.Errorf("with isStarved %v, the device has sent %d polls within two intervals of a search", isStarved, pollCount)
-		}
-		selector = startBehindSelector(start, isStarved)
+	for _, isOverloaded := range []bool{false, true} {
+		selector := startBehindSelector(start, isOverloaded)
 		selector.updateProbe(start, 0)
-		if selector.updateProbe(start.Add(2*time.Second), 0); (selector.probed == nil) != isStarved {
-			t.Errorf("with isStarved %v, the probed relay is %v after 2 s", isStarved, selector.probed)
+		if selector.updateProbe(start.Add(2*time.Second), 0); (selector.probed == nil) != isOverloaded {
+			t.Errorf("with isOverloaded %v, the probed relay is %v after 2 s", isOverloaded, selector.probed)
 		}
-		if grace := selector.getDialGrace(start); (grace == starvedDialGrace) != isStarved {
-			t.Errorf("with isStarved %v, the dial grace is %v", isStarved, grace)
+		if !isOverloaded {
+			continue
+		}
+		if selector.updateProbe(start.Add(5*time.Second), 0); selector.probed == nil {
+			t.Error("the device probes no relay after 5 s of overload")
 		}
 	}
 }
