@@ -95,6 +95,11 @@ func discardBacklog(transport Transport, batch []datagram.Datagram, handle func(
 	return err
 }
 
+func (d *Daemon) enableBacklogDiscard() {
+	var backlog BacklogTimer
+	d.receive = func(deadline time.Time) ([]datagram.Datagram, error) { return d.receiveDatagrams(deadline, &backlog) }
+}
+
 // receiveDatagrams is Transport.Receive, except that it discards an obsolete queue, and most of a standing one.
 func (d *Daemon) receiveDatagrams(deadline time.Time, backlog *BacklogTimer) ([]datagram.Datagram, error) {
 	batch, err := d.transport.Receive(deadline)

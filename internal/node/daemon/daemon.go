@@ -128,6 +128,8 @@ type Daemon struct {
 	readGuard    *store.ReadGuard
 	// saveRelayFiles is nil without Options.LoadRelayFiles.
 	saveRelayFiles func(monotonic.Time)
+	// receive is Transport.Receive on a leaf, whose credit bounds its queue.
+	receive func(deadline time.Time) ([]datagram.Datagram, error)
 }
 
 // Start opens the socket and the data directory, and runs the node until Close.
@@ -167,6 +169,7 @@ func Start(node *config.Node, options Options) (*Daemon, error) {
 		FS: d.fs, Random: rand.NewChaCha8(seed), WallTime: d.wallTime, Logger: d.logger, FindDecoder: options.findDecoder,
 		RelayProvider: options.RelayProvider,
 	}
+	d.receive = d.transport.Receive
 	if options.LoadRelayFiles != nil {
 		options.LoadRelayFiles(d, &engineConfig)
 	}

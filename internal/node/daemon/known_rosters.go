@@ -113,9 +113,11 @@ func (d *Daemon) saveKnownRosters(now monotonic.Time) {
 }
 
 // LoadRelayFiles adds the rosters outside the data directory of a relay or gateway to engineConfig, and makes d keep them current.
+// It also enables the discard of a backlog, which a device thus does not link.
 func LoadRelayFiles(d *Daemon, engineConfig *engine.Config) {
 	engineConfig.Rosters = d.loadKnownRosters()
 	d.saveRelayFiles = d.saveKnownRosters
+	d.enableBacklogDiscard()
 	if d.knownRosters.path != "" {
 		engineConfig.ListStoredRosters = func() []*roster.Roster { return d.knownRosters.saved }
 	}

@@ -31,9 +31,8 @@ func (d *Daemon) runReceiver() {
 	defer close(d.receiverDone)
 	// The conversion is cached, because an unchanged deadline saves the transport a system call.
 	deadline, convertedDeadline := pastDeadline, monotonic.Time(0)
-	var backlog BacklogTimer
 	for drainedCount := 0; ; {
-		datagrams, err := d.receiveDatagrams(deadline, &backlog)
+		datagrams, err := d.receive(deadline)
 		if err != nil {
 			d.logger.Error("the node stops, because its socket failed", "error", err)
 			d.stop(err)
