@@ -148,7 +148,7 @@ func (r *Router) serveRequest(now monotonic.Time, site string, request *protocol
 			}
 			respond = hosted.unaccepted.trackPublish(now, publish, respond)
 		}
-		remoteSites := hosted.replica.ListSitesToResolve(publish)
+		remoteSites := hosted.listAwaitedSites(now, publish)
 		if len(remoteSites) > 0 || publish.Size > protocol.MaxInlinePayload {
 			return r.startPublication(now, hosted, request, remoteSites, caller, respond)
 		}
