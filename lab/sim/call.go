@@ -30,6 +30,8 @@ type call struct {
 	buildRequest func() *protocol.Request
 	// handle gets each response, or one error. It returns whether it expects another response.
 	handle func(*protocol.Response, error) (keepGoing bool)
+	// yieldToOverload, if not nil, is told of a refusal for overload that leaves no attempt open. If it returns true, the call ends.
+	yieldToOverload func() bool
 	// uploadTime is added to the time that an attempt may take.
 	uploadTime time.Duration
 	class      hedge.Class
@@ -168,6 +170,8 @@ func (a *attempt) handleResponse(response *protocol.Response) {
 		if !c.handle(response, nil) {
 			c.finishCall()
 		}
+	case response.Err.Code == protocol.Overloaded && len(c.attempts) == 1 && c.yieldToOverload != nil && c.yieldToOverload():
+		c.finishCall()
 	case isTransient(response.Err.Code):
 		a.failAttempt(hedge.Failure{RetryAfter: retryAfter, IsOverload: response.Err.Code == protocol.Overloaded, IsSiteWide: response.Err.Parameter == "priority"})
 	default:

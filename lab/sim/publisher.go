@@ -19,6 +19,9 @@ type enginePublisher struct {
 	// last is the latest publish. It has an empty key before the first one.
 	last      *predecessor
 	hasFailed bool
+	// A publish may be sent if its index is below finishedCount+windowSize or urgentCount. excluded has the others, by index.
+	submittedCount, finishedCount, windowSize, urgentCount int
+	excluded                                               map[int]func()
 }
 
 // predecessor has the idempotency key of a publish until that is accepted.
@@ -28,14 +31,17 @@ func (a *engineAPI) OpenPublisher(route load.Route, _ scenario.Sender) load.Publ
 	a.publishCallCount++
 	// The ledger compares only some bits of the ID, so the count is spread over all of them.
 	id := protocol.ComputeNonce(strconv.Itoa(a.publishCallCount), &protocol.Request{})
-	return &enginePublisher{engineAPI: a, route: route, id: id, last: &predecessor{}}
+	return &enginePublisher{engineAPI: a, route: route, id: id, last: &predecessor{}, windowSize: load.MaxPublishesInFlight, excluded: map[int]func(){}}
 }
 
 func (p *enginePublisher) Submit(publication *load.Publication, done func(checker.Observation, error)) {
 	previous, current := p.last, &predecessor{publication.IdempotencyKey}
 	p.last = current
 	traffic, payload := publication.Traffic, p.sim.scenario.BuildPayload(publication.Publish)
-	p.sendAfter(previous, protocol.Publish{
+	if p.submittedCount++; traffic.Priority == message.Safety {
+		p.extendWindow(func() { p.urgentCount = p.submittedCount })
+	}
+	p.sendAfter(p.submittedCount-1, previous, protocol.Publish{
 		Sender: publication.Sender.Name, To: publication.To, Require: publication.Require, AllowEmptyRequire: traffic.RequiresZone,
 		Threshold: protocol.Threshold{Count: uint32(traffic.Threshold.Count), PartsPerMillion: uint32(traffic.Threshold.PartsPerMillion)},
 		Priority:  traffic.Priority, Retention: traffic.Retention, MinFormat: traffic.MinFormat,
@@ -46,21 +52,49 @@ func (p *enginePublisher) Submit(publication *load.Publication, done func(checke
 		if err == nil {
 			current.key = ""
 		}
+		p.extendWindow(func() { p.finishedCount, p.windowSize = p.finishedCount+1, p.windowSize+1 })
 		done(p.convertStatus(response, err))
 	})
 }
 
-// sendAfter sends publish again, as a new call, for as long as the ledger lacks previous and no publish has failed.
-func (p *enginePublisher) sendAfter(previous *predecessor, publish protocol.Publish, done func(*protocol.Response, error)) {
+func (p *enginePublisher) getWindowEnd() int { return max(p.finishedCount+p.windowSize, p.urgentCount) }
+
+// extendWindow sends the publishes that change includes in the window.
+func (p *enginePublisher) extendWindow(change func()) {
+	index := p.getWindowEnd()
+	for change(); index < p.getWindowEnd(); index++ {
+		if send := p.excluded[index]; send != nil {
+			delete(p.excluded, index)
+			send()
+		}
+	}
+}
+
+// sendAfter sends publish again, as a new call, for as long as the ledger lacks previous or refuses it for overload, and no publish has failed.
+// After such a refusal only the oldest publish is in the window.
+func (p *enginePublisher) sendAfter(index int, previous *predecessor, publish protocol.Publish, done func(*protocol.Response, error)) {
+	sendAgain := func() { p.sendAfter(index, previous, publish, done) }
+	if index >= p.getWindowEnd() {
+		p.excluded[index] = sendAgain
+		return
+	}
 	publish.After = previous.key
 	p.publishCallCount++
 	request := protocol.Request{Caller: caller, Operation: &publish}
 	request.Nonce = protocol.ComputeNonce(strconv.Itoa(p.publishCallCount), &request)
-	p.sendRequest(p.route, publish.Sender.Site(), request, func(response *protocol.Response, err error) {
+	started := p.openStream(p.route, publish.Sender.Site(), request, func(response *protocol.Response, err error) (keepGoing bool) {
 		if errors.Is(err, errPreconditionFailed) && !p.hasFailed {
-			p.sendAfter(previous, publish, done)
+			sendAgain()
 		} else {
 			done(response, err)
 		}
+		return false
 	})
+	started.yieldToOverload = func() (isExcluded bool) {
+		p.windowSize = 1
+		if isExcluded = index >= p.getWindowEnd(); isExcluded {
+			sendAgain()
+		}
+		return isExcluded
+	}
 }
