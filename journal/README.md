@@ -54,7 +54,8 @@ These replace the mechanisms that the entries marked *superseded* describe.
 
 - [Splitting the ledger into packages](decisions/ledger-packages.md)
 - [A limit of 6,000 lines for a package](decisions/package-limit.md)
-- [Admission by the unconfirmed backlog](decisions/admission-window.md)
+- [Admission by the queueing delay](decisions/admission-by-queueing-delay.md)
+- [Admission by the unconfirmed backlog](decisions/admission-window.md) (its minimum rate and its response to late closures are *superseded*)
 - [Demoting a voter that is down](decisions/voter-demotion.md)
 - [The site ledger](decisions/ledger.md)
 - [Raft when every start may be from an old disk](decisions/consensus.md)

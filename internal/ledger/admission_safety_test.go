@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -82,9 +81,7 @@ func TestLatenessAloneRefusesNoClosure(t *testing.T) {
 func TestFloodOfClosuresToThreeDevicesHasABoundedBacklog(t *testing.T) {
 	s := newLoadedSite(t, loadedRobotCount-3)
 	s.runLoad(3*time.Second, publishRates{message.Safety: 3 * deliveryCapacity})
-	var symptom error
 	if backlogTime := time.Duration(len(s.unconfirmed)) * time.Second / deliveryCapacity; backlogTime > 5*time.Second {
-		symptom = fmt.Errorf("the backlog takes %v", backlogTime)
+		t.Errorf("the backlog takes %v, expected at most 5s", backlogTime)
 	}
-	knownbug.ExpectFailure(t, "K18", symptom)
 }

@@ -12,13 +12,13 @@ func (s *loadedSite) runSaturated(duration time.Duration, rates publishRates) (l
 	const reportInterval = 200 * time.Millisecond
 	leader := s.waitForLeader()
 	for range duration / reportInterval {
-		leader.replica.ObserveSaturation(leader.getTime())
+		leader.replica.ObserveSaturation(leader.getTime(), leader.name)
 		last = s.runLoad(reportInterval, rates)
 	}
 	return last
 }
 
-func TestSaturatedGatewayCausesRefusalsBelowTheMinimumRate(t *testing.T) {
+func TestSaturatedGatewayCausesRefusalsAtTheUsualLoad(t *testing.T) {
 	s, rates := newLoadedSite(t, 0), publishRates{10, 50, 5}
 	results := s.runSaturated(2*time.Second, rates)
 	ledgertest.ExpectEqual(t, "accepted publishes", [3]int{message.Safety: 2}, results.acceptedCounts)

@@ -9,7 +9,6 @@ import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/ledger/admission"
-	"github.com/kernwick/kernwick/internal/ledger/backlog"
 	"github.com/kernwick/kernwick/internal/ledger/ledgertest"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
@@ -55,10 +54,10 @@ func newLoadedSite(t *testing.T, pausedCount int) *loadedSite {
 	}
 	s.startSite()
 	for index := range memberset.Index(loadedRobotCount) {
-		s.connected.Add(ledgertest.Robot0 + index)
 		s.answering = append(s.answering, ledgertest.Robot0+index)
 	}
 	s.answering = s.answering[pausedCount:]
+	s.connected = memberset.Of(s.answering...) // A relay reports no device that is unresponsive.
 	return s
 }
 
@@ -115,19 +114,21 @@ func TestIdleSiteAdmitsItsFullBroadcastRateAtOnce(t *testing.T) {
 	expectLatencyAtMost(t, results.maxLatencies[message.Normal], 30*time.Millisecond)
 }
 
-func TestBurstStartsSlowlyOnlyBesideTimelyClosures(t *testing.T) {
-	const burstSize = 80 // The initial window holds it, and the bucket of the minimum rate does not.
-	for closureRate, isLimited := range map[int]bool{0: false, 20: true} {
+func TestBurstStartsSlowlyAndIsNotRefused(t *testing.T) {
+	const burstSize = 80
+	for _, closureRate := range []int{0, 20} {
 		s, refusedCount := newLoadedSite(t, 0), 0
 		s.runLoad(2*time.Second, publishRates{message.Safety: closureRate})
+		s.runLoad(20*time.Millisecond, publishRates{})
 		s.minLatency = time.Second
 		for range burstSize {
 			s.submitTimed(s.waitForLeader(), newPrioritizedRequest(message.Normal, "", ""), &refusedCount)
 		}
-		acceptedCount := s.runLoad(50*time.Millisecond, publishRates{}).acceptedCounts[message.Normal]
-		if acceptedCount < burstSize != isLimited || refusedCount > 0 {
-			t.Errorf("with %d closures a second, %d of %d publishes are accepted and %d refused; expected isLimited %t and no refusal",
-				closureRate, acceptedCount, burstSize, refusedCount, isLimited)
+		firstCount := s.runLoad(50*time.Millisecond, publishRates{}).acceptedCounts[message.Normal]
+		laterCount := s.runLoad(800*time.Millisecond, publishRates{}).acceptedCounts[message.Normal]
+		if firstCount > burstSize/2 || firstCount+laterCount != burstSize || refusedCount > 0 {
+			t.Errorf("with %d closures a second, %d and then %d of %d publishes are accepted and %d refused; expected at most half, the rest and 0",
+				closureRate, firstCount, laterCount, burstSize, refusedCount)
 		}
 	}
 }
@@ -157,7 +158,6 @@ func TestBacklogOfDevicesLimitsPublishesWithoutAnyClosure(t *testing.T) {
 
 func TestPausedDevicesCauseNoRefusal(t *testing.T) {
 	testtier.SkipUnlessLong(t)
-	// The load is above deliveryLimits.MinRate, which is admitted in any case.
 	results := newLoadedSite(t, loadedRobotCount/20).runLoad(20*time.Second, publishRates{10, 200, 1})
 	ledgertest.ExpectEqual(t, "refusals", [3]int{}, results.refusedCounts)
 }
@@ -168,27 +168,30 @@ func TestSilentTargetsCauseNoRefusal(t *testing.T) {
 	ledgertest.ExpectEqual(t, "refusals", [3]int{}, results.refusedCounts)
 }
 
-func TestUsualLoadIsAdmittedHoweverLateDevicesAre(t *testing.T) {
+// The robots confirm only in order, so each admitted publish would delay the closures further.
+func TestLateClosuresAdmitOnePublishAtATime(t *testing.T) {
 	testtier.SkipUnlessLong(t)
-	results := newLoadedSite(t, 0).runLoad(10*time.Second, publishRates{2 * deliveryCapacity, 80, 1})
-	ledgertest.ExpectEqual(t, "refusals of normal and bulk publishes", []int{0, 0}, results.refusedCounts[message.Normal:])
-	if latency := results.maxLatencies[message.Normal]; latency <= backlog.MaxDelay {
-		t.Errorf("the devices were only %v late, which is no congestion", latency)
+	s, rates := newLoadedSite(t, 0), publishRates{2 * deliveryCapacity, 80, 1}
+	s.runLoad(3*time.Second, rates)
+	results := s.runLoad(7*time.Second, rates)
+	if acceptedCount := results.acceptedCounts[message.Normal]; acceptedCount == 0 || acceptedCount > 7 {
+		t.Errorf("%d normal publishes are accepted in 7 s beside closures that take over a second, expected 1 to 7", acceptedCount)
 	}
 }
 
-func TestUsualLoadIsAdmittedWhileDevicesAreFiveSecondsLate(t *testing.T) {
+func TestUsualLoadIsAdmittedSoonAfterDevicesWereFiveSecondsLate(t *testing.T) {
 	testtier.SkipUnlessLong(t)
-	s := newLoadedSite(t, 0)
+	s, rates := newLoadedSite(t, 0), publishRates{0, 80, 1}
 	s.runLoad(time.Second, publishRates{10, 80, 1})
 	for range 5 * deliveryCapacity {
 		s.startPublish(s.waitForLeader(), message.Safety)
 	}
-	results := s.runLoad(10*time.Second, publishRates{0, 80, 1})
-	ledgertest.ExpectEqual(t, "refusals", [3]int{}, results.refusedCounts)
-	if latency := results.maxLatencies[message.Normal]; latency < 4900*time.Millisecond {
+	if latency := s.runLoad(8*time.Second, rates).maxLatencies[message.Safety]; latency < 4900*time.Millisecond {
 		t.Errorf("the devices were only %v late", latency)
 	}
+	results := s.runLoad(2*time.Second, rates)
+	ledgertest.ExpectEqual(t, "refusals", [3]int{}, results.refusedCounts)
+	expectLatencyAtMost(t, results.maxLatencies[message.Normal], 30*time.Millisecond)
 }
 
 // fillQueue leaves about a second of normal publishes waiting.
@@ -214,15 +217,16 @@ func TestClosureLendsItsPriorityToItsPredecessors(t *testing.T) {
 	}
 }
 
-func TestStagedPayloadDoesNotWaitInTheQueue(t *testing.T) {
+func TestLargePayloadWaitsForRoomOnlyBeforeItIsStaged(t *testing.T) {
 	s := newLoadedSite(t, 0)
 	request := newPrioritizedRequest(message.Bulk, "", "")
 	request.AsPublish().Payload, request.AsPublish().Size = nil, protocol.MaxInlinePayload+1
-	log := s.fillQueue().submitRequest(request)
-	s.runFor(50 * time.Millisecond)
-	if log.getLast().Status == nil {
-		t.Errorf("response is %+v, expected a status", log.getLast())
-	}
+	leader := s.fillQueue()
+	ledgertest.ExpectEqual(t, "MustDelayStaging with a full window", true, leader.replica.MustDelayStaging(leader.getTime(), request))
+	ledgertest.ExpectError(t, leader.submitRequest(request).getLast().Err, protocol.Overloaded, "priority")
+	s.runLoad(4*time.Second, publishRates{})
+	ledgertest.ExpectEqual(t, "MustDelayStaging with room", false, leader.replica.MustDelayStaging(leader.getTime(), request))
+	s.mustCall(request)
 }
 
 func TestQueuedPublishEndsWithItsCallerOrItsLeader(t *testing.T) {
@@ -362,6 +366,12 @@ func TestPeriodicBurstsDoNotProlongAnOverload(t *testing.T) {
 // The robots of z1 confirm two messages a second, and those of z0 confirm each at once.
 func TestBacklogOfSlowTargetsRefusesNoPublishToOthers(t *testing.T) {
 	testtier.SkipUnlessLong(t)
+	for _, slowSender := range []message.Sender{"s00/slow", ledgertest.NewPublish("").Sender} {
+		ledgertest.ExpectEqual(t, fmt.Sprint("refusals among the 1500 publishes to the fast robots beside ", slowSender), 0, countRefusalsBesideSlowTargets(t, slowSender))
+	}
+}
+
+func countRefusalsBesideSlowTargets(t *testing.T, slowSender message.Sender) int {
 	s, refusedCount := newLoadedSite(t, 0), 0
 	var slowMessages []message.ID
 	var slowRobots, fastRobots []memberset.Index
@@ -373,7 +383,7 @@ func TestBacklogOfSlowTargetsRefusesNoPublishToOthers(t *testing.T) {
 	for step := range 300 {
 		if step%2 == 0 {
 			publish := ledgertest.NewPublish("class=robot,zone=z1")
-			publish.Sender, publish.Payload, publish.Size, publish.Digest = "s00/slow", payload, uint32(len(payload)), message.ComputeDigest(payload)
+			publish.Sender, publish.Payload, publish.Size, publish.Digest = slowSender, payload, uint32(len(payload)), message.ComputeDigest(payload)
 			leader.replica.Submit(leader.getTime(), &protocol.Request{Operation: publish}, func(response *protocol.Response) {
 				if response.Status != nil {
 					slowMessages = append(slowMessages, response.Status.ID)
@@ -388,5 +398,5 @@ func TestBacklogOfSlowTargetsRefusesNoPublishToOthers(t *testing.T) {
 		}
 		s.runLoad(20*time.Millisecond, publishRates{})
 	}
-	ledgertest.ExpectEqual(t, "refusals among the 1500 publishes to the fast robots", 0, refusedCount)
+	return refusedCount
 }

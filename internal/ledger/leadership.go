@@ -90,7 +90,7 @@ func (r *Replica) getWallTime() ledgertime.Wall {
 func (r *Replica) takeOver(now monotonic.Time) {
 	r.clock.TakeOver(now, r.config.Random.Uint64()|1, &r.state.Stamp)
 	r.leadership = &leadership{
-		startedAt: now, admission: admission.New(now, r.listKnownRosters(), r.state.Store, r.submitPublish),
+		startedAt: now, admission: admission.New(now, r.listKnownRosters(), r.state.Store, r.submitPublish, r.getPresence),
 		clearPeriods: newClearPeriods(),
 		order:        publishOrder{proposedCounts: map[messages.IdempotencyKey]int{}, successors: map[messages.IdempotencyKey][]*heldPublish{}},
 		feedLoads:    map[string]feedLoad{}, resolvers: map[string]*siteResolver{},
@@ -224,7 +224,7 @@ func (r *Replica) advanceLeadership(now monotonic.Time) monotonic.Time {
 	lead.memberChanges.Advance(now)
 	lead.uptime.recordTurn(now)
 	if r.auditLog.IsBacklogged() {
-		lead.admission.ObserveSaturation(now)
+		lead.admission.Suspend(now)
 	}
 	deadline = min(deadline, r.advanceReports(now))
 	deadline = min(deadline, lead.admission.Advance(now), r.advanceHeldPublishes(now), r.advanceDeferredWatches(now), r.answerRegistrations(now), r.triggerPolls(now))

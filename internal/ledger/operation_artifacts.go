@@ -5,6 +5,7 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger/distribution"
 	"github.com/kernwick/kernwick/internal/ledger/fsm"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
+	"github.com/kernwick/kernwick/internal/model/message"
 )
 
 // The operations on artifacts. Package distribution writes their answers.
@@ -13,6 +14,7 @@ func (r *Replica) newDistributor() *distribution.Distributor {
 	return distribution.New(distribution.Config{
 		State: r.state, CallLedger: r.config.Host.CallLedger, Propose: r.proposeCommand, DescribePresence: r.addPresence,
 		GetConnection: r.getConnection, WallTime: r.config.WallTime,
+		IsOverloaded: func(now monotonic.Time) bool { return r.leadership.admission.IsOverloaded(now, message.Bulk) },
 	})
 }
 

@@ -53,7 +53,7 @@ func (r *Replica) submitPublish(now monotonic.Time, request *protocol.Request, c
 	return nil
 }
 
-// proposeChain proposes request, and then each held publish that waits for it directly or indirectly.
+// proposeChain proposes request, and then each held publish that waits for it directly or indirectly and needs no admission.
 func (r *Replica) proposeChain(now monotonic.Time, request *protocol.Request, c *protocol.Call) {
 	order := &r.leadership.order
 	for ready := []heldPublish{{request: request, call: c}}; len(ready) > 0; ready = ready[1:] {
@@ -62,7 +62,9 @@ func (r *Replica) proposeChain(now monotonic.Time, request *protocol.Request, c 
 			continue
 		}
 		for len(order.successors[key]) > 0 {
-			ready = append(ready, order.takePublish(order.successors[key][0]))
+			if taken := order.takePublish(order.successors[key][0]); !r.leadership.admission.RequeueHeldPublish(now, taken.call) {
+				ready = append(ready, taken)
+			}
 		}
 	}
 }
@@ -100,8 +102,9 @@ func (r *Replica) advanceHeldPublishes(now monotonic.Time) monotonic.Time {
 		case now < oldest.deadline:
 			return oldest.deadline
 		default:
-			taken := order.takePublish(oldest)
-			r.proposePublish(now, messages.ComputeKey(taken.request), taken.request, taken.call)
+			if taken := order.takePublish(oldest); !r.leadership.admission.RefuseHeldPublish(now, taken.call) {
+				r.proposePublish(now, messages.ComputeKey(taken.request), taken.request, taken.call)
+			}
 		}
 	}
 	return monotonic.Never

@@ -72,6 +72,8 @@ type fleetOptions struct {
 	limits                   protocol.Limits
 	manualApplications       []string
 	configure                func(*engine.Config, *fleet.Authority)
+	// seedOffset is added to the seed of the command line.
+	seedOffset uint64
 	// zoneCount is the number of zones of each site, z00 and on. The default is 1.
 	zoneCount int
 	// hasZoneState makes the ledger send the robots the state of the zones.
@@ -99,7 +101,7 @@ type testFleet struct {
 func startFleet(t *testing.T, options fleetOptions) *testFleet {
 	t.Helper()
 	testtier.SkipUnlessFull(t)
-	text := fmt.Sprintf(scenarioTemplate, *fleetSeed, cmp.Or(options.wanLatency, defaultWANLatency), cmp.Or(options.wanRate, "200Mbit"),
+	text := fmt.Sprintf(scenarioTemplate, *fleetSeed+options.seedOffset, cmp.Or(options.wanLatency, defaultWANLatency), cmp.Or(options.wanRate, "200Mbit"),
 		cmp.Or(options.gatewayClass, defaultGatewayClass), cmp.Or(options.robotClass, defaultRobotClass))
 	if options.sites == nil {
 		options.sites = []string{defaultSite}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -16,7 +17,7 @@ import (
 
 // shareProcessor limits the CPU time of the named nodes. Each datagram that one of them sends or receives costs datagramCost,
 // and all of them are paused while they have used more time than has passed. It replaces the fleet's filter.
-// The simulator sets no link.LeafQuota, so a gateway neither postpones normal data nor reports its saturation.
+// Unlike sim.Processor it sets no link.LeafQuota, so a gateway neither postpones normal data nor reports its saturation.
 func (f *testFleet) shareProcessor(datagramCost time.Duration, names []string) {
 	const timeSlice = time.Millisecond
 	var excessTime time.Duration
@@ -54,8 +55,8 @@ func (f *testFleet) publishPeriodically(gateway string, period, endAt time.Durat
 
 // findLateClosure publishes closures one at a time to 30 robots, whose gateways share a processor.
 // It returns an error if one takes longer than limit while noticeRate normal broadcasts a second are offered.
-func findLateClosure(t *testing.T, datagramCost time.Duration, noticeRate int, limit time.Duration) error {
-	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3, robot: 30}"}, robotClass: fastRobotClass, discardsLog: true})
+func findLateClosure(t *testing.T, seedOffset uint64, datagramCost time.Duration, noticeRate int, limit time.Duration) error {
+	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3, robot: 30}"}, robotClass: fastRobotClass, discardsLog: true, seedOffset: seedOffset})
 	f.Run(2 * time.Second)
 	endAt := f.Now() + 4*time.Second
 	if noticeRate > 0 {
@@ -80,16 +81,19 @@ func findLateClosure(t *testing.T, datagramCost time.Duration, noticeRate int, l
 	return nil
 }
 
-// The closures take about a third of the processor.
+// The closures take about a third of the processor. About half of the seeds show the bug.
 func TestClosuresStayTimelyWhenAnOverloadOfNormalPublishesBegins(t *testing.T) {
-	expectFailureOnlyWithTrigger(t, "K39", func(isOverloaded bool) error {
-		return findLateClosure(t, 300*time.Microsecond, map[bool]int{true: 2000}[isOverloaded], 500*time.Millisecond)
-	})
+	t.Parallel()
+	var symptom error
+	for seedOffset := uint64(0); seedOffset < 8 && symptom == nil; seedOffset++ {
+		requireNoError(t, findLateClosure(t, seedOffset, 300*time.Microsecond, 0, 500*time.Millisecond))
+		symptom = findLateClosure(t, seedOffset, 300*time.Microsecond, 2000, 500*time.Millisecond)
+	}
+	knownbug.ExpectFailure(t, "K39", symptom)
 }
 
 // The closures take about 60% of the processor, so the usual rate of broadcasts exhausts it.
 func TestClosuresTakeAtMostTwoSecondsOnGatewaysWithoutSpareCPUTime(t *testing.T) {
-	expectFailureOnlyWithTrigger(t, "full-machine", func(isExhausted bool) error {
-		return findLateClosure(t, 600*time.Microsecond, map[bool]int{true: 150}[isExhausted], isolationLimit)
-	})
+	t.Parallel()
+	requireNoError(t, findLateClosure(t, 0, 600*time.Microsecond, 150, isolationLimit))
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger/backlog"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
+	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
@@ -31,6 +32,7 @@ type Controller struct {
 	// store is only read. A replica steps down before it replaces its state.
 	store         *messages.Store
 	submitPublish publishSubmitter
+	getPresence   presenceGetter
 
 	// lanes is by priority. Nothing waits in that of safety.
 	lanes            [message.Bulk + 1]lane
@@ -41,8 +43,13 @@ type Controller struct {
 	deliveryCounts map[message.Sender]int
 	// urgentUntil has the senders whose publishes do not wait, because a safety publish needs one of them.
 	urgentUntil map[message.Sender]monotonic.Time
+	// held has the publishes that the ledger holds for their predecessor, by the call that it got.
+	held map[*protocol.Call]queuedPublish
 	// floodedUntil is floodMemory after the last refusal of a safety publish.
 	floodedUntil monotonic.Time
+	// saturatedAt has the recent reports of gateways. Nothing that can wait starts before suspendedUntil.
+	saturatedAt    map[string]monotonic.Time
+	suspendedUntil monotonic.Time
 	// answered has the publishes that were answered since the last Advance.
 	answered []answeredPublish
 
@@ -60,9 +67,13 @@ type lane struct {
 	isSuccessorsTurn bool
 	window           backlog.Window
 	unconfirmed      []unconfirmedMessage
-	// senders divides the backlog of window.
-	senders       map[message.Sender]senderBacklog
-	confirmations confirmationRates
+	// senders and flows each divide the backlog of window.
+	senders map[message.Sender]senderBacklog
+	flows   map[flowKey]flow
+	// minMemberCount is the least number of responding targets for which a message stays in the backlog.
+	minMemberCount int
+	// minCost is the least that a message adds to the backlog.
+	minCost int
 }
 
 func (l *lane) countWaiting() int { return l.heads.Len() + l.successors.Len() }
@@ -94,7 +105,7 @@ func (q *queuedPublish) isWaiting() bool { return q.request != nil && q.call.IsA
 type answeredPublish struct {
 	// status is nil unless the publish has added a message.
 	status *protocol.Status
-	sender message.Sender
+	flow   flowKey
 	lane   *lane
 	// estimatedCost is what the publish has in its window. It is 0 for a copy, and for one that has waited for its predecessor.
 	estimatedCost int
@@ -103,19 +114,26 @@ type answeredPublish struct {
 // publishSubmitter proposes an admitted publish. Unless it returns an error, it answers the call.
 type publishSubmitter func(monotonic.Time, *protocol.Request, *protocol.Call) *protocol.Error
 
+// presenceGetter returns what the relays report about a member of the ledger's site.
+type presenceGetter func(monotonic.Time, memberset.Index) (connection protocol.Connection, relay string)
+
 // New derives the initial windows from the sizes of sites.
-func New(now monotonic.Time, sites []*roster.Roster, store *messages.Store, submit publishSubmitter) Controller {
+func New(now monotonic.Time, sites []*roster.Roster, store *messages.Store, submit publishSubmitter, getPresence presenceGetter) Controller {
 	memberCount := 0
 	for _, target := range sites {
 		memberCount = max(memberCount, len(target.Members))
 	}
-	newLane := func() lane {
-		return lane{window: backlog.NewWindow(now, memberCount), senders: map[message.Sender]senderBacklog{}, confirmations: confirmationRates{}}
+	newLane := func(minMemberCount, minCost int) lane {
+		return lane{
+			window: backlog.NewWindow(now, memberCount), senders: map[message.Sender]senderBacklog{}, flows: map[flowKey]flow{},
+			minMemberCount: minMemberCount, minCost: minCost,
+		}
 	}
 	return Controller{
-		store: store, submitPublish: submit, lanes: [...]lane{newLane(), newLane(), newLane()},
+		store: store, submitPublish: submit, getPresence: getPresence, saturatedAt: map[string]monotonic.Time{},
+		lanes:          [...]lane{newLane(1, minSafetyCost), newLane(minMemberCount, 1), newLane(minMemberCount, 1)},
 		deliveryCounts: map[message.Sender]int{}, urgentUntil: map[message.Sender]monotonic.Time{}, responders: newResponderTable(),
-		uncommittedKeys: map[messages.IdempotencyKey]bool{},
+		uncommittedKeys: map[messages.IdempotencyKey]bool{}, held: map[*protocol.Call]queuedPublish{},
 	}
 }
 
@@ -137,12 +155,13 @@ func (a *Controller) AdmitPublish(now monotonic.Time, request *protocol.Request,
 		if err := a.checkSafetyBacklog(now, publish); err != nil {
 			return err
 		}
+	case isLarge(publish):
+		if a.IsOverloaded(now, publish.Priority) || !a.hasRoomForLargePayload(now) {
+			return a.newPriorityRefusal(publish.Priority)
+		}
 	case isNext && a.getStartTime(now, publish.Priority) == now:
-	case publish.Priority == message.Normal && publish.Size <= protocol.MaxInlinePayload && a.isPromptSender(now, publish.Sender) &&
-		(publish.After == "" || a.isCopy(messages.ComputePredecessorKey(publish))):
-	// The voters' confirmations of a large payload must still hold at its proposal, so it never waits.
-	case publish.Size > protocol.MaxInlinePayload && !a.isOverloaded(now, publish.Priority) && !l.window.IsSuspended(now):
-	case publish.Size > protocol.MaxInlinePayload || l.countWaiting() >= maxQueuedPublishCount:
+	case publish.Priority == message.Normal && a.isPromptFlow(now, publish) && (publish.After == "" || a.isCopy(messages.ComputePredecessorKey(publish))):
+	case l.countWaiting() >= maxQueuedPublishCount:
 		return a.newPriorityRefusal(publish.Priority)
 	case publish.After == "":
 		l.heads.Push(added)
@@ -178,34 +197,40 @@ func (a *Controller) promoteSender(now monotonic.Time, sender message.Sender) {
 
 // getStartTime returns now if a publish of priority may start, and otherwise when to ask again. A full window also stops the lower priorities.
 func (a *Controller) getStartTime(now monotonic.Time, priority message.Priority) monotonic.Time {
-	nextCheckAt := now.Add(checkInterval)
-	if a.uncommittedCount >= maxUncommittedCount {
-		return nextCheckAt
+	if now >= a.suspendedUntil && a.uncommittedCount < maxUncommittedCount && a.lanes[message.Normal].window.HasRoom(now) && a.lanes[priority].window.HasRoom(now) {
+		return now
 	}
-	return min(max(a.lanes[message.Normal].window.GetStartTime(now), a.lanes[priority].window.GetStartTime(now)), nextCheckAt)
+	return now.Add(checkInterval)
 }
 
-func (a *Controller) isOverloaded(now monotonic.Time, priority message.Priority) bool {
+// isRestricted reports whether the site's queueing delay allows no more work of priority, whatever the site confirms.
+func (a *Controller) isRestricted(now monotonic.Time, priority message.Priority) bool {
+	return now < a.suspendedUntil || a.lanes[priority].window.IsRestricted(now)
+}
+
+// IsOverloaded reports whether publishes of priority, or normal ones, have waited for longer than a stall explains.
+func (a *Controller) IsOverloaded(now monotonic.Time, priority message.Priority) bool {
 	return a.lanes[message.Normal].window.IsOverloaded(now) || a.lanes[priority].window.IsOverloaded(now)
 }
 
-// computeCost returns the datagrams that a message needs. A large payload has its own pacing, so only its offer counts.
-func computeCost(targetCount int, payloadBytes uint32) int {
-	if payloadBytes > protocol.MaxInlinePayload {
-		return targetCount
-	}
-	return targetCount * int(payloadBytes/datagramBytes+1)
+// computeCost returns the datagrams that a message needs. A large payload has its own pacing, so it counts as the largest inline one.
+func (l *lane) computeCost(targetCount int, payloadBytes uint32) int {
+	return max(targetCount*int(min(payloadBytes, protocol.MaxInlinePayload)/datagramBytes+1), l.minCost)
 }
 
 // startPublish charges the estimated cost until the publish is answered, even if its caller has left.
 func (a *Controller) startPublish(now monotonic.Time, started queuedPublish) {
 	publish, c := started.request.AsPublish(), started.call
-	answer, isUrgent, isCopy := answeredPublish{sender: publish.Sender, lane: &a.lanes[publish.Priority]}, a.isUrgent(now, publish), a.isCopy(started.key)
+	answer, isUrgent, isCopy := answeredPublish{flow: getFlowKey(publish), lane: &a.lanes[publish.Priority]}, a.isUrgent(now, publish), a.isCopy(started.key)
 	if isUrgent {
 		answer.lane = &a.lanes[message.Safety]
+	} else if isLarge(publish) {
+		answer.lane = &a.lanes[message.Bulk]
 	}
 	isAnswered, ownsKey := false, false
-	metered := &protocol.Call{Respond: func(response *protocol.Response) {
+	metered := &protocol.Call{}
+	metered.Respond = func(response *protocol.Response) {
+		delete(a.held, metered)
 		if status := response.Status; status != nil && !status.Replayed {
 			answer.status, a.deliveryCounts[publish.Sender] = status, countDeliveries(status)
 		}
@@ -217,7 +242,7 @@ func (a *Controller) startPublish(now monotonic.Time, started queuedPublish) {
 		}
 		a.answered, isAnswered = append(a.answered, answer), true
 		c.SendResponse(response)
-	}}
+	}
 	// A publish that waits for its predecessor ends with its caller.
 	c.Release = func() {
 		if metered.Release != nil {
@@ -228,6 +253,9 @@ func (a *Controller) startPublish(now monotonic.Time, started queuedPublish) {
 		metered.SendError(err)
 	}
 	// Publishes that wait for their predecessor take no room, which it might need.
+	if metered.Release != nil && !isCopy && !isLarge(publish) {
+		a.held[metered] = started
+	}
 	if isCopy || isAnswered || metered.Release != nil {
 		return
 	}
@@ -235,8 +263,8 @@ func (a *Controller) startPublish(now monotonic.Time, started queuedPublish) {
 		a.uncommittedKeys[started.key] = true
 	}
 	targetCount := cmp.Or(a.deliveryCounts[publish.Sender], len(a.store.Own.GetRoster().Members))
-	answer.estimatedCost = computeCost(targetCount, publish.Size)
-	answer.lane.addWork(publish.Sender, answer.estimatedCost)
+	answer.estimatedCost = answer.lane.computeCost(targetCount, publish.Size)
+	answer.lane.addWork(answer.flow, answer.estimatedCost)
 	if !isUrgent {
 		a.uncommittedCount++
 		answer.lane.window.ChargeMinRate(now, max(targetCount, minTargetCount))
@@ -253,18 +281,12 @@ func countDeliveries(status *protocol.Status) (targetCount int) {
 
 // Advance updates the backlogs, and submits or refuses the queued publishes in order of priority.
 func (a *Controller) Advance(now monotonic.Time) monotonic.Time {
-	a.responders.rotatePeriods(now)
 	a.trackAnswered(now)
 	a.sampleZoneState(now)
-	if isLate, isTimely := a.closures.checkSamples(now); isLate {
-		a.lanes[message.Normal].window.ReportLateClosure(now)
-		a.lanes[message.Bulk].window.ReportLateClosure(now)
-	} else if isTimely {
-		a.lanes[message.Normal].window.ReportTimelyClosure(now)
-	}
+	a.reportQueueingDelay(now)
 	if a.checkTimer.IsDue(now, checkInterval) {
 		for priority := range a.lanes {
-			a.lanes[priority].removeConfirmed(now, &a.responders)
+			a.removeConfirmed(now, &a.lanes[priority])
 		}
 		maps.DeleteFunc(a.urgentUntil, func(_ message.Sender, until monotonic.Time) bool { return now >= until })
 	}
@@ -275,14 +297,14 @@ func (a *Controller) Advance(now monotonic.Time) monotonic.Time {
 func (a *Controller) trackAnswered(now monotonic.Time) {
 	for _, answer := range a.answered {
 		if answer.estimatedCost > 0 {
-			answer.lane.removeWork(answer.sender, answer.estimatedCost)
+			answer.lane.removeWork(answer.flow, answer.estimatedCost)
 		}
 		if answer.status == nil {
 			continue
 		}
-		a.trackMessage(now, answer.lane, answer.status)
-		if answer.status.Priority == message.Safety {
-			a.sampleClosure(now, a.findObservableEntry(answer.status))
+		a.trackMessage(now, answer.lane, answer.flow, answer.status)
+		if entry := a.findObservableEntry(answer.status); entry != nil && answer.status.Priority == message.Safety && answer.status.Size <= protocol.MaxInlinePayload {
+			a.sampleClosure(now, entry)
 		}
 	}
 	clear(a.answered)
@@ -291,7 +313,7 @@ func (a *Controller) trackAnswered(now monotonic.Time) {
 
 func (a *Controller) advanceLane(now monotonic.Time, priority message.Priority, maxOverloadedDelay time.Duration) monotonic.Time {
 	l, maxHeadDelay := &a.lanes[priority], MaxQueueingDelay
-	if a.isOverloaded(now, priority) {
+	if a.IsOverloaded(now, priority) {
 		maxHeadDelay = maxOverloadedDelay
 	}
 	for {
@@ -366,12 +388,5 @@ func (a *Controller) EndAll(err *protocol.Error) {
 		if queued.isWaiting() { // An answer may cancel other calls.
 			queued.call.SendError(err)
 		}
-	}
-}
-
-// ObserveSaturation suspends the normal and bulk publishes, because a gateway lacks the CPU time for the accepted ones.
-func (a *Controller) ObserveSaturation(now monotonic.Time) {
-	for priority := message.Normal; priority <= message.Bulk; priority++ {
-		a.lanes[priority].window.Suspend(now.Add(saturationReportLifetime))
 	}
 }

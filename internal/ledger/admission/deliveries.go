@@ -8,12 +8,11 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/memberset"
-	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 )
 
 const (
-	// minMemberCount keeps the slow link of one or two devices from limiting the whole site.
+	// minMemberCount keeps the slow link of one or two devices from limiting the normal and bulk publishes of the whole site.
 	minMemberCount = 4
 	// A message leaves the backlog, and a closure is on time, with this part of its targets pending. A minority of slow devices thus has no effect.
 	backlogPendingPercent, closurePendingPercent = 50, 25
@@ -34,25 +33,25 @@ func (d *observedDelivery) isConfirmedBy(members memberset.Set, pendingPercent i
 		return true // Later receipts do not change this entry.
 	}
 	counts := d.item.GetReceipts().CountStates(members)
-	return counts.Total < minMemberCount || 100*counts.Pending <= pendingPercent*counts.Total
+	return 100*counts.Pending <= pendingPercent*counts.Total
 }
 
 // unconfirmedMessage leaves the backlog once one of its deliveries is confirmed.
 type unconfirmedMessage struct {
-	sender     message.Sender
+	flow       flowKey
 	deliveries []observedDelivery
 	cost       int
 	acceptedAt monotonic.Time
 }
 
 // trackMessage adds an accepted message to the backlog of l, unless its delay would say nothing about the site's capacity.
-func (a *Controller) trackMessage(now monotonic.Time, l *lane, status *protocol.Status) {
+func (a *Controller) trackMessage(now monotonic.Time, l *lane, key flowKey, status *protocol.Status) {
 	targetCount := countDeliveries(status)
 	entry := a.findObservableEntry(status)
-	if entry == nil || targetCount < minMemberCount {
+	if entry == nil || targetCount < l.minMemberCount {
 		return
 	}
-	added := unconfirmedMessage{sender: status.ID.Sender, cost: computeCost(targetCount, status.Size), acceptedAt: now}
+	added := unconfirmedMessage{flow: key, cost: l.computeCost(targetCount, status.Size), acceptedAt: now}
 	// Only a site with many of the targets counts. This ledger's own is preferred, so that a slow site delays no other.
 	for slot, d := range entry.AllDeliveries {
 		observed := observedDelivery{item: messages.StreamItem{Entry: entry, Slot: slot}, site: d.Site, members: d.Record.Targets}
@@ -68,34 +67,43 @@ func (a *Controller) trackMessage(now monotonic.Time, l *lane, status *protocol.
 		}
 	}
 	l.unconfirmed = append(l.unconfirmed, added)
-	l.addWork(added.sender, added.cost)
+	l.addWork(added.flow, added.cost)
 }
 
-// findObservableEntry returns nil for a large message, and for one that waits behind a message of a lower priority.
+// findObservableEntry returns nil for a message that waits behind a message of a lower priority.
 func (a *Controller) findObservableEntry(status *protocol.Status) *messages.Entry {
 	index, found := messages.SearchNumber(a.store.Entries, status.Number)
-	if !found || status.Size > protocol.MaxInlinePayload || len(status.BlockedBy) > 0 {
+	if !found || len(status.BlockedBy) > 0 {
 		return nil
 	}
 	return a.store.Entries[index]
 }
 
 // removeConfirmed makes room in the window of l.
-func (l *lane) removeConfirmed(now monotonic.Time, responders *responderTable) {
-	l.confirmations.removeIdleSenders(now)
+func (a *Controller) removeConfirmed(now monotonic.Time, l *lane) {
+	l.removeIdleFlows(now)
 	l.unconfirmed = slices.DeleteFunc(l.unconfirmed, func(tracked unconfirmedMessage) bool {
 		age := now.Sub(tracked.acceptedAt)
 		isConfirmed := func(d observedDelivery) bool {
-			return d.isConfirmedBy(d.members, backlogPendingPercent) ||
-				age >= firstReceiptTimeout && d.isConfirmedBy(responders.selectMembers(d.site, d.members), backlogPendingPercent)
+			if d.isConfirmedBy(d.members, backlogPendingPercent) {
+				if d.site == a.store.Own {
+					a.closures.recordConfirmation(tracked.acceptedAt)
+				}
+				return true
+			}
+			if age < firstReceiptTimeout {
+				return false
+			}
+			responders := a.responders.selectMembers(d.site, d.members)
+			return responders.Len() < l.minMemberCount || d.isConfirmedBy(responders, backlogPendingPercent)
 		}
 		if slices.ContainsFunc(tracked.deliveries, isConfirmed) {
 			l.window.RecordConfirmation(now, tracked.cost)
-			l.confirmations.addConfirmation(now, tracked.sender, tracked.cost)
+			l.editFlow(tracked.flow, func(f *flow) { f.confirmations.Add(now, float64(tracked.cost)) })
 		} else if age < maxUnconfirmedAge {
 			return false
 		}
-		l.removeWork(tracked.sender, tracked.cost)
+		l.removeWork(tracked.flow, tracked.cost)
 		return true
 	})
 }
@@ -125,10 +133,11 @@ func (a *Controller) ObserveFacts(target *core.Site, facts []receipt.Fact) {
 	t.current[target], t.recent[target] = current, recent
 }
 
-func (t *responderTable) rotatePeriods(now monotonic.Time) {
-	if t.timer.IsDue(now, responderPeriod) {
+func (t *responderTable) rotatePeriods(now monotonic.Time) (hasRotated bool) {
+	if hasRotated = t.timer.IsDue(now, responderPeriod); hasRotated {
 		t.current, t.recent = map[*core.Site]memberset.Set{}, t.current
 	}
+	return hasRotated
 }
 
 func (t *responderTable) selectMembers(target *core.Site, members memberset.Set) memberset.Set {

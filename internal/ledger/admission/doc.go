@@ -1,7 +1,8 @@
 // Package admission decides when a leader proposes a publish or a member change: now, after a wait, or never.
 //
 // A [Controller] belongs to one period of leadership. Normal and bulk publishes wait in front of the log, where they delay
-// nothing else, while too much of their priority is uncommitted or unconfirmed. See journal/decisions/admission-window.md.
+// nothing else, while too much of their priority is uncommitted or unconfirmed. The limit follows the site's queueing delay,
+// which closures measure. See journal/decisions/admission-by-queueing-delay.md.
 //
 // Invariants:
 //

@@ -12,12 +12,16 @@ const (
 	maxBulkQueueingDelay   = 100 * time.Millisecond
 	// MaxQueueingDelay lets a burst, or the publishes of a stall, wait for room.
 	MaxQueueingDelay = 2 * time.Second
-	// promptDelay is the backlog, in time, below which a sender is not limited by the window. It is a third of backlog.MaxDelay.
+	// promptDelay is the backlog, in time, below which a flow is not limited by the window. It is a third of backlog.MaxDelay.
 	promptDelay = backlog.MaxDelay / 3
 	// inheritanceDuration covers the retry of a refused predecessor.
 	inheritanceDuration = 3 * time.Second
 	// saturationReportLifetime spans a few reports, because a saturated gateway sends them late.
 	saturationReportLifetime = 300 * time.Millisecond
+	// saturationDelay is the queueing delay for which a suspension stands.
+	saturationDelay = time.Second
+	// saturationMemory spans the reports that one overload causes at different gateways.
+	saturationMemory = time.Second
 )
 
 const (
@@ -29,11 +33,12 @@ const (
 	responderPeriod = time.Second
 	// maxUnconfirmedAge removes a message from the backlog that waits for something other than the site's capacity.
 	maxUnconfirmedAge = 10 * time.Second
-	// maxClosureQueueingDelay is the queueing delay of a closure's third quartile of targets above which it is late.
-	// The last target, for which a door waits, then takes several times as long.
-	maxClosureQueueingDelay = 60 * time.Millisecond
+	// delayLifetime is how long a confirmed closure stands for the site's queueing delay.
+	delayLifetime = 500 * time.Millisecond
 	// baselinePeriod is the least time for which the shortest delay of a closure is remembered.
 	baselinePeriod = time.Minute
+	// A leader may start in an overload. Until the backlog has had firstBaselinePeriod to shrink, it takes a delay above initialBaseline for a queue.
+	initialBaseline, firstBaselinePeriod = 150 * time.Millisecond, 5 * time.Second
 )
 
 const (

@@ -14,19 +14,25 @@ const (
 	// A sender is never refused while its own backlog is below minFloodCost or has fewer than minFloodMessageCount messages.
 	minFloodCost         = minSafetyLimit / 8
 	minFloodMessageCount = 4
+	// minSafetyCost makes 2,000 messages to one device a full backlog.
+	minSafetyCost = minSafetyLimit / 2000
 )
 
 // senderBacklog sums the uncommitted and unconfirmed safety messages of one sender.
 type senderBacklog struct{ cost, messageCount int }
 
 // addWork adds a publish or a message to the backlog of l.
-func (l *lane) addWork(sender message.Sender, cost int) {
+func (l *lane) addWork(key flowKey, cost int) {
+	sender := key.sender
+	l.editFlow(key, func(f *flow) { f.cost += cost })
 	l.window.AddWork(cost)
 	l.senders[sender] = senderBacklog{cost: l.senders[sender].cost + cost, messageCount: l.senders[sender].messageCount + 1}
 }
 
 // removeWork undoes addWork.
-func (l *lane) removeWork(sender message.Sender, cost int) {
+func (l *lane) removeWork(key flowKey, cost int) {
+	sender := key.sender
+	l.editFlow(key, func(f *flow) { f.cost -= cost })
 	l.window.RemoveWork(cost)
 	if own := l.senders[sender]; own.messageCount > 1 {
 		l.senders[sender] = senderBacklog{cost: own.cost - cost, messageCount: own.messageCount - 1}
@@ -39,7 +45,7 @@ func (l *lane) removeWork(sender message.Sender, cost int) {
 func (a *Controller) checkSafetyBacklog(now monotonic.Time, publish *protocol.Publish) *protocol.Error {
 	l := &a.lanes[message.Safety]
 	isLate := now < a.floodedUntil || len(l.unconfirmed) > 0 && now.Sub(l.unconfirmed[0].acceptedAt) >= minFloodDelay
-	limit, own := max(l.window.GetLimit(now), minSafetyLimit), l.senders[publish.Sender]
+	limit, own := max(l.window.GetCapacityLimit(now), minSafetyLimit), l.senders[publish.Sender]
 	if !isLate || l.window.Cost() < limit || own.messageCount < minFloodMessageCount || own.cost < max(limit/len(l.senders), minFloodCost) {
 		return nil
 	}

@@ -3,6 +3,11 @@ package backlog
 import "time"
 
 const (
+	// TargetDelay is the queueing delay of a closure's third quartile of targets at which the limit is steady.
+	// The last target, for which a door waits, then takes several times as long.
+	TargetDelay = 60 * time.Millisecond
+	// maxTargetDelay replaces it below the usual load of a site, which seldom is the cause of a smaller delay.
+	maxTargetDelay = 200 * time.Millisecond
 	// MaxDelay is the time that the backlog of an overloaded site takes. It exceeds the longest hold of a relay
 	// plus a delivery, or the window would limit a site that only works in large batches.
 	MaxDelay = 1500 * time.Millisecond

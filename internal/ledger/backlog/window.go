@@ -1,12 +1,11 @@
 // Package backlog bounds the work that a ledger has accepted and its devices have not confirmed.
 //
 // It limits an amount and not a rate. A late stage of a site works in larger batches, so a lower rate would shrink
-// the batches and remove no load. Each confirmation makes room at once, so a stall leaves no limit behind.
-// journal/decisions/admission-window.md has the measurements.
+// the batches and remove no load. Each confirmation makes room at once.
+// journal/decisions/admission-window.md and admission-by-queueing-delay.md have the measurements.
 package backlog
 
 import (
-	"math"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
@@ -14,42 +13,43 @@ import (
 
 // The sizes are in messages to every member of a site, and in datagrams to targets for a small site.
 const (
-	// initialBroadcastCount may be unconfirmed before anything is known about the site's capacity.
+	// initialBroadcastCount may be unconfirmed before the site has confirmed anything.
 	initialBroadcastCount, minInitialCost = 80, 6000
-	// minBroadcastRate per second is admitted whatever the backlog, except during a suspension. The usual traffic of a site equals 11.
+	// untestedBroadcastCount may start at once at an idle site.
+	untestedBroadcastCount, minUntestedCost = 20, 600
+	// usualBroadcastCount holds the usual traffic of a site, which equals 21 broadcasts a second.
+	usualBroadcastCount = 12
+	// minBroadcastRate per second is admitted however slow the targets are, since a fault of most of them must not delay the others.
 	minBroadcastRate, minTargetRate = 19, 12_000
 )
 
 const (
-	// A late closure multiplies the limit by closureDecrease, once in a round.
-	closureDecrease = 0.7
-	// After each other round the limit grows by closureGrowth, or by overloadedClosureGrowth while the site is overloaded.
-	closureGrowth, overloadedClosureGrowth = 1.1, 1.02
-	// While closures are timely, the limit stays within slowStartFactor times the backlog, or a slowStartDivisor of the
-	// initial one. It then grows by slowStartGrowth, so closures can report an overload before a whole window has started.
-	slowStartFactor, slowStartDivisor, slowStartGrowth = 2, 4, 1.2
+	// A round without a queueing delay multiplies the limit by 1+gain, one at the target delay by 1, and none by less than minFactor.
+	gain, minFactor = 0.25, 0.8
+	// The limit grows only to headroomFactor times the backlog, since no measured delay says anything about more.
+	// Above that, each round multiplies it by idleFactor, so periodic bursts do not each start slowly.
+	headroomFactor, idleFactor = 2, 0.98
 )
 
-// Window admits work while the backlog is below what the site has confirmed in the last MaxDelay.
-// By Little's law, the backlog of an overloaded site then takes MaxDelay, whatever the site's capacity.
+// Window admits work while the backlog is below two limits. One is what the site has confirmed in the last MaxDelay: by Little's law,
+// the backlog of an overloaded site then takes MaxDelay, whatever its capacity. The other keeps the site's queueing delay at its target.
+// The first yields to a minimum rate, and the second only to an empty backlog.
 type Window struct {
-	initialCost int
-	// cost is the size of the backlog.
-	cost int
+	memberCount int
+	// cost is the size of the backlog, and peakCost its maximum in this round.
+	cost, peakCost int
 	// confirmedCosts is a ring with the confirmed cost of each recent round, and confirmedCost its sum.
 	confirmedCosts [MaxDelay / RoundDuration]int
 	confirmedCost  int
 	// round counts the RoundDurations since time 0.
 	round int64
-	// closureLimit is infinite until there is a closure. isSlowStart means that a timely one has set it.
-	closureLimit                float64
-	hasLateClosure, isSlowStart bool
+	// delayLimit follows delay, which is the last report.
+	delayLimit float64
+	delay      time.Duration
 
-	// minRate is in targets per second. Its token bucket is empty at emptyAt, and holds maxMinRateBurst.
-	minRate int
+	// The token bucket of the minimum rate is empty at emptyAt, and holds maxMinRateBurst.
 	emptyAt monotonic.Time
 
-	suspendedUntil monotonic.Time
 	// waitingSince is the start of the present period in which work waits without interruption, or 0.
 	waitingSince    monotonic.Time
 	overloadedUntil monotonic.Time
@@ -57,60 +57,61 @@ type Window struct {
 
 // NewWindow returns an empty window for a fleet whose largest site has memberCount members.
 func NewWindow(now monotonic.Time, memberCount int) Window {
-	return Window{
-		initialCost: max(initialBroadcastCount*memberCount, minInitialCost), minRate: max(minBroadcastRate*memberCount, minTargetRate),
-		round: getRound(now), closureLimit: math.Inf(1), emptyAt: now.Add(-maxMinRateBurst),
-	}
+	w := Window{memberCount: max(memberCount, 1), round: getRound(now), emptyAt: now.Add(-maxMinRateBurst)}
+	w.delayLimit = w.getUntestedCost()
+	return w
+}
+
+func (w *Window) getUntestedCost() float64 {
+	return float64(max(untestedBroadcastCount*w.memberCount, minUntestedCost))
 }
 
 func getRound(now monotonic.Time) int64 { return int64(now) / int64(RoundDuration) }
 
-// advanceRounds forgets old confirmations, and raises closureLimit.
+// advanceRounds forgets old confirmations, and adapts delayLimit.
 func (w *Window) advanceRounds(now monotonic.Time) {
-	growth, round := closureGrowth, getRound(now)
-	if w.IsOverloaded(now) {
-		growth = overloadedClosureGrowth
-	} else if w.isSlowStart {
-		growth = slowStartGrowth
-	}
-	if round <= w.round {
-		return
-	}
-	w.closureLimit, w.hasLateClosure = w.closureLimit*math.Pow(growth, float64(round-w.round)), false
+	round := getRound(now)
 	for w.round = max(w.round, round-int64(len(w.confirmedCosts))); w.round < round; {
 		w.round++
 		oldest := w.getConfirmedCost()
 		w.confirmedCost, *oldest = w.confirmedCost-*oldest, 0
+		usualCost := float64(usualBroadcastCount * w.memberCount)
+		w.delayLimit = max(w.computeDelayLimit(TargetDelay, usualCost), min(w.computeDelayLimit(maxTargetDelay, usualCost), usualCost), 1)
+		w.peakCost = w.cost
 	}
+}
+
+// computeDelayLimit changes delayLimit in proportion to the distance of delay from target.
+func (w *Window) computeDelayLimit(target time.Duration, usualCost float64) float64 {
+	factor := max(1+gain*float64(target-w.delay)/float64(target), minFactor)
+	if factor < 1 {
+		return factor * min(w.delayLimit, max(float64(w.cost), usualCost))
+	}
+	return min(factor*max(w.delayLimit, float64(w.memberCount)), max(float64(headroomFactor*w.peakCost), idleFactor*w.delayLimit, w.getUntestedCost()))
 }
 
 func (w *Window) getConfirmedCost() *int {
 	return &w.confirmedCosts[w.round%int64(len(w.confirmedCosts))]
 }
 
-// GetLimit returns the cost below which the backlog admits more work.
-func (w *Window) GetLimit(now monotonic.Time) int {
-	w.advanceRounds(now)
-	limit := w.confirmedCost
-	if !w.IsOverloaded(now) {
-		limit = max(limit, w.initialCost)
+// GetCapacityLimit returns the limit that follows the confirmations.
+func (w *Window) GetCapacityLimit(now monotonic.Time) int {
+	if w.advanceRounds(now); w.IsOverloaded(now) {
+		return w.confirmedCost
 	}
-	return int(min(float64(limit), w.closureLimit))
+	return max(w.confirmedCost, initialBroadcastCount*w.memberCount, minInitialCost)
 }
 
-// GetStartTime returns when more work may start, unless a confirmation makes room earlier.
-func (w *Window) GetStartTime(now monotonic.Time) monotonic.Time {
-	startAt := max(now, w.suspendedUntil)
-	if w.cost >= w.GetLimit(now) {
-		startAt = max(startAt, w.emptyAt)
-	}
-	return startAt
+// HasRoom reports whether more work may start.
+func (w *Window) HasRoom(now monotonic.Time) bool {
+	return (w.cost < w.GetCapacityLimit(now) || w.emptyAt <= now) && !w.IsRestricted(now)
 }
 
 // ChargeMinRate counts a started publish toward the minimum rate. Work beyond that rate builds no debt.
 func (w *Window) ChargeMinRate(now monotonic.Time, targetCount int) {
 	if w.emptyAt <= now {
-		w.emptyAt = max(w.emptyAt, now.Add(-maxMinRateBurst)).Add(time.Duration(targetCount) * time.Second / time.Duration(w.minRate))
+		minRate := max(minBroadcastRate*w.memberCount, minTargetRate)
+		w.emptyAt = max(w.emptyAt, now.Add(-maxMinRateBurst)).Add(time.Duration(targetCount) * time.Second / time.Duration(minRate))
 	}
 }
 
@@ -118,7 +119,7 @@ func (w *Window) ChargeMinRate(now monotonic.Time, targetCount int) {
 func (w *Window) Cost() int { return w.cost }
 
 // AddWork adds cost to the backlog.
-func (w *Window) AddWork(cost int) { w.cost += cost }
+func (w *Window) AddWork(cost int) { w.cost, w.peakCost = w.cost+cost, max(w.peakCost, w.cost+cost) }
 
 // RemoveWork removes cost from the backlog.
 func (w *Window) RemoveWork(cost int) { w.cost -= cost }
@@ -130,35 +131,16 @@ func (w *Window) RecordConfirmation(now monotonic.Time, cost int) {
 	w.confirmedCost += cost
 }
 
-// ReportLateClosure shrinks the backlog. Closures overtake it in every queue of a node, but share processors, disks and the radio with it.
-func (w *Window) ReportLateClosure(now monotonic.Time) {
-	if w.advanceRounds(now); !w.hasLateClosure {
-		minLimit := float64(w.minRate) * maxMinRateBurst.Seconds()
-		w.closureLimit, w.hasLateClosure = max(closureDecrease*min(w.closureLimit, float64(w.cost)), minLimit), true
-		w.isSlowStart = false
-	}
-}
-
-// ReportTimelyClosure takes back the part of the limit that the backlog does not use, and that no closure has therefore tested.
-func (w *Window) ReportTimelyClosure(now monotonic.Time) {
+// ReportDelay gives the time for which closures now queue, or 0 if that is unknown. They overtake the backlog in every queue of a node, but share processors, disks and the radio with it.
+func (w *Window) ReportDelay(now monotonic.Time, delay time.Duration) {
 	w.advanceRounds(now)
-	if testedLimit := float64(max(slowStartFactor*w.cost, w.initialCost/slowStartDivisor)); testedLimit < w.closureLimit {
-		w.closureLimit, w.isSlowStart = testedLimit, true
-	}
+	w.delay = delay
 }
 
-// Suspend admits no work until the given time. It empties the token bucket, because a burst would cause the next suspension.
-func (w *Window) Suspend(until monotonic.Time) {
-	w.suspendedUntil, w.emptyAt = until, max(w.emptyAt, until)
-}
-
-// IsSuspended reports whether the time of the last Suspend is still ahead.
-func (w *Window) IsSuspended(now monotonic.Time) bool { return now < w.suspendedUntil }
-
-// IsRestricted reports whether a suspension or late closures allow no more work, whatever the site confirms.
+// IsRestricted reports whether the queueing delay allows no more work, whatever the site confirms.
 func (w *Window) IsRestricted(now monotonic.Time) bool {
 	w.advanceRounds(now)
-	return w.IsSuspended(now) || float64(w.cost) >= w.closureLimit
+	return float64(w.cost) >= w.delayLimit
 }
 
 // RecordWaiting is told, after each attempt to start work, whether some still waits.

@@ -11,7 +11,7 @@ const start = monotonic.Time(time.Hour)
 
 func expectLimit(t *testing.T, w *Window, now monotonic.Time, expected int) {
 	t.Helper()
-	if actual := w.GetLimit(now); actual != expected {
+	if actual := w.GetCapacityLimit(now); actual != expected {
 		t.Errorf("the limit after %v is %d, expected %d", now.Sub(start), actual, expected)
 	}
 }
@@ -37,41 +37,59 @@ func TestOverloadedSiteLosesItsInitialLimitUntilNothingWaits(t *testing.T) {
 	expectLimit(t, &w, overloadedAt.Add(overloadMemory), 100*initialBroadcastCount)
 }
 
-func TestLateClosuresShrinkTheLimitOnceInARound(t *testing.T) {
-	w := NewWindow(start, 1000)
-	w.AddWork(50_000)
-	w.ReportLateClosure(start)
-	w.ReportLateClosure(start + 1)
-	expectLimit(t, &w, start+1, 35_000)
-	expectLimit(t, &w, start.Add(time.Second), 1000*initialBroadcastCount)
+// runRounds keeps the backlog at the limit that follows delay, and returns it in broadcasts.
+func runRounds(w *Window, now *monotonic.Time, roundCount int, delay time.Duration) (broadcastCount int) {
+	for range roundCount {
+		w.ReportDelay(*now, delay)
+		*now = now.Add(RoundDuration)
+		w.advanceRounds(*now)
+		w.RemoveWork(w.Cost())
+		for !w.IsRestricted(*now) {
+			w.AddWork(w.memberCount)
+		}
+	}
+	return w.Cost() / w.memberCount
 }
 
-func TestTimelyClosuresMakeAnOverloadStartSlowly(t *testing.T) {
-	w := NewWindow(start, 1000)
-	w.ReportTimelyClosure(start)
-	expectLimit(t, &w, start, 20_000)
-	expectLimit(t, &w, start.Add(RoundDuration), 24_000)
-	w.AddWork(20_000)
-	w.ReportTimelyClosure(start.Add(RoundDuration))
-	expectLimit(t, &w, start.Add(time.Second), 1000*initialBroadcastCount)
+func TestLimitFollowsTheQueueingDelay(t *testing.T) {
+	w, now := NewWindow(start, 1000), start
+	for _, step := range []struct {
+		name                 string
+		roundCount, expected int
+		delay                time.Duration
+	}{
+		{"an unused limit does not grow", 1, untestedBroadcastCount, 0},
+		{"a full window grows", 5, 62, 0},
+		{"the target is steady", 20, 62, TargetDelay},
+		{"a larger delay leaves the usual load", 30, usualBroadcastCount, maxTargetDelay},
+		{"a stall leaves one publish", 100, 1, time.Second},
+		{"the usual load is back within 1.2 s", 12, 15, 0},
+	} {
+		if actual := runRounds(&w, &now, step.roundCount, step.delay); actual != step.expected {
+			t.Errorf("%s: the backlog has %d broadcasts, expected %d", step.name, actual, step.expected)
+		}
+	}
 }
 
 func TestMinimumRateCoversTheUsualLoadOfALargeSite(t *testing.T) {
 	const memberCount, interval = 2500, time.Second / 11
 	w, now := NewWindow(start, memberCount), start
-	w.AddWork(1 << 30)
+	w.AddWork(2 * initialBroadcastCount * memberCount)
+	now = now.Add(MaxDelay)
 	for index := range 200 {
-		now = now.Add(interval)
-		w.ReportLateClosure(now)
-		if wait := w.GetStartTime(now).Sub(now); wait > 0 {
-			t.Fatalf("broadcast %d waits for %v, expected 0", index, wait)
+		if now = now.Add(interval); !w.HasRoom(now) {
+			t.Fatalf("broadcast %d has no room", index)
 		}
 		w.ChargeMinRate(now, memberCount)
 	}
 	for range minBroadcastRate {
 		w.ChargeMinRate(now, memberCount)
 	}
-	if w.GetStartTime(now) == now {
+	if w.HasRoom(now) {
 		t.Error("a full window admits a whole second of the minimum rate at once, expected half of it")
+	}
+	w.ReportDelay(now, time.Second)
+	if w.HasRoom(now.Add(time.Second)) {
+		t.Error("the minimum rate is admitted while closures are late")
 	}
 }

@@ -20,7 +20,7 @@ const maxRecordCount = 32
 // admitMembers proposes the admission of the connected members of the started waves.
 func (d *Distributor) admitMembers(now monotonic.Time, a *artifacts.Artifact, stage *protocol.Stage) {
 	admissible := d.registry.SelectAdmissible(a)
-	if admissible.IsEmpty() || d.findObstacle(stage) != "" {
+	if admissible.IsEmpty() || d.findObstacle(now, stage) != "" {
 		return
 	}
 	decision := artifacts.Decision{Step: artifacts.Admit}
@@ -35,12 +35,14 @@ func (d *Distributor) admitMembers(now monotonic.Time, a *artifacts.Artifact, st
 }
 
 // findObstacle says why the site admits nobody to an open stage, or returns "".
-func (d *Distributor) findObstacle(stage *protocol.Stage) string {
+func (d *Distributor) findObstacle(now monotonic.Time, stage *protocol.Stage) string {
 	state := d.config.State
 	name := state.GetSettings().TimeZone
 	switch {
 	case !state.Phase.IsServing():
 		return "the site is " + state.Phase.Current.String()
+	case d.config.IsOverloaded(now):
+		return "the site is overloaded"
 	case stage.Window.IsWholeDay():
 		return ""
 	case name == "":
@@ -67,7 +69,7 @@ func (d *Distributor) reportStage(now monotonic.Time, a *artifacts.Artifact) *pr
 	}
 	report := d.registry.ReportStage(a, func(index memberset.Index) protocol.Connection { return d.config.GetConnection(now, index) })
 	if !d.registry.SelectAdmissible(a).IsEmpty() || !d.config.State.Phase.IsServing() {
-		report.Obstacle = d.findObstacle(staged.Stage)
+		report.Obstacle = d.findObstacle(now, staged.Stage)
 	}
 	return report
 }

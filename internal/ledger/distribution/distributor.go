@@ -26,6 +26,8 @@ type Config struct {
 	// DescribePresence returns the fields of a member that MembersQuery.PresenceOnly selects.
 	DescribePresence func(now monotonic.Time, member *protocol.Member)
 	GetConnection    func(now monotonic.Time, index memberset.Index) protocol.Connection
+	// IsOverloaded reports whether the site refuses bulk publishes.
+	IsOverloaded func(now monotonic.Time) bool
 	// Propose calls finish later, unless it returns an error.
 	Propose  func(now monotonic.Time, c *fsm.Command, finish func(monotonic.Time, fsm.Result)) *protocol.Error
 	WallTime func() time.Time

@@ -63,6 +63,7 @@ type testSite struct {
 	fsm.SilentObserver
 	name                string
 	state               *fsm.State
+	isOverloaded        bool
 	distributor         *Distributor
 	historyNumber       history.Number
 	isCut, refusesLarge bool
@@ -140,7 +141,8 @@ func (f *testFleet) electLeader(site *testSite) {
 	}
 	site.proposals = nil
 	site.distributor = New(Config{
-		State: site.state,
+		IsOverloaded: func(monotonic.Time) bool { return site.isOverloaded },
+		State:        site.state,
 		CallLedger: func(_ monotonic.Time, name string, request *protocol.Request, respond func(monotonic.Time, *protocol.Response)) func() {
 			call := &testCall{from: site, to: f.sites[slices.IndexFunc(f.sites, func(other *testSite) bool { return other.name == name })], request: request, respond: respond}
 			f.calls = append(f.calls, call)

@@ -345,3 +345,17 @@ func TestImportedRolloutsContinueAndRollBack(t *testing.T) {
 		requireOffers(expected...)
 	}
 }
+
+func TestOverloadedSiteAdmitsNoDevice(t *testing.T) {
+	f, canary := newAssignedFleet(t)
+	f.setOnline(canary, false)
+	f.startRollout("v2", buildCanaryTerms(time.Hour))
+	canary.site.isOverloaded, canary.isOnline = true, true
+	for range 50 {
+		f.runTick()
+	}
+	f.requireVersion("v1", canary)
+	canary.site.isOverloaded = false
+	f.runUntilSettled()
+	f.requireVersion("v2", canary)
+}

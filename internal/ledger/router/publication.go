@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger/admission"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/wire"
@@ -120,6 +121,9 @@ func (r *Router) advancePublication(now monotonic.Time, pendingPublish *publicat
 		return
 	}
 	r.checkResolveTimeouts(now, pendingPublish)
+	if now.Sub(pendingPublish.startedAt) < admission.MaxQueueingDelay && replica.MustDelayStaging(now, &pendingPublish.request) {
+		return
+	}
 	if r.stageOnMajority(now, pendingPublish) && len(pendingPublish.unresolvedSites) == 0 {
 		pendingPublish.cancel()
 		pendingPublish.cancels = []func(){replica.Submit(now, &pendingPublish.request, pendingPublish.respond)}

@@ -121,7 +121,7 @@ func (h *hostedLedger) handleReclaimMessage(now monotonic.Time, from string, dat
 	case err != nil:
 		return err
 	case kind == saturationMessage:
-		h.replica.ObserveSaturation(now)
+		h.replica.ObserveSaturation(now, from)
 	case kind == storeFailureMessage:
 		h.storeFailedAt[from] = now
 		h.replica.ObservePayloadStoreFailure(now, from)

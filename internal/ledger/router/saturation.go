@@ -8,7 +8,7 @@ import (
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
 
-// reportSaturation makes the leader of this gateway's site suspend its admission while the gateway cannot deliver what is accepted.
+// reportSaturation informs the leader of this gateway's site while the gateway cannot deliver what is accepted.
 func (r *Router) reportSaturation(now monotonic.Time) {
 	if r.config.Self.Role != identity.Gateway || r.config.Pool.GetSaturationTime(now) < minSaturationTime {
 		return
@@ -16,7 +16,7 @@ func (r *Router) reportSaturation(now monotonic.Time) {
 	site := r.config.Self.Site
 	switch leader := r.FindLeader(now, site); {
 	case leader.Replica != nil:
-		leader.Replica.ObserveSaturation(now)
+		leader.Replica.ObserveSaturation(now, r.config.Self.Name)
 	case leader.Link != nil:
 		r.sendEnvelope(leader.Link, link.Control, wire.TypeRaft, wire.Envelope{Site: site, Body: codec.AppendUint([]byte{saturationMessage}, uint64(0))})
 	}
