@@ -8,7 +8,7 @@ require (
 	github.com/kernwick/kernwick v0.0.0
 	github.com/nats-io/nats.go v1.56.0
 	github.com/spf13/cobra v1.10.2
-	golang.org/x/sync v0.19.0
+	golang.org/x/sync v0.25.0
 	golang.org/x/sys v0.50.0
 )
 

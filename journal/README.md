@@ -16,6 +16,7 @@ These replace the mechanisms that the entries marked *superseded* describe.
 - [One rule set, and a relay protocol version](decisions/one-rule-set.md)
 - [Upgrades and backups through one export](decisions/export-and-upgrade.md)
 - [A rule version, and the upgrade from 0.4.0](decisions/rule-version.md)
+- [One gate for a leader's long reads](decisions/read-gate.md)
 - [A history has an identity](decisions/charter.md)
 - [Serving, held and halted](decisions/phases.md)
 - [Tickets order calls](decisions/tickets.md)

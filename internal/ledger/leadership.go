@@ -16,6 +16,7 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger/ledgertime"
 	"github.com/kernwick/kernwick/internal/ledger/messagewatch"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
+	"github.com/kernwick/kernwick/internal/ledger/readgate"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
@@ -56,6 +57,7 @@ type leadership struct {
 	appliedFacts               appliedFactQueue
 	withholdings               withholdingQueue
 	watches                    messagewatch.Table
+	reads                      readgate.Gate
 	clearance                  clearanceWatches
 	clearPeriods               clearPeriods
 	uptime                     leaderUptime
@@ -82,6 +84,9 @@ type proposal struct {
 	// watches start when the proposal is applied.
 	watches []deferredWatch
 }
+
+// GetReadGate requires IsLeader.
+func (r *Replica) GetReadGate() *readgate.Gate { return &r.leadership.reads }
 
 func (r *Replica) getWallTime() ledgertime.Wall {
 	return ledgertime.Wall(r.config.WallTime().UnixNano())
@@ -131,6 +136,7 @@ func (r *Replica) stepDown() {
 	ended.reports.endAll(err)
 	ended.admission.EndAll(err)
 	ended.watches.EndAll(err)
+	ended.reads.EndAll(err)
 	ended.clearance.endAll(err)
 }
 
@@ -201,7 +207,7 @@ func (r *Replica) advanceLeadership(now monotonic.Time) monotonic.Time {
 	if lead == nil {
 		return monotonic.Never
 	}
-	deadline := min(lead.watches.NotifyChanged(now), r.advanceClearanceWatches(now, lead))
+	deadline := min(lead.watches.NotifyChanged(now, &lead.reads), r.advanceClearanceWatches(now, lead), lead.reads.Advance(now))
 	if r.leadership != lead {
 		return monotonic.Never
 	}

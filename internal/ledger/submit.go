@@ -80,7 +80,11 @@ func (s submission) makeResultHandler(complete responseWriter) func(monotonic.Ti
 
 // answerQuery answers the call from a linearizable read.
 func (s submission) answerQuery(answer responseWriter) *protocol.Error {
-	return s.readState(func(now monotonic.Time) { s.sendAnswer(now, answer) })
+	send := func(now monotonic.Time) { s.sendAnswer(now, answer) }
+	if !s.request.IsListing() {
+		return s.readState(send)
+	}
+	return s.readState(func(now monotonic.Time) { s.leadership.reads.EnqueueRequest(now, s.request.Operation, s.call, send) })
 }
 
 func (s submission) sendAnswer(now monotonic.Time, answer responseWriter) {

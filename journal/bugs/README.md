@@ -470,3 +470,4 @@ Each entry by its file, whose name starts with the ID or the area. [Known issues
 - [ci-oversubscription](ci-oversubscription.md): CI started more fleets than its processors could run
 - [former-memberships](former-memberships.md): A former membership left no notice, or its cursor confirmed a message (unnamed-cursor, omitted-sender)
 - [j46-wrong-machine-or-incarnation](j46-wrong-machine-or-incarnation.md): A wrong machine or incarnation was accepted (J46; partly open)
+- [limits-unbounded-reads](limits-unbounded-reads.md): Reads without a bound on work or memory (limits-02, 05, 08, 09, 10)

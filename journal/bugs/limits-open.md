@@ -1,6 +1,6 @@
 # Work and memory without a bound (limits-02, 04, 05, 07 to 10, 12; large-report; open)
 
-A model tester showed each on real processes of `1fa760ee`, with 3 cores. No fix was tried. [limits-06](limits-06-roster-change-visits-every-publication.md) is fixed.
+A model tester showed each on real processes of `1fa760ee`, with 3 cores. No fix was tried. [limits-06](limits-06-roster-change-visits-every-publication.md) is fixed, and [limits-02, 05 and 08 to 10](limits-unbounded-reads.md) were fixed later.
 The simulator charges no CPU time, so the expected failures of the first three count work, and measure no delay.
 
 | ID | Seen | Cause | Expected failure |

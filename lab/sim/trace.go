@@ -32,6 +32,7 @@ var messageTypeNames = map[wire.Type]string{
 	wire.TypeFingerprints: "Fingerprints", wire.TypePullRejection: "PullRejection",
 	wire.TypeLeadership: "Leadership", wire.TypeRaft: "Raft", wire.TypeCall: "Call", wire.TypeReply: "Reply", wire.TypeCancel: "Cancel",
 	wire.TypeStage: "Stage", wire.TypeStaged: "Staged", wire.TypePresence: "Presence", wire.TypeFeedLoad: "FeedLoad",
+	wire.TypePause: "Pause", wire.TypeResume: "Resume",
 	wire.TypePoll: "Poll", wire.TypeStatus: "Status",
 }
 

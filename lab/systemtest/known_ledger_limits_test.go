@@ -3,6 +3,7 @@ package systemtest
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -65,15 +66,24 @@ func startBacklogFleet(t *testing.T) (f *testFleet, leader string) {
 
 func TestCloseDoesNotWaitForTheReplaysOfSenderStreams(t *testing.T) {
 	f, leader := startBacklogFleet(t)
-	knownbug.ExpectFailure(t, "limits-02", f.findUnpacedBurst(leader, func(int) protocol.Operation {
+	requireNoError(t, f.findUnpacedBurst(leader, func(int) protocol.Operation {
 		return &protocol.StatusQuery{Watch: true, Sender: &protocol.SenderQuery{Sender: defaultSender, FirstSequence: 1}}
 	}))
 }
 
 func TestCloseDoesNotWaitForTheMemberReportsOfAnotherGateway(t *testing.T) {
 	f, leader := startBacklogFleet(t)
-	knownbug.ExpectFailure(t, "limits-08", f.findUnpacedBurst(excludeNames(f.listNodes("s00-gateway"), leader)[0], func(int) protocol.Operation {
+	requireNoError(t, f.findUnpacedBurst(excludeNames(f.listNodes("s00-gateway"), leader)[0], func(int) protocol.Operation {
 		return &protocol.PendingQuery{Peer: "s00/" + robot1, Limit: 1}
+	}))
+}
+
+func TestCloseDoesNotWaitForPublishesWithDistinctLongSelectors(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{discardsLog: true})
+	absentNames := strings.Repeat(strings.Repeat("x", 60)+",", 70)
+	requireNoError(t, f.findUnpacedBurst(f.findLeader("s00"), func(index int) protocol.Operation {
+		return f.buildPublish(protocol.Publish{Priority: message.Normal, To: fmt.Sprintf("name in (%sx%d,%s)", absentNames, index, robot1)})
 	}))
 }
 

@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"encoding/json"
 	"net/http"
 	"slices"
 	"strings"
@@ -39,25 +40,44 @@ func (x *exchange) listMembers() error {
 		return wrapProblem(http.StatusUnprocessableEntity, "selector", selectorText, err)
 	}
 	sites := slices.DeleteFunc(x.listPermittedRosters(), func(site *roster.Roster) bool { return !selector.AllowsSite(site.Site) })
+	memberCount := 0
+	for _, site := range sites {
+		memberCount += len(site.Members)
+	}
+	reservation, err := x.memberLists.ReserveList(x.request.Context(), memberCount)
+	if err != nil {
+		return newGeneralProblem(http.StatusTooManyRequests, "other member lists leave no memory for %d members on this gateway; retry, or select one site", memberCount)
+	}
+	defer reservation.ShrinkTo(0)
+	body, err := x.encodeMemberList(sites, selector, protocol.MembersQuery{Selector: selectorText, IncludeRemoved: includeRemoved})
+	if err == nil {
+		reservation.ShrinkTo(cap(body))
+		x.writeBody(http.StatusOK, jsonContentType, body)
+	}
+	return err
+}
+
+func (x *exchange) encodeMemberList(sites []*roster.Roster, selector *labelselector.Selector, query protocol.MembersQuery) ([]byte, error) {
 	timeout := fanOutTimeout
 	if selector.UsesZone() {
 		timeout = ledgerTimeout
 	}
 	list := client.MemberList{Members: []client.Member{}}
 	for i, result := range fanOut(sites, func(site *roster.Roster) ([]protocol.Member, error) {
-		return x.fetchMembers(site.Site, protocol.MembersQuery{Selector: selectorText, IncludeRemoved: includeRemoved}, timeout)
+		return x.fetchMembers(site.Site, query, timeout)
 	}) {
 		if isUnavailable(result.err) && !selector.UsesZone() {
 			list.UnreachableSites = append(list.UnreachableSites, sites[i].Site)
 			result.value = listGossipedMembers(sites[i], selector)
 		} else if result.err != nil {
-			return result.err
+			return nil, result.err
 		}
 		for j := range result.value {
 			list.Members = append(list.Members, convert.Member(&result.value[j]))
 		}
 	}
-	return writeJSON(x, http.StatusOK, list)
+	body, err := json.Marshal(list)
+	return append(body, '\n'), err
 }
 
 // fetchMembers reads every page of query. timeout applies to each.

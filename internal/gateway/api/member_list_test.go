@@ -9,7 +9,7 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/kernwick/kernwick/internal/base/knownbug"
+	"github.com/kernwick/kernwick/internal/gateway/memberapi"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
@@ -20,7 +20,9 @@ type largeSiteGateway struct {
 	members []protocol.Member
 }
 
-func (g *largeSiteGateway) GetRosters() []*roster.Roster { return []*roster.Roster{{Site: "s00"}} }
+func (g *largeSiteGateway) GetRosters() []*roster.Roster {
+	return []*roster.Roster{{Site: "s00", Members: make([]roster.Member, len(g.members))}}
+}
 
 func (g *largeSiteGateway) Call(_ context.Context, _ string, _ *protocol.Request, handle func(*protocol.Response) bool) error {
 	handle(&protocol.Response{Members: &protocol.MemberList{Members: g.members}})
@@ -41,8 +43,7 @@ func (w blockedWriter) Write(data []byte) (int, error) {
 }
 
 func TestConcurrentMemberListsShareABoundOnMemory(t *testing.T) {
-	const requestCount, memberCount, maxHeldBytes = 40, 5000, 16 << 20
-	var symptom error
+	const requestCount, memberCount = 40, 16_000
 	synctest.Test(t, func(t *testing.T) {
 		gateway := &largeSiteGateway{members: make([]protocol.Member, memberCount)}
 		for index := range gateway.members {
@@ -60,10 +61,9 @@ func TestConcurrentMemberListsShareABoundOnMemory(t *testing.T) {
 			}()
 		}
 		synctest.Wait()
-		if heldBytes.Load() > maxHeldBytes {
-			symptom = fmt.Errorf("%d unread lists of %d members hold %d encoded bytes", requestCount, memberCount, heldBytes.Load())
+		if held := heldBytes.Load(); held > memberapi.MaxListBytes || held < memberapi.MaxListBytes/2 {
+			t.Errorf("%d unread lists of %d members hold %d encoded bytes, expected most of %d", requestCount, memberCount, held, memberapi.MaxListBytes)
 		}
 		close(released)
 	})
-	knownbug.ExpectFailure(t, "limits-10", symptom)
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/kernwick/kernwick/internal/gateway/clearancewatch"
 	"github.com/kernwick/kernwick/internal/gateway/httpserver"
 	"github.com/kernwick/kernwick/internal/gateway/identityapi"
+	"github.com/kernwick/kernwick/internal/gateway/memberapi"
 	"github.com/kernwick/kernwick/internal/gateway/monitoring"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/node/config"
@@ -37,6 +38,7 @@ type server struct {
 	identities     *identityapi.Service
 	uploads        *uploadBudget
 	activeUploads  activeUploads
+	memberLists    memberapi.ListBudget
 	publishSlots   publishSlots
 	publishWindows publishWindows
 	healthCache    healthCache

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-
-	"github.com/kernwick/kernwick/internal/base/knownbug"
 )
 
 // The leader parses the selector of each publish before its admission, and each voter again when it applies the publish.
@@ -27,8 +25,9 @@ func TestRepeatedSelectorIsParsedOnce(t *testing.T) {
 		}
 		return nil
 	}
-	if err := findSymptom(10); err != nil {
-		t.Fatal(err)
+	for _, nameCount := range []int{10, 4000} {
+		if err := findSymptom(nameCount); err != nil {
+			t.Error(err)
+		}
 	}
-	knownbug.ExpectFailure(t, "limits-09", findSymptom(4000))
 }

@@ -4,6 +4,7 @@ import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
+	"github.com/kernwick/kernwick/internal/ledger/readgate"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
@@ -14,9 +15,9 @@ const lastTargetsDivisor = 8
 // for each would keep the leader from serving those devices, whereas a message that waits gets one report for all of them.
 const lateBatchLength = 8
 
-// NotifyChanged reports the changes that are due, and returns when the others will be.
-func (m *Table) NotifyChanged(now monotonic.Time) monotonic.Time {
-	deadline := m.senders.notifyChanged(now)
+// NotifyChanged reports the changes that are due, and returns when the others will be. It passes long pages to gate.
+func (m *Table) NotifyChanged(now monotonic.Time, gate *readgate.Gate) monotonic.Time {
+	deadline := m.senders.notifyChanged(now, gate)
 	m.classifyChanges(now)
 	return min(deadline, m.notifyPostponed(now), m.notifyLate(now))
 }

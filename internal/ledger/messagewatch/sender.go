@@ -5,15 +5,20 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/kernwick/kernwick/internal/base/bitset"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/fsm"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
+	"github.com/kernwick/kernwick/internal/ledger/readgate"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
 // A watch that is behind reports senderPageLength messages in each senderPageInterval, which is more than a sender can publish and decide.
 const senderPageLength = 256
+
+// maxUngatedPageLength is the longest page that is sent without waiting for the read gate, so that replays delay no stream that is current.
+const maxUngatedPageLength = 32
 
 // senderWatches has the watches that follow all messages of a sender.
 type senderWatches struct {
@@ -30,10 +35,11 @@ type senderWatch struct {
 	isCallerBacklogged func() bool
 	// nextSequence is the first that is not reported, and resumeSequence the first whose outcome is not.
 	nextSequence, resumeSequence uint64
-	// undecided has the sequences that were last reported as pending. The value is true once the message is in decided.
-	undecided map[uint64]bool
-	decided   []*messages.Entry
+	// reportedPending has the sequences that were last reported as pending. Each is either in undecided or that of a message in decided.
+	reportedPending, undecided bitset.Sparse
+	decided                    []*messages.Entry
 
+	// isChanged means that the watch is in senderWatches.changed or waits at the read gate.
 	isChanged, hasReported bool
 	// isRewound means that the next page may use reported sequences for other messages.
 	isRewound  bool
@@ -49,7 +55,7 @@ func (m *Table) AddSenderWatch(state *fsm.State, query *protocol.SenderQuery, is
 	first, isRewound := state.FindWatchStart(query)
 	watch := &senderWatch{
 		call: c, state: state, query: *query, isCallerBacklogged: isCallerBacklogged,
-		nextSequence: first, resumeSequence: first, undecided: map[uint64]bool{}, isChanged: true,
+		nextSequence: first, resumeSequence: first, isChanged: true,
 		isRewound: isRewound,
 	}
 	all.bySender[name], all.changed, all.count = append(all.bySender[name], watch), append(all.changed, watch), all.count+1
@@ -64,16 +70,14 @@ func (m *Table) AddSenderWatch(state *fsm.State, query *protocol.SenderQuery, is
 
 // isUndecided reports whether a watch waits for the outcome of id.
 func (s *senderWatches) isUndecided(id message.ID) bool {
-	return slices.ContainsFunc(s.bySender[id.Sender], func(watch *senderWatch) bool {
-		isQueued, found := watch.undecided[id.Serial.Sequence]
-		return found && !isQueued
-	})
+	return slices.ContainsFunc(s.bySender[id.Sender], func(watch *senderWatch) bool { return watch.undecided.Contains(id.Serial.Sequence) })
 }
 
 func (s *senderWatches) markChanged(e *messages.Entry) {
 	for _, watch := range s.bySender[e.Header.Sender] {
-		if isQueued, found := watch.undecided[e.Header.Sequence]; found && !isQueued && watch.isDecided(e) {
-			watch.undecided[e.Header.Sequence], watch.decided = true, append(watch.decided, e)
+		if watch.undecided.Contains(e.Header.Sequence) && watch.isDecided(e) {
+			watch.undecided.Remove(e.Header.Sequence)
+			watch.decided = append(watch.decided, e)
 		} else if e.Header.Sequence < watch.nextSequence {
 			continue
 		}
@@ -83,8 +87,8 @@ func (s *senderWatches) markChanged(e *messages.Entry) {
 	}
 }
 
-// notifyChanged sends one page to each watch that is due, and returns when the next will be.
-func (s *senderWatches) notifyChanged(now monotonic.Time) monotonic.Time {
+// notifyChanged sends one page to each watch that is due, or passes it to gate, and returns when the next will be due.
+func (s *senderWatches) notifyChanged(now monotonic.Time, gate *readgate.Gate) monotonic.Time {
 	deadline, changed := monotonic.Never, s.changed
 	s.changed = nil
 	// The watches that have sent go last, so that those of one backlogged caller take turns.
@@ -93,10 +97,14 @@ func (s *senderWatches) notifyChanged(now monotonic.Time) monotonic.Time {
 		queue := &s.changed
 		switch {
 		case !watch.call.IsActive() || now < watch.nextPageAt:
-		case watch.isCallerBacklogged != nil && watch.isCallerBacklogged():
-			watch.nextPageAt = now.Add(senderPageInterval)
-		default:
-			watch.sendPage(now)
+		case watch.countUnsent() > maxUngatedPageLength && !watch.isBacklogged():
+			gate.EnqueuePage(watch.call, func(now monotonic.Time) {
+				if watch.sendPageUnlessBacklogged(now); watch.isChanged {
+					s.changed = append(s.changed, watch)
+				}
+			})
+			continue
+		case watch.sendPageUnlessBacklogged(now):
 			queue = &served
 		}
 		if watch.call.IsActive() && watch.isChanged {
@@ -105,6 +113,28 @@ func (s *senderWatches) notifyChanged(now monotonic.Time) monotonic.Time {
 	}
 	s.changed = append(s.changed, served...)
 	return deadline
+}
+
+// countUnsent returns an upper bound of the statuses that the watch has to report.
+func (w *senderWatch) countUnsent() uint64 {
+	count := uint64(len(w.decided))
+	if origin := w.state.Senders[w.query.Sender]; origin != nil && origin.LastSequence >= w.nextSequence {
+		count += origin.LastSequence - w.nextSequence + 1
+	}
+	return count
+}
+
+func (w *senderWatch) isBacklogged() bool {
+	return w.isCallerBacklogged != nil && w.isCallerBacklogged()
+}
+
+func (w *senderWatch) sendPageUnlessBacklogged(now monotonic.Time) (isSent bool) {
+	if w.isBacklogged() {
+		w.nextPageAt = now.Add(senderPageInterval)
+		return false
+	}
+	w.sendPage(now)
+	return true
 }
 
 func (s *senderWatches) endAll(err *protocol.Error) {
@@ -122,11 +152,11 @@ func (w *senderWatch) isDecided(e *messages.Entry) bool {
 
 func (w *senderWatch) sendPage(now monotonic.Time) {
 	page := &protocol.SenderEvents{
-		IsInitial: !w.hasReported, IsRewound: w.isRewound,
+		IsInitial: !w.hasReported, IsRewound: w.isRewound, CanPause: true,
 		Ticket: w.state.IssueTicket(w.state.Stamp.Upper),
 	}
 	for ; len(w.decided) > 0 && len(page.Messages) < senderPageLength; w.decided = w.decided[1:] {
-		delete(w.undecided, w.decided[0].Header.Sequence)
+		w.reportedPending.Remove(w.decided[0].Header.Sequence)
 		page.Messages = append(page.Messages, w.decided[0].SummarizeStatus(nil))
 	}
 	for _, e := range w.listUnreported(senderPageLength - len(page.Messages)) {
@@ -134,17 +164,16 @@ func (w *senderWatch) sendPage(now monotonic.Time) {
 		w.nextSequence++
 		page.Messages = append(page.Messages, e.SummarizeStatus(nil))
 		if !w.isDecided(e) {
-			w.undecided[e.Header.Sequence] = false
+			w.reportedPending.Add(e.Header.Sequence)
+			w.undecided.Add(e.Header.Sequence)
 		}
 	}
 	w.isChanged = len(page.Messages) == senderPageLength
 	if origin := w.state.Senders[w.query.Sender]; origin != nil && !w.isChanged {
 		w.skipPurged(page, origin.LastSequence+1)
 	}
-	for ; w.resumeSequence < w.nextSequence; w.resumeSequence++ {
-		if _, found := w.undecided[w.resumeSequence]; found {
-			break
-		}
+	for w.resumeSequence < w.nextSequence && !w.reportedPending.Contains(w.resumeSequence) {
+		w.resumeSequence++
 	}
 	if w.isChanged {
 		w.nextPageAt = now.Add(senderPageInterval)
@@ -160,7 +189,7 @@ func (w *senderWatch) skipPurged(page *protocol.SenderEvents, end uint64) {
 	if w.nextSequence < end {
 		page.Purged, w.nextSequence = append(page.Purged, [2]uint64{w.nextSequence, end - 1}), end
 	}
-	if len(w.undecided) == 0 {
+	if w.reportedPending.IsEmpty() {
 		w.resumeSequence = w.nextSequence
 	}
 }

@@ -206,6 +206,8 @@ type SenderEvents struct {
 	Purged [][2]uint64 `cbor:",omitempty"`
 	// IsRewound means that the watch starts below FirstSequence, because the ledger may have used those sequences again.
 	IsRewound bool `cbor:",omitempty"`
+	// CanPause means that the leader accepts wire.TypePause for this call. One of 0.4.0 would close the link.
+	CanPause bool `cbor:",omitempty"`
 }
 
 // Peer is the state of one target of a message.

@@ -24,6 +24,8 @@ type call struct {
 	// leader received the current attempt. It is zero while the call waits for a leader.
 	leader  Leader
 	attempt uint64
+	// pausedAttempt equals attempt while the leader has been asked to send no pages.
+	pausedAttempt uint64
 	// isRepeated means that an earlier attempt may have taken effect.
 	isRepeated bool
 	// isRejected means that the response was an error, so that no message will refer to blob.
@@ -179,6 +181,7 @@ func (r *Router) handleReply(from *link.Link, reply wire.Envelope) error {
 	}
 	response, err := protocol.DecodeResponse(reply.Body)
 	if err == nil {
+		r.pauseIfBacklogged(pendingCall, response)
 		r.handleResponse(pendingCall, reply.Call, response)
 	}
 	return err

@@ -127,3 +127,6 @@ const (
 	// TransferIdleTimeout ends a session whose command has disappeared.
 	TransferIdleTimeout = 2 * time.Minute
 )
+
+// resumePollInterval separates the checks of whether the readers of paused streams have caught up.
+const resumePollInterval = 5 * time.Millisecond

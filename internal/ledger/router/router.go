@@ -86,6 +86,9 @@ type Router struct {
 	// packets has those of all links, as of the last interval of detectLocalLoss.
 	packets packetCounts
 
+	paused      []pausedAttempt
+	resumeTimer monotonic.PeriodicTimer
+
 	routes      map[string]*route
 	routeList   []*route
 	needsRoutes bool
@@ -114,8 +117,8 @@ type peer struct {
 	link *link.Link
 	// terms has the sites whose ledger the peer says that it leads.
 	terms map[string]uint64
-	// served has the cancel function of each call that the peer waits for.
-	served map[uint64]func()
+	// served has each call that the peer waits for.
+	served map[uint64]*servedCall
 	// packets is as of the last interval of detectLocalLoss.
 	packets packetCounts
 }
@@ -155,7 +158,7 @@ func (r *Router) SetParent(parent *link.Link) { r.parent, r.needsRoutes = parent
 
 // HandleUp adds a link to another relay.
 func (r *Router) HandleUp(peerLink *link.Link) {
-	r.byLink[peerLink] = &peer{link: peerLink, terms: map[string]uint64{}, served: map[uint64]func(){}}
+	r.byLink[peerLink] = &peer{link: peerLink, terms: map[string]uint64{}, served: map[uint64]*servedCall{}}
 	r.peers = append(r.peers, r.byLink[peerLink])
 	for _, hosted := range r.hosted {
 		if hosted.announced.IsLeader {
@@ -218,6 +221,8 @@ func (r *Router) handleGatewayMessage(now monotonic.Time, sender *peer, data []b
 			}
 			return nil
 		})
+	case wire.TypePause, wire.TypeResume:
+		return wire.Handle(data, wire.ReadEnvelope, func(call wire.Envelope) error { return sender.setPaused(call, wire.GetType(data) == wire.TypePause) })
 	case wire.TypeLeadership:
 		return wire.Handle(data, wire.ReadLeadership, func(leadership wire.Leadership) error {
 			delete(sender.terms, leadership.Site)
@@ -269,7 +274,7 @@ func (r *Router) Advance(now monotonic.Time) monotonic.Time {
 		r.updateRoutes(now)
 	}
 	r.needsAdvance = false
-	deadline := r.advancePayloadWrites(now)
+	deadline := min(r.advancePayloadWrites(now), r.resumeStreams(now))
 	r.advanceStages(now)
 	r.advancePublications(now)
 	r.advancePolls(now)

@@ -21,6 +21,13 @@ const maxReplyBytes = link.MaxRelayMessageBytes - 1<<10
 // maxPacedBytes is the queue of a link above which a watch that can wait sends nothing.
 const maxPacedBytes = 16 << 10
 
+// servedCall is an open call of another node.
+type servedCall struct {
+	cancel func()
+	// isPaused means that the caller's reader is behind.
+	isPaused bool
+}
+
 // handleCall serves the request of another node.
 func (r *Router) handleCall(now monotonic.Time, caller *peer, envelope wire.Envelope) error {
 	request, err := protocol.DecodeRequest(envelope.Body)
@@ -38,7 +45,8 @@ func (r *Router) handleCall(now monotonic.Time, caller *peer, envelope wire.Enve
 	} else if request.IsListing() || request.IsSenderWatch() {
 		class = link.Normal
 	}
-	request.IsCallerBacklogged = func() bool { return caller.link.QueuedBytes(class) > maxPacedBytes }
+	served := &servedCall{}
+	request.IsCallerBacklogged = func() bool { return served.isPaused || caller.link.QueuedBytes(class) > maxPacedBytes }
 	id, isOpen, isOversized := envelope.Call, true, false
 	respond := func(response *protocol.Response) {
 		if isOversized {
@@ -61,20 +69,19 @@ func (r *Router) handleCall(now monotonic.Time, caller *peer, envelope wire.Enve
 		}
 		r.sendEnvelope(caller.link, class, wire.TypeReply, wire.Envelope{Call: id, Body: body})
 	}
-	var cancel func()
 	certificate := caller.link.Peer()
 	switch {
 	case r.isForwarded(certificate, envelope.Site, request.Operation):
-		cancel = r.Call(now, envelope.Site, &protocol.Request{Operation: request.Operation, TokenID: request.TokenID}, respond)
+		served.cancel = r.Call(now, envelope.Site, &protocol.Request{Operation: request.Operation, TokenID: request.TokenID}, respond)
 	case certificate.Role == identity.Gateway:
-		cancel = r.serveRequest(now, envelope.Site, request, caller.link, respond)
+		served.cancel = r.serveRequest(now, envelope.Site, request, caller.link, respond)
 	default:
 		return fmt.Errorf("relay %s may only register devices and report feeds of site %s", certificate.Name, certificate.Site)
 	}
 	if isOversized {
-		cancel()
+		served.cancel()
 	} else if isOpen {
-		caller.served[id] = cancel
+		caller.served[id] = served
 	}
 	return nil
 }
@@ -98,9 +105,9 @@ func (r *Router) isForwarded(caller *identity.Certificate, site string, operatio
 }
 
 func (p *peer) handleCancel(envelope wire.Envelope) error {
-	if cancel := p.served[envelope.Call]; cancel != nil {
+	if served := p.served[envelope.Call]; served != nil {
 		delete(p.served, envelope.Call)
-		cancel()
+		served.cancel()
 	}
 	return nil
 }
@@ -109,7 +116,7 @@ func (p *peer) cancelServed() {
 	served := p.served
 	p.served = nil
 	for _, id := range slices.Sorted(maps.Keys(served)) {
-		served[id]()
+		served[id].cancel()
 	}
 }
 
@@ -138,6 +145,15 @@ func (r *Router) serveRequest(now monotonic.Time, site string, request *protocol
 	if hosted == nil || !hosted.replica.IsLeader() {
 		return rejectRequest(respond, protocol.NotLeader, "", r.config.Self.Name+" does not lead the ledger of site "+site)
 	}
+	if needsGate(request.AsPublish()) {
+		return hosted.serveAfterGate(now, request, respond, func(now monotonic.Time) func() { return r.serveAsLeader(now, site, hosted, request, caller, respond) })
+	}
+	return r.serveAsLeader(now, site, hosted, request, caller, respond)
+}
+
+func (r *Router) serveAsLeader(
+	now monotonic.Time, site string, hosted *hostedLedger, request *protocol.Request, caller *link.Link, respond func(*protocol.Response),
+) (cancel func()) {
 	if err := hosted.replica.CheckDiskSpace(now, request); err != nil {
 		return rejectRequest(respond, err.Code, err.Parameter, err.Detail)
 	}

@@ -17,6 +17,8 @@ const (
 	TypeStaged
 	TypePresence
 	TypeFeedLoad
+	TypePause
+	TypeResume
 )
 
 // Leadership tells a neighbor whether the sender leads the ledger of Site.
@@ -38,7 +40,7 @@ func ReadLeadership(reader *codec.Reader) Leadership {
 }
 
 // Envelope addresses Body to or from the ledger of Site. It is the layout of
-// Raft (Call is 0), Call (Body is a request), Reply (a response) and Cancel (empty).
+// Raft (Call is 0), Call (Body is a request), Reply (a response), and Cancel, Pause and Resume (empty).
 type Envelope struct {
 	Site string
 	Call uint64

@@ -12,8 +12,14 @@ import (
 	"github.com/kernwick/kernwick/internal/node/relayrole"
 )
 
-// maxQueuedResponseCount bounds the responses of one call that its handler has not yet taken.
-const maxQueuedResponseCount = 1024
+// These bound what the handler of one call has not yet taken.
+const (
+	maxQueuedResponseCount = 1024
+	// From backloggedCount responses and statuses, the stream of a sender pauses.
+	backloggedCount = 256
+	// maxQueuedStatusCount ends a stream whose leader cannot pause it. It is above the pages that can be in flight to a paused one.
+	maxQueuedStatusCount = 8192
+)
 
 // ErrSlowReader ends a watch whose handler fell too far behind. Issuing the request again resumes from the current state.
 var ErrSlowReader = errors.New("the reader of the stream is too slow")
@@ -22,16 +28,21 @@ var ErrSlowReader = errors.New("the reader of the stream is too slow")
 type responseQueue struct {
 	signal chan struct{}
 
-	mutex         sync.Mutex
-	responses     []*protocol.Response
+	mutex     sync.Mutex
+	responses []*protocol.Response
+	// statusCount counts the statuses in the sender pages among responses.
+	statusCount   int
 	hasOverflowed bool
 }
 
 func (q *responseQueue) push(response *protocol.Response) {
 	q.mutex.Lock()
-	q.hasOverflowed = q.hasOverflowed || len(q.responses) == maxQueuedResponseCount
+	q.hasOverflowed = q.hasOverflowed || len(q.responses) == maxQueuedResponseCount || q.statusCount >= maxQueuedStatusCount
 	if !q.hasOverflowed {
 		q.responses = append(q.responses, response)
+		if response.Sender != nil {
+			q.statusCount += len(response.Sender.Messages)
+		}
 	}
 	q.mutex.Unlock()
 	select {
@@ -40,10 +51,16 @@ func (q *responseQueue) push(response *protocol.Response) {
 	}
 }
 
+func (q *responseQueue) isBacklogged() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.responses)+q.statusCount >= backloggedCount
+}
+
 func (q *responseQueue) takeAll() (responses []*protocol.Response, hasOverflowed bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	responses, q.responses = q.responses, nil
+	responses, q.responses, q.statusCount = q.responses, nil, 0
 	return responses, q.hasOverflowed
 }
 
@@ -62,6 +79,9 @@ func (d *Daemon) Call(ctx context.Context, site string, request *protocol.Reques
 		return err
 	}
 	queue := &responseQueue{signal: make(chan struct{}, 1)}
+	if request.IsSenderWatch() {
+		request.IsCallerBacklogged = queue.isBacklogged
+	}
 	var cancel func()
 	start := func(now monotonic.Time, core *engine.Engine) {
 		cancel = relayrole.Engine{Engine: core}.Call(now, site, request, queue.push)

@@ -35,10 +35,12 @@ type Observer interface {
 type SiteTable struct {
 	*StateCore
 	// Sites is sorted by name. own is nil until the site's roster is committed.
-	Sites        []*Site
-	Own          *Site
-	selectors    selectorCache
-	allowedSites map[allowedSitesKey][]*Site
+	Sites     []*Site
+	Own       *Site
+	selectors selectorCache
+	// selectorBytes is the length of all keys of selectors.
+	selectorBytes int
+	allowedSites  map[allowedSitesKey][]*Site
 }
 
 // StateCore has what every part needs: ledger time, the epoch, and the receiver of effects.

@@ -22,8 +22,10 @@ func (s *StateCore) CheckFullSites(request *protocol.Publish, targets []protocol
 
 // Bounds of the cache of parsed selectors. A full cache is emptied.
 const (
-	maxCachedSelectorCount  = 1024
-	maxCachedSelectorLength = 512
+	maxCachedSelectorCount = 1024
+	maxCachedSelectorBytes = 2 << 20
+	// maxAllowedSitesKeyLength bounds a selector whose allowed sites are cached too.
+	maxAllowedSitesKeyLength = 512
 )
 
 // selectorCache maps the text of a selector to its parsed form.
@@ -38,12 +40,11 @@ func (s *SiteTable) ParseSelector(parameter, text string) (*labelselector.Select
 	if err != nil {
 		return nil, protocol.Errorf(protocol.Invalid, parameter, "%s: %v", parameter, err)
 	}
-	if len(s.selectors) >= maxCachedSelectorCount {
+	if len(s.selectors) >= maxCachedSelectorCount || s.selectorBytes+len(text) > maxCachedSelectorBytes {
 		clear(s.selectors)
+		s.selectorBytes = 0
 	}
-	if len(text) <= maxCachedSelectorLength {
-		s.selectors[text] = selector
-	}
+	s.selectors[text], s.selectorBytes = selector, s.selectorBytes+len(text)
 	return selector, nil
 }
 
@@ -129,7 +130,7 @@ func (s *SiteTable) listAllowedSites(to string, parsed Selection) []*Site {
 	if len(s.allowedSites) >= maxCachedSelectorCount {
 		clear(s.allowedSites)
 	}
-	if len(to) <= maxCachedSelectorLength {
+	if len(to) <= maxAllowedSitesKeyLength {
 		s.allowedSites[key] = allowed
 	}
 	return allowed
