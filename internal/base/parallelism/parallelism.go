@@ -17,8 +17,8 @@ const (
 	// sampleInterval also bounds the sleep of the runtime's monitor thread, which preempts long computations.
 	sampleInterval = 100 * time.Millisecond
 	// The count rises from a load of raiseLoad cores, and falls below lowerLoad. The same work takes a third more CPU time on several
-	// processors, and its latency is no lower until one is saturated.
-	raiseLoad, lowerLoad = 0.9, 1.05
+	// processors. CPU time omits steal, so a saturated processor can have a load well below 1. See journal/decisions/gateway-cpu.md.
+	raiseLoad, lowerLoad = 0.8, 1.0
 	// A collection that scans more than maxSerialScanBytes would delay other goroutines on one processor.
 	maxSerialScanBytes = 48 << 20
 	// The runtime starts a collection after at least 70% of the heap's permitted growth, and cannot change the count during one.

@@ -13,10 +13,10 @@ func TestProcessorCountFollowsLoadCollectionsAndReservations(t *testing.T) {
 		reservationCount, expectedCount int
 		latest                          sample
 	}{
-		{"moderate load", 0, 1, sample{load: 0.8}},
-		{"high load", 0, 4, sample{load: 0.95}},
+		{"moderate load", 0, 1, sample{load: 0.75}},
+		{"high load", 0, 4, sample{load: 0.85}},
 		{"load above one processor", 0, 4, sample{load: 1.2}},
-		{"load that only several processors cause", 0, 1, sample{load: 1}},
+		{"load that only several processors cause", 0, 1, sample{load: 0.98}},
 		{"small collection", 0, 1, sample{scanBytes: 10 << 20, liveBytes: 10 << 20, heapBytes: 29 << 20, goalBytes: 30 << 20}},
 		{"long before a large collection", 0, 1, largeHeap(200 << 20)},
 		{"shortly before a large collection", 0, 4, largeHeap(230 << 20)},
