@@ -150,6 +150,7 @@ These replace the mechanisms that the entries marked *superseded* describe.
 - [A full radio is no slow path](decisions/shared-queue.md)
 - [A device's turn, and idle senders](decisions/device-turns.md)
 - [Shared wake-ups: longer bursts and fewer rounds](decisions/shared-wake-ups.md)
+- [The gateways' CPU time, and a closure's last 7 ms](decisions/gateway-cpu.md)
 - [The baseline, and the final timing](measurements/baseline.md)
 - [Comparing with NATS JetStream and Mosquitto](measurements/peers.md)
 - [The runtime: what a wake-up costs](measurements/runtime.md)

@@ -22,7 +22,25 @@ Times are in ms. CPU time and the wait for the host are in seconds, and the wait
 
 - The first run of `1fa760ee` lost 52% of its CPU time to steal in `site`, and 8% in `site-zones`. It failed with 4,606 violations, whose rules were not recorded. It says nothing about the fixes. No other run had a violation.
 - The closure p50, both CPU times and the clearance p99 are unchanged. One closure p99 of three is higher.
-- **The median clearance is higher in both valid pairs,** by 70 and 12 ms. Two pairs do not establish a difference, and the cause was not sought.
+- **The median clearance is higher in both valid pairs,** by 70 and 12 ms. Two pairs do not establish a difference.
+
+### The median clearance has not regressed
+
+`1fa760ee` alternated with `47758758`, which has those fixes and the later ones, on the same seeds. Each run had 40 s of `site-zones.yaml` and a drain of 4 s, so some ended with a patch pending.
+Steal was at most 0.5%, the wait for the host 26 s in all, and no run had a violation.
+
+| Commit | Seed | p30, ms | p40 | p45 | **p50** | p55 | p60 | p70 | p80 | Simulated p50, 60 s |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `1fa760ee` | 9501 | 120 | 174 | 200 | **235** | 310 | 376 | 603 | 1,221 | 123.6 |
+| | 9502 | 107 | 140 | 155 | **172** | 205 | 281 | 515 | 1,270 | 129.0 |
+| | 9503 | 103 | 139 | 160 | **184** | 216 | 277 | 438 | 1,283 | |
+| `47758758` | 9501 | 96 | 136 | 153 | **174** | 205 | 260 | 440 | 1,209 | 125.3 |
+| | 9502 | 112 | 149 | 168 | **198** | 250 | 325 | 530 | 1,255 | 127.1 |
+| | 9503 | 112 | 145 | 167 | **194** | 239 | 307 | 450 | 1,284 | |
+
+The newer commit's range lies within that of the older one, which now has the highest run. The simulator, which ran `6c470a40` as the newer commit, differs by 2 ms in either direction.
+The median is a poor measure of this scenario. Without device faults [p99 is about 200 ms](../decisions/door-latency.md#real-processes), so about half of its doors wait for a paused or throttled robot.
+The distribution is steep there: five percentiles move the figure by 20 to 75 ms.
 
 ## Memory of a ledger
 
