@@ -19,11 +19,11 @@ func (in *Inbox) HandleMessage(now monotonic.Time, data []byte) error {
 		if err := reader.Finish(); err != nil {
 			return fmt.Errorf("offer: %w", err)
 		}
-		return in.handleOffer(now, &offer, true)
+		return in.handleOffer(now, &offer, false)
 	case wire.TypeOfferBatch:
 		offers, err := wire.ReadOfferBatch(&reader)
 		for index := 0; index < len(offers) && err == nil; index++ {
-			err = in.handleOffer(now, &offers[index], false)
+			err = in.handleOffer(now, &offers[index], true)
 		}
 		if err != nil {
 			return fmt.Errorf("offer batch: %w", err)
@@ -54,8 +54,8 @@ func (in *Inbox) HandleMessage(now monotonic.Time, data []byte) error {
 	}
 }
 
-// handleOffer lets a burst postpone its sync if mayExtendBurst. A backlog must not, because the relay waits for its receipts.
-func (in *Inbox) handleOffer(now monotonic.Time, offer *wire.Offer, mayExtendBurst bool) error {
+// handleOffer lets a burst postpone its sync unless isBatched: the relay waits for the receipts of a backlog.
+func (in *Inbox) handleOffer(now monotonic.Time, offer *wire.Offer, isBatched bool) error {
 	if err := in.offers.validateOffer(offer); err != nil {
 		return err
 	}
@@ -75,13 +75,13 @@ func (in *Inbox) handleOffer(now monotonic.Time, offer *wire.Offer, mayExtendBur
 		in.transfers.repeatWant(s, header.ID.Serial)
 		in.uplink.repeatClaim(s, header.ID.Serial)
 	case in.admission.admitEntry(s, header.ID.Serial, header.Priority == message.Safety):
-		err = in.acceptOffer(now, s, offer, syncAt)
+		err = in.acceptOffer(now, s, offer, isBatched, syncAt)
 		in.advanceStream(now, s)
 	}
 	if in.syncs.dueAt != monotonic.Never {
 		in.syncs.requestSync(syncAt)
 		// A safety message of the same sender may have waited for this one.
-		if mayExtendBurst && offer.More && header.Priority == message.Normal && offer.Encoding != wire.Absent && hasNoSuccessor {
+		if !isBatched && offer.More && header.Priority == message.Normal && offer.Encoding != wire.Absent && hasNoSuccessor {
 			in.syncs.continueBurst(now, earlierSyncs)
 		}
 	}
@@ -91,14 +91,14 @@ func (in *Inbox) handleOffer(now monotonic.Time, offer *wire.Offer, mayExtendBur
 	return err
 }
 
-func (in *Inbox) acceptOffer(now monotonic.Time, s *stream, offer *wire.Offer, syncAt monotonic.Time) error {
+func (in *Inbox) acceptOffer(now monotonic.Time, s *stream, offer *wire.Offer, isBatched bool, syncAt monotonic.Time) error {
 	header := offer.Header
 	if reason, detail := in.offers.findRefusal(header, s.role); detail != "" {
 		in.resolver.addGap(s, newRefusal(header.ID, offer.Previous, reason, detail))
 		return nil
 	}
 	added := &entry{serial: header.ID.Serial, previous: offer.Previous, isSafety: header.Priority == message.Safety}
-	if inline, isPresent := in.offers.extractPayload(offer); isPresent {
+	if inline, isPresent := in.offers.extractPayload(offer, isBatched); isPresent {
 		in.counters.DistinctPayloadBytes += uint64(len(inline))
 		in.resolver.addPending(s, added)
 		in.writer.completeMessage(s, added, header, inline, syncAt)

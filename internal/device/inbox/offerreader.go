@@ -59,7 +59,8 @@ func (o *offerReader) findRefusal(header *message.Header, role streamRole) (reas
 }
 
 // extractPayload returns the verified payload of an offer. One that is absent or damaged has to be fetched.
-func (o *offerReader) extractPayload(offer *wire.Offer) (inline []byte, isPresent bool) {
+// If isBatched, wire.ReadOfferBatch has computed the header's digest from the payload, and verified it.
+func (o *offerReader) extractPayload(offer *wire.Offer, isBatched bool) (inline []byte, isPresent bool) {
 	header := offer.Header
 	if header.Size == 0 || offer.Encoding == wire.Absent {
 		return nil, header.Size == 0
@@ -78,7 +79,7 @@ func (o *offerReader) extractPayload(offer *wire.Offer) (inline []byte, isPresen
 		inline = o.decompressed
 	default:
 	}
-	if err != nil || len(inline) != int(header.Size) || message.ComputeDigest(inline) != header.Digest {
+	if err != nil || len(inline) != int(header.Size) || !isBatched && message.ComputeDigest(inline) != header.Digest {
 		o.config.Logger.Warn("inline payload does not match its header; fetching it", "id", header.ID, "error", err)
 		return nil, false
 	}
