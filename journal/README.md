@@ -97,6 +97,7 @@ These replace the mechanisms that the entries marked *superseded* describe.
 - [A restarted relay fetched its backlog six times](decisions/relay-restart.md)
 - [Bursts and polls](decisions/bursts.md)
 - [Bulk data beside closures](decisions/bulk-pacing.md)
+- [One patch budget for each relay](decisions/patch-budget.md)
 - [Closures that require every device](decisions/wide-closures.md)
 - [Catching up after an absence](decisions/catch-up.md)
 - [Many senders](decisions/many-senders.md)

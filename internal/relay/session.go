@@ -414,6 +414,7 @@ func (s *Session) prepareUpload(now monotonic.Time, want wire.Want) (*transfer.U
 	progress.noteChunks(loaded.serial, class)
 	return &transfer.Upload{
 		Transfer: want.Transfer, Blob: loaded.blob, Key: progress.stream.origin.key, Class: class, Ranges: want.Ranges, ID: want.ID,
+		ArrivedAt: loaded.arrivedAt,
 	}, nil
 }
 

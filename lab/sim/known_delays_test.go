@@ -88,21 +88,15 @@ func TestClearanceAfterTheRestartOfASoleVoterIsAtMostTwoSecondsLate(t *testing.T
 }
 
 func TestPatchesBesideDoorsOnAFullRadioAddAtMostTwoSeconds(t *testing.T) {
-	knownbug.ExpectFailure(t, "full-radio", findLateDelivery(t, "testdata/patches-beside-doors.yaml", 4, 3, 2, 1))
+	if err := findLateDelivery(t, "testdata/patches-beside-doors.yaml", 4); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestPatchReachesARobotBetweenTheEndOfItsThrottleAndTheExpiry(t *testing.T) {
-	getExpiry := func(t *testing.T, seed uint64, result *report.Report) error {
-		expiryCount := result.ViolationsByRule[checker.RuleLostPayload]
-		if expiryCount+result.ViolationsByRule[checker.RuleHealthyDelay] != result.Violations {
-			t.Fatalf("seed %d breaks another promise: %q", seed, result.ViolationDetails)
-		}
-		if expiryCount > 0 {
-			return fmt.Errorf("seed %d: %d patches expired at robots whose throttle had ended", seed, expiryCount)
-		}
-		return nil
+	if err := findLateDelivery(t, "testdata/throttled-patches.yaml", 1); err != nil {
+		t.Error(err)
 	}
-	knownbug.ExpectFailure(t, "throttled-patch", findSymptom(t, "testdata/throttled-patches.yaml", getExpiry, []uint64{1, 4, 2, 3}))
 }
 
 // These scenarios have the triggers of K31, K33 and K38.

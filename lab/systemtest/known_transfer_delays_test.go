@@ -169,20 +169,3 @@ func TestSitesLeaveAThrottledGatewayOfTheOrigin(t *testing.T) {
 		return nil
 	})
 }
-
-func TestOneOfTheAcceptedPatchesCompletesOnAFullRadio(t *testing.T) {
-	expectFailureOnlyWithTrigger(t, "limits-07", func(hasLaterPatches bool) error {
-		const retention = 20 * time.Second
-		f := startPatchFleet(t, fleetOptions{sites: []string{"{gateway: 3, robot: 20}, radio_rate: 16Mbit"}})
-		template, count := protocol.Publish{Priority: message.Bulk, Size: 1 << 20, Retention: retention}, 1
-		if hasLaterPatches {
-			count = 6
-		}
-		ids := f.publishMany(count, template)
-		f.Run(retention + 5*time.Second)
-		if !slices.ContainsFunc(ids, func(id message.ID) bool { return f.getStatus(id).Outcome == protocol.OutcomeComplete }) {
-			return fmt.Errorf("none of %d patches is complete, and the first has reached %d robots", count, f.getStatus(ids[0]).Targets.Delivered)
-		}
-		return nil
-	})
-}

@@ -1,5 +1,5 @@
 # zones-no-faults.yaml with robots that drive, and a position feed that states a lookahead. A robot lists two zones on average.
-# A message to a zone has twice the targets. The patches miss their limit: see full-radio in docs/known-issues.md.
+# A message to a zone has twice the targets. The patches miss their limit: they need more than the radio has to spare.
 seed: 2
 duration: 60s
 drain: 45s

@@ -38,6 +38,8 @@ type Upload struct {
 	Ranges   []wire.ByteRange
 	// ID is the message that a device asked for. It is zero for a relay's pull.
 	ID message.ID
+	// ArrivedAt is when the relay got that message, or 0 if it is no longer live.
+	ArrivedAt monotonic.Time
 	// HandleLoss, if set, runs when the upload ends because Blob lacks bytes and is no longer retained.
 	HandleLoss func()
 
@@ -259,6 +261,9 @@ func (u *Uploads) sendBlock(now monotonic.Time, index int) (isSent bool) {
 	}
 	if upload.isPaced && !u.payloads.pacer.admitBlock(now, upload) {
 		return false
+	}
+	if sink, isLink := u.sink.(*link.Link); isLink && upload.Class == link.Bulk && upload.Blob.Size() > blockBytes {
+		sink.SetNextPatch(upload.ArrivedAt, int64(upload.CountUnsentBytes()))
 	}
 	u.sink.SendChunk(upload.Class, upload.Transfer, uint64(next.Start), block)
 	if u.isToOtherSite {

@@ -95,9 +95,6 @@ func (a *admission) admitData(now monotonic.Time, class Class, minSize, size int
 	}
 	a.adaptBurst(now)
 	tier, cost := class.getTier(), a.connection.getCost(size)
-	if class == Bulk && !a.bulkPacing.admitBulk(now, cost) {
-		return 0
-	}
 	if a.needsDelayWindow(class) && !a.sender.delayWindow.Admit(now) {
 		a.sender.resumeAt = min(a.sender.resumeAt, a.sender.delayWindow.GetHoldProbeTime())
 		return 0
@@ -146,7 +143,7 @@ func (s *sender) getPacerCapacity(burst time.Duration) int64 {
 // needsDelayWindow reports whether the next packet of class counts against the delay window.
 // A WAN can be far slower than the granted rate, so normal data to another site needs the window too.
 func (a *admission) needsDelayWindow(class Class) bool {
-	return class.isDelayLimited() || a.isNormalBetweenSites(class) && a.sender.flight.bytes >= unlimitedWANFlightBytes-a.sender.exemptionCutBytes
+	return class.isDelayLimited() || class == Normal && a.slowPath.mayBeHeld() || a.isNormalBetweenSites(class) && a.sender.flight.bytes >= unlimitedWANFlightBytes-a.sender.exemptionCutBytes
 }
 
 func (a *admission) isNormalBetweenSites(class Class) bool {

@@ -33,17 +33,11 @@ type bulkLimits struct {
 	limitedUntil monotonic.Time
 	// relaysLimitedUntil is safetyMemory after the time of SetLastSafetyTime.
 	relaysLimitedUntil monotonic.Time
-	// exhaustedResumeAt is the last turn that was given to a patch with an exhausted window.
-	exhaustedResumeAt monotonic.Time
 	// patchQueueDelay is the moving average of the queue delay on links with a patch whose window can shrink.
 	// Each sample of a more urgent link reduces it, so it vanishes when no such patch is left.
-	patchQueueDelay time.Duration
-	// jitter is the moving average of the difference between two consecutive samples, the last of which is lastPatchSample.
-	// They are mostly of different links at nearly the same time, so a shared queue cancels out.
-	jitter, lastPatchSample         time.Duration
-	clock                           patchClock
+	patchQueueDelay                 time.Duration
+	patches                         patchBudget
 	relayBytes                      rate.Meter
-	slowdown                        slowdown
 	leafProbeClock, relayProbeClock recovery.ProbeClock
 }
 
@@ -54,13 +48,6 @@ type bulkPacing struct {
 	// shared and egress belong to the endpoint.
 	shared *bulkLimits
 	egress *credit.Bucket
-
-	// bulkPacer runs on the patchClock, and is charged only while the node sends safety data. Once empty, it refills until refilledAt on that clock.
-	bulkPacer  credit.Bucket
-	refilledAt monotonic.Time
-	// bulkResumeAt is the link's next turn while its window is exhausted.
-	bulkResumeAt monotonic.Time
-	baseCheck    baseCheck
 }
 
 // SetLastSafetyTime takes the arrival of the last safety message, or 0. A gateway that serves no device, such as the leader, is on the path of closures too.
@@ -77,9 +64,6 @@ func (l *bulkLimits) isRelayBulkLimited(now monotonic.Time) bool {
 	return now < max(l.limitedUntil, l.relaysLimitedUntil)
 }
 
-// SetPatchLate gives the patches of a leaf its full rate. A device that has fallen behind would otherwise stay behind.
-func (b *bulkPacing) SetPatchLate(isLate bool) { b.sender.isPatchLate = isLate }
-
 // getClosureReserve returns the part of a leaf's window that data of class leaves free, beyond the reserve of its tier for one closure.
 // Promoted data takes that reserve while half a window is in flight: an acknowledgement then makes room for a closure at once.
 func (b *bulkPacing) getClosureReserve(now monotonic.Time, class Class) int64 {
@@ -87,9 +71,7 @@ func (b *bulkPacing) getClosureReserve(now monotonic.Time, class Class) int64 {
 	case window < 4*closureReserveBytes || !b.connection.hasLeaf():
 	case class == Promoted && b.sender.flight.bytes >= max(window/2, 4*closureReserveBytes):
 		return b.sender.allowance.GetLimit(credit.Ordinary) - b.sender.allowance.GetLimit(credit.Urgent)
-	case class == Normal && b.sender.isPatchLate && b.sender.lanes[Bulk].hasData():
-		// A late patch uses the reserve, so the bytes in flight would never fall to a lower limit for normal data.
-	case (class == Normal || class == Bulk && !b.sender.isPatchLate) && now < b.shared.limitedUntil:
+	case (class == Normal || class == Bulk) && now < b.shared.limitedUntil:
 		return closureReserveBytes
 	}
 	return 0
@@ -99,21 +81,14 @@ func getBulkRate(bytesPerSecond int64) int64 {
 	return max(int64(float64(bytesPerSecond)*bulkShare), minBulkBytesPerSecond)
 }
 
-// newBulkPacer allows half of a pacingBurst, and a reserve for a late timer.
-func newBulkPacer(_ monotonic.Time, bytesPerSecond, packetBytes int64) credit.Bucket {
-	return credit.NewBucket(0, getBulkRate(bytesPerSecond), max(scaleRate(bytesPerSecond, pacingBurst*3/4), 2*packetBytes))
-}
-
 // IsWindowLimited reports whether the path has room for so much catch-up data that a loss would exhaust the granted window.
 func (s *sender) IsWindowLimited() bool { return s.delayWindow.Size() >= s.allowance.Grant.Window/2 }
 
 // adjustDelayWindow ranks the links of a relay: data that a closure waits for, then backlogs, then patches.
-// The first two ignore the part of the queue that patches cause.
+// The first two ignore the part of the queue that patches cause. A patch ignores the part to which the patchBudget reacts.
 func (b *bulkPacing) adjustDelayWindow(now monotonic.Time, sample time.Duration, ackedBytes int64) {
 	limits, isPromoted := b.shared, b.sender.lanes[Promoted].isAwake
-	urgency := recovery.Urgency{
-		JitterAllowance: recovery.MaxJitterAllowance, OpensFast: b.connection.hasLeaf() && now >= limits.limitedUntil && !isPromoted,
-	}
+	urgency := recovery.Urgency{OpensFast: b.connection.hasLeaf() && now >= limits.limitedUntil && !isPromoted}
 	if isPromoted {
 		urgency.ExtraQueueDelay = promotedQueueDelay
 	} else if b.sender.delayWindow.CarriesBacklog {
@@ -125,44 +100,15 @@ func (b *bulkPacing) adjustDelayWindow(now monotonic.Time, sample time.Duration,
 		urgency.ExtraQueueDelay += limits.patchQueueDelay
 		limits.patchQueueDelay -= limits.patchQueueDelay / 128
 	default:
-		queueDelay := min(sample-b.sender.delayWindow.GetBase(&b.sender.rtt), maxPatchSample)
-		limits.jitter += ((queueDelay - limits.lastPatchSample).Abs() - limits.jitter) / 16
-		limits.lastPatchSample = queueDelay
-		if now < limits.limitedUntil {
-			urgency.JitterAllowance = min(2*limits.jitter, recovery.MaxJitterAllowance)
+		if now < limits.patches.radioFullUntil {
+			urgency.ExtraQueueDelay = limits.patches.queue.getAverageDelay()
 		}
 		if b.sender.delayWindow.CanShrink() {
+			queueDelay := min(sample-b.sender.delayWindow.GetBase(&b.sender.rtt), maxPatchSample)
 			limits.patchQueueDelay += (queueDelay - limits.patchQueueDelay) / 16
 		}
 	}
-	// On a full radio a probe can take the queue for the route, and closures and backlogs would wait in it.
-	b.sender.delayWindow.MustYield = b.connection.hasLeaf() && urgency.ExtraQueueDelay == 0 && now < limits.limitedUntil
-	previousSize := b.sender.delayWindow.Size()
 	b.sender.delayWindow.Adjust(now, sample, &b.sender.rtt, ackedBytes, urgency)
-	if b.connection.hasLeaf() && urgency.ExtraQueueDelay == 0 {
-		b.updateSlowdown(now, b.sender.delayWindow.Size() < previousSize)
-	}
-}
-
-// admitBulk reports whether a bulk packet of cost may be sent, and arranges for another attempt if not.
-func (b *bulkPacing) admitBulk(now monotonic.Time, cost int64) bool {
-	clock := &b.shared.clock
-	patchTime, resumeAt := clock.getPatchTime(now), b.bulkResumeAt
-	if patchTime >= b.refilledAt && b.bulkPacer.Level(patchTime) < cost {
-		bytesPerSecond := float64(getBulkRate(int64(b.connection.Capabilities().BytesPerSecond))) / clock.getSpeed(now)
-		b.bulkPacer.Resize(patchTime, int64(bytesPerSecond), b.bulkPacer.Capacity())
-		b.refilledAt = b.bulkPacer.FindRefillTime(max(cost, b.bulkPacer.Capacity()*2/3))
-	}
-	if patchTime < b.refilledAt {
-		resumeAt = max(resumeAt, clock.findNodeTime(b.refilledAt))
-	}
-	if b.waitForSlowdown(now) {
-		resumeAt = max(resumeAt, b.shared.slowdown.endsAt)
-	}
-	if now < resumeAt {
-		b.sender.resumeAt = min(b.sender.resumeAt, resumeAt)
-	}
-	return now >= resumeAt
 }
 
 // chargeBulkLimits is called for each packet with data. It exempts messages and small payloads, with which a returning device catches up.
@@ -174,16 +120,15 @@ func (b *bulkPacing) chargeBulkLimits(now monotonic.Time, packet *sentPacket) {
 	}
 	switch {
 	case (packet.class == Safety || packet.class == Normal) && b.connection.hasLeaf():
-		b.shared.clock.addLiveBytes(now, cost)
 		if packet.class == Safety {
 			b.shared.limitedUntil = now.Add(safetyMemory)
+		}
+		if now < b.shared.limitedUntil {
+			b.shared.patches.clock.addLiveBytes(now, cost)
 		}
 	case packet.class != Bulk:
 	case b.connection.hasLeaf():
 		b.sender.delayWindow.CarriesBacklog = !isPatch
-		if isPatch {
-			b.chargePatchPacket(now, cost)
-		}
 	case isChunk && b.shared.isRelayBulkLimited(now):
 		b.chargeRelayPacket(now, float64(cost))
 	}
@@ -198,18 +143,4 @@ func (b *bulkPacing) chargeRelayPacket(now monotonic.Time, cost float64) {
 		bulkRate = min(fullRate, max(bulkRate, minGatewayBulkBytesPerSecond))
 	}
 	b.egress.Take(now, int64(cost*(fullRate-bulkRate)/bulkRate))
-}
-
-// chargePatchPacket paces a large payload to a leaf. One datagram per round trip on each of many links still overloads
-// a radio, and no window could then yield to a backlog. So the links with exhausted windows share minBulkBytesPerSecond.
-func (b *bulkPacing) chargePatchPacket(now monotonic.Time, cost int64) {
-	if now < b.shared.limitedUntil && !b.sender.isPatchLate {
-		b.bulkPacer.Take(b.shared.clock.getPatchTime(now), cost)
-		b.shared.clock.patchBytes.Add(now, float64(cost))
-	}
-	if b.sender.delayWindow.IsExhausted() {
-		b.shared.exhaustedResumeAt = max(b.shared.exhaustedResumeAt, now).Add(time.Duration(cost) * time.Second / minBulkBytesPerSecond)
-		b.bulkResumeAt = b.shared.exhaustedResumeAt
-		b.sender.delayWindow.KeepActive(b.bulkResumeAt)
-	}
 }

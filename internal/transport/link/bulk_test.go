@@ -55,7 +55,7 @@ func TestLongTransferBetweenGatewaysGetsHalfOfTheRateBesideClosures(t *testing.T
 	checkAtMost(t, "unused share of the rate", 1-bytesPerSecond/float64(1000*megabit), 0.5)
 }
 
-func TestSafetyDataIsNotCopiedBesideALatePatch(t *testing.T) {
+func TestSafetyDataIsCopiedBesideAnyPatch(t *testing.T) {
 	class := robotProfile
 	class.loss, class.jitter = 0, 0
 	for _, isLate := range []bool{false, true} {
@@ -64,6 +64,6 @@ func TestSafetyDataIsNotCopiedBesideALatePatch(t *testing.T) {
 		gateway.startTransfer(robot, Bulk, 1<<20)
 		gateway.sendMessage(robot, Safety, testPayload[:closureBytes])
 		n.runFor(2 * class.latency) // An overdue closure is repeated later.
-		checkEqual(t, "the closure was sent twice", robot.endpoint.Counters().DuplicateStreamBytes >= closureBytes, !isLate)
+		checkEqual(t, "the closure was sent twice", robot.endpoint.Counters().DuplicateStreamBytes >= closureBytes, true)
 	}
 }

@@ -101,6 +101,18 @@ const (
 	maxOverloadProbeInterval = 2 * maxProbeInterval
 )
 
+// For patch_budget.go.
+const (
+	budgetUpdateInterval = 10 * time.Millisecond
+	// patchBurst is the time for which the budget saves tokens. It covers a late timer.
+	patchBurst = 4 * time.Millisecond
+	// patchIdleTimeout spans the round trips in which a link waits for its own window.
+	patchIdleTimeout = 100 * time.Millisecond
+	historyInterval  = 100 * time.Millisecond
+	// radioFullHold spans the fluctuations of the share.
+	radioFullHold = time.Second
+)
+
 // For path.go.
 const (
 	// searchInterval separates the path probes of a link that gets no answer.
@@ -132,14 +144,21 @@ const (
 	maxResetCount = maxQueuedReplyCount / 2
 )
 
-// For slowdown.go.
+// For shared_queue.go.
 const (
-	// A slowdown starts at a multiple of slowdownInterval on the wall clock, so that the relays of a radio drain it together.
-	// Clocks that disagree only make more slowdowns necessary. It is also how long a radio counts as full after it has reduced a window.
-	slowdownInterval    = time.Second
-	maxSlowdownDuration = slowdownInterval / 4
-	// baseTolerance is the largest decrease of a base that does not call for another slowdown.
-	baseTolerance = 2 * time.Millisecond
+	// The share of the patches falls by a factor of e for each queueDelayScale of the queue's average over queueAveragingTime.
+	queueDelayScale    = 2 * time.Millisecond
+	queueAveragingTime = 3 * time.Second
+	// queueDrainTime is the time in which the share removes the present queue. It exceeds a round trip, and damps the average.
+	queueDrainTime = 60 * time.Millisecond
+	// offsetPeriod contains one of the pauses that drain a full radio.
+	offsetPeriod = time.Second
+	// maxSharedQueueDelay bounds the effect of a stall.
+	maxSharedQueueDelay = 25 * time.Millisecond
+	// After emptyQueueTimeout without a queue, or without a patch that waits for tokens, the share has no effect on the queue.
+	emptyQueueTimeout = 100 * time.Millisecond
+	// A round that lacks samples after queueRoundTimeout counts as an empty queue.
+	queueRoundTimeout = 500 * time.Millisecond
 )
 
 // For slowpath.go.
@@ -149,6 +168,8 @@ const (
 	minSlowSampleCount = 4
 	// The limit shrinks by a quarter with each sample above slowPathTargetDelay, and grows by half with each other one.
 	slowPathTargetDelay = 25 * time.Millisecond
+	// minBeaconDelay is below the usual beacon interval of 102 ms less ackDelay, and above the time of a datagram at 256 Kbit/s.
+	minBeaconDelay = 65 * time.Millisecond
 )
 
 // For suspicion.go.

@@ -116,7 +116,7 @@ func NewEndpoint(now monotonic.Time, config Config) *Endpoint {
 		resets:    resets{links: map[handshake.ConnectionID]*Link{}},
 	}
 	e.incompatiblePeers = map[string]incompatiblePeer{}
-	e.heardAt, e.bulk.slowdown.getWallTime = now, config.WallTime
+	e.heardAt = now
 	e.bulk.leafProbeClock.GetWallTime, e.bulk.relayProbeClock.GetWallTime = config.WallTime, config.WallTime
 	if e.self.Role == identity.Leaf {
 		e.budget = credit.NewLeafBudget(now, bufferBytes, rate)

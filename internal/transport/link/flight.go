@@ -17,7 +17,9 @@ type sentPacket struct {
 	chunk       chunk
 	streamBytes int
 	// size is the UDP payload. cost adds the IP and UDP headers.
-	size, cost                    int32
+	size, cost int32
+	// burstBytes is what the link of the peer has to carry through this packet, at its advertised rate.
+	burstBytes                    int32
 	kinds                         frame.Set
 	class                         Class
 	isEliciting, needsDelayWindow bool
@@ -106,7 +108,7 @@ func (l *Link) handleAck(now monotonic.Time, ack *frame.Acknowledgement) error {
 		l.leaseExpiresAt, l.probeCount = f.ackedSentAt.Add(credit.Lease), 0
 		l.setReset(now, false)
 		if isOnPath {
-			l.addRoundTripSample(now, ack.Delay, delayLimitedBytes)
+			l.addRoundTripSample(now, ack.Delay, delayLimitedBytes, f.packets.Items()[largest-f.firstNumber].burstBytes)
 		}
 	}
 	if largest+1 == f.ackedEnd {
@@ -120,10 +122,11 @@ func (l *Link) handleAck(now monotonic.Time, ack *frame.Acknowledgement) error {
 	return nil
 }
 
-func (l *Link) addRoundTripSample(now monotonic.Time, ackDelay time.Duration, delayLimitedBytes int64) {
+func (l *Link) addRoundTripSample(now monotonic.Time, ackDelay time.Duration, delayLimitedBytes int64, burstBytes int32) {
 	// Clock drift over a long delay could make the difference negative.
 	sample := max(now.Sub(l.flight.ackedSentAt)-ackDelay, time.Microsecond)
-	if now < l.endpoint.bulk.slowdown.radioFullUntil {
+	patches := &l.endpoint.bulk.patches
+	if now < patches.radioFullUntil {
 		l.rtt.HoldInheritedBase(now)
 	}
 	l.rtt.AddSample(now, sample)
@@ -131,6 +134,11 @@ func (l *Link) addRoundTripSample(now monotonic.Time, ackDelay time.Duration, de
 	// On a slow path between relays, the base of a transfer includes the transmission of a full datagram, which a small one would remove.
 	if delayLimitedBytes > 0 || l.hasLeaf() || l.delayWindow.IsIdle(now) {
 		l.delayWindow.AddRouteSample(now, l.flight.ackedSentAt, sample, &l.rtt)
+	}
+	if l.patch.activeAt != 0 {
+		// A route probe on a full radio can take the queue for the route, which would hide that queue from all patches.
+		burstDelay := time.Duration(burstBytes) * time.Second / time.Duration(l.Capabilities().BytesPerSecond)
+		patches.queue.addSample(now, sample-l.delayWindow.GetHeldBase(&l.rtt), burstDelay)
 	}
 	l.adjustExemption(sample)
 	l.adjustSlowPath(now, sample)

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/transport/health"
@@ -54,11 +53,7 @@ func TestNormalDataKeepsItsRateUnderPowerSaveBesideClosures(t *testing.T) {
 	startedAt := n.now
 	waitForTransfer(robots[0], size, 30*time.Minute)
 	// A window of one datagram needs about 900 intervals.
-	var symptom error
-	if duration, limit := n.now.Sub(startedAt), 130*beaconInterval; duration > limit {
-		symptom = fmt.Errorf("the transfer took %v, expected at most %v", duration, limit)
-	}
-	knownbug.ExpectFailure(t, "power-save", symptom)
+	checkAtMost(t, "the duration", n.now.Sub(startedAt), 130*beaconInterval)
 }
 
 func TestQueueEndsAfterPowerSaveEnds(t *testing.T) {

@@ -59,7 +59,6 @@ func (p *peer) newLink(now monotonic.Time, id handshake.ConnectionID, remote *ha
 	packetBytes, rate := l.getCost(l.size.Current()), int64(remote.Capabilities.BytesPerSecond)
 	l.minPacerBytes = 2 * packetBytes
 	l.pacer = credit.NewBucket(now, rate, l.getPacerCapacity(pacingBurst))
-	l.bulkPacer = newBulkPacer(now, rate, packetBytes)
 	l.delayWindow = recovery.NewDelayWindow(packetBytes, initialDatagramCount, rate)
 	e.links[id] = l
 	l.scheduleFlush()

@@ -45,6 +45,7 @@ type Link struct {
 	closeReason      string
 	throttleEvidence throttleEvidence
 	unordered        unorderedMessages
+	patch            patchFlow
 
 	// Each part uses only parts that precede it. None refers to the Link or the Endpoint, or calls the Handler.
 	connection
@@ -110,6 +111,7 @@ func (l *Link) SendChunk(class Class, transfer, offset uint64, data []byte) {
 func (l *Link) Wake(class Class) {
 	if l.state == stateEstablished {
 		l.lanes[class].isAwake = true
+		l.patch.hasNewData = l.patch.hasNewData || class == Bulk && l.lanes[Bulk].chunkBytes > 0
 		l.scheduleLane(class)
 	}
 }

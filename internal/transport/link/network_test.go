@@ -316,7 +316,7 @@ func (n *node) sendMessage(other *node, class Class, data []byte) {
 // startTransfer sends size bytes of testPayload to other in chunks.
 func (n *node) startTransfer(other *node, class Class, size int) {
 	link := n.findLink(other)
-	n.sources[sourceKey{link, class}] = &source{size: size}
+	n.sources[sourceKey{link, class}] = &source{size: size, startedAt: n.network.now}
 	link.Wake(class)
 	n.receiveAndFlush()
 }

@@ -134,11 +134,12 @@ func (l *Link) finishPacket(now monotonic.Time, packet *outgoingPacket, destinat
 	cost := l.getCost(len(data))
 	packet.sentAt, packet.size, packet.cost = now, int32(len(data)), int32(cost)
 	packet.isEliciting = packet.kinds.Has(getElicitingKinds(e.self.Role))
+	l.pacer.Take(now, cost)
+	packet.burstBytes = int32(l.pacer.Capacity() - l.pacer.Level(now))
 	l.flight.addPacket(&packet.sentPacket)
 	l.flight.overtaken.exemptBytes = l.flight.overtaken.bytes - l.getOvertakenCharge()
 	l.traceSentPacket("sent packet", l.flight.getNextNumber()-1, &packet.sentPacket)
 	l.allowance.Tokens.Take(now, cost)
-	l.pacer.Take(now, cost)
 	if packet.isDelayLimited() {
 		l.delayWindow.HandleSent(cost)
 	}

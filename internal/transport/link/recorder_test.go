@@ -21,7 +21,10 @@ type sourceKey struct {
 	class Class
 }
 
-type source struct{ offset, size int }
+type source struct {
+	offset, size int
+	startedAt    monotonic.Time
+}
 
 // recorder is a Handler that records events and checks the order of the calls.
 type recorder struct {
@@ -110,6 +113,7 @@ func (r *recorder) Produce(_ monotonic.Time, link *Link, class Class) bool {
 		return false
 	}
 	length := min(64<<10, transfer.size-transfer.offset)
+	link.SetNextPatch(transfer.startedAt, int64(transfer.size-transfer.offset))
 	link.SendChunk(class, 1, uint64(transfer.offset), testPayload[transfer.offset%len(testPayload):][:length])
 	transfer.offset += length
 	return true

@@ -84,8 +84,7 @@ func (s *sender) needsRedundancy() bool {
 	if !s.connection.hasLeaf() || s.lanes[Safety].messages.UnsentBytes() > maxRepeatedBacklog || s.flight.getNextNumber()-s.flight.lastLostNumber >= lossMemory {
 		return false
 	}
-	hasLatePatch := s.isPatchLate && (s.lanes[Bulk].hasData() || s.lanes[Promoted].hasData())
-	return s.connection.isFromLeaf() || !s.hasSafetyBacklog() && !s.isPromotedRateLimited() && !hasLatePatch
+	return s.connection.isFromLeaf() || !s.hasSafetyBacklog() && !s.isPromotedRateLimited()
 }
 
 // repeatSingleData sends the unacknowledged data from SendQuietly again, because the awaited data behind it would wait for its repair.

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/internal/transport/credit"
@@ -67,7 +66,11 @@ func TestBulkDataKeepsItsRateOnALongerRoute(t *testing.T) {
 }
 
 func TestBulkDataKeepsItsRateOnALongerRouteBesideClosures(t *testing.T) {
-	knownbug.ExpectFailure(t, "relays3-4", findStallOnLongerRoute(t, Bulk, 1, func(gateway *node) { gateway.endpoint.bulk.limitedUntil = monotonic.Never }))
+	for _, robotCount := range []int{1, 8} {
+		if err := findStallOnLongerRoute(t, Bulk, robotCount, func(gateway *node) { gateway.endpoint.bulk.limitedUntil = monotonic.Never }); err != nil {
+			t.Error(err)
+		}
+	}
 }
 
 func TestNormalDataBetweenSitesKeepsItsRateOnLongerRoutes(t *testing.T) {

@@ -102,7 +102,10 @@ func (e *Endpoint) sendReadyLanes(now monotonic.Time) monotonic.Time {
 		class, isFound := e.findReadyLane()
 		switch {
 		case !isFound:
-			return monotonic.Never
+			if deadline := e.bulk.patches.grantQuantum(now, now < e.bulk.limitedUntil, &e.bulk.leafProbeClock); deadline > now {
+				return deadline
+			}
+			continue
 		case len(e.output.datagrams) >= maxFlushDatagramCount:
 			return now
 		case class.getTier() == credit.Ordinary && e.egress.Level(now) <= 0:

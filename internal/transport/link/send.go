@@ -37,6 +37,11 @@ func (l *Link) sendData(now monotonic.Time, class Class) bool {
 			return l.state == stateEstablished && lane.isAwake
 		}
 	}
+	isPatch := l.hasPatchNext(class)
+	// A route probe is due at a fixed time, also on a link that waits for a quantum.
+	if isPatch && (l.waitForRouteProbe(now) || !l.requestQuantum(now)) {
+		return false
+	}
 	maxSize := l.getMaxSize()
 	packet := l.startPacket(now, maxSize)
 	size := min(packet.getSize()+1+maxChunkHeaderBytes+lane.getQueuedBytes(), maxSize)
@@ -59,6 +64,9 @@ func (l *Link) sendData(now monotonic.Time, class Class) bool {
 		lane.appendChunk(&packet, limit)
 	}
 	l.finishPacket(now, &packet, l.path)
+	if isPatch {
+		l.patch.chargePacket(&packet.sentPacket)
+	}
 	l.chargeBulkLimits(now, &packet.sentPacket)
 	l.recordPatchBytes(now, &packet.sentPacket)
 	lane.runLength = min(lane.runLength+1, maxRunLength)

@@ -35,7 +35,6 @@ type sender struct {
 	// hedgedOffset is the end of the safety data that hedgeSafetyData has repeated.
 	hedgedOffset uint64
 	redundancy   redundancy
-	isPatchLate  bool
 	ackedBytes   uint64
 
 	flight flight

@@ -21,9 +21,14 @@ type slowPath struct {
 	// limitBytes is 0 unless the path is slow.
 	limitBytes      int64
 	slowSampleCount int
+	// longSampleCount counts the consecutive samples with minBeaconDelay at a limit of one datagram, until mayBeHeld.
+	longSampleCount int
 	// limitedAt is when the limit last held back data.
 	limitedAt monotonic.Time
 }
+
+// mayBeHeld reports that even a single datagram has had the delay of power save. Normal data then obeys the delay window too, whose probes detect that.
+func (p *slowPath) mayBeHeld() bool { return p.longSampleCount >= minSlowSampleCount }
 
 // adjustSlowPath takes each round-trip sample. A node that lacks CPU time measures its own delay, so it sets no limit.
 func (a *admission) adjustSlowPath(now monotonic.Time, sample time.Duration) {
@@ -34,7 +39,13 @@ func (a *admission) adjustSlowPath(now monotonic.Time, sample time.Duration) {
 	}
 	// A queue that the other links see too is the radio's, which this link cannot drain by yielding. Power save can make its mean negative.
 	sharedQueueDelay := min(max(a.bulkPacing.shared.patchQueueDelay, 0), slowPathTargetDelay)
-	switch queueDelay := sample - s.delayWindow.GetBase(&s.rtt) - sharedQueueDelay; {
+	queueDelay := sample - s.delayWindow.GetBase(&s.rtt) - sharedQueueDelay
+	if path.limitBytes > 0 && path.limitBytes <= 2*minSlowPathBytes && queueDelay >= minBeaconDelay {
+		path.longSampleCount++
+	} else if !path.mayBeHeld() || path.limitBytes > maxSlowPathBytes/4 {
+		path.longSampleCount = 0
+	}
+	switch {
 	case path.limitBytes == 0 && queueDelay < slowQueueDelay:
 		path.slowSampleCount = 0
 	case path.limitBytes == 0:

@@ -8,7 +8,7 @@ import (
 	"github.com/kernwick/kernwick/internal/transport/health"
 )
 
-// The delay windows keep the queue of a throttled gateway too short for health.LocalCongestion, while its patches crawl.
+// The patch budget and the delay windows keep the queue of a throttled gateway too short for health.LocalCongestion, while its patches crawl.
 // Unlike the queue of a full radio, that one also delays the answers of the other gateways.
 const (
 	// A gateway is throttled after throttledIntervalCount consecutive intervals with that evidence.
@@ -87,9 +87,9 @@ func (e *Endpoint) shedSlowPatches(now monotonic.Time) {
 	e.throttle = throttleDetector{startedAt: now, nextShedAt: previous.nextShedAt, transferredBytes: transferredBytes, idleAt: previous.idleAt}
 	ownRate := int64(e.local.Capabilities.BytesPerSecond)
 	isRateLow := int64(transferredBytes-previous.transferredBytes) < scaleRate(min(ownRate/2, max(ownRate/throttleRateDivisor, minBusyBytesPerSecond)), elapsed)
-	// With a single witness, the queue may be that gateway's own. It would then limit none of this one's windows.
+	// With a single witness, the queue may be that gateway's own. It would then limit neither this one's patch budget nor its windows.
 	minLateCount := 1
-	if slices.ContainsFunc(previous.patchLinks, func(l *Link) bool { return !l.delayWindow.IsLimitedByQueue(previous.startedAt) }) {
+	if now >= e.bulk.patches.radioFullUntil && slices.ContainsFunc(previous.patchLinks, func(l *Link) bool { return !l.delayWindow.IsLimitedByQueue(previous.startedAt) }) {
 		minLateCount = 2
 	}
 	if e.evaluateLocalGateways(now >= previous.idleAt, minLateCount) && len(previous.patchLinks) > 0 && isRateLow && !e.lag.IsLagging(now) {

@@ -54,8 +54,8 @@ const (
 // For window.go.
 const (
 	targetQueueDelay = 5 * time.Millisecond
-	// MaxJitterAllowance bounds the part of a delay that counts as jitter, because a queue also causes jitter.
-	MaxJitterAllowance = 20 * time.Millisecond
+	// maxJitterAllowance bounds the part of a delay that counts as jitter, because a queue also causes jitter.
+	maxJitterAllowance = 20 * time.Millisecond
 	// idleTimeout is the time without data after which the window restarts: other links may now use the path.
 	idleTimeout = 500 * time.Millisecond
 )

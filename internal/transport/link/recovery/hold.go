@@ -48,17 +48,13 @@ func (h *holdEstimate) getProbeTime() monotonic.Time {
 // AddHoldSample takes the round-trip sample of an acknowledgement that covered data of this window, after Adjust.
 func (w *DelayWindow) AddHoldSample(now, sentAt monotonic.Time, sample time.Duration, rtt *RTT, clock *ProbeClock) {
 	h, delay := &w.hold, sample-w.GetBase(rtt)
-	if h.rtt != 0 && now >= h.expiresAt {
-		// Half a series at the same period renews the hold.
-		h.rtt, h.successCount, w.size = 0, holdProbeCount/2, min(w.size, w.initialBytes)
-	}
 	if h.probeSentAt == 0 {
 		// Only a period that repeats can be that of a beacon. A pause or a loss shifts the phase of one round.
 		period := now.Sub(sentAt)
 		isRepeated := isSamePeriod(period, h.period)
 		h.delay, h.period = 0, period
 		// A window that shares a full radio keeps the delay near its target, and needs no probe.
-		isFarAboveTarget := delay >= w.getTarget(rtt, 0)+w.getTarget(rtt, MaxJitterAllowance)
+		isFarAboveTarget := delay >= targetQueueDelay+w.transmissionTime+w.getTarget(rtt)
 		isReduced := w.size < w.initialBytes || h.successCount > 0
 		if isReduced && isFarAboveTarget && isRepeated && h.takeTurn(now, clock) {
 			h.delay = delay
@@ -67,6 +63,14 @@ func (w *DelayWindow) AddHoldSample(now, sentAt monotonic.Time, sample time.Dura
 		h.rtt, h.expiresAt = rtt.Base()+h.period, now.Add(max(minHoldLifetime, holdLifetimePeriods*h.period))
 		clock.heldUntil = h.expiresAt.Add(minHoldLifetime)
 		w.isSlowStart, w.round = true, delayRound{startedAt: now}
+	}
+}
+
+// expireHold is called with every sample, because normal data leaves the window once it has found a hold.
+func (w *DelayWindow) expireHold(now monotonic.Time) {
+	if h := &w.hold; h.rtt != 0 && now >= h.expiresAt {
+		// Half a series at the same period renews the hold.
+		h.rtt, h.successCount, w.size = 0, holdProbeCount/2, min(w.size, w.initialBytes)
 	}
 }
 
@@ -101,6 +105,9 @@ func (h *holdEstimate) finishProbe(now monotonic.Time, delay time.Duration) bool
 	h.successCount = 0
 	return true
 }
+
+// GetHeldBase is GetBase without the result of route probes.
+func (w *DelayWindow) GetHeldBase(rtt *RTT) time.Duration { return max(rtt.Base(), w.hold.rtt) }
 
 // GetHoldProbeTime returns when Admit must be called again although it has just refused a packet, or Never.
 func (w *DelayWindow) GetHoldProbeTime() monotonic.Time { return w.hold.getProbeTime() }

@@ -22,6 +22,16 @@ type ProbeClock struct {
 	nextHoldProbeAt, heldUntil monotonic.Time
 }
 
+// FindNextPause returns the next interval in which a route probe of any node may need a path that has drained queueDelay. It ends after now.
+func (c *ProbeClock) FindNextPause(now monotonic.Time, queueDelay time.Duration) (startsAt, endsAt monotonic.Time) {
+	const pingTime = (pingCount - 1) * pingSpacing
+	dueAt := c.findNextMultiple(now, routeProbeInterval)
+	if previous := dueAt.Add(-routeProbeInterval); now < previous.Add(pingTime) {
+		dueAt = previous
+	}
+	return dueAt.Add(-min(2*queueDelay, maxDrainDuration)), dueAt.Add(pingTime)
+}
+
 // findNextMultiple needs an interval that divides smallDelayProbeInterval.
 func (c *ProbeClock) findNextMultiple(now monotonic.Time, interval time.Duration) monotonic.Time {
 	if now >= c.periodEndsAt {
@@ -60,11 +70,9 @@ func (r *routeEstimate) getBase(linkBase time.Duration) time.Duration { return m
 
 // AddRouteSample takes every round-trip sample of the link, whose packet was sent at sentAt.
 func (w *DelayWindow) AddRouteSample(now, sentAt monotonic.Time, sample time.Duration, rtt *RTT) {
-	r, target := &w.route, w.getTarget(rtt, MaxJitterAllowance)
+	w.expireHold(now)
+	r, target := &w.route, w.getTarget(rtt)
 	r.base, r.minSample = min(r.base, sample), min(r.minSample, sample)
-	if w.MustYield {
-		r.base = 0
-	}
 	updateStart := func(since *monotonic.Time, minDelay time.Duration) {
 		if sample-rtt.Base() < minDelay {
 			*since = 0
@@ -83,11 +91,11 @@ func (w *DelayWindow) AddRouteSample(now, sentAt monotonic.Time, sample time.Dur
 		}
 	default:
 		// The few samples of a probe include jitter, which the base must not.
-		base := min(r.minSample, probe.minSample-min(2*rtt.variation, MaxJitterAllowance))
+		base := min(r.minSample, probe.minSample-min(2*rtt.variation, maxJitterAllowance))
 		isLonger := base >= max(r.getBase(rtt.Base())+targetQueueDelay/2, rtt.Base()+target/2)
 		// A queue that has shrunk for most of the pause may not be empty yet.
 		isDrained := probe.initialRTT-probe.minSample <= probe.dueAt.Sub(probe.pausesAt)/2
-		if !w.MustYield && isLonger && isDrained && hasLasted(r.smallDelaySince, probe.dueAt, routeChangeTimeout) {
+		if isLonger && isDrained && hasLasted(r.smallDelaySince, probe.dueAt, routeChangeTimeout) {
 			r.base, w.isSlowStart, w.round = base, true, delayRound{startedAt: now}
 		}
 		if probe.minSample != 0 && base < rtt.Base()+target/2 {
@@ -151,7 +159,7 @@ func (w *DelayWindow) planProbe(now monotonic.Time, rtt *RTT, clock *ProbeClock)
 			clock.requestedAt = dueAt
 		}
 	}
-	if now < clock.requestedAt && queueDelay >= w.getTarget(rtt, MaxJitterAllowance)/2 {
+	if now < clock.requestedAt && queueDelay >= w.getTarget(rtt)/2 {
 		dueAt = clock.requestedAt
 	}
 	if dueAt == monotonic.Never {

@@ -20,9 +20,9 @@ func TestWindowRaisesItsBaseWhileItStillShrinks(t *testing.T) {
 		now = now.Add(longerRTT)
 		rtt.AddSample(now, longerRTT)
 		window.AddRouteSample(now, now.Add(-longerRTT), longerRTT, &rtt)
-		window.Adjust(now, longerRTT, &rtt, 1000, Urgency{JitterAllowance: MaxJitterAllowance})
+		window.Adjust(now, longerRTT, &rtt, 1000, Urgency{})
 	}
-	if base := window.GetBase(&rtt); window.isAboveTarget || base != longerRTT {
-		t.Errorf("the base is %v, expected %v and a queue delay below the target", base, longerRTT)
+	if base := window.GetBase(&rtt); base != longerRTT {
+		t.Errorf("the base is %v, expected %v", base, longerRTT)
 	}
 }

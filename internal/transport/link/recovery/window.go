@@ -18,9 +18,6 @@ const (
 // One fast sample proves that the queue is short, so the window grows on single
 // samples and shrinks only on the minimum of a round, which filters out jitter.
 type DelayWindow struct {
-	// MustYield means that a lasting delay counts as a queue, and never as a longer route.
-	MustYield bool
-
 	datagramBytes, initialBytes int64
 	// transmissionTime is what a full datagram adds to the base, which small ones measure.
 	transmissionTime    time.Duration
@@ -30,8 +27,6 @@ type DelayWindow struct {
 	round               delayRound
 	route               routeEstimate
 	hold                holdEstimate
-	// isAboveTarget describes the latest sample.
-	isAboveTarget bool
 	// CarriesBacklog is set by the sender: its latest data was a message or a small payload, and not part of a patch.
 	CarriesBacklog bool
 }
@@ -78,22 +73,13 @@ func (w *DelayWindow) IsIdle(now monotonic.Time) bool {
 	return w.inFlight == 0 && now.Sub(w.activeAt) > idleTimeout
 }
 
-// IsExhausted reports whether the queue is too long although the window allows only one datagram.
-func (w *DelayWindow) IsExhausted() bool { return w.isAboveTarget && !w.CanShrink() }
-
 // IsLimitedByQueue reports whether a queue has reduced the window, and the window has held back data at or after since.
 func (w *DelayWindow) IsLimitedByQueue(since monotonic.Time) bool {
 	return !w.isSlowStart && w.limitedAt >= since
 }
 
-// IsEmpty reports whether no packet is in flight.
-func (w *DelayWindow) IsEmpty() bool { return w.inFlight == 0 }
-
 // CanShrink reports whether the window allows more than one datagram.
 func (w *DelayWindow) CanShrink() bool { return w.size >= 2*w.datagramBytes }
-
-// KeepActive prevents a restart of the window for a pause of the sender that lasts until resumeAt.
-func (w *DelayWindow) KeepActive(resumeAt monotonic.Time) { w.activeAt = resumeAt }
 
 // HandleSent adds a packet of size bytes.
 func (w *DelayWindow) HandleSent(size int64) { w.inFlight += size }
@@ -114,18 +100,15 @@ func (w *DelayWindow) HandleLost(size int64) {
 type Urgency struct {
 	// ExtraQueueDelay raises the target, so that other windows yield.
 	ExtraQueueDelay time.Duration
-	// JitterAllowance bounds by how much the variation of the round-trip time raises the target.
-	JitterAllowance time.Duration
 	// OpensFast means that no closure needs the queue to be short during slow start.
 	OpensFast bool
 }
 
 // Adjust takes the round-trip sample of an acknowledgement that covered ackedBytes of this window.
 func (w *DelayWindow) Adjust(now monotonic.Time, sample time.Duration, rtt *RTT, ackedBytes int64, urgency Urgency) {
-	target, base := w.getTarget(rtt, urgency.JitterAllowance)+urgency.ExtraQueueDelay, w.GetBase(rtt)
+	target, base := w.getTarget(rtt)+urgency.ExtraQueueDelay, w.GetBase(rtt)
 	queueDelay := sample - base
-	w.isAboveTarget = queueDelay >= target
-	if !w.isAboveTarget && now.Sub(w.limitedAt) <= 2*sample+MaxAckDelay {
+	if queueDelay < target && now.Sub(w.limitedAt) <= 2*sample+MaxAckDelay {
 		w.increaseWindow(ackedBytes, queueDelay < target/2 || w.isSlowStart && urgency.OpensFast)
 	}
 	if now.Add(-sample) < w.round.startedAt {
@@ -141,8 +124,8 @@ func (w *DelayWindow) Adjust(now monotonic.Time, sample time.Duration, rtt *RTT,
 	}
 }
 
-func (w *DelayWindow) getTarget(rtt *RTT, jitterAllowance time.Duration) time.Duration {
-	return targetQueueDelay + w.transmissionTime + min(2*rtt.variation, jitterAllowance)
+func (w *DelayWindow) getTarget(rtt *RTT) time.Duration {
+	return targetQueueDelay + w.transmissionTime + min(2*rtt.variation, maxJitterAllowance)
 }
 
 func (w *DelayWindow) increaseWindow(ackedBytes int64, isQueueEmpty bool) {
