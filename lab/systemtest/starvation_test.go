@@ -103,3 +103,21 @@ func TestStarvedDeviceFindsAThirdRelay(t *testing.T) {
 	f.injectFault(scenario.ActionKill, nonVoters...)
 	f.requireConfirmedWithin(2*isolationLimit, protocol.Publish{To: "name=" + robot1})
 }
+
+// The robot reaches only the dedicated voters.
+func TestDedicatedVotersServeNoDeviceJustAfterAStall(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 8, robot: 1}"}, robotClass: fastRobotClass})
+	gateways := f.listNodes("s00-gateway")
+	f.cutPaths([]string{robot1}, gateways[3:])
+	restart := f.injectFault(scenario.ActionKill, robot1)
+	resume := f.injectFault(scenario.ActionPause, gateways...)
+	f.Run(5 * time.Second)
+	resume()
+	f.Run(500 * time.Millisecond)
+	restart()
+	if f.Run(3 * time.Second); f.GetCounters(robot1).Link.OpenedLinks > 0 {
+		t.Errorf("the robot has a link to %s, expected none", f.GetHealth(robot1).Primary)
+	}
+	f.waitUntil(3*time.Second, "the robot has a primary", func() bool { return f.GetHealth(robot1).Primary != "" })
+}

@@ -94,7 +94,7 @@ func (s *Selector) updateDialed(now monotonic.Time) monotonic.Time {
 }
 
 func (s *Selector) getDialGrace(now monotonic.Time) time.Duration {
-	return dialGrace + s.config.Pool.LocalLag().GetTimeoutExtension(now)
+	return dialGrace + max(s.config.Pool.LocalLag().GetTimeoutExtension(now), s.overloadBackoff)
 }
 
 // isDialable excludes a second fallback beside a busy one. It would take the last credit for a link, and block the return to this site.

@@ -70,7 +70,7 @@ func (c *campaigner) admitElectionMessage(now monotonic.Time, sender *peer, mess
 	switch {
 	case message.GetType() == pb.MsgPreVoteResp:
 		return message.GetReject() || !c.election.isYielding(now)
-	case isPreVote && c.hasLiveLeader(now):
+	case isPreVote && (c.hasLiveLeader(now) || c.election.awaitsLeader(now)):
 		return false
 	case message.GetTerm() <= c.storage.term:
 	case order < 0 && c.election.leaderName != c.replica.self:

@@ -58,6 +58,11 @@ func (e *election) hasLiveLeader(now monotonic.Time) bool {
 	return isRecent(now, e.leaderHeardAt, health.LeaderLease)
 }
 
+// awaitsLeader reports whether this voter ignores pre-votes, so that the one with the shortest timeout does not decide alone.
+func (e *election) awaitsLeader(now monotonic.Time) bool {
+	return isRecent(now, e.leaderHeardAt, health.LeaderLease+e.getTimeoutExtension(now))
+}
+
 // getStagger makes a penalized voter campaign last, so that it wins only if no other can. So does one that has
 // just started: as the leader it would hold back every clearance until the relays have reported their devices' clocks.
 func (e *election) getStagger(now monotonic.Time) time.Duration {
@@ -111,7 +116,7 @@ func (e *election) observeLeader(now, sentAt monotonic.Time) bool {
 	e.clockOffset, e.offsetAt = min(offset, e.clockOffset+now.Sub(e.offsetAt)/clockDriftDivisor), now
 	queueingDelay := offset - e.clockOffset
 	e.leaderHeardAt = max(e.leaderHeardAt, now.Add(-queueingDelay))
-	if queueingDelay >= health.LeaderLease {
+	if queueingDelay >= health.LeaderLease+e.getTimeoutExtension(now) {
 		return false
 	}
 	e.deadline, e.campaignState = e.leaderHeardAt.Add(health.ElectionTimeout+e.getStagger(now)+e.getTimeoutExtension(now)), campaignState{}
@@ -122,7 +127,7 @@ func (e *election) handleUnreachable(now monotonic.Time, name string) {
 	if name == e.leaderName && e.campaignState == (campaignState{}) {
 		// The link has already waited for timeoutExtension.
 		delay := e.getStagger(now) + e.getTimeoutExtension(now) - e.timeoutExtension
-		e.leaderHeardAt, e.deadline = min(e.leaderHeardAt, now.Add(-health.LeaderLease)), min(e.deadline, now.Add(delay))
+		e.leaderHeardAt, e.deadline = min(e.leaderHeardAt, now.Add(-health.LeaderLease-e.timeoutExtension)), min(e.deadline, now.Add(delay))
 	}
 }
 

@@ -30,3 +30,15 @@ func TestNewLeaderGetsMoreTimeOnlyInAnOverload(t *testing.T) {
 		}
 	}
 }
+
+func TestLateMessagesKeepALeaderOnlyInAnOverload(t *testing.T) {
+	for _, extension := range []time.Duration{0, health.MaxTimeoutExtension} {
+		state, sentAt := &election{timeoutExtension: extension}, monotonic.Time(time.Hour)
+		state.followLeader(sentAt, "leader", 1, sentAt)
+		state.observeLeader(sentAt, sentAt)
+		now := sentAt.Add(2 * health.LeaderLease)
+		if isRecent, isLive := state.observeLeader(now, sentAt), state.awaitsLeader(now); isRecent != (extension > 0) || isLive != isRecent {
+			t.Errorf("with extension %v, isRecent is %t and awaitsLeader %t, expected %t", extension, isRecent, isLive, extension > 0)
+		}
+	}
+}

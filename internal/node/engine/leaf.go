@@ -34,9 +34,11 @@ func openLeafRole(now monotonic.Time, engine *Engine) (*leafRole, error) {
 		return nil, err
 	}
 	leaf := &leafRole{engine: engine, files: files, relays: wire.RelayList{Relays: engine.config.Relays}}
+	pool := dial.NewPool(engine.openEndpoint(now, leaf))
+	pool.LocalLag().IsLeaf = true
 	leaf.selector = uplink.NewSelector(uplink.Config{
 		Name:                engine.config.Credentials.Certificate.Name,
-		Pool:                dial.NewPool(engine.openEndpoint(now, leaf)),
+		Pool:                pool,
 		PollInterval:        leafPollInterval,
 		AcceptsAlerts:       true,
 		SendPoll:            func(relay *link.Link, token uint64) { leaf.sendPoll(relay, token, link.NoteEliciting) },

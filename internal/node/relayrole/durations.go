@@ -22,6 +22,12 @@ const (
 	lossPeriod = 30 * time.Second
 )
 
+// For overload.go.
+const (
+	// voterRefusalPeriod ends the refusal, so that a device that reaches no other relay is served too.
+	voterRefusalPeriod = 4 * time.Second
+)
+
 // For partition.go.
 const (
 	// partitionHold lets the relay find another parent or a detour first.

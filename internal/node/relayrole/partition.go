@@ -14,10 +14,13 @@ type partitionState struct {
 	// routedAt is when the relay last had a route, or 0.
 	routedAt  monotonic.Time
 	holdTimer monotonic.HoldTimer
+	// tickAt and refusalEndsAt are for mustSpareVoter.
+	tickAt, refusalEndsAt monotonic.Time
 }
 
 func (r *relayRole) updatePartition(now monotonic.Time) {
 	if r.devices.self.Role == identity.Gateway {
+		r.partition.endpoint.IgnoreLeafRequests(r.mustSpareVoter(now))
 		return
 	}
 	state, hasRoute := &r.partition, r.overlay.HasRoute()

@@ -13,6 +13,8 @@ const peerDelayGain = 4
 // seems slow, and each election, handshake or failover would add to the load, so the failure detectors wait longer.
 // The zero value is ready to use.
 type LocalLag struct {
+	// IsLeaf keeps the overload backoff out of the timeout extension. A radio's jitter looks the same, and must not delay a failover.
+	IsLeaf bool
 	// currentSum and previousSum are the lateness in two consecutive periods.
 	currentSum, previousSum time.Duration
 	periodEndsAt            monotonic.Time
@@ -81,9 +83,13 @@ func (l *LocalLag) sumLateness(now monotonic.Time) time.Duration {
 // IsLagging reports a late wake-up within lagPeriod. The node's round-trip times then include its own delay.
 func (l *LocalLag) IsLagging(now monotonic.Time) bool { return now < l.laggingUntil }
 
-// GetTimeoutExtension returns the time to add to each timeout that replaces a peer: the sum of the recent lateness, or the overload backoff.
+// GetTimeoutExtension returns the time to add to each timeout that replaces a peer: the sum of the recent lateness, or a relay's overload backoff.
 func (l *LocalLag) GetTimeoutExtension(now monotonic.Time) time.Duration {
-	return max(min(l.sumLateness(now), MaxTimeoutExtension), l.GetOverloadBackoff(now))
+	extension := min(l.sumLateness(now), MaxTimeoutExtension)
+	if l.IsLeaf {
+		return extension
+	}
+	return max(extension, l.GetOverloadBackoff(now))
 }
 
 // ResumedAt returns when the node last ran more than StallLateness late, or 0.

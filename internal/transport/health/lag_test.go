@@ -36,6 +36,9 @@ func TestOverloadBackoffNeedsLateAnswersOfTwoRelays(t *testing.T) {
 		if backoff, extension := lag.GetOverloadBackoff(now), lag.GetTimeoutExtension(now); backoff != test.expected || extension != test.expected {
 			t.Errorf("%s: the backoff is %v and the extension %v, expected %v", name, backoff, extension, test.expected)
 		}
+		if lag.IsLeaf = true; lag.GetTimeoutExtension(now) != 0 {
+			t.Errorf("%s: the extension of a leaf is %v, expected 0", name, lag.GetTimeoutExtension(now))
+		}
 		if actual := lag.GetOverloadBackoff(now.Add(peerDelayLifetime)); actual != 0 {
 			t.Errorf("%s: the backoff is %v after %v, expected 0", name, actual, peerDelayLifetime)
 		}
