@@ -24,8 +24,7 @@ var _ chunkSink = (*link.Link)(nil)
 
 // sendBatch sends next and the following messages of progress in one batch, and reports whether they qualify for that.
 func (s *Session) sendBatch(now monotonic.Time, progress *cursor, next entry, class link.Class) bool {
-	// A device that has just started may skip what its application has committed, which needs offers without payloads.
-	if !progress.isCatchingUp(now) || !s.connection.Capabilities().HasOfferBatches || s.incarnation == 0 || s.hasAskedToRegister {
+	if !progress.isCatchingUp(now) || !s.connection.Capabilities().HasOfferBatches || s.maySkipBacklog(progress, next) {
 		return false
 	}
 	sink, isLink := s.connection.(chunkSink)
@@ -54,6 +53,12 @@ func (s *Session) sendBatch(now monotonic.Time, progress *cursor, next entry, cl
 	sink.SendUnordered(class, batch.Finish(s.queues[class].Len() > 0 && !wasUrgent))
 	s.finishBurst()
 	return true
+}
+
+// maySkipBacklog reports whether next belongs to the backlog with which the device started. It may skip what its application has
+// committed of that, which needs offers without payloads. A later backlog on the same link has no such messages.
+func (s *Session) maySkipBacklog(progress *cursor, next entry) bool {
+	return s.incarnation == 0 || s.hasAskedToRegister && (next.arrivedAt <= s.attachedAt || progress.isFetchingBacklog())
 }
 
 // addToBatch adds next, unless it needs an offer or a gap of its own or does not fit.

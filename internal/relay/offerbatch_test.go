@@ -66,6 +66,17 @@ func TestDeviceThatHasJustStartedCanSkipItsBacklog(t *testing.T) {
 	f.expectSent("bulk offer 1 after 0")
 }
 
+func TestLaterBacklogOnTheFirstLinkOfAStartIsSentInBatches(t *testing.T) {
+	f := newBatchFixture(t, message.Normal, 0)
+	f.session.hasAskedToRegister = true
+	f.now = f.now.Add(catchUpAge)
+	for range 2 {
+		f.publish(message.Header{Priority: message.Normal, Size: smallSize}, testMember)
+	}
+	f.now = f.now.Add(catchUpAge)
+	f.expectSent("normal batch 1-2 after 0")
+}
+
 // A promotion also moves a block of each other transfer, so a closure that waits for no bulk chunk must cause none.
 func TestOnlyTheFirstClosureBehindAnUnresolvedBatchPromotesChunks(t *testing.T) {
 	for resolvedCount, expected := range map[uint64]int{3: 1, 4: 0} {
