@@ -71,7 +71,9 @@ func (b *bulkPacing) getClosureReserve(now monotonic.Time, class Class) int64 {
 	case window < 4*closureReserveBytes || !b.connection.hasLeaf():
 	case class == Promoted && b.sender.flight.bytes >= max(window/2, 4*closureReserveBytes):
 		return b.sender.allowance.GetLimit(credit.Ordinary) - b.sender.allowance.GetLimit(credit.Urgent)
-	case (class == Normal || class == Bulk) && now < b.shared.limitedUntil:
+	case class == Normal && b.sender.isPatchStarved && b.sender.lanes[Bulk].hasData():
+		// A starved patch uses the reserve, so the bytes in flight would never fall to a lower limit for normal data.
+	case (class == Normal || class == Bulk && !b.sender.isPatchStarved) && now < b.shared.limitedUntil:
 		return closureReserveBytes
 	}
 	return 0

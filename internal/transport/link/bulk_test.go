@@ -16,15 +16,17 @@ func TestLatePatchGetsTheFullRateBesideClosures(t *testing.T) {
 func TestLatePatchDoesNotStarveNormalData(t *testing.T) {
 	distant := robotProfile
 	distant.latency, distant.jitter, distant.loss = 25*time.Millisecond, 0, 0
-	n, gateway, robot := newAttachedPair(t, 1, distant)
-	gateway.findLink(robot).SetPatchLate(true)
-	gateway.startTransfer(robot, Bulk, 1<<30)
-	measureClosures(gateway, robot, 20, 100*time.Millisecond)
-	for range 100 {
-		gateway.sendMessage(robot, Normal, testPayload[:closureBytes])
+	for _, interval := range []time.Duration{100 * time.Millisecond, 5 * time.Millisecond} {
+		n, gateway, robot := newAttachedPair(t, 1, distant)
+		gateway.findLink(robot).SetPatchLate(true)
+		gateway.startTransfer(robot, Bulk, 1<<30)
+		measureClosures(gateway, robot, int(2*time.Second/interval), interval)
+		for range 100 {
+			gateway.sendMessage(robot, Normal, testPayload[:closureBytes])
+		}
+		n.runFor(safetyMemory / 2)
+		checkEqual(t, "unsent bytes of normal messages", gateway.findLink(robot).QueuedBytes(Normal), 0)
 	}
-	n.runFor(safetyMemory / 2)
-	checkEqual(t, "unsent bytes of normal messages", gateway.findLink(robot).QueuedBytes(Normal), 0)
 }
 
 func TestPatchLeavesCreditForThreeClosures(t *testing.T) {
@@ -55,7 +57,7 @@ func TestLongTransferBetweenGatewaysGetsHalfOfTheRateBesideClosures(t *testing.T
 	checkAtMost(t, "unused share of the rate", 1-bytesPerSecond/float64(1000*megabit), 0.5)
 }
 
-func TestSafetyDataIsCopiedBesideAnyPatch(t *testing.T) {
+func TestRareSafetyDataIsCopiedBesideAnyPatch(t *testing.T) {
 	class := robotProfile
 	class.loss, class.jitter = 0, 0
 	for _, isLate := range []bool{false, true} {
@@ -65,5 +67,18 @@ func TestSafetyDataIsCopiedBesideAnyPatch(t *testing.T) {
 		gateway.sendMessage(robot, Safety, testPayload[:closureBytes])
 		n.runFor(2 * class.latency) // An overdue closure is repeated later.
 		checkEqual(t, "the closure was sent twice", robot.endpoint.Counters().DuplicateStreamBytes >= closureBytes, true)
+	}
+}
+
+func TestFrequentSafetyDataIsNotCopiedBesideALatePatch(t *testing.T) {
+	for _, isLate := range []bool{false, true} {
+		_, gateway, robot := newAttachedPair(t, 1, robotProfile)
+		gateway.findLink(robot).SetPatchLate(isLate)
+		gateway.startTransfer(robot, Bulk, 1<<30)
+		const count, interval = 400, 5 * time.Millisecond
+		measureClosures(gateway, robot, count, interval)
+		previousBytes := robot.endpoint.Counters().DuplicateStreamBytes
+		measureClosures(gateway, robot, count, interval)
+		checkEqual(t, "most closures were sent twice", robot.endpoint.Counters().DuplicateStreamBytes-previousBytes > count*closureBytes/2, !isLate)
 	}
 }

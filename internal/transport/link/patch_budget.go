@@ -8,6 +8,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/base/queue"
+	"github.com/kernwick/kernwick/internal/base/rate"
 	"github.com/kernwick/kernwick/internal/transport/credit"
 	"github.com/kernwick/kernwick/internal/transport/link/recovery"
 )
@@ -25,6 +26,8 @@ const (
 	rotationPeriod = 8
 	// remainderWeight is below 1, so that the links of one patch advance together, and not one after the other.
 	remainderWeight = 0.75
+	// Safety data above starvedPatchShare of a link's rate gives up its redundancy and its reserve to a late patch.
+	starvedPatchShare = 0.1
 	// maxLeadBytes bounds the debt of a link that has been served ahead of the others.
 	maxLeadBytes = 4 << 20
 	// maxHistoryLength covers a minute of patches. An older message ranks like one of that age.
@@ -36,6 +39,7 @@ type patchFlow struct {
 	// servedBytes is the value of patchBudget.virtualBytes up to which the link has been served.
 	servedBytes float64
 	isLate      bool
+	safetyBytes rate.Meter
 	// hasNewData means that Wake was called while the Bulk lane held a block.
 	hasNewData bool
 	// remainingBytes is the unsent part of the current payload, and allowanceBytes that of the last quantum.
@@ -90,6 +94,12 @@ func (b *patchBudget) findVirtualBytes(at monotonic.Time) float64 {
 
 // SetPatchLate gives the patches of a leaf its full rate. A device that has fallen behind would otherwise stay behind.
 func (l *Link) SetPatchLate(isLate bool) { l.patch.isLate = isLate }
+
+// recordSafetyPacket takes the cost of each packet with safety data to a leaf.
+func (l *Link) recordSafetyPacket(now monotonic.Time, cost int32) {
+	bytesPerSecond := l.patch.safetyBytes.Add(now, float64(cost))
+	l.isPatchStarved = l.patch.isLate && bytesPerSecond > starvedPatchShare*float64(l.Capabilities().BytesPerSecond)
+}
 
 // hasPatchNext reports whether the next packet of class needs the patchBudget. It exempts messages and small payloads, with which
 // a returning device catches up, and retransmissions, which may complete a patch that precedes the link's present one.

@@ -84,7 +84,8 @@ func (s *sender) needsRedundancy() bool {
 	if !s.connection.hasLeaf() || s.lanes[Safety].messages.UnsentBytes() > maxRepeatedBacklog || s.flight.getNextNumber()-s.flight.lastLostNumber >= lossMemory {
 		return false
 	}
-	return s.connection.isFromLeaf() || !s.hasSafetyBacklog() && !s.isPromotedRateLimited()
+	hasStarvedPatch := s.isPatchStarved && (s.lanes[Bulk].hasData() || s.lanes[Promoted].hasData())
+	return s.connection.isFromLeaf() || !s.hasSafetyBacklog() && !s.isPromotedRateLimited() && !hasStarvedPatch
 }
 
 // repeatSingleData sends the unacknowledged data from SendQuietly again, because the awaited data behind it would wait for its repair.

@@ -66,6 +66,8 @@ func (l *Link) sendData(now monotonic.Time, class Class) bool {
 	l.finishPacket(now, &packet, l.path)
 	if isPatch {
 		l.patch.chargePacket(&packet.sentPacket)
+	} else if class == Safety && l.isToLeaf {
+		l.recordSafetyPacket(now, packet.cost)
 	}
 	l.chargeBulkLimits(now, &packet.sentPacket)
 	l.recordPatchBytes(now, &packet.sentPacket)

@@ -35,7 +35,9 @@ type sender struct {
 	// hedgedOffset is the end of the safety data that hedgeSafetyData has repeated.
 	hedgedOffset uint64
 	redundancy   redundancy
-	ackedBytes   uint64
+	// isPatchStarved means that the link has a late patch, and that safety data takes much of its rate.
+	isPatchStarved bool
+	ackedBytes     uint64
 
 	flight flight
 	rtt    recovery.RTT
