@@ -26,6 +26,8 @@ const (
 const (
 	// A round without a queueing delay multiplies the limit by 1+gain, one at the target delay by 1, and none by less than minFactor.
 	gain, minFactor = 0.25, 0.8
+	// maxOverloadedFactor bounds the growth above the usual load in an overload. Relays then hold messages for up to a second before they cause a delay.
+	maxOverloadedFactor = 1.04
 	// The limit grows only to headroomFactor times the backlog, since no measured delay says anything about more.
 	// Above that, each round multiplies it by idleFactor, so periodic bursts do not each start slowly.
 	headroomFactor, idleFactor = 2, 0.98
@@ -76,7 +78,11 @@ func (w *Window) advanceRounds(now monotonic.Time) {
 		oldest := w.getConfirmedCost()
 		w.confirmedCost, *oldest = w.confirmedCost-*oldest, 0
 		usualCost := float64(usualBroadcastCount * w.memberCount)
-		w.delayLimit = max(w.computeDelayLimit(TargetDelay, usualCost), min(w.computeDelayLimit(maxTargetDelay, usualCost), usualCost), 1)
+		limit := w.computeDelayLimit(TargetDelay, usualCost)
+		if w.IsOverloaded(now) {
+			limit = min(limit, maxOverloadedFactor*w.delayLimit)
+		}
+		w.delayLimit = max(limit, min(w.computeDelayLimit(maxTargetDelay, usualCost), usualCost), 1)
 		w.peakCost = w.cost
 	}
 }
