@@ -91,3 +91,21 @@ func TestOnlySaturatedGatewaysOfHalfOfTheMembersSuspendAdmission(t *testing.T) {
 		ledgertest.ExpectEqual(t, fmt.Sprintf("accepted publishes if the gateway serves %d robots", servedCount), expected, acceptedCount)
 	}
 }
+
+// The robots confirm 20 messages a second, which is a sixth of the minimum rate, and there is no closure.
+func TestMinimumRateDoesNotExceedTheCapacityOfAllTargets(t *testing.T) {
+	testtier.SkipUnlessLong(t)
+	const confirmationInterval, confirmationCount = 50 * time.Millisecond, 200
+	s := newLoadedSite(t, 0)
+	s.minLatency = time.Hour
+	for range confirmationCount {
+		s.runLoad(confirmationInterval, publishRates{message.Normal: 200})
+		if len(s.unconfirmed) > 0 {
+			s.confirmFirstMessage()
+			s.unconfirmed = s.unconfirmed[1:]
+		}
+	}
+	if backlogTime := time.Duration(len(s.unconfirmed)) * confirmationInterval; backlogTime > 10*time.Second {
+		t.Errorf("the backlog takes %v, expected at most 10s", backlogTime)
+	}
+}

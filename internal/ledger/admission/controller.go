@@ -67,6 +67,8 @@ type lane struct {
 	isSuccessorsTurn bool
 	window           backlog.Window
 	unconfirmed      []unconfirmedMessage
+	// confirmedAcceptedAt is the latest acceptance of a message that has left unconfirmed by its confirmation.
+	confirmedAcceptedAt monotonic.Time
 	// senders and flows each divide the backlog of window.
 	senders map[message.Sender]senderBacklog
 	flows   map[flowKey]flow

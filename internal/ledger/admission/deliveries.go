@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger/backlog"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/core"
 	"github.com/kernwick/kernwick/internal/ledger/fsm/messages"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
@@ -16,6 +17,8 @@ const (
 	minMemberCount = 4
 	// A message leaves the backlog, and a closure is on time, with this part of its targets pending. A minority of slow devices thus has no effect.
 	backlogPendingPercent, closurePendingPercent = 50, 25
+	// With firstTargetsPendingPercent, a message has reached its fastest targets. Those are more than a large site's gateways.
+	firstTargetsPendingPercent = 95
 	// maxObservedSiteCount bounds the work of one check.
 	maxObservedSiteCount = 3
 )
@@ -99,6 +102,7 @@ func (a *Controller) removeConfirmed(now monotonic.Time, l *lane) {
 		}
 		if slices.ContainsFunc(tracked.deliveries, isConfirmed) {
 			l.window.RecordConfirmation(now, tracked.cost)
+			l.confirmedAcceptedAt = max(l.confirmedAcceptedAt, tracked.acceptedAt)
 			l.editFlow(tracked.flow, func(f *flow) { f.confirmations.Add(now, float64(tracked.cost)) })
 		} else if age < maxUnconfirmedAge {
 			return false
@@ -106,6 +110,21 @@ func (a *Controller) removeConfirmed(now monotonic.Time, l *lane) {
 		l.removeWork(tracked.flow, tracked.cost)
 		return true
 	})
+	l.window.SetEveryTargetLate(l.isEveryTargetLate(now))
+}
+
+// isEveryTargetLate reports whether a message has waited for MaxDelay, and neither it nor a later one has reached its fastest targets.
+func (l *lane) isEveryTargetLate(now monotonic.Time) bool {
+	for _, tracked := range slices.Backward(l.unconfirmed) {
+		if tracked.acceptedAt <= l.confirmedAcceptedAt ||
+			slices.ContainsFunc(tracked.deliveries, func(d observedDelivery) bool { return d.isConfirmedBy(d.members, firstTargetsPendingPercent) }) {
+			return false
+		}
+		if now.Sub(tracked.acceptedAt) >= backlog.MaxDelay {
+			return true
+		}
+	}
+	return false
 }
 
 // responderTable has the members that have sent a receipt in this responderPeriod or the last. Any other may be

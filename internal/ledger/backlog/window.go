@@ -19,7 +19,7 @@ const (
 	untestedBroadcastCount, minUntestedCost = 20, 600
 	// usualBroadcastCount holds the usual traffic of a site, which equals 21 broadcasts a second.
 	usualBroadcastCount = 12
-	// minBroadcastRate per second is admitted however slow the targets are, since a fault of most of them must not delay the others.
+	// minBroadcastRate per second is admitted while any targets are timely, since a fault of most of them must not delay the others.
 	minBroadcastRate, minTargetRate = 19, 12_000
 )
 
@@ -51,6 +51,8 @@ type Window struct {
 
 	// The token bucket of the minimum rate is empty at emptyAt, and holds maxMinRateBurst.
 	emptyAt monotonic.Time
+	// isEveryTargetLate withdraws that rate.
+	isEveryTargetLate bool
 
 	// waitingSince is the start of the present period in which work waits without interruption, or 0.
 	waitingSince    monotonic.Time
@@ -110,7 +112,7 @@ func (w *Window) GetCapacityLimit(now monotonic.Time) int {
 
 // HasRoom reports whether more work may start.
 func (w *Window) HasRoom(now monotonic.Time) bool {
-	return (w.cost < w.GetCapacityLimit(now) || w.emptyAt <= now) && !w.IsRestricted(now)
+	return (w.cost < w.GetCapacityLimit(now) || w.emptyAt <= now && !w.isEveryTargetLate) && !w.IsRestricted(now)
 }
 
 // ChargeMinRate counts a started publish toward the minimum rate. Work beyond that rate builds no debt.
@@ -120,6 +122,9 @@ func (w *Window) ChargeMinRate(now monotonic.Time, targetCount int) {
 		w.emptyAt = max(w.emptyAt, now.Add(-maxMinRateBurst)).Add(time.Duration(targetCount) * time.Second / time.Duration(minRate))
 	}
 }
+
+// SetEveryTargetLate is told whether even the fastest targets need over MaxDelay. The minimum rate would then serve nobody, and exceeds the site's capacity.
+func (w *Window) SetEveryTargetLate(isLate bool) { w.isEveryTargetLate = isLate }
 
 // Cost returns the size of the backlog.
 func (w *Window) Cost() int { return w.cost }
