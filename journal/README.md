@@ -94,6 +94,7 @@ These replace the mechanisms that the entries marked *superseded* describe.
 - [Devices that were seconds late after a relay failure](decisions/leaf-failover.md)
 - [Handshake overload](decisions/handshake-overload.md)
 - [An overload that outlived its load](decisions/receive-overload.md)
+- [Failovers and reconnections in an overload](decisions/overload-backoff.md)
 - [A restarted relay fetched its backlog six times](decisions/relay-restart.md)
 - [Bursts and polls](decisions/bursts.md)
 - [Bulk data beside closures](decisions/bulk-pacing.md)

@@ -121,6 +121,7 @@ Each entry by its file, whose name starts with the ID or the area. [Known issues
 - [devices-16-closure-behind-transfer](devices-16-closure-behind-transfer.md): On the C leaf, a closure waited for another sender's patch
 - [divergence-1-software-version](divergence-1-software-version.md): Voters could publish different zone states after a loss of history
 - [feed-roster-delays-slow-relay](feed-roster-delays-slow-relay.md): Roster changes delayed `safety` messages to a slow relay (FEED-ROSTER)
+- [starved-1](starved-1-third-relay.md): A device without CPU time found a third relay late
 - [full-machine](full-machine.md): A full machine turns into seconds of delay
 - [starved-1](../reviews/batches-and-failover.md): A starved device finds a third relay late
 - [guarantee-of-a-copy](guarantee-of-a-copy.md): The original kept the stop guarantee that its copy had registered

@@ -2,6 +2,8 @@
 
 The bug is reduced, and still open. All figures are single runs on a shared machine, with data on tmpfs and a temporary probe. They show directions and no gain.
 
+The starved state below has since been [replaced](../decisions/overload-backoff.md). That entry has the newer measurements of stalls and starts.
+
 ## Reproduction
 
 `scenarios/targets/half-cores.yaml` has one site of 633 processes, 20 closures a second, and 150 broadcasts a second for 8 s. From second 5 to 20, `sched_setaffinity` confined the nodes to 3 or 4 cores, while the load driver kept its own.

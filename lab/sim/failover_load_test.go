@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/base/testtier"
 	"github.com/kernwick/kernwick/lab/report"
 	"github.com/kernwick/kernwick/lab/scenario"
@@ -72,17 +73,51 @@ func TestPauseOfTwoGatewaysOnALoadedMachineAddsAtMostTwoSeconds(t *testing.T) {
 	}
 }
 
-// The load takes about 70% of the gateways' processor. The closures of the stall are published after it.
-func TestSiteIsNormalFiveSecondsAfterAStallOfAllGateways(t *testing.T) {
-	const normalSecond, maxLinksPerDevice = 18, 10
-	text := fmt.Sprintf(loadedSiteFormat, 22*time.Second, 3*time.Second, "{class: gateway}")
-	result, linkCount := runLoadedSite(t, text, "gateway", 0.56)
+// findLateClosure returns an error if a closure takes over 500 ms from 5 s after the pause on.
+func findLateClosure(result *report.Report) error {
+	const normalSecond = 18
 	for _, second := range result.Series[normalSecond:] {
 		if second.ClosureP99 > 500 {
-			t.Errorf("a closure of second %d took %v ms, expected at most 500", second.Second, second.ClosureP99)
+			return fmt.Errorf("a closure of second %d took %v ms, expected at most 500", second.Second, second.ClosureP99)
 		}
 	}
-	if result.PendingAfterDrain > 0 || linkCount > maxLinksPerDevice*loadedDeviceCount {
-		t.Errorf("%d deliveries are pending after %d links, expected 0 after at most %d", result.PendingAfterDrain, linkCount, maxLinksPerDevice*loadedDeviceCount)
+	return nil
+}
+
+// The load takes about 70% of the gateways' processor. The closures of the stall are published after it.
+func TestSiteIsNormalFiveSecondsAfterAStallOfAllGateways(t *testing.T) {
+	const maxLinkCount = 10 * loadedDeviceCount
+	text := fmt.Sprintf(loadedSiteFormat, 22*time.Second, 3*time.Second, "{class: gateway}")
+	result, linkCount := runLoadedSite(t, text, "gateway", 0.56)
+	if err := findLateClosure(result); err != nil {
+		t.Error(err)
+	}
+	if result.PendingAfterDrain > 0 || linkCount > maxLinkCount {
+		t.Errorf("%d deliveries are pending after %d links, expected 0 after at most %d", result.PendingAfterDrain, linkCount, maxLinkCount)
+	}
+}
+
+// The load takes about 90% of the machine, and the notices of the stall are published after it too.
+func TestFullMachineIsNormalFiveSecondsAfterAStallOfAllGateways(t *testing.T) {
+	text := fmt.Sprintf(loadedSiteFormat, 20*time.Second, 20*time.Second, "{class: gateway}")
+	result, _ := runLoadedSite(t, text, ".", 0.75)
+	knownbug.ExpectFailure(t, "full-machine", findLateClosure(result))
+}
+
+func TestSiteStartsOnFewCoresWhileItsDevicesDialIt(t *testing.T) {
+	t.Parallel()
+	testtier.SkipUnlessLong(t)
+	loaded, err := scenario.Parse(fmt.Appendf(nil, loadedSiteFormat, 4*time.Second, 4*time.Second, "{class: gateway}"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	loaded.Faults, loaded.Traffic = nil, nil
+	s, err := newSimulation(loaded, Options{Tick: 500 * time.Microsecond})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.addProcessor(Processor{Nodes: regexp.MustCompile("gateway"), CoreCount: 0.16, DatagramCost: 25 * time.Microsecond})
+	if _, err := s.executePlan(t.Context(), loaded.BuildPlan()); err != nil {
+		t.Error(err)
 	}
 }
