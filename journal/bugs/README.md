@@ -473,3 +473,4 @@ Each entry by its file, whose name starts with the ID or the area. [Known issues
 - [j46-wrong-machine-or-incarnation](j46-wrong-machine-or-incarnation.md): A wrong machine or incarnation was accepted (J46; partly open)
 - [limits-unbounded-reads](limits-unbounded-reads.md): Reads without a bound on work or memory (limits-02, 05, 08, 09, 10)
 - [patches-on-a-full-radio](patches-on-a-full-radio.md): Patches were late or expired on a full radio (limits-07, full-radio, throttled-patch, relays3-4, power-save)
+- [full-machine, K18, J54](admission-stops-limiting.md): Admission stops limiting when a site stalls

@@ -2,7 +2,7 @@
 
 The bug is reduced, and still open. All figures are single runs on a shared machine, with data on tmpfs and a temporary probe. They show directions and no gain.
 
-The starved state below has since been [replaced](../decisions/overload-backoff.md). That entry has the newer measurements of stalls and starts.
+The starved state below has since been [replaced](../decisions/overload-backoff.md). That entry has the newer measurements of stalls and starts. [Admission](admission-stops-limiting.md) has changed too, which fixed K18.
 
 ## Reproduction
 

@@ -19,6 +19,9 @@ With 200 devices and five gateways on 0.4 cores, 50 broadcasts a second then gav
 - The limit grows only to twice the backlog, from 20 broadcasts. That also holds without closures, and for a new leader.
 - A gateway's report of saturation needs no closure. It counts if it is the leader's, or if such gateways serve half of the members.
   In a run of six sites, one sender had waited up to 3.3 s while 96% of its targets were timely, and one machine of its site lacked CPU time. A report from that machine is the likely cause; it was not traced.
+- In an overload it grows by at most 4% a round above the usual load, since relays then hold messages before they cause a delay.
+  In four simulated pairs that lowered one closure p99 from 633 to 340 ms, and changed no other. It is not measured on real processes.
+- The minimum rate only answers slow targets. It never passes this limit, and it ends while even the fastest 5% of the targets need over 1.5 s.
 - Only the ledger's own site is measured, so a slow site delays no other.
 
 Every kind of work now passes it:
@@ -46,6 +49,39 @@ Each cell has the closure p99 in ms, and the accepted broadcasts a second.
 | The simulated Publisher slows down like the real one | 313; 89 | 344; 36 | 456; 15 |
 
 The largest cause was thus none of the review's: after a refusal, chains of 250 publishes passed the window at once.
+
+## Results
+
+Simulated, with the changes to failover and to the relays' hold of the same release:
+
+| Case | Result |
+|---|---|
+| Three times the capacity, with the gateways or the whole machine confined (`lab/sim/overload_test.go`) | Closure p99 of 247 and 277 ms; 63 and 54 broadcasts a second, against 59 and 49 at the capacity. At `8f472926`: 722 and 889 ms; 50 and 30 against 59. |
+| A stall of 10 s, of the gateways or of the whole machine | Closures that begin 4 s after it take at most 458 ms. The `normal` publishes of the stall need about 14 s more. |
+| 30% of the robots killed, or throttled to 128 Kbit/s, at 150 broadcasts a second | 148 accepted; acceptance p99 of 84 ms. Measured before the last three changes of the rule. |
+| `site.yaml` for 25 s, `peer-saturation.yaml`, `saturation-two-sites.yaml`; seed 77 | All pass. The acceptance p99 of small messages is at most 72 ms. |
+
+Real processes: `half-cores.yaml` with data on tmpfs, on an otherwise idle machine of 32 cores. The three series ran side by side on separate cores.
+`8f472926` and `8937543e` ran alternately, with seeds 4101 to 4103. The latter lacks the slow growth and the end of the minimum rate. Each cell has the closure p99 of the three runs, in ms.
+
+| Confined | Before | After |
+|---|---|---|
+| Gateways to 1 core | 595, 314, 1,027 | 876, 451, 964 |
+| All nodes to 4 cores | 1,496, 502, 1,227 | 811, 876, 1,049 |
+| All nodes to 3 cores | 4,090, 463, 2,148 | 1,747, 876, 1,185 |
+| Time that the machine waited for its host, s | 49, 141, 57 | 372, 34, 29 |
+
+**The target of 500 ms is missed on real processes.** The longest closure fell from 4.6 s to 1.5 s, or to 2.4 s in the run with 16% steal. The runs vary too much to show more, and the second pair was better before.
+The broadcasts' p99 ranged from 11 to 30 s before and from 15 s upward after, so throughput did not rise. Three of the nine new runs ended their drain of 20 s with deliveries pending, and one with expired ones; no old run did.
+A smaller site at ten times its capacity then showed a cause: after the last closure, the minimum rate admitted 1,000 messages that it could not deliver.
+Ending that rate cut the pending deliveries from over 110,000 to 16,000, in one run on a shared machine whose other load varied.
+
+## What remains
+
+- On 4 cores the closure p50 is about 100 ms, while the p99 of single seconds alternates between 200 and 1,300. The limit probably oscillates; that was not traced.
+- Before any closure has met it, an overload starts with 20 broadcasts and grows for a few rounds (K39). With rare closures, each meets a full window.
+- An origin does not see another site's closures (J53). That is the price of letting a slow site delay no other. While remote senders saturate a site, only its own senders wait.
+- K31 and K33 still fail. Their stalls pause every node for 38 to 55% of the time while robots catch up, and were not traced again. J52 was not run again.
 
 ## What failed
 
