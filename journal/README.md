@@ -209,4 +209,5 @@ These replace the mechanisms that the entries marked *superseded* describe.
 - [Model review of revocations, retirements, restores and token scopes](reviews/trust-0.5.0.md)
 - [Model review of calls, transfers and removals](reviews/calls-0.5.0.md)
 - [Model review of commits, cursors and memberships in 0.5.0](reviews/applications-0.5.0.md)
+- [Model review of device notices, long reads and the CI phases in 0.5.0](reviews/cursors-and-reads-0.5.0.md)
 - [Model review of the dashboard, `init`, the packages and the robot's size](reviews/small-fixes-0.5.0.md)

@@ -81,7 +81,7 @@ func (s submission) makeResultHandler(complete responseWriter) func(monotonic.Ti
 // answerQuery answers the call from a linearizable read.
 func (s submission) answerQuery(answer responseWriter) *protocol.Error {
 	send := func(now monotonic.Time) { s.sendAnswer(now, answer) }
-	if !s.request.IsListing() {
+	if !s.state.IsLongListing(s.request) {
 		return s.readState(send)
 	}
 	return s.readState(func(now monotonic.Time) { s.leadership.reads.EnqueueRequest(now, s.request.Operation, s.call, send) })

@@ -474,3 +474,6 @@ Each entry by its file, whose name starts with the ID or the area. [Known issues
 - [limits-unbounded-reads](limits-unbounded-reads.md): Reads without a bound on work or memory (limits-02, 05, 08, 09, 10)
 - [patches-on-a-full-radio](patches-on-a-full-radio.md): Patches were late or expired on a full radio (limits-07, full-radio, throttled-patch, relays3-4, power-save)
 - [full-machine, K18, J54](admission-stops-limiting.md): Admission stops limiting when a site stalls
+- [released-python-client-after-a-transfer](released-python-client-after-a-transfer.md): The Python client of 0.4.0 lost receipts on a marked node (tcursors-01; partly open)
+- [skip-passes-a-recovered-entry](skip-passes-a-recovered-entry.md): A skip passed an unhandled message after a start on a full disk (tcursors-02)
+- [read-gate-scope](read-gate-scope.md): The read gate slowed short reads, and missed other floods (tcursors-03 to 07)

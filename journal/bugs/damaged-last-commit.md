@@ -17,4 +17,18 @@ While the application waits in `Sync`, the next one is padded. Receipts do not w
 
 **Cost.** By computation, up to four paddings a second under load, or 1.4 GB a day, and one for each commit of a program that calls `Sync`. After the last message of a burst, one further sync can follow.
 
+A model tester traced one robot's writes for 10 s per row, with messages of 1 KB and a commit after each. The figures are KiB a second in whole pages of 4 KiB.
+The log also fills its files with zeros ahead of the records, so each padding is written twice: 2.9 GB a day at 17 messages a second, and 14 GB with a `Sync` after each.
+
+| Messages a second | 0.4.0 | Before this fix | After |
+|---|---|---|---|
+| 1 | 9 | 16 | 13 |
+| 3 | 16 | 17 | 32 |
+| 17 | 96 | 98 | 115 |
+| 17, with `Sync` | 92 | 94 | 177 |
+
+The latency of `Sync` did not change: 58 ms in the median and 505 ms at most, since it waits for the next message's sync.
+Three cheaper designs were rejected by reasoning. Padding only to the next page boundary dirties the same pages, and a compaction moves the boundary.
+A later padding lets a crash and one page undo commits that are older than the documented 500 ms. Counting the next messages as padding delays each `Sync` by several of them.
+
 **Tests.** `TestLastCommitSurvivesAFlippedBitOrADamagedPage`, `TestLastCommitThatSharesTheSyncOfAMessageSurvivesADamagedPage`, `TestCommitsBetweenMessagesCompleteOnlyWhenPadded`.

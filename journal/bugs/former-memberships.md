@@ -9,7 +9,7 @@ A model tester showed the first variants on real processes, and a model review o
 | After a restart or another subscriber, such a cursor applied a message that it only spanned | One range that ended at a stored entry made itself and all later ones count | Each is judged alone. Unless the present subscription got its last entry, it may cover no other uncommitted one. | `TestUnnamedCursorAppliesNoMessageThatItOnlySpans` |
 
 **Cost.** On a marked node, a program that starts without a cursor gets one notice for each sender, which may cover no message for it.
-One that never names its membership and joins ranges, as the Python client of 0.4.0 does, gets a notice and loses their receipts if it subscribes again with two uncommitted messages in one range.
+The rule for ranges also cost the Python client of 0.4.0 its receipts, and [was narrowed](released-python-client-after-a-transfer.md).
 
 ## What remains
 

@@ -13,7 +13,7 @@
 **Fix.** [One gate](../decisions/read-gate.md) paces the first three, and a stream pauses while its reader is behind. Pending sequences are kept in bit sets.
 Member lists reserve their memory from 64 MiB.
 
-**Cost.** Long reads get at most half of the leader's thread. One that waits 3 s gets a 429, as does a member list that waits 20 s for memory.
+**Cost.** Long reads get at most half of the leader's thread. One that waits 2.5 s gets a 429, as does a member list that waits 20 s for memory.
 Each long read wakes the leader once more.
 
 **Tests.** `TestCloseDoesNotWaitForTheReplaysOfSenderStreams`, `TestCloseDoesNotWaitForTheMemberReportsOfAnotherGateway`,

@@ -10,8 +10,9 @@ half of the thread, and each step of a closure waits for at most one of them. Ti
 - A listing enters after its linearizable read, so any number share one round of heartbeats.
 - Each type of operation has a queue, and the queues alternate. A flood of reports delays a member list by one report.
 - A page of a stream enters only if the stream has over 32 statuses to send. A stream that is current never waits behind replays.
-- A request that has waited 3 s gets a 429. After 6 s, its caller would get a 503 that blames the quorum.
-- A `normal` or `bulk` publish with over 4 KiB of selectors enters before it is parsed.
+- A request that has waited 2.5 s gets a 429. After 5 s, its caller would get a 503 that blames the quorum.
+- A publish with over 4 KiB of selectors enters before it is parsed. Those with `safety` have their own queue, and get no 429 there.
+- A listing of at most 128 members or targets [does not enter](../bugs/read-gate-scope.md), since a turn takes about 1 ms.
 
 | Option | Verdict |
 |---|---|
@@ -29,4 +30,4 @@ A leader of 0.4.0 would close the link for those, so a page states `CanPause`. W
 
 Doing only the latter needs no new message, but each repetition starts at the oldest pending message, so the work grows with the square of their count.
 
-**What remains.** A `safety` publish with a long selector bypasses the gate. A health query is not a listing, and bypasses it too.
+**What remains.** A health query is not a listing, and bypasses the gate. A `safety` publish lends no priority there to a predecessor with a long selector.

@@ -80,11 +80,37 @@ func TestCloseDoesNotWaitForTheMemberReportsOfAnotherGateway(t *testing.T) {
 
 func TestCloseDoesNotWaitForPublishesWithDistinctLongSelectors(t *testing.T) {
 	t.Parallel()
-	f := startFleet(t, fleetOptions{discardsLog: true})
 	absentNames := strings.Repeat(strings.Repeat("x", 60)+",", 70)
-	requireNoError(t, f.findUnpacedBurst(f.findLeader("s00"), func(index int) protocol.Operation {
-		return f.buildPublish(protocol.Publish{Priority: message.Normal, To: fmt.Sprintf("name in (%sx%d,%s)", absentNames, index, robot1)})
-	}))
+	for _, priority := range []message.Priority{message.Normal, message.Safety} {
+		f := startFleet(t, fleetOptions{discardsLog: true})
+		requireNoError(t, f.findUnpacedBurst(f.findLeader("s00"), func(index int) protocol.Operation {
+			return f.buildPublish(protocol.Publish{Priority: priority, To: fmt.Sprintf("name in (%sx%d,%s)", absentNames, index, robot1)})
+		}))
+	}
+}
+
+// The gate runs one read in a turn, so reads that pass it are answered at different times.
+func TestShortListingsDoNotWaitForTheReadGate(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{discardsLog: true})
+	leader := f.findLeader("s00")
+	id := f.mustCallGateway(leader, f.buildPublish(protocol.Publish{To: "name=" + robot1})).Status.ID
+	for _, query := range []protocol.Operation{&protocol.MembersQuery{Selector: "name=" + robot1}, &protocol.PeersQuery{ID: id}} {
+		answerTimes, answerCount := map[time.Duration]bool{}, 0
+		f.Enter(leader, func(now monotonic.Time, target *engine.Engine) {
+			for range callsPerBurst {
+				relayrole.Engine{Engine: target}.Call(now, "s00", &protocol.Request{Operation: query}, func(response *protocol.Response) {
+					if answerTimes[f.Now()], answerCount = true, answerCount+1; response.Err != nil {
+						t.Errorf("%T: %v", query, response.Err)
+					}
+				})
+			}
+		})
+		f.waitUntil(settleTimeout, "all reads are answered", func() bool { return answerCount == callsPerBurst })
+		if len(answerTimes) > 2 {
+			t.Errorf("%d reads of type %T took %d turns, expected one for each round of heartbeats", callsPerBurst, query, len(answerTimes))
+		}
+	}
 }
 
 func TestCloseDoesNotWaitForLabelChanges(t *testing.T) {

@@ -182,7 +182,7 @@ func (in *Inbox) appendCheckpoint(isPadded bool) []checkpointPosition {
 	for index, s := range in.streams.active {
 		count := s.countCommitted()
 		positions[index] = checkpointPosition{s, s.committed, s.getSerialBefore(count)}
-		s.recordHandled(count)
+		s.recordHandled(count, in.config.IsTransferred)
 		if s.refetch == nil {
 			s.stated.dropThrough(positions[index].deleted)
 		}

@@ -89,3 +89,19 @@ func TestMessageOfAFailedSyncIsNotConfirmedAfterACrashOnAFullDisk(t *testing.T) 
 	f.RunFor(time.Minute)
 	f.expectClaims("delivered 1-1")
 }
+
+func TestSkipPassesNoRecoveredEntryOnAFullDisk(t *testing.T) {
+	f := openInbox(t, store.NewMemFS())
+	f.sendOffers(newChain(closures, 1, 2)...)
+	fs := f.fs.Crash(nil)
+	fs.SetWriteError(syscall.ENOSPC)
+	f = openInbox(t, fs, func(config *Config) { config.FS = noDirectIOFS{fs} })
+	f.expectEntries("1 2")
+	f.commitRanges(Ranges{{Epoch: 1, First: 2, Last: 2, Disposition: Skipped}})
+	fs.SetWriteError(nil)
+	f.RunFor(time.Minute)
+	f = openWithoutSubscriber(t, fs.Crash(nil))
+	committed, _ := f.inbox.GetCommitted()
+	f.inbox.Subscribe(committed)
+	f.expectEntries("1 2")
+}

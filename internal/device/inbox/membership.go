@@ -35,8 +35,9 @@ func (r Range) isNoticeFromStart() bool { return r.Disposition == Missed && r.Fi
 // last range or notice that it has got from here, or zero. followsFormer means that a former range lies between the two.
 //
 // A message can target both memberships, and another subscriber may have read it. So a range of an earlier subscription
-// must cover no uncommitted entry but its last. Until the sender has a commit, it must also follow previous without an omitted entry.
-func (s *stream) holdsRange(r Range, previous message.Serial, followsFormer bool) bool {
+// that covers several uncommitted entries must also start at a message of this disk, and needs a commit of the sender or hasNotice.
+// Until the sender has a commit, every range must follow previous without an omitted entry.
+func (s *stream) holdsRange(r Range, previous message.Serial, followsFormer, hasNotice bool) bool {
 	end := r.End()
 	if !end.After(s.committed) || !end.After(s.deleted) || end.After(s.subscribed) && !end.After(s.position) {
 		return true
@@ -45,11 +46,14 @@ func (s *stream) holdsRange(r Range, previous message.Serial, followsFormer bool
 	if followsFormer || !isStored || !s.backlog[index].isRead && end.After(s.recoveredThrough) {
 		return false
 	}
-	before := s.getSerialBefore(index)
-	if r.Disposition == Handled && before.After(s.committed) && before.After(getSerialRange(r).previous) {
-		return false
+	hasCommit, first := s.committed != message.Serial{}, message.Serial{Epoch: r.Epoch, Sequence: r.First}
+	if before := s.getSerialBefore(index); before.After(s.committed) && !first.After(before) && (r.Disposition == Handled || !hasCommit) {
+		if index, isStored = searchEntries(s.backlog, first); !isStored && !s.handled.containsSerial(first) || !hasCommit && !hasNotice {
+			return false
+		}
 	}
-	return s.committed != message.Serial{} || index > 0 && before == previous || index == 0 && previous.Sequence+1 == r.Last
+	before := s.getSerialBefore(index)
+	return hasCommit || index > 0 && before == previous || !before.After(previous) && previous.Sequence+1 == s.backlog[index].serial.Sequence
 }
 
 // selectPresentRanges drops the ranges of former memberships. It returns none if the application has yet to state their notice.
@@ -59,7 +63,14 @@ func (s *stream) holdsRange(r Range, previous message.Serial, followsFormer bool
 func (c *Config) selectPresentRanges(s *stream, ranges Ranges) Ranges {
 	var formerEnd, noticeEnd, heldEnd message.Serial
 	isFormer := c.IsTransferred
-	for _, stated := range ranges {
+	for index, stated := range ranges {
+		if isFormer && stated.Membership == 0 && stated.Disposition == Handled && stated.Epoch == noticeEnd.Epoch &&
+			stated.First <= noticeEnd.Sequence && noticeEnd.Sequence < stated.Last {
+			// The program has joined a former range with the entries after the notice.
+			ranges, stated.First = slices.Clone(ranges), noticeEnd.Sequence+1
+			ranges[index] = stated
+		}
+		hasNotice := noticeEnd != message.Serial{}
 		switch {
 		case stated.Membership != 0 && stated.Membership != c.Membership:
 			isFormer, formerEnd = true, stated.End()
@@ -67,7 +78,8 @@ func (c *Config) selectPresentRanges(s *stream, ranges Ranges) Ranges {
 			isFormer, noticeEnd, heldEnd = isFormer && stated.Membership == 0, stated.End(), stated.End()
 		case stated.Membership != 0 || !isFormer:
 			isFormer = false
-		case s.holdsRange(stated, heldEnd, formerEnd.After(heldEnd)):
+		case hasNotice && stated.Disposition == Missed && stated.First == heldEnd.Sequence+1, // The second notice.
+			s.holdsRange(stated, heldEnd, formerEnd.After(heldEnd), hasNotice):
 			heldEnd = stated.End()
 		default:
 			formerEnd = stated.End()

@@ -2,6 +2,7 @@ package inbox
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -64,7 +65,7 @@ func TestTransferredNodeTakesAnUnnamedCursorOfItsOwnEntries(t *testing.T) {
 	f.inbox.Subscribe(Cursor{closures: cursor})
 	f.expectEntries("10")
 	f.commitRanges(cursor)
-	f.expectClaims("delivered 1-10, applied 1-7")
+	f.expectClaims("delivered 1-10, applied 7-7")
 }
 
 func TestWipedNodeTakesTheCursorOfItsOwnMembership(t *testing.T) {
@@ -150,7 +151,7 @@ func TestSenderThatTheCursorOmitsGetsANoticeAfterATransfer(t *testing.T) {
 	f.sendOffers(newOffer(closures, 0, 7, 1))
 	f.expectEntries("expired:1-6 7")
 	f.commitRanges(Ranges{noticeThrough(6)}.Add(stateOnly(7)[0]))
-	f.expectClaims("delivered 1-7, applied 1-7")
+	f.expectClaims("delivered 1-7, applied 7-7")
 	f = openInbox(t, f.fs.Crash(nil), withMembership(true))
 	f.sendOffers(newOffer(closures, 7, 10, 1))
 	f.expectEntries("10")
@@ -238,4 +239,78 @@ func TestCopyOfADirectoryWithoutAnOwnerGivesANotice(t *testing.T) {
 		symptom = errors.New("the application gets no notice of the messages that another node has committed")
 	}
 	knownbug.ExpectFailure(t, "J13", symptom)
+}
+
+// The Python client of 0.4.0 names no membership, and joins consecutive entries. It also joins them with the former range, and keeps that range.
+func TestUnnamedCursorOfThePresentMembershipKeepsItsUncommittedRange(t *testing.T) {
+	handled := func(first, last uint64) Range { return Range{Epoch: 1, First: first, Last: last} }
+	secondNotice := Range{Epoch: 1, First: 3, Last: 4, Disposition: Missed}
+	for name, test := range map[string]struct {
+		firstSequence     uint64
+		committed, cursor Ranges
+	}{
+		"after a commit":                  {1, Ranges{handled(1, 2)}, Ranges{handled(1, 9)}},
+		"after a commit without a notice": {5, Ranges{noticeThrough(4), handled(5, 6)}, Ranges{handled(5, 9)}},
+		"after a notice":                  {5, nil, Ranges{noticeThrough(4), handled(5, 9)}},
+		"joined with the former range":    {5, nil, Ranges{noticeThrough(4), handled(1, 9)}},
+		"after the second notice":         {5, nil, Ranges{noticeThrough(2), handled(1, 2), secondNotice, handled(5, 9)}},
+	} {
+		for _, isRestarted := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, isRestarted=%t", name, isRestarted), func(t *testing.T) {
+				f := openInbox(t, store.NewMemFS(), withMembership(true))
+				f.sendOffers(append(newChain(closures, test.firstSequence+1, 9), newOffer(closures, 0, test.firstSequence, 1))...)
+				f.readEntries()
+				if test.committed != nil {
+					f.commitRanges(test.committed)
+				}
+				if isRestarted {
+					f = openWithoutSubscriber(t, f.fs.Crash(nil), withMembership(true))
+				}
+				f.inbox.Subscribe(Cursor{closures: test.cursor})
+				f.expectEntries("")
+				f.commitRanges(test.cursor)
+				for sequence := test.firstSequence; sequence <= 9; sequence++ {
+					if !f.hasAppliedClaim(sequence) {
+						t.Errorf("claims = %v, expected one that applies message %d", f.claims, sequence)
+					}
+				}
+			})
+		}
+	}
+}
+
+// Message 2 targeted only the present membership.
+func TestRangeThatIsJoinedWithAFormerOneAppliesNothingInTheNotice(t *testing.T) {
+	f := openWithoutSubscriber(t, store.NewMemFS(), withMembership(true))
+	f.sendOffers(newOffer(closures, 0, 2, 1), newOffer(closures, 2, 5, 1), newOffer(closures, 5, 6, 1))
+	f.inbox.Subscribe(Cursor{closures: handleThrough(4)})
+	f.expectEntries("passed:1-4 5 6")
+	f = openWithoutSubscriber(t, f.fs.Crash(nil), withMembership(true))
+	cursor := Ranges{noticeThrough(4), handleThrough(6)[0]}
+	f.inbox.Subscribe(Cursor{closures: cursor})
+	f.expectEntries("")
+	f.commitRanges(cursor)
+	if f.hasAppliedClaim(2) || !f.hasAppliedClaim(5) || !f.hasAppliedClaim(6) {
+		t.Errorf("claims = %v, expected to apply the messages 5 and 6, and not 2", f.claims)
+	}
+}
+
+func (f *fixture) hasAppliedClaim(sequence uint64) bool {
+	return slices.ContainsFunc(f.claims, func(claim receipt.Claim) bool {
+		return claim.Outcome == receipt.Applied && claim.First <= sequence && sequence <= claim.Last
+	})
+}
+
+// A former cursor has the same text if only the messages 1 and 3 targeted both memberships.
+func TestUnnamedRangeFromSequenceOneCountsBeforeTheFirstCommit(t *testing.T) {
+	f := openInbox(t, store.NewMemFS(), withMembership(true))
+	f.sendOffers(newChain(closures, 1, 3)...)
+	f.expectEntries("1 2 3")
+	f.inbox.Subscribe(Cursor{closures: handleThrough(3)})
+	f.commitRanges(handleThrough(3))
+	var symptom error
+	if !f.hasAppliedClaim(3) {
+		symptom = errors.New("the handled messages are not applied")
+	}
+	knownbug.ExpectFailure(t, "unnamed-range", symptom)
 }

@@ -55,7 +55,7 @@ func (in *Inbox) resumeDeferredSkips(s *stream) {
 func (in *Inbox) finishMove(s *stream, previous message.Serial) {
 	s.passDeferredSkips()
 	in.withdrawPassedClaims(s, previous, s.committed)
-	end := s.countCommitted()
+	end := countThrough(s.backlog[:s.countReadable()], s.committed)
 	for _, passed := range s.backlog[min(countThrough(s.backlog, previous), end):end] {
 		if passed.isDeclined = !s.stated.isHandled(passed.serial); !passed.isDeclined && passed.serial.After(s.lastHandled) {
 			s.lastHandled = passed.serial
@@ -82,13 +82,14 @@ func (s *stream) passDeferredSkips() {
 	if s.deleted.After(start) && end.After(s.deleted) && !s.deferredSkips.containsSerial(s.deleted) {
 		return // The subscriber has yet to state the notice of the deleted entries.
 	}
-	if confirmed := s.getConfirmed(); end.After(confirmed) && end.After(s.position) && !s.deferredSkips.containsRange(serialRange{start, end}) {
+	readableCount := s.countReadable()
+	if readable := s.getSerialBefore(readableCount); end.After(readable) && end.After(s.position) && !s.deferredSkips.containsRange(serialRange{start, end}) {
 		// A replaced disk has yet to get the entries before the skip.
-		if end = confirmed; s.position.After(end) {
+		if end = readable; s.position.After(end) {
 			end = s.position
 		}
 	}
-	for index := countThrough(s.backlog, start); index < s.confirmedCount && end.After(s.backlog[index].serial); index++ {
+	for index := countThrough(s.backlog, start); index < readableCount && end.After(s.backlog[index].serial); index++ {
 		if next := s.backlog[index]; !next.isEmptyGap && !s.deferredSkips.containsSerial(next.serial) {
 			end = s.getSerialBefore(index)
 		}

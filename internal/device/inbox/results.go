@@ -96,7 +96,7 @@ func (in *Inbox) ReportResult(now monotonic.Time, result receipt.Result, onDurab
 // hasDelivered is false in a gap. Among deleted entries it cannot exclude the messages of other devices, whose results a ledger ignores.
 func (s *stream) hasDelivered(serial message.Serial) bool {
 	if serial.After(s.deleted) {
-		index, isFound := searchEntries(s.backlog[:s.confirmedCount], serial)
+		index, isFound := searchEntries(s.backlog[:s.countReadable()], serial)
 		return isFound && s.backlog[index].gap == nil
 	}
 	run := s.findRun(serial)

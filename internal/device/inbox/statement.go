@@ -152,12 +152,16 @@ func (u *uplink) withdrawConfirmation(s *stream, refusal receipt.Claim) {
 }
 
 // recordHandled moves the statement about the first count entries of the backlog, which are about to be deleted, to s.handled.
-func (s *stream) recordHandled(count int) {
+// If isTransferred, that starts at the sender's first entry, since holdsRange must not find earlier sequences in it.
+func (s *stream) recordHandled(count int, isTransferred bool) {
 	if excess := len(s.handled) - maxHandledRangeCount; excess > 0 && !s.needsReplay && s.unsentThrough == (message.Serial{}) {
 		s.handled = s.handled[min(excess, s.handled.countBefore(s.reportedDeleted)):]
 	}
 	for index, committed := range s.backlog[:count] {
 		covered := serialRange{s.getSerialBefore(index), committed.serial}
+		if isTransferred && covered.previous == (message.Serial{}) {
+			covered.previous = message.Serial{Epoch: committed.serial.Epoch, Sequence: committed.serial.Sequence - 1}
+		}
 		isHandled := !committed.isDeclined && s.stated[Handled].containsSerial(committed.serial)
 		if gap := committed.gap; gap != nil && gap.Detail != committedDetail {
 			// No Delivered run includes a gap, so the range may span it.

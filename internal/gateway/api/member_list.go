@@ -10,6 +10,7 @@ import (
 
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/gateway/convert"
+	"github.com/kernwick/kernwick/internal/gateway/memberapi"
 	"github.com/kernwick/kernwick/internal/ledger/protocol"
 	"github.com/kernwick/kernwick/internal/model/labelselector"
 	"github.com/kernwick/kernwick/internal/model/memberset"
@@ -27,7 +28,7 @@ func (x *exchange) listMembers() error {
 	if x.query.err != nil {
 		return x.query.err
 	}
-	selector, err := labelselector.Parse(selectorText)
+	selector, err := x.memberLists.ParseSelector(selectorText)
 	if err != nil {
 		return wrapProblem(http.StatusBadRequest, "selector", selectorText, err)
 	}
@@ -40,10 +41,7 @@ func (x *exchange) listMembers() error {
 		return wrapProblem(http.StatusUnprocessableEntity, "selector", selectorText, err)
 	}
 	sites := slices.DeleteFunc(x.listPermittedRosters(), func(site *roster.Roster) bool { return !selector.AllowsSite(site.Site) })
-	memberCount := 0
-	for _, site := range sites {
-		memberCount += len(site.Members)
-	}
+	memberCount := memberapi.BoundListLength(sites, selector)
 	reservation, err := x.memberLists.ReserveList(x.request.Context(), memberCount)
 	if err != nil {
 		return newGeneralProblem(http.StatusTooManyRequests, "other member lists leave no memory for %d members on this gateway; retry, or select one site", memberCount)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -63,6 +64,13 @@ func TestConcurrentMemberListsShareABoundOnMemory(t *testing.T) {
 		synctest.Wait()
 		if held := heldBytes.Load(); held > memberapi.MaxListBytes || held < memberapi.MaxListBytes/2 {
 			t.Errorf("%d unread lists of %d members hold %d encoded bytes, expected most of %d", requestCount, memberCount, held, memberapi.MaxListBytes)
+		}
+		for _, selector := range []string{"name=s00-scanner-1", "class=gateway"} {
+			x := newTestExchange(apiServer, nil, 0)
+			x.rosters, x.writer, x.query.values = gateway.GetRosters(), httptest.NewRecorder(), url.Values{"selector": {selector}}
+			if err := x.listMembers(); err != nil {
+				t.Errorf("the short list of %s has waited for the unread ones: %v", selector, err)
+			}
 		}
 		close(released)
 	})

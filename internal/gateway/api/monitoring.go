@@ -44,12 +44,19 @@ func (m *serverMetrics) newRouteObserver(method, path string) func(statusCode in
 }
 
 func (x *exchange) getMetrics() error {
-	var body bytes.Buffer
-	x.nodeMetrics.WriteMetrics(&body)
-	x.metrics.set.WritePrometheus(&body)
-	metrics.WriteProcessMetrics(&body)
-	x.writeBody(http.StatusOK, "text/plain; version=0.0.4; charset=utf-8", monitoring.FormatExposition(body.Bytes()))
+	x.writeBody(http.StatusOK, "text/plain; version=0.0.4; charset=utf-8", x.formatMetrics())
 	return nil
+}
+
+// formatMetrics serves one scrape at a time. Scrapes need no token, and would otherwise queue before closures at the node's lock.
+func (s *server) formatMetrics() []byte {
+	s.scrapeMutex.Lock()
+	defer s.scrapeMutex.Unlock()
+	var body bytes.Buffer
+	s.nodeMetrics.WriteMetrics(&body)
+	s.metrics.set.WritePrometheus(&body)
+	metrics.WriteProcessMetrics(&body)
+	return monitoring.FormatExposition(body.Bytes())
 }
 
 // getLiveness takes the node's lock, so that a stuck protocol core is not reported as alive.

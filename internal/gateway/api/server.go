@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 
 	"github.com/kernwick/kernwick/internal/base/boottime"
@@ -50,6 +51,7 @@ type server struct {
 	duplicateNames duplicateNameCache
 	transport      *httpserver.Server
 	nodeMetrics    monitoring.Collector
+	scrapeMutex    sync.Mutex
 	// indirectStreamCount counts the open streams that may pass through a proxy.
 	indirectStreamCount atomic.Int64
 }

@@ -47,6 +47,14 @@ func (g *Gate) EnqueueRequest(now monotonic.Time, operation protocol.Operation, 
 	g.enqueueRead(reflect.TypeOf(operation), read{call: call, expiresAt: now.Add(MaxWait), run: run})
 }
 
+// safetyPublish is the type of the lane that separates safety publishes from all others.
+type safetyPublish struct{}
+
+// EnqueueSafetyPublish is EnqueueRequest without a time limit, since only admission may refuse such a publish.
+func (g *Gate) EnqueueSafetyPublish(call *protocol.Call, run func(now monotonic.Time)) {
+	g.enqueueRead(reflect.TypeFor[safetyPublish](), read{call: call, expiresAt: monotonic.Never, run: run})
+}
+
 // EnqueuePage is EnqueueRequest without a time limit, for the next page of a stream.
 func (g *Gate) EnqueuePage(call *protocol.Call, run func(now monotonic.Time)) {
 	g.enqueueRead(nil, read{call: call, expiresAt: monotonic.Never, run: run})
