@@ -477,3 +477,4 @@ Each entry by its file, whose name starts with the ID or the area. [Known issues
 - [released-python-client-after-a-transfer](released-python-client-after-a-transfer.md): The Python client of 0.4.0 lost receipts on a marked node (tcursors-01; partly open)
 - [skip-passes-a-recovered-entry](skip-passes-a-recovered-entry.md): A skip passed an unhandled message after a start on a full disk (tcursors-02)
 - [read-gate-scope](read-gate-scope.md): The read gate slowed short reads, and missed other floods (tcursors-03 to 07)
+- [lost-quiet-socket](lost-quiet-socket.md): A node that started under traffic lost its quiet socket, and woke for every datagram

@@ -3,7 +3,7 @@
 ## Problem
 
 `site.yaml` took about 165 CPU-seconds on its gateways, against a target of 90. Its closure p50 / p99 was 55 / 68 to 86 ms, against 47 / 65, and the clearance
-with `lookahead` 67 / 110 to 132 ms, against 50 / 80. **All three targets are still missed.** This entry has the accounts, three small gains, and what stands in the way.
+with `lookahead` 67 / 110 to 132 ms, against 50 / 80. **All three targets are still missed.** This entry has the accounts, the small gains, and what stands in the way.
 
 Real processes ran on an otherwise idle virtual machine of 32 cores. The devices' CPU time varied by up to 13% between like runs without steal, so a smaller change shows only
 in counts, or in the ratio of the gateways' CPU time to the devices'.
@@ -44,7 +44,7 @@ Up to a quarter of the former carry patches, and a ninth parity. The leader rece
 | **Lab:** only the tick | | | 40, 37 | 45, 51 |
 
 Each cell is before and after the changes below, from one run each of `no-faults.yaml` with a temporary probe. The first had 3.5% steal.
-With its 42% of these wake-ups, the lab's share was about 37 of the 165 s.
+The gateway with 1,137 had probably [lost its quiet socket](../bugs/lost-quiet-socket.md), since it had 447 in another run. With that figure the lab caused a third of these wake-ups, and its share was about 34 of the 165 s.
 
 **The limit.** A second has about 63,000 datagrams, 420 syncs for two commits of each closure on three voters, and 3,300 wake-ups: 28 for each closure, and 250 on each of five relays for bursts and patches.
 At [the lowest measured costs](gateway-events.md#counts) that is 0.61 cores, or **37 s** for a run, before any protocol work. The rows for links, relay, ledger and HTTP add 76 s.
@@ -58,7 +58,11 @@ So 90 s needs the lab's share gone, every other system cost at its floor, and 30
 | **A list of under 1,000 peers reserves no processors** | Each such read stopped the world twice, and ran the gateway on four processors for up to 100 ms | Such reservations of four gateways in 20 s: 52, and then 21 |
 | **A gateway returns to one processor below 1.0 cores, not 0.75,** and leaves it at 0.8, not 0.7 | In `zones-lookahead.yaml` three gateways ran on four processors for 70% of the time. The same work takes a third more there, so they hardly returned. | With `GOMAXPROCS=1` those three took 0.71 to 0.75 cores instead of 0.89 to 1.01, and the clearance was 70 / 141 ms instead of 73 / 147 (one run each, 4.5% steal) |
 | A cancellation is a quiet datagram. Only a leaf sums its credit accounts in each turn. | The profile | The sum was 0.6%. The former is not isolated. |
+| **A start under traffic [keeps the quiet socket](../bugs/lost-quiet-socket.md)** | One gateway of some runs woke far more often than its peers | 20 to 35% of such a gateway's CPU time on a nearly idle site (a shared machine). 3 of 18 restarts had it. |
 | **Lab only:** a robot's datagram crosses loopback as a quiet one | It woke the gateway on arrival, and again 10 ms later | The bold cells above |
+
+**The sum is not timed in three alternating runs.** The one pair without steal, 20 s of `site.yaml` with the first, second and fourth change, had 49.7 CPU-seconds before and 52.3 after,
+while the devices, whose code was the same, had 50.4 and 55.2. Its closures took 53.5 / 75.3 and 54.5 / 70.3 ms. So the counts show a gain, and the timings only suggest about 4%.
 
 ## Where a closure's time goes
 
@@ -84,7 +88,7 @@ A gateway woke over 1.5 ms late 4 to 23 times in the 20 s. With 3.5% steal that 
 
 ## Tried and not kept
 
-One run each. The first two are on `6c470a40`, whose other runs without steal had 54.4 to 55.7 / 67 to 77 ms.
+One run each, unless stated. The first two are on `6c470a40`, whose other runs without steal had 54.4 to 55.7 / 67 to 77 ms.
 
 | Attempt | Result |
 |---|---|
@@ -92,6 +96,7 @@ One run each. The first two are on `6c470a40`, whose other runs without steal ha
 | All data on tmpfs | 53.7 / 65.3 ms. With `lookahead`, 65 / 108 against 65 / 117. |
 | A timer slack of 500 us, so that the monitor thread polls less often | Context switches -3 to -13%, and the CPU ratio 0.947 to 0.935. A build with cgo can set it for that thread only with a privilege. |
 | Two processors for every gateway | With `lookahead`, 69.7 CPU-seconds against 54.9 with one |
+| While quiet datagrams exceed 375 a second, a gateway reads them every 4 ms instead of at once | On a nearly idle site of a shared machine, about 6% fewer context switches of serving gateways, and 2 to 7% in the CPU ratio (two pairs). One of those runs had a closure of 485 ms, which is not traced. |
 | Four processors only from a load of 0.9 | Landed and withdrawn without a run: CPU time omits steal, so one saturated processor may never reach that load |
 
 ## Not built
@@ -109,7 +114,7 @@ One run each. The first two are on `6c470a40`, whose other runs without steal ha
   47 ms would need all of the gateways' part and half of the radio's, or one commit fewer.
 - **The p99** is the radio's losses and a robot's earlier sync, and on a shared machine its steal and its one disk.
 - **The clearance** is 50 / 97 ms even [in the simulator](door-latency.md#what-stands-in-the-way). Real processes add 15 ms at the median, which this probe does not divide.
-  The leader and two relays are then about 70% busy, so each hop queues.
+  The leader and two relays are then about 70% busy, so each hop queues. All clearance figures here precede `9db5b4b3`, which lengthens the clock proof.
 - **CPU time** is spread over every layer, as in [the earlier](gateway-events.md) [attempts](shared-wake-ups.md).
 
 ## Wrong guesses

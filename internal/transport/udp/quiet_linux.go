@@ -59,11 +59,19 @@ func (s *Socket) verifySteering(quietDescriptor int) bool {
 		self = netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), self.Port())
 	}
 	s.Send([]datagram.Datagram{{Address: self, Data: []byte("quiet"), IsQuiet: true}, {Address: self, Data: []byte("plain")}})
-	hasReceived := func(descriptor int, expected string) bool {
-		buffer := make([]byte, len(expected))
-		_, err := unix.Read(descriptor, buffer)
-		return err == nil && string(buffer) == expected
-	}
-	hasQuiet, hasPlain := hasReceived(quietDescriptor, "quiet"), hasReceived(s.descriptor, "plain")
+	hasQuiet, hasPlain := discardUntil(quietDescriptor, "quiet"), discardUntil(s.descriptor, "plain")
 	return hasQuiet && hasPlain
+}
+
+// discardUntil reads the socket descriptor through the datagram expected, and reports whether that was there. Datagrams
+// of peers may precede it, since they do not stop sending to a node that restarts. They repeat what is lost.
+func discardUntil(descriptor int, expected string) bool {
+	const maxDiscardCount = 4096
+	buffer := make([]byte, len(expected)+1)
+	for range maxDiscardCount {
+		if length, err := unix.Read(descriptor, buffer); err != nil || string(buffer[:length]) == expected {
+			return err == nil
+		}
+	}
+	return false
 }

@@ -147,3 +147,26 @@ func TestLongQuietBurstIsReadInOrder(t *testing.T) {
 		}
 	}
 }
+
+// The peers of a restarted node are already sending when it binds its port.
+func TestQuietSocketOpensBehindDatagramsOfPeers(t *testing.T) {
+	listenOnLoopback := func(config Config) *Socket {
+		config.Address, config.BufferBytes = loopback, 100_000
+		socket, err := Listen(config)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = socket.Close() })
+		return socket
+	}
+	peer, socket := listenOnLoopback(Config{MaxQuietDelay: UnlimitedDelay}), listenOnLoopback(Config{})
+	if peer.quietDescriptor == noDescriptor {
+		t.Skip("this kernel does not steer datagrams")
+	}
+	for _, data := range []string{"handshake", "quiet, but of a peer", "p"} {
+		peer.Send([]datagram.Datagram{{Address: socket.Address(), Data: []byte(data)}})
+	}
+	if socket.quietDescriptor = socket.openQuietSocket(); socket.quietDescriptor == noDescriptor {
+		t.Error("openQuietSocket returned noDescriptor, expected a socket")
+	}
+}
