@@ -108,6 +108,7 @@ These replace the mechanisms that the entries marked *superseded* describe.
 - [A relay that detects its own congestion](decisions/local-congestion.md)
 - [A backlog of 3,000 messages](decisions/long-backlog.md)
 - [Offer batches, and the margin of two saturated sites](decisions/offer-batches.md)
+- [Holds that follow measured lateness](decisions/measured-hold.md)
 - [The causes of late deliveries in random runs](decisions/outages.md)
 - [A priority mark for safety datagrams](decisions/priority-mark.md)
 
