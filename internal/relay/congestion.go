@@ -22,8 +22,9 @@ const (
 
 // backoffRule converts a median lateness to a backoff of gain times its excess over tolerance.
 type backoffRule struct {
-	tolerance, gain, maxBackoff time.Duration
-	minHalfLife, maxHalfLife    time.Duration
+	gain                     float64
+	tolerance, maxBackoff    time.Duration
+	minHalfLife, maxHalfLife time.Duration
 }
 
 // journal/decisions/measured-hold.md has the measurements.
@@ -109,7 +110,8 @@ func (c *congestionEstimator) addSample(now monotonic.Time, lateness time.Durati
 	if c.hasClosures {
 		rule = &closureRule
 	}
-	backoff := min(rule.gain*(c.samples[roundSampleCount/2]-rule.tolerance), rule.maxBackoff)
+	excess := c.samples[roundSampleCount/2] - rule.tolerance
+	backoff := min(time.Duration(rule.gain*float64(excess)), rule.maxBackoff)
 	c.samples = c.samples[:0]
 	wasLate := c.isLate
 	if c.isLate = backoff > 0; !c.isLate {
