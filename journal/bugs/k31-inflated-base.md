@@ -28,6 +28,8 @@ Longest healthy delay in ms, simulated. "Restart" also kills one gateway from 10
 | Slowdowns alone, by the wall clock | 617 to 2,614 (10) | 1,128 to 3,117 (10) |
 | **Both** | 472 to 1,117 (16) | 1,128 to 2,076 (10) |
 
+The pause of [the patch budget](../decisions/patch-budget.md) has since replaced the slowdown.
+
 ## Cost
 
 Patches on a full radio slow down for at most 250 ms per second while links are new.

@@ -13,4 +13,3 @@ The simulator charges no CPU time, so the expected failures of the first three c
 | limits-12 | Local publishes got 507 after many messages to a zone of a cut-off site, also after its return | A message whose targets were frozen late is never archived (`isArchivable`) | `TestMessagesToACutOffSiteLeaveMemoryForLocalOnes` |
 | limits-04 | Enrollment ended at 16,105 members | A roster must fit one log entry of 1 MiB | `TestSiteEnrollsTwentyThousandMembers` |
 | large-report | A report of 4,750 members with 12 zones each got 413 | So must a position report | `TestPositionReportOfTwoMebibytesIsAccepted` |
-| limits-07 | None of 6 patches completed on a radio that had room for one | Probably, fast robots take the radio for later patches. Admission does not compare bytes with the retention. | `TestOneOfTheAcceptedPatchesCompletesOnAFullRadio` |

@@ -53,7 +53,7 @@ Three relays that probe at different times keep a mean queue of 13 ms on one rad
 
 `TestFaultScenariosPass` then failed: in `return-in-overload.yaml`, 2 of 4 seeds delayed a returned robot by over 2 s, against at most 1.1 s before. Variants showed that the patches' raised bases caused it, and not the pauses.
 A patch to a leaf now keeps the link's base while its relay sends safety data, and five seeds have at most 0.9 s.
-Such a patch therefore still stalls after its route becomes longer, unless a closure waits for it. `TestBulkDataKeepsItsRateOnALongerRouteBesideClosures` is the expected failure.
+Such a patch therefore still stalls after its route becomes longer, unless a closure waits for it. `TestBulkDataKeepsItsRateOnALongerRouteBesideClosures` was the expected failure, until [the patch budget](patches-on-a-full-radio.md) removed that rule.
 
 ## Cost
 

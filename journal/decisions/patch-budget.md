@@ -17,8 +17,8 @@ All figures are simulated with `--tick 1ms`, one run each, unless they say other
 - A link takes a quantum of 4 ms only when it has sent the last. A paused or throttled robot thus holds one quantum, and keeps its rank for its return.
 - On a full radio, all relays pause before each second of the wall clock. A delay that outlasts the pause is a longer route.
 
-It replaces the pacer of each link, the shared turns of exhausted windows, the slowdown, the limit on the jitter allowance, the ban on route probes beside closures,
-and three exceptions for a late patch, which took the closures' credit and their redundancy.
+It replaces the pacer of each link, the shared turns of exhausted windows, the slowdown, the limit on the jitter allowance, and the ban on route probes beside closures.
+A late patch used to take the closures' credit and their redundancy. It now does so only where safety data takes a tenth of the link.
 
 ## Each limiter switched off, before the change
 
@@ -35,7 +35,7 @@ and three exceptions for a late patch, which took the closures' credit and their
 | The pacer of each link | 122 | 522 | Replaced |
 | The turns of exhausted windows | 107 | 548 | Deleted |
 | The slowdown | 112 | 470 | Deleted |
-| The exceptions for a late patch | 104 | 468 | Deleted, except for its rate |
+| The exceptions for a late patch | 104 | 468 | Narrowed |
 | The clock that live data stops | 116 | 552 | Kept: beside doors, the radio's use falls from 96 to 87% without it |
 | The inherited base; its extension | 115; 106 | 528; 476 | Kept: `TestNewLinkKeepsTheInheritedBaseOnAFullRadio` fails without the extension |
 | Route probes | 105 | 519 | Kept: a longer route then takes a patch 35 to 59 s instead of 5 |
@@ -59,8 +59,54 @@ One scenario and one seed resolve only large effects. The other fault scenarios 
 | The quantum is requested after the link's own windows | Hold probes were lost: 8 patches under power save took 110 s instead of 26 |
 | A longer route counts from the lowest estimate of a round | Its noise remained as a queue, and a patch took up to 16 s instead of 6 |
 | No pause | `normal` messages took 2.6 s in one of two runs, while the budget still used raised bases. It was not tried again. |
+| A late patch never takes the closures' redundancy | At 3% loss and 80 closures a second on 5 Mbit/s, 2 of 3 seeds missed P5. With the narrow exception, 0 of 12 do. |
+| The detector of a throttled gateway asks only the delay windows | The budget kept the queue below their target, and 3 of 4 seeds of `throttled-pair.yaml` missed P5. It now asks the budget too: 0 of 8. |
 | Every slow path's `normal` data obeys the delay window | Closures on a throttled path took up to 336 ms instead of 150. It now applies only at a delay of 65 ms. |
 
 ## Result
 
-Pending.
+"Before" is `6c470a40`. Most "after" runs precede the last small corrections.
+
+| Scenario | Before | After |
+|---|---|---|
+| `patches-beside-doors.yaml`, seed 4: longest patch; violations | 45.2 s; 2 | 24.0 s; 0 |
+| Its clearance p50 / p99; the radio's use and mean queue | 56.6 / 101 ms; 97%, 7.3 ms | 54.7 / 84 ms; 96%, 4.2 ms |
+| `throttled-patches.yaml`, seed 1: longest patch; violations | 31.4 s; 4 | 30.0 s; 0 |
+| Its clearance p50 / p99 | 66.6 / 383 ms | **69.4 / 570 ms** |
+| `zones-lookahead.yaml`: longest patch; violations; clearance | 32.7 s; 4; 58 / 104 ms | 20.4 s; 0; **64** / 98 ms |
+| `zones-lookahead-faults.yaml`: the same | Not run | 15.9 s; 0; 69 / 3,071 ms |
+| Patches of 64 KiB to 8 MiB on 40 Mbit/s: violations; closure p99 | 2; 128 ms | 0; 118 ms |
+| `return-in-overload.yaml` with a gateway's restart, two seeds each: closure p99 | 214 and 214 ms in 32 s | 126 and **216 ms** in 45 s, with other seeds |
+| `site.yaml`: closure p50 / p99; longest patch | 57.8 / 69.7 ms; 8.1 s | 57.7 / 70.4 ms; 7.9 s |
+
+Three patches on 30 Mbit/s move payload at 86% of the radio's rate, of which headers and losses leave about 94%.
+The first of the six patches takes 13 to 16 s of the possible 11.2, because the relays' estimates differ, and a relay that has finished starts the next patch.
+
+By itself, the order shortened the longest patch of a shorter `patches-beside-doors.yaml` from 18.9 to 17.2 s, and the shared rate from 20.4 to 18.9 s, in an early version.
+
+### Real processes
+
+On 32 cores, `14c93758` alternated with `49018695`. The host withheld CPU time in most runs, so the cells have the steal in percent. The runs of the candidate also contain the second table, so its waits for the host are not comparable.
+
+| 19 s of `site.yaml`, seeds 7401 to 7403 | Before | After |
+|---|---|---|
+| Closure p50 / p99, ms (steal) | 247 / 803 (48), 57.6 / 82 (6), 56.6 / 80 (5) | 56.0 / 85 (3), 54.4 / 73 (2), 58.3 / 87 (7) |
+| Longest patch, s | 14.1, 8.2, 8.3 | 8.0, 7.5, 7.3 |
+| Gateways' CPU time, s | 65, 57, 56 | 56, 53, 57 |
+
+Neither the tail nor the CPU time differs by more than the noise.
+
+| After, whole runs | Violations | Longest patch (limit 15 s) | Clearance p50 / p99, ms | Steal |
+|---|---|---|---|---|
+| `zones-lookahead-faults.yaml`, seed 7401 | 0 | 25.8 s | 137 / 3,070 (limits 100 / 3,300) | 0.2 |
+| The same, seed 7403 | 0 | 21.6 s | 139 / 3,074 | 8 |
+| `zones-lookahead.yaml`, seed 7402 | 0 | 30.5 s | 112 / 453 (limits 50 / 80) | 14 |
+
+**Both scenarios still fail their limits.** Release 0.4.0 had 2 to 6 violations in the first, but a clearance p50 of 90 ms. The commit before this change was not run on them, so the cause of the higher median is unknown. The simulator does not show it.
+
+## What stands in the way
+
+In `zones-lookahead.yaml`, safety data takes 34 Mbit/s of the radio's 300, `normal` data 92, and the robots' answers 17. That leaves 157 for patches, and about 145 at the measured use of 96%.
+A patch to 50 robots needs about 1,790 Mbit with its headers, and one arrives every 10 s. In perfect order the fifth therefore ends about 20 s after its publish, and 17 s on a radio that is always busy. **No schedule meets 15 s**, unless live traffic shrinks by a tenth or more.
+
+Not tried: releasing the quanta of 3 to 4 ms together, which would save a gateway's wake-ups and lengthen the bursts in front of closures.
