@@ -79,6 +79,9 @@ One scenario and one seed resolve only large effects. The other fault scenarios 
 | `return-in-overload.yaml` with a gateway's restart, two seeds each: closure p99 | 214 and 214 ms in 32 s | 126 and **216 ms** in 45 s, with other seeds |
 | `site.yaml`: closure p50 / p99; longest patch | 57.8 / 69.7 ms; 8.1 s | 57.7 / 70.4 ms; 7.9 s |
 
+Other changes landed between those runs. `patches-beside-doors.yaml`, seed 4, has a clearance of 70 / 120 ms, a patch of 42.5 s and 2 violations at `14c93758`, just before this change, and 63 / 101 ms, 35.7 s and none after it.
+So that clearance rose by 14 ms between `6c470a40` and `14c93758`. The cause was not traced. With the default tick, `return-in-overload.yaml` now has a closure p99 of 111 and 123 ms (seeds 24 and 25).
+
 Three patches on 30 Mbit/s move payload at 86% of the radio's rate, of which headers and losses leave about 94%.
 The first of the six patches takes 13 to 16 s of the possible 11.2, because the relays' estimates differ, and a relay that has finished starts the next patch.
 
@@ -102,7 +105,7 @@ Neither the tail nor the CPU time differs by more than the noise.
 | The same, seed 7403 | 0 | 21.6 s | 139 / 3,074 | 8 |
 | `zones-lookahead.yaml`, seed 7402 | 0 | 30.5 s | 112 / 453 (limits 50 / 80) | 14 |
 
-**Both scenarios still fail their limits.** Release 0.4.0 had 2 to 6 violations in the first, but a clearance p50 of 90 ms. The commit before this change was not run on them, so the cause of the higher median is unknown. The simulator does not show it.
+**Both scenarios still fail their limits.** Release 0.4.0 had 2 to 6 violations in the first, but a clearance p50 of 90 ms. The commit before this change was not run on them, so the cause of the higher median is unknown. In the simulator, this change lowers it.
 
 ## What stands in the way
 
