@@ -31,6 +31,11 @@ type formerState struct {
 // isNoticeFromStart reports whether r can be the notice that replaces the ranges of a former membership.
 func (r Range) isNoticeFromStart() bool { return r.Disposition == Missed && r.First == 1 }
 
+// isJoinedAcross reports whether a program has joined a former range, which ends at noticeEnd, with the later entries in r.
+func (r Range) isJoinedAcross(noticeEnd message.Serial) bool {
+	return r.Membership == 0 && r.Disposition == Handled && r.Epoch == noticeEnd.Epoch && r.First <= noticeEnd.Sequence && noticeEnd.Sequence < r.Last
+}
+
 // holdsRange reports whether the application has got r, which names no membership, from this disk. previous is the end of the cursor's
 // last range or notice that it has got from here, or zero. followsFormer means that a former range lies between the two.
 //
@@ -64,9 +69,7 @@ func (c *Config) selectPresentRanges(s *stream, ranges Ranges) Ranges {
 	var formerEnd, noticeEnd, heldEnd message.Serial
 	isFormer := c.IsTransferred
 	for index, stated := range ranges {
-		if isFormer && stated.Membership == 0 && stated.Disposition == Handled && stated.Epoch == noticeEnd.Epoch &&
-			stated.First <= noticeEnd.Sequence && noticeEnd.Sequence < stated.Last {
-			// The program has joined a former range with the entries after the notice.
+		if isFormer && stated.isJoinedAcross(noticeEnd) {
 			ranges, stated.First = slices.Clone(ranges), noticeEnd.Sequence+1
 			ranges[index] = stated
 		}
@@ -92,6 +95,11 @@ func (c *Config) selectPresentRanges(s *stream, ranges Ranges) Ranges {
 			formerEnd = noticeEnd
 		}
 	}
+	return c.dropFormerRanges(ranges, formerEnd)
+}
+
+// dropFormerRanges keeps the ranges after formerEnd, and the notice that ends there.
+func (c *Config) dropFormerRanges(ranges Ranges, formerEnd message.Serial) Ranges {
 	if formerEnd == (message.Serial{}) {
 		return ranges
 	}

@@ -17,8 +17,8 @@ func TestOnlyLongSelectorsWaitForAnotherParse(t *testing.T) {
 		t.Error(err)
 	}
 	select {
-	case <-parsed:
-		t.Fatal("two long selectors were parsed at once")
+	case err := <-parsed:
+		t.Fatalf("two long selectors were parsed at once, with the error %v", err)
 	case <-time.After(50 * time.Millisecond):
 	}
 	budget.parseMutex.Unlock()
