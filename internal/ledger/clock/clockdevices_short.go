@@ -12,7 +12,7 @@ import (
 // A pause that is shorter than maxPollDelay shows only against ClockSample.ReadAfter, which dates a token by the acknowledgement before it.
 // That date is too late if the poll has waited for credit on the device, and the next poll then seems to lead. So a lead is
 // measured against the median of several polls, and only half of the witnesses, or of the robots among them, declare a gap.
-// A lead of minLongLead has no such explanation, so one witness is enough for it.
+// A lead of minLongLead has no such explanation, so one witness is enough for it, unless that witness may have been suspended.
 
 // anchorCount polls outvote two that have waited. A small count keeps the lead of a clock that is a little too fast from adding up.
 const anchorCount = 5
@@ -26,6 +26,8 @@ type preciseClock struct {
 	// At leadAt, the device has shown that Clock.upperOffset should be at least leadOffset.
 	leadAt     monotonic.Time
 	leadOffset int64
+	// explainedLead is the part of that lead which can stem from the device alone.
+	explainedLead time.Duration
 }
 
 // recordSample takes a sample that has arrived at now, when the upper clock had upperOffset.
@@ -40,7 +42,7 @@ func (p *preciseClock) recordSample(now monotonic.Time, upperOffset int64, sampl
 			p.agreeingCount = min(p.agreeingCount+1, minConsistentSampleCount)
 		} else {
 			if p.agreeingCount == minConsistentSampleCount {
-				p.leadAt, p.leadOffset = now, offset
+				p.leadAt, p.leadOffset, p.explainedLead = now, offset, p.computeExplainedLead(now, upperOffset, sample)
 			}
 			p.anchors, p.agreeingCount = p.anchors[:0], 0
 		}
@@ -53,6 +55,15 @@ func (p *preciseClock) recordSample(now monotonic.Time, upperOffset int64, sampl
 // computeOffset returns the least Clock.upperOffset that fits a sample from now. It needs an anchor.
 func (p *preciseClock) computeOffset(now monotonic.Time, sample protocol.ClockSample) int64 {
 	return int64(p.estimateReadTime(datedToken{token: sample.Token})) + int64(subtractClockMargin(sample.Age)-minShortLead) - int64(now)
+}
+
+// computeExplainedLead allows for a suspend if the device has been silent in ledger time, which a pause of the voters does not advance.
+func (p *preciseClock) computeExplainedLead(now monotonic.Time, upperOffset int64, sample protocol.ClockSample) time.Duration {
+	arrivedAt := ledgertime.Upper(int64(now.Add(-sample.Age)) + upperOffset)
+	if time.Duration(arrivedAt-p.anchors[len(p.anchors)-1].since) > maxPollSpacing {
+		return maxSuspendError
+	}
+	return minLongLead
 }
 
 // showsLongLead reports whether a sample from now leads by minLongLead, and does not record it.
@@ -79,9 +90,9 @@ func (c *Clock) hasShortLead(now monotonic.Time, device *deviceClock) bool {
 	return device.precise.leadAt != 0 && now.Sub(device.precise.leadAt) < clockWitnessTimeout && device.precise.leadOffset > c.upperOffset
 }
 
-// hasLongLead is hasShortLead for a loss that no waiting poll explains.
+// hasLongLead is hasShortLead for a loss that neither a waiting poll nor a suspend explains.
 func (c *Clock) hasLongLead(now monotonic.Time, device *deviceClock) bool {
-	return c.hasShortLead(now, device) && time.Duration(device.precise.leadOffset-c.upperOffset) >= minLongLead
+	return c.hasShortLead(now, device) && time.Duration(device.precise.leadOffset-c.upperOffset) >= device.precise.explainedLead
 }
 
 // leadCounter counts devices, and those of them with a short lead.

@@ -47,3 +47,30 @@ func TestThreePollsThatWaitOnTheirDeviceShowNoLead(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "J69", symptom)
 }
+
+func TestSuspendErrorOfOneDeviceIsNoLongLead(t *testing.T) {
+	const pollInterval = 580 * time.Millisecond
+	for _, test := range []struct {
+		silence, lead time.Duration
+		isLong        bool
+	}{
+		{pollInterval, 900 * time.Millisecond, true},
+		{1200 * time.Millisecond, time.Second, false},
+		{4 * time.Second, time.Second, false},
+		{4 * time.Second, 1500 * time.Millisecond, true},
+	} {
+		var device deviceClock
+		var now time.Duration
+		recordPoll := func(silence, lead time.Duration) {
+			now += silence
+			device.precise.recordSample(monotonic.Time(now), 0, protocol.ClockSample{Token: uint64((now + lead).Microseconds()), ReadAfter: ledgertime.Upper(now)})
+		}
+		for range anchorCount {
+			recordPoll(pollInterval, 0)
+		}
+		recordPoll(test.silence, test.lead)
+		if isLong := new(Clock).hasLongLead(monotonic.Time(now), &device); isLong != test.isLong {
+			t.Errorf("after a silence of %v and a lead of %v, hasLongLead is %t", test.silence, test.lead, isLong)
+		}
+	}
+}

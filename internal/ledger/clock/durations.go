@@ -41,4 +41,8 @@ const (
 	minShortLead = 100 * time.Millisecond
 	// minLongLead exceeds the time for which a poll can wait on its device, where the next poll replaces it.
 	minLongLead = 600 * time.Millisecond
+	// maxPollSpacing exceeds the time between two sampled polls of a running device.
+	maxPollSpacing = time.Second
+	// maxSuspendError is the resolution of the real-time clock by which a device may count a suspend.
+	maxSuspendError = time.Second
 )
