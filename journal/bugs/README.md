@@ -478,3 +478,5 @@ Each entry by its file, whose name starts with the ID or the area. [Known issues
 - [skip-passes-a-recovered-entry](skip-passes-a-recovered-entry.md): A skip passed an unhandled message after a start on a full disk (tcursors-02)
 - [read-gate-scope](read-gate-scope.md): The read gate slowed short reads, and missed other floods (tcursors-03 to 07)
 - [lost-quiet-socket](lost-quiet-socket.md): A node that started under traffic lost its quiet socket, and woke for every datagram
+- [suspend-error-ends-positions](suspend-error-ends-positions.md): One scanner's suspend ended every position of its site (tclears-01)
+- [c-leaf-robots-delay-clear-answers](c-leaf-robots-delay-clear-answers.md): Robots with the C leaf delayed each clear answer (tclears-02)

@@ -203,6 +203,7 @@ static void send_poll(Device *device, Link *link, Microseconds now) {
     write_u8(&note, false); // A storage failure ends the process.
     queue_note(link, get_written(&note));
     device->polled_at = now;
+    link->is_poll_due = false;
 }
 
 static void send_due_messages(Device *device, Link *link) {
@@ -231,7 +232,8 @@ Microseconds advance_device(Device *device, Link *link, Microseconds now) {
         send_attach(device, link);
     if (!device->is_attach_due)
         send_due_messages(device, link);
-    if (now - device->polled_at >= POLL_INTERVAL)
+    // A clear answer may be waiting for this robot's clock.
+    if (link->is_poll_due || now - device->polled_at >= POLL_INTERVAL)
         send_poll(device, link, now);
     return has_resolved ? now : device->polled_at + POLL_INTERVAL;
 }

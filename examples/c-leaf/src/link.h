@@ -46,6 +46,7 @@ typedef struct {
     uint64_t lowest_accepted_number;
     Microseconds largest_received_at;
     bool is_ack_due;
+    bool is_poll_due; // A packet had a PING, and neither data nor a note.
     uint64_t confirmed_generation; // Of our grants
 
     Credit credit;

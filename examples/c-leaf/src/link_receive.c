@@ -103,9 +103,13 @@ void receive_packet(Link *link, uint8_t *datagram, size_t length, Microseconds n
     if (!decrypt_in_place(link->handshake.receive_key, number, (Slice){datagram, PACKET_HEADER_BYTES},
                           datagram + PACKET_HEADER_BYTES, frames.rest.length))
         return;
-    bool is_stored = true;
-    while (frames.rest.length > 0 && !frames.has_failed && !link->close_reason)
+    bool is_stored = true, has_ping = false, has_content = false;
+    while (frames.rest.length > 0 && !frames.has_failed && !link->close_reason) {
+        has_ping |= frames.rest.data[0] == FRAME_PING;
+        has_content |= frames.rest.data[0] >= FRAME_NOTE;
         is_stored &= handle_frame(link, &frames, now);
+    }
+    link->is_poll_due |= has_ping && !has_content;
     if (frames.has_failed)
         link->close_reason = "malformed frame";
     else if (is_stored)
