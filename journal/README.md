@@ -41,6 +41,7 @@ These replace the mechanisms that the entries marked *superseded* describe.
 - [Checking a clear zone without a receipt](decisions/door-model.md)
 - [The speed of zone state](decisions/zone-state-speed.md)
 - [The stages of a clearance](decisions/door-latency.md)
+- [The clock proof of a door's wait](decisions/clock-proof-of-a-wait.md)
 - [Zones as ledger state](decisions/zones.md)
 - [Artifacts](decisions/artifacts.md)
 - [Rollouts](decisions/rollouts.md)
@@ -189,6 +190,7 @@ These replace the mechanisms that the entries marked *superseded* describe.
 - [Wrong answers that the simulator could not find](decisions/simulated-wrong-answers.md)
 - [Model review of the changed checks](reviews/changed-checks.md), and [of those of 0.4.0](reviews/release-changed-checks.md)
 - [The independent promise check](reviews/promise-check.md), and [that of the release](reviews/release-promise-check.md)
+- [Model review of the clock rules and of released relays](reviews/clocks-and-released-relays-0.5.0.md)
 - [A promise check on several machines](reviews/fault-check.md)
 - [The soak's three misses](measurements/soak.md)
 - [The sum of six changes to the closure's path](measurements/combined-closure-path.md)

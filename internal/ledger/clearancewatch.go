@@ -189,7 +189,7 @@ func (r *Replica) admitResult(round *clearanceRound, watch *clearanceWatch, clea
 		return false
 	}
 	watch.requestedAt = cmp.Or(watch.requestedAt, round.currentAt)
-	if r.awaitClockProof(round.now, watch, clearances) {
+	if watch.query.NeedsClockProof() && r.awaitClockProof(round.now, watch, clearances) {
 		return false
 	}
 	if !watch.query.IsOfZone() {

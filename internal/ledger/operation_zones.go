@@ -32,7 +32,9 @@ func (s submission) submitOwnPositions(batch *protocol.ReportOwnPositions) *prot
 }
 
 func (s submission) submitClearanceQuery(q *protocol.ClearanceQuery) *protocol.Error {
-	s.requestClockProof(s.now)
+	if q.NeedsClockProof() {
+		s.requestClockProof(s.now)
+	}
 	return s.readState(func(now monotonic.Time) { s.watchClearance(now, s.now, s.newClearanceWatch(now, *q, false)) })
 }
 

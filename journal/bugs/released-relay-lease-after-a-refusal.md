@@ -9,7 +9,7 @@
   It moves on with that robot's receipt, or with its revocation, which is then ahead of it in the feed. Relays of this release declare themselves in the handshake and pass both ages on,
   and every other relay gets only the second. The three cases then ended the permit after 1.7 to 1.9 s. The upgrade's runbook has lost its step.
 - **Cost:** none between relays of this release, but for a byte in the handshake and up to two in a `FeedStatus` while a payload is unconfirmed. A relay of 0.4.0 is stale by the time that the slowest robot needs for a payload.
-  If one has just fallen silent, that is 2 s, so the other robots of that relay stop briefly, once.
+  If one has just fallen silent, that is 2 s, so the other robots of that relay stop briefly, once. If it stays connected and confirms nothing, they stop at each closure.
 - **Tests:** `TestUnfencedRelayGetsNoAgeAfterAPayloadThatARobotCanRefuse`, `TestEachRelayLearnsWhetherItsPeerFencesRefusals`.
 
 | Other option | Why it was not built |

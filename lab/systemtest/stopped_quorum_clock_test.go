@@ -371,3 +371,30 @@ func TestNewLeaderDoesNotRestartTheWaitForSilentDevices(t *testing.T) {
 		return nil
 	})
 }
+
+func TestOnlyAWatchOfAZoneMaySkipTheClockProof(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3, robot: 4}"}, hasZoneState: true})
+	f.reportPositions("s00")
+	id, _ := f.clearByImmobilization(time.Minute)
+	f.mustCall("s00", protocol.Request{Operation: &protocol.CloseZone{Zone: "z00", Holder: "door"}})
+	f.Run(time.Second)
+	// No device answers a challenge, and none has been silent for long.
+	f.injectFault(scenario.ActionPause, excludeNames(f.listNodes("s00-robot"), robot1)...)
+	leader := f.findLeader("s00")
+	for query, isAnswerExpected := range map[protocol.ClearanceQuery]bool{
+		{Zone: "z00", Watch: true, SkipsClockProof: true}:         true,
+		{Zone: "z00", Watch: true}:                                false,
+		{Zone: "z00", SkipsClockProof: true}:                      false,
+		{Zone: "z00", ID: id, Watch: true, SkipsClockProof: true}: false,
+	} {
+		var response *protocol.Response
+		f.Enter(leader, func(now monotonic.Time, target *engine.Engine) {
+			relayrole.Engine{Engine: target}.Call(now, "s00", &protocol.Request{Operation: &query}, func(answer *protocol.Response) { response = answer })
+		})
+		f.Run(100 * time.Millisecond)
+		if (response != nil) != isAnswerExpected || response != nil && !response.Clearance.Clear {
+			t.Errorf("%+v gets the response %+v, and isAnswerExpected is %t", query, response, isAnswerExpected)
+		}
+	}
+}

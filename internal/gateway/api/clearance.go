@@ -107,8 +107,9 @@ func (x *exchange) waitForClearance(ctx context.Context, query protocol.Clearanc
 	}
 }
 
+// watchClearance may pass a clear result that has no clock proof, so handle must confirm it by a single read.
 func (x *exchange) watchClearance(ctx context.Context, query protocol.ClearanceQuery, handle func(*protocol.Clearance) (keepGoing bool)) error {
-	query.Watch = true
+	query.Watch, query.SkipsClockProof = true, true
 	return x.watchValidResponses(ctx, x.getClearanceSite(query), protocol.Request{Operation: &query}, func(response *protocol.Response, _ time.Time) bool { return handle(response.Clearance) })
 }
 

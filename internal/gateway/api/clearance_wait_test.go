@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"testing"
 	"testing/synctest"
@@ -38,5 +39,32 @@ func TestClearanceWaitIsClearOnlyByASingleRead(t *testing.T) {
 				t.Errorf("with a single read that is %s, the wait returns %+v", name, clearance)
 			}
 		})
+	}
+}
+
+// queryRecorder keeps the first query, and fails every call.
+type queryRecorder struct {
+	Gateway
+	first *protocol.ClearanceQuery
+}
+
+func (g *queryRecorder) Call(_ context.Context, _ string, request *protocol.Request, handle func(*protocol.Response) bool) error {
+	g.first = cmp.Or(g.first, request.Operation.(*protocol.ClearanceQuery))
+	handle(&protocol.Response{Err: &protocol.Error{Code: protocol.Invalid}})
+	return nil
+}
+
+func TestWatchOfAWaitSkipsTheClockProofAndAStreamDoesNot(t *testing.T) {
+	for _, isWait := range []bool{true, false} {
+		recorder, query := &queryRecorder{}, protocol.ClearanceQuery{Zone: "z00"}
+		x := newTestExchange(&server{gateway: recorder, metrics: newServerMetrics(&uploadBudget{})}, nil, 0)
+		if isWait {
+			x.waitForClearance(t.Context(), query, &client.Clearance{})
+		} else if x.serveClearanceStream(query) == nil {
+			t.Error("the stream ignores the ledger's error")
+		}
+		if !recorder.first.Watch || recorder.first.SkipsClockProof != isWait {
+			t.Errorf("with isWait %t, the query is %+v", isWait, recorder.first)
+		}
 	}
 }

@@ -19,6 +19,11 @@ func (c *Clearance) Deny(cause Cause) {
 // IsOfZone reports whether the query concerns the closure of a zone, and not a message.
 func (q *ClearanceQuery) IsOfZone() bool { return q.ID.Sender == "" }
 
+// NeedsClockProof ignores SkipsClockProof for a single read, and for a message, whose clear result is also an audit event.
+func (q *ClearanceQuery) NeedsClockProof() bool {
+	return !q.SkipsClockProof || !q.Watch || !q.IsOfZone()
+}
+
 // CausePossibleFork concerns the whole clearance: a voter and robots are silent, and no connected robot is a witness.
 const CausePossibleFork Cause = "possible_fork"
 

@@ -295,6 +295,9 @@ type ClearanceQuery struct {
 	Level Level
 	// Watch streams each change, and a heartbeat about every ClearanceHeartbeatInterval.
 	Watch bool
+	// SkipsClockProof lets a watch of a zone's closure be clear before the devices have shown that the voters' clocks ran.
+	// Its caller must confirm a clear result by a single read. A leader of 0.4.0 ignores it.
+	SkipsClockProof bool `cbor:",omitempty"`
 }
 
 // MembersQuery lists the members of the site, by index.
