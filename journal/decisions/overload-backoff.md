@@ -62,9 +62,26 @@ A new site of 250 devices whose gateways have 0.25 cores was not ready after 60 
 ## Real processes
 
 One site of 400 devices and 8 gateways, with 20 closures and 40 broadcasts a second, and data on tmpfs. Four such sites ran at once on separate cores of an idle machine with 32,
-alternately at `6ee8b23b` and at that commit with these changes, with seeds 101 to 103. All publishes of the pause are repeated after it. No run left a delivery pending.
+alternately at `6ee8b23b` and at that commit with these changes. Neither has the new admission. All publishes of the pause are repeated after it.
 
-At about half of the capacity, with 3 cores for the gateways or 6 for all nodes, and without the voters' refusal, both recovered.
+Each cell has seeds 201, 202 and 203. The gateways need 1.1 to 1.7 cores, and all nodes 2.4 to 3.1. **The host withheld unequal shares of the CPU time:**
+5 to 8%, 0.3% and 0.1% before, and 7 to 8%, 9 to 10% and 0% after. So only the first and the third pair are comparable.
+
+| Pause of 10 s | Confined | Figure | Before | After |
+|---|---|---|---|---|
+| Two gateways | Gateways, 2 cores | Longest healthy delay, s | 1.4, 1.3, 1.3 | 1.3, 1.3, 1.3 |
+| Two gateways | All nodes, 4 cores | Longest healthy delay, s | **5.8, 5.3**, 1.4 | 2.0, 1.8, 1.7 |
+| All gateways | Gateways, 2 cores | Closures are normal after, s | **Never**, 3, 5 | 5, 5, 4 |
+| | | Every delivery is within 2 s after, s | Never, 4, 7 | 7, 7, 5 |
+| | | Links; changes of primary | 11,283, 2,118, 2,724; 4,527, 958, 1,113 | 1,624, 1,664, 1,521; 873, 863, 832 |
+| All gateways | All nodes, 4 cores | Closures are normal after, s | Over 13, 6, 6 | **Over 13, over 13, 7** |
+| | | Longest closure, s | 7.6, 1.4, 1.1 | 3.5, 4.5, 4.0 |
+| | | Links | 2,044, 1,809, 1,739 | 1,575, 1,545, 1,386 |
+
+The run that never recovered ended with 71,998 pending deliveries. No other left one.
+**A stall of all gateways on a shared machine is not improved,** and in the pair without steal its longest closure is worse. That was not traced.
+
+At about half of the capacity, with seeds 101 to 103, 3 cores for the gateways or 6 for all nodes, and without the voters' refusal, both recovered.
 The longest closure after the stall was 0.2 to 2.3 s before and 0.15 to 0.7 s after. With two paused gateways it was 0.7 to 1.0 s in both.
 
 ## What did not win
@@ -85,7 +102,7 @@ The longest closure after the stall was 0.2 to 2.3 s before and 0.15 to 0.7 s af
   It has 30% to spare for 10 s of work, and its processor stays full while admission passes broadcasts. A leader without priority gets only one process's share of it.
   `TestFullMachineIsNormalFiveSecondsAfterAStallOfAllGateways` is the expected failure.
 - A reconnection after a stall still takes about four links and two changes of primary for each device, where two and one would do. A device attaches to the first relay that answers.
-- K31 and K33 still fail, with 2.5 and 2.3 s.
+- K31 and K33 still fail.
 
 ## Cost
 

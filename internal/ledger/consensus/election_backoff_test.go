@@ -14,17 +14,17 @@ func TestNewLeaderGetsMoreTimeOnlyInAnOverload(t *testing.T) {
 		for index, step := range []struct {
 			isNewLeader bool
 			elapsed     time.Duration
-			factor      time.Duration
+			factor      int
 		}{{true, 0, 2}, {true, time.Second, 4}, {true, time.Second, 4}, {false, newLeaderPeriod + 1, 1}, {true, time.Second, 2}} {
 			if now = now.Add(step.elapsed); step.isNewLeader {
 				state.followLeader(now, "leader", uint64(index), now)
 			}
 			state.observeLeader(now, now)
-			if actual, expected := state.deadline.Sub(now), health.ElectionTimeout+step.factor*extension; actual != expected {
+			if actual, expected := state.deadline.Sub(now), health.ElectionTimeout+time.Duration(step.factor)*extension; actual != expected {
 				t.Errorf("step %d with extension %v: the timeout is %v, expected %v", index, extension, actual, expected)
 			}
 			state.handleUnreachable(now, "leader")
-			if actual, expected := state.deadline.Sub(now), (step.factor-1)*extension; actual != expected {
+			if actual, expected := state.deadline.Sub(now), time.Duration(step.factor-1)*extension; actual != expected {
 				t.Errorf("step %d with extension %v: an unreachable leader gets %v, expected %v", index, extension, actual, expected)
 			}
 		}

@@ -16,9 +16,10 @@ const (
 	clockOrigin = monotonic.Time(365 * 24 * time.Hour)
 
 	// A batch of drainThreshold datagrams suggests that the socket has more. The receiver then reads
-	// again before it advances the engine, but at most until it has handled MaxDrainCount.
+	// again before it advances the engine.
 	drainThreshold = 16
-	MaxDrainCount  = 512
+	// MaxDrainCount bounds the datagrams between two advances of the engine.
+	MaxDrainCount = 512
 
 	// MaxDeferredCount bounds the events that share one Advance while goroutines contend for the lock.
 	MaxDeferredCount = 16
