@@ -8,7 +8,7 @@ A model that wrote none of `a7c58d75`, `9db5b4b3` and `05cd32dc` tested them on 
 - [Robots with the C leaf delayed each clear answer](../bugs/c-leaf-robots-delay-clear-answers.md). Fixed.
 - [A wait had two clock proofs](../decisions/clock-proof-of-a-wait.md), of which the simulator shows one. One remains.
 - The robots of a relay of 0.4.0 stop at **each** closure whose payload another robot leaves unconfirmed, and not once. With a decoder that did not run, their staleness reached 2.2 to 2.4 s in 6 of 6 closures.
-  That only stops, and ends with the relay's upgrade. The ledger revokes that robot's lease 2 s after the payload, and an earlier revocation would stop slow robots in every fleet. The manual now states the repetition.
+  That only stops, and ends with the relay's upgrade. The ledger revokes that robot's lease 2 s after the payload, and an earlier revocation would stop slow robots in every fleet. The manual now states the repetition. No fix was tried; `TestUnconfirmedPayloadStopsNoOtherRobot` is the expected failure (tclears-03).
 
 ## What held
 

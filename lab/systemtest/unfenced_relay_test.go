@@ -69,3 +69,17 @@ func TestUnfencedRelayGetsNoAgeAfterAPayloadThatARobotCanRefuse(t *testing.T) {
 		}
 	}
 }
+
+func TestUnconfirmedPayloadStopsNoOtherRobot(t *testing.T) {
+	expectFailureOnlyWithTrigger(t, "tclears-03", func(isUnfenced bool) error {
+		f := startUnfencedFleet(t, "s00-relay-0000", isUnfenced, false)
+		f.injectFault(scenario.ActionPause, robot2)
+		f.closeEmptyZone()
+		for deadline := f.Now() + 4*time.Second; f.Now() < deadline; f.Run(pollInterval) {
+			if staleness := f.GetHealth(robot1).Staleness; staleness > zonestate.DefaultMaxStaleness {
+				return fmt.Errorf("%s has a staleness of %v while %s lacks the payload", robot1, staleness, robot2)
+			}
+		}
+		return nil
+	})
+}
