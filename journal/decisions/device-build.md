@@ -53,6 +53,11 @@ Results, deltas of payloads, offer batches, parity, flight limits, own positions
 | And X25519 from outside the standard library, whose package keeps the NIST curves | About 200 KB more | The same |
 | No YAML, which also keeps `regexp` and the Unicode tables | About 500 KB | Released programs pass the path of `node.yaml` |
 
+## Staying below 5.75 MB
+
+The patch budget and the cursor fixes of 0.5.0 took it to 5,767,330 bytes. A leaf now links neither the gateway's runtime tuning with `runtime/metrics` (5,750,946),
+nor the shedding of leaves (5,746,850), nor the grants of the patch budget.
+
 ## Runtime tuning for embedders
 
 `WithRuntimeTuning` is what the commands use: one processor, and writes that bypass the scheduler. A leaf read and committed 400

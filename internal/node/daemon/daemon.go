@@ -57,7 +57,9 @@ type Options struct {
 	LoadRelayConfig func(path string) (*config.Node, error)
 	// LoadRelayFiles is the function of that name, and accompanies RelayProvider. A leaf thus does not link it.
 	LoadRelayFiles func(*Daemon, *engine.Config)
-	// TunesRuntime makes Start call TuneRuntime.
+	// TuneGatewayRuntime is likewise the function of that name.
+	TuneGatewayRuntime func()
+	// TunesRuntime makes Start set up the Go runtime for a process that is only this node.
 	TunesRuntime bool
 	// OnStart runs within Start, before the first Receive.
 	OnStart func(*Daemon)
@@ -135,7 +137,7 @@ type Daemon struct {
 // Start opens the socket and the data directory, and runs the node until Close.
 func Start(node *config.Node, options Options) (*Daemon, error) {
 	if options.TunesRuntime {
-		TuneRuntime(node.Credentials.Certificate.Role)
+		options.tuneRuntime(node.Credentials.Certificate.Role)
 	}
 	d := &Daemon{
 		config: node, wallTime: options.WallTime, logger: cmp.Or(options.Logger, slog.Default()),

@@ -34,30 +34,33 @@ func ensurePreemption() {
 	}
 }
 
-// TuneRuntime sets up the Go runtime for a process that is only a node of the
+// tuneRuntime sets up the Go runtime for a process that is only a node of the
 // given role. GOMAXPROCS, GOGC and GOMEMLIMIT in the environment take precedence.
 //
 // With a second processor, each goroutine that becomes runnable wakes a thread
 // that searches for work, so only a gateway gets more, and only while it needs them.
-func TuneRuntime(role identity.Role) {
+func (o *Options) tuneRuntime(role identity.Role) {
 	isDedicatedProcess.Store(true)
 	if role == identity.Leaf {
 		aio.AllowInlineWrites()
 	}
-	if role == identity.Gateway {
-		if os.Getenv("GOGC") == "" {
-			debug.SetGCPercent(gatewayGCPercent)
-		}
-		if os.Getenv("GOMEMLIMIT") == "" {
-			go updateMemoryLimit()
-		}
-	}
-	switch {
-	case os.Getenv("GOMAXPROCS") != "":
-	case role == identity.Gateway:
-		parallelism.Start(min(gatewayProcessorCount, runtime.GOMAXPROCS(0)))
-	default:
+	if role == identity.Gateway && o.TuneGatewayRuntime != nil {
+		o.TuneGatewayRuntime()
+	} else if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(1)
+	}
+}
+
+// TuneGatewayRuntime is the part of Options.TunesRuntime that only a gateway needs.
+func TuneGatewayRuntime() {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gatewayGCPercent)
+	}
+	if os.Getenv("GOMEMLIMIT") == "" {
+		go updateMemoryLimit()
+	}
+	if os.Getenv("GOMAXPROCS") == "" {
+		parallelism.Start(min(gatewayProcessorCount, runtime.GOMAXPROCS(0)))
 	}
 }
 

@@ -28,6 +28,7 @@ func Start(node *config.Node, options daemon.Options) (*Daemon, error) {
 func AddRoles(options *daemon.Options) {
 	options.RelayProvider = relayrole.Provider{}
 	options.LoadRelayConfig = config.Load
+	options.TuneGatewayRuntime = daemon.TuneGatewayRuntime
 	options.LoadRelayFiles = func(core *daemon.Daemon, engineConfig *engine.Config) {
 		engineConfig.RelayProvider = relayrole.Provider{Converter: Converter{DataDirectory: core.Config().DataDirectory}}
 		daemon.LoadRelayFiles(core, engineConfig)

@@ -48,8 +48,14 @@ func (a *answeredInitiators) add(now monotonic.Time, added initiator) bool {
 	return isNew
 }
 
-// AcceptLinks makes a relay answer handshake requests. It is a separate call so that a device does not link the responder.
-func (e *Endpoint) AcceptLinks() { e.answerRequest = e.handleRequest }
+// AcceptLinks makes a relay answer handshake requests, pace patches, and shed the leaves that it serves badly.
+// It is a separate call so that a device does not link that code.
+func (e *Endpoint) AcceptLinks() {
+	e.answerRequest, e.checkCongestion, e.checkThrottle = e.handleRequest, e.shedLeaves, e.shedSlowPatches
+	e.grantPatchQuantum = func(now monotonic.Time) monotonic.Time {
+		return e.bulk.patches.grantQuantum(now, now < e.bulk.limitedUntil, &e.bulk.leafProbeClock)
+	}
+}
 
 // IgnoreLeafRequests sets whether the handshake requests of leaves go unanswered.
 func (e *Endpoint) IgnoreLeafRequests(isIgnored bool) { e.ignoresLeafRequests = isIgnored }

@@ -42,8 +42,10 @@ type Endpoint struct {
 	requests map[handshake.RequestKey]*Link
 	// gateways lists the established links that can carry tunnels.
 	gateways []*Link
-	// answerRequest is nil until AcceptLinks.
-	answerRequest func(now monotonic.Time, source path, data []byte)
+	// answerRequest, checkCongestion, checkThrottle and grantPatchQuantum are nil until AcceptLinks.
+	answerRequest                  func(now monotonic.Time, source path, data []byte)
+	checkCongestion, checkThrottle func(now monotonic.Time)
+	grantPatchQuantum              func(now monotonic.Time) (deadline monotonic.Time)
 	// replyForwarder is nil except on a gateway.
 	replyForwarder replyForwarding
 

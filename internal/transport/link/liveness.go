@@ -233,7 +233,9 @@ func (l *Link) finishFlush(now monotonic.Time) {
 	if l.state == stateEstablished {
 		l.updateSuspicion(now)
 		l.updateInterest(now)
-		l.endpoint.shedLeaves(now)
+		if check := l.endpoint.checkCongestion; check != nil {
+			check(now)
+		}
 	}
 	switch l.state {
 	case stateEstablished:

@@ -75,7 +75,9 @@ func (e *Endpoint) Flush(now monotonic.Time) (datagrams []datagram.Datagram, dea
 	e.timers.expireTimers(now)
 	e.checkCertificates(now)
 	e.replaced.removeExpired(now)
-	e.shedSlowPatches(now)
+	if e.checkThrottle != nil {
+		e.checkThrottle(now)
+	}
 	for isFirst := true; isFirst || e.touched.Len() > 0; isFirst = false {
 		e.reportClosedLinks(now)
 		e.budget.Advance(now)
@@ -101,8 +103,10 @@ func (e *Endpoint) sendReadyLanes(now monotonic.Time) monotonic.Time {
 	for range maxFlushTurnCount {
 		class, isFound := e.findReadyLane()
 		switch {
+		case !isFound && e.grantPatchQuantum == nil:
+			return monotonic.Never
 		case !isFound:
-			if deadline := e.bulk.patches.grantQuantum(now, now < e.bulk.limitedUntil, &e.bulk.leafProbeClock); deadline > now {
+			if deadline := e.grantPatchQuantum(now); deadline > now {
 				return deadline
 			}
 			continue
