@@ -25,7 +25,7 @@ Simulated: three sites, 25 broadcasts a second for 16 s, and new seeds 4921 to 4
 | | Broadcast p50 in the healthy remote site | 351, 366, 358 | 251, 246, 265 | 228 |
 | 150 of every 200 ms | Acceptance p50 | 75, 88, 80 | The same | 53 |
 
-**What remains:** a site that answers within the timeout still delays a broadcast by up to 230 ms, and a slow one costs one timeout in 5 s.
+**It shows no gain at full size,** where the acceptance p50 was then 133 and 151 ms, on machines with more steal. A site that answers within the timeout still delays a broadcast by up to 230 ms, and a slow one costs one timeout in 5 s.
 
 **The cost:** for those 5 s the site is unverified or unresolved on acceptance, as a silent one is. Its answer needs a further commit, and a member that gossip has not yet announced fails the message with `roster_outdated`.
 
