@@ -214,3 +214,4 @@ These replace the mechanisms that the entries marked *superseded* describe.
 - [Model review of commits, cursors and memberships in 0.5.0](reviews/applications-0.5.0.md)
 - [Model review of device notices, long reads and the CI phases in 0.5.0](reviews/cursors-and-reads-0.5.0.md)
 - [Model review of the dashboard, `init`, the packages and the robot's size](reviews/small-fixes-0.5.0.md)
+- [Model review of the testers' last fixes in 0.5.0](reviews/testers-fixes-0.5.0.md)

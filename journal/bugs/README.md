@@ -481,3 +481,4 @@ Each entry by its file, whose name starts with the ID or the area. [Known issues
 - [suspend-error-ends-positions](suspend-error-ends-positions.md): One scanner's suspend ended every position of its site (tclears-01)
 - [c-leaf-robots-delay-clear-answers](c-leaf-robots-delay-clear-answers.md): Robots with the C leaf delayed each clear answer (tclears-02)
 - [batches-on-a-first-link](batches-on-a-first-link.md): A device got no offer batches on the link through which it registered
+- [former-cursor-with-its-own-notice](former-cursor-with-its-own-notice.md): A former cursor with its own notice applied a message that it only spanned (tsecond-01)

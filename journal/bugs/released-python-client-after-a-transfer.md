@@ -8,7 +8,7 @@ It got a `passed` notice for all that it had handled, and those three never beca
 **Fix.** Such a range counts if both of its ends are messages of this disk, and the sender has a commit or the range follows the notice of the new membership.
 The client also joins the former range with the next entry, so the part inside the notice is dropped. A marked node's first `applied` claim starts at its first entry, which shows where this disk began.
 
-**Cost.** A former unnamed cursor counts as present if both ends of a range targeted both memberships, which takes a transfer during a WAN cut. It also needs another program's commit, or a notice of its own that ends just before that range. That belongs to unnamed-cursor.
+**Cost.** A former unnamed cursor counts as present if both ends of a range targeted both memberships, which takes a transfer during a WAN cut. It also needs another program's commit, after which the range may start at any sequence that this commit spans, or [a notice of its own and another program's read](former-cursor-with-its-own-notice.md). That belongs to unnamed-cursor.
 
 **What remains (unnamed-range).** The same client gets a notice and loses uncommitted receipts in two cases. In each, a former cursor has the same text and meets the same disk.
 

@@ -40,7 +40,8 @@ func (r Range) isJoinedAcross(noticeEnd message.Serial) bool {
 // last range or notice that it has got from here, or zero. followsFormer means that a former range lies between the two.
 //
 // A message can target both memberships, and another subscriber may have read it. So a range of an earlier subscription
-// that covers several uncommitted entries must also start at a message of this disk, and needs a commit of the sender or hasNotice.
+// that covers several uncommitted entries must also start at a message of this disk, and needs a commit of the sender, or
+// hasNotice and a subscriber that has got its last entry since Open. The notice alone may be that of a former membership.
 // Until the sender has a commit, every range must follow previous without an omitted entry.
 func (s *stream) holdsRange(r Range, previous message.Serial, followsFormer, hasNotice bool) bool {
 	end := r.End()
@@ -53,7 +54,10 @@ func (s *stream) holdsRange(r Range, previous message.Serial, followsFormer, has
 	}
 	hasCommit, first := s.committed != message.Serial{}, message.Serial{Epoch: r.Epoch, Sequence: r.First}
 	if before := s.getSerialBefore(index); before.After(s.committed) && !first.After(before) && (r.Disposition == Handled || !hasCommit) {
-		if index, isStored = searchEntries(s.backlog, first); !isStored && !s.handled.containsSerial(first) || !hasCommit && !hasNotice {
+		if !hasCommit && (!hasNotice || !s.backlog[index].isRead) {
+			return false
+		}
+		if index, isStored = searchEntries(s.backlog, first); !isStored && !s.handled.containsSerial(first) {
 			return false
 		}
 	}

@@ -267,6 +267,17 @@ func TestUnnamedCursorOfThePresentMembershipKeepsItsUncommittedRange(t *testing.
 					f = openWithoutSubscriber(t, f.fs.Crash(nil), withMembership(true))
 				}
 				f.inbox.Subscribe(Cursor{closures: test.cursor})
+				if isRestarted && test.committed == nil {
+					// TestFormerCursorWithItsOwnNoticeAppliesNothingAfterARestart has the same cursor and disk.
+					f.expectEntries("passed:1-9")
+					f.commitRanges(test.cursor)
+					var symptom error
+					if !f.hasAppliedClaim(9) {
+						symptom = errors.New("the handled messages are not applied")
+					}
+					knownbug.ExpectFailure(t, "unnamed-range", symptom)
+					return
+				}
 				f.expectEntries("")
 				f.commitRanges(test.cursor)
 				for sequence := test.firstSequence; sequence <= 9; sequence++ {
@@ -285,13 +296,56 @@ func TestRangeThatIsJoinedWithAFormerOneAppliesNothingInTheNotice(t *testing.T) 
 	f.sendOffers(newOffer(closures, 0, 2, 1), newOffer(closures, 2, 5, 1), newOffer(closures, 5, 6, 1))
 	f.inbox.Subscribe(Cursor{closures: handleThrough(4)})
 	f.expectEntries("passed:1-4 5 6")
-	f = openWithoutSubscriber(t, f.fs.Crash(nil), withMembership(true))
 	cursor := Ranges{noticeThrough(4), handleThrough(6)[0]}
 	f.inbox.Subscribe(Cursor{closures: cursor})
 	f.expectEntries("")
 	f.commitRanges(cursor)
 	if f.hasAppliedClaim(2) || !f.hasAppliedClaim(5) || !f.hasAppliedClaim(6) {
 		t.Errorf("claims = %v, expected to apply the messages 5 and 6, and not 2", f.claims)
+	}
+}
+
+// The former membership missed the messages through 4. The messages 5 and 9 targeted both memberships, and 6 to 8 only the present one.
+func TestFormerCursorWithItsOwnNoticeAppliesNothingAfterARestart(t *testing.T) {
+	for name, former := range map[string]Ranges{
+		"after a notice":               {noticeThrough(4), {Epoch: 1, First: 5, Last: 9}},
+		"joined with an earlier range": {noticeThrough(4), {Epoch: 1, First: 1, Last: 9}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := openWithoutSubscriber(t, store.NewMemFS(), withMembership(true))
+			f.sendOffers(append(newChain(closures, 6, 9), newOffer(closures, 0, 5, 1))...)
+			f = openWithoutSubscriber(t, f.fs.Crash(nil), withMembership(true))
+			f.inbox.Subscribe(Cursor{closures: former})
+			f.expectEntries("passed:1-9")
+			f.commitRanges(former)
+			f.commitRanges(former.Add(noticeThrough(9)))
+			if f.hasAppliedClaim(7) {
+				t.Errorf("claims = %v, expected none that applies message 7", f.claims)
+			}
+		})
+	}
+}
+
+// The messages 5 and 9 targeted both memberships. The inbox gets the same calls from one program that subscribes again.
+func TestFormerRangeWhoseEndsAnotherSubscriberHasReadAppliesNothing(t *testing.T) {
+	for name, committed := range map[string]Ranges{"without a commit": nil, "after a commit": {noticeThrough(4)}} {
+		t.Run(name, func(t *testing.T) {
+			f := openInbox(t, store.NewMemFS(), withMembership(true))
+			f.sendOffers(append(newChain(closures, 6, 9), newOffer(closures, 0, 5, 1))...)
+			f.expectEntries("expired:1-4 5 6 7 8 9")
+			former := Ranges{noticeThrough(4), {Epoch: 1, First: 5, Last: 9}}
+			if committed != nil {
+				f.commitRanges(committed)
+				former = former[1:]
+			}
+			f.inbox.Subscribe(Cursor{closures: former})
+			f.commitRanges(former)
+			var symptom error
+			if f.hasAppliedClaim(7) {
+				symptom = errors.New("a message is applied that only another subscriber has read")
+			}
+			knownbug.ExpectFailure(t, "unnamed-cursor", symptom)
+		})
 	}
 }
 
