@@ -31,6 +31,8 @@ That explains the delays of 4 s and more. A real robot never had those rules, be
 
 All but the second row also work for released robots. No lease, age or credit rule changes: each change only drops a datagram or lengthens a timeout that replaces a peer.
 
+Between relays, [only the answers of gateways to gateways count](../bugs/relaying-devices-delay-elections.md).
+
 ## Each change by itself
 
 Simulated, with 250 devices, 8 gateways, 10 closures and 10 broadcasts a second, and seeds 11 to 13, which were not used for tuning. The load is 55 to 80% of the processor.

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
-	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/transport/health"
 	"github.com/kernwick/kernwick/internal/transport/link/frame"
 )
@@ -15,13 +14,14 @@ import (
 // LocalLag returns the score of this node's own lateness. Flush records the endpoint's deadlines in it.
 func (e *Endpoint) LocalLag() *health.LocalLag { return &e.lag }
 
-// recordPeerDelay deducts the lateness of a leaf, which says nothing about its relays. That of a relay is part of the site's overload.
+// recordPeerDelay deducts the lateness of a leaf, which says nothing about its relays. That of a gateway is part of the site's overload.
+// Between relays only two gateways count, since the radio of a relaying device must not lengthen an election or a failover.
 func (l *Link) recordPeerDelay(now monotonic.Time, rtt time.Duration) {
 	e := l.endpoint
 	if l.isFromLeaf() && now > e.deadline {
 		rtt -= now.Sub(e.deadline)
 	}
-	if l.Peer().Role != identity.Leaf && l.Peer().Site == e.self.Site {
+	if l.JoinsLocalGateways() || l.isFromLeaf() && l.Peer().Site == e.self.Site {
 		e.lag.RecordPeerDelay(now, l.peer.name, rtt-l.rtt.Base())
 	}
 }
