@@ -482,3 +482,5 @@ Each entry by its file, whose name starts with the ID or the area. [Known issues
 - [c-leaf-robots-delay-clear-answers](c-leaf-robots-delay-clear-answers.md): Robots with the C leaf delayed each clear answer (tclears-02)
 - [batches-on-a-first-link](batches-on-a-first-link.md): A device got no offer batches on the link through which it registered
 - [former-cursor-with-its-own-notice](former-cursor-with-its-own-notice.md): A former cursor with its own notice applied a message that it only spanned (tsecond-01)
+- [slow-devices-limit-admission](slow-devices-limit-admission.md): Slow devices stopped the publishes to healthy ones (toverload-01 to 03, 05)
+- [relaying-devices-delay-elections](relaying-devices-delay-elections.md): Relaying devices with a slow radio delayed elections (toverload-04)

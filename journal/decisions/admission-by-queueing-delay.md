@@ -36,6 +36,8 @@ Every kind of work now passes it:
 
 `normal` and `bulk` messages to under 4 responding devices still count only until their commit. Their backlog is that of those devices' links, and must not refuse a publish to a throttled robot.
 
+A model review then [changed five details](../bugs/slow-devices-limit-admission.md), so that slow devices do not stop the publishes to others.
+
 ## Each step
 
 Simulated: five gateways, 80 scanners, 120 robots, 20 closures a second, 25 µs for a datagram, and 10 s of broadcasts from six Publishers. Seed 1.

@@ -128,8 +128,10 @@ func (m *closureMeter) recordConfirmation(acceptedAt monotonic.Time) {
 }
 
 // getBaseline returns the part of a delay that is due to disks and links, and not to a queue.
+// A busy device first finishes its previous sync, so a slow disk takes up to twice its shortest time.
 func (m *closureMeter) getBaseline() time.Duration {
-	return cmp.Or(min(m.shortestDelay, m.previousShortestDelay), initialBaseline)
+	shortest := min(m.shortestDelay, m.previousShortestDelay)
+	return cmp.Or(max(shortest, 2*shortest-backlog.TargetDelay), initialBaseline)
 }
 
 func (m *closureMeter) addDelay(now monotonic.Time, delay time.Duration) {

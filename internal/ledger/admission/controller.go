@@ -50,6 +50,8 @@ type Controller struct {
 	// saturatedAt has the recent reports of gateways. Nothing that can wait starts before suspendedUntil.
 	saturatedAt    map[string]monotonic.Time
 	suspendedUntil monotonic.Time
+	// nextProbeAt is for takeProbeTurn.
+	nextProbeAt monotonic.Time
 	// answered has the publishes that were answered since the last Advance.
 	answered []answeredPublish
 
@@ -162,7 +164,8 @@ func (a *Controller) AdmitPublish(now monotonic.Time, request *protocol.Request,
 			return a.newPriorityRefusal(publish.Priority)
 		}
 	case isNext && a.getStartTime(now, publish.Priority) == now:
-	case publish.Priority == message.Normal && a.isPromptFlow(now, publish) && (publish.After == "" || a.isCopy(messages.ComputePredecessorKey(publish))):
+	case publish.Priority == message.Normal && (publish.After == "" || a.isCopy(messages.ComputePredecessorKey(publish))) &&
+		(a.isPromptFlow(now, publish) || a.takeProbeTurn(now, publish)):
 	case l.countWaiting() >= maxQueuedPublishCount:
 		return a.newPriorityRefusal(publish.Priority)
 	case publish.After == "":

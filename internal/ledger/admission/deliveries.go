@@ -110,7 +110,7 @@ func (a *Controller) removeConfirmed(now monotonic.Time, l *lane) {
 		l.removeWork(tracked.flow, tracked.cost)
 		return true
 	})
-	l.window.SetEveryTargetLate(l.isEveryTargetLate(now))
+	l.window.SetEveryTargetLate(l.isEveryTargetLate(now) && a.isEveryMemberAddressed(l))
 }
 
 // isEveryTargetLate reports whether a message has waited for MaxDelay, and neither it nor a later one has reached its fastest targets.
@@ -125,6 +125,18 @@ func (l *lane) isEveryTargetLate(now monotonic.Time) bool {
 		}
 	}
 	return false
+}
+
+// isEveryMemberAddressed reports whether the backlog of l is for nearly all connected members of this site. Any others may be fast.
+func (a *Controller) isEveryMemberAddressed(l *lane) bool {
+	var addressed memberset.Set
+	for _, tracked := range l.unconfirmed {
+		if d := tracked.deliveries; len(d) > 0 && d[0].site == a.store.Own {
+			addressed.AddAll(d[0].members)
+		}
+	}
+	expected := a.closures.expected
+	return !expected.IsEmpty() && 100*expected.Intersection(addressed).Len() >= firstTargetsPendingPercent*expected.Len()
 }
 
 // responderTable has the members that have sent a receipt in this responderPeriod or the last. Any other may be

@@ -14,6 +14,8 @@ const (
 	MaxQueueingDelay = 2 * time.Second
 	// promptDelay is the backlog, in time, below which a flow is not limited by the window. It is a third of backlog.MaxDelay.
 	promptDelay = backlog.MaxDelay / 3
+	// probeInterval bounds the work that passes a full window in an overload.
+	probeInterval = 500 * time.Millisecond
 	// inheritanceDuration covers the retry of a refused predecessor.
 	inheritanceDuration = 3 * time.Second
 	// saturationReportLifetime spans a few reports, because a saturated gateway sends them late.

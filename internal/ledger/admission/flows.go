@@ -50,3 +50,19 @@ func (a *Controller) isPromptFlow(now monotonic.Time, publish *protocol.Publish)
 	own := a.lanes[message.Normal].flows[getFlowKey(publish)]
 	return float64(own.cost) < own.confirmations.Get(now)*promptDelay.Seconds() && a.uncommittedCount < maxUncommittedCount && !a.isRestricted(now, message.Normal)
 }
+
+// takeProbeTurn lets one normal publish in each probeInterval pass a full window, if the backlog has nothing for its selector.
+// Only its confirmation can show that the late closures and the backlog are those of slow devices, and not of the site.
+func (a *Controller) takeProbeTurn(now monotonic.Time, publish *protocol.Publish) bool {
+	if now < max(a.nextProbeAt, a.suspendedUntil) || a.uncommittedCount >= maxUncommittedCount {
+		return false
+	}
+	selectorHash := getFlowKey(publish).selectorHash
+	for key, other := range a.lanes[message.Normal].flows {
+		if key.selectorHash == selectorHash && other.cost > 0 {
+			return false
+		}
+	}
+	a.nextProbeAt = now.Add(probeInterval)
+	return true
+}

@@ -26,8 +26,10 @@ const (
 const (
 	// A round without a queueing delay multiplies the limit by 1+gain, one at the target delay by 1, and none by less than minFactor.
 	gain, minFactor = 0.25, 0.8
-	// maxOverloadedFactor bounds the growth above the usual load in an overload. Relays then hold messages for up to a second before they cause a delay.
+	// maxOverloadedFactor bounds the growth above the usual load in an overload with late closures. Relays then hold messages for up to a second before they cause a delay.
 	maxOverloadedFactor = 1.04
+	// minDelayLimit lets publishes to single devices share a commit.
+	minDelayLimit = 32
 	// The limit grows only to headroomFactor times the backlog, since no measured delay says anything about more.
 	// Above that, each round multiplies it by idleFactor, so periodic bursts do not each start slowly.
 	headroomFactor, idleFactor = 2, 0.98
@@ -35,7 +37,7 @@ const (
 
 // Window admits work while the backlog is below two limits. One is what the site has confirmed in the last MaxDelay: by Little's law,
 // the backlog of an overloaded site then takes MaxDelay, whatever its capacity. The other keeps the site's queueing delay at its target.
-// The first yields to a minimum rate, and the second only to an empty backlog.
+// The first yields to a minimum rate, and the second only to a nearly empty backlog.
 type Window struct {
 	memberCount int
 	// cost is the size of the backlog, and peakCost its maximum in this round.
@@ -48,6 +50,8 @@ type Window struct {
 	// delayLimit follows delay, which is the last report.
 	delayLimit float64
 	delay      time.Duration
+	// lateUntil is overloadMemory after the last report above TargetDelay.
+	lateUntil monotonic.Time
 
 	// The token bucket of the minimum rate is empty at emptyAt, and holds maxMinRateBurst.
 	emptyAt monotonic.Time
@@ -81,10 +85,10 @@ func (w *Window) advanceRounds(now monotonic.Time) {
 		w.confirmedCost, *oldest = w.confirmedCost-*oldest, 0
 		usualCost := float64(usualBroadcastCount * w.memberCount)
 		limit := w.computeDelayLimit(TargetDelay, usualCost)
-		if w.IsOverloaded(now) {
+		if w.IsOverloaded(now) && now < w.lateUntil {
 			limit = min(limit, maxOverloadedFactor*w.delayLimit)
 		}
-		w.delayLimit = max(limit, min(w.computeDelayLimit(maxTargetDelay, usualCost), usualCost), 1)
+		w.delayLimit = max(limit, min(w.computeDelayLimit(maxTargetDelay, usualCost), usualCost), minDelayLimit)
 		w.peakCost = w.cost
 	}
 }
@@ -145,7 +149,9 @@ func (w *Window) RecordConfirmation(now monotonic.Time, cost int) {
 // ReportDelay gives the time for which closures now queue, or 0 if that is unknown. They overtake the backlog in every queue of a node, but share processors, disks and the radio with it.
 func (w *Window) ReportDelay(now monotonic.Time, delay time.Duration) {
 	w.advanceRounds(now)
-	w.delay = delay
+	if w.delay = delay; delay > TargetDelay {
+		w.lateUntil = now.Add(overloadMemory)
+	}
 }
 
 // IsRestricted reports whether the queueing delay allows no more work, whatever the site confirms.
