@@ -215,4 +215,5 @@ These replace the mechanisms that the entries marked *superseded* describe.
 - [Model review of device notices, long reads and the CI phases in 0.5.0](reviews/cursors-and-reads-0.5.0.md)
 - [Model review of the dashboard, `init`, the packages and the robot's size](reviews/small-fixes-0.5.0.md)
 - [Model review of the testers' last fixes in 0.5.0](reviews/testers-fixes-0.5.0.md)
+- [Model review of slow sites, batches on a first link and the report by site](reviews/slow-sites-0.5.0.md)
 - [Model review of admission and failovers in an overload in 0.5.0](reviews/overload-0.5.0.md)

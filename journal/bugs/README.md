@@ -484,3 +484,4 @@ Each entry by its file, whose name starts with the ID or the area. [Known issues
 - [former-cursor-with-its-own-notice](former-cursor-with-its-own-notice.md): A former cursor with its own notice applied a message that it only spanned (tsecond-01)
 - [slow-devices-limit-admission](slow-devices-limit-admission.md): Slow devices stopped the publishes to healthy ones (toverload-01 to 03, 05)
 - [relaying-devices-delay-elections](relaying-devices-delay-elections.md): Relaying devices with a slow radio delayed elections (toverload-04)
+- [slow-site-rejects-resends](slow-site-rejects-resends.md): A slow site that answered made resends fail (tsites-01)

@@ -12,7 +12,7 @@ A site that is short of CPU time answers now and then, so most publishes waited 
 |---|---|
 | Never wait, and let every site verify its targets afterwards | Not built. It would save 45 ms of each broadcast, but a publish right after an enrollment in another site would fail with `roster_outdated`. |
 | Wait for a site again only after an answer in time | Not built. A site that runs a fifth of the time gives such answers, and the end of a WAN cut would change too. |
-| **Skip a site for 5 s if it times out again within 2 s of its last timeout or skip** | Chosen, in `router/slow_sites.go`. One outage of any length behaves as before, and so does every `safety` publish. |
+| **Skip a site for 5 s if it times out again within 2 s of its last timeout or skip** | Chosen, in `router/slow_sites.go`. One outage of any length behaves as before, and so does every `safety` publish, and each that [needs the answer](../bugs/slow-site-rejects-resends.md). |
 
 ## Result
 

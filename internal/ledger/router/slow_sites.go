@@ -30,8 +30,9 @@ func (s slowSites) recordTimeout(now, startedAt monotonic.Time, name string) {
 }
 
 // listAwaitedSites returns the sites whose answers publish waits for. A safety message waits for slow ones too, which saves it a commit.
+// So does a publish that would be rejected without them.
 func (h *hostedLedger) listAwaitedSites(now monotonic.Time, publish *protocol.Publish) []string {
 	return slices.DeleteFunc(h.replica.ListSitesToResolve(publish), func(name string) bool {
-		return publish.Priority != message.Safety && now < h.slowSites[name].skippedUntil
+		return publish.Priority != message.Safety && now < h.slowSites[name].skippedUntil && !h.replica.RequiresAnswers(publish)
 	})
 }
