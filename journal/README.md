@@ -65,7 +65,7 @@ These replace the mechanisms that the entries marked *superseded* describe.
 - [When a voter counts as redundancy](decisions/voter-redundancy.md)
 - [One epoch for each leader's messages](decisions/message-epochs.md)
 - [A publish that does not wait for a cut-off site](decisions/unresolved-sites.md)
-- [A slow site no longer delays each broadcast](decisions/slow-sites.md)
+- [Skipping a slow site, which was withdrawn](decisions/slow-sites.md)
 - [Ordered publishes that overlap](decisions/ordered-publishes.md)
 - [A throttled gateway delayed healthy devices by more than 2 s](decisions/throttled-leader.md)
 - [The audit log and the dashboard's freshness](decisions/audit.md)

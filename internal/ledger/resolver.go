@@ -49,11 +49,6 @@ func (r *Replica) ListSitesToResolve(request *protocol.Publish) []string {
 	return slices.DeleteFunc(r.state.ListSitesToResolve(request), r.leadership.isSiteSilent)
 }
 
-// RequiresAnswers reports whether request is rejected without the answers of the sites in ListSitesToResolve.
-func (r *Replica) RequiresAnswers(request *protocol.Publish) bool {
-	return r.state.RequiresAnswers(request)
-}
-
 // MarkSiteSilent makes publishes skip site until it answers again. It requires IsLeader.
 func (r *Replica) MarkSiteSilent(site string) { r.leadership.getResolver(site).isSilent = true }
 

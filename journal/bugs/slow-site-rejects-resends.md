@@ -8,3 +8,5 @@ So did a selector with a zone or site that the sender's ledger did not know. The
 **Fix.** They wait for a slow site too (`SiteTable.RequiresAnswers`). Each can thus cost its sender one timeout, as it did before the skip existed.
 
 **Tests.** `TestSlowSiteEvaluatesTheLabelsOfAResend` and `TestSlowSiteIsAskedAboutAnUnknownName` in `lab/systemtest`.
+
+The skip was then [withdrawn](../decisions/slow-sites.md), with this fix and its tests.

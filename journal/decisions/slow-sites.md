@@ -1,4 +1,8 @@
-# A slow site no longer delays each broadcast
+# Skipping a slow site, which was withdrawn
+
+`8f472926` with `4a9d8b92` has the design below and its tests. Both are reverted. The skip saved 100 ms of a broadcast in the simulator, and nothing visible on 38,000 processes.
+On an intermittent WAN it [made 41 of 50 publishes to a newly enrolled member fail](../reviews/slow-sites-0.5.0.md), against 0 of 47 without it, and it had already needed an exception for resends.
+A message that is 100 ms later is better than one that fails, so a slow site still delays others' broadcasts by up to one timeout.
 
 ## Problem
 
@@ -12,7 +16,7 @@ A site that is short of CPU time answers now and then, so most publishes waited 
 |---|---|
 | Never wait, and let every site verify its targets afterwards | Not built. It would save 45 ms of each broadcast, but a publish right after an enrollment in another site would fail with `roster_outdated`. |
 | Wait for a site again only after an answer in time | Not built. A site that runs a fifth of the time gives such answers, and the end of a WAN cut would change too. |
-| **Skip a site for 5 s if it times out again within 2 s of its last timeout or skip** | Chosen, in `router/slow_sites.go`. One outage of any length behaves as before, and so does every `safety` publish, and each that [needs the answer](../bugs/slow-site-rejects-resends.md). |
+| **Skip a site for 5 s if it times out again within 2 s of its last timeout or skip** | Built, in `router/slow_sites.go`. One outage of any length behaves as before, and so does every `safety` publish, and each that [needs the answer](../bugs/slow-site-rejects-resends.md). |
 
 ## Result
 

@@ -59,13 +59,6 @@ const (
 	maxDistantRTT = 700 * time.Millisecond
 )
 
-// For slow_sites.go.
-const (
-	// A site that answers, and times out again within repeatedTimeoutInterval, is skipped for slowSiteSkipDuration.
-	repeatedTimeoutInterval = 2 * time.Second
-	slowSiteSkipDuration    = 5 * time.Second
-)
-
 // For publication.go.
 const (
 	// A site that has not answered after resolveTimeout and resolveRoundTripCount round trips

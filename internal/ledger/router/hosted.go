@@ -40,7 +40,6 @@ type hostedLedger struct {
 	currentAt  monotonic.Time
 	unaccepted unacceptedPayloads
 	reclaimer  payloadReclaimer
-	slowSites  slowSites
 
 	failureReportTimer monotonic.PeriodicTimer
 	// storeFailedAt has the time of each other voter's latest storeFailureMessage.
@@ -66,7 +65,7 @@ func (r *Router) openLedgers(now monotonic.Time, storedSites []string) error {
 
 func (r *Router) openLedger(now monotonic.Time, site string, listStoredPayloads func() []*payload.Blob) (err error) {
 	config := r.config
-	hosted := &hostedLedger{router: r, site: site, announced: wire.Leadership{Site: site}, slowSites: slowSites{}}
+	hosted := &hostedLedger{router: r, site: site, announced: wire.Leadership{Site: site}}
 	hosted.storeFailedAt = map[string]monotonic.Time{}
 	hosted.holdings, hosted.currentAt = holdingsTracker{store: config.Payloads.Store()}, now
 	hosted.replica, err = r.openReplica(now, ledger.ReplicaConfig{

@@ -139,7 +139,6 @@ func (r *Router) checkResolveTimeouts(now monotonic.Time, pendingPublish *public
 		isSilent := elapsed >= resolveTimeout+resolveRoundTripCount*r.estimateRoundTrip(site)
 		if isSilent {
 			replica.MarkSiteSilent(site)
-			pendingPublish.hosted.slowSites.recordTimeout(now, pendingPublish.startedAt, site)
 		}
 		return isSilent
 	})

@@ -164,7 +164,7 @@ func (r *Router) serveAsLeader(
 			}
 			respond = hosted.unaccepted.trackPublish(now, publish, respond)
 		}
-		remoteSites := hosted.listAwaitedSites(now, publish)
+		remoteSites := hosted.replica.ListSitesToResolve(publish)
 		if len(remoteSites) > 0 || publish.Size > protocol.MaxInlinePayload {
 			return r.startPublication(now, hosted, request, remoteSites, caller, respond)
 		}

@@ -142,12 +142,6 @@ type allowedSitesKey struct {
 	siteCount int
 }
 
-// RequiresAnswers reports whether request is rejected, and not accepted as unverified or unresolved, if a site in ListSitesToResolve gives no answer.
-func (s *SiteTable) RequiresAnswers(request *protocol.Publish) bool {
-	selectors, err := s.ParseSelection(request.To, request.Require)
-	return err == nil && (request.ResendOf != "" || selectors.CheckNames(s.Sites) != nil)
-}
-
 // ListSitesToResolve returns the other sites whose answers the targets of request depend on.
 func (s *SiteTable) ListSitesToResolve(request *protocol.Publish) []string {
 	selectors, err := s.ParseSelection(request.To, request.Require)
