@@ -88,13 +88,13 @@ func TestClearanceAfterTheRestartOfASoleVoterIsAtMostTwoSecondsLate(t *testing.T
 }
 
 func TestPatchesBesideDoorsOnAFullRadioAddAtMostTwoSeconds(t *testing.T) {
-	if err := findLateDelivery(t, "testdata/patches-beside-doors.yaml", 4); err != nil {
+	if err := findLateDelivery(t, "testdata/patches-beside-doors.yaml", 4, 3, 2, 1); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestPatchReachesARobotBetweenTheEndOfItsThrottleAndTheExpiry(t *testing.T) {
-	if err := findLateDelivery(t, "testdata/throttled-patches.yaml", 1); err != nil {
+	if err := findLateDelivery(t, "testdata/throttled-patches.yaml", 1, 4, 2, 3); err != nil {
 		t.Error(err)
 	}
 }

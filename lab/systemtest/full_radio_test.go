@@ -1,6 +1,7 @@
 package systemtest
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -12,7 +13,11 @@ import (
 func TestOneOfTheAcceptedPatchesCompletesOnAFullRadio(t *testing.T) {
 	t.Parallel()
 	const retention = 20 * time.Second
-	f := startPatchFleet(t, fleetOptions{sites: []string{"{gateway: 3, robot: 20}, radio_rate: 16Mbit"}})
-	ids := f.publishMany(6, protocol.Publish{Priority: message.Bulk, Size: 1 << 20, Retention: retention})
-	f.waitUntilComplete(retention, ids[0])
+	for _, patchCount := range []int{1, 6} {
+		t.Run(fmt.Sprint(patchCount), func(t *testing.T) {
+			f := startPatchFleet(t, fleetOptions{sites: []string{"{gateway: 3, robot: 20}, radio_rate: 16Mbit"}})
+			ids := f.publishMany(patchCount, protocol.Publish{Priority: message.Bulk, Size: 1 << 20, Retention: retention})
+			f.waitUntilComplete(retention, ids[0])
+		})
+	}
 }
