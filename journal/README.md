@@ -217,3 +217,4 @@ These replace the mechanisms that the entries marked *superseded* describe.
 - [Model review of the testers' last fixes in 0.5.0](reviews/testers-fixes-0.5.0.md)
 - [Model review of slow sites, batches on a first link and the report by site](reviews/slow-sites-0.5.0.md)
 - [Model review of admission and failovers in an overload in 0.5.0](reviews/overload-0.5.0.md)
+- [Model review of the patch budget, the holds and the streams' timers in 0.5.0](reviews/radio-and-holds-0.5.0.md)

@@ -485,3 +485,5 @@ Each entry by its file, whose name starts with the ID or the area. [Known issues
 - [slow-devices-limit-admission](slow-devices-limit-admission.md): Slow devices stopped the publishes to healthy ones (toverload-01 to 03, 05)
 - [relaying-devices-delay-elections](relaying-devices-delay-elections.md): Relaying devices with a slow radio delayed elections (toverload-04)
 - [slow-site-rejects-resends](slow-site-rejects-resends.md): A slow site that answered made resends fail (tsites-01)
+- [tradio-01](tradio-01-full-radio-starves-another-path.md): A full radio starved the patch of a robot on another path
+- [tradio-02](tradio-02-return-delays-a-new-patch.md): Robots that return to an older patch delay a new one (open)

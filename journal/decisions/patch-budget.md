@@ -12,7 +12,7 @@ All figures are simulated with `--tick 1ms`, one run each, unless they say other
 
 - **One rate.** A relay's patches share a token bucket (`link/patch_budget.go`). Its rate is the sum of their links' rates, times `exp(-queue / 2 ms)`.
 - **One measurement.** The queue is the lowest of eight samples from all those links, averaged over 3 s (`link/shared_queue.go`). All relays of a radio see the same queue, so they agree on the rate of a link without any message.
-  A slow robot, or one full radio among several, does not raise that minimum, and is left to its delay window.
+  A slow robot, or one full radio among several, does not raise that minimum, and is left to its delay window. Where most links share a queue, [the few others are exempt](../bugs/tradio-01-full-radio-starves-another-path.md).
 - **One order.** The bucket serves the patch that would end first in equal turns since its arrival. That is the oldest, among patches of one size. A strict order by age would let a large patch block a small one, which P5 forbids.
 - A link takes a quantum of 4 ms only when it has sent the last. A paused or throttled robot thus holds one quantum, and keeps its rank for its return.
 - On a full radio, all relays pause before each second of the wall clock. A delay that outlasts the pause is a longer route.

@@ -135,10 +135,10 @@ func (l *Link) addRoundTripSample(now monotonic.Time, ackDelay time.Duration, de
 	if delayLimitedBytes > 0 || l.hasLeaf() || l.delayWindow.IsIdle(now) {
 		l.delayWindow.AddRouteSample(now, l.flight.ackedSentAt, sample, &l.rtt)
 	}
-	if l.patch.activeAt != 0 {
+	if l.isToLeaf && (l.patch.activeAt != 0 || delayLimitedBytes > 0) {
 		// A route probe on a full radio can take the queue for the route, which would hide that queue from all patches.
 		burstDelay := time.Duration(burstBytes) * time.Second / time.Duration(l.Capabilities().BytesPerSecond)
-		patches.queue.addSample(now, sample-l.delayWindow.GetHeldBase(&l.rtt), burstDelay)
+		patches.addQueueSample(now, &l.patch, sample-l.delayWindow.GetHeldBase(&l.rtt), burstDelay)
 	}
 	l.adjustExemption(sample)
 	l.adjustSlowPath(now, sample)

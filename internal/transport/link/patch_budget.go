@@ -30,6 +30,8 @@ const (
 	starvedPatchShare = 0.1
 	// maxLeadBytes bounds the debt of a link that has been served ahead of the others.
 	maxLeadBytes = 4 << 20
+	// A link is exempt from the budget of a full radio from a bypassScore of minBypassScore, which stops at maxBypassScore.
+	minBypassScore, maxBypassScore = 4, 16
 	// maxHistoryLength covers a minute of patches. An older message ranks like one of that age.
 	maxHistoryLength = int(time.Minute / historyInterval)
 )
@@ -46,6 +48,8 @@ type patchFlow struct {
 	remainingBytes, allowanceBytes int64
 	// activeAt is the time of the last request or quantum, and 0 unless the link is in patchBudget.active.
 	activeAt monotonic.Time
+	// bypassScore changes only while there is a shared queue. It rises with each sample that lacks it, and falls with each other one.
+	bypassScore int
 	// isWaiting means that the link is in patchBudget.waiting, at heapIndex and with finishTag.
 	isWaiting bool
 	heapIndex int
@@ -117,6 +121,9 @@ func (l *Link) requestQuantum(now monotonic.Time) bool {
 		flow.hasNewData = false
 		budget.grantBytes(now, flow, max(int64(l.lanes[Bulk].chunkBytes)-flow.allowanceBytes, 0))
 	}
+	if flow.allowanceBytes <= 0 && budget.isExempt(now, flow) {
+		flow.allowanceBytes = l.getPacerCapacity(pacingBurst) / 2
+	}
 	if flow.allowanceBytes > 0 || flow.isWaiting {
 		return flow.allowanceBytes > 0
 	}
@@ -125,8 +132,31 @@ func (l *Link) requestQuantum(now monotonic.Time) bool {
 	}
 	// The links that have fallen behind take equal turns with those that are due, so no patch needs twice its time in equal turns.
 	flow.activeAt, flow.finishTag = now, max(flow.servedBytes+remainderWeight*float64(flow.remainingBytes), budget.virtualBytes)
+	if flow.bypassScore > 0 && now < budget.radioFullUntil {
+		flow.finishTag = budget.virtualBytes // The rotation alone would take seconds to yield the samples for an exemption.
+	}
 	heap.Push(&budget.waiting, l)
 	return false
+}
+
+// isExempt reports whether the path of flow bypasses the queue that limits the budget. Only its delay window limits it then.
+func (b *patchBudget) isExempt(now monotonic.Time, flow *patchFlow) bool {
+	return now < b.radioFullUntil && flow.bypassScore >= minBypassScore
+}
+
+// addQueueSample takes the arguments of sharedQueue.addSample. A few links outside a full radio are absent from most rounds of samples,
+// so each link's samples are also compared with an empty queue.
+func (b *patchBudget) addQueueSample(now monotonic.Time, flow *patchFlow, excess, burstDelay time.Duration) {
+	if b.queue.delay > 0 {
+		if excess-burstDelay < b.queue.emptySample {
+			flow.bypassScore = min(flow.bypassScore+1, maxBypassScore)
+		} else {
+			flow.bypassScore = max(flow.bypassScore-1, 0)
+		}
+	}
+	if flow.activeAt != 0 && !b.isExempt(now, flow) {
+		b.queue.addSample(now, excess, burstDelay)
+	}
 }
 
 func (f *patchFlow) chargePacket(packet *sentPacket) {

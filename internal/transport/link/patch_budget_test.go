@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/knownbug"
+	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/transport/credit"
 )
 
@@ -108,6 +110,68 @@ func TestFullRadioDelaysNoPatchOnAnotherRadio(t *testing.T) {
 	groups[1].startPatch(2 * patchBytes)
 	// A link needs 1.8 s.
 	checkAtMost(t, "the duration on the idle radio", groups[1].waitForPatch(2*patchBytes), 3*time.Second)
+}
+
+// Most rounds of samples lack the one robot whose path has no queue.
+func TestManyRobotsOnAFullRadioDelayNoSingleRobotOnAnother(t *testing.T) {
+	const crowdedRobotCount, size = 24, 4 * patchBytes
+	// The robot's link needs 3.7 s, and 6.3 s at its share beside closures.
+	for hasClosures, limit := range map[bool]time.Duration{false: 5700 * time.Millisecond, true: 8300 * time.Millisecond} {
+		for seed := range uint64(3) {
+			n, radio := newNetwork(t, seed+1), &bottleneck{bytesPerSecond: 100 * patchRadioRate}
+			gateway := n.addNode("a-gateway", gatewayProfile)
+			var crowded robotGroup
+			for index := range crowdedRobotCount {
+				robot := attachLeaf(n, fmt.Sprint("a-crowded", index), robotProfile, gateway)
+				robot.bottlenecks = []*bottleneck{radio, robot.bottlenecks[0]}
+				crowded.gateways, crowded.robots = append(crowded.gateways, gateway), append(crowded.robots, robot)
+			}
+			healthy := attachLeaf(n, "a-healthy", robotProfile, gateway)
+			n.runFor(credit.ReclaimDelay + time.Second)
+			if hasClosures {
+				gateway.endpoint.bulk.limitedUntil = monotonic.Never
+			}
+			crowded.startPatch(size)
+			n.runFor(300 * time.Millisecond)
+			radio.bytesPerSecond = patchRadioRate
+			n.runFor(3 * time.Second)
+			gateway.startTransfer(healthy, Bulk, size)
+			checkAtMost(t, "the duration on the idle radio", waitForTransfer(healthy, size, time.Minute), limit)
+		}
+	}
+}
+
+func TestReturnToAnOlderPatchAddsAtMostTwoSecondsToANewOne(t *testing.T) {
+	measurePatch := func(hasReturn bool) time.Duration {
+		radio := &bottleneck{bytesPerSecond: 2 * patchRadioRate}
+		n, groups := newRobotGroups(t, radio, radio)
+		var healthy robotGroup // It has one robot of each relay.
+		for index := 0; index < groupRobotCount; index += groupRobotCount / patchRelayCount {
+			healthy.gateways, healthy.robots = append(healthy.gateways, groups[0].gateways[index]), append(healthy.robots, groups[0].robots[index])
+		}
+		returning, publishedAt := groups[1], n.now
+		healthy.startPatch(6 * patchBytes)
+		healthy.waitForPatch(6 * patchBytes)
+		if hasReturn {
+			for index, gateway := range returning.gateways {
+				link := gateway.findLink(returning.robots[index])
+				gateway.sources[sourceKey{link, Bulk}] = &source{size: 6 * patchBytes, startedAt: publishedAt}
+				link.Wake(Bulk)
+				gateway.receiveAndFlush()
+			}
+		}
+		n.runFor(1500 * time.Millisecond)
+		for _, robot := range healthy.robots {
+			robot.hasByte, robot.distinctChunkBytes = nil, 0
+		}
+		healthy.startPatch(2 * patchBytes)
+		return healthy.waitForPatch(2 * patchBytes)
+	}
+	var symptom error
+	if usual, actual := measurePatch(false), measurePatch(true); actual > usual+2*time.Second {
+		symptom = fmt.Errorf("the patch took %v, and %v without the return", actual, usual)
+	}
+	knownbug.ExpectFailure(t, "tradio-02", symptom)
 }
 
 func TestWakeReleasesTheBlockOfAWaitingPatch(t *testing.T) {

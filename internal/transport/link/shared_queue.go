@@ -26,6 +26,8 @@ type sharedQueue struct {
 	minSample      time.Duration
 	sampleCount    int
 	roundStartedAt monotonic.Time
+	// emptySample is the part of the last round's minSample that did not count as a queue.
+	emptySample time.Duration
 	// minExcess and previousMinExcess are the lowest arguments of addSample in the last two periods of offsetTimer.
 	minExcess, previousMinExcess time.Duration
 	offsetTimer                  monotonic.PeriodicTimer
@@ -72,7 +74,7 @@ func (q *sharedQueue) finishRound(now monotonic.Time, delay time.Duration) {
 		elapsed *= fastAveragingFactor
 	}
 	q.exponent = target + (q.exponent-target)*math.Exp(-elapsed)
-	q.delay, q.sampleCount, q.roundStartedAt = delay, 0, now
+	q.delay, q.emptySample, q.sampleCount, q.roundStartedAt = delay, q.minSample-delay, 0, now
 }
 
 // updateShare returns the part of their rates that the links may use, which is at least minShare.
