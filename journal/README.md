@@ -170,6 +170,7 @@ These replace the mechanisms that the entries marked *superseded* describe.
 - [Brokers on lossy links](measurements/peers-lossy.md)
 - [One site on several machines](measurements/several-machines.md)
 - [What the fixes of 0.5.0 cost](measurements/fixes-0.5.0.md)
+- [Timings of 0.5.0, and its speed targets as met or missed](measurements/speed-0.5.0.md)
 
 ## Checks and reviews
 

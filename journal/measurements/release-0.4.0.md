@@ -1,6 +1,6 @@
 # Timings of 0.4.0
 
-These runs are the source of [docs/performance.md](../../docs/performance.md). Every run is listed, and none was repeated. Each series had a fresh 32-core AMD EPYC virtual machine that ran nothing else.
+These runs are the source of the brokers' figures in [docs/performance.md](../../docs/performance.md). Every run is listed, and none was repeated. Each series had a fresh 32-core AMD EPYC virtual machine that ran nothing else.
 The two sides alternated, the older one first, without a warm-up run. The seeds 9401 to 9403 were new. Scenarios ran whole, and their files are identical in the commits that have them. **No run had a violation.** Times are in ms, CPU time in seconds, and steal in percent.
 
 ## Against 0.3.0
