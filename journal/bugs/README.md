@@ -487,3 +487,4 @@ Each entry by its file, whose name starts with the ID or the area. [Known issues
 - [slow-site-rejects-resends](slow-site-rejects-resends.md): A slow site that answered made resends fail (tsites-01)
 - [tradio-01](tradio-01-full-radio-starves-another-path.md): A full radio starved the patch of a robot on another path
 - [tradio-02](tradio-02-return-delays-a-new-patch.md): Robots that return to an older patch delay a new one (open)
+- [successive-leaders-wait-too-long](successive-leaders-wait-too-long.md): The failure of a new leader delayed a close by 2.7 s

@@ -27,7 +27,7 @@ That explains the delays of 4 s and more. A real robot never had those rules, be
 | A receiver that has stalled for a lease discards its whole queue | `daemon/backlog.go` |
 | A standing queue loses the leaves' handshakes, and keeps the newest packet of each leaf | The same |
 | For 4 s after such a stall, a dedicated voter answers no leaf if a serving gateway responds | `relayrole/overload.go` |
-| The timeout extension doubles for a leader's first 10 s, and again for a quick successor. It also applies to the age of its messages, and to pre-votes. | `consensus/election.go` |
+| The timeout extension doubles for a leader's first 10 s. A second doubling for a quick successor [broke the 2 s bound](../bugs/successive-leaders-wait-too-long.md), and is removed; the figures below include it. It also applies to the age of its messages, and to pre-votes. | `consensus/election.go` |
 
 All but the second row also work for released robots. No lease, age or credit rule changes: each change only drops a datagram or lengthens a timeout that replaces a peer.
 
@@ -108,7 +108,7 @@ The longest closure after the stall was 0.2 to 2.3 s before and 0.15 to 0.7 s af
 
 ## Cost
 
-In an overloaded site, a leader that fails in its first 10 s is replaced up to 1.8 s later. A robot that reaches only dedicated voters waits 4 s after their stall.
+In an overloaded site, a leader that fails in its first 10 s is replaced up to 0.6 s later. A robot that reaches only dedicated voters waits 4 s after their stall.
 A robot on a slow or jittery radio probes a further relay only every 2 to 5 s.
 
 ## Changed checks

@@ -134,3 +134,24 @@ Two untested suspects for the rest are the patch budget, and [gateways that retu
 | `bb3403fa` | 131 / 166, 133 / 166, 133 / 165 | 19,859; 19,246; 20,128 |
 
 So the long tail and the lower efficiency of the runs above come with the lab's one disk.
+
+## After the testers' fixes
+
+`1fa760ee` alternated with `b2bff73b` on the seeds 60811 to 60813. The rounds waited 14, 20 and 10 s for the host with the former, and 24, 15 and 7 s with the latter. Steal was at most 1.6%, and nothing stayed pending.
+
+| Figure, ms | `1fa760ee` | `b2bff73b` |
+|---|---|---|
+| `site.yaml`, closure p99; p50 was 55 or 56 | 75, 72, 68 | 69, 71, 71 |
+| `half-cores.yaml`, all nodes on 3 cores, closure p99 | 346, 417, 774 | 443, 490, 370 |
+
+The same rounds ran 20 s of `zones-lookahead.yaml` on three commits in between.
+
+| Commit | Clearance p50, ms | p99, ms |
+|---|---|---|
+| `1fa760ee` | 69, 71, 68 | 153, 129, 122 |
+| `6ee8b23b` | 65, 68, 65 | 121, 132, 103 |
+| `3eea4ecc` | 102, 92, 90 | 301, 416, 287 |
+| `14c93758` | 104, 96, 92 | 315, 428, 282 |
+| `b2bff73b` | 92, 82, 83 | 254, 331, 235 |
+
+So both the median and the tail rose with `9db5b4b3` or `05cd32dc`, the only product changes between the second and third rows, and not with the speed work. The former makes a clock proof wait for a robot's poll.

@@ -10,8 +10,8 @@ import (
 const (
 	// The election timeout doubles after every second term without a leader, maxTimeoutDoublings times.
 	maxTimeoutDoublings = 2
-	// maxExtensionDoublings bounds election.extensionDoublings.
-	maxExtensionDoublings = 2
+	// newLeaderExtensionFactor must keep the replacement of a failed leader within health.PromisedDelay.
+	newLeaderExtensionFactor = 2
 	// betterLogStaggerDivisor shortens the stagger of the voters whose log is better than a candidate's, and keeps their order.
 	betterLogStaggerDivisor = 8
 	// clockDriftDivisor lets the clock offset to the leader grow by this fraction of the elapsed time.
@@ -25,10 +25,9 @@ type election struct {
 	stagger time.Duration
 	// timeoutExtension is set by Group.SetTimeoutExtension.
 	timeoutExtension time.Duration
-	// extensionDoublings counts the leaders that have followed each other within newLeaderPeriod. The last was first heard at leaderChangedAt.
-	extensionDoublings int
-	leaderChangedAt    monotonic.Time
-	penalty            penalty
+	// leaderChangedAt is when the latest leader was first heard.
+	leaderChangedAt monotonic.Time
+	penalty         penalty
 	campaignState
 
 	// leaderName led in leaderTerm. leaderHeardAt estimates when it sent its latest message.
@@ -85,15 +84,10 @@ func (e *election) getTimeoutExtension(now monotonic.Time) time.Duration {
 	if !isRecent(now, e.leaderChangedAt, newLeaderPeriod) {
 		return e.timeoutExtension
 	}
-	return e.timeoutExtension << e.extensionDoublings
+	return e.timeoutExtension * newLeaderExtensionFactor
 }
 
-func (e *election) recordLeaderChange(now monotonic.Time) {
-	if !isRecent(now, e.leaderChangedAt, newLeaderPeriod) {
-		e.extensionDoublings = 0
-	}
-	e.leaderChangedAt, e.extensionDoublings = now, min(e.extensionDoublings+1, maxExtensionDoublings)
-}
+func (e *election) recordLeaderChange(now monotonic.Time) { e.leaderChangedAt = now }
 
 func (e *election) recordOwnLeadership(self string) {
 	e.leaderName, e.campaignState = self, campaignState{}

@@ -15,13 +15,16 @@ func TestNewLeaderGetsMoreTimeOnlyInAnOverload(t *testing.T) {
 			isNewLeader bool
 			elapsed     time.Duration
 			factor      int
-		}{{true, 0, 2}, {true, time.Second, 4}, {true, time.Second, 4}, {false, newLeaderPeriod + 1, 1}, {true, time.Second, 2}} {
+		}{{true, 0, 2}, {true, time.Second, 2}, {true, time.Second, 2}, {false, newLeaderPeriod + 1, 1}, {true, time.Second, 2}} {
 			if now = now.Add(step.elapsed); step.isNewLeader {
 				state.followLeader(now, "leader", uint64(index), now)
 			}
 			state.observeLeader(now, now)
 			if actual, expected := state.deadline.Sub(now), health.ElectionTimeout+time.Duration(step.factor)*extension; actual != expected {
 				t.Errorf("step %d with extension %v: the timeout is %v, expected %v", index, extension, actual, expected)
+			}
+			if timeout := state.deadline.Sub(now); timeout >= health.PromisedDelay {
+				t.Errorf("step %d with extension %v: the timeout of %v reaches the promised delay", index, extension, timeout)
 			}
 			state.handleUnreachable(now, "leader")
 			if actual, expected := state.deadline.Sub(now), time.Duration(step.factor-1)*extension; actual != expected {
